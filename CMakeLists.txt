@@ -22,7 +22,7 @@ include(cmake/Module.cmake)
 # What ./run build makes. A folder adds its program with add_dependencies(programs NAME).
 add_custom_target(programs)
 
-file(GLOB modules CONFIGURE_DEPENDS src/*/CMakeLists.txt lab/*/CMakeLists.txt
+file(GLOB modules CONFIGURE_DEPENDS src/*/*/CMakeLists.txt lab/*/CMakeLists.txt
                                      bench/*/CMakeLists.txt fuzz/CMakeLists.txt)
 foreach(module IN LISTS modules)
   cmake_path(GET module PARENT_PATH folder)

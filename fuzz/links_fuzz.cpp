@@ -2,8 +2,8 @@
 
 #include <set>
 
+#include "core/link/test_network.h"
 #include "fuzz/target.h"
-#include "link/test_network.h"
 
 namespace lockstep::fuzz {
 namespace {

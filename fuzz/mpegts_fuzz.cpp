@@ -2,9 +2,9 @@
 
 #include <bitset>
 
+#include "core/ts/replay_schedule.h"
+#include "core/ts/test_stream.h"
 #include "fuzz/target.h"
-#include "ts/replay_schedule.h"
-#include "ts/test_stream.h"
 
 namespace lockstep::fuzz {
 namespace {

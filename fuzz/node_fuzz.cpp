@@ -5,9 +5,9 @@
 
 #include <fmt/core.h>
 
+#include "core/tree/messages.h"
 #include "fuzz/target.h"
 #include "lab/intruders/cluster.h"
-#include "tree/messages.h"
 
 namespace lockstep::fuzz {
 namespace {

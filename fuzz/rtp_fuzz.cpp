@@ -1,10 +1,10 @@
 // RTP datagrams from two senders, changed and timed as the input directs, through a UDP input's
 // parts.
 
+#include "core/ts/packet.h"
 #include "fuzz/target.h"
-#include "io/rtp.h"
-#include "io/sender_lock.h"
-#include "ts/packet.h"
+#include "os/io/rtp.h"
+#include "os/io/sender_lock.h"
 
 namespace lockstep::fuzz {
 namespace {

@@ -5,7 +5,7 @@
 
 #include <ctime>
 
-#include "clock/test_cluster.h"
+#include "core/clock/test_cluster.h"
 
 namespace lockstep::test {
 namespace {

@@ -8,7 +8,7 @@
 #include <unordered_map>
 
 #include "bench/input/streams.h"
-#include "ts/test_stream.h"
+#include "core/ts/test_stream.h"
 
 namespace lockstep::bench {
 namespace {

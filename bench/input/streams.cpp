@@ -4,9 +4,9 @@
 #include <fstream>
 #include <iterator>
 
-#include "base/codec.h"
-#include "ts/replay_schedule.h"
-#include "ts/test_stream.h"
+#include "core/base/codec.h"
+#include "core/ts/replay_schedule.h"
+#include "core/ts/test_stream.h"
 
 namespace lockstep::bench {
 namespace {

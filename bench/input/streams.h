@@ -3,8 +3,8 @@
 #include <string>
 #include <vector>
 
-#include "base/bytes.h"
-#include "base/time.h"
+#include "core/base/bytes.h"
+#include "core/base/time.h"
 
 namespace lockstep::bench {
 

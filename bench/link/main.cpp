@@ -5,7 +5,7 @@
 
 #include <deque>
 
-#include "link/test_network.h"
+#include "core/link/test_network.h"
 
 namespace lockstep::test {
 namespace {

@@ -2,15 +2,15 @@
 
 #include <unistd.h>
 
-#include "base/codec.h"
-#include "http/message.h"
-#include "net/os_clock.h"
-#include "ops/as_run.h"
-#include "ops/metrics.h"
-#include "ops/record_file.h"
-#include "ops/status_json.h"
-#include "ops/test_snapshots.h"
-#include "telemetry/telemetry.h"
+#include "app/ops/as_run.h"
+#include "app/ops/metrics.h"
+#include "app/ops/record_file.h"
+#include "app/ops/status_json.h"
+#include "app/ops/test_snapshots.h"
+#include "core/base/codec.h"
+#include "core/telemetry/telemetry.h"
+#include "os/http/message.h"
+#include "os/net/os_clock.h"
 
 namespace lockstep {
 namespace {

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/event.h"
+#include "core/base/event.h"
 
 namespace lockstep::lab {
 

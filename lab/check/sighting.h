@@ -4,7 +4,7 @@
 #include <memory>
 #include <tuple>
 
-#include "base/bytes.h"
+#include "core/base/bytes.h"
 #include "lab/world/true_time.h"
 
 struct XXH3_state_s;

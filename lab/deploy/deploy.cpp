@@ -6,10 +6,10 @@
 #include <set>
 #include <sstream>
 
-#include "config/config.h"
-#include "keys/key_file.h"
+#include "app/config/config.h"
+#include "app/keys/key_file.h"
 #include "lab/deploy/node_file.h"
-#include "net/os_clock.h"
+#include "os/net/os_clock.h"
 
 namespace lockstep::lab {
 namespace {

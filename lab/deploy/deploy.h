@@ -4,7 +4,7 @@
 #include <istream>
 
 #include "lab/world/world.h"
-#include "net/socket_address.h"
+#include "os/net/socket_address.h"
 
 namespace lockstep::lab {
 

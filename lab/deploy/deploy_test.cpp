@@ -4,7 +4,7 @@
 
 #include <sstream>
 
-#include "config/config.h"
+#include "app/config/config.h"
 #include "lab/deploy/work_folder.h"
 
 namespace lockstep::lab {

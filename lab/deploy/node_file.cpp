@@ -5,7 +5,7 @@
 
 #include <fstream>
 
-#include "keys/key_file.h"
+#include "app/keys/key_file.h"
 
 namespace lockstep::lab {
 namespace {

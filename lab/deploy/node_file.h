@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
+#include "app/ops/settings.h"
 #include "lab/world/world.h"
-#include "ops/settings.h"
 
 namespace lockstep::lab {
 

@@ -1,6 +1,6 @@
 #include "lab/deploy/work_folder.h"
 
-#include "net/file_descriptor.h"
+#include "os/net/file_descriptor.h"
 
 namespace lockstep::lab {
 

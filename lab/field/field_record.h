@@ -6,7 +6,7 @@
 #include <fstream>
 #include <mutex>
 
-#include "base/codec.h"
+#include "core/base/codec.h"
 #include "lab/check/sighting.h"
 #include "lab/field/time_transfer.h"
 #include "lab/real/stall_meter.h"

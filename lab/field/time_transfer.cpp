@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/codec.h"
+#include "core/base/codec.h"
 #include "lab/real/poller.h"
 #include "lab/real/priority.h"
 

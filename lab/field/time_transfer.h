@@ -6,8 +6,8 @@
 #include <thread>
 
 #include "lab/real/true_clock.h"
-#include "net/udp_receiver.h"
-#include "net/udp_sender.h"
+#include "os/net/udp_receiver.h"
+#include "os/net/udp_sender.h"
 
 namespace lockstep::lab {
 

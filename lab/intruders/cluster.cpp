@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "feed/messages.h"
+#include "core/feed/messages.h"
 
 namespace lockstep::test {
 

@@ -3,10 +3,10 @@
 #include <deque>
 #include <set>
 
-#include "control/control.h"
-#include "control/reception.h"
-#include "link/test_network.h"
-#include "ts/test_stream.h"
+#include "core/control/control.h"
+#include "core/control/reception.h"
+#include "core/link/test_network.h"
+#include "core/ts/test_stream.h"
 
 namespace lockstep::test {
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "doctor/diagnosis.h"
+#include "app/doctor/diagnosis.h"
 #include "lab/intruders/cluster.h"
 
 namespace lockstep::test {

@@ -2,10 +2,10 @@
 
 #include <gmock/gmock.h>
 
-#include "feed/messages.h"
-#include "feed/parity.h"
+#include "core/feed/messages.h"
+#include "core/feed/parity.h"
+#include "core/tree/messages.h"
 #include "lab/intruders/cluster.h"
-#include "tree/messages.h"
 
 namespace lockstep::test {
 namespace {

@@ -6,10 +6,10 @@
 #include <fstream>
 #include <future>
 
-#include "keys/key_file.h"
-#include "link/wire.h"
-#include "net/os_clock.h"
-#include "net/test_helpers.h"
+#include "app/keys/key_file.h"
+#include "core/link/wire.h"
+#include "os/net/os_clock.h"
+#include "os/net/test_helpers.h"
 
 namespace lockstep::test {
 namespace {

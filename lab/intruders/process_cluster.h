@@ -8,7 +8,7 @@
 #include "lab/real/child_process.h"
 #include "lab/real/loopback.h"
 #include "lab/witness/witness.h"
-#include "net/udp_sender.h"
+#include "os/net/udp_sender.h"
 
 namespace lockstep::test {
 

@@ -6,9 +6,9 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "http/test_client.h"
 #include "lab/intruders/process_cluster.h"
-#include "net/os_clock.h"
+#include "os/http/test_client.h"
+#include "os/net/os_clock.h"
 
 namespace lockstep::test {
 namespace {

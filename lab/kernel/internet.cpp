@@ -5,7 +5,7 @@
 
 #include <fstream>
 
-#include "net/file_descriptor.h"
+#include "os/net/file_descriptor.h"
 
 namespace lockstep::test {
 namespace {

@@ -1,7 +1,7 @@
 // Real processes on networks that the real kernel makes, set up as an operator would.
 
 #include "lab/kernel/fixture.h"
-#include "net/os_clock.h"
+#include "os/net/os_clock.h"
 
 namespace lockstep::test {
 namespace {

@@ -9,8 +9,8 @@
 #include <csignal>
 #include <fstream>
 
-#include "net/file_descriptor.h"
-#include "net/os_clock.h"
+#include "os/net/file_descriptor.h"
+#include "os/net/os_clock.h"
 
 namespace lockstep::lab {
 namespace {

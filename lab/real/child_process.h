@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/time.h"
+#include "core/base/time.h"
 
 namespace lockstep::lab {
 

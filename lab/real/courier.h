@@ -9,7 +9,7 @@
 
 #include "lab/real/true_clock.h"
 #include "lab/world/world.h"
-#include "net/udp_sender.h"
+#include "os/net/udp_sender.h"
 
 namespace lockstep::lab {
 

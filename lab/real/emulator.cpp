@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "http/loop.h"
 #include "lab/real/priority.h"
+#include "os/http/loop.h"
 
 namespace lockstep::lab {
 namespace {

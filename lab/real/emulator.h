@@ -7,7 +7,7 @@
 #include "lab/real/loopback.h"
 #include "lab/real/poller.h"
 #include "lab/world/port.h"
-#include "net/udp_receiver.h"
+#include "os/net/udp_receiver.h"
 
 namespace lockstep::lab {
 

@@ -5,7 +5,7 @@
 #include "lab/real/child_process.h"
 #include "lab/real/tap.h"
 #include "lab/world/world.h"
-#include "net/udp_sender.h"
+#include "os/net/udp_sender.h"
 
 namespace lockstep::lab {
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "net/file_descriptor.h"
+#include "os/net/file_descriptor.h"
 
 namespace lockstep::lab {
 

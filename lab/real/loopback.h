@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "net/udp_socket.h"
+#include "os/net/udp_socket.h"
 
 namespace lockstep::lab {
 

@@ -5,8 +5,8 @@
 #include <array>
 #include <chrono>
 
-#include "base/time.h"
-#include "net/file_descriptor.h"
+#include "core/base/time.h"
+#include "os/net/file_descriptor.h"
 
 namespace lockstep::lab {
 

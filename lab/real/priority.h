@@ -1,6 +1,6 @@
 #pragma once
 
-#include "net/scheduling.h"
+#include "os/net/scheduling.h"
 
 namespace lockstep::lab {
 

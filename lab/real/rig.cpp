@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ostream.h>
 
-#include "keys/key_file.h"
+#include "app/keys/key_file.h"
 
 namespace lockstep::lab {
 namespace {

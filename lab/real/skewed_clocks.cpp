@@ -4,7 +4,7 @@
 #include <sys/mman.h>
 
 #include "lab/real/child_process.h"
-#include "net/file_descriptor.h"
+#include "os/net/file_descriptor.h"
 
 namespace lockstep::lab {
 namespace {

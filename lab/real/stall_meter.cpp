@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "lab/real/priority.h"
-#include "net/os_clock.h"
+#include "os/net/os_clock.h"
 
 namespace lockstep::lab {
 namespace {

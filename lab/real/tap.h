@@ -6,7 +6,7 @@
 #include "lab/check/sighting.h"
 #include "lab/real/poller.h"
 #include "lab/real/true_clock.h"
-#include "net/udp_receiver.h"
+#include "os/net/udp_receiver.h"
 
 namespace lockstep::lab {
 

@@ -2,7 +2,7 @@
 
 #include "lab/preload/shared_clock.h"
 #include "lab/world/true_time.h"
-#include "net/os_clock.h"
+#include "os/net/os_clock.h"
 
 namespace lockstep::lab {
 

@@ -2,13 +2,13 @@
 
 #include <deque>
 
-#include "control/control.h"
+#include "core/control/control.h"
+#include "core/node/node.h"
+#include "core/telemetry/telemetry.h"
 #include "lab/check/checker.h"
 #include "lab/sim/network.h"
 #include "lab/sim/oscillator.h"
-#include "net/reply_addresses.h"
-#include "node/node.h"
-#include "telemetry/telemetry.h"
+#include "os/net/reply_addresses.h"
 
 namespace lockstep::lab {
 

@@ -2,9 +2,9 @@
 
 #include <functional>
 
+#include "core/node/status.h"
 #include "lab/check/report.h"
 #include "lab/world/world.h"
-#include "node/status.h"
 
 namespace lockstep::lab {
 

@@ -3,9 +3,9 @@
 #include <deque>
 #include <thread>
 
-#include "http/loop.h"
 #include "lab/viewers/seat.h"
-#include "net/os_clock.h"
+#include "os/http/loop.h"
+#include "os/net/os_clock.h"
 
 // After <utility>, which they need.
 #include <boost/asio/co_spawn.hpp>

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/address.h"
+#include "core/base/address.h"
 #include "lab/check/sighting.h"
 
 namespace lockstep::lab {

@@ -2,12 +2,12 @@
 
 #include <gmock/gmock.h>
 
-#include "hls/test_source.h"
-#include "http/test_client.h"
+#include "app/viewers/viewer_server.h"
+#include "core/hls/test_source.h"
 #include "lab/viewers/evidence.h"
 #include "lab/viewers/play_buffer.h"
-#include "net/os_clock.h"
-#include "viewers/viewer_server.h"
+#include "os/http/test_client.h"
+#include "os/net/os_clock.h"
 
 namespace lockstep::lab {
 namespace {

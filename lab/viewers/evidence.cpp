@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/random.h"
-#include "ts/tables.h"
+#include "core/base/random.h"
+#include "core/ts/tables.h"
 
 namespace lockstep::lab {
 namespace {

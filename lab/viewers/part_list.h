@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "hls/playlist.h"
+#include "core/hls/playlist.h"
 
 namespace lockstep::lab {
 

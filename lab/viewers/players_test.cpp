@@ -7,16 +7,16 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "hls/test_source.h"
-#include "http/server.h"
-#include "http/test_client.h"
+#include "app/viewers/viewer_server.h"
+#include "core/hls/test_source.h"
+#include "core/ts/framer.h"
 #include "lab/deploy/work_folder.h"
 #include "lab/real/child_process.h"
 #include "lab/real/loopback.h"
 #include "lab/viewers/shell.h"
-#include "net/os_clock.h"
-#include "ts/framer.h"
-#include "viewers/viewer_server.h"
+#include "os/http/server.h"
+#include "os/http/test_client.h"
+#include "os/net/os_clock.h"
 
 namespace lockstep::lab {
 namespace {

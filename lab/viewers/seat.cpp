@@ -8,8 +8,8 @@
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/read.hpp>
 
-#include "net/os_clock.h"
-#include "net/socket_address.h"
+#include "os/net/os_clock.h"
+#include "os/net/socket_address.h"
 
 namespace lockstep::lab {
 namespace {

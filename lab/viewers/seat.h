@@ -8,7 +8,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 
-#include "base/random.h"
+#include "core/base/random.h"
 #include "lab/viewers/evidence.h"
 #include "lab/viewers/part_list.h"
 #include "lab/viewers/play_buffer.h"

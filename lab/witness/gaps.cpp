@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
-#include "base/utc_text.h"
+#include "core/base/utc_text.h"
 
 namespace lockstep::lab {
 namespace {

@@ -7,7 +7,7 @@
 #include <span>
 
 #include "lab/witness/witness.h"
-#include "net/test_helpers.h"
+#include "os/net/test_helpers.h"
 
 int main(int argc, char** argv) try {
   const std::vector<std::string> words(argv + 1, argv + argc);

@@ -1,6 +1,6 @@
 #include "lab/witness/witness.h"
 
-#include "net/os_clock.h"
+#include "os/net/os_clock.h"
 
 namespace lockstep::lab {
 namespace {

@@ -8,7 +8,7 @@
 #include <cstring>
 #include <numbers>
 
-#include "base/frame.h"
+#include "core/base/frame.h"
 
 namespace lockstep::lab {
 namespace {

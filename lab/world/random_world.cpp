@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "base/random.h"
+#include "core/base/random.h"
 
 namespace lockstep::lab {
 namespace {

@@ -10,7 +10,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/random.h"
+#include "core/base/random.h"
 #include "lab/world/true_time.h"
 
 namespace lockstep::lab {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/time.h"
+#include "core/base/time.h"
 
 namespace lockstep::lab {
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/codec.h"
+#include "core/base/codec.h"
 
 namespace lockstep::lab {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <functional>
 
-#include "crypto/record.h"
+#include "core/crypto/record.h"
+#include "core/node/settings.h"
 #include "lab/world/scenario.h"
-#include "node/settings.h"
 
 namespace lockstep::lab {
 

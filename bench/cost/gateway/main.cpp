@@ -8,8 +8,8 @@
 #include <array>
 #include <vector>
 
-#include "io/srt_socket.h"
-#include "net/socket_address.h"
+#include "os/io/srt_socket.h"
+#include "os/net/socket_address.h"
 
 namespace lockstep {
 namespace {

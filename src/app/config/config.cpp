@@ -1,0 +1,250 @@
+#include "app/config/config.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "app/config/values.h"
+#include "app/keys/key_file.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kMostJoins = 64;
+constexpr size_t kMostOutputs = 64;
+
+/// Leaves the default in place if the value was wrong.
+template <class Field, class Value>
+void assign(Field& field, std::optional<Value> value) {
+  if (value) field = std::move(*value);
+}
+
+class ConfigReader {
+ public:
+  explicit ConfigReader(const std::filesystem::path& file) : document_(file), top_(document_) {
+    config_.file = std::filesystem::absolute(file);
+  }
+
+  Config read() {
+    read_key();
+    read_host();
+    read_network();
+    read_feed();
+    read_outputs();
+    const auto viewers = find_for({Role::kEdge}, "viewers", R"({ listen = ":8080" })");
+    const auto status = top_.find("status", R"({ listen = "127.0.0.1:7080" })");
+    if (viewers) read_viewers(*viewers);
+    if (status) read_status(*status);
+    top_.reject_unknown_keys();
+    document_.throw_complaints();
+    return std::move(config_);
+  }
+
+ private:
+  /// A key that only some roles take.
+  std::optional<Setting> find_for(std::initializer_list<Role> roles, std::string_view key,
+                                  std::string_view example) {
+    const auto setting = top_.find(key, example);
+    if (!setting || !role_ || std::ranges::count(roles, *role_) > 0) return setting;
+    setting->complain(fmt::format("not for the role \"{}\", which {} gives this node; remove it",
+                                  to_string(*role_), config_.key_file.filename().string()));
+    return std::nullopt;
+  }
+
+  void read_key() {
+    const auto setting = top_.require("key", R"("edge-1.key")");
+    const auto path = setting ? setting->path() : std::nullopt;
+    if (!path) return;
+    try {
+      config_.key_file = *path;
+      config_.credentials = load_credentials(*path);
+      role_ = config_.role();
+    } catch (const std::runtime_error& error) {
+      setting->complain(error.what());
+    }
+  }
+
+  void read_host() {
+    config_.state_dir = std::filesystem::path(config_.file).replace_extension(".state");
+    if (const auto setting = top_.find("state_dir", R"("/var/lib/lockstep")")) {
+      assign(config_.state_dir, setting->path());
+    }
+    if (const auto setting = top_.find("region", R"("europe")")) {
+      assign(config_.node.region, setting->text());
+      if (config_.node.region.size() > kMaxNameBytes) {
+        setting->reject(fmt::format("at most {} bytes long", kMaxNameBytes));
+      }
+    }
+    if (const auto setting = top_.find("trusted_clock", "true")) {
+      assign(config_.node.trusted_clock, setting->flag());
+    }
+    if (const auto setting = top_.find("realtime", "false")) {
+      assign(config_.realtime, setting->flag());
+    }
+  }
+
+  void read_network() {
+    if (role_ != Role::kEdge) config_.listen.port = kDefaultPort;
+    if (const auto setting = top_.find("listen", R"(":7000")")) {
+      assign(config_.listen, read_listen(*setting));
+    }
+    if (const auto setting =
+            find_for({Role::kSource, Role::kRelay}, "public_address", R"("203.0.113.7:7000")")) {
+      config_.public_name = read_peer(*setting);
+      if (config_.public_name)
+        config_.node.public_address = look_up(*setting, *config_.public_name);
+    }
+    if (const auto setting = top_.find("uplink", R"("1 Gbps")")) {
+      config_.node.uplink_bps = read_bit_rate(*setting);
+    }
+    if (const auto setting = top_.find("downlink", R"("50 Mbps")")) {
+      config_.node.downlink_bps = read_bit_rate(*setting);
+    }
+    read_join();
+  }
+
+  void read_join() {
+    constexpr std::string_view kExample = R"(["relay-1.example.net:7000"])";
+    const bool needed = role_ && role_ != Role::kSource;
+    const auto setting = needed ? top_.require("join", kExample) : top_.find("join", kExample);
+    if (!setting) return;
+    const std::vector<Setting> items = setting->items();
+    if ((needed && items.empty()) || items.size() > kMostJoins) {
+      setting->reject(fmt::format("a list of 1 to {} relays or sources", kMostJoins));
+    }
+    for (const Setting& item : items) {
+      if (const auto place = read_peer(item)) config_.join.push_back(*place);
+    }
+  }
+
+  void read_feed() {
+    constexpr std::string_view kInput = R"("udp://127.0.0.1:5000")";
+    if (const auto setting = role_ == Role::kSource ? top_.require("input", kInput)
+                                                    : find_for({}, "input", kInput)) {
+      config_.input = read_url(*setting, parse_input_url);
+    }
+    NodeSettings& node = config_.node;
+    if (const auto setting = find_for({Role::kSource}, "latency", R"("1200 ms")")) {
+      assign(node.latency, read_duration(*setting, kLeastLatency, kMostLatency));
+    }
+    if (const auto setting = find_for({Role::kSource}, "encoder_delay", R"("100 ms")")) {
+      assign(node.encoder_delay, read_duration(*setting, 0ms, node.latency - kLeastLatency));
+    }
+    if (const auto setting = find_for({Role::kSource}, "packet_size", "1500")) {
+      assign(node.packet_bytes, setting->integer(kDefaultPacketBytes, kMaxPacketBytes));
+    }
+    if (const auto setting = find_for({Role::kSource}, "standby", "true")) {
+      assign(node.standby, setting->flag());
+    }
+  }
+
+  void read_outputs() {
+    const auto setting = find_for({Role::kEdge}, "outputs", R"(["udp://127.0.0.1:6000"])");
+    if (!setting) return;
+    for (const Setting& item : setting->items()) {
+      const auto output = read_url(item, parse_output_url);
+      if (!output) continue;
+      if (std::ranges::count(config_.outputs, *output) > 0) {
+        item.complain(output->name + " is listed twice; remove one");
+      }
+      config_.outputs.push_back(*output);
+    }
+    if (config_.outputs.size() > kMostOutputs) {
+      setting->reject(fmt::format("a list of at most {}", kMostOutputs));
+    }
+  }
+
+  std::optional<StreamUrl> read_url(const Setting& setting, decltype(parse_input_url)& parse) {
+    const auto url = setting.text("a URL in quotes");
+    if (!url) return std::nullopt;
+    const auto parsed = parse(*url, document_.folder());
+    if (parsed) return *parsed;
+    setting.complain(parsed.error());
+    return std::nullopt;
+  }
+
+  void read_viewers(const Setting& table) {
+    Section section(table);
+    ViewerSettings& viewers = config_.viewers.emplace();
+    if (const auto setting = section.require("listen", R"(":8080")")) {
+      assign(viewers.listen, read_listen(*setting));
+    }
+    const auto tokens = section.find("tokens", R"(["16-or-more-random-letters"])");
+    for (const Setting& item : tokens ? tokens->items() : std::vector<Setting>{}) {
+      if (const auto token = item.text()) viewers.access.tokens.push_back(*token);
+    }
+    if (const auto setting = section.find("open", "true")) {
+      assign(viewers.access.open, setting->flag());
+    }
+    if (const auto setting = section.find("threads", "4")) {
+      assign(viewers.threads, setting->integer(1, 256));
+    }
+    if (const auto setting = section.find("max_connections", "50000")) {
+      assign(viewers.max_connections, setting->integer(1, 1'000'000));
+    }
+    if (const std::string problem = viewers.access.problem(); !problem.empty()) {
+      tokens.value_or(table).complain(problem);
+    }
+    section.reject_unknown_keys(&top_);
+  }
+
+  void read_status(const Setting& table) {
+    Section section(table);
+    if (const auto setting = section.find("listen", R"("127.0.0.1:7080")")) {
+      config_.status.listen = read_listen(*setting, "127.0.0.1");
+    }
+    if (const auto setting = section.find("players", R"("node_modules")")) {
+      assign(config_.status.players, setting->path());
+    }
+    if (const auto setting = section.find("monitors", R"({ oslo = "http://oslo:8080/live.ts" })")) {
+      for (const auto& [name, url] : setting->entries()) {
+        config_.status.monitors.push_back({name, url.text("a URL in quotes").value_or("")});
+      }
+    }
+    section.reject_unknown_keys(&top_);
+  }
+
+  Document document_;
+  Section top_;
+  Config config_;
+  /// Unknown if the key file cannot be read; then nothing is judged by it.
+  std::optional<Role> role_;
+};
+
+}  // namespace
+
+Config read_config(const std::filesystem::path& file) { return ConfigReader(file).read(); }
+
+std::vector<std::string_view> keys_needing_restart(const Config& running, const Config& fresh) {
+  std::vector<std::string_view> keys;
+  const auto compare = [&](std::string_view key, const auto& one, const auto& other) {
+    if (one != other) keys.push_back(key);
+  };
+  const auto server = [](const std::optional<ViewerSettings>& viewers) {
+    const ViewerSettings held = viewers.value_or(ViewerSettings{});
+    return std::tuple{viewers.has_value(), held.listen, held.threads, held.max_connections};
+  };
+  const auto page = [](const StatusSettings& status) {
+    std::vector<std::pair<std::string, std::string>> monitors;
+    for (const Monitor& monitor : status.monitors) monitors.emplace_back(monitor.name, monitor.url);
+    return std::tuple{status.listen, status.players, monitors};
+  };
+  compare("region", running.node.region, fresh.node.region);
+  compare("listen", running.listen, fresh.listen);
+  compare("public_address", running.public_name, fresh.public_name);
+  compare("uplink", running.node.uplink_bps, fresh.node.uplink_bps);
+  compare("downlink", running.node.downlink_bps, fresh.node.downlink_bps);
+  compare("trusted_clock", running.node.trusted_clock, fresh.node.trusted_clock);
+  compare("realtime", running.realtime, fresh.realtime);
+  compare("state_dir", running.state_dir, fresh.state_dir);
+  compare("input", running.input, fresh.input);
+  compare("latency", running.node.latency, fresh.node.latency);
+  compare("encoder_delay", running.node.encoder_delay, fresh.node.encoder_delay);
+  compare("packet_size", running.node.packet_bytes, fresh.node.packet_bytes);
+  compare("standby", running.node.standby, fresh.node.standby);
+  compare("[viewers], but for tokens and open", server(running.viewers), server(fresh.viewers));
+  compare("[status]", page(running.status), page(fresh.status));
+  return keys;
+}
+
+}  // namespace lockstep

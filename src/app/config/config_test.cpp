@@ -1,0 +1,150 @@
+#include "app/config/config.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "app/config/units.h"
+#include "app/keys/key_file.h"
+
+namespace lockstep {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
+
+const std::string edge_file = "key = 'edge-1.key'\njoin = 'relay:7000'\n";
+const std::string source_file = "key = 'source.key'\ninput = 'udp://127.0.0.1:5000'\n";
+
+class ConfigTest : public testing::Test {
+ protected:
+  ConfigTest() {
+    fs::create_directories(folder);
+    admit("source", Role::kSource);
+    admit("relay-1", Role::kRelay);
+    admit("edge-1", Role::kEdge);
+  }
+  ~ConfigTest() override { fs::remove_all(folder); }
+
+  void admit(const std::string& name, Role role) const {
+    save_credentials(folder / (name + ".key"),
+                     Authority{.feed = "cup"}.admit(name, role, random_seed(), {}, UtcTime{1h}));
+  }
+
+  Config read(const std::string& text) const {
+    std::ofstream(folder / "node.toml") << text;
+    return read_config(folder / "node.toml");
+  }
+
+  std::string complaint(const std::string& text) const {
+    try {
+      read(text);
+      return "accepted";
+    } catch (const std::runtime_error& error) {
+      return error.what();
+    }
+  }
+
+  fs::path folder = fs::temp_directory_path() / ("lockstep-config-" + std::to_string(getpid()));
+};
+
+TEST_F(ConfigTest, TheExamplesAreValid) {
+  for (const Role role : {Role::kSource, Role::kRelay, Role::kEdge}) {
+    const std::string name = std::string(to_string(role)) + ".toml";
+    fs::copy_file(fs::path(LOCKSTEP_SOURCE_DIR) / "examples" / name, folder / name);
+    EXPECT_EQ(read_config(folder / name).role(), role);
+  }
+}
+
+TEST_F(ConfigTest, ReadsUnitsAndPathsFromTheFilesFolder) {
+  const Config config = read(source_file + R"(latency = "0.7 s"
+    encoder_delay = "40ms"
+    uplink = "1.5 Gbit/s"
+    state_dir = "state"
+    join = ["[2001:db8::1]:7000", "relay.example.net:7001"])");
+  EXPECT_EQ(config.node.latency, 700ms);
+  EXPECT_EQ(config.node.encoder_delay, 40ms);
+  EXPECT_EQ(config.node.uplink_bps, 1.5e9);
+  EXPECT_EQ(config.state_dir, folder / "state");
+  EXPECT_EQ(config.listen, Address{.port = kDefaultPort});
+  EXPECT_EQ(config.join,
+            (std::vector<HostPort>{{"2001:db8::1", 7000}, {"relay.example.net", 7001}}));
+}
+
+TEST_F(ConfigTest, AStatusPortAloneStaysOnLoopback) {
+  EXPECT_EQ(read(edge_file + "[status]\nlisten = 81").status.listen,
+            Address::parse("127.0.0.1:81"));
+  EXPECT_EQ(read(edge_file + "[status]\nlisten = ':81'").status.listen, Address{.port = 81});
+}
+
+TEST_F(ConfigTest, AFileSavedOnWindowsReadsTheSame) {
+  const std::string text = "key = 'edge-1.key'\r\njoin = 'a:1'\r\nregion = \"asia\"\r\n";
+  std::string wide = "\xff\xfe";
+  for (const char letter : text) wide += {letter, '\0'};
+  EXPECT_EQ(read("\xef\xbb\xbf" + text).node.region, "asia");
+  EXPECT_EQ(read(wide).node.region, "asia");
+}
+
+TEST_F(ConfigTest, EachMistakeNamesItsLineAndItsCure) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {source_file + "latency = 1200", R"(as in latency = "1200 ms")"},
+      {source_file + "latency = 1200 ms", "with straight quotes"},
+      {source_file + "latency = '1200 s'", "ms to 10 s"},
+      {source_file + "latncy = '1 s'", "did you mean latency?"},
+      {source_file + "latency_ms = 1200", "did you mean latency?"},
+      {source_file + "uplink = '100 MB/s'", R"(as in uplink = "1 Gbps")"},
+      {source_file + "standby = 'yes'", "true or false"},
+      {source_file + "packet_size = 9000", "from 1280 to 1500"},
+      {source_file + "outputs = []", R"(not for the role "source")"},
+      {source_file + "join = ['relay']", "HOST:PORT"},
+      {source_file + "join = ['0.0.0.0:7000']", "HOST:PORT"},
+      {source_file + "listen = 70000", "up to 65535"},
+      {source_file + "key = 'other'", "Keep one of the two"},
+      {source_file + "status = true", "must be a table"},
+      {source_file + "status = { region = 'a' }", "move it to the top"},
+      {edge_file + "latency = '1 s'", R"(not for the role "edge")"},
+      {edge_file + "outputs = ['udp://a:1', 'udp://a:1']", "listed twice"},
+      {edge_file + "[viewers]\nopen = true", "listen is missing"},
+  };
+  for (const auto& [text, cure] : cases) {
+    EXPECT_THAT(complaint(text), AllOf(HasSubstr("node.toml:3: "), HasSubstr(cure))) << text;
+  }
+}
+
+TEST_F(ConfigTest, ReportsEveryMistakeAtOnce) {
+  EXPECT_THAT(
+      complaint("key = 'relay-1.key'\nzone = 1\nuplink = 5"),
+      AllOf(HasSubstr("join is missing"), HasSubstr(":2: unknown"), HasSubstr(":3: uplink")));
+  EXPECT_THAT(complaint("key = 'lost.key'"), AllOf(HasSubstr(":1: key"), HasSubstr("lost.key")));
+  EXPECT_THROW(read_config(folder), std::runtime_error);
+}
+
+TEST_F(ConfigTest, NoComplaintQuotesASecret) {
+  for (const char* line :
+       {"outputs = ['srt://a:1?passphrase=hunter2']", "outputs = [srt://a:1?passphrase=hunter2]",
+        "viewers = { listen = 80, tokens = ['hunter2'] }"}) {
+    EXPECT_THAT(complaint(edge_file + line), AllOf(HasSubstr(":3: "), Not(HasSubstr("hunter2"))));
+  }
+}
+
+TEST_F(ConfigTest, KnowsWhichChangesNeedARestart) {
+  const Config running = read(edge_file);
+  EXPECT_THAT(keys_needing_restart(running, read(edge_file + "outputs = 'udp://a:1'\nlisten = 9")),
+              testing::ElementsAre("listen"));
+}
+
+TEST(Units, TakeAPastedNoBreakSpace) { EXPECT_EQ(parse_duration("1200\u00a0ms"), 1200ms); }
+
+TEST(Units, RefuseWhatTheyWouldHaveToGuess) {
+  for (const char* text : {"", "12", "1,2 s", "-1 s", "nan s", "1e99 s", "1 m", "9999999999 d"}) {
+    EXPECT_FALSE(parse_duration(text)) << text;
+  }
+  for (const char* text : {"100", "100 MB", "100 MBps", "1,000 kbps", "Mbps"}) {
+    EXPECT_FALSE(parse_bit_rate(text)) << text;
+  }
+}
+
+}  // namespace
+}  // namespace lockstep

@@ -1,0 +1,187 @@
+#include "app/config/document.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/locale/encoding_utf.hpp>
+#include <cstring>
+#include <fstream>
+#include <numeric>
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kMaxFileBytes = size_t{1} << 20U;
+
+std::string read_text(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  std::string bytes(kMaxFileBytes + 1, '\0');
+  file.read(bytes.data(), std::ssize(bytes));
+  if (!file.is_open() || file.bad()) {
+    throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
+  }
+  bytes.resize(file.gcount());
+  if (bytes.size() > kMaxFileBytes) {
+    throw std::runtime_error(path.string() + ": over 1 MiB, so it is not a node's configuration");
+  }
+  if (!bytes.starts_with("\xff\xfe")) return bytes;
+  // What Windows PowerShell writes, and Notepad calls Unicode.
+  std::u16string wide(bytes.size() / 2, u'\0');
+  std::memcpy(wide.data(), bytes.data(), wide.size() * 2);
+  return boost::locale::conv::utf_to_utf<char>(wide);
+}
+
+std::string_view syntax_cure(std::string_view description) {
+  const auto mentions = [&](std::string_view words) {
+    return description.find(words) != std::string_view::npos;
+  };
+  if (mentions("utf-8")) return "Save the file as UTF-8";
+  if (mentions("escape")) return "Write paths with /, or between single quotes";
+  if (mentions("redefine")) return "Keep one of the two";
+  return R"(Write key = "value", with straight quotes around text, addresses and units)";
+}
+
+size_t edit_distance(std::string_view from, std::string_view to) {
+  std::vector<size_t> row(to.size() + 1);
+  std::iota(row.begin(), row.end(), 0);
+  for (const char letter : from) {
+    size_t diagonal = row[0]++;
+    for (size_t i = 0; i < to.size(); ++i) {
+      const bool same = std::tolower(static_cast<unsigned char>(letter)) == to[i];
+      const size_t best = std::min({row[i] + 1, row[i + 1] + 1, diagonal + (same ? 0 : 1)});
+      diagonal = std::exchange(row[i + 1], best);
+    }
+  }
+  return row.back();
+}
+
+}  // namespace
+
+Document::Document(const std::filesystem::path& path)
+    : name_(path.string()), folder_(std::filesystem::absolute(path).parent_path()) {
+  try {
+    root_ = toml::parse(read_text(path));
+  } catch (const toml::parse_error& error) {
+    complain(error.source().begin.line,
+             fmt::format("{}. {}.", error.description(), syntax_cure(error.description())));
+    throw_complaints();
+  }
+}
+
+void Document::complain(size_t line, std::string message) {
+  complaints_.emplace(line, std::move(message));
+}
+
+void Document::throw_complaints() const {
+  if (complaints_.empty()) return;
+  std::vector<std::string> lines;
+  for (const auto& [line, message] : complaints_) {
+    lines.push_back(line == 0 ? fmt::format("{}: {}", name_, message)
+                              : fmt::format("{}:{}: {}", name_, line, message));
+  }
+  throw std::runtime_error(fmt::to_string(fmt::join(lines, "\n")));
+}
+
+std::optional<std::string> Setting::text(std::string_view expected) const {
+  auto value = node_->value_exact<std::string>();
+  if (value && value->find('\0') == std::string::npos) return value;
+  reject(expected);
+  return std::nullopt;
+}
+
+std::optional<bool> Setting::flag() const {
+  const auto value = node_->value_exact<bool>();
+  if (!value) reject("true or false, without quotes");
+  return value;
+}
+
+std::optional<std::int64_t> Setting::integer(std::int64_t least, std::int64_t most) const {
+  const auto value = node_->value_exact<std::int64_t>();
+  if (value && *value >= least && *value <= most) return value;
+  reject(fmt::format("a whole number from {} to {}, without quotes", least, most));
+  return std::nullopt;
+}
+
+std::optional<std::filesystem::path> Setting::path() const {
+  const auto value = text("a path in quotes");
+  if (!value) return std::nullopt;
+  return document_->folder() / *value;
+}
+
+std::vector<Setting> Setting::items() const {
+  if (!node_->is_array()) return {*this};
+  std::vector<Setting> items;
+  for (const toml::node& item : *node_->as_array()) {
+    items.emplace_back(*document_, item, key_, example_);
+  }
+  return items;
+}
+
+std::vector<std::pair<std::string, Setting>> Setting::entries() const {
+  std::vector<std::pair<std::string, Setting>> entries;
+  if (!node_->is_table()) {
+    reject("a table");
+    return entries;
+  }
+  for (const auto& [name, value] : *node_->as_table()) {
+    entries.emplace_back(name.str(), Setting(*document_, value, key_, example_));
+  }
+  std::ranges::stable_sort(entries, {}, [](const auto& entry) {
+    const auto at = entry.second.node().source().begin;
+    return std::pair{at.line, at.column};
+  });
+  return entries;
+}
+
+void Setting::reject(std::string_view expected) const {
+  document_->complain(node_->source().begin.line,
+                      fmt::format("{0} must be {1}, as in {0} = {2}", key_, expected, example_));
+}
+
+void Setting::complain(std::string_view message) const {
+  document_->complain(node_->source().begin.line, fmt::format("{}: {}", key_, message));
+}
+
+Section::Section(const Setting& setting)
+    : document_(setting.document()), table_(setting.node().as_table()), name_(setting.key()) {
+  if (table_ == nullptr) setting.reject("a table");
+}
+
+std::optional<Setting> Section::find(std::string_view key, std::string_view example) {
+  known_.insert(key);
+  const toml::node* node = table_ == nullptr ? nullptr : table_->get(key);
+  if (node == nullptr) return std::nullopt;
+  return Setting(document_, *node, key, example);
+}
+
+std::optional<Setting> Section::require(std::string_view key, std::string_view example) {
+  auto setting = find(key, example);
+  if (!setting && table_ != nullptr) {
+    document_.complain(name_.empty() ? 0 : table_->source().begin.line,
+                       fmt::format("{0} is missing; add a line such as {0} = {1}", key, example));
+  }
+  return setting;
+}
+
+void Section::reject_unknown_keys(const Section* outer) const {
+  if (table_ == nullptr) return;
+  for (const auto& [key, value] : *table_) {
+    if (known_.contains(key.str())) continue;
+    document_.complain(key.source().begin.line,
+                       fmt::format("unknown key {:?}; {}", key.str(), cure_for(key.str(), outer)));
+  }
+}
+
+std::string Section::cure_for(std::string_view key, const Section* outer) const {
+  if (outer != nullptr && outer->known_.contains(key)) {
+    return "move it to the top of the file, above the first [section]";
+  }
+  const auto distance = [&](std::string_view known) {
+    return key.starts_with(known) ? 1 : edit_distance(key, known);
+  };
+  const std::string_view nearest = std::ranges::min(known_, {}, distance);
+  if (distance(nearest) <= 2) return fmt::format("did you mean {}?", nearest);
+  return fmt::format("the keys here are {}", fmt::join(known_, ", "));
+}
+
+}  // namespace lockstep

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "app/config/document.h"
+#include "core/base/time.h"
+#include "os/net/socket_address.h"
+
+namespace lockstep {
+
+// Readers of the kinds of value that a node's file holds. Each complains and returns nothing if the
+// value is wrong.
+
+std::optional<Duration> read_duration(const Setting& setting, Duration least, Duration most);
+std::optional<double> read_bit_rate(const Setting& setting);
+/// Another node's host and port, not looked up.
+std::optional<HostPort> read_peer(const Setting& setting);
+/// Looks a name up, and prefers IPv4.
+std::optional<Address> look_up(const Setting& setting, const HostPort& place);
+/// "HOST:PORT", or a port alone, which means `default_host`.
+std::optional<Address> read_listen(const Setting& setting, std::string_view default_host = "");
+
+}  // namespace lockstep

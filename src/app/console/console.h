@@ -1,0 +1,49 @@
+#pragma once
+
+#include <future>
+
+#include "app/console/local_socket.h"
+#include "core/control/control.h"
+#include "core/control/reception.h"
+
+namespace lockstep {
+
+/// A running node's side of the operator's commands. It attaches Control and Reception to the node,
+/// and keeps their records in the state folder. Without a usable folder it warns, and the node
+/// still obeys what it hears from others.
+class Console {
+ public:
+  /// What only the program around the node can do.
+  struct Hooks {
+    std::function<void(Reply)> reload;
+    std::function<void(Reply)> drain;
+  };
+
+  Console(const std::filesystem::path& state_dir, Node& node, EventSink& events, Hooks hooks);
+  ~Console();
+  Console(const Console&) = delete;
+  Console& operator=(const Console&) = delete;
+
+  /// Call it a few times a second, on the node's thread. It never blocks.
+  void serve(LocalTime now, UtcTime date);
+
+ private:
+  void handle(LocalTime now, UtcTime date, const NodeCommand& request, const Reply& reply);
+  [[nodiscard]] std::string remark_on(const ControlRecord& record) const;
+  void save(LocalTime now);
+  void warn(const std::exception& error, std::string_view consequence);
+
+  std::filesystem::path file_;
+  Node& node_;
+  EventSink& events_;
+  Hooks hooks_;
+  Control control_;
+  Reception reception_;
+  std::optional<LocalListener> listener_;
+  /// Kept until it is on disk.
+  std::optional<Bytes> unsaved_;
+  std::future<void> saving_;
+  LocalTime save_at_ = kLongAgo;
+};
+
+}  // namespace lockstep

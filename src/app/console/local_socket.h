@@ -1,0 +1,54 @@
+#pragma once
+
+// How commands reach a running node: a Unix socket in its state folder, open to its own user.
+
+#include <deque>
+#include <filesystem>
+#include <functional>
+
+#include "core/crypto/record.h"
+#include "os/net/file_descriptor.h"
+
+namespace lockstep {
+
+enum class Verb : std::uint8_t { kIssue, kList, kCountPeersBehind, kDescribe, kReload, kDrain };
+
+struct NodeCommand {
+  std::uint8_t version = 1;
+  Verb verb = Verb::kList;
+  /// For kIssue.
+  ControlRecord record;
+
+  static auto fields(auto& self) { return std::tie(self.version, self.verb, self.record); }
+};
+
+/// To be called once, at any time. `answer` is the reason if it failed.
+using Reply = std::function<void(bool succeeded, std::string_view answer)>;
+
+/// The node's end. It never blocks.
+class LocalListener {
+ public:
+  /// Makes the folder if need be. Throws std::runtime_error, as when another node uses it.
+  explicit LocalListener(const std::filesystem::path& state_dir);
+  ~LocalListener();
+  LocalListener(const LocalListener&) = delete;
+  LocalListener& operator=(const LocalListener&) = delete;
+
+  /// Hands over the requests that have come.
+  void serve(const std::function<void(const NodeCommand&, Reply)>& handle);
+
+ private:
+  FileDescriptor folder_;
+  FileDescriptor socket_;
+  /// Connected, but yet to speak; oldest first.
+  std::deque<FileDescriptor> callers_;
+};
+
+struct NotRunning : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+/// The node's answer. Throws NotRunning, or std::runtime_error with the node's reason.
+std::string ask_node(const std::filesystem::path& state_dir, const NodeCommand& request);
+
+}  // namespace lockstep

@@ -1,0 +1,37 @@
+#include "app/console/local_socket.h"
+
+#include <gtest/gtest.h>
+#include <pthread.h>
+
+#include <csignal>
+#include <optional>
+#include <thread>
+
+#include "lab/deploy/work_folder.h"
+
+namespace lockstep {
+namespace {
+
+// A handled signal interrupts the wait just as Ctrl-Z and `fg` do.
+TEST(LocalSocket, ACommandThatIsInterruptedStillGetsItsAnswer) {
+  const lab::WorkFolder folder;
+  LocalListener listener(folder.path());
+  ASSERT_NE(std::signal(SIGUSR2, [](int /*signal*/) {}), SIG_ERR);
+  const std::jthread node([&listener, asker = pthread_self()] {
+    std::optional<Reply> waiting;
+    for (int turn = 0; turn < 5000 && !waiting; ++turn) {
+      listener.serve(
+          [&](const NodeCommand& /*command*/, Reply reply) { waiting = std::move(reply); });
+      std::this_thread::sleep_for(1ms);
+    }
+    for (int signals = 0; signals < 20; ++signals) {
+      pthread_kill(asker, SIGUSR2);
+      std::this_thread::sleep_for(1ms);
+    }
+    if (waiting) (*waiting)(true, "done");
+  });
+  EXPECT_EQ(ask_node(folder.path(), {}), "done");
+}
+
+}  // namespace
+}  // namespace lockstep

@@ -1,0 +1,48 @@
+#include "app/doctor/examination.h"
+
+namespace lockstep {
+namespace {
+
+constexpr int kDefaultFeedBps = 8'000'000;
+
+}  // namespace
+
+Examination::Examination(const Facts& facts) : facts_(facts), latency_(facts.settings.latency) {
+  for (const Visit& visit : facts.visits) {
+    if (!visit.reached()) continue;
+    reached_.push_back(&visit);
+    feed_bps_ = std::max(feed_bps_, visit.description->feed_bps);
+    if (visit.description->latency > 0ns) latency_ = visit.description->latency;
+  }
+  std::ranges::sort(reached_, {}, &Visit::round_trip);
+  std::ranges::copy_if(reached_, std::back_inserter(others_),
+                       [this](const Visit* visit) { return !is_self(*visit); });
+  if (!(feed_bps_ > 0)) feed_bps_ = kDefaultFeedBps;
+}
+
+std::vector<Finding> Examination::run() && {
+  for (const std::string& failure : facts_.failures) say(kBroken, "set-up", "{}", failure);
+  check_key();
+  check_buffers();
+  check_timer();
+  check_reach();
+  check_packet_size();
+  if (role() != Role::kSource) check_parents();
+  check_clock();
+  check_downlink();
+  check_capacity();
+  if (facts_.running) {
+    for (const std::string& trouble : facts_.running->troubles) say(kRisk, "node", "{}", trouble);
+  }
+  return std::move(findings_);
+}
+
+const Visit* Examination::date_witness() const {
+  const auto found = std::ranges::find_if(
+      reached_, [](const Visit* visit) { return visit->date_offset.has_value(); });
+  return found == reached_.end() ? nullptr : *found;
+}
+
+std::vector<Finding> diagnose(const Facts& facts) { return Examination(facts).run(); }
+
+}  // namespace lockstep

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "app/doctor/survey.h"
+#include "core/node/settings.h"
+
+namespace lockstep {
+
+/// How late the machine woke a thread that slept as playout does.
+struct TimerDelay {
+  Duration typical{};
+  Duration worst{};
+  bool realtime = false;
+};
+
+/// Everything that the doctor has measured.
+struct Facts {
+  Certificate certificate;
+  NodeSettings settings;
+  /// The host's date less local time.
+  Duration host_date_offset{};
+  UtcTime host_date{};
+  int socket_buffer_bytes = 0;
+  /// What the kernel grants a process without privileges.
+  std::optional<int> plain_socket_buffer_bytes;
+  TimerDelay timer;
+  /// The node's own account, if it is running.
+  std::optional<Description> running;
+  /// What failed outright, such as a name that does not resolve.
+  std::vector<std::string> failures;
+  std::vector<Visit> visits;
+};
+
+enum class Verdict : std::uint8_t {
+  kFine,
+  /// It cannot be checked from here, or as things stand.
+  kUnknown,
+  /// The promises hold for now, but with no margin or not through a failure.
+  kRisk,
+  kBroken,
+};
+
+struct Finding {
+  Verdict verdict = Verdict::kFine;
+  /// A string literal.
+  std::string_view topic;
+  std::string text;
+};
+
+/// Says in plain words what would break the promises.
+std::vector<Finding> diagnose(const Facts& facts);
+
+}  // namespace lockstep

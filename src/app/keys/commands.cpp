@@ -1,0 +1,159 @@
+#include "app/keys/commands.h"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "app/keys/key_file.h"
+#include "os/net/os_clock.h"
+
+namespace lockstep {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Arguments {
+  std::string admitting_key;
+  std::string name;
+  std::string role;
+  std::string out;
+  std::string keep;
+  double days = 365;
+  bool replace = false;
+  std::vector<std::string> files;
+
+  [[nodiscard]] std::string out_or(std::string_view suffix) const {
+    return out.empty() ? name + std::string(suffix) : out;
+  }
+};
+
+std::string fingerprint(const PublicKey& key) {
+  return fmt::format("{:02x}", fmt::join(ByteView(digest_of(key)).first(8), ""));
+}
+
+void make_feed(const Arguments& arguments) {
+  const std::string file = arguments.out_or(".admitting-key");
+  save_authority(file, {arguments.name, random_seed()}, IfExists::kRefuse);
+  fmt::print(
+      "Wrote {0}, which admits nodes to the feed {1}. Keep it off the nodes, and keep a "
+      "copy.\nNext: lockstep keys admit {0} source|relay|edge NAME\n",
+      file, arguments.name);
+}
+
+Credentials load_key_of(const fs::path& file, const Authority& authority, std::string_view name) {
+  Credentials credentials = load_credentials(file);
+  if (credentials.authority != SigningKey(authority.secret).public_key() ||
+      credentials.certificate.name != name) {
+    throw std::runtime_error(
+        fmt::format("{} is not a key that this admitting key made for {}", file.string(), name));
+  }
+  return credentials;
+}
+
+Role role_named(std::string_view name) {
+  if (name == to_string(Role::kSource)) return Role::kSource;
+  return name == to_string(Role::kRelay) ? Role::kRelay : Role::kEdge;
+}
+
+void admit(const Arguments& arguments) {
+  const Authority authority = load_authority(arguments.admitting_key);
+  const std::string file = arguments.out_or(".key");
+  const UtcTime now = utc_now();
+  UtcTime issued = now;
+  if (fs::exists(file)) {
+    const Credentials old = load_key_of(file, authority, arguments.name);
+    if (!arguments.replace) {
+      throw std::runtime_error(file + " exists already; add --replace to renew it");
+    }
+    issued = std::max(now, old.certificate.issued + 1ns);
+  }
+  const Credentials credentials =
+      authority.admit(arguments.name, role_named(arguments.role), random_seed(), issued,
+                      now + from_seconds(arguments.days * 86400));
+  save_credentials(file, credentials, arguments.replace ? IfExists::kReplace : IfExists::kRefuse);
+  fmt::print("Wrote {}: {}\n", file, describe(credentials.certificate));
+}
+
+void revoke(const Arguments& arguments) {
+  const Authority authority = load_authority(arguments.admitting_key);
+  const UtcTime limit =
+      arguments.keep.empty()
+          ? utc_now()
+          : load_key_of(arguments.keep, authority, arguments.name).certificate.issued - 1ns;
+  const ControlRecord revocation = ControlRecord::revocation(authority, arguments.name, limit);
+  const std::string file = arguments.out_or(".revocation");
+  save_revocation(file, revocation);
+  fmt::print(
+      "Wrote {0}: {1}\nIt takes effect once you run, beside any running source or relay: "
+      "lockstep revoke NODE.toml {0}\n",
+      file, describe(revocation));
+}
+
+std::string summary_of(const fs::path& file) {
+  const FileKind kind = kind_of(file);
+  if (kind == FileKind::kRevocation) return describe(load_revocation(file));
+  if (kind == FileKind::kAdmittingKey) {
+    const Authority authority = load_authority(file);
+    return fmt::format("admitting key {} of the feed {}",
+                       fingerprint(SigningKey(authority.secret).public_key()), authority.feed);
+  }
+  const Credentials credentials = load_credentials(file);
+  return fmt::format("{}{}; admitting key {}", describe(credentials.certificate),
+                     credentials.certificate.expires < utc_now() ? " (EXPIRED)" : "",
+                     fingerprint(credentials.authority));
+}
+
+void show(const Arguments& arguments) {
+  for (const std::string& file : arguments.files) fmt::print("{}: {}\n", file, summary_of(file));
+}
+
+}  // namespace
+
+void add_key_commands(CLI::App& app) {
+  CLI::App* keys = app.add_subcommand("keys", "Make a feed's keys, and admit or revoke nodes");
+  keys->require_subcommand(1);
+  const auto arguments = std::make_shared<Arguments>();
+  const auto add = [&](const char* name, const char* description, void (*run)(const Arguments&)) {
+    return keys->add_subcommand(name, description)->callback([arguments, run] { run(*arguments); });
+  };
+  const auto add_name = [&](CLI::App* command, const char* label, const char* default_file) {
+    command->add_option(label, arguments->name, std::string(kNameRule))
+        ->required()
+        ->check([](const std::string& name) {
+          return is_valid_name(name) ? "" : fmt::format("a name has {}", kNameRule);
+        });
+    command->add_option("-o,--out", arguments->out,
+                        fmt::format("The file to write, by default {}{}", label, default_file));
+  };
+  const auto add_admitting_key = [&](CLI::App* command) {
+    command->add_option("ADMITTING-KEY", arguments->admitting_key, "From `keys new`")->required();
+  };
+
+  add_name(add("new", "Make the key that admits a feed's nodes", make_feed), "FEED",
+           ".admitting-key");
+
+  CLI::App* admitting = add("admit", "Make a node's key; no other node needs to be told", admit);
+  add_admitting_key(admitting);
+  admitting->add_option("ROLE", arguments->role)
+      ->required()
+      ->check(CLI::IsMember({"source", "relay", "edge"}));
+  add_name(admitting, "NAME", ".key");
+  admitting->add_option("--days", arguments->days, "How long the key lasts")
+      ->capture_default_str()
+      ->check([](const std::string& text) {
+        const double days = std::strtod(text.c_str(), nullptr);
+        return days > 0 && days <= 3660 ? "" : "give a number above 0 and at most 3660";
+      });
+  admitting->add_flag("--replace", arguments->replace, "Overwrite the node's present key file");
+
+  CLI::App* revoking = add("revoke", "Sign a file that shuts a node's keys out", revoke);
+  add_admitting_key(revoking);
+  add_name(revoking, "NAME", ".revocation");
+  revoking->add_option("--keep", arguments->keep, "The node's new key: revoke only older ones");
+
+  add("show", "Say what key files hold, without their secrets", show)
+      ->add_option("FILE", arguments->files)
+      ->required();
+}
+
+}  // namespace lockstep

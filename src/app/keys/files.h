@@ -1,0 +1,26 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "core/base/bytes.h"
+
+namespace lockstep {
+
+/// What a file holds. It is named on the file's first line, with the version of its format.
+enum class FileKind : std::uint8_t { kAdmittingKey, kNodeKey, kRevocation, kControls };
+
+enum class IfExists : std::uint8_t { kRefuse, kReplace };
+
+/// Writes `content` as text that only its owner may read: all of it or, even in a power cut, none.
+/// `remark` is for people. Throws std::runtime_error.
+void write_wrapped(const std::filesystem::path& file, FileKind kind, std::string_view remark,
+                   ByteView content, IfExists if_exists);
+
+/// Throws std::runtime_error, which never quotes the file, if it is of another kind or version,
+/// damaged, or a key that others may read.
+Bytes read_wrapped(const std::filesystem::path& file, FileKind kind);
+
+FileKind kind_of(const std::filesystem::path& file);
+
+}  // namespace lockstep

@@ -1,0 +1,29 @@
+#pragma once
+
+// Loading and saving throw std::runtime_error with the file's name and the cure.
+
+#include "app/keys/files.h"
+#include "core/crypto/credentials.h"
+#include "core/crypto/record.h"
+
+namespace lockstep {
+
+/// From the operating system.
+SecretSeed random_seed();
+
+Credentials load_credentials(const std::filesystem::path& file);
+void save_credentials(const std::filesystem::path& file, const Credentials& credentials,
+                      IfExists if_exists = IfExists::kReplace);
+
+Authority load_authority(const std::filesystem::path& file);
+void save_authority(const std::filesystem::path& file, const Authority& authority,
+                    IfExists if_exists = IfExists::kReplace);
+
+/// Its signature is not checked here.
+ControlRecord load_revocation(const std::filesystem::path& file);
+void save_revocation(const std::filesystem::path& file, const ControlRecord& revocation);
+
+/// One line for people, with nothing secret in it.
+std::string describe(const Certificate& certificate);
+
+}  // namespace lockstep

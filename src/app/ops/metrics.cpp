@@ -1,0 +1,162 @@
+#include "app/ops/metrics.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "app/ops/json.h"
+#include "app/ops/wording.h"
+#include "core/base/codec.h"
+
+namespace lockstep {
+namespace {
+
+std::string label(std::string_view name, std::string_view value) {
+  std::string printable(value);
+  std::erase_if(printable, [](unsigned char letter) { return letter < ' '; });
+  // Without control characters, the format's escapes are JSON's.
+  return fmt::format("{}={}", name, json_text(printable));
+}
+
+/// Keeps the samples of one name together, as the format demands.
+class Exposition {
+ public:
+  /// Names start with `prefix`, and samples carry `labels`, until the next call.
+  void select(std::string_view prefix, std::string labels = {}) {
+    prefix_ = prefix;
+    labels_ = std::move(labels);
+  }
+
+  template <Scalar Number>
+  void add(std::string_view name, std::string_view help, Number value, std::string labels = {}) {
+    const std::string full_name = fmt::format("{}{}", prefix_, name);
+    std::string& family = families_[full_name];
+    if (family.empty()) {
+      family = fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", full_name, help,
+                           name.ends_with("_total") ? "counter" : "gauge");
+    }
+    if (!labels_.empty()) labels = labels_ + (labels.empty() ? "" : ",") + labels;
+    fmt::format_to(std::back_inserter(family), "{}{} {}\n", full_name,
+                   labels.empty() ? "" : '{' + labels + '}', +value);
+  }
+  void add(std::string_view name, std::string_view help, Duration value) {
+    add(name, help, to_seconds(value));
+  }
+  template <class T>
+  void add(std::string_view name, std::string_view help, const std::optional<T>& value) {
+    if (value) add(name, help, *value);
+  }
+
+  [[nodiscard]] std::string text() const {
+    std::string all;
+    for (const auto& [name, family] : families_) all += family;
+    return all;
+  }
+
+ private:
+  std::string_view prefix_;
+  std::string labels_;
+  std::map<std::string, std::string> families_;
+};
+
+void add_summary(Exposition& out, const NodeSummary& node) {
+  out.add("stalled", "1 while the feed is not reaching the node.",
+          node.state == NodeState::kStalled);
+  out.add("troubles", "How many things the node says stand in the way of the promises.",
+          node.troubles.size());
+  out.add("key_expiry_timestamp_seconds", "When the node's key expires.",
+          node.key_expires.time_since_epoch());
+  out.add("clock_locked", "1 while the node's clock is sure enough to play by.", node.clock.locked);
+  out.add("clock_error_seconds", "The clock's estimated error.", node.clock.estimated_error);
+  out.add("clock_error_bound_seconds", "The clock's error at worst, however uneven the paths.",
+          node.clock.guaranteed_error);
+  if (node.parent) {
+    out.add("parent_round_trip_seconds", "The round trip to the parent.", node.parent->round_trip);
+    out.add("parent_loss_ratio", "Packet loss from the parent, before repair.", node.parent->loss);
+    out.add("survives_parent_death", "1 if the standby could take over without a frame lost.",
+            node.survives_parent_death);
+  }
+  out.add("failovers_total", "Moves to the standby parent.", node.failovers);
+  if (node.role != Role::kEdge) {
+    out.add("children", "Nodes that take the feed from this one.", node.children);
+    out.add("spare_children", "How many more children the uplink has room for.",
+            node.spare_children);
+    return;
+  }
+  out.add("frames_output_total", "Frames output on time.", node.frames_output);
+  out.add("frames_missed_total", "Frames logged as gaps.", node.frames_missed);
+  out.add("stalls_total", "Times that the edge ran dry.", node.stalls);
+  out.add("time_to_spare_seconds", "The recent least time from a whole frame to its deadline.",
+          node.time_to_spare);
+  out.add("lowest_latency_seconds", "The least latency that the edge's path could hold.",
+          node.lowest_latency);
+  out.add("viewers", "Viewers connected to the edge.", node.viewers);
+}
+
+void add_traffic(Exposition& out, const NodeStatus& own) {
+  const LinkCounters& traffic = own.traffic;
+  out.add("sent_packets_total", "UDP datagrams sent.", traffic.packets_sent);
+  out.add("sent_bytes_total", "UDP payload bytes sent.", traffic.bytes_sent);
+  out.add("received_packets_total", "UDP datagrams received.", traffic.packets_received);
+  out.add("received_bytes_total", "UDP payload bytes received.", traffic.bytes_received);
+  for (const auto& [reason, count] : {std::pair{"malformed", traffic.dropped_malformed},
+                                      {"forged", traffic.dropped_forged},
+                                      {"replayed", traffic.dropped_replayed}}) {
+    out.add("dropped_packets_total", "Datagrams refused.", count, label("reason", reason));
+  }
+  out.add("refused_handshakes_total", "Handshakes refused.", traffic.handshakes_refused);
+  out.add("sent_symbols_total", "Pieces of the feed sent to children.", own.symbols_sent);
+  out.add("sent_repairs_total", "Pieces sent to repair loss.", own.repairs_sent);
+  out.add("frames_rejected_total", "Frames whose signature did not verify.", own.frames_rejected);
+}
+
+void add_own(Exposition& out, const Snapshot& snapshot) {
+  const NodeStatus& own = snapshot.own;
+  out.add("info", "Which node this is.", 1,
+          fmt::format("{},{},{},{},{}", label("feed", own.feed), label("node", own.name),
+                      label("role", to_string(own.role)), label("region", own.region),
+                      label("version", LOCKSTEP_VERSION)));
+  for (auto index = std::uint8_t{0}; state_name(NodeState{index}) != "unknown"; ++index) {
+    out.add("state", "1 for the state that the node is in.", own.state == NodeState{index},
+            label("state", state_name(NodeState{index})));
+  }
+  out.add("latency_seconds", "From capture to output.", own.latency);
+  out.add("feed_bytes_per_second", "The feed's recent rate.", own.feed_bps / 8);
+  out.add("clock_holdover", "1 while the clock has no fresh solution.", own.clock.holdover);
+  add_traffic(out, own);
+  if (own.input) {
+    out.add("input_receiving", "1 while the encoder's stream arrives.", own.input->receiving);
+    out.add("input_bytes_total", "Bytes from the encoder.", own.input->bytes);
+    out.add("input_frames_total", "Frames from the encoder.", own.input->frames);
+    out.add("input_damaged_frames_total", "Frames damaged on the way from the encoder.",
+            own.input->damaged_frames);
+    out.add("input_budget_eaten_seconds", "How much of the latency the encoder's timing takes.",
+            own.input->budget_eaten);
+  }
+  for (const Figure& figure : snapshot.figures) out.add(figure.name, figure.help, figure.value);
+}
+
+}  // namespace
+
+std::string metrics_text(const Snapshot& snapshot) {
+  Exposition out;
+  out.select("lockstep_");
+  add_own(out, snapshot);
+  for (const NodeView& node : snapshot.cluster.nodes) {
+    const NodeSummary& summary = *node.summary;
+    if (summary.name == snapshot.own.name) {
+      out.select("lockstep_");
+      add_summary(out, summary);
+    }
+    if (snapshot.own.role != Role::kSource || summary.stopped) continue;
+    out.select(
+        "lockstep_site_",
+        fmt::format("{},{},{},{}", label("feed", snapshot.own.feed), label("site", summary.name),
+                    label("role", to_string(summary.role)), label("region", summary.region)));
+    out.add("up", "1 while the node answers the source.", !node.silent());
+    if (!node.silent()) add_summary(out, summary);
+  }
+  return out.text();
+}
+
+}  // namespace lockstep

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/base/address.h"
+
+namespace lockstep {
+
+inline const Address kDefaultStatusAddress = Address::v4(0x7f000001, 7080);
+
+/// An edge's picture, shown on the wall.
+struct Monitor {
+  std::string name;
+  /// As a viewer's browser would open it; ends in .ts or .m3u8.
+  std::string url;
+};
+
+/// The [status] table of a node's file.
+struct StatusSettings {
+  /// Without one the node takes the default port on loopback, unless another node already has.
+  std::optional<Address> listen;
+  std::vector<Monitor> monitors;
+  /// The node_modules folder that holds hls.js and mpegts.js, which monitors need.
+  std::filesystem::path players;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,150 @@
+#include "app/ops/status_text.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <vector>
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kShownAlarms = 12;
+constexpr size_t kShownEdgesPerParent = 20;
+constexpr size_t kShownEdgesPerParentOfMany = 1;
+constexpr size_t kManyNodes = 100;
+constexpr size_t kShownIncidents = 8;
+constexpr size_t kShownNames = 5;
+
+using Row = std::vector<std::string>;
+
+/// Other nodes' words must not steer the terminal.
+std::string printable(std::string text) {
+  std::ranges::replace_if(text, [](unsigned char code) { return code < ' ' || code == 0x7f; }, ' ');
+  return text;
+}
+
+std::string number(const Json& value, int decimals, std::string_view unit, double scale = 1) {
+  if (!value.is_number()) return "-";
+  return fmt::format("{:.{}f}{}", value.get<double>() * scale, decimals, unit);
+}
+
+std::string table(const std::vector<Row>& rows) {
+  std::vector<size_t> widths(rows.front().size());
+  for (const Row& row : rows) {
+    for (size_t column = 0; row.size() > 1 && column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      text += fmt::format("{:{}}  ", printable(row[column]), widths[column]);
+    }
+    text.erase(text.find_last_not_of(' ') + 1).append("\n");
+  }
+  return text;
+}
+
+bool is_troubled(const Json* node) { return node->at("severity") != "info"; }
+
+class Tree {
+ public:
+  Tree(const Json& nodes, size_t edges_per_parent) : edges_per_parent_(edges_per_parent) {
+    for (const Json& node : nodes) unlisted_[node.at("name")] = &node;
+    for (const Json& node : nodes) {
+      if (node.at("role") == "source" || node.at("parent").is_null()) continue;
+      auto& siblings = children_[node.at("parent").at("name")];
+      const auto first_calm = std::ranges::partition_point(siblings, is_troubled);
+      siblings.insert(is_troubled(&node) ? first_calm : siblings.end(), &node);
+    }
+    // Sources come first in `nodes`, so what is left after them has no way to one.
+    for (const Json& node : nodes) add(node, 0);
+  }
+
+  [[nodiscard]] std::string text() const { return table(rows_); }
+
+ private:
+  void add(const Json& node, size_t depth) {
+    const std::string name = node.at("name");
+    if (unlisted_.erase(name) == 0) return;
+    rows_.push_back(row(node, depth));
+
+    size_t edges = 0;
+    for (const Json* child : children_[name]) {
+      if (child->at("role") == "edge" && ++edges > edges_per_parent_) {
+        unlisted_.erase(child->at("name"));
+      } else {
+        add(*child, depth + 1);
+      }
+    }
+    if (edges > edges_per_parent_) {
+      rows_.push_back({fmt::format("{:{}}and {} more (--all)", "", 2 * (depth + 1),
+                                   edges - edges_per_parent_)});
+    }
+  }
+
+  static Row row(const Json& node, size_t depth) {
+    const Json link = node.at("parent").is_null() ? Json::object() : node.at("parent");
+    const Json& standby = node.at("standby");
+    const bool edge = node.at("role") == "edge";
+    return {std::string(2 * depth, ' ') + node.at("name").get<std::string>(),
+            node.at("state").get<std::string>() + (is_troubled(&node) ? " !" : ""),
+            number(link.value("round_trip_ms", Json()), 0, " ms"),
+            number(link.value("loss", Json()), 1, "%", 100),
+            edge ? number(node.at("frames_missed"), 0, "") : "-",
+            number(node.at("time_to_spare_ms"), 0, " ms"),
+            number(node.at("lowest_latency_ms"), 0, " ms"),
+            node.at("clock_locked") ? number(node.at("clock_error_ms"), 1, " ms") : "unlocked",
+            standby.is_null() ? "-" : standby.at("name")};
+  }
+
+  size_t edges_per_parent_;
+  std::map<std::string, const Json*> unlisted_;
+  std::map<std::string, std::vector<const Json*>> children_;
+  std::vector<Row> rows_{
+      {"NODE", "STATE", "RTT", "LOSS", "MISSED", "SPARE", "LOWEST", "CLOCK", "STANDBY"}};
+};
+
+std::string alarm_line(const Json& alarm) {
+  std::vector<std::string> names = alarm.at("nodes");
+  std::string text = alarm.at("text");
+  if (names.size() > kShownNames) {
+    names.resize(kShownNames);
+    names.emplace_back("...");
+  }
+  if (names.size() > 1) text += fmt::format(" ({})", fmt::join(names, ", "));
+  return printable(fmt::format("{:8} {}", alarm.at("severity").get<std::string>(), text));
+}
+
+std::string incident_line(const Json& incident) {
+  return printable(fmt::format("{}  {}", incident.at("from").get<std::string>().substr(11, 8),
+                               incident.at("text").get<std::string>()));
+}
+
+std::string section(const Json& items, size_t limit, std::string (*line)(const Json&)) {
+  std::string text = items.empty() ? "" : "\n";
+  for (size_t index = 0; index < std::min(limit, items.size()); ++index) {
+    text += line(items[index]) + '\n';
+  }
+  if (items.size() > limit) text += fmt::format("and {} more (--all)\n", items.size() - limit);
+  return text;
+}
+
+}  // namespace
+
+std::string status_text(const Json& status, bool all) {
+  const Json& nodes = status.at("nodes");
+  const size_t edges =
+      nodes.size() > kManyNodes ? kShownEdgesPerParentOfMany : kShownEdgesPerParent;
+  const std::string title = fmt::format(
+      "{}: {} ({} at {} latency, seen from {})", status.at("feed").get<std::string>(),
+      status.at("headline").get<std::string>(), number(status.at("feed_mbps"), 1, " Mbps"),
+      number(status.at("latency_ms"), 0, " ms"), status.at("node").get<std::string>());
+  return printable(title) + '\n' +
+         section(status.at("alarms"), all ? SIZE_MAX : kShownAlarms, alarm_line) + '\n' +
+         Tree(nodes, all ? SIZE_MAX : edges).text() +
+         section(status.at("timeline"), all ? SIZE_MAX : kShownIncidents, incident_line);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+
+#include "app/ops/json.h"
+
+namespace lockstep {
+
+/// The wall for a terminal, from a node's /status.json. Unless `all`, long lists keep their worst.
+std::string status_text(const Json& status, bool all);
+
+}  // namespace lockstep

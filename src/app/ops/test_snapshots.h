@@ -1,0 +1,106 @@
+#pragma once
+
+// Made-up clusters, for tests of what is shown.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "app/ops/snapshot.h"
+
+namespace lockstep {
+
+inline constexpr UtcTime kTestDate{1'800'000'000s};
+
+/// Changes the node with this name.
+inline NodeView& change(Snapshot& snapshot, std::string_view name,
+                        const std::function<void(NodeSummary&)>& edit = {}) {
+  NodeView& node = *std::ranges::find_if(
+      snapshot.cluster.nodes, [&](const NodeView& one) { return one.summary->name == name; });
+  NodeSummary summary = *node.summary;
+  if (edit) edit(summary);
+  node.summary = std::make_shared<NodeSummary>(summary);
+  return node;
+}
+
+/// As the source "main" sees "relay-N" and "edge-N", spread over five regions.
+inline Snapshot healthy_cluster(size_t relays, size_t edges) {
+  constexpr std::array kRegions{"na", "eu", "sa", "as", "af"};
+  Snapshot snapshot{.taken_at = LocalTime{},
+                    .own = {.feed = "final",
+                            .name = "main",
+                            .role = Role::kSource,
+                            .state = NodeState::kLive,
+                            .date = kTestDate,
+                            .latency = 1200ms,
+                            .feed_bps = 8e6}};
+  snapshot.own.input = InputStatus{.receiving = true, .format = "H.264 on PID 256"};
+  Random random(1);
+  const auto add = [&](std::string name, Role role, size_t place, const std::string& parent) {
+    NodeSummary node{.name = std::move(name),
+                     .region = kRegions.at(place % kRegions.size()),
+                     .role = role,
+                     .state = NodeState::kLive,
+                     .key_expires = kTestDate + 2400h,
+                     .survives_parent_death = true,
+                     .clock = {.locked = true, .estimated_error = from_ms(random.between(0, 2))}};
+    if (!parent.empty()) {
+      node.parent = PathStatus{parent, from_ms(random.between(10, 300)),
+                               static_cast<float>(random.between(0, 0.07))};
+    }
+    if (role == Role::kEdge) {
+      node.frames_output = 200'000;
+      node.time_to_spare = from_ms(random.between(300, 900));
+      node.lowest_latency = 1300ms - *node.time_to_spare;
+    }
+    snapshot.cluster.nodes.push_back({std::make_shared<NodeSummary>(node)});
+  };
+  add("main", Role::kSource, 0, "");
+  for (size_t index = 0; index < relays; ++index) {
+    add(fmt::format("relay-{}", index), Role::kRelay, index,
+        index < 10 ? "main" : fmt::format("relay-{}", index % 10));
+  }
+  for (size_t index = 0; index < edges; ++index) {
+    add(fmt::format("edge-{}", index), Role::kEdge, index % relays,
+        fmt::format("relay-{}", index % relays));
+  }
+  return snapshot;
+}
+
+/// Words that would break a page, a terminal or a metric if they were not kept as text.
+inline constexpr std::string_view kAwkwardWords = "<img src=x>\"\\\n\x1b[2J\xff";
+
+/// relay-1 is dead, edge-1 stalled, edge-0 has no good standby, and edge-2 says awkward words.
+inline Snapshot troubled_cluster(size_t relays, size_t edges) {
+  Snapshot snapshot = healthy_cluster(relays, edges);
+  change(snapshot, "relay-1").last_heard_ago = 20s;
+  change(snapshot, "edge-1", [](NodeSummary& edge) { edge.state = NodeState::kStalled; });
+  change(snapshot, "edge-0", [](NodeSummary& edge) {
+    edge.survives_parent_death = false;
+    edge.troubles = {"frames would be lost if relay-0 died"};
+  });
+  change(snapshot, "edge-2", [](NodeSummary& edge) {
+    edge.region = kAwkwardWords;
+    edge.troubles = {std::string(kAwkwardWords)};
+    edge.frames_missed = 2;
+  }).recently_missed = 2;
+
+  Timeline timeline;
+  const UtcTime at = kTestDate - 20s;
+  timeline.add("relay-1", {"silent", at, at, Severity::kError});
+  timeline.add("edge-1", {"stall", at + 1s, at + 1s, Severity::kError, "cut_off"});
+  timeline.add("edge-2", {.kind = "gap",
+                          .from = at,
+                          .to = at,
+                          .severity = Severity::kWarning,
+                          .subject = "late",
+                          .frames = 2});
+  for (const char* edge : {"edge-0", "edge-2"}) {
+    timeline.add(edge, {"parent", at, at, Severity::kInfo, "relay-1"});
+  }
+  snapshot.cluster.incidents = timeline.incidents();
+  return snapshot;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "app/config/config.h"
+#include "app/program/name_list.h"
+#include "core/node/node.h"
+
+namespace lockstep {
+
+/// Tells a node what the names in its file stand for now: those to join, and its own public one.
+class AddressBook {
+ public:
+  AddressBook(Mailbox& mailbox, EventSink& events, Node& node, const Config& config);
+
+  void set_join(const std::vector<HostPort>& places) { join_.set(places); }
+  /// Call it a few times a second.
+  void tick(LocalTime now);
+
+ private:
+  Node& node_;
+  /// When a relay or source was last heard, or this node started.
+  LocalTime heard_at_;
+  NameList join_;
+  NameList own_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,80 @@
+#include "app/program/destinations.h"
+
+#include "os/net/os_clock.h"
+
+namespace lockstep {
+namespace {
+
+void add_figure(HostStatus& status, std::string_view name, std::string_view help,
+                std::uint64_t value) {
+  status.figures.push_back({name, help, static_cast<double>(value)});
+}
+
+void add_outputs(HostStatus& status, const std::vector<OutputStatus>& outputs) {
+  if (outputs.empty()) return;
+  std::uint64_t dropped = 0;
+  std::uint64_t failing = 0;
+  for (const OutputStatus& output : outputs) {
+    dropped += output.dropped_frames;
+    if (output.working) continue;
+    ++failing;
+    status.troubles.push_back("output " + output.name + ": " + output.detail);
+  }
+  add_figure(status, "outputs_failing", "Outputs that do not work now.", failing);
+  add_figure(status, "output_dropped_frames_total",
+             "Frames that a blocked or broken output missed.", dropped);
+}
+
+void add_viewers(HostStatus& status, const ViewerCounters& viewers) {
+  status.viewers = viewers.connections;
+  add_figure(status, "viewer_streams", "Continuous streams open now.", viewers.streams);
+  add_figure(status, "viewer_requests_total", "Viewers' HTTP requests.", viewers.requests);
+  add_figure(status, "viewer_sent_bytes_total", "Bytes sent to viewers.", viewers.bytes_sent);
+  add_figure(status, "viewer_unauthorized_total", "Requests without a valid token.",
+             viewers.unauthorized);
+  add_figure(status, "viewer_refused_total", "Clients turned away because the edge was full.",
+             viewers.refused);
+  add_figure(status, "viewer_shed_total", "Clients dropped for being too slow.", viewers.shed);
+  add_figure(status, "viewer_dropped_frames_total",
+             "Frames that viewers lost because the server was behind.", viewers.frames_dropped);
+}
+
+}  // namespace
+
+Destinations::Destinations(const Config& config, EventSink& events)
+    : events_(events), outputs_(events) {
+  if (config.viewers) viewers_.emplace(*config.viewers);
+  outputs_.set(config.outputs);
+}
+
+bool Destinations::output(const FramePtr& frame, LocalTime due, LocalTime latest) {
+  const std::scoped_lock lock(writing_);
+  if (local_now() > latest) return false;
+  outputs_.write(frame, due);
+  if (viewers_) viewers_->publish(frame);
+  // The host can stop between the reading above and the write, and nothing can prevent that.
+  if (const Duration late = local_now() - due; late > kOutputWindow) {
+    events_.report(
+        {.severity = Severity::kWarning,
+         .name = "late",
+         .message = "the host stalled while a frame was being written",
+         .fields = {{"epoch", frame->epoch}, {"number", frame->number}, {"late_ms", to_ms(late)}}});
+  }
+  return true;
+}
+
+void Destinations::reload(const Config& config) {
+  const std::scoped_lock lock(writing_);
+  outputs_.set(config.outputs);
+  // Taking [viewers] out of the file shuts everyone out at once, though the port stays open.
+  if (viewers_) viewers_->set_access(config.viewers.value_or(ViewerSettings{}).access);
+}
+
+HostStatus Destinations::status() const {
+  HostStatus status;
+  add_outputs(status, outputs_.status());
+  if (viewers_) add_viewers(status, viewers_->counters());
+  return status;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <thread>
+
+#include "core/base/event.h"
+
+namespace lockstep {
+
+/// Writes events to a file descriptor from a thread of its own, as text on a terminal and otherwise
+/// as JSON lines. Any thread may report, and a blocked descriptor holds none of them up.
+class Log : public EventSink {
+ public:
+  explicit Log(int descriptor);
+  /// Waits up to a second for what is queued.
+  ~Log() override;
+  Log(const Log&) = delete;
+  Log& operator=(const Log&) = delete;
+
+  void report(Event event) override;
+
+ private:
+  class State;
+  /// Shared with the thread, which may outlive this in a blocked write.
+  std::shared_ptr<State> state_;
+  std::thread thread_;
+};
+
+}  // namespace lockstep

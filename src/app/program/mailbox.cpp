@@ -1,0 +1,42 @@
+#include "app/program/mailbox.h"
+
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "os/net/doorbell.h"
+
+namespace lockstep {
+
+struct Mailbox::State {
+  Doorbell bell;
+  std::mutex mutex;
+  std::vector<Task> finished;
+};
+
+Mailbox::Mailbox() : state_(std::make_shared<State>()) {}
+
+void Mailbox::run_aside(std::function<Task()> work) {
+  std::thread([state = state_, work = std::move(work)] {
+    Task task = work();
+    {
+      const std::scoped_lock lock(state->mutex);
+      state->finished.push_back(std::move(task));
+    }
+    state->bell.ring();
+  }).detach();
+}
+
+int Mailbox::descriptor() const { return state_->bell.fd(); }
+
+void Mailbox::run_finished() {
+  state_->bell.clear();
+  std::vector<Task> tasks;
+  {
+    const std::scoped_lock lock(state_->mutex);
+    tasks.swap(state_->finished);
+  }
+  for (const Task& task : tasks) task();
+}
+
+}  // namespace lockstep

@@ -1,0 +1,31 @@
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "app/console/commands.h"
+#include "app/doctor/commands.h"
+#include "app/keys/commands.h"
+#include "app/ops/commands.h"
+#include "app/program/node_commands.h"
+
+int main(int argc, char** argv) {
+  CLI::App app("Carries a live feed to many sites, which all output each frame at the same moment.",
+               "lockstep");
+  app.set_version_flag("--version", "lockstep " LOCKSTEP_VERSION);
+  app.require_subcommand(1);
+  app.failure_message(CLI::FailureMessage::help);
+  lockstep::add_node_commands(app);
+  lockstep::add_key_commands(app);
+  lockstep::add_ops_commands(app);
+  lockstep::add_control_commands(app);
+  lockstep::add_doctor_command(app);
+  try {
+    app.parse(argc, argv);
+    return 0;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "{}\n", error.what());
+    return 1;
+  }
+}

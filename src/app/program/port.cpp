@@ -1,0 +1,90 @@
+#include "app/program/port.h"
+
+#include <fmt/core.h>
+
+#include "os/net/os_clock.h"
+#include "os/net/scheduling.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kDatagramsPerClockReading = 8;
+constexpr size_t kMostLanes = 6;
+/// Over the average rate: a keyframe or a catch-up from two parents, with repairs.
+constexpr double kBurstFactor = 12;
+/// Debian's default is a fifth of this, which holds under 200 packets.
+constexpr int kEnoughBufferBytes = 1 << 20;
+
+}  // namespace
+
+Port::Port(const Address& listen, bool realtime, EventSink& events)
+    : events_(events),
+      socket_(listen),
+      sender_(socket_, std::min(kMostLanes, usable_cores()), realtime) {
+  if (socket_.buffer_bytes() >= kEnoughBufferBytes) return;
+  events_.report({.severity = Severity::kWarning,
+                  .name = "small_buffers",
+                  .message = fmt::format("the kernel grants socket buffers of only {0} KiB, so "
+                                         "bursts may need repair; run sysctl -w "
+                                         "net.core.rmem_max={1} net.core.wmem_max={1}",
+                                         socket_.buffer_bytes() >> 10, kSocketBufferBytes)});
+}
+
+bool Port::receive(Node& node, LocalTime until) {
+  size_t count = 0;
+  LocalTime now = local_now();
+  behind_ = false;
+  while (!behind_) {
+    const ReceivedDatagram* datagram = receiver_.next();
+    if (datagram == nullptr) break;
+    if (++count % kDatagramsPerClockReading == 0 || datagram->arrived > now) now = local_now();
+    replies_.note(now, datagram->from, datagram->to);
+    if (datagram->from == last_to_) last_from_ = datagram->to;
+    node.handle_datagram(now, datagram->arrived, datagram->from, datagram->bytes);
+    behind_ = now >= until;
+  }
+  received_at_ = now;
+  received_since_review_ += count;
+  return count > 0;
+}
+
+MutableBytes Port::add_datagram(const Address& to, size_t size) {
+  if (to != last_to_) {
+    last_to_ = to;
+    last_from_ = replies_.source_for(received_at_, to);
+  }
+  return sender_.add(to, size, last_from_);
+}
+
+void Port::flush() {
+  last_to_ = {};
+  sender_.flush();
+  const SendFailures failures = sender_.take_failures();
+  if (failures.datagrams == 0) return;
+  // How the kernel refuses an IPv4 or an IPv6 source address that this host no longer has.
+  const bool lost_address = (failures.error == ENETUNREACH || failures.error == EINVAL) &&
+                            replies_.source_for(received_at_, failures.to) != Address{};
+  if (lost_address) {
+    replies_ = {};
+    return;
+  }
+  events_.report({.severity = Severity::kWarning,
+                  .name = "send_failed",
+                  .message = "cannot send: " + std::generic_category().message(failures.error),
+                  .fields = {{"to", failures.to.to_string()}, {"packets", failures.datagrams}}});
+}
+
+void Port::review(LocalTime now) {
+  sender_.review(now);
+  const double packets_a_second = static_cast<double>(std::exchange(received_since_review_, 0)) /
+                                  to_seconds(now - std::exchange(reviewed_at_, now));
+  const double room = static_cast<double>(socket_.buffer_bytes()) / kDefaultPacketBytes;
+  patience_ = from_seconds(room / (kBurstFactor * (packets_a_second + 1)));
+}
+
+pollfd Port::interest(bool listening) const {
+  const int events = (listening ? POLLIN : 0) | (sender_.blocked() ? POLLOUT : 0);
+  return {.fd = socket_.descriptor(), .events = static_cast<short>(events)};
+}
+
+}  // namespace lockstep

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <poll.h>
+
+#include "core/node/node.h"
+#include "os/net/reply_addresses.h"
+#include "os/net/send_pool.h"
+#include "os/net/udp_receiver.h"
+
+namespace lockstep {
+
+/// A node's one UDP port.
+class Port {
+ public:
+  /// Throws std::system_error if it cannot listen.
+  Port(const Address& listen, bool realtime, EventSink& events);
+
+  /// Hands the node what has arrived, and stops early at about `until`, so that a flood cannot keep
+  /// it from its deadlines. Returns whether there was anything.
+  bool receive(Node& node, LocalTime until);
+  /// Whether receive() stopped early, and so must be called again without waiting.
+  [[nodiscard]] bool behind() const { return behind_; }
+
+  MutableBytes add_datagram(const Address& to, size_t size);
+  void flush();
+
+  /// Call it a few times a second.
+  void review(LocalTime now);
+  /// How long the socket may go unread at the recent rate before a burst could overflow it.
+  [[nodiscard]] Duration patience() const { return patience_; }
+
+  /// What to wait for: room to send if any is needed, and arrivals if `listening`.
+  [[nodiscard]] pollfd interest(bool listening) const;
+  [[nodiscard]] Address address() const { return socket_.address(); }
+
+ private:
+  EventSink& events_;
+  UdpSocket socket_;
+  UdpReceiver receiver_{socket_};
+  SendPool sender_;
+  ReplyAddresses replies_;
+  bool behind_ = false;
+  Duration patience_{};
+  LocalTime reviewed_at_ = kLongAgo;
+  size_t received_since_review_ = 0;
+  LocalTime received_at_ = kLongAgo;
+  /// The last datagram's ends: most datagrams continue a run to one peer.
+  Address last_to_;
+  Address last_from_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,149 @@
+// The program as an operator meets it: real processes on loopback, their logs and their signals.
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "app/keys/key_file.h"
+#include "lab/deploy/work_folder.h"
+#include "lab/real/child_process.h"
+#include "lab/real/line_pipe.h"
+#include "lab/world/encoder.h"
+#include "os/net/os_clock.h"
+#include "os/net/test_helpers.h"
+#include "os/net/udp_receiver.h"
+
+namespace lockstep {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+constexpr std::string_view kLoopback = "127.0.0.1:0";
+
+class Program {
+ public:
+  explicit Program(const fs::path& file)
+      : process_({.words = {LOCKSTEP_BINARY_DIR "/lockstep", "run", file},
+                  .errors = pipe_.write_end()}) {}
+
+  /// A field of the next such line in the log.
+  std::string await(std::string_view event, const std::string& field = "message") {
+    const bool found = eventually([&] {
+      pipe_.drain();
+      while (seen_ < lines_.size()) {
+        if (lines_[seen_++]["event"] == event) return true;
+      }
+      return false;
+    });
+    EXPECT_TRUE(found) << "no " << event << " in " << nlohmann::json(lines_).dump(1);
+    return found ? lines_[seen_ - 1].value(field, "") : "";
+  }
+
+  void signal(int number) const { process_.signal(number); }
+  std::optional<int> exit_code() {
+    eventually([this] { return process_.exit_code().has_value(); });
+    return process_.exit_code();
+  }
+
+ private:
+  std::vector<nlohmann::json> lines_;
+  size_t seen_ = 0;
+  lab::LinePipe pipe_{[this](auto line) { lines_.push_back(nlohmann::json::parse(line)); }};
+  lab::ChildProcess process_;
+};
+
+struct Decoder {
+  UdpSocket socket{*Address::parse(kLoopback)};
+  UdpReceiver receiver{socket};
+
+  [[nodiscard]] std::string url() const { return "udp://" + socket.address().to_string(); }
+
+  /// Whether something comes from now on.
+  bool is_fed() {
+    while (receiver.next() != nullptr) {
+    }
+    return eventually([this] { return receiver.next() != nullptr; });
+  }
+};
+
+class ProgramTest : public testing::Test {
+ protected:
+  fs::path configure(const std::string& name, Role role, const std::string& rest) {
+    save_credentials(folder.path() / (name + ".key"),
+                     authority.admit(name, role, random_seed(), utc_now(), utc_now() + 2400h));
+    fs::path file = folder.path() / (name + ".toml");
+    std::ofstream(file) << fmt::format("key = '{}.key'\nrealtime = false\n{}\nstatus.listen = 0\n",
+                                       name, rest);
+    return file;
+  }
+
+  static std::string joining(const std::string& parent) {
+    return fmt::format("listen = '{}'\njoin = '{}'\n", kLoopback, parent);
+  }
+
+  fs::path configure_source() {
+    const lab::World world(
+        lab::load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/storm.toml", {"feed.mbps=1"}));
+    lab::Encoder encoder(world);
+    std::ofstream clip(folder.path() / "clip.ts");
+    for (int datagram = 0; datagram < 2000; ++datagram) clip << text_of(encoder.take());
+    return configure("source", Role::kSource,
+                     fmt::format("listen = '{}'\ninput = 'file:clip.ts?loop=1'", kLoopback));
+  }
+
+  lab::WorkFolder folder;
+  Authority authority{.feed = "cup", .secret = random_seed()};
+};
+
+TEST_F(ProgramTest, PlaysReloadsAndStops) {
+  Program source(configure_source());
+  Program relay(configure("relay", Role::kRelay, joining(source.await("started", "listen"))));
+  const std::uint16_t port = Address::parse(relay.await("started", "listen")).value().port;
+  const auto configure_edge = [&](const std::string& output) {
+    return configure("edge", Role::kEdge,
+                     joining(fmt::format("localhost:{}", port)) + "outputs = '" + output + "'");
+  };
+  Decoder first;
+  Program edge(configure_edge(first.url()));
+  ASSERT_TRUE(first.is_fed());
+
+  configure_edge("ftp://nowhere");
+  edge.signal(SIGHUP);
+  EXPECT_THAT(edge.await("reload_failed"), HasSubstr("edge.toml:5: "));
+  EXPECT_TRUE(first.is_fed());
+
+  Decoder second;
+  configure_edge(second.url());
+  edge.signal(SIGHUP);
+  edge.await("reloaded");
+  EXPECT_TRUE(second.is_fed());
+
+  for (Program* program : {&edge, &relay, &source}) {
+    program->signal(SIGTERM);
+    EXPECT_EQ(program->exit_code(), 0);
+  }
+}
+
+TEST_F(ProgramTest, RefusesAnotherNodesKeyOnReload) {
+  Program node(configure("node", Role::kEdge, joining("127.0.0.1:9")));
+  node.await("started");
+  configure("node", Role::kRelay, joining("127.0.0.1:9"));
+  node.signal(SIGHUP);
+  EXPECT_THAT(node.await("reload_failed"), HasSubstr("node.key"));
+}
+
+TEST_F(ProgramTest, SaysWhyItCannotStart) {
+  const Decoder squatter;
+  const std::string taken = squatter.socket.address().to_string();
+  Program relay(
+      configure("relay", Role::kRelay, fmt::format("listen = '{0}'\njoin = '{0}'", taken)));
+  EXPECT_THAT(relay.await("failed"), HasSubstr(taken));
+  EXPECT_EQ(relay.exit_code(), 1);
+}
+
+}  // namespace
+}  // namespace lockstep

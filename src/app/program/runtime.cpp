@@ -1,0 +1,175 @@
+#include "app/program/runtime.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <csignal>
+#include <random>
+
+#include "app/keys/key_file.h"
+#include "os/net/os_clock.h"
+#include "os/net/scheduling.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kChoresEvery = 250ms;
+// How long one turn may spend on arrivals.
+constexpr Duration kShortestReceive = 250us;
+constexpr Duration kUsualReceive = 2ms;
+constexpr Duration kLongestReceive = 20ms;
+/// A relay stops after this even if some child has nowhere else to go.
+constexpr Duration kLongestDrain = 10s;
+
+}  // namespace
+
+Runtime::Runtime(Config config, const Signals& signals, EventSink& log)
+    : config_(std::move(config)),
+      signals_(signals),
+      log_(log),
+      port_(config_.listen, config_.realtime, log),
+      destinations_(config_, log),
+      node_(config_.node, config_.credentials, random_seed(), *this, local_now()),
+      address_book_(mailbox_, log, node_, config_),
+      operations_(config_.status, config_.state_dir, node_, log, std::random_device{}(),
+                  [this] { return destinations_.status(); }),
+      console_(config_.state_dir, node_, log,
+               {.reload = std::bind_front(&Runtime::reload, this),
+                .drain = std::bind_front(&Runtime::drain, this)}) {
+  if (config_.input) input_.emplace(*config_.input, log);
+}
+
+void Runtime::run() {
+  start();
+  while (stop_at_ == kNever || (local_now() < stop_at_ && !node_.drained())) {
+    take_turn();
+    wait();
+  }
+  if (understudy_) {
+    understudy_->dismiss();
+    // The as-run record must have what it played last.
+    take_turn();
+  }
+  operations_.stop(local_now());
+  port_.flush();
+  report({.name = "stopped", .message = config_.name() + " has stopped"});
+}
+
+void Runtime::start() {
+  tighten_timers();
+  keep_freed_memory();
+  if (config_.role() == Role::kEdge && usable_cores() > 1) {
+    understudy_.emplace(config_.realtime, [this](const Cue& cue) {
+      return destinations_.output(cue.frame, cue.due, cue.latest);
+    });
+  }
+  const Priority priority =
+      config_.role() == Role::kEdge ? Priority::kPlayout : Priority::kForwarding;
+  const bool realtime = config_.realtime && raise_priority(priority);
+  const bool locked = config_.realtime && lock_memory();
+  report({.name = "started",
+          .message = fmt::format("{} {} of the feed {}", to_string(config_.role()), config_.name(),
+                                 config_.credentials.certificate.feed),
+          .fields = {{"listen", port_.address().to_string()},
+                     {"version", LOCKSTEP_VERSION},
+                     {"priority", realtime ? "real-time" : "normal"},
+                     {"memory", locked ? "locked" : "unlocked"}}});
+}
+
+void Runtime::take_turn() {
+  const LocalTime start = local_now();
+  if (start >= chores_at_) {
+    chores_at_ = start + kChoresEvery;
+    const UtcTime date = utc_now();
+    node_.handle_date(local_now(), date);
+    port_.review(start);
+    address_book_.tick(start);
+    console_.serve(local_now(), date);
+  }
+  bool busy = port_.receive(node_, end_of_receiving(start));
+  if (input_) {
+    input_->drain(local_now(), node_.input());
+    busy = busy || input_ready_;
+  }
+  const LocalTime received = local_now();
+  node_.advance(received);
+  port_.flush();
+  sending_time_ = std::max(sending_time_ * 7 / 8, local_now() - received);
+  if (busy) listen_at_ = start + patience();
+}
+
+Duration Runtime::patience() const { return std::min(node_.patience(), port_.patience()); }
+
+LocalTime Runtime::end_of_receiving(LocalTime start) const {
+  if (config_.role() == Role::kEdge) {
+    return std::clamp(node_.next_wake(), start + kShortestReceive, start + kUsualReceive);
+  }
+  // An overloaded server must not fall behind on arrivals: its children would find it deaf and ask
+  // all the more. Sending less often only makes each send cheaper.
+  return start + std::clamp(2 * sending_time_, kUsualReceive, kLongestReceive);
+}
+
+void Runtime::wait() {
+  const LocalTime now = local_now();
+  const LocalTime wake = std::min(
+      {node_.next_wake(), now + kChoresEvery, stop_at_, now < listen_at_ ? listen_at_ : kNever});
+  const bool listening = now >= listen_at_ && wake > now + patience();
+  const timespec timeout =
+      to_timespec(port_.behind() ? 0ns : safe_sleep(std::max(wake, now) - now));
+  std::array<pollfd, 4> watched{
+      port_.interest(listening),
+      pollfd{.fd = input_ && listening ? input_->fd() : -1, .events = POLLIN},
+      pollfd{.fd = signals_.descriptor(), .events = POLLIN},
+      pollfd{.fd = mailbox_.descriptor(), .events = POLLIN},
+  };
+  ppoll(watched.data(), watched.size(), &timeout, nullptr);
+  const auto& [port, input, signals, mailbox] = watched;
+  input_ready_ = input.revents != 0;
+  if (mailbox.revents != 0) mailbox_.run_finished();
+  if (signals.revents == 0) return;
+  while (const auto number = signals_.next()) handle_signal(*number);
+}
+
+void Runtime::handle_signal(int number) {
+  const LocalTime now = local_now();
+  if (number == SIGHUP) {
+    reload([](bool /*done*/, std::string_view /*text*/) {});
+  } else if (config_.role() == Role::kRelay && stop_at_ == kNever) {
+    report({.name = "stopping",
+            .message = "handing the children over first; a second signal stops at once"});
+    node_.drain(now);
+    stop_at_ = now + kLongestDrain;
+  } else {
+    stop_at_ = now;
+  }
+}
+
+void Runtime::drain(const Reply& reply) {
+  if (config_.role() != Role::kRelay) {
+    reply(false, "only a relay can be drained");
+    return;
+  }
+  report({.name = "draining", .message = "handing the children over, and taking no more"});
+  node_.drain(local_now());
+  reply(true, "");
+}
+
+MutableBytes Runtime::add_datagram(const Address& to, size_t size) {
+  return port_.add_datagram(to, size);
+}
+
+void Runtime::report(Event event) { log_.report(std::move(event)); }
+
+bool Runtime::output(const FramePtr& frame, LocalTime due, LocalTime latest) {
+  return destinations_.output(frame, due, latest);
+}
+
+void Runtime::lend_cues(std::vector<Cue> cues) {
+  if (understudy_) understudy_->lend(std::move(cues));
+}
+
+std::vector<Cue> Runtime::recall_cues() {
+  return understudy_ ? understudy_->recall() : std::vector<Cue>{};
+}
+
+}  // namespace lockstep

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+
+#include "app/config/config.h"
+#include "app/console/console.h"
+#include "app/ops/operations.h"
+#include "app/program/address_book.h"
+#include "app/program/destinations.h"
+#include "app/program/mailbox.h"
+#include "app/program/port.h"
+#include "app/program/signals.h"
+#include "app/program/understudy.h"
+#include "os/io/input.h"
+
+namespace lockstep {
+
+/// Gives a Node its port, its clock, its input or outputs, and a thread to run on.
+class Runtime final : private NodeHost {
+ public:
+  /// Throws std::runtime_error if a port is taken.
+  Runtime(Config config, const Signals& signals, EventSink& log);
+
+  /// Returns when a signal has stopped the node.
+  void run();
+
+ private:
+  MutableBytes add_datagram(const Address& to, size_t size) override;
+  void report(Event event) override;
+  bool output(const FramePtr& frame, LocalTime due, LocalTime latest) override;
+  void lend_cues(std::vector<Cue> cues) override;
+  std::vector<Cue> recall_cues() override;
+
+  void start();
+  /// Hands the node what has arrived, and sends what it has to say.
+  void take_turn();
+  /// How long arrivals may wait.
+  [[nodiscard]] Duration patience() const;
+  [[nodiscard]] LocalTime end_of_receiving(LocalTime start) const;
+  /// Sleeps until there is something for the next turn, and sees to signals and finished tasks.
+  void wait();
+  void handle_signal(int number);
+  void drain(const Reply& reply);
+
+  /// Reads the node's files again, off this thread.
+  void reload(const Reply& reply);
+  void apply(const Config& fresh, const Reply& reply);
+  void refuse_reload(const std::string& why, const Reply& reply);
+  void finish_reload();
+
+  Config config_;
+  const Signals& signals_;
+  EventSink& log_;
+  Mailbox mailbox_;
+  Port port_;
+  Destinations destinations_;
+  std::optional<Input> input_;
+  Node node_;
+  AddressBook address_book_;
+  Operations operations_;
+  Console console_;
+
+  LocalTime chores_at_ = kLongAgo;
+  /// Arrivals do not wake the thread before this, so that they are handled in batches.
+  LocalTime listen_at_ = kLongAgo;
+  LocalTime stop_at_ = kNever;
+  /// The recent longest that a turn took after its arrivals.
+  Duration sending_time_{};
+  bool input_ready_ = false;
+  bool reloading_ = false;
+  /// Who waits for the reload after this one.
+  Reply next_reload_;
+
+  std::optional<Understudy> understudy_;
+};
+
+}  // namespace lockstep

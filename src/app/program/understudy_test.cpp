@@ -1,0 +1,74 @@
+#include "app/program/understudy.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "os/net/os_clock.h"
+#include "os/net/test_helpers.h"
+
+namespace lockstep {
+namespace {
+
+using testing::ElementsAre;
+
+Cue cue_of(FrameNumber number, LocalTime due) {
+  return {std::make_shared<Frame>(Frame{.number = number}), due, kNever};
+}
+
+std::vector<FrameNumber> numbers_of(const std::vector<Cue>& cues) {
+  std::vector<FrameNumber> numbers;
+  numbers.reserve(cues.size());
+  for (const Cue& cue : cues) numbers.push_back(cue.frame->number);
+  return numbers;
+}
+
+TEST(Understudy, OutputsOverdueFramesInOrderAndNamesThoseThatWereInTime) {
+  std::atomic<int> tried = 0;
+  Understudy understudy(false, [&](const Cue& cue) {
+    EXPECT_GT(local_now(), cue.due);
+    ++tried;
+    return cue.frame->number != 2;
+  });
+  const LocalTime now = local_now();
+  understudy.lend({cue_of(1, now + 20ms), cue_of(2, now + 40ms), cue_of(3, now + 60ms)});
+  ASSERT_TRUE(eventually([&] { return tried == 3; }));
+  EXPECT_THAT(numbers_of(understudy.recall()), ElementsAre(1, 3));
+  EXPECT_THAT(understudy.recall(), testing::IsEmpty());
+}
+
+TEST(Understudy, EachFrameLeavesOnceHoweverTheTwoThreadsRace) {
+  constexpr FrameNumber kFrames = 2000;
+  constexpr Duration kSpan = 200us;
+  // Unguarded, since the two threads must never be in here at once.
+  std::vector<FrameNumber> left;
+  Understudy understudy(false, [&](const Cue& cue) {
+    left.push_back(cue.frame->number);
+    return true;
+  });
+
+  const LocalTime start = local_now();
+  FrameNumber next = 0;
+  size_t stood_in = 0;
+  for (int turn = 0; next < kFrames; ++turn) {
+    const size_t played = understudy.recall().size();
+    stood_in += played;
+    next += played;
+    while (next < kFrames && start + kSpan * next <= local_now()) left.push_back(next++);
+    std::vector<Cue> cues;
+    for (FrameNumber number = next; number < std::min(kFrames, next + 100); ++number) {
+      cues.push_back(cue_of(number, start + kSpan * number));
+    }
+    understudy.lend(std::move(cues));
+    sleep_until(local_now() + 100us * (turn % 17));
+  }
+  understudy.dismiss();
+
+  std::vector<FrameNumber> all(kFrames);
+  std::iota(all.begin(), all.end(), 0);
+  EXPECT_EQ(left, all);
+  EXPECT_GT(stood_in, 0);
+}
+
+}  // namespace
+}  // namespace lockstep

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <mutex>
+
+#include "app/viewers/catalog.h"
+#include "app/viewers/settings.h"
+
+namespace lockstep {
+
+/// Where the serving threads find the newest frames, catalog and tokens. Playout never touches it.
+class Bulletin {
+ public:
+  /// What one thread knows.
+  struct Copy {
+    std::shared_ptr<const Catalog> catalog;
+    std::shared_ptr<const ViewerAccess> access;
+    /// Refreshing adds to these; the thread takes them away.
+    std::vector<StreamFrame> frames;
+    std::uint64_t next_frame = 0;
+  };
+
+  void post(Cataloguer::Prepared prepared) {
+    const std::scoped_lock lock(mutex_);
+    if (prepared.catalog) catalog_.swap(prepared.catalog);
+    frames_.push_back(std::move(prepared.frame));
+    if (frames_.size() > kFramesKept) frames_.pop_front();
+    ++next_frame_;
+  }
+
+  void post(const ViewerAccess& access) {
+    const std::scoped_lock lock(mutex_);
+    access_ = std::make_shared<const ViewerAccess>(access);
+  }
+
+  /// Returns false if the thread was so far behind that some frames had gone.
+  bool refresh(Copy& copy) const {
+    const std::scoped_lock lock(mutex_);
+    copy.catalog = catalog_;
+    copy.access = access_;
+    const std::uint64_t news = next_frame_ - std::exchange(copy.next_frame, next_frame_);
+    if (news > frames_.size()) return false;
+    copy.frames.insert(copy.frames.end(), frames_.end() - static_cast<std::ptrdiff_t>(news),
+                       frames_.end());
+    return true;
+  }
+
+ private:
+  static constexpr size_t kFramesKept = 300;
+
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Catalog> catalog_ = std::make_shared<const Catalog>();
+  std::shared_ptr<const ViewerAccess> access_ = std::make_shared<const ViewerAccess>();
+  std::deque<StreamFrame> frames_;
+  std::uint64_t next_frame_ = 0;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,44 @@
+#include "app/viewers/streams.h"
+
+#include "os/net/os_clock.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kLongestBatch = 200ms;
+
+}  // namespace
+
+void Streams::add(HttpConnection& connection, std::string_view token) {
+  connection.begin_stream(head_);
+  streams_.push_back({connection.shared_from_this(), std::string(token)});
+}
+
+void Streams::send(LocalTime now, std::vector<StreamFrame>& frames) {
+  if (now < rest_until_) return;
+  std::erase_if(streams_, [](const Stream& stream) { return stream.connection->closed(); });
+  if (frames.empty()) return;
+  const LocalTime start = local_now();
+  for (Stream& stream : streams_) {
+    for (const StreamFrame& frame : frames) {
+      if (!stream.started && frame.opening) {
+        stream.connection->stream(*frame.opening);
+        stream.started = true;
+      }
+      if (stream.started) stream.connection->stream(frame.bytes);
+    }
+    stream.connection->advance();
+  }
+  frames.clear();
+  // A write of several frames costs little more than a write of one. So a thread with many streams
+  // rests as long as it worked, and sends what came meanwhile together.
+  rest_until_ = start + std::min(2 * (local_now() - start), kLongestBatch);
+}
+
+void Streams::keep_admitted(const ViewerAccess& access) {
+  for (const Stream& stream : streams_) {
+    if (!access.admits(stream.token)) stream.connection->abort();
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "app/viewers/catalog.h"
+#include "app/viewers/settings.h"
+#include "os/http/connection.h"
+
+namespace lockstep {
+
+/// The continuous streams of one thread. Each starts at the next keyframe, so that it is no
+/// further behind than any other.
+class Streams {
+ public:
+  void add(HttpConnection& connection, std::string_view token);
+
+  /// Sends `frames` to every stream and clears them, or leaves them to go with later ones.
+  void send(LocalTime now, std::vector<StreamFrame>& frames);
+
+  /// Closes the streams that `access` does not admit.
+  void keep_admitted(const ViewerAccess& access);
+
+  [[nodiscard]] size_t size() const { return streams_.size(); }
+
+ private:
+  struct Stream {
+    std::shared_ptr<HttpConnection> connection;
+    std::string token;
+    bool started = false;
+  };
+
+  Piece head_ = Piece::of(stream_head());
+  std::vector<Stream> streams_;
+  LocalTime rest_until_{};
+};
+
+}  // namespace lockstep

@@ -1,0 +1,237 @@
+#include "app/viewers/viewer_server.h"
+
+#include <gmock/gmock.h>
+
+#include "core/hls/test_reader.h"
+#include "core/hls/test_source.h"
+#include "os/http/message.h"
+#include "os/http/test_client.h"
+
+namespace lockstep {
+namespace {
+
+using testing::HasSubstr;
+
+const std::string kToken = "first-token-0123456789";
+const std::string kOtherToken = "other-token-0123456789";
+const std::string kPath = "/" + kToken + "/";
+
+ViewerSettings settings() {
+  return {.listen = kAnyLoopbackPort, .access = {.tokens = {kToken, kOtherToken}}, .threads = 2};
+}
+
+class ViewerServerTest : public testing::Test {
+ protected:
+  /// Returns the frames' bytes.
+  std::string play(int frames) {
+    std::string bytes;
+    for (int i = 0; i < frames; ++i) {
+      const auto frame = std::make_shared<const Frame>(source.next());
+      server.publish(frame);
+      bytes += text_of(frame->bytes);
+    }
+    return bytes;
+  }
+
+  /// Two whole segments, and the first frame of the third.
+  void start_feed() {
+    play(1 + 120 + 1);
+    ASSERT_EQ(client.get(kPath + "live.m3u8").status, 200);
+    ASSERT_EQ(client.get(kPath + "live.m3u8?_HLS_msn=1&_HLS_part=4").status, 200);
+  }
+
+  void expect_held() {
+    std::this_thread::sleep_for(50ms);
+    EXPECT_FALSE(client.has_news());
+  }
+
+  int status_of(const std::string& target, const std::string& headers = "") {
+    return TestClient(server.address()).get(target, headers).status;
+  }
+
+  TestSource source;
+  ViewerServer server{settings()};
+  TestClient client{server.address()};
+};
+
+TEST_F(ViewerServerTest, ServesNothingWithoutAToken) {
+  start_feed();
+  const std::string nearly_right = "/" + kToken + "x/";
+  for (const std::string file : {"live.ts", "live.m3u8", "7-0.ts", "7-0.0.ts", ""}) {
+    EXPECT_EQ(status_of("/" + file), 401);
+    EXPECT_EQ(status_of("//" + file), 401);
+    EXPECT_EQ(status_of(nearly_right + file), 401);
+    EXPECT_EQ(status_of("/" + file, "Authorization: Bearer wrong\r\n"), 401);
+  }
+  EXPECT_EQ(server.counters().unauthorized, 20);
+  EXPECT_EQ(status_of("/live.m3u8", "Authorization: Bearer " + kToken + "\r\n"), 200);
+  EXPECT_EQ(status_of("/" + kOtherToken + "/7-0.ts"), 200);
+}
+
+TEST(ViewerServer, AdmitsNobodyByDefaultAndRefusesAWeakToken) {
+  const ViewerServer server({.listen = kAnyLoopbackPort, .threads = 1});
+  EXPECT_EQ(TestClient(server.address()).get("/live.ts").status, 401);
+  for (const char* token : {"", "short", "long enough but with/odd letters"}) {
+    EXPECT_THROW(ViewerServer({.listen = kAnyLoopbackPort, .access = {.tokens = {token}}}),
+                 std::runtime_error);
+  }
+}
+
+TEST_F(ViewerServerTest, WithdrawingATokenEndsItsStreamsAndNoOthers) {
+  TestClient other(server.address());
+  ASSERT_EQ(client.get(kPath + "live.ts").status, 200);
+  ASSERT_EQ(other.get("/" + kOtherToken + "/live.ts").status, 200);
+  server.set_access({.tokens = {kOtherToken}});
+  EXPECT_EQ(client.read_to_end(), "");
+  EXPECT_TRUE(eventually([&] { return status_of(kPath + "x") == 401; }));
+  const std::string bytes = play(10);
+  EXPECT_EQ(other.read(bytes.size()).size(), bytes.size());
+}
+
+TEST_F(ViewerServerTest, AStreamIsTheTablesAndThenEveryByteFromTheNextKeyframe) {
+  start_feed();
+  ASSERT_EQ(client.get(kPath + "live.ts").status, 200);
+  const std::string skipped = play(59);
+  const std::string expected = skipped.substr(skipped.size() - (2 * 188)) + play(100);
+  EXPECT_TRUE(client.read(expected.size()) == expected);
+  EXPECT_EQ(server.counters().streams, 1);
+}
+
+TEST_F(ViewerServerTest, AfterAMissedFrameAStreamWaitsForTheNextKeyframe) {
+  ASSERT_EQ(client.get(kPath + "live.ts").status, 200);
+  std::string expected = play(1 + 30);
+  source.next();
+  play(29);
+  expected += play(5);
+  EXPECT_TRUE(client.read(expected.size()).substr(2 * 188) == expected.substr(2 * 188));
+}
+
+TEST_F(ViewerServerTest, AFeedWithoutKeyframesIsStillStreamed) {
+  ASSERT_EQ(client.get(kPath + "live.ts").status, 200);
+  for (int i = 0; i < 15; ++i) {
+    server.publish(std::make_shared<Frame>(source.sign(Bytes(188, 0x47), {.span = 1s})));
+  }
+  EXPECT_EQ(client.read(2 * 188), std::string(2 * 188, 0x47));
+}
+
+TEST_F(ViewerServerTest, AStuckStreamIsShedAndHoldsUpNoOther) {
+  source.packets_in_frame = 500;
+  TestClient stuck(server.address());
+  ASSERT_EQ(stuck.get(kPath + "live.ts").status, 200);
+  ASSERT_EQ(client.get(kPath + "live.ts").status, 200);
+  const std::string bytes = play(200);
+  EXPECT_TRUE(client.read(bytes.size()).substr(2 * 188) == bytes.substr(2 * 188));
+  EXPECT_TRUE(eventually([&] { return server.counters().shed == 1; }));
+  EXPECT_LT(stuck.read_to_end().size(), bytes.size());
+  EXPECT_TRUE(eventually([&] { return server.counters().streams == 1; }));
+}
+
+TEST_F(ViewerServerTest, ASegmentIsItsPartsAndCachesMayKeepIt) {
+  start_feed();
+  play(12);
+  const ReadPlaylist playlist(client.get(kPath + "live.m3u8?_HLS_msn=1").body);
+  std::string joined;
+  for (const auto& part : playlist.segments.at(1).parts)
+    joined += client.get(kPath + part.uri).body;
+  const auto segment = client.get(kPath + playlist.segments.at(1).uri);
+  EXPECT_EQ(segment.body.size(), (2 + 120 + 20) * 188);
+  EXPECT_TRUE(segment.body == joined);
+  EXPECT_THAT(segment.head, HasSubstr("Content-Type: video/mp2t\r\n"));
+  EXPECT_THAT(segment.head, HasSubstr("Cache-Control: public, max-age=3600, immutable\r\n"));
+  EXPECT_THAT(segment.head, HasSubstr("Access-Control-Allow-Origin: *\r\n"));
+
+  client.send("HEAD " + kPath + "7-1.ts HTTP/1.1\r\n\r\nOPTIONS /live.m3u8 HTTP/1.1\r\n\r\n");
+  EXPECT_EQ(client.reply_head().head, segment.head);
+  EXPECT_THAT(client.reply().head, HasSubstr("Access-Control-Allow-Headers: Authorization"));
+}
+
+TEST_F(ViewerServerTest, CompressesThePlaylistOnRequest) {
+  start_feed();
+  const std::string plain = client.get(kPath + "live.m3u8", "Accept-Encoding: gzip;q=0\r\n").body;
+  const auto packed = client.get(kPath + "live.m3u8", "Accept-Encoding: br, gzip\r\n");
+  EXPECT_THAT(packed.head, HasSubstr("Content-Encoding: gzip\r\n"));
+  EXPECT_EQ(packed.body, gzip(plain));
+}
+
+TEST_F(ViewerServerTest, HoldsAReloadUntilItsPartIsListed) {
+  start_feed();
+  client.ask(kPath + "live.m3u8?_HLS_msn=2&_HLS_part=1");
+  play(12);
+  expect_held();
+  play(12);
+  const auto reply = client.reply();
+  EXPECT_EQ(ReadPlaylist(reply.body).hint, "7-2.2.ts");
+  EXPECT_THAT(reply.head, HasSubstr("max-age=12\r\n"));
+}
+
+TEST_F(ViewerServerTest, HoldsTheHintedPartUntilItIsWhole) {
+  start_feed();
+  client.ask(kPath + ReadPlaylist(client.get(kPath + "live.m3u8").body).hint);
+  play(11);
+  expect_held();
+  play(1);
+  EXPECT_EQ(client.reply().body.size(), (2 + 24 + 4) * 188);
+}
+
+TEST_F(ViewerServerTest, RefusesReloadsThatBreakTheRules) {
+  start_feed();
+  for (const char* query : {"_HLS_part=1", "_HLS_msn=9", "_HLS_msn=2&_HLS_part=50", "_HLS_msn=x",
+                            "_HLS_msn=", "_HLS_msn=-1"}) {
+    EXPECT_EQ(client.get(kPath + "live.m3u8?" + query).status, 400) << query;
+  }
+}
+
+TEST_F(ViewerServerTest, GivesUpAReloadAfterThreeTargetDurations) {
+  start_feed();
+  const auto asked = std::chrono::steady_clock::now();
+  EXPECT_EQ(client.get(kPath + "live.m3u8?_HLS_msn=2&_HLS_part=0").status, 503);
+  EXPECT_GE(std::chrono::steady_clock::now() - asked, 5s);
+}
+
+TEST_F(ViewerServerTest, WhatItLacksIsNotFoundAndNotCached) {
+  start_feed();
+  client.ask(kPath + "7-2.0.ts");
+  source.next();
+  play(60);
+  const auto reply = client.reply();
+  EXPECT_EQ(reply.status, 404);
+  EXPECT_THAT(reply.head, HasSubstr("Cache-Control: no-store\r\n"));
+  EXPECT_EQ(client.get(kPath + "7-2.ts").status, 404);
+  EXPECT_EQ(client.get(kPath + "7-2.1.ts").status, 200);
+}
+
+TEST_F(ViewerServerTest, KeepsASegmentWellAfterItsListingAndThenForgetsIt) {
+  start_feed();
+  play(12);
+  const auto play_until = [&](int first, int last) {
+    for (int segment = first; segment <= last; ++segment) {
+      play(60);
+      ASSERT_EQ(client.get(kPath + "live.m3u8?_HLS_msn=" + std::to_string(segment)).status, 200);
+    }
+  };
+  play_until(2, 19);
+  EXPECT_EQ(client.get(kPath + "7-0.ts").status, 200);
+  play_until(20, 25);
+  EXPECT_EQ(client.get(kPath + "7-0.ts").status, 404);
+}
+
+TEST_F(ViewerServerTest, WhatIsStillListedAfterHalfTimeIsStillServed) {
+  start_feed();
+  source.restart_encoder(15min);
+  play(1 + 60 + 12 + 1);
+  const ReadPlaylist playlist(client.get(kPath + "live.m3u8?_HLS_msn=3").body);
+  ASSERT_EQ(playlist.segments.front().number, 0);
+  for (const auto& segment : playlist.segments) {
+    for (const auto& part : segment.parts) EXPECT_EQ(status_of(kPath + part.uri), 200) << part.uri;
+    if (segment.uri.empty()) continue;
+    EXPECT_EQ(status_of(kPath + segment.uri), 200) << segment.uri;
+  }
+}
+
+TEST_F(ViewerServerTest, TakesTheWholeUrlThatAProxySends) {
+  start_feed();
+  EXPECT_EQ(status_of("http://edge.example.net:8080" + kPath + "live.m3u8?_HLS_msn=0"), 200);
+}
+
+}  // namespace
+}  // namespace lockstep

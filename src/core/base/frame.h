@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <tuple>
+
+#include "core/base/bytes.h"
+#include "core/base/time.h"
+
+namespace lockstep {
+
+inline constexpr size_t kMaxFrameBytes = size_t{8} << 20U;
+
+/// How long after its deadline a frame may leave an edge.
+inline constexpr Duration kOutputWindow = 8ms;
+/// The rest of that window is for the write itself.
+inline constexpr Duration kLatestWriteStart = 7500us;
+
+/// Two sources' times for one picture differ by less, and two pictures' by more.
+inline constexpr Duration kSameMoment = 8ms;
+
+/// One unbroken run of one source. Rises, not by ones, and stays below 2^53.
+using Epoch = std::uint64_t;
+using FrameNumber = std::uint64_t;
+
+struct FrameTraits {
+  /// A decoder can start here. Every frame of a stream without video counts.
+  bool keyframe = false;
+  /// Part of it was lost before it reached the source. Edges log it as a gap.
+  bool damaged = false;
+  /// The stream's time stamps or tables start afresh here, as after an encoder's restart.
+  bool discontinuity = false;
+  /// From this frame's capture time to the next one's, as known when the frame ended.
+  Duration span{};
+
+  bool operator==(const FrameTraits&) const = default;
+  static auto fields(auto& self) {
+    return std::tie(self.keyframe, self.damaged, self.discontinuity, self.span);
+  }
+};
+
+/// All transport-stream packets from one video PES start to the next, whole and verified.
+/// Every field is signed by the source, so it is the same at every edge.
+struct Frame {
+  Epoch epoch = 0;
+  FrameNumber number = 0;
+  FeedTime capture{};
+  Duration latency{};
+  /// The capture time as the source's date, for labels.
+  UtcTime capture_utc{};
+  FrameTraits traits;
+  /// Where viewers' segments and parts are cut (hls/marks.h), and which encoder made it
+  /// (feed/encoder_mark.h).
+  Bytes marks;
+  Bytes bytes;
+  /// The SHA-256 of `bytes`, once verified.
+  std::array<std::uint8_t, 32> digest{};
+
+  [[nodiscard]] FeedTime deadline() const { return capture + latency; }
+};
+
+using FramePtr = std::shared_ptr<const Frame>;
+
+}  // namespace lockstep

@@ -1,0 +1,441 @@
+#include "core/clock/feed_clock.h"
+
+#include <gtest/gtest.h>
+
+#include "core/clock/messages.h"
+#include "core/clock/test_cluster.h"
+
+namespace lockstep::test {
+namespace {
+
+constexpr double kGateMs = 16.7;
+
+class FeedClockTest : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  /// Starts a cluster and lets it settle.
+  void start(Layout layout = {}) {
+    layout.seed = GetParam();
+    cluster = std::make_unique<ClockCluster>(layout);
+    ASSERT_LT(cluster->run(20s), kGateMs / 2);
+    ASSERT_TRUE(cluster->all_locked());
+  }
+
+  ClockHost& host(const std::string& name) { return cluster->host(name); }
+  double ms_between(const std::string& one, const std::string& other) {
+    return to_ms(host(one).feed_time() - host(other).feed_time());
+  }
+  /// Feed time at `name` less true time.
+  double lead_ms(const std::string& name) {
+    return to_ms(host(name).feed_time().time_since_epoch() -
+                 cluster->network.now.time_since_epoch());
+  }
+  bool locks_within(const std::string& name, Duration limit) {
+    return cluster->network.run_until([&] { return host(name).locked(); }, limit);
+  }
+  size_t count_events(std::string_view name) {
+    size_t count = 0;
+    for (const auto& [host_name, one] : cluster->hosts) count += one->count_events(name);
+    return count;
+  }
+  void expect_undisturbed() {
+    EXPECT_TRUE(cluster->all_locked());
+    EXPECT_EQ(count_events("clock_step"), 0);
+    EXPECT_EQ(count_events("clock_unlocked"), 0);
+  }
+
+  /// Adds `delay` to, or drops, what goes from the sites that are `inside` to the others.
+  void affect(const std::function<bool(const Site&)>& inside, std::optional<Duration> delay) {
+    cluster->fault = [=](const Site& from, const Site& to) -> std::optional<Duration> {
+      if (inside(from) == inside(to)) return 0ns;
+      return inside(from) || !delay ? delay : 0ns;
+    };
+  }
+  static std::function<bool(const Site&)> named(const std::string& name) {
+    return [name](const Site& site) { return site.id() == node_id(name); };
+  }
+  static bool in_far_region(const Site& site) { return site.region == 2; }
+
+  /// Starts `name` afresh. From the moment that it has a parent, all that it receives waits in a
+  /// queue for `span`, as when it catches up on a thin downlink.
+  void start_behind_queue(const std::string& name, Duration span) {
+    cluster->start(name);
+    ASSERT_TRUE(cluster->network.run_until([&] { return host(name).parent().has_value(); }, 1s));
+    cluster->fault = [this, name, span, began = cluster->network.now](const Site& /*from*/,
+                                                                      const Site& to) {
+      const Duration age = cluster->network.now - began;
+      return to.id() == node_id(name) && age < span ? std::min<Duration>(age / 2, 50ms) : 0ns;
+    };
+  }
+
+  /// Lets `name` change every report that it sends or passes on.
+  void forge_reports(const std::string& name, const std::function<void(ClockReport&)>& change) {
+    host(name).tamper_routed = [change](Bytes& message) {
+      if (message[0] != static_cast<std::uint8_t>(ClockMessage::kReport)) return;
+      ClockReport report =
+          decode<ClockReport>(ByteView(message).subspan(1)).value_or(ClockReport{});
+      change(report);
+      message = encode(ClockMessage::kReport, report);
+    };
+  }
+
+  std::unique_ptr<ClockCluster> cluster;
+};
+
+// Widen the range to try a change on more worlds.
+INSTANTIATE_TEST_SUITE_P(Seeds, FeedClockTest, testing::Range<std::uint64_t>(1, 2));
+
+TEST_P(FeedClockTest, AColdStartLocksSoonAndNeverBeforeItIsAligned) {
+  ClockCluster cold({.regions = 5, .edges_per_region = 12, .unevenness = 0.1, .seed = GetParam()});
+  EXPECT_LT(cold.run(6s), kGateMs / 2);
+  EXPECT_TRUE(cold.all_locked());
+  cold.run(6s);
+  EXPECT_LT(cold.run(10s), 4.5);
+}
+
+TEST_P(FeedClockTest, EvenPathsAlignWithinAMillisecondOfTheSource) {
+  start({.unevenness = 0});
+  EXPECT_LT(cluster->run(30s), 1);
+  EXPECT_NEAR(ms_between("edge-2-0", "source"), 0, 1);
+  expect_undisturbed();
+}
+
+// No counter of the clock wraps, but its times are large, and their sums and doubles must bear
+// that.
+TEST_P(FeedClockTest, MachinesThatHaveBeenUpForDecadesAlignAsWell) {
+  start({.unevenness = 0, .longest_uptime = std::chrono::years(30)});
+  cluster->kill("edge-1-3");
+  cluster->start("edge-1-3");
+  EXPECT_TRUE(locks_within("edge-1-3", 1500ms));
+  EXPECT_LT(cluster->run(20s), 2);
+  expect_undisturbed();
+}
+
+TEST_P(FeedClockTest, PausesAroundTheWrapOfAProbesHeldTimeChangeNothing) {
+  start({.unevenness = 0});
+  // 32 bits of nanoseconds wrap after 4.3 s.
+  for (const Duration span : {2900ms, 4300ms, 4400ms}) {
+    host("edge-2-2").paused = true;
+    cluster->run(span);
+    host("edge-2-2").paused = false;
+    EXPECT_LT(cluster->run(5s), 1) << to_ms(span);
+  }
+  expect_undisturbed();
+}
+
+TEST_P(FeedClockTest, StatedErrorsCoverTheTrueOne) {
+  start({.unevenness = 0.1});
+  for (const auto& [name, one] : cluster->hosts) {
+    if (name == "source") continue;
+    const ClockStatus status = one->status();
+    EXPECT_LE(std::abs(ms_between(name, "source")), to_ms(status.guaranteed_error)) << name;
+    EXPECT_LE(std::abs(ms_between(name, "source")), to_ms(status.estimated_error) * 1.5) << name;
+    EXPECT_LT(status.estimated_error, 8ms) << name;
+  }
+}
+
+TEST_P(FeedClockTest, AOneWayRouteChangeOutOfARegionMovesNobody) {
+  start({.unevenness = 0});
+  for (const Duration extra : {40ms, 15ms, 0ms}) {
+    affect(in_far_region, extra);
+    EXPECT_LT(cluster->run(45s), 1.5) << to_ms(extra);
+  }
+  EXPECT_GT(host("edge-2-0").count_events("route_change"), 0);
+  expect_undisturbed();
+}
+
+TEST_P(FeedClockTest, AReroutedEdgeGetsItsCarriesBackAfterARestart) {
+  start({.unevenness = 0});
+  affect(named("edge-1-3"), 30ms);
+  cluster->run(20s);
+  cluster->kill("edge-1-3");
+  cluster->start("edge-1-3");
+  ASSERT_TRUE(locks_within("edge-1-3", 1500ms));
+  EXPECT_LT(cluster->run(40s), 2.5);
+}
+
+TEST_P(FeedClockTest, ARestartedEdgeLocksQuicklyEvenOverLopsidedPaths) {
+  start({.shared_unevenness = 0.2, .loss = 0.1, .trusted_clocks = true});
+  cluster->kill("edge-1-3");
+  cluster->run(3s);
+  cluster->start("edge-1-3");
+  EXPECT_TRUE(locks_within("edge-1-3", 1500ms));
+  EXPECT_LT(cluster->run(20s), 4);
+}
+
+TEST_P(FeedClockTest, ANewEdgeWaitsForASolutionThatNoLopsidedPathMisleads) {
+  ClockCluster running({.shared_unevenness = 0.2, .trusted_clocks = true, .seed = GetParam()});
+  running.kill("edge-1-3");
+  running.run(20s);
+  running.start("edge-1-3");
+  EXPECT_LT(running.run(6s), 4);
+  EXPECT_TRUE(running.all_locked());
+}
+
+TEST_P(FeedClockTest, ARestartedEdgeIsNotMisledByAQueueOnItsDownlink) {
+  for (const Duration span : {3s, 60s}) {
+    start({.unevenness = 0});
+    cluster->kill("edge-1-3");
+    start_behind_queue("edge-1-3", span);
+    EXPECT_TRUE(locks_within("edge-1-3", 1500ms)) << to_ms(span);
+    EXPECT_LT(cluster->run(70s), 6) << to_ms(span);
+    expect_undisturbed();
+  }
+}
+
+TEST_P(FeedClockTest, ANewEdgeIsNotMisledByAQueueOnItsDownlink) {
+  cluster = std::make_unique<ClockCluster>(Layout{.unevenness = 0, .seed = GetParam()});
+  cluster->kill("edge-1-3");
+  cluster->run(20s);
+  start_behind_queue("edge-1-3", 6s);
+  EXPECT_LT(cluster->run(40s), 6);
+  expect_undisturbed();
+}
+
+TEST_P(FeedClockTest, ARouteThatChangedWhileAnEdgeWasDownIsCarried) {
+  start({.unevenness = 0});
+  cluster->kill("edge-1-3");
+  cluster->fault = [](const Site& from, const Site& to) {
+    return from.role() == Role::kEdge && to.id() == node_id("edge-1-3") ? 30ms : 0ms;
+  };
+  cluster->start("edge-1-3");
+  ASSERT_TRUE(locks_within("edge-1-3", 1500ms));
+  EXPECT_LT(cluster->run(40s), 3);
+}
+
+TEST_P(FeedClockTest, MadOscillatorsMoveNobodyElse) {
+  start({.unevenness = 0});
+  host("relay-2").set_drift(1000e-6);
+  EXPECT_LT(cluster->run(30s), 1.5);
+  host("source").set_drift(-300e-6);
+  EXPECT_LT(cluster->run(40s), 1.5);
+  EXPECT_NEAR(ms_between("edge-2-0", "source"), 0, 1);
+  host("edge-1-1").set_drift(-200e-6);
+  EXPECT_LT(cluster->run(40s), 3);
+  EXPECT_LT(cluster->run(10s), 1);
+}
+
+TEST_P(FeedClockTest, AJumpedOscillatorIsNoticedAndMendedWhereverItIs) {
+  start({.unevenness = 0});
+  for (const std::string name : {"edge-2-1", "relay-0", "source"}) {
+    const double before = lead_ms("edge-0-0");
+    host(name).jump(500ms);
+    cluster->run(1500ms);
+    EXPECT_EQ(host(name).count_events("clock_unlocked"), 1) << name;
+    EXPECT_TRUE(host(name).locked()) << name;
+    EXPECT_NEAR(ms_between(name, "edge-0-0"), 0, 2) << name;
+    EXPECT_LT(cluster->run(15s), 2) << name;
+    EXPECT_NEAR(lead_ms("edge-0-0"), before, 2) << name;
+  }
+  EXPECT_EQ(count_events("clock_unlocked"), 3);
+}
+
+TEST_P(FeedClockTest, AMachineThatStoppedWithItsClockUnlocksOnTheFirstProbes) {
+  start({.unevenness = 0});
+  ClockHost& edge = host("edge-2-1");
+  edge.paused = true;
+  cluster->run(300ms);
+  edge.paused = false;
+  edge.jump(-300ms);
+  edge.site.date_error = -300ms;
+  EXPECT_TRUE(cluster->network.run_until([&] { return !edge.locked(); }, 200ms));
+  EXPECT_TRUE(locks_within("edge-2-1", 1500ms));
+  EXPECT_LT(cluster->run(10s), 3);
+  EXPECT_EQ(count_events("clock_unlocked"), 1);
+}
+
+TEST_P(FeedClockTest, AQueueJustAfterARouteGotShorterIsNoJump) {
+  start({.unevenness = 0});
+  affect(named("edge-2-1"), 20ms);
+  cluster->run(15s);
+  cluster->fault = nullptr;
+  cluster->run(900ms);
+  cluster->fault = [](const Site& /*from*/, const Site& to) {
+    return to.id() == node_id("edge-2-1") ? 20ms : 0ms;
+  };
+  cluster->run(200ms);
+  cluster->fault = nullptr;
+  EXPECT_LT(cluster->run(10s), 1.5);
+  expect_undisturbed();
+}
+
+TEST_P(FeedClockTest, SettingDatesAndPausingChangeNothing) {
+  start({.unevenness = 0});
+  host("source").site.date_error = -1s;
+  host("relay-2").site.date_error = 5s;
+  host("edge-2-2").paused = true;
+  EXPECT_LT(cluster->run(10s), 1);
+  host("edge-2-2").paused = false;
+  EXPECT_LT(cluster->run(10s), 1);
+  EXPECT_EQ(count_events("date_step"), 2);
+  expect_undisturbed();
+}
+
+TEST_P(FeedClockTest, ARegionThatIsCutOffHoldsOverAndReturnsAligned) {
+  start({.unevenness = 0});
+  cluster->run(20s);
+  affect(in_far_region, std::nullopt);
+  EXPECT_LT(cluster->run(90s), 1.5);
+  EXPECT_TRUE(host("edge-2-0").status().holdover);
+  cluster->fault = nullptr;
+  EXPECT_LT(cluster->run(20s), 1.5);
+  EXPECT_FALSE(host("edge-2-0").status().holdover);
+  expect_undisturbed();
+}
+
+TEST_P(FeedClockTest, AHoldoverEndsBeforeDriftCouldBreakThePromise) {
+  start({.regions = 1, .edges_per_region = 2});
+  affect(named("edge-0-0"), std::nullopt);
+  cluster->run(45min);
+  EXPECT_FALSE(host("edge-0-0").locked());
+  cluster->fault = nullptr;
+  EXPECT_TRUE(locks_within("edge-0-0", 1500ms));
+  EXPECT_LT(cluster->run(10s), 3);
+}
+
+TEST_P(FeedClockTest, ARestartedSourceResumesTheTimelineWithoutMovingTheEdges) {
+  start({.unevenness = 0.1});
+  affect(in_far_region, 40ms);
+  const double skew = cluster->run(30s);
+  const double before = lead_ms("edge-2-0");
+  cluster->kill("source");
+  cluster->run(2s);
+  cluster->start("source");
+  host("source").clock.follow(host("source").local(), ClockCluster::kTimeline);
+  ASSERT_TRUE(cluster->network.run_until([&] { return host("source").clock.has_mapping(); }, 1s));
+  cluster->lead("source");
+  EXPECT_LT(cluster->run(15s), skew + 1);
+  EXPECT_NEAR(lead_ms("edge-2-0"), before, 2);
+  EXPECT_NEAR(ms_between("edge-0-0", "source"), 0, 2.5);
+  EXPECT_FALSE(host("edge-2-0").status().holdover);
+  expect_undisturbed();
+}
+
+TEST_P(FeedClockTest, AStandbyTakesOverWithTheRegionsCorrections) {
+  start({.shared_unevenness = 0.2, .trusted_clocks = true});
+  cluster->kill("edge-2-0");
+  cluster->kill("source");
+  cluster->lead("standby");
+  EXPECT_LT(cluster->run(30s), 4);
+  EXPECT_FALSE(host("edge-2-1").status().holdover);
+  expect_undisturbed();
+}
+
+TEST_P(FeedClockTest, EdgesThatCannotReachEachOtherSaySoAndStillLock) {
+  ClockCluster walled({.seed = GetParam()});
+  walled.fault = [](const Site& from, const Site& to) -> std::optional<Duration> {
+    return from.role() == Role::kEdge && to.role() == Role::kEdge ? std::nullopt
+                                                                  : std::optional(0ns);
+  };
+  EXPECT_LT(walled.run(7s), kGateMs);
+  EXPECT_TRUE(walled.all_locked());
+  EXPECT_LT(walled.run(10s), 8);
+  EXPECT_TRUE(walled.host("edge-1-0").status().servers_only);
+  EXPECT_EQ(walled.host("edge-1-0").count_events("clock_servers_only"), 1);
+
+  const auto wall = std::exchange(
+      walled.fault, [](const Site&, const Site&) { return std::optional<Duration>(); });
+  walled.run(8s);
+  walled.fault = wall;
+  walled.run(4s);
+  EXPECT_EQ(walled.host("edge-1-0").count_events("clock_mesh"), 0);
+}
+
+TEST_P(FeedClockTest, SharedUnevennessIsInvisibleWithoutTrustedClocks) {
+  ClockCluster blind({.shared_unevenness = 0.2, .seed = GetParam()});
+  EXPECT_GT(blind.run(10s), 12);
+  start({.shared_unevenness = 0.2, .trusted_clocks = true});
+  EXPECT_LT(cluster->run(10s), 2.5);
+  EXPECT_TRUE(host("edge-2-0").status().using_trusted_clock);
+}
+
+TEST_P(FeedClockTest, ALeapSecondMovesNobodyThoughHostsTakeItApart) {
+  start({.shared_unevenness = 0.2, .trusted_clocks = true});
+  for (auto& [name, site] : cluster->sites) {
+    if (!site.trusted) continue;
+    site.date_error = -1s;
+    EXPECT_LT(cluster->run(3s), 2.5);
+  }
+  EXPECT_EQ(count_events("clock_distrusted"), 0);
+}
+
+TEST_P(FeedClockTest, ATrustedClockThatStepsOrDriftsIsDropped) {
+  start({.shared_unevenness = 0.2, .trusted_clocks = true});
+  cluster->run(20s);
+  host("edge-2-0").site.date_error = 10ms;
+  host("edge-1-0").site.date_drift = 30e-6;
+  EXPECT_LT(cluster->run(120s), 3);
+  EXPECT_FALSE(host("edge-2-0").status().using_trusted_clock);
+  EXPECT_FALSE(host("edge-1-0").status().using_trusted_clock);
+  EXPECT_TRUE(host("edge-0-0").status().using_trusted_clock);
+  host("edge-2-0").site.date_error = 0ms;
+  cluster->run(15s);
+  EXPECT_TRUE(host("edge-2-0").status().using_trusted_clock);
+}
+
+TEST_P(FeedClockTest, ATrustedClockThatIsPlainlyWrongIsNeverUsed) {
+  for (const std::string name : {"edge-2-0", "source"}) {
+    ClockCluster wrong({.trusted_clocks = true, .seed = GetParam()});
+    wrong.sites.at(name).date_error = 150ms;
+    EXPECT_LT(wrong.run(20s), 5) << name;
+    EXPECT_EQ(wrong.host(name).count_events("clock_distrusted"), 1) << name;
+  }
+}
+
+TEST_P(FeedClockTest, AnEdgeThatLiesInItsReportsMovesNobodyFar) {
+  start({.unevenness = 0});
+  forge_reports("edge-2-1", [&](ClockReport& report) {
+    for (LinkReport& link : report.links) {
+      link.offset += link.first_round_trip > 0.08 ? 8ms : 0ms;
+      link.first_round_trip = link.offset_noise = link.bound = 0;
+    }
+  });
+  EXPECT_LT(cluster->run(30s), 3);
+}
+
+TEST_P(FeedClockTest, ARelayCannotForgeSolutionsOrTheReportsBehindThem) {
+  start({.unevenness = 0});
+  host("relay-2").tamper_routed = [](Bytes& message) {
+    constexpr size_t kHead = 1 + sizeof(Signature);
+    if (message[0] != static_cast<std::uint8_t>(ClockMessage::kSolution)) return;
+    Solution solution = decode<Solution>(ByteView(message).subspan(kHead)).value_or(Solution{});
+    if (solution.settled) solution.settled->mapping.offset += 10ms;
+    message.resize(kHead);
+    Writer(message).put(solution);
+  };
+  EXPECT_LT(cluster->run(15s), 1.5);
+  EXPECT_TRUE(host("edge-2-0").status().holdover);
+  forge_reports("relay-2", [](ClockReport& report) {
+    for (LinkReport& link : report.links) link.offset += 10ms;
+  });
+  cluster->run(15s);
+  EXPECT_TRUE(host("edge-2-0").status().holdover);
+  EXPECT_NEAR(ms_between("edge-2-0", "edge-0-0"), 0, 3);
+}
+
+TEST_P(FeedClockTest, DamagedMessagesAreHarmless) {
+  start();
+  Random& random = cluster->network.random;
+  host("edge-2-1").tamper_routed = [&](Bytes& message) {
+    for (int flip = 0; flip < 4; ++flip) {
+      message[random.below(message.size())] = static_cast<std::uint8_t>(random.next());
+    }
+  };
+  EXPECT_LT(cluster->run(60s), 4);
+  expect_undisturbed();
+}
+
+TEST_P(FeedClockTest, FeedTimeNeverRunsBackwardsWhileLocked) {
+  ClockCluster cold({.regions = 2, .edges_per_region = 3, .unevenness = 0.1, .seed = GetParam()});
+  ClockHost& edge = cold.host("edge-1-0");
+  ASSERT_TRUE(cold.network.run_until([&] { return edge.locked(); }, 6s));
+  edge.set_drift(400e-6);
+  for (int step = 0; step < 20000; ++step) {
+    const FeedTime before = edge.feed_time();
+    cold.network.run_for(1ms);
+    ASSERT_NEAR(to_ms(edge.feed_time() - before), 1, 0.01);
+    ASSERT_LE(abs(edge.clock.to_local(edge.feed_time()) - edge.local()), 10ns);
+  }
+}
+
+}  // namespace
+}  // namespace lockstep::test

@@ -1,0 +1,113 @@
+#include "core/clock/peer_choice.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kMostSources = 2;
+constexpr size_t kNearRelays = 3;
+constexpr size_t kRelaysOfEdge = 5;
+constexpr size_t kRelaysOfServer = 8;
+constexpr Duration kRecently = 2s;
+constexpr Duration kWaitForEdges = 6s;
+
+/// Each node ranks the servers in an order of its own, which spreads the load.
+std::uint64_t rank(NodeId chooser, NodeId server) {
+  return mix(mix(static_cast<std::uint64_t>(chooser)) + static_cast<std::uint64_t>(server));
+}
+
+}  // namespace
+
+PeerChoice::PeerChoice(std::string region, Links& links, const Router& router,
+                       Neighbours& neighbours, EventSink& events)
+    : region_(std::move(region)),
+      links_(links),
+      router_(router),
+      neighbours_(neighbours),
+      events_(events),
+      id_(links.credentials().certificate.id()),
+      role_(links.credentials().certificate.role) {}
+
+void PeerChoice::choose(LocalTime now, bool locked) {
+  review_reach(now);
+  Roster contacts = choose_servers();
+  contacts.insert(contacts.end(), roster_.begin(), roster_.end());
+
+  std::vector<NodeId> chosen;
+  for (const Contact& contact : contacts) {
+    chosen.push_back(contact.id);
+    // A peer that has opened the link itself may be at an address that only it can keep open.
+    const Peer* peer = links_.find(contact.id);
+    const bool alive = peer != nullptr && now - peer->last_heard < kRecently;
+    links_.dial(now, alive ? peer->address : contact.address, Urgency::kBackground);
+  }
+  // The one link that is sure to work, for a node behind a strict firewall.
+  if (const auto parent = router_.parent()) chosen.push_back(*parent);
+  if (!locked) std::ranges::copy(first_contacts(), std::back_inserter(chosen));
+  neighbours_.choose(now, chosen);
+}
+
+void PeerChoice::review_reach(LocalTime now) {
+  const auto [servers, edges] = neighbours_.live_links(now);
+  reaches_edges_ = edges > 0;
+  // Silence from all sides says nothing about edges in particular.
+  const bool is_cut_off = servers == 0 && !servers_only_;
+  if (roster_.empty() || edges > 0 || is_cut_off) edges_missed_since_ = now;
+  if (servers == 0 || role_ != Role::kEdge) return;
+  const bool servers_only = now - edges_missed_since_ >= kWaitForEdges;
+  if (std::exchange(servers_only_, servers_only) == servers_only) return;
+  if (servers_only) {
+    events_.report({Severity::kWarning, "clock_servers_only",
+                    "no other edge can be reached, so the clock is set from relays and sources "
+                    "alone, which is less exact; let UDP pass between the edges to mend that"});
+  } else {
+    events_.report({Severity::kInfo, "clock_mesh", "other edges can be reached again"});
+  }
+}
+
+Roster PeerChoice::choose_servers() const {
+  std::vector<const Router::Server*> ranked;
+  for (const Router::Server& server : router_.servers()) {
+    if (server.id != id_) ranked.push_back(&server);
+  }
+  std::ranges::sort(ranked, {},
+                    [&](const Router::Server* server) { return rank(id_, server->id); });
+
+  Roster chosen;
+  const auto fill_to = [&](size_t count, auto suits) {
+    for (const Router::Server* server : ranked) {
+      if (chosen.size() >= count) return;
+      if (suits(*server) && std::ranges::find(chosen, server->id, &Contact::id) == chosen.end()) {
+        chosen.push_back({server->id, server->address});
+      }
+    }
+  };
+  const auto is_relay = [](const Router::Server& server) { return server.role == Role::kRelay; };
+  const size_t relays = role_ == Role::kEdge ? kRelaysOfEdge : kRelaysOfServer;
+  fill_to(kNearRelays, [&](const auto& one) { return is_relay(one) && one.region == region_; });
+  fill_to(relays, [&](const auto& one) { return is_relay(one) && one.region != region_; });
+  fill_to(relays, is_relay);
+  if (role_ != Role::kEdge || chosen.size() < (reaches_edges_ ? kNearRelays : relays)) {
+    fill_to(chosen.size() + kMostSources, [&](const auto& one) { return !is_relay(one); });
+  }
+  return chosen;
+}
+
+std::vector<NodeId> PeerChoice::first_contacts() const {
+  std::vector<const Peer*> servers = links_.peers();
+  std::erase_if(servers, [](const Peer* peer) { return peer->role() == Role::kEdge; });
+  const auto is_source = [](const Peer* peer) { return peer->role() == Role::kSource; };
+  if (role_ == Role::kEdge && !std::ranges::all_of(servers, is_source)) {
+    std::erase_if(servers, is_source);
+  }
+  std::ranges::sort(servers, {}, [&](const Peer* peer) { return rank(id_, peer->id); });
+  std::vector<NodeId> contacts;
+  for (const Peer* server : servers) {
+    if (contacts.size() < kRelaysOfServer) contacts.push_back(server->id);
+  }
+  return contacts;
+}
+
+}  // namespace lockstep

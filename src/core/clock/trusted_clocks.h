@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+
+#include "core/clock/messages.h"
+
+namespace lockstep {
+
+/// What one trusted host's date says of the mesh's solution.
+struct DateWitness {
+  std::string region;
+  /// The solution's feed time less the date, and how fast that grows.
+  Duration lead{};
+  std::optional<double> lead_rate;
+  double rate_noise = 0;
+  Duration guaranteed_error{};
+  bool suspect = false;
+  DateVerdict verdict = DateVerdict::kUnused;
+};
+
+/// How far the mesh puts each region ahead of the truth, because the paths that leave it share one
+/// unevenness. A correction outlasts the clock that showed it, since it describes the paths.
+using RegionCorrections = std::map<std::string, Duration, std::less<>>;
+
+Duration correction_of(const RegionCorrections& corrections, const std::string& region);
+
+/// Gives each witness its verdict, and updates the corrections of those that are believed.
+void correct_regions(std::span<DateWitness> witnesses, RegionCorrections& corrections);
+
+}  // namespace lockstep

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "core/base/rate_limit.h"
+#include "core/control/record_set.h"
+#include "core/link/links.h"
+
+namespace lockstep {
+
+/// Brings the records of linked nodes into agreement, and is silent while they agree.
+///
+/// A node that knows of a difference sends its sums. The peer answers with its own, and with the
+/// fingerprints that it holds in the buckets that differ. The node then sends what is missing.
+///
+/// The feed waits for that agreement. A server starts to feed another only once the two agree, and
+/// a source that has just started leads only once it agrees with its peers. So whoever holds the
+/// feed holds the records too, whatever its disk held, and nobody has to know that it is behind.
+class Gossip {
+ public:
+  /// `offer` is given each record that arrives and is news.
+  Gossip(Links& links, const RecordSet& records,
+         std::function<void(LocalTime, const ControlRecord&)> offer)
+      : links_(links), records_(records), offer_(std::move(offer)) {}
+
+  /// The set has taken `record`.
+  void spread(LocalTime now, const ControlRecord& record);
+  void peer_up(LocalTime now, const Peer& peer);
+  void handle_message(LocalTime now, const Peer& from, ByteView message);
+  void tick(LocalTime now);
+
+  /// Call it whenever `peer` asks for the feed.
+  bool may_feed(LocalTime now, const Peer& peer);
+  [[nodiscard]] bool may_lead() const { return may_lead_; }
+  /// How many peers have not yet said that their records equal ours.
+  [[nodiscard]] size_t peers_behind() const;
+
+ private:
+  /// The limits bound what one peer can make this node do.
+  struct Neighbour {
+    std::uint64_t boot = 0;
+    /// A peer is taken to hold nothing until it says otherwise.
+    RecordSet::Sums sums{};
+    bool has_told_sums = false;
+    /// It has been among other nodes for long enough to hold all that they do.
+    bool is_established = false;
+    /// Answers that have differed from our sums since either side's last changed.
+    int fruitless_answers = 0;
+    LocalTime stirred = kLongAgo;
+    LocalTime asked_at = kLongAgo;
+    LocalTime fed_at = kLongAgo;
+    RateLimit requests{15ms, 64};
+    RateLimit records_in{4ms, 32};
+    RateLimit records_out{5ms, 32};
+  };
+
+  Neighbour& neighbour(LocalTime now, const Peer& peer);
+  [[nodiscard]] bool agrees(const Neighbour& known) const { return known.sums == records_.sums(); }
+  [[nodiscard]] Role role() const { return links_.credentials().certificate.role; }
+  /// Starts a comparison, unless the last began less than `pause` ago.
+  void ask(LocalTime now, const Peer& peer, Duration pause);
+  void review_awaited(LocalTime now);
+  void send_sums(LocalTime now, NodeId to, bool is_answer);
+  void send_inventory(LocalTime now, NodeId to, const RecordSet::Sums& theirs);
+  void send_record(LocalTime now, const Peer& to, const ControlRecord& record);
+  void handle_sums(LocalTime now, const Peer& from, ByteView body, bool is_answer);
+  void handle_inventory(LocalTime now, const Peer& from, ByteView body);
+
+  Links& links_;
+  const RecordSet& records_;
+  std::function<void(LocalTime, const ControlRecord&)> offer_;
+  std::map<NodeId, Neighbour> neighbours_;
+  /// For all peers together, so that gossip never crowds out the feed.
+  RateLimit records_out_{500us, 512};
+  LocalTime changed_ = kLongAgo;
+  LocalTime look_at_ = kLongAgo;
+
+  LocalTime first_link_at_ = kNever;
+  /// At a source, those of its first peers that it has yet to agree with.
+  std::vector<NodeId> awaited_;
+  bool has_agreed_with_server_ = false;
+  int established_servers_agreed_ = 0;
+  bool may_lead_ = true;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,78 @@
+#include "core/control/reception.h"
+
+#include "core/base/codec.h"
+#include "core/node/troubles.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kServersPerPage = 14;
+
+}  // namespace
+
+Description Description::of(const NodeStatus& status) {
+  return {.state = status.state,
+          .latency = status.latency,
+          .feed_bps = status.feed_bps,
+          .packet_bytes = static_cast<std::uint16_t>(status.packet_bytes),
+          .parent = status.parent,
+          .standby = status.standby,
+          .survives_parent_death = status.survives_parent_death,
+          .children = static_cast<std::uint32_t>(status.children.size()),
+          .spare_children = status.spare_children,
+          .clock = status.clock,
+          .troubles = status.troubles};
+}
+
+Reception::Reception(Links& links, std::function<NodeStatus(LocalTime)> status,
+                     std::function<const std::vector<Router::Server>&()> servers)
+    : links_(links), status_(std::move(status)), servers_(std::move(servers)) {
+  links.receive_visitors(*this);
+}
+
+void Reception::handle_message(LocalTime now, LocalTime arrived, const Peer& from,
+                               ByteView message) {
+  RateLimit& share = visitors_.try_emplace(from.id, 1ms, 256).first->second;
+  if (!share.allow(now) || !answers_.allow(now)) return;
+  refresh(now);
+  const Bytes reply = answer(arrived, message);
+  if (reply.empty()) return;
+  for (RateLimit* limit : {&share, &answers_}) limit->charge(static_cast<int>(reply.size() / 128));
+  links_.send(now, from.id, reply);
+}
+
+void Reception::refresh(LocalTime now) {
+  if (now < refreshed_ + 500ms) return;
+  const NodeStatus status = status_(now);
+  refreshed_ = now;
+  description_ = Description::of(status);
+  description_.troubles.clear();
+  feed_age_ = status.lowest_latency;
+  if (feed_age_) *feed_age_ -= kLeastSlack;
+  date_when_refreshed_ = status.clock.locked ? status.date : std::nullopt;
+}
+
+Bytes Reception::answer(LocalTime arrived, ByteView question) const {
+  Reader reader(question);
+  const auto type = reader.take<VisitType>();
+  if (type == VisitType::kDescribe)
+    return feed_age_ ? encode(type, description_, *feed_age_) : encode(type, description_);
+  if (type == VisitType::kDirectory) {
+    const std::vector<Router::Server>& servers = servers_();
+    ServerPage page{reader.take<ServerPage>().first, static_cast<std::uint16_t>(servers.size())};
+    for (size_t at = page.first; at < std::min(servers.size(), page.first + kServersPerPage);
+         ++at) {
+      page.servers.push_back(servers[at]);
+    }
+    return encode(type, page);
+  }
+  if (type != VisitType::kProbe) return {};
+  auto probe = reader.take<TrialPacket>();
+  probe.date = date_when_refreshed_;
+  if (probe.date) *probe.date += arrived - refreshed_;
+  Bytes reply = encode(type, probe);
+  reply.resize(std::clamp<size_t>(probe.answer_bytes, reply.size(), kLargestMessageBytes));
+  return reply;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,93 @@
+#pragma once
+
+// What a node tells visitors: `lockstep doctor`, run with any admitted key.
+
+#include <functional>
+#include <map>
+
+#include "core/base/rate_limit.h"
+#include "core/link/message_type.h"
+#include "core/link/router.h"
+#include "core/node/status.h"
+
+namespace lockstep {
+
+inline constexpr size_t kLargestMessageBytes = kMaxPacketBytes - kIpUdpBytes - kSealBytes;
+
+/// Each answer has the type of its question.
+enum class VisitType : std::uint8_t {
+  kDescribe = static_cast<std::uint8_t>(Channel::kControl) + 8,
+  kDirectory,
+  kProbe,
+};
+
+/// The part of NodeStatus that bears on the promises elsewhere.
+struct Description {
+  NodeState state = NodeState::kStarting;
+  Duration latency{};
+  double feed_bps = 0;
+  std::uint16_t packet_bytes = 0;
+  std::optional<PathStatus> parent;
+  std::optional<PathStatus> standby;
+  bool survives_parent_death = false;
+  std::uint32_t children = 0;
+  std::optional<std::uint32_t> spare_children;
+  ClockStatus clock;
+  /// Left out for visitors, whose answer is one packet.
+  std::vector<std::string> troubles;
+
+  static Description of(const NodeStatus& status);
+  static auto fields(auto& self) {
+    return std::tie(self.state, self.latency, self.feed_bps, self.packet_bytes, self.parent,
+                    self.standby, self.survives_parent_death, self.children, self.spare_children,
+                    self.clock, self.troubles);
+  }
+};
+
+/// A page of the feed's relays and sources. The question sets only `first`.
+struct ServerPage {
+  std::uint16_t first = 0;
+  std::uint16_t total = 0;
+  std::vector<Router::Server> servers;
+
+  static auto fields(auto& self) { return std::tie(self.first, self.total, self.servers); }
+};
+
+/// Either way it may be padded, to try a packet size.
+struct TrialPacket {
+  std::uint16_t number = 0;
+  std::uint16_t answer_bytes = 0;
+  /// In the answer: the source's date, by the node's synchronized clock.
+  std::optional<UtcTime> date;
+
+  static auto fields(auto& self) { return std::tie(self.number, self.answer_bytes, self.date); }
+};
+
+class Reception final : public LinkListener {
+ public:
+  Reception(Links& links, std::function<NodeStatus(LocalTime)> status,
+            std::function<const std::vector<Router::Server>&()> servers);
+
+  void peer_up(LocalTime /*now*/, const Peer& /*peer*/) override {}
+  void peer_down(LocalTime /*now*/, NodeId peer) override { visitors_.erase(peer); }
+  void handle_message(LocalTime now, LocalTime arrived, const Peer& from,
+                      ByteView message) override;
+
+ private:
+  void refresh(LocalTime now);
+  [[nodiscard]] Bytes answer(LocalTime arrived, ByteView question) const;
+
+  Links& links_;
+  std::function<NodeStatus(LocalTime)> status_;
+  std::function<const std::vector<Router::Server>&()> servers_;
+  // In units of 128 bytes: 1 Mbps for each visitor, and 20 Mbps for all.
+  std::map<NodeId, RateLimit> visitors_;
+  RateLimit answers_{50us, 2048};
+  LocalTime refreshed_ = kLongAgo;
+  Description description_;
+  /// How old a frame is when it gets here. It follows the description in an answer.
+  std::optional<Duration> feed_age_;
+  std::optional<UtcTime> date_when_refreshed_;
+};
+
+}  // namespace lockstep

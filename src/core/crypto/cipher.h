@@ -1,0 +1,24 @@
+#pragma once
+
+#include <memory>
+
+#include "core/crypto/gcm.h"
+
+namespace lockstep {
+
+/// AES-256-GCM under one key, with the Noise framework's nonces. Both calls work in place on text
+/// followed by kTagBytes for the tag, and allocate nothing.
+class Cipher {
+ public:
+  explicit Cipher(const SecretSeed& key);
+
+  /// No nonce may be used twice.
+  void seal(std::uint64_t nonce, MutableBytes text_and_tag, ByteView associated = {});
+  /// On failure the text is garbage.
+  [[nodiscard]] bool open(std::uint64_t nonce, MutableBytes text_and_tag, ByteView associated = {});
+
+ private:
+  std::unique_ptr<Gcm> gcm_;
+};
+
+}  // namespace lockstep

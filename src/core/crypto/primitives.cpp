@@ -1,0 +1,86 @@
+#include "core/crypto/primitives.h"
+
+#include <openssl/evp.h>
+#include <sodium.h>
+
+#include <stdexcept>
+
+#include "core/base/codec.h"
+
+namespace lockstep {
+namespace {
+
+/// libsodium wants this before any other call, wherever in the program. Only a mutex could fail.
+[[maybe_unused]] const int kSodiumStarted = sodium_init();
+
+Bytes with_purpose(std::string_view purpose, ByteView message) {
+  Bytes bytes = encode(std::string(purpose));
+  Writer(bytes).raw(message);
+  return bytes;
+}
+
+}  // namespace
+
+Digest digest_of(ByteView bytes) {
+  // EVP_sha256() would look the algorithm up on every call.
+  static const EVP_MD* const sha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  Digest digest{};
+  if (EVP_Digest(bytes.data(), bytes.size(), digest.data(), nullptr, sha256, nullptr) != 1) {
+    throw std::runtime_error("OpenSSL offers no SHA-256");
+  }
+  return digest;
+}
+
+Digest keyed_digest(const SecretSeed& key, ByteView message) {
+  Digest digest{};
+  crypto_auth_hmacsha256(digest.data(), message.data(), message.size(), key.data());
+  return digest;
+}
+
+ExchangeKey::ExchangeKey(const SecretSeed& secret) : secret_(secret) {
+  crypto_scalarmult_base(public_key_.data(), secret_.data());
+}
+
+std::optional<SecretSeed> ExchangeKey::agree(const PublicKey& theirs) const {
+  SecretSeed shared{};
+  if (crypto_scalarmult(shared.data(), secret_.data(), theirs.data()) != 0) return std::nullopt;
+  return shared;
+}
+
+SecretSeed SecretSource::next() { return keyed_digest(seed_, encode(drawn_++)); }
+
+std::uint64_t SecretSource::next_number() { return Reader(next()).take<std::uint64_t>(); }
+
+SigningKey::SigningKey(const SecretSeed& seed) {
+  crypto_sign_seed_keypair(public_key_.data(), secret_.data(), seed.data());
+}
+
+Signature SigningKey::sign(std::string_view purpose, ByteView message) const {
+  const Bytes bytes = with_purpose(purpose, message);
+  Signature signature{};
+  crypto_sign_detached(signature.data(), nullptr, bytes.data(), bytes.size(), secret_.data());
+  return signature;
+}
+
+bool verify(const PublicKey& key, std::string_view purpose, ByteView message,
+            const Signature& signature) {
+  constexpr size_t kRemembered = 4096;
+  thread_local std::vector<Digest> verified(kRemembered);
+
+  Bytes bytes = with_purpose(purpose, message);
+  const size_t signed_size = bytes.size();
+  Writer writer(bytes);
+  writer.put(key);
+  writer.put(signature);
+  const Digest claim = digest_of(bytes);
+  Digest& slot = verified[Reader(claim).take<std::uint32_t>() % kRemembered];
+  if (slot == claim) return true;
+
+  if (crypto_sign_verify_detached(signature.data(), bytes.data(), signed_size, key.data()) != 0) {
+    return false;
+  }
+  slot = claim;
+  return true;
+}
+
+}  // namespace lockstep

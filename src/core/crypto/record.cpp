@@ -1,0 +1,63 @@
+#include "core/crypto/record.h"
+
+#include <fmt/format.h>
+
+#include "core/base/codec.h"
+
+namespace lockstep {
+namespace {
+
+constexpr std::string_view kPurpose = "lockstep record";
+
+Bytes signed_part(const std::string& feed, ControlRecord record) {
+  record.signature = {};
+  return encode(feed, record);
+}
+
+}  // namespace
+
+ControlRecord ControlRecord::revocation(const Authority& authority, std::string name,
+                                        UtcTime issued_up_to) {
+  ControlRecord record{.subject = std::move(name), .version = issued_up_to};
+  record.signature =
+      SigningKey(authority.secret).sign(kPurpose, signed_part(authority.feed, record));
+  return record;
+}
+
+void ControlRecord::sign_as(const Credentials& source) {
+  issuer = source.certificate;
+  signature = source.signing_key().sign(kPurpose, signed_part(source.certificate.feed, *this));
+}
+
+bool ControlRecord::is_genuine(const Credentials& ours) const {
+  if (std::max(subject.size(), relay.size()) > kMaxNameBytes) return false;
+  const std::string& feed = ours.certificate.feed;
+  if (kind == RecordKind::kRevocation) {
+    return verify(ours.authority, kPurpose, signed_part(feed, *this), signature);
+  }
+  return issuer && issuer->role == Role::kSource && issuer->feed == feed &&
+         issuer->is_signed_by(ours.authority) &&
+         verify(issuer->key, kPurpose, signed_part(feed, *this), signature);
+}
+
+std::string describe(const ControlRecord& record) {
+  const bool on = record.in_force;
+  switch (record.kind) {
+    case RecordKind::kRevocation:
+      return fmt::format("the keys of {} issued up to {} are revoked", record.subject,
+                         date_text(record.version));
+    case RecordKind::kPin:
+      return on ? fmt::format("{} is pinned to {}", record.subject, record.relay)
+                : record.subject + " chooses its own relay";
+    case RecordKind::kBan:
+      return record.subject + (on ? " is banned" : " is no longer banned");
+    case RecordKind::kLatency:
+      return on ? fmt::format("the latency is {} ms", to_ms(record.latency))
+                : "the latency is that of the source's file";
+    case RecordKind::kOffAir:
+      return on ? "the feed is off air" : "the feed is on air";
+  }
+  return "a control of a later release";
+}
+
+}  // namespace lockstep

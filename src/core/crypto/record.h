@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+
+#include "core/crypto/credentials.h"
+
+namespace lockstep {
+
+enum class RecordKind : std::uint8_t { kRevocation, kPin, kBan, kLatency, kOffAir };
+
+/// A signed decision of the operator's. Of those with one kind and subject, the highest version
+/// stands.
+struct ControlRecord {
+  RecordKind kind = RecordKind::kRevocation;
+  /// The node that is revoked, pinned or banned.
+  std::string subject;
+  /// A date, so that it rises without anything being stored. A revocation covers the subject's
+  /// keys that were issued up to it.
+  UtcTime version{};
+  /// False undoes the control.
+  bool in_force = true;
+  /// Of a pin.
+  std::string relay;
+  Duration latency{};
+  /// The source that signed a control. The admitting key signs revocations.
+  std::optional<Certificate> issuer;
+  Signature signature{};
+
+  static ControlRecord revocation(const Authority& authority, std::string name,
+                                  UtcTime issued_up_to);
+  void sign_as(const Credentials& source);
+  /// Whether a key with the right to do so signed it, for the feed of `ours`.
+  [[nodiscard]] bool is_genuine(const Credentials& ours) const;
+
+  bool operator==(const ControlRecord&) const = default;
+  static auto fields(auto& self) {
+    return std::tie(self.kind, self.subject, self.version, self.in_force, self.relay, self.latency,
+                    self.issuer, self.signature);
+  }
+};
+
+/// What it says, in plain words.
+std::string describe(const ControlRecord& record);
+
+}  // namespace lockstep

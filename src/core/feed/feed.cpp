@@ -1,0 +1,61 @@
+#include "core/feed/feed.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kMaxStreams = 3;
+
+}  // namespace
+
+Feed::Verdict Feed::offer(LocalTime now, const FeedRecord& offered) {
+  const FeedRecord* own = record();
+  if (own != nullptr && offered.epoch() == own->epoch()) return offer(now, offered.beacon);
+  // A node with an empty disk may have met a revoked source first. No other will move above that.
+  const bool is_bound = own != nullptr && (offered.beacon.body.time <= own->beacon.body.time ||
+                                           !links_.is_revoked(own->charter.body.source));
+  if (is_bound && own->supersedes(offered)) return Verdict::kStale;
+  if (!offered.is_genuine(links_)) return Verdict::kForged;
+  if (is_bound && !offered.supersedes(*own)) return Verdict::kConflict;
+  open(now, offered);
+  return Verdict::kNewEpoch;
+}
+
+Feed::Verdict Feed::offer(LocalTime now, const Signed<Beacon>& offered) {
+  const Beacon* own = beacon();
+  if (own == nullptr || offered.body.epoch != own->epoch || offered.body.time <= own->time) {
+    return Verdict::kStale;
+  }
+  if (!offered.is_by(record()->charter.body.source.key)) return Verdict::kForged;
+  streams_.back().follow(offered);
+  beacon_rose_at_ = now;
+  return Verdict::kFresher;
+}
+
+void Feed::open(LocalTime now, const FeedRecord& opened) {
+  std::erase_if(streams_, [&](const Stream& stream) {
+    return stream.record().timeline() != opened.timeline() ||
+           stream.tag() == tag_of(opened.epoch());
+  });
+  if (streams_.size() == kMaxStreams) streams_.pop_front();
+  streams_.emplace_back(opened, listener_);
+  opened_at_ = beacon_rose_at_ = now;
+}
+
+void Feed::retire(LocalTime now) {
+  while (streams_.size() > 1 &&
+         now > opened_at_ + streams_.front().record().beacon.body.latency + 200ms) {
+    streams_.pop_front();
+  }
+}
+
+Frontier Feed::frontier() const {
+  if (streams_.empty()) return {};
+  return {beacon()->epoch, beacon()->time, streams_.back().newest_capture()};
+}
+
+Stream* Feed::find(StreamTag tag) {
+  const auto stream = std::ranges::find(streams_, tag, &Stream::tag);
+  return stream == streams_.end() ? nullptr : &*stream;
+}
+
+}  // namespace lockstep

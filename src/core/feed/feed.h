@@ -1,0 +1,69 @@
+#pragma once
+
+#include <list>
+
+#include "core/feed/stream.h"
+
+namespace lockstep {
+
+/// How far the feed has come at some node.
+struct Frontier {
+  Epoch epoch = 0;
+  FeedTime beacon{};
+  FeedTime capture{};
+
+  /// Whether this is further on than `other` by more than a few lost packets explain.
+  [[nodiscard]] bool is_ahead_of(const Frontier& other) const {
+    if (epoch != other.epoch) return epoch > other.epoch;
+    return capture > other.capture + 60ms || beacon > other.beacon + 700ms;
+  }
+
+  static auto fields(auto& self) { return std::tie(self.epoch, self.beacon, self.capture); }
+};
+
+/// What a node holds of the feed: the epoch that it follows, and the tails of earlier ones.
+class Feed {
+ public:
+  enum class Verdict : std::uint8_t {
+    kForged,
+    kStale,
+    kFresher,
+    kNewEpoch,
+    /// Neither record supersedes the other, so the source must move above both.
+    kConflict,
+  };
+
+  Feed(const Links& links, FrameListener& listener) : links_(links), listener_(listener) {}
+
+  Verdict offer(LocalTime now, const FeedRecord& offered);
+  /// For an epoch whose charter is here.
+  Verdict offer(LocalTime now, const Signed<Beacon>& offered);
+  /// Follows a genuine record, whatever came before.
+  void open(LocalTime now, const FeedRecord& opened);
+  /// Drops earlier epochs once their last frame is past.
+  void retire(LocalTime now);
+
+  /// Null until the first record.
+  [[nodiscard]] const FeedRecord* record() const {
+    return streams_.empty() ? nullptr : &streams_.back().record();
+  }
+  [[nodiscard]] const Beacon* beacon() const {
+    return streams_.empty() ? nullptr : &record()->beacon.body;
+  }
+  [[nodiscard]] Frontier frontier() const;
+  [[nodiscard]] LocalTime beacon_rose_at() const { return beacon_rose_at_; }
+
+  /// Oldest first.
+  std::list<Stream>& streams() { return streams_; }
+  [[nodiscard]] const std::list<Stream>& streams() const { return streams_; }
+  Stream* find(StreamTag tag);
+
+ private:
+  const Links& links_;
+  FrameListener& listener_;
+  std::list<Stream> streams_;
+  LocalTime opened_at_ = kLongAgo;
+  LocalTime beacon_rose_at_ = kLongAgo;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,60 @@
+#include "core/feed/frame_seal.h"
+
+namespace lockstep {
+namespace {
+
+constexpr std::string_view kPurpose = "lockstep frame";
+
+struct Seal {
+  FrameNumber number = 0;
+  FeedTime capture{};
+  Millis16 latency{};
+  UtcTime capture_utc{};
+  FrameTraits traits;
+  Bytes marks;
+
+  static auto fields(auto& self) {
+    return std::tie(self.number, self.capture, self.latency, self.capture_utc, self.traits,
+                    self.marks);
+  }
+};
+
+Bytes signed_text(const std::string& feed, Epoch epoch, const Seal& seal, const Digest& digest) {
+  return encode(feed, epoch, seal, digest);
+}
+
+}  // namespace
+
+Bytes seal_frame(const Frame& frame, const std::string& feed, const SigningKey& key) {
+  const Seal seal{frame.number,      frame.capture, to_millis16(frame.latency),
+                  frame.capture_utc, frame.traits,  frame.marks};
+  Bytes trailer = encode(
+      seal, key.sign(kPurpose, signed_text(feed, frame.epoch, seal, digest_of(frame.bytes))));
+  trailer.push_back(static_cast<std::uint8_t>(trailer.size()));
+  return trailer;
+}
+
+FramePtr open_frame(Bytes sealed, const Charter& charter) {
+  if (sealed.empty() || sealed.back() >= sealed.size()) return nullptr;
+  const size_t size = sealed.size() - 1 - sealed.back();
+  Reader reader(ByteView(sealed).subspan(size));
+  auto seal = reader.take<Seal>();
+  const auto signature = reader.take<Signature>();
+  if (!reader.ok()) return nullptr;
+
+  sealed.resize(size);
+  const Digest digest = digest_of(sealed);
+  const Bytes text = signed_text(charter.source.feed, charter.epoch, seal, digest);
+  if (!verify(charter.source.key, kPurpose, text, signature)) return nullptr;
+  return std::make_shared<const Frame>(Frame{.epoch = charter.epoch,
+                                             .number = seal.number,
+                                             .capture = seal.capture,
+                                             .latency = seal.latency,
+                                             .capture_utc = seal.capture_utc,
+                                             .traits = seal.traits,
+                                             .marks = std::move(seal.marks),
+                                             .bytes = std::move(sealed),
+                                             .digest = digest});
+}
+
+}  // namespace lockstep

@@ -1,0 +1,15 @@
+#pragma once
+
+// A frame travels as its bytes followed by a seal: its name, times and the source's signature.
+
+#include "core/feed/records.h"
+
+namespace lockstep {
+
+/// What follows `frame.bytes` on the wire. The latency is in whole milliseconds.
+Bytes seal_frame(const Frame& frame, const std::string& feed, const SigningKey& key);
+
+/// The frame in `sealed`, or null unless the charter's source signed exactly that.
+FramePtr open_frame(Bytes sealed, const Charter& charter);
+
+}  // namespace lockstep

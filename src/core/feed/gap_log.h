@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "core/base/event.h"
+#include "core/base/frame.h"
+
+namespace lockstep {
+
+/// Accounts for an edge's frame numbers in order: each is played, or logged as a gap, once.
+class GapLog {
+ public:
+  explicit GapLog(EventSink& events) : events_(events) {}
+
+  /// What comes before `number` is not this edge's to account for.
+  void start_from(FrameNumber number);
+  void begin_epoch(Epoch epoch, FrameNumber first);
+
+  void note_played(FrameNumber number);
+  /// Everything before `end` that is not yet accounted for is a gap, in epoch `newest` or an
+  /// earlier one. Some epoch must have begun.
+  void skip_to(LocalTime now, FrameNumber end, std::string_view cause, Epoch newest);
+  /// Comes before note_played(). If two epochs count differently, more pictures lie between their
+  /// frames than numbers, and those need a gap too. `newest_held` is of the old epoch.
+  void note_change_of_epoch(LocalTime now, const Frame& last, const Frame& next,
+                            FrameNumber newest_held);
+  /// A long gap is logged in pieces, so that the log is never far behind.
+  void advance(LocalTime now);
+
+  /// The lowest number that is not yet accounted for.
+  [[nodiscard]] FrameNumber next() const { return next_; }
+  [[nodiscard]] bool in_gap() const { return skipped_.has_value(); }
+  /// Since the first frame was played.
+  [[nodiscard]] std::uint64_t missed() const { return missed_; }
+
+ private:
+  struct Gap {
+    Epoch epoch;
+    FrameNumber first;
+    FrameNumber last;
+    std::string_view cause;
+    LocalTime since;
+  };
+
+  /// Logs the numbers from `first` to before `end`, but for those that `epoch` has in a gap
+  /// already. Returns how many it logged.
+  FrameNumber log_as_used(LocalTime now, Epoch epoch, FrameNumber first, FrameNumber end);
+  void flush();
+  void log(const Gap& gap);
+
+  EventSink& events_;
+  /// The recent epochs by their first frames.
+  std::map<FrameNumber, Epoch> epochs_;
+  FrameNumber next_ = 0;
+  std::optional<FrameNumber> last_played_;
+  std::uint64_t missed_ = 0;
+  /// The newest of those that were skipped and logged. An old epoch can play on after them.
+  std::deque<Gap> recent_;
+  /// Not logged yet.
+  std::optional<Gap> skipped_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,281 @@
+#include "core/feed/playout.h"
+
+#include <fmt/core.h>
+
+#include "core/feed/encoder_mark.h"
+
+namespace lockstep {
+namespace {
+
+/// Half of the 16.7 ms by which two edges may differ.
+constexpr Duration kShareOfSkew = 8350us;
+constexpr Duration kNarrowestWindow = 2ms;
+constexpr Duration kWriteTimePerByte = 2ns;
+/// Several times the longest that a host has been seen to take one processor away.
+constexpr Duration kCueAhead = 200ms;
+constexpr Duration kDryAfter = 60ms;
+constexpr Duration kSourceUnheard = 700ms;
+/// How far two sources' times for one picture can differ. Further apart, the input itself repeats.
+constexpr Duration kRepeatsWithin = 1s;
+
+constexpr std::string_view kCutOff = "cut off from the feed";
+constexpr std::string_view kNotReceived = "not received in time";
+constexpr std::string_view kNoInput = "no input at the source";
+constexpr std::string_view kOffAir = "off air";
+constexpr std::string_view kSourceSilent = "no word from the source";
+constexpr std::string_view kSourceChanged = "the source restarted or changed";
+constexpr std::string_view kUnlocked = "the clock is not locked";
+constexpr std::string_view kTooLate = "this host woke too late";
+constexpr std::string_view kDamaged = "damaged before the source";
+constexpr std::string_view kShortened = "the latency was shortened";
+
+/// Frames whose deadlines are no further apart show the same moment.
+Duration one_moment(const Frame& frame) { return std::min<Duration>(frame.traits.span / 2, 4ms); }
+
+bool cuts_in(const Frame& frame, const Frame& other) {
+  return frame.traits.keyframe && encoder_of(frame) != encoder_of(other);
+}
+
+/// Two sources may give one picture different numbers, and nearly the same capture time.
+bool is_later_picture(const Frame& frame, const Frame& other) {
+  // Another encoder's keyframe is no copy, and passing over it would cost its whole group.
+  return frame.deadline() > other.deadline() + (cuts_in(frame, other) ? 0ms : one_moment(other));
+}
+
+/// A decoder cannot follow one encoder's picture with another's, unless that is a keyframe.
+bool awaits_keyframe(const Frame& frame, const Frame& last) {
+  return !frame.traits.keyframe && encoder_of(frame) != encoder_of(last) &&
+         frame.capture < last.capture + kLongestWaitForKeyframe;
+}
+
+}  // namespace
+
+Playout::Playout(const Feed& feed, const FeedClock& clock, const FreezeWatch& freezes,
+                 EventSink& events, FrameOutput& output)
+    : feed_(feed),
+      clock_(clock),
+      freezes_(freezes),
+      events_(events),
+      output_(output),
+      gaps_(events) {}
+
+void Playout::follow_epoch() {
+  const Charter& charter = feed_.record()->charter.body;
+  if (epoch_ == charter.epoch) return;
+  if (!epoch_ || charter.timeline != timeline_) {
+    timeline_ = charter.timeline;
+    ready_.clear();
+    if (!has_played()) gaps_.start_from(feed_.beacon()->oldest_frame);
+  }
+  epoch_ = charter.epoch;
+  gaps_.begin_epoch(charter.epoch, charter.first_frame);
+}
+
+void Playout::add(LocalTime now, const FramePtr& frame) {
+  follow_epoch();
+  if (frame->number < gaps_.next()) return;
+  if (clock_.has_mapping() && frame->deadline() + most_lateness(now, *frame) < clock_.to_feed(now))
+    return;
+  newest_held_[frame->epoch] = std::max(newest_held_[frame->epoch], frame->number);
+  FramePtr& held = ready_[frame->number];
+  if (!held || held->epoch < frame->epoch) held = frame;
+  if (clock_.has_mapping() && has_played() && !stalled()) note_time_to_spare(now, *frame);
+}
+
+void Playout::note_time_to_spare(LocalTime now, const Frame& frame) {
+  if (now >= spare_period_end_) {
+    least_spare_ = {kForever, least_spare_[0]};
+    spare_period_end_ = now + 5s;
+  }
+  least_spare_[0] = std::min(least_spare_[0], frame.deadline() - clock_.to_feed(now));
+}
+
+Duration Playout::most_lateness(LocalTime now, const Frame& frame) const {
+  // Lateness adds to the clock's error, so an edge whose clock is poor has less of it to spend.
+  const Duration deviation = clock_.estimated_error(now) / 3;
+  const Duration writing = kWriteTimePerByte * std::ssize(frame.bytes);
+  return std::max(std::min(kLatestWriteStart, kShareOfSkew - deviation) - writing,
+                  kNarrowestWindow);
+}
+
+std::optional<Duration> Playout::time_to_spare() const {
+  const Duration least = std::min(least_spare_[0], least_spare_[1]);
+  return least == kForever || stalled() ? std::nullopt : std::optional(least);
+}
+
+void Playout::advance(LocalTime now, bool in_contact) {
+  in_contact_ = in_contact;
+  next_wake_ = kNever;
+  if (feed_.record() == nullptr) return;
+  first_heard_at_ = std::min(first_heard_at_, now);
+  follow_epoch();
+
+  for (const Cue& cue : output_.recall_cues()) note_played_on_cue(now, cue);
+  release_due(now);
+  output_.lend_cues(next_cues(now));
+
+  // The beacon vouches that these frames are past, unless an earlier epoch's are still to play.
+  const Beacon& beacon = *feed_.beacon();
+  if (beacon.oldest_frame > feed_.record()->charter.body.first_frame && ready_.empty()) {
+    gaps_.skip_to(now, beacon.oldest_frame, why_missing(now), beacon.epoch);
+  } else if (!clock_.locked(now)) {
+    ready_.erase(ready_.begin(), ready_.lower_bound(beacon.oldest_frame));
+  }
+  gaps_.advance(now);
+  watch_for_stall(now);
+}
+
+void Playout::release_due(LocalTime now) {
+  for (; !ready_.empty() && clock_.has_mapping(); ready_.erase(ready_.begin())) {
+    const FramePtr& frame = ready_.begin()->second;
+    if (is_superseded(*frame)) continue;
+    const LocalTime due = clock_.to_local(frame->deadline());
+    if (now < due) {
+      next_wake_ = due;
+      return;
+    }
+    gaps_.skip_to(now, frame->number, why_missing(now), frame->epoch);
+    if (const auto cause = why_barred(now, *frame, due); !cause.empty()) {
+      gaps_.skip_to(now, frame->number + 1, cause, frame->epoch);
+    } else if (output_.output(frame, due, due + most_lateness(now, *frame))) {
+      note_played(now, frame);
+    } else {
+      gaps_.skip_to(now, frame->number + 1, kTooLate, frame->epoch);
+    }
+  }
+}
+
+bool Playout::is_superseded(const Frame& frame) const {
+  if (last_output_ && frame.epoch < last_output_->epoch) return true;
+  if (frame.epoch == epoch_) return false;
+  // Only the frame that would follow counts: a later one may be due sooner by a shortened latency.
+  const auto successor = std::ranges::find_if(
+      ready_, [&](const auto& entry) { return entry.second->epoch > frame.epoch; });
+  if (successor == ready_.end()) return false;
+  const Frame& next = *successor->second;
+  // That keyframe will be played however close it comes, so this frame makes way for it.
+  return next.deadline() < frame.deadline() + (cuts_in(next, frame) ? one_moment(frame) : 0ms);
+}
+
+bool Playout::is_repeat(const Frame& frame) const {
+  for (const Played& earlier : played_) {
+    if (earlier.epoch == frame.epoch) break;
+    if (earlier.digest == frame.digest && frame.deadline() < earlier.deadline + kRepeatsWithin)
+      return true;
+  }
+  return false;
+}
+
+std::string_view Playout::why_barred(LocalTime now, const Frame& frame, LocalTime due) const {
+  if (frame.traits.damaged) return kDamaged;
+  if (is_repeat(frame)) return kSourceChanged;
+  if (last_output_ && frame.epoch != last_output_->epoch) {
+    if (!is_later_picture(frame, *last_output_) || awaits_keyframe(frame, *last_output_))
+      return kSourceChanged;
+  } else if (last_output_ && frame.deadline() <= last_output_->deadline()) {
+    return kShortened;
+  }
+  // Locking, or a step, can leave a frame overdue.
+  return clock_.locked(due) && clock_.locked(now) ? std::string_view{} : kUnlocked;
+}
+
+void Playout::note_played(LocalTime now, const FramePtr& frame) {
+  if (last_output_ && frame->epoch != last_output_->epoch) {
+    gaps_.note_change_of_epoch(now, *last_output_, *frame, newest_held_[last_output_->epoch]);
+    newest_held_.erase(newest_held_.begin(), newest_held_.lower_bound(frame->epoch));
+  }
+  gaps_.note_played(frame->number);
+  if (!last_output_ || frame->epoch != last_output_->epoch) {
+    events_.report({Severity::kInfo,
+                    "playing",
+                    fmt::format("playing from frame {}", frame->number),
+                    {{"epoch", frame->epoch}, {"number", frame->number}}});
+  }
+  if (stalled()) events_.report({Severity::kInfo, "resume", "playing again"});
+  stall_cause_ = {};
+  played_.push_back({frame->epoch, frame->deadline(), frame->digest});
+  while (played_.front().deadline + kRepeatsWithin < frame->deadline()) played_.pop_front();
+  last_output_ = frame;
+  last_output_at_ = now;
+  ++frames_output_;
+}
+
+std::vector<Cue> Playout::next_cues(LocalTime now) const {
+  std::vector<Cue> cues;
+  if (!has_played() || !clock_.has_mapping()) return cues;
+  for (const auto& [number, frame] : ready_) {
+    const Frame& previous = cues.empty() ? *last_output_ : *cues.back().frame;
+    const LocalTime due = clock_.to_local(frame->deadline());
+    const bool follows_on = number == gaps_.next() + cues.size() &&
+                            frame->epoch == previous.epoch &&
+                            frame->deadline() > previous.deadline();
+    if (!follows_on || due > now + kCueAhead || !why_barred(now, *frame, due).empty()) break;
+    cues.push_back({frame, due, due + most_lateness(now, *frame)});
+  }
+  return cues;
+}
+
+void Playout::note_played_on_cue(LocalTime now, const Cue& cue) {
+  const FrameNumber number = cue.frame->number;
+  gaps_.skip_to(now, number, kTooLate, cue.frame->epoch);
+  note_played(cue.due, cue.frame);
+  ready_.erase(ready_.begin(), ready_.upper_bound(number));
+}
+
+std::string_view Playout::why_missing(LocalTime now) const {
+  if (has_played() && now < freezes_.last(now).ended + kSourceUnheard) return kTooLate;
+  if (!in_contact_) return kCutOff;
+  if (now > feed_.beacon_rose_at() + kSourceUnheard) return kSourceSilent;
+  if (has_played() && last_output_->epoch != feed_.beacon()->epoch) return kSourceChanged;
+  // What went missing in an outage is only accounted for once it is over.
+  if (stall_cause_ == kCutOff || stall_cause_ == kSourceSilent) return stall_cause_;
+  return clock_.locked(now) ? kNotReceived : kUnlocked;
+}
+
+std::string_view Playout::why_stalled(LocalTime now) const {
+  const Beacon& beacon = *feed_.beacon();
+  if (in_contact_ && now <= feed_.beacon_rose_at() + kSourceUnheard) {
+    if (beacon.input == InputState::kOffAir) return kOffAir;
+    if (beacon.input == InputState::kNoInput) return kNoInput;
+    // The source takes a while to call its input stopped, but no frame is missing here.
+    const bool lacks_nothing = ready_.contains(gaps_.next()) || beacon.next_frame <= gaps_.next();
+    const bool beacon_would_know =
+        has_played() && last_output_->epoch == beacon.epoch &&
+        beacon.time > last_output_->capture + last_output_->traits.span + kDryAfter;
+    if (lacks_nothing && beacon_would_know && !gaps_.in_gap()) return kNoInput;
+  }
+  return has_played() ? why_missing(now) : std::string_view{};
+}
+
+bool Playout::is_dry(LocalTime now) {
+  if (!has_played()) return now > first_heard_at_ + 1s;
+  const LocalTime dry_at =
+      last_output_at_ + std::min<Duration>(last_output_->traits.span, 500ms) + kDryAfter;
+  // An edge reads its port only when it wakes, and the next frame's last packet may be waiting.
+  const LocalTime expected_at =
+      last_output_at_ + last_output_->traits.span + most_lateness(now, *last_output_) / 2;
+  if (now < expected_at) next_wake_ = std::min(next_wake_, expected_at);
+  if (now < dry_at) {
+    next_wake_ = std::min(next_wake_, dry_at);
+    return false;
+  }
+  // Uneven frames, or a latency that has just been lengthened, are pauses and not stalls.
+  const auto next = ready_.find(last_output_->number + 1);
+  return next == ready_.end() ||
+         (!stalled() && next_wake_ > now + 100ms && next->second->latency == last_output_->latency);
+}
+
+void Playout::watch_for_stall(LocalTime now) {
+  if (!is_dry(now)) return;
+  const std::string_view cause = why_stalled(now);
+  if (cause.empty() || cause == stall_cause_ || (stalled() && cause == kNotReceived)) return;
+
+  if (!stalled() && has_played()) ++stalls_;
+  stall_cause_ = cause;
+  events_.report({cause == kOffAir ? Severity::kInfo : Severity::kError,
+                  "stall",
+                  fmt::format("nothing to play: {}", cause),
+                  {{"cause", std::string(cause)}}});
+}
+
+}  // namespace lockstep

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "core/base/freeze_watch.h"
+#include "core/feed/feed.h"
+#include "core/feed/frame_output.h"
+#include "core/feed/gap_log.h"
+
+namespace lockstep {
+
+/// Releases an edge's verified frames at their deadlines, and says why when there is none.
+class Playout {
+ public:
+  struct Counters {
+    std::uint64_t output = 0;
+    std::uint64_t missed = 0;
+    std::uint64_t stalls = 0;
+  };
+
+  Playout(const Feed& feed, const FeedClock& clock, const FreezeWatch& freezes, EventSink& events,
+          FrameOutput& output);
+
+  void add(LocalTime now, const FramePtr& frame);
+  /// `in_contact`: some relay or source is being heard.
+  void advance(LocalTime now, bool in_contact);
+  [[nodiscard]] LocalTime next_wake() const { return next_wake_; }
+
+  [[nodiscard]] bool has_played() const { return last_output_ != nullptr; }
+  [[nodiscard]] bool stalled() const { return !stall_cause_.empty(); }
+  [[nodiscard]] Counters counters() const { return {frames_output_, gaps_.missed(), stalls_}; }
+  [[nodiscard]] std::optional<Duration> time_to_spare() const;
+
+ private:
+  struct Played {
+    Epoch epoch;
+    FeedTime deadline;
+    Digest digest;
+  };
+
+  void follow_epoch();
+  void note_time_to_spare(LocalTime now, const Frame& frame);
+  /// How long after its deadline the write of `frame` may begin.
+  [[nodiscard]] Duration most_lateness(LocalTime now, const Frame& frame) const;
+  /// An earlier epoch's frames stand in for their successor's, but never follow or hold up one.
+  [[nodiscard]] bool is_superseded(const Frame& frame) const;
+  /// Whether an earlier epoch has just played the same bytes under another name.
+  [[nodiscard]] bool is_repeat(const Frame& frame) const;
+  void release_due(LocalTime now);
+  /// Why `frame` may not be output next; empty if it may.
+  [[nodiscard]] std::string_view why_barred(LocalTime now, const Frame& frame, LocalTime due) const;
+  void note_played(LocalTime now, const FramePtr& frame);
+  /// The next frames, as far as they need no decision.
+  [[nodiscard]] std::vector<Cue> next_cues(LocalTime now) const;
+  void note_played_on_cue(LocalTime now, const Cue& cue);
+
+  [[nodiscard]] std::string_view why_missing(LocalTime now) const;
+  /// Empty if the edge is merely starting.
+  [[nodiscard]] std::string_view why_stalled(LocalTime now) const;
+  bool is_dry(LocalTime now);
+  void watch_for_stall(LocalTime now);
+
+  const Feed& feed_;
+  const FeedClock& clock_;
+  const FreezeWatch& freezes_;
+  EventSink& events_;
+  FrameOutput& output_;
+
+  std::map<FrameNumber, FramePtr> ready_;
+  /// The highest number that has arrived, of the epoch that is playing and of later ones.
+  std::map<Epoch, FrameNumber> newest_held_;
+  GapLog gaps_;
+  std::optional<Epoch> epoch_;
+  TimelineId timeline_{};
+  std::deque<Played> played_;
+  FramePtr last_output_;
+  LocalTime last_output_at_ = kLongAgo;
+  std::string_view stall_cause_;
+  bool in_contact_ = false;
+  LocalTime first_heard_at_ = kNever;
+  LocalTime next_wake_ = kNever;
+  std::uint64_t frames_output_ = 0;
+  std::uint64_t stalls_ = 0;
+
+  /// The least time to spare in this period and in the one before.
+  std::array<Duration, 2> least_spare_{kForever, kForever};
+  LocalTime spare_period_end_ = kLongAgo;
+};
+
+}  // namespace lockstep

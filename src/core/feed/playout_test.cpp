@@ -1,0 +1,343 @@
+#include "core/feed/playout.h"
+
+#include <gmock/gmock.h>
+
+#include "core/feed/encoder_mark.h"
+#include "core/feed/test_feed.h"
+
+namespace lockstep {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr FeedTime kStart = test::TestFeed::kStart;
+constexpr Duration kFrameTime = 20ms;
+
+class PlayoutTest : public testing::Test, public FrameOutput {
+ protected:
+  PlayoutTest() {
+    clock.found(now, TimelineId{1}, kStart);
+    clock.set_leading(now, true);
+    feed.open(now, test::TestFeed(7).record);
+  }
+
+  bool output(const FramePtr& frame, LocalTime due, LocalTime latest) override {
+    if (now > latest) return false;
+    EXPECT_EQ(due, clock.to_local(frame->deadline()));
+    EXPECT_LT(latest, due + 8ms);
+    EXPECT_GE(now, due);
+    window = latest - due;
+    played.emplace_back(frame->epoch, frame->number);
+    return true;
+  }
+
+  void lend_cues(std::vector<Cue> next) override { cues = std::move(next); }
+  std::vector<Cue> recall_cues() override { return std::exchange(played_on_cue, {}); }
+  void play_on_cue(size_t index) {
+    played_on_cue.push_back(cues.at(index));
+    played.emplace_back(cues.at(index).frame->epoch, cues.at(index).frame->number);
+  }
+
+  void add(FrameNumber number, Epoch epoch = 7, Duration latency = 200ms, bool damaged = false,
+           std::optional<FrameNumber> picture = {}, FrameNumber behind = 0) {
+    playout.add(
+        now, std::make_shared<Frame>(Frame{.epoch = epoch,
+                                           .number = number,
+                                           .capture = kStart + kFrameTime * (number + behind),
+                                           .latency = latency,
+                                           .traits = {.damaged = damaged, .span = kFrameTime},
+                                           .digest = digest_of(encode(picture.value_or(number)))}));
+  }
+  void run_for(Duration span, bool in_contact = true) {
+    for (const LocalTime end = now + span; now < end; now += 1ms) {
+      freezes.note_awake(now);
+      playout.advance(now, in_contact);
+    }
+  }
+  [[nodiscard]] std::vector<std::string> told(std::string_view name) const {
+    std::vector<std::string> messages;
+    for (const Event& event : host.events) {
+      if (event.name == name) messages.push_back(event.message);
+    }
+    return messages;
+  }
+
+  using Name = std::pair<Epoch, FrameNumber>;
+  test::TestNetwork network;
+  test::LinkHost host{network, "source", Role::kSource};
+  LocalTime now = network.now;
+  test::NoRoutes routes;
+  FeedClock clock{{}, 1, host.links, routes, host};
+  test::FrameLog log;
+  Feed feed{host.links, log};
+  FreezeWatch freezes{now};
+  Playout playout{feed, clock, freezes, host, *this};
+  std::vector<Name> played;
+  std::vector<Cue> cues;
+  std::vector<Cue> played_on_cue;
+  /// Of the last frame.
+  Duration window{};
+};
+
+TEST_F(PlayoutTest, FramesLeaveInOrderAndEveryOtherNumberIsLoggedOnce) {
+  for (const FrameNumber number : {4, 0, 1, 1}) add(number);
+  add(5, 7, 200ms, true);
+  add(6);
+  run_for(270ms);
+  add(2);
+  run_for(60ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{7, 4}, Name{7, 6}));
+  EXPECT_THAT(told("gap"), ElementsAre("skipped frames 2 to 3: not received in time",
+                                       "skipped frames 5 to 5: damaged before the source"));
+  EXPECT_EQ(playout.counters().missed, 3);
+}
+
+TEST_F(PlayoutTest, AFreezeSkipsFramesRatherThanPlayingThemLate) {
+  for (FrameNumber number = 0; number < 8; ++number) add(number);
+  run_for(205ms);
+  now += 105ms;
+  run_for(40ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 6}, Name{7, 7}));
+  EXPECT_THAT(told("gap"), ElementsAre("skipped frames 1 to 5: this host woke too late"));
+}
+
+TEST_F(PlayoutTest, FramesThatTheHostPlayedOnCueAreNeitherRepeatedNorLoggedAsGaps) {
+  for (FrameNumber number = 0; number < 6; ++number) add(number);
+  run_for(205ms);
+  play_on_cue(0);
+  play_on_cue(2);
+  now += 56ms;
+  run_for(45ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{7, 3}, Name{7, 4}, Name{7, 5}));
+  EXPECT_THAT(told("gap"), ElementsAre("skipped frames 2 to 2: this host woke too late"));
+  EXPECT_EQ(playout.counters().output, 5);
+}
+
+TEST_F(PlayoutTest, CuesEndAtAHoleDamageANewEpochOrAShorterLatency) {
+  for (FrameNumber number = 0; number < 4; ++number) add(number);
+  add(5);
+  run_for(195ms);
+  EXPECT_THAT(cues, testing::IsEmpty());
+  run_for(10ms);
+  EXPECT_EQ(cues.size(), 3);
+  add(4, 7, 150ms);
+  run_for(1ms);
+  EXPECT_EQ(cues.size(), 3);
+  add(3, 8);
+  run_for(1ms);
+  EXPECT_EQ(cues.size(), 2);
+  run_for(60ms);
+  for (FrameNumber number = 4; number < 8; ++number) add(number, 8, 200ms, number == 6);
+  run_for(1ms);
+  EXPECT_EQ(cues.size(), 2);
+}
+
+TEST_F(PlayoutTest, ANumberThatWasPlayedOnCueIsNotPlayedForANewerEpoch) {
+  for (FrameNumber number = 0; number < 2; ++number) add(number);
+  run_for(219ms);
+  feed.open(now, test::TestFeed(8).record);
+  for (const FrameNumber number : {1, 2}) add(number, 8, 200ms, false, number + 1, 1);
+  play_on_cue(0);
+  now += 2ms;
+  run_for(50ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{8, 2}));
+  EXPECT_THAT(told("gap"),
+              ElementsAre("skipped frames 1 to 1: another source had used its number"));
+}
+
+TEST_F(PlayoutTest, AFrameMakesWayForAnotherEncodersKeyframeOfTheSameMoment) {
+  for (FrameNumber number = 0; number < 3; ++number) add(number);
+  Frame keyframe{.epoch = 8,
+                 .number = 3,
+                 .capture = kStart + 2 * kFrameTime + 100us,
+                 .latency = 200ms,
+                 .traits = {.keyframe = true, .span = kFrameTime},
+                 .marks = encode(Marks{.part = 1})};
+  mark_encoder(keyframe, EncoderId{8});
+  feed.open(now, test::TestFeed(8).record);
+  playout.add(now, std::make_shared<Frame>(keyframe));
+  run_for(260ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{8, 3}));
+  EXPECT_THAT(told("gap"), ElementsAre(testing::StartsWith("skipped frames 2 to 2:")));
+}
+
+TEST_F(PlayoutTest, ATakeoverInsideAnEncodersBurstIsNoGap) {
+  const auto add_in_burst = [&](Epoch epoch, FrameNumber number, Duration offset) {
+    playout.add(now, std::make_shared<Frame>(Frame{.epoch = epoch,
+                                                   .number = number,
+                                                   .capture = kStart + 1ms * number + offset,
+                                                   .latency = 200ms,
+                                                   .traits = {.span = 1ms},
+                                                   .digest = digest_of(encode(number))}));
+  };
+  for (FrameNumber number = 0; number < 5; ++number) add_in_burst(7, number, 0ms);
+  feed.open(now, test::TestFeed(8).record);
+  for (FrameNumber number = 5; number < 8; ++number) add_in_burst(8, number, 4ms);
+  run_for(220ms);
+  EXPECT_EQ(played.size(), 8);
+  EXPECT_THAT(told("gap"), testing::IsEmpty());
+}
+
+TEST_F(PlayoutTest, AShorterLatencySkipsTheFramesThatItOvertakes) {
+  for (FrameNumber number = 0; number < 6; ++number) add(number, 7, number < 2 ? 200ms : 150ms);
+  run_for(260ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{7, 4}, Name{7, 5}));
+  EXPECT_THAT(told("gap"), ElementsAre("skipped frames 2 to 3: the latency was shortened"));
+}
+
+TEST_F(PlayoutTest, AnEarlierEpochStandsInButNeverFollowsALaterOne) {
+  for (FrameNumber number = 0; number < 4; ++number) add(number);
+  add(2, 8);
+  add(4, 8);
+  run_for(290ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{8, 2}, Name{8, 4}));
+}
+
+TEST_F(PlayoutTest, AnEarlierEpochsLaterPictureHoldsUpNothing) {
+  feed.open(now, test::TestFeed(8).record);
+  add(0);
+  for (const FrameNumber number : {1, 2, 5}) add(number, 7, 400ms);
+  for (const FrameNumber number : {3, 4, 6}) add(number, 8);
+  run_for(330ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{8, 3}, Name{8, 4}, Name{8, 6}));
+}
+
+TEST_F(PlayoutTest, PicturesWhoseNumbersAnEarlierEpochUsedAreOneGapArrivedOrNot) {
+  for (FrameNumber number = 0; number < 6; ++number) add(number);
+  run_for(305ms);
+  feed.open(now, test::TestFeed(8).record);
+  // The new epoch counts four behind.
+  for (const FrameNumber number : {1, 3, 7}) add(number, 8, 200ms, false, number + 4, 4);
+  run_for(120ms);
+  EXPECT_EQ(played.back(), Name(8, 7));
+  EXPECT_THAT(told("gap"), ElementsAre("skipped frames 2 to 5: another source had used its number",
+                                       "skipped frames 6 to 6: the source restarted or changed"));
+  EXPECT_EQ(playout.counters().missed, 5);
+}
+
+Frame frame_of(Epoch epoch, FrameNumber number, FrameNumber picture) {
+  return {.epoch = epoch,
+          .number = number,
+          .capture = kStart + kFrameTime * picture,
+          .traits = {.span = kFrameTime}};
+}
+
+/// Epoch 7 plays two frames, and the numbers between them are logged as a gap of epoch 8.
+GapLog log_with_new_epochs_gap(EventSink& events, LocalTime now, FrameNumber before,
+                               FrameNumber after) {
+  GapLog gaps(events);
+  gaps.begin_epoch(7, 0);
+  gaps.note_played(before);
+  gaps.begin_epoch(8, 1);
+  gaps.skip_to(now, after, "lost", 8);
+  gaps.note_played(after);
+  return gaps;
+}
+
+TEST_F(PlayoutTest, UsedNumbersAreLoggedOnBothSidesOfANewEpochsEarlierGap) {
+  GapLog gaps = log_with_new_epochs_gap(host, now, 5, 7);
+  gaps.note_change_of_epoch(now, frame_of(7, 7, 7), frame_of(8, 8, 15), 7);
+  EXPECT_THAT(told("gap"),
+              ElementsAre("skipped frames 6 to 6: lost",
+                          "skipped frames 1 to 5: another source had used its number",
+                          "skipped frames 7 to 7: another source had used its number"));
+  EXPECT_EQ(gaps.missed(), 7);
+}
+
+TEST_F(PlayoutTest, ANumberThatANewEpochHasLoggedIsNotLoggedAgainAsUsed) {
+  GapLog gaps = log_with_new_epochs_gap(host, now, 0, 3);
+  gaps.note_change_of_epoch(now, frame_of(7, 3, 3), frame_of(8, 4, 9), 3);
+  EXPECT_THAT(told("gap"),
+              ElementsAre("skipped frames 1 to 2: lost",
+                          "skipped frames 3 to 3: another source had used its number"));
+}
+
+TEST_F(PlayoutTest, PicturesWhoseNewNumbersAreLoggedAlreadyAreCountedByTheOldOnes) {
+  GapLog gaps = log_with_new_epochs_gap(host, now, 0, 3);
+  gaps.note_change_of_epoch(now, frame_of(7, 3, 3), frame_of(8, 4, 9), 8);
+  EXPECT_EQ(told("gap").back(), "skipped frames 4 to 7: another source had used its number");
+  EXPECT_EQ(gaps.missed(), 7);
+}
+
+TEST_F(PlayoutTest, PicturesThatANewEpochPassesOverGoByTheOldOnesNames) {
+  for (FrameNumber number = 0; number < 6; ++number) add(number);
+  run_for(225ms);
+  FeedRecord record = test::TestFeed(8).record;
+  record.charter.body.first_frame = 2;
+  feed.open(now, record);
+  for (FrameNumber number = 2; number < 6; ++number) add(number, 8, 200ms, false, number + 3, 3);
+  run_for(80ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{8, 2}));
+  EXPECT_THAT(told("gap"),
+              ElementsAre("skipped frames 2 to 4: another source had used its number"));
+}
+
+TEST_F(PlayoutTest, AUsedNumberIsNoGapIfTheEarlierEpochShowedItsPicture) {
+  for (FrameNumber number = 0; number < 6; ++number) add(number);
+  run_for(225ms);
+  feed.open(now, test::TestFeed(8).record);
+  for (const FrameNumber number : {1, 6}) add(number, 8);
+  run_for(700ms);
+  EXPECT_EQ(played.size(), 7);
+  EXPECT_THAT(told("gap"), testing::IsEmpty());
+}
+
+TEST_F(PlayoutTest, ANewEpochsFrameThatComesAfterItsGapIsNotLoggedAgain) {
+  add(0);
+  run_for(205ms);
+  feed.open(now, test::TestFeed(8).record);
+  add(3, 8, 200ms, true);
+  run_for(60ms);
+  add(2, 8);
+  add(4, 8);
+  run_for(600ms);
+  EXPECT_THAT(told("gap"), ElementsAre("skipped frames 1 to 2: the source restarted or changed",
+                                       "skipped frames 3 to 3: damaged before the source"));
+}
+
+TEST_F(PlayoutTest, APoorClockLeavesLessRoomForLateness) {
+  add(0);
+  run_for(205ms);
+  EXPECT_EQ(window, 7500us);
+  // Near the end of a holdover, the clock's estimated error is almost 5 ms.
+  clock.set_leading(now, false);
+  now += 40min;
+  add(40min / kFrameTime + 1);
+  run_for(20ms);
+  EXPECT_EQ(played.size(), 2);
+  EXPECT_NEAR(to_ms(window), 8.35 - (4.8 / 3), 0.01);
+}
+
+TEST_F(PlayoutTest, AFrameThatLockingLeftOverdueIsNotBlamedOnTheHost) {
+  add(0);
+  run_for(205ms);
+  add(1);
+  clock.found(now + 5ms, TimelineId{1}, kStart + 230ms);
+  now += 10ms;
+  add(2);
+  run_for(20ms);
+  EXPECT_THAT(told("gap"), ElementsAre("skipped frames 1 to 1: the clock is not locked"));
+}
+
+TEST_F(PlayoutTest, APictureIsNotPlayedAgainUnderAnotherEpochsName) {
+  for (FrameNumber number = 0; number < 2; ++number) add(number);
+  for (FrameNumber number = 2; number < 5; ++number) add(number, 8, 200ms, false, number - 2);
+  run_for(290ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{8, 4}));
+  EXPECT_THAT(told("gap"), ElementsAre("skipped frames 2 to 3: the source restarted or changed"));
+}
+
+TEST_F(PlayoutTest, ACutOffEdgeReportsOneStallAndItsEnd) {
+  add(0);
+  run_for(300ms, false);
+  EXPECT_THAT(told("stall"), ElementsAre("nothing to play: cut off from the feed"));
+  run_for(100ms, false);
+  add(11);
+  run_for(30ms);
+  EXPECT_EQ(told("stall").size(), 1);
+  EXPECT_EQ(told("resume").size(), 1);
+  EXPECT_THAT(told("gap"), ElementsAre("skipped frames 1 to 10: cut off from the feed"));
+}
+
+}  // namespace
+}  // namespace lockstep

@@ -1,0 +1,41 @@
+#include "core/feed/records.h"
+
+namespace lockstep {
+
+bool is_source_of_feed(const Certificate& certificate, const Links& links) {
+  const Credentials& own = links.credentials();
+  return certificate.role == Role::kSource && certificate.feed == own.certificate.feed &&
+         !links.is_revoked(certificate) && certificate.is_signed_by(own.authority);
+}
+
+bool FeedRecord::is_genuine(const Links& links) const {
+  const Charter& terms = charter.body;
+  return terms.epoch == beacon.body.epoch && terms.symbol_bytes > SymbolHeader::kBytes &&
+         terms.symbol_bytes <= symbol_bytes_for(kMaxPacketBytes) &&
+         is_source_of_feed(terms.source, links) && charter.is_by(terms.source.key) &&
+         beacon.is_by(terms.source.key);
+}
+
+bool FeedRecord::supersedes(const FeedRecord& other) const {
+  if (epoch() <= other.epoch()) return false;
+  return timeline() == other.timeline() || (beacon.body.time > other.beacon.body.time &&
+                                            beacon.body.next_frame >= other.beacon.body.next_frame);
+}
+
+bool FeedRecord::numbers_ahead_of(const FeedRecord& other) const {
+  const Beacon& own = beacon.body;
+  const Beacon& theirs = other.beacon.body;
+  const Duration head_start = std::max(own.time - theirs.time, Duration{}) + 100ms;
+  return own.next_frame > theirs.next_frame + frames_in(head_start, own.frames_per_second);
+}
+
+Epoch epoch_after(Epoch floor, Random& random) {
+  constexpr Epoch kGeneration = 1'000'000'000;
+  Epoch epoch = 0;
+  do {
+    epoch = ((floor / kGeneration + 1) * kGeneration) + random.below(kGeneration);
+  } while (tag_of(epoch) == tag_of(floor));
+  return epoch;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,108 @@
+#pragma once
+
+// What the source signs besides frames.
+
+#include "core/clock/feed_clock.h"
+#include "core/feed/symbol.h"
+
+namespace lockstep {
+
+/// T names its purpose as kPurpose.
+template <class T>
+struct Signed {
+  T body;
+  Signature signature{};
+
+  static Signed by(const SigningKey& key, T body) {
+    const Signature signature = key.sign(T::kPurpose, encode(body));
+    return {std::move(body), signature};
+  }
+  [[nodiscard]] bool is_by(const PublicKey& key) const {
+    return verify(key, T::kPurpose, encode(body), signature);
+  }
+
+  static auto fields(auto& self) { return std::tie(self.body, self.signature); }
+};
+
+/// Opens an epoch.
+struct Charter {
+  static constexpr std::string_view kPurpose = "lockstep charter";
+
+  Epoch epoch = 0;
+  TimelineId timeline{};
+  FrameNumber first_frame = 0;
+  std::uint16_t symbol_bytes = 0;
+  Certificate source;
+
+  static auto fields(auto& self) {
+    return std::tie(self.epoch, self.timeline, self.first_frame, self.symbol_bytes, self.source);
+  }
+};
+
+enum class InputState : std::uint8_t { kReceiving, kNoInput, kOffAir };
+
+/// Proves that the source is alive, and says where the feed stands.
+struct Beacon {
+  static constexpr std::string_view kPurpose = "lockstep beacon";
+
+  Epoch epoch = 0;
+  FeedTime time{};
+  /// The source's date less feed time.
+  Duration utc_offset{};
+  /// Everything earlier is past its deadline.
+  FrameNumber oldest_frame = 0;
+  Seq oldest_seq = 0;
+  FrameNumber next_frame = 0;
+  Seq next_seq = 0;
+  Millis16 latency{};
+  /// How old a frame can be when its last byte leaves the source.
+  Millis16 age{};
+  InputState input = InputState::kNoInput;
+  /// Of the symbols, headers and seals included; the last known when there is no input.
+  float bits_per_second = 0;
+  float frames_per_second = 0;
+  /// Of the newest frame, so that a successor continues the viewers' numbering.
+  FeedTime newest_capture{};
+  Bytes newest_marks;
+
+  static auto fields(auto& self) {
+    return std::tie(self.epoch, self.time, self.utc_offset, self.oldest_frame, self.oldest_seq,
+                    self.next_frame, self.next_seq, self.latency, self.age, self.input,
+                    self.bits_per_second, self.frames_per_second, self.newest_capture,
+                    self.newest_marks);
+  }
+};
+
+/// An epoch's charter and its newest beacon: all that a node needs to follow it.
+struct FeedRecord {
+  Signed<Charter> charter;
+  Signed<Beacon> beacon;
+
+  [[nodiscard]] Epoch epoch() const { return charter.body.epoch; }
+  [[nodiscard]] TimelineId timeline() const { return charter.body.timeline; }
+
+  /// Whether a source of this feed signed both.
+  [[nodiscard]] bool is_genuine(const Links& links) const;
+  /// Whether a node can move here from `other` with epochs and feed time still rising.
+  [[nodiscard]] bool supersedes(const FeedRecord& other) const;
+  /// Whether this has used frame numbers that `other` has yet to reach.
+  [[nodiscard]] bool numbers_ahead_of(const FeedRecord& other) const;
+
+  static auto fields(auto& self) { return std::tie(self.charter, self.beacon); }
+};
+
+inline FrameNumber frames_in(Duration span, float frames_per_second) {
+  return static_cast<FrameNumber>(std::ceil(std::max(0.0, to_seconds(span) * frames_per_second)));
+}
+
+bool is_source_of_feed(const Certificate& certificate, const Links& links);
+
+/// An epoch above `floor`. Its low digits are random, so that two sources that cannot hear each
+/// other never use the same one.
+Epoch epoch_after(Epoch floor, Random& random);
+
+/// Stands for an epoch in every packet.
+enum class StreamTag : std::uint16_t {};
+constexpr StreamTag tag_of(Epoch epoch) { return static_cast<StreamTag>(mix(epoch) & 0xffffU); }
+
+}  // namespace lockstep

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <vector>
+
+#include "core/feed/symbol.h"
+
+namespace lockstep {
+
+/// A value for each number in a sliding window. It allocates only when the window outgrows all
+/// earlier ones.
+template <class T>
+class SeqRing {
+ public:
+  explicit SeqRing(Seq first) : begin_(first), end_(first) {}
+
+  [[nodiscard]] Seq begin_seq() const { return begin_; }
+  [[nodiscard]] Seq end_seq() const { return end_; }
+  [[nodiscard]] bool contains(Seq seq) const { return seq >= begin_ && seq < end_; }
+
+  T& operator[](Seq seq) { return values_[seq & (values_.size() - 1)]; }
+  const T& operator[](Seq seq) const { return values_[seq & (values_.size() - 1)]; }
+
+  /// New values are T{}.
+  void extend_to(Seq end) {
+    Seq added = end_;
+    make_room_to(end);
+    for (; added < end; ++added) (*this)[added] = T{};
+  }
+
+  /// New values are whatever was there, so buffers are used again.
+  void make_room_to(Seq end) {
+    if (end > begin_ + values_.size()) grow(std::bit_ceil(end - begin_));
+    end_ = std::max(end_, end);
+  }
+
+  void drop_before(Seq begin) {
+    begin_ = std::max(begin_, begin);
+    end_ = std::max(end_, begin_);
+  }
+
+ private:
+  void grow(size_t capacity) {
+    std::vector<T> larger(capacity);
+    for (Seq seq = begin_; seq < end_; ++seq)
+      larger[seq & (capacity - 1)] = std::move((*this)[seq]);
+    values_ = std::move(larger);
+  }
+
+  Seq begin_;
+  Seq end_;
+  std::vector<T> values_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,238 @@
+#include "core/feed/stream.h"
+
+#include <set>
+
+#include "core/feed/frame_seal.h"
+
+namespace lockstep {
+namespace {
+
+/// The supplier of a symbol that no one node answers for.
+constexpr NodeId kNobody{};
+
+}  // namespace
+
+Stream::Stream(FeedRecord record, FrameListener& listener)
+    : record_(std::move(record)),
+      tag_(tag_of(record_.epoch())),
+      listener_(listener),
+      slots_(record_.beacon.body.oldest_seq),
+      assemblies_(slots_.begin_seq()),
+      bytes_(slots_.begin_seq()) {}
+
+void Stream::follow(const Signed<Beacon>& beacon) {
+  record_.beacon = beacon;
+  const Seq oldest = beacon.body.oldest_seq;
+  slots_.drop_before(oldest);
+  assemblies_.drop_before(oldest);
+  bytes_.drop_before(oldest);
+  holes_.erase(holes_.begin(), std::ranges::lower_bound(holes_, oldest));
+  decoder_.drop_before(oldest);
+  suspects_.erase(suspects_.begin(), suspects_.lower_bound(oldest));
+}
+
+bool Stream::in_window(Seq seq) const {
+  // Room for the largest frame and for two seconds without a beacon.
+  const Beacon& beacon = record_.beacon.body;
+  const auto ahead = static_cast<Seq>((kMaxFrameBytes + (2 * beacon.bits_per_second / 8)) /
+                                      static_cast<double>(symbol_bytes()));
+  return seq >= begin_seq() && seq < beacon.next_seq + ahead && seq < begin_seq() + kMaxWindow;
+}
+
+void Stream::extend_to(Seq end) {
+  for (Seq seq = end_seq(); seq < end; ++seq) holes_.push_back(seq);
+  slots_.extend_to(end);
+  assemblies_.extend_to(end);
+  bytes_.make_room_to(end);
+}
+
+bool Stream::store(NodeId supplier, Seq seq, ByteView symbol) {
+  Reader reader(symbol);
+  const auto header = SymbolHeader::read(reader, record_.beacon.body.time);
+  const size_t size = SymbolHeader::kBytes + header.payload_bytes;
+  if (!reader.ok() || size > symbol.size() || size > symbol_bytes()) return false;
+
+  if (seq >= end_seq()) {
+    extend_to(seq + 1);
+    holes_.pop_back();
+  } else if (const auto hole = std::ranges::lower_bound(holes_, seq);
+             hole != holes_.end() && *hole == seq) {
+    holes_.erase(hole);
+  }
+  bytes_[seq].reserve(symbol_bytes());
+  bytes_[seq].assign(symbol.data(), symbol.data() + size);
+  slots_[seq] = {.capture = header.capture,
+                 .supplier = supplier,
+                 .latency = header.latency,
+                 .size = static_cast<std::uint16_t>(size),
+                 .index = header.index,
+                 .last = header.last,
+                 .keyframe = header.keyframe};
+  if (header.keyframe) newest_keyframe_ = std::max(newest_keyframe_, seq);
+  // A forged stamp far ahead would make every honest parent look starved.
+  if (header.capture < record_.beacon.body.time + 2s) {
+    newest_capture_ = std::max(newest_capture_, header.capture);
+  }
+  return true;
+}
+
+void Stream::append(ByteView symbol) {
+  const Seq seq = end_seq();
+  if (store(kNobody, seq, symbol)) slots_[seq].verified = true;
+}
+
+void Stream::add_symbol(const Delivery& delivery, Seq seq, ByteView symbol) {
+  if (!in_window(seq)) return;
+  note_supplier(delivery.from);
+  accept(delivery, seq, symbol);
+  accept_solved(delivery);
+}
+
+void Stream::add_parity(const Delivery& delivery, std::span<const Seq> members, std::uint8_t row,
+                        ByteView parity) {
+  if (members.empty() || !in_window(members.front()) || !in_window(members.back()) ||
+      parity.size() > symbol_bytes() ||
+      std::ranges::all_of(members, [this](Seq seq) { return find(seq) != nullptr; })) {
+    return;
+  }
+  extend_to(members.back() + 1);
+  note_supplier(delivery.from);
+  ParityDecoder::Equation equation{.sum = Bytes(symbol_bytes())};
+  std::ranges::copy(parity, equation.sum.begin());
+  for (size_t rank = 0; rank < members.size(); ++rank) {
+    const std::uint8_t factor = parity_coefficient(row, rank);
+    if (find(members[rank]) != nullptr) {
+      add_multiple(equation.sum, factor, symbol(members[rank]));
+    } else {
+      equation.terms.push_back({members[rank], factor});
+    }
+  }
+  decoder_.add(std::move(equation));
+  accept_solved(delivery);
+}
+
+void Stream::note_supplier(NodeId supplier) {
+  const NodeId last = std::exchange(last_supplier_, supplier);
+  if (last != supplier && last != kNobody) mixed_before_ = end_seq() + kMaxGroupSpan;
+}
+
+void Stream::accept_solved(const Delivery& delivery) {
+  while (const auto solved = decoder_.take_solved()) {
+    const Seq seq = solved->terms.front().seq;
+    accept({delivery.now, seq < mixed_before_ ? kNobody : delivery.from}, seq, solved->sum);
+  }
+}
+
+void Stream::accept(const Delivery& delivery, Seq seq, ByteView symbol) {
+  if (find(seq) != nullptr) return;
+  if (!store(delivery.from, seq, symbol)) {
+    if (delivery.from == kNobody) {
+      listener_.frame_spoiled(delivery.now);
+    } else {
+      listener_.frame_rejected(delivery.now, delivery.from);
+    }
+    return;
+  }
+  decoder_.substitute(seq, this->symbol(seq));
+
+  const Slot slot = slots_[seq];
+  const Seq first = seq - slot.index;
+  if (assemblies_.contains(first)) {
+    ++assemblies_[first].held;
+    if (slot.last) assemblies_[first].total = static_cast<std::uint16_t>(slot.index + 1);
+  }
+  // Symbols that do not fit together would leave a frame unfinished with no hole to ask for.
+  if (!follows(seq) || !follows(seq + 1)) {
+    reject(delivery.now, seq - 1, seq + 2);
+  } else if (assemblies_.contains(first) && assemblies_[first].held == assemblies_[first].total) {
+    assemble(delivery, first);
+  }
+}
+
+bool Stream::follows(Seq seq) const {
+  const Slot* before = find(seq - 1);
+  const Slot* slot = find(seq);
+  return before == nullptr || slot == nullptr ||
+         slot->index == (before->last ? 0 : before->index + 1);
+}
+
+void Stream::assemble(const Delivery& delivery, Seq first) {
+  const Seq end = first + assemblies_[first].total;
+  Bytes sealed;
+  sealed.reserve((end - first) * symbol_bytes());
+  for (Seq seq = first; seq < end; ++seq) {
+    if (find(seq) != nullptr) Writer(sealed).raw(symbol(seq).subspan(SymbolHeader::kBytes));
+  }
+  const FramePtr frame = open_frame(std::move(sealed), record_.charter.body);
+  if (!frame) {
+    reject(delivery.now, first, end);
+    return;
+  }
+  for (Seq seq = first; seq < end; ++seq) slots_[seq].verified = true;
+  judge_suspects(delivery.now, first, end);
+  listener_.frame_verified(delivery.now, frame);
+}
+
+void Stream::judge_suspects(LocalTime now, Seq first, Seq end) {
+  for (auto suspect = suspects_.lower_bound(first);
+       suspect != suspects_.end() && suspect->first < end; suspect = suspects_.erase(suspect)) {
+    if (suspect->second.digest != digest_of(symbol(suspect->first))) {
+      listener_.frame_rejected(now, suspect->second.supplier);
+    }
+  }
+}
+
+void Stream::reject(LocalTime now, Seq first, Seq end) {
+  std::set<NodeId> suppliers;
+  for (Seq seq = first; seq < end; ++seq) {
+    const Slot* slot = find(seq);
+    if (slot == nullptr || slot->verified) continue;
+    suppliers.insert(slot->supplier);
+    if (slot->supplier != kNobody)
+      suspects_.try_emplace(seq, Suspect{slot->supplier, digest_of(symbol(seq))});
+    if (const Seq start = seq - slot->index; assemblies_.contains(start)) {
+      --assemblies_[start].held;
+      if (slot->last) assemblies_[start].total = 0;
+    }
+    slots_[seq] = {};
+    holes_.insert(std::ranges::lower_bound(holes_, seq), seq);
+  }
+  decoder_.clear();
+  if (suppliers.size() == 1 && !suppliers.contains(kNobody)) {
+    suspects_.erase(suspects_.lower_bound(first), suspects_.lower_bound(end));
+    listener_.frame_rejected(now, *suppliers.begin());
+  } else {
+    listener_.frame_spoiled(now);
+  }
+}
+
+void Stream::expire(FeedTime now) {
+  while (!holes_.empty()) {
+    // A hole is due no later than the next symbol that is here.
+    Seq next = holes_.front() + 1;
+    while (next < end_seq() && find(next) == nullptr) ++next;
+    if (next == end_seq() || slots_[next].deadline() >= now) return;
+    holes_.erase(holes_.begin(), std::ranges::lower_bound(holes_, next));
+    decoder_.drop_before(next);
+  }
+}
+
+std::vector<Seq> Stream::missing(Seq end) const {
+  std::vector<Seq> needed;
+  for (const Seq hole : holes_) {
+    if (hole >= end) break;
+    if (!decoder_.covers(hole)) needed.push_back(hole);
+  }
+  return needed;
+}
+
+Seq Stream::first_hole_due_after(FeedTime limit) const {
+  // A hole is due no sooner than the last symbol before it.
+  const auto hole = std::ranges::find_if(holes_, [&](Seq seq) {
+    const Slot* before = find(seq - 1);
+    return before != nullptr && before->deadline() > limit;
+  });
+  return hole == holes_.end() ? end_seq() : *hole;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,128 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "core/feed/parity.h"
+#include "core/feed/records.h"
+#include "core/feed/seq_ring.h"
+
+namespace lockstep {
+
+class FrameListener {
+ public:
+  virtual ~FrameListener() = default;
+  /// In any order.
+  virtual void frame_verified(LocalTime now, const FramePtr& frame) = 0;
+  /// `supplier` is proved to have sent what the source did not sign. Its symbols are holes again.
+  virtual void frame_rejected(LocalTime now, NodeId supplier) = 0;
+  /// One of several suppliers has done so, and it may never be known which.
+  virtual void frame_spoiled(LocalTime /*now*/) {}
+};
+
+/// When a packet came, and from whom.
+struct Delivery {
+  LocalTime now;
+  NodeId from;
+};
+
+/// The symbols of one epoch that are not yet past their deadline: a relay's repair cache and an
+/// edge's receive buffer. Only signed beacons move its window.
+class Stream {
+ public:
+  /// 200 Mbps for the longest latency.
+  static constexpr Seq kMaxWindow = Seq{1} << 18U;
+
+  /// What is known of a symbol that is here.
+  struct Slot {
+    FeedTime capture{};
+    NodeId supplier{};
+    Millis16 latency{};
+    /// With its header; 0 if it is not here.
+    std::uint16_t size = 0;
+    std::uint16_t index = 0;
+    bool last = false;
+    bool keyframe = false;
+    bool verified = false;
+
+    [[nodiscard]] FeedTime deadline() const { return capture + latency; }
+  };
+
+  Stream(FeedRecord record, FrameListener& listener);
+
+  [[nodiscard]] const FeedRecord& record() const { return record_; }
+  [[nodiscard]] Epoch epoch() const { return record_.epoch(); }
+  [[nodiscard]] StreamTag tag() const { return tag_; }
+  [[nodiscard]] size_t symbol_bytes() const { return record_.charter.body.symbol_bytes; }
+  [[nodiscard]] Seq begin_seq() const { return slots_.begin_seq(); }
+  [[nodiscard]] Seq end_seq() const { return slots_.end_seq(); }
+  /// The newest capture time that any symbol has shown.
+  [[nodiscard]] FeedTime newest_capture() const { return newest_capture_; }
+
+  /// Of the newest keyframe's symbols, one that is here.
+  [[nodiscard]] Seq newest_keyframe() const { return newest_keyframe_; }
+
+  [[nodiscard]] const Slot* find(Seq seq) const {
+    return slots_.contains(seq) && slots_[seq].size != 0 ? &slots_[seq] : nullptr;
+  }
+  [[nodiscard]] ByteView symbol(Seq seq) const { return bytes_[seq]; }
+
+  /// `beacon` is genuine and newer.
+  void follow(const Signed<Beacon>& beacon);
+  /// The source's own next symbol.
+  void append(ByteView symbol);
+  void add_symbol(const Delivery& delivery, Seq seq, ByteView symbol);
+  void add_parity(const Delivery& delivery, std::span<const Seq> members, std::uint8_t row,
+                  ByteView parity);
+
+  /// Stops wanting the holes that are past their deadline.
+  void expire(FeedTime now);
+  /// The symbols before `end` that would complete the stream so far.
+  [[nodiscard]] std::vector<Seq> missing(Seq end) const;
+  /// The first hole that may have a deadline after `limit`, or the end.
+  [[nodiscard]] Seq first_hole_due_after(FeedTime limit) const;
+
+ private:
+  /// Kept at the place of a frame's first symbol.
+  struct Assembly {
+    std::uint16_t held = 0;
+    /// 0 until the last symbol is here.
+    std::uint16_t total = 0;
+  };
+
+  /// A symbol of a rejected frame that had several suppliers. The true one will show who lied.
+  struct Suspect {
+    NodeId supplier;
+    Digest digest;
+  };
+
+  [[nodiscard]] bool in_window(Seq seq) const;
+  void extend_to(Seq end);
+  bool store(NodeId supplier, Seq seq, ByteView symbol);
+  void accept(const Delivery& delivery, Seq seq, ByteView symbol);
+  void note_supplier(NodeId supplier);
+  void accept_solved(const Delivery& delivery);
+  [[nodiscard]] bool follows(Seq seq) const;
+  void assemble(const Delivery& delivery, Seq first);
+  void judge_suspects(LocalTime now, Seq first, Seq end);
+  void reject(LocalTime now, Seq first, Seq end);
+
+  FeedRecord record_;
+  StreamTag tag_;
+  FrameListener& listener_;
+  SeqRing<Slot> slots_;
+  SeqRing<Assembly> assemblies_;
+  /// A buffer each: one large one would have to be copied as it grew, and hold up playout.
+  SeqRing<Bytes> bytes_;
+  /// In rising order.
+  std::deque<Seq> holes_;
+  ParityDecoder decoder_;
+  NodeId last_supplier_{};
+  /// A symbol rebuilt before this may owe its bytes to more than one supplier.
+  Seq mixed_before_ = 0;
+  std::map<Seq, Suspect> suspects_;
+  FeedTime newest_capture_{};
+  Seq newest_keyframe_ = 0;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,398 @@
+#include "core/hls/packager.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "core/hls/test_reader.h"
+#include "core/hls/test_source.h"
+
+namespace lockstep {
+namespace {
+
+using testing::HasSubstr;
+using Reload = Playlist::Reload;
+
+/// Keeps all that an edge ever served, and checks each playlist against the one before it.
+class Edge {
+ public:
+  void add(const Frame& frame) {
+    Packager::Step step = packager.add(frame);
+    if (step.part) {
+      EXPECT_TRUE(parts.emplace(step.part->name.to_string(), step.part->bytes).second);
+    }
+    if (!step.playlist_changed || !packager.playlist().ready()) return;
+    const ReadPlaylist next(text());
+    if (listed) expect_continues(*listed, next);
+    for (const auto& segment : next.segments) {
+      for (const auto& part : segment.parts) EXPECT_EQ(parts.contains(part.uri), !part.gap);
+      if (!segment.uri.empty()) segments.try_emplace(segment.number, segment);
+    }
+    listed = next;
+  }
+
+  void play(TestSource& source, int frames) {
+    for (int i = 0; i < frames; ++i) add(source.next());
+  }
+
+  [[nodiscard]] std::string text() const { return packager.playlist().render(); }
+
+  Packager packager;
+  std::optional<ReadPlaylist> listed;
+  std::map<std::string, Bytes> parts;
+  std::map<std::uint64_t, ReadPlaylist::Segment> segments;
+
+ private:
+  static void expect_continues(const ReadPlaylist& before, const ReadPlaylist& after) {
+    EXPECT_EQ(after.target, before.target);
+    EXPECT_GE(after.segments.front().number, before.segments.front().number);
+    EXPECT_GE(after.segments.back().number, before.segments.back().number);
+    for (const auto& old : before.segments) {
+      const auto* same = after.find(old.number);
+      if (same == nullptr) continue;
+      EXPECT_EQ(std::tie(same->discontinuities, same->date),
+                std::tie(old.discontinuities, old.date));
+      EXPECT_TRUE(old.uri.empty() || std::tie(same->uri, same->seconds, same->gap) ==
+                                         std::tie(old.uri, old.seconds, old.gap));
+      EXPECT_TRUE(same->parts.empty() ||
+                  std::ranges::mismatch(old.parts, same->parts).in1 == old.parts.end());
+    }
+  }
+};
+
+void expect_agree(const Edge& one, const Edge& other) {
+  for (const auto& [name, bytes] : one.parts) {
+    EXPECT_TRUE(!other.parts.contains(name) || other.parts.at(name) == bytes) << name;
+  }
+  for (const auto& [number, mine] : one.segments) {
+    if (!other.segments.contains(number)) continue;
+    const auto& theirs = other.segments.at(number);
+    EXPECT_EQ(std::tie(mine.uri, mine.discontinuities),
+              std::tie(theirs.uri, theirs.discontinuities));
+    if (mine.gap || theirs.gap) continue;
+    EXPECT_EQ(std::tie(mine.date, mine.seconds), std::tie(theirs.date, theirs.seconds));
+  }
+}
+
+TEST(Packager, WritesALowLatencyPlaylist) {
+  TestSource source;
+  Edge edge;
+  edge.play(source, 1 + 60 + 13);
+  EXPECT_EQ(edge.text(), R"(#EXTM3U
+#EXT-X-VERSION:3
+#EXT-X-TARGETDURATION:2
+#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=0.630
+#EXT-X-PART-INF:PART-TARGET=0.210
+#EXT-X-MEDIA-SEQUENCE:0
+#EXT-X-DISCONTINUITY-SEQUENCE:0
+#EXT-X-PROGRAM-DATE-TIME:2027-01-15T08:00:00.001Z
+#EXT-X-PART:DURATION=0.200,URI="7-0.0.ts",INDEPENDENT=YES
+#EXT-X-PART:DURATION=0.200,URI="7-0.1.ts"
+#EXT-X-PART:DURATION=0.200,URI="7-0.2.ts"
+#EXT-X-PART:DURATION=0.200,URI="7-0.3.ts"
+#EXT-X-PART:DURATION=0.200,URI="7-0.4.ts"
+#EXTINF:1.000,
+7-0.ts
+#EXT-X-PROGRAM-DATE-TIME:2027-01-15T08:00:01.000Z
+#EXT-X-PART:DURATION=0.200,URI="7-1.0.ts",INDEPENDENT=YES
+#EXT-X-PRELOAD-HINT:TYPE=PART,URI="7-1.1.ts"
+)");
+}
+
+TEST(Packager, ASegmentIsTheLastTablesAndThenItsFramesUnchanged) {
+  TestSource source;
+  Edge edge;
+  Bytes expected;
+  for (int i = 0; i < 122 + 12; ++i) {
+    const Frame frame = source.next();
+    edge.add(frame);
+    if (i == 60) expected.assign(frame.bytes.end() - (2 * 188), frame.bytes.end());
+    if (i > 60 && i <= 120) expected.insert(expected.end(), frame.bytes.begin(), frame.bytes.end());
+  }
+  Bytes joined;
+  for (const auto& part : edge.segments.at(1).parts) {
+    joined.insert(joined.end(), edge.parts.at(part.uri).begin(), edge.parts.at(part.uri).end());
+  }
+  EXPECT_EQ(joined, expected);
+}
+
+TEST(Packager, SegmentsStartAtKeyframesForAnyRateAndGroupLength) {
+  for (const double fps :
+       {24 / 1.001, 24.0, 25.0, 30 / 1.001, 30.0, 48.0, 50.0, 60 / 1.001, 60.0}) {
+    for (const std::uint64_t group : {1, 12, 25, 50, 60, 120, 250}) {
+      SCOPED_TRACE(testing::Message() << fps << " fps, a keyframe every " << group);
+      TestSource source;
+      source.fps = fps;
+      source.keyframe_every = group;
+      Edge edge;
+      edge.play(source, 800);
+      ASSERT_GE(edge.segments.size(), 3);
+      for (const auto& [number, segment] : edge.segments) {
+        EXPECT_FALSE(segment.gap);
+        EXPECT_TRUE(segment.parts.at(0).independent);
+        EXPECT_NEAR(std::remainder(segment.seconds, group / fps), 0, 0.002);
+      }
+    }
+  }
+}
+
+TEST(Packager, ALongerGroupLaterIsCutAndTheTargetStays) {
+  TestSource source;
+  Edge edge;
+  edge.play(source, 121);
+  source.keyframe_every = 300;
+  edge.play(source, 900);
+  EXPECT_EQ(edge.listed->target, 2);
+  const auto independent = [](const auto& entry) { return entry.second.parts.at(0).independent; };
+  EXPECT_EQ(std::ranges::count_if(edge.segments, independent), 4);
+  EXPECT_GT(edge.segments.size(), 5);
+}
+
+TEST(Packager, AFeedWithoutKeyframesIsStillServed) {
+  TestSource source;
+  Edge edge;
+  for (int i = 0; i < 40 * 25; ++i) edge.add(source.sign(Bytes(188, 0x47), {.span = 40ms}));
+  EXPECT_EQ(edge.segments.size(), 2);
+}
+
+TEST(Packager, ListsAtLeastThreeTargetsAndNoMoreThanItNeeds) {
+  TestSource source;
+  Edge edge;
+  edge.play(source, 1 + (30 * 60) + 1);
+  EXPECT_EQ(edge.listed->segments.size(), 8);
+  EXPECT_TRUE(edge.listed->segments[1].parts.empty());
+  EXPECT_FALSE(edge.listed->segments[2].parts.empty());
+}
+
+TEST(Packager, AnEdgeThatStartsLateSoonHasTheSamePlaylistAtEveryFrame) {
+  TestSource source;
+  Edge first;
+  Edge late;
+  first.play(source, 95);
+  for (int i = 0; i < 900; ++i) {
+    const Frame frame = source.next();
+    first.add(frame);
+    late.add(frame);
+    ASSERT_TRUE(i < 600 || first.text() == late.text());
+  }
+  expect_agree(first, late);
+}
+
+TEST(Packager, AMissedFrameCostsItsOwnPartAndNoOther) {
+  for (int missed = 121; missed <= 180; ++missed) {
+    TestSource source;
+    Edge whole;
+    Edge lacking;
+    for (int i = 0; i < 260; ++i) {
+      const Frame frame = source.next();
+      whole.add(frame);
+      if (i != missed) lacking.add(frame);
+    }
+    expect_agree(whole, lacking);
+    EXPECT_EQ(lacking.parts.size() + 1, whole.parts.size());
+    EXPECT_FALSE(lacking.parts.contains("7-2." + std::to_string((missed - 121) / 12) + ".ts"));
+    EXPECT_TRUE(lacking.segments.at(2).gap);
+    EXPECT_EQ(lacking.segments.at(2).date, whole.segments.at(2).date);
+  }
+}
+
+TEST(Packager, AnEdgeWithStaleTablesDoesNotServeThem) {
+  TestSource source;
+  Edge edge;
+  edge.play(source, 1 + 114);
+  source.stream_type = 0x24;
+  edge.play(source, 5);
+  source.next();  // the only frame so far with the new PMT
+  edge.play(source, 130);
+  EXPECT_FALSE(edge.parts.contains("7-2.0.ts"));
+  EXPECT_TRUE(edge.parts.contains("7-3.0.ts"));
+}
+
+TEST(Packager, AnEncoderRestartIsADiscontinuityAndLosesNothing) {
+  TestSource source;
+  Edge edge;
+  edge.play(source, 1 + 150);
+  source.restart_encoder(1h);
+  edge.play(source, 130);
+  EXPECT_THAT(edge.text(), HasSubstr("#EXTINF:0.500,\n7-2.ts\n#EXT-X-DISCONTINUITY\n"));
+  EXPECT_THAT(edge.text(), testing::Not(HasSubstr("GAP")));
+  edge.play(source, 600);
+  EXPECT_THAT(edge.text(), HasSubstr("#EXT-X-DISCONTINUITY-SEQUENCE:1\n"));
+}
+
+TEST(Packager, ALoopedSlateWithOneKeyframeIsServed) {
+  TestSource source;
+  source.keyframe_every = 250;
+  Edge edge;
+  for (int loop = 0; loop < 4; ++loop) {
+    edge.play(source, 1 + 240);
+    source.restart_encoder(0s);
+  }
+  ASSERT_TRUE(edge.listed);
+  EXPECT_THAT(edge.text(), HasSubstr("#EXT-X-TARGETDURATION:4\n"));
+}
+
+TEST(Packager, AnEncoderThatRestartsInItsFirstGroupDoesNotSetTheTarget) {
+  TestSource source;
+  source.keyframe_every = 360;
+  Edge edge;
+  edge.play(source, 1 + 30);
+  source.restart_encoder(1s);
+  edge.play(source, 1 + 400);
+  EXPECT_THAT(edge.text(), HasSubstr("#EXT-X-TARGETDURATION:6\n"));
+}
+
+TEST(Packager, AChangeOfTracksIsADiscontinuityAtTheNextKeyframeAndLosesNothing) {
+  TestSource source;
+  Edge edge;
+  edge.play(source, 1 + 150);
+  source.stream_type = 0x24;
+  edge.play(source, 160 + 12);
+  EXPECT_THAT(edge.text(), HasSubstr("#EXTINF:1.000,\n7-2.ts\n#EXT-X-DISCONTINUITY\n"));
+  EXPECT_THAT(edge.text(), testing::Not(HasSubstr("GAP")));
+  EXPECT_EQ(edge.segments.at(4).discontinuities, 1);
+}
+
+TEST(Packager, TheTablesOfARestartedEncoderMakeNoSegmentOfTheirOwn) {
+  TestSource source;
+  Edge edge;
+  edge.play(source, 1 + 170);
+  source.restart_encoder(1s);
+  edge.play(source, 130);
+  EXPECT_NEAR(edge.segments.at(2).seconds, 50 / 60.0, 0.001);
+  EXPECT_EQ(edge.segments.at(3).seconds, 1);
+}
+
+TEST(Packager, ATakeoverFromAnOlderFrameReusesNoNumber) {
+  TestSource source;
+  Edge edge;
+  edge.play(source, 170);
+  const Frame known_to_standby = source.next();
+  edge.add(known_to_standby);
+  edge.play(source, 30);
+  source.take_over(known_to_standby, 300ms);
+  edge.play(source, 200);
+  EXPECT_EQ(edge.listed->segments.front().number, 0);
+  EXPECT_EQ(edge.segments.at(3).uri, "7-3.ts");
+  EXPECT_TRUE(edge.segments.at(3).gap);
+  EXPECT_EQ(edge.segments.at(4).discontinuities, 1);
+  EXPECT_TRUE(edge.segments.at(4).parts.at(0).independent);
+}
+
+TEST(Packager, TwoSourcesAtOnceNeverShareAName) {
+  TestSource source;
+  Edge edge;
+  edge.play(source, 130);
+  TestSource rival = source;
+  rival.take_over(source.next(), 100ms);
+  Edge other;
+  edge.play(source, 600);
+  other.play(rival, 600);
+  for (const auto& [name, bytes] : other.parts) EXPECT_FALSE(edge.parts.contains(name));
+}
+
+/// Two minutes of a feed in which the encoder and the source fail every few seconds.
+std::vector<Frame> troubled_feed(Random& random) {
+  TestSource source;
+  source.fps = random.chance(0.5) ? 60 / 1.001 : 25;
+  source.keyframe_every = 10 + random.below(60);
+  std::vector<Frame> frames;
+  while (frames.size() < 3000) {
+    frames.push_back(source.next());
+    if (frames.size() < 120 || !random.chance(0.004)) continue;
+    const Duration silence = from_seconds(random.exponential(2));
+    if (random.chance(0.5)) {
+      source.stream_type ^= 1U;
+      source.restart_encoder(silence);
+    } else {
+      size_t newest = frames.size() - 1 - random.below(15);
+      while (frames[newest].epoch != frames.back().epoch) ++newest;
+      source.take_over(frames[newest], silence);
+    }
+  }
+  return frames;
+}
+
+TEST(Packager, EdgesAgreeWhateverTheyMissAndWhateverFails) {
+  size_t compared = 0;
+  for (std::uint64_t seed = 0; seed < 20 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    const std::vector<Frame> frames = troubled_feed(random);
+    Edge whole;
+    for (const Frame& frame : frames) whole.add(frame);
+    for (const double loss : {0.002, 0.05}) {
+      Edge edge;
+      for (size_t i = random.below(500); i < frames.size(); ++i) {
+        if (!random.chance(loss)) edge.add(frames[i]);
+        if (random.chance(0.002)) i += random.below(300);
+      }
+      expect_agree(edge, whole);
+      for (const auto& [name, bytes] : edge.parts) EXPECT_TRUE(whole.parts.contains(name)) << name;
+      compared += edge.parts.size();
+    }
+  }
+  EXPECT_GT(compared, 5000);
+}
+
+TEST(Packager, AnyMarksLeaveItBounded) {
+  Random random(1);
+  TestSource source;
+  Packager packager;
+  for (int i = 0; i < 20'000; ++i) {
+    Frame frame = source.next();
+    if (random.chance(0.2)) frame.marks.at(random.below(frame.marks.size())) = random.next();
+    if (random.chance(0.01)) frame.marks.resize(random.below(30));
+    if (packager.add(frame).playlist_changed && packager.playlist().ready()) {
+      ASSERT_LT(packager.playlist().render().size(), 1'000'000);
+    }
+  }
+}
+
+TEST(Playlist, FollowsTheRulesOfBlockingReload) {
+  TestSource source;
+  Edge edge;
+  edge.play(source, 1 + 180 + 1);
+  const Playlist& playlist = edge.packager.playlist();
+  EXPECT_EQ(playlist.reload(0, 3), Reload::kReady);
+  EXPECT_EQ(playlist.reload(2, 4), Reload::kReady);
+  EXPECT_EQ(playlist.reload(1, std::nullopt), Reload::kReady);
+  EXPECT_EQ(playlist.reload(2, std::nullopt), Reload::kWait);
+  EXPECT_EQ(playlist.reload(2, 5), Reload::kWait);
+  EXPECT_EQ(playlist.reload(3, 0), Reload::kWait);
+  EXPECT_EQ(playlist.reload(4, 0), Reload::kWait);
+  EXPECT_EQ(playlist.reload(5, 0), Reload::kTooFarAhead);
+  edge.play(source, 12);
+  EXPECT_EQ(playlist.reload(2, 5), Reload::kReady);
+  EXPECT_EQ(playlist.reload(2, std::nullopt), Reload::kReady);
+  EXPECT_EQ(playlist.reload(3, 0), Reload::kReady);
+  EXPECT_EQ(playlist.reload(3, 1), Reload::kWait);
+  EXPECT_EQ(playlist.reload(3, std::nullopt), Reload::kWait);
+  EXPECT_EQ(playlist.reload(3, 99), Reload::kTooFarAhead);
+  EXPECT_EQ(playlist.reload(UINT64_MAX, UINT64_MAX), Reload::kTooFarAhead);
+}
+
+TEST(Playlist, ClosesASegmentOneUpdateAfterItsLastPart) {
+  TestSource source;
+  Edge edge;
+  edge.play(source, 1 + 60 + 1);
+  EXPECT_FALSE(edge.packager.playlist().ready());
+  edge.play(source, 12);
+  EXPECT_TRUE(edge.packager.playlist().ready());
+  edge.play(source, 108);
+  EXPECT_THAT(edge.text(), HasSubstr("URI=\"7-2.4.ts\"\n#EXT-X-PRELOAD-HINT"));
+  edge.play(source, 12);
+  EXPECT_THAT(edge.text(), HasSubstr("URI=\"7-2.4.ts\"\n#EXTINF:1.000,\n7-2.ts\n"));
+}
+
+TEST(MediaName, ReadsOnlyWhatItWrites) {
+  EXPECT_EQ(MediaName::parse("7-12.ts"), (MediaName{7, 12}));
+  EXPECT_EQ(MediaName::parse("7-12.0.ts"), (MediaName{7, 12, 0}));
+  for (const char* text : {"", "ts", "7.ts", "7-.ts", "7-1.2.3.ts", "7-1.tsx", "-7-1.ts", "live.ts",
+                           "7-99999999999999999999.ts"}) {
+    EXPECT_FALSE(MediaName::parse(text)) << text;
+  }
+}
+
+}  // namespace
+}  // namespace lockstep

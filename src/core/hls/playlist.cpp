@@ -1,0 +1,152 @@
+#include "core/hls/playlist.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <utility>
+
+#include "core/base/utc_text.h"
+
+namespace lockstep {
+namespace {
+
+constexpr int kTargetsWithParts = 3;
+constexpr auto kPartHoldBack = 3 * kPartTarget;
+/// A blocking reload may ask for three seconds' worth of parts beyond the last.
+constexpr std::uint64_t kMostPartsAhead = 3s / kPartTarget;
+/// Bounds the playlist of a feed that is nothing but discontinuities.
+constexpr size_t kMostSegments = 256;
+
+/// Takes a number and the character after it from the front of `text`.
+std::optional<std::uint64_t> take_number(std::string_view& text, char separator) {
+  std::uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error != std::errc{} || end == text.end() || *end != separator) return std::nullopt;
+  text = {end + 1, text.end()};
+  return number;
+}
+
+template <class... Values>
+void append(std::string& text, fmt::format_string<Values...> format, Values&&... values) {
+  fmt::format_to(std::back_inserter(text), format, std::forward<Values>(values)...);
+}
+
+void append_date(std::string& text, Milliseconds date) {
+  append(text, "#EXT-X-PROGRAM-DATE-TIME:{}\n", utc_text(UtcTime{date}));
+}
+
+void append_parts(std::string& text, const Segment& segment) {
+  Milliseconds start{};
+  for (std::uint64_t index = 0; const Part& part : segment.parts) {
+    // Only a part that is one overlong frame, or that hides a loss of input, is cut short here.
+    const Milliseconds duration = std::clamp(part.end - start, 1ms, kPartTarget);
+    append(text, "#EXT-X-PART:DURATION={:.3f},URI=\"{}\"{}{}\n", to_seconds(duration),
+           MediaName{segment.epoch, segment.number, index++}.to_string(),
+           part.independent ? ",INDEPENDENT=YES" : "", part.gap ? ",GAP=YES" : "");
+    start = part.end;
+  }
+}
+
+Milliseconds total_duration(const std::deque<Segment>& segments) {
+  Milliseconds total{};
+  for (const Segment& segment : segments) total += segment.duration();
+  return total;
+}
+
+}  // namespace
+
+std::optional<MediaName> MediaName::parse(std::string_view text) {
+  const auto epoch = take_number(text, '-');
+  const auto segment = take_number(text, '.');
+  const auto part = take_number(text, '.');
+  if (!epoch || !segment || text != "ts") return std::nullopt;
+  return MediaName{*epoch, *segment, part};
+}
+
+std::string MediaName::to_string() const {
+  return part ? fmt::format("{}-{}.{}.ts", epoch, segment, *part)
+              : fmt::format("{}-{}.ts", epoch, segment);
+}
+
+bool Segment::has_gap() const { return std::ranges::any_of(parts, &Part::gap); }
+
+bool Playlist::ready() const {
+  return target > 0s && !segments.empty() && is_listed_whole(segments.front().number);
+}
+
+bool Playlist::is_listed_whole(std::uint64_t segment) const {
+  const MediaName next = next_part();
+  return segment + (next.part == 0U ? 1 : 0) < next.segment;
+}
+
+MediaName Playlist::next_part() const {
+  const Segment& last = segments.back();
+  if (last.ended) return {last.epoch, last.number + 1, 0};
+  return {last.epoch, last.number, last.parts.size()};
+}
+
+Playlist::Reload Playlist::reload(std::uint64_t segment, std::optional<std::uint64_t> part) const {
+  const MediaName next = next_part();
+  const std::uint64_t last_listed = next.part == 0U ? next.segment - 1 : next.segment;
+  if (segment > last_listed + 2 ||
+      (segment == next.segment && part > *next.part + kMostPartsAhead)) {
+    return Reload::kTooFarAhead;
+  }
+  // A part past the end of its segment means the first part of the next.
+  if (is_listed_whole(segment) || segment < segments.front().number) return Reload::kReady;
+  const std::uint64_t index = segment - segments.front().number;
+  return part && index < segments.size() && part < segments[index].parts.size() ? Reload::kReady
+                                                                                : Reload::kWait;
+}
+
+bool Playlist::expects(const MediaName& name) const {
+  if (segments.empty()) return false;
+  const MediaName next = next_part();
+  if (name.epoch != next.epoch) return false;
+  return name.segment == next.segment + 1 ||
+         (name.segment == next.segment && (!name.part || name.part >= next.part));
+}
+
+void Playlist::trim() {
+  Milliseconds total = total_duration(segments);
+  while (segments.size() > kMostSegments ||
+         (target > 0s && segments.size() > 2 &&
+          total - segments.front().duration() >= kTargetsListed * target)) {
+    total -= segments.front().duration();
+    segments.pop_front();
+  }
+}
+
+std::string Playlist::render() const {
+  std::string text = fmt::format(
+      "#EXTM3U\n"
+      "#EXT-X-VERSION:3\n"
+      "#EXT-X-TARGETDURATION:{}\n"
+      "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK={:.3f}\n"
+      "#EXT-X-PART-INF:PART-TARGET={:.3f}\n"
+      "#EXT-X-MEDIA-SEQUENCE:{}\n"
+      "#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
+      target.count(), to_seconds(kPartHoldBack), to_seconds(kPartTarget), segments.front().number,
+      segments.front().discontinuities);
+
+  Milliseconds to_end = total_duration(segments);
+  std::uint64_t discontinuities = segments.front().discontinuities;
+  for (const Segment& segment : segments) {
+    if (segment.parts.empty()) break;
+    if (std::exchange(discontinuities, segment.discontinuities) != segment.discontinuities) {
+      text += "#EXT-X-DISCONTINUITY\n";
+    }
+    append_date(text, segment.date);
+    if (to_end <= kTargetsWithParts * target) append_parts(text, segment);
+    to_end -= segment.duration();
+    if (!is_listed_whole(segment.number)) break;
+    append(text, "{}#EXTINF:{:.3f},\n{}\n", segment.has_gap() ? "#EXT-X-GAP\n" : "",
+           to_seconds(std::clamp<Milliseconds>(segment.duration(), 1ms, target + kOverTarget)),
+           MediaName{segment.epoch, segment.number}.to_string());
+  }
+  append(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{}\"\n", next_part().to_string());
+  return text;
+}
+
+}  // namespace lockstep

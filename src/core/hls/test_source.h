@@ -1,0 +1,129 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <utility>
+
+#include "core/base/random.h"
+#include "core/hls/marker.h"
+
+namespace lockstep {
+
+/// For tests: numbers and marks frames as a source does, and can make up a feed to do it with.
+class TestSource {
+ public:
+  static constexpr ts::Pid kPmtPid = 0x1000;
+  static constexpr ts::Pid kVideoPid = 0x100;
+
+  double fps = 60;
+  std::uint64_t keyframe_every = 60;
+  size_t packets_in_frame = 2;
+  /// Stands in the PMT.
+  std::uint8_t stream_type = 0x1b;
+
+  Frame sign(Bytes bytes, const FrameTraits& traits) {
+    Frame frame{.epoch = epoch_,
+                .number = number_++,
+                .capture = now_,
+                .capture_utc = UtcTime{1'800'000'000s} + now_.time_since_epoch(),
+                .traits = traits};
+    frame.bytes = std::move(bytes);
+    frame.marks = marker_.mark(frame);
+    now_ += traits.span;
+    return frame;
+  }
+
+  /// The next made-up frame. A fresh encoder sends its tables first, as a frame of their own.
+  Frame next() {
+    Bytes bytes;
+    if (std::exchange(fresh_encoder_, false)) {
+      append_tables(bytes);
+      return sign(bytes, {.span = 1ms});
+    }
+    const bool first = pictures_ == 0;
+    const bool keyframe = pictures_ % keyframe_every == 0;
+    append_picture(bytes, keyframe);
+    if (++pictures_ % 6 == 0) append_tables(bytes);
+    return sign(bytes,
+                {.keyframe = keyframe, .discontinuity = first, .span = from_seconds(1 / fps)});
+  }
+
+  void restart_encoder(Duration silence) {
+    now_ += silence;
+    pictures_ = 0;
+    first_stamp_ = random_.next();
+    fresh_encoder_ = true;
+  }
+
+  /// Another source carries on after `silence`, knowing of no frame later than `newest`.
+  void take_over(const Frame& newest, Duration silence) {
+    now_ += silence;
+    pictures_ += static_cast<std::uint64_t>(to_seconds(silence) * fps);
+    epoch_ += 1 + random_.below(1000);
+    number_ += 1000;
+    marker_ = {};
+    marker_.resume(Frame{.capture = newest.capture, .marks = newest.marks});
+  }
+
+ private:
+  void append_picture(Bytes& out, bool keyframe) {
+    const std::uint64_t stamp =
+        first_stamp_ + std::llround(static_cast<double>(pictures_) * 9e4 / fps);
+    const auto byte = [](std::uint64_t value) { return static_cast<std::uint8_t>(value); };
+    const Bytes start{0,
+                      0,
+                      1,
+                      0xe0,
+                      0,
+                      0,
+                      0x80,
+                      0x80,
+                      5,
+                      byte(0x21 | ((stamp >> 29U) & 0x0eU)),
+                      byte(stamp >> 22U),
+                      byte((stamp >> 14U) | 1U),
+                      byte(stamp >> 7U),
+                      byte((stamp << 1U) | 1U)};
+    for (size_t index = 0; index < packets_in_frame; ++index) {
+      Bytes packet{ts::kSyncByte, byte((index == 0 ? 0x40U : 0U) | (kVideoPid >> 8U)),
+                   byte(kVideoPid), byte(0x10U | (counters_[0]++ & 0x0fU))};
+      if (index == 0 && keyframe) {
+        // An adaptation field that says "random access".
+        packet.back() |= 0x20U;
+        packet.push_back(1);
+        packet.push_back(0x40);
+      }
+      if (index == 0) std::ranges::copy(start, std::back_inserter(packet));
+      packet.push_back(byte(random_.next()));
+      packet.resize(ts::kPacketBytes, byte(random_.next()));
+      out.insert(out.end(), packet.begin(), packet.end());
+    }
+  }
+
+  void append_tables(Bytes& out) {
+    const Bytes pat{0, 0xb0, 13, 0, 1, 0xc1, 0, 0, 0, 1, 0xf0, 0};
+    const Bytes pmt{2, 0xb0, 18, 0, 1, 0xc1, 0, 0, 0xe1, 0, 0xf0, 0, stream_type, 0xe1, 0, 0xf0, 0};
+    ts::append_section(out, ts::kPatPid, counters_[1], with_crc(pat));
+    ts::append_section(out, kPmtPid, counters_[2], with_crc(pmt));
+  }
+
+  static Bytes with_crc(Bytes section) {
+    const std::uint32_t crc = ts::section_crc(section);
+    for (const unsigned shift : {24U, 16U, 8U, 0U}) section.push_back(crc >> shift);
+    return section;
+  }
+
+  Marker marker_;
+  Random random_{1};
+  Epoch epoch_ = 7;
+  FrameNumber number_ = 0;
+  FeedTime now_{};
+  std::uint64_t pictures_ = 0;
+  /// Three seconds short of the wrap.
+  std::uint64_t first_stamp_ = (std::uint64_t{1} << 33U) - 270'000;
+  std::array<unsigned, 3> counters_{};
+  bool fresh_encoder_ = true;
+};
+
+}  // namespace lockstep

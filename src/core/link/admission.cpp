@@ -1,0 +1,58 @@
+#include "core/link/admission.h"
+
+#include <algorithm>
+
+namespace lockstep {
+
+std::optional<UtcTime> Admission::agreed_date(LocalTime now,
+                                              std::optional<RunningDate> newcomer) const {
+  if (!source_date_) return std::nullopt;
+  std::vector<RunningDate> hosts = peer_dates_;
+  if (newcomer) hosts.push_back(*newcomer);
+  hosts.push_back(host_date_.value_or(*source_date_));
+  const auto median = hosts.begin() + ((std::ssize(hosts) - 1) / 2);
+  std::ranges::nth_element(hosts, median);
+  return std::min(*source_date_, *median).at(now);
+}
+
+void Admission::revoke(NodeId node, UtcTime issued) {
+  UtcTime& limit = revoked_.try_emplace(node, issued).first->second;
+  limit = std::max(limit, issued);
+}
+
+bool Admission::is_revoked(NodeId node, UtcTime issued) const {
+  const auto found = revoked_.find(node);
+  return found != revoked_.end() && issued <= found->second;
+}
+
+std::optional<wire::Reason> Admission::objection(LocalTime now, const Certificate& certificate,
+                                                 std::optional<RunningDate> newcomer) const {
+  if (is_revoked(certificate.id(), certificate.issued)) return wire::Reason::kRevoked;
+  if (source_date_ && source_date_->at(now) > certificate.expires &&
+      agreed_date(now, newcomer) > certificate.expires) {
+    return wire::Reason::kExpired;
+  }
+  return std::nullopt;
+}
+
+std::string_view explain(wire::Reason reason) {
+  switch (reason) {
+    case wire::Reason::kOtherVersion:
+      return "the two speak different versions of the protocol";
+    case wire::Reason::kFeed:
+      return "the two belong to different feeds";
+    case wire::Reason::kAuthority:
+      return "their keys were not made with the same admitting key";
+    case wire::Reason::kRevoked:
+      return "the key is revoked";
+    case wire::Reason::kExpired:
+      return "the key has expired";
+    case wire::Reason::kSameName:
+      return "both use the same node name; admit each machine under its own";
+    case wire::Reason::kFull:
+      return "there is no room for another link";
+  }
+  return "of a reason that this version does not know";
+}
+
+}  // namespace lockstep

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "core/link/wire.h"
+
+namespace lockstep {
+
+/// A date, held as its distance from local time so that it keeps running.
+struct RunningDate {
+  Duration offset{};
+
+  static RunningDate from(LocalTime now, UtcTime date) {
+    return {date.time_since_epoch() - now.time_since_epoch()};
+  }
+  [[nodiscard]] UtcTime at(LocalTime now) const { return UtcTime(now.time_since_epoch() + offset); }
+  auto operator<=>(const RunningDate&) const = default;
+};
+
+/// Decides which of the feed's certificates are still good.
+class Admission {
+ public:
+  void set_source_date(RunningDate date) { source_date_ = date; }
+  void set_host_date(RunningDate date) { host_date_ = date; }
+  void set_peer_dates(std::vector<RunningDate> dates) { peer_dates_ = std::move(dates); }
+  [[nodiscard]] const std::optional<RunningDate>& host_date() const { return host_date_; }
+
+  /// The earlier of the source's date and the median of the hosts' dates, so that neither a wrong
+  /// source nor a wrong host ends a key early. `newcomer` is one more host.
+  [[nodiscard]] std::optional<UtcTime> agreed_date(LocalTime now,
+                                                   std::optional<RunningDate> newcomer = {}) const;
+
+  void revoke(NodeId node, UtcTime issued);
+
+  /// Why a genuine certificate is no longer good, if it is not.
+  [[nodiscard]] std::optional<wire::Reason> objection(
+      LocalTime now, const Certificate& certificate,
+      std::optional<RunningDate> newcomer = {}) const;
+  [[nodiscard]] bool is_revoked(NodeId node, UtcTime issued) const;
+
+ private:
+  std::optional<RunningDate> source_date_;
+  std::optional<RunningDate> host_date_;
+  std::vector<RunningDate> peer_dates_;
+  std::unordered_map<NodeId, UtcTime> revoked_;
+};
+
+/// Completes "... because ".
+std::string_view explain(wire::Reason reason);
+
+}  // namespace lockstep

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "core/base/rate_limit.h"
+#include "core/link/admission.h"
+
+namespace lockstep {
+
+struct Session;
+
+/// Which session each of our indexes names; null while its handshake lasts.
+using IndexTable = std::unordered_map<wire::Index, Session*>;
+
+/// Keeps an index in its table.
+class IndexLease {
+ public:
+  IndexLease(IndexTable& table, SecretSource& secrets);
+  IndexLease(IndexLease&& other) noexcept
+      : table_(std::exchange(other.table_, nullptr)), index_(other.index_) {}
+  IndexLease& operator=(IndexLease&&) = delete;
+  ~IndexLease();
+
+  [[nodiscard]] wire::Index index() const { return index_; }
+  void assign(Session& session) { (*table_)[index_] = &session; }
+
+ private:
+  IndexTable* table_;
+  wire::Index index_ = 0;
+};
+
+/// A handshake that has proved who the peer is.
+struct LinkAgreement {
+  IndexLease lease;
+  NoiseHandshake::Keys keys;
+  wire::Hello hello;
+  /// Where the peer has shown that it receives.
+  Address address;
+  LocalTime started;
+  /// When the certificate that we showed was issued.
+  UtcTime our_issue;
+};
+
+/// What every part of the link layer shares: who we are, and the ways out.
+struct Endpoint {
+  Endpoint(Credentials own, std::string own_region, const SecretSeed& seed, DatagramSink& sink,
+           EventSink& event_sink, Presence own_presence);
+
+  void transmit(const Address& to, ByteView datagram);
+  MutableBytes add_datagram(const Address& to, size_t size) {
+    ++counters.packets_sent;
+    counters.bytes_sent += size;
+    return network.add_datagram(to, size);
+  }
+  /// For answers that anyone can provoke; they are dropped when there are too many.
+  void answer_stranger(LocalTime now, const Address& to, ByteView datagram);
+  /// For warnings that anyone can provoke; likewise.
+  void warn(LocalTime now, std::string_view name, std::string message, const Address& address);
+
+  [[nodiscard]] wire::Mac ticket_for(const PublicKey& ephemeral) const;
+  [[nodiscard]] Bytes hello(LocalTime now, wire::Index index) const;
+  /// Why the author of `theirs`, who proved `identity`, may not link with us, if it may not.
+  [[nodiscard]] std::optional<wire::Reason> objection(LocalTime now, const wire::Hello& theirs,
+                                                      const PublicKey& identity) const;
+  /// Counts and logs that we turned `who` away.
+  void note_refusal(LocalTime now, std::string_view who, const Address& address,
+                    wire::Reason reason);
+  /// Logs that `address` says it turned us away.
+  void note_rejection(LocalTime now, const Address& address, const wire::Refusal& refusal);
+
+  Credentials credentials;
+  ExchangeKey link_key;
+  std::string region;
+  Presence presence;
+  SecretSource secrets;
+  std::uint64_t boot;
+  /// Binds each handshake to the version, the feed and its admitting key.
+  Digest prologue;
+  Admission admission;
+  IndexTable indexes;
+  LinkCounters counters;
+  DatagramSink& network;
+  EventSink& events;
+  RateLimit stranger_answers{100us, 4096};
+  RateLimit warnings{5s, 2};
+};
+
+/// A keyed hash of fixed-length input, cheap enough to run on every packet of a flood.
+wire::Mac short_mac(const SecretSeed& key, ByteView message);
+[[nodiscard]] bool same_mac(const wire::Mac& left, const wire::Mac& right);
+
+std::optional<RunningDate> host_date_of(LocalTime now, const wire::Hello& hello);
+
+}  // namespace lockstep

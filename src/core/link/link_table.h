@@ -1,0 +1,62 @@
+#pragma once
+
+#include "core/link/link.h"
+
+namespace lockstep {
+
+/// The links of one node, and what arrives on them.
+class LinkTable {
+ public:
+  LinkTable(Endpoint& endpoint, LinkListener& listener)
+      : endpoint_(endpoint), listener_(listener) {}
+
+  struct Installed {
+    /// Null if the handshake was overtaken by one with a later boot of the peer.
+    Session* session = nullptr;
+    bool is_new_peer = false;
+  };
+  /// Makes a session of `agreement`. Call announce() for a new peer.
+  Installed install(LocalTime now, LinkAgreement agreement, bool confirmed, bool replaces_broken);
+  void announce(LocalTime now, const Link& link);
+
+  void handle_data(LocalTime now, LocalTime arrived, const Address& from, MutableBytes datagram);
+  /// See Links::answer.
+  bool answer(ByteView message);
+  /// Ends links that are silent, revoked or expired.
+  void sweep(LocalTime now);
+
+  [[nodiscard]] Link* find(NodeId id) const {
+    const auto found = links_.find(id);
+    return found == links_.end() ? nullptr : found->second.get();
+  }
+  [[nodiscard]] Link* find(const Address& address) const;
+  /// By id.
+  [[nodiscard]] std::vector<Link*> all() const;
+  [[nodiscard]] bool has_room() const;
+  void receive_visitors(LinkListener& listener) { visitor_listener_ = &listener; }
+
+ private:
+  struct Request {
+    Session* session;
+    Address from;
+    size_t bytes;
+  };
+
+  [[nodiscard]] LinkListener* listener_of(const Link& link) const;
+  void handle_echo(LocalTime now, Session& session, ByteView message);
+  void move(LocalTime now, Link& link, const Address& address);
+  void unlist_address(const Link& link);
+  void remove(LocalTime now, const Link& link);
+
+  Endpoint& endpoint_;
+  LinkListener& listener_;
+  LinkListener* visitor_listener_ = nullptr;
+  std::unordered_map<NodeId, std::unique_ptr<Link>> links_;
+  std::unordered_map<Address, Link*> by_address_;
+  /// The message that the listener is handling, until it is answered.
+  std::optional<Request> request_;
+  /// The boot that was last displaced, and whose it was.
+  std::pair<NodeId, std::uint64_t> displaced_{};
+};
+
+}  // namespace lockstep

@@ -1,0 +1,241 @@
+#include "core/link/links.h"
+
+#include <fmt/format.h>
+
+#include "core/link/dialer.h"
+#include "core/link/responder.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kSweepInterval = 1s;
+constexpr Duration kDropReportInterval = 10s;
+constexpr Duration kExpiryNotice = 24h * 30;
+
+}  // namespace
+
+class Links::State {
+ public:
+  State(Endpoint own, LinkListener& listener)
+      : endpoint(std::move(own)),
+        table(endpoint, listener),
+        responder(endpoint),
+        dialer(endpoint, table) {}
+
+  void handle_handshake(LocalTime now, const Address& from, ByteView datagram) {
+    Reader reader(datagram);
+    const auto header = reader.take<wire::Header>();
+    const wire::Index index = header.index();
+    switch (header.type()) {
+      case wire::PacketType::kInitiation:
+        responder.handle_initiation(now, from, index, reader.rest());
+        break;
+      case wire::PacketType::kRefusal:
+        dialer.handle_refusal(now, index, reader.rest());
+        break;
+      case wire::PacketType::kCookie:
+        dialer.handle_cookie(now, index, reader.rest());
+        break;
+      case wire::PacketType::kResponse:
+        dialer.handle_response(now, index, reader.rest());
+        break;
+      case wire::PacketType::kFinish:
+        handle_finish(now, index, reader.rest());
+        break;
+      case wire::PacketType::kUnknownSession:
+        dialer.handle_unknown_session(now, from, index);
+        break;
+      default:
+        ++endpoint.counters.dropped_malformed;
+    }
+  }
+
+  void sweep(LocalTime now) {
+    next_sweep = now + kSweepInterval;
+    responder.forget_old(now);
+    table.sweep(now);
+    for (const Link* link : table.all()) {
+      if (!link->visitor && link->needs_new_keys(now)) dialer.renew(now, *link);
+    }
+    report_drops(now);
+    warn_of_expiry(now);
+  }
+
+  Endpoint endpoint;
+  LinkTable table;
+  Responder responder;
+  Dialer dialer;
+  LocalTime next_sweep = kNever;
+
+ private:
+  void handle_finish(LocalTime now, wire::Index index, ByteView body) {
+    const auto named = endpoint.indexes.find(index);
+    if (named != endpoint.indexes.end() && named->second != nullptr) {
+      // A repeat: the initiator has not yet heard from us on this session.
+      Session& session = *named->second;
+      if (body.size() >= NoiseHandshake::kFinishOverhead && now > session.created &&
+          now < session.created + 5s && endpoint.stranger_answers.allow(now)) {
+        session.link.pong(session, 0);
+      } else if (now > session.created) {
+        ++endpoint.counters.dropped_replayed;
+      }
+      return;
+    }
+    std::optional<LinkAgreement> agreement =
+        responder.handle_finish(now, index, body, table.has_room());
+    if (!agreement) return;
+    const auto [session, is_new_peer] = table.install(now, std::move(*agreement), true, false);
+    if (session == nullptr) return;
+    session->link.pong(*session, 0);
+    if (is_new_peer) table.announce(now, session->link);
+  }
+
+  void report_drops(LocalTime now) {
+    const LinkCounters& counters = endpoint.counters;
+    const std::uint64_t malformed = counters.dropped_malformed - reported_.dropped_malformed;
+    const std::uint64_t forged = counters.dropped_forged - reported_.dropped_forged;
+    if (malformed + forged == 0 || !drop_reports_.allow(now)) return;
+    endpoint.events.report(
+        {Severity::kWarning,
+         "packets_dropped",
+         fmt::format("dropped {} packets that were not Lockstep's and {} that were forged or "
+                     "damaged",
+                     malformed, forged),
+         {{"malformed", malformed},
+          {"forged", forged},
+          {"replayed", counters.dropped_replayed - reported_.dropped_replayed},
+          {"stale", counters.dropped_stale - reported_.dropped_stale}}});
+    reported_ = counters;
+  }
+
+  void warn_of_expiry(LocalTime now) {
+    const Certificate& own = endpoint.credentials.certificate;
+    std::optional<UtcTime> date = endpoint.admission.agreed_date(now);
+    if (const auto& host = endpoint.admission.host_date(); host && !date) date = host->at(now);
+    if (!date) return;
+    const Duration left = own.expires - *date;
+    if (left > std::min<Duration>(kExpiryNotice, (own.expires - own.issued) / 3) ||
+        now < warned_of_expiry_ + (left > 24h ? 24h : 1h)) {
+      return;
+    }
+    warned_of_expiry_ = now;
+    endpoint.events.report(
+        {left > 0ns ? Severity::kWarning : Severity::kError,
+         "key_expiring",
+         fmt::format("this node's key {} {}; renew it with `lockstep keys admit --replace`, then "
+                     "run `lockstep reload`",
+                     left > 0ns ? "expires" : "expired", date_text(own.expires)),
+         {{"seconds_left", std::int64_t{left / 1s}}}});
+  }
+
+  LocalTime warned_of_expiry_ = kLongAgo;
+  LinkCounters reported_;
+  RateLimit drop_reports_{kDropReportInterval};
+};
+
+Links::Links(Credentials credentials, std::string region, const SecretSeed& seed,
+             DatagramSink& network, LinkListener& listener, EventSink& events, Presence presence)
+    : state_(std::make_unique<State>(
+          Endpoint(std::move(credentials), std::move(region), seed, network, events, presence),
+          listener)) {}
+
+Links::~Links() = default;
+
+void Links::dial(LocalTime now, const Address& address, Urgency urgency) {
+  state_->dialer.dial(now, address, urgency);
+}
+
+bool Links::send(LocalTime now, NodeId to, ByteView head, ByteView body) {
+  Link* link = state_->table.find(to);
+  return link != nullptr && link->send(now, head, body);
+}
+
+bool Links::answer(ByteView message) { return state_->table.answer(message); }
+
+void Links::handle_datagram(LocalTime now, LocalTime arrived, const Address& from,
+                            MutableBytes datagram) {
+  LinkCounters& counters = state_->endpoint.counters;
+  ++counters.packets_received;
+  counters.bytes_received += datagram.size();
+  if (!datagram.empty() && wire::PacketType{datagram[0]} == wire::PacketType::kData) {
+    state_->table.handle_data(now, arrived, from, datagram);
+  } else {
+    state_->next_sweep = std::min(state_->next_sweep, now + kSweepInterval);
+    state_->handle_handshake(now, from, datagram);
+  }
+}
+
+void Links::advance(LocalTime now) {
+  if (now >= state_->next_sweep) state_->sweep(now);
+  state_->dialer.advance(now);
+}
+
+LocalTime Links::next_wake() const {
+  return std::min(state_->next_sweep, state_->dialer.next_wake());
+}
+
+void Links::set_date(LocalTime now, UtcTime date) {
+  state_->endpoint.admission.set_source_date(RunningDate::from(now, date));
+}
+
+void Links::set_host_date(LocalTime now, UtcTime date) {
+  state_->endpoint.admission.set_host_date(RunningDate::from(now, date));
+}
+
+std::optional<UtcTime> Links::agreed_date(LocalTime now) const {
+  return state_->endpoint.admission.agreed_date(now);
+}
+
+void Links::revoke(LocalTime now, NodeId node, UtcTime issued) {
+  state_->endpoint.admission.revoke(node, issued);
+  state_->next_sweep = now;
+}
+
+bool Links::is_revoked(const Certificate& certificate) const {
+  return state_->endpoint.admission.is_revoked(certificate.id(), certificate.issued);
+}
+
+void Links::replace_credentials(LocalTime now, Credentials credentials) {
+  Endpoint& endpoint = state_->endpoint;
+  const Certificate& old = endpoint.credentials.certificate;
+  const Certificate& fresh = credentials.certificate;
+  if (credentials.authority != endpoint.credentials.authority || fresh.feed != old.feed ||
+      fresh.name != old.name || fresh.role != old.role) {
+    throw std::invalid_argument(
+        fmt::format("the new key is not for the {} {} of this feed; that change needs a restart",
+                    to_string(old.role), old.name));
+  }
+  if (fresh == old) return;
+  if (fresh.issued <= old.issued) {
+    throw std::invalid_argument("the new key was not issued later than the one in use");
+  }
+  endpoint.credentials = std::move(credentials);
+  endpoint.link_key = endpoint.credentials.link_key();
+  state_->next_sweep = now;
+}
+
+void Links::receive_visitors(LinkListener& listener) { state_->table.receive_visitors(listener); }
+
+const Peer* Links::find(NodeId id) const {
+  const Link* link = state_->table.find(id);
+  return link == nullptr || link->visitor ? nullptr : &link->peer;
+}
+
+const Peer* Links::find(const Address& address) const {
+  const Link* link = state_->dialer.link_at(address);
+  return link == nullptr ? nullptr : &link->peer;
+}
+
+std::vector<const Peer*> Links::peers() const {
+  std::vector<const Peer*> peers;
+  for (const Link* link : state_->table.all()) {
+    if (!link->visitor) peers.push_back(&link->peer);
+  }
+  return peers;
+}
+
+const Credentials& Links::credentials() const { return state_->endpoint.credentials; }
+
+const LinkCounters& Links::counters() const { return state_->endpoint.counters; }
+
+}  // namespace lockstep

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/link/links.h"
+
+namespace lockstep {
+
+/// The largest message that can be routed through the tree.
+inline constexpr size_t kRoutedMessageBytes = kSafeMessageBytes - 48;
+
+/// Who sent a message up the tree, as vouched for by the relays on its way.
+struct Sender {
+  NodeId id{};
+  Role role = Role::kEdge;
+  /// As its parent sees it. The port is 0 for the source's own messages.
+  Address address;
+
+  static auto fields(auto& self) { return std::tie(self.id, self.role, self.address); }
+};
+
+/// Carries small messages between any node and the leading source, hop by hop and without repair.
+/// A message starts with its type, whose Channel decides who is handed it.
+class Router {
+ public:
+  virtual ~Router() = default;
+
+  /// At the leading source it is handed straight back.
+  virtual void send_to_source(LocalTime now, ByteView message) = 0;
+  /// From the leading source, along the way by which `to` last sent to it. Relays could alter it,
+  /// so sign what matters.
+  virtual void send_from_source(LocalTime now, NodeId to, ByteView message) = 0;
+
+  [[nodiscard]] virtual std::optional<NodeId> parent() const = 0;
+  /// The certificate of the source whose beacon this node follows, if any.
+  [[nodiscard]] virtual const Certificate* leader() const = 0;
+  /// Where the feed's relays and sources listen, as far as this node knows.
+  struct Server {
+    NodeId id{};
+    Role role = Role::kRelay;
+    std::string region;
+    Address address;
+
+    static auto fields(auto& self) {
+      return std::tie(self.id, self.role, self.region, self.address);
+    }
+  };
+  [[nodiscard]] virtual const std::vector<Server>& servers() const = 0;
+};
+
+}  // namespace lockstep

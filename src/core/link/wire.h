@@ -1,0 +1,124 @@
+#pragma once
+
+// The datagrams of the link layer. Each starts with a Header.
+
+#include "core/base/codec.h"
+#include "core/crypto/noise.h"
+#include "core/link/links.h"
+
+namespace lockstep::wire {
+
+inline constexpr std::uint16_t kVersion = 1;
+
+/// No value is one flipped bit from another. In every version kInitiation keeps its value, magic
+/// and version, and kRefusal keeps its value and layout.
+enum class PacketType : std::uint8_t {
+  /// What a datagram too short for a header reads as.
+  kNone = 0,
+  kInitiation = 0xc0,
+  kRefusal = 0xc3,
+  kCookie = 0xc5,
+  kResponse = 0xc6,
+  kFinish = 0xc9,
+  kData = 0xca,
+  /// A header alone, sent back for data whose session is unknown.
+  kUnknownSession = 0xcc,
+};
+
+/// A random 24-bit name that each end gives to a handshake, and then to its session.
+using Index = std::uint32_t;
+inline constexpr Index kIndexMask = 0xffffff;
+
+/// The index is the receiver's, except in kInitiation and kUnknownSession.
+struct Header {
+  Header() = default;
+  Header(PacketType type, Index index) : word((index << 8U) | static_cast<std::uint8_t>(type)) {}
+
+  [[nodiscard]] PacketType type() const { return PacketType{static_cast<std::uint8_t>(word)}; }
+  [[nodiscard]] Index index() const { return word >> 8U; }
+
+  std::uint32_t word = 0;
+  static auto fields(auto& self) { return std::tie(self.word); }
+};
+
+/// Followed by the sealed message and its tag. The index picks the key and the counter is the
+/// nonce, so the tag covers both.
+struct DataHeader {
+  Header header;
+  std::uint32_t counter = 0;
+};
+static_assert(sizeof(DataHeader) + kTagBytes == kSealBytes);
+
+using Mac = std::array<std::uint8_t, 16>;
+inline constexpr std::array<std::uint8_t, 8> kMagic{'l', 'o', 'c', 'k', 's', 't', 'e', 'p'};
+
+struct Preamble {
+  std::array<std::uint8_t, 8> magic = kMagic;
+  std::uint16_t version = kVersion;
+
+  static auto fields(auto& self) { return std::tie(self.magic, self.version); }
+};
+
+/// Follows a Preamble, and is padded to kInitiationBytes.
+struct Initiation {
+  std::string feed;
+  PublicKey ephemeral{};
+  /// Shows that the sender knows the feed's admitting public key, so junk costs only a hash.
+  Mac ticket{};
+  /// Shows that the sender receives at its address. Zeros, until a busy responder asks for it.
+  Mac cookie{};
+
+  static auto fields(auto& self) {
+    return std::tie(self.feed, self.ephemeral, self.ticket, self.cookie);
+  }
+};
+
+/// The payload of the response and of the finish.
+struct Hello {
+  Certificate certificate;
+  std::string region;
+  std::uint64_t boot = 0;
+  std::optional<UtcTime> host_date;
+  bool visitor = false;
+  /// The sender's. It is in the payload to be authenticated.
+  Index index = 0;
+
+  static auto fields(auto& self) {
+    return std::tie(self.certificate, self.region, self.boot, self.host_date, self.visitor,
+                    self.index);
+  }
+};
+
+/// No less than the largest response, so that a forged sender's address gains an attacker nothing.
+inline constexpr size_t kInitiationBytes = 420;
+
+enum class Reason : std::uint8_t {
+  kOtherVersion,
+  kFeed,
+  kAuthority,
+  kRevoked,
+  kExpired,
+  kSameName,
+  kFull,
+};
+
+/// Not authenticated, so it only ever explains a failure in the log.
+struct Refusal {
+  Reason reason = Reason::kOtherVersion;
+  std::uint16_t version = kVersion;
+
+  static auto fields(auto& self) { return std::tie(self.reason, self.version); }
+};
+
+/// Sealed messages of Channel::kLink. A pong returns its ping's token.
+enum class MessageType : std::uint8_t { kPing = 0x01, kPong = 0x02 };
+
+struct Echo {
+  MessageType type = MessageType::kPing;
+  std::uint64_t token = 0;
+
+  static auto fields(auto& self) { return std::tie(self.type, self.token); }
+};
+inline constexpr size_t kEchoBytes = 9;
+
+}  // namespace lockstep::wire

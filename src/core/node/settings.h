@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/link/links.h"
+
+namespace lockstep {
+
+/// What an operator tells a node. Its name and role are in its credentials.
+struct NodeSettings {
+  std::string region;
+  /// Relays or sources to contact first; one running relay is enough to learn the rest.
+  std::vector<Address> join;
+  /// Where others reach this relay or source, if not at the address that its packets come from.
+  std::optional<Address> public_address;
+  /// Bits a second, IP headers included.
+  std::optional<double> uplink_bps;
+  std::optional<double> downlink_bps;
+  bool trusted_clock = false;
+
+  // Only a source reads the rest.
+  Duration latency = 1200ms;
+  Duration encoder_delay{};
+  /// The largest IP packet of the feed.
+  size_t packet_bytes = kDefaultPacketBytes;
+  /// Lets the other source lead when both start together.
+  bool standby = false;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/clock/feed_clock.h"
+#include "core/ts/framer.h"
+
+namespace lockstep {
+
+enum class NodeState : std::uint8_t {
+  /// Waiting for a parent, the feed or the time.
+  kStarting,
+  /// A source leads, a relay carries the feed, an edge plays.
+  kLive,
+  /// A source that follows the other.
+  kStandby,
+  /// The source is alive and has no input.
+  kNoInput,
+  kOffAir,
+  /// Cut off from the feed.
+  kStalled,
+  kDraining,
+};
+
+struct PathStatus {
+  std::string name;
+  Duration round_trip{};
+  float loss = 0;
+
+  static auto fields(auto& self) { return std::tie(self.name, self.round_trip, self.loss); }
+};
+
+struct NodeStatus {
+  std::string feed;
+  std::string name;
+  std::string region;
+  Role role = Role::kEdge;
+  NodeState state = NodeState::kStarting;
+  /// Known only with a clock mapping; on the source's date.
+  std::optional<UtcTime> date;
+  UtcTime key_expires{};
+  Epoch epoch = 0;
+  Duration latency{};
+  double feed_bps = 0;
+  /// The feed's largest IP packet; 0 until known.
+  size_t packet_bytes = 0;
+
+  std::optional<PathStatus> parent;
+  std::optional<PathStatus> standby;
+  /// Whether the standby could take over without the loss of a frame.
+  bool survives_parent_death = false;
+  std::uint64_t failovers = 0;
+  std::vector<PathStatus> children;
+  /// How many more children the stated uplink has room for, if one is stated.
+  std::optional<std::uint32_t> spare_children;
+
+  std::uint64_t frames_output = 0;
+  std::uint64_t frames_missed = 0;
+  std::uint64_t frames_rejected = 0;
+  std::uint64_t stalls = 0;
+  /// The recent least time between a frame's being whole and its deadline.
+  std::optional<Duration> time_to_spare;
+  /// An estimate of the least latency that this node's path could hold.
+  std::optional<Duration> lowest_latency;
+
+  std::uint64_t symbols_sent = 0;
+  std::uint64_t repairs_sent = 0;
+  LinkCounters traffic;
+  ClockStatus clock;
+  /// Sources only.
+  std::optional<InputStatus> input;
+  /// What stands in the way of the promises now, in plain words.
+  std::vector<std::string> troubles;
+};
+
+}  // namespace lockstep

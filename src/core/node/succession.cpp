@@ -1,0 +1,70 @@
+#include "core/node/succession.h"
+
+namespace lockstep {
+
+Succession::Succession(TreeContext& context, FeedClock& clock, Directory& directory,
+                       const Upstream& upstream, Downstream& downstream, Routes& routes,
+                       std::optional<Source>& source)
+    : context_(context),
+      clock_(clock),
+      directory_(directory),
+      upstream_(upstream),
+      downstream_(downstream),
+      routes_(routes),
+      source_(source) {}
+
+void Succession::handle_offer(LocalTime now, NodeId from, const Offer& offer) {
+  if (offer.beacon && offer.charter) {
+    handle_record(now, {*offer.charter, *offer.beacon});
+  } else if (offer.beacon && !context_.leading) {
+    context_.feed.offer(now, *offer.beacon);
+  }
+  const FeedRecord* own = context_.feed.record();
+  if (own != nullptr && offer.frontier.epoch != own->epoch()) {
+    context_.send(now, from, TreeMessage::kShow, *own);
+  } else {
+    directory_.handle_version(now, from, offer.directory_version);
+  }
+}
+
+void Succession::handle_record(LocalTime now, const FeedRecord& record) {
+  const Feed::Verdict verdict = context_.feed.offer(now, record);
+  if (verdict == Feed::Verdict::kNewEpoch) {
+    if (source_) source_->yield(now);
+    enter_epoch(now);
+    return;
+  }
+  const FeedRecord* own = context_.feed.record();
+  const bool outnumbers_ours = context_.leading && record.epoch() < own->epoch() &&
+                               record.numbers_ahead_of(*own) && record.is_genuine(context_.links);
+  if (verdict != Feed::Verdict::kConflict && !outnumbers_ours) return;
+  if (source_) source_->handle_conflict(now, record);
+  if (!context_.leading) object(now, record);
+}
+
+void Succession::object(LocalTime now, const FeedRecord& record) {
+  if (now < next_objection_) return;
+  next_objection_ = now + 50ms;
+  routes_.send_to_source(now, encode(TreeMessage::kShow, record));
+}
+
+void Succession::enter_epoch(LocalTime now) {
+  const TimelineId timeline = context_.feed.record()->timeline();
+  if (std::exchange(timeline_, timeline) != timeline) {
+    if (!context_.leading) clock_.follow(now, timeline);
+    directory_.forget_version();
+  }
+  downstream_.tick(now, upstream_.supply(now));
+  downstream_.announce(now);
+}
+
+void Succession::tick(LocalTime now) {
+  context_.feed.retire(now);
+  // Edges that played a rival epoch's numbers can play nothing until the source is above them.
+  const std::list<Stream>& streams = context_.feed.streams();
+  if (streams.size() > 1 && streams.front().record().numbers_ahead_of(streams.back().record())) {
+    object(now, FeedRecord(streams.front().record()));
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "core/source/source.h"
+#include "core/tree/downstream.h"
+#include "core/tree/routes.h"
+
+namespace lockstep {
+
+/// Keeps a node in the newest epoch that it may enter, and brings records that conflict to the
+/// source, which alone can move above them.
+class Succession {
+ public:
+  Succession(TreeContext& context, FeedClock& clock, Directory& directory, const Upstream& upstream,
+             Downstream& downstream, Routes& routes, std::optional<Source>& source);
+
+  /// Takes the offer's beacon and charter, and shows ours to a server in another epoch.
+  void handle_offer(LocalTime now, NodeId from, const Offer& offer);
+  void handle_record(LocalTime now, const FeedRecord& record);
+  /// The feed's current epoch has changed.
+  void enter_epoch(LocalTime now);
+  void tick(LocalTime now);
+
+ private:
+  void object(LocalTime now, const FeedRecord& record);
+
+  TreeContext& context_;
+  FeedClock& clock_;
+  Directory& directory_;
+  const Upstream& upstream_;
+  Downstream& downstream_;
+  Routes& routes_;
+  std::optional<Source>& source_;
+  std::optional<TimelineId> timeline_;
+  LocalTime next_objection_ = kLongAgo;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,367 @@
+// Whole nodes on a network without loss, so that a race can be run at every instant.
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "core/link/test_network.h"
+#include "core/node/node.h"
+#include "core/ts/test_stream.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kFrameTime = 20ms;
+/// The frame at which a test's trouble begins, when all have long been playing.
+constexpr int kTrouble = 400;
+constexpr int kFrames = kTrouble + 150;
+
+/// When the encoder's frame reaches a source, from the start; nothing if it is lost.
+using Arrivals = std::function<std::optional<Duration>(int frame)>;
+
+std::optional<Duration> on_time(int frame) { return frame * kFrameTime; }
+
+/// Frames from `first` on are held up for `span`, and then come at once.
+Arrivals stuttering(int first, Duration span) {
+  return [=](int frame) {
+    return std::max(frame * kFrameTime, frame < first ? 0ms : (first * kFrameTime) + span);
+  };
+}
+
+Arrivals losing(const std::function<bool(int)>& is_lost) {
+  return [=](int frame) { return is_lost(frame) ? std::nullopt : on_time(frame); };
+}
+
+std::vector<Bytes> encode_frames(std::uint64_t seed, std::chrono::seconds first_stamp = 10s) {
+  return ts::TestStream({.first_dts = first_stamp.count() * ts::kTicksPerSecond,
+                         .frame_ticks = ts::kTicksPerSecond / 50,
+                         .picture_bytes = 1500,
+                         .keyframe_bytes = 4000,
+                         .seed = seed})
+      .frames(kFrames);
+}
+
+bool is_large(const test::Datagram& datagram) { return datagram.bytes.size() > 900; }
+
+class Machine final : public test::TestHost, public NodeHost {
+ public:
+  Machine(test::TestNetwork& test_network, const std::string& name, Role role)
+      : TestHost(test_network, test_network.new_address()),
+        started_at_(network.now),
+        node_({.region = "here", .standby = name == "standby"}, test::test_credentials(name, role),
+              test::seed_of(name), *this, network.now) {}
+
+  void join(std::vector<Address> addresses) { node_.set_join(std::move(addresses)); }
+  [[nodiscard]] size_t count(std::string_view name) const {
+    return std::ranges::count(events_, name, &Event::name);
+  }
+
+  std::vector<Bytes> input;
+  Arrivals arrivals = on_time;
+  LocalTime frozen_until = kLongAgo;
+  std::vector<FramePtr> played;
+
+ private:
+  void receive(LocalTime now, const Address& from, MutableBytes datagram) override {
+    socket_.emplace_back(now, test::Datagram{from, address, {datagram.begin(), datagram.end()}});
+  }
+
+  LocalTime advance(LocalTime now) override {
+    if (now < frozen_until) return frozen_until;
+    node_.handle_date(now, test::kTestDate + (now - started_at_));
+    for (auto& [arrived, datagram] : std::exchange(socket_, {})) {
+      node_.handle_datagram(now, arrived, datagram.from, datagram.bytes);
+    }
+    const LocalTime next_input = read_input(now);
+    node_.advance(now);
+    return std::max(std::min(next_input, node_.next_wake()), now + 20us);
+  }
+
+  LocalTime read_input(LocalTime now) {
+    for (; next_frame_ < std::ssize(input); ++next_frame_) {
+      const std::optional<Duration> after = arrivals(next_frame_);
+      if (!after) continue;
+      if (started_at_ + *after > now) return started_at_ + *after;
+      node_.input().handle_bytes(now, started_at_ + *after, input[next_frame_]);
+    }
+    return kNever;
+  }
+
+  MutableBytes add_datagram(const Address& to, size_t size) override { return post(to, size); }
+  void report(Event event) override { events_.push_back(std::move(event)); }
+  bool output(const FramePtr& frame, LocalTime /*due*/, LocalTime latest) override {
+    if (network.now > latest) return false;
+    played.push_back(frame);
+    return true;
+  }
+
+  LocalTime started_at_;
+  std::vector<Event> events_;
+  Node node_;
+  std::vector<std::pair<LocalTime, test::Datagram>> socket_;
+  int next_frame_ = 0;
+};
+
+struct Site {
+  Site() {
+    source.input = standby.input = encode_frames(1);
+    for (Machine* machine : {&source, &standby, &relay, &edge}) {
+      std::vector<Address> servers{source.address, standby.address, relay.address};
+      std::erase(servers, machine->address);
+      machine->join(std::move(servers));
+    }
+    network.one_way = 2ms;
+    network.tamper = [this](test::Datagram& datagram) {
+      const auto joins = [&](const Machine& one) {
+        return datagram.from == one.address || datagram.to == one.address;
+      };
+      if (joins(source)) datagram.delay = source_distance;
+      if (drops && drops(datagram)) return false;
+      return std::ranges::none_of(
+          cuts, [&](const auto& cut) { return joins(*cut.first) && joins(*cut.second); });
+    };
+  }
+
+  void run_until(int frame, Duration after = {}) {
+    network.run_for(started_at + frame * kFrameTime + after - network.now);
+  }
+  void isolate(const Machine& machine) { cuts.emplace_back(&machine, &machine); }
+
+  /// Runs to the end, and returns the places in the source's input of what the edge played from
+  /// just before the trouble on.
+  std::vector<int> finish() {
+    run_until(kFrames, 1500ms);
+    std::vector<int> places;
+    for (const FramePtr& frame : edge.played) {
+      const auto place = std::ranges::find(source.input, frame->bytes) - source.input.begin();
+      if (place >= kFirstJudged && place < kEndJudged) places.push_back(static_cast<int>(place));
+    }
+    return places;
+  }
+  static std::vector<int> every_frame() {
+    std::vector<int> places(kEndJudged - kFirstJudged);
+    std::iota(places.begin(), places.end(), kFirstJudged);
+    return places;
+  }
+
+  static constexpr int kFirstJudged = kTrouble - 50;
+  static constexpr int kEndJudged = kFrames - 10;
+
+  test::TestNetwork network;
+  LocalTime started_at = network.now;
+  Machine source{network, "source", Role::kSource};
+  Machine standby{network, "standby", Role::kSource};
+  Machine relay{network, "relay", Role::kRelay};
+  Machine edge{network, "edge", Role::kEdge};
+  Duration source_distance = 2ms;
+  std::function<bool(const test::Datagram&)> drops;
+  std::vector<std::pair<const Machine*, const Machine*>> cuts;
+};
+
+TEST(Takeover, TheStandbySuppliesWhatTheLeadersInputLost) {
+  for (const int lost : {1, 2, 5, 11, 12, 13, 14, 20}) {
+    Site site;
+    site.source.arrivals =
+        losing([=](int frame) { return frame >= kTrouble && frame < kTrouble + lost; });
+    EXPECT_EQ(site.finish(), Site::every_frame()) << lost;
+    EXPECT_EQ(site.standby.count("epoch"), 1) << lost;
+  }
+}
+
+TEST(Takeover, ALossAtBothInputsMovesNothing) {
+  Site site;
+  site.source.arrivals = site.standby.arrivals =
+      losing([](int frame) { return frame == kTrouble; });
+  site.finish();
+  EXPECT_EQ(site.standby.count("epoch"), 0);
+}
+
+TEST(Takeover, ASingleLossAtEachInputCostsNoFrame) {
+  Site site;
+  site.source.arrivals = losing([](int frame) { return frame == kTrouble; });
+  site.standby.arrivals = losing([](int frame) { return frame == kTrouble + 90; });
+  EXPECT_EQ(site.finish(), Site::every_frame());
+  EXPECT_EQ(site.source.count("epoch"), 2);
+}
+
+TEST(Takeover, TwoInputsThatKeepLosingDoNoWorseThanOneAlone) {
+  Site site;
+  site.source.arrivals = losing([](int frame) { return frame >= kTrouble && frame % 30 == 10; });
+  site.standby.arrivals = losing([](int frame) { return frame >= kTrouble && frame % 30 == 25; });
+  const std::vector<int> played = site.finish();
+  EXPECT_EQ(std::ranges::adjacent_find(played, std::greater_equal{}), played.end());
+  Site alone;
+  alone.source.arrivals = site.source.arrivals;
+  alone.isolate(alone.standby);
+  EXPECT_GE(played.size(), alone.finish().size());
+  // Either input has five losses, and each costs the frame before it too.
+  EXPECT_GE(played.size(), Site::every_frame().size() - 10);
+  // The first epoch, and at most one takeover for each second of trouble.
+  EXPECT_LE(site.source.count("epoch") + site.standby.count("epoch"), 1 + 3);
+}
+
+TEST(Takeover, ASourceThatHasJustGivenWayCanCarryOnFromItsOwnFrames) {
+  Site site;
+  site.run_until(kTrouble);
+  // The new leader's record gets through, and none of its frames.
+  site.drops = [&](const test::Datagram& sent) {
+    return sent.from == site.standby.address && is_large(sent);
+  };
+  site.source.frozen_until = site.network.now + 350ms;
+  ASSERT_TRUE(site.network.run_until([&] { return site.source.count("standby") > 0; }, 400ms));
+  site.isolate(site.standby);
+  EXPECT_EQ(site.finish(), Site::every_frame());
+}
+
+TEST(Takeover, AStandbyThatIsIsolatedWhileTheEncoderStuttersDoesNotLead) {
+  for (Duration after = 0ms; after < 300ms; after += 12ms) {
+    Site site;
+    site.source_distance = 25ms;
+    site.source.arrivals = site.standby.arrivals = stuttering(kTrouble, 200ms);
+    site.run_until(kTrouble, after);
+    site.isolate(site.standby);
+    site.run_until(kTrouble + 80);
+    site.cuts.clear();
+    EXPECT_EQ(site.finish(), Site::every_frame()) << to_ms(after);
+    EXPECT_EQ(site.standby.count("epoch"), 0) << to_ms(after);
+  }
+}
+
+TEST(Takeover, AStandbyThatReachesOnlyWellFedEdgesDoesNotLead) {
+  Site site;
+  site.isolate(site.relay);
+  site.run_until(kTrouble);
+  site.cuts.emplace_back(&site.source, &site.standby);
+  site.run_until(kFrames);
+  EXPECT_EQ(site.standby.count("epoch"), 0);
+  EXPECT_EQ(site.finish(), Site::every_frame());
+}
+
+TEST(Takeover, NoPictureIsPlayedTwiceWhenTwoSourcesTimeItDifferently) {
+  for (Duration late = 40ms; late < 240ms; late += 40ms) {
+    Site site;
+    // The standby never hears the leader's last frames, and cannot count on across its own hole.
+    site.standby.arrivals = [=](int frame) -> std::optional<Duration> {
+      if (frame >= kTrouble - 16 && frame < kTrouble - 2) return std::nullopt;
+      return (frame * kFrameTime) + (frame >= kTrouble - 2 ? late : 0ms);
+    };
+    site.isolate(site.relay);
+    site.run_until(kTrouble - 20);
+    site.cuts.emplace_back(&site.source, &site.standby);
+    site.run_until(kTrouble + 8);
+    site.isolate(site.source);
+    const std::vector<int> played = site.finish();
+    EXPECT_EQ(std::ranges::adjacent_find(played, std::greater_equal{}), played.end())
+        << to_ms(late);
+    EXPECT_EQ(played.back(), Site::kEndJudged - 1);
+  }
+}
+
+TEST(Takeover, NoFrameIsLostWhenOnlyTheStandbysInputCameInABurst) {
+  Site site;
+  site.standby.arrivals = stuttering(kTrouble - 8, 200ms);
+  site.run_until(kTrouble);
+  site.isolate(site.source);
+  EXPECT_EQ(site.finish(), Site::every_frame());
+}
+
+TEST(Takeover, GoingBackForFramesIsNotTakenForAClashOfNumbers) {
+  for (int last = kTrouble; last < kTrouble + 10; ++last) {
+    Site site;
+    site.run_until(last - 12);
+    site.drops = [&](const test::Datagram& sent) {
+      return sent.to == site.standby.address && is_large(sent);
+    };
+    site.run_until(last);
+    site.isolate(site.source);
+    EXPECT_EQ(site.finish(), Site::every_frame()) << last;
+    EXPECT_EQ(site.standby.count("epoch"), 1) << last;
+  }
+}
+
+TEST(Takeover, AnotherEncoderTakesOverAtAKeyframe) {
+  Site site;
+  site.standby.input = encode_frames(2);
+  site.run_until(kTrouble);
+  site.isolate(site.source);
+  site.finish();
+  const auto cut = std::ranges::adjacent_find(site.edge.played, std::not_equal_to{}, &Frame::epoch);
+  ASSERT_NE(cut, site.edge.played.end());
+  EXPECT_EQ(cut[1]->bytes, site.standby.input[kTrouble + 20]);
+  EXPECT_TRUE(cut[1]->traits.keyframe);
+  EXPECT_TRUE(cut[1]->traits.discontinuity);
+}
+
+TEST(Takeover, AnotherEncoderStartsAtAKeyframeAfterLongOutOfTouch) {
+  Site site;
+  site.standby.input = encode_frames(2);
+  site.run_until(kTrouble - 100);
+  site.isolate(site.standby);
+  site.run_until(kTrouble);
+  site.cuts.clear();
+  site.isolate(site.source);
+  site.finish();
+  const auto cut = std::ranges::adjacent_find(site.edge.played, std::not_equal_to{}, &Frame::epoch);
+  ASSERT_NE(cut, site.edge.played.end());
+  EXPECT_TRUE(cut[1]->traits.keyframe);
+}
+
+TEST(Takeover, AnotherEncoderStartsAtAKeyframeThoughItsInputBeganAfterTheLeadersEnd) {
+  Site site;
+  site.standby.input = encode_frames(2, 11h);
+  site.standby.arrivals = losing([](int frame) { return frame < kTrouble + 25; });
+  site.run_until(kTrouble);
+  site.isolate(site.source);
+  site.finish();
+  const auto cut = std::ranges::adjacent_find(site.edge.played, std::not_equal_to{}, &Frame::epoch);
+  ASSERT_NE(cut, site.edge.played.end());
+  EXPECT_TRUE(cut[1]->traits.keyframe);
+}
+
+/// The edge stays with the source, while the standby leads the relay. Returns the first frame that
+/// the edge plays of the standby's, and the one before.
+std::pair<Frame, Frame> heal_a_split(Site& site, int heals_at) {
+  site.run_until(kTrouble - 100);
+  for (const Machine* one : {&site.source, &site.edge}) {
+    for (const Machine* other : {&site.standby, &site.relay}) site.cuts.emplace_back(one, other);
+  }
+  site.run_until(heals_at);
+  site.cuts.clear();
+  site.finish();
+  const auto cut = std::ranges::adjacent_find(site.edge.played, std::not_equal_to{}, &Frame::epoch);
+  if (cut == site.edge.played.end()) throw std::runtime_error("the edge kept to one epoch");
+  return {*cut[0], *cut[1]};
+}
+
+TEST(Takeover, TheLosingSideOfASplitChangesEncoderAtAKeyframe) {
+  for (int heals_at = kTrouble; heals_at < kTrouble + 60; heals_at += 13) {
+    Site site;
+    site.standby.input = encode_frames(2);
+    const auto [last, first] = heal_a_split(site, heals_at);
+    EXPECT_TRUE(first.traits.keyframe) << heals_at;
+    EXPECT_LT(first.capture - last.capture, 60 * kFrameTime + 10ms) << heals_at;
+    EXPECT_GT(site.edge.count("gap"), 0) << heals_at;
+  }
+}
+
+TEST(Takeover, WithOneEncoderTheLosingSideOfASplitWaitsForNothing) {
+  Site site;
+  const auto [last, first] = heal_a_split(site, kTrouble);
+  EXPECT_FALSE(first.traits.keyframe);
+  EXPECT_EQ(first.number, last.number + 1);
+  EXPECT_EQ(site.finish(), Site::every_frame());
+}
+
+TEST(Takeover, AnotherEncoderLetsABriefFailurePassWhileItHasNoKeyframe) {
+  Site site;
+  site.standby.input = encode_frames(2);
+  site.run_until(kTrouble - 8);
+  site.isolate(site.source);
+  site.run_until(kTrouble + 12);
+  site.cuts.clear();
+  EXPECT_EQ(site.finish(), Site::every_frame());
+  EXPECT_EQ(site.standby.count("epoch"), 0);
+}
+
+}  // namespace
+}  // namespace lockstep

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "core/node/parts.h"
+
+namespace lockstep {
+
+/// With parity alone: time to gather a group, send it and verify the frame.
+inline constexpr Duration kLeastSlack = 90ms;
+
+/// Whether the standby could take over without the loss of a frame.
+bool survives_parent_death(const NodeParts& parts);
+
+/// Says in plain words what stands in the way of the promises, before frames are lost where it can.
+class Troubles {
+ public:
+  /// Reports each trouble once, when it has lasted.
+  void review(LocalTime now, const NodeParts& parts);
+  [[nodiscard]] std::vector<std::string> current() const;
+
+ private:
+  struct Trouble {
+    LocalTime since;
+    LocalTime seen_at;
+    bool reported = false;
+  };
+
+  /// The words hold no measurements, so that one trouble reads the same from moment to moment.
+  std::map<std::string, Trouble> troubles_;
+};
+
+}  // namespace lockstep

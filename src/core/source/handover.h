@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "core/feed/records.h"
+#include "core/source/shadow.h"
+
+namespace lockstep {
+
+/// Where a source's new epoch starts in its input, and how it joins on to what came before.
+struct Handover {
+  Intake::Serial first_serial = 0;
+  FrameNumber first_number = 0;
+  /// The input is not what the last source had, so nothing before a keyframe is of use.
+  bool needs_keyframe = false;
+  bool discontinuity = false;
+  /// Added to our own capture times to match the last source's.
+  Duration capture_offset{};
+  /// Capture times that the last source had already given.
+  std::map<FrameNumber, FeedTime> captures;
+  /// The last frame before the new epoch; at least its capture time and marks are known.
+  std::optional<Frame> previous;
+};
+
+/// Going back for a frame means sending all after it again. For one that is due sooner than this,
+/// that would cost more frames than it saved.
+inline FeedTime worth_going_back_after(FeedTime now, const Beacon& last) {
+  return now + (Duration(last.latency) / 2);
+}
+
+/// Whether our input has had whole frames from the moments of the last source's, and matched none.
+bool is_another_encoders(const Intake& intake, const Shadow& shadow, FeedTime input_zero);
+
+/// Whether our input is another encoder's, and has had no keyframe since the last source's newest
+/// frame.
+bool lacks_keyframe(const Intake& intake, const Shadow& shadow, FeedTime input_zero);
+
+/// Whether the time stamps of our input are too far from those of the last source's frames for both
+/// to be one encoder's. It needs no frames of the same moments, which a restarted source may lack.
+bool has_other_stamps(const Intake& intake, const Shadow& shadow, FeedTime input_zero);
+
+/// `input_zero` is the feed time of a frame captured at LocalTime{}. If the shadow's frames are
+/// found in the intake, both sources have the same encoder and the numbers simply continue.
+Handover plan_handover(const Intake& intake, const Shadow& shadow, const Beacon& last, FeedTime now,
+                       FeedTime input_zero);
+
+}  // namespace lockstep

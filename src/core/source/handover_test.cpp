@@ -1,0 +1,140 @@
+#include "core/source/handover.h"
+
+#include <gtest/gtest.h>
+
+#include "core/ts/test_stream.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kFrameTime = 20ms;
+constexpr FeedTime kZero{1h};
+constexpr FrameNumber kFirstNumber = 1000;
+
+class HandoverTest : public testing::Test {
+ protected:
+  /// Our input has frames 0 to 49, and the leader's last beacon was at frame 30.
+  HandoverTest() {
+    for (int at = 0; at < 50; ++at) {
+      const LocalTime now{at * kFrameTime};
+      intake.begin_frame(now, now);
+      intake.add_bytes(now, encode(at), false);
+      intake.end_frame(now, {});
+    }
+  }
+
+  void leader_sent(int at, int content) {
+    shadow.add(std::make_shared<Frame>(Frame{.number = kFirstNumber + at,
+                                             .capture = kZero + at * kFrameTime + 3ms,
+                                             .latency = 1200ms,
+                                             .bytes = encode(content)}));
+  }
+  [[nodiscard]] Handover plan() const {
+    return plan_handover(intake, shadow, last, kZero + 1s, kZero);
+  }
+
+  Intake intake;
+  Shadow shadow{intake};
+  Beacon last{.time = kZero + 30 * kFrameTime,
+              .next_frame = kFirstNumber + 30,
+              .latency = Millis16{1200},
+              .input = InputState::kReceiving,
+              .frames_per_second = 50};
+};
+
+TEST_F(HandoverTest, TheSameEncoderContinuesFromTheFirstHoleWithTheSameNumbersAndTimes) {
+  for (const int at : {28, 29, 30, 32}) leader_sent(at, at);
+  const Handover handover = plan();
+  EXPECT_EQ(handover.first_serial, 31);
+  EXPECT_EQ(handover.first_number, kFirstNumber + 31);
+  EXPECT_EQ(handover.capture_offset, 3ms);
+  EXPECT_EQ(handover.captures.at(kFirstNumber + 32),
+            shadow.entries().at(kFirstNumber + 32).frame->capture);
+  EXPECT_FALSE(handover.needs_keyframe);
+  EXPECT_FALSE(handover.discontinuity);
+}
+
+TEST(Handover, StampsTellTwoEncodersApartWithoutFramesOfTheSameMoments) {
+  const auto differs_if_ours_begins_at = [](ts::Ticks first_dts) {
+    Intake intake;
+    const LocalTime now{2s};
+    intake.begin_frame(now, now);
+    intake.add_bytes(now, ts::TestStream({.first_dts = first_dts}).next_frame(), false);
+    intake.end_frame(now, {});
+    Shadow shadow{intake};
+    ts::TestStream leader({.first_dts = ts::kTickWrap - ts::kTicksPerSecond});
+    shadow.add(std::make_shared<Frame>(Frame{.capture = kZero, .bytes = leader.next_frame()}));
+    return has_other_stamps(intake, shadow, kZero);
+  };
+  EXPECT_FALSE(differs_if_ours_begins_at(ts::kTicksPerSecond));
+  EXPECT_FALSE(differs_if_ours_begins_at(ts::kTicksPerSecond * 13 / 10));
+  EXPECT_TRUE(differs_if_ours_begins_at(ts::kTicksPerSecond * 3));
+  EXPECT_TRUE(differs_if_ours_begins_at(ts::kTicksPerSecond * 40'000));
+}
+
+TEST_F(HandoverTest, OneFrameThatCameLateDoesNotShiftAllLaterTimes) {
+  intake[30].capture += 15ms;
+  for (const int at : {27, 28, 29, 30}) leader_sent(at, at);
+  EXPECT_EQ(plan().capture_offset, 3ms);
+}
+
+TEST_F(HandoverTest, AnOldHoleIsNotWorthGoingBackFor) {
+  for (const int at : {10, 12, 13}) leader_sent(at, at);
+  EXPECT_EQ(plan().first_number, kFirstNumber + 14);
+}
+
+TEST_F(HandoverTest, PicturesThatTheLeaderSkippedUnawaresAreGoneBackFor) {
+  for (const int at : {28, 29}) leader_sent(at, at);
+  for (const int at : {30, 31}) leader_sent(at, at + 5);
+  const Handover handover = plan();
+  EXPECT_EQ(handover.first_serial, 30);
+  EXPECT_EQ(handover.first_number, kFirstNumber + 30);
+  EXPECT_TRUE(handover.captures.empty());
+}
+
+TEST_F(HandoverTest, TimesFromBeyondTheLeadersLossAreNotGivenToFramesStillToCome) {
+  leader_sent(44, 44);
+  leader_sent(45, 48);
+  for (const int at : {46, 47, 48, 49, 50}) leader_sent(at, at + 3);
+  const Handover handover = plan();
+  EXPECT_EQ(handover.first_number, kFirstNumber + 45);
+  EXPECT_TRUE(handover.captures.empty());
+}
+
+TEST_F(HandoverTest, NumbersAreLeftForAHoleInOurOwnInput) {
+  for (const int at : {48, 49}) leader_sent(at, at);
+  const LocalTime after_hole{90 * kFrameTime};
+  intake.begin_frame(after_hole, after_hole);
+
+  const Handover handover = plan_handover(intake, shadow, last, kZero + 2s, kZero);
+  EXPECT_EQ(handover.first_serial, 50);
+  EXPECT_GE(handover.first_number, kFirstNumber + 90);
+  EXPECT_FALSE(handover.needs_keyframe);
+}
+
+TEST_F(HandoverTest, AnotherEncoderWaitsForAKeyframeAndLeavesAGap) {
+  for (const int at : {28, 29, 30, 31}) leader_sent(at, -at);
+  const Handover handover = plan();
+  EXPECT_TRUE(handover.needs_keyframe);
+  EXPECT_TRUE(handover.discontinuity);
+  EXPECT_GT(handover.first_serial, 31);
+  EXPECT_GT(handover.first_number, kFirstNumber + handover.first_serial);
+}
+
+TEST_F(HandoverTest, FramesFromWhileOurInputWasOutSayNothingOfTheirEncoder) {
+  for (int at = 50; at < 70; ++at) leader_sent(at, at);
+  const LocalTime after_hole{70 * kFrameTime};
+  intake.begin_frame(after_hole, after_hole);
+  EXPECT_FALSE(plan_handover(intake, shadow, last, kZero + 1700ms, kZero).needs_keyframe);
+}
+
+TEST_F(HandoverTest, ARestartLeavesNumbersForTheFramesThatNobodyCarried) {
+  last.time = kZero - 10s;
+  const Handover handover = plan();
+  EXPECT_FALSE(handover.needs_keyframe);
+  EXPECT_EQ(handover.first_serial, 8) << "the oldest frame with 350 ms left";
+  EXPECT_NEAR(handover.first_number - last.next_frame, 500 + handover.first_serial, 1);
+}
+
+}  // namespace
+}  // namespace lockstep

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <deque>
+
+#include "core/feed/records.h"
+
+namespace lockstep {
+
+/// The frames that a source has lately published, from which its beacons are drawn.
+class History {
+ public:
+  struct Entry {
+    FrameNumber number = 0;
+    Seq first_seq = 0;
+    FeedTime capture{};
+    FeedTime deadline{};
+    size_t bytes = 0;
+  };
+
+  void add(const Entry& entry) { entries_.push_back(entry); }
+  void clear() { entries_.clear(); }
+
+  /// Updates the oldest frame and the rates in `beacon`. `open_seq` starts the unfinished frame.
+  void describe(Seq open_seq, Beacon& beacon);
+
+ private:
+  std::deque<Entry> entries_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,117 @@
+#include "core/source/leader_watch.h"
+
+#include <gtest/gtest.h>
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kStep = 10ms;
+constexpr Epoch kEpoch = 7;
+constexpr NodeId kRelay{1};
+constexpr NodeId kEdge{2};
+
+class LeaderWatchTest : public testing::Test {
+ protected:
+  LeaderWatchTest() { watch.follow(now, {kEpoch}, false); }
+
+  /// Runs with our own input flowing until the source would lead, and returns how long that took.
+  std::optional<Duration> run(Duration limit, const std::function<void()>& each_step) {
+    for (const LocalTime start = now; now < start + limit; now += kStep) {
+      watch.note_input(now);
+      each_step();
+      if (!watch.reason_to_lead(now, situation).empty()) return now - start;
+    }
+    return std::nullopt;
+  }
+  [[nodiscard]] Frontier live() const {
+    const FeedTime time{now.time_since_epoch()};
+    return {kEpoch, time, time};
+  }
+  void says(NodeId node, const Frontier& frontier) {
+    watch.hear(now, {node, node == kEdge ? Role::kEdge : Role::kRelay, frontier, now - kStep});
+  }
+  /// Returns how far the feed came.
+  Frontier play_for_a_second() {
+    Frontier last;
+    EXPECT_FALSE(run(1s, [&] {
+      watch.observe(now, last = live());
+      says(kRelay, last);
+    }));
+    return last;
+  }
+
+  LocalTime now{1h};
+  LeaderWatch watch{now, false};
+  LeaderWatch::Situation situation{.has_record = true, .is_locked = true, .leader_has_input = true};
+};
+
+TEST_F(LeaderWatchTest, ARestartedSourceTakesTheTimeFromItsOnlyEdge) {
+  situation = {.has_record = true, .is_own_record = true, .has_time = true};
+  EXPECT_EQ(run(4s, [&] { says(kEdge, {kEpoch}); }), 1200ms);
+}
+
+TEST_F(LeaderWatchTest, ARestartedSourceThatHearsOthersWaitsForALock) {
+  situation = {.has_record = true, .is_own_record = true, .has_time = true};
+  EXPECT_FALSE(run(2900ms, [&] {
+    says(kEdge, {kEpoch});
+    says(kRelay, {kEpoch});
+  }));
+}
+
+TEST_F(LeaderWatchTest, LeadsSoonAfterTheFramesStopAtAWitnessToo) {
+  const Frontier last = play_for_a_second();
+  EXPECT_EQ(run(1s, [&] { says(kRelay, last); }), 260ms);
+}
+
+TEST_F(LeaderWatchTest, NeverLeadsWhileNobodyHearsIt) {
+  const Frontier last = play_for_a_second();
+  const LocalTime muted_at = now;
+  EXPECT_FALSE(run(10s, [&] { watch.hear(now, {kRelay, Role::kRelay, last, muted_at}); }));
+}
+
+TEST_F(LeaderWatchTest, AServerThatHasTheFeedOutweighsAnyWitness) {
+  const Frontier last = play_for_a_second();
+  EXPECT_FALSE(run(10s, [&] {
+    says(kEdge, last);
+    says(kRelay, live());
+  }));
+}
+
+TEST_F(LeaderWatchTest, AnEdgeThatClaimsTheFeedCannotHoldOffATakeover) {
+  const Frontier last = play_for_a_second();
+  EXPECT_TRUE(run(300ms, [&] {
+    says(kEdge, live());
+    says(kRelay, last);
+  }));
+}
+
+TEST_F(LeaderWatchTest, HavingGivenWayItBelievesEdgesUntilTheyStopToo) {
+  watch.follow(now, {kEpoch}, true);
+  Frontier last;
+  EXPECT_FALSE(run(10s, [&] {
+    if (now.time_since_epoch() % 1s == 0s) says(kEdge, last = live());
+    says(kRelay, {kEpoch});
+  }));
+  EXPECT_TRUE(run(300ms, [&] { says(kEdge, last); }));
+}
+
+TEST_F(LeaderWatchTest, ANewLeaderHasTimeToStartWhileItsBeaconsGoOn) {
+  watch.follow(now, {kEpoch}, true);
+  Frontier last;
+  EXPECT_FALSE(run(3s, [&] { says(kEdge, last = {kEpoch, live().beacon}); }));
+  EXPECT_EQ(run(1s, [&] { says(kEdge, last); }), 680ms - kStep);
+}
+
+TEST_F(LeaderWatchTest, ANewLeaderThatNeverSendsAFrameIsReplaced) {
+  EXPECT_EQ(run(8s, [&] { says(kRelay, {kEpoch, live().beacon}); }), 6s);
+}
+
+TEST_F(LeaderWatchTest, ALeaderThatHasNoInputGetsNoExtraTimeToStart) {
+  play_for_a_second();
+  situation.leader_has_input = false;
+  watch.follow(now, {kEpoch}, true);
+  EXPECT_EQ(run(1s, [&] { says(kRelay, {kEpoch, live().beacon}); }), 260ms);
+}
+
+}  // namespace
+}  // namespace lockstep

@@ -1,0 +1,77 @@
+#pragma once
+
+#include "core/feed/encoder_mark.h"
+#include "core/hls/marker.h"
+#include "core/source/handover.h"
+#include "core/source/history.h"
+#include "core/tree/context.h"
+
+namespace lockstep {
+
+struct SourceSettings {
+  Duration latency{};
+  Duration encoder_delay{};
+  size_t packet_bytes = kDefaultPacketBytes;
+  bool standby = false;
+};
+
+/// Turns the leading source's input into one epoch of symbols and beacons.
+class Publisher {
+ public:
+  Publisher(const SourceSettings& settings, TreeContext& context, Intake& intake, Shadow& shadow,
+            const Framer& framer);
+
+  /// `rates`: the last beacon of any epoch, if there was one.
+  void open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Handover handover,
+                  const Beacon* rates);
+  /// Where the current epoch has got to, for another of our own to carry on from.
+  [[nodiscard]] Handover position() const;
+
+  void handle_date(LocalTime now, UtcTime date) { date_at_zero_ = date - now.time_since_epoch(); }
+  /// Publishes whatever has come in, and a beacon if one is due.
+  void advance(LocalTime now);
+
+  /// The feed time of a frame captured at LocalTime{}.
+  [[nodiscard]] FeedTime input_zero(LocalTime now) const;
+  [[nodiscard]] Duration latency() const;
+  [[nodiscard]] Intake::Serial next_serial() const { return next_.first_serial; }
+
+ private:
+  /// The frame whose symbols are going out.
+  struct OpenFrame {
+    Frame frame;
+    Seq first_seq = 0;
+    size_t bytes_sent = 0;
+  };
+
+  [[nodiscard]] Stream& stream() const { return context_.feed.streams().back(); }
+  [[nodiscard]] Duration utc_offset(LocalTime now) const;
+  [[nodiscard]] EncoderId name_encoder(Epoch epoch) const;
+  bool find_usable_frame(LocalTime now);
+  void open_frame(LocalTime now, const Intake::Piece& piece);
+  void publish_symbol(ByteView payload, bool keyframe, bool last);
+  void close_frame(Intake::Piece& piece);
+  void sign_beacon(LocalTime now);
+
+  const SourceSettings& settings_;
+  TreeContext& context_;
+  Intake& intake_;
+  Shadow& shadow_;
+  const Framer& framer_;
+  std::optional<SigningKey> key_;
+
+  Handover next_;
+  /// Of this source's latest epoch.
+  std::optional<EncoderId> encoder_;
+  std::optional<OpenFrame> open_;
+  Marker marker_;
+  History history_;
+  Beacon beacon_;
+  /// The host's date at LocalTime{}.
+  UtcTime date_at_zero_{};
+  LocalTime opened_at_ = kLongAgo;
+  LocalTime next_beacon_ = kLongAgo;
+  Bytes symbol_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,88 @@
+#include "core/source/shadow.h"
+
+#include <algorithm>
+
+namespace lockstep {
+
+bool Shadow::is_twin(const Frame& frame, Intake::Serial serial) const {
+  return intake_.holds(serial) && intake_[serial].ended && !frame.traits.damaged &&
+         intake_[serial].bytes == frame.bytes;
+}
+
+void Shadow::add(const FramePtr& frame) {
+  const auto [added, is_new] = entries_.try_emplace(frame->number, Entry{frame});
+  if (!is_new) return;
+  std::optional<Intake::Serial>& twin = added->second.twin;
+  // An idle stream can repeat its bytes, so the frame that counting leads to is tried first.
+  if (added != entries_.begin()) {
+    const auto& [number, before] = *std::prev(added);
+    if (before.twin && is_twin(*frame, *before.twin + (frame->number - number))) {
+      twin = *before.twin + (frame->number - number);
+    }
+  }
+  for (Intake::Serial serial = intake_.end_serial(); !twin && serial-- > intake_.begin_serial();) {
+    if (is_twin(*frame, serial)) twin = serial;
+  }
+  shares_encoder_ |= twin.has_value();
+  drop_past(frame->capture);
+}
+
+void Shadow::add_own(const Frame& frame, Intake::Serial serial) {
+  entries_[frame.number] = {std::make_shared<const Frame>(frame), serial};
+  drop_past(frame.capture);
+}
+
+void Shadow::drop_past(FeedTime now) {
+  const auto has_twin = [](const auto& entry) { return entry.second.twin.has_value(); };
+  while (entries_.begin()->second.frame->deadline() < now) {
+    if (std::ranges::none_of(entries_, has_twin)) shares_encoder_ = false;
+    entries_.erase(entries_.begin());
+  }
+}
+
+void Shadow::catch_up() {
+  if (shares_encoder_) has_another_encoder_ = false;
+  compared_until_ = std::max(compared_until_, intake_.begin_serial());
+  for (; intake_.holds(compared_until_) && intake_[compared_until_].ended; ++compared_until_) {
+    for (auto& [number, entry] : entries_) {
+      if (entry.twin || !is_twin(*entry.frame, compared_until_)) continue;
+      entry.twin = compared_until_;
+      shares_encoder_ = true;
+      break;
+    }
+  }
+}
+
+bool Shadow::holds_more_between(Entries::const_iterator first, Entries::const_iterator last) const {
+  const Intake::Serial begin = *first->second.twin;
+  const Intake::Serial end = *last->second.twin;
+  if (end <= begin + 1 || !intake_.holds(begin)) return false;
+  size_t ours = 0;
+  for (Intake::Serial serial = begin + 1; serial < end; ++serial) {
+    if (intake_[serial].traits.damaged) return false;
+    ours += intake_[serial].bytes.size();
+  }
+  size_t theirs = 0;
+  FrameNumber next = first->first + 1;
+  for (auto entry = std::next(first); entry != last; ++entry, ++next) {
+    if (entry->second.frame->traits.damaged) return true;
+    theirs += entry->second.frame->bytes.size();
+  }
+  // A loss need not show in the stream, but it always leaves fewer bytes.
+  return next == last->first && theirs < ours;
+}
+
+Shadow::Entries::const_iterator Shadow::before_loss(Epoch epoch, FeedTime due_after) const {
+  auto previous = entries_.end();
+  for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
+    if (!entry->second.twin || entry->second.frame->epoch != epoch) continue;
+    if (previous != entries_.end() && entry->second.frame->deadline() > due_after &&
+        holds_more_between(previous, entry)) {
+      return previous;
+    }
+    previous = entry;
+  }
+  return entries_.end();
+}
+
+}  // namespace lockstep

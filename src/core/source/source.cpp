@@ -1,0 +1,167 @@
+#include "core/source/source.h"
+
+#include <fmt/core.h>
+
+namespace lockstep {
+namespace {
+
+/// A source whose own input has lost something more lately is no better than the leader.
+constexpr Duration kCleanFor = 1s;
+/// Allows for the error of two clocks.
+constexpr Duration kMostAhead = 200ms;
+/// Just short of where microseconds wrap on the wire, so that every run crosses it.
+constexpr FeedTime kFirstReading{std::chrono::microseconds(std::int64_t{1} << 32U) - 5s};
+
+}  // namespace
+
+Source::Source(SourceSettings settings, TreeContext& context, FeedClock& clock,
+               const FreezeWatch& freezes, LocalTime now)
+    : settings_(settings),
+      context_(context),
+      clock_(clock),
+      freezes_(freezes),
+      framer_(intake_, context.events),
+      shadow_(intake_),
+      publisher_(settings_, context, intake_, shadow_, framer_),
+      watch_(now, settings.standby) {}
+
+void Source::handle_frame(const FramePtr& frame) {
+  const Charter& charter = context_.feed.record()->charter.body;
+  if (frame->epoch == charter.epoch || frame->number < charter.first_frame) shadow_.add(frame);
+}
+
+void Source::hear(LocalTime now, const Word& word) {
+  // A claim from the future would otherwise hide all real progress until then.
+  const FeedTime claimed = std::max(word.frontier.capture, word.frontier.beacon);
+  if (clock_.has_mapping() && claimed > clock_.to_feed(now) + kMostAhead) return;
+  watch_.hear(now, word);
+}
+
+void Source::yield(LocalTime now) {
+  // An epoch that carries on from the last leaves its frames standing, but no other timeline's.
+  const bool same_timeline = context_.feed.streams().size() > 1;
+  shadow_.forget_from(same_timeline ? context_.feed.record()->charter.body.first_frame : 0);
+  watch_.follow(now, context_.feed.frontier(), context_.leading);
+  if (!std::exchange(context_.leading, false)) return;
+  clock_.set_leading(now, false);
+  context_.events.report({Severity::kWarning, "standby",
+                          fmt::format("no longer leading: there is a newer record from {}",
+                                      context_.feed.record()->charter.body.source.name)});
+}
+
+void Source::handle_conflict(LocalTime now, const FeedRecord& other) {
+  const FeedRecord own = *context_.feed.record();
+  epoch_floor_ = std::max({epoch_floor_, other.epoch(), own.epoch()});
+  for (const Beacon& beacon : {own.beacon.body, other.beacon.body}) {
+    // Its source may still be running, and numbering as it goes.
+    number_floor_ =
+        std::max(number_floor_, beacon.next_frame + frames_in(1s, beacon.frames_per_second));
+  }
+  // Feed time may only rise at any edge, so the timeline that has run longest is the one to keep.
+  if (other.timeline() != own.timeline() && other.beacon.body.time > own.beacon.body.time) {
+    context_.feed.open(now, other);
+    yield(now);
+    changed_epoch_ = true;
+  } else {
+    must_move_above_ = context_.leading;
+  }
+}
+
+bool Source::advance(LocalTime now, bool may_lead) {
+  framer_.advance(now);
+  if (!context_.leading) {
+    const std::string_view reason = watch_leader(now);
+    if (may_lead && !reason.empty()) take_lead(now, reason);
+  } else if (const Charter& charter = context_.feed.record()->charter.body; must_move_above_) {
+    open_epoch(now, charter.timeline, publisher_.position(), "a node holds a newer record");
+  } else if (charter.source.key != context_.links.credentials().certificate.key) {
+    open_epoch(now, charter.timeline, publisher_.position(), "this source has a new key");
+  }
+
+  if (context_.leading) publisher_.advance(now);
+  intake_.drop_before(now - publisher_.latency() - 500ms,
+                      context_.leading ? publisher_.next_serial() : intake_.end_serial());
+  return std::exchange(changed_epoch_, false);
+}
+
+std::string_view Source::watch_leader(LocalTime now) {
+  shadow_.catch_up();
+  if (clock_.has_mapping() && is_another_encoders(intake_, shadow_, publisher_.input_zero(now)))
+    shadow_.note_another_encoder();
+  watch_.note_input(intake_.newest_at());
+  watch_.observe(now, context_.feed.frontier());
+
+  const FeedRecord* record = context_.feed.record();
+  return watch_.reason_to_lead(
+      now,
+      {.has_record = record != nullptr,
+       .is_own_record = is_own_record(),
+       .is_locked = clock_.locked(now),
+       .has_time = clock_.has_mapping(),
+       .leader_has_input = record != nullptr && record->beacon.body.input == InputState::kReceiving,
+       .lacks_keyframe =
+           clock_.has_mapping() && lacks_keyframe(intake_, shadow_, publisher_.input_zero(now)),
+       .could_mend_loss = could_mend_leaders_loss(now),
+       .thawed_at = freezes_.last(now).ended});
+}
+
+bool Source::is_own_record() const {
+  const FeedRecord* record = context_.feed.record();
+  return record != nullptr && record->charter.body.source.id() == context_.self;
+}
+
+bool Source::could_mend_leaders_loss(LocalTime now) const {
+  const Beacon* beacon = context_.feed.beacon();
+  if (beacon == nullptr || !clock_.has_mapping() || now < intake_.damaged_at() + kCleanFor)
+    return false;
+  const FeedTime due_after = worth_going_back_after(clock_.to_feed(now), *beacon);
+  return shadow_.before_loss(beacon->epoch, due_after) != shadow_.entries().end();
+}
+
+void Source::take_lead(LocalTime now, std::string_view reason) {
+  const FeedRecord* record = context_.feed.record();
+  const bool keeps_timeline = record != nullptr && clock_.has_mapping();
+  const auto timeline = keeps_timeline ? record->timeline() : TimelineId{context_.random.next()};
+  if (!keeps_timeline) {
+    shadow_.forget_from(0);
+    // A day on is beyond anything that an edge can have seen of the lost timeline.
+    clock_.found(now, timeline, record != nullptr ? record->beacon.body.time + 24h : kFirstReading);
+  }
+  clock_.set_leading(now, true);
+  context_.leading = true;
+
+  Handover handover{.first_serial = intake_.begin_serial()};
+  if (record != nullptr) {
+    handover = plan_handover(intake_, shadow_, record->beacon.body, clock_.to_feed(now),
+                             publisher_.input_zero(now));
+    // Just after a restart there may be no bytes to compare. A mark or the stamps show two
+    // encoders.
+    handover.needs_keyframe |= handover.discontinuity && !shadow_.shares_encoder() &&
+                               !is_own_record() &&
+                               (encoder_of(*handover.previous) != EncoderId::kFirst ||
+                                has_other_stamps(intake_, shadow_, publisher_.input_zero(now)));
+  }
+  open_epoch(now, timeline, std::move(handover), reason);
+}
+
+void Source::open_epoch(LocalTime now, TimelineId timeline, Handover handover,
+                        std::string_view reason) {
+  if (handover.first_number < number_floor_) {
+    handover.first_number = number_floor_;
+    handover.captures.clear();
+  }
+  const FrameNumber first = handover.first_number;
+  const Epoch epoch =
+      epoch_after(std::max(epoch_floor_, context_.feed.frontier().epoch), context_.random);
+  const Beacon* last = context_.feed.beacon();
+  const std::optional<Beacon> rates = last != nullptr ? std::optional(*last) : std::nullopt;
+  publisher_.open_epoch(now, epoch, timeline, std::move(handover), rates ? &*rates : nullptr);
+  must_move_above_ = false;
+  changed_epoch_ = true;
+  context_.events.report({rates ? Severity::kWarning : Severity::kInfo,
+                          "epoch",
+                          fmt::format("leading from frame {}: {}", first, reason),
+                          {{"epoch", epoch}, {"first", first}}});
+}
+
+}  // namespace lockstep

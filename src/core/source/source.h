@@ -1,0 +1,62 @@
+#pragma once
+
+#include "core/base/freeze_watch.h"
+#include "core/source/leader_watch.h"
+#include "core/source/publisher.h"
+
+namespace lockstep {
+
+/// What makes a node a source: its input, and the rules by which it takes and gives up the lead.
+///
+/// Every source starts by following, like a relay. It leads when the leader has failed
+/// (LeaderWatch), which covers a first start, a restart and a standby's takeover alike, and it
+/// follows again as soon as it sees a higher epoch. Names never clash, because each spell in the
+/// lead has an epoch of its own.
+class Source {
+ public:
+  Source(SourceSettings settings, TreeContext& context, FeedClock& clock,
+         const FreezeWatch& freezes, LocalTime now);
+
+  Framer& input() { return framer_; }
+  [[nodiscard]] const Framer& input() const { return framer_; }
+
+  void handle_date(LocalTime now, UtcTime date) { publisher_.handle_date(now, date); }
+  /// A verified frame that came from upstream.
+  void handle_frame(const FramePtr& frame);
+  void hear(LocalTime now, const Word& word);
+  void peer_down(NodeId peer) { watch_.forget(peer); }
+  /// The node has moved to another source's epoch.
+  void yield(LocalTime now);
+  /// A genuine record that ours does not supersede, or whose numbers are ahead of ours.
+  void handle_conflict(LocalTime now, const FeedRecord& other);
+
+  /// Takes the lead only if `may_lead`. Returns whether the node's epoch changed.
+  bool advance(LocalTime now, bool may_lead);
+  [[nodiscard]] LocalTime next_wake() const { return framer_.next_wake(); }
+
+ private:
+  /// Returns the reason to lead, if there is one.
+  std::string_view watch_leader(LocalTime now);
+  [[nodiscard]] bool is_own_record() const;
+  [[nodiscard]] bool could_mend_leaders_loss(LocalTime now) const;
+  void take_lead(LocalTime now, std::string_view reason);
+  void open_epoch(LocalTime now, TimelineId timeline, Handover handover, std::string_view reason);
+
+  SourceSettings settings_;
+  TreeContext& context_;
+  FeedClock& clock_;
+  const FreezeWatch& freezes_;
+  Intake intake_;
+  Framer framer_;
+  Shadow shadow_;
+  Publisher publisher_;
+  LeaderWatch watch_;
+
+  /// The next epoch of ours must be above these.
+  Epoch epoch_floor_ = 0;
+  FrameNumber number_floor_ = 0;
+  bool must_move_above_ = false;
+  bool changed_epoch_ = false;
+};
+
+}  // namespace lockstep

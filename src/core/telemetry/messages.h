@@ -1,0 +1,51 @@
+#pragma once
+
+// A node repeats each entry until it has a receipt. While there is a standby source, the leader
+// passes reports on to it and only the standby writes receipts, so an entry that a node has let go
+// of is at both sources, and the leader keeps no queue for the standby.
+
+#include <vector>
+
+#include "core/link/message_type.h"
+#include "core/telemetry/entry.h"
+#include "core/telemetry/summary.h"
+
+namespace lockstep {
+
+enum class TelemetryMessage : std::uint8_t {
+  /// A Report: from a node to the leader, and from there to the standby.
+  kReport = static_cast<std::uint8_t>(Channel::kTelemetry),
+  /// A Receipt: from a source, by way of the leader, to a node.
+  kReceipt,
+};
+
+struct NodeReport {
+  std::uint32_t boot = 0;
+  /// Rises with each report of a boot.
+  std::uint32_t sequence = 0;
+  NodeSummary summary;
+  std::uint64_t first_entry = 0;
+  /// The oldest entries without a receipt, numbered from `first_entry`.
+  std::vector<Entry> entries;
+
+  static auto fields(auto& self) {
+    return std::tie(self.boot, self.sequence, self.summary, self.first_entry, self.entries);
+  }
+};
+
+struct Receipt {
+  NodeId node{};
+  std::uint32_t boot = 0;
+  /// Every entry below this number has arrived.
+  std::uint64_t next_entry = 0;
+  /// The node is overdue. Asking tells a lost report from a dead node without frequent reports.
+  bool wants_report = false;
+
+  static auto fields(auto& self) {
+    return std::tie(self.node, self.boot, self.next_entry, self.wants_report);
+  }
+};
+
+inline constexpr Duration kReportPeriod = 2s;
+
+}  // namespace lockstep

@@ -1,0 +1,47 @@
+#include "core/telemetry/summary.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kAllTroublesBytes = 420;
+constexpr size_t kTroubleBytes = 240;
+
+}  // namespace
+
+std::string shorten(std::string_view text, size_t limit) {
+  constexpr std::string_view kEllipsis = "...";
+  if (text.size() <= limit) return std::string(text);
+  size_t end = limit - kEllipsis.size();
+  while (end > 0 && (static_cast<std::uint8_t>(text[end]) & 0xc0U) == 0x80U) --end;
+  return std::string(text.substr(0, end)).append(kEllipsis);
+}
+
+NodeSummary summarize(const NodeStatus& status) {
+  NodeSummary summary{.name = status.name,
+                      .region = status.region,
+                      .role = status.role,
+                      .state = status.state,
+                      .key_expires = status.key_expires,
+                      .parent = status.parent,
+                      .standby = status.standby,
+                      .survives_parent_death = status.survives_parent_death,
+                      .failovers = static_cast<std::uint32_t>(status.failovers),
+                      .children = static_cast<std::uint32_t>(status.children.size()),
+                      .spare_children = status.spare_children,
+                      .frames_output = status.frames_output,
+                      .frames_missed = status.frames_missed,
+                      .stalls = static_cast<std::uint32_t>(status.stalls),
+                      .time_to_spare = status.time_to_spare,
+                      .lowest_latency = status.lowest_latency,
+                      .clock = status.clock};
+  size_t bytes = 0;
+  for (const std::string& trouble : status.troubles) {
+    std::string text = shorten(trouble, kTroubleBytes);
+    bytes += text.size() + sizeof(std::uint16_t);
+    if (bytes > kAllTroublesBytes) break;
+    summary.troubles.push_back(std::move(text));
+  }
+  return summary;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/node/status.h"
+
+namespace lockstep {
+
+/// The part of a node's status that it tells the sources.
+struct NodeSummary {
+  std::string name;
+  std::string region;
+  Role role = Role::kEdge;
+  NodeState state = NodeState::kStarting;
+  /// This is the node's last word: it was told to stop.
+  bool stopped = false;
+  UtcTime key_expires{};
+
+  std::optional<PathStatus> parent;
+  std::optional<PathStatus> standby;
+  bool survives_parent_death = false;
+  std::uint32_t failovers = 0;
+  std::uint32_t children = 0;
+  std::optional<std::uint32_t> spare_children;
+  std::optional<std::uint32_t> viewers;
+
+  std::uint64_t frames_output = 0;
+  std::uint64_t frames_missed = 0;
+  std::uint32_t stalls = 0;
+  std::optional<Duration> time_to_spare;
+  std::optional<Duration> lowest_latency;
+  ClockStatus clock;
+  std::vector<std::string> troubles;
+
+  static auto fields(auto& self) {
+    return std::tie(self.name, self.region, self.role, self.state, self.stopped, self.key_expires,
+                    self.parent, self.standby, self.survives_parent_death, self.failovers,
+                    self.children, self.spare_children, self.viewers, self.frames_output,
+                    self.frames_missed, self.stalls, self.time_to_spare, self.lowest_latency,
+                    self.clock, self.troubles);
+  }
+};
+
+/// Always leaves room in a routed message for at least one entry.
+NodeSummary summarize(const NodeStatus& status);
+
+/// At most `limit` bytes of `text`, cut between characters.
+std::string shorten(std::string_view text, size_t limit);
+
+}  // namespace lockstep

@@ -1,0 +1,248 @@
+#include "core/telemetry/telemetry.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "core/base/codec.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kTick = 100ms;
+constexpr size_t kPacketOverhead = 28 + kSealBytes + 28;
+
+/// Nodes around a leading source; a message takes one tick, and each of its two hops may lose it.
+class Cluster {
+ public:
+  struct Member : Router {
+    Member(Cluster& owner, const std::string& name, Role role)
+        : cluster(owner), status{.name = name, .role = role, .state = NodeState::kLive} {
+      restart();
+    }
+    void restart() {
+      telemetry.emplace(
+          *this, [this](LocalTime) { return status; }, cluster.random_.next(),
+          [this](SiteEntry entry) { record.push_back(std::move(entry)); });
+    }
+    void send_to_source(LocalTime /*now*/, ByteView message) override {
+      cluster.post(*this, node_id(cluster.leader.name), message, true);
+    }
+    void send_from_source(LocalTime /*now*/, NodeId to, ByteView message) override {
+      cluster.post(*this, to, message, false);
+    }
+    [[nodiscard]] std::optional<NodeId> parent() const override { return std::nullopt; }
+    [[nodiscard]] const Certificate* leader() const override { return &cluster.leader; }
+    [[nodiscard]] const std::vector<Server>& servers() const override { return no_servers; }
+
+    void miss(FrameNumber frame) {
+      telemetry->observe({.severity = Severity::kWarning,
+                          .name = "gap",
+                          .fields = {{"first", frame}, {"last", frame}}});
+    }
+    [[nodiscard]] std::multiset<FrameNumber> gaps_of(std::string_view site) const {
+      std::multiset<FrameNumber> frames;
+      for (const SiteEntry& named : record) {
+        if (named.site == site && named.entry.kind == kGapEntry) frames.insert(named.entry.first);
+      }
+      return frames;
+    }
+
+    Cluster& cluster;
+    NodeStatus status;
+    bool cut_off = false;
+    std::vector<SiteEntry> record;
+    std::vector<Server> no_servers;
+    std::optional<Telemetry> telemetry;
+  };
+
+  Member& add(const std::string& name, Role role = Role::kEdge) {
+    return members_.try_emplace(node_id(name), *this, name, role).first->second;
+  }
+
+  void run(Duration span) {
+    for (const LocalTime end = now + span; now < end; now += kTick) {
+      for (const auto& deliver : std::exchange(in_flight_, {})) deliver();
+      for (auto& [id, member] : members_) {
+        member.status.date = UtcTime{1'800'000'000s + now.time_since_epoch()};
+        member.telemetry->tick(now);
+      }
+    }
+  }
+
+  Certificate leader{.name = "main"};
+  double hop_loss = 0;
+  size_t bytes_a_hop = 0;
+  LocalTime now{1h};
+
+ private:
+  void post(Member& from, NodeId to, ByteView message, bool upwards) {
+    EXPECT_LE(message.size(), kRoutedMessageBytes);
+    Member& target = members_.at(to);
+    if (&from != &target) {
+      bytes_a_hop += message.size() + kPacketOverhead;
+      if (from.cut_off || target.cut_off) return;
+      if (random_.chance(hop_loss) || random_.chance(hop_loss)) return;
+    }
+    const Sender sender{node_id(from.status.name), from.status.role};
+    in_flight_.emplace_back([=, this, &target, bytes = Bytes(message.begin(), message.end())] {
+      if (upwards) {
+        target.telemetry->handle_from_node(now, sender, bytes);
+      } else {
+        target.telemetry->handle_from_source(now, bytes);
+      }
+    });
+  }
+
+  Random random_{1};
+  std::map<NodeId, Member> members_;
+  std::vector<std::function<void()>> in_flight_;
+};
+
+class TelemetryTest : public testing::Test {
+ protected:
+  NodeView view(const Cluster::Member& source, std::string_view name) {
+    for (const NodeView& node : source.telemetry->snapshot(cluster_.now).nodes) {
+      if (node.summary->name == name) return node;
+    }
+    throw std::out_of_range(std::string(name));
+  }
+  std::vector<Incident> incidents(const Cluster::Member& source) {
+    return source.telemetry->snapshot(cluster_.now).incidents;
+  }
+  std::multiset<FrameNumber> miss_one_a_second(FrameNumber first, FrameNumber count) {
+    std::multiset<FrameNumber> missed;
+    for (FrameNumber frame = first; frame < first + count; ++frame) {
+      edge_.miss(frame);
+      missed.insert(frame);
+      cluster_.run(1s);
+    }
+    return missed;
+  }
+
+  Cluster cluster_;
+  Cluster::Member& main_ = cluster_.add("main", Role::kSource);
+  Cluster::Member& edge_ = cluster_.add("edge");
+};
+
+TEST_F(TelemetryTest, BothSourcesGetEveryEntryOnceThroughHeavyLoss) {
+  const auto& backup = cluster_.add("backup", Role::kSource);
+  cluster_.run(3s);
+  cluster_.hop_loss = 0.1;
+  const auto missed = miss_one_a_second(0, 200);
+  cluster_.run(20s);
+  EXPECT_EQ(edge_.gaps_of("edge"), missed);
+  EXPECT_EQ(main_.gaps_of("edge"), missed);
+  EXPECT_EQ(backup.gaps_of("edge"), missed);
+}
+
+TEST_F(TelemetryTest, EntriesOutlastACutOffAndThirtyPercentLoss) {
+  cluster_.hop_loss = 0.3;
+  cluster_.run(10s);
+  edge_.cut_off = true;
+  const auto missed = miss_one_a_second(0, 100);
+  EXPECT_TRUE(view(main_, "edge").silent());
+  edge_.cut_off = false;
+  cluster_.run(60s);
+  EXPECT_EQ(main_.gaps_of("edge"), missed);
+}
+
+TEST_F(TelemetryTest, KeepsTheNewestEntriesOfAVeryLongCutOff) {
+  edge_.cut_off = true;
+  miss_one_a_second(0, kMaxUnsentEntries + 100);
+  edge_.cut_off = false;
+  cluster_.run(200s);
+  const auto arrived = main_.gaps_of("edge");
+  EXPECT_EQ(arrived.size(), kMaxUnsentEntries);
+  EXPECT_EQ(*arrived.begin(), 100U);
+}
+
+TEST_F(TelemetryTest, TheStandbyLosesNothingWhenItTakesOver) {
+  const auto& backup = cluster_.add("backup", Role::kSource);
+  cluster_.run(3s);
+  auto missed = miss_one_a_second(0, 5);
+  main_.cut_off = true;
+  missed.merge(miss_one_a_second(5, 2));
+  cluster_.leader.name = "backup";
+  missed.merge(miss_one_a_second(7, 10));
+  cluster_.run(3s);
+  EXPECT_EQ(backup.gaps_of("edge"), missed);
+  EXPECT_TRUE(view(backup, "main").silent());
+  EXPECT_FALSE(view(backup, "edge").silent());
+}
+
+TEST_F(TelemetryTest, ARestartedEdgeIsNumberedAfresh) {
+  auto missed = miss_one_a_second(0, 3);
+  edge_.restart();
+  missed.merge(miss_one_a_second(3, 3));
+  EXPECT_EQ(main_.gaps_of("edge"), missed);
+  EXPECT_EQ(view(main_, "edge").recently_missed, 6U);
+  cluster_.run(61s);
+  EXPECT_EQ(view(main_, "edge").recently_missed, 0U);
+}
+
+TEST_F(TelemetryTest, AChangeOfStateOrAGoodbyeArrivesAtOnce) {
+  cluster_.run(2500ms);
+  edge_.status.state = NodeState::kStalled;
+  cluster_.run(300ms);
+  EXPECT_EQ(view(main_, "edge").summary->state, NodeState::kStalled);
+  edge_.telemetry->stop(cluster_.now);
+  edge_.cut_off = true;
+  cluster_.run(10s);
+  ASSERT_EQ(incidents(main_).size(), 1U);
+  EXPECT_EQ(incidents(main_)[0].entry.kind, "stopped");
+}
+
+TEST_F(TelemetryTest, LossAloneSilencesNobodyAndTheBytesAreFew) {
+  constexpr int kEdges = 60;
+  for (int index = 0; index < kEdges; ++index) {
+    NodeStatus& status = cluster_.add(fmt::format("eu-edge-{}", index)).status;
+    status.parent = status.standby = PathStatus{.name = "eu-relay-10"};
+    status.time_to_spare = status.lowest_latency = 500ms;
+  }
+  cluster_.hop_loss = 0.1;
+  cluster_.run(300s);
+  EXPECT_TRUE(incidents(main_).empty());
+  EXPECT_LT(cluster_.bytes_a_hop / 300 / kEdges, 200U);
+}
+
+TEST_F(TelemetryTest, ARegionThatDiesIsOneIncident) {
+  std::vector<Cluster::Member*> region;
+  region.reserve(280);
+  for (int index = 0; index < 280; ++index) region.push_back(&cluster_.add(std::to_string(index)));
+  cluster_.run(5s);
+  for (Cluster::Member* member : region) member->cut_off = true;
+  cluster_.run(7s);
+  ASSERT_EQ(incidents(main_).size(), 1U);
+  EXPECT_EQ(incidents(main_)[0].node_count, 280U);
+}
+
+TEST_F(TelemetryTest, TheLongestWordsStillLeaveRoomForAnEntry) {
+  const std::string name(kMaxNameBytes, 'n');
+  auto& wordy = cluster_.add(name);
+  wordy.status.region = name;
+  wordy.status.parent = wordy.status.standby = PathStatus{.name = name};
+  wordy.status.troubles.assign(20, std::string(208, 't'));
+  const std::string essay(5000, 'e');
+  wordy.telemetry->observe({Severity::kError, "a_long_event_name", essay, {{"cause", essay}}});
+  cluster_.run(1s);
+  EXPECT_EQ(incidents(main_).size(), 1U);
+}
+
+TEST_F(TelemetryTest, IgnoresAReportInAnothersNameAndCutMessages) {
+  cluster_.run(1s);
+  const Bytes message = encode(TelemetryMessage::kReport, NodeReport{.summary = {.name = "other"}});
+  main_.telemetry->handle_from_node(cluster_.now, {node_id("edge"), Role::kEdge}, message);
+  main_.telemetry->handle_from_node(cluster_.now, {node_id("other"), Role::kRelay}, message);
+  for (size_t size = 1; size < message.size(); ++size) {
+    main_.telemetry->handle_from_node(cluster_.now, {node_id("other"), Role::kEdge},
+                                      ByteView(message).first(size));
+  }
+  EXPECT_EQ(main_.telemetry->snapshot(cluster_.now).nodes.size(), 2U);
+}
+
+TEST(Shorten, CutsBetweenCharacters) { EXPECT_EQ(shorten("São Paulo", 5), "S..."); }
+
+}  // namespace
+}  // namespace lockstep

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "core/feed/feed.h"
+#include "core/tree/policy.h"
+
+namespace lockstep {
+
+/// What the parts of a node's place in the tree share.
+struct TreeContext {
+  Links& links;
+  Feed& feed;
+  const FeedClock& clock;
+  EventSink& events;
+  Random random;
+
+  NodeId self{};
+  Role role = Role::kEdge;
+  std::string region;
+  std::optional<double> uplink_bps;
+  std::optional<double> downlink_bps;
+  Policy policy;
+  /// This node is the source that makes the feed.
+  bool leading = false;
+  /// When this node last sent something that is known to have arrived.
+  LocalTime was_heard_at = kLongAgo;
+
+  void note_heard(LocalTime sent) { was_heard_at = std::max(was_heard_at, sent); }
+
+  [[nodiscard]] bool is_server() const { return role != Role::kEdge; }
+
+  template <class Type, class... Body>
+  bool send(LocalTime now, NodeId to, Type type, const Body&... body) {
+    return links.send(now, to, encode(type, body...));
+  }
+};
+
+/// What a relay or source has to give its children.
+struct Supply {
+  /// It has the feed and the time.
+  bool ready = false;
+  /// It has had them for long enough to be worth moving to.
+  bool settled = false;
+  /// From the leading source to this node.
+  std::vector<NodeId> path;
+  /// How old a frame is when it gets here, repairs aside.
+  Duration age{};
+};
+
+/// How long before its deadline a symbol must be at a node, for all the edges that depend on it.
+struct Demand {
+  Duration need{};
+  /// With a reserve, so that a failover finds no hole too old to fill.
+  Duration wish{};
+};
+
+}  // namespace lockstep

@@ -1,0 +1,146 @@
+#include "core/tree/directory.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kMaxServers = 1000;
+/// Leaves room for the source's certificate and signature.
+constexpr size_t kPageBytes = 760;
+constexpr Duration kForgetAfter = 10min;
+
+}  // namespace
+
+Directory::Directory(TreeContext& context, std::optional<Address> public_address)
+    : context_(context), public_address_(public_address) {}
+
+const Router::Server* Directory::find(NodeId id) const {
+  const auto server = std::ranges::lower_bound(servers_, id, {}, &Router::Server::id);
+  return server != servers_.end() && server->id == id ? &*server : nullptr;
+}
+
+size_t Directory::relay_count() const {
+  return static_cast<size_t>(std::ranges::count(servers_, Role::kRelay, &Router::Server::role));
+}
+
+void Directory::put(LocalTime now, Router::Server server) {
+  if (server.region.size() > kMaxNameBytes) return;
+  const NodeId id = server.id;
+  const auto place = std::ranges::lower_bound(servers_, id, {}, &Router::Server::id);
+  if (place != servers_.end() && place->id == id) {
+    changed_ = changed_ || Router::Server::fields(*place) != Router::Server::fields(server);
+    *place = std::move(server);
+  } else if (servers_.size() < kMaxServers) {
+    servers_.insert(place, std::move(server));
+    changed_ = true;
+  } else {
+    return;
+  }
+  confirmed_at_[id] = now;
+}
+
+void Directory::note(LocalTime now, const Peer& peer) {
+  if (peer.role() != Role::kEdge && find(peer.id) == nullptr) {
+    put(now, {peer.id, peer.role(), peer.region, peer.address});
+  }
+}
+
+void Directory::handle_version(LocalTime now, NodeId from, FeedTime version) {
+  if (version <= version_ || now < next_request_ || context_.leading) return;
+  context_.send(now, from, TreeMessage::kAskDirectory, version_);
+  next_request_ = now + (pages_.empty() ? 50ms : 500ms);
+}
+
+void Directory::handle_request(LocalTime now, NodeId from, FeedTime their_version) {
+  if (their_version >= version_) return;
+  for (const auto& page : pages_) context_.send(now, from, TreeMessage::kDirectoryPage, page);
+}
+
+void Directory::handle_page(const Signed<DirectoryPage>& page) {
+  const DirectoryPage& body = page.body;
+  const FeedTime collecting = incoming_.empty() ? version_ : incoming_.begin()->second.body.version;
+  if (context_.leading || body.version <= version_ || body.version < collecting ||
+      body.page >= body.pages || !is_source_of_feed(body.source, context_.links) ||
+      !page.is_by(body.source.key)) {
+    return;
+  }
+  if (body.version > collecting) incoming_.clear();
+  incoming_.insert_or_assign(body.page, page);
+  if (incoming_.size() < body.pages) return;
+
+  version_ = body.version;
+  pages_.clear();
+  // Those that we are linked to stay: the list may be older than they are.
+  std::erase_if(servers_, [&](const auto& server) { return !context_.links.find(server.id); });
+  for (auto& [number, received] : std::exchange(incoming_, {})) {
+    for (const Router::Server& server : received.body.servers) put(kLongAgo, server);
+    pages_.push_back(std::move(received));
+  }
+  confirmed_at_.clear();
+}
+
+void Directory::handle_announcement(LocalTime now, const Sender& sender,
+                                    const Announcement& announcement) {
+  if (sender.role == Role::kEdge) return;
+  put(now, {sender.id, sender.role, announcement.region,
+            announcement.public_address.value_or(sender.address)});
+
+  // Relays may reach us at different addresses: keep to one for as long as it is confirmed.
+  const auto address = public_address_ ? public_address_ : announcement.source_address;
+  const Router::Server* listed = find(context_.self);
+  if (address && (listed == nullptr || listed->address == *address ||
+                  now > confirmed_at_.try_emplace(context_.self, kLongAgo).first->second + 5s)) {
+    put(now, {context_.self, context_.role, context_.region, *address});
+  }
+}
+
+void Directory::forget_version() {
+  version_ = {};
+  pages_.clear();
+  incoming_.clear();
+  changed_ = true;
+}
+
+void Directory::tick(LocalTime now, Router& router) {
+  if (context_.leading) {
+    publish(now);
+  } else if (context_.is_server() && router.parent() && now >= next_announcement_) {
+    Announcement announcement{context_.region, public_address_};
+    const Certificate* leader = router.leader();
+    if (const Peer* source = leader != nullptr ? context_.links.find(leader->id()) : nullptr) {
+      announcement.source_address = source->address;
+    }
+    router.send_to_source(now, encode(TreeMessage::kAnnounce, announcement));
+    next_announcement_ = now + 1s;
+  }
+}
+
+void Directory::publish(LocalTime now) {
+  if (now < next_publication_) return;
+  next_publication_ = now + 300ms;
+  std::erase_if(servers_, [&](const Router::Server& server) {
+    const auto confirmed = confirmed_at_.try_emplace(server.id, now).first;
+    if (now < confirmed->second + kForgetAfter) return false;
+    confirmed_at_.erase(confirmed);
+    return changed_ = true;
+  });
+  const Credentials& credentials = context_.links.credentials();
+  if (!changed_ && !pages_.empty() && pages_.front().body.source == credentials.certificate) return;
+  changed_ = false;
+
+  version_ = std::max(version_ + 1ns, context_.clock.to_feed(now));
+  const DirectoryPage blank{.version = version_, .source = credentials.certificate};
+  std::vector<DirectoryPage> pages{blank};
+  for (const Router::Server& server : servers_) {
+    if (encode(pages.back().servers).size() > kPageBytes) pages.push_back(blank);
+    pages.back().servers.push_back(server);
+  }
+  pages_.clear();
+  const SigningKey key = credentials.signing_key();
+  for (DirectoryPage& page : pages) {
+    page.page = static_cast<std::uint8_t>(pages_.size());
+    page.pages = static_cast<std::uint8_t>(pages.size());
+    pages_.push_back(Signed<DirectoryPage>::by(key, std::move(page)));
+  }
+}
+
+}  // namespace lockstep

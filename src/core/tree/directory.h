@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+
+#include "core/tree/context.h"
+#include "core/tree/messages.h"
+
+namespace lockstep {
+
+/// The list of a feed's relays and sources. They announce themselves to the leading source, which
+/// signs the list; every node fetches it from any server that has a newer one.
+class Directory {
+ public:
+  Directory(TreeContext& context, std::optional<Address> public_address);
+
+  void set_public_address(const Address& address) { public_address_ = address; }
+
+  /// In order of their ids.
+  [[nodiscard]] const std::vector<Router::Server>& servers() const { return servers_; }
+  [[nodiscard]] const Router::Server* find(NodeId id) const;
+  [[nodiscard]] size_t relay_count() const;
+  [[nodiscard]] FeedTime version() const { return version_; }
+
+  /// A server is linked to us, so it exists whatever the list says.
+  void note(LocalTime now, const Peer& peer);
+  void handle_version(LocalTime now, NodeId from, FeedTime version);
+  void handle_request(LocalTime now, NodeId from, FeedTime their_version);
+  void handle_page(const Signed<DirectoryPage>& page);
+  void handle_announcement(LocalTime now, const Sender& sender, const Announcement& announcement);
+  /// Versions of different timelines do not compare.
+  void forget_version();
+
+  /// Announces a server, or at the leading source publishes the list.
+  void tick(LocalTime now, Router& router);
+
+ private:
+  void put(LocalTime now, Router::Server server);
+  void publish(LocalTime now);
+
+  TreeContext& context_;
+  std::optional<Address> public_address_;
+  std::vector<Router::Server> servers_;
+  std::map<NodeId, LocalTime> confirmed_at_;
+  bool changed_ = false;
+
+  FeedTime version_{};
+  std::vector<Signed<DirectoryPage>> pages_;
+  std::map<std::uint8_t, Signed<DirectoryPage>> incoming_;
+  LocalTime next_request_ = kLongAgo;
+  LocalTime next_announcement_ = kLongAgo;
+  LocalTime next_publication_ = kLongAgo;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "core/base/identity.h"
+#include "core/base/time.h"
+
+namespace lockstep {
+
+/// The operator's controls, as they bear on one node.
+struct Policy {
+  /// The parent to use whenever it is healthy.
+  std::optional<NodeId> pinned_to;
+  /// Relays to use only when nothing else carries the feed.
+  std::vector<NodeId> banned;
+  /// Replaces the latency in the source's settings.
+  std::optional<Duration> latency;
+  bool off_air = false;
+
+  [[nodiscard]] bool bans(NodeId relay) const { return std::ranges::count(banned, relay) > 0; }
+};
+
+}  // namespace lockstep

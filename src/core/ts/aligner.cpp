@@ -1,0 +1,133 @@
+#include "core/ts/aligner.h"
+
+#include <algorithm>
+#include <array>
+
+namespace lockstep::ts {
+namespace {
+
+using namespace std::string_view_literals;
+
+/// Plain, with a Blu-ray time stamp, and with DVB's Reed-Solomon bytes.
+constexpr std::array<size_t, 3> kStrides{kPacketBytes, 192, 204};
+/// Random bytes pass for this many once in 10^12.
+constexpr size_t kSyncsToLock = 5;
+
+/// How many sync bytes stand `stride` apart from the start, and whether they ran to the end.
+std::pair<size_t, bool> count_syncs(ByteView bytes, size_t stride, size_t enough) {
+  size_t count = 0;
+  for (size_t at = 0; at < bytes.size() && count < enough; at += stride, ++count) {
+    if (bytes[at] != kSyncByte) return {count, false};
+  }
+  return {count, true};
+}
+
+struct Signature {
+  size_t offset;
+  std::string_view magic;
+  std::string_view format;
+};
+
+constexpr std::array kSignatures{
+    Signature{4, "ftyp", "MP4 or QuickTime"},
+    Signature{4, "styp", "MP4 or QuickTime"},
+    Signature{4, "moof", "MP4 or QuickTime"},
+    Signature{0, "\x1a\x45\xdf\xa3", "Matroska or WebM"},
+    Signature{0, "FLV", "FLV"},
+    Signature{0, "RIFF", "AVI or WAV"},
+    Signature{0, "OggS", "Ogg"},
+    Signature{0, "ID3", "MP3 or AAC audio"},
+    Signature{0, "\x06\x0e\x2b\x34", "MXF"},
+    Signature{0, "#EXTM3U", "an HLS playlist"},
+    Signature{0, "\0\0\1\xba"sv, "an MPEG program stream"},
+    Signature{0, "\0\0\1\xb3"sv, "raw MPEG-2 video"},
+    Signature{0, "\0\0\0\1"sv, "raw H.264 or HEVC video"},
+    Signature{0, "\0\0\1"sv, "raw H.264 or HEVC video"},
+    Signature{0, "\xff\xf1", "raw AAC audio"},
+    Signature{0, "\x80\0\0\0\0\0\0\0"sv, "an SRT caller, which needs an srt:// input"},
+    Signature{0, "\x80", "RTP with another payload (ffmpeg's -f rtp, not -f rtp_mpegts)"},
+};
+
+}  // namespace
+
+Aligner::Aligner(PacketHandler on_packets, JunkHandler on_junk)
+    : on_packets_(std::move(on_packets)), on_junk_(std::move(on_junk)) {}
+
+void Aligner::add(ByteView bytes) {
+  if (!held_.empty()) {
+    held_.insert(held_.end(), bytes.begin(), bytes.end());
+    bytes = held_;
+  }
+  const ByteView rest = consume(bytes);
+  held_ = Bytes(rest.begin(), rest.end());
+}
+
+void Aligner::reset() {
+  held_.clear();
+  stride_ = 0;
+  to_skip_ = 0;
+}
+
+ByteView Aligner::consume(ByteView bytes) {
+  while (true) {
+    if (stride_ == 0) bytes = search(bytes);
+    if (stride_ == 0) return bytes;
+    bytes = take_packets(bytes);
+    if (stride_ != 0) return bytes;
+  }
+}
+
+ByteView Aligner::search(ByteView bytes) {
+  size_t at = 0;
+  for (; at < bytes.size(); ++at) {
+    bool undecided = false;
+    for (const size_t stride : kStrides) {
+      const auto [count, unbroken] = count_syncs(bytes.subspan(at), stride, kSyncsToLock);
+      if (count == kSyncsToLock && stride_ == 0) stride_ = stride;
+      undecided |= unbroken;
+    }
+    if (undecided) break;
+  }
+  if (at > 0) on_junk_(bytes.first(at));
+  return bytes.subspan(at);
+}
+
+ByteView Aligner::take_packets(ByteView bytes) {
+  while (true) {
+    const size_t skipped = std::min(to_skip_, bytes.size());
+    to_skip_ -= skipped;
+    bytes = bytes.subspan(skipped);
+
+    const size_t most = stride_ == kPacketBytes ? bytes.size() / kPacketBytes
+                                                : size_t{bytes.size() >= kPacketBytes};
+    const size_t run = count_syncs(bytes, stride_, most).first * kPacketBytes;
+    if (run == 0) break;
+    bytes_from_run_ = bytes.size();
+    on_packets_(bytes.first(run));
+    bytes = bytes.subspan(run);
+    to_skip_ = stride_ - kPacketBytes;
+  }
+  if (!bytes.empty() && bytes[0] != kSyncByte) stride_ = 0;
+  return bytes;
+}
+
+bool could_be_transport_stream(ByteView bytes) {
+  if (bytes.size() < kStrides.back()) return true;
+  for (const size_t stride : kStrides) {
+    for (size_t at = 0; at < stride; ++at) {
+      if (count_syncs(bytes.subspan(at), stride, bytes.size()).second) return true;
+    }
+  }
+  return false;
+}
+
+std::string_view guess_format(ByteView bytes) {
+  const std::string_view text = text_of(bytes);
+  for (const auto& [offset, magic, format] : kSignatures) {
+    if (text.size() > offset && text.substr(offset).starts_with(magic)) return format;
+  }
+  const auto is_text = [](char letter) { return letter >= '\t' && letter <= '~'; };
+  return std::ranges::all_of(text, is_text) ? "text" : "unknown binary data";
+}
+
+}  // namespace lockstep::ts

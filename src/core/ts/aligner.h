@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <string_view>
+
+#include "core/ts/packet.h"
+
+namespace lockstep::ts {
+
+/// Finds the packets in a stream of bytes that is cut anywhere.
+class Aligner {
+ public:
+  /// Gets runs of whole 188-byte packets. Of 192- and 204-byte packets, the extra bytes are
+  /// dropped.
+  using PacketHandler = std::function<void(ByteView packets)>;
+  /// Gets bytes that belong to no packet.
+  using JunkHandler = std::function<void(ByteView junk)>;
+
+  Aligner(PacketHandler on_packets, JunkHandler on_junk);
+
+  void add(ByteView bytes);
+  /// Forgets a packet that was begun, and where packets start.
+  void reset();
+
+  /// The last bytes that were added, which are not yet known to be a packet or junk.
+  [[nodiscard]] size_t held_bytes() const { return held_.size(); }
+  /// While the packet handler runs: how many bytes were added after the start of its run.
+  [[nodiscard]] size_t bytes_from_run() const { return bytes_from_run_; }
+  /// How far apart packets are; 0 while searching.
+  [[nodiscard]] size_t stride() const { return stride_; }
+
+ private:
+  /// These return what must wait for more bytes.
+  ByteView consume(ByteView bytes);
+  ByteView search(ByteView bytes);
+  ByteView take_packets(ByteView bytes);
+
+  PacketHandler on_packets_;
+  JunkHandler on_junk_;
+  Bytes held_;
+  size_t stride_ = 0;
+  size_t to_skip_ = 0;
+  size_t bytes_from_run_ = 0;
+};
+
+/// Whether sync bytes stand a packet apart all through `bytes`, from some start in the first
+/// packet.
+bool could_be_transport_stream(ByteView bytes);
+
+/// Says what the first bytes of something that is not a transport stream look like.
+std::string_view guess_format(ByteView bytes);
+
+}  // namespace lockstep::ts

@@ -1,0 +1,125 @@
+#include "core/ts/capture_clock.h"
+
+#include <algorithm>
+
+namespace lockstep::ts {
+namespace {
+
+/// Longer than a group of pictures, over which an encoder's delay tends to repeat.
+constexpr Duration kWindow = 4s;
+constexpr size_t kMostSamplesInWindow = 1024;
+constexpr Duration kRiseTime = 1s;
+constexpr int kSamplesToSettle = 8;
+constexpr int kMisfitMemory = 64;
+/// Arrivals that keep time this well, this long, this far behind the mapping show a new delay.
+constexpr Duration kSteadySpread = 2ms;
+constexpr Duration kSteadyTime = 250ms;
+constexpr Duration kStep = 5ms;
+/// A mapping that is this far out is started again.
+constexpr Duration kLost = 1s;
+constexpr Duration kPerfectFit = 300us;
+constexpr Duration kMisfitToGiveUp = 45ms;
+constexpr Duration kMisfitToResume = 25ms;
+
+}  // namespace
+
+LocalTime TimelineFit::add(LocalTime arrived, Ticks stamp) {
+  if (samples_ > 0) ticks_ += ticks_between(last_stamp_, stamp);
+  seconds_ += std::chrono::seconds{ticks_ / kTicksPerSecond};
+  ticks_ %= kTicksPerSecond;
+  const Duration stream_time = seconds_ + to_duration(ticks_);
+  const Sample sample{arrived, arrived.time_since_epoch() - stream_time};
+
+  if (samples_ == 0 || std::chrono::abs(sample.offset - offset_) > kLost) {
+    samples_ = 0;
+    earliest_.clear();
+    offset_ = sample.offset;
+    steady_since_ = sample;
+    last_arrival_ = arrived;
+  }
+  samples_ = std::min(samples_ + 1, kMisfitMemory);
+  // Capped, so that one long hiccup, which hits both timelines alike, cannot hide which fits.
+  const Duration miss =
+      std::min(std::chrono::abs(sample.offset - offset_), CaptureClock::kMostSmoothing);
+  misfit_ += (miss - misfit_) / samples_;
+
+  follow_step(sample);
+  follow_earliest(sample, arrived - last_arrival_);
+  last_stamp_ = stamp;
+  last_arrival_ = arrived;
+  return LocalTime{stream_time + offset_};
+}
+
+LocalTime TimelineFit::predict(Ticks stamp) const {
+  return LocalTime{seconds_ + to_duration(ticks_ + ticks_between(last_stamp_, stamp)) + offset_};
+}
+
+bool TimelineFit::settled() const { return samples_ >= kSamplesToSettle; }
+
+void TimelineFit::follow_earliest(Sample sample, Duration elapsed) {
+  while (!earliest_.empty() && earliest_.back().offset >= sample.offset) earliest_.pop_back();
+  earliest_.push_back(sample);
+  while (earliest_.front().arrived < sample.arrived - kWindow ||
+         earliest_.size() > kMostSamplesInWindow) {
+    earliest_.pop_front();
+  }
+  const Duration least = earliest_.front().offset;
+  const double share = std::clamp(to_seconds(elapsed) / to_seconds(kRiseTime), 0.0, 1.0);
+  offset_ = least < offset_ ? least : offset_ + from_seconds(to_seconds(least - offset_) * share);
+}
+
+void TimelineFit::follow_step(Sample sample) {
+  if (std::chrono::abs(sample.offset - steady_since_.offset) > kSteadySpread)
+    steady_since_ = sample;
+  if (sample.arrived - steady_since_.arrived < kSteadyTime) return;
+  if (std::min(sample.offset, steady_since_.offset) - offset_ > kStep) {
+    offset_ = sample.offset;
+    earliest_.clear();
+  }
+}
+
+LocalTime CaptureClock::capture(LocalTime arrived, const Stamps& stamps) {
+  const LocalTime on_dts = stamps.dts ? by_dts_.add(arrived, *stamps.dts) : arrived;
+  // A datagram leaves when it is full, so its last packet is the one that keeps time.
+  const Ticks rest = stamps.rest_of_datagram;
+  const LocalTime on_pcr =
+      stamps.pcr ? by_pcr_.add(arrived, *stamps.pcr + rest) - to_duration(rest) : arrived;
+  choose_timeline(stamps.constant_rate);
+
+  const bool use_pcr = follows_pcr_ || (!stamps.dts && !by_dts_.settled());
+  const TimelineFit& fit = use_pcr ? by_pcr_ : by_dts_;
+  // Where neither timeline fits, smoothing would spend its whole allowance and smooth nothing.
+  fits_ = fit.misfit() < (fits_ ? kMisfitToGiveUp : kMisfitToResume);
+  LocalTime smoothed = arrived;
+  if (fit.settled() && fits_) smoothed = use_pcr ? on_pcr : on_dts;
+  last_ = std::max({smoothed, arrived - kMostSmoothing, last_ + 1us});
+  return last_;
+}
+
+LocalTime CaptureClock::likely_arrival(LocalTime read, Duration doubt, const Stamps& stamps) const {
+  if (doubt <= kMostSmoothing || !by_dts_.settled()) return read;
+  // Captures only rise, so a frame without a stamp must not get ahead of those that follow it.
+  const LocalTime predicted = stamps.dts ? by_dts_.predict(*stamps.dts) : last_;
+  return predicted < read - kMostSmoothing ? std::max(predicted, read - doubt) : read;
+}
+
+void CaptureClock::choose_timeline(bool constant_rate) {
+  // Paced output keeps a constant-rate stream's PCR timing only if captures follow the PCR, so
+  // there the PCR gets the benefit of the doubt.
+  const Duration doubt = constant_rate ? std::min<Duration>(by_dts_.misfit(), 4ms) : 0ms;
+  const Duration dts_misfit = by_dts_.misfit() + doubt;
+  const bool dts_is_perfect = by_dts_.settled() && by_dts_.misfit() < kPerfectFit;
+  // It takes a clear lead to change sides, as each change is a step in the captures.
+  const bool pcr_wins =
+      follows_pcr_ ? by_pcr_.misfit() * 3 <= dts_misfit * 4 : by_pcr_.misfit() * 4 < dts_misfit * 3;
+  follows_pcr_ = by_pcr_.settled() && !dts_is_perfect && pcr_wins;
+}
+
+void CaptureClock::restart() {
+  by_dts_ = {};
+  by_pcr_ = {};
+  follows_pcr_ = false;
+  fits_ = true;
+}
+
+}  // namespace lockstep::ts

@@ -1,0 +1,327 @@
+#include <gmock/gmock.h>
+
+#include <set>
+#include <string>
+
+#include "core/ts/test_stream.h"
+
+namespace lockstep::ts {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr auto kDamaged = &FrameTraits::damaged;
+constexpr auto kDiscontinuity = &FrameTraits::discontinuity;
+
+void erase(Bytes& bytes, size_t at, size_t size) {
+  const auto first = bytes.begin() + static_cast<std::ptrdiff_t>(at);
+  bytes.erase(first, first + static_cast<std::ptrdiff_t>(std::min(size, bytes.size() - at)));
+}
+
+class Damage : public testing::Test {
+ protected:
+  std::vector<size_t> damaged() {
+    test_.play(frames_);
+    test_.finish();
+    return test_.having(kDamaged);
+  }
+
+  /// `counter` gets each packet with a payload, and returns its new continuity counter.
+  void recount(const std::function<unsigned(const Packet&)>& counter) {
+    for (Bytes& frame : frames_) {
+      for (size_t at = 0; at < frame.size(); at += kPacketBytes) {
+        const unsigned count = counter(Packet(ByteView(frame).subspan(at)));
+        frame[at + 3] = (frame[at + 3] & 0xf0U) | (count & 0x0fU);
+      }
+    }
+  }
+
+  std::vector<Bytes> frames_ = TestStream().frames(120);
+  TestFramer test_;
+};
+
+TEST_F(Damage, ALostDatagramMarksItsFrameAloneAndIsReported) {
+  erase(frames_[50], 1316, 1316);
+  EXPECT_THAT(damaged(), ElementsAre(50));
+  EXPECT_EQ(test_.framer.status(test_.now).damaged_frames, 1);
+  EXPECT_EQ(test_.events.count("input_damaged: edges will skip 1 frame"), 1);
+}
+
+TEST_F(Damage, ALostTailIsBlamedOnceThoughAudioAndTablesShowItLater) {
+  frames_[48].resize(frames_[48].size() - (9 * kPacketBytes));
+  EXPECT_THAT(damaged(), ElementsAre(48));
+}
+
+TEST_F(Damage, ALostHeadMarksTheFrameThatTheRestJoins) {
+  erase(frames_[50], 0, 1316);
+  EXPECT_THAT(damaged(), ElementsAre(49));
+}
+
+TEST_F(Damage, AHeadThatIsOvertakenByItsPictureBreaksBothFrames) {
+  std::ranges::rotate(frames_[50], frames_[50].begin() + 1316);
+  EXPECT_THAT(damaged(), ElementsAre(49, 50));
+}
+
+TEST_F(Damage, AHeadThatIsOvertakenByTheNextPictureIsNoFrame) {
+  frames_[51].insert(frames_[51].end(), frames_[50].begin(), frames_[50].begin() + 1316);
+  erase(frames_[50], 0, 1316);
+  EXPECT_THAT(damaged(), ElementsAre(49, 51));
+}
+
+TEST_F(Damage, ALostFrameIsCounted) {
+  frames_[51].clear();
+  EXPECT_THAT(damaged(), ElementsAre(50));
+}
+
+TEST_F(Damage, ALossThatSplitsPacketsMarksItsFrameAlone) {
+  erase(frames_[50], 1472, 1472);
+  EXPECT_THAT(damaged(), ElementsAre(50));
+}
+
+TEST_F(Damage, TheErrorBitAndABadSyncByteCount) {
+  frames_[20][(3 * kPacketBytes) + 1] |= 0x80U;
+  frames_[40][3 * kPacketBytes] = 0;
+  EXPECT_THAT(damaged(), ElementsAre(20, 40));
+}
+
+TEST_F(Damage, ALossThatOnlyTheTransportSeesCounts) {
+  test_.send(ByteView(frames_[0]).first(1316));
+  test_.framer.handle_loss(test_.now);
+  erase(frames_[0], 0, 1316 + (16 * kPacketBytes));
+  EXPECT_THAT(damaged(), ElementsAre(0));
+}
+
+TEST_F(Damage, AnOutageMarksTheFrameThatItBroke) {
+  frames_[50].resize(1316);
+  for (size_t i = 51; i < 65; ++i) frames_[i].clear();
+  erase(frames_[65], 0, 2 * 1316);
+  EXPECT_THAT(damaged(), ElementsAre(50));
+  EXPECT_THAT(test_.having(kDiscontinuity), IsEmpty());
+}
+
+TEST_F(Damage, OneOutageDoesNotExcuseTheNext) {
+  for (const size_t broken : {20, 70}) {
+    frames_[broken].resize(1316);
+    for (size_t i = 1; i < 30; ++i) frames_[broken + i].clear();
+    erase(frames_[broken + 30], 0, 2 * 1316);
+  }
+  EXPECT_THAT(damaged(), ElementsAre(20, 21, 41, 42));
+}
+
+TEST_F(Damage, AnOutageInsideABacklogBreaksTheFramesOnBothSides) {
+  test_.play({frames_.begin(), frames_.begin() + 20});
+  const LocalTime frozen = test_.now;
+  test_.now += 2s;
+  test_.framer.handle_bytes(test_.now, frozen, ByteView(frames_[20]).first(1316));
+  erase(frames_[100], 0, 1316);
+  frames_.erase(frames_.begin(), frames_.begin() + 100);
+  EXPECT_THAT(damaged(), ElementsAre(20, 21));
+}
+
+TEST_F(Damage, ALossThatTheTransportReportedIsNotBlamedAgainWhenACounterShowsIt) {
+  test_.play({frames_.begin(), frames_.begin() + 50});
+  test_.send(ByteView(frames_[50]).first(frames_[50].size() - (3 * kPacketBytes)));
+  test_.framer.handle_loss(test_.now);
+  frames_.erase(frames_.begin(), frames_.begin() + 51);
+  EXPECT_THAT(damaged(), ElementsAre(50));
+}
+
+TEST_F(Damage, UnderHeavyLossNoBrokenPictureIsPassedOffAsWhole) {
+  frames_ = TestStream().frames(3000);
+  const auto picture_of = [](ByteView frame) {
+    std::string picture;
+    for_each_packet(frame, [&picture](const Packet& packet) {
+      if (packet.pid() == 0x100) picture += text_of(packet.payload());
+    });
+    return picture;
+  };
+  std::set<std::string> pictures;
+  Random random(3);
+  for (Bytes& frame : frames_) {
+    pictures.insert(picture_of(frame));
+    for (size_t at = 0; at < frame.size() && pictures.size() > 1; at += 1316) {
+      if (random.chance(0.1)) erase(frame, at, 1316);
+    }
+  }
+  EXPECT_GT(damaged().size(), 1000);
+  // A counter cannot show a loss of exactly 16 packets.
+  const auto missed = std::ranges::count_if(test_.cuts, [&](const FrameRecord::Cut& cut) {
+    return !cut.traits.damaged && !pictures.contains(picture_of(cut.bytes));
+  });
+  EXPECT_LE(missed, 3);
+}
+
+TEST_F(Damage, TheTailOfAFrameThatWasUnderWayIsNotPassedOffAsWhole) {
+  erase(frames_[0], 0, 1316);
+  EXPECT_THAT(damaged(), ElementsAre(0));
+}
+
+TEST_F(Damage, AnEncoderThatDiesInMidPictureLeavesABrokenFrame) {
+  frames_.resize(51);
+  frames_[50].resize(1316);
+  EXPECT_THAT(damaged(), ElementsAre(50));
+  EXPECT_EQ(test_.events.count("the input stopped in mid-frame"), 1);
+}
+
+TEST_F(Damage, AStreamThatAppearedInMidPictureLongAgoIsLiveUnlessItIsAFile) {
+  frames_ = TestStream({.picture_bytes = 3000}).frames(4000);
+  erase(frames_.front(), 0, 1316);
+  frames_.back().resize(1316);
+  for (const bool is_local : {false, true}) {
+    TestFramer test;
+    test.framer.handle_restart(test.now, {.is_local = is_local});
+    test.play(frames_);
+    test.finish();
+    EXPECT_EQ(test.cuts.back().traits.damaged, !is_local);
+  }
+}
+
+TEST_F(Damage, APipeThatPausesInMidPictureByHabitCostsOneFrame) {
+  const Bytes stream = joined(frames_);
+  for (size_t at = 0; at < stream.size(); at += 65536) {
+    test_.send(ByteView(stream).subspan(at, std::min<size_t>(65536, stream.size() - at)));
+    test_.wait_until(test_.now + 500ms);
+  }
+  frames_.clear();
+  const std::vector<size_t> pieces = damaged();
+  ASSERT_EQ(pieces.size(), 2);
+  EXPECT_EQ(pieces[1], pieces[0] + 1);
+}
+
+/// The stream from that picture on, as ffmpeg sends it: with the tables before it.
+std::vector<Bytes> led_by_tables(std::vector<Bytes> frames, size_t first) {
+  frames.erase(frames.begin(), frames.begin() + static_cast<std::ptrdiff_t>(first));
+  Bytes tables;
+  Bytes rest;
+  for_each_packet(frames[0], [&](const Packet& packet) {
+    Bytes& part = packet.pid() == kPatPid || packet.pid() == TestStream::kPmtPid ? tables : rest;
+    part.insert(part.end(), packet.bytes().begin(), packet.bytes().end());
+  });
+  frames[0] = rest;
+  frames.insert(frames.begin(), tables);
+  return frames;
+}
+
+TEST_F(Damage, TablesThatOpenAStreamPassHoweverSoonItStarts) {
+  frames_ = led_by_tables(frames_, 0);
+  EXPECT_THAT(damaged(), IsEmpty());
+  EXPECT_TRUE(test_.bytes() == frames_);
+}
+
+TEST_F(Damage, TablesThatAreHeardFirstInMidStreamAreTheTailOfAFrame) {
+  const std::vector<Bytes> frames = TestStream().frames(600);
+  for (size_t first = 6; first < 480; first += 6) {
+    const std::vector<Bytes> heard = led_by_tables(frames, first);
+    TestFramer test;
+    test.play({heard.begin(), heard.begin() + 4});
+    test.finish();
+    EXPECT_THAT(test.having(kDamaged), ElementsAre(0)) << first;
+  }
+}
+
+TEST_F(Damage, ASenderThatIsSeenToStartMayOpenWithAnyTables) {
+  test_.framer.handle_restart(test_.now);
+  frames_ = led_by_tables(frames_, 18);
+  EXPECT_THAT(damaged(), IsEmpty());
+}
+
+TEST_F(Damage, ADuplicateIsLegalAndStartsNoFrame) {
+  for (const size_t i : {30, 31}) {
+    const Bytes first(frames_[i].begin(), frames_[i].begin() + kPacketBytes);
+    frames_[i].insert(frames_[i].begin(), first.begin(), first.end());
+  }
+  EXPECT_THAT(damaged(), IsEmpty());
+  EXPECT_TRUE(test_.bytes() == frames_);
+}
+
+TEST_F(Damage, CountersThatNeverMoveAreNotBelieved) {
+  recount([](const Packet&) { return 0; });
+  EXPECT_THAT(damaged(), IsEmpty());
+  EXPECT_TRUE(test_.bytes() == frames_);
+}
+
+TEST_F(Damage, OneCounterForAllPidsIsNotBelieved) {
+  unsigned next = 0;
+  recount([&next](const Packet&) { return next++; });
+  EXPECT_THAT(damaged(), IsEmpty());
+}
+
+TEST_F(Damage, RandomCountersAreNotBelieved) {
+  Random random(1);
+  recount([&random](const Packet&) { return random.below(16); });
+  EXPECT_THAT(damaged(), IsEmpty());
+}
+
+TEST_F(Damage, CountersMayStartAgainInEachPesPacket) {
+  std::map<Pid, unsigned> counters;
+  recount([&counters](const Packet& packet) {
+    if (packet.starts_unit()) counters[packet.pid()] = 1;
+    return counters[packet.pid()]++;
+  });
+  EXPECT_THAT(damaged(), IsEmpty());
+}
+
+TEST_F(Damage, CountersMayStartAgainInEachSegment) {
+  std::map<Pid, unsigned> counters;
+  int pictures = 0;
+  recount([&](const Packet& packet) {
+    if (packet.pid() == 0x100 && packet.starts_unit() && pictures++ % 30 == 0) counters.clear();
+    return counters[packet.pid()]++;
+  });
+  EXPECT_THAT(damaged(), IsEmpty());
+}
+
+/// Whether `rest` goes on with a picture that began before it.
+bool continues_picture(ByteView rest) {
+  for (; !rest.empty(); rest = rest.subspan(kPacketBytes)) {
+    const Packet packet(rest);
+    if (packet.pid() == TestStreamShape{}.video_pid) return !packet.starts_unit();
+  }
+  return false;
+}
+
+TEST_F(Damage, ALoopIsASeamWhereverTheFileWasCut) {
+  const Bytes stream = joined(frames_);
+  Random random(5);
+  int deaths = 0;
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    const size_t packets = stream.size() / kPacketBytes / 3;
+    const ByteView file = ByteView(stream).subspan(
+        random.below(packets) * kPacketBytes, (packets + random.below(packets)) * kPacketBytes);
+    TestFramer test;
+    test.framer.handle_restart(test.now);
+    for (int loop = 0; loop < 3; ++loop) test.send(file);
+    test.finish();
+    // A sender that starts cleanly and stops in mid-picture is an encoder that died.
+    const bool starts_cleanly = !continues_picture(file) && Packet(file).starts_unit();
+    const bool died = starts_cleanly && continues_picture({file.end(), ByteView(stream).end()});
+    EXPECT_EQ(test.having(kDamaged), std::vector<size_t>(died ? 1 : 0, test.cuts.size() - 1))
+        << attempt;
+    EXPECT_EQ(test.having(kDiscontinuity).size(), 2) << attempt;
+    EXPECT_EQ(joined(test.bytes()).size(), 3 * file.size());
+    deaths += died ? 1 : 0;
+  }
+  EXPECT_GT(deaths, 0) << "no cut tried the rule for the last frame";
+}
+
+TEST_F(Damage, ARestartIsASeamWithOrWithoutWarning) {
+  for (const Duration pause : {0ms, 50ms, 3000ms}) {
+    for (const Ticks first_dts : {kTicksPerSecond, 5000 * kTicksPerSecond}) {
+      for (const bool announced : {false, true}) {
+        TestFramer test;
+        test.play(frames_);
+        test.wait_until(test.now + pause);
+        if (announced) test.framer.handle_restart(test.now);
+        const LocalTime restarted = test.now;
+        test.play(TestStream({.first_dts = first_dts, .seed = 2}).frames(60));
+        EXPECT_THAT(test.having(kDamaged), IsEmpty());
+        EXPECT_THAT(test.having(kDiscontinuity), ElementsAre(120));
+        EXPECT_EQ(test.cuts[120].capture, restarted);
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace lockstep::ts

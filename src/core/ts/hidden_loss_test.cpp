@@ -1,0 +1,222 @@
+// Faults that leave every continuity counter right, and sound streams that look a little like them.
+
+#include <gmock/gmock.h>
+
+#include "core/ts/test_stream.h"
+
+namespace lockstep::ts {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr auto kDamaged = &FrameTraits::damaged;
+constexpr Pid kVideoPid = TestStreamShape{}.video_pid;
+
+/// The stamps wrap between frames 49 and 50, where the faults are.
+constexpr TestStreamShape kShape{.first_dts = kTickWrap - (50 * kTicksPerSecond / 60),
+                                 .picture_bytes = 12'000};
+
+/// Where each packet of the frame's picture lies.
+std::vector<size_t> video_in(ByteView frame) {
+  std::vector<size_t> places;
+  for (size_t at = 0; at < frame.size(); at += kPacketBytes) {
+    if (Packet(frame.subspan(at)).pid() == kVideoPid) places.push_back(at);
+  }
+  return places;
+}
+
+/// Loses those packets of the picture, and no others.
+void lose(Bytes& frame, size_t first, size_t count) {
+  const std::vector<size_t> places = video_in(frame);
+  for (size_t i = first + count; i-- > first;) {
+    const auto start = frame.begin() + static_cast<std::ptrdiff_t>(places.at(i));
+    frame.erase(start, start + kPacketBytes);
+  }
+}
+
+/// Turns the stuffing of a picture's last packet into payload.
+void fill_last_packet(Bytes& frame) { frame[video_in(frame).back() + 3] &= 0xdfU; }
+
+class HiddenLoss : public testing::Test {
+ protected:
+  [[nodiscard]] size_t size_of(size_t frame) const { return video_in(frames_[frame]).size(); }
+  /// The least that can be added to `packets` so that the counter shows nothing.
+  static size_t to_hide(size_t packets) { return 16 - (packets % 16); }
+
+  std::vector<size_t> damaged(InputSender sender = {}) {
+    test_.framer.handle_restart(test_.now, sender);
+    test_.play(frames_);
+    test_.finish();
+    return test_.having(kDamaged);
+  }
+
+  /// The encoder drops the picture after frame 49.
+  void drop_a_picture() {
+    TestStream stream(kShape);
+    for (size_t i = 0; i < frames_.size(); ++i) {
+      if (i == 50) stream.drop_frame();
+      frames_[i] = i == 50 ? Bytes{} : stream.next_frame();
+    }
+  }
+
+  std::vector<Bytes> frames_ = TestStream(kShape).frames(100);
+  TestFramer test_;
+};
+
+TEST_F(HiddenLoss, APictureThatIsCutShortBeforeASkipIsDamaged) {
+  const size_t tail = to_hide(size_of(50));
+  lose(frames_[49], size_of(49) - tail, tail);
+  lose(frames_[50], 0, size_of(50));
+  EXPECT_THAT(damaged(), ElementsAre(49));
+}
+
+TEST_F(HiddenLoss, EvenIfOnlyEveryOtherHasATimeStamp) {
+  constexpr size_t kStampFlags = 4 + 8 + 7;
+  for (size_t i = 1; i < frames_.size(); i += 2) frames_[i][kStampFlags] = 0;
+  const size_t tail = to_hide(size_of(50) + size_of(51));
+  lose(frames_[49], size_of(49) - tail, tail);
+  for (const size_t i : {50, 51}) lose(frames_[i], 0, size_of(i));
+  EXPECT_THAT(damaged(), ElementsAre(49));
+}
+
+TEST_F(HiddenLoss, APictureThatIsJoinedToTheTailOfAnotherIsDamaged) {
+  lose(frames_[49], size_of(49) - 9, 9);
+  lose(frames_[50], 0, 7);
+  EXPECT_THAT(damaged(), ElementsAre(49));
+}
+
+TEST_F(HiddenLoss, SoIsAWholePictureWithSuchATailEvenWithoutASilence) {
+  lose(frames_[50], 0, 16);
+  frames_[49] = joined({frames_[49], std::exchange(frames_[50], {})});
+  EXPECT_THAT(damaged(), ElementsAre(49));
+}
+
+TEST_F(HiddenLoss, ATailThatComesAfterAnOutageIsNoFrame) {
+  size_t lost = 0;
+  for (size_t i = 50; i < 70; ++i) {
+    lost += size_of(i);
+    lose(frames_[i], 0, size_of(i));
+  }
+  lose(frames_[70], 0, to_hide(lost));
+  // Only the video shows anything.
+  for (Bytes& frame : frames_) frame.resize(video_in(frame).size() * kPacketBytes);
+  EXPECT_THAT(damaged(), ElementsAre(50));
+}
+
+TEST_F(HiddenLoss, AStatedLengthShowsALossInsideAPictureOnAnyTransport) {
+  TestStreamShape shape = kShape;
+  shape.states_pes_length = true;
+  frames_ = TestStream(shape).frames(100);
+  lose(frames_[49], 10, 16);
+  EXPECT_THAT(damaged({.may_hide_loss = false}), ElementsAre(49));
+}
+
+TEST_F(HiddenLoss, LengthsThatAreWrongByHabitAreNotBelieved) {
+  for (Bytes& frame : frames_) frame[4 + 8 + 4] = 0xff;
+  EXPECT_THAT(damaged(), IsEmpty());
+}
+
+TEST_F(HiddenLoss, ThePcrOfAConstantRateShowsALossInsideAPicture) {
+  frames_ =
+      TestStream({.first_dts = kTickWrap, .keyframe_bytes = 90'000, .mux_bps = 9e6}).frames(100);
+  lose(frames_[60], 10, 16);
+  EXPECT_THAT(damaged(), ElementsAre(60));
+}
+
+TEST_F(HiddenLoss, PicturesThatComeLateOrTwiceAreNotPlayedOutOfOrder) {
+  frames_ = TestStream({.first_dts = kShape.first_dts, .picture_bytes = 400}).frames(100);
+  const std::vector<Bytes> sent = frames_;
+  std::rotate(frames_.begin() + 49, frames_.begin() + 51, frames_.begin() + 53);
+  frames_.insert(frames_.begin() + 75, sent.begin() + 71, sent.begin() + 74);
+  damaged();
+  auto next = sent.begin();
+  for (const FrameRecord::Cut& cut : test_.cuts) {
+    if (cut.traits.damaged) continue;
+    next = std::find(next, sent.end(), cut.bytes);
+    ASSERT_NE(next++, sent.end());
+  }
+  EXPECT_EQ(next, sent.end());
+}
+
+TEST_F(HiddenLoss, AnOldHeadThatFitsTheCountBreaksThePictureThatItInterrupts) {
+  const size_t kept = to_hide(size_of(47) + size_of(48));
+  const Bytes head(frames_[47].begin(), frames_[47].begin() + 1316);
+  frames_[49].insert(frames_[49].begin() + static_cast<std::ptrdiff_t>(kept * kPacketBytes),
+                     head.begin(), head.end());
+  EXPECT_THAT(damaged(), ElementsAre(49, 50));
+}
+
+TEST_F(HiddenLoss, APictureThatTheEncoderDroppedCostsNoOther) {
+  drop_a_picture();
+  EXPECT_THAT(damaged(), IsEmpty());
+}
+
+TEST_F(HiddenLoss, NorDoesItWhereEachTailWaitsForAFullDatagram) {
+  drop_a_picture();
+  Bytes held;
+  for (Bytes& frame : frames_) {
+    held = joined({held, frame});
+    const size_t sent = held.size() / 1316 * 1316;
+    frame.assign(held.begin(), held.begin() + static_cast<std::ptrdiff_t>(sent));
+    held.erase(held.begin(), held.begin() + static_cast<std::ptrdiff_t>(sent));
+  }
+  frames_.push_back(held);
+  EXPECT_THAT(damaged(), IsEmpty());
+}
+
+TEST_F(HiddenLoss, APictureMayEndWithoutStuffing) {
+  fill_last_packet(frames_[49]);
+  EXPECT_THAT(damaged(), IsEmpty());
+}
+
+TEST_F(HiddenLoss, OverATransportThatNumbersItsPacketsNothingIsInferred) {
+  drop_a_picture();
+  fill_last_packet(frames_[49]);
+  EXPECT_THAT(damaged({.may_hide_loss = false}), IsEmpty());
+}
+
+TEST_F(HiddenLoss, AVariableFrameRateIsAHabit) {
+  TestStream stream(kShape);
+  for (size_t i = 0; i < frames_.size(); ++i) {
+    if (i % 5 == 0) stream.drop_frame();
+    frames_[i] = stream.next_frame();
+    if (i > 20 && i % 3 == 1 && i + 1 < frames_.size()) fill_last_packet(frames_[i]);
+  }
+  EXPECT_THAT(damaged(), IsEmpty());
+}
+
+TEST_F(HiddenLoss, SoIsADropNowAndThen) {
+  TestStream stream(kShape);
+  frames_.clear();
+  for (int drops = 0; drops < 4; ++drops) {
+    std::ranges::move(stream.frames(100), std::back_inserter(frames_));
+    if (drops > 0) fill_last_packet(frames_.back());
+    stream.drop_frame();
+  }
+  frames_.push_back(stream.next_frame());
+  EXPECT_THAT(damaged(), IsEmpty());
+}
+
+TEST_F(HiddenLoss, ButNotOnAPathThatHasShownLossSince) {
+  TestStream stream(kShape);
+  frames_ = stream.frames(50);
+  stream.drop_frame();
+  std::ranges::move(stream.frames(150), std::back_inserter(frames_));
+  lose(frames_[100], 7, 7);
+  const size_t tail = to_hide(size_of(180));
+  lose(frames_[179], size_of(179) - tail, tail);
+  lose(frames_[180], 0, size_of(180));
+  EXPECT_THAT(damaged(), ElementsAre(100, 179));
+}
+
+TEST(Packet, PrivateDataIsNoStuffing) {
+  Bytes bytes{kSyncByte, 1, 0, 0x30, 4, 0x02, 2, 7, 7};
+  bytes.resize(kPacketBytes);
+  EXPECT_FALSE(Packet(bytes).padded());
+  ++bytes[4];
+  EXPECT_TRUE(Packet(bytes).padded());
+}
+
+}  // namespace
+}  // namespace lockstep::ts

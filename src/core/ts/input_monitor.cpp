@@ -1,0 +1,103 @@
+#include "core/ts/input_monitor.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "core/ts/aligner.h"
+
+namespace lockstep::ts {
+namespace {
+
+constexpr Duration kStoppedAfter = 1s;
+constexpr Duration kReportEvery = 1s;
+constexpr Duration kJunkReportEvery = 30s;
+constexpr Duration kEatenPeriod = 5s;
+/// More than a stream leaves over when it is joined in mid-packet or loses a datagram.
+constexpr size_t kJunkToReport = 2048;
+constexpr size_t kJunkToKeep = 64;
+
+}  // namespace
+
+void InputMonitor::note_packets(LocalTime now, size_t bytes) {
+  status_.bytes += bytes;
+  status_.receiving = true;
+  last_packet_ = now;
+  junk_start_.clear();
+  junk_bytes_ = 0;
+}
+
+void InputMonitor::note_junk(LocalTime now, ByteView junk) {
+  if (junk_bytes_ == 0) junk_since_ = now;
+  junk_bytes_ += junk.size();
+  const ByteView kept = junk.first(std::min(junk.size(), kJunkToKeep - junk_start_.size()));
+  junk_start_.insert(junk_start_.end(), kept.begin(), kept.end());
+}
+
+void InputMonitor::note_format(LocalTime now, std::string format) {
+  status_.format = std::move(format);
+  if (status_.format == reported_format_ || now - format_reported_ < kReportEvery) return;
+  reported_format_ = status_.format;
+  format_reported_ = now;
+  events_.report({Severity::kInfo, "input_format", "the input is MPEG-TS: " + status_.format});
+}
+
+void InputMonitor::note_frame(LocalTime now, Duration eaten, std::string_view damage) {
+  ++status_.frames;
+  if (now - eaten_since_ >= kEatenPeriod) {
+    eaten_ = {Duration{}, now - eaten_since_ < 2 * kEatenPeriod ? eaten_[0] : Duration{}};
+    eaten_since_ = now;
+  }
+  eaten_[0] = std::max(eaten_[0], eaten);
+  if (damage.empty()) return;
+  ++status_.damaged_frames;
+  ++unreported_damage_;
+  damage_ = damage;
+}
+
+void InputMonitor::advance(LocalTime now) {
+  if (now < next_wake()) return;
+  if (unreported_damage_ > 0 && now >= damage_reported_ + kReportEvery) {
+    events_.report({Severity::kWarning,
+                    "input_damaged",
+                    fmt::format("edges will skip {} frame{}: {}", unreported_damage_,
+                                unreported_damage_ == 1 ? "" : "s", damage_),
+                    {{"frames", unreported_damage_}}});
+    unreported_damage_ = 0;
+    damage_reported_ = now;
+  }
+  if (now >= junk_report_due()) {
+    status_.format = fmt::format("not MPEG-TS: it looks like {}", guess_format(junk_start_));
+    events_.report({Severity::kError, "input_not_mpegts",
+                    fmt::format("the input is {}; set the encoder to MPEG-TS (ffmpeg: -f mpegts)",
+                                status_.format)});
+    reported_format_.clear();
+    junk_reported_ = now;
+    junk_bytes_ = 0;
+  }
+  if (status_.receiving && now >= last_packet_ + kStoppedAfter) {
+    status_.receiving = false;
+    reported_format_.clear();
+    events_.report({Severity::kWarning, "input_stopped", "the input has stopped"});
+  }
+}
+
+LocalTime InputMonitor::junk_report_due() const {
+  if (junk_bytes_ == 0 || (status_.receiving && junk_bytes_ < kJunkToReport)) return kNever;
+  return std::max(junk_reported_ + kJunkReportEvery,
+                  junk_since_ + (junk_bytes_ < kJunkToReport ? kReportEvery : 0s));
+}
+
+LocalTime InputMonitor::next_wake() const {
+  return std::min({unreported_damage_ > 0 ? damage_reported_ + kReportEvery : kNever,
+                   status_.receiving ? last_packet_ + kStoppedAfter : kNever, junk_report_due()});
+}
+
+InputStatus InputMonitor::status(LocalTime now) const {
+  InputStatus status = status_;
+  status.receiving = now < last_packet_ + kStoppedAfter;
+  status.budget_eaten = std::max(eaten_[0], eaten_[1]);
+  return status;
+}
+
+}  // namespace lockstep::ts

@@ -1,0 +1,58 @@
+#include "core/ts/keyframe_finder.h"
+
+namespace lockstep::ts {
+
+KeyframeFinder::KeyframeFinder(VideoCodec codec, bool flagged) : codec_(codec), flagged_(flagged) {
+  if (codec == VideoCodec::kOther) verdict_ = flagged;
+}
+
+void KeyframeFinder::add(const Packet& packet) {
+  if (verdict_ || packet.scrambled()) return;
+  const std::optional<PesStart> start = pes_start(packet);
+  for (const std::uint8_t byte : start ? start->data : packet.payload()) {
+    if (verdict_) return;
+    recent_bytes_ = (recent_bytes_ << 8U) | byte;
+    if (((recent_bytes_ >> 24U) & 0xffffffU) != 1) continue;
+    const Head head{static_cast<std::uint8_t>(recent_bytes_ >> 16U),
+                    static_cast<std::uint8_t>(recent_bytes_ >> 8U), byte};
+    if (codec_ == VideoCodec::kMpeg2) read_mpeg2(head);
+    if (codec_ == VideoCodec::kH264) read_h264(head);
+    if (codec_ == VideoCodec::kHevc) read_hevc(head);
+  }
+}
+
+void KeyframeFinder::read_mpeg2(Head head) {
+  constexpr std::uint8_t kPicture = 0;
+  constexpr std::uint8_t kSequenceHeader = 0xb3;
+  if (head[0] == kSequenceHeader) has_sequence_header_ = true;
+  const bool intra = ((head[2] >> 3U) & 7U) == 1;
+  if (head[0] == kPicture) verdict_ = has_sequence_header_ && intra;
+}
+
+void KeyframeFinder::read_h264(Head head) {
+  constexpr unsigned kSlice = 1;
+  constexpr unsigned kIdrSlice = 5;
+  constexpr unsigned kSei = 6;
+  constexpr unsigned kSequenceParameters = 7;
+  constexpr std::uint8_t kRecoveryPoint = 6;
+
+  const unsigned type = head[0] & 0x1fU;
+  if (type == kSequenceParameters) has_sequence_header_ = true;
+  if (type == kSei && head[1] == kRecoveryPoint) has_recovery_point_ = true;
+  if (type == kIdrSlice) verdict_ = true;
+  if (type == kSlice) {
+    // Broadcast feeds often have no IDR at all. These are the Exp-Golomb codes for a first
+    // macroblock of 0 followed by slice type 2 or 7.
+    const bool intra = (head[1] & 0xf0U) == 0xb0 || head[1] == 0x88;
+    verdict_ = has_sequence_header_ && (intra || has_recovery_point_);
+  }
+}
+
+void KeyframeFinder::read_hevc(Head head) {
+  constexpr unsigned kFirstRandomAccess = 16;
+  constexpr unsigned kLastRandomAccess = 21;
+  const unsigned type = (head[0] >> 1U) & 0x3fU;
+  if (type <= kLastRandomAccess) verdict_ = type >= kFirstRandomAccess;
+}
+
+}  // namespace lockstep::ts

@@ -1,0 +1,76 @@
+#include "core/ts/packet.h"
+
+#include <algorithm>
+
+namespace lockstep::ts {
+namespace {
+
+constexpr unsigned kPcrFlag = 0x10;
+constexpr unsigned kOriginalPcrFlag = 0x08;
+constexpr unsigned kSplicePointFlag = 0x04;
+constexpr unsigned kPrivateDataFlag = 0x02;
+constexpr unsigned kExtensionFlag = 0x01;
+constexpr size_t kPcrBytes = 6;
+/// The PES packet's length counts from here.
+constexpr size_t kPesPrefixBytes = 6;
+constexpr size_t kPesHeaderBytes = 9;
+constexpr size_t kStampBytes = 5;
+
+/// 33 bits, in groups of 3, 15 and 15 with a marker bit after each.
+Ticks read_stamp(ByteView bytes) {
+  const std::uint64_t bits = big_endian(bytes.first(kStampBytes));
+  const std::uint64_t stamp =
+      (((bits >> 33U) & 7U) << 30U) | (((bits >> 17U) & 0x7fffU) << 15U) | ((bits >> 1U) & 0x7fffU);
+  return static_cast<Ticks>(stamp) * 300;
+}
+
+}  // namespace
+
+bool Packet::padded() const {
+  if (!has_adaptation()) return false;
+  if (flags() == 0) return true;
+  size_t end = 6;
+  if ((flags() & kPcrFlag) != 0) end += kPcrBytes;
+  if ((flags() & kOriginalPcrFlag) != 0) end += kPcrBytes;
+  if ((flags() & kSplicePointFlag) != 0) ++end;
+  for (const unsigned flag : {kPrivateDataFlag, kExtensionFlag}) {
+    if ((flags() & flag) != 0 && end < kPacketBytes) end += 1 + size_t{bytes_[end]};
+  }
+  return end < 5 + size_t{bytes_[4]};
+}
+
+std::optional<Ticks> Packet::pcr() const {
+  if ((flags() & kPcrFlag) == 0 || bytes_[4] <= kPcrBytes) return std::nullopt;
+  const std::uint64_t bits = big_endian(bytes_.subspan(6, kPcrBytes));
+  return static_cast<Ticks>(((bits >> 15U) * 300) + (bits & 0x1ffU));
+}
+
+ByteView Packet::payload() const {
+  if (!has_payload()) return {};
+  const size_t start = has_adaptation() ? 5 + size_t{bytes_[4]} : 4;
+  return bytes_.subspan(std::min(start, kPacketBytes));
+}
+
+std::optional<PesStart> pes_start(const Packet& packet) {
+  if (!packet.starts_unit() || packet.scrambled()) return std::nullopt;
+  const ByteView payload = packet.payload();
+  if (payload.size() < kPesHeaderBytes || big_endian(payload.first(3)) != 1) return std::nullopt;
+
+  PesStart start{.stream_id = payload[3]};
+  if (const size_t length = big_endian(payload.subspan(4, 2)); length > 0) {
+    start.size = kPesPrefixBytes + length;
+  }
+  if ((payload[6] & 0xc0U) != 0x80) return start;
+  const ByteView rest = payload.subspan(kPesHeaderBytes);
+  const size_t field_bytes = std::min<size_t>(payload[8], rest.size());
+  start.data = rest.subspan(field_bytes);
+
+  const unsigned stamps = payload[7] >> 6U;
+  if (stamps >= 2 && field_bytes >= kStampBytes) start.pts = read_stamp(rest);
+  if (stamps == 2) start.dts = start.pts;
+  if (stamps == 3 && field_bytes >= 2 * kStampBytes)
+    start.dts = read_stamp(rest.subspan(kStampBytes));
+  return start;
+}
+
+}  // namespace lockstep::ts

@@ -1,0 +1,68 @@
+#include "core/ts/replay_schedule.h"
+
+#include <algorithm>
+
+namespace lockstep::ts {
+namespace {
+
+constexpr Duration kLongestStep = 2s;
+constexpr size_t kSliceBytes = 7 * kPacketBytes;
+/// Past this without a stamp, the clock's PID is gone.
+constexpr size_t kMostHeldBytes = size_t{8} << 20U;
+/// For a stream without stamps: 8 Mbps.
+constexpr Duration kTimePerByte = 1us;
+
+}  // namespace
+
+void ReplaySchedule::add(const Packet& packet) {
+  if (const std::optional<Ticks> stamp = stamp_of(packet)) {
+    const Duration step = last_stamp_ ? to_duration(ticks_between(*last_stamp_, *stamp)) : 0s;
+    const bool continues = step >= 0s && step <= kLongestStep;
+    if (continues && step > 0s) last_step_ = step;
+    hand_over(continues ? step : last_step_);
+    last_stamp_ = stamp;
+  } else if (held_.size() >= kMostHeldBytes) {
+    flush();
+    clock_pid_ = kNullPid;
+    has_pcr_ = false;
+  }
+  held_.insert(held_.end(), packet.bytes().begin(), packet.bytes().end());
+}
+
+void ReplaySchedule::flush() {
+  const bool stamped = last_stamp_ && held_.size() < kMostHeldBytes;
+  hand_over(stamped ? last_step_ : kTimePerByte * std::ssize(held_));
+  last_stamp_.reset();
+}
+
+std::optional<Ticks> ReplaySchedule::stamp_of(const Packet& packet) {
+  if (packet.has_error()) return std::nullopt;
+  const std::optional<Ticks> pcr = packet.pcr();
+  const std::optional<Ticks> dts = pes_start(packet).value_or(PesStart{}).dts;
+  if (!has_pcr_ && (pcr || (dts && clock_pid_ == kNullPid))) {
+    clock_pid_ = packet.pid();
+    has_pcr_ = pcr.has_value();
+    last_stamp_.reset();
+  }
+  if (packet.pid() != clock_pid_) return std::nullopt;
+  if (!has_pcr_) return dts;
+  if (pcr) {
+    const auto lead = dts ? std::optional(ticks_between(*pcr, *dts)) : std::nullopt;
+    frame_locked_ = lead && (lead == lead_ || !last_stamp_);
+    lead_ = lead;
+    return pcr;
+  }
+  return dts && lead_ && frame_locked_ ? std::optional(*dts - *lead_) : std::nullopt;
+}
+
+void ReplaySchedule::hand_over(Duration span) {
+  const size_t slice_bytes = frame_locked_ ? held_.size() : kSliceBytes;
+  for (size_t done = 0; done < held_.size(); done += slice_bytes) {
+    const Duration into = span * static_cast<std::int64_t>(done) / std::ssize(held_);
+    handler_(at_ + into, ByteView(held_).subspan(done, std::min(slice_bytes, held_.size() - done)));
+  }
+  held_.clear();
+  at_ += span;
+}
+
+}  // namespace lockstep::ts

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "core/ts/packet.h"
+
+namespace lockstep::ts {
+
+/// Works out from a stored stream's own time stamps when each of its packets is due.
+class ReplaySchedule {
+ public:
+  /// `at` counts from the first packet, and runs on across a loop or any other jump in the stamps.
+  using Handler = std::function<void(Duration at, ByteView packets)>;
+
+  explicit ReplaySchedule(Handler handler) : handler_(std::move(handler)) {}
+
+  /// Packets are held until the next time stamp.
+  void add(const Packet& packet);
+  /// Hands over what is held, at the end of the stream.
+  void flush();
+
+ private:
+  std::optional<Ticks> stamp_of(const Packet& packet);
+  void hand_over(Duration span);
+
+  Handler handler_;
+  Bytes held_;
+  Duration at_{};
+  std::optional<Ticks> last_stamp_;
+  Duration last_step_ = 20ms;
+  /// Its PCR sets the pace, or its DTS while the stream has shown no PCR.
+  Pid clock_pid_ = kNullPid;
+  bool has_pcr_ = false;
+  /// DTS less PCR, where the last PCR came with a DTS.
+  std::optional<Ticks> lead_;
+  /// The muxer derives its PCR from the DTS, and live it would send each frame in one burst.
+  bool frame_locked_ = false;
+};
+
+}  // namespace lockstep::ts

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+
+#include "core/ts/packet.h"
+
+namespace lockstep::ts {
+
+/// Follows one series of time stamps.
+class StampSeries {
+ public:
+  /// Returns false if the stamp jumped back, or further ahead than the time that has passed allows.
+  bool add(LocalTime arrived, Ticks stamp);
+
+  [[nodiscard]] std::optional<Ticks> last() const { return last_; }
+  /// From the stamp before the last to the last.
+  [[nodiscard]] Ticks step() const { return step_; }
+
+ private:
+  std::optional<Ticks> last_;
+  LocalTime arrived_{};
+  Ticks step_ = 0;
+};
+
+/// Tells the PCR's value at any packet, from the last PCR and the rate before it.
+class PcrClock {
+ public:
+  /// `position` counts packets. Returns false on a jump, as StampSeries does.
+  bool add(LocalTime arrived, std::uint64_t position, Ticks pcr);
+
+  [[nodiscard]] std::optional<Ticks> last() const { return series_.last(); }
+  [[nodiscard]] std::optional<Ticks> at(std::uint64_t position) const;
+  /// Whether at() has foreseen nearly all recent PCRs.
+  [[nodiscard]] bool constant_rate() const { return foreseen_ > 0.5; }
+  /// How many packets too few came before the last PCR, if the rate had been constant until then.
+  [[nodiscard]] double shortfall() const { return shortfall_; }
+
+ private:
+  StampSeries series_;
+  std::uint64_t position_ = 0;
+  double ticks_per_packet_ = 0;
+  double foreseen_ = 0;
+  double shortfall_ = 0;
+};
+
+}  // namespace lockstep::ts

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "core/ts/packet.h"
+
+namespace lockstep::ts {
+
+/// The CRC that ends a table section. It is zero over a whole, undamaged section.
+std::uint32_t section_crc(ByteView bytes);
+
+/// Joins one PID's packets into table sections.
+class SectionReader {
+ public:
+  /// The sections that end in this packet and pass their CRC.
+  std::vector<Bytes> add(const Packet& packet);
+
+ private:
+  void take_sections(std::vector<Bytes>& sections);
+
+  Bytes partial_;
+};
+
+enum class VideoCodec : std::uint8_t { kMpeg2, kH264, kHevc, kOther };
+
+std::string_view name_of(VideoCodec codec);
+
+struct Stream {
+  Pid pid = 0;
+  std::uint8_t type = 0;
+
+  /// Nothing for a stream that is not video.
+  [[nodiscard]] std::optional<VideoCodec> video_codec() const;
+  bool operator==(const Stream&) const = default;
+};
+
+struct Program {
+  std::uint16_t number = 0;
+  Pid pmt_pid = 0;
+  /// The whole PMT section. It is empty, and the rest unknown, until one has arrived.
+  Bytes pmt;
+  Pid pcr_pid = kNullPid;
+  std::vector<Stream> streams;
+
+  /// Its first video stream.
+  [[nodiscard]] std::optional<Stream> video() const;
+};
+
+/// Follows a stream's PAT and PMTs, by their content: a restarted encoder reuses version numbers.
+class Tables {
+ public:
+  /// Takes any packet. Returns whether a table changed.
+  bool add(const Packet& packet);
+
+  /// The whole PAT section; empty until one has arrived.
+  [[nodiscard]] const Bytes& pat() const { return pat_; }
+  /// In the PAT's order.
+  [[nodiscard]] const std::vector<Program>& programs() const { return programs_; }
+  /// The first program with video, or else the first whose PMT has arrived, or else null. A PAT may
+  /// list programs that the stream does not carry.
+  [[nodiscard]] const Program* main_program() const;
+
+ private:
+  bool take_pat(Bytes section);
+
+  SectionReader pat_reader_;
+  Bytes pat_;
+  std::vector<Program> programs_;
+  /// One for each of programs_.
+  std::vector<SectionReader> pmt_readers_;
+};
+
+/// Appends `section` to `out` as packets of `pid`, and steps `counter` past them.
+void append_section(Bytes& out, Pid pid, unsigned& counter, ByteView section);
+
+}  // namespace lockstep::ts

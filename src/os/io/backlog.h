@@ -1,0 +1,40 @@
+#pragma once
+
+#include "core/base/freeze_watch.h"
+
+namespace lockstep::io {
+
+/// A pipe does not say when its bytes were written. This tells its reader which of them may have
+/// waited out a freeze, and would be played seconds late if they counted as new.
+class Backlog {
+ public:
+  explicit Backlog(LocalTime now) : freezes_(now) {}
+
+  void note_awake(LocalTime now) { freezes_.note_awake(now); }
+  /// The reader has waited in vain, so whatever comes next is new.
+  void note_empty(LocalTime now) {
+    note_awake(now);
+    empty_at_ = now;
+  }
+
+  /// How long to wait for bytes. A stopped process sits out the rest of its wait when it goes on,
+  /// so only a short one shows that the pipe was empty at the thaw. After that a writer needs time
+  /// to refill it.
+  [[nodiscard]] Duration patience(LocalTime now) const { return doubt(now) > 0s ? 10ms : 1ms; }
+
+  /// How long what is read at `now` may have waited.
+  [[nodiscard]] Duration doubt(LocalTime now) const {
+    const Freeze freeze = freezes_.last(now);
+    return empty_at_ < freeze.ended && now < freeze.ended + kLongest ? now - freeze.began : 0s;
+  }
+
+ private:
+  /// A writer that the full pipe held up has a backlog of its own, and a paced one leaves no gap
+  /// to show where that ends.
+  static constexpr Duration kLongest = 300ms;
+
+  FreezeWatch freezes_;
+  LocalTime empty_at_ = kLongAgo;
+};
+
+}  // namespace lockstep::io

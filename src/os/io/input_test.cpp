@@ -1,0 +1,113 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include "os/io/test_tools.h"
+
+namespace lockstep::io {
+namespace {
+
+using testing::IsEmpty;
+using ts::joined;
+
+std::vector<Bytes> small_frames(size_t count, std::uint64_t seed = 1) {
+  return ts::TestStream({.picture_bytes = 2000, .keyframe_bytes = 8000, .seed = seed})
+      .frames(count);
+}
+
+TEST(UdpInput, TakesAnyDatagramSizeFromAnEncoderThatKeepsRestarting) {
+  const std::string address = "127.0.0.1:" + free_port();
+  TestInput input("udp://" + address);
+  ASSERT_TRUE(input.logs("input_open"));
+  Bytes sent;
+  for (const size_t size : {188, 1264, 1316, 1472, 9001}) {
+    const Bytes stream = joined(small_frames(15, size));
+    TestSocket().send(address, stream, size);
+    sent.insert(sent.end(), stream.begin(), stream.end());
+    ASSERT_TRUE(input.receives(sent)) << size;
+  }
+  EXPECT_THAT(input.having(&FrameTraits::damaged), IsEmpty());
+  EXPECT_EQ(input.having(&FrameTraits::discontinuity).size(), 4);
+}
+
+TEST(UdpInput, WaitsForItsPortAndTakesAHostName) {
+  auto squatter = std::make_unique<TestSocket>();
+  const std::string port = squatter->port();
+  TestInput input("udp://localhost:" + port);
+  ASSERT_TRUE(input.logs("Address already in use"));
+  squatter.reset();
+  ASSERT_TRUE(input.logs("input_open"));
+  const Bytes stream = joined(small_frames(10));
+  TestSocket().send("127.0.0.1:" + port, stream);
+  EXPECT_TRUE(input.receives(stream));
+  EXPECT_EQ(input.events.count("input_failed"), 1);
+}
+
+TEST(UdpInput, TakesIpv6) {
+  if (!std::filesystem::exists("/proc/net/if_inet6") ||
+      bytes_in_file("/proc/net/if_inet6").empty()) {
+    GTEST_SKIP() << "this machine has no IPv6";
+  }
+  const std::string url = "rtp://[::1]:" + free_port();
+  TestInput input(url);
+  TestOutputs sender({url});
+  ASSERT_TRUE(input.logs("input_open") && sender.logs("output_open"));
+  sender.play(small_frames(10));
+  EXPECT_TRUE(input.receives(joined(small_frames(10))));
+}
+
+TEST(MulticastInput, CarriesOnlyItsOwnGroupAndSender) {
+  const std::string rest = fmt::format(":{}?interface=lo", free_port());
+  TestInput first("udp://239.255.7.1" + rest);
+  TestInput twin("udp://239.255.7.1" + rest);
+  TestInput second("rtp://239.255.7.2" + rest);
+  TestInput choosy("udp://192.0.2.1@239.255.7.1" + rest);
+  TestOutputs to_first({"udp://239.255.7.1" + rest});
+  TestOutputs to_second({"rtp://239.255.7.2" + rest});
+  for (TestInput* input : {&first, &twin, &second, &choosy}) ASSERT_TRUE(input->logs("input_open"));
+  to_first.play(small_frames(10, 1));
+  to_second.play(small_frames(10, 2));
+  EXPECT_TRUE(first.receives(joined(small_frames(10, 1))));
+  EXPECT_TRUE(twin.receives(joined(small_frames(10, 1))));
+  EXPECT_TRUE(second.receives(joined(small_frames(10, 2))));
+  EXPECT_TRUE(choosy.receives({}));
+}
+
+TEST(FileInput, PlaysAtItsOwnPaceAndLoops) {
+  const TestFolder folder;
+  const std::vector<Bytes> frames = small_frames(20);
+  save_file(folder / "clip.ts", joined(frames));
+  const LocalTime start = local_now();
+  TestInput input(folder / "clip.ts?loop=1");
+  ASSERT_TRUE(input.run_until([&] { return input.cuts.size() >= 50; }));
+  EXPECT_GT(local_now() - start, 800ms);
+  for (size_t i = 0; i < 50; ++i) ASSERT_TRUE(input.cuts[i].bytes == frames[i % 20]) << i;
+  EXPECT_THAT(input.having(&FrameTraits::damaged), IsEmpty());
+}
+
+TEST(FileInput, SaysWhatIsWrong) {
+  const TestFolder folder;
+  TestInput input(folder / "clip.ts?loop=1");
+  EXPECT_TRUE(input.logs("No such file"));
+  save_file(folder / "new", bytes_of("FLV" + std::string(5000, '\1')));
+  std::filesystem::rename(folder / "new", folder / "clip.ts");
+  EXPECT_TRUE(input.logs("it looks like FLV"));
+}
+
+TEST(PipeInput, OutlastsItsWritersAndSlowsOneThatIsNotLive) {
+  const TestFolder folder;
+  ASSERT_EQ(mkfifo((folder / "pipe").c_str(), S_IRUSR | S_IWUSR), 0);
+  const Bytes stream = joined(small_frames(210));
+  save_file(folder / "clip.ts", stream);
+  TestInput input(folder / "pipe");
+  const LocalTime start = local_now();
+  const std::string copy = "cat " + folder / "clip.ts" + " > " + folder / "pipe";
+  const Command first(copy);
+  ASSERT_TRUE(input.receives(stream));
+  EXPECT_GT(local_now() - start, 1s);
+  const Command second(copy);
+  EXPECT_TRUE(input.receives(joined({stream, stream})));
+}
+
+}  // namespace
+}  // namespace lockstep::io

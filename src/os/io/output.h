@@ -1,0 +1,75 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "os/io/outputs.h"
+#include "os/io/writer.h"
+
+namespace lockstep::io {
+
+/// One output: a bounded queue of frames, and the thread that opens the output and empties it.
+class Output {
+ public:
+  Output(StreamUrl url, EventSink& events);
+
+  [[nodiscard]] const StreamUrl& url() const { return url_; }
+  /// Never blocks.
+  void write(const FramePtr& frame, LocalTime due);
+  /// Sends what is queued, if that can be done in a moment, and then ends the thread.
+  void close() { worker_.request_stop(); }
+  [[nodiscard]] bool closed() const { return worker_.finished(); }
+  [[nodiscard]] OutputStatus status() const;
+
+ private:
+  struct Queued {
+    FramePtr frame;
+    LocalTime due{};
+    /// How much of it has gone.
+    size_t sent = 0;
+  };
+
+  /// Those dropped since the log last named any.
+  struct Skipped {
+    FrameNumber first = 0;
+    FrameNumber last = 0;
+    std::uint64_t frames = 0;
+  };
+
+  // These need the lock.
+  size_t send_directly(ByteView bytes);
+  void drop_stale(LocalTime now);
+  void count_dropped(const Frame& frame);
+  void count_sent(const Frame& frame);
+
+  // These run on the worker.
+  void run();
+  void serve(OutputWriter& writer);
+  std::optional<Queued> take_next(OutputWriter& writer);
+  void report_skipped(const Skipped& skipped);
+  /// Returns false if it found no room to begin in time.
+  bool send_frame(OutputWriter& writer, const Queued& queued);
+  void wait_for_room(const OutputWriter& writer);
+  [[nodiscard]] bool frame_waiting() const;
+
+  StreamUrl url_;
+  bool is_udp_;
+  /// A frame that could not start within this of its deadline is dropped.
+  Duration patience_;
+  EventSink& events_;
+  /// The worker's own.
+  LocalTime blocked_since_ = kNever;
+
+  mutable std::mutex mutex_;
+  std::deque<Queued> queue_;
+  size_t queued_bytes_ = 0;
+  /// Lent by the worker while it has nothing to send.
+  OutputWriter* idle_writer_ = nullptr;
+  OutputStatus counts_;
+  Skipped skipped_;
+
+  /// Last, so that its thread ends before the rest goes.
+  Worker worker_;
+};
+
+}  // namespace lockstep::io

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "core/base/event.h"
+#include "core/base/frame.h"
+#include "os/io/stream_url.h"
+
+namespace lockstep {
+
+struct OutputStatus {
+  /// The URL without its secrets.
+  std::string name;
+  bool working = false;
+  /// What is wrong, or who is connected.
+  std::string detail;
+  std::uint64_t frames = 0;
+  std::uint64_t bytes = 0;
+  /// Frames that this output missed because it was blocked or broken.
+  std::uint64_t dropped_frames = 0;
+};
+
+/// An edge's outputs. No call but the destructor blocks, and no output can delay another. Make all
+/// calls from one thread.
+class Outputs {
+ public:
+  /// `events` is called from the outputs' own threads too.
+  explicit Outputs(EventSink& events);
+  /// Gives recordings and pipes a moment to finish.
+  ~Outputs();
+  Outputs(const Outputs&) = delete;
+  Outputs& operator=(const Outputs&) = delete;
+
+  /// Replaces the set. An output that is in both the old set and the new one is not disturbed.
+  void set(const std::vector<StreamUrl>& urls);
+  /// Sends the frame to unpaced UDP and RTP outputs, in one system call each, and queues it for the
+  /// rest.
+  void write(const FramePtr& frame, LocalTime due);
+
+  [[nodiscard]] std::vector<OutputStatus> status() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,235 @@
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include "os/io/pacing.h"
+#include "os/io/rtp.h"
+#include "os/io/test_tools.h"
+#include "os/io/writer.h"
+#include "os/net/test_network.h"
+
+namespace lockstep::io {
+namespace {
+
+using ts::joined;
+
+const std::vector<Bytes> kFrames =
+    ts::TestStream({.picture_bytes = 2000, .keyframe_bytes = 70'000}).frames(20);
+
+bool gets(TestSocket& decoder, const Bytes& expected) {
+  eventually([&] { return joined(decoder.received()).size() >= expected.size(); });
+  return joined(decoder.received()) == expected;
+}
+
+TEST(Outputs, AUdpFrameHasLeftWhenWriteReturns) {
+  TestSocket decoder;
+  TestOutputs test({"udp://" + decoder.address()});
+  // Until its thread has opened the socket and gone idle, frames go through the queue.
+  std::vector<Bytes> sent;
+  ASSERT_TRUE(eventually([&] {
+    sent.push_back(kFrames[sent.empty() ? 0 : 1]);
+    test.play({sent.back()}, 0s);
+    return test.outputs.status()[0].frames == sent.size();
+  }));
+  EXPECT_TRUE(gets(decoder, joined(sent)));
+  EXPECT_EQ(decoder.received().front().size(), 1316);
+}
+
+TEST(Outputs, UdpGoesOneByOneWhenTheKernelRefusesToSegment) {
+  TestSocket decoder;
+  const auto writer = open_udp_writer(parse_output_url("udp://" + decoder.address()).value());
+  // Segmentation needs checksums.
+  const int on = 1;
+  ASSERT_EQ(setsockopt(writer->descriptor(), SOL_SOCKET, SO_NO_CHECK, &on, sizeof on), 0);
+  EXPECT_EQ(writer->send(kFrames[0]), kFrames[0].size());
+  EXPECT_TRUE(gets(decoder, kFrames[0]));
+  EXPECT_EQ(decoder.received().front().size(), 1316);
+}
+
+TEST(Outputs, AFrameLargerThanTheCardsQueueStillLeavesWhole) {
+  const TestNetwork network(
+      "tc qdisc add dev lo root handle 1: tbf rate 200mbit burst 128k limit 256k");
+  if (!network) GTEST_SKIP() << "needs root and iproute2";
+  TestSocket decoder;
+  TestOutputs test({"udp://" + decoder.address()});
+  const std::vector<Bytes> large = ts::TestStream({.keyframe_bytes = 3'000'000}).frames(3);
+  test.play(large);
+  EXPECT_TRUE(gets(decoder, joined(large)));
+}
+
+TEST(Outputs, AFrameThatFindsNoRoomInItsWindowIsSkippedAndNotSentLate) {
+  const TestNetwork network("tc qdisc add dev lo root pfifo limit 0");
+  if (!network) GTEST_SKIP() << "needs root and iproute2";
+  TestSocket decoder;
+  TestOutputs test({"udp://" + decoder.address()});
+  ASSERT_TRUE(test.logs("output_open"));
+  test.play({kFrames[0]}, 0s, 100ms);
+  ASSERT_TRUE(test.logs("skipped frames"));
+  ASSERT_TRUE(TestNetwork::run("tc qdisc del dev lo root"));
+  test.play({kFrames[1]});
+  EXPECT_TRUE(gets(decoder, kFrames[1]));
+}
+
+TEST(Outputs, ADecoderThatStartsLateIsNoFailureAndGetsTheNextFrameWhole) {
+  for (const char* host : {"127.0.0.1:", "[::1]:"}) {
+    const std::string address = host + free_port();
+    TestOutputs test({"udp://" + address});
+    test.play(kFrames, 0s);
+    ASSERT_TRUE(eventually([&] { return test.outputs.status()[0].frames == kFrames.size(); }));
+    TestSocket decoder(*Address::parse(address));
+    test.play(kFrames, 0s);
+    EXPECT_TRUE(gets(decoder, joined(kFrames)));
+    EXPECT_EQ(test.events.count("output_failed"), 0);
+  }
+}
+
+TEST(Outputs, ADecoderThatIsSwitchedOffIsNoFailure) {
+  const TestNetwork network(
+      "ip link add card up type veth peer name far && ip link set far up && "
+      "ip address add 192.0.2.1/24 dev card && ip ntable change name arp_cache dev card retrans "
+      "10");
+  if (!network) GTEST_SKIP() << "needs root and iproute2";
+  TestOutputs test({"udp://192.0.2.2:6000"});
+  test.play(kFrames, 15ms);
+  EXPECT_TRUE(eventually([&] { return test.outputs.status()[0].frames == kFrames.size(); }));
+  EXPECT_EQ(test.events.count("output_failed"), 0);
+}
+
+TEST(Outputs, RtpCountsItsDatagramsAndKeepsToItsSize) {
+  TestSocket decoder;
+  TestOutputs test({"rtp://" + decoder.address() + "?pkt_size=1128"});
+  test.play(kFrames);
+  ASSERT_TRUE(eventually([&] { return test.outputs.status()[0].frames == kFrames.size(); }));
+  Bytes payloads;
+  std::uint16_t sequence = parse_rtp(decoder.received().front())->sequence;
+  for (const Bytes& datagram : decoder.received()) {
+    const RtpPacket packet = parse_rtp(datagram).value();
+    ASSERT_EQ(packet.sequence, sequence++);
+    ASSERT_TRUE(packet.payload_type == 33 && packet.payload.size() <= 1128);
+    payloads.insert(payloads.end(), packet.payload.begin(), packet.payload.end());
+  }
+  EXPECT_TRUE(payloads == joined(kFrames));
+}
+
+TEST(Outputs, AReloadLosesNoFrame) {
+  const TestFolder folder;
+  TestSocket kept;
+  TestSocket added;
+  TestOutputs test({"udp://" + kept.address(), folder / "removed.ts"});
+  const std::vector<Bytes> before(kFrames.begin(), kFrames.begin() + 10);
+  const std::vector<Bytes> after(kFrames.begin() + 10, kFrames.end());
+  test.play(before, 0s);
+  test.set({"udp://" + added.address(), "udp://" + kept.address(), "udp://" + kept.address()});
+  test.play(after, 0s);
+  EXPECT_TRUE(gets(kept, joined(kFrames)));
+  EXPECT_TRUE(gets(added, joined(after)));
+  EXPECT_TRUE(eventually([&] { return bytes_in_file(folder / "removed.ts") == joined(before); }));
+}
+
+TEST(Outputs, ARecordingWaitsForItsFolderAndNeverOverwrites) {
+  const TestFolder folder;
+  {
+    TestOutputs test({folder / "later/match.ts"});
+    ASSERT_TRUE(test.logs("later/match.ts: cannot open it"));
+    test.play(kFrames, 0s);
+    EXPECT_FALSE(test.outputs.status()[0].working);
+    std::filesystem::create_directory(folder / "later");
+    ASSERT_TRUE(test.logs("output_open"));
+  }
+  TestOutputs({folder / "later/match.ts"}).play(kFrames, 0s);
+  EXPECT_TRUE(bytes_in_file(folder / "later/match.ts") ==
+              joined({joined(kFrames), joined(kFrames)}));
+}
+
+TEST(Outputs, ARecordingThatRunsOutOfRoomHoldsOnlyWholeFrames) {
+  const TestFolder folder;
+  rlimit usual{};
+  getrlimit(RLIMIT_FSIZE, &usual);
+  const rlimit tight{.rlim_cur = kFrames[0].size() + 1000, .rlim_max = usual.rlim_max};
+  setrlimit(RLIMIT_FSIZE, &tight);
+  TestOutputs test({folder / "match.ts"});
+  test.play({kFrames[0], kFrames[1]});
+  const bool named = test.logs("the disk is full");
+  setrlimit(RLIMIT_FSIZE, &usual);
+  EXPECT_TRUE(named);
+  test.play({kFrames[2]});
+  ASSERT_TRUE(test.logs("output_open", 2));
+  EXPECT_TRUE(bytes_in_file(folder / "match.ts") == joined({kFrames[0], kFrames[2]}));
+  EXPECT_EQ(test.outputs.status()[0].dropped_frames, 1);
+}
+
+TEST(Outputs, ABlockedPipeIsNamedMissesWholeFramesAndDelaysNoOther) {
+  const TestFolder folder;
+  ASSERT_EQ(mkfifo((folder / "pipe").c_str(), S_IRUSR | S_IWUSR), 0);
+  FileDescriptor reader(open((folder / "pipe").c_str(), O_RDONLY | O_NONBLOCK));
+  TestSocket decoder;
+  TestOutputs test({folder / "pipe", "udp://" + decoder.address(), "/dev/full"});
+  const Bytes& frame = kFrames[0];
+  for (size_t i = 1; i <= 700; ++i) {
+    test.play({frame}, 0s);
+    const size_t datagrams = i * ((frame.size() + 1315) / 1316);
+    ASSERT_TRUE(eventually([&] { return decoder.received().size() == datagrams; }));
+  }
+  EXPECT_TRUE(test.logs("pipe: it is blocked"));
+  EXPECT_TRUE(test.logs("/dev/full: cannot write"));
+  const std::uint64_t dropped = test.outputs.status()[0].dropped_frames;
+  EXPECT_GT(dropped, 0);
+
+  Bytes piped;
+  Bytes buffer(1 << 20);
+  ASSERT_TRUE(eventually([&] {
+    const ssize_t size = std::max<ssize_t>(0, read(reader.get(), buffer.data(), buffer.size()));
+    piped.insert(piped.end(), buffer.begin(), buffer.begin() + size);
+    return piped.size() >= (700 - dropped) * frame.size();
+  }));
+  EXPECT_TRUE(piped == joined(std::vector(700 - dropped, frame)));
+  reader = {};
+  test.play({frame});
+  EXPECT_TRUE(test.logs("Broken pipe"));
+}
+
+TEST(Pacing, PutsEachPcrOfAConstantRateFeedOnTime) {
+  for (const double bps : {1e6, 8e6}) {
+    ts::TestStream stream({.picture_bytes = 1000, .keyframe_bytes = 9000, .mux_bps = bps});
+    std::vector<double> offsets_ms;
+    for (int i = 0; i < 300; ++i) {
+      const Duration due = stream.time();
+      Frame frame{.bytes = stream.next_frame()};
+      frame.traits.span = stream.time() - due;
+      for (size_t at = 0; at < frame.bytes.size();) {
+        const Slice slice = paced_slice(frame, at, 1316);
+        ts::for_each_packet(
+            ByteView(frame.bytes).subspan(at, slice.bytes), [&](const auto& packet) {
+              if (packet.pcr())
+                offsets_ms.push_back(to_ms(due + slice.delay - ts::to_duration(*packet.pcr())));
+            });
+        at += slice.bytes;
+      }
+    }
+    ASSERT_GT(offsets_ms.size(), 100);
+    EXPECT_LT(std::ranges::max(offsets_ms) - std::ranges::min(offsets_ms), 0.001);
+  }
+}
+
+TEST(Pacing, AFrameThatCannotStartInItsWindowIsSkippedAndNamed) {
+  TestSocket decoder;
+  TestOutputs test({"udp://" + decoder.address() + "?pace=1"});
+  ASSERT_TRUE(test.logs("output_open"));
+  test.outputs.write(std::make_shared<Frame>(Frame{.number = 7, .bytes = kFrames[0]}),
+                     local_now() - 8ms);
+  EXPECT_TRUE(test.logs("skipped frames 7 to 7"));
+  EXPECT_TRUE(decoder.received().empty());
+}
+
+TEST(Pacing, SpreadsAFrameOverItsSpan) {
+  TestSocket decoder;
+  TestOutputs test({"udp://" + decoder.address() + "?pace=1"});
+  const LocalTime due = local_now() + 100ms;
+  test.outputs.write(std::make_shared<Frame>(Frame{.traits{.span = 300ms}, .bytes = kFrames[0]}),
+                     due);
+  EXPECT_TRUE(gets(decoder, kFrames[0]));
+  EXPECT_GT(local_now(), due + 280ms);
+}
+
+}  // namespace
+}  // namespace lockstep::io

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "os/io/chunk.h"
+#include "os/io/stream_url.h"
+#include "os/io/worker.h"
+
+namespace lockstep::io {
+
+// Each opens its kind of input and reads until the worker stops or the input is over. They throw
+// when it fails.
+
+void read_udp(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver);
+void read_srt(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver);
+/// A file, a named pipe or standard input.
+void read_file(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver);
+
+}  // namespace lockstep::io

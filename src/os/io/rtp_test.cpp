@@ -1,0 +1,129 @@
+#include "os/io/rtp.h"
+
+#include <gmock/gmock.h>
+
+#include "core/base/random.h"
+#include "core/ts/packet.h"
+
+namespace lockstep::io {
+namespace {
+
+using testing::ElementsAre;
+
+class Rtp : public testing::Test {
+ protected:
+  void send(std::initializer_list<int> sequences, std::uint32_t source = 7) {
+    for (const int sequence : sequences) {
+      const RtpHeader header = rtp_header(sequence, now_, source);
+      Bytes datagram(header.size() + ts::kPacketBytes, ts::kSyncByte);
+      std::ranges::copy(header, datagram.begin());
+      datagram.back() = sequence;
+      unwrapper_.add({.arrived = now_, .bytes = datagram});
+    }
+  }
+
+  LocalTime now_{5s};
+  bool under_way_ = false;
+  /// The low byte of each sequence number, after "?" for a loss and "!" for a restart.
+  std::string got_;
+  RtpUnwrapper unwrapper_{[this](const Chunk& chunk) {
+    if (chunk.restart) under_way_ = chunk.under_way;
+    got_ += std::string(chunk.restart ? "!" : "") + (chunk.after_loss ? "?" : "") +
+            std::to_string(chunk.bytes.back()) + " ";
+  }};
+};
+
+TEST_F(Rtp, RestoresTheOrderAcrossTheWrapAndDropsDuplicates) {
+  send({65534, 0, 65535, 65535, 2, 2, 1});
+  EXPECT_EQ(got_, "!254 255 0 1 2 ");
+}
+
+TEST_F(Rtp, GivesUpOnALostPacketAfterAMoment) {
+  send({1, 3, 4});
+  EXPECT_EQ(got_, "!1 ");
+  unwrapper_.advance(unwrapper_.next_wake());
+  send({2, 5});
+  EXPECT_EQ(got_, "!1 ?3 4 5 ");
+}
+
+TEST_F(Rtp, TakesANewSourceOrAFreshCountAsARestart) {
+  send({10, 11});
+  send({3}, 8);
+  now_ += 1s;
+  send({0, 1}, 8);
+  EXPECT_EQ(got_, "!10 11 !3 !0 1 ");
+}
+
+TEST_F(Rtp, AnOutageOfOverHalfTheNumbersIsNoFreshStart) {
+  send({10});
+  EXPECT_FALSE(under_way_);
+  now_ += 1min;
+  send({40'010});
+  EXPECT_TRUE(under_way_);
+}
+
+TEST_F(Rtp, ACountThatGoesBackWithoutAPauseIsSoonFollowed) {
+  send({2000});
+  for (int sequence = 0; sequence < 5; ++sequence) {
+    now_ += 100ms;
+    send({sequence});
+  }
+  EXPECT_EQ(got_, "!208 !3 4 ");
+}
+
+TEST_F(Rtp, RtcpOnTheSamePortDoesNotPassTheSenderOffAsRaw) {
+  Bytes report(28);
+  report[0] = 0x80;
+  report[1] = 200;
+  unwrapper_.add({.arrived = now_, .bytes = report, .restart = true});
+  got_.clear();
+  send({1, 3, 2});
+  now_ += 1s;
+  unwrapper_.add({.arrived = now_, .bytes = report});
+  send({5, 4});
+  EXPECT_EQ(got_, "!1 2 3 4 5 ");
+}
+
+TEST_F(Rtp, AScrapOfARawStreamIsNotTakenForIt) {
+  const RtpHeader header = rtp_header(1, now_, 7);
+  Bytes scrap(header.begin(), header.end());
+  scrap.resize(100, ts::kSyncByte);
+  unwrapper_.add({.arrived = now_, .bytes = scrap});
+  unwrapper_.add({.arrived = now_, .bytes = Bytes(100, 5)});
+  EXPECT_EQ(got_, "71 5 ");
+}
+
+TEST(RtpHeaders, TheTimeStampWraps) {
+  const auto stamp = [](Duration time) {
+    const RtpHeader header = rtp_header(0, LocalTime{time}, 0);
+    return ts::big_endian(ByteView(header).subspan(4, 4));
+  };
+  EXPECT_EQ(stamp(47'721s), 47'721ULL * 90'000);
+  EXPECT_EQ(stamp(47'722s), (47'722ULL * 90'000) - (1ULL << 32U));
+}
+
+TEST(RtpHeaders, ContributorsExtensionsAndPaddingAreStripped) {
+  const Bytes datagram{0xb1, 33,   1,    2, 0, 0, 0, 0, 0, 0,    0, 9, 1, 1, 1,
+                       1,    0xbe, 0xde, 0, 1, 2, 2, 2, 2, 0x47, 5, 0, 0, 3};
+  const RtpPacket packet = parse_rtp(datagram).value();
+  EXPECT_EQ(packet.sequence, 0x102);
+  EXPECT_EQ(packet.source, 9);
+  EXPECT_THAT(Bytes(packet.payload.begin(), packet.payload.end()), ElementsAre(0x47, 5));
+}
+
+TEST(RtpHeaders, APayloadNeverLiesOutsideItsDatagram) {
+  Random random(1);
+  int parsed = 0;
+  for (int i = 0; i < 100'000; ++i) {
+    Bytes datagram(random.below(100));
+    for (std::uint8_t& byte : datagram) byte = random.chance(0.5) ? 0 : random.next();
+    if (const std::optional<RtpPacket> packet = parse_rtp(datagram)) {
+      ++parsed;
+      ASSERT_LE(packet->payload.data() + packet->payload.size(), datagram.data() + datagram.size());
+    }
+  }
+  EXPECT_GT(parsed, 1000);
+}
+
+}  // namespace
+}  // namespace lockstep::io

@@ -1,0 +1,128 @@
+#include <algorithm>
+#include <array>
+#include <vector>
+
+#include "os/io/readers.h"
+#include "os/io/sender_lock.h"
+#include "os/io/srt_socket.h"
+#include "os/net/os_clock.h"
+
+namespace lockstep::io {
+namespace {
+
+/// An encoder that reconnects leaves its old connection behind for five seconds.
+constexpr size_t kMostConnections = 8;
+constexpr int kWaitMs = 20;
+constexpr std::uint32_t kSequenceMask = 0x7fffffff;
+
+class SrtReader {
+ public:
+  SrtReader(Worker& worker, const ChunkHandler& deliver) : worker_(worker), lock_(deliver) {}
+  ~SrtReader() {
+    if (poller_) srt_epoll_release(*poller_);
+  }
+  SrtReader(const SrtReader&) = delete;
+  SrtReader& operator=(const SrtReader&) = delete;
+
+  void watch(SRTSOCKET socket) {
+    if (!poller_) poller_ = srt_checked(srt_epoll_create(), "cannot poll");
+    const int events = int{SRT_EPOLL_IN} | int{SRT_EPOLL_ERR};
+    srt_checked(srt_epoll_add_usock(*poller_, socket, &events), "cannot poll");
+  }
+
+  void add(SrtSocket socket) {
+    if (connections_.size() == kMostConnections) {
+      connections_.erase(std::ranges::min_element(connections_, {}, &Connection::heard));
+    }
+    watch(socket.id());
+    worker_.report_working("connected to " + socket.describe(SRTO_RCVLATENCY));
+    const LocalTime now = local_now();
+    const LocalTime settled = now + socket.latency(SRTO_RCVLATENCY) + SenderLock::kSilence;
+    const size_t payload_bytes = socket.payload_bytes();
+    connections_.push_back({.socket = std::move(socket),
+                            .payload_bytes = payload_bytes,
+                            .heard = now,
+                            .settled = settled});
+  }
+
+  [[nodiscard]] bool connected() const { return !connections_.empty(); }
+
+  /// Waits a moment for something to happen, and reads all that there is.
+  void read() {
+    SRT_EPOLL_EVENT event{};
+    srt_epoll_uwait(poller_.value_or(-1), &event, 1, kWaitMs);
+    const LocalTime before_reading = local_now();
+    for (auto connection = connections_.begin(); connection != connections_.end();) {
+      if (read_all(*connection)) {
+        ++connection;
+      } else {
+        lock_.release(connection->socket.peer());
+        connection = connections_.erase(connection);
+      }
+    }
+    lock_.advance(before_reading);
+    if (const auto warning = lock_.take_warning()) worker_.warn(*warning);
+  }
+
+ private:
+  struct Connection {
+    SrtSocket socket;
+    size_t payload_bytes = 0;
+    LocalTime heard{};
+    /// A stream that was under way when the connection was made has shown by this time.
+    LocalTime settled{};
+    std::optional<std::uint32_t> next_sequence;
+  };
+
+  /// Returns whether the connection is still there.
+  bool read_all(Connection& connection) {
+    std::array<char, SRT_LIVE_MAX_PLSIZE> buffer{};
+    while (!worker_.stopping()) {
+      SRT_MSGCTRL about = srt_msgctrl_default;
+      const int size = srt_recvmsg2(connection.socket.id(), buffer.data(), buffer.size(), &about);
+      if (size <= 0) return size < 0 && srt_getlasterror(nullptr) == SRT_EASYNCRCV;
+
+      // When libsrt meant to release it, which keeps the sender's spacing.
+      const Duration age = (srt_time_now() - about.srctime) * 1us;
+      connection.heard = local_now() - (about.srctime != 0 && age > 0s ? age : 0s);
+      // This numbers a split message's last packet, although the manual says its first. Message
+      // numbers would not do, as a packet that FEC has rebuilt has none.
+      const auto last = static_cast<std::uint32_t>(about.pktseq);
+      const std::uint32_t first = (last - ((size - 1) / connection.payload_bytes)) & kSequenceMask;
+      const bool after_loss = connection.next_sequence.value_or(first) != first;
+      connection.next_sequence = (last + 1) & kSequenceMask;
+      lock_.add(connection.socket.peer(), {.arrived = connection.heard,
+                                           .bytes{buffer.begin(), buffer.begin() + size},
+                                           .after_loss = after_loss,
+                                           .under_way = connection.heard < connection.settled});
+    }
+    return true;
+  }
+
+  Worker& worker_;
+  SenderLock lock_;
+  /// Made once libsrt has started.
+  std::optional<int> poller_;
+  std::vector<Connection> connections_;
+};
+
+}  // namespace
+
+void read_srt(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver) {
+  SrtReader reader(worker, deliver);
+  if (!url.listener) {
+    reader.add(SrtSocket::call(url, worker));
+    while (reader.connected() && !worker.stopping()) reader.read();
+    throw std::runtime_error("the connection has ended");
+  }
+
+  SrtListener listener(url, worker);
+  reader.watch(listener.id());
+  while (!worker.stopping()) {
+    if (!reader.connected()) worker.report_working(listener.describe());
+    reader.read();
+    while (std::optional<SrtSocket> caller = listener.accept()) reader.add(std::move(*caller));
+  }
+}
+
+}  // namespace lockstep::io

@@ -1,0 +1,117 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "core/ts/packet.h"
+#include "os/io/srt_socket.h"
+#include "os/io/writer.h"
+#include "os/net/os_clock.h"
+
+namespace lockstep::io {
+namespace {
+
+constexpr size_t kMostReceivers = 16;
+
+class SrtWriter : public OutputWriter {
+ public:
+  SrtWriter(const StreamUrl& url, Worker& worker)
+      : worker_(worker), datagram_bytes_(url.datagram_bytes) {
+    if (url.listener) {
+      listener_.emplace(url, worker);
+    } else {
+      receivers_.push_back(SrtSocket::call(url, worker));
+    }
+  }
+
+  void set_due(LocalTime due) override {
+    const Duration late = std::max(local_now() - due, Duration{});
+    source_time_ = std::max(source_time_, srt_time_now() - (late / 1us));
+  }
+
+  size_t send(ByteView bytes) override {
+    std::erase_if(receivers_, [&](const SrtSocket& receiver) { return !send_to(receiver, bytes); });
+    require_connection();
+    return bytes.size();
+  }
+
+  void tend() override {
+    std::erase_if(receivers_, [](const SrtSocket& receiver) { return !receiver.connected(); });
+    require_connection();
+    while (std::optional<SrtSocket> caller = listener_ ? listener_->accept() : std::nullopt) {
+      if (receivers_.size() < kMostReceivers) {
+        receivers_.push_back(std::move(*caller));
+      } else {
+        worker_.warn(fmt::format("refused {}: the limit is {} receivers",
+                                 caller->peer().to_string(), kMostReceivers));
+      }
+    }
+    for (const SrtSocket& receiver : receivers_) warn_of_drops(receiver);
+    if (std::exchange(described_receivers_, receivers_.size()) != receivers_.size()) {
+      worker_.report_working(describe());
+    }
+  }
+
+  [[nodiscard]] std::string describe() const override {
+    if (receivers_.empty()) return listener_ ? listener_->describe() : "not connected";
+    std::string text;
+    for (const SrtSocket& receiver : receivers_) {
+      text += (text.empty() ? "sending to " : ", and to ") + receiver.describe(SRTO_PEERLATENCY);
+    }
+    return text;
+  }
+
+ private:
+  void require_connection() const {
+    if (!listener_ && receivers_.empty()) throw std::runtime_error("the connection has ended");
+  }
+
+  /// Only those at this end: a receiver tells nobody of the late packets that it skips.
+  void warn_of_drops(const SrtSocket& receiver) {
+    SRT_TRACEBSTATS since_last{};
+    if (srt_bstats(receiver.id(), &since_last, 1) != 0 || since_last.pktSndDrop == 0) return;
+    worker_.warn(
+        fmt::format("gave up on packets that {} did not confirm in time, so it may get "
+                    "parts of frames",
+                    receiver.peer().to_string()));
+  }
+
+  /// Returns false if the receiver is gone, or so far behind that its buffer is full.
+  bool send_to(const SrtSocket& receiver, ByteView bytes) {
+    // Live mode promises its receivers one packet for each message.
+    const size_t fitting = receiver.payload_bytes() / ts::kPacketBytes * ts::kPacketBytes;
+    const size_t message_bytes = std::clamp(fitting, ts::kPacketBytes, datagram_bytes_);
+    while (!bytes.empty()) {
+      const std::string_view message = text_of(bytes).substr(0, message_bytes);
+      SRT_MSGCTRL control = srt_msgctrl_default;
+      // libsrt refuses a time from before the connection.
+      control.srctime = std::max(source_time_, srt_connection_time(receiver.id()));
+      const int size = static_cast<int>(message.size());
+      // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): it is given the size.
+      if (srt_sendmsg2(receiver.id(), message.data(), size, &control) < 0) {
+        if (srt_getlasterror(nullptr) == SRT_EASYNCSND) {
+          worker_.warn("hung up on " + receiver.peer().to_string() + ", which does not keep up");
+        }
+        return false;
+      }
+      bytes = bytes.subspan(message.size());
+    }
+    return true;
+  }
+
+  Worker& worker_;
+  size_t datagram_bytes_;
+  std::optional<SrtListener> listener_;
+  std::vector<SrtSocket> receivers_;
+  /// On libsrt's clock. A receiver releases a packet its latency after this.
+  std::int64_t source_time_ = 0;
+  size_t described_receivers_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<OutputWriter> open_srt_writer(const StreamUrl& url, Worker& worker) {
+  return std::make_unique<SrtWriter>(url, worker);
+}
+
+}  // namespace lockstep::io

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <tl/expected.hpp>
+
+#include "core/base/time.h"
+
+namespace lockstep {
+
+enum class Transport : std::uint8_t { kUdp, kRtp, kSrt, kStandardStream, kFile };
+
+/// Where a feed comes from or goes to.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): grouped by meaning; there are few.
+struct StreamUrl {
+  /// The URL without its secrets, fit for logs and metrics.
+  std::string name;
+  Transport transport = Transport::kUdp;
+  std::string host;
+  std::uint16_t port = 0;
+  /// Transport-stream bytes in an output's datagram.
+  size_t datagram_bytes = 1316;
+  /// An output spreads each frame over its span.
+  bool paced = false;
+
+  // UDP and RTP.
+  /// An interface's name or address.
+  std::string interface;
+  /// The only sender that an input takes.
+  std::string sender;
+  std::optional<int> ttl;
+  std::optional<int> tos;
+
+  // SRT.
+  bool listener = false;
+  std::string passphrase;
+  std::optional<int> key_bytes;
+  std::string stream_id;
+  Duration latency = 120ms;
+
+  // Files.
+  std::filesystem::path path;
+  bool loop = false;
+
+  bool operator==(const StreamUrl&) const = default;
+};
+
+// These neither resolve nor open anything. A relative path starts at `folder`. An error says how to
+// mend the URL and never quotes a secret.
+
+tl::expected<StreamUrl, std::string> parse_input_url(std::string_view url,
+                                                     const std::filesystem::path& folder = {});
+tl::expected<StreamUrl, std::string> parse_output_url(std::string_view url,
+                                                      const std::filesystem::path& folder = {});
+
+}  // namespace lockstep

@@ -1,0 +1,152 @@
+#pragma once
+
+// Sockets, folders and other programs, for tests of inputs and outputs.
+
+#include <fcntl.h>
+#include <poll.h>
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <functional>
+
+#include "core/ts/test_stream.h"
+#include "lab/deploy/work_folder.h"
+#include "lab/real/child_process.h"
+#include "os/io/input.h"
+#include "os/io/outputs.h"
+#include "os/net/os_clock.h"
+#include "os/net/socket_address.h"
+#include "os/net/test_helpers.h"
+#include "os/net/udp_socket.h"
+
+namespace lockstep::io {
+
+/// A UDP socket on loopback.
+class TestSocket {
+ public:
+  explicit TestSocket(const Address& address = Address::v4(INADDR_LOOPBACK, 0))
+      : socket_(address) {}
+
+  [[nodiscard]] std::string address() const { return socket_.address().to_string(); }
+  [[nodiscard]] std::string port() const { return std::to_string(socket_.address().port); }
+
+  void send(const std::string& to, ByteView bytes, size_t datagram_bytes = 1316) const {
+    const SocketAddress name(Address::parse(to).value());
+    for (size_t at = 0; at < bytes.size(); at += datagram_bytes) {
+      sendto(socket_.descriptor(), &bytes[at], std::min(datagram_bytes, bytes.size() - at), 0,
+             name.get(), name.size());
+    }
+  }
+
+  /// All datagrams so far.
+  const std::vector<Bytes>& received() {
+    std::array<std::uint8_t, 65536> buffer{};
+    for (ssize_t size = 0;
+         (size = recv(socket_.descriptor(), buffer.data(), buffer.size(), 0)) > 0;) {
+      received_.emplace_back(buffer.begin(), buffer.begin() + size);
+    }
+    return received_;
+  }
+
+ private:
+  UdpSocket socket_;
+  std::vector<Bytes> received_;
+};
+
+inline std::string free_port() { return TestSocket().port(); }
+
+class TestFolder {
+ public:
+  std::string operator/(const std::string& name) const { return folder_.path() / name; }
+
+ private:
+  lab::WorkFolder folder_;
+};
+
+inline Bytes bytes_in_file(const std::string& path) {
+  const std::string text = text_in(path);
+  return {text.begin(), text.end()};
+}
+
+inline void save_file(const std::string& path, ByteView bytes) {
+  std::ofstream(path, std::ios::binary) << text_of(bytes);
+}
+
+/// A shell command, which is killed with this.
+class Command {
+ public:
+  explicit Command(const std::string& line)
+      : shell_({.words = {"sh", "-c", line}, .output = STDOUT_FILENO, .errors = STDERR_FILENO}) {}
+
+  bool ended() { return shell_.exit_code().has_value(); }
+  bool succeeds() {
+    return eventually([this] { return ended(); }) && shell_.exit_code() == 0;
+  }
+
+ private:
+  lab::ChildProcess shell_;
+};
+
+/// An Input and its Framer, driven as a source drives them.
+class TestInput : public ts::FrameRecord {
+ public:
+  explicit TestInput(const std::string& url) : input_(parse_input_url(url).value(), events) {}
+
+  bool run_until(const std::function<bool()>& done) {
+    return eventually([&] {
+      input_.drain(local_now(), framer_);
+      framer_.advance(local_now());
+      return done();
+    });
+  }
+  bool logs(std::string_view text, size_t times = 1) {
+    return run_until([&] { return events.count(text) >= times; });
+  }
+  /// Whether the frames, joined, come to exactly these bytes.
+  bool receives(const Bytes& expected) {
+    size_t counted = 0;
+    size_t total = 0;
+    run_until([&] {
+      while (counted < cuts.size()) total += cuts[counted++].bytes.size();
+      return total >= expected.size();
+    });
+    return ts::joined(bytes()) == expected;
+  }
+
+  ts::EventRecord events;
+
+ private:
+  Framer framer_{*this, events};
+  Input input_;
+};
+
+/// Outputs, driven as an edge drives them.
+class TestOutputs {
+ public:
+  explicit TestOutputs(const std::vector<std::string>& urls) { set(urls); }
+
+  void set(const std::vector<std::string>& urls) {
+    std::vector<StreamUrl> parsed(urls.size());
+    std::ranges::transform(urls, parsed.begin(),
+                           [](const std::string& url) { return parse_output_url(url).value(); });
+    outputs.set(parsed);
+  }
+  bool logs(std::string_view text, size_t times = 1) const {
+    return eventually([&] { return events.count(text) >= times; });
+  }
+  /// The deadlines lie ahead unless the output is paced, so that a slow machine drops no frame.
+  void play(const std::vector<Bytes>& frames, Duration span = 4ms, Duration slack = 1min) {
+    for (const Bytes& bytes : frames) {
+      const LocalTime now = local_now();
+      outputs.write(std::make_shared<Frame>(Frame{.traits{.span = span}, .bytes = bytes}),
+                    now + slack);
+      sleep_until(now + span);
+    }
+  }
+
+  ts::EventRecord events;
+  Outputs outputs{events};
+};
+
+}  // namespace lockstep::io

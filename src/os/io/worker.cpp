@@ -1,0 +1,116 @@
+#include "os/io/worker.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+
+#include <array>
+#include <csignal>
+
+#include "os/net/os_clock.h"
+
+namespace lockstep::io {
+namespace {
+
+constexpr Duration kFirstRetry = 50ms;
+constexpr Duration kLongestRetry = 1s;
+constexpr Duration kWarnEvery = 5s;
+
+}  // namespace
+
+Worker::Worker(Kind kind, std::string name, EventSink& events)
+    : kind_(kind), name_(std::move(name)), events_(events) {}
+
+Worker::~Worker() {
+  request_stop();
+  if (thread_.joinable()) thread_.join();
+}
+
+void Worker::start(std::function<void()> job) {
+  thread_ = std::thread([this, job = std::move(job)] { run(job); });
+}
+
+void Worker::run(const std::function<void()>& job) {
+  // A closed pipe or a file at its size limit is then an error like any other.
+  sigset_t signals{};
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGPIPE);
+  sigaddset(&signals, SIGXFSZ);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  pthread_setname_np(pthread_self(), kind_ == Kind::kInput ? "input" : "output");
+  tighten_timers();
+
+  Duration pause = kFirstRetry;
+  do {
+    const LocalTime started = local_now();
+    if (attempt(job)) break;
+    pause =
+        local_now() - started > kLongestRetry ? kFirstRetry : std::min(2 * pause, kLongestRetry);
+    sleep_until(local_now() + pause);
+  } while (!stopping());
+  finished_ = true;
+}
+
+bool Worker::attempt(const std::function<void()>& job) {
+  try {
+    job();
+    return true;
+  } catch (const std::exception& error) {
+    if (!stopping()) report_failure(fmt::format("{}; trying again", error.what()));
+    return false;
+  }
+}
+
+void Worker::request_stop() {
+  stopping_ = true;
+  wake();
+}
+
+Worker::Health Worker::health() const {
+  const std::lock_guard lock(mutex_);
+  return health_;
+}
+
+bool Worker::wait(LocalTime until, int descriptor, short events) const {
+  std::array<pollfd, 2> watched{
+      {{.fd = doorbell_.fd(), .events = POLLIN}, {.fd = descriptor, .events = events}}};
+  const timespec timeout =
+      to_timespec(safe_sleep(std::clamp<Duration>(until - local_now(), 0s, 1h)));
+  ppoll(watched.data(), watched.size(), &timeout, nullptr);
+  if (watched[0].revents != 0) doorbell_.clear();
+  return watched[1].revents != 0;
+}
+
+void Worker::sleep_until(LocalTime until) const {
+  while (!stopping() && local_now() < until) wait(until);
+}
+
+void Worker::report_working(std::string detail) { set_health({true, std::move(detail)}); }
+
+void Worker::report_failure(std::string reason) { set_health({false, std::move(reason)}); }
+
+void Worker::set_health(Health health) {
+  // Only this thread writes it, so it may read without the lock.
+  if (health.working == health_.working && health.detail == health_.detail) return;
+  const bool input = kind_ == Kind::kInput;
+  if (health.working) {
+    report(Severity::kInfo, input ? "input_open" : "output_open", health.detail);
+  } else {
+    report(Severity::kError, input ? "input_failed" : "output_failed", health.detail);
+  }
+  const std::lock_guard lock(mutex_);
+  health_ = std::move(health);
+}
+
+void Worker::warn(std::string_view message) {
+  const LocalTime now = local_now();
+  if (now - warned_ < kWarnEvery) return;
+  warned_ = now;
+  report(Severity::kWarning, kind_ == Kind::kInput ? "input_trouble" : "output_trouble", message);
+}
+
+void Worker::report(Severity severity, std::string_view event, std::string_view message) {
+  const std::string_view kind = kind_ == Kind::kInput ? "input" : "output";
+  events_.report({severity, event, fmt::format("{}: {}", name_, message), {{kind, name_}}});
+}
+
+}  // namespace lockstep::io

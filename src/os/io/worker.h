@@ -1,0 +1,68 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <string>
+#include <thread>
+
+#include "core/base/event.h"
+#include "core/base/time.h"
+#include "os/net/doorbell.h"
+
+namespace lockstep::io {
+
+/// The thread of one input or output. It does the job again whenever the job throws, and reports
+/// each change between working and failing once.
+class Worker {
+ public:
+  enum class Kind : std::uint8_t { kInput, kOutput };
+  struct Health {
+    bool working = false;
+    std::string detail = "starting";
+  };
+
+  Worker(Kind kind, std::string name, EventSink& events);
+  ~Worker();
+  Worker(const Worker&) = delete;
+  Worker& operator=(const Worker&) = delete;
+
+  /// The thread ends when `job` returns.
+  void start(std::function<void()> job);
+  void request_stop();
+  /// Cuts short the thread's present or next wait().
+  void wake() const { doorbell_.ring(); }
+  [[nodiscard]] bool finished() const { return finished_; }
+  [[nodiscard]] Health health() const;
+
+  // The rest is for the job.
+
+  [[nodiscard]] bool stopping() const { return stopping_; }
+  /// Returns when `descriptor` has one of poll's `events` (true), at `until`, or on wake().
+  bool wait(LocalTime until, int descriptor = -1, short events = 0) const;
+  /// Returns early only to stop.
+  void sleep_until(LocalTime until) const;
+  void report_working(std::string detail);
+  void report_failure(std::string reason);
+  /// For trouble that does not stop the job. Says nothing if it spoke in the last few seconds.
+  void warn(std::string_view message);
+
+ private:
+  void run(const std::function<void()>& job);
+  bool attempt(const std::function<void()>& job);
+  void set_health(Health health);
+  void report(Severity severity, std::string_view event, std::string_view message);
+
+  Kind kind_;
+  std::string name_;
+  EventSink& events_;
+  Doorbell doorbell_;
+  std::atomic<bool> stopping_ = false;
+  std::atomic<bool> finished_ = false;
+  LocalTime warned_ = kLongAgo;
+  mutable std::mutex mutex_;
+  Health health_;
+  std::thread thread_;
+};
+
+}  // namespace lockstep::io

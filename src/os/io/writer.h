@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+
+#include "core/base/bytes.h"
+#include "os/io/stream_url.h"
+#include "os/io/worker.h"
+
+namespace lockstep::io {
+
+/// An open output. Its calls throw when it has failed, and it is then opened anew.
+class OutputWriter {
+ public:
+  virtual ~OutputWriter() = default;
+
+  /// When the bytes that follow should have left.
+  virtual void set_due(LocalTime /*due*/) {}
+  /// Returns how many of the bytes it took. Only a recording may block.
+  virtual size_t send(ByteView bytes) = 0;
+  /// Becomes writable when send() can take more. Without one, send() is tried again in a moment.
+  [[nodiscard]] virtual int descriptor() const { return -1; }
+  /// Called between frames, and a few times a second when there are none.
+  virtual void tend() {}
+  /// Such as "sending to 192.0.2.1:6000".
+  [[nodiscard]] virtual std::string describe() const = 0;
+};
+
+// These may block, and throw when the output cannot be opened.
+
+std::unique_ptr<OutputWriter> open_udp_writer(const StreamUrl& url);
+std::unique_ptr<OutputWriter> open_srt_writer(const StreamUrl& url, Worker& worker);
+/// A recording, a named pipe or standard output.
+std::unique_ptr<OutputWriter> open_file_writer(const StreamUrl& url);
+
+}  // namespace lockstep::io

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <ctime>
+
+#include "core/base/time.h"
+
+namespace lockstep {
+
+/// CLOCK_MONOTONIC_RAW, which no time daemon slews.
+LocalTime local_now();
+/// The host's date.
+UtcTime utc_now();
+
+/// The kernel has no timers on the raw clock, and a time daemon may slow the clock that they do
+/// run on by a twelfth. Returns how long to sleep so as not to overshoot `remaining`; the caller
+/// reads local_now() again on waking.
+Duration safe_sleep(Duration remaining);
+
+/// Never returns before `time`. How soon after depends on tighten_timers() and the scheduler.
+void sleep_until(LocalTime time);
+
+/// Stops the kernel from rounding up the calling thread's sleeps.
+void tighten_timers();
+
+timespec to_timespec(Duration span);
+Duration from_timespec(const timespec& time);
+
+}  // namespace lockstep

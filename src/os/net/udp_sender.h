@@ -1,0 +1,90 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <array>
+#include <memory>
+#include <unordered_set>
+#include <vector>
+
+#include "core/base/bytes.h"
+#include "core/base/time.h"
+#include "os/net/socket_address.h"
+#include "os/net/udp_socket.h"
+
+namespace lockstep {
+
+/// Datagrams that never left this machine.
+struct SendFailures {
+  std::uint64_t datagrams = 0;
+  /// The errno and the destination of the last.
+  int error = 0;
+  Address to;
+};
+
+/// Queues datagrams, and sends them in order in few system calls. A run of equal sizes to one
+/// address crosses the kernel as one packet, where the kernel and the card can split it.
+class UdpSender {
+ public:
+  /// `socket` must outlive this. Senders on several threads may share it.
+  explicit UdpSender(const UdpSocket& socket);
+
+  /// Room for one datagram, which the caller fills before its next call. It leaves from this
+  /// machine's address `from`, whose port is ignored; by default the routing table picks one.
+  MutableBytes add(const Address& to, size_t size, const Address& from = {});
+
+  /// Sends what the kernel has room for, and never blocks.
+  void flush();
+  /// Whether flush() left some behind: call it again when the socket is writable.
+  [[nodiscard]] bool blocked() const { return blocked_; }
+
+  [[nodiscard]] size_t queued_bytes() const { return used_; }
+
+  // Each since its last call.
+  Duration take_busy_time() { return std::exchange(busy_, {}); }
+  SendFailures take_failures() { return std::exchange(failures_, {}); }
+
+ private:
+  /// What may wait for a blocked socket; past this, all of it is dropped as stale.
+  static constexpr size_t kQueueBytes = size_t{4} << 20U;
+  static constexpr size_t kBatch = 64;
+
+  /// Datagrams of `segment_bytes` each, but for the last, which may be shorter.
+  struct Run {
+    Address to;
+    Address from;
+    size_t offset = 0;
+    size_t bytes = 0;
+    size_t segment_bytes = 0;
+
+    [[nodiscard]] size_t datagrams() const { return (bytes + segment_bytes - 1) / segment_bytes; }
+    [[nodiscard]] bool can_take(size_t size) const;
+  };
+  struct Slot {
+    SocketAddress to;
+    iovec buffer{};
+    alignas(cmsghdr) std::array<char, 64> control{};
+  };
+
+  void make_room(size_t size);
+  msghdr describe(const Run& run, Slot& slot) const;
+  /// Turns a run that the kernel would not segment into its datagrams.
+  void split(size_t index);
+  void count_failure(const Run& run, int error);
+
+  int socket_;
+  int family_;
+  bool segmenting_;
+  /// Where the kernel has refused. It depends on the route, so other peers keep the offload.
+  std::unordered_set<Address> unsegmented_;
+  bool blocked_ = false;
+  std::unique_ptr<std::array<std::uint8_t, kQueueBytes>> memory_;
+  size_t used_ = 0;
+  std::vector<Run> runs_;
+  std::array<Slot, kBatch> slots_{};
+  std::array<mmsghdr, kBatch> messages_{};
+  SendFailures failures_;
+  Duration busy_{};
+};
+
+}  // namespace lockstep

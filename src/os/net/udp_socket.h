@@ -1,0 +1,34 @@
+#pragma once
+
+#include "core/base/address.h"
+#include "os/net/file_descriptor.h"
+
+namespace lockstep {
+
+/// What a socket asks for each way: a keyframe of a 120 Mbps feed, with room to spare.
+inline constexpr int kSocketBufferBytes = 8 << 20;
+
+/// A bound, non-blocking UDP socket with large buffers. UdpReceiver and UdpSender carry its data.
+class UdpSocket {
+ public:
+  /// [::] means every IPv4 and IPv6 address. Throws std::system_error.
+  /// Other programs may bind a `shared` address too, as the members of a multicast group do.
+  explicit UdpSocket(const Address& listen, bool shared = false);
+
+  [[nodiscard]] int descriptor() const { return descriptor_.get(); }
+  [[nodiscard]] int family() const { return family_; }
+  [[nodiscard]] Address address() const;
+  /// The smaller of the two buffers that the kernel granted.
+  [[nodiscard]] int buffer_bytes() const;
+
+  /// Whether the kernel accepted the option.
+  bool set_option(int level, int name, int value) const;
+  /// Negative if the kernel does not know the option.
+  [[nodiscard]] int option(int level, int name) const;
+
+ private:
+  int family_;
+  FileDescriptor descriptor_;
+};
+
+}  // namespace lockstep
