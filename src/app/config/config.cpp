@@ -75,6 +75,10 @@ class ConfigReader {
         setting->reject(fmt::format("at most {} bytes long", kMaxNameBytes));
       }
     }
+    if (const auto setting = find_for({Role::kEdge}, "site", R"("oslo")")) {
+      config_.node.site = setting->text();
+      if (config_.node.site && !is_valid_name(*config_.node.site)) setting->reject(kNameRule);
+    }
     if (const auto setting = top_.find("trusted_clock", "true")) {
       assign(config_.node.trusted_clock, setting->flag());
     }
@@ -230,6 +234,7 @@ std::vector<std::string_view> keys_needing_restart(const Config& running, const 
     return std::tuple{status.listen, status.players, monitors};
   };
   compare("region", running.node.region, fresh.node.region);
+  compare("site", running.node.site, fresh.node.site);
   compare("listen", running.listen, fresh.listen);
   compare("public_address", running.public_name, fresh.public_name);
   compare("uplink", running.node.uplink_bps, fresh.node.uplink_bps);

@@ -104,6 +104,8 @@ TEST_F(ConfigTest, EachMistakeNamesItsLineAndItsCure) {
       {source_file + "key = 'other'", "Keep one of the two"},
       {source_file + "status = true", "must be a table"},
       {source_file + "status = { region = 'a' }", "move it to the top"},
+      {source_file + "site = 'oslo'", R"(not for the role "source")"},
+      {edge_file + "site = 'two words'", "letters, digits"},
       {edge_file + "latency = '1 s'", R"(not for the role "edge")"},
       {edge_file + "outputs = ['udp://a:1', 'udp://a:1']", "listed twice"},
       {edge_file + "[viewers]\nopen = true", "listen is missing"},

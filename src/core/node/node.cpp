@@ -73,6 +73,7 @@ class Node::State final : LinkListener, FrameListener, RoutedListener, EventSink
   [[nodiscard]] NodeService* service_for(ByteView message) const;
 
   NodeHost& host_;
+  std::string site_;
   std::map<Channel, NodeService*> services_;
   FreezeWatch freezes_;
   Links links_;
@@ -100,6 +101,9 @@ class Node::State final : LinkListener, FrameListener, RoutedListener, EventSink
 Node::State::State(NodeSettings settings, const Credentials& credentials, const SecretSeed& seed,
                    NodeHost& host, LocalTime now)
     : host_(host),
+      site_(credentials.certificate.role == Role::kEdge
+                ? settings.site.value_or(credentials.certificate.name)
+                : ""),
       freezes_(now),
       links_(credentials, settings.region, part_of(seed, "links"), host, *this, *this),
       feed_(links_, *this),
@@ -373,6 +377,7 @@ bool Node::drained() const { return state_->drained_; }
 
 NodeStatus Node::status(LocalTime now) const {
   NodeStatus status = describe(now, state_->parts());
+  status.site = state_->site_;
   status.frames_rejected = state_->frames_rejected_;
   status.troubles = state_->troubles_.current();
   return status;

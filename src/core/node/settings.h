@@ -11,6 +11,9 @@ namespace lockstep {
 /// What an operator tells a node. Its name and role are in its credentials.
 struct NodeSettings {
   std::string region;
+  /// Edges that hand the feed to the same decoders share a name. An edge without one is a site of
+  /// its own.
+  std::optional<std::string> site;
   /// Relays or sources to contact first; one running relay is enough to learn the rest.
   std::vector<Address> join;
   /// Where others reach this relay or source, if not at the address that its packets come from.

@@ -36,6 +36,8 @@ struct NodeStatus {
   std::string feed;
   std::string name;
   std::string region;
+  /// An edge's site, which is its own name unless it was given one. Empty for other roles.
+  std::string site;
   Role role = Role::kEdge;
   NodeState state = NodeState::kStarting;
   /// Known only with a clock mapping; on the source's date.
