@@ -24,6 +24,20 @@ inline constexpr Duration kSameMoment = 8ms;
 using Epoch = std::uint64_t;
 using FrameNumber = std::uint64_t;
 
+/// RTP outputs cut each frame afresh into datagrams of seven transport packets.
+inline constexpr size_t kRtpPayloadBytes = size_t{7} * 188;
+/// Counts those datagrams over the whole feed, so that every edge numbers them alike.
+using DatagramNumber = std::uint64_t;
+
+constexpr DatagramNumber datagrams_for(size_t frame_bytes) {
+  return (frame_bytes + kRtpPayloadBytes - 1) / kRtpPayloadBytes;
+}
+
+/// Tells a feed's encoders apart. A later one is named after the epoch in which it first cut in.
+enum class EncoderId : std::uint32_t { kFirst = 0 };
+/// At a change of encoder. A scrambled stream may never show a keyframe.
+inline constexpr Duration kLongestWaitForKeyframe = 5s;
+
 struct FrameTraits {
   /// A decoder can start here. Every frame of a stream without video counts.
   bool keyframe = false;
@@ -45,13 +59,16 @@ struct FrameTraits {
 struct Frame {
   Epoch epoch = 0;
   FrameNumber number = 0;
+  /// A frame that is not played leaves a hole in the count. The count goes on across a takeover
+  /// with the same encoder, and jumps upward at any other change of source.
+  DatagramNumber first_datagram = 0;
   FeedTime capture{};
   Duration latency{};
   /// The capture time as the source's date, for labels.
   UtcTime capture_utc{};
   FrameTraits traits;
-  /// Where viewers' segments and parts are cut (hls/marks.h), and which encoder made it
-  /// (feed/encoder_mark.h).
+  EncoderId encoder = EncoderId::kFirst;
+  /// Where viewers' segments and parts are cut (hls/marks.h).
   Bytes marks;
   Bytes bytes;
   /// The SHA-256 of `bytes`, once verified.

@@ -7,15 +7,17 @@ constexpr std::string_view kPurpose = "lockstep frame";
 
 struct Seal {
   FrameNumber number = 0;
+  DatagramNumber first_datagram = 0;
   FeedTime capture{};
   Millis16 latency{};
   UtcTime capture_utc{};
   FrameTraits traits;
+  EncoderId encoder{};
   Bytes marks;
 
   static auto fields(auto& self) {
-    return std::tie(self.number, self.capture, self.latency, self.capture_utc, self.traits,
-                    self.marks);
+    return std::tie(self.number, self.first_datagram, self.capture, self.latency, self.capture_utc,
+                    self.traits, self.encoder, self.marks);
   }
 };
 
@@ -26,8 +28,9 @@ Bytes signed_text(const std::string& feed, Epoch epoch, const Seal& seal, const 
 }  // namespace
 
 Bytes seal_frame(const Frame& frame, const std::string& feed, const SigningKey& key) {
-  const Seal seal{frame.number,      frame.capture, to_millis16(frame.latency),
-                  frame.capture_utc, frame.traits,  frame.marks};
+  const Seal seal{
+      frame.number,      frame.first_datagram, frame.capture, to_millis16(frame.latency),
+      frame.capture_utc, frame.traits,         frame.encoder, frame.marks};
   Bytes trailer = encode(
       seal, key.sign(kPurpose, signed_text(feed, frame.epoch, seal, digest_of(frame.bytes))));
   trailer.push_back(static_cast<std::uint8_t>(trailer.size()));
@@ -48,10 +51,12 @@ FramePtr open_frame(Bytes sealed, const Charter& charter) {
   if (!verify(charter.source.key, kPurpose, text, signature)) return nullptr;
   return std::make_shared<const Frame>(Frame{.epoch = charter.epoch,
                                              .number = seal.number,
+                                             .first_datagram = seal.first_datagram,
                                              .capture = seal.capture,
                                              .latency = seal.latency,
                                              .capture_utc = seal.capture_utc,
                                              .traits = seal.traits,
+                                             .encoder = seal.encoder,
                                              .marks = std::move(seal.marks),
                                              .bytes = std::move(sealed),
                                              .digest = digest});

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "core/feed/encoder_mark.h"
-
 namespace lockstep {
 namespace {
 
@@ -33,7 +31,7 @@ constexpr std::string_view kShortened = "the latency was shortened";
 Duration one_moment(const Frame& frame) { return std::min<Duration>(frame.traits.span / 2, 4ms); }
 
 bool cuts_in(const Frame& frame, const Frame& other) {
-  return frame.traits.keyframe && encoder_of(frame) != encoder_of(other);
+  return frame.traits.keyframe && frame.encoder != other.encoder;
 }
 
 /// Two sources may give one picture different numbers, and nearly the same capture time.
@@ -44,7 +42,7 @@ bool is_later_picture(const Frame& frame, const Frame& other) {
 
 /// A decoder cannot follow one encoder's picture with another's, unless that is a keyframe.
 bool awaits_keyframe(const Frame& frame, const Frame& last) {
-  return !frame.traits.keyframe && encoder_of(frame) != encoder_of(last) &&
+  return !frame.traits.keyframe && frame.encoder != last.encoder &&
          frame.capture < last.capture + kLongestWaitForKeyframe;
 }
 

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "core/feed/encoder_mark.h"
 #include "core/feed/test_feed.h"
 
 namespace lockstep {
@@ -152,8 +151,7 @@ TEST_F(PlayoutTest, AFrameMakesWayForAnotherEncodersKeyframeOfTheSameMoment) {
                  .capture = kStart + 2 * kFrameTime + 100us,
                  .latency = 200ms,
                  .traits = {.keyframe = true, .span = kFrameTime},
-                 .marks = encode(Marks{.part = 1})};
-  mark_encoder(keyframe, EncoderId{8});
+                 .encoder = EncoderId{8}};
   feed.open(now, test::TestFeed(8).record);
   playout.add(now, std::make_shared<Frame>(keyframe));
   run_for(260ms);

@@ -54,6 +54,7 @@ struct Beacon {
   Seq oldest_seq = 0;
   FrameNumber next_frame = 0;
   Seq next_seq = 0;
+  DatagramNumber next_datagram = 0;
   Millis16 latency{};
   /// How old a frame can be when its last byte leaves the source.
   Millis16 age{};
@@ -63,13 +64,24 @@ struct Beacon {
   float frames_per_second = 0;
   /// Of the newest frame, so that a successor continues the viewers' numbering.
   FeedTime newest_capture{};
+  EncoderId newest_encoder = EncoderId::kFirst;
   Bytes newest_marks;
+
+  /// All that this tells of the newest frame.
+  [[nodiscard]] Frame newest_frame() const {
+    return {.capture = newest_capture, .encoder = newest_encoder, .marks = newest_marks};
+  }
+  void note_newest(const Frame& frame) {
+    newest_capture = frame.capture;
+    newest_encoder = frame.encoder;
+    newest_marks = frame.marks;
+  }
 
   static auto fields(auto& self) {
     return std::tie(self.epoch, self.time, self.utc_offset, self.oldest_frame, self.oldest_seq,
-                    self.next_frame, self.next_seq, self.latency, self.age, self.input,
-                    self.bits_per_second, self.frames_per_second, self.newest_capture,
-                    self.newest_marks);
+                    self.next_frame, self.next_seq, self.next_datagram, self.latency, self.age,
+                    self.input, self.bits_per_second, self.frames_per_second, self.newest_capture,
+                    self.newest_encoder, self.newest_marks);
   }
 };
 
@@ -94,6 +106,9 @@ struct FeedRecord {
 inline FrameNumber frames_in(Duration span, float frames_per_second) {
   return static_cast<FrameNumber>(std::ceil(std::max(0.0, to_seconds(span) * frames_per_second)));
 }
+
+/// A datagram number that the source of `beacon` cannot have reached by the time of frame `number`.
+DatagramNumber datagram_beyond(const Beacon& beacon, FrameNumber number);
 
 bool is_source_of_feed(const Certificate& certificate, const Links& links);
 

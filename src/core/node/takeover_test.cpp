@@ -279,6 +279,17 @@ TEST(Takeover, GoingBackForFramesIsNotTakenForAClashOfNumbers) {
   }
 }
 
+TEST(Takeover, TheCountOfDatagramsGoesOnWithTheSameEncoder) {
+  Site site;
+  site.run_until(kTrouble);
+  site.isolate(site.source);
+  ASSERT_EQ(site.finish(), Site::every_frame());
+  const auto jumps = [](const FramePtr& frame, const FramePtr& next) {
+    return next->first_datagram != frame->first_datagram + datagrams_for(frame->bytes.size());
+  };
+  EXPECT_EQ(std::ranges::adjacent_find(site.edge.played, jumps), site.edge.played.end());
+}
+
 TEST(Takeover, AnotherEncoderTakesOverAtAKeyframe) {
   Site site;
   site.standby.input = encode_frames(2);
@@ -290,6 +301,7 @@ TEST(Takeover, AnotherEncoderTakesOverAtAKeyframe) {
   EXPECT_EQ(cut[1]->bytes, site.standby.input[kTrouble + 20]);
   EXPECT_TRUE(cut[1]->traits.keyframe);
   EXPECT_TRUE(cut[1]->traits.discontinuity);
+  EXPECT_GT(cut[1]->first_datagram, cut[0]->first_datagram + datagrams_for(cut[0]->bytes.size()));
 }
 
 TEST(Takeover, AnotherEncoderStartsAtAKeyframeAfterLongOutOfTouch) {

@@ -101,10 +101,12 @@ std::optional<Handover> continue_same_input(const Intake& intake, const Shadow& 
   if (!intake.holds(*twin) || has_hole_after(intake, *twin, last.frames_per_second))
     return std::nullopt;
 
-  Handover handover{.first_serial = *twin + 1,
-                    .first_number = frame->number + 1,
-                    .capture_offset = capture_offset(intake, shadow, input_zero),
-                    .previous = *frame};
+  Handover handover{
+      .first_serial = *twin + 1,
+      .first_number = frame->number + 1,
+      .first_datagram = frame->first_datagram + datagrams_for(intake[*twin].bytes.size()),
+      .capture_offset = capture_offset(intake, shadow, input_zero),
+      .previous = *frame};
   for (auto later = std::next(anchor); later != shadow.entries().end(); ++later) {
     // Where our input lags the leader's, the twin is yet to come. After a loss, numbers mislead.
     const auto& [later_frame, later_twin] = later->second;
@@ -120,7 +122,7 @@ Handover start_after_gap(const Intake& intake, const Shadow& shadow, const Beaco
   Handover handover{.first_serial = intake.begin_serial(),
                     .needs_keyframe = is_another_encoders(intake, shadow, input_zero),
                     .discontinuity = true,
-                    .previous = Frame{.capture = last.newest_capture, .marks = last.newest_marks}};
+                    .previous = last.newest_frame()};
   FrameNumber next_number = last.next_frame;
   // Just after a takeover, a source's newest frame is well behind its beacon.
   FeedTime numbered_until =
@@ -145,6 +147,7 @@ Handover start_after_gap(const Intake& intake, const Shadow& shadow, const Beaco
   handover.first_number = next_number + frames_between(start - numbered_until, rate);
   // Another encoder's frames fall between the old ones, and every edge is to log the change.
   if (handover.needs_keyframe) ++handover.first_number;
+  handover.first_datagram = datagram_beyond(last, handover.first_number);
   return handover;
 }
 

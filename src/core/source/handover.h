@@ -11,6 +11,7 @@ namespace lockstep {
 struct Handover {
   Intake::Serial first_serial = 0;
   FrameNumber first_number = 0;
+  DatagramNumber first_datagram = 0;
   /// The input is not what the last source had, so nothing before a keyframe is of use.
   bool needs_keyframe = false;
   bool discontinuity = false;

@@ -33,10 +33,10 @@ Duration Publisher::latency() const {
 
 EncoderId Publisher::name_encoder(Epoch epoch) const {
   if (!next_.previous) return EncoderId::kFirst;
-  const EncoderId last = encoder_of(*next_.previous);
+  const EncoderId last = next_.previous->encoder;
   // Keeping our name spares a wait at the edges that never left this encoder.
   const EncoderId own = shadow_.shares_encoder() ? last : encoder_.value_or(last);
-  return next_.needs_keyframe && own == last ? EncoderId{epoch} : own;
+  return next_.needs_keyframe && own == last ? static_cast<EncoderId>(epoch) : own;
 }
 
 void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Handover handover,
@@ -57,14 +57,14 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Hand
              .oldest_seq = kFirstCount,
              .next_frame = next_.first_number,
              .next_seq = kFirstCount,
+             .next_datagram = next_.first_datagram,
              .latency = to_millis16(latency()),
              .input = framer_.status(now).receiving ? InputState::kReceiving : InputState::kNoInput,
              .bits_per_second = rates != nullptr ? rates->bits_per_second : kAssumedBps,
              .frames_per_second = rates != nullptr ? rates->frames_per_second : 0};
   if (next_.previous) {
     marker_.resume(*next_.previous);
-    beacon_.newest_capture = next_.previous->capture;
-    beacon_.newest_marks = next_.previous->marks;
+    beacon_.note_newest(*next_.previous);
   }
 
   const Charter charter{epoch, timeline, next_.first_number,
@@ -79,7 +79,7 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Hand
 Handover Publisher::position() const {
   Handover position = next_;
   if (open_) position.captures[next_.first_number] = open_->frame.capture;
-  position.previous = Frame{.capture = beacon_.newest_capture, .marks = beacon_.newest_marks};
+  position.previous = beacon_.newest_frame();
   return position;
 }
 
@@ -113,6 +113,7 @@ bool Publisher::find_usable_frame(LocalTime now) {
     if (!is_overdue && (piece.traits.keyframe || !next_.needs_keyframe)) return true;
     // An open frame may yet turn out to be a keyframe.
     if (!piece.ended) break;
+    next_.first_datagram += datagrams_for(piece.bytes.size());
   }
   return false;
 }
@@ -129,6 +130,7 @@ void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
 
   open_ = {.frame = {.epoch = beacon_.epoch,
                      .number = next_.first_number,
+                     .first_datagram = next_.first_datagram,
                      .capture = capture,
                      .latency = latency(),
                      .capture_utc = UtcTime{capture.time_since_epoch() + beacon_.utc_offset}},
@@ -156,7 +158,7 @@ void Publisher::close_frame(Intake::Piece& piece) {
   frame.traits.discontinuity |= std::exchange(next_.discontinuity, false);
   frame.bytes = std::move(piece.bytes);
   frame.marks = marker_.mark(frame);
-  mark_encoder(frame, *encoder_);
+  frame.encoder = *encoder_;
 
   Bytes tail(frame.bytes.begin() + static_cast<std::ptrdiff_t>(open_->bytes_sent),
              frame.bytes.end());
@@ -170,13 +172,13 @@ void Publisher::close_frame(Intake::Piece& piece) {
   const size_t headers = (stream().end_seq() - open_->first_seq) * SymbolHeader::kBytes;
   history_.add({frame.number, open_->first_seq, frame.capture, frame.deadline(),
                 open_->bytes_sent + tail.size() + headers});
-  beacon_.newest_capture = frame.capture;
-  beacon_.newest_marks = frame.marks;
+  beacon_.note_newest(frame);
   piece.bytes = std::exchange(frame.bytes, {});
   shadow_.add_own(frame, next_.first_serial);
   next_.needs_keyframe = false;
   ++next_.first_serial;
   ++next_.first_number;
+  next_.first_datagram += datagrams_for(piece.bytes.size());
   open_.reset();
 }
 
@@ -187,6 +189,7 @@ void Publisher::sign_beacon(LocalTime now) {
   beacon_.utc_offset = utc_offset(now);
   beacon_.next_frame = next_.first_number;
   beacon_.next_seq = stream().end_seq();
+  beacon_.next_datagram = next_.first_datagram;
   beacon_.latency = to_millis16(latency());
   beacon_.age = to_millis16(input.budget_eaten + settings_.encoder_delay);
   beacon_.input = input.receiving           ? InputState::kReceiving

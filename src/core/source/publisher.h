@@ -1,6 +1,5 @@
 #pragma once
 
-#include "core/feed/encoder_mark.h"
 #include "core/hls/marker.h"
 #include "core/source/handover.h"
 #include "core/source/history.h"

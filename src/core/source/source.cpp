@@ -56,6 +56,7 @@ void Source::handle_conflict(LocalTime now, const FeedRecord& other) {
     // Its source may still be running, and numbering as it goes.
     number_floor_ =
         std::max(number_floor_, beacon.next_frame + frames_in(1s, beacon.frames_per_second));
+    datagram_floor_ = std::max(datagram_floor_, datagram_beyond(beacon, number_floor_));
   }
   // Feed time may only rise at any edge, so the timeline that has run longest is the one to keep.
   if (other.timeline() != own.timeline() && other.beacon.body.time > own.beacon.body.time) {
@@ -138,7 +139,7 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
     // encoders.
     handover.needs_keyframe |= handover.discontinuity && !shadow_.shares_encoder() &&
                                !is_own_record() &&
-                               (encoder_of(*handover.previous) != EncoderId::kFirst ||
+                               (handover.previous->encoder != EncoderId::kFirst ||
                                 has_other_stamps(intake_, shadow_, publisher_.input_zero(now)));
   }
   open_epoch(now, timeline, std::move(handover), reason);
@@ -148,6 +149,7 @@ void Source::open_epoch(LocalTime now, TimelineId timeline, Handover handover,
                         std::string_view reason) {
   if (handover.first_number < number_floor_) {
     handover.first_number = number_floor_;
+    handover.first_datagram = std::max(handover.first_datagram, datagram_floor_);
     handover.captures.clear();
   }
   const FrameNumber first = handover.first_number;

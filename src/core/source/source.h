@@ -55,6 +55,7 @@ class Source {
   /// The next epoch of ours must be above these.
   Epoch epoch_floor_ = 0;
   FrameNumber number_floor_ = 0;
+  DatagramNumber datagram_floor_ = 0;
   bool must_move_above_ = false;
   bool changed_epoch_ = false;
 };
