@@ -25,7 +25,8 @@ constexpr Duration kRouteEventEvery = 30s;
 
 class FeedClock::State {
  public:
-  State(ClockSettings settings, std::uint64_t seed, Links& links, Router& router, EventSink& events)
+  State(ClockSettings settings, std::uint64_t seed, FeedLinks& links, Router& router,
+        EventSink& events)
       : settings_(std::move(settings)),
         random_(seed),
         links_(links),
@@ -261,7 +262,7 @@ class FeedClock::State {
 
   ClockSettings settings_;
   Random random_;
-  Links& links_;
+  FeedLinks& links_;
   Router& router_;
   EventSink& events_;
 
@@ -287,7 +288,7 @@ class FeedClock::State {
   LocalTime next_report_ = kLongAgo;
 };
 
-FeedClock::FeedClock(ClockSettings settings, std::uint64_t seed, Links& links, Router& router,
+FeedClock::FeedClock(ClockSettings settings, std::uint64_t seed, FeedLinks& links, Router& router,
                      EventSink& events)
     : state_(std::make_unique<State>(std::move(settings), seed, links, router, events)) {}
 FeedClock::~FeedClock() = default;

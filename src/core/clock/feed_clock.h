@@ -44,7 +44,7 @@ struct ClockStatus {
 /// One node's mapping from its oscillator to feed time, and the protocol that keeps it.
 class FeedClock {
  public:
-  FeedClock(ClockSettings settings, std::uint64_t seed, Links& links, Router& router,
+  FeedClock(ClockSettings settings, std::uint64_t seed, FeedLinks& links, Router& router,
             EventSink& events);
   ~FeedClock();
   FeedClock(const FeedClock&) = delete;

@@ -28,7 +28,7 @@ std::uint32_t short_name(TimelineId timeline) { return static_cast<std::uint32_t
 
 }  // namespace
 
-Neighbours::Neighbours(const OwnClock& own, Links& links, std::uint64_t seed)
+Neighbours::Neighbours(const OwnClock& own, FeedLinks& links, std::uint64_t seed)
     : own_(own), links_(links), random_(seed) {}
 
 void Neighbours::choose(LocalTime now, const std::vector<NodeId>& peers) {

@@ -28,7 +28,7 @@ class Neighbours {
     size_t edges = 0;
   };
 
-  Neighbours(const OwnClock& own, Links& links, std::uint64_t seed);
+  Neighbours(const OwnClock& own, FeedLinks& links, std::uint64_t seed);
 
   /// Replaces the choice of peers. Their links are opened by the caller.
   void choose(LocalTime now, const std::vector<NodeId>& peers);
@@ -90,7 +90,7 @@ class Neighbours {
   [[nodiscard]] std::optional<Line> mapping_through(const Neighbour& neighbour) const;
 
   const OwnClock& own_;
-  Links& links_;
+  FeedLinks& links_;
   Random random_;
   std::map<NodeId, Neighbour> neighbours_;
   /// Edges that are being probed only because they chose this node.

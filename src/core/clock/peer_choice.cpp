@@ -20,7 +20,7 @@ std::uint64_t rank(NodeId chooser, NodeId server) {
 
 }  // namespace
 
-PeerChoice::PeerChoice(std::string region, Links& links, const Router& router,
+PeerChoice::PeerChoice(std::string region, FeedLinks& links, const Router& router,
                        Neighbours& neighbours, EventSink& events)
     : region_(std::move(region)),
       links_(links),

@@ -8,7 +8,7 @@ namespace lockstep {
 /// edges on the roster that the source gave it.
 class PeerChoice {
  public:
-  PeerChoice(std::string region, Links& links, const Router& router, Neighbours& neighbours,
+  PeerChoice(std::string region, FeedLinks& links, const Router& router, Neighbours& neighbours,
              EventSink& events);
 
   void set_roster(Roster roster) { roster_ = std::move(roster); }
@@ -28,7 +28,7 @@ class PeerChoice {
   void review_reach(LocalTime now);
 
   std::string region_;
-  Links& links_;
+  FeedLinks& links_;
   const Router& router_;
   Neighbours& neighbours_;
   EventSink& events_;

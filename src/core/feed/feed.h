@@ -33,7 +33,7 @@ class Feed {
     kConflict,
   };
 
-  Feed(const Links& links, FrameListener& listener) : links_(links), listener_(listener) {}
+  Feed(const FeedLinks& links, FrameListener& listener) : links_(links), listener_(listener) {}
 
   Verdict offer(LocalTime now, const FeedRecord& offered);
   /// For an epoch whose charter is here.
@@ -59,7 +59,7 @@ class Feed {
   Stream* find(StreamTag tag);
 
  private:
-  const Links& links_;
+  const FeedLinks& links_;
   FrameListener& listener_;
   std::list<Stream> streams_;
   LocalTime opened_at_ = kLongAgo;

@@ -13,7 +13,7 @@ struct SendCounters {
 
 /// What all of a node's children share in one turn of sending.
 struct SendTurn {
-  Links& links;
+  FeedLinks& links;
   SendCounters& counters;
   LocalTime now;
   FeedTime feed_now;

@@ -2,13 +2,13 @@
 
 namespace lockstep {
 
-bool is_source_of_feed(const Certificate& certificate, const Links& links) {
+bool is_source_of_feed(const Certificate& certificate, const FeedLinks& links) {
   const Credentials& own = links.credentials();
-  return certificate.role == Role::kSource && certificate.feed == own.certificate.feed &&
+  return certificate.role == Role::kSource && certificate.feed == links.feed() &&
          !links.is_revoked(certificate) && certificate.is_signed_by(own.authority);
 }
 
-bool FeedRecord::is_genuine(const Links& links) const {
+bool FeedRecord::is_genuine(const FeedLinks& links) const {
   const Charter& terms = charter.body;
   return terms.epoch == beacon.body.epoch && terms.symbol_bytes > SymbolHeader::kBytes &&
          terms.symbol_bytes <= symbol_bytes_for(kMaxPacketBytes) &&

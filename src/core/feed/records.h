@@ -94,7 +94,7 @@ struct FeedRecord {
   [[nodiscard]] TimelineId timeline() const { return charter.body.timeline; }
 
   /// Whether a source of this feed signed both.
-  [[nodiscard]] bool is_genuine(const Links& links) const;
+  [[nodiscard]] bool is_genuine(const FeedLinks& links) const;
   /// Whether a node can move here from `other` with epochs and feed time still rising.
   [[nodiscard]] bool supersedes(const FeedRecord& other) const;
   /// Whether this has used frame numbers that `other` has yet to reach.
@@ -110,7 +110,7 @@ inline FrameNumber frames_in(Duration span, float frames_per_second) {
 /// A datagram number that the source of `beacon` cannot have reached by the time of frame `number`.
 DatagramNumber datagram_beyond(const Beacon& beacon, FrameNumber number);
 
-bool is_source_of_feed(const Certificate& certificate, const Links& links);
+bool is_source_of_feed(const Certificate& certificate, const FeedLinks& links);
 
 /// An epoch above `floor`. Its low digits are random, so that two sources that cannot hear each
 /// other never use the same one.

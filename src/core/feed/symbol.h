@@ -84,12 +84,12 @@ inline constexpr size_t kParityHeadBytes = kDataHeadBytes + 2 + 32;
 
 /// The largest symbol whose parity still fits in an IP packet of `packet_bytes`.
 constexpr size_t symbol_bytes_for(size_t packet_bytes) {
-  return packet_bytes - kIpUdpBytes - kSealBytes - kParityHeadBytes;
+  return packet_bytes - kIpUdpBytes - kSealBytes - kFeedTagBytes - kParityHeadBytes;
 }
 
 /// What a message costs on the wire.
 constexpr size_t wire_bytes(size_t message_bytes) {
-  return message_bytes + kSealBytes + kIpUdpBytes;
+  return message_bytes + kFeedTagBytes + kSealBytes + kIpUdpBytes;
 }
 
 }  // namespace lockstep

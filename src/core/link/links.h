@@ -17,8 +17,11 @@ inline constexpr size_t kSealBytes = 24;
 inline constexpr size_t kIpUdpBytes = 48;
 inline constexpr size_t kDefaultPacketBytes = 1280;
 inline constexpr size_t kMaxPacketBytes = 1500;
+/// What saying which feed a message belongs to may add to it.
+inline constexpr size_t kFeedTagBytes = 2;
 /// The largest message that fits in a packet of the default size.
-inline constexpr size_t kSafeMessageBytes = kDefaultPacketBytes - kIpUdpBytes - kSealBytes;
+inline constexpr size_t kSafeMessageBytes =
+    kDefaultPacketBytes - kIpUdpBytes - kSealBytes - kFeedTagBytes;
 
 class DatagramSink {
  public:
@@ -84,26 +87,55 @@ enum class Presence : std::uint8_t {
   kVisitor,
 };
 
-/// All of one node's encrypted, authenticated links, over one UDP port.
-class Links {
+/// A node's links as the parts of one feed see them: only the peers that have to do with that feed,
+/// and only its traffic.
+class FeedLinks {
  public:
-  Links(Credentials credentials, std::string region, const SecretSeed& seed, DatagramSink& network,
-        LinkListener& listener, EventSink& events, Presence presence = Presence::kMember);
-  ~Links();
-  Links(const Links&) = delete;
-  Links& operator=(const Links&) = delete;
+  virtual ~FeedLinks() = default;
 
   /// Opens a link to whoever is at `address`, and opens it again whenever our messages have gone
   /// unanswered for a while, as after the peer's restart. The wish lapses 5 s after the last call,
   /// so callers repeat it, and need not know of each other. Our own address yields no link.
-  void dial(LocalTime now, const Address& address, Urgency urgency);
+  virtual void dial(LocalTime now, const Address& address, Urgency urgency) = 0;
 
   /// Seals and sends `head` followed by `body`; false if there is no link to `to`.
-  bool send(LocalTime now, NodeId to, ByteView head, ByteView body = {});
+  virtual bool send(LocalTime now, NodeId to, ByteView head, ByteView body = {}) = 0;
 
   /// From within LinkListener::handle_message: sends `message` to the address that the request came
   /// from, proved or not. False if it is larger than the request, or that has had its answer.
-  bool answer(ByteView message);
+  virtual bool answer(ByteView message) = 0;
+
+  /// Valid until the peer goes down.
+  [[nodiscard]] virtual const Peer* find(NodeId id) const = 0;
+  /// The peer that answered a dial of `address`, or whose packets come from there.
+  [[nodiscard]] virtual const Peer* find(const Address& address) const = 0;
+  /// In an order that replays.
+  [[nodiscard]] virtual std::vector<const Peer*> peers() const = 0;
+
+  /// The feed's name.
+  [[nodiscard]] virtual const std::string& feed() const = 0;
+  /// A source has a key of its own for each feed, so all that it signs holds for that feed alone.
+  [[nodiscard]] virtual const Credentials& credentials() const = 0;
+  [[nodiscard]] virtual bool is_revoked(const Certificate& certificate) const = 0;
+  /// The date by which certificates expire, once a source's is known.
+  [[nodiscard]] virtual std::optional<UtcTime> agreed_date(LocalTime now) const = 0;
+  [[nodiscard]] virtual const LinkCounters& counters() const = 0;
+};
+
+/// All of one node's encrypted, authenticated links, over one UDP port.
+class Links final : public FeedLinks {
+ public:
+  Links(Credentials credentials, std::string region, const SecretSeed& seed, DatagramSink& network,
+        LinkListener& listener, EventSink& events, Presence presence = Presence::kMember);
+  ~Links() override;
+  Links(const Links&) = delete;
+  Links& operator=(const Links&) = delete;
+
+  void dial(LocalTime now, const Address& address, Urgency urgency) override;
+
+  bool send(LocalTime now, NodeId to, ByteView head, ByteView body = {}) override;
+
+  bool answer(ByteView message) override;
 
   /// `datagram` is opened in place. Messages of Channel::kLink are not passed on.
   void handle_datagram(LocalTime now, LocalTime arrived, const Address& from,
@@ -115,27 +147,24 @@ class Links {
   /// this date and most of the hosts' dates, ours and our peers', say so.
   void set_date(LocalTime now, UtcTime date);
   void set_host_date(LocalTime now, UtcTime date);
-  /// The date by which certificates expire, once the source's is known.
-  [[nodiscard]] std::optional<UtcTime> agreed_date(LocalTime now) const;
+  [[nodiscard]] std::optional<UtcTime> agreed_date(LocalTime now) const override;
 
   /// Refuses the node's certificates issued up to `issued`. Its link ends in the next advance().
   void revoke(LocalTime now, NodeId node, UtcTime issued);
-  [[nodiscard]] bool is_revoked(const Certificate& certificate) const;
+  [[nodiscard]] bool is_revoked(const Certificate& certificate) const override;
   /// Moves every link to a new key without losing a packet. Throws std::invalid_argument unless it
   /// is for the same feed, name and role.
   void replace_credentials(LocalTime now, Credentials credentials);
   /// Visitors go to this listener alone, under ids of their own that only send() knows.
   void receive_visitors(LinkListener& listener);
 
-  /// Valid until the peer goes down.
-  [[nodiscard]] const Peer* find(NodeId id) const;
-  /// The peer that answered a dial of `address`, or whose packets come from there.
-  [[nodiscard]] const Peer* find(const Address& address) const;
-  /// In an order that replays.
-  [[nodiscard]] std::vector<const Peer*> peers() const;
+  [[nodiscard]] const Peer* find(NodeId id) const override;
+  [[nodiscard]] const Peer* find(const Address& address) const override;
+  [[nodiscard]] std::vector<const Peer*> peers() const override;
 
-  [[nodiscard]] const Credentials& credentials() const;
-  [[nodiscard]] const LinkCounters& counters() const;
+  [[nodiscard]] const std::string& feed() const override { return credentials().certificate.feed; }
+  [[nodiscard]] const Credentials& credentials() const override;
+  [[nodiscard]] const LinkCounters& counters() const override;
 
  private:
   class State;

@@ -33,7 +33,7 @@ std::optional<PathStatus> path_to(const Candidate* server) {
 NodeStatus describe(LocalTime now, const NodeParts& parts) {
   const TreeContext& context = parts.context;
   const Certificate& certificate = context.links.credentials().certificate;
-  NodeStatus status{.feed = certificate.feed,
+  NodeStatus status{.feed = context.links.feed(),
                     .name = certificate.name,
                     .region = context.region,
                     .role = context.role,

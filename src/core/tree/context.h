@@ -7,7 +7,7 @@ namespace lockstep {
 
 /// What the parts of a node's place in the tree share.
 struct TreeContext {
-  Links& links;
+  FeedLinks& links;
   Feed& feed;
   const FeedClock& clock;
   EventSink& events;
