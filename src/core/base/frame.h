@@ -47,10 +47,12 @@ struct FrameTraits {
   bool discontinuity = false;
   /// From this frame's capture time to the next one's, as known when the frame ended.
   Duration span{};
+  /// A keyframe that is no whole picture: one builds up over the frames that follow it.
+  bool intra_refresh = false;
 
   bool operator==(const FrameTraits&) const = default;
   static auto fields(auto& self) {
-    return std::tie(self.keyframe, self.damaged, self.discontinuity, self.span);
+    return std::tie(self.keyframe, self.damaged, self.discontinuity, self.span, self.intra_refresh);
   }
 };
 

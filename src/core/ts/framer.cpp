@@ -255,7 +255,7 @@ Framer::~Framer() = default;
 void Framer::handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration doubt) {
   state_->handle_bytes(now, arrived, bytes, doubt);
 }
-void Framer::handle_loss(LocalTime /*now*/) { state_->handle_loss(); }
+void Framer::handle_loss(LocalTime /*now*/, size_t /*most_bytes*/) { state_->handle_loss(); }
 void Framer::handle_restart(LocalTime now, InputSender sender) {
   state_->handle_restart(now, sender);
 }

@@ -5,6 +5,7 @@
 
 #include "core/base/event.h"
 #include "core/base/frame.h"
+#include "core/ts/input_sink.h"
 
 namespace lockstep {
 
@@ -33,32 +34,18 @@ struct InputStatus {
   Duration budget_eaten{};
 };
 
-struct InputSender {
-  /// It may have started before we listened. If it opens in the middle of a frame, that frame is
-  /// damaged, whereas a sender that itself starts there has lost nothing.
-  bool under_way = false;
-  /// Its transport does not tell of every loss, as raw UDP does not.
-  bool may_hide_loss = true;
-  /// A file or a pipe, where a stop is never an outage.
-  bool is_local = false;
-};
-
 /// Cuts a live transport stream into frames and gives each its capture time.
-class Framer {
+class Framer final : public InputSink {
  public:
   /// Until it is told of a sender, it assumes one that is under way over raw UDP.
   Framer(FrameSink& sink, EventSink& events);
-  ~Framer();
+  ~Framer() override;
   Framer(const Framer&) = delete;
   Framer& operator=(const Framer&) = delete;
 
-  /// The stream's next bytes, cut anywhere. If nothing noted when they reached this machine, they
-  /// may have waited for up to `doubt` before `arrived`, and the DTS decides.
-  void handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration doubt = {});
-  /// The transport knows that bytes are missing here.
-  void handle_loss(LocalTime now);
-  /// What follows comes from a new connection or sender.
-  void handle_restart(LocalTime now, InputSender sender = {});
+  void handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration doubt = {}) override;
+  void handle_loss(LocalTime now, size_t most_bytes = kUnknownLoss) override;
+  void handle_restart(LocalTime now, InputSender sender = {}) override;
 
   /// Ends the open frame when the input has stopped.
   void advance(LocalTime now);

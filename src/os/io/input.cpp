@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/base/frame.h"
 #include "os/io/readers.h"
 
 namespace lockstep {
@@ -20,7 +21,7 @@ class Input::State {
 
   [[nodiscard]] int fd() const { return doorbell_.fd(); }
 
-  void drain(LocalTime now, Framer& framer) {
+  void drain(LocalTime now, InputSink& sink) {
     {
       const std::lock_guard lock(mutex_);
       if (queue_.empty()) return;
@@ -30,12 +31,12 @@ class Input::State {
     }
     for (const io::Chunk& chunk : draining_) {
       if (chunk.restart) {
-        framer.handle_restart(now, {.under_way = chunk.under_way,
-                                    .may_hide_loss = chunk.may_hide_loss,
-                                    .is_local = is_local()});
+        sink.handle_restart(now, {.under_way = chunk.under_way,
+                                  .may_hide_loss = chunk.may_hide_loss,
+                                  .is_local = is_local()});
       }
-      if (chunk.after_loss) framer.handle_loss(now);
-      framer.handle_bytes(now, chunk.arrived, chunk.bytes, chunk.doubt);
+      if (chunk.after_loss) sink.handle_loss(now);
+      sink.handle_bytes(now, chunk.arrived, chunk.bytes, chunk.doubt);
     }
     draining_.clear();
   }
@@ -88,6 +89,6 @@ Input::Input(const StreamUrl& url, EventSink& events)
 Input::~Input() = default;
 
 int Input::fd() const { return state_->fd(); }
-void Input::drain(LocalTime now, Framer& framer) { state_->drain(now, framer); }
+void Input::drain(LocalTime now, InputSink& sink) { state_->drain(now, sink); }
 
 }  // namespace lockstep

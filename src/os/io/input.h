@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "core/base/event.h"
-#include "core/ts/framer.h"
+#include "core/ts/input_sink.h"
 #include "os/io/stream_url.h"
 
 namespace lockstep {
@@ -20,7 +20,7 @@ class Input {
   /// Readable while drain() has something to hand over. Never changes.
   [[nodiscard]] int fd() const;
   /// Hands over what has arrived, with its arrival times. Never blocks.
-  void drain(LocalTime now, Framer& framer);
+  void drain(LocalTime now, InputSink& sink);
 
  private:
   class State;

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <limits>
+
+#include "core/base/bytes.h"
+#include "core/base/time.h"
+
+namespace lockstep {
+
+struct InputSender {
+  /// It may have started before we listened, so its first tables may be the tail of a frame.
+  bool under_way = false;
+  /// Its transport does not tell of every loss, as raw UDP does not.
+  bool may_hide_loss = true;
+  /// A file or a pipe, where a stop is never an outage.
+  bool is_local = false;
+};
+
+/// Takes one transport stream in order, and what its transport knows about breaks in it.
+class InputSink {
+ public:
+  static constexpr size_t kUnknownLoss = std::numeric_limits<std::uint32_t>::max();
+
+  virtual ~InputSink() = default;
+
+  /// The stream's next bytes, cut anywhere. If nothing noted when they reached this machine, they
+  /// may have waited for up to `doubt` before `arrived`.
+  virtual void handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes,
+                            Duration doubt = {}) = 0;
+  /// Up to that many bytes are missing here.
+  virtual void handle_loss(LocalTime now, size_t most_bytes = kUnknownLoss) = 0;
+  /// What follows comes from a new connection or sender.
+  virtual void handle_restart(LocalTime now, InputSender sender = {}) = 0;
+};
+
+}  // namespace lockstep
