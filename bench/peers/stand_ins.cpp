@@ -68,7 +68,7 @@ RigOptions peer_in_place(const World& world, const std::string& name) {
   if (world.size() != 2) throw std::runtime_error("the peers need one source, one edge, no relay");
   const auto* peer = std::ranges::find(kPeers, name, &Peer::name);
   if (peer == kPeers.end()) throw std::runtime_error("no peer is named " + name);
-  const Duration buffer = world.scenario().latency - world.path(kSender, kReceiver).delay;
+  const Duration buffer = world.scenario().latency - world.path({kSender}, {kReceiver}).delay;
   const std::string settings = fmt::format("{}={:.0f}{}", peer->is_srt ? "latency" : "buffer",
                                            to_ms(buffer), peer->settings);
   RigOptions options;

@@ -63,7 +63,7 @@ class ControlAudit {
   [[nodiscard]] bool was_out(NodeIndex node, TrueTime when) const {
     return std::ranges::any_of(record_.faults, [&](const Fault& fault) {
       return fault.nodes[node] && fault.begin <= when + kObeyWithin && fault.end >= when &&
-             breaks_link(world_, fault, node, node);
+             blocks_link(world_, fault, node, node);
     });
   }
 

@@ -87,6 +87,9 @@ class DeliveryAudit {
   void add_to_totals(const EdgeReport& edge) {
     report_.due += edge.due;
     report_.missed += edge.missed;
+    report_.not_played += edge.missed + edge.excused;
+    report_.not_played_at_worst_edge =
+        std::max(report_.not_played_at_worst_edge, edge.missed + edge.excused);
     report_.spoiled_seconds = std::max(report_.spoiled_seconds, edge.spoiled_seconds);
     if (edge.missed == 0) return;
     const double share = static_cast<double>(edge.missed) / static_cast<double>(edge.due);
@@ -210,7 +213,7 @@ class DeliveryAudit {
     for (NodeIndex hops = 0; hops < world_.first_edge(); ++hops) {
       const std::optional<NodeIndex> parent = parent_at(node, fault.begin - 1ns);
       if (!parent) return false;
-      if (breaks_link(world_, fault, *parent, node)) return true;
+      if (blocks_link(world_, fault, *parent, node)) return true;
       node = *parent;
     }
     return false;
@@ -227,6 +230,7 @@ class DeliveryAudit {
           at_first + missed_after(edge, std::max(settled, fault.end), fault.end);
       result.missed += missed;
       result.missed_at_worst_edge = std::max(result.missed_at_worst_edge, missed);
+      if (fault.nodes[edge] && fault.peer.empty()) continue;
       if (is_excused(edge, fault.begin) || !lost_its_feed(edge, fault)) continue;
       ++result.failovers;
       if (at_first == 0) ++result.clean_failovers;

@@ -263,7 +263,9 @@ class GapAudit {
     const TrueTime from = time_of(place - 1) - record_.latency() - kLogLag;
     const TrueTime to = time_of(place) - record_.latency() + kLogLag;
     for (NodeIndex node = 0; record_.world->nodes()[node].role == Role::kSource; ++node) {
-      if (record_.suffered(node, {FaultKind::kPause, FaultKind::kCutInput}, from, to)) return true;
+      if (record_.suffered(node, {FaultKind::kPause, FaultKind::kStall, FaultKind::kCutInput}, from,
+                           to))
+        return true;
     }
     return false;
   }

@@ -16,7 +16,7 @@ constexpr Duration kLongestRivalry = 1s;
 bool can_meet(const Record& record, TrueTime now) {
   const auto works = [&](NodeIndex one, NodeIndex other) {
     return std::ranges::none_of(record.faults, [&](const Fault& fault) {
-      return fault.covers(now) && breaks_link(*record.world, fault, one, other);
+      return fault.covers(now) && blocks_link(*record.world, fault, one, other);
     });
   };
   bool joined = works(kSource, kStandby);

@@ -68,6 +68,16 @@ void add_costs(const Record& record, Measured measured, Report& report) {
   }
 }
 
+void add_parent_changes(const NodeRecord& edge, Report& report) {
+  if (edge.parents.empty() || report.seconds == 0) return;
+  const auto changes = std::count_if(edge.parents.begin() + 1, edge.parents.end(), [&](auto& line) {
+    return line.first >= kMeasuredStart && line.first < at_second(report.seconds);
+  });
+  const double a_minute = static_cast<double>(changes) * 60 / report.seconds;
+  report.parent_changes_a_minute += a_minute;
+  report.most_parent_changes_a_minute = std::max(report.most_parent_changes_a_minute, a_minute);
+}
+
 }  // namespace
 
 Checker::Checker(const World& world) : record_(std::make_unique<Record>()) {
@@ -155,6 +165,17 @@ void Checker::fault(const Fault& fault) { record_->faults.push_back(fault); }
 
 void Checker::used(NodeIndex node, const Usage& usage) { record_->nodes[node].usage = usage; }
 
+void Checker::carried(NodeIndex node, const PortCounters& counters) {
+  NodeRecord& record = record_->nodes[node];
+  record.usage.bytes_sent = counters.measured_bytes_sent;
+  record.usage.packets_sent = counters.measured_packets_sent;
+  record.port = counters;
+}
+
+void Checker::downloaded(std::uint32_t fault_id, std::uint64_t measured_bytes) {
+  record_->downloads[fault_id] = measured_bytes;
+}
+
 EdgeProgress Checker::progress(NodeIndex edge) const {
   const NodeRecord& node = record_->nodes[edge];
   EdgeProgress progress{.output = node.frames_output};
@@ -201,7 +222,9 @@ Report Checker::report(TrueTime ended) const {
                             .output = node.frames_output,
                             .parent_changes = std::max<size_t>(node.parents.size(), 1) - 1,
                             .gap_causes = node.gap_causes});
+    add_parent_changes(node, report);
   }
+  report.parent_changes_a_minute /= static_cast<double>(report.edges.size());
   audit_timing(record, measured, report, breaches);
   audit_gaps(record, breaches);
   audit_cut_overs(record, breaches);
@@ -209,6 +232,7 @@ Report Checker::report(TrueTime ended) const {
   audit_delivery(record, measured, report, breaches);
   audit_controls(record, report, breaches);
   add_costs(record, measured, report);
+  add_line_figures(record, measured, report);
   report.breaches = std::move(breaches.list);
   std::ranges::stable_sort(report.breaches, {}, &Breach::when);
   return report;

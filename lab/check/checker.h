@@ -5,7 +5,7 @@
 #include "lab/check/log_line.h"
 #include "lab/check/report.h"
 #include "lab/check/sighting.h"
-#include "lab/world/world.h"
+#include "lab/world/port.h"
 
 namespace lockstep::lab {
 
@@ -42,6 +42,9 @@ class Checker {
   /// Each fault as it was aimed, with the times at which it really began and ended.
   void fault(const Fault& fault);
   void used(NodeIndex node, const Usage& usage);
+  /// After used(), where the lab carried the packets.
+  void carried(NodeIndex node, const PortCounters& counters);
+  void downloaded(std::uint32_t fault_id, std::uint64_t measured_bytes);
 
   [[nodiscard]] EdgeProgress progress(NodeIndex edge) const;
   /// `ended` is when the run was stopped, if that was before World::run_end().

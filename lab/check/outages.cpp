@@ -11,7 +11,7 @@ constexpr Duration kRecovery = 2s;
 constexpr Duration kSourceRecovery = 800ms;
 constexpr double kMostLoss = 0.10;
 /// A link must carry this many feeds to have room for headers, keyframes and repair.
-constexpr double kLeastFeeds = 2;
+constexpr double kLeastFeeds = 1.4;
 
 bool stops_node(const Fault& fault) {
   return fault.kind == FaultKind::kKill || fault.kind == FaultKind::kPause ||
@@ -24,6 +24,19 @@ bool stops_source(const Fault& fault) {
 }
 
 bool is_total(const Fault& fault) { return stops_source(fault) || fault.kind == FaultKind::kCut; }
+
+bool is_too_thin(const World& world, const Fault& throttle) {
+  const Line lines = world.nodes()[throttle.target].lines;
+  if (throttle.line && lines > 1) return false;
+  // Scenarios write 1.4 feeds with a few digits, which must not round to too little.
+  return throttle.limit.mbps.low * lines * 1.000001 <
+         kLeastFeeds * world.feeds_mbps(throttle.target);
+}
+
+bool may_excuse(const Fault& fault) {
+  return is_total(fault) || fault.kind == FaultKind::kDegrade ||
+         fault.kind == FaultKind::kDropLarge || fault.kind == FaultKind::kThrottle;
+}
 
 std::vector<bool> connected_nodes(const World& world, const std::vector<const Fault*>& faults) {
   std::vector<bool> connected(world.size());
@@ -90,15 +103,22 @@ bool breaks_link(const World& world, const Fault& fault, NodeIndex one, NodeInde
     case FaultKind::kDropLarge:
       return fault.joins(one, other) && fault.bytes < kDefaultPacketBytes;
     case FaultKind::kThrottle:
-      return at_an_end && fault.mbps < kLeastFeeds * world.scenario().feed.mbps;
+      return at_an_end && is_too_thin(world, fault);
     default:
       return at_an_end && stops_source(fault);
   }
 }
 
+bool blocks_link(const World& world, const Fault& fault, NodeIndex one, NodeIndex other) {
+  const bool silences = fault.kind == FaultKind::kStall || (fault.kind == FaultKind::kLineDown &&
+                                                            world.nodes()[fault.target].lines == 1);
+  return silences ? fault.nodes[one] || fault.nodes[other] : breaks_link(world, fault, one, other);
+}
+
 std::vector<std::vector<Outage>> find_outages(const Record& record) {
   const World& world = *record.world;
-  const std::vector<Fault>& faults = record.faults;
+  std::vector<Fault> faults;
+  std::ranges::copy_if(record.faults, std::back_inserter(faults), may_excuse);
   std::set<TrueTime> changes;
   for (const Fault& fault : faults) changes.insert({fault.begin, fault.end});
   changes.erase(kEndOfTime);

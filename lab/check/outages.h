@@ -21,6 +21,9 @@ struct Outage {
 /// Whether `fault`, while it lasts, takes the link between two nodes outside the promises.
 bool breaks_link(const World& world, const Fault& fault, NodeIndex one, NodeIndex other);
 
+/// Whether it stops the link's traffic, which some faults do without excusing a frame.
+bool blocks_link(const World& world, const Fault& fault, NodeIndex one, NodeIndex other);
+
 /// Each node's outages, in order. They follow from the faults, and from which source led.
 std::vector<std::vector<Outage>> find_outages(const Record& record);
 

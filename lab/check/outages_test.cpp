@@ -25,6 +25,19 @@ TEST(Outages, ACutExcusesACutOverOnlyIfItLeavesTheSourceNoLink) {
   EXPECT_EQ(excused_by("do='cut', peer='eu'"), 0ns);
 }
 
+TEST(Outages, StallsDropoutsAndLinesOfEnoughRoomExcuseNothing) {
+  EXPECT_EQ(excused_by("do='stall'"), 0ns);
+  EXPECT_EQ(excused_by("do='line_down', line=0"), 0ns);
+  const auto throttled = [](const std::string& mbps) {
+    const World world(
+        load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/one-path.toml",
+                      {"fault=[{at_s=1, do='throttle', node='af-edge-0', mbps=" + mbps + "}]"}));
+    return find_outages({.world = &world, .faults = world.faults()}).back().size();
+  };
+  EXPECT_EQ(throttled("11.2"), 0);
+  EXPECT_EQ(throttled("11.1"), 1);
+}
+
 TEST(Outages, TheFailureOfASourceThatOnlyFollowsExcusesNothing) {
   EXPECT_GT(excused_by("do='kill'", 0), 0ns);
   EXPECT_EQ(excused_by("do='kill'", 1), 0ns);

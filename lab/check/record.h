@@ -7,7 +7,7 @@
 #include <unordered_map>
 
 #include "lab/check/report.h"
-#include "lab/world/world.h"
+#include "lab/world/port.h"
 
 namespace lockstep::lab {
 
@@ -79,6 +79,7 @@ struct NodeRecord {
   std::map<std::string, std::uint64_t> warnings;
   std::set<std::string> troubles;
   Usage usage;
+  PortCounters port;
 
   [[nodiscard]] bool has(size_t slot) const {
     return slot < outputs.size() && outputs[slot].present != 0;
@@ -100,6 +101,8 @@ struct Record {
   std::unordered_map<std::uint64_t, Place> by_head;
   std::vector<NodeRecord> nodes;
   std::vector<Fault> faults;
+  /// Bytes in measured time, by the fault's id.
+  std::map<std::uint32_t, std::uint64_t> downloads;
 
   [[nodiscard]] Duration latency() const { return world->scenario().latency; }
   [[nodiscard]] TrueTime deadline(size_t slot) const { return slots[slot].any().time + latency(); }
@@ -141,6 +144,8 @@ void audit_leaders(const Record& record, Report& report, Breaches& breaches);
 void audit_controls(const Record& record, Report& report, Breaches& breaches);
 /// That no edge went from one encoder to the other between keyframes.
 void audit_cut_overs(const Record& record, Breaches& breaches);
+/// What throttled lines were offered and played, and how fast the downloads ran. It judges nothing.
+void add_line_figures(const Record& record, Measured measured, Report& report);
 /// That each edge logged exactly the frames that it skipped.
 void audit_gaps(const Record& record, Breaches& breaches);
 

@@ -43,6 +43,8 @@ struct EdgeReport {
   /// Missed while it was not connected.
   std::uint64_t excused = 0;
   std::uint64_t output = 0;
+  /// What each of its lines brought it.
+  std::vector<double> received_mbps;
   double spoiled_seconds = 0;
   std::optional<double> median_delay_ms;
   /// From the first quarter of measured time to the last.
@@ -82,6 +84,35 @@ struct OutageReport {
   std::optional<double> recovery_ms;
 };
 
+/// One line under one throttle, in measured time.
+struct LineReport {
+  std::string node;
+  std::uint32_t line = 0;
+  TrueTime begin{};
+  TrueTime end{};
+  /// The mean, if it varies.
+  double mbps = 0;
+  // What Lockstep sent towards it and out of it, over `mbps`. Downloads are not counted.
+  double offered_in = 0;
+  double offered_out = 0;
+  double offered_in_busiest_second = 0;
+  /// Of those bytes, both ways, the share that the line dropped.
+  double dropped = 0;
+  /// For an edge: the share of the frames due meanwhile that it played; and that it played with no
+  /// hole since a keyframe.
+  std::optional<double> played;
+  std::optional<double> decodable;
+};
+
+struct DownloadReport {
+  std::string from;
+  std::string to;
+  TrueTime begin{};
+  TrueTime end{};
+  /// Of payload.
+  double mbps = 0;
+};
+
 struct RoleReport {
   std::string role;
   std::uint64_t nodes = 0;
@@ -102,6 +133,9 @@ struct Report {
   std::uint64_t due = 0;
   std::uint64_t missed = 0;
   std::uint64_t missed_at_worst_edge = 0;
+  /// Missed or excused.
+  std::uint64_t not_played = 0;
+  std::uint64_t not_played_at_worst_edge = 0;
   std::string worst_edge;
   double worst_edge_percent = 100;
   double spoiled_seconds = 0;
@@ -122,6 +156,15 @@ struct Report {
   /// The longest that two sources both led while they could have heard of each other.
   std::optional<double> two_leaders_ms;
 
+  /// "parent" events in measured time: the edges' mean, and the most at one.
+  double parent_changes_a_minute = 0;
+  double most_parent_changes_a_minute = 0;
+
+  /// The sum of the downloads' rates.
+  std::optional<double> download_mbps;
+  /// The greatest LineReport::offered_in.
+  std::optional<double> most_offered;
+
   double wire = 0;
   double source_feeds = 0;
   /// At the busiest edge, over the feed's bytes.
@@ -131,6 +174,8 @@ struct Report {
   std::vector<EdgeReport> edges;
   std::vector<FaultReport> faults;
   std::vector<OutageReport> outages;
+  std::vector<LineReport> lines;
+  std::vector<DownloadReport> downloads;
   std::vector<RoleReport> roles;
   /// How often the nodes logged each kind of warning or error.
   std::map<std::string, std::uint64_t> warnings;

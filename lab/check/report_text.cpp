@@ -51,6 +51,24 @@ std::string describe_fault(const FaultReport& fault) {
   return text;
 }
 
+std::string describe_line(const LineReport& line) {
+  std::string text = fmt::format(
+      "{} line {}, {:.1f} Mbps from {:.1f} s: offered {:.2f} of that ({:.2f} in its busiest "
+      "second) "
+      "and {:.2f} outwards; {} dropped",
+      line.node, line.line, line.mbps, second_of(line.begin), line.offered_in,
+      line.offered_in_busiest_second, line.offered_out, percent(line.dropped));
+  if (line.played) {
+    text += fmt::format("; {} played, {} decodable", percent(line.played), percent(line.decodable));
+  }
+  return text;
+}
+
+std::string describe_download(const DownloadReport& download) {
+  return fmt::format("{} to {} from {:.1f} s: {:.1f} Mbps", download.from, download.to,
+                     second_of(download.begin), download.mbps);
+}
+
 std::string describe_role(const RoleReport& role) {
   std::string text =
       fmt::format("{} x {}: at most {:.1f} Mbps sent", role.nodes, role.role, role.mbps_sent);
@@ -90,6 +108,8 @@ std::string headline_figures(const Report& report) {
       "{:.1f} per million\n",
       report.missed_at_worst_edge, report.worst_edge_percent, report.spoiled_seconds, report.missed,
       report.due, report.missed_per_million());
+  text += fmt::format("         {} not played at the worst edge, excused or not; {} in all\n",
+                      report.not_played_at_worst_edge, report.not_played);
   text +=
       fmt::format("skew     steady {:.2f} ms; of each frame, p99 {:.2f} ms and at most {:.2f} ms\n",
                   report.steady_skew_ms, report.skew_p99_ms, report.skew_max_ms);
@@ -101,6 +121,8 @@ std::string headline_figures(const Report& report) {
       report.within_1ms * 100, figure(report.first_frame_s, 2, " s"));
   text += fmt::format("traffic  wire {:.3f}; the source sends {:.2f} feeds; clock {}\n",
                       report.wire, report.source_feeds, percent(report.clock_traffic));
+  text += fmt::format("parents  {:.2f} changes a minute at the mean edge, and at most {:.2f}\n",
+                      report.parent_changes_a_minute, report.most_parent_changes_a_minute);
   if (report.two_leaders_ms) {
     text += fmt::format("sources  both led for at most {:.0f} ms\n", *report.two_leaders_ms);
   }
@@ -124,7 +146,15 @@ std::string to_text(const Report& report) {
                                  report.edges.size(), report.latency_ms);
   text += headline_figures(report);
   text += listing("cost", report.roles, describe_role);
-  text += listing("faults", report.faults, describe_fault);
+  std::vector<FaultReport> faults = report.faults;
+  if (faults.size() > kMostListed) {
+    std::ranges::stable_sort(faults, std::greater{}, &FaultReport::missed_at_worst_edge);
+  }
+  text += listing("faults", faults, describe_fault);
+  text += listing("lines", report.lines, describe_line);
+  text += listing("download", report.downloads, describe_download);
+  if (report.download_mbps)
+    text += fmt::format("         {:.1f} Mbps in all\n", *report.download_mbps);
 
   std::vector<EdgeReport> losers;
   std::ranges::copy_if(report.edges, std::back_inserter(losers),
@@ -152,11 +182,12 @@ std::string to_line(const Report& report) {
   std::map<std::string, std::uint64_t> broken;
   for (const Breach& breach : report.breaches) ++broken[breach.kind];
   return fmt::format(
-      "seed {:<5} missed {:>3} worst {:>4} all  skew {:5.2f} steady {:5.2f} p99 {:5.2f} max  "
+      "seed {:<5} missed {:>3} worst {:>4} all  unplayed {:>3} worst  skew {:5.2f} steady {:5.2f} "
+      "p99 {:5.2f} max  "
       "wire {:.3f}  source {:.2f}  {}",
-      report.seed, report.missed_at_worst_edge, report.missed, report.steady_skew_ms,
-      report.skew_p99_ms, report.skew_max_ms, report.wire, report.source_feeds,
-      broken.empty() ? "kept" : "BROKEN " + counts(broken));
+      report.seed, report.missed_at_worst_edge, report.missed, report.not_played_at_worst_edge,
+      report.steady_skew_ms, report.skew_p99_ms, report.skew_max_ms, report.wire,
+      report.source_feeds, broken.empty() ? "kept" : "BROKEN " + counts(broken));
 }
 
 }  // namespace lockstep::lab

@@ -84,6 +84,7 @@ std::string summarize(const std::vector<Report>& reports) {
   const auto trend = [](const Report& report) { return std::abs(report.delay_trend_ms); };
   return fmt::format("{:<26}{:>10}{:>10}{:>10}  its seed\n", "", "median", "95 of 100", "worst") +
          spread("missed at the worst edge", reports, &Report::missed_at_worst_edge) +
+         spread("not played there", reports, &Report::not_played_at_worst_edge) +
          spread("steady skew, ms", reports, &Report::steady_skew_ms) +
          spread("skew p99, ms", reports, &Report::skew_p99_ms) +
          spread("skew at most, ms", reports, &Report::skew_max_ms) +
@@ -94,6 +95,10 @@ std::string summarize(const std::vector<Report>& reports) {
          spread("stall, ms", reports, &Report::stall_ms) +
          spread("recovery, ms", reports, &Report::recovery_ms) +
          spread("two leaders, ms", reports, &Report::two_leaders_ms) +
+         spread("parent changes a minute", reports, &Report::parent_changes_a_minute) +
+         spread("the same, worst edge", reports, &Report::most_parent_changes_a_minute) +
+         spread("offered over line rate", reports, &Report::most_offered) +
+         spread("downloads, Mbps", reports, &Report::download_mbps) +
          spread("wire", reports, &Report::wire) +
          spread("source feeds", reports, &Report::source_feeds) +
          spread("clock traffic, feeds", reports, &Report::clock_traffic) + totals(reports) +

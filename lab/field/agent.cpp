@@ -134,8 +134,8 @@ class Agent {
 
 bool is_agents_fault(const Fault& fault) {
   using enum FaultKind;
-  constexpr std::array kKinds{kKill,       kPause,       kDrain,   kClockStep,
-                              kClockDrift, kStopEncoder, kCutInput};
+  constexpr std::array kKinds{kKill,      kPause,      kStall,       kDrain,
+                              kClockStep, kClockDrift, kStopEncoder, kCutInput};
   return fault.node != kBusiestRelay && std::ranges::count(kKinds, fault.kind) > 0;
 }
 

@@ -47,6 +47,9 @@ void Emulator::begin_fault(const Fault& fault) {
     site.port.add_fault(fault);
   }
   move_node(fault);
+  if (fault.kind != FaultKind::kDownload) return;
+  const std::scoped_lock lock(downloads_mutex_);
+  running_downloads_.push_back(&downloads_.emplace_back(fault));
 }
 
 void Emulator::end_fault(const Fault& fault) { move_node(fault); }
@@ -62,6 +65,14 @@ void Emulator::move_node(const Fault& fault) {
 PortCounters Emulator::counters(NodeIndex node) {
   const std::scoped_lock lock(sites_[node].mutex);
   return sites_[node].port.counters();
+}
+
+std::map<std::uint32_t, std::uint64_t> Emulator::downloaded() {
+  const std::scoped_lock lock(downloads_mutex_);
+  std::map<std::uint32_t, std::uint64_t> bytes;
+  for (const Download& download : downloads_)
+    bytes[download.fault_id()] = download.measured_bytes();
+  return bytes;
 }
 
 Lateness Emulator::lateness() {
@@ -91,10 +102,15 @@ void Emulator::work(const std::stop_token& stop) {
     // Whatever was sent before the horizon is found by this sweep, so it can be routed in the order
     // of sending, as a node's uplink would see it. The rest waits for the next.
     const TrueTime horizon = clock_.now();
-    poller_.visit_ready(collected_.empty() ? 20ms : 0ms, [this](Face& face) { collect(face); });
+    const bool idle = collected_.empty() && next_download_ == kEndOfTime;
+    poller_.visit_ready(idle ? 20ms : 0ms, [this](Face& face) { collect(face); });
     std::ranges::sort(collected_, {}, [](const Parcel& p) { return std::pair{p.due, p.serial}; });
     const auto rest = std::ranges::upper_bound(collected_, horizon, {}, &Parcel::due);
-    std::for_each(collected_.begin(), rest, [this](Parcel& parcel) { route(std::move(parcel)); });
+    std::for_each(collected_.begin(), rest, [this](Parcel& parcel) {
+      if (next_download_ < parcel.due) run_downloads(parcel.due);
+      route(std::move(parcel));
+    });
+    run_downloads(horizon);
     collected_.erase(collected_.begin(), rest);
     for (size_t i = 0; i < couriers_.size(); ++i) couriers_[i].take(outboxes_[i]);
     std::this_thread::sleep_for(kSweepGap);
@@ -134,6 +150,25 @@ void Emulator::route(Parcel parcel) {
   std::vector<Parcel>& outbox = outboxes_[parcel.to % outboxes_.size()];
   if (passage.copies > 1) outbox.push_back(parcel);
   outbox.push_back(std::move(parcel));
+}
+
+void Emulator::run_downloads(TrueTime end) {
+  const std::scoped_lock lock(downloads_mutex_);
+  std::erase_if(running_downloads_, [end](const Download* one) { return one->end() <= end; });
+  while (true) {
+    std::tuple first{kEndOfTime, size_t{}, Download::Half::kSender};
+    for (size_t i = 0; i < running_downloads_.size(); ++i) {
+      for (const auto half : {Download::Half::kSender, Download::Half::kReceiver}) {
+        first = std::min(first, {running_downloads_[i]->next_time(half), i, half});
+      }
+    }
+    const auto [when, place, half] = first;
+    next_download_ = when;
+    if (when >= end) return;
+    Site& site = sites_[running_downloads_[place]->node_of(half)];
+    const std::scoped_lock site_lock(site.mutex);
+    running_downloads_[place]->step(half, when, site.port);
+  }
 }
 
 std::optional<TrueTime> Emulator::admit(const Parcel& parcel) {

@@ -6,7 +6,7 @@
 #include "lab/real/courier.h"
 #include "lab/real/loopback.h"
 #include "lab/real/poller.h"
-#include "lab/world/port.h"
+#include "lab/world/download.h"
 #include "os/net/udp_receiver.h"
 
 namespace lockstep::lab {
@@ -33,6 +33,8 @@ class Emulator {
   void end_fault(const Fault& fault);
 
   [[nodiscard]] PortCounters counters(NodeIndex node);
+  /// Bytes in measured time, by the fault's id.
+  [[nodiscard]] std::map<std::uint32_t, std::uint64_t> downloaded();
   [[nodiscard]] Lateness lateness();
   /// Packets lost because the emulator fell behind, not because the scenario said so.
   [[nodiscard]] std::uint64_t overflows() const;
@@ -66,6 +68,7 @@ class Emulator {
   void work(const std::stop_token& stop);
   void collect(Face& face);
   void route(Parcel parcel);
+  void run_downloads(TrueTime end);
   std::optional<TrueTime> admit(const Parcel& parcel);
 
   TrueClock clock_;
@@ -78,11 +81,17 @@ class Emulator {
   std::unordered_map<Address, NodeIndex> by_private_address_;
   Poller<Face> poller_;
   std::deque<Courier> couriers_;
+  /// Their segments are never really sent: they only take their places in the queues.
+  std::mutex downloads_mutex_;
+  std::deque<Download> downloads_;
+  std::vector<Download*> running_downloads_;
 
   // The thread's own. Until it is routed, a parcel's `due` is when it was sent.
   std::vector<Parcel> collected_;
   std::vector<std::vector<Parcel>> outboxes_;
   std::uint64_t serial_ = 0;
+  /// No download has work before this. It is found afresh in each sweep.
+  TrueTime next_download_ = kEndOfTime;
   std::jthread thread_;
 };
 

@@ -40,7 +40,8 @@ void Machine::begin_fault(const Fault& fault) {
       power_off();
       break;
     case FaultKind::kPause:
-      if (process_) process_->signal(SIGSTOP);
+    case FaultKind::kStall:
+      if (++pauses_ == 1 && process_) process_->signal(SIGSTOP);
       break;
     case FaultKind::kDrain:
       draining_ = true;
@@ -63,7 +64,8 @@ void Machine::end_fault(const Fault& fault) {
       boot();
       break;
     case FaultKind::kPause:
-      if (process_) process_->signal(SIGCONT);
+    case FaultKind::kStall:
+      if (--pauses_ == 0 && process_) process_->signal(SIGCONT);
       break;
     case FaultKind::kDrain:
       start();

@@ -43,6 +43,7 @@ class Machine {
   Command command_;
   std::optional<ChildProcess> process_;
   std::uint32_t boots_ = 0;
+  int pauses_ = 0;
   bool draining_ = false;
   double former_drift_ppm_ = 0;
 

@@ -153,6 +153,10 @@ void Rig::judge_audience(Report& report) {
 }
 
 void Rig::plan_fault(const Fault& planned) {
+  if (planned.node != kBusiestRelay) {
+    agenda_.at(planned.begin, [this, &planned] { begin_fault(planned); });
+    return;
+  }
   auto earlier = std::make_shared<std::vector<std::uint64_t>>();
   agenda_.at(planned.begin - 1s, [this, earlier] {
     for (NodeIndex node = 0; node < world_.first_edge(); ++node) {
@@ -257,12 +261,10 @@ Report Rig::conclude(TrueTime ended) {
   for (Machine& machine : machines_) machine.log().drain();
   taps_->finish();
   for (NodeIndex node = 0; node < world_.size(); ++node) {
-    Usage usage = machines_[node].usage();
-    const PortCounters counters = emulator_.counters(node);
-    usage.bytes_sent = counters.measured_bytes_sent;
-    usage.packets_sent = counters.measured_packets_sent;
-    checker_.used(node, usage);
+    checker_.used(node, machines_[node].usage());
+    checker_.carried(node, emulator_.counters(node));
   }
+  for (const auto& [fault_id, bytes] : emulator_.downloaded()) checker_.downloaded(fault_id, bytes);
   Report report = checker_.report(ended);
   std::ranges::copy(crashes_, std::back_inserter(report.breaches));
   judge_audience(report);

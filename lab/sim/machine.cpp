@@ -18,7 +18,11 @@ TrueTime next_in(const std::deque<PacketPtr>& socket) {
 
 void deliver(std::deque<PacketPtr>& socket, PacketPtr packet, TrueTime when) {
   packet->passage.arrival = when;
-  if (socket.size() < kSocketPackets) socket.push_back(std::move(packet));
+  if (socket.size() >= kSocketPackets) return;
+  // Lines have queues of their own, so one may overtake the other.
+  auto place = socket.end();
+  while (place != socket.begin() && place[-1]->passage.arrival > when) --place;
+  socket.insert(place, std::move(packet));
 }
 
 }  // namespace
@@ -81,6 +85,7 @@ void SimulatedMachine::run_until(TrueTime end) {
   inbox.collect();
   while (true) {
     const TrueTime turn = next_turn();
+    if (step_download(std::min({turn, inbox.next_arrival(), end}))) continue;
     if (inbox.next_arrival() <= turn && inbox.next_arrival() < end) {
       receive(inbox.pop());
     } else if (turn < end) {
@@ -91,6 +96,21 @@ void SimulatedMachine::run_until(TrueTime end) {
     }
   }
   now_ = end;
+}
+
+bool SimulatedMachine::step_download(TrueTime end) {
+  const std::pair<Download*, Download::Half>* first = nullptr;
+  for (const auto& entry : downloads_) {
+    const TrueTime next = entry.first->next_time(entry.second);
+    if (next < end) std::tie(first, end) = std::pair(&entry, next);
+  }
+  if (first != nullptr) first->first->step(first->second, end, port_);
+  return first != nullptr;
+}
+
+void SimulatedMachine::add_download(TrueTime now, Download& download, Download::Half half) {
+  std::erase_if(downloads_, [now](const auto& entry) { return entry.first->end() <= now; });
+  downloads_.emplace_back(&download, half);
 }
 
 bool SimulatedMachine::has(const Address& address) const {
@@ -106,12 +126,12 @@ Face SimulatedMachine::face_towards(const Address& peer) {
 }
 
 void SimulatedMachine::receive(PacketPtr packet) {
-  if (!node_ || !has(packet->to_address)) return;
+  if (!has(packet->to_address)) return;
   const Passage passage = packet->passage;
   passage.corrupt(packet->bytes());
   for (int copy = 1; copy <= passage.copies; ++copy) {
     const auto through = port_.receive(passage.arrival, packet->from, packet->size, packet->faces);
-    if (!through) continue;
+    if (!through || !node_) continue;
     PacketPtr kept = copy < passage.copies ? new_packet() : nullptr;
     if (kept) *kept = *packet;
     deliver(socket_, std::exchange(packet, std::move(kept)), *through);
@@ -215,6 +235,7 @@ void SimulatedMachine::begin_fault(TrueTime now, const Fault& fault) {
       timer_ = now;
       break;
     case FaultKind::kPause:
+    case FaultKind::kStall:
       ++pauses_;
       break;
     case FaultKind::kCutInput:
@@ -250,6 +271,7 @@ void SimulatedMachine::end_fault(TrueTime now, const Fault& fault) {
       lost_face_.reset();
       break;
     case FaultKind::kPause:
+    case FaultKind::kStall:
       --pauses_;
       break;
     case FaultKind::kCutInput:

@@ -8,6 +8,7 @@
 #include "lab/check/checker.h"
 #include "lab/sim/network.h"
 #include "lab/sim/oscillator.h"
+#include "lab/world/download.h"
 #include "os/net/reply_addresses.h"
 
 namespace lockstep::lab {
@@ -38,6 +39,7 @@ class SimulatedMachine final : public NodeHost {
   /// As when the names in the node's file are looked up again.
   void look_up_contacts();
   void add_drift(TrueTime now, double ppm);
+  void add_download(TrueTime now, Download& download, Download::Half half);
 
   Port& port() { return port_; }
   /// Nothing while the program is not running.
@@ -59,6 +61,8 @@ class SimulatedMachine final : public NodeHost {
   void stop_program();
   [[nodiscard]] NodeSettings settings() const;
   [[nodiscard]] TrueTime next_turn() const;
+  /// Returns whether one had work to do before `end`.
+  bool step_download(TrueTime end);
   [[nodiscard]] bool has(const Address& address) const;
   [[nodiscard]] Face face_towards(const Address& peer);
   void receive(PacketPtr packet);
@@ -91,6 +95,8 @@ class SimulatedMachine final : public NodeHost {
   ReplyAddresses replies_;
   /// The revocations and controls on its disk.
   Bytes stored_records_;
+
+  std::vector<std::pair<Download*, Download::Half>> downloads_;
 
   Socket socket_;
   Socket input_;

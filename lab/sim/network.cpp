@@ -7,8 +7,6 @@ namespace lockstep::lab {
 namespace {
 
 constexpr std::uint16_t kPort = 7000;
-/// A path that is given as shorter takes this long.
-constexpr Duration kShortestPath = 100us;
 // An address ends in its face, the node's index and a count of its moves.
 constexpr size_t kFace = 12;
 constexpr size_t kIndexHigh = 13;

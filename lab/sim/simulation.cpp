@@ -89,6 +89,10 @@ class Simulation {
   }
 
   void plan_fault(const Fault& fault) {
+    if (fault.node != kBusiestRelay) {
+      at(fault.begin, [this, &fault] { begin_fault(fault); });
+      return;
+    }
     at(std::max(fault.begin - 1s, kNodesStart), [this, &fault] {
       at(fault.begin, [this, &fault, before = bytes_sent()] {
         const std::vector<std::uint64_t> after = bytes_sent();
@@ -101,6 +105,12 @@ class Simulation {
     checker_.fault(fault);
     for (SimulatedMachine& machine : machines_) machine.port().add_fault(fault);
     machines_[fault.target].begin_fault(now_, fault);
+    if (fault.kind == FaultKind::kDownload) {
+      Download& download = downloads_.emplace_back(fault);
+      for (const auto half : {Download::Half::kSender, Download::Half::kReceiver}) {
+        machines_[download.node_of(half)].add_download(now_, download, half);
+      }
+    }
     note_change(fault, true);
     at(fault.end, [this, fault] {
       machines_[fault.target].end_fault(now_, fault);
@@ -154,10 +164,12 @@ class Simulation {
     double dropped = 0;
     for (NodeIndex node = 0; node < world_.size(); ++node) {
       const PortCounters& counters = machines_[node].port().counters();
-      checker_.used(node, {.bytes_sent = counters.measured_bytes_sent,
-                           .packets_sent = counters.measured_packets_sent,
-                           .clock_bytes = clock_bytes_[node]});
+      checker_.used(node, {.clock_bytes = clock_bytes_[node]});
+      checker_.carried(node, counters);
       dropped += static_cast<double>(counters.dropped_by_uplink);
+    }
+    for (const Download& download : downloads_) {
+      checker_.downloaded(download.fault_id(), download.measured_bytes());
     }
     Report report = checker_.report();
     if (dropped > 0) report.extras["packets_over_uplink"] = dropped;
@@ -169,6 +181,7 @@ class Simulation {
   Checker checker_;
   Network network_;
   std::deque<SimulatedMachine> machines_;
+  std::deque<Download> downloads_;
   std::vector<Encoder> encoders_;
   std::vector<FrameCutter> cutters_;
   std::multimap<TrueTime, std::function<void()>> agenda_;

@@ -5,7 +5,6 @@
 namespace lockstep::lab {
 namespace {
 
-constexpr Duration kQueue = 50ms;
 constexpr Duration kReorderHold = 10ms;
 constexpr Duration kNatTimeout = 30s;
 constexpr size_t kIpv4UdpBytes = 28;
@@ -24,18 +23,13 @@ double Bursts::loss_at(TrueTime now) {
   return now >= begin_ ? spec_.loss : 0;
 }
 
-std::optional<TrueTime> Bottleneck::pass(TrueTime now, size_t ip_bytes, std::optional<double> bps) {
-  if (!bps) return now;
-  if (free_at_ - now > kQueue) return std::nullopt;
-  free_at_ = std::max(free_at_, now) + from_seconds(static_cast<double>(ip_bytes) * 8 / *bps);
-  return free_at_;
-}
-
 Port::Port(const World& world, NodeIndex node)
     : world_(&world),
       node_(node),
       header_bytes_(world.scenario().network.ipv6 ? kIpUdpBytes : kIpv4UdpBytes),
-      route_places_(world.size()) {}
+      measured_end_(world.measured_end()),
+      lines_(world.nodes()[node].lines),
+      route_places_(lines_.size() * world.size() * kMostLines) {}
 
 void Port::add_fault(const Fault& fault) {
   const bool ours = fault.nodes[node_] || fault.peers[node_];
@@ -44,30 +38,36 @@ void Port::add_fault(const Fault& fault) {
   next_change_ = kNodesStart;
 }
 
-Port::Route& Port::route_to(NodeIndex to) {
-  if (route_places_[to] == 0) {
-    const auto bursts_of = [this](NodeIndex node) {
-      const RegionSpec& region = world_->scenario().regions[world_->nodes()[node].region];
-      return Bursts(region.node_burst, world_->random("node bursts", node));
+std::uint32_t& Port::route_place(Line line, NodeLine to) {
+  return route_places_[(((size_t{line} * kMostLines) + to.line) * world_->size()) + to.node];
+}
+
+Port::Route& Port::route_to(Line line, NodeLine to) {
+  std::uint32_t& place = route_place(line, to);
+  if (place == 0) {
+    const NodeLine from{node_, line};
+    const auto bursts_of = [this](NodeLine end) {
+      const RegionSpec& region = world_->scenario().regions[world_->nodes()[end.node].region];
+      return Bursts(region.node_burst, world_->random("node bursts", end.key()));
     };
-    const PathDraw path = world_->path(node_, to);
-    const Bursts bursts(path.spec->burst,
-                        world_->random("bursts", std::min(node_, to), std::max(node_, to)));
-    apply_faults(routes_.emplace_back(Route{.to = to,
-                                            .path = path,
-                                            .random = world_->random("packets", node_, to),
-                                            .bursts = {bursts, bursts_of(node_), bursts_of(to)}}));
-    route_places_[to] = static_cast<std::uint16_t>(routes_.size());
+    const PathDraw path = world_->path(from, to);
+    const Bursts bursts(path.spec->burst, world_->random("bursts", std::min(from.key(), to.key()),
+                                                         std::max(from.key(), to.key())));
+    apply_faults(
+        routes_.emplace_back(Route{.line = line,
+                                   .to = to.node,
+                                   .path = path,
+                                   .random = world_->random("packets", from.key(), to.key()),
+                                   .bursts = {bursts, bursts_of(from), bursts_of(to)}}));
+    place = routes_.size();
   }
-  return routes_[route_places_[to] - 1];
+  return routes_[place - 1];
 }
 
 void Port::follow_faults(TrueTime now) {
   faults_applied_at_ = now;
   next_change_ = kEndOfTime;
   isolated_ = false;
-  uplink_bps_ = world_->nodes()[node_].uplink_bps;
-  downlink_bps_ = world_->nodes()[node_].downlink_bps;
   for (const Fault& fault : faults_) {
     if (now < fault.end) {
       next_change_ = std::min(next_change_, now < fault.begin ? fault.begin : fault.end);
@@ -76,21 +76,59 @@ void Port::follow_faults(TrueTime now) {
     if (fault.kind == FaultKind::kNewPort || fault.kind == FaultKind::kNewAddress) {
       nat_reset_ = std::max(nat_reset_, now < fault.end ? fault.begin : fault.end);
     }
-    if (now >= fault.end) continue;
-    isolated_ = isolated_ || fault.kind == FaultKind::kIsolate;
-    if (fault.kind == FaultKind::kThrottle) {
-      const double bps = fault.mbps * 1e6;
-      uplink_bps_ = std::min(uplink_bps_.value_or(bps), bps);
-      downlink_bps_ = std::min(downlink_bps_.value_or(bps), bps);
-    }
+    isolated_ = isolated_ || (fault.kind == FaultKind::kIsolate && now < fault.end);
   }
   std::erase_if(faults_, [now](const Fault& fault) { return fault.end <= now; });
+  for (size_t line = 0; line < lines_.size(); ++line) follow_line_faults(line);
   for (Route& route : routes_) apply_faults(route);
+}
+
+void Port::follow_line_faults(Line line) {
+  LineState& state = lines_[line];
+  state.down = false;
+  state.meters.clear();
+  const Fault* narrowest = nullptr;
+  for (const Fault& fault : faults_) {
+    if (!fault.covers(faults_applied_at_) || !fault.hits({node_, line})) continue;
+    state.down = state.down || fault.kind == FaultKind::kLineDown;
+    if (fault.kind != FaultKind::kThrottle) continue;
+    if (narrowest == nullptr || fault.limit.mbps.low < narrowest->limit.mbps.low) {
+      narrowest = &fault;
+    }
+    std::vector<ThrottleLoad>& loads = counters_.throttles;
+    const auto known = std::ranges::find_if(loads, [&](const ThrottleLoad& load) {
+      return load.fault_id == fault.id && load.line == line;
+    });
+    state.meters.push_back(known - loads.begin());
+    if (known == loads.end()) loads.push_back({.fault_id = fault.id, .line = line});
+  }
+  limit(line, true, narrowest);
+  limit(line, false, narrowest);
+}
+
+/// The narrower of the throttle and the stated cap is the one that holds.
+void Port::limit(Line line, bool inward, const Fault* throttle) {
+  Direction& direction = inward ? lines_[line].in : lines_[line].out;
+  const NodeSpec& node = world_->nodes()[node_];
+  const std::optional<double> cap = inward ? node.downlink_bps : node.uplink_bps;
+  if (throttle != nullptr && (!cap || throttle->limit.mbps.low * 1e6 <= *cap)) {
+    if (direction.throttle == throttle->id) return;
+    const Random walk = world_->random("rate", throttle->id, (line * 2U) + (inward ? 1 : 0));
+    direction.queue.set_limit(throttle->limit, LineRate(throttle->limit, throttle->begin, walk));
+    direction.throttle = throttle->id;
+    return;
+  }
+  direction.throttle.reset();
+  direction.queue.lift_limit();
+  if (!cap) return;
+  const LineLimit stated{.mbps = {*cap / 1e6, *cap / 1e6}};
+  direction.queue.set_limit(stated, LineRate(stated, kNodesStart, Random(0)));
 }
 
 void Port::apply_faults(Route& route) const {
   const bool between_edges = std::min(node_, route.to) >= world_->first_edge();
-  bool blocked = isolated_ || (between_edges && !world_->scenario().network.edges_reach_edges);
+  bool blocked = isolated_ || lines_[route.line].down ||
+                 (between_edges && !world_->scenario().network.edges_reach_edges);
   route.loss = route.path.loss;
   route.delay = route.path.delay;
   route.largest_ip_bytes = SIZE_MAX;
@@ -106,24 +144,36 @@ void Port::apply_faults(Route& route) const {
       route.delay = std::max(route.delay + fault.add, Duration{});
     }
   }
+  route.delay = std::max(route.delay, kShortestPath);
   if (blocked) route.loss = 1;
 }
 
 Passage Port::send(TrueTime now, NodeIndex to, size_t size, Faces faces) {
   if (now >= next_change_) follow_faults(now);
   const size_t ip_bytes = size + header_bytes_;
-  const std::optional<TrueTime> departure = uplink_.pass(now, ip_bytes, uplink_bps_);
+  LineState& line = lines_[faces.from_line];
+  const std::optional<TrueTime> departure = line.out.queue.pass(now, ip_bytes);
   counters_.bytes_sent += ip_bytes;
-  if (now >= kMeasuredStart && now < world_->measured_end()) {
+  if (is_measured(now)) {
     counters_.measured_bytes_sent += ip_bytes;
     ++counters_.measured_packets_sent;
     if (!departure) ++counters_.dropped_by_uplink;
+    for (const size_t meter : line.meters) {
+      counters_.throttles[meter].out.add(now, ip_bytes, !departure);
+    }
   }
-  Route& route = route_to(to);
+  Route& route = route_to(faces.from_line, {to, faces.to_line});
   if (faces.from == Face::kUsual || world_->nodes()[node_].behind_nat)
     route.last_sent.at(static_cast<size_t>(faces.to)) = now;
   if (!departure || ip_bytes > route.largest_ip_bytes) return {};
   return travel(route, *departure, size);
+}
+
+std::optional<TrueTime> Port::send_other(TrueTime now, Line line, NodeLine to, size_t ip_bytes) {
+  if (now >= next_change_) follow_faults(now);
+  const std::optional<TrueTime> departure = lines_[line].out.queue.pass(now, ip_bytes);
+  const Passage passage = departure ? travel(route_to(line, to), *departure, 0) : Passage{};
+  return passage.copies > 0 ? std::optional(passage.arrival) : std::nullopt;
 }
 
 Passage Port::travel(Route& route, TrueTime departure, size_t size) {
@@ -146,16 +196,30 @@ Passage Port::travel(Route& route, TrueTime departure, size_t size) {
 
 std::optional<TrueTime> Port::receive(TrueTime now, NodeIndex from, size_t size, Faces faces) {
   if (now >= next_change_) follow_faults(now);
-  if (isolated_) return std::nullopt;
+  LineState& line = lines_[faces.to_line];
+  if (isolated_ || line.down) return std::nullopt;
   const NodeSpec& spec = world_->nodes()[node_];
   if (spec.behind_nat || (spec.attachment == Attachment::kForwarded && faces.to == Face::kUsual)) {
-    const std::uint16_t place = route_places_[from];
+    const std::uint32_t place = route_place(faces.to_line, {from, faces.from_line});
     if (place == 0 || routes_[place - 1].last_sent.at(static_cast<size_t>(faces.from)) <
                           std::max(nat_reset_, now - kNatTimeout)) {
       return std::nullopt;
     }
   }
-  return downlink_.pass(now, size + header_bytes_, downlink_bps_);
+  const size_t ip_bytes = size + header_bytes_;
+  const std::optional<TrueTime> through = line.in.queue.pass(now, ip_bytes);
+  if (is_measured(now)) {
+    if (through) counters_.measured_bytes_received.at(faces.to_line) += ip_bytes;
+    for (const size_t meter : line.meters)
+      counters_.throttles[meter].in.add(now, ip_bytes, !through);
+  }
+  return through;
+}
+
+std::optional<TrueTime> Port::receive_other(TrueTime now, Line line, size_t ip_bytes) {
+  if (now >= next_change_) follow_faults(now);
+  if (isolated_ || lines_[line].down) return std::nullopt;
+  return lines_[line].in.queue.pass(now, ip_bytes);
 }
 
 }  // namespace lockstep::lab

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "lab/world/line_queue.h"
 #include "lab/world/world.h"
 
 namespace lockstep::lab {
@@ -20,19 +21,32 @@ struct Passage {
   }
 };
 
+/// What one line was offered in measured time, while a throttle lasted.
+struct ThrottleLoad {
+  std::uint32_t fault_id = 0;
+  Line line = 0;
+  Offered in;
+  Offered out;
+};
+
 struct PortCounters {
   /// Bytes include IP and UDP headers, and packets that were then lost.
   std::uint64_t bytes_sent = 0;
-  /// These three count measured time only.
+  /// The rest count measured time only.
   std::uint64_t measured_bytes_sent = 0;
   std::uint64_t measured_packets_sent = 0;
   std::uint64_t dropped_by_uplink = 0;
+  /// By line: what got through to the node.
+  std::array<std::uint64_t, kMostLines> measured_bytes_received{};
+  std::vector<ThrottleLoad> throttles;
 };
 
 /// Which of their addresses the two ends of a packet use.
 struct Faces {
   Face from = Face::kUsual;
   Face to = Face::kUsual;
+  Line from_line = 0;
+  Line to_line = 0;
 };
 
 /// Bursts of loss. Copies made from the same seed agree without sharing anything.
@@ -48,17 +62,7 @@ class Bursts {
   TrueTime begin_ = kEndOfTime;
 };
 
-/// A link of limited rate, with a queue of 50 ms.
-class Bottleneck {
- public:
-  /// When the packet has passed, or nothing if the queue is full.
-  std::optional<TrueTime> pass(TrueTime now, size_t ip_bytes, std::optional<double> bps);
-
- private:
-  TrueTime free_at_ = kNodesStart;
-};
-
-/// One node's attachment to the network: its caps, its NAT, and its paths to the others. Ports
+/// One node's attachment to the network: its lines, its NAT, and its paths to the others. Ports
 /// share nothing that changes, so each may live on a thread of its own. Sizes are of UDP payloads.
 ///
 /// Call send() on the sender's port, and at the arrival time receive() on the receiver's.
@@ -73,10 +77,19 @@ class Port {
   /// When the packet reaches the node's socket, or nothing if it does not.
   std::optional<TrueTime> receive(TrueTime now, NodeIndex from, size_t size, Faces faces = {});
 
+  // The same for other traffic on the node's lines, which is not counted and has its way through
+  // the NAT.
+  std::optional<TrueTime> send_other(TrueTime now, Line line, NodeLine to, size_t ip_bytes);
+  std::optional<TrueTime> receive_other(TrueTime now, Line line, size_t ip_bytes);
+
+  [[nodiscard]] bool is_measured(TrueTime now) const {
+    return now >= kMeasuredStart && now < measured_end_;
+  }
   [[nodiscard]] const PortCounters& counters() const { return counters_; }
 
  private:
   struct Route {
+    Line line;
     NodeIndex to;
     PathDraw path;
     Random random;
@@ -90,18 +103,35 @@ class Port {
     Duration delay{};
     size_t largest_ip_bytes = 0;
   };
+  struct Direction {
+    LineQueue queue;
+    /// The fault whose limit the queue has.
+    std::optional<std::uint32_t> throttle;
+  };
+  struct LineState {
+    Direction out;
+    Direction in;
+    bool down = false;
+    /// Places in PortCounters::throttles, of those in force.
+    std::vector<size_t> meters;
+  };
 
-  Route& route_to(NodeIndex to);
+  std::uint32_t& route_place(Line line, NodeLine to);
+  Route& route_to(Line line, NodeLine to);
   void follow_faults(TrueTime now);
+  void follow_line_faults(Line line);
+  void limit(Line line, bool inward, const Fault* throttle);
   void apply_faults(Route& route) const;
   static Passage travel(Route& route, TrueTime departure, size_t size);
 
   const World* world_;
   NodeIndex node_;
   size_t header_bytes_;
+  TrueTime measured_end_;
+  std::vector<LineState> lines_;
   std::vector<Route> routes_;
-  /// By NodeIndex: one more than the place in routes_, or 0.
-  std::vector<std::uint16_t> route_places_;
+  /// By line, peer and the peer's line: one more than the place in routes_, or 0.
+  std::vector<std::uint32_t> route_places_;
 
   std::vector<Fault> faults_;
   TrueTime faults_applied_at_ = kNodesStart;
@@ -109,11 +139,6 @@ class Port {
   bool isolated_ = false;
   /// When the NAT last forgot its mappings.
   TrueTime nat_reset_ = kNodesStart;
-  std::optional<double> uplink_bps_;
-  std::optional<double> downlink_bps_;
-
-  Bottleneck uplink_;
-  Bottleneck downlink_;
   PortCounters counters_;
 };
 

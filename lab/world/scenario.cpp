@@ -13,11 +13,12 @@
 namespace lockstep::lab {
 namespace {
 
-constexpr std::array<std::string_view, 22> kFaultNames{
-    "kill",       "pause",      "isolate",      "mute",      "cut",          "degrade",
-    "reroute",    "clock_step", "clock_drift",  "drain",     "new_port",     "new_address",
-    "drop_large", "throttle",   "stop_encoder", "cut_input", "lose_address", "pin",
-    "ban",        "revoke",     "latency",      "off_air"};
+constexpr std::array<std::string_view, 25> kFaultNames{
+    "kill",     "pause",       "isolate",      "mute",        "cut",
+    "degrade",  "reroute",     "clock_step",   "clock_drift", "drain",
+    "new_port", "new_address", "drop_large",   "throttle",    "download",
+    "stall",    "line_down",   "stop_encoder", "cut_input",   "lose_address",
+    "pin",      "ban",         "revoke",       "latency",     "off_air"};
 constexpr std::array<std::string_view, 3> kAttachmentNames{"one", "two", "forwarded"};
 constexpr std::array<std::string_view, 2> kFaceNames{"usual", "named"};
 
@@ -28,6 +29,7 @@ constexpr Range kMbps{0.01, 1e6};
 constexpr Range kPpm{-1e4, 1e4};
 constexpr Range kOffsetMs{-1e11, 1e11};
 constexpr std::uint32_t kMostNodes = 20'000;
+constexpr size_t kMostFeeds = 64;
 constexpr int kLongestChain = 8;
 
 template <class Enum>
@@ -44,17 +46,47 @@ Attachment read_attachment(Section& section, std::string_view key) {
                           : Attachment::kOneAddress;
 }
 
-FeedSpec read_feed(Section section) {
+/// Without `defaults`, the keys of FORMAT.md are required.
+FeedSpec read_feed_keys(Section& section, const FeedSpec* defaults) {
+  const FeedSpec usual = defaults != nullptr ? *defaults : FeedSpec{};
+  const auto fallback = [defaults](double value) {
+    return defaults != nullptr ? std::optional(value) : std::nullopt;
+  };
   FeedSpec feed;
-  feed.mbps = section.number("mbps", {0.05, 1000});
-  feed.fps = section.number("fps", {1, 240});
-  feed.keyframe_every = section.whole("keyframe_every", {1, 1e4});
-  feed.keyframe_weight = section.number("keyframe_weight", {1, 100});
-  feed.size_spread = section.number("size_spread", {0, 2});
-  feed.paced = section.flag("paced");
-  feed.clock_ppm = section.number("clock_ppm", kPpm, 0);
+  feed.mbps = section.number("mbps", {0.05, 1000}, fallback(usual.mbps));
+  feed.fps = section.number("fps", {1, 240}, fallback(usual.fps));
+  feed.keyframe_every = section.whole("keyframe_every", {1, 1e4}, fallback(usual.keyframe_every));
+  feed.keyframe_weight =
+      section.number("keyframe_weight", {1, 100}, fallback(usual.keyframe_weight));
+  feed.size_spread = section.number("size_spread", {0, 2}, fallback(usual.size_spread));
+  feed.paced = section.flag("paced", usual.paced);
+  feed.clock_ppm = section.number("clock_ppm", kPpm, usual.clock_ppm);
+  return feed;
+}
+
+FeedSpec read_feed(Section section) {
+  const FeedSpec feed = read_feed_keys(section, nullptr);
   section.finish();
   return feed;
+}
+
+std::string read_name(Section& section) {
+  std::string name = section.text("name");
+  const auto plain = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '-' || letter == '_';
+  };
+  if (name.empty() || name.size() > 32 || !std::ranges::all_of(name, plain)) {
+    section.fail("name", "must be 1 to 32 letters, digits, dashes or underscores");
+  }
+  return name;
+}
+
+Line read_lines(Section& section, std::string_view key, Attachment attachment) {
+  const auto lines = static_cast<Line>(section.whole(key, {1, kMostLines}, 1));
+  if (lines > 1 && attachment != Attachment::kOneAddress) {
+    section.fail(key, "needs one address on each line");
+  }
+  return lines;
 }
 
 ClockSpec read_clocks(Section section) {
@@ -89,13 +121,7 @@ bool has_region(const Scenario& scenario, std::string_view name) {
 
 RegionSpec read_region(Section& section, const Scenario& scenario) {
   RegionSpec region;
-  region.name = section.text("name");
-  const auto plain = [](unsigned char letter) {
-    return std::isalnum(letter) != 0 || letter == '-' || letter == '_';
-  };
-  if (region.name.empty() || region.name.size() > 32 || !std::ranges::all_of(region.name, plain)) {
-    section.fail("name", "must be 1 to 32 letters, digits, dashes or underscores");
-  }
+  region.name = read_name(section);
   if (has_region(scenario, region.name)) section.fail("name", "is used by two regions");
   region.relays = section.whole("relays", {0, kMostNodes});
   region.edges = section.whole("edges", {0, kMostNodes});
@@ -106,6 +132,9 @@ RegionSpec read_region(Section& section, const Scenario& scenario) {
   region.nat = section.flag("nat");
   region.relay_attachment = read_attachment(section, "relay_addresses");
   region.edge_attachment = read_attachment(section, "edge_addresses");
+  region.relay_lines = read_lines(section, "relay_lines", region.relay_attachment);
+  region.edge_lines = read_lines(section, "edge_lines", region.edge_attachment);
+  region.twins = section.flag("twins");
   region.node_burst = read_burst(section, "node_burst");
   section.finish();
   return region;
@@ -118,6 +147,7 @@ SourceSpec read_source(Section section, const Scenario& scenario) {
                     .standby = section.flag("standby"),
                     .second_encoder = section.flag("second_encoder"),
                     .attachment = read_attachment(section, "addresses")};
+  source.lines = read_lines(section, "lines", source.attachment);
   if (!has_region(scenario, source.region)) section.fail("region", "names no [[region]]");
   if (source.second_encoder && !source.standby) {
     section.fail("second_encoder", "needs standby = true");
@@ -156,6 +186,8 @@ PathSpec read_path(Section& section, const Scenario& scenario) {
   return path;
 }
 
+Line read_line(Section& section) { return section.whole("line", {0, kMostLines - 1}); }
+
 void read_fault_details(Section& section, FaultSpec& fault) {
   switch (fault.kind) {
     case FaultKind::kCut:
@@ -181,7 +213,18 @@ void read_fault_details(Section& section, FaultSpec& fault) {
       fault.drift_ppm = section.number("drift_ppm", kPpm);
       break;
     case FaultKind::kThrottle:
-      fault.mbps = section.number("mbps", kMbps);
+      fault.limit = {.mbps = section.range("mbps", kMbps),
+                     .vary_every = from_ms(section.number("vary_ms", {1, 1e6}, 200)),
+                     .queue = from_ms(section.number("queue_ms", {0, 1e4}, 50)),
+                     .policer = section.flag("policer")};
+      if (section.has("line")) fault.line = read_line(section);
+      break;
+    case FaultKind::kDownload:
+      fault.peer = section.text("peer");
+      if (section.has("line")) fault.line = read_line(section);
+      break;
+    case FaultKind::kLineDown:
+      fault.line = read_line(section);
       break;
     case FaultKind::kLoseAddress:
       fault.face = read_choice<Face>(section, "which", kFaceNames);
@@ -206,9 +249,12 @@ void read_fault(Section& section, std::vector<FaultSpec>& faults) {
   read_fault_details(section, fault);
 
   const double first = section.number("at_s", {second_of(kNodesStart), kSeconds.high});
-  const auto length = section.optional_number("for_s", {0.001, kSeconds.high});
+  const bool ends = section.has("for_s");
+  const Range length = section.range("for_s", {0.001, kSeconds.high}, 0.001);
+  fault.stretch = from_seconds(length.high - length.low);
+  fault.scatter = from_seconds(section.number("scatter_s", kSeconds, 0));
   const auto times = section.whole("times", {1, 1e4}, 1);
-  const double period = section.number("every_s", {length.value_or(0.001), kSeconds.high},
+  const double period = section.number("every_s", {length.high, kSeconds.high},
                                        times == 1 ? std::optional(0.0) : std::nullopt);
   if (first + (period * static_cast<double>(times)) > 2 * kSeconds.high) {
     section.fail("times", "reaches past any run");
@@ -216,9 +262,24 @@ void read_fault(Section& section, std::vector<FaultSpec>& faults) {
   section.finish();
   for (std::uint64_t turn = 0; turn < times; ++turn) {
     fault.begin = at_second(first + (period * static_cast<double>(turn)));
-    if (length) fault.end = fault.begin + from_seconds(*length);
+    if (ends) fault.end = fault.begin + from_seconds(length.low);
     faults.push_back(fault);
   }
+}
+
+ExtraFeedSpec read_extra_feed(Section& section, const Scenario& scenario) {
+  ExtraFeedSpec feed{read_feed_keys(section, &scenario.feed), read_name(section),
+                     section.texts("regions")};
+  if (feed.name == kMainFeed ||
+      std::ranges::count(scenario.extra_feeds, feed.name, &ExtraFeedSpec::name) > 0) {
+    section.fail("name", "is used by two feeds");
+  }
+  if (feed.regions.empty()) section.fail("regions", "is missing");
+  for (const std::string& region : feed.regions) {
+    if (!has_region(scenario, region)) section.fail("regions", "names no [[region]]");
+  }
+  section.finish();
+  return feed;
 }
 
 void read_nodes(Section& root, Scenario& scenario) {
@@ -226,7 +287,7 @@ void read_nodes(Section& root, Scenario& scenario) {
   std::uint64_t edges = 0;
   for (Section& section : root.tables("region")) {
     const RegionSpec& region = scenario.regions.emplace_back(read_region(section, scenario));
-    nodes += region.relays + region.edges;
+    nodes += region.relays + (region.edges * (region.twins ? 2 : 1));
     edges += region.edges;
   }
   if (edges == 0) root.fail("region", "must hold at least one edge");
@@ -252,6 +313,12 @@ Scenario read_scenario(Section root, Needs needs) {
   scenario.latency = from_ms(root.number("latency_ms", kLatencyMs));
   read_nodes(root, scenario);
   if (whole || root.has("feed")) scenario.feed = read_feed(root.table("feed"));
+  for (Section& section : root.tables("extra_feed")) {
+    scenario.extra_feeds.push_back(read_extra_feed(section, scenario));
+  }
+  if (scenario.extra_feeds.size() >= kMostFeeds) {
+    root.fail("extra_feed", fmt::format("may make {} feeds in all", kMostFeeds));
+  }
   if (root.has("clocks")) scenario.clocks = read_clocks(root.table("clocks"));
   if (root.has("network")) scenario.network = read_network(root.table("network"));
   for (Section& section : root.tables("path")) {

@@ -34,6 +34,12 @@ struct FeedSpec {
   double clock_ppm = 0;
 };
 
+struct ExtraFeedSpec : FeedSpec {
+  std::string name;
+  /// Whose edges have rights to it.
+  std::vector<std::string> regions;
+};
+
 struct ClockSpec {
   Range offset_ms;
   Range drift_ppm;
@@ -51,7 +57,21 @@ enum class Attachment : std::uint8_t {
   kForwarded,
 };
 
-/// One of a node's public addresses.
+/// One of a host's internet lines, counted from 0.
+using Line = std::uint8_t;
+inline constexpr Line kMostLines = 2;
+
+/// What one direction of a line carries.
+struct LineLimit {
+  /// It wanders within a range, as a mobile link's rate does.
+  Range mbps;
+  Duration vary_every = 200ms;
+  /// For a policer, the size of its bucket.
+  Duration queue = 50ms;
+  bool policer = false;
+};
+
+/// One of a node's public addresses on a line.
 enum class Face : std::uint8_t {
   /// Where its packets come from, unless they answer what was sent to the other.
   kUsual,
@@ -66,6 +86,7 @@ struct SourceSpec {
   bool standby = false;
   /// The standby has an encoder of its own.
   bool second_encoder = false;
+  Line lines = 1;
   Attachment attachment = Attachment::kOneAddress;
 };
 
@@ -90,6 +111,9 @@ struct RegionSpec {
   std::optional<double> edge_downlink_mbps;
   std::uint32_t trusted_clocks = 0;
   std::uint64_t viewers = 0;
+  Line edge_lines = 1;
+  Line relay_lines = 1;
+  bool twins = false;
   /// Its edges hear only from nodes that they have lately sent to.
   bool nat = false;
   Attachment relay_attachment = Attachment::kOneAddress;
@@ -129,8 +153,13 @@ enum class FaultKind : std::uint8_t {
   kNewAddress,
   /// IP packets of more than `bytes` between `node` and `peer` are lost.
   kDropLarge,
-  /// The node's link carries `mbps` each way, and the node is not told.
+  /// The node's lines carry `limit` each way, and the node is not told.
   kThrottle,
+  /// A TCP flow from `peer` to `node`.
+  kDownload,
+  /// A pause that excuses no frame.
+  kStall,
+  kLineDown,
   /// The encoder of a source stops; undone by starting it afresh.
   kStopEncoder,
   /// A source hears nothing from its encoder, which runs on.
@@ -151,18 +180,24 @@ inline bool is_control(FaultKind kind) { return kind >= FaultKind::kPin; }
 /// As in the file, such as "clock_step".
 std::string_view to_string(FaultKind kind);
 
+inline constexpr std::string_view kMainFeed = "main";
 inline constexpr std::string_view kBusiestRelay = "busiest-relay";
 
 struct FaultSpec {
   FaultKind kind = FaultKind::kKill;
   TrueTime begin{};
   TrueTime end = kEndOfTime;
+  /// Each node that is named may get it up to this much later, and for this much longer.
+  Duration scatter{};
+  Duration stretch{};
   std::string node;
   std::string peer;
   double loss = 0;
   Duration add{};
   double drift_ppm = 0;
-  double mbps = 0;
+  LineLimit limit;
+  /// Otherwise every line; for a download, the first.
+  std::optional<Line> line;
   size_t bytes = 0;
   Face face = Face::kUsual;
   Duration latency{};
@@ -176,6 +211,7 @@ struct Scenario {
   std::uint64_t seed = 1;
   Duration latency = 1200ms;
   FeedSpec feed;
+  std::vector<ExtraFeedSpec> extra_feeds;
   ClockSpec clocks;
   SourceSpec source;
   NetworkSpec network;
@@ -194,7 +230,7 @@ class ScenarioError : public std::runtime_error {
 /// How much a scenario must describe.
 enum class Needs : std::uint8_t {
   kWholeWorld,
-  /// Only the latency, the source and the regions, as for real machines.
+  /// Only the latency, the source, the regions and the feeds' rights, as for real machines.
   kNodesOnly,
 };
 

@@ -1,6 +1,7 @@
 #include "lab/world/world.h"
 
 #include <fmt/format.h>
+#include <fnmatch.h>
 
 #include <algorithm>
 #include <cmath>
@@ -18,6 +19,11 @@ std::optional<double> bps_of(std::optional<double> mbps) {
 
 std::uint32_t region_index(const Scenario& scenario, std::string_view name) {
   return std::ranges::find(scenario.regions, name, &RegionSpec::name) - scenario.regions.begin();
+}
+
+bool is_of_paths(FaultKind kind) {
+  return kind == FaultKind::kCut || kind == FaultKind::kDegrade || kind == FaultKind::kReroute ||
+         kind == FaultKind::kDropLarge;
 }
 
 std::uint64_t zipf_share(const RegionSpec& region, std::uint32_t rank) {
@@ -38,9 +44,36 @@ World::World(Scenario scenario) : scenario_(std::move(scenario)) {
     const size_t second = region_index(scenario_, scenario_.paths[i].second_region);
     path_table_[(first * regions) + second] = path_table_[(second * regions) + first] = i;
   }
-  for (const FaultSpec& spec : scenario_.faults) {
-    Fault fault = look_up(spec);
-    if (spec.begin < measured_end()) faults_.push_back(std::move(fault));
+  for (size_t i = 0; i < scenario_.faults.size(); ++i) {
+    add_faults(scenario_.faults[i], random("fault", i));
+  }
+  std::erase_if(faults_, [this](const Fault& fault) { return fault.begin >= measured_end(); });
+  std::ranges::stable_sort(faults_, {}, &Fault::begin);
+  for (std::uint32_t id = 0; Fault & fault : faults_) fault.id = id++;
+}
+
+void World::add_faults(const FaultSpec& spec, Random draws) {
+  const auto add = [&](Fault fault) {
+    const auto up_to = [&](Duration most) { return from_ms(draws.between(0, to_ms(most))); };
+    const Duration later = up_to(spec.scatter);
+    fault.begin += later;
+    if (fault.end != kEndOfTime) fault.end += later + up_to(spec.stretch);
+    check_target(fault);
+    faults_.push_back(std::move(fault));
+  };
+  const Fault whole = look_up(spec);
+  if (spec.node == kBusiestRelay || (is_of_paths(spec.kind) && spec.scatter == Duration{})) {
+    add(whole);
+    return;
+  }
+  for (NodeIndex node = 0; node < size(); ++node) {
+    if (!whole.nodes[node]) continue;
+    Fault own = whole;
+    own.node = nodes_[node].name;
+    own.target = node;
+    own.nodes.assign(size(), false);
+    own.nodes[node] = true;
+    add(std::move(own));
   }
 }
 
@@ -49,6 +82,7 @@ void World::add_nodes() {
   NodeSpec source{.name = "source",
                   .role = Role::kSource,
                   .region = region_index(scenario_, spec.region),
+                  .lines = spec.lines,
                   .uplink_bps = bps_of(spec.uplink_mbps),
                   .trusted_clock = spec.trusted_clock,
                   .attachment = spec.attachment};
@@ -62,6 +96,7 @@ void World::add_nodes() {
       nodes_.push_back({.name = fmt::format("{}-relay-{}", region.name, i),
                         .role = Role::kRelay,
                         .region = region_index(scenario_, region.name),
+                        .lines = region.relay_lines,
                         .uplink_bps = bps_of(region.relay_uplink_mbps),
                         .attachment = region.relay_attachment});
     }
@@ -72,12 +107,23 @@ void World::add_nodes() {
       nodes_.push_back({.name = fmt::format("{}-edge-{}", region.name, i),
                         .role = Role::kEdge,
                         .region = region_index(scenario_, region.name),
+                        .lines = region.edge_lines,
                         .downlink_bps = bps_of(region.edge_downlink_mbps),
                         .trusted_clock = i < region.trusted_clocks,
                         .behind_nat = region.nat,
                         .attachment = region.edge_attachment,
                         .viewers = zipf_share(region, i)});
     }
+  }
+  for (NodeIndex edge = first_edge_, end = size(); edge < end; ++edge) {
+    const RegionSpec& region = scenario_.regions[nodes_[edge].region];
+    if (!region.twins) continue;
+    NodeSpec twin = nodes_[edge];
+    twin.name = region.name + "-twin" + twin.name.substr(twin.name.rfind('-'));
+    twin.viewers = 0;
+    twin.twin = edge;
+    nodes_[edge].twin = size();
+    nodes_.push_back(std::move(twin));
   }
 }
 
@@ -90,11 +136,12 @@ std::optional<NodeIndex> World::find(std::string_view name) const {
 std::vector<bool> World::nodes_named(const std::string& name, bool allow_region) const {
   std::vector<bool> named(size());
   const std::uint32_t region = region_index(scenario_, name);
-  if (const auto node = find(name)) {
-    named[*node] = true;
-  } else if (allow_region && region < scenario_.regions.size()) {
-    for (NodeIndex i = 0; i < size(); ++i) named[i] = nodes_[i].region == region;
-  } else {
+  const bool is_region = allow_region && region < scenario_.regions.size() && !find(name);
+  for (NodeIndex i = 0; i < size(); ++i) {
+    named[i] = is_region ? nodes_[i].region == region
+                         : fnmatch(name.c_str(), nodes_[i].name.c_str(), 0) == 0;
+  }
+  if (!is_region && std::ranges::count(named, true) == 0) {
     throw ScenarioError(fmt::format("{}: a [[fault]] names `{}`, which is no node{}",
                                     scenario_.name, name, allow_region ? " or region" : ""));
   }
@@ -104,7 +151,7 @@ std::vector<bool> World::nodes_named(const std::string& name, bool allow_region)
 Fault World::look_up(const FaultSpec& spec) const {
   Fault fault{spec, std::vector<bool>(size()), std::vector<bool>(size())};
   if (spec.node != kBusiestRelay) {
-    fault.nodes = nodes_named(spec.node, !spec.peer.empty() && !is_control(spec.kind));
+    fault.nodes = nodes_named(spec.node, is_of_paths(spec.kind));
     const auto first = std::ranges::find(fault.nodes, true);
     fault.target = first == fault.nodes.end() ? 0 : first - fault.nodes.begin();
   } else if (nodes_[first_edge_ - 1].role != Role::kRelay) {
@@ -115,23 +162,34 @@ Fault World::look_up(const FaultSpec& spec) const {
     fault.peers = fault.nodes;
     fault.peers.flip();
   } else if (!spec.peer.empty()) {
-    fault.peers = nodes_named(spec.peer, !is_control(spec.kind));
-  }
-  const bool of_input = spec.kind == FaultKind::kStopEncoder || spec.kind == FaultKind::kCutInput;
-  if (of_input && (spec.node == kBusiestRelay || nodes_[fault.target].role != Role::kSource)) {
-    throw ScenarioError(
-        fmt::format("{}: `{}` must name a source", scenario_.name, to_string(spec.kind)));
-  }
-  if (const auto via = find(spec.via);
-      is_control(spec.kind) && (!via || nodes_[*via].role != Role::kSource)) {
-    throw ScenarioError(fmt::format("{}: `via` must name a source", scenario_.name));
-  }
-  if (spec.kind == FaultKind::kLoseAddress && spec.node != kBusiestRelay &&
-      nodes_[fault.target].attachment != Attachment::kTwoAddresses) {
-    throw ScenarioError(
-        fmt::format("{}: `lose_address` must name a node with two addresses", scenario_.name));
+    fault.peers = nodes_named(spec.peer, is_of_paths(spec.kind));
   }
   return fault;
+}
+
+void World::check_target(const Fault& fault) const {
+  const auto require = [&](bool holds, std::string_view what) {
+    if (holds) return;
+    throw ScenarioError(
+        fmt::format("{}: `{}` must name {}", scenario_.name, to_string(fault.kind), what));
+  };
+  const bool aimed = fault.node != kBusiestRelay;
+  const NodeSpec& node = nodes_[aimed ? fault.target : first_edge_ - 1];
+  if (fault.kind == FaultKind::kStopEncoder || fault.kind == FaultKind::kCutInput) {
+    require(node.role == Role::kSource, "a source");
+  }
+  if (is_control(fault.kind)) {
+    const auto via = find(fault.via);
+    require(via && nodes_[*via].role == Role::kSource, "a source as `via`");
+  }
+  if (fault.kind == FaultKind::kLoseAddress) {
+    require(!aimed || node.attachment == Attachment::kTwoAddresses, "a node with two addresses");
+  }
+  if (fault.kind == FaultKind::kDownload) {
+    require(std::ranges::count(fault.peers, true) == 1 && !(aimed && fault.peers[fault.target]),
+            "one other node as `peer`");
+  }
+  require(fault.line.value_or(0) < node.lines, "a line that the node has");
 }
 
 Fault World::aim(Fault fault, const std::function<std::uint64_t(NodeIndex)>& recent_bytes) const {
@@ -141,7 +199,9 @@ Fault World::aim(Fault fault, const std::function<std::uint64_t(NodeIndex)>& rec
     if (recent_bytes(i) >= recent_bytes(busiest)) busiest = i;
   }
   fault.node = nodes_[busiest].name;
-  return look_up(fault);
+  Fault aimed = look_up(fault);
+  aimed.id = fault.id;
+  return aimed;
 }
 
 ClockDraw World::clock(NodeIndex node, std::uint32_t boot) const {
@@ -154,20 +214,29 @@ ClockDraw World::clock(NodeIndex node, std::uint32_t boot) const {
   return clock;
 }
 
-PathDraw World::path(NodeIndex from, NodeIndex to) const {
-  const std::uint32_t from_region = nodes_[from].region;
-  const std::uint32_t to_region = nodes_[to].region;
+PathDraw World::path(NodeLine from, NodeLine to) const {
+  const std::uint32_t from_region = nodes_[from.node].region;
+  const std::uint32_t to_region = nodes_[to.node].region;
   const PathSpec& spec =
       scenario_.paths.at(path_table_[(from_region * scenario_.regions.size()) + to_region]);
-  Random draws = random("path", std::min(from, to), std::max(from, to));
+  Random draws = random("path", std::min(from.key(), to.key()), std::max(from.key(), to.key()));
   const double round_trip_ms = spec.rtt_ms.draw(draws);
   const double asymmetry = spec.asymmetry.draw(draws);
   const bool forward = from_region == to_region
-                           ? from < to
+                           ? from.node < to.node
                            : scenario_.regions[from_region].name == spec.first_region;
   return {.spec = &spec,
           .delay = from_ms(round_trip_ms * (1 + (forward ? asymmetry : -asymmetry)) / 2),
           .loss = spec.loss.draw(draws)};
+}
+
+double World::feeds_mbps(NodeIndex node) const {
+  const std::string& region = scenario_.regions[nodes_[node].region].name;
+  double mbps = scenario_.feed.mbps;
+  for (const ExtraFeedSpec& feed : scenario_.extra_feeds) {
+    if (node < first_edge_ || std::ranges::count(feed.regions, region) > 0) mbps += feed.mbps;
+  }
+  return mbps;
 }
 
 std::vector<NodeIndex> World::contacts(NodeIndex node) const {

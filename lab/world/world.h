@@ -8,14 +8,26 @@
 
 namespace lockstep::lab {
 
-/// A place in World::nodes(): the source, the standby if any, all relays, then all edges.
+/// A place in World::nodes(): the source, the standby if any, all relays, all edges, then their
+/// twins.
 using NodeIndex = std::uint32_t;
+
+/// One line of one node.
+struct NodeLine {
+  NodeIndex node = 0;
+  Line line = 0;
+
+  /// For random draws. A node's first line goes by the node's index.
+  [[nodiscard]] std::uint64_t key() const { return node + (std::uint64_t{line} << 32U); }
+};
 
 struct NodeSpec {
   std::string name;
   Role role = Role::kEdge;
   /// A place in Scenario::regions.
   std::uint32_t region = 0;
+  Line lines = 1;
+  /// Of each line.
   std::optional<double> uplink_bps;
   std::optional<double> downlink_bps;
   bool trusted_clock = false;
@@ -24,6 +36,8 @@ struct NodeSpec {
   std::uint64_t viewers = 0;
   /// For a source: 0, or 1 for a standby with an encoder of its own.
   std::uint32_t encoder = 0;
+  /// The other edge at its site.
+  std::optional<NodeIndex> twin;
 
   /// The face that the others are told of.
   [[nodiscard]] Face known_by() const {
@@ -40,22 +54,30 @@ struct ClockDraw {
   bool disciplined = false;
 };
 
-/// One direction between two nodes.
+/// No packet arrives sooner, whatever the scenario says.
+inline constexpr Duration kShortestPath = 100us;
+
+/// One direction between two nodes' lines.
 struct PathDraw {
   const PathSpec* spec = nullptr;
   Duration delay{};
   double loss = 0;
 };
 
-/// A fault with its names looked up.
+/// A fault with its names looked up and its times drawn.
 struct Fault : FaultSpec {
   /// By NodeIndex. `nodes` is all false for the busiest relay, until World::aim().
   std::vector<bool> nodes;
   std::vector<bool> peers;
-  /// The first node named; the only one, unless the fault takes a `peer`.
+  /// The first node named; the only one, unless the fault is of paths.
   NodeIndex target = 0;
+  /// Its place in World::faults().
+  std::uint32_t id = 0;
 
   [[nodiscard]] bool covers(TrueTime time) const { return begin <= time && time < end; }
+  [[nodiscard]] bool hits(NodeLine place) const {
+    return nodes[place.node] && line.value_or(place.line) == place.line;
+  }
   [[nodiscard]] bool runs_from(NodeIndex from, NodeIndex to) const {
     return nodes[from] && peers[to];
   }
@@ -90,7 +112,9 @@ class World {
 
   /// `boot` counts from 0.
   [[nodiscard]] ClockDraw clock(NodeIndex node, std::uint32_t boot) const;
-  [[nodiscard]] PathDraw path(NodeIndex from, NodeIndex to) const;
+  [[nodiscard]] PathDraw path(NodeLine from, NodeLine to) const;
+  /// The rates of all the feeds that `node` may have to carry.
+  [[nodiscard]] double feeds_mbps(NodeIndex node) const;
 
   /// The sources and relays whose addresses `node` is told.
   [[nodiscard]] std::vector<NodeIndex> contacts(NodeIndex node) const;
@@ -111,6 +135,8 @@ class World {
  private:
   void add_nodes();
   [[nodiscard]] Authority authority() const { return {"lab", secret("authority", 0)}; }
+  void add_faults(const FaultSpec& spec, Random draws);
+  void check_target(const Fault& fault) const;
   [[nodiscard]] Fault look_up(const FaultSpec& spec) const;
   [[nodiscard]] std::vector<bool> nodes_named(const std::string& name, bool allow_region) const;
 

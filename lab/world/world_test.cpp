@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "lab/world/download.h"
 #include "lab/world/encoder.h"
 #include "lab/world/port.h"
 
@@ -24,7 +25,7 @@ void expect_refused(const std::string& assignment, const std::string& words) {
 
 TEST(Scenario, EveryFileInTheProjectLoads) {
   int files = 0;
-  for (const auto& entry : std::filesystem::directory_iterator(kScenarios)) {
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(kScenarios)) {
     if (entry.path().extension() != ".toml") continue;
     EXPECT_NO_THROW(World{load_scenario(entry.path())}) << entry.path();
     ++files;
@@ -62,14 +63,14 @@ TEST(World, DrawsPathsWithinTheirRangesAndTheSameBothWays) {
   const World world = world_of("tournament", {"path.*.asymmetry=0.1"});
   const NodeIndex relay = *world.find("na-relay-0");
   const NodeIndex edge = *world.find("eu-edge-3");
-  const PathDraw out = world.path(relay, edge);
-  const PathDraw back = world.path(edge, relay);
+  const PathDraw out = world.path({relay}, {edge});
+  const PathDraw back = world.path({edge}, {relay});
   const double round_trip = to_ms(out.delay + back.delay);
   EXPECT_GE(round_trip, out.spec->rtt_ms.low);
   EXPECT_LE(round_trip, out.spec->rtt_ms.high);
   EXPECT_NEAR(to_ms(out.delay - back.delay) / round_trip, 0.1, 1e-6);
   EXPECT_EQ(out.loss, back.loss);
-  EXPECT_NE(out.loss, world.path(relay, edge + 1).loss);
+  EXPECT_NE(out.loss, world.path({relay}, {edge + 1}).loss);
 }
 
 TEST(World, GivesTheSourceATrueClockUntilItReboots) {
@@ -86,6 +87,21 @@ TEST(World, AimsAtTheBusiestRelay) {
   const Fault fault = world.aim(world.faults()[0], [&](NodeIndex node) { return node == busy; });
   EXPECT_EQ(fault.node, "as-relay-0");
   EXPECT_TRUE(fault.nodes[busy]);
+}
+
+TEST(World, GivesEachNodeOfAPatternItsOwnFaultAtItsOwnTime) {
+  const World world = world_of("tournament", {"fault=[{at_s=10, do='stall', node='*-edge-[01]', "
+                                              "for_s=[1, 2], scatter_s=4, times=2, every_s=20}]"});
+  ASSERT_EQ(world.faults().size(), 20);
+  std::set<Duration> lengths;
+  for (const Fault& fault : world.faults()) {
+    EXPECT_EQ(std::ranges::count(fault.nodes, true), 1);
+    EXPECT_NEAR(second_of(fault.begin), fault.id < 10 ? 12 : 32, 2);
+    EXPECT_NEAR(to_seconds(fault.end - fault.begin), 1.5, 0.5);
+    lengths.insert(fault.end - fault.begin);
+  }
+  EXPECT_EQ(lengths.size(), 20);
+  EXPECT_TRUE(std::ranges::is_sorted(world.faults(), {}, &Fault::begin));
 }
 
 /// The share of packets that arrive, of one sent each millisecond.
@@ -155,6 +171,86 @@ TEST(Port, FollowsFaultsAsTheyBeginAndEnd) {
   EXPECT_EQ(share_through(port, 1, 5, 6), 0);
   EXPECT_EQ(share_through(port, 1, 7, 8), 0);
   EXPECT_EQ(share_through(port, 1, 8, 9, 500), 1);
+}
+
+/// Two nodes on a clean path of 40 ms, with `faults` known to both ports.
+struct CleanPath {
+  explicit CleanPath(const std::string& faults, const std::string& lines = "1")
+      : world(world_of("one-path",
+                       {"path.2.loss=0", "path.*.burst=", "path.2.rtt_ms=40", "path.2.jitter_ms=0",
+                        "region.af.edge_lines=" + lines, "fault=[" + faults + "]"})) {
+    for (const Fault& fault : world.faults()) {
+      source.add_fault(fault);
+      edge.add_fault(fault);
+    }
+  }
+
+  /// Offers the edge 8 Mbps for a second. Returns the share that passes, and the longest wait.
+  std::pair<double, double> offer(double from_s, Faces faces = {}) {
+    double passed = 0;
+    Duration longest{};
+    for (TrueTime now = at_second(from_s); now < at_second(from_s + 1); now += 1ms) {
+      const auto through = edge.receive(now, 0, 1000 - 28, faces);
+      passed += through ? 0.001 : 0;
+      longest = std::max(longest, through.value_or(now) - now);
+    }
+    return {passed, to_ms(longest)};
+  }
+
+  World world;
+  Port source{world, 0};
+  Port edge{world, 1};
+};
+
+TEST(Port, AThrottleQueuesAndAPolicerOnlyDrops) {
+  for (const bool policer : {false, true}) {
+    CleanPath path(std::string("{at_s=0, do='throttle', node='af-edge-0', mbps=4, queue_ms=300, ") +
+                   (policer ? "policer=true}" : "policer=false}"));
+    EXPECT_NEAR(path.offer(0).first, 0.65, 0.01);
+    const auto [share, wait_ms] = path.offer(1);
+    EXPECT_NEAR(share, 0.5, 0.01);
+    EXPECT_NEAR(wait_ms, policer ? 0 : 300, 3);
+    EXPECT_EQ(path.edge.counters().throttles.at(0).in.bytes, 2'000'000);
+  }
+}
+
+TEST(Port, AVaryingRateRoamsItsRange) {
+  CleanPath path("{at_s=0, do='throttle', node='af-edge-0', mbps=[2, 8], queue_ms=5}");
+  std::set<double> shares;
+  for (int second = 0; second < 50; ++second) shares.insert(path.offer(second).first);
+  EXPECT_NEAR(*shares.begin(), 0.3, 0.06);
+  EXPECT_NEAR(*shares.rbegin(), 0.88, 0.12);
+}
+
+TEST(Port, EachLineHasItsOwnPathsAndFaults) {
+  CleanPath path("{at_s=1, for_s=1, do='line_down', node='af-edge-0', line=1}", "2");
+  EXPECT_NEAR(path.offer(0, {.to_line = 1}).first, 1, 1e-9);
+  EXPECT_EQ(path.edge.send(at_second(1), 0, 100, {.from_line = 1}).copies, 0);
+  EXPECT_EQ(path.edge.send(at_second(1), 0, 100).copies, 1);
+  EXPECT_EQ(path.offer(1, {.to_line = 1}).first, 0);
+  const World world = world_of("two-lines");
+  EXPECT_NE(world.path({0, 0}, {9, 0}).delay, world.path({0, 1}, {9, 0}).delay);
+}
+
+TEST(Download, FillsItsLineAndSawsAtTheQueue) {
+  CleanPath path(
+      "{at_s=0, do='throttle', node='af-edge-0', mbps=20, queue_ms=100},"
+      "{at_s=0, for_s=30, do='download', node='af-edge-0', peer='source'}");
+  Download download(path.world.faults()[1]);
+  using enum Download::Half;
+  std::set<double> waits_ms;
+  for (TrueTime look = at_second(10); look < at_second(30);) {
+    const bool sends = download.next_time(kSender) < download.next_time(kReceiver);
+    const TrueTime now = download.next_time(sends ? kSender : kReceiver);
+    download.step(sends ? kSender : kReceiver, now, sends ? path.source : path.edge);
+    if (download.next_time(kSender) < look || download.next_time(kReceiver) < look) continue;
+    if (const auto through = path.edge.receive(look, 0, 0)) waits_ms.insert(to_ms(*through - look));
+    look += 50ms;
+  }
+  EXPECT_NEAR(static_cast<double>(download.measured_bytes()) * 8 / 30e6, 19, 0.4);
+  // A window of 140 ms falls to 0.7 of that, of which the path holds 40.
+  EXPECT_NEAR(*waits_ms.begin(), 52, 12);
+  EXPECT_NEAR(*waits_ms.rbegin(), 100, 2);
 }
 
 TEST(Port, ANatLetsInOnlyAnswers) {
