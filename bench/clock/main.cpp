@@ -20,9 +20,9 @@ class TimedHost : public ClockHost {
  public:
   using ClockHost::ClockHost;
 
-  void receive(LocalTime now, const Address& from, MutableBytes datagram) override {
+  void receive(LocalTime now, LineIndex line, const Address& from, MutableBytes datagram) override {
     const Duration began = cpu_time();
-    ClockHost::receive(now, from, datagram);
+    ClockHost::receive(now, line, from, datagram);
     calls_.push_back(cpu_time() - began);
   }
   LocalTime advance(LocalTime now) override {

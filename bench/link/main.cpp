@@ -17,12 +17,12 @@ class Bench final : public LinkHost {
  public:
   using LinkHost::LinkHost;
 
-  MutableBytes add_datagram(const Address& to, size_t size) override {
-    if (kept == nullptr) return post(to, size);
+  MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override {
+    if (kept == nullptr) return post(line, to, size);
     kept->resize(size);
     return *kept;
   }
-  void handle_message(LocalTime /*now*/, LocalTime /*arrived*/, const Peer& /*from*/,
+  void handle_message(LocalTime /*now*/, LocalTime /*arrived*/, const Peer& /*from*/, Path /*path*/,
                       ByteView /*message*/) override {}
 
   Bytes* kept = nullptr;

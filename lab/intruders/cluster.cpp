@@ -21,8 +21,9 @@ VirtualNode::VirtualNode(TestNetwork& test_network, const Address& own_address,
   node.attach(Channel::kControl, control);
 }
 
-void VirtualNode::receive(LocalTime now, const Address& from, MutableBytes datagram) {
-  node.handle_datagram(now, now, from, datagram);
+void VirtualNode::receive(LocalTime now, LineIndex line, const Address& from,
+                          MutableBytes datagram) {
+  node.handle_datagram(now, now, line, from, datagram);
 }
 
 LocalTime VirtualNode::advance(LocalTime now) {
@@ -69,7 +70,7 @@ Tap::Face::Face(TestNetwork& test_network, const End& as, const End& to, Face& o
 void Tap::Face::say(ByteView message) { links.send(network.now, listener_, message); }
 
 void Tap::Face::handle_message(LocalTime /*now*/, LocalTime /*arrived*/, const Peer& /*from*/,
-                               ByteView message) {
+                               Path /*path*/, ByteView message) {
   Bytes copy(message.begin(), message.end());
   if (other_.rewrite) other_.rewrite(copy);
   if (!copy.empty()) other_.say(copy);

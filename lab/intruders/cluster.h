@@ -16,9 +16,11 @@ class VirtualNode final : public TestHost, public NodeHost {
   VirtualNode(TestNetwork& test_network, const Address& own_address, const Credentials& credentials,
               NodeSettings settings);
 
-  void receive(LocalTime now, const Address& from, MutableBytes datagram) override;
+  void receive(LocalTime now, LineIndex line, const Address& from, MutableBytes datagram) override;
   LocalTime advance(LocalTime now) override;
-  MutableBytes add_datagram(const Address& to, size_t size) override { return post(to, size); }
+  MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override {
+    return post(line, to, size);
+  }
   void report(Event event) override;
   bool output(const FramePtr& frame, LocalTime due, LocalTime latest) override;
 
@@ -64,7 +66,7 @@ class Tap {
     Face(TestNetwork& test_network, const End& as, const End& to, Face& other);
 
     void say(ByteView message);
-    void handle_message(LocalTime now, LocalTime arrived, const Peer& from,
+    void handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                         ByteView message) override;
 
     /// May change each message that this face passes on; an empty one is dropped.

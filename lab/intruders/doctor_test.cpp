@@ -18,8 +18,8 @@ class Visitor final : public TestHost, public DatagramSink {
       : TestHost(test_network, own),
         survey(credentials, digest_of(encode(network.random.next())), *this, {join}, network.now) {}
 
-  void receive(LocalTime now, const Address& from, MutableBytes datagram) override {
-    survey.handle_datagram(now, now, from, datagram);
+  void receive(LocalTime now, LineIndex line, const Address& from, MutableBytes datagram) override {
+    survey.handle_datagram(now, now, line, from, datagram);
   }
   LocalTime advance(LocalTime now) override {
     if (now >= due_) {
@@ -28,7 +28,9 @@ class Visitor final : public TestHost, public DatagramSink {
     }
     return due_;
   }
-  MutableBytes add_datagram(const Address& to, size_t size) override { return post(to, size); }
+  MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override {
+    return post(line, to, size);
+  }
 
   Survey survey;
 

@@ -153,7 +153,7 @@ void SimulatedMachine::take_turn() {
     if (world_.nodes()[index_].attachment != Attachment::kOneAddress) {
       replies_.note(local, packet.from_address, packet.to_address);
     }
-    node_->handle_datagram(local, arrived(packet), packet.from_address, packet.bytes());
+    node_->handle_datagram(local, arrived(packet), 0, packet.from_address, packet.bytes());
   }
   for (; next_in(input_) <= now_; input_.pop_front()) {
     node_->input().handle_bytes(local, arrived(*input_.front()), input_.front()->bytes());
@@ -171,7 +171,7 @@ void SimulatedMachine::set_timer() {
   timer_ = std::max(std::min(oscillator_.when(wake), chores_at_), now_ + kShortestSleep);
 }
 
-MutableBytes SimulatedMachine::add_datagram(const Address& to, size_t size) {
+MutableBytes SimulatedMachine::add_datagram(LineIndex /*line*/, const Address& to, size_t size) {
   const std::optional<NodeIndex> owner = network_.owner_of(to);
   const Faces faces{face_towards(to), Network::face_of(to)};
   if (faces.from == lost_face_) replies_ = {};

@@ -53,7 +53,7 @@ class SimulatedMachine final : public NodeHost {
   /// What a socket holds, in order of arrival.
   using Socket = std::deque<PacketPtr>;
 
-  MutableBytes add_datagram(const Address& to, size_t size) override;
+  MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override;
   void report(Event event) override;
   bool output(const FramePtr& frame, LocalTime due, LocalTime latest) override;
 

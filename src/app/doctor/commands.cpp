@@ -42,7 +42,7 @@ class VisitorPort final : public DatagramSink {
  public:
   explicit VisitorPort(const Address& listen) : socket_(Address{listen.ip, 0}) {}
 
-  MutableBytes add_datagram(const Address& to, size_t size) override {
+  MutableBytes add_datagram(LineIndex /*line*/, const Address& to, size_t size) override {
     return sender_.add(to, size);
   }
   [[nodiscard]] int buffer_bytes() const { return socket_.buffer_bytes(); }
@@ -50,7 +50,7 @@ class VisitorPort final : public DatagramSink {
   void run(Survey& survey) {
     for (LocalTime next_step = local_now(); !survey.done();) {
       while (const ReceivedDatagram* datagram = receiver_.next()) {
-        survey.handle_datagram(local_now(), datagram->arrived, datagram->from, datagram->bytes);
+        survey.handle_datagram(local_now(), datagram->arrived, 0, datagram->from, datagram->bytes);
       }
       if (const LocalTime now = local_now(); now >= next_step) {
         survey.advance(now);

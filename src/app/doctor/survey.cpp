@@ -52,9 +52,9 @@ void Survey::add_errand(LocalTime now, const Address& address,
   errands_.push_back({.visit = {address, std::move(listed)}, .ends_at = now + kConnectWithin});
 }
 
-void Survey::handle_datagram(LocalTime now, LocalTime arrived, const Address& from,
+void Survey::handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, const Address& from,
                              MutableBytes datagram) {
-  links_.handle_datagram(now, arrived, from, datagram);
+  links_.handle_datagram(now, arrived, line, from, datagram);
 }
 
 void Survey::advance(LocalTime now) {
@@ -113,7 +113,8 @@ void Survey::send_probe(LocalTime now, Errand& errand) {
   ++errand.visit.probes.at(kind).sent;
 }
 
-void Survey::handle_message(LocalTime now, LocalTime arrived, const Peer& from, ByteView message) {
+void Survey::handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path /*path*/,
+                            ByteView message) {
   const auto errand = std::ranges::find_if(
       errands_, [&](const Errand& one) { return one.peer == from.id && one.steps > 0; });
   if (errand == errands_.end()) return;

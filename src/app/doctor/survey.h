@@ -53,7 +53,7 @@ class Survey final : private LinkListener, private EventSink {
   Survey(Credentials credentials, const SecretSeed& seed, DatagramSink& network,
          const std::vector<Address>& join, LocalTime now);
 
-  void handle_datagram(LocalTime now, LocalTime arrived, const Address& from,
+  void handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, const Address& from,
                        MutableBytes datagram);
   /// Call it every kStep.
   void advance(LocalTime now);
@@ -88,7 +88,7 @@ class Survey final : private LinkListener, private EventSink {
 
   void peer_up(LocalTime /*now*/, const Peer& /*peer*/) override {}
   void peer_down(LocalTime /*now*/, NodeId /*peer*/) override {}
-  void handle_message(LocalTime now, LocalTime arrived, const Peer& from,
+  void handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                       ByteView message) override;
   void report(Event event) override;
 

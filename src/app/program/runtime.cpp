@@ -154,7 +154,7 @@ void Runtime::drain(const Reply& reply) {
   reply(true, "");
 }
 
-MutableBytes Runtime::add_datagram(const Address& to, size_t size) {
+MutableBytes Runtime::add_datagram(LineIndex /*line*/, const Address& to, size_t size) {
   return port_.add_datagram(to, size);
 }
 

@@ -25,7 +25,7 @@ class Runtime final : private NodeHost {
   void run();
 
  private:
-  MutableBytes add_datagram(const Address& to, size_t size) override;
+  MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override;
   void report(Event event) override;
   bool output(const FramePtr& frame, LocalTime due, LocalTime latest) override;
   void lend_cues(std::vector<Cue> cues) override;

@@ -70,9 +70,9 @@ class FeedClock::State {
   }
 
   void handle_probe(LocalTime now, LocalTime arrived, const Peer& from, const ClockProbe& probe) {
-    const Path::Finding finding = neighbours_.handle_probe(now, arrived, from, probe);
-    if (finding == Path::Finding::kJump) begin_era(now);
-    if (finding == Path::Finding::kRouteChange) report_route_change(now, from);
+    const ClockPath::Finding finding = neighbours_.handle_probe(now, arrived, from, probe);
+    if (finding == ClockPath::Finding::kJump) begin_era(now);
+    if (finding == ClockPath::Finding::kRouteChange) report_route_change(now, from);
     if (!steering_.has_mapping() && own_.timeline && probe.reading) review(now);
   }
 

@@ -80,10 +80,10 @@ Neighbours::Neighbour* Neighbours::admit(LocalTime now, const Peer& peer) {
   return &neighbours_[peer.id];
 }
 
-Path::Finding Neighbours::handle_probe(LocalTime now, LocalTime arrived, const Peer& from,
-                                       const ClockProbe& probe) {
+ClockPath::Finding Neighbours::handle_probe(LocalTime now, LocalTime arrived, const Peer& from,
+                                            const ClockProbe& probe) {
   Neighbour* neighbour = admit(now, from);
-  if (neighbour == nullptr) return Path::Finding::kNothing;
+  if (neighbour == nullptr) return ClockPath::Finding::kNothing;
   // Before the era is compared, so that a restarted peer is measured afresh at once.
   const bool was_hungry = neighbour->path.hungry();
   if (std::exchange(neighbour->era, probe.era) != probe.era) neighbour->path.forget_clock();
@@ -101,21 +101,22 @@ Path::Finding Neighbours::handle_probe(LocalTime now, LocalTime arrived, const P
   // By `now`, since the kernel's stamps are dates, which someone may just have set.
   const bool jumped = neighbour->path.is_impossible(probe.sent, now);
   if (jumped) neighbour->path.forget_clock();
-  const Path::Finding finding = jumped ? Path::Finding::kJump : measure(arrived, *neighbour, probe);
+  const ClockPath::Finding finding =
+      jumped ? ClockPath::Finding::kJump : measure(arrived, *neighbour, probe);
   if (!was_hungry && neighbour->path.hungry()) hasten(now, *neighbour);
   return weigh_jump(now, from.id, finding);
 }
 
-Path::Finding Neighbours::measure(LocalTime arrived, Neighbour& neighbour,
-                                  const ClockProbe& probe) {
-  if (!probe.echo) return Path::Finding::kNothing;
+ClockPath::Finding Neighbours::measure(LocalTime arrived, Neighbour& neighbour,
+                                       const ClockProbe& probe) {
+  if (!probe.echo) return ClockPath::Finding::kNothing;
   const LocalTime sent = probe.echo->sent;
   const Duration held{probe.echo->held_ns};
   if (sent < own_.era_began || arrived - sent > kLongestExchange || arrived - sent < held - 1ms) {
-    return Path::Finding::kNothing;
+    return ClockPath::Finding::kNothing;
   }
   neighbour.quick_probes = 0;
-  const Path::Finding finding =
+  const ClockPath::Finding finding =
       neighbour.path.add({arrived, probe.sent - held - sent, arrived - probe.sent}, sent,
                          agreed_offset(arrived, neighbour));
   queue_.add(arrived, arrived - sent - held, neighbour.path, neighbour.sighting);
@@ -131,10 +132,11 @@ Path::Finding Neighbours::measure(LocalTime arrived, Neighbour& neighbour,
   return finding;
 }
 
-Path::Finding Neighbours::weigh_jump(LocalTime now, NodeId peer, Path::Finding finding) {
-  if (finding == Path::Finding::kAgreement) jumped_.clear();
-  if (finding == Path::Finding::kPerhapsJump || finding == Path::Finding::kJump) check_all(now);
-  if (finding != Path::Finding::kJump) return finding;
+ClockPath::Finding Neighbours::weigh_jump(LocalTime now, NodeId peer, ClockPath::Finding finding) {
+  if (finding == ClockPath::Finding::kAgreement) jumped_.clear();
+  if (finding == ClockPath::Finding::kPerhapsJump || finding == ClockPath::Finding::kJump)
+    check_all(now);
+  if (finding != ClockPath::Finding::kJump) return finding;
   jumped_.insert(peer);
   const auto usable = std::ranges::count_if(neighbours_, [&](const auto& entry) {
     return entry.second.path.usable() && !jumped_.contains(entry.first);
@@ -142,7 +144,7 @@ Path::Finding Neighbours::weigh_jump(LocalTime now, NodeId peer, Path::Finding f
   // With one link there is no telling whose clock it was, and the one nearer the source prevails.
   const bool outranked = neighbours_.at(peer).role < links_.credentials().certificate.role;
   const bool unanimous = usable == 0 && (jumped_.size() > 1 || outranked);
-  return jumped_.size() >= kWitnessesOfJump || unanimous ? finding : Path::Finding::kNothing;
+  return jumped_.size() >= kWitnessesOfJump || unanimous ? finding : ClockPath::Finding::kNothing;
 }
 
 void Neighbours::forget_clocks(LocalTime now) {
@@ -238,7 +240,7 @@ std::vector<Vote> Neighbours::votes(LocalTime now) const {
   for (const auto& [id, neighbour] : neighbours_) {
     auto mapping = mapping_through(neighbour);
     if (!mapping || now - mapping->at >= kSilence) continue;
-    const Path& path = neighbour.path;
+    const ClockPath& path = neighbour.path;
     const Duration bias = path.bias().value_or(0ns);
     mapping->offset += bias;
     const Duration most_error = from_ms(neighbour.reading->guaranteed_error_ms) + abs(bias) +

@@ -20,7 +20,7 @@ struct OwnClock {
   Duration guaranteed_error{};
 };
 
-/// Probes the peers that this node chose and those that chose it, and keeps a Path to each.
+/// Probes the peers that this node chose and those that chose it, and keeps a ClockPath to each.
 class Neighbours {
  public:
   struct Census {
@@ -34,8 +34,8 @@ class Neighbours {
   void choose(LocalTime now, const std::vector<NodeId>& peers);
   void peer_up(LocalTime now, NodeId peer);
   /// kJump means that it is this node's oscillator which has jumped.
-  Path::Finding handle_probe(LocalTime now, LocalTime arrived, const Peer& from,
-                             const ClockProbe& probe);
+  ClockPath::Finding handle_probe(LocalTime now, LocalTime arrived, const Peer& from,
+                                  const ClockProbe& probe);
   /// This node's oscillator has started a new era.
   void forget_clocks(LocalTime now);
   /// Asks every live neighbour for an exchange now, since an oscillator may have jumped.
@@ -72,13 +72,13 @@ class Neighbours {
     bool may_have_restarted = false;
     /// Quick probes since it was last heard, so that a silent peer is not flooded.
     int quick_probes = 0;
-    Path path;
+    ClockPath path;
     QueueWatch::Sighting sighting;
   };
 
   Neighbour* admit(LocalTime now, const Peer& peer);
-  Path::Finding measure(LocalTime arrived, Neighbour& neighbour, const ClockProbe& probe);
-  Path::Finding weigh_jump(LocalTime now, NodeId peer, Path::Finding finding);
+  ClockPath::Finding measure(LocalTime arrived, Neighbour& neighbour, const ClockProbe& probe);
+  ClockPath::Finding weigh_jump(LocalTime now, NodeId peer, ClockPath::Finding finding);
   void probe_if_due(LocalTime now, NodeId id, Neighbour& neighbour);
   void send(LocalTime now, NodeId id, Neighbour& neighbour, bool answer_at_once);
   void hasten(LocalTime now, Neighbour& neighbour);

@@ -43,7 +43,8 @@ Duration typical_round_trip(std::span<const Exchange> exchanges, double rate) {
 
 }  // namespace
 
-Path::Finding Path::add(Exchange exchange, LocalTime sent, std::optional<Duration> agreed) {
+ClockPath::Finding ClockPath::add(Exchange exchange, LocalTime sent,
+                                  std::optional<Duration> agreed) {
   if (exchange.at - last_exchange_ > kLongestCoast) forget_clock();
   Finding finding = Finding::kNothing;
   if (fit_) {
@@ -78,7 +79,7 @@ Path::Finding Path::add(Exchange exchange, LocalTime sent, std::optional<Duratio
   return finding;
 }
 
-bool Path::looks_like_jump(Heights heights) const {
+bool ClockPath::looks_like_jump(Heights heights) const {
   // On a route that has just got shorter, any queue the other way would complete the picture.
   if (phase_ == Phase::kChanging && !exchanges_.empty()) {
     const Heights floor = heights_of(exchanges_);
@@ -90,7 +91,7 @@ bool Path::looks_like_jump(Heights heights) const {
   return usable() && lowest < -jump && highest > jump && lowest + highest > -jump;
 }
 
-void Path::grow_young(std::optional<Duration> agreed) {
+void ClockPath::grow_young(std::optional<Duration> agreed) {
   refit();
   if (doubted_ || exchanges_.size() < kBatch ||
       last_exchange_ - exchanges_.front().at < kSpanToBeSteady) {
@@ -108,7 +109,7 @@ void Path::grow_young(std::optional<Duration> agreed) {
   phase_ = Phase::kSteady;
 }
 
-void Path::keep_steady() {
+void ClockPath::keep_steady() {
   const Heights recent = recent_heights(kExchangesToSeeRise);
   if (exchanges_.size() >= kExchangesToSeeRise &&
       std::max(recent.outward, recent.back) > step_threshold()) {
@@ -128,12 +129,12 @@ void Path::keep_steady() {
   memory_->round_trip = round_trip_;
 }
 
-void Path::begin_change() {
+void ClockPath::begin_change() {
   phase_ = Phase::kChanging;
   exchanges_.clear();
 }
 
-Path::Finding Path::end_change() {
+ClockPath::Finding ClockPath::end_change() {
   const Line before = fit_->line;
   prior_rate_ = {before.rate, rate_noise_ + kWander};
   refit();
@@ -152,12 +153,12 @@ Path::Finding Path::end_change() {
   return rerouted ? Finding::kRouteChange : Finding::kNothing;
 }
 
-void Path::set_carry(Duration carry) {
+void ClockPath::set_carry(Duration carry) {
   const Duration most = (round_trip_ + memory_->first_round_trip) / 2;
   memory_->carry = std::clamp(carry, -most, most);
 }
 
-void Path::refit() {
+void ClockPath::refit() {
   since_fit_ = 0;
   fitted_exchanges_ = exchanges_.size();
   const double span = to_seconds(exchanges_.back().at - exchanges_.front().at);
@@ -178,7 +179,7 @@ void Path::refit() {
   round_trip_ = typical_round_trip(exchanges_, rate.value);
 }
 
-void Path::forget_clock() {
+void ClockPath::forget_clock() {
   phase_ = Phase::kYoung;
   exchanges_.clear();
   fit_.reset();
@@ -187,35 +188,35 @@ void Path::forget_clock() {
   prior_rate_ = kUnknownRate;
 }
 
-void Path::inherit(const PathMemory& memory) {
+void ClockPath::inherit(const PathMemory& memory) {
   if (!memory_) memory_ = memory;
 }
 
-void Path::learn_bias(Duration bias) {
+void ClockPath::learn_bias(Duration bias) {
   if (!steady() || abs(bias) > round_trip_ + 2ms) return;
   const Duration known = memory_->bias.value_or(bias);
   memory_->bias = known + ((bias - known) / 4);
 }
 
-bool Path::usable() const { return !doubted_ && fitted_exchanges_ >= kUsableExchanges; }
+bool ClockPath::usable() const { return !doubted_ && fitted_exchanges_ >= kUsableExchanges; }
 
-bool Path::swollen() const {
+bool ClockPath::swollen() const {
   return phase_ == Phase::kYoung && fit_ && memory_ && !remembered_carry() &&
          round_trip_ > memory_->round_trip;
 }
 
-bool Path::is_impossible(LocalTime sent_by_peer, LocalTime arrived) const {
+bool ClockPath::is_impossible(LocalTime sent_by_peer, LocalTime arrived) const {
   if (phase_ != Phase::kSteady || arrived - last_exchange_ > kWindow / 4) return false;
   const Duration delay = fit_->line.peer_time(arrived) - sent_by_peer;
   return delay < -((round_trip_ / 2) + kSmallestJump + tolerance());
 }
 
-bool Path::hungry() const {
+bool ClockPath::hungry() const {
   return suspects_jump_ || phase_ == Phase::kChanging ||
          (phase_ == Phase::kYoung && exchanges_.size() < kBatch);
 }
 
-Path::Heights Path::heights_of(std::span<const Exchange> exchanges) const {
+ClockPath::Heights ClockPath::heights_of(std::span<const Exchange> exchanges) const {
   Heights heights{Duration::max(), Duration::max()};
   for (const Exchange& exchange : exchanges) {
     const Duration offset = fit_->line.offset_at(exchange.at);
@@ -226,19 +227,19 @@ Path::Heights Path::heights_of(std::span<const Exchange> exchanges) const {
   return heights;
 }
 
-Path::Heights Path::recent_heights(size_t count) const {
+ClockPath::Heights ClockPath::recent_heights(size_t count) const {
   return heights_of(std::span(exchanges_).last(std::min(count, exchanges_.size())));
 }
 
-Duration Path::step_threshold() const { return 1500us + std::min(fit_->jitter, kMostJitter); }
+Duration ClockPath::step_threshold() const { return 1500us + std::min(fit_->jitter, kMostJitter); }
 
-Duration Path::tolerance() const {
+Duration ClockPath::tolerance() const {
   const auto count = static_cast<Duration::rep>(std::min(fitted_exchanges_, 2 * kBatch));
   // A few exchanges understate the jitter, and overstate the round trip.
   return 800us + (std::max<Duration>(fit_->jitter, 1500us) * 12 / count);
 }
 
-std::optional<Duration> Path::remembered_carry() const {
+std::optional<Duration> ClockPath::remembered_carry() const {
   if (!memory_) return std::nullopt;
   // A queue also widens the tolerance, and must not excuse itself that way.
   const Duration most =
@@ -248,17 +249,17 @@ std::optional<Duration> Path::remembered_carry() const {
   return std::nullopt;
 }
 
-Line Path::line() const {
+Line ClockPath::line() const {
   Line line = fit_->line;
   line.offset += remembered_carry().value_or(0ns);
   return line;
 }
 
-std::optional<Duration> Path::bias() const {
+std::optional<Duration> ClockPath::bias() const {
   return remembered_carry() ? memory_->bias : std::nullopt;
 }
 
-LinkReport Path::report(LocalTime now) const {
+LinkReport ClockPath::report(LocalTime now) const {
   const auto carry = remembered_carry();
   const double age = to_seconds(now - fit_->line.at);
   const double noise =

@@ -10,7 +10,7 @@ namespace lockstep {
 
 /// Measures a peer's oscillator over one link, and tells a change of route from a change of clock:
 /// only a route changes the round trip.
-class Path {
+class ClockPath {
  public:
   enum class Finding : std::uint8_t {
     kNothing,

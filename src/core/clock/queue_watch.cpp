@@ -15,7 +15,8 @@ constexpr Duration kWitnessesGone = 4s;
 
 }  // namespace
 
-void QueueWatch::add(LocalTime arrived, Duration round_trip, const Path& path, Sighting& sighting) {
+void QueueWatch::add(LocalTime arrived, Duration round_trip, const ClockPath& path,
+                     Sighting& sighting) {
   const LocalTime before = std::exchange(sighting.last_exchange, arrived);
   // A node's first path is measured before it asks for the feed.
   const bool is_witness = sighting.clear || arrived - witnessed_at_ > kWitnessesGone;

@@ -17,7 +17,7 @@ class QueueWatch {
   };
 
   /// Takes an exchange that has just been added to `path`.
-  void add(LocalTime arrived, Duration round_trip, const Path& path, Sighting& sighting);
+  void add(LocalTime arrived, Duration round_trip, const ClockPath& path, Sighting& sighting);
   /// By the last witness.
   [[nodiscard]] bool stands() const { return witnessed_at_ > clear_at_; }
 

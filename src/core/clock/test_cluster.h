@@ -47,13 +47,14 @@ class ClockHost : public LinkHost, public Router {
     drift_ = drift;
   }
 
-  void receive(LocalTime /*now*/, const Address& from, MutableBytes datagram) override {
-    if (!paused) links.handle_datagram(local(), local(), from, datagram);
+  void receive(LocalTime /*now*/, LineIndex line, const Address& from,
+               MutableBytes datagram) override {
+    if (!paused) links.handle_datagram(local(), local(), line, from, datagram);
   }
   LocalTime advance(LocalTime now) override;
   void peer_up(LocalTime now, const Peer& peer) override { clock.peer_up(now, peer); }
   void peer_down(LocalTime /*now*/, NodeId /*peer*/) override {}
-  void handle_message(LocalTime now, LocalTime arrived, const Peer& from,
+  void handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                       ByteView message) override;
 
   void send_to_source(LocalTime now, ByteView message) override {
@@ -245,7 +246,7 @@ inline void ClockHost::tend_tree() {
 }
 
 inline void ClockHost::handle_message(LocalTime now, LocalTime arrived, const Peer& from,
-                                      ByteView message) {
+                                      Path /*path*/, ByteView message) {
   Reader reader(message);
   const auto type = reader.take<std::uint8_t>();
   if (type == kUp) {

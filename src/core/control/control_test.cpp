@@ -20,7 +20,7 @@ class Member final : public LinkHost {
     LinkHost::peer_up(now, peer);
     control.peer_up(now, peer);
   }
-  void handle_message(LocalTime now, LocalTime /*arrived*/, const Peer& from,
+  void handle_message(LocalTime now, LocalTime /*arrived*/, const Peer& from, Path /*path*/,
                       ByteView message) override {
     ++control_messages;
     control.handle_message(now, from, message);

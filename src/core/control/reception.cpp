@@ -30,7 +30,7 @@ Reception::Reception(Links& links, std::function<NodeStatus(LocalTime)> status,
   links.receive_visitors(*this);
 }
 
-void Reception::handle_message(LocalTime now, LocalTime arrived, const Peer& from,
+void Reception::handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path /*path*/,
                                ByteView message) {
   RateLimit& share = visitors_.try_emplace(from.id, 1ms, 256).first->second;
   if (!share.allow(now) || !answers_.allow(now)) return;

@@ -70,7 +70,7 @@ class Reception final : public LinkListener {
 
   void peer_up(LocalTime /*now*/, const Peer& /*peer*/) override {}
   void peer_down(LocalTime /*now*/, NodeId peer) override { visitors_.erase(peer); }
-  void handle_message(LocalTime now, LocalTime arrived, const Peer& from,
+  void handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                       ByteView message) override;
 
  private:

@@ -100,7 +100,9 @@ void Dialer::serve(LocalTime now, Entry& entry) {
   dial.due = repeat_finish(now, entry);
   const bool wanted = now < dial.wanted_until;
   if (wanted && link != nullptr) dial.due = std::min(dial.due, watch(now, dial, *link));
-  if (now < dial.renew_until || (wanted && is_broken(now, link, now < dial.urgent_until))) {
+  const bool missed = wanted && is_broken(now, link, now < dial.urgent_until);
+  if (missed && link != nullptr) try_other_lines(now, entry, *link);
+  if (now < dial.renew_until || missed) {
     dial.due = std::min(dial.due, initiate(now, entry));
   } else {
     dial.attempt.reset();
@@ -110,7 +112,20 @@ void Dialer::serve(LocalTime now, Entry& entry) {
   next_wake_ = std::min(next_wake_, dial.due);
 }
 
+// The peer may have restarted while the line that was dialled is dead.
+void Dialer::try_other_lines(LocalTime now, const Entry& entry, Link& link) {
+  if (link.peer.lines.count == 1) return;
+  for (const PathState& path : link.paths()) {
+    const std::optional<Address>& address = path.address.proved();
+    Entry* other = address && address != entry.first ? entry_for(*address) : nullptr;
+    if (other == nullptr || now < other->second.renew_until) continue;
+    other->second.renew_until = now + 1s;
+    other->second.due = next_wake_ = now;
+  }
+}
+
 LocalTime Dialer::watch(LocalTime now, Dial& dial, Link& link) {
+  link.dialled_at = now;
   const bool urgent = now < dial.urgent_until;
   const Patience& patience = urgent ? kUrgent : kRelaxed;
   if (link.unanswered_for(now) < patience.ping_after && now < link.peer.last_heard + kKeepAlive) {
@@ -134,11 +149,15 @@ LocalTime Dialer::initiate(LocalTime now, Entry& entry) {
   }
   const Attempt& attempt = *dial.attempt;
   const PublicKey& ephemeral = attempt.noise.ephemeral();
-  Bytes datagram = encode(Header(PacketType::kInitiation, attempt.lease.index()), wire::Preamble{},
-                          wire::Initiation{endpoint_.credentials.certificate.feed, ephemeral,
-                                           endpoint_.ticket_for(ephemeral), attempt.cookie});
-  datagram.resize(wire::kInitiationBytes);
-  endpoint_.transmit(address, datagram);
+  // Any line may be dead, so all of them try, and the first response decides.
+  for (LineIndex line = 0; line < endpoint_.lines.size(); ++line) {
+    Bytes datagram =
+        encode(Header(PacketType::kInitiation, attempt.lease.index()), wire::Preamble{},
+               wire::Initiation{endpoint_.credentials.certificate.feed, ephemeral,
+                                endpoint_.ticket_for(ephemeral), attempt.cookies[line]});
+    datagram.resize(wire::kInitiationBytes);
+    endpoint_.transmit({line, address}, datagram);
+  }
   dial.trying_since = std::min(dial.trying_since, now);
   dial.initiate_at = now + repeat_interval(now - dial.trying_since, now < dial.urgent_until);
   return dial.initiate_at;
@@ -155,7 +174,7 @@ LocalTime Dialer::repeat_finish(LocalTime now, Entry& entry) {
     return kNever;
   }
   if (now >= finish.repeat_at) {
-    endpoint_.transmit(address, finish.datagram);
+    endpoint_.transmit({finish.line, address}, finish.datagram);
     finish.repeat_at = now + repeat_interval(now - finish.started, now < dial.urgent_until);
   }
   return finish.repeat_at;
@@ -172,7 +191,7 @@ Dialer::Entry* Dialer::awaiting(wire::Index index) {
   return nullptr;
 }
 
-void Dialer::handle_response(LocalTime now, wire::Index index, ByteView body) {
+void Dialer::handle_response(LocalTime now, LineIndex line, wire::Index index, ByteView body) {
   Entry* entry = awaiting(index);
   if (entry == nullptr) return;
   auto& [address, dial] = *entry;
@@ -186,7 +205,7 @@ void Dialer::handle_response(LocalTime now, wire::Index index, ByteView body) {
   if (hello) objection = endpoint_.objection(now, *hello, dial.attempt->noise.their_identity());
   if (!objection && !table_.has_room()) objection = wire::Reason::kFull;
   if (!objection) {
-    finish(now, *entry, std::move(*hello));
+    finish(now, *entry, line, std::move(*hello));
     return;
   }
   // Even our own address is tried again: it may pass to another host, or have been a reflection.
@@ -196,26 +215,29 @@ void Dialer::handle_response(LocalTime now, wire::Index index, ByteView body) {
   dial.initiate_at = now + (is_self ? 3s : 1s);
 }
 
-void Dialer::finish(LocalTime now, Entry& entry, wire::Hello hello) {
+void Dialer::finish(LocalTime now, Entry& entry, LineIndex line, wire::Hello hello) {
   auto& [address, dial] = entry;
   const std::unique_ptr<Attempt> attempt = std::move(dial.attempt);
   const wire::Index index = attempt->lease.index();
   const std::optional<Bytes> message =
-      attempt->noise.write_finish(endpoint_.link_key, endpoint_.hello(now, index));
+      attempt->noise.write_finish(endpoint_.link_key, endpoint_.hello(now, index, line));
   if (!message) return;
   Bytes datagram = encode(Header(PacketType::kFinish, hello.index));
   Writer(datagram).raw(*message);
 
   const Link* old = table_.find(hello.certificate.id());
   const bool broken = is_broken(now, old, now < dial.urgent_until);
-  const auto [session, is_new_peer] =
-      table_.install(now,
-                     {std::move(attempt->lease), attempt->noise.split(), std::move(hello), address,
-                      attempt->started, endpoint_.credentials.certificate.issued},
-                     false, broken);
+  const auto [session, is_new_peer] = table_.install(now,
+                                                     {std::move(attempt->lease),
+                                                      attempt->noise.split(),
+                                                      std::move(hello),
+                                                      {line, address},
+                                                      attempt->started,
+                                                      endpoint_.credentials.certificate.issued},
+                                                     false, broken);
   // What we send next is lost if the finish is, so an urgent one goes twice.
-  if (now < dial.urgent_until) endpoint_.transmit(address, datagram);
-  dial.finish = {index, std::move(datagram), now, now};
+  if (now < dial.urgent_until) endpoint_.transmit({line, address}, datagram);
+  dial.finish = {index, line, std::move(datagram), now, now};
   dial.answered_by = session->link.peer.id;
   dial.renew_until = kLongAgo;
   dial.initiate_at = dial.handshakes.allow(now) ? now : now + 500ms;
@@ -223,13 +245,13 @@ void Dialer::finish(LocalTime now, Entry& entry, wire::Hello hello) {
   if (is_new_peer) table_.announce(now, session->link);
 }
 
-void Dialer::handle_cookie(LocalTime now, wire::Index index, ByteView body) {
+void Dialer::handle_cookie(LocalTime now, LineIndex line, wire::Index index, ByteView body) {
   const std::optional<wire::Mac> cookie = decode<wire::Mac>(body);
   if (!cookie) ++endpoint_.counters.dropped_malformed;
   Entry* entry = cookie ? awaiting(index) : nullptr;
   if (entry == nullptr) return;
   Dial& dial = entry->second;
-  if (std::exchange(dial.attempt->cookie, *cookie) == wire::Mac{}) {
+  if (std::exchange(dial.attempt->cookies[line], *cookie) == wire::Mac{}) {
     dial.initiate_at = now;
     serve(now, *entry);
   }

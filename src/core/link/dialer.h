@@ -15,8 +15,8 @@ class Dialer {
   /// Runs a handshake with a peer whose link works.
   void renew(LocalTime now, const Link& link);
 
-  void handle_response(LocalTime now, wire::Index index, ByteView body);
-  void handle_cookie(LocalTime now, wire::Index index, ByteView body);
+  void handle_response(LocalTime now, LineIndex line, wire::Index index, ByteView body);
+  void handle_cookie(LocalTime now, LineIndex line, wire::Index index, ByteView body);
   void handle_refusal(LocalTime now, wire::Index index, ByteView body);
   void handle_unknown_session(LocalTime now, const Address& from, wire::Index their_index);
 
@@ -31,13 +31,15 @@ class Dialer {
     IndexLease lease;
     NoiseHandshake noise;
     LocalTime started;
-    wire::Mac cookie{};
+    /// A cookie is good only from the address to which it was given.
+    std::array<wire::Mac, kMaxLines> cookies{};
     int refusals = 0;
   };
 
   /// A finish that is repeated until its session is confirmed.
   struct Finish {
     wire::Index index = 0;
+    LineIndex line = 0;
     Bytes datagram;
     LocalTime started;
     LocalTime repeat_at;
@@ -65,9 +67,10 @@ class Dialer {
   [[nodiscard]] Link* link_of(const Entry& entry) const;
   void serve(LocalTime now, Entry& entry);
   LocalTime watch(LocalTime now, Dial& dial, Link& link);
+  void try_other_lines(LocalTime now, const Entry& entry, Link& link);
   LocalTime initiate(LocalTime now, Entry& entry);
   LocalTime repeat_finish(LocalTime now, Entry& entry);
-  void finish(LocalTime now, Entry& entry, wire::Hello hello);
+  void finish(LocalTime now, Entry& entry, LineIndex line, wire::Hello hello);
 
   Endpoint& endpoint_;
   LinkTable& table_;

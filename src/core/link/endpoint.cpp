@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "core/base/ensure.h"
+
 namespace lockstep {
 
 IndexLease::IndexLease(IndexTable& table, SecretSource& secrets) : table_(&table) {
@@ -18,17 +20,20 @@ IndexLease::~IndexLease() {
 }
 
 Endpoint::Endpoint(Credentials own, std::string own_region, const SecretSeed& seed,
-                   DatagramSink& sink, EventSink& event_sink, Presence own_presence)
+                   DatagramSink& sink, EventSink& event_sink, Presence own_presence,
+                   std::vector<LineSettings> own_lines)
     : credentials(std::move(own)),
       link_key(credentials.link_key()),
       region(std::move(own_region)),
       presence(own_presence),
+      lines(std::move(own_lines)),
       secrets(keyed_digest(seed, bytes_of("links"))),
       boot(secrets.next_number()),
       prologue(
           digest_of(encode(wire::Preamble{}, credentials.certificate.feed, credentials.authority))),
       network(sink),
       events(event_sink) {
+  ensure(!lines.empty() && lines.size() <= kMaxLines, "a node has one to four lines");
   const Certificate& certificate = credentials.certificate;
   if (std::max({certificate.feed.size(), certificate.name.size(), region.size()}) > kMaxNameBytes) {
     throw std::invalid_argument(
@@ -36,11 +41,11 @@ Endpoint::Endpoint(Credentials own, std::string own_region, const SecretSeed& se
   }
 }
 
-void Endpoint::transmit(const Address& to, ByteView datagram) {
+void Endpoint::transmit(const Remote& to, ByteView datagram) {
   std::ranges::copy(datagram, add_datagram(to, datagram.size()).begin());
 }
 
-void Endpoint::answer_stranger(LocalTime now, const Address& to, ByteView datagram) {
+void Endpoint::answer_stranger(LocalTime now, const Remote& to, ByteView datagram) {
   if (stranger_answers.allow(now)) transmit(to, datagram);
 }
 
@@ -54,14 +59,25 @@ wire::Mac Endpoint::ticket_for(const PublicKey& ephemeral) const {
   return short_mac(prologue, ephemeral);
 }
 
-Bytes Endpoint::hello(LocalTime now, wire::Index index) const {
+Bytes Endpoint::hello(LocalTime now, wire::Index index, LineIndex line) const {
   wire::Hello ours{.certificate = credentials.certificate,
                    .region = region,
                    .boot = boot,
                    .visitor = presence == Presence::kVisitor,
-                   .index = index};
+                   .index = index,
+                   .lines = {.count = static_cast<std::uint8_t>(lines.size())},
+                   .line = line};
+  for (size_t each = 0; each < lines.size(); ++each) {
+    if (lines[each].costly) ours.lines.costly |= 1U << each;
+  }
   if (const auto& date = admission.host_date()) ours.host_date = date->at(now);
   return encode(ours);
+}
+
+wire::LineAddresses Endpoint::line_addresses() const {
+  wire::LineAddresses addresses;
+  std::ranges::transform(lines, addresses.of_line.begin(), &LineSettings::address);
+  return addresses;
 }
 
 std::optional<wire::Reason> Endpoint::objection(LocalTime now, const wire::Hello& theirs,
@@ -70,6 +86,9 @@ std::optional<wire::Reason> Endpoint::objection(LocalTime now, const wire::Hello
   if (certificate.link_key != identity || theirs.region.size() > kMaxNameBytes ||
       !certificate.is_signed_by(credentials.authority)) {
     return wire::Reason::kAuthority;
+  }
+  if (theirs.lines.count > kMaxLines || theirs.line >= theirs.lines.count) {
+    return wire::Reason::kOtherVersion;
   }
   if (certificate.feed != credentials.certificate.feed) return wire::Reason::kFeed;
   if (certificate.id() == credentials.certificate.id() && !theirs.visitor &&

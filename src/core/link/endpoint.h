@@ -29,36 +29,49 @@ class IndexLease {
   wire::Index index_ = 0;
 };
 
+/// Where a datagram goes or came from, and by which of our lines.
+struct Remote {
+  LineIndex line = 0;
+  Address address;
+
+  auto operator<=>(const Remote&) const = default;
+};
+
 /// A handshake that has proved who the peer is.
 struct LinkAgreement {
   IndexLease lease;
   NoiseHandshake::Keys keys;
   wire::Hello hello;
   /// Where the peer has shown that it receives.
-  Address address;
+  Remote from;
   LocalTime started;
   /// When the certificate that we showed was issued.
   UtcTime our_issue;
+
+  [[nodiscard]] Path path_to(NodeId peer) const { return {peer, from.line, hello.line}; }
 };
 
 /// What every part of the link layer shares: who we are, and the ways out.
 struct Endpoint {
   Endpoint(Credentials own, std::string own_region, const SecretSeed& seed, DatagramSink& sink,
-           EventSink& event_sink, Presence own_presence);
+           EventSink& event_sink, Presence own_presence,
+           std::vector<LineSettings> own_lines = {LineSettings{}});
 
-  void transmit(const Address& to, ByteView datagram);
-  MutableBytes add_datagram(const Address& to, size_t size) {
+  void transmit(const Remote& to, ByteView datagram);
+  MutableBytes add_datagram(const Remote& to, size_t size) {
     ++counters.packets_sent;
     counters.bytes_sent += size;
-    return network.add_datagram(to, size);
+    counters.lines[to.line].bytes_sent += size;
+    return network.add_datagram(to.line, to.address, size);
   }
   /// For answers that anyone can provoke; they are dropped when there are too many.
-  void answer_stranger(LocalTime now, const Address& to, ByteView datagram);
+  void answer_stranger(LocalTime now, const Remote& to, ByteView datagram);
   /// For warnings that anyone can provoke; likewise.
   void warn(LocalTime now, std::string_view name, std::string message, const Address& address);
 
   [[nodiscard]] wire::Mac ticket_for(const PublicKey& ephemeral) const;
-  [[nodiscard]] Bytes hello(LocalTime now, wire::Index index) const;
+  [[nodiscard]] Bytes hello(LocalTime now, wire::Index index, LineIndex line) const;
+  [[nodiscard]] wire::LineAddresses line_addresses() const;
   /// Why the author of `theirs`, who proved `identity`, may not link with us, if it may not.
   [[nodiscard]] std::optional<wire::Reason> objection(LocalTime now, const wire::Hello& theirs,
                                                       const PublicKey& identity) const;
@@ -72,6 +85,7 @@ struct Endpoint {
   ExchangeKey link_key;
   std::string region;
   Presence presence;
+  std::vector<LineSettings> lines;
   SecretSource secrets;
   std::uint64_t boot;
   /// Binds each handshake to the version, the feed and its admitting key.

@@ -124,7 +124,7 @@ TEST_F(GuardTest, NoAnswerIsLargerThanItsRequestEvenWithTheLongestNames) {
   Endpoint endpoint(credentials, longest, seed_of("c"), relay, relay, Presence::kMember);
   endpoint.admission.set_host_date({});
   EXPECT_LE(sizeof(wire::Header) + NoiseHandshake::kResponseOverhead +
-                endpoint.hello(network.now, 1).size(),
+                endpoint.hello(network.now, 1, 0).size(),
             wire::kInitiationBytes);
 
   const Datagram initiation = capture([&] { edge.links.dial(network.now, relay.address, {}); });
@@ -268,9 +268,9 @@ TEST_F(GuardTest, KeysAreRenewedLongBeforeACounterCouldRepeat) {
   Link link(endpoint, relay.id(), agreement);
   Session& session = link.add_session(network.now, std::move(agreement), true, false);
   EXPECT_FALSE(link.needs_new_keys(network.now));
-  session.next_counter = UINT32_MAX / 100;
+  session.counts[0].sent = wire::Counter::kLastNumber / 10;
   EXPECT_TRUE(link.needs_new_keys(network.now));
-  session.next_counter = UINT32_MAX - 1;
+  session.counts[0].sent = wire::Counter::kLastNumber - 1;
   EXPECT_TRUE(link.send(network.now, Bytes{0x10}, {}));
   EXPECT_FALSE(link.send(network.now, Bytes{0x10}, {}));
 }

@@ -2,11 +2,12 @@
 
 #include <algorithm>
 
+#include "core/base/ensure.h"
+
 namespace lockstep {
 namespace {
 
 constexpr size_t kMaxSessions = 4;
-constexpr size_t kMaxChallenges = 4;
 /// Long enough for packets in flight, and for a finish to get through.
 constexpr Duration kSupersededLife = 8s;
 /// Longer than a move takes to come back round.
@@ -26,19 +27,53 @@ Session::Session(LocalTime now, Link& owner, LinkAgreement& agreement)
       created(now),
       their_issue(agreement.hello.certificate.issued),
       our_issue(agreement.our_issue),
-      lease(std::move(agreement.lease)) {
+      lease(std::move(agreement.lease)),
+      first_path(agreement.path_to(owner.peer.id)),
+      counts(owner.paths().size()) {
   lease.assign(*this);
+}
+
+Session::Counts& Session::counts_of(const Path& path) {
+  return counts[(path.line * link.peer.lines.count) + path.peer_line];
 }
 
 Link::Link(Endpoint& endpoint, NodeId id, const LinkAgreement& first)
     : peer{.id = id,
            .certificate = first.hello.certificate,
            .region = first.hello.region,
-           .address = first.address,
+           .address = first.from.address,
+           .lines = first.hello.lines,
            .boot = first.hello.boot},
       visitor(first.hello.visitor),
       introduced(first.started),
-      endpoint_(endpoint) {}
+      endpoint_(endpoint) {
+  const Duration settling = (endpoint.credentials.certificate.id() < id ? 1 : 2) * kSettling;
+  for (LineIndex line = 0; line < endpoint.lines.size(); ++line) {
+    for (LineIndex peer_line = 0; peer_line < peer.lines.count; ++peer_line) {
+      paths_.push_back({.id = {id, line, peer_line}, .address = AddressProof(settling)});
+    }
+  }
+  main_ = find(first.path_to(id));
+  ensure(main_ != nullptr, "a handshake comes by lines that both ends have");
+  move(first.started, *main_, first.from.address);
+}
+
+PathState* Link::find(const Path& path) {
+  if (path.line >= endpoint_.lines.size() || path.peer_line >= peer.lines.count) return nullptr;
+  return &paths_[(path.line * peer.lines.count) + path.peer_line];
+}
+
+void Link::move(LocalTime now, PathState& path, const Address& address) {
+  path.address.move_to(now, address);
+  if (&path == main_) peer.address = address;
+}
+
+void Link::set_main(PathState& path) {
+  if (const std::optional<Address>& address = path.address.proved()) {
+    main_ = &path;
+    peer.address = *address;
+  }
+}
 
 Session& Link::add_session(LocalTime now, LinkAgreement agreement, bool confirmed,
                            bool replaces_broken) {
@@ -62,21 +97,38 @@ Session& Link::add_session(LocalTime now, LinkAgreement agreement, bool confirme
   return session;
 }
 
-bool Link::seal(Session& session, const Address& to, ByteView head, ByteView body) {
-  if (session.next_counter == UINT32_MAX) return false;
+bool Link::seal(Session& session, const Path& path, const Address& to, ByteView head,
+                ByteView body) {
+  std::uint32_t& sent = session.counts_of(path).sent;
+  if (sent == wire::Counter::kLastNumber) return false;
   const wire::DataHeader header{{wire::PacketType::kData, session.their_index},
-                                session.next_counter++};
-  const MutableBytes datagram = endpoint_.add_datagram(to, head.size() + body.size() + kSealBytes);
+                                {path.line, path.peer_line, sent++}};
+  const MutableBytes datagram =
+      endpoint_.add_datagram({path.line, to}, head.size() + body.size() + kSealBytes);
   std::memcpy(datagram.data(), &header, sizeof header);
   const MutableBytes text = datagram.subspan(sizeof header);
   std::ranges::copy(body, std::ranges::copy(head, text.begin()).out);
-  session.sealer.seal(header.counter, text);
+  session.sealer.seal(header.counter.word, text);
   return true;
 }
 
 bool Link::send(LocalTime now, ByteView head, ByteView body) {
+  main_used_at_ = now;
+  return send(now, main_->id, head, body);
+}
+
+bool Link::send(LocalTime now, const Path& path, ByteView head, ByteView body) {
+  const PathState* state = find(path);
+  if (state == nullptr) return false;
+  const std::optional<Address>& to = state->address.proved();
+  if (!to) return false;
+  used_at_ = now;
   unanswered_since_ = std::min(unanswered_since_, now);
-  return seal(*sending_, peer.address, head, body);
+  return seal(*sending_, path, *to, head, body);
+}
+
+void Link::reply(Session& session, const Path& path, ByteView message) {
+  if (const auto& to = find(path)->address.proved()) seal(session, path, *to, message);
 }
 
 void Link::hear(LocalTime now, Session& session) {
@@ -92,51 +144,12 @@ void Link::hear(LocalTime now, Session& session) {
   if (sending_ == &session) doubted = false;
 }
 
-void Link::echo(Session& session, const Address& to, wire::Echo echo) {
-  seal(session, to, encode(echo), {});
-}
-
 void Link::ping(LocalTime now) { send(now, encode(wire::Echo{}), {}); }
 
-void Link::pong(Session& session, std::uint64_t token) {
-  echo(session, peer.address, {wire::MessageType::kPong, token});
-}
-
-void Link::challenge(LocalTime now, Session& session, const Address& candidate) {
-  if (candidate == left_address_ && now < stays_until_) return;
-  auto known = std::ranges::find(challenges_, candidate, &Challenge::address);
-  if (known != challenges_.end() && !known->repeats.allow(now)) return;
-  if (!challenge_limit_.allow(now)) return;
-  if (known == challenges_.end()) {
-    if (challenges_.size() == kMaxChallenges) challenges_.erase(challenges_.begin());
-    known = challenges_.insert(
-        challenges_.end(),
-        {.address = candidate, .token = endpoint_.secrets.next_number(), .started = now});
-  } else if (now > known->started + 2s) {
-    // A host may send from an address at which it never receives.
-    known->repeats = RateLimit(500ms);
-    std::ignore = known->repeats.allow(now);
+void Link::challenge(LocalTime now, Session& session, PathState& path, const Address& candidate) {
+  if (const auto token = path.address.challenge(now, candidate, endpoint_.secrets)) {
+    seal(session, path.id, candidate, encode(wire::Echo{wire::MessageType::kPing, *token}));
   }
-  echo(session, candidate, {wire::MessageType::kPing, known->token});
-}
-
-std::optional<Address> Link::take_proof(std::uint64_t token) {
-  const auto proved = std::ranges::find(challenges_, token, &Challenge::token);
-  if (proved == challenges_.end()) return std::nullopt;
-  const Address address = proved->address;
-  challenges_.erase(challenges_.begin(), proved + 1);
-  return address;
-}
-
-void Link::move_to(LocalTime now, const Address& address) {
-  if (address == peer.address) return;
-  // With two paths between them, each end follows the other's packets in flight, for ever, unless
-  // one stands still. Their waits differ, or both would move again at once.
-  if (address == left_address_ && now < moved_at_ + 3 * kSettling) {
-    stays_until_ = now + (endpoint_.credentials.certificate.id() < peer.id ? 1 : 2) * kSettling;
-  }
-  left_address_ = std::exchange(peer.address, address);
-  moved_at_ = now;
 }
 
 bool Link::prune(LocalTime now) {
@@ -158,7 +171,9 @@ bool Link::prune(LocalTime now) {
 bool Link::needs_new_keys(LocalTime now) const {
   // The index is random, which keeps links that began together from renewing together.
   const Duration age_limit = kRekeyAge + (kRekeySpread / 256 * (sending_->their_index % 256));
-  return sending_->next_counter > kRekeyPackets || now > sending_->created + age_limit ||
+  std::uint64_t sent = 0;
+  for (const Session::Counts& counts : sending_->counts) sent += counts.sent;
+  return sent > kRekeyPackets || now > sending_->created + age_limit ||
          sending_->our_issue != endpoint_.credentials.certificate.issued;
 }
 

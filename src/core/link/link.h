@@ -1,8 +1,12 @@
 #pragma once
 
+// Everything that is kept for one peer: its sessions, which are keys, and its paths, which are
+// ways to reach it. The two are independent, so any session serves any path.
+
 #include <memory>
 
 #include "core/link/endpoint.h"
+#include "core/link/path_state.h"
 #include "core/link/replay_window.h"
 
 namespace lockstep {
@@ -11,24 +15,33 @@ class Link;
 
 /// The keys from one handshake.
 struct Session {
+  /// Each path counts its own packets, or a fast path would push a slow one's out of the window.
+  struct Counts {
+    std::uint32_t sent = 0;
+    ReplayWindow received;
+  };
+
   Session(LocalTime now, Link& owner, LinkAgreement& agreement);
+  Counts& counts_of(const Path& path);
 
   Link& link;
   Cipher sealer;
   Cipher opener;
   wire::Index their_index;
-  std::uint32_t next_counter = 0;
   /// The peer is known to hold these keys.
   bool confirmed = true;
   LocalTime created;
   UtcTime their_issue;
   UtcTime our_issue;
   IndexLease lease;
-  ReplayWindow window;
+  /// The path of the handshake.
+  Path first_path;
+  /// In the order of Link::paths().
+  std::vector<Counts> counts;
 };
 
-/// Everything that is kept for one peer. It has several sessions while keys change, or when both
-/// ends dialled at once: any of them receives, and one sends.
+/// A link has several sessions while keys change, or when both ends dialled at once: any of them
+/// receives, and one sends.
 class Link {
  public:
   Link(Endpoint& endpoint, NodeId id, const LinkAgreement& first);
@@ -36,20 +49,31 @@ class Link {
   /// Sends on the new session at once, unless the peer may lack it and the old one still works.
   Session& add_session(LocalTime now, LinkAgreement agreement, bool confirmed,
                        bool replaces_broken);
+  /// Over the main path.
   bool send(LocalTime now, ByteView head, ByteView body);
+  /// False if the path is not open.
+  bool send(LocalTime now, const Path& path, ByteView head, ByteView body);
   /// Sends to any address, so the caller answers for what goes to one that is not proved.
-  bool seal(Session& session, const Address& to, ByteView head, ByteView body);
+  bool seal(Session& session, const Path& path, const Address& to, ByteView head,
+            ByteView body = {});
+  /// Sends to the path's proved address, if it has one, and expects no answer.
+  void reply(Session& session, const Path& path, ByteView message);
   /// `session` has opened a packet.
   void hear(LocalTime now, Session& session);
 
   void ping(LocalTime now);
-  void pong(Session& session, std::uint64_t token);
-  /// Asks an address from which the peer's newest packet came to show that it receives.
-  void challenge(LocalTime now, Session& session, const Address& candidate);
-  /// The address that `token` proves, if any.
-  std::optional<Address> take_proof(std::uint64_t token);
+  /// Asks an address to show that the peer receives there.
+  void challenge(LocalTime now, Session& session, PathState& path, const Address& candidate);
+  void move(LocalTime now, PathState& path, const Address& address);
 
-  void move_to(LocalTime now, const Address& address);
+  /// Every pairing of lines, open or not.
+  [[nodiscard]] std::span<PathState> paths() { return paths_; }
+  /// Null if either end has no such line.
+  [[nodiscard]] PathState* find(const Path& path);
+  [[nodiscard]] const Path& main_path() const { return main_->id; }
+  void set_main(PathState& path);
+  /// Opens and checks paths, and picks the main one. Only for a link that has several.
+  void tend_paths(LocalTime now);
 
   /// Drops sessions that are superseded or revoked. False if none is left.
   bool prune(LocalTime now);
@@ -68,16 +92,15 @@ class Link {
   std::optional<RunningDate> host_date;
   /// Someone at the peer's address has said that it does not know our session.
   bool doubted = false;
+  /// The end that dials opens the paths, since only its packets can open a NAT in front of it.
+  LocalTime dialled_at = kLongAgo;
+  /// Where the peer says that its lines are. None of it is proved.
+  wire::LineAddresses claimed_addresses{};
 
  private:
-  struct Challenge {
-    Address address;
-    std::uint64_t token = 0;
-    RateLimit repeats{25ms, 1};
-    LocalTime started;
-  };
-
-  void echo(Session& session, const Address& to, wire::Echo echo);
+  void open_paths(LocalTime now);
+  void check_paths(LocalTime now);
+  void choose_main_path(LocalTime now);
 
   Endpoint& endpoint_;
   Session* sending_ = nullptr;
@@ -85,13 +108,12 @@ class Link {
   LocalTime unanswered_since_ = kNever;
   /// Oldest first.
   std::vector<std::unique_ptr<Session>> sessions_;
-  /// Oldest first. There are several so that copies sent from elsewhere cannot block a real move.
-  std::vector<Challenge> challenges_;
-  RateLimit challenge_limit_{10ms, 8};
-  Address left_address_;
-  LocalTime moved_at_ = kLongAgo;
-  /// Until then the link does not go back to `left_address_`.
-  LocalTime stays_until_ = kLongAgo;
+  std::vector<PathState> paths_;
+  PathState* main_ = nullptr;
+  LocalTime used_at_ = kLongAgo;
+  LocalTime main_used_at_ = kLongAgo;
+  RateLimit openings_{2s, 16};
+  LocalTime opened_at_ = kLongAgo;
 };
 
 }  // namespace lockstep

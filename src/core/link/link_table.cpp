@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kMaxLinks = 8192;
 constexpr Duration kSilenceLimit = 30s;
+constexpr Duration kTendingInterval = 20ms;
 
 NodeId id_of(const wire::Hello& hello) {
   const NodeId id = hello.certificate.id();
@@ -25,21 +26,25 @@ LinkTable::Installed LinkTable::install(LocalTime now, LinkAgreement agreement, 
   const NodeId id = id_of(hello);
   Link* link = find(id);
   if (link != nullptr &&
-      (link->peer.boot != hello.boot || link->peer.role() != hello.certificate.role)) {
+      (link->peer.boot != hello.boot || link->peer.role() != hello.certificate.role ||
+       link->peer.lines != hello.lines)) {
     if (agreement.started < link->introduced && confirmed) return {};
     if (std::exchange(displaced_, {id, link->peer.boot}) == std::pair(id, hello.boot)) {
       endpoint_.warn(now, "duplicate_node",
                      fmt::format("the machines at {} and {} both use the key of {}",
-                                 link->peer.address.to_string(), agreement.address.to_string(),
+                                 link->peer.address.to_string(), agreement.from.address.to_string(),
                                  link->peer.name()),
-                     agreement.address);
+                     agreement.from.address);
     }
     remove(now, *std::exchange(link, nullptr));
   }
   const bool is_new = link == nullptr;
   if (is_new) link = (links_[id] = std::make_unique<Link>(endpoint_, id, agreement)).get();
-  if (is_new || replaces_broken || now > link->peer.last_heard + 1s)
-    move(now, *link, agreement.address);
+  if (link->paths().size() > 1) with_choice_[id] = link;
+  PathState& path = *link->find(agreement.path_to(id));
+  const bool starts_afresh = is_new || replaces_broken || now > link->peer.last_heard + 1s;
+  if (starts_afresh || !path.works(now)) move(now, *link, path, agreement.from.address);
+  if (starts_afresh) link->set_main(path);
   return {&link->add_session(now, std::move(agreement), confirmed, replaces_broken), is_new};
 }
 
@@ -51,7 +56,7 @@ void LinkTable::announce(LocalTime now, const Link& link) {
   if (LinkListener* listener = listener_of(link)) listener->peer_up(now, link.peer);
 }
 
-void LinkTable::handle_data(LocalTime now, LocalTime arrived, const Address& from,
+void LinkTable::handle_data(LocalTime now, LocalTime arrived, const Remote& from,
                             MutableBytes datagram) {
   LinkCounters& counters = endpoint_.counters;
   if (datagram.size() <= kSealBytes) {
@@ -70,67 +75,123 @@ void LinkTable::handle_data(LocalTime now, LocalTime arrived, const Address& fro
     return;
   }
   Session& session = *named->second;
-  if (!session.window.is_new(header.counter)) {
+  Link& link = session.link;
+  PathState* path = link.find({link.peer.id, from.line, header.counter.sender_line()});
+  if (path == nullptr || header.counter.receiver_line() != from.line) {
+    ++counters.dropped_stale;
+    return;
+  }
+  ReplayWindow& window = session.counts_of(path->id).received;
+  const std::uint32_t number = header.counter.number();
+  if (!window.is_new(number)) {
     ++counters.dropped_replayed;
     return;
   }
-  if (!session.opener.open(header.counter, datagram.subspan(sizeof header))) {
+  if (!session.opener.open(header.counter.word, datagram.subspan(sizeof header))) {
     ++counters.dropped_forged;
     return;
   }
-  const bool newest = session.window.is_newest(header.counter);
-  session.window.record(header.counter);
-  Link& link = session.link;
+  const bool newest = window.is_newest(number);
+  window.record(number);
   link.hear(now, session);
 
   const ByteView message = datagram.subspan(sizeof header, datagram.size() - kSealBytes);
-  const bool is_echo = channel_of(message[0]) == Channel::kLink;
-  if (is_echo) handle_echo(now, session, message);
-  request_ = {&session, from, message.size()};
-  if (LinkListener* listener = listener_of(link); listener != nullptr && !is_echo) {
-    listener->handle_message(now, arrived, link.peer, message);
+  request_ = {&session, path->id, from.address, message.size()};
+  if (channel_of(message[0]) == Channel::kLink) {
+    handle_link_message(now, session, *path, message);
+  } else if (LinkListener* listener = listener_of(link)) {
+    listener->handle_message(now, arrived, link.peer, path->id, message);
   }
   // A challenge is an answer too, and an unproved address gets only one.
   const bool is_unanswered = std::exchange(request_, std::nullopt).has_value();
-  if (from != link.peer.address && newest && is_unanswered && message.size() >= wire::kEchoBytes) {
-    link.challenge(now, session, from);
+  if (from.address != path->address.proved() && newest && is_unanswered &&
+      message.size() >= wire::kEchoBytes) {
+    link.challenge(now, session, *path, from.address);
   }
 }
 
 bool LinkTable::answer(ByteView message) {
   if (!request_ || message.size() > request_->bytes) return false;
   const Request request = *std::exchange(request_, std::nullopt);
-  return request.session->link.seal(*request.session, request.from, message, {});
+  return request.session->link.seal(*request.session, request.path, request.from, message);
 }
 
-void LinkTable::handle_echo(LocalTime now, Session& session, ByteView message) {
-  const std::optional<wire::Echo> echo = decode<wire::Echo>(message);
-  if (!echo) return;
+void LinkTable::handle_link_message(LocalTime now, Session& session, PathState& path,
+                                    ByteView message) {
+  using enum wire::MessageType;
   Link& link = session.link;
-  if (echo->type == wire::MessageType::kPing) {
-    link.pong(session, echo->token);
-  } else if (const std::optional<Address> proved = link.take_proof(echo->token)) {
-    move(now, link, *proved);
+  switch (wire::MessageType{message[0]}) {
+    case kPing:
+    case kPong:
+      if (const auto echo = decode<wire::Echo>(message)) handle_echo(now, session, path, *echo);
+      break;
+    case kCheck:
+      if (const auto check = decode<wire::Check>(message)) {
+        link.reply(session, path.id, encode(wire::Check{kChecked, check->sent}));
+      }
+      break;
+    case kChecked:
+      if (const auto check = decode<wire::Check>(message)) {
+        path.checks.note_answer(now, check->sent);
+        endpoint_.counters.lines[path.id.line].answered_at = now;
+      }
+      break;
+    case kAskAddresses:
+      link.reply(session, path.id, encode(kAddresses, endpoint_.line_addresses()));
+      break;
+    case kAddresses:
+      if (const auto addresses = decode<wire::LineAddresses>(message.subspan(1))) {
+        link.claimed_addresses = *addresses;
+      }
+      break;
   }
 }
 
-void LinkTable::move(LocalTime now, Link& link, const Address& address) {
-  unlist_address(link);
-  link.move_to(now, address);
-  if (!link.visitor) by_address_[address] = &link;
+void LinkTable::handle_echo(LocalTime now, Session& session, PathState& path,
+                            const wire::Echo& echo) {
+  if (echo.type == wire::MessageType::kPong) {
+    if (const auto proved = path.address.take_proof(echo.token)) {
+      move(now, session.link, path, *proved);
+    }
+    return;
+  }
+  const Bytes pong = encode(wire::Echo{wire::MessageType::kPong, echo.token});
+  if (path.is_open()) {
+    session.link.reply(session, path.id, pong);
+  } else {
+    answer(pong);
+  }
 }
 
-void LinkTable::unlist_address(const Link& link) {
-  if (find(link.peer.address) == &link) by_address_.erase(link.peer.address);
+void LinkTable::move(LocalTime now, Link& link, PathState& path, const Address& address) {
+  const std::optional<Address> left = path.address.proved();
+  link.move(now, path, address);
+  if (link.visitor) return;
+  const auto still_there = [&](const PathState& other) { return other.address.proved() == left; };
+  if (left && std::ranges::none_of(link.paths(), still_there)) unlist(link, *left);
+  by_address_[address] = &link;
 }
 
-void LinkTable::remove(LocalTime now, const Link& link) {
+void LinkTable::unlist(const Link& link, const Address& address) {
+  if (find(address) == &link) by_address_.erase(address);
+}
+
+void LinkTable::remove(LocalTime now, Link& link) {
   const NodeId id = link.peer.id;
   LinkListener* listener = listener_of(link);
-  unlist_address(link);
+  for (const PathState& path : link.paths()) {
+    if (const std::optional<Address>& address = path.address.proved()) unlist(link, *address);
+  }
+  with_choice_.erase(id);
   // The peer stays readable during the call, but can no longer be found.
   const auto removed = links_.extract(id);
   if (listener != nullptr) listener->peer_down(now, id);
+}
+
+void LinkTable::advance(LocalTime now) {
+  if (now < next_wake()) return;
+  next_tending_ = now + kTendingInterval;
+  for (const auto& [id, link] : with_choice_) link->tend_paths(now);
 }
 
 void LinkTable::sweep(LocalTime now) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "core/link/link.h"
 
 namespace lockstep {
@@ -19,11 +21,16 @@ class LinkTable {
   Installed install(LocalTime now, LinkAgreement agreement, bool confirmed, bool replaces_broken);
   void announce(LocalTime now, const Link& link);
 
-  void handle_data(LocalTime now, LocalTime arrived, const Address& from, MutableBytes datagram);
+  void handle_data(LocalTime now, LocalTime arrived, const Remote& from, MutableBytes datagram);
   /// See Links::answer.
   bool answer(ByteView message);
   /// Ends links that are silent, revoked or expired.
   void sweep(LocalTime now);
+  /// Looks after the paths of links that have several.
+  void advance(LocalTime now);
+  [[nodiscard]] LocalTime next_wake() const {
+    return with_choice_.empty() ? kNever : next_tending_;
+  }
 
   [[nodiscard]] Link* find(NodeId id) const {
     const auto found = links_.find(id);
@@ -38,21 +45,26 @@ class LinkTable {
  private:
   struct Request {
     Session* session;
+    Path path;
     Address from;
     size_t bytes;
   };
 
   [[nodiscard]] LinkListener* listener_of(const Link& link) const;
-  void handle_echo(LocalTime now, Session& session, ByteView message);
-  void move(LocalTime now, Link& link, const Address& address);
-  void unlist_address(const Link& link);
-  void remove(LocalTime now, const Link& link);
+  void handle_link_message(LocalTime now, Session& session, PathState& path, ByteView message);
+  void handle_echo(LocalTime now, Session& session, PathState& path, const wire::Echo& echo);
+  void move(LocalTime now, Link& link, PathState& path, const Address& address);
+  void unlist(const Link& link, const Address& address);
+  void remove(LocalTime now, Link& link);
 
   Endpoint& endpoint_;
   LinkListener& listener_;
   LinkListener* visitor_listener_ = nullptr;
   std::unordered_map<NodeId, std::unique_ptr<Link>> links_;
   std::unordered_map<Address, Link*> by_address_;
+  /// The links that have several paths.
+  std::map<NodeId, Link*> with_choice_;
+  LocalTime next_tending_ = kLongAgo;
   /// The message that the listener is handling, until it is answered.
   std::optional<Request> request_;
   /// The boot that was last displaced, and whose it was.

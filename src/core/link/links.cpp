@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/base/ensure.h"
 #include "core/link/dialer.h"
 #include "core/link/responder.h"
 
@@ -22,7 +23,7 @@ class Links::State {
         responder(endpoint),
         dialer(endpoint, table) {}
 
-  void handle_handshake(LocalTime now, const Address& from, ByteView datagram) {
+  void handle_handshake(LocalTime now, const Remote& from, ByteView datagram) {
     Reader reader(datagram);
     const auto header = reader.take<wire::Header>();
     const wire::Index index = header.index();
@@ -34,16 +35,16 @@ class Links::State {
         dialer.handle_refusal(now, index, reader.rest());
         break;
       case wire::PacketType::kCookie:
-        dialer.handle_cookie(now, index, reader.rest());
+        dialer.handle_cookie(now, from.line, index, reader.rest());
         break;
       case wire::PacketType::kResponse:
-        dialer.handle_response(now, index, reader.rest());
+        dialer.handle_response(now, from.line, index, reader.rest());
         break;
       case wire::PacketType::kFinish:
         handle_finish(now, index, reader.rest());
         break;
       case wire::PacketType::kUnknownSession:
-        dialer.handle_unknown_session(now, from, index);
+        dialer.handle_unknown_session(now, from.address, index);
         break;
       default:
         ++endpoint.counters.dropped_malformed;
@@ -61,6 +62,11 @@ class Links::State {
     warn_of_expiry(now);
   }
 
+  [[nodiscard]] const PathState* find(const Path& path) const {
+    Link* link = table.find(path.peer);
+    return link == nullptr ? nullptr : link->find(path);
+  }
+
   Endpoint endpoint;
   LinkTable table;
   Responder responder;
@@ -68,6 +74,11 @@ class Links::State {
   LocalTime next_sweep = kNever;
 
  private:
+  /// Any packet shows the initiator that its finish has arrived.
+  static void confirm(Session& session) {
+    session.link.reply(session, session.first_path, encode(wire::Echo{wire::MessageType::kPong}));
+  }
+
   void handle_finish(LocalTime now, wire::Index index, ByteView body) {
     const auto named = endpoint.indexes.find(index);
     if (named != endpoint.indexes.end() && named->second != nullptr) {
@@ -75,7 +86,7 @@ class Links::State {
       Session& session = *named->second;
       if (body.size() >= NoiseHandshake::kFinishOverhead && now > session.created &&
           now < session.created + 5s && endpoint.stranger_answers.allow(now)) {
-        session.link.pong(session, 0);
+        confirm(session);
       } else if (now > session.created) {
         ++endpoint.counters.dropped_replayed;
       }
@@ -86,7 +97,7 @@ class Links::State {
     if (!agreement) return;
     const auto [session, is_new_peer] = table.install(now, std::move(*agreement), true, false);
     if (session == nullptr) return;
-    session->link.pong(*session, 0);
+    confirm(*session);
     if (is_new_peer) table.announce(now, session->link);
   }
 
@@ -134,10 +145,11 @@ class Links::State {
 };
 
 Links::Links(Credentials credentials, std::string region, const SecretSeed& seed,
-             DatagramSink& network, LinkListener& listener, EventSink& events, Presence presence)
-    : state_(std::make_unique<State>(
-          Endpoint(std::move(credentials), std::move(region), seed, network, events, presence),
-          listener)) {}
+             DatagramSink& network, LinkListener& listener, EventSink& events, Presence presence,
+             std::vector<LineSettings> lines)
+    : state_(std::make_unique<State>(Endpoint(std::move(credentials), std::move(region), seed,
+                                              network, events, presence, std::move(lines)),
+                                     listener)) {}
 
 Links::~Links() = default;
 
@@ -150,28 +162,67 @@ bool Links::send(LocalTime now, NodeId to, ByteView head, ByteView body) {
   return link != nullptr && link->send(now, head, body);
 }
 
+bool Links::send(LocalTime now, Path path, ByteView head, ByteView body) {
+  Link* link = state_->table.find(path.peer);
+  return link != nullptr && link->send(now, path, head, body);
+}
+
+std::vector<Path> Links::paths(NodeId peer) const {
+  std::vector<Path> open;
+  if (Link* link = state_->table.find(peer)) {
+    for (const PathState& path : link->paths()) {
+      if (path.is_open()) open.push_back(path.id);
+    }
+  }
+  return open;
+}
+
+std::optional<Path> Links::main_path(NodeId peer) const {
+  const Link* link = state_->table.find(peer);
+  return link == nullptr ? std::nullopt : std::optional(link->main_path());
+}
+
+std::optional<Address> Links::address_of(Path path) const {
+  const PathState* found = state_->find(path);
+  return found == nullptr ? std::nullopt : found->address.proved();
+}
+
+bool Links::works(LocalTime now, Path path) const {
+  const PathState* found = state_->find(path);
+  return found != nullptr && found->works(now);
+}
+
+const std::vector<LineSettings>& Links::lines() const { return state_->endpoint.lines; }
+
+void Links::set_line_address(LineIndex line, std::optional<Address> address) {
+  state_->endpoint.lines.at(line).address = address;
+}
+
 bool Links::answer(ByteView message) { return state_->table.answer(message); }
 
-void Links::handle_datagram(LocalTime now, LocalTime arrived, const Address& from,
+void Links::handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, const Address& from,
                             MutableBytes datagram) {
+  ensure(line < lines().size(), "a datagram arrives by one of the node's lines");
   LinkCounters& counters = state_->endpoint.counters;
   ++counters.packets_received;
   counters.bytes_received += datagram.size();
+  counters.lines[line].bytes_received += datagram.size();
   if (!datagram.empty() && wire::PacketType{datagram[0]} == wire::PacketType::kData) {
-    state_->table.handle_data(now, arrived, from, datagram);
+    state_->table.handle_data(now, arrived, {line, from}, datagram);
   } else {
     state_->next_sweep = std::min(state_->next_sweep, now + kSweepInterval);
-    state_->handle_handshake(now, from, datagram);
+    state_->handle_handshake(now, {line, from}, datagram);
   }
 }
 
 void Links::advance(LocalTime now) {
   if (now >= state_->next_sweep) state_->sweep(now);
   state_->dialer.advance(now);
+  state_->table.advance(now);
 }
 
 LocalTime Links::next_wake() const {
-  return std::min(state_->next_sweep, state_->dialer.next_wake());
+  return std::min({state_->next_sweep, state_->dialer.next_wake(), state_->table.next_wake()});
 }
 
 void Links::set_date(LocalTime now, UtcTime date) {

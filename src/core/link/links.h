@@ -7,7 +7,7 @@
 
 #include "core/base/address.h"
 #include "core/base/event.h"
-#include "core/crypto/credentials.h"
+#include "core/link/line.h"
 
 namespace lockstep {
 
@@ -28,7 +28,18 @@ class DatagramSink {
   virtual ~DatagramSink() = default;
   /// Room for one datagram, which the caller fills before its next call. Datagrams leave in order;
   /// a run of equal sizes to one address is cheapest.
-  virtual MutableBytes add_datagram(const Address& to, size_t size) = 0;
+  virtual MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) = 0;
+};
+
+/// What a peer says of its lines.
+struct PeerLines {
+  std::uint8_t count = 1;
+  /// A bit for each line.
+  std::uint8_t costly = 0;
+
+  [[nodiscard]] bool is_costly(LineIndex line) const { return (costly & (1U << line)) != 0; }
+  bool operator==(const PeerLines&) const = default;
+  static auto fields(auto& self) { return std::tie(self.count, self.costly); }
 };
 
 /// A node that has proved its key, and that it receives at its address.
@@ -36,13 +47,15 @@ struct Peer {
   NodeId id{};
   Certificate certificate;
   std::string region;
-  /// Where its packets come from now.
+  /// The far end of the main path.
   Address address;
+  PeerLines lines;
   /// Changes when the peer restarts.
   std::uint64_t boot = 0;
   LocalTime last_heard{};
 
   [[nodiscard]] const std::string& name() const { return certificate.name; }
+  [[nodiscard]] bool is_costly(LineIndex line) const { return lines.is_costly(line); }
   [[nodiscard]] Role role() const { return certificate.role; }
 };
 
@@ -54,7 +67,8 @@ class LinkListener {
   /// It was revoked, has restarted, or has been silent for long.
   virtual void peer_down(LocalTime now, NodeId peer) = 0;
   /// `message` is authentic, not empty and never a repeat. The listener may send and dial.
-  virtual void handle_message(LocalTime now, LocalTime arrived, const Peer& from,
+  /// `path` may not yet be open for sending.
+  virtual void handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                               ByteView message) = 0;
 };
 
@@ -64,6 +78,14 @@ enum class Urgency : std::uint8_t {
   kFeed,
   /// Try quickly for a second or two, then back off to every few seconds.
   kBackground,
+};
+
+struct LineCounters {
+  /// UDP payloads.
+  std::uint64_t bytes_sent = 0;
+  std::uint64_t bytes_received = 0;
+  /// When a peer last answered a check by this line. A node with one line may make none.
+  LocalTime answered_at = kLongAgo;
 };
 
 struct LinkCounters {
@@ -78,6 +100,7 @@ struct LinkCounters {
   /// For no link that this node holds, as just after its restart.
   std::uint64_t dropped_stale = 0;
   std::uint64_t handshakes_refused = 0;
+  std::array<LineCounters, kMaxLines> lines{};
 };
 
 enum class Presence : std::uint8_t {
@@ -98,8 +121,22 @@ class FeedLinks {
   /// so callers repeat it, and need not know of each other. Our own address yields no link.
   virtual void dial(LocalTime now, const Address& address, Urgency urgency) = 0;
 
-  /// Seals and sends `head` followed by `body`; false if there is no link to `to`.
+  /// Seals and sends `head` followed by `body`; false if there is no link to `to`. It takes the
+  /// main path, which stays the same while it works, and is costly only if it has to be.
   virtual bool send(LocalTime now, NodeId to, ByteView head, ByteView body = {}) = 0;
+  /// Sends over exactly that path; false unless paths() lists it.
+  virtual bool send(LocalTime now, Path path, ByteView head, ByteView body = {}) = 0;
+
+  /// In order, the paths over which the peer has proved that it receives. A path that dies stays
+  /// listed for as long as the link lasts.
+  [[nodiscard]] virtual std::vector<Path> paths(NodeId peer) const = 0;
+  [[nodiscard]] virtual std::optional<Path> main_path(NodeId peer) const = 0;
+  /// The far end of a listed path.
+  [[nodiscard]] virtual std::optional<Address> address_of(Path path) const = 0;
+  /// Whether a listed path answers the link's own checks. A link's only path is never checked.
+  [[nodiscard]] virtual bool works(LocalTime now, Path path) const = 0;
+  /// Ours: at least one.
+  [[nodiscard]] virtual const std::vector<LineSettings>& lines() const = 0;
 
   /// From within LinkListener::handle_message: sends `message` to the address that the request came
   /// from, proved or not. False if it is larger than the request, or that has had its answer.
@@ -126,19 +163,25 @@ class FeedLinks {
 class Links final : public FeedLinks {
  public:
   Links(Credentials credentials, std::string region, const SecretSeed& seed, DatagramSink& network,
-        LinkListener& listener, EventSink& events, Presence presence = Presence::kMember);
+        LinkListener& listener, EventSink& events, Presence presence = Presence::kMember,
+        std::vector<LineSettings> lines = {LineSettings{}});
   ~Links() override;
   Links(const Links&) = delete;
   Links& operator=(const Links&) = delete;
 
   void dial(LocalTime now, const Address& address, Urgency urgency) override;
-
   bool send(LocalTime now, NodeId to, ByteView head, ByteView body = {}) override;
-
+  bool send(LocalTime now, Path path, ByteView head, ByteView body = {}) override;
+  [[nodiscard]] std::vector<Path> paths(NodeId peer) const override;
+  [[nodiscard]] std::optional<Path> main_path(NodeId peer) const override;
+  [[nodiscard]] std::optional<Address> address_of(Path path) const override;
+  [[nodiscard]] bool works(LocalTime now, Path path) const override;
+  [[nodiscard]] const std::vector<LineSettings>& lines() const override;
   bool answer(ByteView message) override;
+  void set_line_address(LineIndex line, std::optional<Address> address);
 
   /// `datagram` is opened in place. Messages of Channel::kLink are not passed on.
-  void handle_datagram(LocalTime now, LocalTime arrived, const Address& from,
+  void handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, const Address& from,
                        MutableBytes datagram);
   void advance(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const;

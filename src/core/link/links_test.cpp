@@ -159,7 +159,7 @@ TEST_F(LinksTest, AnUnprovedAddressGetsOneAnswerNoLargerThanItsRequest) {
   struct Answerer final : LinkHost {
     using LinkHost::LinkHost;
     void handle_message(LocalTime /*now*/, LocalTime /*arrived*/, const Peer& /*from*/,
-                        ByteView message) override {
+                        Path /*path*/, ByteView message) override {
       EXPECT_FALSE(links.answer(Bytes(message.size() + 1, 0x10)));
       EXPECT_TRUE(links.answer(message));
       EXPECT_FALSE(links.answer(message));

@@ -36,7 +36,7 @@ Responder::Responder(Endpoint& endpoint)
       proven_starts_(3ms, burst_for(endpoint)),
       host_starts_(kHostBuckets, RateLimit(10ms, burst_for(endpoint) / 2)) {}
 
-void Responder::handle_initiation(LocalTime now, const Address& from, wire::Index their_index,
+void Responder::handle_initiation(LocalTime now, const Remote& from, wire::Index their_index,
                                   ByteView body) {
   const std::optional<wire::Initiation> initiation = screen(now, from, their_index, body);
   if (!initiation) return;
@@ -49,10 +49,10 @@ void Responder::handle_initiation(LocalTime now, const Address& from, wire::Inde
   }
 }
 
-std::optional<wire::Initiation> Responder::screen(LocalTime now, const Address& from,
+std::optional<wire::Initiation> Responder::screen(LocalTime now, const Remote& from,
                                                   wire::Index their_index, ByteView body) {
   const auto refuse = [&](std::string_view who, Reason reason) {
-    endpoint_.note_refusal(now, who, from, reason);
+    endpoint_.note_refusal(now, who, from.address, reason);
     send_refusal(now, from, their_index, reason);
     return std::nullopt;
   };
@@ -80,10 +80,11 @@ std::optional<wire::Initiation> Responder::screen(LocalTime now, const Address& 
 bool Responder::may_start(LocalTime now, const Caller& caller, const wire::Mac& cookie) {
   if (unproven_starts_.allow(now)) return true;
   const auto& [from, their_index, ephemeral] = caller;
-  const wire::Mac expected = cookie_for(now, from);
+  const wire::Mac expected = cookie_for(now, from.address);
   if (same_mac(cookie, expected) ||
-      (cookie != wire::Mac{} && same_mac(cookie, cookie_for(now - kCookiePeriod, from)))) {
-    if (host_starts_[host_bucket(from)].allow(now) && proven_starts_.allow(now)) return true;
+      (cookie != wire::Mac{} && same_mac(cookie, cookie_for(now - kCookiePeriod, from.address)))) {
+    if (host_starts_[host_bucket(from.address)].allow(now) && proven_starts_.allow(now))
+      return true;
   } else {
     endpoint_.answer_stranger(now, from,
                               encode(Header(PacketType::kCookie, their_index), expected));
@@ -102,7 +103,7 @@ void Responder::start(LocalTime now, const Caller& caller) {
   auto noise =
       NoiseHandshake::respond(endpoint_.prologue, ExchangeKey(endpoint_.secrets.next()), ephemeral);
   const std::optional<Bytes> message =
-      noise.write_response(endpoint_.link_key, endpoint_.hello(now, lease.index()));
+      noise.write_response(endpoint_.link_key, endpoint_.hello(now, lease.index(), from.line));
   if (!message) {
     ++endpoint_.counters.dropped_forged;
     return;
@@ -127,7 +128,7 @@ std::optional<LinkAgreement> Responder::handle_finish(LocalTime now, wire::Index
     return std::nullopt;
   }
   Pending& pending = *found->second;
-  const auto& [address, their_index, ephemeral] = pending.caller;
+  const auto& [from, their_index, ephemeral] = pending.caller;
   if (!pending.finished) {
     std::optional<wire::Hello> hello;
     if (pending.readings_left > 0) {
@@ -144,18 +145,17 @@ std::optional<LinkAgreement> Responder::handle_finish(LocalTime now, wire::Index
     pending.refusal = endpoint_.objection(now, *hello, pending.noise.their_identity());
     if (!pending.refusal && !has_room) pending.refusal = Reason::kFull;
     if (!pending.refusal) {
-      return LinkAgreement{std::move(pending.lease), pending.noise.split(),
-                           std::move(*hello),        address,
+      return LinkAgreement{std::move(pending.lease), pending.noise.split(), std::move(*hello), from,
                            pending.started,          pending.our_issue};
     }
     const std::string name = hello->certificate.name.substr(0, kMaxNameBytes);
-    endpoint_.note_refusal(now, fmt::format("{:?}", name), address, *pending.refusal);
+    endpoint_.note_refusal(now, fmt::format("{:?}", name), from.address, *pending.refusal);
   }
-  if (pending.refusal) send_refusal(now, address, their_index, *pending.refusal);
+  if (pending.refusal) send_refusal(now, from, their_index, *pending.refusal);
   return std::nullopt;
 }
 
-void Responder::send_refusal(LocalTime now, const Address& to, wire::Index their_index,
+void Responder::send_refusal(LocalTime now, const Remote& to, wire::Index their_index,
                              Reason reason) {
   endpoint_.answer_stranger(
       now, to, encode(Header(PacketType::kRefusal, their_index), wire::Refusal{reason}));

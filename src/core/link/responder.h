@@ -13,8 +13,7 @@ class Responder {
  public:
   explicit Responder(Endpoint& endpoint);
 
-  void handle_initiation(LocalTime now, const Address& from, wire::Index their_index,
-                         ByteView body);
+  void handle_initiation(LocalTime now, const Remote& from, wire::Index their_index, ByteView body);
   /// `has_room` says whether a new peer can be taken.
   std::optional<LinkAgreement> handle_finish(LocalTime now, wire::Index index, ByteView body,
                                              bool has_room);
@@ -22,7 +21,7 @@ class Responder {
 
  private:
   /// A repeat of an initiation is known by these.
-  using Caller = std::tuple<Address, wire::Index, PublicKey>;
+  using Caller = std::tuple<Remote, wire::Index, PublicKey>;
 
   struct Pending {
     Caller caller;
@@ -37,12 +36,12 @@ class Responder {
     std::optional<wire::Reason> refusal;
   };
 
-  std::optional<wire::Initiation> screen(LocalTime now, const Address& from,
-                                         wire::Index their_index, ByteView body);
+  std::optional<wire::Initiation> screen(LocalTime now, const Remote& from, wire::Index their_index,
+                                         ByteView body);
   bool may_start(LocalTime now, const Caller& caller, const wire::Mac& cookie);
   [[nodiscard]] wire::Mac cookie_for(LocalTime time, const Address& address) const;
   void start(LocalTime now, const Caller& caller);
-  void send_refusal(LocalTime now, const Address& to, wire::Index their_index, wire::Reason reason);
+  void send_refusal(LocalTime now, const Remote& to, wire::Index their_index, wire::Reason reason);
   void drop_oldest();
 
   Endpoint& endpoint_;

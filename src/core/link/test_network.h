@@ -36,19 +36,23 @@ class TestNetwork;
 /// A machine on a TestNetwork for as long as it exists. It has no clock error.
 class TestHost {
  public:
-  TestHost(TestNetwork& test_network, const Address& own_address);
+  /// Each line after the first gets a new address.
+  TestHost(TestNetwork& test_network, const Address& own_address, size_t lines = 1);
   virtual ~TestHost();
   TestHost(const TestHost&) = delete;
   TestHost& operator=(const TestHost&) = delete;
 
-  virtual void receive(LocalTime now, const Address& from, MutableBytes datagram) = 0;
+  virtual void receive(LocalTime now, LineIndex line, const Address& from,
+                       MutableBytes datagram) = 0;
   /// Returns when to be called next. Also called after each arrival.
   virtual LocalTime advance(LocalTime now) = 0;
 
-  MutableBytes post(const Address& to, size_t size);
+  MutableBytes post(LineIndex line, const Address& to, size_t size);
 
   TestNetwork& network;
   const Address address;
+  /// By line.
+  std::vector<Address> line_addresses{address};
 };
 
 class TestNetwork {
@@ -57,7 +61,9 @@ class TestNetwork {
 
   void run_for(Duration span) {
     const LocalTime end = now + span;
-    for (const auto& [address, host] : hosts_) wake(address);
+    for (const auto& [address, host] : hosts_) {
+      if (address == host->address) wake(address);
+    }
     while (!agenda_.empty() && agenda_.begin()->first <= end) {
       auto step = agenda_.extract(agenda_.begin());
       now = std::max(now, step.key());
@@ -100,11 +106,13 @@ class TestNetwork {
     const auto host = hosts_.find(datagram.to);
     if (host == hosts_.end()) return;
     if (!step.is_wake) {
-      host->second->receive(now, datagram.from, datagram.bytes);
+      const std::vector<Address>& lines = host->second->line_addresses;
+      const auto line = std::ranges::find(lines, datagram.to) - lines.begin();
+      host->second->receive(now, line, datagram.from, datagram.bytes);
     } else if (wakes_[datagram.to] > now) {
       return;
     }
-    wake(datagram.to);
+    wake(host->second->address);
   }
 
   void wake(const Address& address) {
@@ -124,25 +132,35 @@ class TestNetwork {
   std::uint32_t addresses_given_ = 0;
 };
 
-inline TestHost::TestHost(TestNetwork& test_network, const Address& own_address)
+inline TestHost::TestHost(TestNetwork& test_network, const Address& own_address, size_t lines)
     : network(test_network), address(own_address) {
-  network.hosts_[address] = this;
+  while (line_addresses.size() < lines) line_addresses.push_back(network.new_address());
+  for (const Address& own : line_addresses) network.hosts_[own] = this;
 }
 
-inline TestHost::~TestHost() { network.hosts_.erase(address); }
+inline TestHost::~TestHost() {
+  for (const Address& own : line_addresses) network.hosts_.erase(own);
+}
 
-inline MutableBytes TestHost::post(const Address& to, size_t size) {
-  return network.posted_.emplace_back(Datagram{address, to, Bytes(size), network.one_way}).bytes;
+inline MutableBytes TestHost::post(LineIndex line, const Address& to, size_t size) {
+  return network.posted_
+      .emplace_back(Datagram{line_addresses.at(line), to, Bytes(size), network.one_way})
+      .bytes;
 }
 
 /// A host with Links that records what it is told. Override the listener's calls to build on it.
 class LinkHost : public TestHost, public DatagramSink, public LinkListener, public EventSink {
  public:
   LinkHost(TestNetwork& test_network, Credentials credentials,
-           std::optional<Address> own_address = {}, Presence presence = Presence::kMember)
-      : TestHost(test_network, own_address ? *own_address : test_network.new_address()),
+           std::optional<Address> own_address = {}, Presence presence = Presence::kMember,
+           const std::vector<LineSettings>& lines = {LineSettings{}})
+      : TestHost(test_network, own_address ? *own_address : test_network.new_address(),
+                 lines.size()),
         links(std::move(credentials), "region", digest_of(encode(test_network.random.next())),
-              *this, *this, *this, presence) {}
+              *this, *this, *this, presence, lines) {
+    for (size_t line = 0; line < lines.size(); ++line)
+      links.set_line_address(line, line_addresses[line]);
+  }
   LinkHost(TestNetwork& test_network, const std::string& name, Role role = Role::kRelay)
       : LinkHost(test_network, test_credentials(name, role)) {}
 
@@ -151,19 +169,22 @@ class LinkHost : public TestHost, public DatagramSink, public LinkListener, publ
     return std::ranges::count(events, name, &Event::name);
   }
 
-  void receive(LocalTime now, const Address& from, MutableBytes datagram) override {
-    links.handle_datagram(now, now, from, datagram);
+  void receive(LocalTime now, LineIndex line, const Address& from, MutableBytes datagram) override {
+    links.handle_datagram(now, now, line, from, datagram);
   }
   LocalTime advance(LocalTime now) override {
     for (const Address& target : dialling) links.dial(now, target, urgency);
     links.advance(now);
     return links.next_wake();
   }
-  MutableBytes add_datagram(const Address& to, size_t size) override { return post(to, size); }
+  MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override {
+    return post(line, to, size);
+  }
   void peer_up(LocalTime /*now*/, const Peer& /*peer*/) override { ++ups; }
   void peer_down(LocalTime /*now*/, NodeId /*peer*/) override { ++downs; }
-  void handle_message(LocalTime /*now*/, LocalTime /*arrived*/, const Peer& /*from*/,
+  void handle_message(LocalTime /*now*/, LocalTime /*arrived*/, const Peer& /*from*/, Path path,
                       ByteView message) override {
+    paths_heard.push_back(path);
     messages.emplace_back(message.begin(), message.end());
   }
   void report(Event event) override { events.push_back(std::move(event)); }
@@ -175,6 +196,7 @@ class LinkHost : public TestHost, public DatagramSink, public LinkListener, publ
   int ups = 0;
   int downs = 0;
   std::vector<Bytes> messages;
+  std::vector<Path> paths_heard;
   std::vector<Event> events;
 };
 

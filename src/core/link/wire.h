@@ -8,7 +8,7 @@
 
 namespace lockstep::wire {
 
-inline constexpr std::uint16_t kVersion = 1;
+inline constexpr std::uint16_t kVersion = 2;
 
 /// No value is one flipped bit from another. In every version kInitiation keeps its value, magic
 /// and version, and kRefusal keeps its value and layout.
@@ -41,11 +41,27 @@ struct Header {
   static auto fields(auto& self) { return std::tie(self.word); }
 };
 
+/// A packet's path, and its number among that path's packets.
+struct Counter {
+  static constexpr std::uint32_t kLastNumber = (1U << 28U) - 1;
+
+  Counter() = default;
+  Counter(std::uint32_t sender_line, std::uint32_t receiver_line, std::uint32_t number)
+      : word((sender_line << 30U) | (receiver_line << 28U) | number) {}
+
+  [[nodiscard]] LineIndex sender_line() const { return word >> 30U; }
+  [[nodiscard]] LineIndex receiver_line() const { return (word >> 28U) % kMaxLines; }
+  [[nodiscard]] std::uint32_t number() const { return word & kLastNumber; }
+
+  std::uint32_t word = 0;
+};
+static_assert(kMaxLines == 4, "a Counter has two bits for each end's line");
+
 /// Followed by the sealed message and its tag. The index picks the key and the counter is the
 /// nonce, so the tag covers both.
 struct DataHeader {
   Header header;
-  std::uint32_t counter = 0;
+  Counter counter;
 };
 static_assert(sizeof(DataHeader) + kTagBytes == kSealBytes);
 
@@ -82,10 +98,13 @@ struct Hello {
   bool visitor = false;
   /// The sender's. It is in the payload to be authenticated.
   Index index = 0;
+  PeerLines lines;
+  /// The one that carries this handshake.
+  LineIndex line = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.certificate, self.region, self.boot, self.host_date, self.visitor,
-                    self.index);
+                    self.index, self.lines, self.line);
   }
 };
 
@@ -110,8 +129,19 @@ struct Refusal {
   static auto fields(auto& self) { return std::tie(self.reason, self.version); }
 };
 
-/// Sealed messages of Channel::kLink. A pong returns its ping's token.
-enum class MessageType : std::uint8_t { kPing = 0x01, kPong = 0x02 };
+/// Sealed messages of Channel::kLink.
+enum class MessageType : std::uint8_t {
+  /// An Echo. The pong returns the ping's token.
+  kPing = 0x01,
+  kPong = 0x02,
+  // The rest pass only between nodes that have several paths.
+  /// A Check, which comes back over the same path.
+  kCheck = 0x03,
+  kChecked = 0x04,
+  /// The type alone, and then the answer: the type followed by LineAddresses.
+  kAskAddresses = 0x05,
+  kAddresses = 0x06,
+};
 
 struct Echo {
   MessageType type = MessageType::kPing;
@@ -120,5 +150,20 @@ struct Echo {
   static auto fields(auto& self) { return std::tie(self.type, self.token); }
 };
 inline constexpr size_t kEchoBytes = 9;
+
+struct Check {
+  MessageType type = MessageType::kCheck;
+  LocalTime sent;
+
+  static auto fields(auto& self) { return std::tie(self.type, self.sent); }
+};
+
+struct LineAddresses {
+  std::array<std::optional<Address>, kMaxLines> of_line;
+
+  static auto fields(auto& self) {
+    return std::apply([](auto&... address) { return std::tie(address...); }, self.of_line);
+  }
+};
 
 }  // namespace lockstep::wire

@@ -51,7 +51,7 @@ class Node::State final : LinkListener, FrameListener, RoutedListener, EventSink
 
   void peer_up(LocalTime now, const Peer& peer) override;
   void peer_down(LocalTime now, NodeId peer) override;
-  void handle_message(LocalTime now, LocalTime arrived, const Peer& from,
+  void handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                       ByteView message) override;
   void frame_verified(LocalTime now, const FramePtr& frame) override;
   void frame_rejected(LocalTime now, NodeId supplier) override;
@@ -105,7 +105,8 @@ Node::State::State(NodeSettings settings, const Credentials& credentials, const 
                 ? settings.site.value_or(credentials.certificate.name)
                 : ""),
       freezes_(now),
-      links_(credentials, settings.region, part_of(seed, "links"), host, *this, *this),
+      links_(credentials, settings.region, part_of(seed, "links"), host, *this, *this,
+             Presence::kMember, settings.lines),
       feed_(links_, *this),
       context_{.links = links_,
                .feed = feed_,
@@ -179,7 +180,7 @@ bool Node::State::may_feed(LocalTime now, const Peer& peer) const {
          });
 }
 
-void Node::State::handle_message(LocalTime now, LocalTime arrived, const Peer& from,
+void Node::State::handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path /*path*/,
                                  ByteView message) {
   if (!budget_.allow(arrived, from, message[0])) return;
   const Channel channel = channel_of(message[0]);
@@ -329,9 +330,9 @@ Node::Node(NodeSettings settings, const Credentials& credentials, const SecretSe
 
 Node::~Node() = default;
 
-void Node::handle_datagram(LocalTime now, LocalTime arrived, const Address& from,
+void Node::handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, const Address& from,
                            MutableBytes datagram) {
-  state_->links_.handle_datagram(now, arrived, from, datagram);
+  state_->links_.handle_datagram(now, arrived, line, from, datagram);
 }
 
 void Node::handle_date(LocalTime now, UtcTime date) {

@@ -49,7 +49,7 @@ class Node {
   Node& operator=(const Node&) = delete;
 
   /// `arrived` is when the datagram reached the machine, and never too early.
-  void handle_datagram(LocalTime now, LocalTime arrived, const Address& from,
+  void handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, const Address& from,
                        MutableBytes datagram);
   /// The host's date at `now`. Call it at the start and a few times a second.
   void handle_date(LocalTime now, UtcTime date);

@@ -21,6 +21,8 @@ struct NodeSettings {
   /// Bits a second, IP headers included.
   std::optional<double> uplink_bps;
   std::optional<double> downlink_bps;
+  /// One to kMaxLines. A line's own rates apply within the two above, which are the whole host's.
+  std::vector<LineSettings> lines{LineSettings{}};
   bool trusted_clock = false;
 
   // Only a source reads the rest.

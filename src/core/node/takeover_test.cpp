@@ -62,7 +62,8 @@ class Machine final : public test::TestHost, public NodeHost {
   std::vector<FramePtr> played;
 
  private:
-  void receive(LocalTime now, const Address& from, MutableBytes datagram) override {
+  void receive(LocalTime now, LineIndex /*line*/, const Address& from,
+               MutableBytes datagram) override {
     socket_.emplace_back(now, test::Datagram{from, address, {datagram.begin(), datagram.end()}});
   }
 
@@ -70,7 +71,7 @@ class Machine final : public test::TestHost, public NodeHost {
     if (now < frozen_until) return frozen_until;
     node_.handle_date(now, test::kTestDate + (now - started_at_));
     for (auto& [arrived, datagram] : std::exchange(socket_, {})) {
-      node_.handle_datagram(now, arrived, datagram.from, datagram.bytes);
+      node_.handle_datagram(now, arrived, 0, datagram.from, datagram.bytes);
     }
     const LocalTime next_input = read_input(now);
     node_.advance(now);
@@ -87,7 +88,9 @@ class Machine final : public test::TestHost, public NodeHost {
     return kNever;
   }
 
-  MutableBytes add_datagram(const Address& to, size_t size) override { return post(to, size); }
+  MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override {
+    return post(line, to, size);
+  }
   void report(Event event) override { events_.push_back(std::move(event)); }
   bool output(const FramePtr& frame, LocalTime /*due*/, LocalTime latest) override {
     if (network.now > latest) return false;

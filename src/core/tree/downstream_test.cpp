@@ -23,7 +23,7 @@ class Server : public test::TreeHost {
     }
   }
 
-  void handle_message(LocalTime now, LocalTime /*arrived*/, const Peer& from,
+  void handle_message(LocalTime now, LocalTime /*arrived*/, const Peer& from, Path /*path*/,
                       ByteView message) override {
     downstream.handle_rescue(now, from.id, decode<RescueRequest>(message.subspan(1)).value());
   }

@@ -1,0 +1,41 @@
+#pragma once
+
+// A line is one of a node's connections to the internet, with an address of its own. Lines fail
+// apart from each other, so two nodes have a path for every pairing of their lines.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "core/base/address.h"
+#include "core/crypto/credentials.h"
+
+namespace lockstep {
+
+inline constexpr size_t kMaxLines = 4;
+
+/// A line's place in its node's list.
+using LineIndex = std::uint8_t;
+
+/// What an operator says of a line.
+struct LineSettings {
+  std::string name = "default";
+  /// It is paid for by the byte, so it is used only when the others are not enough.
+  bool costly = false;
+  /// Bits a second, IP headers included.
+  std::optional<double> uplink_bps;
+  std::optional<double> downlink_bps;
+  /// Where others reach this line, if that is known.
+  std::optional<Address> address;
+};
+
+/// One of our lines, paired with one of a peer's.
+struct Path {
+  NodeId peer{};
+  LineIndex line = 0;
+  LineIndex peer_line = 0;
+
+  auto operator<=>(const Path&) const = default;
+};
+
+}  // namespace lockstep
