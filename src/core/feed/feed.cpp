@@ -11,8 +11,10 @@ Feed::Verdict Feed::offer(LocalTime now, const FeedRecord& offered) {
   const FeedRecord* own = record();
   if (own != nullptr && offered.epoch() == own->epoch()) return offer(now, offered.beacon);
   // A node with an empty disk may have met a revoked source first. No other will move above that.
-  const bool is_bound = own != nullptr && (offered.beacon.body.time <= own->beacon.body.time ||
-                                           !links_.is_revoked(own->charter.body.source));
+  const bool is_bound =
+      own != nullptr &&
+      (!is_revoked(own->charter.body.source) ||
+       (offered.timeline() == own->timeline() && offered.beacon.body.time <= own->beacon.body.time));
   if (is_bound && own->supersedes(offered)) return Verdict::kStale;
   if (!offered.is_genuine(links_)) return Verdict::kForged;
   if (is_bound && !offered.supersedes(*own)) return Verdict::kConflict;
@@ -33,7 +35,7 @@ Feed::Verdict Feed::offer(LocalTime now, const Signed<Beacon>& offered) {
 
 void Feed::open(LocalTime now, const FeedRecord& opened) {
   std::erase_if(streams_, [&](const Stream& stream) {
-    return stream.record().timeline() != opened.timeline() ||
+    return stream.record().timeline() != opened.timeline() || stream.epoch() > opened.epoch() ||
            stream.tag() == tag_of(opened.epoch());
   });
   if (streams_.size() == kMaxStreams) streams_.pop_front();

@@ -51,6 +51,7 @@ class Feed {
     return streams_.empty() ? nullptr : &record()->beacon.body;
   }
   [[nodiscard]] Frontier frontier() const;
+  [[nodiscard]] bool is_revoked(const Certificate& source) const { return links_.is_revoked(source); }
   [[nodiscard]] LocalTime beacon_rose_at() const { return beacon_rose_at_; }
 
   /// Oldest first.

@@ -11,8 +11,6 @@ namespace {
 constexpr Duration kLongestUnlogged = 500ms;
 constexpr size_t kMaxEpochs = 8;
 constexpr size_t kMaxRecentGaps = 64;
-/// The cause of the only gaps that repeat a number.
-constexpr std::string_view kNumberUsed = "another source had used its number";
 
 FrameNumber pictures_between(const Frame& earlier, const Frame& later) {
   const Duration hole = later.capture - earlier.capture - earlier.traits.span;
@@ -28,6 +26,14 @@ void GapLog::start_from(FrameNumber number) {
   next_ = std::max(next_, number);
 }
 
+void GapLog::forget() {
+  flush();
+  epochs_.clear();
+  recent_.clear();
+  last_played_.reset();
+  next_ = 0;
+}
+
 void GapLog::begin_epoch(Epoch epoch, FrameNumber first) {
   epochs_.erase(epochs_.lower_bound(first), epochs_.end());
   epochs_[first] = epoch;
@@ -40,7 +46,7 @@ void GapLog::note_played(FrameNumber number) {
   last_played_ = number;
 }
 
-void GapLog::skip_to(LocalTime now, FrameNumber end, std::string_view cause, Epoch newest) {
+void GapLog::skip_to(LocalTime now, FrameNumber end, Cause cause, Epoch newest) {
   while (next_ < end) {
     const auto later = epochs_.upper_bound(next_);
     const Epoch epoch =
@@ -71,7 +77,7 @@ FrameNumber GapLog::log_as_used(LocalTime now, Epoch epoch, FrameNumber first, F
   FrameNumber count = 0;
   const auto log_until = [&](FrameNumber stop) {
     if (stop <= first) return;
-    log({epoch, first, stop - 1, kNumberUsed, now});
+    log({epoch, first, stop - 1, Cause::kNumberUsed, now});
     count += stop - first;
   };
   for (const Gap& logged : recent_) {
@@ -99,11 +105,11 @@ void GapLog::flush() {
 void GapLog::log(const Gap& gap) {
   events_.report({last_played_ ? Severity::kWarning : Severity::kInfo,
                   "gap",
-                  fmt::format("skipped frames {} to {}: {}", gap.first, gap.last, gap.cause),
+                  fmt::format("skipped frames {} to {}: {}", gap.first, gap.last, to_string(gap.cause)),
                   {{"epoch", gap.epoch},
                    {"first", gap.first},
                    {"last", gap.last},
-                   {"cause", std::string(gap.cause)}}});
+                   {"cause", std::string(to_string(gap.cause))}}});
 }
 
 }  // namespace lockstep

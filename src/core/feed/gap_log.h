@@ -6,6 +6,7 @@
 
 #include "core/base/event.h"
 #include "core/base/frame.h"
+#include "core/feed/cause.h"
 
 namespace lockstep {
 
@@ -16,12 +17,14 @@ class GapLog {
 
   /// What comes before `number` is not this edge's to account for.
   void start_from(FrameNumber number);
+  /// Numbers begin again, however high they have been.
+  void forget();
   void begin_epoch(Epoch epoch, FrameNumber first);
 
   void note_played(FrameNumber number);
   /// Everything before `end` that is not yet accounted for is a gap, in epoch `newest` or an
   /// earlier one. Some epoch must have begun.
-  void skip_to(LocalTime now, FrameNumber end, std::string_view cause, Epoch newest);
+  void skip_to(LocalTime now, FrameNumber end, Cause cause, Epoch newest);
   /// Comes before note_played(). If two epochs count differently, more pictures lie between their
   /// frames than numbers, and those need a gap too. `newest_held` is of the old epoch.
   void note_change_of_epoch(LocalTime now, const Frame& last, const Frame& next,
@@ -31,7 +34,9 @@ class GapLog {
 
   /// The lowest number that is not yet accounted for.
   [[nodiscard]] FrameNumber next() const { return next_; }
-  [[nodiscard]] bool in_gap() const { return skipped_.has_value(); }
+  /// Of the gap that is still growing, if one is.
+  [[nodiscard]] std::optional<Cause> open_cause() const {
+ return skipped_ ? std::optional(skipped_->cause) : std::nullopt; }
   /// Since the first frame was played.
   [[nodiscard]] std::uint64_t missed() const { return missed_; }
 
@@ -40,7 +45,7 @@ class GapLog {
     Epoch epoch;
     FrameNumber first;
     FrameNumber last;
-    std::string_view cause;
+    Cause cause;
     LocalTime since;
   };
 

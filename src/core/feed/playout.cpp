@@ -16,16 +16,7 @@ constexpr Duration kSourceUnheard = 700ms;
 /// How far two sources' times for one picture can differ. Further apart, the input itself repeats.
 constexpr Duration kRepeatsWithin = 1s;
 
-constexpr std::string_view kCutOff = "cut off from the feed";
-constexpr std::string_view kNotReceived = "not received in time";
-constexpr std::string_view kNoInput = "no input at the source";
-constexpr std::string_view kOffAir = "off air";
-constexpr std::string_view kSourceSilent = "no word from the source";
-constexpr std::string_view kSourceChanged = "the source restarted or changed";
-constexpr std::string_view kUnlocked = "the clock is not locked";
-constexpr std::string_view kTooLate = "this host woke too late";
-constexpr std::string_view kDamaged = "damaged before the source";
-constexpr std::string_view kShortened = "the latency was shortened";
+using enum Cause;
 
 /// Frames whose deadlines are no further apart show the same moment.
 Duration one_moment(const Frame& frame) { return std::min<Duration>(frame.traits.span / 2, 4ms); }
@@ -65,8 +56,27 @@ void Playout::follow_epoch() {
     ready_.clear();
     if (!has_played()) gaps_.start_from(feed_.beacon()->oldest_frame);
   }
+  // A node only moves down from an epoch whose source is revoked.
+  std::erase_if(ready_, [&](const auto& entry) { return entry.second->epoch > charter.epoch; });
   epoch_ = charter.epoch;
+  previous_source_ = std::exchange(source_, charter.source);
   gaps_.begin_epoch(charter.epoch, charter.first_frame);
+}
+
+void Playout::forget_revoked_source(LocalTime now) {
+  const Beacon& beacon = *feed_.beacon();
+  const bool has_played_this_epoch = has_played() && last_output_->epoch == epoch_;
+  if (has_played_this_epoch || !previous_source_ || !feed_.is_revoked(*previous_source_)) return;
+  const bool is_ahead = gaps_.next() > beacon.next_frame + frames_in(1s, beacon.frames_per_second) ||
+                        (has_played() && last_output_->capture > beacon.time + 1s);
+  if (!is_ahead) return;
+  gaps_.forget();
+  played_.clear();
+  last_output_.reset();
+  epoch_.reset();
+  source_.reset();
+  if (!stalled()) state_ = Starting{now};
+  follow_epoch();
 }
 
 void Playout::add(LocalTime now, const FramePtr& frame) {
@@ -105,10 +115,11 @@ void Playout::advance(LocalTime now, bool in_contact) {
   in_contact_ = in_contact;
   next_wake_ = kNever;
   if (feed_.record() == nullptr) return;
-  first_heard_at_ = std::min(first_heard_at_, now);
+  if (std::holds_alternative<Waiting>(state_)) state_ = Starting{now};
   follow_epoch();
 
   for (const Cue& cue : output_.recall_cues()) note_played_on_cue(now, cue);
+  forget_revoked_source(now);
   release_due(now);
   output_.lend_cues(next_cues(now));
 
@@ -133,8 +144,8 @@ void Playout::release_due(LocalTime now) {
       return;
     }
     gaps_.skip_to(now, frame->number, why_missing(now), frame->epoch);
-    if (const auto cause = why_barred(now, *frame, due); !cause.empty()) {
-      gaps_.skip_to(now, frame->number + 1, cause, frame->epoch);
+    if (const auto cause = why_barred(now, *frame, due)) {
+      gaps_.skip_to(now, frame->number + 1, *cause, frame->epoch);
     } else if (output_.output(frame, due, due + most_lateness(now, *frame))) {
       note_played(now, frame);
     } else {
@@ -144,8 +155,8 @@ void Playout::release_due(LocalTime now) {
 }
 
 bool Playout::is_superseded(const Frame& frame) const {
-  if (last_output_ && frame.epoch < last_output_->epoch) return true;
   if (frame.epoch == epoch_) return false;
+  if (last_output_ && frame.epoch < last_output_->epoch) return true;
   // Only the frame that would follow counts: a later one may be due sooner by a shortened latency.
   const auto successor = std::ranges::find_if(
       ready_, [&](const auto& entry) { return entry.second->epoch > frame.epoch; });
@@ -164,7 +175,7 @@ bool Playout::is_repeat(const Frame& frame) const {
   return false;
 }
 
-std::string_view Playout::why_barred(LocalTime now, const Frame& frame, LocalTime due) const {
+std::optional<Cause> Playout::why_barred(LocalTime now, const Frame& frame, LocalTime due) const {
   if (frame.traits.damaged) return kDamaged;
   if (is_repeat(frame)) return kSourceChanged;
   if (last_output_ && frame.epoch != last_output_->epoch) {
@@ -174,13 +185,14 @@ std::string_view Playout::why_barred(LocalTime now, const Frame& frame, LocalTim
     return kShortened;
   }
   // Locking, or a step, can leave a frame overdue.
-  return clock_.locked(due) && clock_.locked(now) ? std::string_view{} : kUnlocked;
+  return clock_.locked(due) && clock_.locked(now) ? std::nullopt : std::optional(kUnlocked);
 }
 
 void Playout::note_played(LocalTime now, const FramePtr& frame) {
   if (last_output_ && frame->epoch != last_output_->epoch) {
     gaps_.note_change_of_epoch(now, *last_output_, *frame, newest_held_[last_output_->epoch]);
-    newest_held_.erase(newest_held_.begin(), newest_held_.lower_bound(frame->epoch));
+    std::erase_if(newest_held_, [&](const auto& entry) {
+ return entry.first < frame->epoch || entry.first > epoch_; });
   }
   gaps_.note_played(frame->number);
   if (!last_output_ || frame->epoch != last_output_->epoch) {
@@ -190,11 +202,10 @@ void Playout::note_played(LocalTime now, const FramePtr& frame) {
                     {{"epoch", frame->epoch}, {"number", frame->number}}});
   }
   if (stalled()) events_.report({Severity::kInfo, "resume", "playing again"});
-  stall_cause_ = {};
+  state_ = Playing{now};
   played_.push_back({frame->epoch, frame->deadline(), frame->digest});
   while (played_.front().deadline + kRepeatsWithin < frame->deadline()) played_.pop_front();
   last_output_ = frame;
-  last_output_at_ = now;
   ++frames_output_;
 }
 
@@ -207,7 +218,7 @@ std::vector<Cue> Playout::next_cues(LocalTime now) const {
     const bool follows_on = number == gaps_.next() + cues.size() &&
                             frame->epoch == previous.epoch &&
                             frame->deadline() > previous.deadline();
-    if (!follows_on || due > now + kCueAhead || !why_barred(now, *frame, due).empty()) break;
+    if (!follows_on || due > now + kCueAhead || why_barred(now, *frame, due)) break;
     cues.push_back({frame, due, due + most_lateness(now, *frame)});
   }
   return cues;
@@ -220,38 +231,44 @@ void Playout::note_played_on_cue(LocalTime now, const Cue& cue) {
   ready_.erase(ready_.begin(), ready_.upper_bound(number));
 }
 
-std::string_view Playout::why_missing(LocalTime now) const {
+bool Playout::is_stalled_by(Cause cause) const {
+  return stalled() && std::get<Stalled>(state_).cause == cause;
+}
+
+Cause Playout::why_missing(LocalTime now) const {
   if (has_played() && now < freezes_.last(now).ended + kSourceUnheard) return kTooLate;
   if (!in_contact_) return kCutOff;
   if (now > feed_.beacon_rose_at() + kSourceUnheard) return kSourceSilent;
   if (has_played() && last_output_->epoch != feed_.beacon()->epoch) return kSourceChanged;
   // What went missing in an outage is only accounted for once it is over.
-  if (stall_cause_ == kCutOff || stall_cause_ == kSourceSilent) return stall_cause_;
+  if (is_stalled_by(kCutOff) || is_stalled_by(kSourceSilent)) return std::get<Stalled>(state_).cause;
   return clock_.locked(now) ? kNotReceived : kUnlocked;
 }
 
-std::string_view Playout::why_stalled(LocalTime now) const {
+std::optional<Cause> Playout::why_stalled(LocalTime now) const {
   const Beacon& beacon = *feed_.beacon();
   if (in_contact_ && now <= feed_.beacon_rose_at() + kSourceUnheard) {
     if (beacon.input == InputState::kOffAir) return kOffAir;
     if (beacon.input == InputState::kNoInput) return kNoInput;
-    // The source takes a while to call its input stopped, but no frame is missing here.
+    // If all that the source has made is here, the network is not why there is nothing to play.
     const bool lacks_nothing = ready_.contains(gaps_.next()) || beacon.next_frame <= gaps_.next();
     const bool beacon_would_know =
         has_played() && last_output_->epoch == beacon.epoch &&
         beacon.time > last_output_->capture + last_output_->traits.span + kDryAfter;
-    if (lacks_nothing && beacon_would_know && !gaps_.in_gap()) return kNoInput;
+    if (lacks_nothing && beacon_would_know) return gaps_.open_cause().value_or(kNoInput);
   }
-  return has_played() ? why_missing(now) : std::string_view{};
+  return has_played() ? std::optional(why_missing(now)) : std::nullopt;
 }
 
 bool Playout::is_dry(LocalTime now) {
-  if (!has_played()) return now > first_heard_at_ + 1s;
+  if (const auto* starting = std::get_if<Starting>(&state_)) return now > starting->since + 1s;
+  if (stalled()) return !has_played() || !ready_.contains(last_output_->number + 1);
+  const LocalTime output_at = std::get<Playing>(state_).output_at;
   const LocalTime dry_at =
-      last_output_at_ + std::min<Duration>(last_output_->traits.span, 500ms) + kDryAfter;
+      output_at + std::min<Duration>(last_output_->traits.span, 500ms) + kDryAfter;
   // An edge reads its port only when it wakes, and the next frame's last packet may be waiting.
   const LocalTime expected_at =
-      last_output_at_ + last_output_->traits.span + most_lateness(now, *last_output_) / 2;
+      output_at + last_output_->traits.span + most_lateness(now, *last_output_) / 2;
   if (now < expected_at) next_wake_ = std::min(next_wake_, expected_at);
   if (now < dry_at) {
     next_wake_ = std::min(next_wake_, dry_at);
@@ -260,20 +277,20 @@ bool Playout::is_dry(LocalTime now) {
   // Uneven frames, or a latency that has just been lengthened, are pauses and not stalls.
   const auto next = ready_.find(last_output_->number + 1);
   return next == ready_.end() ||
-         (!stalled() && next_wake_ > now + 100ms && next->second->latency == last_output_->latency);
+         (next_wake_ > now + 100ms && next->second->latency == last_output_->latency);
 }
 
 void Playout::watch_for_stall(LocalTime now) {
   if (!is_dry(now)) return;
-  const std::string_view cause = why_stalled(now);
-  if (cause.empty() || cause == stall_cause_ || (stalled() && cause == kNotReceived)) return;
+  const std::optional<Cause> cause = why_stalled(now);
+  if (!cause || is_stalled_by(*cause) || (stalled() && cause == kNotReceived)) return;
 
-  if (!stalled() && has_played()) ++stalls_;
-  stall_cause_ = cause;
+  if (std::holds_alternative<Playing>(state_)) ++stalls_;
+  state_ = Stalled{*cause};
   events_.report({cause == kOffAir ? Severity::kInfo : Severity::kError,
                   "stall",
-                  fmt::format("nothing to play: {}", cause),
-                  {{"cause", std::string(cause)}}});
+                  fmt::format("nothing to play: {}", to_string(*cause)),
+                  {{"cause", std::string(to_string(*cause))}}});
 }
 
 }  // namespace lockstep

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <variant>
 
 #include "core/base/freeze_watch.h"
 #include "core/feed/feed.h"
@@ -28,7 +29,7 @@ class Playout {
   [[nodiscard]] LocalTime next_wake() const { return next_wake_; }
 
   [[nodiscard]] bool has_played() const { return last_output_ != nullptr; }
-  [[nodiscard]] bool stalled() const { return !stall_cause_.empty(); }
+  [[nodiscard]] bool stalled() const { return std::holds_alternative<Stalled>(state_); }
   [[nodiscard]] Counters counters() const { return {frames_output_, gaps_.missed(), stalls_}; }
   [[nodiscard]] std::optional<Duration> time_to_spare() const;
 
@@ -39,7 +40,21 @@ class Playout {
     Digest digest;
   };
 
+  /// No source has been heard of.
+  struct Waiting {};
+  struct Starting {
+    LocalTime since;
+  };
+  struct Playing {
+    LocalTime output_at;
+  };
+  struct Stalled {
+    Cause cause;
+  };
+
   void follow_epoch();
+  /// Numbers and times only rise, but not from a revoked source's: no other will move above those.
+  void forget_revoked_source(LocalTime now);
   void note_time_to_spare(LocalTime now, const Frame& frame);
   /// How long after its deadline the write of `frame` may begin.
   [[nodiscard]] Duration most_lateness(LocalTime now, const Frame& frame) const;
@@ -48,16 +63,17 @@ class Playout {
   /// Whether an earlier epoch has just played the same bytes under another name.
   [[nodiscard]] bool is_repeat(const Frame& frame) const;
   void release_due(LocalTime now);
-  /// Why `frame` may not be output next; empty if it may.
-  [[nodiscard]] std::string_view why_barred(LocalTime now, const Frame& frame, LocalTime due) const;
+  /// Why `frame` may not be output next, if it may not.
+  [[nodiscard]] std::optional<Cause> why_barred(LocalTime now, const Frame& frame, LocalTime due) const;
   void note_played(LocalTime now, const FramePtr& frame);
   /// The next frames, as far as they need no decision.
   [[nodiscard]] std::vector<Cue> next_cues(LocalTime now) const;
   void note_played_on_cue(LocalTime now, const Cue& cue);
 
-  [[nodiscard]] std::string_view why_missing(LocalTime now) const;
-  /// Empty if the edge is merely starting.
-  [[nodiscard]] std::string_view why_stalled(LocalTime now) const;
+  [[nodiscard]] Cause why_missing(LocalTime now) const;
+  /// Nothing if the edge is merely starting.
+  [[nodiscard]] std::optional<Cause> why_stalled(LocalTime now) const;
+  [[nodiscard]] bool is_stalled_by(Cause cause) const;
   bool is_dry(LocalTime now);
   void watch_for_stall(LocalTime now);
 
@@ -75,10 +91,11 @@ class Playout {
   TimelineId timeline_{};
   std::deque<Played> played_;
   FramePtr last_output_;
-  LocalTime last_output_at_ = kLongAgo;
-  std::string_view stall_cause_;
+  /// Who signs the epoch that the node follows, and who signed the one before.
+  std::optional<Certificate> source_;
+  std::optional<Certificate> previous_source_;
+  std::variant<Waiting, Starting, Playing, Stalled> state_;
   bool in_contact_ = false;
-  LocalTime first_heard_at_ = kNever;
   LocalTime next_wake_ = kNever;
   std::uint64_t frames_output_ = 0;
   std::uint64_t stalls_ = 0;

@@ -227,7 +227,7 @@ GapLog log_with_new_epochs_gap(EventSink& events, LocalTime now, FrameNumber bef
   gaps.begin_epoch(7, 0);
   gaps.note_played(before);
   gaps.begin_epoch(8, 1);
-  gaps.skip_to(now, after, "lost", 8);
+  gaps.skip_to(now, after, Cause::kNotReceived, 8);
   gaps.note_played(after);
   return gaps;
 }
@@ -236,7 +236,7 @@ TEST_F(PlayoutTest, UsedNumbersAreLoggedOnBothSidesOfANewEpochsEarlierGap) {
   GapLog gaps = log_with_new_epochs_gap(host, now, 5, 7);
   gaps.note_change_of_epoch(now, frame_of(7, 7, 7), frame_of(8, 8, 15), 7);
   EXPECT_THAT(told("gap"),
-              ElementsAre("skipped frames 6 to 6: lost",
+              ElementsAre("skipped frames 6 to 6: not received in time",
                           "skipped frames 1 to 5: another source had used its number",
                           "skipped frames 7 to 7: another source had used its number"));
   EXPECT_EQ(gaps.missed(), 7);
@@ -246,7 +246,7 @@ TEST_F(PlayoutTest, ANumberThatANewEpochHasLoggedIsNotLoggedAgainAsUsed) {
   GapLog gaps = log_with_new_epochs_gap(host, now, 0, 3);
   gaps.note_change_of_epoch(now, frame_of(7, 3, 3), frame_of(8, 4, 9), 3);
   EXPECT_THAT(told("gap"),
-              ElementsAre("skipped frames 1 to 2: lost",
+              ElementsAre("skipped frames 1 to 2: not received in time",
                           "skipped frames 3 to 3: another source had used its number"));
 }
 
@@ -323,6 +323,36 @@ TEST_F(PlayoutTest, APictureIsNotPlayedAgainUnderAnotherEpochsName) {
   run_for(290ms);
   EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{8, 4}));
   EXPECT_THAT(told("gap"), ElementsAre("skipped frames 2 to 3: the source restarted or changed"));
+}
+
+TEST_F(PlayoutTest, AStallForDamageBeforeTheSourceIsNotBlamedOnTheNetwork) {
+  add(0);
+  add(1, 7, 200ms, true);
+  add(2, 7, 200ms, false, {}, 5);
+  Signed<Beacon> beacon = feed.record()->beacon;
+  beacon.body.time = kStart + 200ms;
+  beacon.body.next_frame = 3;
+  feed.streams().back().follow(beacon);
+  run_for(350ms);
+  EXPECT_THAT(told("stall"), ElementsAre("nothing to play: damaged before the source"));
+}
+
+TEST_F(PlayoutTest, NoEpochOrNumberOfARevokedSourceKeepsAnEdgeDark) {
+  for (const FrameNumber number : {0, 5000}) {
+    playout.add(now, std::make_shared<Frame>(Frame{.epoch = 7,
+                                                   .number = number,
+                                                   .capture = clock.to_feed(now),
+                                                   .latency = 10ms}));
+    run_for(20ms);
+  }
+  host.links.revoke(now, host.id(), test::kTestDate);
+  FeedRecord record = test::TestFeed(6).record;
+  record.charter.body.source = test::test_credentials("standby", Role::kSource).certificate;
+  feed.open(now, record);
+  run_for(1ms);
+  add(1, 6);
+  run_for(200ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 5000}, Name{6, 1}));
 }
 
 TEST_F(PlayoutTest, ACutOffEdgeReportsOneStallAndItsEnd) {

@@ -1,0 +1,43 @@
+#pragma once
+
+// Why an edge skips a frame, or has none to play. Operators choose a cure by these words, so each
+// names the part that is at fault: the encoder's side, the source, the network or this host.
+
+#include <cstdint>
+#include <string_view>
+
+namespace lockstep {
+
+enum class Cause : std::uint8_t {
+  kOffAir,
+  kNoInput,
+  kDamaged,
+  kSourceSilent,
+  kSourceChanged,
+  /// The cause of the only gaps that repeat a number.
+  kNumberUsed,
+  kShortened,
+  kCutOff,
+  kNotReceived,
+  kUnlocked,
+  kTooLate,
+};
+
+constexpr std::string_view to_string(Cause cause) {
+  switch (cause) {
+    case Cause::kOffAir: return "off air";
+    case Cause::kNoInput: return "no input at the source";
+    case Cause::kDamaged: return "damaged before the source";
+    case Cause::kSourceSilent: return "no word from the source";
+    case Cause::kSourceChanged: return "the source restarted or changed";
+    case Cause::kNumberUsed: return "another source had used its number";
+    case Cause::kShortened: return "the latency was shortened";
+    case Cause::kCutOff: return "cut off from the feed";
+    case Cause::kNotReceived: return "not received in time";
+    case Cause::kUnlocked: return "the clock is not locked";
+    case Cause::kTooLate: return "this host woke too late";
+  }
+  return {};
+}
+
+}  // namespace lockstep
