@@ -25,17 +25,28 @@ enum class Cause : std::uint8_t {
 
 constexpr std::string_view to_string(Cause cause) {
   switch (cause) {
-    case Cause::kOffAir: return "off air";
-    case Cause::kNoInput: return "no input at the source";
-    case Cause::kDamaged: return "damaged before the source";
-    case Cause::kSourceSilent: return "no word from the source";
-    case Cause::kSourceChanged: return "the source restarted or changed";
-    case Cause::kNumberUsed: return "another source had used its number";
-    case Cause::kShortened: return "the latency was shortened";
-    case Cause::kCutOff: return "cut off from the feed";
-    case Cause::kNotReceived: return "not received in time";
-    case Cause::kUnlocked: return "the clock is not locked";
-    case Cause::kTooLate: return "this host woke too late";
+    case Cause::kOffAir:
+      return "off air";
+    case Cause::kNoInput:
+      return "no input at the source";
+    case Cause::kDamaged:
+      return "damaged before the source";
+    case Cause::kSourceSilent:
+      return "no word from the source";
+    case Cause::kSourceChanged:
+      return "the source restarted or changed";
+    case Cause::kNumberUsed:
+      return "another source had used its number";
+    case Cause::kShortened:
+      return "the latency was shortened";
+    case Cause::kCutOff:
+      return "cut off from the feed";
+    case Cause::kNotReceived:
+      return "not received in time";
+    case Cause::kUnlocked:
+      return "the clock is not locked";
+    case Cause::kTooLate:
+      return "this host woke too late";
   }
   return {};
 }

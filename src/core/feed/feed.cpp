@@ -11,10 +11,9 @@ Feed::Verdict Feed::offer(LocalTime now, const FeedRecord& offered) {
   const FeedRecord* own = record();
   if (own != nullptr && offered.epoch() == own->epoch()) return offer(now, offered.beacon);
   // A node with an empty disk may have met a revoked source first. No other will move above that.
-  const bool is_bound =
-      own != nullptr &&
-      (!is_revoked(own->charter.body.source) ||
-       (offered.timeline() == own->timeline() && offered.beacon.body.time <= own->beacon.body.time));
+  const bool is_bound = own != nullptr && (!is_former(own->charter.body.source) ||
+                                           (offered.timeline() == own->timeline() &&
+                                            offered.beacon.body.time <= own->beacon.body.time));
   if (is_bound && own->supersedes(offered)) return Verdict::kStale;
   if (!offered.is_genuine(links_)) return Verdict::kForged;
   if (is_bound && !offered.supersedes(*own)) return Verdict::kConflict;

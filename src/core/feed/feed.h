@@ -51,7 +51,9 @@ class Feed {
     return streams_.empty() ? nullptr : &record()->beacon.body;
   }
   [[nodiscard]] Frontier frontier() const;
-  [[nodiscard]] bool is_revoked(const Certificate& source) const { return links_.is_revoked(source); }
+  [[nodiscard]] bool is_former(const Certificate& source) const {
+    return is_former_source(source, links_);
+  }
   [[nodiscard]] LocalTime beacon_rose_at() const { return beacon_rose_at_; }
 
   /// Oldest first.

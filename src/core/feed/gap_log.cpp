@@ -103,13 +103,14 @@ void GapLog::flush() {
 }
 
 void GapLog::log(const Gap& gap) {
-  events_.report({last_played_ ? Severity::kWarning : Severity::kInfo,
-                  "gap",
-                  fmt::format("skipped frames {} to {}: {}", gap.first, gap.last, to_string(gap.cause)),
-                  {{"epoch", gap.epoch},
-                   {"first", gap.first},
-                   {"last", gap.last},
-                   {"cause", std::string(to_string(gap.cause))}}});
+  events_.report(
+      {last_played_ ? Severity::kWarning : Severity::kInfo,
+       "gap",
+       fmt::format("skipped frames {} to {}: {}", gap.first, gap.last, to_string(gap.cause)),
+       {{"epoch", gap.epoch},
+        {"first", gap.first},
+        {"last", gap.last},
+        {"cause", std::string(to_string(gap.cause))}}});
 }
 
 }  // namespace lockstep

@@ -36,7 +36,8 @@ class GapLog {
   [[nodiscard]] FrameNumber next() const { return next_; }
   /// Of the gap that is still growing, if one is.
   [[nodiscard]] std::optional<Cause> open_cause() const {
- return skipped_ ? std::optional(skipped_->cause) : std::nullopt; }
+    return skipped_ ? std::optional(skipped_->cause) : std::nullopt;
+  }
   /// Since the first frame was played.
   [[nodiscard]] std::uint64_t missed() const { return missed_; }
 

@@ -63,12 +63,17 @@ void Playout::follow_epoch() {
   gaps_.begin_epoch(charter.epoch, charter.first_frame);
 }
 
+bool Playout::follows_former_source() const {
+  const bool has_played_this_epoch = has_played() && last_output_->epoch == epoch_;
+  return !has_played_this_epoch && previous_source_ && feed_.is_former(*previous_source_);
+}
+
 void Playout::forget_revoked_source(LocalTime now) {
   const Beacon& beacon = *feed_.beacon();
-  const bool has_played_this_epoch = has_played() && last_output_->epoch == epoch_;
-  if (has_played_this_epoch || !previous_source_ || !feed_.is_revoked(*previous_source_)) return;
-  const bool is_ahead = gaps_.next() > beacon.next_frame + frames_in(1s, beacon.frames_per_second) ||
-                        (has_played() && last_output_->capture > beacon.time + 1s);
+  if (!follows_former_source()) return;
+  const bool is_ahead =
+      gaps_.next() > beacon.next_frame + frames_in(1s, beacon.frames_per_second) ||
+      (has_played() && last_output_->capture > beacon.time + 1s);
   if (!is_ahead) return;
   gaps_.forget();
   played_.clear();
@@ -155,8 +160,9 @@ void Playout::release_due(LocalTime now) {
 }
 
 bool Playout::is_superseded(const Frame& frame) const {
-  if (frame.epoch == epoch_) return false;
+  if (frame.epoch == epoch_ && follows_former_source()) return false;
   if (last_output_ && frame.epoch < last_output_->epoch) return true;
+  if (frame.epoch == epoch_) return false;
   // Only the frame that would follow counts: a later one may be due sooner by a shortened latency.
   const auto successor = std::ranges::find_if(
       ready_, [&](const auto& entry) { return entry.second->epoch > frame.epoch; });
@@ -192,7 +198,8 @@ void Playout::note_played(LocalTime now, const FramePtr& frame) {
   if (last_output_ && frame->epoch != last_output_->epoch) {
     gaps_.note_change_of_epoch(now, *last_output_, *frame, newest_held_[last_output_->epoch]);
     std::erase_if(newest_held_, [&](const auto& entry) {
- return entry.first < frame->epoch || entry.first > epoch_; });
+      return entry.first < frame->epoch || entry.first > epoch_;
+    });
   }
   gaps_.note_played(frame->number);
   if (!last_output_ || frame->epoch != last_output_->epoch) {
@@ -241,7 +248,8 @@ Cause Playout::why_missing(LocalTime now) const {
   if (now > feed_.beacon_rose_at() + kSourceUnheard) return kSourceSilent;
   if (has_played() && last_output_->epoch != feed_.beacon()->epoch) return kSourceChanged;
   // What went missing in an outage is only accounted for once it is over.
-  if (is_stalled_by(kCutOff) || is_stalled_by(kSourceSilent)) return std::get<Stalled>(state_).cause;
+  if (is_stalled_by(kCutOff) || is_stalled_by(kSourceSilent))
+    return std::get<Stalled>(state_).cause;
   return clock_.locked(now) ? kNotReceived : kUnlocked;
 }
 

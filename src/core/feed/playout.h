@@ -53,6 +53,8 @@ class Playout {
   };
 
   void follow_epoch();
+  /// Whether the next frame would be the first since those of a revoked or expired source.
+  [[nodiscard]] bool follows_former_source() const;
   /// Numbers and times only rise, but not from a revoked source's: no other will move above those.
   void forget_revoked_source(LocalTime now);
   void note_time_to_spare(LocalTime now, const Frame& frame);
@@ -64,7 +66,8 @@ class Playout {
   [[nodiscard]] bool is_repeat(const Frame& frame) const;
   void release_due(LocalTime now);
   /// Why `frame` may not be output next, if it may not.
-  [[nodiscard]] std::optional<Cause> why_barred(LocalTime now, const Frame& frame, LocalTime due) const;
+  [[nodiscard]] std::optional<Cause> why_barred(LocalTime now, const Frame& frame,
+                                                LocalTime due) const;
   void note_played(LocalTime now, const FramePtr& frame);
   /// The next frames, as far as they need no decision.
   [[nodiscard]] std::vector<Cue> next_cues(LocalTime now) const;

@@ -339,10 +339,9 @@ TEST_F(PlayoutTest, AStallForDamageBeforeTheSourceIsNotBlamedOnTheNetwork) {
 
 TEST_F(PlayoutTest, NoEpochOrNumberOfARevokedSourceKeepsAnEdgeDark) {
   for (const FrameNumber number : {0, 5000}) {
-    playout.add(now, std::make_shared<Frame>(Frame{.epoch = 7,
-                                                   .number = number,
-                                                   .capture = clock.to_feed(now),
-                                                   .latency = 10ms}));
+    playout.add(now,
+                std::make_shared<Frame>(Frame{
+                    .epoch = 7, .number = number, .capture = clock.to_feed(now), .latency = 10ms}));
     run_for(20ms);
   }
   host.links.revoke(now, host.id(), test::kTestDate);

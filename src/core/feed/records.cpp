@@ -2,10 +2,14 @@
 
 namespace lockstep {
 
+bool is_former_source(const Certificate& certificate, const FeedLinks& links) {
+  return links.is_revoked(certificate) || links.is_expired_source(certificate);
+}
+
 bool is_source_of_feed(const Certificate& certificate, const FeedLinks& links) {
   const Credentials& own = links.credentials();
   return certificate.role == Role::kSource && certificate.feed == links.feed() &&
-         !links.is_revoked(certificate) && certificate.is_signed_by(own.authority);
+         !is_former_source(certificate, links) && certificate.is_signed_by(own.authority);
 }
 
 bool FeedRecord::is_genuine(const FeedLinks& links) const {

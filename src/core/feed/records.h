@@ -110,6 +110,8 @@ inline FrameNumber frames_in(Duration span, float frames_per_second) {
 /// A datagram number that the source of `beacon` cannot have reached by the time of frame `number`.
 DatagramNumber datagram_beyond(const Beacon& beacon, FrameNumber number);
 
+/// Revoked or expired: what it has signed binds nobody, and no other source will move above that.
+bool is_former_source(const Certificate& certificate, const FeedLinks& links);
 bool is_source_of_feed(const Certificate& certificate, const FeedLinks& links);
 
 /// An epoch above `floor`. Its low digits are random, so that two sources that cannot hear each

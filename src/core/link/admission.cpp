@@ -3,6 +3,26 @@
 #include <algorithm>
 
 namespace lockstep {
+namespace {
+
+RunningDate reached_by_most(std::vector<RunningDate> hosts) {
+  const auto median = hosts.begin() + ((std::ssize(hosts) - 1) / 2);
+  std::ranges::nth_element(hosts, median);
+  return *median;
+}
+
+}  // namespace
+
+void Admission::set_peer_dates(LocalTime now, std::vector<RunningDate> dates) {
+  peer_dates_ = dates;
+  if (host_date_) dates.push_back(*host_date_);
+  hosts_date_ = dates.size() > 1 ? reached_by_most(std::move(dates)).at(now) : UtcTime{};
+}
+
+bool Admission::is_expired_source(const Certificate& certificate) const {
+  return certificate.role == Role::kSource &&
+         std::max(hosts_date_, own_issue_) > certificate.expires;
+}
 
 std::optional<UtcTime> Admission::agreed_date(LocalTime now,
                                               std::optional<RunningDate> newcomer) const {
@@ -10,9 +30,7 @@ std::optional<UtcTime> Admission::agreed_date(LocalTime now,
   std::vector<RunningDate> hosts = peer_dates_;
   if (newcomer) hosts.push_back(*newcomer);
   hosts.push_back(host_date_.value_or(*source_date_));
-  const auto median = hosts.begin() + ((std::ssize(hosts) - 1) / 2);
-  std::ranges::nth_element(hosts, median);
-  return std::min(*source_date_, *median).at(now);
+  return std::min(*source_date_, reached_by_most(std::move(hosts))).at(now);
 }
 
 void Admission::revoke(NodeId node, UtcTime issued) {
@@ -28,6 +46,7 @@ bool Admission::is_revoked(NodeId node, UtcTime issued) const {
 std::optional<wire::Reason> Admission::objection(LocalTime now, const Certificate& certificate,
                                                  std::optional<RunningDate> newcomer) const {
   if (is_revoked(certificate.id(), certificate.issued)) return wire::Reason::kRevoked;
+  if (is_expired_source(certificate)) return wire::Reason::kExpired;
   if (source_date_ && source_date_->at(now) > certificate.expires &&
       agreed_date(now, newcomer) > certificate.expires) {
     return wire::Reason::kExpired;

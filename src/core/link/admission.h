@@ -24,7 +24,9 @@ class Admission {
  public:
   void set_source_date(RunningDate date) { source_date_ = date; }
   void set_host_date(RunningDate date) { host_date_ = date; }
-  void set_peer_dates(std::vector<RunningDate> dates) { peer_dates_ = std::move(dates); }
+  void set_peer_dates(LocalTime now, std::vector<RunningDate> dates);
+  /// The date of issue of this node's own key, which the authority has signed.
+  void set_own_issue(UtcTime issued) { own_issue_ = issued; }
   [[nodiscard]] const std::optional<RunningDate>& host_date() const { return host_date_; }
 
   /// The earlier of the source's date and the median of the hosts' dates, so that neither a wrong
@@ -39,11 +41,17 @@ class Admission {
       LocalTime now, const Certificate& certificate,
       std::optional<RunningDate> newcomer = {}) const;
   [[nodiscard]] bool is_revoked(NodeId node, UtcTime issued) const;
+  /// A source cannot vouch for its own key, since it could set its date back. So that key ends by
+  /// the date of most hosts alone, or if this node's key was issued after its end.
+  [[nodiscard]] bool is_expired_source(const Certificate& certificate) const;
 
  private:
   std::optional<RunningDate> source_date_;
   std::optional<RunningDate> host_date_;
   std::vector<RunningDate> peer_dates_;
+  /// What most hosts have reached, if there is any but this one.
+  UtcTime hosts_date_{};
+  UtcTime own_issue_{};
   std::unordered_map<NodeId, UtcTime> revoked_;
 };
 

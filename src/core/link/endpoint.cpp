@@ -35,6 +35,7 @@ Endpoint::Endpoint(Credentials own, std::string own_region, const SecretSeed& se
       events(event_sink) {
   ensure(!lines.empty() && lines.size() <= kMaxLines, "a node has one to four lines");
   const Certificate& certificate = credentials.certificate;
+  admission.set_own_issue(certificate.issued);
   if (std::max({certificate.feed.size(), certificate.name.size(), region.size()}) > kMaxNameBytes) {
     throw std::invalid_argument(
         fmt::format("a feed, node or region name is longer than {} bytes", kMaxNameBytes));

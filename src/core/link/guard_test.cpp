@@ -243,6 +243,23 @@ TEST_F(GuardTest, AKeyWarnsAMonthAheadAndThenExpires) {
   expect_refused(late, "expired");
 }
 
+TEST_F(GuardTest, ASourceCannotKeepItsKeyAliveBySettingItsDateBack) {
+  // The first ended before the relay's key was made. Only the hosts' dates show the second's end.
+  for (const UtcTime issued : {kTestDate - (2 * kYear), kTestDate - (kYear / 2)}) {
+    LinkHost source(network, test_credentials("source", Role::kSource, issued));
+    for (LinkHost* host : {&relay, &edge}) {
+      host->links.set_host_date(network.now, issued + (2 * kYear));
+      host->links.set_date(network.now, issued);
+    }
+    source.links.set_host_date(network.now, issued);
+    if (issued + kYear > kTestDate) edge.dialling = {relay.address};
+    source.dialling = {relay.address};
+    network.run_for(10s);
+    EXPECT_EQ(relay.links.find(source.id()), nullptr);
+    EXPECT_TRUE(relay.links.is_expired_source(source.links.credentials().certificate));
+  }
+}
+
 TEST_F(GuardTest, OneWrongDateEndsNoKey) {
   const UtcTime wrong = kTestDate + (kYear * 10);
   // A wrong host; a wrong source; and the source itself, which has both wrong.

@@ -200,7 +200,7 @@ void LinkTable::sweep(LocalTime now) {
   for (const Link* link : links) {
     if (link->host_date && !link->visitor) dates.push_back(*link->host_date);
   }
-  endpoint_.admission.set_peer_dates(std::move(dates));
+  endpoint_.admission.set_peer_dates(now, std::move(dates));
 
   for (Link* link : links) {
     const Peer& peer = link->peer;

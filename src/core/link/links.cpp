@@ -246,6 +246,10 @@ bool Links::is_revoked(const Certificate& certificate) const {
   return state_->endpoint.admission.is_revoked(certificate.id(), certificate.issued);
 }
 
+bool Links::is_expired_source(const Certificate& certificate) const {
+  return state_->endpoint.admission.is_expired_source(certificate);
+}
+
 void Links::replace_credentials(LocalTime now, Credentials credentials) {
   Endpoint& endpoint = state_->endpoint;
   const Certificate& old = endpoint.credentials.certificate;
@@ -262,6 +266,7 @@ void Links::replace_credentials(LocalTime now, Credentials credentials) {
   }
   endpoint.credentials = std::move(credentials);
   endpoint.link_key = endpoint.credentials.link_key();
+  endpoint.admission.set_own_issue(endpoint.credentials.certificate.issued);
   state_->next_sweep = now;
 }
 

@@ -154,6 +154,7 @@ class FeedLinks {
   /// A source has a key of its own for each feed, so all that it signs holds for that feed alone.
   [[nodiscard]] virtual const Credentials& credentials() const = 0;
   [[nodiscard]] virtual bool is_revoked(const Certificate& certificate) const = 0;
+  [[nodiscard]] virtual bool is_expired_source(const Certificate& certificate) const = 0;
   /// The date by which certificates expire, once a source's is known.
   [[nodiscard]] virtual std::optional<UtcTime> agreed_date(LocalTime now) const = 0;
   [[nodiscard]] virtual const LinkCounters& counters() const = 0;
@@ -195,6 +196,7 @@ class Links final : public FeedLinks {
   /// Refuses the node's certificates issued up to `issued`. Its link ends in the next advance().
   void revoke(LocalTime now, NodeId node, UtcTime issued);
   [[nodiscard]] bool is_revoked(const Certificate& certificate) const override;
+  [[nodiscard]] bool is_expired_source(const Certificate& certificate) const override;
   /// Moves every link to a new key without losing a packet. Throws std::invalid_argument unless it
   /// is for the same feed, name and role.
   void replace_credentials(LocalTime now, Credentials credentials);

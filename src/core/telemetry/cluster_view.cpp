@@ -82,6 +82,10 @@ void ClusterView::age(LocalTime now) {
   }
 }
 
+void ClusterView::discount(LocalTime now, Duration span) {
+  for (auto& [id, known] : nodes_) known.heard_at = std::min(now, known.heard_at + span);
+}
+
 std::vector<Receipt> ClusterView::chase(LocalTime now, UtcTime date) {
   if (now - aged_at_ >= 10s) age(now);
   std::vector<Receipt> requests;

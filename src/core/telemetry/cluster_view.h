@@ -36,6 +36,8 @@ class ClusterView {
   std::vector<SiteEntry> accept(LocalTime now, UtcTime date, NodeReport report);
   /// For the entries that have arrived from a node that accept() has seen.
   [[nodiscard]] std::optional<Receipt> receipt(NodeId node) const;
+  /// This process did not run for `span`, which is no silence of the others'.
+  void discount(LocalTime now, Duration span);
   /// Notes which nodes have fallen silent, and returns requests to those that are overdue.
   std::vector<Receipt> chase(LocalTime now, UtcTime date);
 

@@ -32,6 +32,8 @@ Telemetry::Telemetry(Router& router, StatusReader read_status, std::uint64_t see
       boot_(static_cast<std::uint32_t>(random_.next())) {}
 
 void Telemetry::tick(LocalTime now) {
+  const Duration rest = now - std::exchange(ticked_at_, now).value_or(now);
+  if (rest > kReportPeriod / 2) view_.discount(now, rest);
   NodeStatus status = read_status_(now);
   has_news_ |= status.state != status_.state || status.troubles.size() != status_.troubles.size();
   status_ = std::move(status);

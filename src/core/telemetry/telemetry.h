@@ -65,6 +65,7 @@ class Telemetry : public NodeService {
   std::uint64_t first_unsent_ = 0;
   std::uint32_t sequence_ = 0;
   LocalTime report_at_ = kLongAgo;
+  std::optional<LocalTime> ticked_at_;
   LocalTime reported_at_ = kLongAgo;
   bool has_news_ = false;
 

@@ -126,6 +126,15 @@ class TelemetryTest : public testing::Test {
   Cluster::Member& edge_ = cluster_.add("edge");
 };
 
+TEST_F(TelemetryTest, ASourcesOwnFreezeIsNoSilenceOfTheOthers) {
+  cluster_.run(5s);
+  cluster_.now += 15s;
+  cluster_.run(kTick);
+  EXPECT_FALSE(view(main_, edge_.status.name).silent());
+  cluster_.run(5s);
+  EXPECT_TRUE(incidents(main_).empty());
+}
+
 TEST_F(TelemetryTest, BothSourcesGetEveryEntryOnceThroughHeavyLoss) {
   const auto& backup = cluster_.add("backup", Role::kSource);
   cluster_.run(3s);
