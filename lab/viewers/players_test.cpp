@@ -72,6 +72,10 @@ class Players : public testing::Test {
     return fmt::format("http://{}/{}/{}", first_.address().to_string(), kToken, file);
   }
 
+  [[nodiscard]] std::string name(std::uint64_t segment, std::optional<std::uint64_t> part) const {
+    return source_.name(segment, part);
+  }
+
   static bool has_browser() {
     return !output_of("test -d '" LOCKSTEP_SOURCE_DIR "/web/node_modules' && command -v chromium")
                 .empty();
@@ -208,9 +212,9 @@ TEST_F(Players, NginxCachesKeepsTheTokenRuleAndFindsAPartAtAnotherEdge) {
     return output_of("curl -ks -m 3 -D - -o /dev/null " + arguments);
   };
   const std::string bearer = "-H 'Authorization: Bearer " + kToken + "' ";
-  EXPECT_THAT(head(url("7-1.0.ts")), HasSubstr(" 404 "));
+  EXPECT_THAT(head(url(name(1, 0))), HasSubstr(" 404 "));
   // Each query makes a new entry in the cache, so one of these starts at the edge that lacks it.
-  for (const char* file : {"7-1.0.ts?a", "7-1.0.ts?b", "7-1.ts"}) {
+  for (const std::string& file : {name(1, 0) + "?a", name(1, 0) + "?b", name(1, std::nullopt)}) {
     EXPECT_THAT(head(bearer + proxy + file), HasSubstr("HTTP/2 200"));
     EXPECT_THAT(head(bearer + proxy + file), HasSubstr("x-cache: HIT"));
     EXPECT_THAT(head(proxy + file), HasSubstr("HTTP/2 401"));

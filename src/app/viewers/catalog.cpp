@@ -6,8 +6,6 @@
 namespace lockstep {
 namespace {
 
-/// A segment must outlive its listing by its own length and the playlist's.
-constexpr int kTargetsKept = (2 * Playlist::kTargetsListed) + 3;
 constexpr size_t kMostPartBytes = size_t{1} << 30U;
 constexpr size_t kMostMedia = 4096;
 
@@ -20,8 +18,10 @@ constexpr std::chrono::seconds kCacheNewest = 1s;
 Cataloguer::Prepared Cataloguer::add(const Frame& frame) {
   const Packager::Step step = packager_.add(frame);
   Prepared prepared{.frame = stream_frame(frame)};
-  if (step.part) add_part(*step.part, frame.capture);
-  if (step.playlist_changed) {
+  for (const Packager::WholePart& part : step.parts) add_part(part);
+  // While a playlist starts again, players are better served by the old one than by none.
+  has_playlist_ |= packager_.playlist().ready();
+  if (step.playlist_changed && packager_.playlist().ready() == has_playlist_) {
     forget_old_media();
     prepared.catalog = catalog();
   }
@@ -30,22 +30,26 @@ Cataloguer::Prepared Cataloguer::add(const Frame& frame) {
 
 StreamFrame Cataloguer::stream_frame(const Frame& frame) {
   if (!last_stream_start_) last_stream_start_ = frame.capture;
-  const bool can_start =
-      frame.traits.keyframe || frame.capture - *last_stream_start_ > kLongestGroup;
+  if (!frame.opening.empty()) newest_opening_ = frame.opening;
+  const bool start_is_overdue = frame.capture - *last_stream_start_ > kLongestGroup;
+  const auto [epoch, number] = next_in_stream_;
+  const bool follows =
+      frame.number == number && (frame.epoch == epoch || !frame.traits.discontinuity);
   // A browser's decoder stops for good at a picture whose reference is missing.
-  if (!can_start && std::pair(frame.epoch, frame.number) != next_in_stream_) return {};
+  if (!frame.traits.keyframe && !start_is_overdue && !follows) return {};
   next_in_stream_ = {frame.epoch, frame.number + 1};
 
   StreamFrame streamed{.bytes = frames_.add({}, frame.bytes)};
-  if (can_start) {
+  // Only the frame's own opening has the right counters, but a feed may have no tables at all.
+  if (start_is_overdue || (frame.traits.keyframe && frame.opening == newest_opening_)) {
     last_stream_start_ = frame.capture;
-    streamed.opening = Piece::of(std::string(text_of(packager_.stream_opening())));
+    streamed.opening = Piece::of(std::string(text_of(newest_opening_)));
   }
   return streamed;
 }
 
-void Cataloguer::add_part(const Packager::WholePart& part, FeedTime now) {
-  listed_ += std::clamp<Duration>(now - std::exchange(last_part_at_, now), 0s, kPartTarget);
+void Cataloguer::add_part(const Packager::WholePart& part) {
+  listed_ += std::chrono::duration_cast<Duration>(kUsualPartLength);
   const std::string head = media_head(part.bytes.size());
   const Piece whole = parts_.add(bytes_of(head), part.bytes);
   media_[part.name] = {std::make_shared<ReadyResponse>(ReadyResponse{{whole}, head.size()}),
@@ -61,7 +65,7 @@ void Cataloguer::add_segment(const Segment& segment) {
   auto response = std::make_shared<ReadyResponse>();
   size_t length = 0;
   for (std::uint64_t index = 0; index < segment.parts.size(); ++index) {
-    const auto part = media_.find({segment.epoch, segment.number, index});
+    const auto part = media_.find(segment.name_of_part(index));
     if (part == media_.end()) return;
     const ReadyResponse& ready = *part->second.response;
     length +=
@@ -69,18 +73,22 @@ void Cataloguer::add_segment(const Segment& segment) {
   }
   response->pieces.insert(response->pieces.begin(), Piece::of(media_head(length)));
   response->head_size = response->pieces.front().bytes.size();
-  media_[{segment.epoch, segment.number}] = {std::move(response), listed_};
+  media_[segment.name()] = {std::move(response), listed_};
 }
 
 void Cataloguer::forget_old_media() {
-  const std::chrono::seconds target = packager_.playlist().target;
-  // Names rise with time, and a segment sorts before its own parts.
+  const Playlist& playlist = packager_.playlist();
+  // A segment must outlive its listing by its own length and the playlist's.
+  const Duration listing =
+      std::max<Duration>(playlist.duration(), Playlist::kTargetsListed * playlist.target);
+  const Duration kept = (2 * listing) + (3 * playlist.target);
   while (!media_.empty()) {
-    const auto& [name, oldest] = *media_.begin();
-    const bool expired = target > 0s && listed_ - oldest.finished > kTargetsKept * target;
+    const auto oldest = std::ranges::min_element(
+        media_, {}, [](const auto& entry) { return entry.second.finished; });
+    const bool expired = playlist.target > 0s && listed_ - oldest->second.finished > kept;
     if (!expired && part_bytes_ <= kMostPartBytes && media_.size() <= kMostMedia) return;
-    if (name.part) part_bytes_ -= oldest.response->pieces.front().bytes.size();
-    media_.erase(media_.begin());
+    if (oldest->first.part) part_bytes_ -= oldest->second.response->pieces.front().bytes.size();
+    media_.erase(oldest);
   }
 }
 

@@ -44,19 +44,20 @@ class Cataloguer {
 
  private:
   StreamFrame stream_frame(const Frame& frame);
-  void add_part(const Packager::WholePart& part, FeedTime now);
+  void add_part(const Packager::WholePart& part);
   void add_segment(const Segment& segment);
   void forget_old_media();
   [[nodiscard]] std::shared_ptr<const Catalog> catalog() const;
 
   Packager packager_;
+  bool has_playlist_ = false;
   /// The frame that would follow the last one streamed.
   std::pair<Epoch, FrameNumber> next_in_stream_;
   std::optional<FeedTime> last_stream_start_;
+  Bytes newest_opening_;
   std::map<MediaName, Catalog::Media> media_;
   /// Media age by this and not by the clock, since the playlist stands still in a pause.
   Duration listed_{};
-  FeedTime last_part_at_{};
   size_t part_bytes_ = 0;
   // Apart, so that consecutive frames lie side by side.
   PieceStore frames_;

@@ -57,7 +57,8 @@ class ViewerServerTest : public testing::Test {
 TEST_F(ViewerServerTest, ServesNothingWithoutAToken) {
   start_feed();
   const std::string nearly_right = "/" + kToken + "x/";
-  for (const std::string file : {"live.ts", "live.m3u8", "7-0.ts", "7-0.0.ts", ""}) {
+  for (const std::string& file :
+       std::vector<std::string>{"live.ts", "live.m3u8", source.name(0), source.name(0, 0), ""}) {
     EXPECT_EQ(status_of("/" + file), 401);
     EXPECT_EQ(status_of("//" + file), 401);
     EXPECT_EQ(status_of(nearly_right + file), 401);
@@ -65,7 +66,7 @@ TEST_F(ViewerServerTest, ServesNothingWithoutAToken) {
   }
   EXPECT_EQ(server.counters().unauthorized, 20);
   EXPECT_EQ(status_of("/live.m3u8", "Authorization: Bearer " + kToken + "\r\n"), 200);
-  EXPECT_EQ(status_of("/" + kOtherToken + "/7-0.ts"), 200);
+  EXPECT_EQ(status_of("/" + kOtherToken + "/" + source.name(0)), 200);
 }
 
 TEST(ViewerServer, AdmitsNobodyByDefaultAndRefusesAWeakToken) {
@@ -140,7 +141,8 @@ TEST_F(ViewerServerTest, ASegmentIsItsPartsAndCachesMayKeepIt) {
   EXPECT_THAT(segment.head, HasSubstr("Cache-Control: public, max-age=3600, immutable\r\n"));
   EXPECT_THAT(segment.head, HasSubstr("Access-Control-Allow-Origin: *\r\n"));
 
-  client.send("HEAD " + kPath + "7-1.ts HTTP/1.1\r\n\r\nOPTIONS /live.m3u8 HTTP/1.1\r\n\r\n");
+  client.send("HEAD " + kPath + source.name(1) +
+              " HTTP/1.1\r\n\r\nOPTIONS /live.m3u8 HTTP/1.1\r\n\r\n");
   EXPECT_EQ(client.reply_head().head, segment.head);
   EXPECT_THAT(client.reply().head, HasSubstr("Access-Control-Allow-Headers: Authorization"));
 }
@@ -160,7 +162,7 @@ TEST_F(ViewerServerTest, HoldsAReloadUntilItsPartIsListed) {
   expect_held();
   play(12);
   const auto reply = client.reply();
-  EXPECT_EQ(ReadPlaylist(reply.body).hint, "7-2.2.ts");
+  EXPECT_EQ(ReadPlaylist(reply.body).hint, source.name(2, 2));
   EXPECT_THAT(reply.head, HasSubstr("max-age=12\r\n"));
 }
 
@@ -190,14 +192,14 @@ TEST_F(ViewerServerTest, GivesUpAReloadAfterThreeTargetDurations) {
 
 TEST_F(ViewerServerTest, WhatItLacksIsNotFoundAndNotCached) {
   start_feed();
-  client.ask(kPath + "7-2.0.ts");
+  client.ask(kPath + source.name(2, 0));
   source.next();
   play(60);
   const auto reply = client.reply();
   EXPECT_EQ(reply.status, 404);
   EXPECT_THAT(reply.head, HasSubstr("Cache-Control: no-store\r\n"));
-  EXPECT_EQ(client.get(kPath + "7-2.ts").status, 404);
-  EXPECT_EQ(client.get(kPath + "7-2.1.ts").status, 200);
+  EXPECT_EQ(client.get(kPath + source.name(2)).status, 404);
+  EXPECT_EQ(client.get(kPath + source.name(2, 1)).status, 200);
 }
 
 TEST_F(ViewerServerTest, KeepsASegmentWellAfterItsListingAndThenForgetsIt) {
@@ -210,9 +212,9 @@ TEST_F(ViewerServerTest, KeepsASegmentWellAfterItsListingAndThenForgetsIt) {
     }
   };
   play_until(2, 19);
-  EXPECT_EQ(client.get(kPath + "7-0.ts").status, 200);
+  EXPECT_EQ(client.get(kPath + source.name(0)).status, 200);
   play_until(20, 25);
-  EXPECT_EQ(client.get(kPath + "7-0.ts").status, 404);
+  EXPECT_EQ(client.get(kPath + source.name(0)).status, 404);
 }
 
 TEST_F(ViewerServerTest, WhatIsStillListedAfterHalfTimeIsStillServed) {

@@ -70,8 +70,10 @@ struct Frame {
   UtcTime capture_utc{};
   FrameTraits traits;
   EncoderId encoder = EncoderId::kFirst;
-  /// Where viewers' segments and parts are cut (hls/marks.h).
+  /// Where viewers' segments and parts are cut (marks/marks.h).
   Bytes marks;
+  /// Packets that a viewer who starts here needs first (marks/openings.h). Most frames have none.
+  Bytes opening;
   Bytes bytes;
   /// The SHA-256 of `bytes`, once verified.
   std::array<std::uint8_t, 32> digest{};

@@ -5,6 +5,9 @@ namespace {
 
 constexpr std::string_view kPurpose = "lockstep frame";
 
+/// Ends a sealed frame, and does not count itself.
+using TrailerSize = std::uint16_t;
+
 struct Seal {
   FrameNumber number = 0;
   DatagramNumber first_datagram = 0;
@@ -14,10 +17,11 @@ struct Seal {
   FrameTraits traits;
   EncoderId encoder{};
   Bytes marks;
+  Bytes opening;
 
   static auto fields(auto& self) {
     return std::tie(self.number, self.first_datagram, self.capture, self.latency, self.capture_utc,
-                    self.traits, self.encoder, self.marks);
+                    self.traits, self.encoder, self.marks, self.opening);
   }
 };
 
@@ -30,16 +34,20 @@ Bytes signed_text(const std::string& feed, Epoch epoch, const Seal& seal, const 
 Bytes seal_frame(const Frame& frame, const std::string& feed, const SigningKey& key) {
   const Seal seal{
       frame.number,      frame.first_datagram, frame.capture, to_millis16(frame.latency),
-      frame.capture_utc, frame.traits,         frame.encoder, frame.marks};
+      frame.capture_utc, frame.traits,         frame.encoder, frame.marks,
+      frame.opening};
   Bytes trailer = encode(
       seal, key.sign(kPurpose, signed_text(feed, frame.epoch, seal, digest_of(frame.bytes))));
-  trailer.push_back(static_cast<std::uint8_t>(trailer.size()));
+  Writer(trailer).put(static_cast<TrailerSize>(trailer.size()));
   return trailer;
 }
 
 FramePtr open_frame(Bytes sealed, const Charter& charter) {
-  if (sealed.empty() || sealed.back() >= sealed.size()) return nullptr;
-  const size_t size = sealed.size() - 1 - sealed.back();
+  if (sealed.size() < sizeof(TrailerSize)) return nullptr;
+  const size_t trailer =
+      sizeof(TrailerSize) + Reader(ByteView(sealed).last(sizeof(TrailerSize))).take<TrailerSize>();
+  if (trailer > sealed.size()) return nullptr;
+  const size_t size = sealed.size() - trailer;
   Reader reader(ByteView(sealed).subspan(size));
   auto seal = reader.take<Seal>();
   const auto signature = reader.take<Signature>();
@@ -58,6 +66,7 @@ FramePtr open_frame(Bytes sealed, const Charter& charter) {
                                              .traits = seal.traits,
                                              .encoder = seal.encoder,
                                              .marks = std::move(seal.marks),
+                                             .opening = std::move(seal.opening),
                                              .bytes = std::move(sealed),
                                              .digest = digest});
 }

@@ -1,1 +1,1 @@
-lockstep_module(hls lockstep_base lockstep_ts)
+lockstep_module(hls lockstep_marks)

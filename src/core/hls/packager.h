@@ -1,13 +1,16 @@
 #pragma once
 
-#include "core/hls/opening_tables.h"
+// Turns the frames that an edge outputs into HLS parts and a playlist, by the source's marks.
+//
+// A part is made only from all of its frames, so its bytes are the same at every edge, and a
+// segment is its parts joined. What this edge missed is listed as a gap, under the name that it has
+// elsewhere. A frame names only its own segment and the one before, so after a longer hole the
+// playlist starts again. No clock is read: a frame that is handed over late is as good as any.
+
 #include "core/hls/playlist.h"
 
 namespace lockstep {
 
-/// Turns the frames that an edge outputs into HLS parts and a playlist, by the source's marks.
-/// A part is made only from all of its frames, so its bytes are the same at every edge, and
-/// a segment is its parts joined. Whatever this edge missed is listed as a gap.
 class Packager {
  public:
   struct WholePart {
@@ -16,16 +19,14 @@ class Packager {
   };
   struct Step {
     bool playlist_changed = false;
-    /// The part that ended just before this frame.
-    std::optional<WholePart> part;
+    /// Those that ended just before this frame.
+    std::vector<WholePart> parts;
   };
 
   /// Takes frames in rising order; any may be missing.
   Step add(const Frame& frame);
 
   [[nodiscard]] const Playlist& playlist() const { return playlist_; }
-  /// What to put in front of the last frame, to start a continuous stream there.
-  [[nodiscard]] Bytes stream_opening() const;
 
  private:
   struct OpenPart {
@@ -35,18 +36,19 @@ class Packager {
     bool independent = false;
   };
 
-  [[nodiscard]] bool in_last_segment(const Frame& frame, const Marks& marks) const;
-  [[nodiscard]] bool follows_last_segment(const Frame& frame, const Marks& marks) const;
-  std::optional<WholePart> end_part(const Frame& frame, const Marks& marks, size_t parts,
-                                    Milliseconds end);
-  void bridge_to(const Frame& frame, const Marks& marks);
-  void open_part(const Frame& frame, const Marks& marks, const TablesMark& tables);
+  [[nodiscard]] bool in_last_segment(const Marks& marks) const;
+  [[nodiscard]] bool follows_last_segment(const Marks& marks) const;
+  std::vector<WholePart> end_parts(const Frame& frame, const Marks& marks, StreamTime end);
+  std::vector<WholePart> end_segment(const Frame& frame, const Marks& marks);
+  void start_again(const Frame& frame, const Marks& marks);
+  void open_part(const Frame& frame, const Marks& marks);
   void extend_part(const Frame& frame);
 
   Playlist playlist_;
-  OpeningTables tables_;
   /// The next part of the last segment, unless that has ended.
   OpenPart part_;
+  /// Whether players may be waiting for this playlist to go on.
+  bool has_been_ready_ = false;
 };
 
 }  // namespace lockstep

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <regex>
 
 #include "core/hls/test_reader.h"
 #include "core/hls/test_source.h"
@@ -18,8 +19,8 @@ class Edge {
  public:
   void add(const Frame& frame) {
     Packager::Step step = packager.add(frame);
-    if (step.part) {
-      EXPECT_TRUE(parts.emplace(step.part->name.to_string(), step.part->bytes).second);
+    for (const auto& part : step.parts) {
+      EXPECT_TRUE(parts.emplace(part.name.to_string(), part.bytes).second);
     }
     if (!step.playlist_changed || !packager.playlist().ready()) return;
     const ReadPlaylist next(text());
@@ -36,6 +37,10 @@ class Edge {
   }
 
   [[nodiscard]] std::string text() const { return packager.playlist().render(); }
+  /// With "T" for every tag.
+  [[nodiscard]] std::string untagged() const {
+    return std::regex_replace(text(), std::regex("([\"\n])\\d+-"), "$1T-");
+  }
 
   Packager packager;
   std::optional<ReadPlaylist> listed;
@@ -78,7 +83,7 @@ TEST(Packager, WritesALowLatencyPlaylist) {
   TestSource source;
   Edge edge;
   edge.play(source, 1 + 60 + 13);
-  EXPECT_EQ(edge.text(), R"(#EXTM3U
+  EXPECT_EQ(edge.untagged(), R"(#EXTM3U
 #EXT-X-VERSION:3
 #EXT-X-TARGETDURATION:2
 #EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=0.630
@@ -86,16 +91,16 @@ TEST(Packager, WritesALowLatencyPlaylist) {
 #EXT-X-MEDIA-SEQUENCE:0
 #EXT-X-DISCONTINUITY-SEQUENCE:0
 #EXT-X-PROGRAM-DATE-TIME:2027-01-15T08:00:00.001Z
-#EXT-X-PART:DURATION=0.200,URI="7-0.0.ts",INDEPENDENT=YES
-#EXT-X-PART:DURATION=0.200,URI="7-0.1.ts"
-#EXT-X-PART:DURATION=0.200,URI="7-0.2.ts"
-#EXT-X-PART:DURATION=0.200,URI="7-0.3.ts"
-#EXT-X-PART:DURATION=0.200,URI="7-0.4.ts"
+#EXT-X-PART:DURATION=0.200,URI="T-0.0.ts",INDEPENDENT=YES
+#EXT-X-PART:DURATION=0.200,URI="T-0.1.ts"
+#EXT-X-PART:DURATION=0.200,URI="T-0.2.ts"
+#EXT-X-PART:DURATION=0.200,URI="T-0.3.ts"
+#EXT-X-PART:DURATION=0.200,URI="T-0.4.ts"
 #EXTINF:1.000,
-7-0.ts
+T-0.ts
 #EXT-X-PROGRAM-DATE-TIME:2027-01-15T08:00:01.000Z
-#EXT-X-PART:DURATION=0.200,URI="7-1.0.ts",INDEPENDENT=YES
-#EXT-X-PRELOAD-HINT:TYPE=PART,URI="7-1.1.ts"
+#EXT-X-PART:DURATION=0.200,URI="T-1.0.ts",INDEPENDENT=YES
+#EXT-X-PRELOAD-HINT:TYPE=PART,URI="T-1.1.ts"
 )");
 }
 
@@ -190,22 +195,66 @@ TEST(Packager, AMissedFrameCostsItsOwnPartAndNoOther) {
     }
     expect_agree(whole, lacking);
     EXPECT_EQ(lacking.parts.size() + 1, whole.parts.size());
-    EXPECT_FALSE(lacking.parts.contains("7-2." + std::to_string((missed - 121) / 12) + ".ts"));
+    EXPECT_FALSE(lacking.parts.contains(source.name(2, (missed - 121) / 12)));
     EXPECT_TRUE(lacking.segments.at(2).gap);
     EXPECT_EQ(lacking.segments.at(2).date, whole.segments.at(2).date);
   }
 }
 
-TEST(Packager, AnEdgeWithStaleTablesDoesNotServeThem) {
+TEST(Packager, AnEdgeThatMissedTheTablesServesWhatOthersDo) {
+  TestSource source;
+  source.repeats_tables = false;
+  Edge first;
+  Edge late;
+  first.play(source, 100);
+  for (int i = 0; i < 200; ++i) {
+    const Frame frame = source.next();
+    first.add(frame);
+    late.add(frame);
+  }
+  expect_agree(first, late);
+  EXPECT_EQ(ts::Packet(late.parts.at(source.name(2, 0))).pid(), ts::kPatPid);
+}
+
+TEST(Packager, SlowAndStillPicturesAllReachViewersInPartsThatAddUp) {
+  for (const std::uint64_t pause : {13, 29, 59, 80, 300}) {
+    SCOPED_TRACE(pause);
+    TestSource source;
+    source.keyframe_every = 1'000'000;
+    Edge edge;
+    source.next();
+    std::vector<Frame> sent;
+    for (int i = 0; i < 400; ++i) {
+      edge.add(sent.emplace_back(source.next()));
+      if (i % 50 > 30) source.hold_still(pause);
+    }
+    edge.play(source, 30);
+    std::string served;
+    for (const auto& [name, bytes] : edge.parts) served += text_of(bytes);
+    for (const Frame& frame : sent) ASSERT_TRUE(served.find(text_of(frame.bytes)) != served.npos);
+  }
+}
+
+/// A piece of a constant-rate mux in which the picture stands still.
+Bytes clock_packet(Milliseconds time) {
+  const std::uint64_t base = time.count() * 90;
+  Bytes packet{ts::kSyncByte, 0x01, 0x00, 0x20, 183, 0x10};
+  for (const unsigned shift : {25U, 17U, 9U, 1U}) packet.push_back(base >> shift);
+  packet.push_back(base << 7U);
+  packet.push_back(0);
+  packet.resize(ts::kPacketBytes, 0xff);
+  return packet;
+}
+
+TEST(Packager, FramesWithoutAPictureAreTimedByThePcrAndBreakNothing) {
   TestSource source;
   Edge edge;
-  edge.play(source, 1 + 114);
-  source.stream_type = 0x24;
-  edge.play(source, 5);
-  source.next();  // the only frame so far with the new PMT
-  edge.play(source, 130);
-  EXPECT_FALSE(edge.parts.contains("7-2.0.ts"));
-  EXPECT_TRUE(edge.parts.contains("7-3.0.ts"));
+  edge.play(source, 1 + 121);
+  for (Milliseconds time = 0ms; time <= 5s; time += 20ms) {
+    edge.add(source.sign(clock_packet(time), {.span = 1ms}));
+  }
+  EXPECT_THAT(edge.text(), testing::Not(HasSubstr("#EXT-X-DISCONTINUITY\n")));
+  EXPECT_EQ(edge.packager.playlist().duration(), 2s + 2480ms + 2480ms);
 }
 
 TEST(Packager, AnEncoderRestartIsADiscontinuityAndLosesNothing) {
@@ -214,7 +263,7 @@ TEST(Packager, AnEncoderRestartIsADiscontinuityAndLosesNothing) {
   edge.play(source, 1 + 150);
   source.restart_encoder(1h);
   edge.play(source, 130);
-  EXPECT_THAT(edge.text(), HasSubstr("#EXTINF:0.500,\n7-2.ts\n#EXT-X-DISCONTINUITY\n"));
+  EXPECT_THAT(edge.untagged(), HasSubstr("#EXTINF:0.500,\nT-2.ts\n#EXT-X-DISCONTINUITY\n"));
   EXPECT_THAT(edge.text(), testing::Not(HasSubstr("GAP")));
   edge.play(source, 600);
   EXPECT_THAT(edge.text(), HasSubstr("#EXT-X-DISCONTINUITY-SEQUENCE:1\n"));
@@ -248,7 +297,7 @@ TEST(Packager, AChangeOfTracksIsADiscontinuityAtTheNextKeyframeAndLosesNothing) 
   edge.play(source, 1 + 150);
   source.stream_type = 0x24;
   edge.play(source, 160 + 12);
-  EXPECT_THAT(edge.text(), HasSubstr("#EXTINF:1.000,\n7-2.ts\n#EXT-X-DISCONTINUITY\n"));
+  EXPECT_THAT(edge.untagged(), HasSubstr("#EXTINF:1.000,\nT-2.ts\n#EXT-X-DISCONTINUITY\n"));
   EXPECT_THAT(edge.text(), testing::Not(HasSubstr("GAP")));
   EXPECT_EQ(edge.segments.at(4).discontinuities, 1);
 }
@@ -263,7 +312,26 @@ TEST(Packager, TheTablesOfARestartedEncoderMakeNoSegmentOfTheirOwn) {
   EXPECT_EQ(edge.segments.at(3).seconds, 1);
 }
 
-TEST(Packager, ATakeoverFromAnOlderFrameReusesNoNumber) {
+TEST(Packager, ATakeoverWithOneEncoderChangesNothingAtAnyFrame) {
+  for (const double fps : {24 / 1.001, 60 / 1.001}) {
+    TestSource leader;
+    leader.fps = fps;
+    TestSource standbys = leader;
+    Edge undisturbed;
+    Edge edge;
+    for (int i = 0; i < 400; ++i) {
+      undisturbed.add(leader.next());
+      const Frame frame = standbys.next();
+      edge.add(frame);
+      // The first picture is a discontinuity, which no standby can carry on into.
+      if (i > 0) standbys.hand_over(frame);
+    }
+    EXPECT_EQ(edge.text(), undisturbed.text());
+    EXPECT_TRUE(edge.parts == undisturbed.parts);
+  }
+}
+
+TEST(Packager, AfterAnyOtherTakeoverThePlaylistGoesOnWithTheFirstPart) {
   TestSource source;
   Edge edge;
   edge.play(source, 170);
@@ -271,24 +339,58 @@ TEST(Packager, ATakeoverFromAnOlderFrameReusesNoNumber) {
   edge.add(known_to_standby);
   edge.play(source, 30);
   source.take_over(known_to_standby, 300ms);
-  edge.play(source, 200);
-  EXPECT_EQ(edge.listed->segments.front().number, 0);
-  EXPECT_EQ(edge.segments.at(3).uri, "7-3.ts");
-  EXPECT_TRUE(edge.segments.at(3).gap);
-  EXPECT_EQ(edge.segments.at(4).discontinuities, 1);
-  EXPECT_TRUE(edge.segments.at(4).parts.at(0).independent);
+  edge.play(source, 22 + 13);
+  ASSERT_EQ(edge.listed->segments.size(), 2);
+  EXPECT_TRUE(edge.listed->segments[0].gap);
+  EXPECT_EQ(edge.listed->segments[0].discontinuities, 0);
+  EXPECT_EQ(edge.listed->segments[1].discontinuities, 1);
+  EXPECT_TRUE(edge.listed->segments[1].parts.at(0).independent);
 }
 
-TEST(Packager, TwoSourcesAtOnceNeverShareAName) {
+TEST(Packager, TwoLeadersWithTwoEncodersShareNoSequenceNumber) {
   TestSource source;
   Edge edge;
   edge.play(source, 130);
   TestSource rival = source;
   rival.take_over(source.next(), 100ms);
+  rival.restart_encoder(0s);
   Edge other;
-  edge.play(source, 600);
-  other.play(rival, 600);
-  for (const auto& [name, bytes] : other.parts) EXPECT_FALSE(edge.parts.contains(name));
+  edge.play(source, 6000);
+  other.play(rival, 6000);
+  ASSERT_GT(other.segments.size(), 90);
+  for (const auto& [number, segment] : other.segments) EXPECT_FALSE(edge.segments.contains(number));
+}
+
+TEST(Packager, TwoLeadersWhoseInputsBreakApartGiveNoNameTwoContents) {
+  for (int unseen = 1; unseen < 130; ++unseen) {
+    TestSource encoder;
+    Edge edge;
+    Edge other;
+    TestSource rival;
+    for (int i = 0; i < 500; ++i) {
+      const Frame frame = encoder.next();
+      edge.add(frame);
+      if (i >= 140 && i < 140 + unseen) continue;
+      FrameTraits traits = frame.traits;
+      traits.discontinuity |= i == 140 + unseen;
+      other.add(rival.sign(frame.bytes, traits));
+    }
+    for (const auto& [name, bytes] : other.parts) {
+      ASSERT_TRUE(!edge.parts.contains(name) || edge.parts.at(name) == bytes) << unseen;
+    }
+  }
+}
+
+TEST(Packager, ListsSixSegmentsHoweverLongTheyAre) {
+  TestSource source;
+  source.keyframe_every = 240;
+  Edge edge;
+  edge.play(source, 240 * 8);
+  for (int i = 0; i < 300; ++i) {
+    edge.play(source, 1);
+    const auto whole = [](const auto& segment) { return !segment.uri.empty(); };
+    ASSERT_EQ(std::ranges::count_if(edge.listed->segments, whole), 6);
+  }
 }
 
 /// Two minutes of a feed in which the encoder and the source fail every few seconds.
@@ -380,16 +482,16 @@ TEST(Playlist, ClosesASegmentOneUpdateAfterItsLastPart) {
   edge.play(source, 12);
   EXPECT_TRUE(edge.packager.playlist().ready());
   edge.play(source, 108);
-  EXPECT_THAT(edge.text(), HasSubstr("URI=\"7-2.4.ts\"\n#EXT-X-PRELOAD-HINT"));
+  EXPECT_THAT(edge.untagged(), HasSubstr("URI=\"T-2.4.ts\"\n#EXT-X-PRELOAD-HINT"));
   edge.play(source, 12);
-  EXPECT_THAT(edge.text(), HasSubstr("URI=\"7-2.4.ts\"\n#EXTINF:1.000,\n7-2.ts\n"));
+  EXPECT_THAT(edge.untagged(), HasSubstr("URI=\"T-2.4.ts\"\n#EXTINF:1.000,\nT-2.ts\n"));
 }
 
 TEST(MediaName, ReadsOnlyWhatItWrites) {
-  EXPECT_EQ(MediaName::parse("7-12.ts"), (MediaName{7, 12}));
-  EXPECT_EQ(MediaName::parse("7-12.0.ts"), (MediaName{7, 12, 0}));
+  EXPECT_EQ(MediaName::parse("7-12.ts"), (MediaName{SegmentTag{7}, 12}));
+  EXPECT_EQ(MediaName::parse("7-12.0.ts"), (MediaName{SegmentTag{7}, 12, 0}));
   for (const char* text : {"", "ts", "7.ts", "7-.ts", "7-1.2.3.ts", "7-1.tsx", "-7-1.ts", "live.ts",
-                           "7-99999999999999999999.ts"}) {
+                           "7-99999999999999999999.ts", "4294967296-1.ts"}) {
     EXPECT_FALSE(MediaName::parse(text)) << text;
   }
 }

@@ -36,40 +36,48 @@ void append_date(std::string& text, Milliseconds date) {
   append(text, "#EXT-X-PROGRAM-DATE-TIME:{}\n", utc_text(UtcTime{date}));
 }
 
-void append_parts(std::string& text, const Segment& segment) {
-  Milliseconds start{};
-  for (std::uint64_t index = 0; const Part& part : segment.parts) {
-    // Only a part that is one overlong frame, or that hides a loss of input, is cut short here.
-    const Milliseconds duration = std::clamp(part.end - start, 1ms, kPartTarget);
-    append(text, "#EXT-X-PART:DURATION={:.3f},URI=\"{}\"{}{}\n", to_seconds(duration),
-           MediaName{segment.epoch, segment.number, index++}.to_string(),
-           part.independent ? ",INDEPENDENT=YES" : "", part.gap ? ",GAP=YES" : "");
-    start = part.end;
-  }
+/// Ends are rounded, not lengths, so that a segment's parts add up to it.
+double listed_seconds(StreamTime time) {
+  return to_seconds(std::chrono::floor<Milliseconds>(time + 500us));
 }
 
-Milliseconds total_duration(const std::deque<Segment>& segments) {
-  Milliseconds total{};
-  for (const Segment& segment : segments) total += segment.duration();
-  return total;
+Duration length_of(const Segment& segment) {
+  return std::chrono::duration_cast<Duration>(segment.duration());
+}
+
+void append_parts(std::string& text, const Segment& segment) {
+  StreamTime start{};
+  for (size_t index = 0; const Part& part : segment.parts) {
+    append(text, "#EXT-X-PART:DURATION={:.3f},URI=\"{}\"{}{}\n",
+           listed_seconds(part.end) - listed_seconds(start),
+           segment.name_of_part(index++).to_string(), part.independent ? ",INDEPENDENT=YES" : "",
+           part.gap ? ",GAP=YES" : "");
+    start = part.end;
+  }
 }
 
 }  // namespace
 
 std::optional<MediaName> MediaName::parse(std::string_view text) {
-  const auto epoch = take_number(text, '-');
+  const auto tag = take_number(text, '-');
   const auto segment = take_number(text, '.');
   const auto part = take_number(text, '.');
-  if (!epoch || !segment || text != "ts") return std::nullopt;
-  return MediaName{*epoch, *segment, part};
+  if (!tag || tag > UINT32_MAX || !segment || text != "ts") return std::nullopt;
+  return MediaName{static_cast<SegmentTag>(*tag), *segment, part};
 }
 
 std::string MediaName::to_string() const {
-  return part ? fmt::format("{}-{}.{}.ts", epoch, segment, *part)
-              : fmt::format("{}-{}.ts", epoch, segment);
+  const std::string stem = fmt::format("{}-{}", static_cast<std::uint32_t>(tag), segment);
+  return part ? fmt::format("{}.{}.ts", stem, *part) : stem + ".ts";
 }
 
 bool Segment::has_gap() const { return std::ranges::any_of(parts, &Part::gap); }
+
+Duration Playlist::duration() const {
+  Duration total{};
+  for (const Segment& segment : segments) total += length_of(segment);
+  return total;
+}
 
 bool Playlist::ready() const {
   return target > 0s && !segments.empty() && is_listed_whole(segments.front().number);
@@ -82,8 +90,8 @@ bool Playlist::is_listed_whole(std::uint64_t segment) const {
 
 MediaName Playlist::next_part() const {
   const Segment& last = segments.back();
-  if (last.ended) return {last.epoch, last.number + 1, 0};
-  return {last.epoch, last.number, last.parts.size()};
+  if (last.ended) return {last.tag, last.number + 1, 0};
+  return {last.tag, last.number, last.parts.size()};
 }
 
 Playlist::Reload Playlist::reload(std::uint64_t segment, std::optional<std::uint64_t> part) const {
@@ -103,17 +111,14 @@ Playlist::Reload Playlist::reload(std::uint64_t segment, std::optional<std::uint
 bool Playlist::expects(const MediaName& name) const {
   if (segments.empty()) return false;
   const MediaName next = next_part();
-  if (name.epoch != next.epoch) return false;
   return name.segment == next.segment + 1 ||
          (name.segment == next.segment && (!name.part || name.part >= next.part));
 }
 
 void Playlist::trim() {
-  Milliseconds total = total_duration(segments);
   while (segments.size() > kMostSegments ||
-         (target > 0s && segments.size() > 2 &&
-          total - segments.front().duration() >= kTargetsListed * target)) {
-    total -= segments.front().duration();
+         (target > 0s && is_listed_whole(segments.front().number + kSegmentsListed) &&
+          duration() - length_of(segments.front()) >= kTargetsListed * target)) {
     segments.pop_front();
   }
 }
@@ -130,7 +135,7 @@ std::string Playlist::render() const {
       target.count(), to_seconds(kPartHoldBack), to_seconds(kPartTarget), segments.front().number,
       segments.front().discontinuities);
 
-  Milliseconds to_end = total_duration(segments);
+  Duration to_end = duration();
   std::uint64_t discontinuities = segments.front().discontinuities;
   for (const Segment& segment : segments) {
     if (segment.parts.empty()) break;
@@ -139,11 +144,10 @@ std::string Playlist::render() const {
     }
     append_date(text, segment.date);
     if (to_end <= kTargetsWithParts * target) append_parts(text, segment);
-    to_end -= segment.duration();
+    to_end -= length_of(segment);
     if (!is_listed_whole(segment.number)) break;
     append(text, "{}#EXTINF:{:.3f},\n{}\n", segment.has_gap() ? "#EXT-X-GAP\n" : "",
-           to_seconds(std::clamp<Milliseconds>(segment.duration(), 1ms, target + kOverTarget)),
-           MediaName{segment.epoch, segment.number}.to_string());
+           listed_seconds(segment.duration()), segment.name().to_string());
   }
   append(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{}\"\n", next_part().to_string());
   return text;

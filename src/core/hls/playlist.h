@@ -5,50 +5,56 @@
 #include <string>
 #include <vector>
 
-#include "core/hls/marks.h"
+#include "core/marks/marks.h"
 
 namespace lockstep {
 
-/// Names a segment, as "EPOCH-SEGMENT.ts", or a part, as "EPOCH-SEGMENT.PART.ts". Two sources that
-/// cannot hear each other may reach the same segment number, but never in the same epoch.
+/// Names a segment, as "TAG-SEGMENT.ts", or a part, as "TAG-SEGMENT.PART.ts".
 struct MediaName {
-  Epoch epoch = 0;
+  SegmentTag tag{};
   std::uint64_t segment = 0;
   std::optional<std::uint64_t> part;
 
   static std::optional<MediaName> parse(std::string_view text);
   [[nodiscard]] std::string to_string() const;
-  [[nodiscard]] MediaName parent() const { return {epoch, segment}; }
 
   auto operator<=>(const MediaName&) const = default;
 };
 
 struct Part {
+  SegmentTag tag{};
   /// From the start of the segment.
-  Milliseconds end{};
+  StreamTime end{};
   /// This edge lacks some of it, and serves none of it.
   bool gap = false;
   bool independent = false;
 };
 
 struct Segment {
-  Epoch epoch = 0;
+  SegmentTag tag{};
   std::uint64_t number = 0;
   std::uint64_t discontinuities = 0;
   /// Since 1970.
   Milliseconds date{};
+  StreamTime part_length = kUsualPartLength;
   std::vector<Part> parts;
   /// No more parts will follow.
   bool ended = false;
 
-  [[nodiscard]] Milliseconds duration() const { return parts.empty() ? 0ms : parts.back().end; }
+  [[nodiscard]] StreamTime duration() const { return parts.empty() ? 0s : parts.back().end; }
+  [[nodiscard]] MediaName name() const { return {tag, number}; }
+  [[nodiscard]] MediaName name_of_part(size_t index) const {
+    return {parts[index].tag, number, index};
+  }
   [[nodiscard]] bool has_gap() const;
 };
 
 /// What an edge lists. The segments' numbers are consecutive, and only the last may be unfinished.
 struct Playlist {
-  /// It lists so many target durations: three is the least allowed.
+  /// It lists at least so many target durations, where HLS asks for three, and so many whole
+  /// segments, as Apple asks.
   static constexpr int kTargetsListed = 4;
+  static constexpr size_t kSegmentsListed = 6;
 
   enum class Reload : std::uint8_t { kReady, kWait, kTooFarAhead };
 
@@ -56,6 +62,7 @@ struct Playlist {
   std::chrono::seconds target{};
   std::deque<Segment> segments;
 
+  [[nodiscard]] Duration duration() const;
   /// Whether it can be served: it has a target and a whole segment.
   [[nodiscard]] bool ready() const;
   /// A segment is closed in the playlist with the next one's first part, and not with its own last.

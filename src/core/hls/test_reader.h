@@ -78,14 +78,19 @@ struct ReadPlaylist {
   void check(const Segment& segment) const {
     EXPECT_FALSE(segment.date.empty());
     EXPECT_LE(std::lround(segment.seconds), target);
+    double sum = 0;
     for (size_t index = 0; index < segment.parts.size(); ++index) {
       const Part& part = segment.parts[index];
+      sum += part.seconds;
       EXPECT_GT(part.seconds, 0);
       EXPECT_LE(part.seconds, part_target);
       const bool may_be_short = part.gap || part.independent || index + 1 == segment.parts.size() ||
                                 segment.parts[index + 1].gap;
       EXPECT_TRUE(may_be_short || part.seconds >= 0.85 * part_target) << part.uri;
       EXPECT_TRUE(!part.gap || segment.gap || segment.uri.empty()) << part.uri;
+    }
+    if (!segment.parts.empty() && !segment.uri.empty()) {
+      EXPECT_NEAR(sum, segment.seconds, 1e-6) << segment.uri;
     }
   }
 };

@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <map>
 #include <utility>
 
 #include "core/base/random.h"
-#include "core/hls/marker.h"
+#include "core/hls/playlist.h"
+#include "core/marks/marker.h"
+#include "core/marks/openings.h"
 
 namespace lockstep {
 
@@ -21,6 +24,7 @@ class TestSource {
   size_t packets_in_frame = 2;
   /// Stands in the PMT.
   std::uint8_t stream_type = 0x1b;
+  bool repeats_tables = true;
 
   Frame sign(Bytes bytes, const FrameTraits& traits) {
     Frame frame{.epoch = epoch_,
@@ -29,7 +33,10 @@ class TestSource {
                 .capture_utc = UtcTime{1'800'000'000s} + now_.time_since_epoch(),
                 .traits = traits};
     frame.bytes = std::move(bytes);
-    frame.marks = marker_.mark(frame);
+    frame.opening = openings_.add(frame.bytes);
+    marker_.mark(frame);
+    const Marks marks = *marks_of(frame);
+    if (marks.opens_segment()) tags_[marks.segment] = marks.tag;
     now_ += traits.span;
     return frame;
   }
@@ -44,9 +51,21 @@ class TestSource {
     const bool first = pictures_ == 0;
     const bool keyframe = pictures_ % keyframe_every == 0;
     append_picture(bytes, keyframe);
-    if (++pictures_ % 6 == 0) append_tables(bytes);
+    if (++pictures_ % 6 == 0 && repeats_tables) append_tables(bytes);
     return sign(bytes,
                 {.keyframe = keyframe, .discontinuity = first, .span = from_seconds(1 / fps)});
+  }
+
+  /// Of a segment that has opened, or one of its parts.
+  [[nodiscard]] std::string name(std::uint64_t segment,
+                                 std::optional<std::uint64_t> part = std::nullopt) const {
+    return MediaName{tags_.at(segment), segment, part}.to_string();
+  }
+
+  /// So many pictures are left out, and time runs on.
+  void hold_still(std::uint64_t pictures) {
+    pictures_ += pictures;
+    now_ += from_seconds(static_cast<double>(pictures) / fps);
   }
 
   void restart_encoder(Duration silence) {
@@ -56,14 +75,19 @@ class TestSource {
     fresh_encoder_ = true;
   }
 
-  /// Another source carries on after `silence`, knowing of no frame later than `newest`.
+  /// A standby with the same encoder carries on directly after `newest`, the last frame signed.
+  void hand_over(const Frame& newest) {
+    epoch_ += 1 + random_epochs_.below(1000);
+    marker_ = {};
+    marker_.resume(newest);
+  }
+
+  /// Another source starts after `silence`, knowing of no frame later than `newest`.
   void take_over(const Frame& newest, Duration silence) {
     now_ += silence;
     pictures_ += static_cast<std::uint64_t>(to_seconds(silence) * fps);
-    epoch_ += 1 + random_.below(1000);
     number_ += 1000;
-    marker_ = {};
-    marker_.resume(Frame{.capture = newest.capture, .marks = newest.marks});
+    hand_over(Frame{.capture = newest.capture, .marks = newest.marks});
   }
 
  private:
@@ -115,7 +139,10 @@ class TestSource {
   }
 
   Marker marker_;
+  Openings openings_;
+  std::map<std::uint64_t, SegmentTag> tags_;
   Random random_{1};
+  Random random_epochs_{2};
   Epoch epoch_ = 7;
   FrameNumber number_ = 0;
   FeedTime now_{};

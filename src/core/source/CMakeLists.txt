@@ -1,1 +1,1 @@
-lockstep_module(source lockstep_tree lockstep_ts lockstep_hls)
+lockstep_module(source lockstep_tree lockstep_ts lockstep_marks)

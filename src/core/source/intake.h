@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "core/marks/openings.h"
 #include "core/ts/framer.h"
 
 namespace lockstep {
@@ -14,6 +15,8 @@ class Intake final : public FrameSink {
     FrameTraits traits;
     bool ended = false;
     Bytes bytes;
+    /// As in a Frame, once it has ended.
+    Bytes opening;
   };
   /// Counts frames since the process started.
   using Serial = std::uint64_t;
@@ -39,6 +42,7 @@ class Intake final : public FrameSink {
 
  private:
   std::deque<Piece> frames_;
+  Openings openings_;
   Serial begin_ = 0;
   LocalTime newest_at_ = kLongAgo;
   LocalTime damaged_at_ = kLongAgo;

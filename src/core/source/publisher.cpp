@@ -49,6 +49,7 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Hand
   open_.reset();
   history_.clear();
   marker_ = {};
+  newest_ = next_.previous.value_or(Frame{});
   opened_at_ = now;
   beacon_ = {.epoch = epoch,
              .time = context_.clock.to_feed(now),
@@ -79,7 +80,7 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Hand
 Handover Publisher::position() const {
   Handover position = next_;
   if (open_) position.captures[next_.first_number] = open_->frame.capture;
-  position.previous = beacon_.newest_frame();
+  position.previous = newest_;
   return position;
 }
 
@@ -157,7 +158,8 @@ void Publisher::close_frame(Intake::Piece& piece) {
   frame.traits = piece.traits;
   frame.traits.discontinuity |= std::exchange(next_.discontinuity, false);
   frame.bytes = std::move(piece.bytes);
-  frame.marks = marker_.mark(frame);
+  frame.opening = piece.opening;
+  marker_.mark(frame);
   frame.encoder = *encoder_;
 
   Bytes tail(frame.bytes.begin() + static_cast<std::ptrdiff_t>(open_->bytes_sent),
@@ -174,6 +176,7 @@ void Publisher::close_frame(Intake::Piece& piece) {
                 open_->bytes_sent + tail.size() + headers});
   beacon_.note_newest(frame);
   piece.bytes = std::exchange(frame.bytes, {});
+  newest_ = frame;
   shadow_.add_own(frame, next_.first_serial);
   next_.needs_keyframe = false;
   ++next_.first_serial;

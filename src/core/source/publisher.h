@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/hls/marker.h"
+#include "core/marks/marker.h"
 #include "core/source/handover.h"
 #include "core/source/history.h"
 #include "core/tree/context.h"
@@ -63,6 +63,8 @@ class Publisher {
   /// Of this source's latest epoch.
   std::optional<EncoderId> encoder_;
   std::optional<OpenFrame> open_;
+  /// The last frame signed, or else the one that the epoch goes on from, without its bytes.
+  Frame newest_;
   Marker marker_;
   History history_;
   Beacon beacon_;

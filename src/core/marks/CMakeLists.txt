@@ -1,0 +1,1 @@
+lockstep_module(marks lockstep_base lockstep_ts)
