@@ -3,11 +3,12 @@
 #include <algorithm>
 
 #include "lab/check/outages.h"
-#include "lab/check/record.h"
+#include "lab/check/reach.h"
 
 namespace lockstep::lab {
 namespace {
 
+constexpr std::uint64_t kFramesForOneMiss = 1000;
 /// Frames captured this long after a fault still count as around it.
 constexpr Duration kAftermath = 2s;
 /// A hole this long must be reported as a stall by the time that it is this long.
@@ -42,62 +43,137 @@ class DeliveryAudit {
         misses_(world_.size()) {}
 
   void run() {
+    HostFigures hosts;
+    std::vector<std::pair<NodeIndex, EdgeReport>> sites;
     for (NodeIndex edge = world_.first_edge(); edge < world_.size(); ++edge) {
-      count_frames(edge, report_.edges[edge - world_.first_edge()]);
+      EdgeReport& host = report_.edges[edge - world_.first_edge()];
+      const std::optional<NodeIndex> twin = world_.nodes()[edge].twin;
+      misses_[edge] = count_frames([&](size_t slot) { return fate_at(edge, slot); }, host);
+      hosts = {hosts.due + host.due, hosts.missed + host.missed,
+               std::max(hosts.missed_at_worst, host.missed)};
+      if (!twin) {
+        sites.emplace_back(edge, host);
+      } else if (*twin < edge) {
+        misses_[edge].clear();
+      } else {
+        EdgeReport& site = sites.emplace_back(edge, EdgeReport{.name = host.name}).second;
+        misses_[edge] = count_frames([&](size_t slot) { return fate_at(edge, *twin, slot); }, site);
+      }
       for (const Outage& outage : outages_[edge]) audit_outage(edge, outage);
+    }
+    explain_misses(sites);
+    for (const auto& [edge, site] : sites) {
+      add_to_totals(edge, site);
+      if (sites.size() < report_.edges.size()) {
+        report_.sites.push_back(site);
+        report_.hosts = hosts;
+      } else {
+        report_.edges[edge - world_.first_edge()] = site;
+      }
     }
     for (const Fault& fault : record_.faults) report_.faults.push_back(audit_fault(fault));
   }
 
  private:
+  /// What became of one frame at a host or a site.
+  struct Fate {
+    bool owed = false;
+    bool played = false;
+    bool keyframe = false;
+  };
+
   [[nodiscard]] bool is_excused(NodeIndex edge, TrueTime deadline) const {
     return std::ranges::any_of(outages_[edge],
                                [&](const Outage& outage) { return outage.excuses(deadline); });
   }
 
-  void count_frames(NodeIndex index, EdgeReport& edge) {
-    const NodeRecord& node = record_.nodes[index];
+  [[nodiscard]] Fate fate_at(NodeIndex edge, size_t slot) const {
+    const NodeRecord& node = record_.nodes[edge];
+    const bool played = node.has(slot);
+    const TrueTime deadline = record_.deadline(slot);
+    // An edge that is stopped inside a frame's window may still have been going to play it.
+    const bool cut_short = !played && was_stopped(edge, deadline, deadline + kWindow);
+    return {.owed = !record_.slots[slot].forgone && !cut_short && !is_excused(edge, deadline) &&
+                    !awaited_keyframe(record_, node, slot),
+            .played = played,
+            .keyframe =
+                played && record_.slots[slot].by_encoder[node.outputs[slot].encoder].keyframe};
+  }
+
+  /// A site owes what either host owes. Where its legs were really merged, only that counts.
+  [[nodiscard]] Fate fate_at(NodeIndex edge, NodeIndex twin, size_t slot) const {
+    const Fate one = fate_at(edge, slot);
+    const Fate other = fate_at(twin, slot);
+    const auto merged = record_.merged.find(edge);
+    const bool played =
+        merged == record_.merged.end() ? one.played || other.played : merged->second.has(slot);
+    return {one.owed || other.owed, played, played && (one.keyframe || other.keyframe)};
+  }
+
+  /// Returns the slots that were missed.
+  std::vector<size_t> count_frames(const auto& fate_of, EdgeReport& edge) const {
+    std::vector<size_t> misses;
     bool spoiled = false;
     for (size_t slot = measured_.begin; slot < measured_.end; ++slot) {
-      const bool present = node.has(slot);
-      if (present && record_.slots[slot].by_encoder[node.outputs[slot].encoder].keyframe) {
-        spoiled = false;
-      }
-      const TrueTime deadline = record_.deadline(slot);
-      // An edge that is stopped inside a frame's window may still have been going to play it.
-      const bool cut_short = !present && was_stopped(index, deadline, deadline + kWindow);
-      if (record_.slots[slot].forgone || cut_short || is_excused(index, deadline) ||
-          awaited_keyframe(record_, node, slot)) {
-        edge.excused += present ? 0 : 1;
+      const Fate fate = fate_of(slot);
+      if (fate.keyframe) spoiled = false;
+      if (!fate.owed) {
+        edge.excused += fate.played ? 0 : 1;
         continue;
       }
       ++edge.due;
-      if (!present) misses_[index].push_back(deadline);
-      spoiled = spoiled || !present;
+      if (!fate.played) misses.push_back(slot);
+      spoiled = spoiled || !fate.played;
       if (spoiled) edge.spoiled_seconds += 1 / world_.scenario().feed.fps;
     }
-    edge.missed = misses_[index].size();
-    add_to_totals(edge);
-    if (edge.missed * 1000 > edge.due) {
-      breaches_.add({"missed", edge.name, edge.missed, misses_[index].front(),
-                     fmt::format("it missed {} of {} frames", edge.missed, edge.due)});
+    edge.missed = misses.size();
+    return misses;
+  }
+
+  void explain_misses(std::vector<std::pair<NodeIndex, EdgeReport>>& sites) const {
+    std::vector<std::pair<size_t, size_t>> by_slot;
+    for (size_t place = 0; place < sites.size(); ++place) {
+      for (const size_t slot : misses_[sites[place].first]) by_slot.emplace_back(slot, place);
+    }
+    std::ranges::sort(by_slot);
+    Reach reach(record_);
+    for (const auto& [slot, place] : by_slot) {
+      auto& [edge, site] = sites[place];
+      const std::optional<Duration> spare =
+          std::max(reach.time_to_spare(edge, slot),
+                   reach.time_to_spare(world_.nodes()[edge].twin.value_or(edge), slot));
+      if (spare) site.most_to_spare_ms = std::max(site.most_to_spare_ms, {to_ms(*spare)});
+      site.undeliverable += spare ? 0 : 1;
     }
   }
 
-  void add_to_totals(const EdgeReport& edge) {
-    report_.due += edge.due;
-    report_.missed += edge.missed;
-    report_.not_played += edge.missed + edge.excused;
+  void add_to_totals(NodeIndex edge, const EdgeReport& site) {
+    report_.due += site.due;
+    report_.missed += site.missed;
+    report_.undeliverable += site.undeliverable;
+    report_.not_played += site.missed + site.excused;
     report_.not_played_at_worst_edge =
-        std::max(report_.not_played_at_worst_edge, edge.missed + edge.excused);
-    report_.spoiled_seconds = std::max(report_.spoiled_seconds, edge.spoiled_seconds);
-    if (edge.missed == 0) return;
-    const double share = static_cast<double>(edge.missed) / static_cast<double>(edge.due);
+        std::max(report_.not_played_at_worst_edge, site.missed + site.excused);
+    report_.spoiled_seconds = std::max(report_.spoiled_seconds, site.spoiled_seconds);
+    if (site.missed == 0) return;
+    const double share = static_cast<double>(site.missed) / static_cast<double>(site.due);
     report_.worst_edge_percent = std::min(report_.worst_edge_percent, 100 * (1 - share));
-    if (edge.missed > report_.missed_at_worst_edge) {
-      report_.missed_at_worst_edge = edge.missed;
-      report_.worst_edge = edge.name;
+    if (site.missed > report_.missed_at_worst_edge) {
+      report_.missed_at_worst_edge = site.missed;
+      report_.worst_edge = site.name;
     }
+    if (site.missed * kFramesForOneMiss <= site.due) return;
+    std::string detail = fmt::format("it missed {} of {} frames", site.missed, site.due);
+    if (site.undeliverable > 0) detail += fmt::format("; no path could deliver {}", site.undeliverable);
+    if (site.most_to_spare_ms) {
+      detail += fmt::format("; the best path had up to {:.0f} ms to spare", *site.most_to_spare_ms);
+    }
+    breaches_.add({.kind = "missed",
+                   .node = site.name,
+                   .count = site.missed,
+                   .when = record_.deadline(misses_[edge].front()),
+                   .detail = detail,
+                   .unavoidable = (site.missed - site.undeliverable) * kFramesForOneMiss <= site.due});
   }
 
   void audit_outage(NodeIndex edge, const Outage& outage) {
@@ -197,9 +273,11 @@ class DeliveryAudit {
   }
 
   [[nodiscard]] std::uint64_t missed_after(NodeIndex edge, TrueTime from, TrueTime change) const {
-    const std::vector<TrueTime>& misses = misses_[edge];
-    return std::ranges::lower_bound(misses, change + record_.latency() + kAftermath) -
-           std::ranges::lower_bound(misses, from);
+    const auto first_due = [&](TrueTime time) {
+      return std::ranges::lower_bound(misses_[edge], time, {},
+                                      [this](size_t slot) { return record_.deadline(slot); });
+    };
+    return first_due(change + record_.latency() + kAftermath) - first_due(from);
   }
 
   [[nodiscard]] std::optional<NodeIndex> parent_at(NodeIndex node, TrueTime time) const {
@@ -248,8 +326,8 @@ class DeliveryAudit {
   Report& report_;
   Breaches& breaches_;
   std::vector<std::vector<Outage>> outages_;
-  /// By node: the deadlines of the frames that it owed and missed.
-  std::vector<std::vector<TrueTime>> misses_;
+  /// By each site's first host: the slots that the site owed and missed.
+  std::vector<std::vector<size_t>> misses_;
 };
 
 }  // namespace

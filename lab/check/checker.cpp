@@ -12,10 +12,6 @@ namespace {
 constexpr Duration kSameMoment = 100ms;
 constexpr Duration kLongestDelay = 500s;
 
-void raise_to(std::optional<double>& highest, std::optional<double> value) {
-  highest = std::max(highest, value);
-}
-
 Breach wrong_frame(const Record& record, const std::string& node, const Sighting& frame) {
   Breach breach{"corrupt", node, 1, frame.first_byte,
                 fmt::format("{} bytes that the encoder never sent", frame.size)};
@@ -29,45 +25,6 @@ Breach wrong_frame(const Record& record, const std::string& node, const Sighting
   return breach;
 }
 
-RoleReport role_report(const Record& record, Role role, double seconds) {
-  RoleReport report{.role = std::string(to_string(role))};
-  double cpu = 0;
-  for (NodeIndex node = 0; node < record.world->size(); ++node) {
-    if (record.world->nodes()[node].role != role) continue;
-    const Usage& usage = record.nodes[node].usage;
-    ++report.nodes;
-    report.mbps_sent =
-        std::max(report.mbps_sent, static_cast<double>(usage.bytes_sent) * 8 / 1e6 / seconds);
-    raise_to(report.cpu, usage.cpu);
-    raise_to(report.peak_memory_mb, usage.peak_memory_mb);
-    cpu += usage.cpu.value_or(0);
-  }
-  if (report.cpu) report.mean_cpu = cpu / static_cast<double>(report.nodes);
-  return report;
-}
-
-void add_costs(const Record& record, Measured measured, Report& report) {
-  double feed_bytes = 0;
-  for (size_t slot = measured.begin; slot < measured.end; ++slot) {
-    feed_bytes += record.slots[slot].any().size;
-  }
-  if (feed_bytes == 0) return;
-  for (NodeIndex node = 0; node < record.world->size(); ++node) {
-    const Usage& usage = record.nodes[node].usage;
-    const Role role = record.world->nodes()[node].role;
-    const double feeds = static_cast<double>(usage.bytes_sent) / feed_bytes;
-    report.wire += feeds / static_cast<double>(report.edges.size());
-    if (role == Role::kSource) report.source_feeds += feeds;
-    if (role == Role::kEdge && usage.clock_bytes) {
-      raise_to(report.clock_traffic, static_cast<double>(*usage.clock_bytes) / feed_bytes);
-    }
-  }
-  for (const Role role : {Role::kSource, Role::kRelay, Role::kEdge}) {
-    RoleReport costs = role_report(record, role, report.seconds);
-    if (costs.nodes > 0) report.roles.push_back(std::move(costs));
-  }
-}
-
 void add_parent_changes(const NodeRecord& edge, Report& report) {
   if (edge.parents.empty() || report.seconds == 0) return;
   const auto changes = std::count_if(edge.parents.begin() + 1, edge.parents.end(), [&](auto& line) {
@@ -78,37 +35,7 @@ void add_parent_changes(const NodeRecord& edge, Report& report) {
   report.most_parent_changes_a_minute = std::max(report.most_parent_changes_a_minute, a_minute);
 }
 
-}  // namespace
-
-Checker::Checker(const World& world) : record_(std::make_unique<Record>()) {
-  record_->world = &world;
-  record_->nodes.resize(world.size());
-}
-
-Checker::~Checker() = default;
-
-void Checker::frame_sent(const Sighting& frame, Duration slack, std::uint32_t encoder) {
-  std::vector<Slot>& slots = record_->slots;
-  if (slots.empty() || slots.back().by_encoder.at(encoder).size > 0 ||
-      frame.first_byte - slots.back().any().time > kSameMoment) {
-    slots.emplace_back();
-  }
-  // The last frame before a silence is told of late.
-  size_t slot = slots.size() - 1;
-  while (slot > 0 && slots[slot - 1].by_encoder.at(encoder).size == 0 &&
-         slots[slot].any().size > 0 && slots[slot].any().time > frame.first_byte) {
-    --slot;
-  }
-  slots[slot].by_encoder.at(encoder) = {frame.first_byte, slack, frame.size, frame.keyframe};
-  const Record::Place place{static_cast<std::uint32_t>(slot), encoder};
-  record_->by_hash[frame.hash] = place;
-  record_->by_head[frame.head_hash] = place;
-}
-
-void Checker::frame_output(NodeIndex edge, const Sighting& frame) {
-  const Record& record = *record_;
-  NodeRecord& node = record_->nodes[edge];
-  const std::string& name = record.world->nodes()[edge].name;
+void add_output(const Record& record, NodeRecord& node, const std::string& name, const Sighting& frame) {
   const auto found = record.by_hash.find(frame.hash);
   if (found == record.by_hash.end()) {
     node.breaches.add(wrong_frame(record, name, frame));
@@ -132,8 +59,7 @@ void Checker::frame_output(NodeIndex edge, const Sighting& frame) {
   }
 }
 
-void Checker::logged(NodeIndex node, TrueTime when, const LogLine& line) {
-  NodeRecord& record = record_->nodes[node];
+void add_line(NodeRecord& record, TrueTime when, const LogLine& line) {
   if (line.warning) ++record.warnings[line.event];
   if (line.event == "gap") {
     const bool is_used = line.cause == "another source had used its number";
@@ -161,42 +87,13 @@ void Checker::logged(NodeIndex node, TrueTime when, const LogLine& line) {
   }
 }
 
-void Checker::fault(const Fault& fault) { record_->faults.push_back(fault); }
-
-void Checker::used(NodeIndex node, const Usage& usage) { record_->nodes[node].usage = usage; }
-
-void Checker::carried(NodeIndex node, const PortCounters& counters) {
-  NodeRecord& record = record_->nodes[node];
-  record.usage.bytes_sent = counters.measured_bytes_sent;
-  record.usage.packets_sent = counters.measured_packets_sent;
-  record.port = counters;
-}
-
-void Checker::downloaded(std::uint32_t fault_id, std::uint64_t measured_bytes) {
-  record_->downloads[fault_id] = measured_bytes;
-}
-
-EdgeProgress Checker::progress(NodeIndex edge) const {
-  const NodeRecord& node = record_->nodes[edge];
-  EdgeProgress progress{.output = node.frames_output};
-  if (node.first_slot) {
-    const size_t span = node.outputs.size() - *node.first_slot;
-    progress.skipped = span - std::min<size_t>(span, node.frames_output);
-    progress.delay = node.outputs.back().delay();
-  }
-  if (!node.parents.empty()) progress.parent = node.parents.back().second;
-  progress.stalled =
-      !node.stalls.empty() && (node.resumes.empty() || node.resumes.back() < node.stalls.back());
-  return progress;
-}
-
-Report Checker::report(TrueTime ended) const {
+Report judge_feed(const Record& as_seen, TrueTime ended) {
   std::map<std::string, double> figures;
   std::optional<Record> retimed;
-  if (std::ranges::count(record_->faults, FaultKind::kLatency, &Fault::kind) > 0) {
-    retimed = with_one_latency(*record_, figures);
+  if (std::ranges::count(as_seen.faults, FaultKind::kLatency, &Fault::kind) > 0) {
+    retimed = with_one_latency(as_seen, figures);
   }
-  const Record& record = retimed ? *retimed : *record_;
+  const Record& record = retimed ? *retimed : as_seen;
   const World& world = *record.world;
   const TrueTime end = world.measured_end() - std::max(world.run_end() - ended, Duration{});
   Measured measured{record.slot_due_from(kMeasuredStart + record.latency()),
@@ -206,6 +103,7 @@ Report Checker::report(TrueTime ended) const {
                 .seed = world.scenario().seed,
                 .seconds = std::max(second_of(end), 0.0),
                 .latency_ms = to_ms(record.latency()),
+                .feed = std::string(world.feed_name(world.feed())),
                 .frames = measured.end - measured.begin,
                 .extras = std::move(figures)};
 
@@ -224,16 +122,120 @@ Report Checker::report(TrueTime ended) const {
                             .gap_causes = node.gap_causes});
     add_parent_changes(node, report);
   }
-  report.parent_changes_a_minute /= static_cast<double>(report.edges.size());
+  for (const auto& [edge, site] : record.merged) {
+    for (const Breach& breach : site.breaches.list) breaches.add(breach);
+  }
+  report.parent_changes_a_minute /= static_cast<double>(std::max<size_t>(report.edges.size(), 1));
   audit_timing(record, measured, report, breaches);
   audit_gaps(record, breaches);
   audit_cut_overs(record, breaches);
   if (world.scenario().source.standby) audit_leaders(record, report, breaches);
   audit_delivery(record, measured, report, breaches);
-  audit_controls(record, report, breaches);
-  add_costs(record, measured, report);
+  if (world.feed() == 0) audit_controls(record, report, breaches);
+  for (size_t slot = measured.begin; slot < measured.end; ++slot) {
+    report.feed_mbps += mbps_of(record.slots[slot].any().size, report.seconds);
+  }
   add_line_figures(record, measured, report);
   report.breaches = std::move(breaches.list);
+  return report;
+}
+
+}  // namespace
+
+Checker::Checker(const World& world) : world_(world) {
+  for (size_t feed = 0; feed < world.feeds(); ++feed) worlds_.push_back(world.of_feed(feed));
+  for (const World& part : worlds_) {
+    records_.push_back({.world = &part, .nodes = std::vector<NodeRecord>(part.size())});
+  }
+}
+
+Checker::~Checker() = default;
+
+void Checker::frame_sent(const Sighting& frame, Duration slack, std::uint32_t encoder, size_t feed) {
+  Record& record = records_[feed];
+  std::vector<Slot>& slots = record.slots;
+  if (slots.empty() || slots.back().by_encoder.at(encoder).size > 0 ||
+      frame.first_byte - slots.back().any().time > kSameMoment) {
+    slots.emplace_back();
+  }
+  // The last frame before a silence is told of late.
+  size_t slot = slots.size() - 1;
+  while (slot > 0 && slots[slot - 1].by_encoder.at(encoder).size == 0 &&
+         slots[slot].any().size > 0 && slots[slot].any().time > frame.first_byte) {
+    --slot;
+  }
+  slots[slot].by_encoder.at(encoder) = {frame.first_byte, slack, frame.size, frame.keyframe};
+  const Record::Place place{static_cast<std::uint32_t>(slot), encoder};
+  record.by_hash[frame.hash] = place;
+  record.by_head[frame.head_hash] = place;
+}
+
+void Checker::frame_output(NodeIndex edge, const Sighting& frame, size_t feed) {
+  const std::string& name = world_.nodes()[edge].name;
+  if (const auto own = worlds_[feed].own_index(edge)) {
+    add_output(records_[feed], records_[feed].nodes[*own], name, frame);
+  } else {
+    breach(edge, {"no_right", name, 1, frame.first_byte,
+                  fmt::format("it played a frame of {}", world_.feed_name(feed))});
+  }
+}
+
+void Checker::frame_merged(NodeIndex edge, const Sighting& frame, size_t feed) {
+  if (const auto own = worlds_[feed].own_index(edge)) {
+    add_output(records_[feed], records_[feed].merged[*own],
+               "the merge at " + world_.nodes()[edge].name, frame);
+  }
+}
+
+void Checker::logged(NodeIndex node, TrueTime when, const LogLine& line) {
+  size_t feed = world_.feeds() - 1;
+  while (feed > 0 && world_.feed_name(feed) != line.feed) --feed;
+  if (const auto own = worlds_[feed].own_index(node)) add_line(records_[feed].nodes[*own], when, line);
+}
+
+void Checker::breach(NodeIndex node, Breach breach) {
+  records_[0].nodes[node].breaches.add(std::move(breach));
+}
+
+void Checker::fault(const Fault& fault) {
+  for (Record& record : records_) {
+    if (auto own = record.world->own_fault(fault)) record.faults.push_back(std::move(*own));
+  }
+}
+
+void Checker::used(NodeIndex node, const Usage& usage) { records_[0].nodes[node].usage = usage; }
+
+void Checker::carried(NodeIndex node, const PortCounters& counters) {
+  NodeRecord& record = records_[0].nodes[node];
+  record.usage.bytes_sent = counters.measured_bytes_sent;
+  record.usage.packets_sent = counters.measured_packets_sent;
+  record.port = counters;
+}
+
+void Checker::downloaded(std::uint32_t fault_id, std::uint64_t measured_bytes) {
+  records_[0].downloads[fault_id] = measured_bytes;
+}
+
+EdgeProgress Checker::progress(NodeIndex edge) const {
+  const NodeRecord& node = records_[0].nodes[edge];
+  EdgeProgress progress{.output = node.frames_output};
+  if (node.first_slot) {
+    const size_t span = node.outputs.size() - *node.first_slot;
+    progress.skipped = span - std::min<size_t>(span, node.frames_output);
+    progress.delay = node.outputs.back().delay();
+  }
+  if (!node.parents.empty()) progress.parent = node.parents.back().second;
+  progress.stalled =
+      !node.stalls.empty() && (node.resumes.empty() || node.resumes.back() < node.stalls.back());
+  return progress;
+}
+
+Report Checker::report(TrueTime ended) const {
+  std::vector<Report> feeds;
+  feeds.reserve(records_.size());
+  for (const Record& record : records_) feeds.push_back(judge_feed(record, ended));
+  Report report = sum_up_feeds(std::move(feeds));
+  add_costs(records_[0], report);
   std::ranges::stable_sort(report.breaches, {}, &Breach::when);
   return report;
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <memory>
-
 #include "lab/check/log_line.h"
 #include "lab/check/report.h"
 #include "lab/check/sighting.h"
@@ -36,9 +34,14 @@ class Checker {
 
   /// `slack` is how long before its first byte the frame may have been captured: how late the lab's
   /// encoder sent it, or 50 ms for a real encoder. Two encoders' frames come merged by time.
-  void frame_sent(const Sighting& frame, Duration slack = {}, std::uint32_t encoder = 0);
-  void frame_output(NodeIndex edge, const Sighting& frame);
+  void frame_sent(const Sighting& frame, Duration slack = {}, std::uint32_t encoder = 0,
+                  size_t feed = 0);
+  void frame_output(NodeIndex edge, const Sighting& frame, size_t feed = 0);
+  /// The site of `edge`, its first host, is then judged by these frames alone.
+  void frame_merged(NodeIndex edge, const Sighting& frame, size_t feed = 0);
   void logged(NodeIndex node, TrueTime when, const LogLine& line);
+  /// One that the caller saw for itself.
+  void breach(NodeIndex node, Breach breach);
   /// Each fault as it was aimed, with the times at which it really began and ended.
   void fault(const Fault& fault);
   void used(NodeIndex node, const Usage& usage);
@@ -46,12 +49,16 @@ class Checker {
   void carried(NodeIndex node, const PortCounters& counters);
   void downloaded(std::uint32_t fault_id, std::uint64_t measured_bytes);
 
+  /// Of the main feed.
   [[nodiscard]] EdgeProgress progress(NodeIndex edge) const;
   /// `ended` is when the run was stopped, if that was before World::run_end().
   [[nodiscard]] Report report(TrueTime ended = kEndOfTime) const;
 
  private:
-  std::unique_ptr<Record> record_;
+  const World& world_;
+  /// Each feed has a world and a record of its own. What belongs to hosts is in the main feed's.
+  std::vector<World> worlds_;
+  std::vector<Record> records_;
 };
 
 }  // namespace lockstep::lab

@@ -34,7 +34,7 @@ void add_played(const Record& record, const NodeRecord& edge, Measured measured,
 LineReport line_report(const Fault& fault, const ThrottleLoad& load, TrueTime begin, TrueTime end) {
   const double mbps = mean_mbps(fault.limit.mbps);
   const auto over_rate = [mbps](std::uint64_t bytes, Duration span) {
-    return static_cast<double>(bytes) * 8 / 1e6 / mbps / to_seconds(span);
+    return mbps_of(bytes, to_seconds(span)) / mbps;
   };
   const std::uint64_t bytes = std::max<std::uint64_t>(load.in.bytes + load.out.bytes, 1);
   return {.node = fault.node,
@@ -49,22 +49,11 @@ LineReport line_report(const Fault& fault, const ThrottleLoad& load, TrueTime be
                      static_cast<double>(bytes)};
 }
 
-void add_received(const Record& record, Report& report) {
-  for (NodeIndex index = record.world->first_edge(); EdgeReport & edge : report.edges) {
-    for (Line line = 0; line < record.world->nodes()[index].lines; ++line) {
-      const std::uint64_t bytes = record.nodes[index].port.measured_bytes_received.at(line);
-      edge.received_mbps.push_back(static_cast<double>(bytes) * 8 / 1e6 / report.seconds);
-    }
-    ++index;
-  }
-}
-
 }  // namespace
 
 void add_line_figures(const Record& record, Measured measured, Report& report) {
   if (report.seconds == 0) return;
   const World& world = *record.world;
-  add_received(record, report);
   for (const Fault& fault : record.faults) {
     const TrueTime begin = std::max(fault.begin, kMeasuredStart);
     const TrueTime end = std::min(fault.end, at_second(report.seconds));
@@ -77,7 +66,7 @@ void add_line_figures(const Record& record, Measured measured, Report& report) {
       report.most_offered = std::max(report.most_offered.value_or(0), line.offered_in);
     }
     if (const auto bytes = record.downloads.find(fault.id); bytes != record.downloads.end()) {
-      const double mbps = static_cast<double>(bytes->second) * 8 / 1e6 / to_seconds(end - begin);
+      const double mbps = mbps_of(bytes->second, to_seconds(end - begin));
       report.downloads.push_back({fault.peer, fault.node, begin, end, mbps});
       report.download_mbps = report.download_mbps.value_or(0) + mbps;
     }

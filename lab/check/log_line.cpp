@@ -33,7 +33,8 @@ LogLine read_fields(const auto& from, std::string_view event, bool warning,
           .first = std::max(number_in(from, "first"), number_in(from, "number")),
           .last = number_in(from, "last"),
           .cause = text_in(from, "cause"),
-          .name = text_in(from, "name")};
+          .name = text_in(from, "name"),
+.feed = text_in(from, "feed")};
 }
 
 }  // namespace

@@ -20,6 +20,7 @@ struct LogLine {
   std::string cause;
   /// "name": the new parent.
   std::string name;
+  std::string feed;
 
   static LogLine from(const Event& event);
   /// Nothing unless `json` is an object with an "event".

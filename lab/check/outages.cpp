@@ -30,7 +30,7 @@ bool is_too_thin(const World& world, const Fault& throttle) {
   if (throttle.line && lines > 1) return false;
   // Scenarios write 1.4 feeds with a few digits, which must not round to too little.
   return throttle.limit.mbps.low * lines * 1.000001 <
-         kLeastFeeds * world.feeds_mbps(throttle.target);
+         kLeastFeeds * world.nodes()[throttle.target].feeds_mbps;
 }
 
 bool may_excuse(const Fault& fault) {

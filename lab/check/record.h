@@ -89,6 +89,7 @@ struct NodeRecord {
 /// The last of `times`, which are in order, that is not after `now`; long ago if there is none.
 TrueTime last_up_to(const std::vector<TrueTime>& times, TrueTime now);
 
+/// One feed's run.
 struct Record {
   struct Place {
     std::uint32_t slot;
@@ -101,6 +102,8 @@ struct Record {
   std::unordered_map<std::uint64_t, Place> by_head;
   std::vector<NodeRecord> nodes;
   std::vector<Fault> faults;
+  /// What came out of a real merge of two hosts' RTP, by the site's first host.
+  std::map<NodeIndex, NodeRecord> merged;
   /// Bytes in measured time, by the fault's id.
   std::map<std::uint32_t, std::uint64_t> downloads;
 
@@ -121,6 +124,10 @@ struct Record {
 /// Whether `edge` passed over `slot` only to change encoder at that encoder's next keyframe, while
 /// the encoder was on air at another edge.
 bool awaited_keyframe(const Record& record, const NodeRecord& edge, size_t slot);
+
+inline double mbps_of(std::uint64_t bytes, double seconds) {
+  return static_cast<double>(bytes) * 8 / 1e6 / seconds;
+}
 
 /// The slots of measured time: from `begin` up to `end`.
 struct Measured {
@@ -148,5 +155,10 @@ void audit_cut_overs(const Record& record, Breaches& breaches);
 void add_line_figures(const Record& record, Measured measured, Report& report);
 /// That each edge logged exactly the frames that it skipped.
 void audit_gaps(const Record& record, Breaches& breaches);
+
+/// The main feed's report comes first.
+Report sum_up_feeds(std::vector<Report> feeds);
+/// Traffic, CPU and memory, which are kept in the main feed's record.
+void add_costs(const Record& main, Report& report);
 
 }  // namespace lockstep::lab

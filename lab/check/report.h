@@ -26,25 +26,36 @@ struct Usage {
 /// One way in which a promise broke at one edge.
 struct Breach {
   /// corrupt, partial, repeated, out_of_order, early, late, unlogged, false_gap, name_reused, skew,
-  /// missed, no_keyframe, no_stall, no_resume, slow_recovery or two_leaders.
+  /// missed, no_keyframe, no_stall, no_resume, slow_recovery, two_leaders, legs_differ or no_right.
   std::string kind;
   std::string node;
   std::uint64_t count = 0;
   /// Of the first.
   TrueTime when{};
   std::string detail;
+  /// Empty for the main feed.
+  std::string feed;
+  /// It is of missed frames, and would be none without those that no path could have delivered.
+  bool unavoidable = false;
 };
 
+/// Of one host, or in Report::sites of two together.
 struct EdgeReport {
   std::string name;
   /// Frames of measured time for which the edge was connected, and how many of them it missed.
   std::uint64_t due = 0;
   std::uint64_t missed = 0;
+  /// Of those missed, how many no path could have delivered in time; and of the rest, the most time
+  /// that the best path would have had to spare.
+  std::uint64_t undeliverable = 0;
+  std::optional<double> most_to_spare_ms;
   /// Missed while it was not connected.
   std::uint64_t excused = 0;
   std::uint64_t output = 0;
   /// What each of its lines brought it.
   std::vector<double> received_mbps;
+  /// Their sum, over the rates of the feeds that it has rights to.
+  double received_feeds = 0;
   double spoiled_seconds = 0;
   std::optional<double> median_delay_ms;
   /// From the first quarter of measured time to the last.
@@ -123,16 +134,30 @@ struct RoleReport {
   std::optional<double> peak_memory_mb;
 };
 
+/// Each edge host by itself, where sites have two.
+struct HostFigures {
+  std::uint64_t due = 0;
+  std::uint64_t missed = 0;
+  std::uint64_t missed_at_worst = 0;
+};
+
+/// Of one feed, or of all: then its lists of edges, sites, faults and outages are the main feed's.
+/// A site with two hosts counts as one edge in every figure of frames.
 struct Report {
   std::string scenario;
   std::uint64_t seed = 0;
   double seconds = 0;
   double latency_ms = 0;
 
+  std::string feed;
+  double feed_mbps = 0;
+
   std::uint64_t frames = 0;
   std::uint64_t due = 0;
   std::uint64_t missed = 0;
   std::uint64_t missed_at_worst_edge = 0;
+  std::uint64_t undeliverable = 0;
+  std::optional<HostFigures> hosts;
   /// Missed or excused.
   std::uint64_t not_played = 0;
   std::uint64_t not_played_at_worst_edge = 0;
@@ -167,11 +192,16 @@ struct Report {
 
   double wire = 0;
   double source_feeds = 0;
+  /// The greatest EdgeReport::received_feeds.
+  double most_received_feeds = 0;
   /// At the busiest edge, over the feed's bytes.
   std::optional<double> clock_traffic;
 
   std::vector<Breach> breaches;
   std::vector<EdgeReport> edges;
+  std::vector<EdgeReport> sites;
+  /// Each by itself, if there are several.
+  std::vector<Report> feeds;
   std::vector<FaultReport> faults;
   std::vector<OutageReport> outages;
   std::vector<LineReport> lines;
@@ -185,6 +215,8 @@ struct Report {
   std::map<std::string, double> extras;
 
   [[nodiscard]] bool promises_kept() const { return breaches.empty(); }
+  /// Whether it broke no promise but by missing frames that no path could have delivered.
+  [[nodiscard]] bool kept_what_could_be() const;
   [[nodiscard]] double missed_per_million() const;
 };
 

@@ -24,8 +24,8 @@ struct nlohmann::adl_serializer<lockstep::lab::TrueTime> {
 
 namespace lockstep::lab {
 
-LOCKSTEP_TO_JSON(Breach, kind, node, count, when, detail)
-LOCKSTEP_TO_JSON(EdgeReport, name, due, missed, excused, output, received_mbps, spoiled_seconds,
+LOCKSTEP_TO_JSON(Breach, kind, node, count, when, detail, feed, unavoidable)
+LOCKSTEP_TO_JSON(EdgeReport, name, due, missed, undeliverable, most_to_spare_ms, excused, output, received_mbps, received_feeds, spoiled_seconds,
                  median_delay_ms, delay_trend_ms, within_1ms, first_frame_s, parent_changes,
                  gap_causes)
 LOCKSTEP_TO_JSON(FaultReport, what, begin, missed, missed_at_worst_edge, failovers, clean_failovers,
@@ -35,19 +35,21 @@ LOCKSTEP_TO_JSON(LineReport, node, line, begin, end, mbps, offered_in, offered_o
                  offered_in_busiest_second, dropped, played, decodable)
 LOCKSTEP_TO_JSON(DownloadReport, from, to, begin, end, mbps)
 LOCKSTEP_TO_JSON(RoleReport, role, nodes, mbps_sent, cpu, mean_cpu, peak_memory_mb)
-LOCKSTEP_TO_JSON(Report, scenario, seed, seconds, latency_ms, frames, due, missed,
-                 missed_at_worst_edge, not_played, not_played_at_worst_edge, worst_edge,
-                 worst_edge_percent, spoiled_seconds, steady_skew_ms, skew_p99_ms, skew_max_ms,
-                 least_delay_ms, greatest_delay_ms, delay_trend_ms, within_1ms, first_frame_s,
-                 lost_contact_ms, stall_ms, recovery_ms, two_leaders_ms, parent_changes_a_minute,
-                 most_parent_changes_a_minute, download_mbps, most_offered, wire, source_feeds,
-                 clock_traffic, breaches, edges, faults, outages, lines, downloads, roles, warnings,
-                 troubles, extras)
+LOCKSTEP_TO_JSON(HostFigures, due, missed, missed_at_worst)
+LOCKSTEP_TO_JSON(Report, scenario, seed, seconds, latency_ms, feed, feed_mbps, frames, due, missed,
+                 missed_at_worst_edge, undeliverable, hosts, not_played, not_played_at_worst_edge,
+                 worst_edge, worst_edge_percent, spoiled_seconds, steady_skew_ms, skew_p99_ms,
+                 skew_max_ms, least_delay_ms, greatest_delay_ms, delay_trend_ms, within_1ms,
+                 first_frame_s, lost_contact_ms, stall_ms, recovery_ms, two_leaders_ms,
+                 parent_changes_a_minute, most_parent_changes_a_minute, download_mbps, most_offered,
+                 wire, source_feeds, most_received_feeds, clock_traffic, breaches, edges, sites,
+                 feeds, faults, outages, lines, downloads, roles, warnings, troubles, extras)
 
 std::string to_json(const Report& report) {
   nlohmann::json json = report;
   json["format"] = 1;
   json["promises_kept"] = report.promises_kept();
+  json["kept_what_could_be"] = report.kept_what_could_be();
   json["missed_per_million"] = report.missed_per_million();
   return json.dump(1, ' ', false, nlohmann::json::error_handler_t::replace);
 }

@@ -80,13 +80,19 @@ std::string describe_role(const RoleReport& role) {
 }
 
 std::string describe_edge(const EdgeReport& edge) {
-  return fmt::format("{}: {} of {}, {:.1f} s spoiled; logged {}", edge.name, edge.missed, edge.due,
+  return fmt::format("{}: {} of {}, {:.1f} s spoiled{}", edge.name, edge.missed, edge.due,
                      edge.spoiled_seconds,
-                     edge.gap_causes.empty() ? "none" : counts(edge.gap_causes));
+                     edge.gap_causes.empty() ? "" : "; logged " + counts(edge.gap_causes));
+}
+
+std::string describe_feed(const Report& feed) {
+  return fmt::format("{}, {:.1f} Mbps to {} edges: {} missed at the worst, {} in all; skew at most {:.2f} ms",
+                     feed.feed, feed.feed_mbps, feed.edges.size(), feed.missed_at_worst_edge,
+                     feed.missed, feed.skew_max_ms);
 }
 
 std::string describe_breach(const Breach& breach) {
-  return fmt::format("{} x {} at {}, from {:.3f} s: {}", breach.count, breach.kind, breach.node,
+  return fmt::format("{} x {} at {}{}{}, from {:.3f} s: {}", breach.count, breach.kind, breach.node, breach.feed.empty() ? "" : " in ", breach.feed,
                      second_of(breach.when), breach.detail);
 }
 
@@ -110,6 +116,13 @@ std::string headline_figures(const Report& report) {
       report.due, report.missed_per_million());
   text += fmt::format("         {} not played at the worst edge, excused or not; {} in all\n",
                       report.not_played_at_worst_edge, report.not_played);
+  if (report.undeliverable > 0) {
+    text += fmt::format("         no path could have delivered {} of those missed\n", report.undeliverable);
+  }
+  if (report.hosts) {
+    text += fmt::format("hosts    by themselves: {} missed at the worst, {} of {} in all\n",
+                        report.hosts->missed_at_worst, report.hosts->missed, report.hosts->due);
+  }
   text +=
       fmt::format("skew     steady {:.2f} ms; of each frame, p99 {:.2f} ms and at most {:.2f} ms\n",
                   report.steady_skew_ms, report.skew_p99_ms, report.skew_max_ms);
@@ -119,8 +132,8 @@ std::string headline_figures(const Report& report) {
       "all playing after {}\n",
       report.least_delay_ms, report.greatest_delay_ms, report.delay_trend_ms,
       report.within_1ms * 100, figure(report.first_frame_s, 2, " s"));
-  text += fmt::format("traffic  wire {:.3f}; the source sends {:.2f} feeds; clock {}\n",
-                      report.wire, report.source_feeds, percent(report.clock_traffic));
+  text += fmt::format("traffic  wire {:.3f}; the source sends {:.2f} feeds; an edge receives at most {:.2f} of its own; clock {}\n",
+                      report.wire, report.source_feeds, report.most_received_feeds, percent(report.clock_traffic));
   text += fmt::format("parents  {:.2f} changes a minute at the mean edge, and at most {:.2f}\n",
                       report.parent_changes_a_minute, report.most_parent_changes_a_minute);
   if (report.two_leaders_ms) {
@@ -136,6 +149,10 @@ std::string headline_figures(const Report& report) {
 
 }  // namespace
 
+bool Report::kept_what_could_be() const {
+  return std::ranges::all_of(breaches, &Breach::unavoidable);
+}
+
 double Report::missed_per_million() const {
   return due == 0 ? 0 : 1e6 * static_cast<double>(missed) / static_cast<double>(due);
 }
@@ -145,6 +162,7 @@ std::string to_text(const Report& report) {
                                  report.scenario, report.seed, report.frames, report.seconds,
                                  report.edges.size(), report.latency_ms);
   text += headline_figures(report);
+  text += listing("feeds", report.feeds, describe_feed);
   text += listing("cost", report.roles, describe_role);
   std::vector<FaultReport> faults = report.faults;
   if (faults.size() > kMostListed) {
@@ -157,7 +175,7 @@ std::string to_text(const Report& report) {
     text += fmt::format("         {:.1f} Mbps in all\n", *report.download_mbps);
 
   std::vector<EdgeReport> losers;
-  std::ranges::copy_if(report.edges, std::back_inserter(losers),
+  std::ranges::copy_if(report.sites.empty() ? report.edges : report.sites, std::back_inserter(losers),
                        [](const EdgeReport& edge) { return edge.missed > 0; });
   std::ranges::stable_sort(losers, std::greater{}, &EdgeReport::missed);
   text += listing("missed", losers, describe_edge);
@@ -187,7 +205,7 @@ std::string to_line(const Report& report) {
       "wire {:.3f}  source {:.2f}  {}",
       report.seed, report.missed_at_worst_edge, report.missed, report.not_played_at_worst_edge,
       report.steady_skew_ms, report.skew_p99_ms, report.skew_max_ms, report.wire,
-      report.source_feeds, broken.empty() ? "kept" : "BROKEN " + counts(broken));
+      report.source_feeds, broken.empty() ? "kept" : (report.kept_what_could_be() ? "BROKEN, with no path: " : "BROKEN ") + counts(broken));
 }
 
 }  // namespace lockstep::lab

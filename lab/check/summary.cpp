@@ -34,12 +34,16 @@ double furthest_delay_ms(const Report& report) {
 
 std::string totals(const std::vector<Report>& reports) {
   Report sum;
+  HostFigures hosts;
   FaultReport faults;
   size_t fault_count = 0;
   size_t clean_faults = 0;
   for (const Report& report : reports) {
     sum.due += report.due;
     sum.missed += report.missed;
+    sum.undeliverable += report.undeliverable;
+    hosts.due += report.hosts.value_or(HostFigures{}).due;
+    hosts.missed += report.hosts.value_or(HostFigures{}).missed;
     sum.worst_edge_percent = std::min(sum.worst_edge_percent, report.worst_edge_percent);
     for (const FaultReport& fault : report.faults) {
       faults.failovers += fault.failovers;
@@ -53,6 +57,12 @@ std::string totals(const std::vector<Report>& reports) {
   std::string text = fmt::format(
       "{} of {} frames missed, {:.2f} per million; the worst edge of any run played {:.3f}%\n",
       sum.missed, sum.due, sum.missed_per_million(), sum.worst_edge_percent);
+  if (sum.undeliverable > 0) {
+    text += fmt::format("No path could have delivered {} of them\n", sum.undeliverable);
+  }
+  if (hosts.due > 0) {
+    text += fmt::format("Hosts by themselves missed {} of {}\n", hosts.missed, hosts.due);
+  }
   if (faults.failovers > 0) {
     text += fmt::format(
         "{} of {} failovers lost nothing; {} of {} faults that forced one cost no edge a frame; "
@@ -73,6 +83,12 @@ std::string verdict(const std::vector<Report>& reports) {
     const auto shown = std::next(seeds.begin(), std::min<std::ptrdiff_t>(std::ssize(seeds), 20));
     text += fmt::format("BROKEN {} in {} runs: {}{}\n", kind, seeds.size(),
                         fmt::join(seeds.begin(), shown, " "), shown == seeds.end() ? "" : " ...");
+  }
+  const auto unavoidable = std::ranges::count_if(reports, [](const Report& report) {
+    return !report.promises_kept() && report.kept_what_could_be();
+  });
+  if (unavoidable > 0) {
+    text += fmt::format("In {} of those runs, no path could have delivered the frames.\n", unavoidable);
   }
   return text + fmt::format("Every promise was kept in {} of {} runs.\n",
                             std::ranges::count_if(reports, &Report::promises_kept), reports.size());
@@ -100,6 +116,7 @@ std::string summarize(const std::vector<Report>& reports) {
          spread("offered over line rate", reports, &Report::most_offered) +
          spread("downloads, Mbps", reports, &Report::download_mbps) +
          spread("wire", reports, &Report::wire) +
+         spread("most received, feeds", reports, &Report::most_received_feeds) +
          spread("source feeds", reports, &Report::source_feeds) +
          spread("clock traffic, feeds", reports, &Report::clock_traffic) + totals(reports) +
          verdict(reports);

@@ -31,6 +31,7 @@ toml::table to_table(const NodeFile& file) {
   if (settings.uplink_bps) table.insert("uplink", mbps(*settings.uplink_bps));
   if (settings.downlink_bps) table.insert("downlink", mbps(*settings.downlink_bps));
   if (settings.public_address) table.insert("public_address", settings.public_address->to_string());
+  if (settings.site) table.insert("site", *settings.site);
   if (settings.trusted_clock) table.insert("trusted_clock", true);
   if (settings.standby) table.insert("standby", true);
   if (file.role == Role::kSource) {

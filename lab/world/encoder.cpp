@@ -59,8 +59,8 @@ void end_section(std::uint8_t* section, std::uint16_t id) {
 
 Encoder::Encoder(const World& world, std::uint32_t index)
     : feed_(world.scenario().feed),
-      random_(world.random("encoder", index)),
-      stream_id_(index << 15U) {
+      random_(world.random("encoder", index, world.feed())),
+      stream_id_((index << 15U) + (world.feed() << 9U)) {
   for (const Fault& fault : world.faults()) {
     if (fault.kind == FaultKind::kStopEncoder && world.nodes()[fault.target].encoder == index) {
       stops_.insert(stops_.begin(), fault);

@@ -23,6 +23,24 @@ double Bursts::loss_at(TrueTime now) {
   return now >= begin_ ? spec_.loss : 0;
 }
 
+std::vector<std::pair<TrueTime, TrueTime>> Bursts::blackouts_until(TrueTime end) {
+  std::vector<std::pair<TrueTime, TrueTime>> blackouts;
+  while (spec_.loss >= 1 && begin_ < end) {
+    loss_at(blackouts.emplace_back(begin_, begin_ + spec_.length).second);
+  }
+  return blackouts;
+}
+
+std::array<Bursts, 3> bursts_on_path(const World& world, NodeLine from, NodeLine to) {
+  const auto of_end = [&](NodeLine end) {
+    const RegionSpec& region = world.scenario().regions[world.nodes()[end.node].region];
+    return Bursts(region.node_burst, world.random("node bursts", world.key(end)));
+  };
+  const Random of_pair =
+      world.random("bursts", std::min(world.key(from), world.key(to)), std::max(world.key(from), world.key(to)));
+  return {Bursts(world.path(from, to).spec->burst, of_pair), of_end(from), of_end(to)};
+}
+
 Port::Port(const World& world, NodeIndex node)
     : world_(&world),
       node_(node),
@@ -46,19 +64,12 @@ Port::Route& Port::route_to(Line line, NodeLine to) {
   std::uint32_t& place = route_place(line, to);
   if (place == 0) {
     const NodeLine from{node_, line};
-    const auto bursts_of = [this](NodeLine end) {
-      const RegionSpec& region = world_->scenario().regions[world_->nodes()[end.node].region];
-      return Bursts(region.node_burst, world_->random("node bursts", end.key()));
-    };
-    const PathDraw path = world_->path(from, to);
-    const Bursts bursts(path.spec->burst, world_->random("bursts", std::min(from.key(), to.key()),
-                                                         std::max(from.key(), to.key())));
     apply_faults(
         routes_.emplace_back(Route{.line = line,
                                    .to = to.node,
-                                   .path = path,
-                                   .random = world_->random("packets", from.key(), to.key()),
-                                   .bursts = {bursts, bursts_of(from), bursts_of(to)}}));
+                                   .path = world_->path(from, to),
+                                   .random = world_->random("packets", world_->key(from), world_->key(to)),
+                                   .bursts = bursts_on_path(*world_, from, to)}));
     place = routes_.size();
   }
   return routes_[place - 1];

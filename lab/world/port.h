@@ -55,12 +55,17 @@ class Bursts {
   Bursts(const std::optional<BurstSpec>& spec, Random random);
   /// 0 outside a burst. `now` never goes back.
   double loss_at(TrueTime now);
+  /// The beginning and end of each burst to come, if they lose everything.
+  std::vector<std::pair<TrueTime, TrueTime>> blackouts_until(TrueTime end);
 
  private:
   BurstSpec spec_;
   Random random_;
   TrueTime begin_ = kEndOfTime;
 };
+
+/// Those of the pair of lines, and of each end.
+std::array<Bursts, 3> bursts_on_path(const World& world, NodeLine from, NodeLine to);
 
 /// One node's attachment to the network: its lines, its NAT, and its paths to the others. Ports
 /// share nothing that changes, so each may live on a thread of its own. Sizes are of UDP payloads.
@@ -93,7 +98,6 @@ class Port {
     NodeIndex to;
     PathDraw path;
     Random random;
-    /// Of the pair, and of each end.
     std::array<Bursts, 3> bursts;
     TrueTime last_arrival = kNodesStart;
     /// Through a NAT, by the other end's face.

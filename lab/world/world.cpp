@@ -125,6 +125,13 @@ void World::add_nodes() {
     nodes_[edge].twin = size();
     nodes_.push_back(std::move(twin));
   }
+  for (NodeIndex node = 0; node < size(); ++node) {
+    nodes_[node].origin = node;
+    nodes_[node].feeds_mbps = scenario_.feed.mbps;
+    for (size_t feed = 1; feed < feeds(); ++feed) {
+      if (may_have(node, feed)) nodes_[node].feeds_mbps += scenario_.extra_feeds[feed - 1].mbps;
+    }
+  }
 }
 
 std::optional<NodeIndex> World::find(std::string_view name) const {
@@ -219,7 +226,7 @@ PathDraw World::path(NodeLine from, NodeLine to) const {
   const std::uint32_t to_region = nodes_[to.node].region;
   const PathSpec& spec =
       scenario_.paths.at(path_table_[(from_region * scenario_.regions.size()) + to_region]);
-  Random draws = random("path", std::min(from.key(), to.key()), std::max(from.key(), to.key()));
+  Random draws = random("path", std::min(key(from), key(to)), std::max(key(from), key(to)));
   const double round_trip_ms = spec.rtt_ms.draw(draws);
   const double asymmetry = spec.asymmetry.draw(draws);
   const bool forward = from_region == to_region
@@ -230,13 +237,46 @@ PathDraw World::path(NodeLine from, NodeLine to) const {
           .loss = spec.loss.draw(draws)};
 }
 
-double World::feeds_mbps(NodeIndex node) const {
-  const std::string& region = scenario_.regions[nodes_[node].region].name;
-  double mbps = scenario_.feed.mbps;
-  for (const ExtraFeedSpec& feed : scenario_.extra_feeds) {
-    if (node < first_edge_ || std::ranges::count(feed.regions, region) > 0) mbps += feed.mbps;
+std::string_view World::feed_name(size_t feed) const {
+  return feed == 0 ? kMainFeed : scenario_.extra_feeds[feed - 1].name;
+}
+
+bool World::may_have(NodeIndex node, size_t feed) const {
+  return feed == 0 || node < first_edge_ ||
+         std::ranges::count(scenario_.extra_feeds[feed - 1].regions,
+                            scenario_.regions[nodes_[node].region].name) > 0;
+}
+
+World World::of_feed(size_t feed) const {
+  World part = *this;
+  part.feed_ = feed;
+  if (feed > 0) part.scenario_.feed = static_cast<const FeedSpec&>(scenario_.extra_feeds[feed - 1]);
+  std::erase_if(part.nodes_, [&](const NodeSpec& node) { return !may_have(node.origin, feed); });
+  for (NodeSpec& node : part.nodes_) {
+    if (node.twin) node.twin = part.own_index(*node.twin);
   }
-  return mbps;
+  part.faults_.clear();
+  for (const Fault& fault : faults_) {
+    if (auto own = part.own_fault(fault)) part.faults_.push_back(std::move(*own));
+  }
+  return part;
+}
+
+std::optional<NodeIndex> World::own_index(NodeIndex origin) const {
+  const auto found = std::ranges::lower_bound(nodes_, origin, {}, &NodeSpec::origin);
+  if (found == nodes_.end() || found->origin != origin) return std::nullopt;
+  return static_cast<NodeIndex>(found - nodes_.begin());
+}
+
+std::optional<Fault> World::own_fault(Fault fault) const {
+  if (feed_ == 0) return fault;
+  if (is_control(fault.kind) && fault.kind != FaultKind::kRevoke) return std::nullopt;
+  for (std::vector<bool>* named : {&fault.nodes, &fault.peers}) {
+    for (NodeIndex node = 0; node < size(); ++node) (*named)[node] = (*named)[nodes_[node].origin];
+    named->resize(size());
+  }
+  fault.target = std::ranges::find(fault.nodes, true) - fault.nodes.begin();
+  return fault.target < size() ? std::optional(fault) : std::nullopt;
 }
 
 std::vector<NodeIndex> World::contacts(NodeIndex node) const {
@@ -260,6 +300,7 @@ NodeSettings World::settings(NodeIndex node,
   if (spec.attachment == Attachment::kForwarded) settings.public_address = address_of(node);
   settings.uplink_bps = spec.uplink_bps;
   settings.downlink_bps = spec.downlink_bps;
+  if (spec.twin) settings.site = nodes_[std::min(node, *spec.twin)].name;
   settings.trusted_clock = spec.trusted_clock;
   settings.latency = scenario_.latency;
   settings.standby = spec.role == Role::kSource && node > 0;

@@ -16,9 +16,6 @@ using NodeIndex = std::uint32_t;
 struct NodeLine {
   NodeIndex node = 0;
   Line line = 0;
-
-  /// For random draws. A node's first line goes by the node's index.
-  [[nodiscard]] std::uint64_t key() const { return node + (std::uint64_t{line} << 32U); }
 };
 
 struct NodeSpec {
@@ -36,6 +33,10 @@ struct NodeSpec {
   std::uint64_t viewers = 0;
   /// For a source: 0, or 1 for a standby with an encoder of its own.
   std::uint32_t encoder = 0;
+  /// The rates of all the feeds that it may have to carry.
+  double feeds_mbps = 0;
+  /// Its index in the whole world, which differs in the world of one feed.
+  NodeIndex origin = 0;
   /// The other edge at its site.
   std::optional<NodeIndex> twin;
 
@@ -100,6 +101,19 @@ class World {
   [[nodiscard]] std::optional<NodeIndex> find(std::string_view name) const;
   [[nodiscard]] std::uint32_t encoders() const { return scenario_.source.second_encoder ? 2 : 1; }
 
+  /// Feeds are counted from the main one, which is 0.
+  [[nodiscard]] size_t feeds() const { return 1 + scenario_.extra_feeds.size(); }
+  [[nodiscard]] std::string_view feed_name(size_t feed) const;
+  /// Whether `node` has a right to it, as every source and relay has.
+  [[nodiscard]] bool may_have(NodeIndex node, size_t feed) const;
+  /// The world as one feed sees it: its Scenario::feed is that feed, and it lacks the edges that
+  /// have no right. The operator's controls, but for revocations, are the main feed's alone.
+  [[nodiscard]] World of_feed(size_t feed) const;
+  /// Of a world that of_feed() made: which feed it is for, and what it sees of the whole world.
+  [[nodiscard]] size_t feed() const { return feed_; }
+  [[nodiscard]] std::optional<NodeIndex> own_index(NodeIndex origin) const;
+  [[nodiscard]] std::optional<Fault> own_fault(Fault fault) const;
+
   [[nodiscard]] TrueTime measured_end() const { return kMeasuredStart + scenario_.length; }
   /// When the last measured frame has had its turn. The encoder runs until then.
   [[nodiscard]] TrueTime run_end() const { return measured_end() + scenario_.latency + 500ms; }
@@ -113,8 +127,10 @@ class World {
   /// `boot` counts from 0.
   [[nodiscard]] ClockDraw clock(NodeIndex node, std::uint32_t boot) const;
   [[nodiscard]] PathDraw path(NodeLine from, NodeLine to) const;
-  /// The rates of all the feeds that `node` may have to carry.
-  [[nodiscard]] double feeds_mbps(NodeIndex node) const;
+  /// What a line's random draws go by.
+  [[nodiscard]] std::uint64_t key(NodeLine end) const {
+    return nodes_[end.node].origin + (std::uint64_t{end.line} << 32U);
+  }
 
   /// The sources and relays whose addresses `node` is told.
   [[nodiscard]] std::vector<NodeIndex> contacts(NodeIndex node) const;
@@ -134,7 +150,7 @@ class World {
 
  private:
   void add_nodes();
-  [[nodiscard]] Authority authority() const { return {"lab", secret("authority", 0)}; }
+  [[nodiscard]] Authority authority() const { return {std::string(kMainFeed), secret("authority", 0)}; }
   void add_faults(const FaultSpec& spec, Random draws);
   void check_target(const Fault& fault) const;
   [[nodiscard]] Fault look_up(const FaultSpec& spec) const;
@@ -143,6 +159,7 @@ class World {
   Scenario scenario_;
   std::vector<NodeSpec> nodes_;
   NodeIndex first_edge_ = 0;
+  size_t feed_ = 0;
   /// Places in Scenario::paths, by pair of regions.
   std::vector<size_t> path_table_;
   std::vector<Fault> faults_;
