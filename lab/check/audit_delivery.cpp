@@ -93,11 +93,11 @@ class DeliveryAudit {
     const TrueTime deadline = record_.deadline(slot);
     // An edge that is stopped inside a frame's window may still have been going to play it.
     const bool cut_short = !played && was_stopped(edge, deadline, deadline + kWindow);
-    return {.owed = !record_.slots[slot].forgone && !cut_short && !is_excused(edge, deadline) &&
-                    !awaited_keyframe(record_, node, slot),
-            .played = played,
-            .keyframe =
-                played && record_.slots[slot].by_encoder[node.outputs[slot].encoder].keyframe};
+    return {
+        .owed = !record_.slots[slot].forgone && !cut_short && !is_excused(edge, deadline) &&
+                !awaited_keyframe(record_, node, slot),
+        .played = played,
+        .keyframe = played && record_.slots[slot].by_encoder[node.outputs[slot].encoder].keyframe};
   }
 
   /// A site owes what either host owes. Where its legs were really merged, only that counts.
@@ -164,16 +164,18 @@ class DeliveryAudit {
     }
     if (site.missed * kFramesForOneMiss <= site.due) return;
     std::string detail = fmt::format("it missed {} of {} frames", site.missed, site.due);
-    if (site.undeliverable > 0) detail += fmt::format("; no path could deliver {}", site.undeliverable);
+    if (site.undeliverable > 0)
+      detail += fmt::format("; no path could deliver {}", site.undeliverable);
     if (site.most_to_spare_ms) {
       detail += fmt::format("; the best path had up to {:.0f} ms to spare", *site.most_to_spare_ms);
     }
-    breaches_.add({.kind = "missed",
-                   .node = site.name,
-                   .count = site.missed,
-                   .when = record_.deadline(misses_[edge].front()),
-                   .detail = detail,
-                   .unavoidable = (site.missed - site.undeliverable) * kFramesForOneMiss <= site.due});
+    breaches_.add(
+        {.kind = "missed",
+         .node = site.name,
+         .count = site.missed,
+         .when = record_.deadline(misses_[edge].front()),
+         .detail = detail,
+         .unavoidable = (site.missed - site.undeliverable) * kFramesForOneMiss <= site.due});
   }
 
   void audit_outage(NodeIndex edge, const Outage& outage) {

@@ -35,7 +35,8 @@ void add_parent_changes(const NodeRecord& edge, Report& report) {
   report.most_parent_changes_a_minute = std::max(report.most_parent_changes_a_minute, a_minute);
 }
 
-void add_output(const Record& record, NodeRecord& node, const std::string& name, const Sighting& frame) {
+void add_output(const Record& record, NodeRecord& node, const std::string& name,
+                const Sighting& frame) {
   const auto found = record.by_hash.find(frame.hash);
   if (found == record.by_hash.end()) {
     node.breaches.add(wrong_frame(record, name, frame));
@@ -151,7 +152,8 @@ Checker::Checker(const World& world) : world_(world) {
 
 Checker::~Checker() = default;
 
-void Checker::frame_sent(const Sighting& frame, Duration slack, std::uint32_t encoder, size_t feed) {
+void Checker::frame_sent(const Sighting& frame, Duration slack, std::uint32_t encoder,
+                         size_t feed) {
   Record& record = records_[feed];
   std::vector<Slot>& slots = record.slots;
   if (slots.empty() || slots.back().by_encoder.at(encoder).size > 0 ||
@@ -190,7 +192,8 @@ void Checker::frame_merged(NodeIndex edge, const Sighting& frame, size_t feed) {
 void Checker::logged(NodeIndex node, TrueTime when, const LogLine& line) {
   size_t feed = world_.feeds() - 1;
   while (feed > 0 && world_.feed_name(feed) != line.feed) --feed;
-  if (const auto own = worlds_[feed].own_index(node)) add_line(records_[feed].nodes[*own], when, line);
+  if (const auto own = worlds_[feed].own_index(node))
+    add_line(records_[feed].nodes[*own], when, line);
 }
 
 void Checker::breach(NodeIndex node, Breach breach) {

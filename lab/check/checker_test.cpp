@@ -69,6 +69,9 @@ class Trial {
     return kinds;
   }
 
+  Checker& checker() { return checker_; }
+  [[nodiscard]] NodeIndex first_edge() const { return world_.first_edge(); }
+
   /// By frame; an empty one is not output.
   std::vector<Out> outs;
 
@@ -77,7 +80,6 @@ class Trial {
     overrides.insert(overrides.begin(), {"seconds=40", "feed.mbps=0.5", "region.eu.edges=2"});
     return load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/storm.toml", overrides);
   }
-  [[nodiscard]] NodeIndex first_edge() const { return world_.first_edge(); }
 
   void play(NodeIndex edge, const std::vector<Out>& frames) {
     FrameCutter cutter([&](const Sighting& frame) { checker_.frame_output(edge, frame); });
@@ -366,6 +368,32 @@ TEST(Checker, ExcusesNothingWhileAnotherWayIsOpen) {
   EXPECT_EQ(report.faults[0].failovers, 1);
   EXPECT_EQ(report.faults[0].clean_failovers, 0);
   EXPECT_EQ(report.faults[0].orphans_taken.at("eu-relay-1"), 1);
+}
+
+TEST(Checker, ASiteMissesOnlyWhatBothItsHostsMiss) {
+  Trial run({"region.eu.edges=1", "region.eu.twins=true"});
+  run.skip(kSome, kSome + 29);
+  run.log_gap(kSome, kSome + 29);
+  const Report report = run.report();
+  EXPECT_THAT(report.breaches, IsEmpty());
+  EXPECT_EQ(std::pair(report.due, report.missed), std::pair(2400UL, 0UL));
+  EXPECT_EQ(report.hosts->missed_at_worst, 30);
+}
+
+TEST(Checker, JudgesEachFeedAtTheEdgesThatHaveRightsToIt) {
+  Trial run({"extra_feed=[{name='b', regions=['eu']}, {name='c', regions=['na']}]"});
+  for (TrueTime time{}; time < at_second(10); time += 1s) {
+    run.checker().frame_sent({.first_byte = time, .size = 188}, {}, 0, 1);
+  }
+  run.checker().frame_output(run.first_edge(), {.size = 188}, 2);
+  const Report report = run.report();
+  EXPECT_EQ(report.feeds.at(0).missed, 0);
+  EXPECT_EQ(report.feeds.at(1).missed, 20);
+  EXPECT_THAT(report.feeds.at(2).edges, IsEmpty());
+  EXPECT_EQ(report.missed_at_worst_edge, 10);
+  std::set<std::string> broken;
+  for (const Breach& breach : report.breaches) broken.insert(breach.kind + " " + breach.feed);
+  EXPECT_THAT(broken, ElementsAre("missed b", "no_right "));
 }
 
 TEST(LogLine, ReadsJsonAndIgnoresAnythingElse) {

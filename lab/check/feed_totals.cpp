@@ -84,7 +84,8 @@ void add_costs(const Record& main, Report& report) {
   for (NodeIndex node = 0; node < world.size(); ++node) {
     const Usage& usage = main.nodes[node].usage;
     sent_mbps += mbps_of(usage.bytes_sent, report.seconds);
-    if (world.nodes()[node].role == Role::kSource) report.source_feeds = sent_mbps / report.feed_mbps;
+    if (world.nodes()[node].role == Role::kSource)
+      report.source_feeds = sent_mbps / report.feed_mbps;
     if (node < world.first_edge()) continue;
 
     double own_mbps = report.feeds.empty() ? report.feed_mbps : 0;
@@ -98,7 +99,8 @@ void add_costs(const Record& main, Report& report) {
     EdgeReport& edge = report.edges[node - world.first_edge()];
     for (Line line = 0; line < world.nodes()[node].lines; ++line) {
       const std::uint64_t bytes = main.nodes[node].port.measured_bytes_received.at(line);
-      edge.received_feeds += edge.received_mbps.emplace_back(mbps_of(bytes, report.seconds)) / own_mbps;
+      edge.received_feeds +=
+          edge.received_mbps.emplace_back(mbps_of(bytes, report.seconds)) / own_mbps;
     }
     raise_to(report.most_received_feeds, edge.received_feeds);
   }

@@ -34,7 +34,7 @@ LogLine read_fields(const auto& from, std::string_view event, bool warning,
           .last = number_in(from, "last"),
           .cause = text_in(from, "cause"),
           .name = text_in(from, "name"),
-.feed = text_in(from, "feed")};
+          .feed = text_in(from, "feed")};
 }
 
 }  // namespace

@@ -25,9 +25,9 @@ struct nlohmann::adl_serializer<lockstep::lab::TrueTime> {
 namespace lockstep::lab {
 
 LOCKSTEP_TO_JSON(Breach, kind, node, count, when, detail, feed, unavoidable)
-LOCKSTEP_TO_JSON(EdgeReport, name, due, missed, undeliverable, most_to_spare_ms, excused, output, received_mbps, received_feeds, spoiled_seconds,
-                 median_delay_ms, delay_trend_ms, within_1ms, first_frame_s, parent_changes,
-                 gap_causes)
+LOCKSTEP_TO_JSON(EdgeReport, name, due, missed, undeliverable, most_to_spare_ms, excused, output,
+                 received_mbps, received_feeds, spoiled_seconds, median_delay_ms, delay_trend_ms,
+                 within_1ms, first_frame_s, parent_changes, gap_causes)
 LOCKSTEP_TO_JSON(FaultReport, what, begin, missed, missed_at_worst_edge, failovers, clean_failovers,
                  orphans_taken)
 LOCKSTEP_TO_JSON(OutageReport, node, begin, end, lost_contact_ms, stall_ms, recovery_ms)

@@ -86,14 +86,16 @@ std::string describe_edge(const EdgeReport& edge) {
 }
 
 std::string describe_feed(const Report& feed) {
-  return fmt::format("{}, {:.1f} Mbps to {} edges: {} missed at the worst, {} in all; skew at most {:.2f} ms",
-                     feed.feed, feed.feed_mbps, feed.edges.size(), feed.missed_at_worst_edge,
-                     feed.missed, feed.skew_max_ms);
+  return fmt::format(
+      "{}, {:.1f} Mbps to {} edges: {} missed at the worst, {} in all; skew at most {:.2f} ms",
+      feed.feed, feed.feed_mbps, feed.edges.size(), feed.missed_at_worst_edge, feed.missed,
+      feed.skew_max_ms);
 }
 
 std::string describe_breach(const Breach& breach) {
-  return fmt::format("{} x {} at {}{}{}, from {:.3f} s: {}", breach.count, breach.kind, breach.node, breach.feed.empty() ? "" : " in ", breach.feed,
-                     second_of(breach.when), breach.detail);
+  return fmt::format("{} x {} at {}{}{}, from {:.3f} s: {}", breach.count, breach.kind, breach.node,
+                     breach.feed.empty() ? "" : " in ", breach.feed, second_of(breach.when),
+                     breach.detail);
 }
 
 /// The first of each kind comes first, so that a short listing shows them all.
@@ -117,7 +119,8 @@ std::string headline_figures(const Report& report) {
   text += fmt::format("         {} not played at the worst edge, excused or not; {} in all\n",
                       report.not_played_at_worst_edge, report.not_played);
   if (report.undeliverable > 0) {
-    text += fmt::format("         no path could have delivered {} of those missed\n", report.undeliverable);
+    text += fmt::format("         no path could have delivered {} of those missed\n",
+                        report.undeliverable);
   }
   if (report.hosts) {
     text += fmt::format("hosts    by themselves: {} missed at the worst, {} of {} in all\n",
@@ -132,8 +135,10 @@ std::string headline_figures(const Report& report) {
       "all playing after {}\n",
       report.least_delay_ms, report.greatest_delay_ms, report.delay_trend_ms,
       report.within_1ms * 100, figure(report.first_frame_s, 2, " s"));
-  text += fmt::format("traffic  wire {:.3f}; the source sends {:.2f} feeds; an edge receives at most {:.2f} of its own; clock {}\n",
-                      report.wire, report.source_feeds, report.most_received_feeds, percent(report.clock_traffic));
+  text += fmt::format(
+      "traffic  wire {:.3f}; the source sends {:.2f} feeds; an edge receives at most {:.2f} of its "
+      "own; clock {}\n",
+      report.wire, report.source_feeds, report.most_received_feeds, percent(report.clock_traffic));
   text += fmt::format("parents  {:.2f} changes a minute at the mean edge, and at most {:.2f}\n",
                       report.parent_changes_a_minute, report.most_parent_changes_a_minute);
   if (report.two_leaders_ms) {
@@ -175,7 +180,8 @@ std::string to_text(const Report& report) {
     text += fmt::format("         {:.1f} Mbps in all\n", *report.download_mbps);
 
   std::vector<EdgeReport> losers;
-  std::ranges::copy_if(report.sites.empty() ? report.edges : report.sites, std::back_inserter(losers),
+  std::ranges::copy_if(report.sites.empty() ? report.edges : report.sites,
+                       std::back_inserter(losers),
                        [](const EdgeReport& edge) { return edge.missed > 0; });
   std::ranges::stable_sort(losers, std::greater{}, &EdgeReport::missed);
   text += listing("missed", losers, describe_edge);
@@ -205,7 +211,10 @@ std::string to_line(const Report& report) {
       "wire {:.3f}  source {:.2f}  {}",
       report.seed, report.missed_at_worst_edge, report.missed, report.not_played_at_worst_edge,
       report.steady_skew_ms, report.skew_p99_ms, report.skew_max_ms, report.wire,
-      report.source_feeds, broken.empty() ? "kept" : (report.kept_what_could_be() ? "BROKEN, with no path: " : "BROKEN ") + counts(broken));
+      report.source_feeds,
+      broken.empty()
+          ? "kept"
+          : (report.kept_what_could_be() ? "BROKEN, with no path: " : "BROKEN ") + counts(broken));
 }
 
 }  // namespace lockstep::lab

@@ -88,7 +88,8 @@ std::string verdict(const std::vector<Report>& reports) {
     return !report.promises_kept() && report.kept_what_could_be();
   });
   if (unavoidable > 0) {
-    text += fmt::format("In {} of those runs, no path could have delivered the frames.\n", unavoidable);
+    text +=
+        fmt::format("In {} of those runs, no path could have delivered the frames.\n", unavoidable);
   }
   return text + fmt::format("Every promise was kept in {} of {} runs.\n",
                             std::ranges::count_if(reports, &Report::promises_kept), reports.size());

@@ -93,8 +93,8 @@ void deploy(const World& world, const std::vector<HostPort>& places,
     const Role role = world.nodes()[node].role;
     const std::string url =
         fmt::format("udp://{}", role == Role::kSource ? kDeployedInput : kDeployedOutput);
-    NodeFile file =
-        describe_node(world, node, url, [&](NodeIndex other) { return places[other].to_string(); });
+    NodeFile file = describe_node(world, node, url,
+                                  [&](NodeLine other) { return places[other.node].to_string(); });
     file.listen = listen_for(places[node]);
     write_node(folder, file, authority.admit(file.name, role, random_seed(), now, now + kKeyLife));
   }

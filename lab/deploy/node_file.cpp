@@ -51,13 +51,13 @@ toml::table to_table(const NodeFile& file) {
 }  // namespace
 
 NodeFile describe_node(const World& world, NodeIndex node, const std::string& feed_url,
-                       const std::function<std::string(NodeIndex)>& place_of) {
+                       const std::function<std::string(NodeLine)>& place_of) {
   const NodeSpec& spec = world.nodes()[node];
   NodeFile file{.name = spec.name,
                 .role = spec.role,
-                .settings = world.settings(node, [](NodeIndex) { return Address{}; }),
+                .settings = world.settings(node, [](NodeLine) { return Address{}; }),
                 .feed_url = feed_url};
-  for (const NodeIndex contact : world.contacts(node)) file.join.push_back(place_of(contact));
+  for (const NodeLine contact : world.contacts(node)) file.join.push_back(place_of(contact));
   return file;
 }
 

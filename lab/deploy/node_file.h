@@ -24,7 +24,7 @@ struct NodeFile {
 
 /// All that the scenario lets a node be told. `place_of` gives "HOST:PORT".
 NodeFile describe_node(const World& world, NodeIndex node, const std::string& feed_url,
-                       const std::function<std::string(NodeIndex)>& place_of);
+                       const std::function<std::string(NodeLine)>& place_of);
 
 /// Writes NAME.toml and NAME.key, over any that are there.
 void write_node(const std::filesystem::path& folder, const NodeFile& file,

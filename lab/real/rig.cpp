@@ -77,8 +77,8 @@ void Rig::place_nodes() {
 
 Command Rig::prepare_node(const Placement& place) {
   if (options_.stand_in) return options_.stand_in(places_, place.node);
-  NodeFile file = describe_node(world_, place.node, udp_url(place.feed), [this](NodeIndex node) {
-    return places_[node].known_as.to_string();
+  NodeFile file = describe_node(world_, place.node, udp_url(place.feed), [this](NodeLine end) {
+    return places_[end.node].known_as.to_string();
   });
   file.listen = place.listen.to_string();
   // The usual port would do for only one node of this machine.

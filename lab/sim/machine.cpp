@@ -40,8 +40,8 @@ SimulatedMachine::SimulatedMachine(const World& world, NodeIndex index, Network&
 }
 
 NodeSettings SimulatedMachine::settings() const {
-  return world_.settings(index_, [this](NodeIndex node) {
-    return network_.address_of(node, world_.nodes()[node].known_by());
+  return world_.settings(index_, [this](NodeLine end) {
+    return network_.address_of(end, world_.nodes()[end.node].known_by());
   });
 }
 
@@ -113,9 +113,10 @@ void SimulatedMachine::add_download(TrueTime now, Download& download, Download::
   downloads_.emplace_back(&download, half);
 }
 
-bool SimulatedMachine::has(const Address& address) const {
-  const Face face = Network::face_of(address);
-  return address == network_.address_of(index_, face) && face != lost_face_;
+bool SimulatedMachine::is_addressed_by(const Packet& packet) const {
+  return packet.to_address ==
+             network_.address_of({index_, packet.faces.to_line}, packet.faces.to) &&
+         packet.faces.to != lost_face_;
 }
 
 Face SimulatedMachine::face_towards(const Address& peer) {
@@ -126,7 +127,7 @@ Face SimulatedMachine::face_towards(const Address& peer) {
 }
 
 void SimulatedMachine::receive(PacketPtr packet) {
-  if (!has(packet->to_address)) return;
+  if (!is_addressed_by(*packet)) return;
   const Passage passage = packet->passage;
   passage.corrupt(packet->bytes());
   for (int copy = 1; copy <= passage.copies; ++copy) {
@@ -153,7 +154,8 @@ void SimulatedMachine::take_turn() {
     if (world_.nodes()[index_].attachment != Attachment::kOneAddress) {
       replies_.note(local, packet.from_address, packet.to_address);
     }
-    node_->handle_datagram(local, arrived(packet), 0, packet.from_address, packet.bytes());
+    node_->handle_datagram(local, arrived(packet), packet.faces.to_line, packet.from_address,
+                           packet.bytes());
   }
   for (; next_in(input_) <= now_; input_.pop_front()) {
     node_->input().handle_bytes(local, arrived(*input_.front()), input_.front()->bytes());
@@ -171,20 +173,20 @@ void SimulatedMachine::set_timer() {
   timer_ = std::max(std::min(oscillator_.when(wake), chores_at_), now_ + kShortestSleep);
 }
 
-MutableBytes SimulatedMachine::add_datagram(LineIndex /*line*/, const Address& to, size_t size) {
-  const std::optional<NodeIndex> owner = network_.owner_of(to);
-  const Faces faces{face_towards(to), Network::face_of(to)};
+MutableBytes SimulatedMachine::add_datagram(LineIndex line, const Address& to, size_t size) {
+  const std::optional<NodeLine> owner = network_.owner_of(to);
+  const Faces faces{face_towards(to), Network::face_of(to), line, owner ? owner->line : Line{}};
   if (faces.from == lost_face_) replies_ = {};
   const bool routable =
-      owner && *owner != index_ && size <= kMaxPacketBytes && faces.from != lost_face_;
-  const Passage passage = routable ? port_.send(now_, *owner, size, faces) : Passage{};
+      owner && owner->node != index_ && size <= kMaxPacketBytes && faces.from != lost_face_;
+  const Passage passage = routable ? port_.send(now_, owner->node, size, faces) : Passage{};
   if (passage.copies == 0) {
     scrap_.resize(std::max(scrap_.size(), size));
     return {scrap_.data(), size};
   }
   PacketPtr packet = new_packet();
   packet->from = index_;
-  packet->from_address = network_.address_of(index_, faces.from);
+  packet->from_address = network_.address_of({index_, line}, faces.from);
   packet->faces = faces;
   packet->to_address = to;
   packet->passage = passage;
@@ -192,7 +194,7 @@ MutableBytes SimulatedMachine::add_datagram(LineIndex /*line*/, const Address& t
   packet->size = size;
   // The node fills it after it is posted, which is safe: nobody opens it before the next run.
   const MutableBytes room = packet->bytes();
-  network_.inbox(*owner).post(std::move(packet), packets_sent_++);
+  network_.inbox(owner->node).post(std::move(packet), packets_sent_++);
   return room;
 }
 

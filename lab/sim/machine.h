@@ -63,7 +63,7 @@ class SimulatedMachine final : public NodeHost {
   [[nodiscard]] TrueTime next_turn() const;
   /// Returns whether one had work to do before `end`.
   bool step_download(TrueTime end);
-  [[nodiscard]] bool has(const Address& address) const;
+  [[nodiscard]] bool is_addressed_by(const Packet& packet) const;
   [[nodiscard]] Face face_towards(const Address& peer);
   void receive(PacketPtr packet);
   void take_turn();

@@ -7,8 +7,9 @@ namespace lockstep::lab {
 namespace {
 
 constexpr std::uint16_t kPort = 7000;
-// An address ends in its face, the node's index and a count of its moves.
+// An address ends in its line and face, the node's index and a count of its moves.
 constexpr size_t kFace = 12;
+constexpr unsigned kLineShift = 2;
 constexpr size_t kIndexHigh = 13;
 constexpr size_t kIndexLow = 14;
 constexpr size_t kMoves = 15;
@@ -31,7 +32,8 @@ Duration least_delay_of(const World& world) {
 
 }  // namespace
 
-Network::Network(const World& world) : least_delay_(least_delay_of(world)), inboxes_(world.size()) {
+Network::Network(const World& world)
+    : world_(world), least_delay_(least_delay_of(world)), inboxes_(world.size()) {
   const Address base = world.scenario().network.ipv6 ? *Address::parse("[2001:db8::1]:7000")
                                                      : Address::v4(0x0a000001, kPort);
   for (NodeIndex node = 0; node < world.size(); ++node) {
@@ -41,17 +43,19 @@ Network::Network(const World& world) : least_delay_(least_delay_of(world)), inbo
   }
 }
 
-Address Network::address_of(NodeIndex node, Face face) const {
-  Address address = addresses_[node];
-  address.ip[kFace] |= static_cast<std::uint8_t>(face);
+Address Network::address_of(NodeLine end, Face face) const {
+  Address address = addresses_[end.node];
+  address.ip[kFace] |= static_cast<unsigned>(face) | (unsigned{end.line} << kLineShift);
   return address;
 }
 
 Face Network::face_of(const Address& address) { return static_cast<Face>(address.ip[kFace] & 1U); }
 
-std::optional<NodeIndex> Network::owner_of(const Address& address) const {
+std::optional<NodeLine> Network::owner_of(const Address& address) const {
   const NodeIndex node = (NodeIndex{address.ip[kIndexHigh]} << 8U) | address.ip[kIndexLow];
-  return node < addresses_.size() ? std::optional(node) : std::nullopt;
+  const Line line = (address.ip[kFace] >> kLineShift) & 1U;
+  if (node >= world_.size() || line >= world_.nodes()[node].lines) return std::nullopt;
+  return NodeLine{node, line};
 }
 
 void Network::change_port(NodeIndex node) { ++addresses_[node].port; }

@@ -12,10 +12,10 @@ class Network {
   /// No packet arrives sooner, so machines can run this long without hearing of each other.
   [[nodiscard]] Duration least_delay() const { return least_delay_; }
 
-  [[nodiscard]] Address address_of(NodeIndex node, Face face) const;
+  [[nodiscard]] Address address_of(NodeLine end, Face face) const;
   [[nodiscard]] static Face face_of(const Address& address);
   /// Who has or had `address`.
-  [[nodiscard]] std::optional<NodeIndex> owner_of(const Address& address) const;
+  [[nodiscard]] std::optional<NodeLine> owner_of(const Address& address) const;
   // Only while no machine runs.
   void change_port(NodeIndex node);
   void change_host(NodeIndex node);
@@ -23,6 +23,7 @@ class Network {
   Inbox& inbox(NodeIndex node) { return inboxes_[node]; }
 
  private:
+  const World& world_;
   Duration least_delay_;
   std::vector<Address> addresses_;
   std::vector<Inbox> inboxes_;

@@ -36,8 +36,8 @@ std::array<Bursts, 3> bursts_on_path(const World& world, NodeLine from, NodeLine
     const RegionSpec& region = world.scenario().regions[world.nodes()[end.node].region];
     return Bursts(region.node_burst, world.random("node bursts", world.key(end)));
   };
-  const Random of_pair =
-      world.random("bursts", std::min(world.key(from), world.key(to)), std::max(world.key(from), world.key(to)));
+  const Random of_pair = world.random("bursts", std::min(world.key(from), world.key(to)),
+                                      std::max(world.key(from), world.key(to)));
   return {Bursts(world.path(from, to).spec->burst, of_pair), of_end(from), of_end(to)};
 }
 
@@ -64,12 +64,12 @@ Port::Route& Port::route_to(Line line, NodeLine to) {
   std::uint32_t& place = route_place(line, to);
   if (place == 0) {
     const NodeLine from{node_, line};
-    apply_faults(
-        routes_.emplace_back(Route{.line = line,
-                                   .to = to.node,
-                                   .path = world_->path(from, to),
-                                   .random = world_->random("packets", world_->key(from), world_->key(to)),
-                                   .bursts = bursts_on_path(*world_, from, to)}));
+    apply_faults(routes_.emplace_back(
+        Route{.line = line,
+              .to = to.node,
+              .path = world_->path(from, to),
+              .random = world_->random("packets", world_->key(from), world_->key(to)),
+              .bursts = bursts_on_path(*world_, from, to)}));
     place = routes_.size();
   }
   return routes_[place - 1];

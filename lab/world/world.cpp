@@ -279,27 +279,39 @@ std::optional<Fault> World::own_fault(Fault fault) const {
   return fault.target < size() ? std::optional(fault) : std::nullopt;
 }
 
-std::vector<NodeIndex> World::contacts(NodeIndex node) const {
-  std::vector<NodeIndex> contacts;
-  for (NodeIndex i = 0; i < first_edge_; ++i) {
-    if (i != node) contacts.push_back(i);
+std::vector<NodeLine> World::contacts(NodeIndex node) const {
+  std::optional<NodeIndex> only;
+  const auto relays = std::ranges::count(nodes_, Role::kRelay, &NodeSpec::role);
+  if (scenario_.network.join_one_relay && node >= first_edge_ && relays > 0) {
+    only = first_edge_ - 1 - random("contact", node).below(relays);
   }
-  if (scenario_.network.join_one_relay && node >= first_edge_) {
-    const auto relays = std::ranges::count(nodes_, Role::kRelay, &NodeSpec::role);
-    if (relays > 0) return {contacts[first_edge_ - 1 - random("contact", node).below(relays)]};
+  std::vector<NodeLine> contacts;
+  for (NodeIndex server = 0; server < first_edge_; ++server) {
+    if (server == node || server != only.value_or(server)) continue;
+    for (Line line = 0; line < nodes_[server].lines; ++line) contacts.push_back({server, line});
   }
   return contacts;
 }
 
 NodeSettings World::settings(NodeIndex node,
-                             const std::function<Address(NodeIndex)>& address_of) const {
+                             const std::function<Address(NodeLine)>& address_of) const {
   const NodeSpec& spec = nodes_[node];
   NodeSettings settings;
   settings.region = scenario_.regions[spec.region].name;
-  for (const NodeIndex contact : contacts(node)) settings.join.push_back(address_of(contact));
-  if (spec.attachment == Attachment::kForwarded) settings.public_address = address_of(node);
-  settings.uplink_bps = spec.uplink_bps;
-  settings.downlink_bps = spec.downlink_bps;
+  for (const NodeLine contact : contacts(node)) settings.join.push_back(address_of(contact));
+  if (spec.attachment == Attachment::kForwarded) settings.public_address = address_of({node});
+  if (spec.uplink_bps) settings.uplink_bps = *spec.uplink_bps * spec.lines;
+  if (spec.downlink_bps) settings.downlink_bps = *spec.downlink_bps * spec.lines;
+  if (spec.lines > 1) {
+    settings.lines.clear();
+    for (Line line = 0; line < spec.lines; ++line) {
+      settings.lines.push_back(
+          {.name = fmt::format("line-{}", line),
+           .uplink_bps = spec.uplink_bps,
+           .downlink_bps = spec.downlink_bps,
+           .address = spec.behind_nat ? std::nullopt : std::optional(address_of({node, line}))});
+    }
+  }
   if (spec.twin) settings.site = nodes_[std::min(node, *spec.twin)].name;
   settings.trusted_clock = spec.trusted_clock;
   settings.latency = scenario_.latency;

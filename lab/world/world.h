@@ -132,10 +132,10 @@ class World {
     return nodes_[end.node].origin + (std::uint64_t{end.line} << 32U);
   }
 
-  /// The sources and relays whose addresses `node` is told.
-  [[nodiscard]] std::vector<NodeIndex> contacts(NodeIndex node) const;
+  /// The lines of sources and relays whose addresses `node` is told.
+  [[nodiscard]] std::vector<NodeLine> contacts(NodeIndex node) const;
   [[nodiscard]] NodeSettings settings(NodeIndex node,
-                                      const std::function<Address(NodeIndex)>& address_of) const;
+                                      const std::function<Address(NodeLine)>& address_of) const;
   /// Keys that follow from the seed, and so are no secret: for the lab alone. Valid for a year
   /// either side of `date`.
   [[nodiscard]] Credentials credentials(NodeIndex node, UtcTime date) const;
@@ -150,7 +150,9 @@ class World {
 
  private:
   void add_nodes();
-  [[nodiscard]] Authority authority() const { return {std::string(kMainFeed), secret("authority", 0)}; }
+  [[nodiscard]] Authority authority() const {
+    return {std::string(kMainFeed), secret("authority", 0)};
+  }
   void add_faults(const FaultSpec& spec, Random draws);
   void check_target(const Fault& fault) const;
   [[nodiscard]] Fault look_up(const FaultSpec& spec) const;
