@@ -114,6 +114,8 @@ TEST(Audience, ComesAndGoesAndMovesOffAnEdgeThatDies) {
   const ViewerSettings settings{.listen = kAnyLoopbackPort, .access = {.open = true}, .threads = 1};
   ViewerServer lasting(settings);
   std::optional<ViewerServer> dying(settings);
+  ViewerFeed lasting_feed(lasting, "feed", true);
+  std::optional<ViewerFeed> dying_feed(std::in_place, *dying, "feed", true);
   Audience audience({.edges = {{dying->address(), 20}, {lasting.address(), 10}},
                      .stream_share = 0.5,
                      .rush = 500ms,
@@ -123,9 +125,12 @@ TEST(Audience, ComesAndGoesAndMovesOffAnEdgeThatDies) {
   for (int i = 0; i < 7 * 60; ++i) {
     const FramePtr frame = sent.next();
     sleep_until(zero + frame->capture.time_since_epoch());
-    if (i == 4 * 60) dying.reset();
-    if (dying) dying->publish(frame);
-    lasting.publish(frame);
+    if (i == 4 * 60) {
+      dying_feed.reset();
+      dying.reset();
+    }
+    if (dying_feed) dying_feed->publish(frame);
+    lasting_feed.publish(frame);
   }
   EXPECT_GT(lasting.counters().connections, 15);
   const AudienceReport report = audience.finish(sent.frames);

@@ -50,7 +50,27 @@ class Clip final : FrameSink, EventSink {
   void report(Event) override {}
 };
 
-enum class Trouble : std::uint8_t { kNone, kFirstEdgeMissesAFrame, kTakeover, kEncoderRestart };
+enum class Trouble : std::uint8_t {
+  kNone,
+  kFirstEdgeMissesAFrame,
+  kEdgesAreCutOff,
+  kFirstEdgeRestarts,
+  kSecondEdgeRestarts,
+  /// With one encoder, and no frame lost.
+  kHandOver,
+  kTakeover,
+  kEncoderRestart
+};
+
+struct Edge {
+  explicit Edge(const Address& address = kAnyLoopbackPort)
+      : server({.listen = address, .access = {.tokens = {kToken}}, .threads = 1}) {}
+
+  ViewerServer server;
+  ViewerFeed feed{server, "feed", true};
+};
+
+void restart(std::optional<Edge>& edge) { edge.emplace(edge->server.address()); }
 
 class Players : public testing::Test {
  protected:
@@ -66,10 +86,16 @@ class Players : public testing::Test {
         play_frame(zero, next, due ? troubles[watched / 90] : Trouble::kNone);
       }
     });
+    wait_for_playlists();
+  }
+
+  void wait_for_playlists() {
+    EXPECT_TRUE(eventually(
+        [&] { return first_->feed.status().has_playlist && second_->feed.status().has_playlist; }));
   }
 
   [[nodiscard]] std::string url(const std::string& file) const {
-    return fmt::format("http://{}/{}/{}", first_.address().to_string(), kToken, file);
+    return fmt::format("http://{}/{}/{}", first_address_.to_string(), kToken, file);
   }
 
   [[nodiscard]] std::string name(std::uint64_t segment, std::optional<std::uint64_t> part) const {
@@ -103,12 +129,12 @@ class Players : public testing::Test {
     const std::string here = folder_.path();
     const std::string listen = loopback_.next_host().to_string();
     std::string example = output_of("cat '" LOCKSTEP_SOURCE_DIR "/examples/nginx.conf'");
-    for (const auto& [from, to] :
-         std::map<std::string, std::string>{{"192.0.2.11:8080", first_.address().to_string()},
-                                            {"192.0.2.12:8080", second_.address().to_string()},
-                                            {"listen 443", "listen " + listen},
-                                            {"/var/cache", here},
-                                            {"/etc/ssl/lockstep", here}}) {
+    for (const auto& [from, to] : std::map<std::string, std::string>{
+             {"192.0.2.11:8080", first_address_.to_string()},
+             {"192.0.2.12:8080", second_->server.address().to_string()},
+             {"listen 443", "listen " + listen},
+             {"/var/cache", here},
+             {"/etc/ssl/lockstep", here}}) {
       boost::replace_all(example, from, to);
     }
     std::ofstream(here + "/nginx.conf")
@@ -121,10 +147,14 @@ class Players : public testing::Test {
                     "-nodes -subj /CN=test -keyout key.pem -out certificate.pem 2>&1",
                     here));
     nginx_.emplace(
-        Command{.words = {"/usr/sbin/nginx", "-p", here, "-c", "nginx.conf", "-e", "stderr"},
+        Command{.words = {"/usr/sbin/nginx", "-p", here, "-c", "nginx.conf", "-e", "error.log"},
                 .errors = STDERR_FILENO});
     EXPECT_TRUE(eventually([&] { return !output_of("curl -ks https://" + listen).empty(); }));
     return "https://" + listen + "/";
+  }
+
+  [[nodiscard]] std::string nginx_log() const {
+    return output_of(fmt::format("cat '{}/error.log'", std::string(folder_.path())));
   }
 
   /// Plays so many frames at once, of which the first edge misses one.
@@ -135,6 +165,12 @@ class Players : public testing::Test {
   }
 
  private:
+  void sign(size_t index) {
+    FrameTraits traits = clip_.frames.at(index).traits;
+    traits.discontinuity = index == 0;
+    newest_ = source_.sign(clip_.frames[index].bytes, traits);
+  }
+
   void play_frame(LocalTime zero, size_t& next, Trouble trouble) {
     if (trouble == Trouble::kTakeover) {
       source_.take_over(newest_, 300ms);
@@ -142,23 +178,26 @@ class Players : public testing::Test {
     } else if (trouble == Trouble::kEncoderRestart) {
       source_.restart_encoder(500ms);
       next = 0;
+    } else if (trouble == Trouble::kEdgesAreCutOff) {
+      for (const size_t end = next + 75; next < end; ++next) sign(next);
+    } else if (trouble == Trouble::kHandOver) {
+      source_.hand_over(newest_);
+    } else if (trouble == Trouble::kFirstEdgeRestarts || trouble == Trouble::kSecondEdgeRestarts) {
+      restart(trouble == Trouble::kFirstEdgeRestarts ? first_ : second_);
     }
-    FrameTraits traits = clip_.frames.at(next).traits;
-    traits.discontinuity = next == 0;
-    newest_ = source_.sign(clip_.frames[next].bytes, traits);
+    sign(next);
     sleep_until(zero + newest_.capture.time_since_epoch());
     const auto frame = std::make_shared<const Frame>(newest_);
-    if (trouble != Trouble::kFirstEdgeMissesAFrame) first_.publish(frame);
-    second_.publish(frame);
+    if (trouble != Trouble::kFirstEdgeMissesAFrame) first_->feed.publish(frame);
+    second_->feed.publish(frame);
   }
 
   const Clip clip_;
   TestSource source_;
   Frame newest_;
-  const ViewerSettings settings_{
-      .listen = kAnyLoopbackPort, .access = {.tokens = {kToken}}, .threads = 1};
-  ViewerServer first_{settings_};
-  ViewerServer second_{settings_};
+  std::optional<Edge> first_{std::in_place};
+  std::optional<Edge> second_{std::in_place};
+  const Address first_address_ = first_->server.address();
   WorkFolder folder_;
   Loopback loopback_;
   std::optional<ChildProcess> nginx_;
@@ -190,6 +229,12 @@ TEST_F(Players, HlsJsPlaysOnThroughAGapATakeoverAndARestart) {
   watch(url("live.m3u8"), 15);
 }
 
+TEST_F(Players, HlsJsPlaysOnAfterItsEdgeWasCutOff) {
+  if (!has_browser()) GTEST_SKIP() << "needs chromium, and npm ci --prefix web";
+  start_feed({Trouble::kEdgesAreCutOff});
+  watch(url("live.m3u8"), 10);
+}
+
 TEST_F(Players, MpegtsJsPlaysOnThroughAGapAndATakeover) {
   if (!has_browser()) GTEST_SKIP() << "needs chromium, and npm ci --prefix web";
   start_feed({Trouble::kFirstEdgeMissesAFrame, Trouble::kTakeover});
@@ -204,10 +249,24 @@ TEST_F(Players, HlsJsPlaysThroughNginxWhichAlternatesBetweenEdges) {
   EXPECT_GT(watch(proxy + kToken + "/live.m3u8", 12)["parts"], 15);
 }
 
+// Whether it ever waits depends on the machine as well, so bench/failover.py counts that.
+TEST_F(Players, HlsJsMeetsNoErrorOrHoleInATakeoverAndARestartOfEachTwin) {
+  if (!has_browser() || !has_nginx())
+    GTEST_SKIP() << "needs nginx, chromium and npm ci --prefix web";
+  const std::string proxy = start_nginx();
+  start_feed({Trouble::kHandOver, Trouble::kFirstEdgeRestarts, Trouble::kSecondEdgeRestarts});
+  const auto seen = watch(proxy + kToken + "/live.m3u8", 11);
+  EXPECT_EQ(seen["discontinuities"], 0);
+  EXPECT_EQ(seen["holes"], 0);
+  EXPECT_THAT(seen["errors"].dump(), testing::Not(testing::ContainsRegex("fragGap|level")));
+  EXPECT_THAT(nginx_log(), testing::Not(HasSubstr(kToken)));
+}
+
 TEST_F(Players, NginxCachesKeepsTheTokenRuleAndFindsAPartAtAnotherEdge) {
   if (!has_nginx()) GTEST_SKIP() << "needs nginx";
   const std::string proxy = start_nginx();
   play_at_once(100, 32);
+  wait_for_playlists();
   const auto head = [](const std::string& arguments) {
     return output_of("curl -ks -m 3 -D - -o /dev/null " + arguments);
   };

@@ -9,7 +9,7 @@ import { chromium } from "playwright-core";
 async function play({ url, seconds }) {
   const video = document.body.appendChild(document.createElement("video"));
   video.muted = true;
-  const seen = { errors: [], fatal: 0, stalls: 0, parts: 0 };
+  const seen = { errors: [], fatal: 0, stalls: 0, seconds_stalled: 0, parts: 0 };
   let hls;
   if (url.endsWith(".m3u8")) {
     hls = new Hls();
@@ -32,7 +32,15 @@ async function play({ url, seconds }) {
   await Promise.race([video.play(), pause(15)]);
   // Tells the test that playback has begun.
   await fetch("/playing");
-  video.addEventListener("waiting", () => ++seen.stalls);
+  let stalledAt;
+  video.addEventListener("waiting", () => {
+    ++seen.stalls;
+    stalledAt ??= performance.now();
+  });
+  video.addEventListener("playing", () => {
+    seen.seconds_stalled += (performance.now() - (stalledAt ?? performance.now())) / 1000;
+    stalledAt = undefined;
+  });
   await pause(seconds - 2);
   const earlier = frames();
   await pause(2);
@@ -42,6 +50,8 @@ async function play({ url, seconds }) {
     width: video.videoWidth,
     last_frames: frames() - earlier,
     audio_bytes: video.webkitAudioDecodedByteCount,
+    holes: video.buffered.length - 1,
+    discontinuities: hls?.latestLevelDetails?.endCC,
     seconds_behind: hls?.latency,
   };
 }

@@ -86,6 +86,7 @@ class Monitor {
 export function monitor({ name, url }) {
   const video = Object.assign(element("video"), { muted: true, autoplay: true, playsInline: true });
   const frame = element("figure.frozen", video, linkTo(name, element("figcaption", name)));
-  new Monitor(url, video, frame).start();
+  // An edge does not count this as a viewer.
+  new Monitor(url.replace(/\/(live\.(ts|m3u8))(?=\?|$)/, "/~monitor/$1"), video, frame).start();
   return frame;
 }

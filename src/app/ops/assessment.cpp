@@ -182,6 +182,8 @@ std::optional<std::string> unhealthy(const Snapshot& snapshot, LocalTime now) {
     return std::string(state_name(state));
   }
   if (frozen(snapshot, now)) return "frozen";
+  // With no feed on air, no other edge could do better.
+  if (state == NodeState::kLive && snapshot.lacks_playlist) return "no playlist yet";
   return std::nullopt;
 }
 

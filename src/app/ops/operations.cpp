@@ -33,7 +33,8 @@ class Operations::State : public Telemetry {
   void tick(LocalTime now) override {
     Telemetry::tick(now);
     if (!server_) return;
-    auto fresh = std::make_shared<const Snapshot>(Snapshot{now, status(), figures_, snapshot(now)});
+    auto fresh = std::make_shared<const Snapshot>(
+        Snapshot{now, status(), figures_, snapshot(now), lacks_playlist_});
     const std::lock_guard lock(mutex_);
     latest_.swap(fresh);
   }
@@ -45,6 +46,7 @@ class Operations::State : public Telemetry {
     if (auto trouble = record_.trouble()) status.troubles.push_back(std::move(*trouble));
     if (host.viewers) set_viewers(*host.viewers);
     figures_ = std::move(host.figures);
+    lacks_playlist_ = host.lacks_playlist;
     return status;
   }
 
@@ -60,6 +62,7 @@ class Operations::State : public Telemetry {
 
   HostReader read_host_;
   std::vector<Figure> figures_;
+  bool lacks_playlist_ = false;
   RecordWriter record_;
 
   std::mutex mutex_;

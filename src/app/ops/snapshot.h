@@ -21,6 +21,8 @@ struct HostStatus {
   /// In plain words, such as an output that fails.
   std::vector<std::string> troubles;
   std::optional<std::uint32_t> viewers;
+  /// It serves viewers, but could not give them HLS yet.
+  bool lacks_playlist = false;
   std::vector<Figure> figures;
 };
 
@@ -30,6 +32,7 @@ struct Snapshot {
   NodeStatus own;
   std::vector<Figure> figures;
   ClusterSnapshot cluster;
+  bool lacks_playlist = false;
 };
 
 }  // namespace lockstep

@@ -104,6 +104,9 @@ TEST(StatusSite, HealthTurnsABalancerAwayOnlyFromANodeThatIsWorseThanOthers) {
   EXPECT_EQ(status_of("/health", NodeState::kLive, 2s), 503);
   EXPECT_EQ(status_of("/status.json", NodeState::kLive, 2s), 503);
   EXPECT_EQ(status_of("/../package.json", NodeState::kLive), 404);
+  snapshot.lacks_playlist = true;
+  EXPECT_EQ(status_of("/health", NodeState::kLive), 503);
+  EXPECT_EQ(status_of("/health", NodeState::kOffAir), 200);
 }
 
 TEST(StatusText, ShowsTheTreeAsFetchedOverHttp) {

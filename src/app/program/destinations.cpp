@@ -25,9 +25,10 @@ void add_outputs(HostStatus& status, const std::vector<OutputStatus>& outputs) {
              "Frames that a blocked or broken output missed.", dropped);
 }
 
-void add_viewers(HostStatus& status, const ViewerCounters& viewers) {
-  status.viewers = viewers.connections;
-  add_figure(status, "viewer_streams", "Continuous streams open now.", viewers.streams);
+void add_viewers(HostStatus& status, const ViewerCounters& viewers, const ViewerFeedStatus& feed) {
+  status.viewers = feed.viewers;
+  status.lacks_playlist = !feed.has_playlist;
+  add_figure(status, "viewer_streams", "Continuous streams open now.", feed.streams);
   add_figure(status, "viewer_requests_total", "Viewers' HTTP requests.", viewers.requests);
   add_figure(status, "viewer_sent_bytes_total", "Bytes sent to viewers.", viewers.bytes_sent);
   add_figure(status, "viewer_unauthorized_total", "Requests without a valid token.",
@@ -36,14 +37,14 @@ void add_viewers(HostStatus& status, const ViewerCounters& viewers) {
              viewers.refused);
   add_figure(status, "viewer_shed_total", "Clients dropped for being too slow.", viewers.shed);
   add_figure(status, "viewer_dropped_frames_total",
-             "Frames that viewers lost because the server was behind.", viewers.frames_dropped);
+             "Frames that viewers lost because the server was behind.", feed.frames_dropped);
 }
 
 }  // namespace
 
 Destinations::Destinations(const Config& config, EventSink& events)
     : events_(events), outputs_(events) {
-  if (config.viewers) viewers_.emplace(*config.viewers);
+  if (config.viewers) viewers_feed_.emplace(viewers_.emplace(*config.viewers), "", true);
   outputs_.set(config.outputs);
 }
 
@@ -51,7 +52,7 @@ bool Destinations::output(const FramePtr& frame, LocalTime due, LocalTime latest
   const std::scoped_lock lock(writing_);
   if (local_now() > latest) return false;
   outputs_.write(frame, due);
-  if (viewers_) viewers_->publish(frame);
+  if (viewers_feed_) viewers_feed_->publish(frame);
   // The host can stop between the reading above and the write, and nothing can prevent that.
   if (const Duration late = local_now() - due; late > kOutputWindow) {
     events_.report(
@@ -73,7 +74,7 @@ void Destinations::reload(const Config& config) {
 HostStatus Destinations::status() const {
   HostStatus status;
   add_outputs(status, outputs_.status());
-  if (viewers_) add_viewers(status, viewers_->counters());
+  if (viewers_) add_viewers(status, viewers_->counters(), viewers_feed_->status());
   return status;
 }
 

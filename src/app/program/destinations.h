@@ -27,6 +27,7 @@ class Destinations {
   std::mutex writing_;
   Outputs outputs_;
   std::optional<ViewerServer> viewers_;
+  std::optional<ViewerFeed> viewers_feed_;
 };
 
 }  // namespace lockstep

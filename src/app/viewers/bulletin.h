@@ -1,19 +1,20 @@
 #pragma once
 
+// Where the serving threads find the newest frames and catalog of one feed. Playout never touches
+// it, so its lock cannot hold playout up.
+
 #include <mutex>
 
 #include "app/viewers/catalog.h"
-#include "app/viewers/settings.h"
+#include "os/http/headcount.h"
 
 namespace lockstep {
 
-/// Where the serving threads find the newest frames, catalog and tokens. Playout never touches it.
 class Bulletin {
  public:
   /// What one thread knows.
   struct Copy {
     std::shared_ptr<const Catalog> catalog;
-    std::shared_ptr<const ViewerAccess> access;
     /// Refreshing adds to these; the thread takes them away.
     std::vector<StreamFrame> frames;
     std::uint64_t next_frame = 0;
@@ -27,16 +28,16 @@ class Bulletin {
     ++next_frame_;
   }
 
-  void post(const ViewerAccess& access) {
+  /// With none of the frames so far.
+  [[nodiscard]] Copy copy() const {
     const std::scoped_lock lock(mutex_);
-    access_ = std::make_shared<const ViewerAccess>(access);
+    return {.catalog = catalog_, .next_frame = next_frame_};
   }
 
   /// Returns false if the thread was so far behind that some frames had gone.
   bool refresh(Copy& copy) const {
     const std::scoped_lock lock(mutex_);
     copy.catalog = catalog_;
-    copy.access = access_;
     const std::uint64_t news = next_frame_ - std::exchange(copy.next_frame, next_frame_);
     if (news > frames_.size()) return false;
     copy.frames.insert(copy.frames.end(), frames_.end() - static_cast<std::ptrdiff_t>(news),
@@ -44,12 +45,15 @@ class Bulletin {
     return true;
   }
 
+  /// Connections that last asked for this feed, other than monitors.
+  Headcount viewers;
+  Headcount streams;
+
  private:
   static constexpr size_t kFramesKept = 300;
 
   mutable std::mutex mutex_;
   std::shared_ptr<const Catalog> catalog_ = std::make_shared<const Catalog>();
-  std::shared_ptr<const ViewerAccess> access_ = std::make_shared<const ViewerAccess>();
   std::deque<StreamFrame> frames_;
   std::uint64_t next_frame_ = 0;
 };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "os/net/os_clock.h"
+
 namespace lockstep {
 namespace {
 
@@ -50,11 +52,14 @@ StreamFrame Cataloguer::stream_frame(const Frame& frame) {
 
 void Cataloguer::add_part(const Packager::WholePart& part) {
   listed_ += std::chrono::duration_cast<Duration>(kUsualPartLength);
-  const std::string head = media_head(part.bytes.size());
+  // The usual head lies right before the body, so that one call sends both.
+  const std::string head = media_head(part.bytes.size(), Sharing::kByUrl);
   const Piece whole = parts_.add(bytes_of(head), part.bytes);
-  media_[part.name] = {std::make_shared<ReadyResponse>(ReadyResponse{{whole}, head.size()}),
-                       listed_};
-  part_bytes_ += whole.bytes.size();
+  const Piece body = whole.after(head.size());
+  const CacheableResponse responses{.by_url = {{whole}, head.size()},
+                                    .by_token = media_response({body}, Sharing::kByToken)};
+  media_[part.name] = {std::make_shared<const CacheableResponse>(responses), body, listed_};
+  part_bytes_ += body.bytes.size();
 
   for (const Segment& segment : packager_.playlist().segments) {
     if (segment.number == part.name.segment && segment.ended) add_segment(segment);
@@ -62,18 +67,15 @@ void Cataloguer::add_part(const Packager::WholePart& part) {
 }
 
 void Cataloguer::add_segment(const Segment& segment) {
-  auto response = std::make_shared<ReadyResponse>();
-  size_t length = 0;
-  for (std::uint64_t index = 0; index < segment.parts.size(); ++index) {
+  std::vector<Piece> bodies;
+  for (size_t index = 0; index < segment.parts.size(); ++index) {
     const auto part = media_.find(segment.name_of_part(index));
     if (part == media_.end()) return;
-    const ReadyResponse& ready = *part->second.response;
-    length +=
-        response->pieces.emplace_back(ready.pieces.front().after(ready.head_size)).bytes.size();
+    bodies.push_back(part->second.body);
   }
-  response->pieces.insert(response->pieces.begin(), Piece::of(media_head(length)));
-  response->head_size = response->pieces.front().bytes.size();
-  media_[segment.name()] = {std::move(response), listed_};
+  const CacheableResponse responses{.by_url = media_response(bodies, Sharing::kByUrl),
+                                    .by_token = media_response(bodies, Sharing::kByToken)};
+  media_[segment.name()] = {std::make_shared<const CacheableResponse>(responses), {}, listed_};
 }
 
 void Cataloguer::forget_old_media() {
@@ -87,14 +89,14 @@ void Cataloguer::forget_old_media() {
         media_, {}, [](const auto& entry) { return entry.second.finished; });
     const bool expired = playlist.target > 0s && listed_ - oldest->second.finished > kept;
     if (!expired && part_bytes_ <= kMostPartBytes && media_.size() <= kMostMedia) return;
-    if (oldest->first.part) part_bytes_ -= oldest->second.response->pieces.front().bytes.size();
+    part_bytes_ -= oldest->second.body.bytes.size();
     media_.erase(oldest);
   }
 }
 
 std::shared_ptr<const Catalog> Cataloguer::catalog() const {
-  auto catalog =
-      std::make_shared<Catalog>(Catalog{.playlist = packager_.playlist(), .media = media_});
+  auto catalog = std::make_shared<Catalog>(
+      Catalog{.made_at = local_now(), .playlist = packager_.playlist(), .media = media_});
   if (catalog->playlist.ready()) {
     const std::string text = catalog->playlist.render();
     const std::string gzipped = gzip(text);

@@ -10,11 +10,14 @@ namespace lockstep {
 /// Every HLS response of one moment, ready to send. Threads share it, so it never changes.
 struct Catalog {
   struct Media {
-    std::shared_ptr<const ReadyResponse> response;
+    std::shared_ptr<const CacheableResponse> responses;
+    /// Of a part, for its segment to share; empty for a segment.
+    Piece body;
     /// By Cataloguer's count of the feed that it has listed.
     Duration finished{};
   };
 
+  LocalTime made_at{};
   Playlist playlist;
   /// Empty unless the playlist is ready. The answer to a blocking reload may be cached longer.
   PlaylistResponses newest;
@@ -41,6 +44,8 @@ class Cataloguer {
 
   /// Throws std::bad_alloc if memory runs out.
   Prepared add(const Frame& frame);
+
+  [[nodiscard]] bool has_playlist() const { return has_playlist_; }
 
  private:
   StreamFrame stream_frame(const Frame& frame);

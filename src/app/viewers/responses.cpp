@@ -13,39 +13,75 @@ HttpResponse for_any_origin(HttpResponse response) {
   return response;
 }
 
+/// `vary` lists the request's other headers that the response depends on.
+HttpResponse cacheable(HttpResponse response, Sharing sharing, const std::string& lifetime,
+                       std::string vary = {}) {
+  // Some caches keep the answer to a request with a token only if it is "public". Others keep any,
+  // and go by Vary.
+  const bool by_url = sharing == Sharing::kByUrl;
+  response.headers.emplace_back("Cache-Control", by_url ? "public, " + lifetime : lifetime);
+  if (!by_url) vary += vary.empty() ? "Authorization" : ", Authorization";
+  if (!vary.empty()) response.headers.emplace_back("Vary", vary);
+  return for_any_origin(std::move(response));
+}
+
+CacheableResponse playlist_response(HttpResponse response, std::chrono::seconds max_age) {
+  response.content_type = "application/vnd.apple.mpegurl";
+  const std::string lifetime = fmt::format("max-age={}", max_age.count());
+  return {ReadyResponse::of(cacheable(response, Sharing::kByUrl, lifetime, "Accept-Encoding")),
+          ReadyResponse::of(cacheable(response, Sharing::kByToken, lifetime, "Accept-Encoding"))};
+}
+
 }  // namespace
 
-std::string media_head(size_t length) {
-  return for_any_origin({.content_type = kTransportStream,
-                         .headers = {{"Cache-Control", "public, max-age=3600, immutable"}}})
+std::string media_head(size_t length, Sharing sharing) {
+  return cacheable({.content_type = kTransportStream}, sharing, "max-age=3600, immutable")
       .head(length);
 }
 
-std::string stream_head() {
+ReadyResponse media_response(std::vector<Piece> body, Sharing sharing) {
+  size_t length = 0;
+  for (const Piece& piece : body) length += piece.bytes.size();
+  const Piece head = Piece::of(media_head(length, sharing));
+  body.insert(body.begin(), head);
+  return {std::move(body), head.bytes.size()};
+}
+
+const Piece& stream_head() {
   // The header asks nginx to pass each frame on as it comes.
-  return for_any_origin(
-             {.content_type = kTransportStream, .headers = {{"X-Accel-Buffering", "no"}}})
-      .head(std::nullopt);
+  static const Piece head = Piece::of(
+      for_any_origin({.content_type = kTransportStream, .headers = {{"X-Accel-Buffering", "no"}}})
+          .head(std::nullopt));
+  return head;
 }
 
 PlaylistResponses::PlaylistResponses(const std::string& text, const std::string& gzipped_text,
-                                     std::chrono::seconds max_age) {
-  HttpResponse response = for_any_origin(
-      {.content_type = "application/vnd.apple.mpegurl",
-       .body = text,
-       .headers = {{"Cache-Control", fmt::format("public, max-age={}", max_age.count())},
-                   {"Vary", "Accept-Encoding"}}});
-  plain = ReadyResponse::of(response);
-  response.body = gzipped_text;
-  response.headers.emplace_back("Content-Encoding", "gzip");
-  gzipped = ReadyResponse::of(response);
-}
+                                     std::chrono::seconds max_age)
+    : plain(playlist_response({.body = text}, max_age)),
+      gzipped(playlist_response({.body = gzipped_text, .headers = {{"Content-Encoding", "gzip"}}},
+                                max_age)) {}
 
 HttpResponse refusal(int status, std::string_view reason) {
   HttpResponse response = for_any_origin({.status = status, .body = fmt::format("{}\n", reason)});
   if (status == 401) response.headers.emplace_back("WWW-Authenticate", "Bearer");
+  if (status == 503) response.headers.emplace_back("Retry-After", "1");
   if (status == 405) response.headers.emplace_back("Allow", "GET, HEAD, OPTIONS");
   return response;
+}
+
+const Refusals& refusals() {
+  const auto ready = [](int status, std::string_view reason) {
+    return ReadyResponse::of(refusal(status, reason));
+  };
+  static const Refusals all{
+      .not_found = ready(404, "This edge does not have that."),
+      .unknown_feed =
+          ready(404, "This edge serves no such feed. Name one, as in /TOKEN/feeds/NAME/live.m3u8."),
+      .bad_reload =
+          ready(400, "_HLS_msn and _HLS_part must name a segment and part that are due soon."),
+      .no_playlist = ready(503, "This edge has no playlist until it has played a whole segment."),
+      .no_feed = ready(503, "This edge has no feed now.")};
+  return all;
 }
 
 HttpResponse preflight() {

@@ -1,21 +1,39 @@
 #pragma once
 
+// The headers of everything that viewers are sent.
+
 #include <chrono>
 
 #include "os/http/piece.h"
 
-// The headers of everything that viewers are sent.
-
 namespace lockstep {
 
+/// To whom a cache may pass a response on.
+enum class Sharing : std::uint8_t {
+  /// Whoever asks for the same URL: the token is in it, or none is needed.
+  kByUrl,
+  /// Only those who send the same Authorization header.
+  kByToken,
+};
+
+struct CacheableResponse {
+  ReadyResponse by_url;
+  ReadyResponse by_token;
+
+  [[nodiscard]] const ReadyResponse& of(Sharing sharing) const {
+    return sharing == Sharing::kByUrl ? by_url : by_token;
+  }
+};
+
 /// For a part or a segment, which never changes.
-std::string media_head(size_t length);
-std::string stream_head();
+std::string media_head(size_t length, Sharing sharing);
+ReadyResponse media_response(std::vector<Piece> body, Sharing sharing);
+const Piece& stream_head();
 
 /// One playlist, as a client with or without gzip gets it.
 struct PlaylistResponses {
-  ReadyResponse plain;
-  ReadyResponse gzipped;
+  CacheableResponse plain;
+  CacheableResponse gzipped;
 
   PlaylistResponses() = default;
   PlaylistResponses(const std::string& text, const std::string& gzipped_text,
@@ -24,6 +42,16 @@ struct PlaylistResponses {
 
 /// No cache keeps it: another edge, or this one a moment later, may have a better answer.
 HttpResponse refusal(int status, std::string_view reason);
+
+/// Those after which the connection stays open.
+struct Refusals {
+  ReadyResponse not_found;
+  ReadyResponse unknown_feed;
+  ReadyResponse bad_reload;
+  ReadyResponse no_playlist;
+  ReadyResponse no_feed;
+};
+const Refusals& refusals();
 
 /// Lets pages of any origin send a token in a header.
 HttpResponse preflight();

@@ -9,9 +9,9 @@ constexpr Duration kLongestBatch = 200ms;
 
 }  // namespace
 
-void Streams::add(HttpConnection& connection, std::string_view token) {
-  connection.begin_stream(head_);
-  streams_.push_back({connection.shared_from_this(), std::string(token)});
+void Streams::add(HttpConnection& connection, std::string_view token, const Headcount& count) {
+  connection.begin_stream(stream_head());
+  streams_.push_back({connection.shared_from_this(), std::string(token), count.place()});
 }
 
 void Streams::send(LocalTime now, std::vector<StreamFrame>& frames) {

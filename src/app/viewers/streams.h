@@ -10,7 +10,7 @@ namespace lockstep {
 /// further behind than any other.
 class Streams {
  public:
-  void add(HttpConnection& connection, std::string_view token);
+  void add(HttpConnection& connection, std::string_view token, const Headcount& count);
 
   /// Sends `frames` to every stream and clears them, or leaves them to go with later ones.
   void send(LocalTime now, std::vector<StreamFrame>& frames);
@@ -18,16 +18,16 @@ class Streams {
   /// Closes the streams that `access` does not admit.
   void keep_admitted(const ViewerAccess& access);
 
-  [[nodiscard]] size_t size() const { return streams_.size(); }
+  [[nodiscard]] bool empty() const { return streams_.empty(); }
 
  private:
   struct Stream {
     std::shared_ptr<HttpConnection> connection;
     std::string token;
+    Headcount::Place place;
     bool started = false;
   };
 
-  Piece head_ = Piece::of(stream_head());
   std::vector<Stream> streams_;
   LocalTime rest_until_{};
 };

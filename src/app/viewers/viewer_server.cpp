@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 
 #include <boost/lockfree/spsc_queue.hpp>
+#include <functional>
 #include <list>
 
 #include "app/viewers/viewer_service.h"
@@ -27,8 +28,8 @@ size_t room_for_clients() {
 
 class Worker {
  public:
-  Worker(FileDescriptor listener, const Bulletin& bulletin, ConnectionLimit& limit)
-      : service(bulletin), loop(std::move(listener), service, limit) {}
+  Worker(FileDescriptor listener, const SharedLineup& lineup, ConnectionLimit& limit)
+      : service(lineup), loop(std::move(listener), service, limit) {}
 
   ViewerService service;
   HttpLoop loop;
@@ -36,8 +37,27 @@ class Worker {
 
 }  // namespace
 
-// Frames go from playout through a queue without locks to one thread, which prepares the responses
-// and posts them for the workers.
+/// A feed's frames on their way from playout to its bulletin.
+struct QueuedFeed {
+  boost::lockfree::spsc_queue<FramePtr> queue{kQueuedFrames};
+  Cataloguer cataloguer;
+  std::shared_ptr<Bulletin> bulletin = std::make_shared<Bulletin>();
+  std::atomic<std::uint64_t> frames_dropped = 0;
+  std::atomic<bool> has_playlist = false;
+
+  void prepare_frames() {
+    queue.consume_all([this](const FramePtr& frame) {
+      try {
+        bulletin->post(cataloguer.add(*frame));
+      } catch (const std::bad_alloc&) {
+        // Viewers lose this frame, and playout goes on.
+        ++frames_dropped;
+      }
+    });
+    has_playlist = cataloguer.has_playlist();
+  }
+};
+
 class ViewerServer::State {
  public:
   explicit State(const ViewerSettings& settings)
@@ -45,7 +65,7 @@ class ViewerServer::State {
     set_access(settings.access);
     const unsigned threads = settings.threads > 0 ? settings.threads : default_threads();
     for (FileDescriptor& listener : listen_tcp(settings.listen, threads)) {
-      workers_.emplace_back(std::move(listener), bulletin_, limit_);
+      workers_.emplace_back(std::move(listener), lineup_, limit_);
     }
     preparer_ = std::thread([this] { prepare_frames(); });
   }
@@ -56,25 +76,38 @@ class ViewerServer::State {
     preparer_.join();
   }
 
-  void publish(const FramePtr& frame) {
-    if (!queue_.push(frame)) ++frames_dropped_;
-    wake_preparer();
+  void add(const std::shared_ptr<QueuedFeed>& feed, const std::string& name, bool is_default) {
+    change_lineup([&](Lineup& lineup) {
+      lineup.feeds[name] = feed->bulletin;
+      if (is_default) lineup.feeds[""] = feed->bulletin;
+    });
+    const std::scoped_lock lock(feeds_mutex_);
+    feeds_.push_back(feed);
   }
+
+  void remove(const std::shared_ptr<QueuedFeed>& feed) {
+    change_lineup([&](Lineup& lineup) {
+      std::erase_if(lineup.feeds,
+                    [&](const auto& entry) { return entry.second == feed->bulletin; });
+    });
+    const std::scoped_lock lock(feeds_mutex_);
+    std::erase(feeds_, feed);
+  }
+
+  void wake_preparer() { eventfd_write(queued_.get(), 1); }
 
   void set_access(const ViewerAccess& access) {
     if (const std::string problem = access.problem(); !problem.empty()) {
       throw std::runtime_error("viewers: " + problem);
     }
-    bulletin_.post(access);
-    wake_workers();
+    change_lineup([&](Lineup& lineup) { lineup.access = access; });
   }
 
   [[nodiscard]] ViewerCounters counters() const {
-    ViewerCounters counters{.connections = limit_.open, .frames_dropped = frames_dropped_};
+    ViewerCounters counters{.connections = limit_.open};
     for (const Worker& worker : workers_) {
       const HttpTallies& http = worker.loop.tallies();
-      counters.streams += worker.service.tallies().streams.get();
-      counters.unauthorized += worker.service.tallies().unauthorized.get();
+      counters.unauthorized += worker.service.unauthorized().get();
       counters.requests += http.requests.get();
       counters.bytes_sent += http.bytes_sent.get();
       counters.refused += http.refused.get();
@@ -86,7 +119,15 @@ class ViewerServer::State {
   [[nodiscard]] Address address() const { return workers_.front().loop.address(); }
 
  private:
-  void wake_preparer() { eventfd_write(queued_.get(), 1); }
+  void change_lineup(const std::function<void(Lineup&)>& edit) {
+    lineup_.change(edit);
+    wake_workers();
+  }
+
+  [[nodiscard]] std::vector<std::shared_ptr<QueuedFeed>> feeds() const {
+    const std::scoped_lock lock(feeds_mutex_);
+    return feeds_;
+  }
 
   void wake_workers() {
     for (Worker& worker : workers_) worker.loop.wake();
@@ -94,26 +135,18 @@ class ViewerServer::State {
 
   void prepare_frames() {
     become_background_thread("viewer-frames", 0);
-    Cataloguer cataloguer;
     for (eventfd_t count = 0; !stopping_; eventfd_read(queued_.get(), &count)) {
-      queue_.consume_all([&](const FramePtr& frame) {
-        try {
-          bulletin_.post(cataloguer.add(*frame));
-        } catch (const std::bad_alloc&) {
-          // Viewers lose this frame, and playout goes on.
-          ++frames_dropped_;
-        }
-      });
+      for (const auto& feed : feeds()) feed->prepare_frames();
       wake_workers();
     }
   }
 
   ConnectionLimit limit_;
-  Bulletin bulletin_;
+  SharedLineup lineup_;
   std::list<Worker> workers_;
-  boost::lockfree::spsc_queue<FramePtr> queue_{kQueuedFrames};
+  mutable std::mutex feeds_mutex_;
+  std::vector<std::shared_ptr<QueuedFeed>> feeds_;
   FileDescriptor queued_{checked(eventfd(0, EFD_CLOEXEC), "eventfd")};
-  std::atomic<std::uint64_t> frames_dropped_ = 0;
   std::atomic<bool> stopping_ = false;
   std::thread preparer_;
 };
@@ -123,12 +156,29 @@ ViewerServer::ViewerServer(const ViewerSettings& settings)
 
 ViewerServer::~ViewerServer() = default;
 
-void ViewerServer::publish(const FramePtr& frame) { state_->publish(frame); }
-
 void ViewerServer::set_access(const ViewerAccess& access) { state_->set_access(access); }
 
 ViewerCounters ViewerServer::counters() const { return state_->counters(); }
 
 Address ViewerServer::address() const { return state_->address(); }
+
+ViewerFeed::ViewerFeed(ViewerServer& server, const std::string& name, bool is_default)
+    : server_(*server.state_), feed_(std::make_shared<QueuedFeed>()) {
+  server_.add(feed_, name, is_default);
+}
+
+ViewerFeed::~ViewerFeed() { server_.remove(feed_); }
+
+void ViewerFeed::publish(const FramePtr& frame) {
+  if (!feed_->queue.push(frame)) ++feed_->frames_dropped;
+  server_.wake_preparer();
+}
+
+ViewerFeedStatus ViewerFeed::status() const {
+  return {.viewers = feed_->bulletin->viewers.get(),
+          .streams = feed_->bulletin->streams.get(),
+          .frames_dropped = feed_->frames_dropped,
+          .has_playlist = feed_->has_playlist};
+}
 
 }  // namespace lockstep

@@ -1,5 +1,9 @@
 #pragma once
 
+// Serves an edge's feeds over HTTP, as live.ts and live.m3u8, on threads of its own. Frames go from
+// playout through a queue without locks to one thread, which prepares each response once, for the
+// serving threads to share.
+
 #include <cstdint>
 #include <memory>
 
@@ -8,10 +12,10 @@
 
 namespace lockstep {
 
+/// Of all feeds together.
 struct ViewerCounters {
-  /// Open now; streams are among them.
+  /// Open now.
   std::uint64_t connections = 0;
-  std::uint64_t streams = 0;
 
   // Totals since the start.
   std::uint64_t requests = 0;
@@ -22,11 +26,8 @@ struct ViewerCounters {
   std::uint64_t refused = 0;
   /// Clients dropped because they were too slow.
   std::uint64_t shed = 0;
-  /// Frames that viewers lost because the server's threads were seconds behind.
-  std::uint64_t frames_dropped = 0;
 };
 
-/// Serves an edge's frames over HTTP, as /live.ts and /live.m3u8, on threads of its own.
 class ViewerServer {
  public:
   /// Throws std::runtime_error if the settings are wrong or it cannot listen.
@@ -34,10 +35,6 @@ class ViewerServer {
   ~ViewerServer();
   ViewerServer(const ViewerServer&) = delete;
   ViewerServer& operator=(const ViewerServer&) = delete;
-
-  /// For each frame that the edge outputs, at its deadline, from one thread. Takes no lock and
-  /// never blocks. Gaps need no call.
-  void publish(const FramePtr& frame);
 
   /// From any thread. Streams whose token has gone are closed. Throws as the constructor does.
   void set_access(const ViewerAccess& access);
@@ -47,8 +44,42 @@ class ViewerServer {
   [[nodiscard]] Address address() const;
 
  private:
+  friend class ViewerFeed;
   class State;
   std::unique_ptr<State> state_;
+};
+
+struct ViewerFeedStatus {
+  /// Open connections that last asked for this feed. Monitors are left out.
+  std::uint64_t viewers = 0;
+  std::uint64_t streams = 0;
+  /// Frames that viewers lost because the server's threads were seconds behind.
+  std::uint64_t frames_dropped = 0;
+  bool has_playlist = false;
+};
+
+struct QueuedFeed;
+
+/// A feed is served for as long as this exists. Then its streams close, and all that was kept of it
+/// is gone. The server must outlive it.
+class ViewerFeed {
+ public:
+  /// It is served under /feeds/NAME/. The default feed also answers URLs that name no feed.
+  ViewerFeed(ViewerServer& server, const std::string& name, bool is_default);
+  ~ViewerFeed();
+  ViewerFeed(const ViewerFeed&) = delete;
+  ViewerFeed& operator=(const ViewerFeed&) = delete;
+
+  /// For each frame, in order, at its deadline or any time after, from one thread at a time. Takes
+  /// no lock and never blocks. Gaps need no call.
+  void publish(const FramePtr& frame);
+
+  /// From any thread; takes no lock.
+  [[nodiscard]] ViewerFeedStatus status() const;
+
+ private:
+  ViewerServer::State& server_;
+  std::shared_ptr<QueuedFeed> feed_;
 };
 
 }  // namespace lockstep

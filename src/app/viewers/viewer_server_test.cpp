@@ -27,7 +27,7 @@ class ViewerServerTest : public testing::Test {
     std::string bytes;
     for (int i = 0; i < frames; ++i) {
       const auto frame = std::make_shared<const Frame>(source.next());
-      server.publish(frame);
+      feed->publish(frame);
       bytes += text_of(frame->bytes);
     }
     return bytes;
@@ -36,7 +36,7 @@ class ViewerServerTest : public testing::Test {
   /// Two whole segments, and the first frame of the third.
   void start_feed() {
     play(1 + 120 + 1);
-    ASSERT_EQ(client.get(kPath + "live.m3u8").status, 200);
+    ASSERT_TRUE(eventually([&] { return client.get(kPath + "live.m3u8").status == 200; }));
     ASSERT_EQ(client.get(kPath + "live.m3u8?_HLS_msn=1&_HLS_part=4").status, 200);
   }
 
@@ -51,6 +51,7 @@ class ViewerServerTest : public testing::Test {
 
   TestSource source;
   ViewerServer server{settings()};
+  std::optional<ViewerFeed> feed{std::in_place, server, "final", true};
   TestClient client{server.address()};
 };
 
@@ -95,7 +96,7 @@ TEST_F(ViewerServerTest, AStreamIsTheTablesAndThenEveryByteFromTheNextKeyframe) 
   const std::string skipped = play(59);
   const std::string expected = skipped.substr(skipped.size() - (2 * 188)) + play(100);
   EXPECT_TRUE(client.read(expected.size()) == expected);
-  EXPECT_EQ(server.counters().streams, 1);
+  EXPECT_EQ(feed->status().streams, 1);
 }
 
 TEST_F(ViewerServerTest, AfterAMissedFrameAStreamWaitsForTheNextKeyframe) {
@@ -110,7 +111,7 @@ TEST_F(ViewerServerTest, AfterAMissedFrameAStreamWaitsForTheNextKeyframe) {
 TEST_F(ViewerServerTest, AFeedWithoutKeyframesIsStillStreamed) {
   ASSERT_EQ(client.get(kPath + "live.ts").status, 200);
   for (int i = 0; i < 15; ++i) {
-    server.publish(std::make_shared<Frame>(source.sign(Bytes(188, 0x47), {.span = 1s})));
+    feed->publish(std::make_shared<Frame>(source.sign(Bytes(188, 0x47), {.span = 1s})));
   }
   EXPECT_EQ(client.read(2 * 188), std::string(2 * 188, 0x47));
 }
@@ -124,7 +125,7 @@ TEST_F(ViewerServerTest, AStuckStreamIsShedAndHoldsUpNoOther) {
   EXPECT_TRUE(client.read(bytes.size()).substr(2 * 188) == bytes.substr(2 * 188));
   EXPECT_TRUE(eventually([&] { return server.counters().shed == 1; }));
   EXPECT_LT(stuck.read_to_end().size(), bytes.size());
-  EXPECT_TRUE(eventually([&] { return server.counters().streams == 1; }));
+  EXPECT_TRUE(eventually([&] { return feed->status().streams == 1; }));
 }
 
 TEST_F(ViewerServerTest, ASegmentIsItsPartsAndCachesMayKeepIt) {
@@ -228,6 +229,91 @@ TEST_F(ViewerServerTest, WhatIsStillListedAfterHalfTimeIsStillServed) {
     if (segment.uri.empty()) continue;
     EXPECT_EQ(status_of(kPath + segment.uri), 200) << segment.uri;
   }
+}
+
+TEST_F(ViewerServerTest, WithoutAPlaylistItSaysSoAtOnceAndLeavesViewersToAnotherEdge) {
+  for (const int frames : {0, 30, 35}) {
+    play(frames);
+    EXPECT_EQ(status_of(kPath + "live.m3u8"), 503);
+    EXPECT_EQ(status_of(kPath + "live.m3u8?_HLS_msn=1&_HLS_part=0"), 503);
+    EXPECT_EQ(status_of(kPath + "5-1.0.ts"), 404);
+    EXPECT_FALSE(feed->status().has_playlist);
+  }
+  play(12);
+  EXPECT_TRUE(eventually([&] { return feed->status().has_playlist; }));
+}
+
+TEST_F(ViewerServerTest, AnEdgeThatHasFallenBehindDoesNotBlameThePlayer) {
+  start_feed();
+  EXPECT_TRUE(eventually([&] { return status_of(kPath + "live.m3u8?_HLS_msn=9") == 503; }));
+}
+
+TEST_F(ViewerServerTest, AReloadIsHeldAcrossARestartOfTheSource) {
+  start_feed();
+  client.ask(kPath + "live.m3u8?_HLS_msn=2&_HLS_part=1");
+  source.take_over(source.next(), 0s);
+  play(58 + 12);
+  expect_held();
+  play(1);
+  EXPECT_EQ(ReadPlaylist(client.reply().body).segments.back().discontinuities, 1);
+}
+
+TEST_F(ViewerServerTest, AStreamGoesOnThroughATakeoverWithOneEncoder) {
+  ASSERT_EQ(client.get(kPath + "live.ts").status, 200);
+  std::string expected = play(1 + 20);
+  const auto last = std::make_shared<const Frame>(source.next());
+  feed->publish(last);
+  source.hand_over(*last);
+  expected += text_of(last->bytes);
+  expected += play(5);
+  EXPECT_TRUE(client.read(expected.size()).substr(2 * 188) == expected.substr(2 * 188));
+}
+
+TEST_F(ViewerServerTest, NoCacheMayShareWhatATokenInAHeaderFetched) {
+  start_feed();
+  for (const std::string& file : {std::string("live.m3u8"), std::string("live.m3u8?_HLS_msn=0"),
+                                  source.name(0), source.name(0, 0)}) {
+    const auto reply = client.get("/" + file, "Authorization: Bearer " + kToken + "\r\n");
+    EXPECT_THAT(reply.head, testing::ContainsRegex("Vary: [-A-Za-z, ]*Authorization\r\n"));
+    EXPECT_THAT(reply.head, HasSubstr("Cache-Control: max-age="));
+    EXPECT_TRUE(reply.body == client.get(kPath + file).body);
+  }
+}
+
+TEST_F(ViewerServerTest, MonitorsAreServedButNotCounted) {
+  start_feed();
+  TestClient stream(server.address());
+  TestClient player(server.address());
+  EXPECT_EQ(stream.get(kPath + "~monitor/live.ts").status, 200);
+  EXPECT_EQ(player.get(kPath + "feeds/final/~monitor/live.m3u8").status, 200);
+  EXPECT_EQ(status_of("/~monitor/live.m3u8"), 401);
+  EXPECT_EQ(feed->status().viewers, 1);
+  EXPECT_EQ(status_of(kPath + "live.m3u8"), 200);
+  EXPECT_TRUE(eventually([&] { return feed->status().viewers == 1; }));
+}
+
+TEST_F(ViewerServerTest, EachFeedHasItsOwnUrlsAndGoesAlone) {
+  start_feed();
+  std::optional<ViewerFeed> other(std::in_place, server, "semi", false);
+  TestSource other_source;
+  other_source.keyframe_every = 120;
+  for (int i = 0; i < 140; ++i) other->publish(std::make_shared<Frame>(other_source.next()));
+  const std::string path = kPath + "feeds/semi/";
+  ASSERT_TRUE(eventually([&] { return client.get(path + "live.m3u8").status == 200; }));
+  EXPECT_EQ(ReadPlaylist(client.get(path + "live.m3u8").body).segments[0].seconds, 2);
+  EXPECT_EQ(ReadPlaylist(client.get(kPath + "feeds/final/live.m3u8").body).segments[0].seconds, 1);
+  EXPECT_EQ(status_of("/feeds/semi/live.ts", "Authorization: Bearer " + kToken + "\r\n"), 200);
+  EXPECT_EQ(status_of("/feeds/semi/live.m3u8"), 401);
+  EXPECT_EQ(status_of(kPath + "feeds/third/live.m3u8"), 404);
+
+  TestClient stream(server.address());
+  ASSERT_EQ(stream.get(path + "live.ts").status, 200);
+  ASSERT_EQ(client.get(kPath + "live.ts").status, 200);
+  other.reset();
+  EXPECT_EQ(stream.read_to_end(), "");
+  EXPECT_TRUE(eventually([&] { return status_of(path + other_source.name(0)) == 404; }));
+  play(60);
+  EXPECT_EQ(client.read(188).size(), 188);
 }
 
 TEST_F(ViewerServerTest, TakesTheWholeUrlThatAProxySends) {

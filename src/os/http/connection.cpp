@@ -161,6 +161,7 @@ ssize_t HttpConnection::send_front() {
 void HttpConnection::close() {
   state_ = State::kClosed;
   output_.clear();
+  place_.reset();
   context_.closed.push_back(socket_.get());
 }
 

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "core/base/time.h"
+#include "os/http/headcount.h"
 #include "os/http/page_lender.h"
 #include "os/http/piece.h"
 
@@ -82,6 +83,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   /// At once, dropping whatever is unsent.
   void abort();
   [[nodiscard]] bool closed() const { return state_ == State::kClosed; }
+  /// It counts there, and nowhere else, until it closes.
+  void take_place(const Headcount::Place& place) { place_ = place; }
 
   // For the loop.
   void handle_events(std::uint32_t epoll_events);
@@ -106,6 +109,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   FileDescriptor socket_;
   Address peer_;
   State state_ = State::kReading;
+  Headcount::Place place_;
   std::string input_;
   std::deque<Queued> output_;
   LocalTime request_deadline_;

@@ -1,0 +1,106 @@
+#include "app/viewers/feed_service.h"
+
+#include <charconv>
+
+#include "os/net/os_clock.h"
+
+namespace lockstep {
+namespace {
+
+constexpr int kTargetsToHold = 3;
+constexpr Duration kExpiryCheck = 250ms;
+/// A playlist that has stood still for longer may be behind other edges'.
+constexpr Duration kFreshFor = 1s;
+
+/// Returns false if the parameter is there but is no number.
+bool read_number(const HttpRequest& request, std::string_view name,
+                 std::optional<std::uint64_t>& number) {
+  const std::optional<std::string> text = request.parameter(name);
+  if (!text) return true;
+  const char* const last = text->data() + text->size();
+  const auto [end, error] = std::from_chars(text->data(), last, number.emplace());
+  return error == std::errc{} && end == last;
+}
+
+bool accepts_gzip(const HttpRequest& request) {
+  const std::string_view accepted = request.header("accept-encoding");
+  const size_t at = accepted.find("gzip");
+  // A weight may forbid it, and plain text is always safe.
+  return at != std::string_view::npos && !accepted.substr(at).starts_with("gzip;");
+}
+
+}  // namespace
+
+FeedService::FeedService(std::shared_ptr<const Bulletin> bulletin)
+    : bulletin_(std::move(bulletin)), known_(bulletin_->copy()), now_(local_now()) {}
+
+void FeedService::handle_request(HttpConnection& connection, const HttpRequest& request,
+                                 const ViewerTarget& target, Sharing sharing) {
+  if (target.file == "live.ts") return streams_.add(connection, target.token, bulletin_->streams);
+  Wanted wanted{.sharing = sharing, .media = MediaName::parse(target.file)};
+  if (!wanted.media) {
+    if (target.file != "live.m3u8") return connection.reply(refusals().not_found);
+    wanted.gzip = accepts_gzip(request);
+    if (!read_number(request, "_HLS_msn", wanted.segment) ||
+        !read_number(request, "_HLS_part", wanted.part) || (wanted.part && !wanted.segment)) {
+      return connection.reply(refusals().bad_reload);
+    }
+  }
+  if (const ReadyResponse* response = answer(wanted)) return connection.reply(*response);
+  held_.push_back({connection.shared_from_this(), std::string(target.token), wanted,
+                   now_ + (kTargetsToHold * known_.catalog->playlist.target)});
+}
+
+void FeedService::handle_wake(LocalTime now) {
+  now_ = now;
+  const auto catalog = known_.catalog;
+  // Streams must not silently skip frames that the edge did output.
+  if (!bulletin_->refresh(known_)) streams_.keep_admitted(ViewerAccess{});
+  if (known_.catalog != catalog || now >= next_expiry_check_) answer_held();
+  streams_.send(now, known_.frames);
+}
+
+void FeedService::keep_admitted(const ViewerAccess& access) {
+  streams_.keep_admitted(access);
+  for (const Held& held : held_) {
+    if (!access.admits(held.token)) held.connection->abort();
+  }
+}
+
+const ReadyResponse* FeedService::answer(const Wanted& wanted) const {
+  const Catalog& catalog = *known_.catalog;
+  const Playlist& playlist = catalog.playlist;
+  if (wanted.media) {
+    const auto found = catalog.media.find(*wanted.media);
+    if (found != catalog.media.end()) return &found->second.responses->of(wanted.sharing);
+    return playlist.ready() && playlist.expects(*wanted.media) ? nullptr : &refusals().not_found;
+  }
+  if (!playlist.ready()) return &refusals().no_playlist;
+  if (wanted.segment) {
+    const Playlist::Reload reload = playlist.reload(*wanted.segment, wanted.part);
+    if (reload == Playlist::Reload::kWait) return nullptr;
+    // A 400 ends playback, so it is kept for when the player is surely the one at fault.
+    if (reload == Playlist::Reload::kTooFarAhead) {
+      return now_ < catalog.made_at + kFreshFor ? &refusals().bad_reload : &refusals().no_feed;
+    }
+  }
+  const PlaylistResponses& responses = wanted.segment ? catalog.reloaded : catalog.newest;
+  return &(wanted.gzip ? responses.gzipped : responses.plain).of(wanted.sharing);
+}
+
+void FeedService::answer_held() {
+  next_expiry_check_ = now_ + kExpiryCheck;
+  // Advancing a connection may hold its next request, so work from a list that is set aside.
+  for (Held& held : std::exchange(held_, {})) {
+    if (held.connection->closed()) continue;
+    const ReadyResponse* response = answer(held.wanted);
+    if (response == nullptr && now_ < held.deadline) {
+      held_.push_back(std::move(held));
+      continue;
+    }
+    held.connection->reply(response != nullptr ? *response : refusals().no_feed);
+    held.connection->advance();
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,57 @@
+#pragma once
+
+// Answers one thread's viewers of one feed.
+//
+// A request is held only for what this edge is about to have. One that another edge might answer
+// better is refused at once, so that a proxy tries that edge before the player's buffer runs dry.
+
+#include "app/viewers/bulletin.h"
+#include "app/viewers/streams.h"
+#include "app/viewers/target.h"
+
+namespace lockstep {
+
+class FeedService {
+ public:
+  explicit FeedService(std::shared_ptr<const Bulletin> bulletin);
+
+  /// The target's token has been admitted.
+  void handle_request(HttpConnection& connection, const HttpRequest& request,
+                      const ViewerTarget& target, Sharing sharing);
+  void handle_wake(LocalTime now);
+  /// Closes the connections that `access` does not admit.
+  void keep_admitted(const ViewerAccess& access);
+
+  [[nodiscard]] const std::shared_ptr<const Bulletin>& bulletin() const { return bulletin_; }
+  [[nodiscard]] bool idle() const { return streams_.empty() && held_.empty(); }
+
+ private:
+  /// An HLS request: for a part or segment, or else for the playlist.
+  struct Wanted {
+    Sharing sharing{};
+    std::optional<MediaName> media;
+    // What a blocking reload waits for.
+    std::optional<std::uint64_t> segment;
+    std::optional<std::uint64_t> part;
+    bool gzip = false;
+  };
+  struct Held {
+    std::shared_ptr<HttpConnection> connection;
+    std::string token;
+    Wanted wanted;
+    LocalTime deadline;
+  };
+
+  /// Null if the request must wait.
+  [[nodiscard]] const ReadyResponse* answer(const Wanted& wanted) const;
+  void answer_held();
+
+  std::shared_ptr<const Bulletin> bulletin_;
+  Bulletin::Copy known_;
+  Streams streams_;
+  std::vector<Held> held_;
+  LocalTime now_;
+  LocalTime next_expiry_check_{};
+};
+
+}  // namespace lockstep

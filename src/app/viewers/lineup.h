@@ -1,0 +1,40 @@
+#pragma once
+
+// Which feeds are served, and to whom. It changes seldom, so each change makes a new one, and the
+// serving threads read theirs without a lock.
+
+#include <map>
+#include <mutex>
+
+#include "app/viewers/bulletin.h"
+#include "app/viewers/settings.h"
+
+namespace lockstep {
+
+struct Lineup {
+  ViewerAccess access;
+  /// By name. The default feed is there under the empty name as well.
+  std::map<std::string, std::shared_ptr<const Bulletin>, std::less<>> feeds;
+};
+
+class SharedLineup {
+ public:
+  [[nodiscard]] std::shared_ptr<const Lineup> get() const {
+    const std::scoped_lock lock(mutex_);
+    return lineup_;
+  }
+
+  template <class Edit>
+  void change(Edit edit) {
+    const std::scoped_lock lock(mutex_);
+    auto next = std::make_shared<Lineup>(*lineup_);
+    edit(*next);
+    lineup_ = std::move(next);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Lineup> lineup_ = std::make_shared<const Lineup>();
+};
+
+}  // namespace lockstep

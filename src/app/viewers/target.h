@@ -1,0 +1,26 @@
+#pragma once
+
+// What a viewer asks for: [/TOKEN][/feeds/NAME][/~monitor]/FILE. All of it is in the path, because
+// a path carries over to the playlist's relative names, and a query does not.
+
+#include <string_view>
+
+#include "os/http/message.h"
+
+namespace lockstep {
+
+/// Views the request that it was read from.
+struct ViewerTarget {
+  std::string_view token;
+  /// The token is in a header, where a cache does not look unless it is told to.
+  bool token_is_in_header = false;
+  /// Empty for the default feed.
+  std::string_view feed;
+  /// An operator's picture monitor, which is not counted as a viewer.
+  bool is_monitor = false;
+  std::string_view file;
+
+  static ViewerTarget of(const HttpRequest& request);
+};
+
+}  // namespace lockstep
