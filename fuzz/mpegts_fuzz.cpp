@@ -22,8 +22,8 @@ void mend_crc(Bytes& packet) {
 }
 
 InputSender next_sender(Reader& script) {
-  const std::bitset<3> flags(script.take<std::uint8_t>());
-  return {.under_way = flags[0], .may_hide_loss = flags[1], .is_local = flags[2]};
+  const std::bitset<2> flags(script.take<std::uint8_t>());
+  return {.under_way = flags[0], .may_hide_loss = flags[1]};
 }
 
 /// With no timer run meanwhile, and an arrival time that is old or in doubt.
@@ -34,7 +34,7 @@ void send_after_freeze(Reader& script, ts::TestFramer& test, ByteView bytes) {
 }
 
 void deliver(std::uint8_t action, Reader& script, ts::TestFramer& test, ByteView packet) {
-  if (action == 1) test.framer.handle_loss(test.now);
+  if (action == 1) test.framer.handle_loss(test.now, script.take<std::uint16_t>());
   if (action == 2) test.framer.handle_restart(test.now);
   if (action == 3) test.framer.handle_restart(test.now, next_sender(script));
   if (action == 5) test.send(script.raw(script.take<std::uint8_t>()));

@@ -12,6 +12,7 @@ using namespace std::string_view_literals;
 constexpr std::array<size_t, 3> kStrides{kPacketBytes, 192, 204};
 /// Random bytes pass for this many once in 10^12.
 constexpr size_t kSyncsToLock = 5;
+constexpr size_t kHeaderBytes = 4;
 
 /// How many sync bytes stand `stride` apart from the start, and whether they ran to the end.
 std::pair<size_t, bool> count_syncs(ByteView bytes, size_t stride, size_t enough) {
@@ -80,13 +81,14 @@ ByteView Aligner::consume(ByteView bytes) {
 ByteView Aligner::search(ByteView bytes) {
   size_t at = 0;
   for (; at < bytes.size(); ++at) {
+    if (last_stride_ != 0 && is_known_header(bytes.subspan(at))) stride_ = last_stride_;
     bool undecided = false;
     for (const size_t stride : kStrides) {
       const auto [count, unbroken] = count_syncs(bytes.subspan(at), stride, kSyncsToLock);
       if (count == kSyncsToLock && stride_ == 0) stride_ = stride;
       undecided |= unbroken;
     }
-    if (undecided) break;
+    if (undecided || stride_ != 0) break;
   }
   if (at > 0) on_junk_(bytes.first(at));
   return bytes.subspan(at);
@@ -98,17 +100,43 @@ ByteView Aligner::take_packets(ByteView bytes) {
     to_skip_ -= skipped;
     bytes = bytes.subspan(skipped);
 
-    const size_t most = stride_ == kPacketBytes ? bytes.size() / kPacketBytes
-                                                : size_t{bytes.size() >= kPacketBytes};
-    const size_t run = count_syncs(bytes, stride_, most).first * kPacketBytes;
+    size_t run = 0;
+    while (run + kPacketBytes <= bytes.size() && (run == 0 || stride_ == kPacketBytes)) {
+      const ByteView rest = bytes.subspan(run);
+      if (!is_known_header(rest) && !starts_new_pid(rest)) break;
+      known_pids_.set(Packet(rest).pid());
+      run += kPacketBytes;
+    }
     if (run == 0) break;
     bytes_from_run_ = bytes.size();
     on_packets_(bytes.first(run));
+    last_packet_.assign(&bytes[run - kPacketBytes], &bytes[run - 1] + 1);
     bytes = bytes.subspan(run);
     to_skip_ = stride_ - kPacketBytes;
   }
-  if (!bytes.empty() && bytes[0] != kSyncByte) stride_ = 0;
+  last_stride_ = stride_;
+  if (bytes.size() >= kPacketBytes || (!bytes.empty() && bytes[0] != kSyncByte)) stride_ = 0;
   return bytes;
+}
+
+bool Aligner::is_known_header(ByteView bytes) const {
+  if (bytes.size() < kHeaderBytes || bytes[0] != kSyncByte) return false;
+  const bool has_error = (bytes[1] & 0x80U) != 0;
+  const bool has_content = (bytes[3] & 0x30U) != 0;
+  return !has_error && has_content && known_pids_[big_endian(bytes.subspan(1, 2)) & kNullPid];
+}
+
+// Junk may start with a sync byte too. Then no other follows in line, or a packet starts inside it.
+bool Aligner::starts_new_pid(ByteView bytes) const {
+  const auto in_line = [&](size_t at) { return count_syncs(bytes.subspan(at), stride_, 2).second; };
+  for (size_t at = 1; at < kPacketBytes; ++at) {
+    if (is_known_header(bytes.subspan(at)) && in_line(at)) return false;
+  }
+  return in_line(0);
+}
+
+bool Aligner::hides_packet_at(size_t offset) const {
+  return offset < last_packet_.size() && is_known_header(ByteView(last_packet_).subspan(offset));
 }
 
 bool could_be_transport_stream(ByteView bytes) {

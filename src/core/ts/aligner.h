@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <functional>
 #include <string_view>
 
@@ -8,6 +9,9 @@
 namespace lockstep::ts {
 
 /// Finds the packets in a stream of bytes that is cut anywhere.
+///
+/// Five sync bytes in a row show where packets start. From then on a header that names a known PID
+/// is enough, so bytes between packets cost no packet, however few lie between them.
 class Aligner {
  public:
   /// Gets runs of whole 188-byte packets. Of 192- and 204-byte packets, the extra bytes are
@@ -26,6 +30,9 @@ class Aligner {
   [[nodiscard]] size_t held_bytes() const { return held_.size(); }
   /// While the packet handler runs: how many bytes were added after the start of its run.
   [[nodiscard]] size_t bytes_from_run() const { return bytes_from_run_; }
+  /// Whether the last packet was only the start of one, since another begins inside it that many
+  /// bytes in. That is what a truncated packet followed by that much junk really was.
+  [[nodiscard]] bool hides_packet_at(size_t offset) const;
   /// How far apart packets are; 0 while searching.
   [[nodiscard]] size_t stride() const { return stride_; }
 
@@ -34,11 +41,17 @@ class Aligner {
   ByteView consume(ByteView bytes);
   ByteView search(ByteView bytes);
   ByteView take_packets(ByteView bytes);
+  [[nodiscard]] bool is_known_header(ByteView bytes) const;
+  [[nodiscard]] bool starts_new_pid(ByteView bytes) const;
 
   PacketHandler on_packets_;
   JunkHandler on_junk_;
   Bytes held_;
   size_t stride_ = 0;
+  /// The stride before the search.
+  size_t last_stride_ = 0;
+  std::bitset<kNullPid + 1> known_pids_;
+  Bytes last_packet_;
   size_t to_skip_ = 0;
   size_t bytes_from_run_ = 0;
 };

@@ -96,11 +96,8 @@ LocalTime CaptureClock::capture(LocalTime arrived, const Stamps& stamps) {
   return last_;
 }
 
-LocalTime CaptureClock::likely_arrival(LocalTime read, Duration doubt, const Stamps& stamps) const {
-  if (doubt <= kMostSmoothing || !by_dts_.settled()) return read;
-  // Captures only rise, so a frame without a stamp must not get ahead of those that follow it.
-  const LocalTime predicted = stamps.dts ? by_dts_.predict(*stamps.dts) : last_;
-  return predicted < read - kMostSmoothing ? std::max(predicted, read - doubt) : read;
+bool CaptureClock::looks_old(LocalTime read, const Stamps& stamps) const {
+  return by_dts_.settled() && (!stamps.dts || by_dts_.predict(*stamps.dts) < read - kMostSmoothing);
 }
 
 void CaptureClock::choose_timeline(bool constant_rate) {

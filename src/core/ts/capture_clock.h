@@ -61,9 +61,8 @@ class CaptureClock {
 
   /// Later than the last, and otherwise from kMostSmoothing before `arrived` up to it.
   LocalTime capture(LocalTime arrived, const Stamps& stamps);
-  /// When a frame most likely came, if it may have waited for up to `doubt` before it was read.
-  [[nodiscard]] LocalTime likely_arrival(LocalTime read, Duration doubt,
-                                         const Stamps& stamps) const;
+  /// Whether its DTS says that a frame which was read then is older than a capture time may be.
+  [[nodiscard]] bool looks_old(LocalTime read, const Stamps& stamps) const;
   /// The stamps that follow have nothing to do with the earlier ones.
   void restart();
 

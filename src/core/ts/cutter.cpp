@@ -9,13 +9,18 @@ namespace lockstep::ts {
 namespace {
 
 constexpr Duration kTimedCut = 20ms;
+constexpr Duration kLongestFrame = 1s;
+constexpr Duration kLongestFrameWithoutVideo = 400ms;
 /// Without video for this long, by the PCR, frames are cut by time.
 constexpr Duration kVideoSilence = 300ms;
+/// The standard's limit between two PCRs.
+constexpr Duration kLongestPcrStep = 100ms;
 /// A PID that is silent for this long, while others flow, gives up its role.
 constexpr Duration kPidSilence = 1s;
 /// A PCR that is the DTS less a constant this often in a row says nothing of the rate, even if
 /// frames of equal size make it look constant.
 constexpr int kLeadsToLock = 4;
+constexpr std::uint64_t kPicturesToSettle = 8;
 /// In one datagram.
 constexpr size_t kMostPacketsAfter = 7;
 /// Fewer than 16 missing packets would show in a counter, unless they were null packets.
@@ -29,33 +34,33 @@ Cutter::Verdict Cutter::add(LocalTime arrived, const Packet& packet) {
   pictures_.note_arrival(arrived);
   has_null_packets_ |= packet.pid() == kNullPid;
   Verdict verdict;
-  if (packet.has_error() || packet.pid() == kNullPid) return verdict;
-
-  const Continuity::Step step = continuity_.add(packet);
-  // A table whose counter never moves looks like a duplicate, but may be the first of a new run.
-  if (tables_.add(packet) && follow_tables()) {
-    start_afresh();
-    verdict.seam = true;
+  if (packet.pid() == kNullPid) return verdict;
+  if (packet.has_error()) {
+    // Its PID may be wrong too, so the video's counter has to say whether it was video.
+    pictures_.note_hole(kPacketBytes);
+    return verdict;
   }
-  if (step == Continuity::Step::kDuplicate) return verdict;
 
+  if (tables_.add(packet) && follow_tables()) start_afresh(verdict);
   guess_video(arrived, packet);
+  const bool is_video = packet.pid() == video_pid_;
+  jump_announced_ |= packet.discontinuity() && (is_video || packet.pid() == pcr_pid_);
   read_pcr(arrived, packet, verdict);
-  PictureCheck::Findings findings;
-  if (packet.pid() == video_pid_ && packet.has_payload()) {
-    if (step != Continuity::Step::kNext) pictures_.set_aside();
-    findings = read_video(arrived, packet, verdict);
+  if (!is_video) {
+    if (std::ranges::count(streams_, packet.pid(), &Stream::pid) > 0) pictures_.add_other(packet);
+    return verdict;
   }
-  lost_ |= findings.is_short || (may_hide_loss_ && findings.suggests_loss);
 
-  // Between two pictures the DTS tells a lost picture from a muxer that counts badly.
-  // After a jump inside the last picture, this one is a datagram that was overtaken.
-  const bool explained = step == Continuity::Step::kJumpBetweenUnits && dts_ && !findings.skips &&
-                         !findings.is_odd && !continuity_.is_suspect(video_pid_);
-  if (explained) continuity_.restart_from(video_pid_);
-  if (step != Continuity::Step::kNext && !explained && !verdict.seam) {
-    continuity_.suspect(packet.pid());
+  if (packet.starts_unit()) read_picture_start(arrived, packet, verdict);
+  const PictureCheck::Place place = pictures_.add(packet);
+  if (place != PictureCheck::Place::kNowhere) {
+    verdict.after_lost_start = place == PictureCheck::Place::kAfterLostStart;
+    verdict.video = true;
+    verdict.starts_frame = packet.starts_unit();
+    video_arrived_ = arrived;
+    video_pcr_ = pcr_clock_.last();
   }
+  loss_since_pcr_ |= pictures_.has_harm() || verdict.after_lost_start;
   return verdict;
 }
 
@@ -64,12 +69,12 @@ bool Cutter::follow_tables() {
   if (program == nullptr || (program->streams == streams_ && program->pcr_pid == pcr_pid_)) {
     return false;
   }
-  // A better program's PMT that comes in later is no change in the stream.
-  const auto& programs = tables_.programs();
-  const bool promoted = program->number != program_number_ &&
-                        std::ranges::count(programs, program_number_, &Program::number) > 0;
-  const bool changed = !streams_.empty() && streams_ != program->streams && !promoted;
-  program_number_ = program->number;
+  const bool moved = program->number != program_number_ &&
+                     std::ranges::count(tables_.programs(), program_number_, &Program::number) > 0;
+  // At the start, a better program that shows a moment later is no change in the stream.
+  const bool changed = !streams_.empty() && streams_ != program->streams &&
+                       !(moved && program_pictures_ < kPicturesToSettle);
+  if (std::exchange(program_number_, program->number) != program->number) program_pictures_ = 0;
   streams_ = program->streams;
   if (program->pcr_pid != pcr_pid_) pcr_clock_ = {};
   pcr_pid_ = program->pcr_pid;
@@ -78,16 +83,17 @@ bool Cutter::follow_tables() {
   const std::optional<Stream> video = program->video();
   video_listed_ = video.has_value();
   if (video || changed) {
-    choose_video(video ? video->pid : kNullPid);
+    choose_video(video ? video->pid : kNullPid, changed && !moved);
     codec_ = video ? video->video_codec().value_or(VideoCodec::kOther) : VideoCodec::kOther;
   }
   return changed;
 }
 
-void Cutter::choose_video(Pid pid) {
+void Cutter::choose_video(Pid pid, bool has_ended) {
   if (std::exchange(video_pid_, pid) == pid) return;
   dts_series_ = {};
-  pictures_ = {};
+  video_arrived_ = kLongAgo;
+  pictures_.change_video(has_ended);
 }
 
 // Until the PMT comes, and for codecs that it does not name, the PES header shows what is video.
@@ -95,30 +101,24 @@ void Cutter::guess_video(LocalTime arrived, const Packet& packet) {
   if (video_listed_ || packet.pid() == video_pid_) return;
   if (video_pid_ != kNullPid && arrived - video_arrived_ < kPidSilence) return;
   if (const std::optional<PesStart> start = pes_start(packet); start && start->is_video()) {
-    choose_video(packet.pid());
+    choose_video(packet.pid(), true);
   }
 }
 
-PictureCheck::Findings Cutter::read_video(LocalTime arrived, const Packet& packet,
-                                          Verdict& verdict) {
-  verdict.video = true;
-  video_arrived_ = arrived;
-  video_pcr_ = pcr_clock_.last();
-  if (!packet.starts_unit()) return pictures_.add(packet);
-
-  verdict.starts_frame = true;
+void Cutter::read_picture_start(LocalTime arrived, const Packet& packet, Verdict& verdict) {
   if (const std::optional<PesStart> start = pes_start(packet)) dts_ = start->dts;
   if (const std::optional<Ticks> pcr = packet.pcr(); pcr && dts_) {
     const Ticks lead = ticks_between(*pcr, *dts_);
     const bool equal = std::abs(lead - std::exchange(lead_, lead)) <= kTicksPerSecond / 90'000;
     equal_leads_ = equal ? std::min(equal_leads_ + 1, kLeadsToLock) : 0;
   }
-  if (dts_ && !dts_series_.add(arrived, *dts_)) {
-    start_afresh();
+  ++program_pictures_;
+  if (!dts_) return;
+  const bool jumped = std::exchange(jump_announced_, false) && !pictures_.follows_as_usual(packet);
+  if (jumped || !dts_series_.add(arrived, *dts_)) {
+    start_afresh(verdict);
     dts_series_.add(arrived, *dts_);
-    verdict.seam = true;
   }
-  return pictures_.add(packet);
 }
 
 void Cutter::read_pcr(LocalTime arrived, const Packet& packet, Verdict& verdict) {
@@ -133,12 +133,20 @@ void Cutter::read_pcr(LocalTime arrived, const Packet& packet, Verdict& verdict)
   pcr_arrived_ = arrived;
 
   const std::optional<Ticks> previous = pcr_clock_.last();
-  if (!pcr_clock_.add(arrived, position_, *pcr)) {
-    start_afresh();
+  const Duration step = to_duration(ticks_between(previous.value_or(*pcr), *pcr));
+  const bool jumped = jump_announced_ && (step < 0s || step > kLongestPcrStep);
+  if (jumped || !pcr_clock_.add(arrived, position_, *pcr)) {
+    start_afresh(verdict);
     pcr_clock_.add(arrived, position_, *pcr);
-    verdict.seam = true;
   }
-  count_packets_by_pcr(packet);
+  // Without null packets, a constant rate is only a variable one that is at its peak.
+  const bool counts_packets = may_hide_loss_ && has_null_packets_ && equal_leads_ < kLeadsToLock;
+  if (!std::exchange(loss_since_pcr_, false) && counts_packets && !jump_announced_ &&
+      pcr_clock_.shortfall() > kLeastHiddenLoss) {
+    pictures_.note_loss();
+  }
+  if (video_pid_ == kNullPid) jump_announced_ = false;
+
   if (!video_pcr_) video_pcr_ = pcr;
   const bool video_silent =
       video_pid_ == kNullPid ||
@@ -147,14 +155,6 @@ void Cutter::read_pcr(LocalTime arrived, const Packet& packet, Verdict& verdict)
   if (video_silent && !in_picture && previous) {
     verdict.starts_frame = to_duration(*previous) / kTimedCut != to_duration(*pcr) / kTimedCut;
   }
-}
-
-void Cutter::count_packets_by_pcr(const Packet& packet) {
-  // A jump is a loss that has been blamed already, or a splice.
-  const bool is_quiet = std::exchange(jumps_at_pcr_, continuity_.jumps()) == continuity_.jumps();
-  // Without null packets, a constant rate is only a variable one that is at its peak.
-  lost_ |= may_hide_loss_ && is_quiet && has_null_packets_ && equal_leads_ < kLeadsToLock &&
-           !packet.discontinuity() && pcr_clock_.shortfall() > kLeastHiddenLoss;
 }
 
 CaptureClock::Stamps Cutter::stamps(size_t packets_after) const {
@@ -168,24 +168,10 @@ CaptureClock::Stamps Cutter::stamps(size_t packets_after) const {
   return stamps;
 }
 
-void Cutter::note_loss() {
-  lost_ = true;
-  pictures_.set_aside();
-}
-
-bool Cutter::end_frame() {
-  const bool lost = continuity_.end_frame(std::exchange(lost_, false));
-  if (lost) {
-    jumps_at_pcr_.reset();
-    pictures_.forget_skips();
-  }
-  continuity_.carry_over(video_pid_);
-  return lost;
-}
-
-void Cutter::start_afresh() {
-  continuity_.restart();
-  pictures_.restart();
+void Cutter::start_afresh(Verdict& verdict) {
+  verdict.seam = true;
+  jump_announced_ = false;
+  pictures_.note_seam();
   dts_series_ = {};
   pcr_clock_ = {};
   video_pcr_.reset();
@@ -195,15 +181,17 @@ std::optional<VideoCodec> Cutter::codec() const {
   return video_pid_ == kNullPid ? std::nullopt : std::optional(codec_);
 }
 
-bool Cutter::lacks_video() const { return video_pid_ == kNullPid && !streams_.empty(); }
-
-Duration Cutter::longest_frame() const {
-  if (video_pid_ != kNullPid) return 1s;
-  return pcr_pid_ != kNullPid ? 400ms : kTimedCut;
+Duration Cutter::longest_frame(LocalTime now) const {
+  const bool has_video = now - video_arrived_ < kLongestFrameWithoutVideo;
+  if (has_video || pictures_.unfinished()) return kLongestFrame;
+  return video_pid_ != kNullPid || pcr_pid_ != kNullPid ? kLongestFrameWithoutVideo : kTimedCut;
 }
 
 std::string Cutter::describe() const {
   if (video_pid_ == kNullPid) return fmt::format("no video: cut every {} ms", kTimedCut / 1ms);
+  if (video_arrived_ == kLongAgo) {
+    return fmt::format("no video on PID {}: cut every {} ms", video_pid_, kTimedCut / 1ms);
+  }
   return fmt::format("{} on PID {}", name_of(codec_), video_pid_);
 }
 

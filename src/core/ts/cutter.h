@@ -3,7 +3,6 @@
 #include <string>
 
 #include "core/ts/capture_clock.h"
-#include "core/ts/continuity.h"
 #include "core/ts/picture_check.h"
 #include "core/ts/stream_clock.h"
 #include "core/ts/tables.h"
@@ -18,49 +17,46 @@ class Cutter {
     bool starts_frame = false;
     /// A packet of the video that frames are cut by, seen for the first time.
     bool video = false;
+    /// A frame is missing before it, or the head of the one that it belongs to.
+    bool after_lost_start = false;
     /// The time stamps or tables start afresh here.
     bool seam = false;
   };
 
   /// `may_hide_loss`: the transport would not tell of one, so it has to be inferred.
-  explicit Cutter(bool may_hide_loss) : may_hide_loss_(may_hide_loss) {}
+  explicit Cutter(bool may_hide_loss) : may_hide_loss_(may_hide_loss), pictures_(may_hide_loss) {}
 
   Verdict add(LocalTime arrived, const Packet& packet);
   /// Of the last packet, which arrived together with `packets_after` more.
   [[nodiscard]] CaptureClock::Stamps stamps(size_t packets_after) const;
-  /// The transport knows that packets are missing here.
-  void note_loss();
-  /// Ends a frame before the last packet, or after it. Returns whether it lost packets.
-  bool end_frame();
+  /// Of the video that frames are cut by.
+  PictureCheck& pictures() { return pictures_; }
 
   /// Nothing while there is no video to cut by.
   [[nodiscard]] std::optional<VideoCodec> codec() const;
-  [[nodiscard]] bool lacks_video() const;
-  [[nodiscard]] bool in_mid_picture() const { return pictures_.unfinished(); }
+  [[nodiscard]] bool has_tables() const { return !streams_.empty(); }
+  [[nodiscard]] bool lacks_video() const { return video_pid_ == kNullPid && has_tables(); }
   /// When to cut by arrival time, because the content has offered no cut.
-  [[nodiscard]] Duration longest_frame() const;
+  [[nodiscard]] Duration longest_frame(LocalTime now) const;
   [[nodiscard]] std::string describe() const;
 
  private:
-  /// Returns whether the streams differ from those known before.
+  /// Returns whether the streams differ from those that frames were cut by.
   bool follow_tables();
-  void choose_video(Pid pid);
+  /// `has_ended`: the video before it goes no further.
+  void choose_video(Pid pid, bool has_ended);
   void guess_video(LocalTime arrived, const Packet& packet);
-  PictureCheck::Findings read_video(LocalTime arrived, const Packet& packet, Verdict& verdict);
+  void read_picture_start(LocalTime arrived, const Packet& packet, Verdict& verdict);
   void read_pcr(LocalTime arrived, const Packet& packet, Verdict& verdict);
-  void count_packets_by_pcr(const Packet& packet);
-  void start_afresh();
+  void start_afresh(Verdict& verdict);
 
   bool may_hide_loss_;
   Tables tables_;
-  Continuity continuity_;
   PictureCheck pictures_;
-  /// Something other than the counters shows that the open frame lost packets.
-  bool lost_ = false;
   bool has_null_packets_ = false;
-  /// The counters' jumps up to the last PCR, unless a frame since is known to have lost packets.
-  std::optional<std::uint64_t> jumps_at_pcr_;
   std::uint16_t program_number_ = 0;
+  /// Since that program was chosen.
+  std::uint64_t program_pictures_ = 0;
   std::vector<Stream> streams_;
   bool video_listed_ = false;
   Pid video_pid_ = kNullPid;
@@ -70,6 +66,10 @@ class Cutter {
   std::optional<Ticks> video_pcr_;
   Pid pcr_pid_ = kNullPid;
   LocalTime pcr_arrived_ = kLongAgo;
+  /// The muxer has announced a new time base since the last picture. Some do so without cause.
+  bool jump_announced_ = false;
+  /// A loss has shown since the last PCR, so packets that the next finds missing are no news.
+  bool loss_since_pcr_ = false;
 
   std::uint64_t position_ = 0;
   StampSeries dts_series_;

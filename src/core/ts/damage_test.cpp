@@ -19,12 +19,34 @@ void erase(Bytes& bytes, size_t at, size_t size) {
   bytes.erase(first, first + static_cast<std::ptrdiff_t>(std::min(size, bytes.size() - at)));
 }
 
+std::string picture_of(ByteView frame) {
+  std::string picture;
+  for_each_packet(frame, [&picture](const Packet& packet) {
+    if (packet.pid() == 0x100) picture += text_of(packet.payload());
+  });
+  return picture;
+}
+
 class Damage : public testing::Test {
  protected:
   std::vector<size_t> damaged() {
     test_.play(frames_);
     test_.finish();
     return test_.having(kDamaged);
+  }
+
+  /// The places among `sent` of those that did not pass whole. Nothing else may pass.
+  std::vector<size_t> missed(const std::vector<Bytes>& sent) {
+    damaged();
+    std::vector<size_t> places;
+    size_t next = 0;
+    for (const FrameRecord::Cut& cut : test_.cuts) {
+      if (cut.traits.damaged) continue;
+      while (next < sent.size() && sent[next] != cut.bytes) places.push_back(next++);
+      EXPECT_LT(next++, sent.size()) << "a piece of a frame passed";
+    }
+    while (next < sent.size()) places.push_back(next++);
+    return places;
   }
 
   /// `counter` gets each packet with a payload, and returns its new continuity counter.
@@ -53,25 +75,31 @@ TEST_F(Damage, ALostTailIsBlamedOnceThoughAudioAndTablesShowItLater) {
   EXPECT_THAT(damaged(), ElementsAre(48));
 }
 
-TEST_F(Damage, ALostHeadMarksTheFrameThatTheRestJoins) {
+TEST_F(Damage, ALostHeadCostsOnlyItsOwnFrame) {
+  const std::vector<Bytes> sent = frames_;
   erase(frames_[50], 0, 1316);
-  EXPECT_THAT(damaged(), ElementsAre(49));
+  EXPECT_THAT(missed(sent), ElementsAre(50));
+  EXPECT_THAT(test_.having(kDamaged), ElementsAre(50));
 }
 
-TEST_F(Damage, AHeadThatIsOvertakenByItsPictureBreaksBothFrames) {
+TEST_F(Damage, AHeadThatIsOvertakenByItsPictureBreaksIt) {
+  const std::vector<Bytes> sent = frames_;
   std::ranges::rotate(frames_[50], frames_[50].begin() + 1316);
-  EXPECT_THAT(damaged(), ElementsAre(49, 50));
+  EXPECT_THAT(missed(sent), ElementsAre(50));
 }
 
 TEST_F(Damage, AHeadThatIsOvertakenByTheNextPictureIsNoFrame) {
+  const std::vector<Bytes> sent = frames_;
   frames_[51].insert(frames_[51].end(), frames_[50].begin(), frames_[50].begin() + 1316);
   erase(frames_[50], 0, 1316);
-  EXPECT_THAT(damaged(), ElementsAre(49, 51));
+  EXPECT_THAT(missed(sent), ElementsAre(50));
 }
 
-TEST_F(Damage, ALostFrameIsCounted) {
+TEST_F(Damage, ALostFrameGetsANumberAndCostsNoOther) {
+  const std::vector<Bytes> sent = frames_;
   frames_[51].clear();
-  EXPECT_THAT(damaged(), ElementsAre(50));
+  EXPECT_THAT(missed(sent), ElementsAre(51));
+  EXPECT_THAT(test_.having(kDamaged), ElementsAre(51));
 }
 
 TEST_F(Damage, ALossThatSplitsPacketsMarksItsFrameAlone) {
@@ -119,23 +147,128 @@ TEST_F(Damage, AnOutageInsideABacklogBreaksTheFramesOnBothSides) {
   EXPECT_THAT(damaged(), ElementsAre(20, 21));
 }
 
-TEST_F(Damage, ALossThatTheTransportReportedIsNotBlamedAgainWhenACounterShowsIt) {
-  test_.play({frames_.begin(), frames_.begin() + 50});
-  test_.send(ByteView(frames_[50]).first(frames_[50].size() - (3 * kPacketBytes)));
-  test_.framer.handle_loss(test_.now);
-  frames_.erase(frames_.begin(), frames_.begin() + 51);
-  EXPECT_THAT(damaged(), ElementsAre(50));
+TEST_F(Damage, AHoleInTheTransportCostsAFrameOnlyIfItHeldVideo) {
+  for (const size_t hole : {3 * kPacketBytes, InputSink::kUnknownLoss}) {
+    TestFramer test;
+    for (size_t i = 0; i < frames_.size(); ++i) {
+      // Frame 50 ends in three packets of audio, and frame 61 in video.
+      const bool loses = i == 50 || i == 61;
+      test.send(ByteView(frames_[i]).first(frames_[i].size() - (loses ? 3 * kPacketBytes : 0)));
+      if (loses) test.framer.handle_loss(test.now, hole);
+      test.wait_until(test.now + 16ms);
+    }
+    test.finish();
+    EXPECT_THAT(test.having(kDamaged), ElementsAre(61));
+  }
+}
+
+TEST_F(Damage, InsideAPictureTheCounterVouchesOnlyForAHoleThatItCannotWrapIn) {
+  for (size_t i = 0; i < frames_.size(); ++i) {
+    test_.send(ByteView(frames_[i]).first(1316));
+    if (i == 20 || i == 40) test_.framer.handle_loss(test_.now, (i == 20 ? 15 : 16) * kPacketBytes);
+    test_.play({Bytes(frames_[i].begin() + 1316, frames_[i].end())});
+  }
+  EXPECT_THAT(test_.having(kDamaged), ElementsAre(40));
+}
+
+TEST_F(Damage, ASlowPictureThatLostItsEndDoesNotPassWhenItsFrameIsCutByTime) {
+  TestStream stream({.pcr_pid = 0x101});
+  test_.play(stream.frames(31));
+  test_.send(ByteView(stream.next_frame()).first(1316));
+  test_.framer.handle_loss(test_.now, 5 * 1316);
+  stream.shape.video_pid = kNullPid;
+  stream.shape.has_tables = false;
+  frames_ = stream.frames(60);
+  EXPECT_THAT(damaged(), ElementsAre(31));
+}
+
+TEST_F(Damage, ErrorsOnOtherPidsCostNothing) {
+  for (size_t i = 10; i < frames_.size(); i += 6) {
+    // These frames end in audio or in a table.
+    Bytes& frame = frames_[i];
+    if (i % 4 == 0) frame[frame.size() - kPacketBytes + 1] |= 0x80U;
+    if (i % 4 == 2) frame.resize(frame.size() - kPacketBytes);
+  }
+  EXPECT_THAT(missed(frames_), IsEmpty());
+}
+
+/// Puts a packet without payload after the third of each picture.
+void add_empty_packets(std::vector<Bytes>& frames, std::uint8_t flags) {
+  Bytes empty{kSyncByte, 0x01, 0x00, 0x20, 183, flags};
+  empty.resize(kPacketBytes, 0xff);
+  for (Bytes& frame : frames) {
+    frame.insert(frame.begin() + (3 * kPacketBytes), empty.begin(), empty.end());
+  }
+}
+
+TEST_F(Damage, ACounterMayCountPacketsWithoutPayloadAndStillShowsLoss) {
+  add_empty_packets(frames_, 0);
+  std::map<Pid, unsigned> counters;
+  recount([&counters](const Packet& packet) { return counters[packet.pid()]++; });
+  const std::vector<Bytes> sent = frames_;
+  erase(frames_[50], 2 * kPacketBytes, kPacketBytes);
+  EXPECT_THAT(missed(sent), ElementsAre(50));
+}
+
+TEST_F(Damage, ALossBesideSuchAPacketIsNotTakenForThatHabit) {
+  add_empty_packets(frames_, 0);
+  const std::vector<Bytes> sent = frames_;
+  erase(frames_[50], 2 * kPacketBytes, kPacketBytes);
+  EXPECT_THAT(missed(sent), ElementsAre(50));
+}
+
+TEST_F(Damage, APacketWithoutPayloadMayAnnounceANewCount) {
+  add_empty_packets(frames_, 0x80);
+  std::map<Pid, unsigned> counters;
+  recount([&counters](const Packet& packet) {
+    return packet.has_payload() ? counters[packet.pid()]++ : counters[packet.pid()] += 5;
+  });
+  EXPECT_THAT(missed(frames_), IsEmpty());
+  EXPECT_THAT(test_.having(kDiscontinuity), IsEmpty());
+}
+
+TEST_F(Damage, BytesBetweenPacketsCostNothing) {
+  Random random(2);
+  const auto junk = [&random](size_t most) {
+    Bytes bytes(1 + random.below(most));
+    std::ranges::generate(bytes, [&random] { return random.next(); });
+    if (random.chance(0.2)) bytes[0] = kSyncByte;
+    return bytes;
+  };
+  test_.play({frames_[0]});
+  for (const Bytes& frame : std::span(frames_).subspan(1)) {
+    for (size_t at = 0; at < frame.size(); at += 1316) {
+      const ByteView packets =
+          ByteView(frame).subspan(at, std::min<size_t>(1316, frame.size() - at));
+      const Bytes datagram(packets.begin(), packets.end());
+      test_.send(at % 3 == 0 ? joined({datagram, junk(20)}) : joined({junk(20), datagram}), 2000);
+    }
+    test_.wait_until(test_.now + 16ms);
+  }
+  const std::vector<Bytes> sent = std::exchange(frames_, {});
+  EXPECT_THAT(missed(sent), IsEmpty());
+}
+
+TEST_F(Damage, OtherDatagramsCostNothing) {
+  for (const Bytes& frame : frames_) {
+    test_.send(ByteView(frame).first(1316));
+    test_.send(Bytes(4000, 0xab), 1000);
+    test_.send(bytes_of("GET / HTTP/1.1"));
+    test_.play({Bytes(frame.begin() + 1316, frame.end())});
+  }
+  const std::vector<Bytes> sent = std::exchange(frames_, {});
+  EXPECT_THAT(missed(sent), IsEmpty());
+}
+
+TEST_F(Damage, APacketThatIsCutShortIsNotCompletedByTheNext) {
+  const std::vector<Bytes> sent = frames_;
+  // The last of the picture, which the three packets of audio follow.
+  erase(frames_[50], frames_[50].size() - (3 * kPacketBytes) - 50, 50);
+  EXPECT_THAT(missed(sent), ElementsAre(50));
 }
 
 TEST_F(Damage, UnderHeavyLossNoBrokenPictureIsPassedOffAsWhole) {
   frames_ = TestStream().frames(3000);
-  const auto picture_of = [](ByteView frame) {
-    std::string picture;
-    for_each_packet(frame, [&picture](const Packet& packet) {
-      if (packet.pid() == 0x100) picture += text_of(packet.payload());
-    });
-    return picture;
-  };
   std::set<std::string> pictures;
   Random random(3);
   for (Bytes& frame : frames_) {
@@ -164,29 +297,35 @@ TEST_F(Damage, AnEncoderThatDiesInMidPictureLeavesABrokenFrame) {
   EXPECT_EQ(test_.events.count("the input stopped in mid-frame"), 1);
 }
 
-TEST_F(Damage, AStreamThatAppearedInMidPictureLongAgoIsLiveUnlessItIsAFile) {
-  frames_ = TestStream({.picture_bytes = 3000}).frames(4000);
+TEST_F(Damage, NoHalfPicturePassesFromASenderThatStartsAndStopsInMidPicture) {
+  const std::vector<Bytes> sent = frames_;
   erase(frames_.front(), 0, 1316);
   frames_.back().resize(1316);
-  for (const bool is_local : {false, true}) {
-    TestFramer test;
-    test.framer.handle_restart(test.now, {.is_local = is_local});
-    test.play(frames_);
-    test.finish();
-    EXPECT_EQ(test.cuts.back().traits.damaged, !is_local);
-  }
+  test_.framer.handle_restart(test_.now, {.may_hide_loss = false});
+  EXPECT_THAT(missed(sent), ElementsAre(0, 119));
 }
 
-TEST_F(Damage, APipeThatPausesInMidPictureByHabitCostsOneFrame) {
+TEST_F(Damage, APipeThatPausesInMidPictureCostsNothing) {
+  test_.framer.handle_restart(test_.now, {.may_hide_loss = false});
   const Bytes stream = joined(frames_);
   for (size_t at = 0; at < stream.size(); at += 65536) {
     test_.send(ByteView(stream).subspan(at, std::min<size_t>(65536, stream.size() - at)));
     test_.wait_until(test_.now + 500ms);
   }
-  frames_.clear();
-  const std::vector<size_t> pieces = damaged();
-  ASSERT_EQ(pieces.size(), 2);
-  EXPECT_EQ(pieces[1], pieces[0] + 1);
+  const std::vector<Bytes> sent = std::exchange(frames_, {});
+  EXPECT_THAT(missed(sent), IsEmpty());
+}
+
+TEST_F(Damage, ARestartThatCutsAPictureShortCostsThatFrameAlone) {
+  const std::vector<Bytes> again = TestStream({.first_dts = kTicksPerSecond, .seed = 2}).frames(20);
+  for (size_t packets = 1; packets < 20; ++packets) {
+    TestFramer test;
+    test.play({frames_.begin(), frames_.begin() + 50});
+    test.send(ByteView(frames_[50]).first(packets * kPacketBytes));
+    test.play(again);
+    test.finish();
+    EXPECT_THAT(test.having(kDamaged), ElementsAre(50)) << packets;
+  }
 }
 
 /// The stream from that picture on, as ffmpeg sends it: with the tables before it.
@@ -272,37 +411,29 @@ TEST_F(Damage, CountersMayStartAgainInEachSegment) {
   EXPECT_THAT(damaged(), IsEmpty());
 }
 
-/// Whether `rest` goes on with a picture that began before it.
-bool continues_picture(ByteView rest) {
-  for (; !rest.empty(); rest = rest.subspan(kPacketBytes)) {
-    const Packet packet(rest);
-    if (packet.pid() == TestStreamShape{}.video_pid) return !packet.starts_unit();
-  }
-  return false;
-}
-
-TEST_F(Damage, ALoopIsASeamWhereverTheFileWasCut) {
+TEST_F(Damage, ALoopPassesOnlyWholePicturesWhereverTheFileWasCut) {
+  std::set<std::string> pictures;
+  for (const Bytes& frame : frames_) pictures.insert(picture_of(frame));
   const Bytes stream = joined(frames_);
   Random random(5);
-  int deaths = 0;
   for (int attempt = 0; attempt < 100; ++attempt) {
     const size_t packets = stream.size() / kPacketBytes / 3;
     const ByteView file = ByteView(stream).subspan(
         random.below(packets) * kPacketBytes, (packets + random.below(packets)) * kPacketBytes);
     TestFramer test;
-    test.framer.handle_restart(test.now);
-    for (int loop = 0; loop < 3; ++loop) test.send(file);
+    for (int loop = 0; loop < 3; ++loop) {
+      test.framer.handle_restart(test.now);
+      test.send(file);
+    }
     test.finish();
-    // A sender that starts cleanly and stops in mid-picture is an encoder that died.
-    const bool starts_cleanly = !continues_picture(file) && Packet(file).starts_unit();
-    const bool died = starts_cleanly && continues_picture({file.end(), ByteView(stream).end()});
-    EXPECT_EQ(test.having(kDamaged), std::vector<size_t>(died ? 1 : 0, test.cuts.size() - 1))
-        << attempt;
+    for (const FrameRecord::Cut& cut : test.cuts) {
+      const std::string picture = picture_of(cut.bytes);
+      if (picture.empty()) continue;
+      EXPECT_NE(cut.traits.damaged, pictures.contains(picture)) << attempt;
+    }
     EXPECT_EQ(test.having(kDiscontinuity).size(), 2) << attempt;
     EXPECT_EQ(joined(test.bytes()).size(), 3 * file.size());
-    deaths += died ? 1 : 0;
   }
-  EXPECT_GT(deaths, 0) << "no cut tried the rule for the last frame";
 }
 
 TEST_F(Damage, ARestartIsASeamWithOrWithoutWarning) {

@@ -1,14 +1,15 @@
 #include "core/ts/framer.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "core/ts/aligner.h"
 #include "core/ts/arrivals.h"
-#include "core/ts/broken_ends.h"
 #include "core/ts/cutter.h"
 #include "core/ts/input_monitor.h"
 #include "core/ts/keyframe_finder.h"
+#include "core/ts/opening.h"
 
 namespace lockstep {
 namespace {
@@ -17,6 +18,14 @@ namespace {
 constexpr Duration kIdle = 250ms;
 /// In mid-picture, and for audio, which muxers send in lumps.
 constexpr Duration kLongIdle = 400ms;
+/// In mid-picture, where the transport would tell of a loss: a pipe's writer pauses anywhere.
+constexpr Duration kLongestIdle = 1s;
+/// A stream without pictures has opened by then.
+constexpr Duration kLongestOpening = 1s;
+constexpr Duration kLongestWithoutTables = 5s;
+/// What may have waited unseen counts as new, since a late writer and a backlog look alike. After a
+/// longer freeze it is skipped, or it could play seconds late.
+constexpr Duration kLongestDoubt = 1s;
 /// After a freeze of this process, the rest of the open frame may be waiting to be read.
 constexpr Duration kOverslept = 20ms;
 constexpr Duration kGrace = 10ms;
@@ -25,9 +34,21 @@ constexpr double kBurstBytes = 4.0 * kMaxFrameBytes;
 constexpr std::string_view kLost = "packets were lost or corrupted on the way from the encoder";
 constexpr std::string_view kJoinedLate = "the source joined the stream in mid-frame";
 constexpr std::string_view kBrokeOff = "the input stopped in mid-frame";
+constexpr std::string_view kStale = "the input waited while the source was frozen";
 constexpr std::string_view kTooLarge = "a frame is above the limit of 8 MiB";
 constexpr std::string_view kTooFast = "the input is above the limit of 200 Mbps";
 static_assert(kMaxFrameBytes == size_t{8} << 20U && kMaxFeedBps == 200e6, "see the messages");
+
+constexpr std::string_view kNoTables =
+    "the encoder sends no PAT and PMT, so viewers and most decoders cannot start; set it to repeat "
+    "its tables";
+constexpr std::string_view kNoHeaders =
+    "the encoder sends keyframes without an SPS and PPS, so a viewer or decoder that joins cannot "
+    "start; set it to repeat its headers";
+
+constexpr std::array<std::uint8_t, ts::kPacketBytes> kNullPacket{ts::kSyncByte, 0x1f, 0xff, 0x10};
+
+enum class Ending : std::uint8_t { kNextPicture, kTime, kSilence };
 
 struct OpenFrame {
   LocalTime arrived{};
@@ -36,8 +57,9 @@ struct OpenFrame {
   Duration whole_after{};
   size_t bytes = 0;
   bool discontinuity = false;
-  /// Its bytes go no further.
-  bool refused = false;
+  bool has_video = false;
+  /// Why its bytes go no further, if they do not.
+  std::string_view refused_for;
   std::string_view damage;
   /// Only a frame that starts with a picture has one.
   std::optional<ts::KeyframeFinder> finder;
@@ -57,29 +79,29 @@ class Framer::State {
     const double earned = to_seconds(arrivals_.newest().arrived - before) * kMaxFeedBps / 8;
     allowance_ = std::clamp(allowance_ + earned - static_cast<double>(bytes.size()),
                             -double{kMaxFrameBytes}, kBurstBytes);
-    aligner_.add(bytes);
+    align(bytes);
     arrivals_.forget_all_but(aligner_.held_bytes());
-    const bool more_is_due =
-        cutter_.in_mid_picture() || aligner_.held_bytes() > 0 || cutter_.lacks_video();
-    idle_at_ = now + (more_is_due ? kLongIdle : kIdle);
+    idle_at_ = now + patience();
     graced_ = false;
     monitor_.advance(now);
   }
 
-  void handle_loss() {
+  void handle_loss(size_t most_bytes) {
+    // The packets on both sides of the hole may be cut too.
+    if (aligner_.held_bytes() > 0) most_bytes += 2 * ts::kPacketBytes;
     if (aligner_.held_bytes() > 0) aligner_.reset();
-    cutter_.note_loss();
+    cutter_.pictures().note_hole(most_bytes);
   }
 
   void handle_restart(LocalTime now, InputSender sender) {
     now_ = now;
-    end_frame(/*fell_silent=*/true);
+    end_frame(Ending::kSilence);
     aligner_.reset();
     cutter_ = ts::Cutter(sender.may_hide_loss);
+    may_hide_loss_ = sender.may_hide_loss;
+    opening_.emplace(sender.under_way);
+    first_arrival_ = kNever;
     seam_ = started_;
-    head_lost_ = false;
-    in_step_ = false;
-    ends_ = ts::BrokenEnds(sender);
   }
 
   void advance(LocalTime now) {
@@ -88,7 +110,7 @@ class Framer::State {
       idle_at_ = now + kGrace;
       graced_ = true;
     }
-    if (frame_ && now >= idle_at_) end_frame(/*fell_silent=*/true);
+    if (frame_ && now >= idle_at_) end_frame(Ending::kSilence);
     monitor_.advance(now);
   }
 
@@ -99,13 +121,38 @@ class Framer::State {
   [[nodiscard]] InputStatus status(LocalTime now) const { return monitor_.status(now); }
 
  private:
+  [[nodiscard]] Duration patience() {
+    if (cutter_.pictures().unfinished() || aligner_.held_bytes() > 0) {
+      return may_hide_loss_ ? kLongIdle : kLongestIdle;
+    }
+    return cutter_.lacks_video() ? kLongIdle : kIdle;
+  }
+
+  void align(ByteView bytes) {
+    const size_t junk_before = junk_bytes_;
+    const bool between_packets = aligner_.held_bytes() == 0;
+    aligner_.add(bytes);
+    // A datagram that holds no packet at all is other traffic, and no trace of lost packets.
+    if (between_packets && junk_bytes_ == junk_before + bytes.size()) junk_bytes_ = junk_before;
+  }
+
   void take_junk(ByteView junk) {
-    if (std::exchange(in_step_, false)) cutter_.note_loss();
+    junk_bytes_ += junk.size();
     monitor_.note_junk(now_, junk);
   }
 
+  // Junk may be all that is left of some packets. It may also show that the packet before it was
+  // spliced together: across a lost datagram, or from one that was cut short and the next.
+  void judge_junk() {
+    const size_t junk = std::exchange(junk_bytes_, 0);
+    if (junk == 0) return;
+    const bool spliced = (may_hide_loss_ && last_packet_split_) || aligner_.hides_packet_at(junk);
+    if (spliced && last_packet_video_) cutter_.pictures().note_loss();
+    cutter_.pictures().note_hole(spliced ? kUnknownLoss : junk);
+  }
+
   void take_packets(ByteView packets) {
-    in_step_ = true;
+    judge_junk();
     monitor_.note_packets(now_, packets.size());
     std::uint64_t end = arrivals_.newest().end - aligner_.bytes_from_run();
     ts::for_each_packet(packets, [&](const ts::Packet& packet) {
@@ -114,6 +161,8 @@ class Framer::State {
       take_packet(packet, piece, (piece.end - end) / aligner_.stride());
       last_arrival_ = piece.arrived;
     });
+    last_packet_split_ =
+        &arrivals_.reaching(end - ts::kPacketBytes + 1) != &arrivals_.reaching(end);
     pass_on();
   }
 
@@ -121,59 +170,82 @@ class Framer::State {
                    size_t packets_after) {
     const ts::Cutter::Verdict verdict = cutter_.add(piece.arrived, packet);
     seam_ |= verdict.seam;
-    const ts::BrokenEnds::Begins begins = what_begins(packet, verdict);
-    const bool lacks_head = ends_.shows_missing_head(piece.arrived, packet, begins);
-    if (lacks_head && frame_) frame_->damage = kJoinedLate;
+    last_packet_video_ = verdict.video;
+    const bool in_tail = follow_opening(packet, verdict, piece.arrived);
+    if (verdict.after_lost_start && frame_) begin_lost_frame(piece.arrived);
     if (!frame_ || verdict.starts_frame ||
-        piece.earliest() - frame_->arrived > cutter_.longest_frame()) {
+        piece.earliest() - frame_->arrived > cutter_.longest_frame(piece.earliest())) {
       begin_frame(packet, verdict, piece, packets_after);
     }
     OpenFrame& frame = *frame_;
-    if (lacks_head && begins == ts::BrokenEnds::Begins::kNoFrame) frame.damage = kJoinedLate;
-    if (packet.has_error() && packet.pid() != ts::kNullPid) cutter_.note_loss();
+    if (in_tail) frame.damage = kJoinedLate;
+    if (verdict.video && cutter_.pictures().is_broken() && frame.damage.empty())
+      frame.damage = kLost;
+    frame.has_video |= verdict.video;
     if (frame.finder && verdict.video) frame.finder->add(packet);
 
+    if (allowance_ < 0 && frame.bytes == ts::kPacketBytes) frame.refused_for = kTooFast;
+    if (frame.bytes + ts::kPacketBytes > kMaxFrameBytes) frame.refused_for = kTooLarge;
     // Even a refused frame keeps a packet, so that it has a number and edges log its gap.
-    if (allowance_ < 0 && frame.bytes == ts::kPacketBytes) refuse(kTooFast);
-    if (frame.bytes + ts::kPacketBytes > kMaxFrameBytes) refuse(kTooLarge);
-    if (frame.refused) return;
+    if (!frame.refused_for.empty() && frame.bytes > 0) return;
     frame.bytes += ts::kPacketBytes;
     unsent_ = {unsent_.empty() ? packet.bytes().data() : unsent_.data(),
                unsent_.size() + ts::kPacketBytes};
   }
 
-  void refuse(std::string_view reason) {
-    frame_->refused = true;
-    frame_->damage = reason;
-  }
-
-  [[nodiscard]] ts::BrokenEnds::Begins what_begins(const ts::Packet& packet,
-                                                   const ts::Cutter::Verdict& verdict) const {
-    using enum ts::BrokenEnds::Begins;
-    if (!verdict.starts_frame || !(verdict.video || cutter_.lacks_video())) return kNoFrame;
+  /// Returns whether the packet belongs to a frame whose head came before the sender was heard.
+  bool follow_opening(const ts::Packet& packet, const ts::Cutter::Verdict& verdict,
+                      LocalTime arrived) {
+    first_arrival_ = std::min(first_arrival_, arrived);
+    if (arrived - first_arrival_ > kLongestOpening) opening_.reset();
+    if (!opening_) return false;
+    opening_->add(packet);
+    if (!verdict.starts_frame || !(verdict.video || cutter_.lacks_video())) {
+      return opening_->is_tail();
+    }
     ts::KeyframeFinder finder(cutter_.codec().value_or(ts::VideoCodec::kOther), true);
     finder.add(packet);
-    return finder.keyframe() ? kPossibleKeyframe : kOtherFrame;
+    if (!finder.keyframe()) opening_->note_plain_picture();
+    if (frame_ && opening_->is_tail()) frame_->damage = kJoinedLate;
+    opening_.reset();
+    return false;
+  }
+
+  // The picture before it is whole and plays. This frame gives edges a gap to log.
+  void begin_lost_frame(LocalTime arrived) {
+    if (frame_->has_video) {
+      const LocalTime capture = clock_.capture(std::min(frame_->capture + span_, arrived), {});
+      end_frame(Ending::kNextPicture);
+      frame_ = OpenFrame{.arrived = arrived, .capture = capture, .bytes = kNullPacket.size()};
+      sink_.begin_frame(now_, capture);
+      sink_.add_bytes(now_, kNullPacket, false);
+    }
+    frame_->damage = kLost;
   }
 
   void begin_frame(const ts::Packet& packet, const ts::Cutter::Verdict& verdict,
                    const ts::Arrivals::Piece& piece, size_t packets_after) {
     // Tables that lead the first picture after a seam are no part of the new timeline yet.
     const bool afresh = seam_ && verdict.starts_frame;
-    if (afresh) clock_.restart();
-    const auto stamps =
-        verdict.starts_frame ? cutter_.stamps(packets_after) : ts::CaptureClock::Stamps{};
-    const LocalTime arrived = clock_.likely_arrival(piece.arrived, piece.doubt, stamps);
-    const LocalTime capture = clock_.capture(arrived, stamps);
+    auto stamps = verdict.starts_frame ? cutter_.stamps(packets_after) : ts::CaptureClock::Stamps{};
+    const bool stale =
+        piece.doubt > kLongestDoubt && !afresh && clock_.looks_old(piece.arrived, stamps);
+    if (stale) stamps = {};
+    // After a stop, stamps that seem to carry on may be a restarted encoder's, by chance.
+    if (afresh || (!frame_ && !stale)) clock_.restart();
+    const LocalTime capture = clock_.capture(piece.arrived, stamps);
     if (frame_ && !afresh) span_ = capture - frame_->capture;
     // A silence in a backlog passed while no timer could end the frame.
     const bool fell_silent = !verdict.starts_frame && piece.earliest() - last_arrival_ > kLongIdle;
-    if (frame_ && !afresh && !fell_silent) frame_->whole_after = arrived - frame_->capture;
-    end_frame(fell_silent);
+    const bool is_picture = verdict.starts_frame && verdict.video;
+    if (frame_ && !afresh && !fell_silent && !stale) {
+      frame_->whole_after = piece.arrived - frame_->capture;
+    }
+    end_frame(is_picture ? Ending::kNextPicture : fell_silent ? Ending::kSilence : Ending::kTime);
 
     frame_ = OpenFrame{.arrived = piece.arrived, .capture = capture, .discontinuity = afresh};
-    if (std::exchange(head_lost_, false) && !verdict.starts_frame) frame_->damage = kLost;
-    if (const auto codec = cutter_.codec(); codec && verdict.starts_frame && verdict.video) {
+    if (stale) frame_->refused_for = kStale;
+    if (const auto codec = cutter_.codec(); codec && is_picture) {
       frame_->finder.emplace(*codec, packet.random_access());
     }
     seam_ &= !afresh;
@@ -189,24 +261,24 @@ class Framer::State {
     if (!unsent_.empty()) sink_.add_bytes(now_, std::exchange(unsent_, {}), keyframe());
   }
 
-  void end_frame(bool fell_silent) {
-    const bool lost = cutter_.end_frame();
-    head_lost_ |= lost;
-    if (lost) ends_.note_loss();
+  void end_frame(Ending ending) {
+    using Harm = ts::PictureCheck::Harm;
+    if (frame_ && frame_->has_video && ending != Ending::kNextPicture) {
+      cutter_.pictures().note_early_end(ending == Ending::kSilence);
+    }
+    const Harm harm = cutter_.pictures().take_harm();
     if (!frame_) return;
     pass_on();
-    if (lost && frame_->damage.empty()) frame_->damage = kLost;
-    ends_.end_frame(now_, frame_->finder.has_value());
-    if (fell_silent && cutter_.in_mid_picture() && ends_.stop_in_mid_picture(now_)) {
-      frame_->damage = kBrokeOff;
-      head_lost_ = true;
-    }
+    if (harm == Harm::kCutShort && frame_->has_video) frame_->damage = kBrokeOff;
+    if (harm == Harm::kLoss && frame_->damage.empty()) frame_->damage = kLost;
+    if (!frame_->refused_for.empty()) frame_->damage = frame_->refused_for;
     const FrameTraits traits{.keyframe = keyframe(),
                              .damaged = !frame_->damage.empty(),
                              .discontinuity = frame_->discontinuity,
-                             .span = span_};
+                             .span = span_,
+                             .intra_refresh = frame_->finder && frame_->finder->is_intra_refresh()};
     monitor_.note_frame(now_, frame_->whole_after, frame_->damage);
-    if (frame_->finder || cutter_.lacks_video() || !cutter_.codec()) note_format();
+    if (frame_->finder || !cutter_.codec() || !opening_) note_format();
     frame_.reset();
     sink_.end_frame(now_, traits);
   }
@@ -217,6 +289,11 @@ class Framer::State {
       format += ", cut down from " + std::to_string(aligner_.stride()) + "-byte packets";
     }
     monitor_.note_format(now_, std::move(format));
+    if (!cutter_.has_tables() && frame_->arrived - first_arrival_ > kLongestWithoutTables) {
+      monitor_.note_omission(now_, kNoTables);
+    } else if (frame_->finder && frame_->finder->lacks_headers() && frame_->damage.empty()) {
+      monitor_.note_omission(now_, kNoHeaders);
+    }
   }
 
   FrameSink& sink_;
@@ -226,7 +303,10 @@ class Framer::State {
   ts::Arrivals arrivals_;
   ts::Cutter cutter_{true};
   ts::CaptureClock clock_;
-  ts::BrokenEnds ends_{{.under_way = true}};
+  bool may_hide_loss_ = true;
+  /// Until the sender's first picture.
+  std::optional<ts::Opening> opening_{true};
+  LocalTime first_arrival_ = kNever;
 
   LocalTime now_{};
   /// Of the last packet.
@@ -241,11 +321,13 @@ class Framer::State {
   ByteView unsent_;
   Duration span_ = 16ms;
   bool started_ = false;
-  bool in_step_ = false;
+  /// Since the last packet.
+  size_t junk_bytes_ = 0;
+  /// The last packet came in two datagrams.
+  bool last_packet_split_ = false;
+  bool last_packet_video_ = false;
   /// The next cut is a discontinuity.
   bool seam_ = false;
-  /// The next frame is damaged, unless it has a start of its own.
-  bool head_lost_ = false;
 };
 
 Framer::Framer(FrameSink& sink, EventSink& events)
@@ -255,7 +337,7 @@ Framer::~Framer() = default;
 void Framer::handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration doubt) {
   state_->handle_bytes(now, arrived, bytes, doubt);
 }
-void Framer::handle_loss(LocalTime /*now*/, size_t /*most_bytes*/) { state_->handle_loss(); }
+void Framer::handle_loss(LocalTime /*now*/, size_t most_bytes) { state_->handle_loss(most_bytes); }
 void Framer::handle_restart(LocalTime now, InputSender sender) {
   state_->handle_restart(now, sender);
 }

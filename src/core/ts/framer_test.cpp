@@ -57,38 +57,126 @@ TEST_P(OrdinaryStream, IsCutAtEachPictureAndPassesUnchanged) {
   EXPECT_THAT(test.having(kDiscontinuity), IsEmpty());
 }
 
-TEST(FrozenSource, ABacklogKeepsTheTimesAtWhichItCame) {
-  TestStream stream;
-  TestFramer test;
-  const LocalTime start = test.now;
-  test.play(stream.frames(60));
-  test.now += 3s;
-  test.framer.handle_bytes(test.now, test.now, joined(stream.frames(180)), 3s);
-  test.play(stream.frames(60));
-  test.finish();
-  ASSERT_EQ(test.cuts.size(), 300);
-  for (size_t at = 0; at < test.cuts.size(); ++at) {
-    EXPECT_NEAR(to_ms(test.cuts[at].capture - start), at * 1000.0 / 60, 1) << at;
-  }
-}
-
-TEST(FrozenSource, ABacklogThatOpensInMidFrameKeepsThemToo) {
-  const std::vector<Bytes> frames = TestStream().frames(240);
-  const size_t audio_bytes = 3 * kPacketBytes;
-  for (const bool is_read_at_once : {true, false}) {
+TEST(FrozenSource, ABacklogOfSecondsIsSkippedAndNotPlayedLate) {
+  const std::vector<Bytes> frames = TestStream().frames(300);
+  for (const size_t unread : {size_t{0}, 3 * kPacketBytes}) {
     TestFramer test;
     const LocalTime start = test.now;
     test.play({frames.begin(), frames.begin() + 58});
-    test.send(ByteView(frames[58]).first(frames[58].size() - audio_bytes));
-    test.now += 3100ms;
-    if (!is_read_at_once) test.wait_until(test.now + 20ms);
-    const Bytes backlog = joined({frames.begin() + 59, frames.end()});
-    test.framer.handle_bytes(test.now, test.now, ByteView(frames[58]).last(audio_bytes), 3120ms);
-    test.framer.handle_bytes(test.now, test.now, backlog, 3120ms);
+    test.play({Bytes(frames[58].begin(), frames[58].end() - static_cast<std::ptrdiff_t>(unread))});
+    test.now += 3s;
+    test.framer.handle_bytes(test.now, test.now, ByteView(frames[58]).last(unread), 3s);
+    test.framer.handle_bytes(test.now, test.now, joined({frames.begin() + 59, frames.end() - 61}),
+                             3s);
+    test.play({frames.end() - 61, frames.end()});
     test.finish();
-    ASSERT_EQ(test.cuts.size(), is_read_at_once ? 240 : 241);
-    EXPECT_NEAR(to_ms(test.cuts.end()[-140].capture - start), 100 * 1000.0 / 60, 1);
+    ASSERT_EQ(test.cuts.size(), 300);
+    for (size_t at = 0; at < test.cuts.size(); ++at) {
+      if (at < 59 || at > 238) {
+        EXPECT_FALSE(test.cuts[at].traits.damaged) << at;
+      }
+      if (test.cuts[at].traits.damaged) continue;
+      EXPECT_NEAR(to_ms(test.cuts[at].capture - start), at * 1000.0 / 60, 51) << at;
+    }
   }
+}
+
+TEST(FrozenSource, APipesWriterThatStalledWithItAndThawedFirstIsNotPlayedEarly) {
+  TestStream stream;
+  TestFramer test;
+  test.play(stream.frames(60));
+  test.now += 300ms;
+  const LocalTime written = test.now;
+  test.framer.handle_bytes(written, written, joined(stream.frames(18)), 300ms);
+  test.finish();
+  EXPECT_THAT(test.having(kDamaged), IsEmpty());
+  for (size_t at = 60; at < 78; ++at) EXPECT_GE(test.cuts.at(at).capture, written - 50ms) << at;
+}
+
+TEST(Framer, AnEncoderThatRestartsWithStampsThatSeemToGoOnIsTimedAfresh) {
+  TestFramer test;
+  test.play(TestStream().frames(60));
+  test.wait_until(test.now + 1033ms);
+  const LocalTime restarted = test.now;
+  test.play(TestStream({.first_dts = 12 * kTicksPerSecond, .seed = 2}).frames(10));
+  EXPECT_EQ(test.cuts.at(60).capture, restarted);
+}
+
+TEST(Framer, AnAnnouncedJumpOfTheTimeBaseIsASeamHoweverSmall) {
+  for (const Duration jump : {0ms, 5ms, -100ms, 500ms}) {
+    TestStream stream;
+    TestFramer test;
+    test.play(stream.frames(40));
+    stream.shape.first_dts += jump / 1ms * kTicksPerSecond / 1000;
+    std::vector<Bytes> after = stream.frames(20);
+    after[0][5] |= 0x80U;
+    test.play(after);
+    EXPECT_EQ(test.having(kDiscontinuity), std::vector<size_t>(jump == 0s ? 0 : 1, 40));
+    EXPECT_THAT(test.having(kDamaged), IsEmpty());
+  }
+}
+
+TEST(Framer, CutsByTheFirstProgramThatIsOnAir) {
+  TestStream stream({.several_programs = true});
+  TestFramer test;
+  Bytes sent;
+  const auto play = [&](bool first_is_on_air) {
+    for (const Bytes& frame : stream.frames(180)) {
+      Bytes kept;
+      for_each_packet(frame, [&](const Packet& packet) {
+        if (!first_is_on_air && packet.pid() == 0x100) return;
+        kept.insert(kept.end(), packet.bytes().begin(), packet.bytes().end());
+      });
+      test.play({kept});
+      sent.insert(sent.end(), kept.begin(), kept.end());
+    }
+    return test.framer.status(test.now).format;
+  };
+  EXPECT_EQ(play(false), "H.264 on PID 80");
+  EXPECT_EQ(play(true), "H.264 on PID 256");
+  EXPECT_EQ(play(false), "H.264 on PID 80");
+  test.finish();
+  EXPECT_TRUE(joined(test.bytes()) == sent);
+  EXPECT_THAT(test.having(kDamaged), IsEmpty());
+  EXPECT_EQ(test.having(kDiscontinuity).size(), 2);
+}
+
+TEST(Framer, CutsAv1AsVideoAndBelievesItsFlag) {
+  std::vector<Bytes> frames = TestStream({.video_type = 6}).frames(20);
+  frames[10][5] |= 0x40U;
+  TestFramer test;
+  test.play(frames);
+  EXPECT_EQ(test.framer.status(test.now).format, "AV1 on PID 256");
+  test.finish();
+  const std::vector<Bytes> cut = test.bytes();
+  EXPECT_TRUE(std::equal(frames.begin() + 1, frames.end(), cut.end() - 19));
+  EXPECT_TRUE(test.cuts.end()[-10].traits.keyframe);
+  EXPECT_FALSE(test.cuts.end()[-9].traits.keyframe);
+}
+
+TEST(Framer, TellsIntraRefreshFromAnIFrame) {
+  constexpr size_t kDataAt = 4 + 8 + 19;
+  const Bytes recovery_point{0, 0, 1, 0x67, 0x64, 0xff, 0, 0, 1, 0x06, 6, 1, 0xc4, 0, 0, 1, 0x41};
+  std::vector<Bytes> frames = TestStream().frames(10);
+  for (const size_t i : {3, 5}) {
+    std::ranges::copy(recovery_point, frames[i].begin() + kDataAt);
+    frames[i][kDataAt + recovery_point.size()] = i == 3 ? 0x9a : 0x88;
+  }
+  TestFramer test;
+  test.play(frames);
+  EXPECT_THAT(test.having(kKeyframe), ElementsAre(3, 5));
+  EXPECT_THAT(test.having(&FrameTraits::intra_refresh), ElementsAre(3));
+}
+
+TEST(Framer, NamesWhatTheEncoderLeavesOutOnce) {
+  const auto warnings = [](const TestStreamShape& shape, std::string_view text) {
+    TestFramer test;
+    test.play(TestStream(shape).frames(400));
+    return test.events.count(text);
+  };
+  EXPECT_EQ(warnings({}, "input_incomplete"), 0);
+  EXPECT_EQ(warnings({.has_tables = false}, "no PAT and PMT"), 1);
+  EXPECT_EQ(warnings({.has_headers = false}, "without an SPS"), 1);
 }
 
 TEST(FrozenSource, ADoubtThatNoFreezeExplainsAddsNothingToTheSmoothing) {
@@ -160,7 +248,11 @@ TEST_P(OrdinaryStream, IsCutTheSameWhereverItIsJoined) {
     const std::vector<Bytes> cut = test.bytes();
     EXPECT_GT(joined(cut).size() + kPacketBytes, stream.size() - start);
     EXPECT_TRUE(std::equal(frames_.end() - 45, frames_.end(), cut.end() - 45)) << start;
-    EXPECT_THAT(test.having(kDamaged), IsEmpty()) << start;
+    // Only what comes before the first picture.
+    for (const size_t at : test.having(kDamaged)) {
+      EXPECT_TRUE(at == 0 || test.cuts[at - 1].traits.damaged) << start;
+      EXPECT_EQ(std::ranges::count(frames_, cut[at]), 0) << start;
+    }
     EXPECT_THAT(test.having(kDiscontinuity), IsEmpty()) << start;
   }
 }

@@ -112,6 +112,16 @@ TEST_F(HiddenLoss, AStatedLengthShowsALossInsideAPictureOnAnyTransport) {
   EXPECT_THAT(damaged({.may_hide_loss = false}), ElementsAre(49));
 }
 
+TEST_F(HiddenLoss, SoDoesAudioThatIsMissingFromTheMiddleOfAPictureOnRawUdp) {
+  // The frame's audio moves into its picture, and loses a packet there with the video.
+  const Bytes audio(frames_[50].end() - (3 * kPacketBytes), frames_[50].end());
+  frames_[50].resize(frames_[50].size() - audio.size());
+  lose(frames_[50], 10, 16);
+  frames_[50].insert(frames_[50].begin() + (10 * kPacketBytes), audio.begin() + kPacketBytes,
+                     audio.end());
+  EXPECT_THAT(damaged(), ElementsAre(50));
+}
+
 TEST_F(HiddenLoss, LengthsThatAreWrongByHabitAreNotBelieved) {
   for (Bytes& frame : frames_) frame[4 + 8 + 4] = 0xff;
   EXPECT_THAT(damaged(), IsEmpty());

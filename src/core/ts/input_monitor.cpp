@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kStoppedAfter = 1s;
 constexpr Duration kReportEvery = 1s;
 constexpr Duration kJunkReportEvery = 30s;
+constexpr Duration kOmissionReportEvery = 10min;
 constexpr Duration kEatenPeriod = 5s;
 /// More than a stream leaves over when it is joined in mid-packet or loses a datagram.
 constexpr size_t kJunkToReport = 2048;
@@ -40,6 +41,12 @@ void InputMonitor::note_format(LocalTime now, std::string format) {
   reported_format_ = status_.format;
   format_reported_ = now;
   events_.report({Severity::kInfo, "input_format", "the input is MPEG-TS: " + status_.format});
+}
+
+void InputMonitor::note_omission(LocalTime now, std::string_view advice) {
+  if (now < omission_reported_ + kOmissionReportEvery) return;
+  omission_reported_ = now;
+  events_.report({Severity::kWarning, "input_incomplete", std::string(advice)});
 }
 
 void InputMonitor::note_frame(LocalTime now, Duration eaten, std::string_view damage) {

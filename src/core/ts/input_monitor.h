@@ -15,6 +15,8 @@ class InputMonitor {
   void note_packets(LocalTime now, size_t bytes);
   void note_junk(LocalTime now, ByteView junk);
   void note_format(LocalTime now, std::string format);
+  /// Something that the encoder leaves out and viewers need. `advice` is a string literal.
+  void note_omission(LocalTime now, std::string_view advice);
   /// `damage` is a string literal, or empty.
   void note_frame(LocalTime now, Duration eaten, std::string_view damage);
 
@@ -34,6 +36,8 @@ class InputMonitor {
   LocalTime junk_since_{};
   LocalTime junk_reported_ = kLongAgo;
   size_t junk_bytes_ = 0;
+
+  LocalTime omission_reported_ = kLongAgo;
 
   std::string reported_format_;
   LocalTime format_reported_ = kLongAgo;

@@ -12,8 +12,6 @@ struct InputSender {
   bool under_way = false;
   /// Its transport does not tell of every loss, as raw UDP does not.
   bool may_hide_loss = true;
-  /// A file or a pipe, where a stop is never an outage.
-  bool is_local = false;
 };
 
 /// Takes one transport stream in order, and what its transport knows about breaks in it.

@@ -1,9 +1,15 @@
 #include "core/ts/keyframe_finder.h"
 
 namespace lockstep::ts {
+namespace {
+
+/// The number of that SEI message, in H.264 and HEVC alike.
+constexpr std::uint8_t kRecoveryPoint = 6;
+
+}  // namespace
 
 KeyframeFinder::KeyframeFinder(VideoCodec codec, bool flagged) : codec_(codec), flagged_(flagged) {
-  if (codec == VideoCodec::kOther) verdict_ = flagged;
+  if (codec == VideoCodec::kOther || codec == VideoCodec::kAv1) verdict_ = flagged;
 }
 
 void KeyframeFinder::add(const Packet& packet) {
@@ -26,7 +32,7 @@ void KeyframeFinder::read_mpeg2(Head head) {
   constexpr std::uint8_t kSequenceHeader = 0xb3;
   if (head[0] == kSequenceHeader) has_sequence_header_ = true;
   const bool intra = ((head[2] >> 3U) & 7U) == 1;
-  if (head[0] == kPicture) verdict_ = has_sequence_header_ && intra;
+  if (head[0] == kPicture) reach_picture(false, intra);
 }
 
 void KeyframeFinder::read_h264(Head head) {
@@ -34,25 +40,35 @@ void KeyframeFinder::read_h264(Head head) {
   constexpr unsigned kIdrSlice = 5;
   constexpr unsigned kSei = 6;
   constexpr unsigned kSequenceParameters = 7;
-  constexpr std::uint8_t kRecoveryPoint = 6;
 
   const unsigned type = head[0] & 0x1fU;
   if (type == kSequenceParameters) has_sequence_header_ = true;
   if (type == kSei && head[1] == kRecoveryPoint) has_recovery_point_ = true;
-  if (type == kIdrSlice) verdict_ = true;
+  if (type == kIdrSlice) reach_picture(true, true);
   if (type == kSlice) {
     // Broadcast feeds often have no IDR at all. These are the Exp-Golomb codes for a first
     // macroblock of 0 followed by slice type 2 or 7.
-    const bool intra = (head[1] & 0xf0U) == 0xb0 || head[1] == 0x88;
-    verdict_ = has_sequence_header_ && (intra || has_recovery_point_);
+    reach_picture(false, (head[1] & 0xf0U) == 0xb0 || head[1] == 0x88);
   }
 }
 
 void KeyframeFinder::read_hevc(Head head) {
   constexpr unsigned kFirstRandomAccess = 16;
   constexpr unsigned kLastRandomAccess = 21;
+  constexpr unsigned kSequenceParameters = 33;
+  constexpr unsigned kSei = 39;
+
   const unsigned type = (head[0] >> 1U) & 0x3fU;
-  if (type <= kLastRandomAccess) verdict_ = type >= kFirstRandomAccess;
+  if (type == kSequenceParameters) has_sequence_header_ = true;
+  if (type == kSei && head[2] == kRecoveryPoint) has_recovery_point_ = true;
+  const bool is_random_access = type >= kFirstRandomAccess;
+  if (type <= kLastRandomAccess) reach_picture(is_random_access, is_random_access);
+}
+
+void KeyframeFinder::reach_picture(bool resets_decoder, bool is_intra) {
+  is_intra_refresh_ = has_sequence_header_ && has_recovery_point_ && !is_intra;
+  lacks_headers_ = resets_decoder && !has_sequence_header_;
+  verdict_ = resets_decoder || (has_sequence_header_ && is_intra) || is_intra_refresh_;
 }
 
 }  // namespace lockstep::ts

@@ -19,6 +19,10 @@ class KeyframeFinder {
   void add(const Packet& packet);
   /// As far as is known.
   [[nodiscard]] bool keyframe() const { return verdict_.value_or(flagged_); }
+  /// A keyframe only by its recovery point: the picture builds up over those that follow.
+  [[nodiscard]] bool is_intra_refresh() const { return is_intra_refresh_; }
+  /// A keyframe without the parameter sets that a decoder needs to start there.
+  [[nodiscard]] bool lacks_headers() const { return lacks_headers_; }
 
  private:
   /// The three bytes that follow a start code.
@@ -27,6 +31,7 @@ class KeyframeFinder {
   void read_mpeg2(Head head);
   void read_h264(Head head);
   void read_hevc(Head head);
+  void reach_picture(bool resets_decoder, bool is_intra);
 
   VideoCodec codec_;
   bool flagged_;
@@ -34,6 +39,8 @@ class KeyframeFinder {
   std::uint64_t recent_bytes_ = ~std::uint64_t{0};
   bool has_sequence_header_ = false;
   bool has_recovery_point_ = false;
+  bool is_intra_refresh_ = false;
+  bool lacks_headers_ = false;
 };
 
 }  // namespace lockstep::ts

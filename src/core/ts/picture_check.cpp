@@ -9,8 +9,11 @@ namespace {
 
 constexpr size_t kMemory = 64;
 constexpr size_t kLeastExamples = 4;
+constexpr size_t kCounterWrapBytes = 16 * kPacketBytes;
 constexpr Duration kLeastSilence = 2ms;
 constexpr Duration kSameBurst = 500us;
+/// Stamps are rounded to 90 kHz, and by some encoders to a millisecond.
+constexpr Duration kStampRounding = 1ms;
 /// An encoder may drop a picture too seldom for the recent ones to show it.
 constexpr Duration kSkipMemory = 10min;
 
@@ -24,63 +27,152 @@ void PictureCheck::note_arrival(LocalTime arrived) {
   arrived_ = arrived;
 }
 
-PictureCheck::Findings PictureCheck::add(const Packet& packet) {
-  Findings findings;
+PictureCheck::Place PictureCheck::add(const Packet& packet) {
+  const Counter::Step step = counter_.add(packet);
+  if (!packet.has_payload() || step == Counter::Step::kDuplicate) return Place::kNowhere;
+
+  const Place place = cross(judge_step(step), packet);
   const Duration silence = std::exchange(silence_, {});
   if (packet.starts_unit()) {
-    findings = begin_picture(packet);
+    begin_picture(packet);
   } else if (silence > open_.silence) {
     open_.silence = silence;
     open_.silence_ended = arrived_;
   }
   open_.padded_inside |= std::exchange(open_.ends_padded, packet.padded());
   if (open_.bytes_due) *open_.bytes_due -= std::ssize(packet.payload());
-  return findings;
+  return place;
 }
 
-void PictureCheck::restart() {
-  open_.is_begun = false;
+// Datagrams that were lost from the middle of a picture hardly held other streams' packets alone.
+void PictureCheck::add_other(const Packet& packet) {
+  if (!may_hide_loss_) return;
+  Counter& counter = other_counters_[packet.pid()];
+  if (counter.add(packet) != Counter::Step::kJump || !counter.is_believed()) return;
+  open_.beside_jump = true;
+  if (unfinished()) note_loss();
+}
+
+PictureCheck::Break PictureCheck::judge_step(Counter::Step step) {
+  const size_t hole = std::exchange(hole_bytes_, 0);
+  const bool believed = counter_.is_believed();
+  if (hole < kPacketBytes) {
+    return believed && step == Counter::Step::kJump ? Break::kJump : Break::kNone;
+  }
+  const bool vouches = believed && step == Counter::Step::kNext && hole < kCounterWrapBytes;
+  return vouches ? Break::kNone : Break::kHole;
+}
+
+PictureCheck::Place PictureCheck::cross(Break gap, const Packet& packet) {
+  const bool starts = packet.starts_unit();
+  if (gap == Break::kNone || (starts && (open_.ends_at_seam || !open_.is_begun))) {
+    return Place::kInSequence;
+  }
+  const bool ends_here = open_.ends_padded && (starts || (is_settled() && !habits_.pads_inside));
+  const bool is_whole = (ends_here || open_.bytes_due == 0) && !open_.is_broken && !is_odd();
+  if (!is_whole || (may_hide_loss_ && is_stray())) {
+    blame(Harm::kLoss);
+    return Place::kInSequence;
+  }
+  // Between two pictures the DTS tells a lost one from other losses, and from a muxer that counts
+  // badly. A count from zero is that of joined segments, or of a restart.
+  const std::optional<Duration> step = step_to(packet);
+  const bool follows =
+      (gap == Break::kJump && packet.counter() == 0) || (step && !skips(step) && !goes_back(step));
+  if (starts && follows) return Place::kInSequence;
+
+  learn();
+  open_ = {.is_begun = true, .is_broken = true, .dts = open_.dts};
+  distrust_the_past();
+  return Place::kAfterLostStart;
+}
+
+void PictureCheck::note_seam() {
+  open_.ends_at_seam = true;
+  for (auto& [pid, counter] : other_counters_) counter.expect_new_count();
   for (Picture& picture : recent_) picture.dts.reset();
 }
 
-PictureCheck::Findings PictureCheck::begin_picture(const Packet& packet) {
+void PictureCheck::note_early_end(bool stopped) {
+  if (unfinished() && stopped) blame(Harm::kCutShort);
+  if (unfinished() && !stopped && hole_bytes_ >= kPacketBytes) blame(Harm::kLoss);
+}
+
+void PictureCheck::change_video(bool has_ended) {
+  const Harm harm = has_ended && is_settled() && unfinished() ? Harm::kCutShort : harm_;
+  *this = PictureCheck(may_hide_loss_);
+  harm_ = harm;
+}
+
+void PictureCheck::blame(Harm harm) {
+  harm_ = harm;
+  open_.is_broken = true;
+  distrust_the_past();
+}
+
+void PictureCheck::distrust_the_past() {
+  // The skips that passed for the encoder's may have been losses.
+  sound_steps_.clear();
+  // The other counters will show this loss later, and must not blame another picture for it.
+  for (auto& [pid, counter] : other_counters_) counter.expect_new_count();
+}
+
+PictureCheck::Harm PictureCheck::take_harm() { return std::exchange(harm_, Harm::kNone); }
+
+void PictureCheck::begin_picture(const Packet& packet) {
   Picture next{.is_begun = true,
                .first_packet_hash = std::hash<std::string_view>{}(text_of(packet.bytes()))};
   if (const std::optional<PesStart> start = pes_start(packet)) {
     next.dts = start->dts;
     next.bytes_due = start->size;
   }
-  Findings findings;
-  if (open_.is_begun) {
-    if (open_.dts && next.dts) open_.step = to_duration(ticks_between(*open_.dts, *next.dts));
-    findings = judge();
-    learn(findings);
+  if (open_.ends_at_seam) {
+    // A picture that is known to be broken has cost its frame, and must not cost the new tables.
+    if (!open_.is_broken && (unfinished() || (is_settled() && runs_on()))) blame(Harm::kCutShort);
+  } else if (open_.is_begun) {
+    open_.step = step_to(packet);
+    const bool is_short = is_settled() && open_.is_short() && !habits_.falls_short;
+    const bool is_hidden = may_hide_loss_ && !open_.is_broken && hides_loss();
+    // What only looks like loss is learnt too, so that a new habit costs one frame and not each.
+    learn();
+    if (is_short || is_hidden) blame(Harm::kLoss);
     // A second field may come without one.
     if (!next.dts) next.dts = open_.dts;
   }
   open_ = next;
-  return findings;
 }
 
-PictureCheck::Findings PictureCheck::judge() const {
-  Findings findings;
-  findings.suggests_loss = is_stray();
-  // With 3:2 pulldown the longer step is half as long again, and a skip two thirds more than that.
-  findings.skips = habits_.longest_step > 0s && open_.step > habits_.longest_step * 8 / 5;
-  if (habits_.pictures < kLeastExamples) return findings;
+bool PictureCheck::hides_loss() const {
+  if (is_stray() || (open_.beside_jump && skips(open_.step))) return true;
+  if (!is_odd()) return false;
+  if (goes_back(open_.step)) return true;
+  // Chance makes a picture odd now and then, so that needs a skip which is not the encoder's.
+  const auto last = sound_steps_.find(size_class(open_.step.value_or(kForever)));
+  const bool is_familiar = last != sound_steps_.end() && arrived_ - last->second < kSkipMemory;
+  return skips(open_.step) && (runs_on() || !is_familiar);
+}
 
-  findings.is_short = open_.is_short() && !habits_.falls_short;
+// With 3:2 pulldown the longer step is half as long again, and a skip two thirds more than that.
+bool PictureCheck::skips(std::optional<Duration> step) const {
+  return habits_.longest_step > 0s && step > habits_.longest_step * 8 / 5;
+}
+
+bool PictureCheck::goes_back(std::optional<Duration> step) const {
+  return habits_.shortest_step > 0s && step.value_or(kForever) <= 0s;
+}
+
+std::optional<Duration> PictureCheck::step_to(const Packet& packet) const {
+  const std::optional<Ticks> dts = pes_start(packet).value_or(PesStart{}).dts;
+  if (!dts || !open_.dts) return std::nullopt;
+  return to_duration(ticks_between(*open_.dts, *dts));
+}
+
+bool PictureCheck::is_odd() const {
+  if (!is_settled()) return false;
   const bool ends_oddly = open_.bytes_due ? *open_.bytes_due != 0 && !habits_.falls_short
                                           : !open_.ends_padded && habits_.pads_ends();
-  const bool stopped = findings.skips && stopped_for(*open_.step - habits_.longest_step);
-  const bool runs_on = open_.padded_inside && !habits_.pads_inside;
-  findings.is_odd = ends_oddly || stopped || runs_on;
-
-  // Chance gives the first two signs now and then, so they need a skip that is not the encoder's.
-  const bool is_new_skip = findings.skips && (runs_on || !skip_is_familiar());
-  const bool goes_back = habits_.shortest_step > 0s && open_.step.value_or(kForever) <= 0s;
-  findings.suggests_loss |= findings.is_odd && (is_new_skip || goes_back);
-  return findings;
+  const bool stopped = skips(open_.step) && stopped_for(*open_.step - habits_.longest_step);
+  return ends_oddly || stopped || runs_on();
 }
 
 bool PictureCheck::stopped_for(Duration skipped) const {
@@ -91,32 +183,27 @@ bool PictureCheck::stopped_for(Duration skipped) const {
          std::max(skipped - habits_.longest_step, (2 * habits_.longest_silence) + kLeastSilence);
 }
 
+// It has come before, or belongs in a hole that was left earlier.
 bool PictureCheck::is_stray() const {
   return open_.dts && std::ranges::any_of(recent_, [this](const Picture& earlier) {
            if (!earlier.dts) return false;
            const Duration after = to_duration(ticks_between(*earlier.dts, *open_.dts));
            // Where B-frames come without a DTS, the stamps go back and forth by habit.
-           const bool left_hole = !earlier.is_example && habits_.shortest_step > 0s;
+           const bool left_hole = earlier.is_broken && habits_.shortest_step > 0s;
            return (left_hole && after > 0s && after < earlier.step) ||
                   earlier.first_packet_hash == open_.first_packet_hash;
          });
 }
 
-bool PictureCheck::skip_is_familiar() const {
-  const auto last = sound_steps_.find(size_class(open_.step.value_or(kForever)));
-  return last != sound_steps_.end() && arrived_ - last->second < kSkipMemory;
-}
-
-// What only looked like loss is learnt too, so that a new habit costs one frame and not each.
-void PictureCheck::learn(const Findings& findings) {
-  if (open_.is_example && !findings.is_odd && open_.step > 0s) {
+void PictureCheck::learn() {
+  if (!open_.is_broken && !is_odd() && open_.step > 0s) {
     sound_steps_[size_class(*open_.step)] = arrived_;
   }
   recent_.push_back(open_);
   if (recent_.size() > kMemory) recent_.pop_front();
   habits_ = {};
   for (const Picture& picture : recent_) {
-    if (!picture.is_example) continue;
+    if (picture.is_broken) continue;
     ++habits_.pictures;
     habits_.padded_ends += picture.ends_padded ? 1 : 0;
     habits_.pads_inside |= picture.padded_inside;
@@ -129,7 +216,18 @@ void PictureCheck::learn(const Findings& findings) {
 }
 
 bool PictureCheck::unfinished() const {
-  return open_.bytes_due != 0 && !open_.ends_padded && habits_.pads_ends();
+  if (!open_.is_begun || open_.bytes_due == 0) return false;
+  if (is_settled() && !habits_.falls_short && open_.is_short()) return true;
+  return !open_.ends_padded && habits_.pads_ends();
 }
+
+bool PictureCheck::follows_as_usual(const Packet& start) const {
+  const std::optional<Duration> step = step_to(start);
+  return !step || habits_.shortest_step == kForever ||
+         (step > habits_.shortest_step - kStampRounding &&
+          step < habits_.longest_step + kStampRounding);
+}
+
+bool PictureCheck::is_settled() const { return habits_.pictures >= kLeastExamples; }
 
 }  // namespace lockstep::ts

@@ -1,48 +1,69 @@
 #pragma once
 
+// Decides whether a picture is whole, which is the only thing that costs a frame.
+//
+// A picture is whole if no video is missing between its start and the next picture's. The counter
+// shows most losses, and vouches for a hole in the transport that is too small for it to wrap in.
+// Where the stream breaks off or starts afresh no next start follows, so the picture must end as
+// the others do. Raw UDP can lose a multiple of 16 packets unseen; there a break in the DTS
+// together with a second sign counts too. No sign counts if the stream's recent pictures show it by
+// habit.
+
 #include <deque>
 #include <map>
 #include <optional>
 
-#include "core/ts/packet.h"
+#include "core/ts/counter.h"
 
 namespace lockstep::ts {
 
-/// Looks for loss in the video that its counter cannot show, which is any multiple of 16 packets.
-/// No sign of it counts unless the stream's recent pictures were free of that sign.
 class PictureCheck {
  public:
-  /// What the start of a picture shows of the one before it.
-  struct Findings {
-    /// It has fewer bytes than its header said.
-    bool is_short = false;
-    /// The DTS leaves room for a picture between the two. So it does if the encoder dropped one.
-    bool skips = false;
-    /// It ends without stuffing, as one picture in 184 does by chance, or has stuffing in the
-    /// middle, or stopped for as long as the DTS skips.
-    bool is_odd = false;
-    /// It is odd and the DTS is out of step, or it is a stray from earlier in the stream.
-    bool suggests_loss = false;
+  enum class Harm : std::uint8_t { kNone, kLoss, kCutShort };
+  enum class Place : std::uint8_t {
+    /// The packet has no payload, or has come before.
+    kNowhere,
+    kInSequence,
+    /// The last picture was whole, but the start of the next one is missing before this packet.
+    kAfterLostStart,
   };
+
+  /// `may_hide_loss`: the transport would not tell of one, so it has to be inferred.
+  explicit PictureCheck(bool may_hide_loss) : may_hide_loss_(may_hide_loss) {}
 
   /// Takes every packet's arrival, of any PID.
   void note_arrival(LocalTime arrived);
-  /// Then takes it, if it has video.
-  Findings add(const Packet& packet);
-  /// The open picture is known to be no example of the stream's habits.
-  void set_aside() { open_.is_example = false; }
-  /// The path loses packets, so the skips that passed for the encoder's may have been losses.
-  void forget_skips() { sound_steps_.clear(); }
-  /// The open picture is not to be judged, as the stream starts afresh after it.
-  void restart();
+  /// Then takes it, if it is of the video's PID.
+  Place add(const Packet& packet);
+  /// Or this, if it is of another stream of the program.
+  void add_other(const Packet& packet);
+  /// Up to that many bytes are missing here, of any PID.
+  void note_hole(size_t bytes) { hole_bytes_ += bytes; }
+  /// Packets are missing somewhere in the open picture's time, more than its counter can show.
+  void note_loss() { blame(Harm::kLoss); }
+  /// The stream starts afresh before the next picture.
+  void note_seam();
+  /// The picture's frame ends before the next picture has begun: by time, or as the input stopped.
+  void note_early_end(bool stopped);
+  /// What follows is another video, with habits of its own. `has_ended`: the old one goes no
+  /// further.
+  void change_video(bool has_ended);
 
+  [[nodiscard]] bool has_harm() const { return harm_ != Harm::kNone; }
+  /// What has shown since the last call. A picture's start speaks of the picture before it.
+  Harm take_harm();
+  /// Whether the open picture lost something, so that the rest of it is of no use.
+  [[nodiscard]] bool is_broken() const { return open_.is_broken; }
   /// Whether more of the open picture is due, as far as can be told.
   [[nodiscard]] bool unfinished() const;
+  /// Whether the DTS steps to the picture that starts there as it has to the others.
+  [[nodiscard]] bool follows_as_usual(const Packet& start) const;
 
  private:
   struct Picture {
     bool is_begun = false;
-    bool is_example = true;
+    bool is_broken = false;
+    bool ends_at_seam = false;
     std::optional<Ticks> dts;
     /// To the next picture's.
     std::optional<Duration> step;
@@ -51,6 +72,8 @@ class PictureCheck {
     std::optional<std::int64_t> bytes_due;
     bool ends_padded = false;
     bool padded_inside = false;
+    /// Another stream's counter jumped in its frame.
+    bool beside_jump = false;
     /// The longest between its first packet and its last.
     Duration silence{};
     LocalTime silence_ended{};
@@ -67,16 +90,35 @@ class PictureCheck {
     Duration shortest_step = kForever;
     Duration longest_step{};
 
-    [[nodiscard]] bool pads_ends() const { return 2 * padded_ends > pictures; }
+    [[nodiscard]] bool pads_ends() const { return 2 * padded_ends >= pictures; }
   };
 
-  Findings begin_picture(const Packet& packet);
-  [[nodiscard]] Findings judge() const;
+  /// What lies between two packets of the video.
+  enum class Break : std::uint8_t { kNone, kJump, kHole };
+
+  Break judge_step(Counter::Step step);
+  Place cross(Break gap, const Packet& packet);
+  void begin_picture(const Packet& packet);
+  /// Whether it has seen enough pictures to know their habits.
+  [[nodiscard]] bool is_settled() const;
+  [[nodiscard]] bool hides_loss() const;
+  [[nodiscard]] bool skips(std::optional<Duration> step) const;
+  [[nodiscard]] bool goes_back(std::optional<Duration> step) const;
+  [[nodiscard]] std::optional<Duration> step_to(const Packet& packet) const;
+  [[nodiscard]] bool is_odd() const;
+  [[nodiscard]] bool runs_on() const { return open_.padded_inside && !habits_.pads_inside; }
   [[nodiscard]] bool stopped_for(Duration skipped) const;
   [[nodiscard]] bool is_stray() const;
-  [[nodiscard]] bool skip_is_familiar() const;
-  void learn(const Findings& findings);
+  void blame(Harm harm);
+  void distrust_the_past();
+  void learn();
 
+  bool may_hide_loss_;
+  Counter counter_;
+  std::map<Pid, Counter> other_counters_;
+  /// Since the last packet of the video.
+  size_t hole_bytes_ = 0;
+  Harm harm_ = Harm::kNone;
   Picture open_;
   std::deque<Picture> recent_;
   Habits habits_;

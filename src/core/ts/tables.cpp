@@ -10,6 +10,9 @@ constexpr size_t kCrcBytes = 4;
 constexpr std::uint8_t kPatTable = 0;
 constexpr std::uint8_t kPmtTable = 2;
 constexpr std::uint8_t kStuffing = 0xff;
+constexpr std::uint32_t kAv1Format = 0x41563031;  // "AV01"
+/// A video is off air when each of the others has had this many pictures since its last.
+constexpr std::uint64_t kPicturesToGoOffAir = 120;
 
 std::uint16_t low_bits(ByteView bytes, size_t at, unsigned bits) {
   return big_endian(bytes.subspan(at, 2)) & ((1U << bits) - 1);
@@ -25,6 +28,14 @@ ByteView body_of(ByteView section) {
   return section.subspan(kSectionHeaderBytes, section.size() - kSectionHeaderBytes - kCrcBytes);
 }
 
+std::uint32_t registered_format(ByteView descriptors) {
+  constexpr std::uint8_t kRegistration = 5;
+  for (size_t at = 0; at + 6 <= descriptors.size(); at += 2 + size_t{descriptors[at + 1]}) {
+    if (descriptors[at] == kRegistration) return big_endian(descriptors.subspan(at + 2, 4));
+  }
+  return 0;
+}
+
 bool take_pmt(Program& program, Bytes section) {
   if (!is_current(section, kPmtTable) || section == program.pmt) return false;
   const ByteView body = body_of(section);
@@ -34,7 +45,11 @@ bool take_pmt(Program& program, Bytes section) {
   program.streams.clear();
   for (size_t at = 4 + low_bits(body, 2, 12); at + 5 <= body.size();
        at += 5 + low_bits(body, at + 3, 12)) {
-    program.streams.push_back({.pid = low_bits(body, at + 1, 13), .type = body[at]});
+    const ByteView rest = body.subspan(at + 5);
+    const size_t described = std::min<size_t>(rest.size(), low_bits(body, at + 3, 12));
+    program.streams.push_back({.pid = low_bits(body, at + 1, 13),
+                               .type = body[at],
+                               .format = registered_format(rest.first(described))});
   }
   program.pmt = std::move(section);
   return true;
@@ -90,6 +105,8 @@ std::string_view name_of(VideoCodec codec) {
       return "H.264";
     case VideoCodec::kHevc:
       return "HEVC";
+    case VideoCodec::kAv1:
+      return "AV1";
     case VideoCodec::kOther:
       break;
   }
@@ -97,6 +114,7 @@ std::string_view name_of(VideoCodec codec) {
 }
 
 std::optional<VideoCodec> Stream::video_codec() const {
+  if (format == kAv1Format) return VideoCodec::kAv1;
   switch (type) {
     case 0x01:
     case 0x02:
@@ -136,7 +154,20 @@ bool Tables::add(const Packet& packet) {
       changed |= take_pmt(programs_[i], std::move(section));
     }
   }
-  return changed;
+  return changed || (packet.starts_unit() && programs_.size() > 1 && note_unit_start(pid));
+}
+
+bool Tables::note_unit_start(Pid pid) {
+  const auto is_its_video = [pid](const Program& program) {
+    const std::optional<Stream> video = program.video();
+    return video && video->pid == pid;
+  };
+  if (std::ranges::none_of(programs_, is_its_video)) return false;
+  const Program* before = main_program();
+  last_picture_[pid] = ++pictures_;
+  const std::uint64_t longest = kPicturesToGoOffAir * (last_picture_.size() - 1);
+  std::erase_if(last_picture_, [&](const auto& last) { return pictures_ - last.second > longest; });
+  return main_program() != before;
 }
 
 bool Tables::take_pat(Bytes section) {
@@ -156,12 +187,14 @@ bool Tables::take_pat(Bytes section) {
 }
 
 const Program* Tables::main_program() const {
-  const Program* first = nullptr;
-  for (const Program& program : programs_) {
-    if (program.video()) return &program;
-    if (first == nullptr && !program.pmt.empty()) first = &program;
-  }
-  return first;
+  const auto rank = [this](const Program& program) {
+    if (const std::optional<Stream> video = program.video()) {
+      return last_picture_.contains(video->pid) ? 3 : 2;
+    }
+    return program.pmt.empty() ? 0 : 1;
+  };
+  const auto best = std::ranges::max_element(programs_, {}, rank);
+  return best != programs_.end() && rank(*best) > 0 ? &*best : nullptr;
 }
 
 void append_section(Bytes& out, Pid pid, unsigned& counter, ByteView section) {

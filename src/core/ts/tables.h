@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -23,13 +24,15 @@ class SectionReader {
   Bytes partial_;
 };
 
-enum class VideoCodec : std::uint8_t { kMpeg2, kH264, kHevc, kOther };
+enum class VideoCodec : std::uint8_t { kMpeg2, kH264, kHevc, kAv1, kOther };
 
 std::string_view name_of(VideoCodec codec);
 
 struct Stream {
   Pid pid = 0;
   std::uint8_t type = 0;
+  /// The four letters of its registration descriptor, which name a format that has no type.
+  std::uint32_t format = 0;
 
   /// Nothing for a stream that is not video.
   [[nodiscard]] std::optional<VideoCodec> video_codec() const;
@@ -51,25 +54,31 @@ struct Program {
 /// Follows a stream's PAT and PMTs, by their content: a restarted encoder reuses version numbers.
 class Tables {
  public:
-  /// Takes any packet. Returns whether a table changed.
+  /// Takes any packet. Returns whether a table or the main program changed.
   bool add(const Packet& packet);
 
   /// The whole PAT section; empty until one has arrived.
   [[nodiscard]] const Bytes& pat() const { return pat_; }
   /// In the PAT's order.
   [[nodiscard]] const std::vector<Program>& programs() const { return programs_; }
-  /// The first program with video, or else the first whose PMT has arrived, or else null. A PAT may
-  /// list programs that the stream does not carry.
+  /// The first program whose video is on air, or else the first with video, or else the first whose
+  /// PMT has arrived, or else null. A PAT may list programs that the stream does not carry.
   [[nodiscard]] const Program* main_program() const;
 
  private:
   bool take_pat(Bytes section);
+  /// Returns whether that changes the main program.
+  bool note_unit_start(Pid pid);
 
   SectionReader pat_reader_;
   Bytes pat_;
   std::vector<Program> programs_;
   /// One for each of programs_.
   std::vector<SectionReader> pmt_readers_;
+  /// How many pictures all programs have had, and what that count was at each video's last. Silence
+  /// is measured in pictures so that every node finds it at the same packet.
+  std::uint64_t pictures_ = 0;
+  std::map<Pid, std::uint64_t> last_picture_;
 };
 
 /// Appends `section` to `out` as packets of `pid`, and steps `counter` past them.

@@ -28,6 +28,7 @@ struct TestStreamShape {
   /// Lists a program that is absent, a radio program, this one and another with video.
   bool several_programs = false;
   bool has_tables = true;
+  bool has_headers = true;
   bool states_pes_length = false;
   std::uint64_t seed = 1;
 };
@@ -98,14 +99,16 @@ class TestStream {
       if (key) put(data, 0x000001b3'ffffffff, 8);
       put(data, key ? 0x00000100'0108 : 0x00000100'0110, 6);
     } else if (shape.video_type == 0x24) {
+      if (key && shape.has_headers) put(data, 0x000001'4201'01, 6);
       put(data, key ? 0x000001'2a01 : 0x000001'0201, 5);
     } else {
+      if (key && shape.has_headers) put(data, 0x000001'6764'ff, 6);
       put(data, key ? 0x000001'6588 : 0x000001'419a, 5);
     }
     const size_t mean = key ? shape.keyframe_bytes : shape.picture_bytes;
     const Bytes rest = noise(mean - random_.below((mean / 4) + 1));
     data.insert(data.end(), rest.begin(), rest.end());
-    add_pes(pid, 0xe0, dts, data);
+    add_pes(pid, shape.video_type == kAv1Type ? 0xbd : 0xe0, dts, data);
   }
 
   void add_pes(Pid pid, std::uint8_t stream_id, Ticks dts, ByteView data) {
@@ -174,6 +177,7 @@ class TestStream {
       put(body, (std::uint64_t{stream.pid} << 16U) | 0xe000f000U, 4);
       body.back() = 80;  // A descriptor, long enough that the table spans packets.
       body.resize(body.size() + 80, 78);
+      if (stream.type == kAv1Type) std::ranges::copy(bytes_of("\5\116AV01"), body.end() - 80);
     }
     add_section(pid, 2, number, body);
   }
@@ -192,6 +196,7 @@ class TestStream {
             {{kAudioPid, 0x0f}, {shape.video_pid, shape.video_type}, {kPrivatePid, 0x86}});
   }
 
+  static constexpr std::uint8_t kAv1Type = 6;
   static constexpr Ticks kPcrEvery = kTicksPerSecond / 50;
   static constexpr Ticks kDtsLead = kTicksPerSecond * 7 / 10;
 

@@ -8,6 +8,9 @@ namespace lockstep::io {
 /// waited out a freeze, and would be played seconds late if they counted as new.
 class Backlog {
  public:
+  /// How long to wait for bytes. A writer needs that to fill the pipe again.
+  static constexpr Duration kPatience = 10ms;
+
   explicit Backlog(LocalTime now) : freezes_(now) {}
 
   void note_awake(LocalTime now) { freezes_.note_awake(now); }
@@ -16,11 +19,6 @@ class Backlog {
     note_awake(now);
     empty_at_ = now;
   }
-
-  /// How long to wait for bytes. A stopped process sits out the rest of its wait when it goes on,
-  /// so only a short one shows that the pipe was empty at the thaw. After that a writer needs time
-  /// to refill it.
-  [[nodiscard]] Duration patience(LocalTime now) const { return doubt(now) > 0s ? 10ms : 1ms; }
 
   /// How long what is read at `now` may have waited.
   [[nodiscard]] Duration doubt(LocalTime now) const {

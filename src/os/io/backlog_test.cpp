@@ -12,7 +12,6 @@ TEST(Backlog, WhatIsInThePipeAfterAFreezeMayHaveWaitedAllThroughIt) {
   EXPECT_EQ(backlog.doubt(kStart + 10ms), 0s);
   backlog.note_awake(kStart + 2s);
   EXPECT_EQ(backlog.doubt(kStart + 2s), 2s);
-  EXPECT_GT(backlog.patience(kStart + 2s), Backlog(kStart).patience(kStart));
   backlog.note_empty(kStart + 2010ms);
   EXPECT_EQ(backlog.doubt(kStart + 2020ms), 0s);
 }

@@ -42,10 +42,10 @@ void watch_pipe(int descriptor, LocalTime resume, const Worker& worker, Backlog&
   for (bool readable = false; !readable && !worker.stopping();) {
     const LocalTime now = local_now();
     if (now < resume) {
-      worker.wait(std::min(resume, now + backlog.patience(now)));
+      worker.wait(std::min(resume, now + Backlog::kPatience));
       backlog.note_awake(local_now());
     } else {
-      readable = worker.wait(now + backlog.patience(now), descriptor, POLLIN);
+      readable = worker.wait(now + Backlog::kPatience, descriptor, POLLIN);
       readable ? backlog.note_awake(local_now()) : backlog.note_empty(local_now());
     }
   }
@@ -80,10 +80,14 @@ void pass_pipe(int descriptor, Worker& worker, const ChunkHandler& deliver) {
 void play_file(int descriptor, bool loop, Worker& worker, const ChunkHandler& deliver) {
   LocalTime start = local_now();
   bool played = false;
+  // Each round is a new sender, so that a picture that the file's end cuts short is found.
+  bool at_start = true;
   ts::ReplaySchedule schedule([&](Duration at, ByteView packets) {
     if (const LocalTime now = local_now(); now - (start + at) > kMostFileLag) start = now - at;
     worker.sleep_until(start + at);
-    deliver({.arrived = start + at, .bytes{packets.begin(), packets.end()}, .restart = !played});
+    deliver({.arrived = start + at,
+             .bytes{packets.begin(), packets.end()},
+             .restart = std::exchange(at_start, false)});
     if (!std::exchange(played, true)) worker.report_working(loop ? "playing in a loop" : "playing");
   });
   Bytes junk;
@@ -98,6 +102,7 @@ void play_file(int descriptor, bool loop, Worker& worker, const ChunkHandler& de
     }
     schedule.flush();
     aligner.reset();
+    at_start = true;
     checked(lseek(descriptor, 0, SEEK_SET), "cannot go back to the file's start");
   } while (loop && played && !worker.stopping());
 

@@ -31,9 +31,8 @@ class Input::State {
     }
     for (const io::Chunk& chunk : draining_) {
       if (chunk.restart) {
-        sink.handle_restart(now, {.under_way = chunk.under_way,
-                                  .may_hide_loss = chunk.may_hide_loss,
-                                  .is_local = is_local()});
+        sink.handle_restart(now,
+                            {.under_way = chunk.under_way, .may_hide_loss = chunk.may_hide_loss});
       }
       if (chunk.after_loss) sink.handle_loss(now);
       sink.handle_bytes(now, chunk.arrived, chunk.bytes, chunk.doubt);

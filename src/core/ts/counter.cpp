@@ -1,0 +1,54 @@
+#include "core/ts/counter.h"
+
+#include <utility>
+
+namespace lockstep::ts {
+namespace {
+
+constexpr unsigned kMemory = 256;
+constexpr unsigned kStepsToEarnTrust = 8;
+constexpr unsigned kCounts = 16;
+
+}  // namespace
+
+void Counter::Share::add(bool happened) {
+  if (total == kMemory) *this = {count / 2, total / 2};
+  count += happened ? 1 : 0;
+  ++total;
+}
+
+Counter::Step Counter::add(const Packet& packet) {
+  if (packet.discontinuity() && !packet.has_payload()) last_.reset();
+  if (!packet.has_payload()) {
+    ++empty_packets_;
+    return Step::kNext;
+  }
+  const size_t hash = std::hash<std::string_view>{}(text_of(packet.payload()));
+  const bool is_same = std::exchange(payload_hash_, hash) == hash && last_ == packet.counter();
+  Step step = is_same ? Step::kDuplicate : Step::kNewCount;
+  if (last_ && !is_same) step = judge(packet, (packet.counter() - *last_) % kCounts);
+  last_ = packet.counter();
+  empty_packets_ = 0;
+  return step;
+}
+
+Counter::Step Counter::judge(const Packet& packet, unsigned advance) {
+  bool jumped = advance != 1;
+  if (empty_packets_ % kCounts != 0) {
+    const bool counted_them = advance == (1 + empty_packets_) % kCounts;
+    if (counted_them || !jumped) jumped &= !std::exchange(counts_empty_packets_, counted_them);
+  }
+  if (jumped && packet.discontinuity()) return Step::kNewCount;
+
+  const bool counts_each_unit_alone = 2 * jumps_at_starts_.count >= jumps_at_starts_.total;
+  jumps_.add(jumped);
+  if (packet.starts_unit()) jumps_at_starts_.add(jumped);
+  if (!jumped) return Step::kNext;
+  return packet.starts_unit() && counts_each_unit_alone ? Step::kNewCount : Step::kJump;
+}
+
+bool Counter::is_believed() const {
+  return jumps_.total >= kStepsToEarnTrust && 3 * jumps_.count < jumps_.total;
+}
+
+}  // namespace lockstep::ts

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+
+#include "core/ts/packet.h"
+
+namespace lockstep::ts {
+
+/// Follows one PID's continuity counter. Real muxers count in several wrong ways, and a loss may
+/// cost a frame, so a counter is believed only as far as it has earned it.
+class Counter {
+ public:
+  enum class Step : std::uint8_t {
+    kNext,
+    /// The same packet again, which is legal.
+    kDuplicate,
+    /// The muxer began a new count, as it announced or as it does by habit.
+    kNewCount,
+    kJump,
+  };
+
+  /// Takes every packet of that PID.
+  Step add(const Packet& packet);
+  void expect_new_count() { last_.reset(); }
+  /// Whether it moves by ones so often that a jump means loss, and the lack of one means none.
+  [[nodiscard]] bool is_believed() const;
+
+ private:
+  /// How often something has happened lately.
+  struct Share {
+    unsigned count = 0;
+    unsigned total = 0;
+
+    void add(bool happened);
+  };
+
+  Step judge(const Packet& packet, unsigned advance);
+
+  std::optional<unsigned> last_;
+  size_t payload_hash_ = 0;
+  /// Packets without payload since the last with. By the standard they do not move the counter.
+  unsigned empty_packets_ = 0;
+  /// Whether the last ones did.
+  bool counts_empty_packets_ = true;
+  Share jumps_;
+  Share jumps_at_starts_;
+};
+
+}  // namespace lockstep::ts
