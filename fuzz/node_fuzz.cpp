@@ -22,7 +22,7 @@ class Arena {
   Arena(std::uint64_t seed, bool edge_only) : cluster_(3, seed), edge_only_(edge_only) {
     VirtualNode& edge = *cluster_.edges[0];
     VirtualNode& standby = cluster_.add("standby", Role::kSource,
-                                        {.join = {cluster_.source.address}, .standby = true});
+                                        {.join = {cluster_.source.address}}, {.standby = true});
     cluster_.tap(cluster_.source, cluster_.north);
     cluster_.tap(cluster_.source, standby);
     cluster_.tap(cluster_.source, edge);

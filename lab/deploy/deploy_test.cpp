@@ -43,7 +43,7 @@ TEST_F(DeployTest, WritesFilesThatTheProgramReads) {
 
   const Config source = read_config(folder.path() / "source.toml");
   EXPECT_EQ(source.role(), Role::kSource);
-  EXPECT_EQ(source.node.latency, 900ms);
+  EXPECT_EQ(source.feed.latency, 900ms);
   EXPECT_EQ(source.node.uplink_bps, 100e6);
   EXPECT_EQ(read_config(folder.path() / "na-relay-0.toml").listen.to_string(), "[::]:7100");
 

@@ -33,10 +33,10 @@ toml::table to_table(const NodeFile& file) {
   if (settings.public_address) table.insert("public_address", settings.public_address->to_string());
   if (settings.site) table.insert("site", *settings.site);
   if (settings.trusted_clock) table.insert("trusted_clock", true);
-  if (settings.standby) table.insert("standby", true);
+  if (file.feed.standby) table.insert("standby", true);
   if (file.role == Role::kSource) {
     table.insert("input", file.feed_url);
-    table.insert("latency", fmt::format("{} ms", to_ms(settings.latency)));
+    table.insert("latency", fmt::format("{} ms", to_ms(file.feed.latency)));
   }
   if (file.role == Role::kEdge) table.insert("outputs", toml::array{file.feed_url});
   if (file.status.listen) table.insert("status", to_table(file.status));
@@ -56,6 +56,7 @@ NodeFile describe_node(const World& world, NodeIndex node, const std::string& fe
   NodeFile file{.name = spec.name,
                 .role = spec.role,
                 .settings = world.settings(node, [](NodeLine) { return Address{}; }),
+                .feed = world.feed_settings(node),
                 .feed_url = feed_url};
   for (const NodeLine contact : world.contacts(node)) file.join.push_back(place_of(contact));
   return file;

@@ -13,6 +13,7 @@ struct NodeFile {
   Role role = Role::kEdge;
   /// Its `join` is unused, since hosts may have names.
   NodeSettings settings;
+  FeedSettings feed;
   std::string listen;
   std::vector<std::string> join;
   /// A source's input, or an edge's output.

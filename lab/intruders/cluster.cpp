@@ -9,16 +9,13 @@
 namespace lockstep::test {
 
 VirtualNode::VirtualNode(TestNetwork& test_network, const Address& own_address,
-                         const Credentials& credentials, NodeSettings settings)
+                         const Credentials& credentials, NodeSettings settings,
+                         const FeedSettings& feed)
     : TestHost(test_network, own_address),
       node(std::move(settings), credentials, digest_of(encode(test_network.random.next())), *this,
            test_network.now),
-      control(node.links(), *this, [this](const Policy& policy) { node.set_policy(policy); }),
-      reception_(
-          node.links(), [this](LocalTime now) { return node.status(now); },
-          [this]() -> const auto& { return node.router().servers(); }),
       started_(test_network.now) {
-  node.attach(Channel::kControl, control);
+  node.set_feeds(network.now, {feed});
 }
 
 void VirtualNode::receive(LocalTime now, LineIndex line, const Address& from,
@@ -35,7 +32,7 @@ LocalTime VirtualNode::advance(LocalTime now) {
   while (has_input && now >= started_ + encoder_.time()) {
     const Bytes frame = encoder_.next_frame();
     encoded.insert(digest_of(frame));
-    node.input().handle_bytes(now, now, frame);
+    node.feed()->input().handle_bytes(now, now, frame);
   }
   node.advance(now);
   const LocalTime wake = std::max(node.next_wake(), now + 100us);
@@ -109,18 +106,19 @@ Cluster::Cluster(size_t edge_count, std::uint64_t seed)
   };
 }
 
-VirtualNode& Cluster::add(const std::string& name, Role role, NodeSettings settings) {
+VirtualNode& Cluster::add(const std::string& name, Role role, NodeSettings settings,
+                          const FeedSettings& feed) {
   if (settings.region.empty()) settings.region = "region";
   return nodes.emplace_back(network, network.new_address(), test_credentials(name, role),
-                            std::move(settings));
+                            std::move(settings), feed);
 }
 
-void Cluster::restart(VirtualNode& node, NodeSettings settings) {
+void Cluster::restart(VirtualNode& node, NodeSettings settings, const FeedSettings& feed) {
   const Address address = node.address;
   const Credentials credentials = node.node.links().credentials();
   settings.region = node.status().region;
   std::destroy_at(&node);
-  std::construct_at(&node, network, address, credentials, std::move(settings));
+  std::construct_at(&node, network, address, credentials, std::move(settings), feed);
 }
 
 Tap& Cluster::tap(VirtualNode& upper, VirtualNode& lower) {

@@ -3,18 +3,18 @@
 #include <deque>
 #include <set>
 
-#include "core/control/control.h"
 #include "core/control/reception.h"
+#include "core/host/host.h"
 #include "core/link/test_network.h"
 #include "core/ts/test_stream.h"
 
 namespace lockstep::test {
 
 /// A whole node on a TestNetwork. A source has an encoder, which starts with it.
-class VirtualNode final : public TestHost, public NodeHost {
+class VirtualNode final : public TestHost, public Platform, public FrameOutput {
  public:
   VirtualNode(TestNetwork& test_network, const Address& own_address, const Credentials& credentials,
-              NodeSettings settings);
+              NodeSettings settings, const FeedSettings& feed = {});
 
   void receive(LocalTime now, LineIndex line, const Address& from, MutableBytes datagram) override;
   LocalTime advance(LocalTime now) override;
@@ -22,6 +22,7 @@ class VirtualNode final : public TestHost, public NodeHost {
     return post(line, to, size);
   }
   void report(Event event) override;
+  FrameOutput& output_for(const std::string& /*feed*/) override { return *this; }
   bool output(const FramePtr& frame, LocalTime due, LocalTime latest) override;
 
   [[nodiscard]] NodeStatus status() const { return node.status(network.now); }
@@ -41,11 +42,10 @@ class VirtualNode final : public TestHost, public NodeHost {
   /// Of each frame that the encoder made.
   std::set<Digest> encoded;
   std::vector<Event> events;
-  Node node;
-  Control control;
+  Host node;
+  Control& control = node.control();
 
  private:
-  Reception reception_;
   ts::TestStream encoder_{{.picture_bytes = 3000, .keyframe_bytes = 12'000}};
   LocalTime started_;
   LocalTime date_due_ = kLongAgo;
@@ -93,9 +93,10 @@ class Cluster {
  public:
   explicit Cluster(size_t edge_count, std::uint64_t seed = 1);
 
-  VirtualNode& add(const std::string& name, Role role, NodeSettings settings);
+  VirtualNode& add(const std::string& name, Role role, NodeSettings settings,
+                   const FeedSettings& feed = {});
   /// With nothing on its disk. The reference stays good.
-  void restart(VirtualNode& node, NodeSettings settings);
+  void restart(VirtualNode& node, NodeSettings settings, const FeedSettings& feed = {});
   /// Before the two have met.
   Tap& tap(VirtualNode& upper, VirtualNode& lower);
   /// Signs a control at the source.

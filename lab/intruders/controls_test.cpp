@@ -124,8 +124,8 @@ TEST_F(ControlsTest, OffAirQuietsTheAlarmsAndLeavesTheFeedAlone) {
 TEST_F(ControlsTest, EveryKeyIsReplacedAndTheOldOnesRevokedWithoutAGap) {
   for (VirtualNode& node : cluster.nodes) {
     const Certificate old = node.certificate();
-    node.node.links().replace_credentials(network.now,
-                                          test_credentials(old.name, old.role, kTestDate + 1s));
+    node.node.replace_credentials(network.now,
+                                  test_credentials(old.name, old.role, kTestDate + 1s));
   }
   network.run_for(5s);
   for (VirtualNode& node : cluster.nodes) revoke(node);
@@ -223,14 +223,14 @@ TEST_F(ControlsTest, ASourceThatKnowsItIsRevokedFeedsNoNewcomer) {
 
 TEST_F(ControlsTest, RevokingTheLeadingSourceHandsTheFeedToTheOther) {
   VirtualNode& second =
-      cluster.add("second", Role::kSource, {.join = {cluster.north.address}, .standby = true});
+      cluster.add("second", Role::kSource, {.join = {cluster.north.address}}, {.standby = true});
   network.run_for(8s);
   second.control.issue(network.now, kTestDate,
                        ControlRecord::revocation(test_authority(), "source", kTestDate));
   network.run_for(5s);
   for (VirtualNode* node : cluster.edges) {
     EXPECT_EQ(node->status().state, NodeState::kLive) << node->log();
-    EXPECT_EQ(node->node.router().leader()->name, "second");
+    EXPECT_EQ(node->node.feed()->router().leader()->name, "second");
   }
 }
 

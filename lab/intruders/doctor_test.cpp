@@ -89,7 +89,7 @@ TEST_F(DoctorTest, TriesTheFeedsOwnPacketSize) {
     return datagram.to != here || datagram.bytes.size() + kIpUdpBytes <= 1380;
   };
   EXPECT_THAT(examine(kFine), HasSubstr("1280 bytes pass both ways; those of 1500 would not"));
-  cluster.add("second", Role::kSource, {.join = {cluster.north.address}, .packet_bytes = 1400});
+  cluster.add("second", Role::kSource, {.join = {cluster.north.address}}, {.packet_bytes = 1400});
   cluster.network.run_for(5s);
   cluster.source.encoding = false;
   cluster.network.run_for(5s);
@@ -123,7 +123,7 @@ TEST_F(DoctorTest, NamesAStandbyThatIsTooFar) {
 }
 
 TEST_F(DoctorTest, CountsTheEncodersDelayAgainstTheLatency) {
-  cluster.restart(cluster.source, {.encoder_delay = 1100ms});
+  cluster.restart(cluster.source, {}, {.encoder_delay = 1100ms});
   cluster.network.run_for(15s);
   EXPECT_THAT(examine(kFine), ::testing::ContainsRegex("The feed takes 11[0-9][0-9] ms"));
 }

@@ -48,25 +48,25 @@ NodeSettings SimulatedMachine::settings() const {
 void SimulatedMachine::start_program(TrueTime now) {
   stop_program();
   now_ = timer_ = listen_at_ = chores_at_ = now;
-  node_ = std::make_unique<Node>(settings(), world_.credentials(index_, kSimulatedDate),
+  host_ = std::make_unique<Host>(settings(), world_.credentials(index_, kSimulatedDate),
                                  world_.secret("start", index_, starts_++), *this,
                                  oscillator_.read(now));
+  host_->control().restore(oscillator_.read(now), stored_records_);
+  host_->set_feeds(oscillator_.read(now), {world_.feed_settings(index_)});
+}
+
+void SimulatedMachine::feed_opened(LocalTime /*now*/, Node& node) {
   // It changes nothing that the lab judges but the bytes on the wire, which must count.
   telemetry_ = std::make_unique<Telemetry>(
-      node_->router(), [this](LocalTime local) { return node_->status(local); },
+      node.router(), [&node](LocalTime local) { return node.status(local); },
       world_.random("telemetry", index_, starts_).next());
-  node_->attach(Channel::kTelemetry, *telemetry_);
-  control_ = std::make_unique<Control>(node_->links(), *this,
-                                       std::bind_front(&Node::set_policy, node_.get()));
-  control_->restore(oscillator_.read(now), stored_records_);
-  node_->attach(Channel::kControl, *control_);
+  node.attach(Channel::kTelemetry, *telemetry_);
 }
 
 void SimulatedMachine::stop_program() {
   earlier_clock_bytes_ = clock_bytes();
-  if (control_) stored_records_ = control_->take_unsaved().value_or(stored_records_);
-  node_.reset();
-  control_.reset();
+  if (host_) stored_records_ = host_->control().take_unsaved().value_or(stored_records_);
+  host_.reset();
   replies_ = {};
   telemetry_.reset();
   socket_.clear();
@@ -75,7 +75,7 @@ void SimulatedMachine::stop_program() {
 }
 
 TrueTime SimulatedMachine::next_turn() const {
-  if (!node_ || pauses_ > 0) return kEndOfTime;
+  if (!host_ || pauses_ > 0) return kEndOfTime;
   const TrueTime readable = std::max(std::min(next_in(socket_), next_in(input_)), listen_at_);
   return std::max(now_, std::min(timer_, readable));
 }
@@ -132,7 +132,7 @@ void SimulatedMachine::receive(PacketPtr packet) {
   passage.corrupt(packet->bytes());
   for (int copy = 1; copy <= passage.copies; ++copy) {
     const auto through = port_.receive(passage.arrival, packet->from, packet->size, packet->faces);
-    if (!through || !node_) continue;
+    if (!through || !host_) continue;
     PacketPtr kept = copy < passage.copies ? new_packet() : nullptr;
     if (kept) *kept = *packet;
     deliver(socket_, std::exchange(packet, std::move(kept)), *through);
@@ -143,25 +143,25 @@ void SimulatedMachine::take_turn() {
   const LocalTime local = oscillator_.read(now_);
   if (now_ >= chores_at_) {
     chores_at_ = now_ + kChoresEvery;
-    node_->handle_date(local, oscillator_.date(now_));
+    host_->handle_date(local, oscillator_.date(now_));
   }
   const auto arrived = [&](const Packet& packet) {
     return std::min(local, oscillator_.read(packet.passage.arrival));
   };
-  if (std::min(next_in(socket_), next_in(input_)) <= now_) listen_at_ = now_ + node_->patience();
+  if (std::min(next_in(socket_), next_in(input_)) <= now_) listen_at_ = now_ + host_->patience();
   for (; next_in(socket_) <= now_; socket_.pop_front()) {
     Packet& packet = *socket_.front();
     if (world_.nodes()[index_].attachment != Attachment::kOneAddress) {
       replies_.note(local, packet.from_address, packet.to_address);
     }
-    node_->handle_datagram(local, arrived(packet), packet.faces.to_line, packet.from_address,
+    host_->handle_datagram(local, arrived(packet), packet.faces.to_line, packet.from_address,
                            packet.bytes());
   }
   for (; next_in(input_) <= now_; input_.pop_front()) {
-    node_->input().handle_bytes(local, arrived(*input_.front()), input_.front()->bytes());
+    host_->feed()->input().handle_bytes(local, arrived(*input_.front()), input_.front()->bytes());
   }
-  node_->advance(local);
-  if (stop_at_ != kEndOfTime && (now_ >= stop_at_ || node_->drained())) {
+  host_->advance(local);
+  if (stop_at_ != kEndOfTime && (now_ >= stop_at_ || host_->drained())) {
     stop_program();
   } else {
     set_timer();
@@ -169,7 +169,7 @@ void SimulatedMachine::take_turn() {
 }
 
 void SimulatedMachine::set_timer() {
-  const LocalTime wake = std::max(node_->next_wake(), oscillator_.read(now_));
+  const LocalTime wake = std::max(host_->next_wake(), oscillator_.read(now_));
   timer_ = std::max(std::min(oscillator_.when(wake), chores_at_), now_ + kShortestSleep);
 }
 
@@ -211,7 +211,7 @@ bool SimulatedMachine::output(const FramePtr& frame, LocalTime /*due*/, LocalTim
 }
 
 void SimulatedMachine::add_input(TrueTime when, ByteView bytes) {
-  if (!node_ || input_cuts_ > 0) return;
+  if (!host_ || input_cuts_ > 0) return;
   PacketPtr packet = new_packet();
   packet->size = bytes.size();
   std::ranges::copy(bytes, packet->storage.begin());
@@ -231,8 +231,8 @@ void SimulatedMachine::begin_fault(TrueTime now, const Fault& fault) {
     case FaultKind::kDrain:
       ++downs_;
       if (world_.nodes()[index_].role != Role::kRelay) stop_program();
-      if (!node_) break;
-      node_->drain(oscillator_.read(now));
+      if (!host_) break;
+      host_->drain(oscillator_.read(now));
       stop_at_ = now + kLongestDrain;
       timer_ = now;
       break;
@@ -295,16 +295,16 @@ void SimulatedMachine::end_fault(TrueTime now, const Fault& fault) {
 }
 
 void SimulatedMachine::issue(TrueTime now, const ControlRecord& record) {
-  if (!node_ || pauses_ > 0) {
+  if (!host_ || pauses_ > 0) {
     throw ScenarioError(world_.scenario().name + ": a control is given at " +
                         world_.nodes()[index_].name + ", which is not running then");
   }
   now_ = timer_ = now;
-  control_->issue(oscillator_.read(now), oscillator_.date(now), record);
+  host_->control().issue(oscillator_.read(now), oscillator_.date(now), record);
 }
 
 void SimulatedMachine::look_up_contacts() {
-  if (node_) node_->set_join(settings().join);
+  if (host_) host_->set_join(settings().join);
 }
 
 void SimulatedMachine::add_drift(TrueTime now, double ppm) {
@@ -313,7 +313,7 @@ void SimulatedMachine::add_drift(TrueTime now, double ppm) {
 }
 
 std::optional<NodeStatus> SimulatedMachine::status(TrueTime now) const {
-  return node_ ? std::optional(node_->status(oscillator_.read(now))) : std::nullopt;
+  return host_ ? std::optional(host_->status(oscillator_.read(now))) : std::nullopt;
 }
 
 std::uint64_t SimulatedMachine::clock_bytes() const {

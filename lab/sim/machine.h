@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "core/control/control.h"
-#include "core/node/node.h"
+#include "core/host/host.h"
 #include "core/telemetry/telemetry.h"
 #include "lab/check/checker.h"
 #include "lab/sim/network.h"
@@ -13,9 +13,9 @@
 
 namespace lockstep::lab {
 
-/// One simulated machine. It does for a Node what the program and the kernel do, taking no time.
+/// One simulated machine. It does for a Host what the program and the kernel do, taking no time.
 /// While it runs it touches nothing of another's but an inbox, so machines may run side by side.
-class SimulatedMachine final : public NodeHost {
+class SimulatedMachine final : public Platform, public FrameOutput {
  public:
   struct Logged {
     TrueTime when;
@@ -55,6 +55,8 @@ class SimulatedMachine final : public NodeHost {
 
   MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override;
   void report(Event event) override;
+  FrameOutput& output_for(const std::string& /*feed*/) override { return *this; }
+  void feed_opened(LocalTime now, Node& node) override;
   bool output(const FramePtr& frame, LocalTime due, LocalTime latest) override;
 
   void start_program(TrueTime now);
@@ -107,8 +109,7 @@ class SimulatedMachine final : public NodeHost {
   std::uint64_t earlier_clock_bytes_ = 0;
   std::vector<Logged> log_;
   std::unique_ptr<Telemetry> telemetry_;
-  std::unique_ptr<Control> control_;
-  std::unique_ptr<Node> node_;
+  std::unique_ptr<Host> host_;
 };
 
 }  // namespace lockstep::lab

@@ -314,9 +314,11 @@ NodeSettings World::settings(NodeIndex node,
   }
   if (spec.twin) settings.site = nodes_[std::min(node, *spec.twin)].name;
   settings.trusted_clock = spec.trusted_clock;
-  settings.latency = scenario_.latency;
-  settings.standby = spec.role == Role::kSource && node > 0;
   return settings;
+}
+
+FeedSettings World::feed_settings(NodeIndex node) const {
+  return {.latency = scenario_.latency, .standby = nodes_[node].role == Role::kSource && node > 0};
 }
 
 Credentials World::credentials(NodeIndex node, UtcTime date) const {

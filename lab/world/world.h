@@ -136,6 +136,7 @@ class World {
   [[nodiscard]] std::vector<NodeLine> contacts(NodeIndex node) const;
   [[nodiscard]] NodeSettings settings(NodeIndex node,
                                       const std::function<Address(NodeLine)>& address_of) const;
+  [[nodiscard]] FeedSettings feed_settings(NodeIndex node) const;
   /// Keys that follow from the seed, and so are no secret: for the lab alone. Valid for a year
   /// either side of `date`.
   [[nodiscard]] Credentials credentials(NodeIndex node, UtcTime date) const;

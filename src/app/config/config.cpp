@@ -127,7 +127,7 @@ class ConfigReader {
                                                     : find_for({}, "input", kInput)) {
       config_.input = read_url(*setting, parse_input_url);
     }
-    NodeSettings& node = config_.node;
+    FeedSettings& node = config_.feed;
     if (const auto setting = find_for({Role::kSource}, "latency", R"("1200 ms")")) {
       assign(node.latency, read_duration(*setting, kLeastLatency, kMostLatency));
     }
@@ -243,10 +243,10 @@ std::vector<std::string_view> keys_needing_restart(const Config& running, const 
   compare("realtime", running.realtime, fresh.realtime);
   compare("state_dir", running.state_dir, fresh.state_dir);
   compare("input", running.input, fresh.input);
-  compare("latency", running.node.latency, fresh.node.latency);
-  compare("encoder_delay", running.node.encoder_delay, fresh.node.encoder_delay);
-  compare("packet_size", running.node.packet_bytes, fresh.node.packet_bytes);
-  compare("standby", running.node.standby, fresh.node.standby);
+  compare("latency", running.feed.latency, fresh.feed.latency);
+  compare("encoder_delay", running.feed.encoder_delay, fresh.feed.encoder_delay);
+  compare("packet_size", running.feed.packet_bytes, fresh.feed.packet_bytes);
+  compare("standby", running.feed.standby, fresh.feed.standby);
   compare("[viewers], but for tokens and open", server(running.viewers), server(fresh.viewers));
   compare("[status]", page(running.status), page(fresh.status));
   return keys;

@@ -27,6 +27,7 @@ struct Config {
 
   /// Its `join` is left empty, since names are looked up while the node runs.
   NodeSettings node;
+  FeedSettings feed;
   std::vector<HostPort> join;
   /// What `node.public_address` was looked up from.
   std::optional<HostPort> public_name;

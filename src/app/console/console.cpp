@@ -20,16 +20,12 @@ void write_controls(const std::filesystem::path& file, const Bytes& records) {
 
 }  // namespace
 
-Console::Console(const std::filesystem::path& state_dir, Node& node, EventSink& events, Hooks hooks)
+Console::Console(const std::filesystem::path& state_dir, Host& host, EventSink& events, Hooks hooks)
     : file_(state_dir / "controls"),
-      node_(node),
+      host_(host),
       events_(events),
       hooks_(std::move(hooks)),
-      control_(node.links(), events, [&node](const Policy& policy) { node.set_policy(policy); }),
-      reception_(
-          node.links(), [&node](LocalTime now) { return node.status(now); },
-          [&node]() -> const auto& { return node.router().servers(); }) {
-  node.attach(Channel::kControl, control_);
+      control_(host.control()) {
   try {
     listener_.emplace(state_dir);
   } catch (const std::runtime_error& error) {
@@ -72,10 +68,10 @@ void Console::handle(LocalTime now, UtcTime date, const NodeCommand& request, co
       reply(true, control_.listing());
       return;
     case Verb::kCountPeersBehind:
-      reply(true, text_of(encode(control_.peers_behind(), node_.links().peers().size())));
+      reply(true, text_of(encode(control_.peers_behind(), host_.links().peers().size())));
       return;
     case Verb::kDescribe:
-      reply(true, text_of(encode(Description::of(node_.status(now)))));
+      reply(true, text_of(encode(Description::of(host_.status(now)))));
       return;
     case Verb::kReload:
       hooks_.reload(reply);
@@ -89,7 +85,7 @@ void Console::handle(LocalTime now, UtcTime date, const NodeCommand& request, co
 
 std::string Console::remark_on(const ControlRecord& record) const {
   if (record.kind == RecordKind::kRevocation) {
-    const Peer* peer = node_.links().find(node_id(record.subject));
+    const Peer* peer = host_.links().find(node_id(record.subject));
     if (peer == nullptr) {
       return fmt::format(
           "No {} is linked to this node; `lockstep status` at the source shows "
@@ -103,8 +99,10 @@ std::string Console::remark_on(const ControlRecord& record) const {
   const bool is_pin = record.kind == RecordKind::kPin;
   if (!record.in_force || (!is_pin && record.kind != RecordKind::kBan)) return {};
   const std::string& relay = is_pin ? record.relay : record.subject;
-  const std::vector<Router::Server>& servers = node_.router().servers();
-  if (std::ranges::find(servers, node_id(relay), &Router::Server::id) != servers.end()) return {};
+  for (Node* feed : host_.feeds()) {
+    if (std::ranges::count(feed->router().servers(), node_id(relay), &Router::Server::id) > 0)
+      return {};
+  }
   return fmt::format("No relay named {} is running now; check the spelling.\n", relay);
 }
 

@@ -3,13 +3,13 @@
 #include <future>
 
 #include "app/console/local_socket.h"
-#include "core/control/control.h"
 #include "core/control/reception.h"
+#include "core/host/host.h"
 
 namespace lockstep {
 
-/// A running node's side of the operator's commands. It attaches Control and Reception to the node,
-/// and keeps their records in the state folder. Without a usable folder it warns, and the node
+/// A running node's side of the operator's commands. It keeps the controls
+/// in the state folder. Without a usable folder it warns, and the node
 /// still obeys what it hears from others.
 class Console {
  public:
@@ -19,7 +19,7 @@ class Console {
     std::function<void(Reply)> drain;
   };
 
-  Console(const std::filesystem::path& state_dir, Node& node, EventSink& events, Hooks hooks);
+  Console(const std::filesystem::path& state_dir, Host& host, EventSink& events, Hooks hooks);
   ~Console();
   Console(const Console&) = delete;
   Console& operator=(const Console&) = delete;
@@ -34,11 +34,10 @@ class Console {
   void warn(const std::exception& error, std::string_view consequence);
 
   std::filesystem::path file_;
-  Node& node_;
+  Host& host_;
   EventSink& events_;
   Hooks hooks_;
-  Control control_;
-  Reception reception_;
+  Control& control_;
   std::optional<LocalListener> listener_;
   /// Kept until it is on disk.
   std::optional<Bytes> unsaved_;

@@ -7,7 +7,7 @@ constexpr int kDefaultFeedBps = 8'000'000;
 
 }  // namespace
 
-Examination::Examination(const Facts& facts) : facts_(facts), latency_(facts.settings.latency) {
+Examination::Examination(const Facts& facts) : facts_(facts), latency_(facts.feed.latency) {
   for (const Visit& visit : facts.visits) {
     if (!visit.reached()) continue;
     reached_.push_back(&visit);

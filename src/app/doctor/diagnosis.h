@@ -16,6 +16,7 @@ struct TimerDelay {
 struct Facts {
   Certificate certificate;
   NodeSettings settings;
+  FeedSettings feed;
   /// The host's date less local time.
   Duration host_date_offset{};
   UtcTime host_date{};

@@ -23,6 +23,10 @@ std::string_view state_name(NodeState state) {
       return "stalled";
     case NodeState::kDraining:
       return "draining";
+    case NodeState::kIdle:
+      return "idle";
+    case NodeState::kNoRight:
+      return "no_right";
   }
   return "unknown";
 }

@@ -19,19 +19,19 @@ constexpr Duration kHeadStartOfIpv4 = 1s;
 
 }  // namespace
 
-AddressBook::AddressBook(Mailbox& mailbox, EventSink& events, Node& node, const Config& config)
-    : node_(node),
+AddressBook::AddressBook(Mailbox& mailbox, EventSink& events, Host& host, const Config& config)
+    : host_(host),
       heard_at_(local_now()),
-      join_(mailbox, events, std::bind_front(&Node::set_join, &node)),
-      own_(mailbox, events, [&node](const std::vector<Address>& addresses) {
-        if (!addresses.empty()) node.set_public_address(addresses.front());
+      join_(mailbox, events, std::bind_front(&Host::set_join, &host)),
+      own_(mailbox, events, [&host](const std::vector<Address>& addresses) {
+        if (!addresses.empty()) host.set_public_address(addresses.front());
       }) {
   join_.set(config.join);
   if (config.public_name) own_.set({*config.public_name});
 }
 
 void AddressBook::tick(LocalTime now) {
-  for (const Peer* peer : node_.links().peers()) {
+  for (const Peer* peer : host_.links().peers()) {
     if (peer->role() != Role::kEdge) heard_at_ = std::max(heard_at_, peer->last_heard);
   }
   join_.use_both_families(now > heard_at_ + kHeadStartOfIpv4);

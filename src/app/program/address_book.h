@@ -2,21 +2,21 @@
 
 #include "app/config/config.h"
 #include "app/program/name_list.h"
-#include "core/node/node.h"
+#include "core/host/host.h"
 
 namespace lockstep {
 
 /// Tells a node what the names in its file stand for now: those to join, and its own public one.
 class AddressBook {
  public:
-  AddressBook(Mailbox& mailbox, EventSink& events, Node& node, const Config& config);
+  AddressBook(Mailbox& mailbox, EventSink& events, Host& host, const Config& config);
 
   void set_join(const std::vector<HostPort>& places) { join_.set(places); }
   /// Call it a few times a second.
   void tick(LocalTime now);
 
  private:
-  Node& node_;
+  Host& host_;
   /// When a relay or source was last heard, or this node started.
   LocalTime heard_at_;
   NameList join_;

@@ -30,7 +30,7 @@ Port::Port(const Address& listen, bool realtime, EventSink& events)
                                          socket_.buffer_bytes() >> 10, kSocketBufferBytes)});
 }
 
-bool Port::receive(Node& node, LocalTime until) {
+bool Port::receive(Host& host, LocalTime until) {
   size_t count = 0;
   LocalTime now = local_now();
   behind_ = false;
@@ -40,7 +40,7 @@ bool Port::receive(Node& node, LocalTime until) {
     if (++count % kDatagramsPerClockReading == 0 || datagram->arrived > now) now = local_now();
     replies_.note(now, datagram->from, datagram->to);
     if (datagram->from == last_to_) last_from_ = datagram->to;
-    node.handle_datagram(now, datagram->arrived, 0, datagram->from, datagram->bytes);
+    host.handle_datagram(now, datagram->arrived, 0, datagram->from, datagram->bytes);
     behind_ = now >= until;
   }
   received_at_ = now;

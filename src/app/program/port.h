@@ -2,7 +2,7 @@
 
 #include <poll.h>
 
-#include "core/node/node.h"
+#include "core/host/host.h"
 #include "os/net/reply_addresses.h"
 #include "os/net/send_pool.h"
 #include "os/net/udp_receiver.h"
@@ -17,7 +17,7 @@ class Port {
 
   /// Hands the node what has arrived, and stops early at about `until`, so that a flood cannot keep
   /// it from its deadlines. Returns whether there was anything.
-  bool receive(Node& node, LocalTime until);
+  bool receive(Host& host, LocalTime until);
   /// Whether receive() stopped early, and so must be called again without waiting.
   [[nodiscard]] bool behind() const { return behind_; }
 

@@ -31,7 +31,7 @@ void Runtime::reload(const Reply& reply) {
 
 void Runtime::apply(const Config& fresh, const Reply& reply) {
   try {
-    node_.links().replace_credentials(local_now(), fresh.credentials);
+    host_.replace_credentials(local_now(), fresh.credentials);
   } catch (const std::invalid_argument& error) {
     refuse_reload(fmt::format("{}: {}", fresh.key_file.string(), error.what()), reply);
     return;

@@ -29,19 +29,24 @@ Runtime::Runtime(Config config, const Signals& signals, EventSink& log)
       log_(log),
       port_(config_.listen, config_.realtime, log),
       destinations_(config_, log),
-      node_(config_.node, config_.credentials, random_seed(), *this, local_now()),
-      address_book_(mailbox_, log, node_, config_),
-      operations_(config_.status, config_.state_dir, node_, log, std::random_device{}(),
+      host_(config_.node, config_.credentials, random_seed(), *this, local_now()),
+      address_book_(mailbox_, log, host_, config_),
+      operations_(config_.status, config_.state_dir, open_feed(), log, std::random_device{}(),
                   [this] { return destinations_.status(); }),
-      console_(config_.state_dir, node_, log,
+      console_(config_.state_dir, host_, log,
                {.reload = std::bind_front(&Runtime::reload, this),
                 .drain = std::bind_front(&Runtime::drain, this)}) {
   if (config_.input) input_.emplace(*config_.input, log);
 }
 
+Node& Runtime::open_feed() {
+  host_.set_feeds(local_now(), {config_.feed});
+  return *host_.feed();
+}
+
 void Runtime::run() {
   start();
-  while (stop_at_ == kNever || (local_now() < stop_at_ && !node_.drained())) {
+  while (stop_at_ == kNever || (local_now() < stop_at_ && !host_.drained())) {
     take_turn();
     wait();
   }
@@ -81,28 +86,28 @@ void Runtime::take_turn() {
   if (start >= chores_at_) {
     chores_at_ = start + kChoresEvery;
     const UtcTime date = utc_now();
-    node_.handle_date(local_now(), date);
+    host_.handle_date(local_now(), date);
     port_.review(start);
     address_book_.tick(start);
     console_.serve(local_now(), date);
   }
-  bool busy = port_.receive(node_, end_of_receiving(start));
+  bool busy = port_.receive(host_, end_of_receiving(start));
   if (input_) {
-    input_->drain(local_now(), node_.input());
+    input_->drain(local_now(), host_.feed()->input());
     busy = busy || input_ready_;
   }
   const LocalTime received = local_now();
-  node_.advance(received);
+  host_.advance(received);
   port_.flush();
   sending_time_ = std::max(sending_time_ * 7 / 8, local_now() - received);
   if (busy) listen_at_ = start + patience();
 }
 
-Duration Runtime::patience() const { return std::min(node_.patience(), port_.patience()); }
+Duration Runtime::patience() const { return std::min(host_.patience(), port_.patience()); }
 
 LocalTime Runtime::end_of_receiving(LocalTime start) const {
   if (config_.role() == Role::kEdge) {
-    return std::clamp(node_.next_wake(), start + kShortestReceive, start + kUsualReceive);
+    return std::clamp(host_.next_wake(), start + kShortestReceive, start + kUsualReceive);
   }
   // An overloaded server must not fall behind on arrivals: its children would find it deaf and ask
   // all the more. Sending less often only makes each send cheaper.
@@ -112,7 +117,7 @@ LocalTime Runtime::end_of_receiving(LocalTime start) const {
 void Runtime::wait() {
   const LocalTime now = local_now();
   const LocalTime wake = std::min(
-      {node_.next_wake(), now + kChoresEvery, stop_at_, now < listen_at_ ? listen_at_ : kNever});
+      {host_.next_wake(), now + kChoresEvery, stop_at_, now < listen_at_ ? listen_at_ : kNever});
   const bool listening = now >= listen_at_ && wake > now + patience();
   const timespec timeout =
       to_timespec(port_.behind() ? 0ns : safe_sleep(std::max(wake, now) - now));
@@ -137,7 +142,7 @@ void Runtime::handle_signal(int number) {
   } else if (config_.role() == Role::kRelay && stop_at_ == kNever) {
     report({.name = "stopping",
             .message = "handing the children over first; a second signal stops at once"});
-    node_.drain(now);
+    host_.drain(now);
     stop_at_ = now + kLongestDrain;
   } else {
     stop_at_ = now;
@@ -150,7 +155,7 @@ void Runtime::drain(const Reply& reply) {
     return;
   }
   report({.name = "draining", .message = "handing the children over, and taking no more"});
-  node_.drain(local_now());
+  host_.drain(local_now());
   reply(true, "");
 }
 

@@ -15,8 +15,8 @@
 
 namespace lockstep {
 
-/// Gives a Node its port, its clock, its input or outputs, and a thread to run on.
-class Runtime final : private NodeHost {
+/// Gives a Host its port, its clock, its input or outputs, and a thread to run on.
+class Runtime final : private Platform, private FrameOutput {
  public:
   /// Throws std::runtime_error if a port is taken.
   Runtime(Config config, const Signals& signals, EventSink& log);
@@ -27,6 +27,8 @@ class Runtime final : private NodeHost {
  private:
   MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override;
   void report(Event event) override;
+  FrameOutput& output_for(const std::string& /*feed*/) override { return *this; }
+  Node& open_feed();
   bool output(const FramePtr& frame, LocalTime due, LocalTime latest) override;
   void lend_cues(std::vector<Cue> cues) override;
   std::vector<Cue> recall_cues() override;
@@ -55,7 +57,7 @@ class Runtime final : private NodeHost {
   Port port_;
   Destinations destinations_;
   std::optional<Input> input_;
-  Node node_;
+  Host host_;
   AddressBook address_book_;
   Operations operations_;
   Console console_;

@@ -29,4 +29,9 @@ constexpr Duration from_seconds(double seconds) {
 }
 constexpr Duration from_ms(double ms) { return Duration{static_cast<Duration::rep>(ms * 1e6)}; }
 
+/// The next multiple of `step`. Timers that share a grid share a wake-up.
+constexpr LocalTime next_on_grid(LocalTime now, Duration step) {
+  return now - (((now.time_since_epoch() % step) + step) % step) + step;
+}
+
 }  // namespace lockstep

@@ -14,7 +14,7 @@ constexpr UtcTime kLatestRenewed{kForever + (kForever / 4)};
 
 }  // namespace
 
-Control::Control(Links& links, EventSink& events, std::function<void(const Policy&)> obey)
+Control::Control(Links& links, EventSink& events, std::function<void()> obey)
     : links_(links),
       events_(events),
       obey_(std::move(obey)),
@@ -37,17 +37,30 @@ std::optional<Bytes> Control::take_unsaved() {
   return saved;
 }
 
-void Control::issue(LocalTime now, UtcTime date, ControlRecord record) {
+void Control::issue(LocalTime now, UtcTime date, const ControlRecord& record,
+                    const std::string& feed) {
+  if (!record.issuer && record.signature != Signature{}) return issue_signed(now, record);
+  const Credentials& own = links_.credentials();
+  if (own.certificate.role != Role::kSource) {
+    throw std::runtime_error(
+        fmt::format("only a source can sign a control, and {} is not one; run this beside a source",
+                    own.certificate.name));
+  }
+  for (const std::string& name : feed.empty() ? own.published_feeds() : std::vector{feed}) {
+    const std::optional<Credentials> signer = own.for_feed(name);
+    if (!signer) {
+      throw std::runtime_error(
+          fmt::format("{} is no source of the feed {}", own.certificate.name, name));
+    }
+    ControlRecord control = record;
+    sign(date, control, *signer);
+    issue_signed(now, control);
+  }
+}
+
+void Control::issue_signed(LocalTime now, const ControlRecord& record) {
   const Certificate& own = links_.credentials().certificate;
   const bool is_revocation = record.kind == RecordKind::kRevocation;
-  if (!is_revocation) {
-    if (own.role != Role::kSource) {
-      throw std::runtime_error(fmt::format(
-          "only a source can sign a control, and {} is not one; run this beside a source",
-          own.name));
-    }
-    sign(date, record);
-  }
   if (!record.is_genuine(links_.credentials())) {
     throw std::runtime_error("it was not signed with the admitting key of the feed " + own.feed);
   }
@@ -60,18 +73,20 @@ void Control::issue(LocalTime now, UtcTime date, ControlRecord record) {
   }
   if (records_.is_news(record)) {
     accept(now, record);
-  } else if (!is_revocation) {
+  } else if (record.issuer) {
     throw std::runtime_error("this source's key is revoked, or a stolen one has yet to be");
   }
 }
 
-void Control::sign(UtcTime date, ControlRecord& control) const {
+void Control::sign(UtcTime date, ControlRecord& control, const Credentials& source) const {
   // Versions travel as times, whose range is bounded; a host's date may be anything.
   control.version = std::clamp(date, UtcTime{}, UtcTime{kForever});
-  if (const ControlRecord* held = records_.find(control.kind, control.subject)) {
-    control.version = std::max(control.version, held->version + 1ns);
+  for (const std::string& feed : {source.certificate.feed, std::string()}) {
+    if (const ControlRecord* held = records_.find(control.kind, control.subject, feed)) {
+      control.version = std::max(control.version, held->version + 1ns);
+    }
   }
-  control.sign_as(links_.credentials());
+  control.sign_as(source);
 }
 
 void Control::offer(LocalTime now, const ControlRecord& record) {
@@ -86,7 +101,7 @@ void Control::offer(LocalTime now, const ControlRecord& record) {
 }
 
 void Control::accept(LocalTime now, const ControlRecord& record) {
-  const ControlRecord* held = records_.find(record.kind, record.subject);
+  const ControlRecord* held = records_.find(record);
   if ((held == nullptr || describe(*held) != describe(record)) && log_lines_.allow(now)) {
     log(record);
   }
@@ -102,7 +117,7 @@ void Control::accept(LocalTime now, const ControlRecord& record) {
   if (record.kind == RecordKind::kRevocation) {
     links_.revoke(now, node_id(record.subject), record.version);
   }
-  obey_(records_.policy_for(links_.credentials().certificate.name));
+  obey_();
   gossip_.spread(now, record);
 }
 
@@ -114,11 +129,13 @@ void Control::log(const ControlRecord& record) {
     message +=
         fmt::format("; its present key, issued {}, is not", date_text(peer->certificate.issued));
   }
-  events_.report({Severity::kInfo,
-                  is_revocation ? "revocation" : "control",
-                  std::move(message),
-                  {{"signed_by", record.issuer ? record.issuer->name : "the admitting key"},
-                   {"signed_at", date_text(record.version)}}});
+  Event event{Severity::kInfo,
+              is_revocation ? "revocation" : "control",
+              std::move(message),
+              {{"signed_by", record.issuer ? record.issuer->name : "the admitting key"},
+               {"signed_at", date_text(record.version)}}};
+  if (record.issuer) event.fields.emplace_back("feed", record.feed());
+  events_.report(std::move(event));
 }
 
 void Control::renew_own_controls(LocalTime now) {
@@ -128,12 +145,15 @@ void Control::renew_own_controls(LocalTime now) {
   for (const auto& [key, entry] : records_.entries()) {
     const ControlRecord& record = entry.record;
     if (record.issuer && record.issuer->name == own.name && record.issuer->issued < own.issued &&
-        record.version < kLatestRenewed && outdated.size() < kRenewalsPerTick) {
+        record.version < kLatestRenewed && links_.credentials().for_feed(record.feed()) &&
+        outdated.size() < kRenewalsPerTick) {
       outdated.push_back(record);
     }
   }
   for (ControlRecord& record : outdated) {
-    sign(record.version, record);
+    // It keeps its place among the controls for all feeds.
+    record.version += 1ns;
+    record.sign_as(*links_.credentials().for_feed(record.feed()));
     if (records_.is_news(record)) accept(now, record);
   }
   if (outdated.empty()) renewed_for_ = own.issued;
@@ -146,7 +166,9 @@ std::string Control::listing() const {
     if (!record.in_force) continue;
     lines += describe(record);
     if (record.issuer) {
-      lines += fmt::format(" (by {}, {})", record.issuer->name, date_text(record.version));
+      const bool is_sets_own = record.feed() == links_.feed();
+      lines += fmt::format(" ({}by {}, {})", is_sets_own ? "" : "in " + record.feed() + ", ",
+                           record.issuer->name, date_text(record.version));
     }
     lines += '\n';
   }

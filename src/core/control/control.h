@@ -1,49 +1,55 @@
 #pragma once
 
 #include "core/control/gossip.h"
-#include "core/node/node.h"
 
 namespace lockstep {
 
-/// A node's part in revocations and the operator's controls: it checks, logs, obeys and passes on
-/// each record. Attach it to Channel::kControl.
-class Control final : public NodeService {
+/// A host's part in revocations and the operator's controls: it checks, logs, obeys and passes on
+/// each record.
+class Control {
  public:
-  /// `obey` is called whenever the policy may have changed.
-  Control(Links& links, EventSink& events, std::function<void(const Policy&)> obey);
+  /// `obey` is called whenever a policy may have changed.
+  Control(Links& links, EventSink& events, std::function<void()> obey);
 
   /// Takes up what take_unsaved() gave before a restart. Call it before the first datagram.
   void restore(LocalTime now, ByteView saved);
   /// What to store, if that has changed since the last call.
   std::optional<Bytes> take_unsaved();
 
-  /// Puts a record into force everywhere: a signed revocation on any node, or on a source a control
-  /// that it will sign. Throws std::runtime_error, in the operator's words, if it cannot.
-  void issue(LocalTime now, UtcTime date, ControlRecord record);
+  /// Puts a record into force everywhere: on any node one that the admitting key signed, or on a
+  /// source a control that it will sign for `feed`, which is by default each of its feeds. Throws
+  /// std::runtime_error, in the operator's words, if it cannot.
+  void issue(LocalTime now, UtcTime date, const ControlRecord& record,
+             const std::string& feed = {});
+
+  [[nodiscard]] Policy policy_for(const std::string& feed) const {
+    return records_.policy_for(links_.credentials().certificate.name, feed);
+  }
 
   /// What is in force, a line each.
   [[nodiscard]] std::string listing() const;
   [[nodiscard]] size_t peers_behind() const { return gossip_.peers_behind(); }
 
-  void peer_up(LocalTime now, const Peer& peer) override { gossip_.peer_up(now, peer); }
-  bool may_feed(LocalTime now, const Peer& peer) override {
+  void peer_up(LocalTime now, const Peer& peer) { gossip_.peer_up(now, peer); }
+  bool may_feed(LocalTime now, const Peer& peer) {
     return !is_revoked_ && gossip_.may_feed(now, peer);
   }
-  [[nodiscard]] bool may_lead() const override { return !is_revoked_ && gossip_.may_lead(); }
-  void handle_message(LocalTime now, const Peer& from, ByteView message) override;
-  void tick(LocalTime now) override;
+  [[nodiscard]] bool may_lead() const { return !is_revoked_ && gossip_.may_lead(); }
+  void handle_message(LocalTime now, const Peer& from, ByteView message);
+  void tick(LocalTime now);
 
  private:
   void offer(LocalTime now, const ControlRecord& record);
   void accept(LocalTime now, const ControlRecord& record);
   void log(const ControlRecord& record);
-  void sign(UtcTime date, ControlRecord& control) const;
+  void issue_signed(LocalTime now, const ControlRecord& record);
+  void sign(UtcTime date, ControlRecord& control, const Credentials& source) const;
   /// Signs this source's controls again with its new key, so that they outlive the old one.
   void renew_own_controls(LocalTime now);
 
   Links& links_;
   EventSink& events_;
-  std::function<void(const Policy&)> obey_;
+  std::function<void()> obey_;
   RecordSet records_;
   Gossip gossip_;
   bool unsaved_ = false;

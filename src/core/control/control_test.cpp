@@ -33,11 +33,11 @@ class Member final : public LinkHost {
     return std::min(tick_at_, LinkHost::advance(now));
   }
   void issue(ControlRecord record, UtcTime date = kTestDate) {
-    control.issue(network.now, date, std::move(record));
+    control.issue(network.now, date, record);
   }
 
   Policy policy;
-  Control control{links, *this, [this](const Policy& fresh) { policy = fresh; }};
+  Control control{links, *this, [this] { policy = control.policy_for("cup"); }};
   int control_messages = 0;
 
  private:

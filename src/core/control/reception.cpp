@@ -25,7 +25,7 @@ Description Description::of(const NodeStatus& status) {
 }
 
 Reception::Reception(Links& links, std::function<NodeStatus(LocalTime)> status,
-                     std::function<const std::vector<Router::Server>&()> servers)
+                     std::function<std::span<const Router::Server>()> servers)
     : links_(links), status_(std::move(status)), servers_(std::move(servers)) {
   links.receive_visitors(*this);
 }
@@ -58,7 +58,7 @@ Bytes Reception::answer(LocalTime arrived, ByteView question) const {
   if (type == VisitType::kDescribe)
     return feed_age_ ? encode(type, description_, *feed_age_) : encode(type, description_);
   if (type == VisitType::kDirectory) {
-    const std::vector<Router::Server>& servers = servers_();
+    const std::span<const Router::Server> servers = servers_();
     ServerPage page{reader.take<ServerPage>().first, static_cast<std::uint16_t>(servers.size())};
     for (size_t at = page.first; at < std::min(servers.size(), page.first + kServersPerPage);
          ++at) {

@@ -66,7 +66,7 @@ struct TrialPacket {
 class Reception final : public LinkListener {
  public:
   Reception(Links& links, std::function<NodeStatus(LocalTime)> status,
-            std::function<const std::vector<Router::Server>&()> servers);
+            std::function<std::span<const Router::Server>()> servers);
 
   void peer_up(LocalTime /*now*/, const Peer& /*peer*/) override {}
   void peer_down(LocalTime /*now*/, NodeId peer) override { visitors_.erase(peer); }
@@ -79,7 +79,7 @@ class Reception final : public LinkListener {
 
   Links& links_;
   std::function<NodeStatus(LocalTime)> status_;
-  std::function<const std::vector<Router::Server>&()> servers_;
+  std::function<std::span<const Router::Server>()> servers_;
   // In units of 128 bytes: 1 Mbps for each visitor, and 20 Mbps for all.
   std::map<NodeId, RateLimit> visitors_;
   RateLimit answers_{50us, 2048};

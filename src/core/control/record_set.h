@@ -10,11 +10,12 @@ namespace lockstep {
 /// The records that stand. Nodes that have seen the same records, in any order, hold equal sets.
 class RecordSet {
  public:
-  /// Of revocations, and of controls.
+  /// Of revocations, of each feed's controls, and of those for all feeds.
   static constexpr size_t kCapacity = 2048;
   static constexpr size_t kBuckets = 64;
 
-  using Key = std::pair<RecordKind, std::string>;
+  /// The kind, the subject and the feed.
+  using Key = std::tuple<RecordKind, std::string, std::string>;
   using Fingerprint = std::uint64_t;
   /// The sum of the fingerprints in each bucket, by which two sets find where they differ.
   using Sums = std::array<std::uint32_t, kBuckets>;
@@ -32,10 +33,16 @@ class RecordSet {
   /// Takes genuine news. Returns the controls that fell because it revoked their issuer.
   std::vector<ControlRecord> add(const ControlRecord& record);
 
-  [[nodiscard]] const ControlRecord* find(RecordKind kind, const std::string& subject) const;
+  [[nodiscard]] const ControlRecord* find(RecordKind kind, const std::string& subject,
+                                          const std::string& feed = {}) const;
+  /// The record that `record` would replace.
+  [[nodiscard]] const ControlRecord* find(const ControlRecord& record) const {
+    return find(record.kind, record.subject, record.feed());
+  }
   [[nodiscard]] const std::map<Key, Entry>& entries() const { return entries_; }
   [[nodiscard]] const Sums& sums() const { return sums_; }
-  [[nodiscard]] Policy policy_for(const std::string& node) const;
+  /// Of a feed's own control and that for all feeds, the later holds.
+  [[nodiscard]] Policy policy_for(const std::string& node, const std::string& feed) const;
 
  private:
   [[nodiscard]] bool has_revoked_issuer(const ControlRecord& record) const;
@@ -43,7 +50,8 @@ class RecordSet {
 
   std::map<Key, Entry> entries_;
   Sums sums_{};
-  size_t revocations_ = 0;
+  /// By whether they are revocations, and by feed.
+  std::map<std::pair<bool, std::string>, size_t> counts_;
 };
 
 }  // namespace lockstep

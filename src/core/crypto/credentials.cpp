@@ -16,6 +16,10 @@ Bytes signed_part(Certificate certificate) {
   return encode(certificate);
 }
 
+SecretSeed secret_for(const SecretSeed& node_secret, const std::string& feed) {
+  return keyed_digest(node_secret, bytes_of("lockstep feed key " + feed));
+}
+
 }  // namespace
 
 bool is_valid_name(std::string_view name) {
@@ -32,6 +36,22 @@ std::string date_text(UtcTime date) {
 
 bool Certificate::is_signed_by(const PublicKey& authority) const {
   return verify(authority, kPurpose, signed_part(*this), signature);
+}
+
+std::vector<std::string> Credentials::published_feeds() const {
+  std::vector<std::string> names;
+  if (certificate.can_sign()) names.push_back(certificate.feed);
+  for (const Certificate& further : feeds) names.push_back(further.feed);
+  return names;
+}
+
+std::optional<Credentials> Credentials::for_feed(const std::string& feed) const {
+  if (certificate.role != Role::kSource || (feed == certificate.feed && certificate.can_sign())) {
+    return Credentials{authority, certificate, secret};
+  }
+  const auto found = std::ranges::find(feeds, feed, &Certificate::feed);
+  if (found == feeds.end()) return std::nullopt;
+  return Credentials{authority, *found, secret_for(secret, feed)};
 }
 
 ExchangeKey Credentials::link_key() const {
@@ -51,6 +71,24 @@ Credentials Authority::admit(std::string name, Role role, const SecretSeed& node
                              .expires = expires};
   credentials.certificate.signature =
       admitting_key.sign(kPurpose, signed_part(credentials.certificate));
+  return credentials;
+}
+
+Credentials Authority::admit_source(const std::string& name, std::span<const std::string> feeds,
+                                    const SecretSeed& node_secret, UtcTime issued,
+                                    UtcTime expires) const {
+  Credentials credentials = admit(name, Role::kSource, node_secret, issued, expires);
+  if (Certificate& own = credentials.certificate; std::ranges::count(feeds, feed) == 0) {
+    own.key = {};
+    own.signature = SigningKey(secret).sign(kPurpose, signed_part(own));
+  }
+  for (const std::string& further : feeds) {
+    if (further == feed) continue;
+    credentials.feeds.push_back(
+        Authority{further, secret}
+            .admit(name, Role::kSource, secret_for(node_secret, further), issued, expires)
+            .certificate);
+  }
   return credentials;
 }
 

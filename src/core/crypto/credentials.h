@@ -1,7 +1,10 @@
 #pragma once
 
+#include <optional>
+#include <span>
 #include <string>
 #include <tuple>
+#include <vector>
 
 #include "core/base/identity.h"
 #include "core/base/time.h"
@@ -20,8 +23,10 @@ inline constexpr std::string_view kNameRule =
 /// As "2027-06-11 18:30:00 UTC".
 std::string date_text(UtcTime date);
 
-/// The feed's admitting key vouches for one node's name, role and key.
+/// The admitting key vouches for one node's name, role and key.
 struct Certificate {
+  /// In a node's own certificate, the name of the set of nodes. In a source's further ones, a
+  /// feed's.
   std::string feed;
   std::string name;
   Role role = Role::kEdge;
@@ -34,6 +39,8 @@ struct Certificate {
   Signature signature{};
 
   [[nodiscard]] NodeId id() const { return node_id(name); }
+  /// False for a source that publishes other feeds, but not the one that bears the set's name.
+  [[nodiscard]] bool can_sign() const { return key != PublicKey{}; }
   [[nodiscard]] bool is_signed_by(const PublicKey& authority) const;
 
   bool operator==(const Certificate&) const = default;
@@ -49,7 +56,13 @@ struct Credentials {
   PublicKey authority{};
   Certificate certificate;
   SecretSeed secret{};
+  /// A source's certificate for each further feed that it may publish. A key file has them last.
+  std::vector<Certificate> feeds;
 
+  /// A source's.
+  [[nodiscard]] std::vector<std::string> published_feeds() const;
+  /// What to sign with in `feed`, or nothing for a source that may not publish it.
+  [[nodiscard]] std::optional<Credentials> for_feed(const std::string& feed) const;
   [[nodiscard]] SigningKey signing_key() const { return SigningKey(secret); }
   [[nodiscard]] ExchangeKey link_key() const;
 
@@ -63,6 +76,11 @@ struct Authority {
 
   [[nodiscard]] Credentials admit(std::string name, Role role, const SecretSeed& node_secret,
                                   UtcTime issued, UtcTime expires) const;
+  /// A source that may publish exactly `feeds`, each with a key of its own.
+  [[nodiscard]] Credentials admit_source(const std::string& name,
+                                         std::span<const std::string> feeds,
+                                         const SecretSeed& node_secret, UtcTime issued,
+                                         UtcTime expires) const;
 
   static auto fields(auto& self) { return std::tie(self.feed, self.secret); }
 };

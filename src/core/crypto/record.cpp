@@ -19,8 +19,7 @@ Bytes signed_part(const std::string& feed, ControlRecord record) {
 ControlRecord ControlRecord::revocation(const Authority& authority, std::string name,
                                         UtcTime issued_up_to) {
   ControlRecord record{.subject = std::move(name), .version = issued_up_to};
-  record.signature =
-      SigningKey(authority.secret).sign(kPurpose, signed_part(authority.feed, record));
+  record.sign_as(authority);
   return record;
 }
 
@@ -29,15 +28,19 @@ void ControlRecord::sign_as(const Credentials& source) {
   signature = source.signing_key().sign(kPurpose, signed_part(source.certificate.feed, *this));
 }
 
+void ControlRecord::sign_as(const Authority& authority) {
+  issuer.reset();
+  signature = SigningKey(authority.secret).sign(kPurpose, signed_part(authority.feed, *this));
+}
+
 bool ControlRecord::is_genuine(const Credentials& ours) const {
   if (std::max(subject.size(), relay.size()) > kMaxNameBytes) return false;
-  const std::string& feed = ours.certificate.feed;
-  if (kind == RecordKind::kRevocation) {
-    return verify(ours.authority, kPurpose, signed_part(feed, *this), signature);
+  if (!issuer) {
+    return verify(ours.authority, kPurpose, signed_part(ours.certificate.feed, *this), signature);
   }
-  return issuer && issuer->role == Role::kSource && issuer->feed == feed &&
+  return kind != RecordKind::kRevocation && issuer->role == Role::kSource &&
          issuer->is_signed_by(ours.authority) &&
-         verify(issuer->key, kPurpose, signed_part(feed, *this), signature);
+         verify(issuer->key, kPurpose, signed_part(issuer->feed, *this), signature);
 }
 
 std::string describe(const ControlRecord& record) {

@@ -8,8 +8,8 @@ namespace lockstep {
 
 enum class RecordKind : std::uint8_t { kRevocation, kPin, kBan, kLatency, kOffAir };
 
-/// A signed decision of the operator's. Of those with one kind and subject, the highest version
-/// stands.
+/// A signed decision of the operator's. Of those with one kind, subject and feed, the highest
+/// version stands.
 struct ControlRecord {
   RecordKind kind = RecordKind::kRevocation;
   /// The node that is revoked, pinned or banned.
@@ -22,14 +22,18 @@ struct ControlRecord {
   /// Of a pin.
   std::string relay;
   Duration latency{};
-  /// The source that signed a control. The admitting key signs revocations.
+  /// The source that signed it, for the feed in this certificate. Without one the admitting key
+  /// did, for all feeds.
   std::optional<Certificate> issuer;
   Signature signature{};
 
   static ControlRecord revocation(const Authority& authority, std::string name,
                                   UtcTime issued_up_to);
   void sign_as(const Credentials& source);
-  /// Whether a key with the right to do so signed it, for the feed of `ours`.
+  void sign_as(const Authority& authority);
+  /// Empty for all feeds.
+  [[nodiscard]] std::string feed() const { return issuer ? issuer->feed : std::string(); }
+  /// Whether a key with the right to do so signed it, for the set of `ours`.
   [[nodiscard]] bool is_genuine(const Credentials& ours) const;
 
   bool operator==(const ControlRecord&) const = default;

@@ -30,12 +30,6 @@ Duration repeat_interval(Duration trying_for, bool urgent) {
   return std::min<Duration>(trying_for / 3, 3s);
 }
 
-/// Checks that share a grid share a wake-up.
-LocalTime next_on_grid(LocalTime now, Duration step) {
-  const Duration past = ((now.time_since_epoch() % step) + step) % step;
-  return now - past + step;
-}
-
 bool is_broken(LocalTime now, const Link* link, bool urgent) {
   return link == nullptr || link->doubted ||
          link->unanswered_for(now) >= (urgent ? kUrgent : kRelaxed).handshake_after;

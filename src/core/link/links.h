@@ -157,7 +157,10 @@ class FeedLinks {
   [[nodiscard]] virtual bool is_expired_source(const Certificate& certificate) const = 0;
   /// The date by which certificates expire, once a source's is known.
   [[nodiscard]] virtual std::optional<UtcTime> agreed_date(LocalTime now) const = 0;
+  /// Of the whole host.
   [[nodiscard]] virtual const LinkCounters& counters() const = 0;
+  /// Of this feed alone, with IP headers: what to charge to its share of the uplink.
+  [[nodiscard]] virtual std::uint64_t wire_bytes_sent() const = 0;
 };
 
 /// All of one node's encrypted, authenticated links, over one UDP port.
@@ -210,6 +213,9 @@ class Links final : public FeedLinks {
   [[nodiscard]] const std::string& feed() const override { return credentials().certificate.feed; }
   [[nodiscard]] const Credentials& credentials() const override;
   [[nodiscard]] const LinkCounters& counters() const override;
+  [[nodiscard]] std::uint64_t wire_bytes_sent() const override {
+    return counters().bytes_sent + (counters().packets_sent * kIpUdpBytes);
+  }
 
  private:
   class State;

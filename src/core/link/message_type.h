@@ -13,6 +13,8 @@ enum class Channel : std::uint8_t {
   kClock = 0x30,
   kTelemetry = 0x40,
   kControl = 0x50,
+  /// The last: a higher first byte begins a feed's tag.
+  kHost = 0x70,
 };
 
 constexpr Channel channel_of(std::uint8_t message_type) {

@@ -41,18 +41,18 @@ void with_body(ByteView message, auto handle) {
 
 }  // namespace
 
-class Node::State final : LinkListener, FrameListener, RoutedListener, EventSink, FrameOutput {
+class Node::State final : FrameListener, RoutedListener, EventSink, FrameOutput {
  public:
-  State(NodeSettings settings, const Credentials& credentials, const SecretSeed& seed,
-        NodeHost& host, LocalTime now);
+  State(const NodeSettings& settings, const FeedSettings& feed, FeedLinks& links,
+        const SecretSeed& seed, NodeHost& host, FrameOutput* output, LocalTime now);
 
  private:
   friend class Node;
 
-  void peer_up(LocalTime now, const Peer& peer) override;
-  void peer_down(LocalTime now, NodeId peer) override;
+  void peer_up(LocalTime now, const Peer& peer);
+  void peer_down(LocalTime now, NodeId peer);
   void handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
-                      ByteView message) override;
+                      ByteView message);
   void frame_verified(LocalTime now, const FramePtr& frame) override;
   void frame_rejected(LocalTime now, NodeId supplier) override;
   void frame_spoiled(LocalTime now) override { upstream_.frame_spoiled(now); }
@@ -60,7 +60,7 @@ class Node::State final : LinkListener, FrameListener, RoutedListener, EventSink
   void handle_from_source(LocalTime now, ByteView message) override;
   void report(Event event) override;
   bool output(const FramePtr& frame, LocalTime due, LocalTime latest) override;
-  void lend_cues(std::vector<Cue> cues) override { host_.lend_cues(std::move(cues)); }
+  void lend_cues(std::vector<Cue> cues) override { output_->lend_cues(std::move(cues)); }
   std::vector<Cue> recall_cues() override;
 
   void handle_tree_message(LocalTime now, LocalTime arrived, const Peer& from, ByteView message);
@@ -73,10 +73,11 @@ class Node::State final : LinkListener, FrameListener, RoutedListener, EventSink
   [[nodiscard]] NodeService* service_for(ByteView message) const;
 
   NodeHost& host_;
+  FrameOutput* output_;
   std::string site_;
   std::map<Channel, NodeService*> services_;
   FreezeWatch freezes_;
-  Links links_;
+  FeedLinks& links_;
   Feed feed_;
   TreeContext context_;
   Directory directory_;
@@ -98,28 +99,30 @@ class Node::State final : LinkListener, FrameListener, RoutedListener, EventSink
   std::uint64_t frames_rejected_ = 0;
 };
 
-Node::State::State(NodeSettings settings, const Credentials& credentials, const SecretSeed& seed,
-                   NodeHost& host, LocalTime now)
+Node::State::State(const NodeSettings& settings, const FeedSettings& feed, FeedLinks& links,
+                   const SecretSeed& seed, NodeHost& host, FrameOutput* output, LocalTime now)
     : host_(host),
-      site_(credentials.certificate.role == Role::kEdge
-                ? settings.site.value_or(credentials.certificate.name)
+      output_(output),
+      site_(links.credentials().certificate.role == Role::kEdge
+                ? settings.site.value_or(links.credentials().certificate.name)
                 : ""),
       freezes_(now),
-      links_(credentials, settings.region, part_of(seed, "links"), host, *this, *this,
-             Presence::kMember, settings.lines),
+      links_(links),
       feed_(links_, *this),
       context_{.links = links_,
                .feed = feed_,
                .clock = clock_,
                .events = *this,
                .random = Random(number_from(seed, "tree")),
-               .self = credentials.certificate.id(),
-               .role = credentials.certificate.role,
+               .self = links.credentials().certificate.id(),
+               .role = links.credentials().certificate.role,
                .region = settings.region,
                .uplink_bps = settings.uplink_bps,
-               .downlink_bps = settings.downlink_bps},
+               .uplink_ceiling_bps = settings.uplink_bps,
+               .downlink_bps = settings.downlink_bps,
+               .on_demand = feed.on_demand},
       directory_(context_, settings.public_address),
-      scout_(context_, directory_, std::move(settings.join), now),
+      scout_(context_, directory_, settings.join, now),
       upstream_(context_, scout_, directory_, freezes_),
       downstream_(context_, directory_),
       routes_(context_, upstream_, directory_, *this),
@@ -131,9 +134,9 @@ Node::State::State(NodeSettings settings, const Credentials& credentials, const 
   if (context_.role == Role::kEdge) {
     playout_.emplace(feed_, clock_, freezes_, context_.events, static_cast<FrameOutput&>(*this));
   } else if (context_.role == Role::kSource) {
-    source_.emplace(SourceSettings{settings.latency, settings.encoder_delay, settings.packet_bytes,
-                                   settings.standby},
-                    context_, clock_, freezes_, now);
+    source_.emplace(
+        SourceSettings{feed.latency, feed.encoder_delay, feed.packet_bytes, feed.standby}, context_,
+        clock_, freezes_, now);
   }
 }
 
@@ -143,13 +146,13 @@ void Node::State::report(Event event) {
 }
 
 bool Node::State::output(const FramePtr& frame, LocalTime due, LocalTime latest) {
-  if (!host_.output(frame, due, latest)) return false;
+  if (!output_->output(frame, due, latest)) return false;
   for (const auto& [channel, service] : services_) service->observe_frame(*frame);
   return true;
 }
 
 std::vector<Cue> Node::State::recall_cues() {
-  std::vector<Cue> played = host_.recall_cues();
+  std::vector<Cue> played = output_->recall_cues();
   for (const Cue& cue : played) {
     for (const auto& [channel, service] : services_) service->observe_frame(*cue.frame);
   }
@@ -160,7 +163,6 @@ void Node::State::peer_up(LocalTime now, const Peer& peer) {
   directory_.note(now, peer);
   scout_.peer_up(now, peer);
   clock_.peer_up(now, peer);
-  for (const auto& [channel, service] : services_) service->peer_up(now, peer);
 }
 
 void Node::State::peer_down(LocalTime /*now*/, NodeId peer) {
@@ -175,9 +177,7 @@ NodeService* Node::State::service_for(ByteView message) const {
 }
 
 bool Node::State::may_feed(LocalTime now, const Peer& peer) const {
-  return context_.is_server() && std::ranges::all_of(services_, [&](const auto& entry) {
-           return entry.second->may_feed(now, peer);
-         });
+  return context_.is_server() && host_.may_feed(now, peer);
 }
 
 void Node::State::handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path /*path*/,
@@ -283,18 +283,16 @@ void Node::State::frame_rejected(LocalTime now, NodeId supplier) {
 void Node::State::advance(LocalTime now) {
   freezes_.note_awake(now);
   if (playout_) playout_->advance(now, upstream_.in_contact());
-  const auto may_lead = [](const auto& entry) { return entry.second->may_lead(); };
-  if (source_ && source_->advance(now, std::ranges::all_of(services_, may_lead))) {
+  if (source_ && source_->advance(now, host_.may_lead())) {
     succession_.enter_epoch(now);
   }
   if (now >= next_tick_) tick(now);
   clock_.advance(now);
-  links_.advance(now);
   downstream_.send(now);
 }
 
 void Node::State::tick(LocalTime now) {
-  next_tick_ = now + kTick;
+  next_tick_ = next_on_grid(now, kTick);
   upstream_.tick(now, downstream_.demand());
   if (context_.is_server()) downstream_.tick(now, upstream_.supply(now));
   if (now >= next_slow_tick_) slow_tick(now);
@@ -305,10 +303,6 @@ void Node::State::slow_tick(LocalTime now) {
   succession_.tick(now);
   directory_.tick(now, routes_);
   routes_.forget_old(now);
-  if (const Beacon* beacon = feed_.beacon();
-      beacon != nullptr && now < feed_.beacon_rose_at() + kSlowTick) {
-    links_.set_date(now, UtcTime{beacon->time.time_since_epoch() + beacon->utc_offset});
-  }
   drained_ = downstream_.children().draining() &&
              (downstream_.children().served_count() == 0 || now >= drained_at_);
   troubles_.review(now, parts());
@@ -324,19 +318,26 @@ NodeParts Node::State::parts() const {
           source_ ? &*source_ : nullptr};
 }
 
-Node::Node(NodeSettings settings, const Credentials& credentials, const SecretSeed& seed,
-           NodeHost& host, LocalTime now)
-    : state_(std::make_unique<State>(std::move(settings), credentials, seed, host, now)) {}
+Node::Node(const NodeSettings& settings, const FeedSettings& feed, FeedLinks& links,
+           const SecretSeed& seed, NodeHost& host, FrameOutput* output, LocalTime now)
+    : state_(std::make_unique<State>(settings, feed, links, seed, host, output, now)) {}
 
 Node::~Node() = default;
 
-void Node::handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, const Address& from,
-                           MutableBytes datagram) {
-  state_->links_.handle_datagram(now, arrived, line, from, datagram);
+void Node::peer_up(LocalTime now, const Peer& peer) { state_->peer_up(now, peer); }
+
+void Node::peer_down(LocalTime now, NodeId peer) { state_->peer_down(now, peer); }
+
+void Node::handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
+                          ByteView message) {
+  state_->handle_message(now, arrived, from, path, message);
+}
+
+void Node::observe(const Event& event) {
+  for (const auto& [channel, service] : state_->services_) service->observe(event);
 }
 
 void Node::handle_date(LocalTime now, UtcTime date) {
-  state_->links_.set_host_date(now, date);
   state_->clock_.handle_date(now, date);
   if (state_->source_) state_->source_->handle_date(now, date);
 }
@@ -347,7 +348,7 @@ void Node::advance(LocalTime now) { state_->advance(now); }
 
 LocalTime Node::next_wake() const {
   const State& state = *state_;
-  // Probes and handshakes wait for the tick: a wake-up costs more than all their work.
+  // Probes wait for the tick: a wake-up costs more than all their work.
   return std::min({state.next_tick_, state.downstream_.next_wake(),
                    state.playout_ ? state.playout_->next_wake() : kNever,
                    state.source_ ? state.source_->next_wake() : kNever});
@@ -369,12 +370,53 @@ void Node::set_public_address(const Address& address) {
 
 void Node::set_policy(const Policy& policy) { state_->context_.policy = policy; }
 
+void Node::list_relay(LocalTime now, const Peer& relay, const Address& address) {
+  state_->directory_.list(now, {relay.id, relay.role(), relay.region, address});
+}
+
+RateNeed Node::uplink_need() const {
+  const Capacity& capacity = state_->downstream_.children().capacity();
+  const double whole = capacity.uplink_bps();
+  return {capacity.bare_load() * whole, capacity.comfortable_load(Role::kEdge, true) * whole};
+}
+
+RateNeed Node::downlink_need() const {
+  const Beacon* beacon = state_->feed_.beacon();
+  const double bps = beacon != nullptr ? beacon->bits_per_second : 0;
+  return {1.15 * bps, 1.5 * bps};
+}
+
+void Node::set_uplink(RateShare share) {
+  state_->context_.uplink_bps = share.bps;
+  state_->context_.uplink_ceiling_bps = share.ceiling_bps;
+}
+
+void Node::set_downlink(RateShare share) { state_->context_.downlink_bps = share.bps; }
+
 void Node::drain(LocalTime now) {
   state_->downstream_.drain();
   state_->drained_at_ = std::min(state_->drained_at_, now + kLongestDrain);
 }
 
 bool Node::drained() const { return state_->drained_; }
+
+const std::string& Node::feed() const { return state_->links_.feed(); }
+
+bool Node::is_wanted() const {
+  return state_->downstream_.children().served_count() > 0 ||
+         state_->downstream_.demand().need > 0ns;
+}
+
+std::optional<UtcTime> Node::signed_date(LocalTime now) const {
+  const Beacon* beacon = state_->feed_.beacon();
+  if (beacon == nullptr) return std::nullopt;
+  return UtcTime{beacon->time.time_since_epoch() + beacon->utc_offset} +
+         (now - state_->feed_.beacon_rose_at());
+}
+
+bool Node::has_fresh_beacon(LocalTime now) const {
+  return now < state_->feed_.beacon_rose_at() + kSlowTick;
+}
 
 NodeStatus Node::status(LocalTime now) const {
   NodeStatus status = describe(now, state_->parts());
@@ -385,8 +427,6 @@ NodeStatus Node::status(LocalTime now) const {
 }
 
 void Node::attach(Channel channel, NodeService& service) { state_->services_[channel] = &service; }
-
-Links& Node::links() { return state_->links_; }
 
 Router& Node::router() { return state_->routes_; }
 

@@ -11,8 +11,30 @@
 
 namespace lockstep {
 
-/// The world around a node: the program, or the simulator.
-class NodeHost : public DatagramSink, public EventSink, public FrameOutput {};
+/// What a node asks of the host that it is part of.
+class NodeHost : public EventSink {
+ public:
+  /// While it says no, the peer's requests for the feed are ignored.
+  virtual bool may_feed(LocalTime now, const Peer& peer) = 0;
+  /// While it says no, a source does not take the lead.
+  [[nodiscard]] virtual bool may_lead() const = 0;
+};
+
+/// What a feed takes of a line, in bits a second.
+struct RateNeed {
+  /// With room for nothing but the steady loss.
+  double bare_bps = 0;
+  /// With room for keyframes, bursts and catching up.
+  double comfortable_bps = 0;
+};
+
+/// What a feed may have of a line.
+struct RateShare {
+  /// To keep within now.
+  double bps = 0;
+  /// What it would be given if it needed it, which is what to admit children by.
+  double ceiling_bps = 0;
+};
 
 /// A part that rides on a node's links without carrying the feed, such as telemetry.
 class NodeService {
@@ -23,11 +45,6 @@ class NodeService {
   virtual void handle_from_node(LocalTime /*now*/, const Sender& /*sender*/, ByteView /*message*/) {
   }
   virtual void handle_from_source(LocalTime /*now*/, ByteView /*message*/) {}
-  virtual void peer_up(LocalTime /*now*/, const Peer& /*peer*/) {}
-  /// While any service says no, the peer's requests for the feed are ignored.
-  virtual bool may_feed(LocalTime /*now*/, const Peer& /*peer*/) { return true; }
-  /// While any service says no, a source does not take the lead.
-  [[nodiscard]] virtual bool may_lead() const { return true; }
   /// Sees every event that the node reports.
   virtual void observe(const Event& /*event*/) {}
   /// Sees every frame that an edge has output.
@@ -36,21 +53,22 @@ class NodeService {
   virtual void tick(LocalTime now) = 0;
 };
 
-/// One source, relay or edge, with no sockets, clocks, threads or OS randomness.
-///
-/// Hand it everything that has arrived, then call advance(), send what it gave the host, and sleep
-/// until next_wake() or the next arrival. `now` never goes back.
-class Node {
+/// One feed at one source, relay or edge. A Host drives it.
+class Node final : public LinkListener {
  public:
-  Node(NodeSettings settings, const Credentials& credentials, const SecretSeed& seed,
-       NodeHost& host, LocalTime now);
-  ~Node();
+  /// Only an edge needs an `output`.
+  Node(const NodeSettings& settings, const FeedSettings& feed, FeedLinks& links,
+       const SecretSeed& seed, NodeHost& host, FrameOutput* output, LocalTime now);
+  ~Node() override;
   Node(const Node&) = delete;
   Node& operator=(const Node&) = delete;
 
-  /// `arrived` is when the datagram reached the machine, and never too early.
-  void handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, const Address& from,
-                       MutableBytes datagram);
+  void peer_up(LocalTime now, const Peer& peer) override;
+  void peer_down(LocalTime now, NodeId peer) override;
+  void handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
+                      ByteView message) override;
+  /// Shows the services an event of the whole host's.
+  void observe(const Event& event);
   /// The host's date at `now`. Call it at the start and a few times a second.
   void handle_date(LocalTime now, UtcTime date);
   /// Where a source's input goes.
@@ -66,15 +84,26 @@ class Node {
   /// Likewise, where others reach this relay or source.
   void set_public_address(const Address& address);
   void set_policy(const Policy& policy);
+  /// Tells a source of a relay, which may not have the feed open.
+  void list_relay(LocalTime now, const Peer& relay, const Address& address);
+  [[nodiscard]] RateNeed uplink_need() const;
+  [[nodiscard]] RateNeed downlink_need() const;
+  void set_uplink(RateShare share);
+  void set_downlink(RateShare share);
   /// Hands a relay's children over to others.
   void drain(LocalTime now);
   [[nodiscard]] bool drained() const;
 
+  [[nodiscard]] const std::string& feed() const;
+  /// Whether it has a child, or is an edge's standby.
+  [[nodiscard]] bool is_wanted() const;
+  /// The date in the source's newest beacon, run on to `now`.
+  [[nodiscard]] std::optional<UtcTime> signed_date(LocalTime now) const;
+  [[nodiscard]] bool has_fresh_beacon(LocalTime now) const;
   [[nodiscard]] NodeStatus status(LocalTime now) const;
 
   /// `service` must outlive the node's last call.
   void attach(Channel channel, NodeService& service);
-  Links& links();
   Router& router();
 
  private:

@@ -24,6 +24,14 @@ struct NodeSettings {
   /// One to kMaxLines. A line's own rates apply within the two above, which are the whole host's.
   std::vector<LineSettings> lines{LineSettings{}};
   bool trusted_clock = false;
+};
+
+/// What an operator tells a node of one feed.
+struct FeedSettings {
+  /// Empty for the feed that bears the set's name.
+  std::string name;
+  /// A relay has it open only because it was asked for it.
+  bool on_demand = false;
 
   // Only a source reads the rest.
   Duration latency = 1200ms;
@@ -32,6 +40,8 @@ struct NodeSettings {
   size_t packet_bytes = kDefaultPacketBytes;
   /// Lets the other source lead when both start together.
   bool standby = false;
+
+  bool operator==(const FeedSettings&) const = default;
 };
 
 }  // namespace lockstep

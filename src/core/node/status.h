@@ -22,6 +22,10 @@ enum class NodeState : std::uint8_t {
   /// Cut off from the feed.
   kStalled,
   kDraining,
+  /// A relay that nobody asks for the feed.
+  kIdle,
+  /// An edge that has no right to the feed now.
+  kNoRight,
 };
 
 struct PathStatus {

@@ -4,8 +4,8 @@
 
 #include <numeric>
 
+#include "core/host/host.h"
 #include "core/link/test_network.h"
-#include "core/node/node.h"
 #include "core/ts/test_stream.h"
 
 namespace lockstep {
@@ -43,13 +43,15 @@ std::vector<Bytes> encode_frames(std::uint64_t seed, std::chrono::seconds first_
 
 bool is_large(const test::Datagram& datagram) { return datagram.bytes.size() > 900; }
 
-class Machine final : public test::TestHost, public NodeHost {
+class Machine final : public test::TestHost, public Platform, public FrameOutput {
  public:
   Machine(test::TestNetwork& test_network, const std::string& name, Role role)
       : TestHost(test_network, test_network.new_address()),
         started_at_(network.now),
-        node_({.region = "here", .standby = name == "standby"}, test::test_credentials(name, role),
-              test::seed_of(name), *this, network.now) {}
+        node_({.region = "here"}, test::test_credentials(name, role), test::seed_of(name), *this,
+              network.now) {
+    node_.set_feeds(network.now, {{.standby = name == "standby"}});
+  }
 
   void join(std::vector<Address> addresses) { node_.set_join(std::move(addresses)); }
   [[nodiscard]] size_t count(std::string_view name) const {
@@ -83,7 +85,7 @@ class Machine final : public test::TestHost, public NodeHost {
       const std::optional<Duration> after = arrivals(next_frame_);
       if (!after) continue;
       if (started_at_ + *after > now) return started_at_ + *after;
-      node_.input().handle_bytes(now, started_at_ + *after, input[next_frame_]);
+      node_.feed()->input().handle_bytes(now, started_at_ + *after, input[next_frame_]);
     }
     return kNever;
   }
@@ -92,6 +94,7 @@ class Machine final : public test::TestHost, public NodeHost {
     return post(line, to, size);
   }
   void report(Event event) override { events_.push_back(std::move(event)); }
+  FrameOutput& output_for(const std::string& /*feed*/) override { return *this; }
   bool output(const FramePtr& frame, LocalTime /*due*/, LocalTime latest) override {
     if (network.now > latest) return false;
     played.push_back(frame);
@@ -100,7 +103,7 @@ class Machine final : public test::TestHost, public NodeHost {
 
   LocalTime started_at_;
   std::vector<Event> events_;
-  Node node_;
+  Host node_;
   std::vector<std::pair<LocalTime, test::Datagram>> socket_;
   int next_frame_ = 0;
 };

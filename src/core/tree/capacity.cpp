@@ -15,6 +15,7 @@ constexpr double kControlBps = 80e3;
 
 Capacity::Capacity(Role own_role, std::optional<double> uplink_bps, double feed_bps)
     : own_role_(own_role),
+      uplink_bps_(uplink_bps.value_or(0)),
       feed_share_(uplink_bps ? (feed_bps + kControlBps) / *uplink_bps
                              : 1 / (1.3 * kChildrenWithoutLimit)) {}
 

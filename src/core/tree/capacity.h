@@ -21,12 +21,15 @@ class Capacity {
   [[nodiscard]] unsigned spare(Role asker) const;
   /// With room for nothing but the steady loss.
   [[nodiscard]] double bare_load() const { return bare_; }
+  /// The whole, or 0 if none is stated.
+  [[nodiscard]] double uplink_bps() const { return uplink_bps_; }
   [[nodiscard]] double bare_share(double loss) const;
 
  private:
   [[nodiscard]] double comfortable_share(Role child) const;
 
   Role own_role_ = Role::kRelay;
+  double uplink_bps_ = 0;
   double feed_share_ = 0;
   double servers_ = 0;
   double edges_ = 0;

@@ -95,7 +95,7 @@ Child* Children::handle_feedback(LocalTime now, const Peer& from, const Feedback
 }
 
 Capacity Children::unused_capacity() const {
-  return {context_.role, context_.uplink_bps, context_.feed.beacon()->bits_per_second};
+  return {context_.role, context_.uplink_ceiling_bps, context_.feed.beacon()->bits_per_second};
 }
 
 void Children::take_stock(LocalTime now) {

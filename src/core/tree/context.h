@@ -16,8 +16,13 @@ struct TreeContext {
   NodeId self{};
   Role role = Role::kEdge;
   std::string region;
+  /// This feed's shares of the host's stated rates, which change as other feeds' needs do.
   std::optional<double> uplink_bps;
+  /// What the uplink's share would grow to if it were needed. Children are admitted by this.
+  std::optional<double> uplink_ceiling_bps;
   std::optional<double> downlink_bps;
+  /// A relay that is to draw the feed only while it is wanted below.
+  bool on_demand = false;
   Policy policy;
   /// This node is the source that makes the feed.
   bool leading = false;

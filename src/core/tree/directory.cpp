@@ -22,7 +22,7 @@ size_t Directory::relay_count() const {
   return static_cast<size_t>(std::ranges::count(servers_, Role::kRelay, &Router::Server::role));
 }
 
-void Directory::put(LocalTime now, Router::Server server) {
+void Directory::list(LocalTime now, Router::Server server) {
   if (server.region.size() > kMaxNameBytes) return;
   const NodeId id = server.id;
   const auto place = std::ranges::lower_bound(servers_, id, {}, &Router::Server::id);
@@ -40,7 +40,7 @@ void Directory::put(LocalTime now, Router::Server server) {
 
 void Directory::note(LocalTime now, const Peer& peer) {
   if (peer.role() != Role::kEdge && find(peer.id) == nullptr) {
-    put(now, {peer.id, peer.role(), peer.region, peer.address});
+    list(now, {peer.id, peer.role(), peer.region, peer.address});
   }
 }
 
@@ -72,7 +72,7 @@ void Directory::handle_page(const Signed<DirectoryPage>& page) {
   // Those that we are linked to stay: the list may be older than they are.
   std::erase_if(servers_, [&](const auto& server) { return !context_.links.find(server.id); });
   for (auto& [number, received] : std::exchange(incoming_, {})) {
-    for (const Router::Server& server : received.body.servers) put(kLongAgo, server);
+    for (const Router::Server& server : received.body.servers) list(kLongAgo, server);
     pages_.push_back(std::move(received));
   }
   confirmed_at_.clear();
@@ -81,15 +81,15 @@ void Directory::handle_page(const Signed<DirectoryPage>& page) {
 void Directory::handle_announcement(LocalTime now, const Sender& sender,
                                     const Announcement& announcement) {
   if (sender.role == Role::kEdge) return;
-  put(now, {sender.id, sender.role, announcement.region,
-            announcement.public_address.value_or(sender.address)});
+  list(now, {sender.id, sender.role, announcement.region,
+             announcement.public_address.value_or(sender.address)});
 
   // Relays may reach us at different addresses: keep to one for as long as it is confirmed.
   const auto address = public_address_ ? public_address_ : announcement.source_address;
   const Router::Server* listed = find(context_.self);
   if (address && (listed == nullptr || listed->address == *address ||
                   now > confirmed_at_.try_emplace(context_.self, kLongAgo).first->second + 5s)) {
-    put(now, {context_.self, context_.role, context_.region, *address});
+    list(now, {context_.self, context_.role, context_.region, *address});
   }
 }
 

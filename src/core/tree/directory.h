@@ -23,6 +23,7 @@ class Directory {
 
   /// A server is linked to us, so it exists whatever the list says.
   void note(LocalTime now, const Peer& peer);
+  void list(LocalTime now, Router::Server server);
   void handle_version(LocalTime now, NodeId from, FeedTime version);
   void handle_request(LocalTime now, NodeId from, FeedTime their_version);
   void handle_page(const Signed<DirectoryPage>& page);
@@ -34,7 +35,6 @@ class Directory {
   void tick(LocalTime now, Router& router);
 
  private:
-  void put(LocalTime now, Router::Server server);
   void publish(LocalTime now);
 
   TreeContext& context_;

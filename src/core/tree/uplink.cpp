@@ -41,8 +41,7 @@ void Uplink::send(LocalTime now, std::vector<Child*>& children) {
 
 void Uplink::share(const SendTurn& turn, std::vector<Child*>& children) {
   // Everything that the node sends is charged, not only the feed.
-  const LinkCounters& sent = context_.links.counters();
-  const std::uint64_t total = sent.bytes_sent + (sent.packets_sent * kIpUdpBytes);
+  const std::uint64_t total = context_.links.wire_bytes_sent();
   bucket_.spend(static_cast<double>(total - std::exchange(bytes_charged_, total)));
   bucket_.refill(turn.now, kShareOfUplink * *context_.uplink_bps, kBurst);
 

@@ -1,0 +1,1 @@
+lockstep_module(host lockstep_node lockstep_control)

@@ -1,0 +1,46 @@
+#pragma once
+
+// Keeps relays and sources acquainted while they carry no feed in common.
+//
+// Every source links to every relay, and says which feeds it publishes. So a relay that is asked
+// for a feed already has a link to its sources, and a source can list for its edges the relays that
+// do not carry its feed yet. A source learns of relays, and of its feeds' other sources, from the
+// relays that it is linked to.
+
+#include "core/base/random.h"
+#include "core/host/open_feed.h"
+
+namespace lockstep {
+
+class Bulletins {
+ public:
+  Bulletins(Links& links, const PeerFeeds& peer_feeds, const OpenFeeds& feeds, std::uint64_t seed)
+      : links_(links), peer_feeds_(peer_feeds), feeds_(feeds), random_(seed) {}
+
+  /// Sends each server its bulletin, if that is due or says something new.
+  void send(LocalTime now, const std::optional<Address>& public_address);
+  /// Whether to act on a bulletin from `from`, who could send any number. At a source, dials the
+  /// servers that it names.
+  bool receive(LocalTime now, const Peer& from, const Bulletin& bulletin);
+  void forget(NodeId peer) { servers_.erase(peer); }
+
+ private:
+  struct Server {
+    LocalTime first_sent_at = kNever;
+    LocalTime sent_at = kLongAgo;
+    size_t feeds_sent = 0;
+    RateLimit received{100ms, 10};
+  };
+
+  [[nodiscard]] std::vector<Bulletin::Feed> feeds_for(LocalTime now, const Peer& peer) const;
+  std::vector<Bulletin::Contact> contacts_for(const Peer& source, std::span<const Peer*> servers);
+  [[nodiscard]] Role role() const { return links_.credentials().certificate.role; }
+
+  Links& links_;
+  const PeerFeeds& peer_feeds_;
+  const OpenFeeds& feeds_;
+  Random random_;
+  std::map<NodeId, Server> servers_;
+};
+
+}  // namespace lockstep

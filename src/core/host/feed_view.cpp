@@ -1,0 +1,84 @@
+#include "core/host/feed_view.h"
+
+#include "core/base/codec.h"
+
+namespace lockstep {
+
+FeedView::FeedView(Links& links, const PeerFeeds& peer_feeds, std::string feed, FeedTag tag)
+    : links_(links), peer_feeds_(peer_feeds), feed_(std::move(feed)), tag_(tag) {
+  renew_credentials();
+}
+
+void FeedView::renew_credentials() {
+  if (auto fresh = links_.credentials().for_feed(feed_)) credentials_ = *std::move(fresh);
+}
+
+bool FeedView::is_member(const Peer& peer) const {
+  return peer.role() != Role::kSource || peer_feeds_.publishes(peer, feed_);
+}
+
+std::vector<const Peer*> FeedView::peers() const {
+  std::vector<const Peer*> all = links_.peers();
+  std::erase_if(all, [this](const Peer* peer) { return !is_member(*peer); });
+  return all;
+}
+
+void FeedView::dial(LocalTime now, const Address& address, Urgency urgency) {
+  links_.dial(now, address, urgency);
+  if (tag_ == FeedTag::kSetsOwn) return;
+  // A source that publishes the feed answers with its proof.
+  const Peer* peer = links_.find(address);
+  if (peer != nullptr && !is_member(*peer) && inquiries_.allow(now)) introduce(now, peer->id);
+}
+
+void FeedView::introduce(LocalTime now, NodeId to) {
+  if (tag_ == FeedTag::kSetsOwn) return;
+  Introduction introduction{tag_, feed_};
+  if (credentials_.certificate.role == Role::kSource) {
+    introduction.publisher = credentials_.certificate;
+  }
+  links_.send(now, to, encode(HostMessage::kIntroduction, introduction));
+}
+
+bool FeedView::prepare_to_send(LocalTime now, NodeId to) {
+  auto contact = contacts_.find(to);
+  if (contact == contacts_.end()) {
+    if (find(to) == nullptr) return false;
+    contact = contacts_.try_emplace(to).first;
+    introduce(now, to);
+  }
+  contact->second.sent_at = now;
+  return true;
+}
+
+ByteView FeedView::tagged(ByteView head) {
+  if (tag_ == FeedTag::kSetsOwn) return head;
+  const auto prefix = prefix_of(tag_);
+  scratch_.assign(prefix.begin(), prefix.end());
+  Writer(scratch_).raw(head);
+  return scratch_;
+}
+
+bool FeedView::count_sent(bool was_sent, size_t message_bytes) {
+  if (was_sent) wire_bytes_sent_ += message_bytes + kSealBytes + kIpUdpBytes;
+  return was_sent;
+}
+
+bool FeedView::send(LocalTime now, NodeId to, ByteView head, ByteView body) {
+  if (!prepare_to_send(now, to)) return false;
+  head = tagged(head);
+  return count_sent(links_.send(now, to, head, body), head.size() + body.size());
+}
+
+bool FeedView::send(LocalTime now, Path path, ByteView head, ByteView body) {
+  if (!prepare_to_send(now, path.peer)) return false;
+  head = tagged(head);
+  return count_sent(links_.send(now, path, head, body), head.size() + body.size());
+}
+
+LocalTime FeedView::sent_at(NodeId peer) const {
+  const auto contact = contacts_.find(peer);
+  return contact == contacts_.end() ? kLongAgo : contact->second.sent_at;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,88 @@
+#pragma once
+
+// One feed's view of a host's links. Everything that the feed sends or receives passes through
+// here, so this is the one place that decides who may have to do with it: every relay, the sources
+// that publish it, and edges.
+
+#include <unordered_map>
+
+#include "core/host/peer_feeds.h"
+
+namespace lockstep {
+
+class FeedView final : public FeedLinks {
+ public:
+  FeedView(Links& links, const PeerFeeds& peer_feeds, std::string feed, FeedTag tag);
+
+  void dial(LocalTime now, const Address& address, Urgency urgency) override;
+  bool send(LocalTime now, NodeId to, ByteView head, ByteView body = {}) override;
+  bool send(LocalTime now, Path path, ByteView head, ByteView body = {}) override;
+  bool answer(ByteView message) override { return links_.answer(tagged(message)); }
+
+  [[nodiscard]] const Peer* find(NodeId id) const override { return if_member(links_.find(id)); }
+  [[nodiscard]] const Peer* find(const Address& address) const override {
+    return if_member(links_.find(address));
+  }
+  [[nodiscard]] std::vector<const Peer*> peers() const override;
+  [[nodiscard]] const std::string& feed() const override { return feed_; }
+  [[nodiscard]] const Credentials& credentials() const override { return credentials_; }
+  [[nodiscard]] std::uint64_t wire_bytes_sent() const override { return wire_bytes_sent_; }
+
+  // The rest of FeedLinks is the same for all feeds.
+  [[nodiscard]] const LinkCounters& counters() const override { return links_.counters(); }
+  [[nodiscard]] std::vector<Path> paths(NodeId peer) const override { return links_.paths(peer); }
+  [[nodiscard]] std::optional<Path> main_path(NodeId peer) const override {
+    return links_.main_path(peer);
+  }
+  [[nodiscard]] std::optional<Address> address_of(Path path) const override {
+    return links_.address_of(path);
+  }
+  [[nodiscard]] bool works(LocalTime now, Path path) const override {
+    return links_.works(now, path);
+  }
+  [[nodiscard]] const std::vector<LineSettings>& lines() const override { return links_.lines(); }
+  [[nodiscard]] bool is_revoked(const Certificate& certificate) const override {
+    return links_.is_revoked(certificate);
+  }
+  [[nodiscard]] bool is_expired_source(const Certificate& certificate) const override {
+    return links_.is_expired_source(certificate);
+  }
+  [[nodiscard]] std::optional<UtcTime> agreed_date(LocalTime now) const override {
+    return links_.agreed_date(now);
+  }
+
+  [[nodiscard]] FeedTag tag() const { return tag_; }
+  [[nodiscard]] bool is_member(const Peer& peer) const;
+  void introduce(LocalTime now, NodeId to);
+  /// When the feed last sent the peer anything.
+  [[nodiscard]] LocalTime sent_at(NodeId peer) const;
+  void forget(NodeId peer) { contacts_.erase(peer); }
+  /// Call it when the host's key has changed.
+  void renew_credentials();
+
+ private:
+  struct Contact {
+    LocalTime sent_at = kLongAgo;
+  };
+
+  [[nodiscard]] const Peer* if_member(const Peer* peer) const {
+    return peer != nullptr && is_member(*peer) ? peer : nullptr;
+  }
+  bool prepare_to_send(LocalTime now, NodeId to);
+  /// Valid until the next call.
+  ByteView tagged(ByteView head);
+  bool count_sent(bool was_sent, size_t message_bytes);
+
+  Links& links_;
+  const PeerFeeds& peer_feeds_;
+  std::string feed_;
+  FeedTag tag_;
+  Credentials credentials_;
+  /// The members that it has sent to.
+  std::unordered_map<NodeId, Contact> contacts_;
+  std::uint64_t wire_bytes_sent_ = 0;
+  RateLimit inquiries_{100ms, 8};
+  Bytes scratch_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,393 @@
+#include "core/host/host.h"
+
+#include <fmt/format.h>
+
+#include "core/base/codec.h"
+#include "core/control/reception.h"
+#include "core/host/bulletins.h"
+#include "core/host/shares.h"
+
+namespace lockstep {
+namespace {
+
+/// A multiple of the feeds' own tick, so that it needs no wake-up of its own.
+constexpr Duration kTick = 100ms;
+constexpr Duration kShareEvery = 20ms;
+/// A site that is cut off for less than this finds its relay ready when it returns.
+constexpr Duration kKeptUnwanted = 60s;
+/// Feeds whose source a relay has no link to. Anyone can make up their names, so they are few.
+constexpr size_t kMostUnproved = 8;
+
+}  // namespace
+
+class Host::State final : LinkListener, EventSink {
+ public:
+  State(NodeSettings settings, const Credentials& credentials, const SecretSeed& seed,
+        Platform& platform, LocalTime now);
+
+ private:
+  friend class Host;
+
+  void peer_up(LocalTime now, const Peer& peer) override;
+  void peer_down(LocalTime now, NodeId peer) override;
+  void handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
+                      ByteView message) override;
+  void report(Event event) override;
+
+  void handle_host_message(LocalTime now, const Peer& from, ByteView message);
+  void handle_introduction(LocalTime now, const Peer& from, const Introduction& introduction);
+  void handle_bulletin(LocalTime now, const Peer& from, const Bulletin& bulletin);
+
+  [[nodiscard]] OpenFeed* find(std::string_view name) const;
+  [[nodiscard]] OpenFeed* foremost() const;
+  [[nodiscard]] bool is_listed(const std::string& name) const;
+  /// At a relay, opens the feed if it is not open and there is room.
+  OpenFeed* find_or_open(LocalTime now, const std::string& name);
+  OpenFeed& open(LocalTime now, const FeedSettings& settings);
+  void close_if(LocalTime now, auto is_done);
+
+  void advance(LocalTime now);
+  void tick(LocalTime now);
+  void share_rates(LocalTime now);
+  void obey_controls();
+  [[nodiscard]] NodeStatus status(LocalTime now, std::string_view name) const;
+  [[nodiscard]] Role role() const { return links_.credentials().certificate.role; }
+
+  NodeSettings settings_;
+  Platform& platform_;
+  SecretSource secrets_;
+  Links links_;
+  PeerFeeds peer_feeds_{links_};
+  Control control_;
+  Reception reception_;
+  OpenFeeds feeds_;
+  Bulletins bulletins_;
+
+  std::vector<FeedSettings> listed_;
+  std::vector<std::string> priority_;
+  unsigned feeds_opened_ = 0;
+  bool draining_ = false;
+  LocalTime next_tick_;
+  LocalTime next_sharing_;
+  RateLimit introductions_{1ms, 4 * kMaxFeeds};
+};
+
+Host::State::State(NodeSettings settings, const Credentials& credentials, const SecretSeed& seed,
+                   Platform& platform, LocalTime now)
+    : settings_(std::move(settings)),
+      platform_(platform),
+      secrets_(keyed_digest(seed, bytes_of("feeds"))),
+      links_(credentials, settings_.region, keyed_digest(seed, bytes_of("links")), platform, *this,
+             *this, Presence::kMember, settings_.lines),
+      control_(links_, platform, [this] { obey_controls(); }),
+      reception_(
+          links_, [this](LocalTime at) { return status(at, {}); },
+          [this] {
+            OpenFeed* feed = foremost();
+            return feed != nullptr ? std::span(feed->node.router().servers())
+                                   : std::span<const Router::Server>();
+          }),
+      bulletins_(links_, peer_feeds_, feeds_, secrets_.next_number()),
+      next_tick_(now),
+      next_sharing_(now) {}
+
+void Host::State::report(Event event) {
+  for (const auto& [name, feed] : feeds_) feed->node.observe(event);
+  platform_.report(std::move(event));
+}
+
+void Host::State::peer_up(LocalTime now, const Peer& peer) {
+  peer_feeds_.peer_up(peer);
+  for (const auto& [name, feed] : feeds_) {
+    if (feed->view.is_member(peer)) feed->node.peer_up(now, peer);
+  }
+  control_.peer_up(now, peer);
+}
+
+void Host::State::peer_down(LocalTime now, NodeId peer) {
+  for (const auto& [name, feed] : feeds_) {
+    feed->node.peer_down(now, peer);
+    feed->view.forget(peer);
+  }
+  peer_feeds_.forget(peer);
+  bulletins_.forget(peer);
+}
+
+void Host::State::handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
+                                 ByteView message) {
+  if (channel_of(message[0]) == Channel::kControl) {
+    return control_.handle_message(now, from, message);
+  }
+  if (channel_of(message[0]) == Channel::kHost) return handle_host_message(now, from, message);
+
+  const FeedTag tag = take_tag(message);
+  const std::string* name = message.empty() ? nullptr : peer_feeds_.name_of(now, from.id, tag);
+  if (name == nullptr) return;
+  const bool is_from_edge = from.role() == Role::kEdge;
+  OpenFeed* feed = is_from_edge ? find_or_open(now, *name) : find(*name);
+  if (feed == nullptr || !feed->view.is_member(from)) return;
+  if (is_from_edge) feed->wanted_at = now;
+  feed->has_news = true;
+  feed->node.handle_message(now, arrived, from, path, message);
+}
+
+void Host::State::handle_host_message(LocalTime now, const Peer& from, ByteView message) {
+  const ByteView body = message.subspan(1);
+  switch (static_cast<HostMessage>(message[0])) {
+    case HostMessage::kIntroduction:
+      if (const auto read = decode<Introduction>(body)) handle_introduction(now, from, *read);
+      return;
+    case HostMessage::kAskTag:
+      for (const auto tag = decode<FeedTag>(body); const auto& [name, feed] : feeds_) {
+        if (feed->view.tag() == tag) feed->view.introduce(now, from.id);
+      }
+      return;
+    case HostMessage::kBulletin:
+      if (const auto read = decode<Bulletin>(body)) handle_bulletin(now, from, *read);
+      return;
+  }
+}
+
+void Host::State::handle_introduction(LocalTime now, const Peer& from,
+                                      const Introduction& introduction) {
+  const bool is_new_source = peer_feeds_.learn(now, from, introduction);
+  OpenFeed* feed = find(introduction.feed);
+  if (feed == nullptr) return;
+  if (is_new_source) feed->node.peer_up(now, from);
+  if (role() == Role::kSource && !introduction.publisher && introductions_.allow(now)) {
+    feed->view.introduce(now, from.id);
+  }
+}
+
+void Host::State::handle_bulletin(LocalTime now, const Peer& from, const Bulletin& bulletin) {
+  if (!bulletins_.receive(now, from, bulletin)) return;
+  for (const Bulletin::Feed& listed : bulletin.feeds) {
+    const std::string* name = peer_feeds_.name_of(now, from.id, listed.tag);
+    if (name == nullptr || from.role() != Role::kRelay || listed.unwanted_for >= kKeptUnwanted) {
+      continue;
+    }
+    if (OpenFeed* feed = find_or_open(now, *name)) {
+      feed->wanted_at = std::max(feed->wanted_at, now - listed.unwanted_for);
+    }
+  }
+  if (role() != Role::kSource || from.role() != Role::kRelay) return;
+  for (const auto& [name, feed] : feeds_) {
+    feed->node.list_relay(now, from, bulletin.public_address.value_or(from.address));
+  }
+}
+
+OpenFeed* Host::State::find(std::string_view name) const {
+  const auto found = feeds_.find(name);
+  return found == feeds_.end() ? nullptr : found->second.get();
+}
+
+OpenFeed* Host::State::foremost() const {
+  if (!listed_.empty()) return find(listed_.front().name);
+  return feeds_.empty() ? nullptr : feeds_.begin()->second.get();
+}
+
+bool Host::State::is_listed(const std::string& name) const {
+  return std::ranges::count(listed_, name, &FeedSettings::name) > 0;
+}
+
+OpenFeed* Host::State::find_or_open(LocalTime now, const std::string& name) {
+  if (OpenFeed* feed = find(name)) return feed;
+  if (role() != Role::kRelay || draining_) return nullptr;
+  const auto unproved = static_cast<size_t>(std::ranges::count_if(feeds_, [&](const auto& entry) {
+    return !entry.second->node.signed_date(now) && !peer_feeds_.has_publisher(entry.first);
+  }));
+  const bool has_room = peer_feeds_.has_publisher(name) ? feeds_.size() - unproved < kMaxFeeds
+                                                        : unproved < kMostUnproved;
+  return has_room ? &open(now, {.name = name, .on_demand = true}) : nullptr;
+}
+
+OpenFeed& Host::State::open(LocalTime now, const FeedSettings& settings) {
+  FeedTag tag = FeedTag::kSetsOwn;
+  const auto is_taken = [&](const auto& entry) { return entry.second->view.tag() == tag; };
+  while (settings.name != links_.feed() &&
+         (tag == FeedTag::kSetsOwn || std::ranges::any_of(feeds_, is_taken))) {
+    tag = static_cast<FeedTag>(++feeds_opened_ & static_cast<unsigned>(FeedTag::kLast));
+  }
+  FrameOutput* output = role() == Role::kEdge ? &platform_.output_for(settings.name) : nullptr;
+  auto opened = std::make_unique<OpenFeed>(
+      OpenFeed::Shared{settings_, links_, peer_feeds_, control_, platform_}, settings, tag,
+      secrets_.next(), output, now);
+  OpenFeed& feed = *(feeds_[settings.name] = std::move(opened));
+  feed.wanted_at = next_sharing_ = now;
+  feed.node.set_policy(control_.policy_for(settings.name));
+  platform_.feed_opened(now, feed.node);
+  for (const Peer* peer : feed.view.peers()) feed.node.peer_up(now, *peer);
+  return feed;
+}
+
+void Host::State::close_if(LocalTime now, auto is_done) {
+  std::erase_if(feeds_, [&](const auto& entry) {
+    if (!is_done(*entry.second)) return false;
+    platform_.feed_closing(now, entry.second->node);
+    return true;
+  });
+}
+
+void Host::State::obey_controls() {
+  for (const auto& [name, feed] : feeds_) feed->node.set_policy(control_.policy_for(name));
+}
+
+void Host::State::advance(LocalTime now) {
+  if (now >= next_sharing_) share_rates(now);
+  for (const auto& [name, feed] : feeds_) {
+    // A source's input goes straight to its nodes.
+    const bool has_news = std::exchange(feed->has_news, false) || role() == Role::kSource;
+    if (has_news || now >= feed->node.next_wake()) feed->node.advance(now);
+  }
+  if (now >= next_tick_) tick(now);
+  links_.advance(now);
+}
+
+void Host::State::tick(LocalTime now) {
+  next_tick_ = next_on_grid(now, kTick);
+  control_.tick(now);
+  // A source whose date is early must not keep expired keys alive for the others' feeds.
+  std::optional<UtcTime> latest;
+  for (const auto& [name, feed] : feeds_) {
+    if (feed->node.has_fresh_beacon(now)) latest = std::max(latest, feed->node.signed_date(now));
+    if (is_listed(name)) feed->wanted_at = now;
+  }
+  if (latest) links_.set_date(now, *latest);
+  close_if(now, [&](const OpenFeed& feed) { return now >= feed.wanted_at + kKeptUnwanted; });
+
+  if (role() != Role::kEdge) bulletins_.send(now, settings_.public_address);
+  // Each open feed does this for itself.
+  if (!feeds_.empty()) return;
+  for (const Address& address : settings_.join) links_.dial(now, address, Urgency::kBackground);
+}
+
+void Host::State::share_rates(LocalTime now) {
+  next_sharing_ = next_on_grid(now, kShareEvery);
+  const auto share = [&](std::optional<double> line_bps, auto need_of, auto give) {
+    if (!line_bps) return;
+    std::vector<Claim> claims;
+    for (const auto& [name, feed] : feeds_) {
+      const auto rank = std::ranges::find(priority_, name) - priority_.begin();
+      claims.push_back({static_cast<size_t>(rank), std::invoke(need_of, feed->node)});
+    }
+    const std::vector<RateShare> shares = divide(*line_bps, claims);
+    for (size_t index = 0; const auto& [name, feed] : feeds_) {
+      std::invoke(give, feed->node, shares[index++]);
+    }
+  };
+  share(settings_.uplink_bps, &Node::uplink_need, &Node::set_uplink);
+  share(settings_.downlink_bps, &Node::downlink_need, &Node::set_downlink);
+}
+
+NodeStatus Host::State::status(LocalTime now, std::string_view name) const {
+  if (const OpenFeed* feed = name.empty() ? foremost() : find(name)) return feed->node.status(now);
+  const Certificate& own = links_.credentials().certificate;
+  return {.feed = std::string(name),
+          .name = own.name,
+          .region = settings_.region,
+          .role = own.role,
+          .state = draining_ ? NodeState::kDraining : NodeState::kIdle,
+          .key_expires = own.expires};
+}
+
+Host::Host(NodeSettings settings, const Credentials& credentials, const SecretSeed& seed,
+           Platform& platform, LocalTime now)
+    : state_(std::make_unique<State>(std::move(settings), credentials, seed, platform, now)) {}
+
+Host::~Host() = default;
+
+void Host::set_feeds(LocalTime now, std::vector<FeedSettings> feeds) {
+  State& state = *state_;
+  if (feeds.size() > kMaxFeeds) {
+    throw std::invalid_argument(fmt::format("a host carries at most {} feeds", kMaxFeeds));
+  }
+  for (FeedSettings& feed : feeds) {
+    if (feed.name.empty()) feed.name = state.links_.feed();
+    if (!state.links_.credentials().for_feed(feed.name)) {
+      throw std::invalid_argument("this source's key is not for the feed " + feed.name);
+    }
+  }
+  state.listed_ = std::move(feeds);
+  // A relay's children may still want what is no longer listed.
+  state.close_if(now, [&](const OpenFeed& feed) {
+    return state.role() != Role::kRelay && !state.is_listed(feed.view.feed());
+  });
+  for (const FeedSettings& feed : state.listed_) {
+    if (state.find(feed.name) == nullptr) state.open(now, feed);
+  }
+}
+
+void Host::set_priority(std::vector<std::string> feeds) { state_->priority_ = std::move(feeds); }
+
+void Host::handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, const Address& from,
+                           MutableBytes datagram) {
+  state_->links_.handle_datagram(now, arrived, line, from, datagram);
+}
+
+void Host::handle_date(LocalTime now, UtcTime date) {
+  state_->links_.set_host_date(now, date);
+  for (const auto& [name, feed] : state_->feeds_) feed->node.handle_date(now, date);
+}
+
+void Host::advance(LocalTime now) { state_->advance(now); }
+
+LocalTime Host::next_wake() const {
+  // Handshakes wait for a tick: a wake-up costs more than all their work.
+  LocalTime wake = state_->next_tick_;
+  if (state_->feeds_.empty()) wake = std::min(wake, state_->links_.next_wake());
+  for (const auto& [name, feed] : state_->feeds_) wake = std::min(wake, feed->node.next_wake());
+  return wake;
+}
+
+Duration Host::patience() const {
+  std::optional<Duration> least;
+  for (const auto& [name, feed] : state_->feeds_) {
+    least = std::min(least.value_or(kForever), feed->node.patience());
+  }
+  return least.value_or(0ms);
+}
+
+void Host::set_join(std::vector<Address> addresses) {
+  for (const auto& [name, feed] : state_->feeds_) feed->node.set_join(addresses);
+  state_->settings_.join = std::move(addresses);
+}
+
+void Host::set_public_address(const Address& address) {
+  for (const auto& [name, feed] : state_->feeds_) feed->node.set_public_address(address);
+  state_->settings_.public_address = address;
+}
+
+void Host::replace_credentials(LocalTime now, Credentials credentials) {
+  state_->links_.replace_credentials(now, std::move(credentials));
+  for (const auto& [name, feed] : state_->feeds_) feed->view.renew_credentials();
+}
+
+void Host::drain(LocalTime now) {
+  state_->draining_ = true;
+  for (const auto& [name, feed] : state_->feeds_) feed->node.drain(now);
+}
+
+bool Host::drained() const {
+  return state_->draining_ && std::ranges::all_of(feeds(), &Node::drained);
+}
+
+Node* Host::feed(std::string_view name) const {
+  OpenFeed* feed = state_->find(name.empty() ? state_->links_.feed() : name);
+  return feed != nullptr ? &feed->node : nullptr;
+}
+
+std::vector<Node*> Host::feeds() const {
+  std::vector<Node*> nodes;
+  for (const auto& [name, feed] : state_->feeds_) nodes.push_back(&feed->node);
+  return nodes;
+}
+
+NodeStatus Host::status(LocalTime now, std::string_view feed) const {
+  return state_->status(now, feed);
+}
+
+Links& Host::links() { return state_->links_; }
+
+Control& Host::control() { return state_->control_; }
+
+}  // namespace lockstep

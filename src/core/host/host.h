@@ -1,0 +1,86 @@
+#pragma once
+
+// One process: a key, a port, and any number of feeds up to kMaxFeeds.
+//
+// The host owns what its feeds share: the links, the operator's controls and the stated rates of
+// its lines. Each feed is a Node, with a clock, suppliers and a latency of its own, so that trouble
+// in one cannot reach another. Sources and edges are told their feeds. A relay opens a feed when it
+// is asked for it, and closes it a minute after the last edge has asked anyone below it.
+
+#include <memory>
+
+#include "core/control/control.h"
+#include "core/host/messages.h"
+#include "core/node/node.h"
+
+namespace lockstep {
+
+/// The world around a host: the program, or the simulator.
+class Platform : public DatagramSink, public EventSink {
+ public:
+  /// Where an edge's frames of `feed` go, from now until feed_closing().
+  virtual FrameOutput& output_for(const std::string& feed) = 0;
+  /// The time to attach services to the node.
+  virtual void feed_opened(LocalTime /*now*/, Node& /*node*/) {}
+  /// The node ends when this returns. It is not called when the whole host ends.
+  virtual void feed_closing(LocalTime /*now*/, Node& /*node*/) {}
+};
+
+/// A source, relay or edge, with no sockets, clocks, threads or OS randomness.
+///
+/// Hand it everything that has arrived, then call advance(), send what it gave the platform, and
+/// sleep until next_wake() or the next arrival. `now` never goes back.
+class Host {
+ public:
+  /// It has no feed until set_feeds().
+  Host(NodeSettings settings, const Credentials& credentials, const SecretSeed& seed,
+       Platform& platform, LocalTime now);
+  ~Host();
+  Host(const Host&) = delete;
+  Host& operator=(const Host&) = delete;
+
+  /// The feeds that a source publishes, an edge plays, or a relay carries even unasked. Those that
+  /// stay are not disturbed, and keep their first settings. Throws std::invalid_argument, and
+  /// changes nothing, if there are too many or a source's key does not cover one.
+  void set_feeds(LocalTime now, std::vector<FeedSettings> feeds);
+  /// Which feeds get a short line first. Those not listed come last, and equally.
+  void set_priority(std::vector<std::string> feeds);
+
+  /// `arrived` is when the datagram reached the machine, and never too early.
+  void handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, const Address& from,
+                       MutableBytes datagram);
+  /// The host's date at `now`. Call it at the start and a few times a second.
+  void handle_date(LocalTime now, UtcTime date);
+
+  void advance(LocalTime now);
+  [[nodiscard]] LocalTime next_wake() const;
+  /// How long arriving datagrams may wait, so that they are handled in batches.
+  [[nodiscard]] Duration patience() const;
+
+  /// Replaces the addresses to contact, as when a name resolves anew.
+  void set_join(std::vector<Address> addresses);
+  /// Likewise, where others reach this relay or source.
+  void set_public_address(const Address& address);
+  /// As Links::replace_credentials.
+  void replace_credentials(LocalTime now, Credentials credentials);
+  /// Hands a relay's children over to others.
+  void drain(LocalTime now);
+  [[nodiscard]] bool drained() const;
+
+  /// Null unless it is open. With no name, the feed that bears the set's.
+  [[nodiscard]] Node* feed(std::string_view name = {}) const;
+  /// The open feeds, by name.
+  [[nodiscard]] std::vector<Node*> feeds() const;
+  /// Of one feed, or with no name of the one that best stands for the host. If the feed is not
+  /// open, it says why.
+  [[nodiscard]] NodeStatus status(LocalTime now, std::string_view feed = {}) const;
+
+  Links& links();
+  Control& control();
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace lockstep

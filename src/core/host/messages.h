@@ -1,0 +1,81 @@
+#pragma once
+
+// How several feeds share one link.
+//
+// A message of the feed that bears the set's own name goes as it is. Any other feed's message has
+// two bytes before it: a tag that the sender chose, with the top bit set, which no message type
+// has. The sender says what a tag means before it first uses it, and again whenever it is asked.
+
+#include "core/feed/symbol.h"
+#include "core/link/links.h"
+#include "core/link/message_type.h"
+
+namespace lockstep {
+
+inline constexpr size_t kMaxFeeds = 64;
+
+/// A host's number for one of its feeds. It takes a new one each time that it opens a feed.
+enum class FeedTag : std::uint16_t { kSetsOwn = 0, kLast = 0x7fff };
+
+inline constexpr std::uint8_t kTaggedBit = 0x80;
+
+constexpr std::array<std::uint8_t, kFeedTagBytes> prefix_of(FeedTag tag) {
+  const auto number = static_cast<unsigned>(tag);
+  return {static_cast<std::uint8_t>(kTaggedBit | (number >> 8U)),
+          static_cast<std::uint8_t>(number)};
+}
+
+/// Takes the tag off the front of `message`, which is left empty if nothing follows.
+inline FeedTag take_tag(ByteView& message) {
+  if ((message[0] & kTaggedBit) == 0) return FeedTag::kSetsOwn;
+  const ByteView tagged = std::exchange(message, {});
+  if (tagged.size() <= kFeedTagBytes) return FeedTag::kSetsOwn;
+  message = tagged.subspan(kFeedTagBytes);
+  return static_cast<FeedTag>(((tagged[0] & 0x7fU) << 8U) | tagged[1]);
+}
+
+enum class HostMessage : std::uint8_t {
+  kIntroduction = static_cast<std::uint8_t>(Channel::kHost),
+  /// A FeedTag: introduce it.
+  kAskTag,
+  kBulletin,
+};
+
+struct Introduction {
+  FeedTag tag{};
+  std::string feed;
+  /// From a source: its proof that it may publish the feed.
+  std::optional<Certificate> publisher;
+
+  static auto fields(auto& self) { return std::tie(self.tag, self.feed, self.publisher); }
+};
+
+/// What a relay or source tells each other one that it is linked to, every second.
+struct Bulletin {
+  struct Feed {
+    FeedTag tag{};
+    /// Since an edge last asked for it. It only grows on its way from relay to relay, so relays
+    /// cannot keep each other carrying a feed that nobody wants.
+    Millis16 unwanted_for{};
+
+    static auto fields(auto& self) { return std::tie(self.tag, self.unwanted_for); }
+  };
+  struct Contact {
+    NodeId id{};
+    Address address;
+
+    static auto fields(auto& self) { return std::tie(self.id, self.address); }
+  };
+
+  /// Those that a source publishes, or that a relay is looking to the receiver for.
+  std::vector<Feed> feeds;
+  /// For a source: servers that it should know. Only a handshake shows whether this is true.
+  std::vector<Contact> contacts;
+  std::optional<Address> public_address;
+
+  static auto fields(auto& self) {
+    return std::tie(self.feeds, self.contacts, self.public_address);
+  }
+};
+
+}  // namespace lockstep

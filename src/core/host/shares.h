@@ -1,0 +1,25 @@
+#pragma once
+
+// Divides a line's stated rate among feeds.
+//
+// First every feed gets its bare need, the most important first, and then in the same order what it
+// needs for comfort. Feeds of one rank are filled evenly, so one that claims too much takes nothing
+// from a modest one. What remains is spread by size. The shares never add up to more than the line.
+
+#include <span>
+#include <vector>
+
+#include "core/node/node.h"
+
+namespace lockstep {
+
+struct Claim {
+  /// Lower goes first.
+  size_t rank = 0;
+  RateNeed need;
+};
+
+/// In the order of `claims`.
+std::vector<RateShare> divide(double line_bps, std::span<const Claim> claims);
+
+}  // namespace lockstep
