@@ -60,6 +60,8 @@ Fault ParentHealth::judge(LocalTime now, const Candidate& parent, const Scout::C
   if (is_dire || parent.arrivals.steady_loss() > kTooMuchLoss || parent.bottleneck.limit()) {
     return {.reason = "the path loses too much", .dire = is_dire || parent.bottleneck.limit()};
   }
+  // Without slack, a standby is asked for holes all the time, which says nothing of the parent.
+  if (!is_in_time(context_, parent, {}, 3) || context_.feed.beacon()->latency < 800ms) return {};
   if (!parent.leads() && is_outdone(now, others))
     return {.reason = "its repairs come too late", .dire = true};
   if (hedging_share_ > 0.6) return {"its repairs come too late"};

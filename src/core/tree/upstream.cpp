@@ -207,6 +207,9 @@ bool Upstream::may_choose(LocalTime now, const Candidate& candidate) const {
   const bool has_room =
       candidate.offer.spare > 0 || (candidate.role == Role::kSource && insists(now));
   if (!has_room || policy.bans(candidate.id)) return false;
+  if (is_in_time(context_, *parent_, demand_, 0) && !is_in_time(context_, candidate, demand_, 0)) {
+    return false;
+  }
   if (parent_->offer.standing == Standing::kAskedToLeave) return true;
   // A relay that has just left the same lossy parent is not settled yet, but is far the better.
   // Relays do wait: two below one lossy source would turn to each other.
