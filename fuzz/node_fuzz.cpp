@@ -45,7 +45,6 @@ class Arena {
   }
 
   void play(ByteView input) {
-    renew_rescue_sample();
     Reader script(input);
     for (int count = 0; count < 32 && !script.rest().empty(); ++count) {
       const size_t speaker = script.take<std::uint8_t>() % (faces_.size() + 1);
@@ -75,18 +74,6 @@ class Arena {
   }
 
  private:
-  /// Nobody in this cluster has cause to send one.
-  void renew_rescue_sample() {
-    const Bytes& data = samples_.at(static_cast<std::uint8_t>(FeedMessage::kData));
-    const DataHead head = decode<DataHead>(ByteView(data).subspan(1)).value();
-    const Seq newest = unwrap(head.seq, kFirstCount);
-    const std::array<Seq, 3> members{newest - 20, newest - 2, newest};
-    const LossReport report = report_losses(head.stream, members, newest + 1).front();
-    Bytes request = encode(TreeMessage::kRescue, RescueRequest{1, head.link_number, report});
-    request.resize(kSafeMessageBytes);
-    samples_[request[0]] = request;
-  }
-
   Bytes next_message(Reader& script) {
     const auto choice = script.take<std::uint8_t>();
     if (choice % 4 == 0) {

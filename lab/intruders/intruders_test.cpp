@@ -50,7 +50,7 @@ TEST_P(IntrudersTest, ARelayThatPassesOnBeaconsButNoFramesIsLeft) {
   tap.as_upper.rewrite = [](Bytes& message) {
     const auto type = static_cast<FeedMessage>(message[0]);
     if (type == FeedMessage::kData || type == FeedMessage::kParity) {
-      message[0] = static_cast<std::uint8_t>(FeedMessage::kPulse);
+      message.resize(kDataHeadBytes);
     }
   };
   cluster.network.run_for(30s);

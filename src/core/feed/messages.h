@@ -12,17 +12,28 @@ enum class FeedMessage : std::uint8_t {
   kData = static_cast<std::uint8_t>(Channel::kFeed),
   /// DataHead naming the first member, a row, the members, then the parity.
   kParity,
-  /// A link number alone, so that a quiet parent is not taken for dead.
-  kPulse,
-  kFeedback,
+  kOrder,
 };
+
+/// The low bits of a feed time in milliseconds, from which a child measures each packet's transit.
+enum class SendStamp : std::uint16_t {};
+
+constexpr SendStamp stamp_of(FeedTime time) {
+  return static_cast<SendStamp>(time.time_since_epoch() / 1ms);
+}
+constexpr Duration time_since(SendStamp stamp, FeedTime now) {
+  return 1ms * static_cast<std::int16_t>(static_cast<int>(stamp_of(now)) - static_cast<int>(stamp));
+}
 
 struct DataHead {
   std::uint32_t link_number = 0;
+  SendStamp sent{};
   StreamTag stream{};
   std::uint32_t seq = 0;
 
-  static auto fields(auto& self) { return std::tie(self.link_number, self.stream, self.seq); }
+  static auto fields(auto& self) {
+    return std::tie(self.link_number, self.sent, self.stream, self.seq);
+  }
 };
 
 /// A length byte and a bit for each symbol from the first member on.
@@ -53,47 +64,79 @@ void read_losses(const LossReport& report, Seq low, Seq high, std::vector<Seq>& 
 
 /// From a loss to its report leaving, with one report lost.
 inline constexpr Duration kReportDelay = 25ms;
+/// The time to send a long group's parity at a link's pace.
+inline constexpr Duration kGuardTime = 15ms;
+/// The fastest that a child is served, in feeds: enough for a keyframe, a group's parity or
+/// catching up to take little time.
+inline constexpr double kFullPace = 6;
 
-/// What a child tells its parent of the path between them and of the time that it needs.
-struct PathTerms {
+/// What the feed takes on the wire with no loss.
+inline double wire_bps(const Beacon& beacon) { return (1.07 * beacon.bits_per_second) + 50e3; }
+inline double full_pace_bps(const Beacon& beacon) {
+  return std::max(10e6, kFullPace * beacon.bits_per_second);
+}
+
+/// An evenly spread share of all symbols. Stripes that do not overlap share no symbol.
+struct Stripe {
+  static constexpr std::uint8_t kWhole = 64;
+
+  std::uint8_t from = 0;
+  std::uint8_t to = 0;
+
+  [[nodiscard]] bool empty() const { return to <= from; }
+  [[nodiscard]] double share() const {
+    return empty() ? 0 : std::min(1.0, 1.0 * (to - from) / kWhole);
+  }
+  [[nodiscard]] bool contains(Seq seq) const {
+    // Near the golden ratio, so that any run of symbols is split in about the right proportion.
+    const Seq place = seq * 39 % kWhole;
+    return place >= from && place < to;
+  }
+
+  static auto fields(auto& self) { return std::tie(self.from, self.to); }
+};
+
+inline constexpr Stripe kWholeFeed{0, Stripe::kWhole};
+
+/// What a child wants of one supplier, and when. The four leads count back from a symbol's deadline
+/// to the moment at which the supplier sends.
+struct Terms {
+  /// These symbols are sent as soon as the supplier has them.
+  Stripe stripe;
+  /// Any other symbol is sent only if the child still lacks it at this lead.
+  Millis16 fill_lead{};
+  /// Repairs are finished by this lead if a little parity does it, which leaves room for a dropout.
+  Millis16 reserve_lead{};
+  /// The last lead at which a packet is sure to reach every edge below in time.
+  Millis16 last_lead{};
+  /// Later than this, a packet is useless.
+  Millis16 useless_lead{};
   Millis16 round_trip{};
-  /// A packet sent later than this before its deadline is useless.
-  Millis16 cutoff{};
-  /// How long before its deadline a packet must be sent to be sure to reach every edge in time.
-  Millis16 need{};
-  /// The same with a reserve for a failover.
-  Millis16 wish{};
+  /// The supplier may rest this long between sends, so that each is large.
+  Millis16 gathering{};
   std::uint8_t loss_percent = 0;
-  /// 0 for no limit.
-  std::uint32_t downlink_kbps = 0;
+  std::uint32_t kbps = 0;
 
   static auto fields(auto& self) {
-    return std::tie(self.round_trip, self.cutoff, self.need, self.wish, self.loss_percent,
-                    self.downlink_kbps);
+    return std::tie(self.stripe, self.fill_lead, self.reserve_lead, self.last_lead,
+                    self.useless_lead, self.round_trip, self.gathering, self.loss_percent,
+                    self.kbps);
   }
 };
 
-enum class Request : std::uint8_t {
-  /// The whole feed.
-  kSubscribe,
-  /// The same, from a child that has nowhere else to go.
-  kInsist,
-  /// Only the symbols listed.
-  kHedge,
-  kRelease,
-};
-
-/// Complete each time, so a lost one costs only time. The first one is the subscription.
-struct Feedback {
-  Request request = Request::kSubscribe;
+/// The one message by which a node gets the feed. It is complete each time, so a lost one costs
+/// only time, and it lapses unless another follows.
+struct Order {
   std::uint16_t count = 0;
   /// Every packet up to this link number has arrived or is lost.
   std::uint32_t settled = 0;
-  PathTerms terms;
+  /// Nothing has come lately, so no packet that had time to arrive is merely held up in a queue.
+  bool quiet = false;
+  Terms terms;
   std::vector<LossReport> reports;
 
   static auto fields(auto& self) {
-    return std::tie(self.request, self.count, self.settled, self.terms, self.reports);
+    return std::tie(self.count, self.settled, self.quiet, self.terms, self.reports);
   }
 };
 

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "core/feed/arrivals.h"
-
 namespace lockstep {
 namespace {
 
@@ -18,8 +16,7 @@ TEST(LossReports, CarryAnyPatternAcrossTheWrapInPiecesThatFitAPacket) {
     std::vector<Seq> read;
     const std::vector<LossReport> reports = report_losses(StreamTag{1}, missing, end);
     for (const LossReport& report : reports) {
-      EXPECT_LE(encode(FeedMessage::kFeedback, Feedback{.reports = {report}}).size(),
-                kSafeMessageBytes);
+      EXPECT_LE(encode(FeedMessage::kOrder, Order{.reports = {report}}).size(), kSafeMessageBytes);
       read_losses(report, kFirstCount, end, read);
     }
     EXPECT_EQ(read, missing);
@@ -45,20 +42,6 @@ TEST(Members, SurviveTheWire) {
   Reader reader(bytes);
   EXPECT_EQ(read_members(reader, kFirstCount), members);
   EXPECT_EQ(kDataHeadBytes + 1 + bytes.size(), kParityHeadBytes);
-}
-
-TEST(Arrivals, AGapIsALossAtOnceUntilThePathHasReordered) {
-  const auto number = [](int step) { return static_cast<std::uint32_t>(kFirstCount + step); };
-  Arrivals arrivals;
-  LocalTime now{1s};
-  arrivals.add(now, number(2), 100);
-  EXPECT_EQ(arrivals.settled(now), kFirstCount + 2);
-  arrivals.add(now + 10ms, number(1), 100);
-
-  now += 1s;
-  arrivals.add(now, number(4), 100);
-  EXPECT_EQ(arrivals.settled(now + 10ms), kFirstCount + 2);
-  EXPECT_EQ(arrivals.settled(now + 20ms), kFirstCount + 4);
 }
 
 }  // namespace

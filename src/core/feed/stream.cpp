@@ -18,7 +18,8 @@ Stream::Stream(FeedRecord record, FrameListener& listener)
       listener_(listener),
       slots_(record_.beacon.body.oldest_seq),
       assemblies_(slots_.begin_seq()),
-      bytes_(slots_.begin_seq()) {}
+      bytes_(slots_.begin_seq()),
+      whole_before_(slots_.begin_seq()) {}
 
 void Stream::follow(const Signed<Beacon>& beacon) {
   record_.beacon = beacon;
@@ -68,8 +69,8 @@ bool Stream::store(NodeId supplier, Seq seq, ByteView symbol) {
                  .index = header.index,
                  .last = header.last,
                  .keyframe = header.keyframe};
-  if (header.keyframe) newest_keyframe_ = std::max(newest_keyframe_, seq);
-  // A forged stamp far ahead would make every honest parent look starved.
+  ++stored_;
+  // A forged stamp far ahead would make every honest supplier look starved.
   if (header.capture < record_.beacon.body.time + 2s) {
     newest_capture_ = std::max(newest_capture_, header.capture);
   }
@@ -164,13 +165,25 @@ void Stream::assemble(const Delivery& delivery, Seq first) {
     if (find(seq) != nullptr) Writer(sealed).raw(symbol(seq).subspan(SymbolHeader::kBytes));
   }
   const FramePtr frame = open_frame(std::move(sealed), record_.charter.body);
-  if (!frame) {
+  if (!frame || !agrees_with(*frame, first, end)) {
     reject(delivery.now, first, end);
     return;
   }
   for (Seq seq = first; seq < end; ++seq) slots_[seq].verified = true;
+  newest_verified_ = std::max(newest_verified_, frame->capture);
   judge_suspects(delivery.now, first, end);
   listener_.frame_verified(delivery.now, frame);
+}
+
+bool Stream::agrees_with(const Frame& frame, Seq first, Seq end) const {
+  for (Seq seq = first; seq < end; ++seq) {
+    const Slot* slot = find(seq);
+    if (slot == nullptr || slot->latency != frame.latency ||
+        std::chrono::abs(slot->capture - frame.capture) >= 1us) {
+      return false;
+    }
+  }
+  return true;
 }
 
 void Stream::judge_suspects(LocalTime now, Seq first, Seq end) {
@@ -198,6 +211,7 @@ void Stream::reject(LocalTime now, Seq first, Seq end) {
     holes_.insert(std::ranges::lower_bound(holes_, seq), seq);
   }
   decoder_.clear();
+  newest_capture_ = newest_verified_;
   if (suppliers.size() == 1 && !suppliers.contains(kNobody)) {
     suspects_.erase(suspects_.lower_bound(first), suspects_.lower_bound(end));
     listener_.frame_rejected(now, *suppliers.begin());
@@ -207,32 +221,23 @@ void Stream::reject(LocalTime now, Seq first, Seq end) {
 }
 
 void Stream::expire(FeedTime now) {
-  while (!holes_.empty()) {
-    // A hole is due no later than the next symbol that is here.
-    Seq next = holes_.front() + 1;
-    while (next < end_seq() && find(next) == nullptr) ++next;
-    if (next == end_seq() || slots_[next].deadline() >= now) return;
-    holes_.erase(holes_.begin(), std::ranges::lower_bound(holes_, next));
-    decoder_.drop_before(next);
+  whole_before_ = std::max(whole_before_, begin_seq());
+  for (Seq seq = whole_before_; seq < end_seq(); ++seq) {
+    const Slot& slot = slots_[seq];
+    if (!slot.verified) continue;
+    if (seq != whole_before_ && slot.deadline() > now) break;
+    whole_before_ = seq + 1;
+    whole_until_ = slot.deadline();
   }
+  holes_.erase(holes_.begin(), std::ranges::lower_bound(holes_, whole_before_));
+  decoder_.drop_before(whole_before_);
 }
 
-std::vector<Seq> Stream::missing(Seq end) const {
+std::vector<Seq> Stream::missing() const {
   std::vector<Seq> needed;
-  for (const Seq hole : holes_) {
-    if (hole >= end) break;
-    if (!decoder_.covers(hole)) needed.push_back(hole);
-  }
+  std::ranges::copy_if(holes_, std::back_inserter(needed),
+                       [this](Seq hole) { return !decoder_.covers(hole); });
   return needed;
-}
-
-Seq Stream::first_hole_due_after(FeedTime limit) const {
-  // A hole is due no sooner than the last symbol before it.
-  const auto hole = std::ranges::find_if(holes_, [&](Seq seq) {
-    const Slot* before = find(seq - 1);
-    return before != nullptr && before->deadline() > limit;
-  });
-  return hole == holes_.end() ? end_seq() : *hole;
 }
 
 }  // namespace lockstep

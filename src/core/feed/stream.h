@@ -27,7 +27,7 @@ struct Delivery {
 };
 
 /// The symbols of one epoch that are not yet past their deadline: a relay's repair cache and an
-/// edge's receive buffer. Only signed beacons move its window.
+/// edge's receive buffer. Only signed beacons and verified frames make it give up a symbol.
 class Stream {
  public:
   /// 200 Mbps for the longest latency.
@@ -59,8 +59,10 @@ class Stream {
   /// The newest capture time that any symbol has shown.
   [[nodiscard]] FeedTime newest_capture() const { return newest_capture_; }
 
-  /// Of the newest keyframe's symbols, one that is here.
-  [[nodiscard]] Seq newest_keyframe() const { return newest_keyframe_; }
+  /// Every frame that is due by this is whole, or past help. It rests on signatures alone.
+  [[nodiscard]] FeedTime whole_until() const { return whole_until_; }
+  /// How many symbols have been stored.
+  [[nodiscard]] std::uint64_t stored() const { return stored_; }
 
   [[nodiscard]] const Slot* find(Seq seq) const {
     return slots_.contains(seq) && slots_[seq].size != 0 ? &slots_[seq] : nullptr;
@@ -75,12 +77,10 @@ class Stream {
   void add_parity(const Delivery& delivery, std::span<const Seq> members, std::uint8_t row,
                   ByteView parity);
 
-  /// Stops wanting the holes that are past their deadline.
+  /// Stops wanting the holes before any verified frame that is past its deadline.
   void expire(FeedTime now);
-  /// The symbols before `end` that would complete the stream so far.
-  [[nodiscard]] std::vector<Seq> missing(Seq end) const;
-  /// The first hole that may have a deadline after `limit`, or the end.
-  [[nodiscard]] Seq first_hole_due_after(FeedTime limit) const;
+  /// The symbols that would complete the stream so far.
+  [[nodiscard]] std::vector<Seq> missing() const;
 
  private:
   /// Kept at the place of a frame's first symbol.
@@ -104,6 +104,7 @@ class Stream {
   void accept_solved(const Delivery& delivery);
   [[nodiscard]] bool follows(Seq seq) const;
   void assemble(const Delivery& delivery, Seq first);
+  [[nodiscard]] bool agrees_with(const Frame& frame, Seq first, Seq end) const;
   void judge_suspects(LocalTime now, Seq first, Seq end);
   void reject(LocalTime now, Seq first, Seq end);
 
@@ -122,7 +123,10 @@ class Stream {
   Seq mixed_before_ = 0;
   std::map<Seq, Suspect> suspects_;
   FeedTime newest_capture_{};
-  Seq newest_keyframe_ = 0;
+  FeedTime newest_verified_{};
+  Seq whole_before_;
+  FeedTime whole_until_{-kForever};
+  std::uint64_t stored_ = 0;
 };
 
 }  // namespace lockstep

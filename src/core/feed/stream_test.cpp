@@ -20,7 +20,7 @@ class StreamTest : public testing::Test {
   void deliver(size_t at, const Delivery& delivery = kHonest) {
     stream.add_symbol(delivery, kFirstCount + at, feed.symbols[at]);
   }
-  [[nodiscard]] std::vector<Seq> missing() const { return stream.missing(stream.end_seq()); }
+  [[nodiscard]] std::vector<Seq> missing() const { return stream.missing(); }
   void expect_every_frame() {
     ASSERT_EQ(log.verified.size(), feed.frames.size());
     for (const FramePtr& frame : log.verified) {

@@ -13,7 +13,7 @@
 namespace lockstep {
 
 using Seq = std::uint64_t;
-/// Counts the feed packets that one parent has sent to one child.
+/// Counts the feed packets that a server has sent to a child over one path.
 using LinkNumber = std::uint64_t;
 using Millis16 = std::chrono::duration<std::uint16_t, std::milli>;
 
@@ -79,7 +79,7 @@ struct SymbolHeader {
 };
 
 /// What precedes the symbol in a data message, and at most in a parity message.
-inline constexpr size_t kDataHeadBytes = 11;
+inline constexpr size_t kDataHeadBytes = 13;
 inline constexpr size_t kParityHeadBytes = kDataHeadBytes + 2 + 32;
 
 /// The largest symbol whose parity still fits in an IP packet of `packet_bytes`.

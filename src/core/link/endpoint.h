@@ -61,6 +61,7 @@ struct Endpoint {
   MutableBytes add_datagram(const Remote& to, size_t size) {
     ++counters.packets_sent;
     counters.bytes_sent += size;
+    ++counters.lines[to.line].packets_sent;
     counters.lines[to.line].bytes_sent += size;
     return network.add_datagram(to.line, to.address, size);
   }

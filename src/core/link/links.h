@@ -81,6 +81,7 @@ enum class Urgency : std::uint8_t {
 };
 
 struct LineCounters {
+  std::uint64_t packets_sent = 0;
   /// UDP payloads.
   std::uint64_t bytes_sent = 0;
   std::uint64_t bytes_received = 0;

@@ -7,8 +7,8 @@ namespace {
 
 NodeState state_of(LocalTime now, const NodeParts& parts) {
   const Beacon* beacon = parts.context.feed.beacon();
-  if (parts.downstream.children().draining()) return NodeState::kDraining;
-  if (beacon == nullptr || (!parts.context.leading && parts.upstream.parent() == nullptr)) {
+  if (parts.fanout.draining()) return NodeState::kDraining;
+  if (beacon == nullptr || (!parts.context.leading && parts.puller.main() == nullptr)) {
     return NodeState::kStarting;
   }
   const bool is_heard = now < parts.context.feed.beacon_rose_at() + 1s;
@@ -23,9 +23,40 @@ NodeState state_of(LocalTime now, const NodeParts& parts) {
   return parts.playout->has_played() ? NodeState::kStalled : NodeState::kStarting;
 }
 
-std::optional<PathStatus> path_to(const Candidate* server) {
+std::optional<PathStatus> path_to(const Supplier* server) {
   if (server == nullptr) return std::nullopt;
-  return PathStatus{server->name, server->path.round_trip(), static_cast<float>(server->loss())};
+  return PathStatus{server->name, server->meter.round_trip(), static_cast<float>(server->loss())};
+}
+
+void describe_suppliers(LocalTime now, const NodeParts& parts, NodeStatus& status) {
+  for (const Rung& rung : parts.puller.plan()) {
+    const Supplier& supplier = *rung.supplier;
+    status.suppliers.push_back({*path_to(&supplier),
+                                parts.context.links.lines().at(supplier.path.line).name,
+                                static_cast<float>(rung.terms.stripe.share()),
+                                static_cast<float>(supplier.arrivals.rate().bps(now))});
+  }
+  if (const Supplier* main = parts.puller.main()) {
+    status.lowest_latency = main->offer.age + main->transit(now) + kLeastSlack;
+  }
+}
+
+void describe_children(const NodeParts& parts, NodeStatus& status) {
+  for (const Child* child : parts.fanout.subscribers()) {
+    const Peer* peer = parts.context.links.find(child->path().peer);
+    // A child that takes the feed over two lines is listed once.
+    if (peer == nullptr ||
+        (!status.children.empty() && status.children.back().name == peer->name()))
+      continue;
+    status.children.push_back({peer->name(), child->terms().round_trip,
+                               static_cast<float>(child->terms().loss_percent) / 100});
+  }
+  std::ranges::sort(status.children, {}, &PathStatus::name);
+  for (const Uplink& uplink : parts.fanout.uplinks()) {
+    if (!parts.context.is_server() || !uplink.bits_per_second()) continue;
+    status.spare_children =
+        status.spare_children.value_or(0) + uplink.room_for(Role::kEdge, nullptr).spare;
+  }
 }
 
 }  // namespace
@@ -39,12 +70,12 @@ NodeStatus describe(LocalTime now, const NodeParts& parts) {
                     .role = context.role,
                     .state = state_of(now, parts),
                     .key_expires = certificate.expires,
-                    .parent = path_to(parts.upstream.parent()),
-                    .standby = path_to(parts.upstream.standby()),
-                    .survives_parent_death = survives_parent_death(parts),
-                    .failovers = parts.upstream.failovers(),
-                    .symbols_sent = parts.downstream.counters().symbols,
-                    .repairs_sent = parts.downstream.counters().repairs,
+                    .parent = path_to(parts.puller.main()),
+                    .standby = path_to(parts.puller.backup()),
+                    .survives_parent_death = survives_parent_death(now, parts),
+                    .failovers = parts.puller.failovers(),
+                    .symbols_sent = parts.fanout.counters().symbols,
+                    .repairs_sent = parts.fanout.counters().repairs,
                     .traffic = context.links.counters(),
                     .clock = context.clock.status(now)};
 
@@ -58,19 +89,8 @@ NodeStatus describe(LocalTime now, const NodeParts& parts) {
       status.date = UtcTime{context.clock.to_feed(now).time_since_epoch() + beacon->utc_offset};
     }
   }
-  if (const Candidate* parent = parts.upstream.parent()) {
-    status.lowest_latency = parent->offer.age + parent->path.slow_transit() + kLeastSlack;
-  }
-  for (const Child* child : parts.downstream.children().served()) {
-    if (const Peer* peer = context.links.find(child->id)) {
-      status.children.push_back({peer->name(), child->link.service().terms.round_trip,
-                                 static_cast<float>(child->steady_loss)});
-    }
-  }
-  std::ranges::sort(status.children, {}, &PathStatus::name);
-  if (context.is_server() && context.uplink_bps) {
-    status.spare_children = parts.downstream.children().capacity().spare(Role::kEdge);
-  }
+  describe_suppliers(now, parts, status);
+  describe_children(parts, status);
   if (parts.playout != nullptr) {
     status.frames_output = parts.playout->counters().output;
     status.frames_missed = parts.playout->counters().missed;

@@ -25,7 +25,7 @@ class MessageBudget {
 
  private:
   static int cost_of(Role role, std::uint8_t type) {
-    if (static_cast<FeedMessage>(type) == FeedMessage::kFeedback) return 2;
+    if (static_cast<FeedMessage>(type) == FeedMessage::kOrder) return 2;
     if (channel_of(type) != Channel::kTree) return 0;
     switch (static_cast<TreeMessage>(type)) {
       case TreeMessage::kUp:

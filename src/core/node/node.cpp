@@ -8,7 +8,7 @@
 namespace lockstep {
 namespace {
 
-/// Feedback, probes and health all run on this one timer.
+/// Orders, probes and plans all run on this one timer.
 constexpr Duration kTick = 10ms;
 constexpr Duration kSlowTick = 100ms;
 constexpr Duration kLongestDrain = 10s;
@@ -27,10 +27,10 @@ Word word_of(LocalTime arrived, const Peer& from, const Probe& probe) {
 }
 
 /// Of the offer that has just come from `server`.
-Word word_of(LocalTime arrived, const Candidate& server) {
+Word word_of(LocalTime arrived, const Supplier& server) {
   const std::optional<Offer::Echo>& echo = server.offer.echo;
-  return {server.id, server.role, server.offer.frontier,
-          echo ? arrived - echo->held - server.path.round_trip() : kLongAgo};
+  return {server.id(), server.role, server.offer.frontier,
+          echo ? arrived - echo->held - server.meter.round_trip() : kLongAgo};
 }
 
 /// Calls `handle` with the message's body, if that is well formed.
@@ -55,7 +55,7 @@ class Node::State final : FrameListener, RoutedListener, EventSink, FrameOutput 
                       ByteView message);
   void frame_verified(LocalTime now, const FramePtr& frame) override;
   void frame_rejected(LocalTime now, NodeId supplier) override;
-  void frame_spoiled(LocalTime now) override { upstream_.frame_spoiled(now); }
+  void frame_spoiled(LocalTime now) override { puller_.frame_spoiled(now); }
   void handle_from_node(LocalTime now, const Sender& sender, ByteView message) override;
   void handle_from_source(LocalTime now, ByteView message) override;
   void report(Event event) override;
@@ -63,8 +63,9 @@ class Node::State final : FrameListener, RoutedListener, EventSink, FrameOutput 
   void lend_cues(std::vector<Cue> cues) override { output_->lend_cues(std::move(cues)); }
   std::vector<Cue> recall_cues() override;
 
-  void handle_tree_message(LocalTime now, LocalTime arrived, const Peer& from, ByteView message);
-  void handle_offer(LocalTime now, LocalTime arrived, const Peer& from, Offer offer);
+  void handle_tree_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
+                           ByteView message);
+  void handle_offer(LocalTime now, LocalTime arrived, Path path, Offer offer);
   void advance(LocalTime now);
   void tick(LocalTime now);
   void slow_tick(LocalTime now);
@@ -82,8 +83,8 @@ class Node::State final : FrameListener, RoutedListener, EventSink, FrameOutput 
   TreeContext context_;
   Directory directory_;
   Scout scout_;
-  Upstream upstream_;
-  Downstream downstream_;
+  Puller puller_;
+  Fanout fanout_;
   Routes routes_;
   FeedClock clock_;
   std::optional<Playout> playout_;
@@ -117,18 +118,19 @@ Node::State::State(const NodeSettings& settings, const FeedSettings& feed, FeedL
                .self = links.credentials().certificate.id(),
                .role = links.credentials().certificate.role,
                .region = settings.region,
+               .site = settings.site,
                .uplink_bps = settings.uplink_bps,
                .uplink_ceiling_bps = settings.uplink_bps,
                .downlink_bps = settings.downlink_bps,
                .on_demand = feed.on_demand},
       directory_(context_, settings.public_address),
       scout_(context_, directory_, settings.join, now),
-      upstream_(context_, scout_, directory_, freezes_),
-      downstream_(context_, directory_),
-      routes_(context_, upstream_, directory_, *this),
+      puller_(context_, scout_, directory_),
+      fanout_(context_, directory_),
+      routes_(context_, directory_, *this),
       clock_({settings.region, settings.trusted_clock}, number_from(seed, "clock"), links_, routes_,
              *this),
-      succession_(context_, clock_, directory_, upstream_, downstream_, routes_, source_),
+      succession_(context_, clock_, directory_, puller_, fanout_, routes_, source_),
       next_tick_(now),
       next_slow_tick_(now) {
   if (context_.role == Role::kEdge) {
@@ -165,9 +167,10 @@ void Node::State::peer_up(LocalTime now, const Peer& peer) {
   clock_.peer_up(now, peer);
 }
 
-void Node::State::peer_down(LocalTime /*now*/, NodeId peer) {
+void Node::State::peer_down(LocalTime now, NodeId peer) {
   budget_.forget(peer);
-  downstream_.peer_down(peer);
+  scout_.peer_down(peer);
+  fanout_.peer_down(now, peer);
   if (source_) source_->peer_down(peer);
 }
 
@@ -180,20 +183,19 @@ bool Node::State::may_feed(LocalTime now, const Peer& peer) const {
   return context_.is_server() && host_.may_feed(now, peer);
 }
 
-void Node::State::handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path /*path*/,
+void Node::State::handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                                  ByteView message) {
   if (!budget_.allow(arrived, from, message[0])) return;
   const Channel channel = channel_of(message[0]);
-  if (static_cast<FeedMessage>(message[0]) == FeedMessage::kFeedback) {
+  if (static_cast<FeedMessage>(message[0]) == FeedMessage::kOrder) {
     if (!may_feed(now, from)) return;
-    with_body<Feedback>(message, [&](const Feedback& body) {
-      downstream_.handle_feedback(now, arrived, from, body);
-    });
+    with_body<Order>(
+        message, [&](const Order& body) { fanout_.handle_order(now, arrived, from, path, body); });
   } else if (channel == Channel::kFeed) {
-    upstream_.handle_feed_message(now, from.id, message);
-    if (context_.is_server()) downstream_.note_news(arrived);
+    puller_.handle_packet(now, arrived, path, message);
+    if (context_.is_server()) fanout_.note_news(arrived);
   } else if (channel == Channel::kTree) {
-    handle_tree_message(now, arrived, from, message);
+    handle_tree_message(now, arrived, from, path, message);
   } else if (channel == Channel::kClock) {
     clock_.handle_message(now, arrived, from, message);
   } else if (NodeService* service = service_for(message)) {
@@ -201,19 +203,19 @@ void Node::State::handle_message(LocalTime now, LocalTime arrived, const Peer& f
   }
 }
 
-void Node::State::handle_tree_message(LocalTime now, LocalTime arrived, const Peer& from,
+void Node::State::handle_tree_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                                       ByteView message) {
   switch (static_cast<TreeMessage>(message[0])) {
     case TreeMessage::kProbe:
       if (!context_.is_server()) return;
       return with_body<Probe>(message, [&](const Probe& probe) {
-        downstream_.handle_probe(now, arrived, from, probe);
+        fanout_.handle_probe(now, arrived, from, path, probe);
         if (source_) source_->hear(now, word_of(arrived, from, probe));
       });
     case TreeMessage::kOffer:
       if (from.role() == Role::kEdge) return;
       return with_body<Offer>(
-          message, [&](Offer offer) { handle_offer(now, arrived, from, std::move(offer)); });
+          message, [&](Offer offer) { handle_offer(now, arrived, path, std::move(offer)); });
     case TreeMessage::kShow:
       return with_body<FeedRecord>(
           message, [&](const FeedRecord& record) { succession_.handle_record(now, record); });
@@ -227,21 +229,15 @@ void Node::State::handle_tree_message(LocalTime now, LocalTime arrived, const Pe
       return routes_.handle_up(now, from, message.subspan(1));
     case TreeMessage::kDown:
       return routes_.handle_down(now, from, message.subspan(1));
-    case TreeMessage::kRescue:
-      if (!may_feed(now, from)) return;
-      return with_body<RescueRequest>(message, [&](const RescueRequest& request) {
-        downstream_.handle_rescue(now, from.id, request);
-      });
     case TreeMessage::kAnnounce:
       return;
   }
 }
 
-void Node::State::handle_offer(LocalTime now, LocalTime arrived, const Peer& from, Offer offer) {
-  succession_.handle_offer(now, from.id, offer);
-  if (Candidate* candidate = scout_.handle_offer(now, arrived, from, std::move(offer))) {
-    if (source_) source_->hear(now, word_of(arrived, *candidate));
-    upstream_.handle_offer(now, *candidate);
+void Node::State::handle_offer(LocalTime now, LocalTime arrived, Path path, Offer offer) {
+  succession_.handle_offer(now, path.peer, offer);
+  if (const Supplier* supplier = scout_.handle_offer(now, arrived, path, std::move(offer))) {
+    if (source_) source_->hear(now, word_of(arrived, *supplier));
   }
 }
 
@@ -270,31 +266,30 @@ void Node::State::handle_from_source(LocalTime now, ByteView message) {
 }
 
 void Node::State::frame_verified(LocalTime now, const FramePtr& frame) {
-  upstream_.frame_verified(now);
   if (playout_) playout_->add(now, frame);
   if (source_) source_->handle_frame(frame);
 }
 
 void Node::State::frame_rejected(LocalTime now, NodeId supplier) {
   ++frames_rejected_;
-  upstream_.frame_rejected(now, supplier);
+  puller_.frame_rejected(now, supplier);
 }
 
 void Node::State::advance(LocalTime now) {
   freezes_.note_awake(now);
-  if (playout_) playout_->advance(now, upstream_.in_contact());
+  if (playout_) playout_->advance(now, puller_.in_contact());
   if (source_ && source_->advance(now, host_.may_lead())) {
     succession_.enter_epoch(now);
   }
   if (now >= next_tick_) tick(now);
   clock_.advance(now);
-  downstream_.send(now);
+  fanout_.send(now);
 }
 
 void Node::State::tick(LocalTime now) {
   next_tick_ = next_on_grid(now, kTick);
-  upstream_.tick(now, downstream_.demand());
-  if (context_.is_server()) downstream_.tick(now, upstream_.supply(now));
+  puller_.tick(now, fanout_.demand());
+  if (context_.is_server()) fanout_.tick(now, puller_.supply(now));
   if (now >= next_slow_tick_) slow_tick(now);
 }
 
@@ -303,8 +298,7 @@ void Node::State::slow_tick(LocalTime now) {
   succession_.tick(now);
   directory_.tick(now, routes_);
   routes_.forget_old(now);
-  drained_ = downstream_.children().draining() &&
-             (downstream_.children().served_count() == 0 || now >= drained_at_);
+  drained_ = fanout_.draining() && (fanout_.subscribers().empty() || now >= drained_at_);
   troubles_.review(now, parts());
   for (const auto& [channel, service] : services_) service->tick(now);
 }
@@ -312,8 +306,8 @@ void Node::State::slow_tick(LocalTime now) {
 NodeParts Node::State::parts() const {
   return {context_,
           scout_,
-          upstream_,
-          downstream_,
+          puller_,
+          fanout_,
           playout_ ? &*playout_ : nullptr,
           source_ ? &*source_ : nullptr};
 }
@@ -349,7 +343,7 @@ void Node::advance(LocalTime now) { state_->advance(now); }
 LocalTime Node::next_wake() const {
   const State& state = *state_;
   // Probes wait for the tick: a wake-up costs more than all their work.
-  return std::min({state.next_tick_, state.downstream_.next_wake(),
+  return std::min({state.next_tick_, state.fanout_.next_wake(),
                    state.playout_ ? state.playout_->next_wake() : kNever,
                    state.source_ ? state.source_->next_wake() : kNever});
 }
@@ -357,7 +351,7 @@ LocalTime Node::next_wake() const {
 Duration Node::patience() const {
   // Batches pay most where each packet goes to many children. An edge's own tick bounds its wait.
   if (state_->playout_) return 2 * kTick;
-  return std::clamp<Duration>(state_->downstream_.gathering(), 1ms, 3ms);
+  return std::max<Duration>(state_->fanout_.patience(), 1ms);
 }
 
 void Node::set_join(std::vector<Address> addresses) {
@@ -375,9 +369,8 @@ void Node::list_relay(LocalTime now, const Peer& relay, const Address& address) 
 }
 
 RateNeed Node::uplink_need() const {
-  const Capacity& capacity = state_->downstream_.children().capacity();
-  const double whole = capacity.uplink_bps();
-  return {capacity.bare_load() * whole, capacity.comfortable_load(Role::kEdge, true) * whole};
+  const double comfortable = state_->fanout_.comfortable_bps();
+  return {0.9 * comfortable, comfortable};
 }
 
 RateNeed Node::downlink_need() const {
@@ -394,7 +387,7 @@ void Node::set_uplink(RateShare share) {
 void Node::set_downlink(RateShare share) { state_->context_.downlink_bps = share.bps; }
 
 void Node::drain(LocalTime now) {
-  state_->downstream_.drain();
+  state_->fanout_.drain();
   state_->drained_at_ = std::min(state_->drained_at_, now + kLongestDrain);
 }
 
@@ -402,10 +395,7 @@ bool Node::drained() const { return state_->drained_; }
 
 const std::string& Node::feed() const { return state_->links_.feed(); }
 
-bool Node::is_wanted() const {
-  return state_->downstream_.children().served_count() > 0 ||
-         state_->downstream_.demand().need > 0ns;
-}
+bool Node::is_wanted() const { return state_->fanout_.is_wanted(); }
 
 std::optional<UtcTime> Node::signed_date(LocalTime now) const {
   const Beacon* beacon = state_->feed_.beacon();

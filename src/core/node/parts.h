@@ -1,9 +1,9 @@
 #pragma once
 
+#include "core/fanout/fanout.h"
 #include "core/feed/playout.h"
+#include "core/pull/puller.h"
 #include "core/source/source.h"
-#include "core/tree/downstream.h"
-#include "core/tree/upstream.h"
 
 namespace lockstep {
 
@@ -11,8 +11,8 @@ namespace lockstep {
 struct NodeParts {
   const TreeContext& context;
   const Scout& scout;
-  const Upstream& upstream;
-  const Downstream& downstream;
+  const Puller& puller;
+  const Fanout& fanout;
   /// Null but at an edge.
   const Playout* playout;
   /// Null but at a source.

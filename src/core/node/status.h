@@ -36,6 +36,20 @@ struct PathStatus {
   static auto fields(auto& self) { return std::tie(self.name, self.round_trip, self.loss); }
 };
 
+/// A relay or source that a node draws the feed from, over one of its lines.
+struct SupplierStatus {
+  PathStatus path;
+  std::string line;
+  /// The share of the feed that it sends unasked. A backup has none.
+  float share = 0;
+  /// What it is sending now.
+  float bits_per_second = 0;
+
+  static auto fields(auto& self) {
+    return std::tie(self.path, self.line, self.share, self.bits_per_second);
+  }
+};
+
 struct NodeStatus {
   std::string feed;
   std::string name;
@@ -53,6 +67,9 @@ struct NodeStatus {
   /// The feed's largest IP packet; 0 until known.
   size_t packet_bytes = 0;
 
+  /// In the order in which they are asked.
+  std::vector<SupplierStatus> suppliers;
+  /// The main supplier, and the first backup.
   std::optional<PathStatus> parent;
   std::optional<PathStatus> standby;
   /// Whether the standby could take over without the loss of a frame.

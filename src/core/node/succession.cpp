@@ -3,13 +3,13 @@
 namespace lockstep {
 
 Succession::Succession(TreeContext& context, FeedClock& clock, Directory& directory,
-                       const Upstream& upstream, Downstream& downstream, Routes& routes,
+                       const Puller& puller, Fanout& fanout, Routes& routes,
                        std::optional<Source>& source)
     : context_(context),
       clock_(clock),
       directory_(directory),
-      upstream_(upstream),
-      downstream_(downstream),
+      puller_(puller),
+      fanout_(fanout),
       routes_(routes),
       source_(source) {}
 
@@ -54,8 +54,8 @@ void Succession::enter_epoch(LocalTime now) {
     if (!context_.leading) clock_.follow(now, timeline);
     directory_.forget_version();
   }
-  downstream_.tick(now, upstream_.supply(now));
-  downstream_.announce(now);
+  fanout_.tick(now, puller_.supply(now));
+  fanout_.announce(now);
 }
 
 void Succession::tick(LocalTime now) {

@@ -1,7 +1,8 @@
 #pragma once
 
+#include "core/fanout/fanout.h"
+#include "core/pull/puller.h"
 #include "core/source/source.h"
-#include "core/tree/downstream.h"
 #include "core/tree/routes.h"
 
 namespace lockstep {
@@ -10,8 +11,8 @@ namespace lockstep {
 /// source, which alone can move above them.
 class Succession {
  public:
-  Succession(TreeContext& context, FeedClock& clock, Directory& directory, const Upstream& upstream,
-             Downstream& downstream, Routes& routes, std::optional<Source>& source);
+  Succession(TreeContext& context, FeedClock& clock, Directory& directory, const Puller& puller,
+             Fanout& fanout, Routes& routes, std::optional<Source>& source);
 
   /// Takes the offer's beacon and charter, and shows ours to a server in another epoch.
   void handle_offer(LocalTime now, NodeId from, const Offer& offer);
@@ -26,8 +27,8 @@ class Succession {
   TreeContext& context_;
   FeedClock& clock_;
   Directory& directory_;
-  const Upstream& upstream_;
-  Downstream& downstream_;
+  const Puller& puller_;
+  Fanout& fanout_;
   Routes& routes_;
   std::optional<Source>& source_;
   std::optional<TimelineId> timeline_;

@@ -2,9 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "core/tree/asking.h"
-#include "core/tree/choice.h"
-
 namespace lockstep {
 namespace {
 
@@ -14,47 +11,70 @@ constexpr Duration kLasts = 1500ms;
 constexpr Duration kOver = 300ms;
 constexpr Duration kOverOnceReported = 3s;
 
+void find_thin_lines(const Situation& situation, const NodeParts& parts,
+                     std::vector<std::string>& found) {
+  const Supplier& main = *parts.puller.main();
+  double bps = 0;
+  bool is_stated = true;
+  for (const Rung& rung : parts.puller.plan()) {
+    if (rung.terms.stripe.empty()) continue;
+    const std::optional<double> found_bps = parts.puller.found_bps(rung.supplier->path.line);
+    is_stated = is_stated && (!found_bps || *found_bps > 1.01 * rung.terms.kbps * 1e3);
+    bps += rung.terms.kbps * 1e3;
+  }
+  if (bps >= 1.15 * wire_bps(situation.beacon) / (1 - std::min(main.loss(), 0.1))) return;
+  found.push_back(is_stated ? "the stated downlink is too thin for the feed and its repairs"
+                            : fmt::format("the path from {} is too thin for the feed", main.name));
+}
+
+/// Empty if the node would lose no frame.
+std::string_view why_death_would_cost(const Situation& situation, const NodeParts& parts) {
+  if (const Supplier* backup = parts.puller.backup()) {
+    return has_room_as_backup(*backup) ? "" : "no other relay has uplink to spare";
+  }
+  for (const auto& [path, supplier] : parts.scout.suppliers()) {
+    if (supplier.use != Use::kFirstBackup) continue;
+    if (!has_room_as_backup(supplier)) return "no other relay has uplink to spare";
+    const Cover cover = cover_of(situation, supplier, *parts.puller.main());
+    if (cover == Cover::kNone) return "the standby is too far away";
+    // The backup gets the whole line once the main supplier has stopped.
+    return cover == Cover::kOnRequest ? "" : "the line has no room for a second supplier";
+  }
+  return "there is no standby";
+}
+
 void find_upstream_troubles(LocalTime now, const NodeParts& parts,
                             std::vector<std::string>& found) {
-  const TreeContext& context = parts.context;
-  const Candidate* parent = parts.upstream.parent();
-  bool is_turned_away = false;
-  for (const auto& [id, candidate] : parts.scout.candidates()) {
-    if (candidate.path.drops_large()) {
+  for (const auto& [path, supplier] : parts.scout.suppliers()) {
+    if (supplier.meter.drops_large()) {
       found.push_back(
           fmt::format("the path from {} drops large packets: lower packet_size at the "
                       "source, or mend the path's MTU",
-                      candidate.name));
+                      supplier.name));
     }
-    if (now < candidate.distrusted_until) {
-      found.push_back(fmt::format("{} sent frames that the source did not sign", candidate.name));
+    if (supplier.distrust.holds(now)) {
+      found.push_back(fmt::format("{} sent frames that the source did not sign", supplier.name));
     }
-    is_turned_away |= can_feed(now, context, candidate) && candidate.offer.spare == 0;
   }
-  if (!parts.upstream.in_contact()) {
+  if (!parts.puller.in_contact()) {
     found.emplace_back("no relay or source answers");
-  } else if (!parts.upstream.is_healthy() && is_turned_away) {
+    return;
+  }
+  const Supplier* main = parts.puller.main();
+  if (main == nullptr || !main->offer.ready) return;
+
+  const Situation situation = parts.puller.situation(now);
+  if (main->offer.room.spare == 0) {
     found.emplace_back("no relay or source has uplink to spare for this node");
   }
-  if (parent == nullptr) return;
-
-  const double feed_bps = context.feed.beacon()->bits_per_second;
-  if (context.downlink_bps && *context.downlink_bps < feed_bps * 1.25 / (1 - parent->loss())) {
-    found.emplace_back("the stated downlink is too thin for the feed and its repairs");
-  } else if (parent->bottleneck.limit()) {
-    found.push_back(fmt::format("the path from {} is too thin for the feed", parent->name));
-  }
-  if (parent->offer.age + parent->path.slow_transit() + kLeastSlack * 2 / 3 >
-      context.feed.beacon()->latency) {
+  find_thin_lines(situation, parts, found);
+  if (main->offer.age + main->transit(now) + kLeastSlack * 2 / 3 > situation.beacon.latency) {
     found.push_back(
-        fmt::format("the path through {} takes longer than the latency allows", parent->name));
+        fmt::format("the path through {} takes longer than the latency allows", main->name));
   }
-  if (parent->role == Role::kRelay && !survives_parent_death(parts)) {
-    found.push_back(fmt::format("frames would be lost if {} died: {}", parent->name,
-                                parts.upstream.standby() == nullptr ? "there is no standby"
-                                : parts.upstream.standby()->offer.spare == 0
-                                    ? "no other relay has uplink to spare"
-                                    : "the standby is too far away"));
+  if (const std::string_view why = why_death_would_cost(situation, parts);
+      main->role == Role::kRelay && !why.empty()) {
+    found.push_back(fmt::format("frames would be lost if {} died: {}", main->name, why));
   }
 }
 
@@ -64,7 +84,7 @@ std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
   const Beacon* beacon = parts.context.feed.beacon();
   if (beacon == nullptr) return found;
 
-  if (parts.downstream.children().capacity().comfortable_load(Role::kEdge, true) > 1.1) {
+  if (std::ranges::any_of(parts.fanout.uplinks(), &Uplink::is_overloaded)) {
     found.emplace_back("the stated uplink leaves too little room for keyframes and repairs");
   }
   if (parts.source != nullptr && beacon->input != InputState::kOffAir) {
@@ -79,15 +99,14 @@ std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
 
 }  // namespace
 
-bool survives_parent_death(const NodeParts& parts) {
-  const Candidate* parent = parts.upstream.parent();
-  const Candidate* standby = parts.upstream.standby();
-  if (parent == nullptr || standby == nullptr || standby->offer.spare == 0) return false;
-  if (parent->leads()) return standby->role == Role::kSource;
-  const Duration oldest_unsent = parent->offer.age + parent->path.slow_transit() + kFailoverTime +
-                                 standby->path.round_trip() + parts.upstream.demand().need;
-  return oldest_unsent + 30ms < parts.context.feed.beacon()->latency &&
-         is_in_time(parts.context, *standby, parts.upstream.demand(), 0);
+bool survives_parent_death(LocalTime now, const NodeParts& parts) {
+  const Supplier* main = parts.puller.main();
+  if (main == nullptr || !why_death_would_cost(parts.puller.situation(now), parts).empty()) {
+    return false;
+  }
+  return !main->leads() || std::ranges::any_of(parts.puller.plan(), [&](const Rung& rung) {
+    return rung.supplier->role == Role::kSource && rung.supplier->id() != main->id();
+  });
 }
 
 void Troubles::review(LocalTime now, const NodeParts& parts) {

@@ -10,7 +10,7 @@ namespace lockstep {
 inline constexpr Duration kLeastSlack = 90ms;
 
 /// Whether the standby could take over without the loss of a frame.
-bool survives_parent_death(const NodeParts& parts);
+bool survives_parent_death(LocalTime now, const NodeParts& parts);
 
 /// Says in plain words what stands in the way of the promises, before frames are lost where it can.
 class Troubles {

@@ -16,6 +16,8 @@ struct TreeContext {
   NodeId self{};
   Role role = Role::kEdge;
   std::string region;
+  /// Only if the operator named one.
+  std::optional<std::string> site;
   /// This feed's shares of the host's stated rates, which change as other feeds' needs do.
   std::optional<double> uplink_bps;
   /// What the uplink's share would grow to if it were needed. Children are admitted by this.
@@ -26,6 +28,8 @@ struct TreeContext {
   Policy policy;
   /// This node is the source that makes the feed.
   bool leading = false;
+  /// The main supplier, through which messages go to the source.
+  std::optional<NodeId> parent;
   /// When this node last sent something that is known to have arrived.
   LocalTime was_heard_at = kLongAgo;
 
@@ -33,8 +37,9 @@ struct TreeContext {
 
   [[nodiscard]] bool is_server() const { return role != Role::kEdge; }
 
+  /// `to` is a NodeId or a Path.
   template <class Type, class... Body>
-  bool send(LocalTime now, NodeId to, Type type, const Body&... body) {
+  bool send(LocalTime now, auto to, Type type, const Body&... body) {
     return links.send(now, to, encode(type, body...));
   }
 };
@@ -43,19 +48,20 @@ struct TreeContext {
 struct Supply {
   /// It has the feed and the time.
   bool ready = false;
-  /// It has had them for long enough to be worth moving to.
-  bool settled = false;
-  /// From the leading source to this node.
+  /// From the leading source to this node, along main suppliers.
   std::vector<NodeId> path;
   /// How old a frame is when it gets here, repairs aside.
   Duration age{};
+  /// How old it is when nearly all its losses on the way have been repaired.
+  Duration repaired_age{};
 };
 
-/// How long before its deadline a symbol must be at a node, for all the edges that depend on it.
+/// How long before its deadline a symbol should be at a node, for all the edges that depend on it.
 struct Demand {
-  Duration need{};
-  /// With a reserve, so that a failover finds no hole too old to fill.
-  Duration wish{};
+  /// Any later, and some edge misses the frame.
+  Duration last{};
+  /// Any later, and some edge would miss it if its line dropped out.
+  Duration reserve{};
 };
 
 }  // namespace lockstep

@@ -21,69 +21,64 @@ enum class TreeMessage : std::uint8_t {
   kUp,
   /// Hops left, a NodeId, then a message from the source.
   kDown,
-  kRescue,
 };
 
 /// The most servers from the source to a relay, both counted.
 inline constexpr size_t kMaxDepth = 8;
 
 /// What a server is to the node that probes it.
-enum class Use : std::uint8_t { kCandidate, kStandby, kParent };
+enum class Use : std::uint8_t {
+  kCandidate,
+  /// It is asked for what the others have failed to bring.
+  kBackup,
+  /// The backup that is asked first, and would become the main supplier.
+  kFirstBackup,
+  kMain,
+};
 
-/// Measures the path to a relay or source, and asks what it has to offer.
+/// Measures one path to a relay or source, and asks what it has to offer.
 struct Probe {
   std::uint16_t number = 0;
   Use use = Use::kCandidate;
   /// Pad the answer to the feed's packet size.
   bool full_size = false;
-  bool wants_siblings = false;
   /// The asker's newest beacon.
   Epoch epoch = 0;
   FeedTime beacon{};
-  /// As PathTerms::need, so that a standby is ready in time too.
-  Millis16 need{};
-  NodeId standby{};
-  /// How much worse its next choice of standby is.
-  Millis16 regret{};
+  /// As Terms::last_lead, so that a backup has each symbol in time too.
+  Millis16 last_lead{};
+  /// The asker's main supplier.
+  NodeId main{};
+  /// A hash of the asker's site, or 0 if it has no twin.
+  std::uint32_t site = 0;
   /// At most how long before this probe arrives the server sent what the asker last heard from it.
   Millis16 heard_ago{UINT16_MAX};
   /// Of the asker's newest symbol.
   FeedTime capture{};
 
   static auto fields(auto& self) {
-    return std::tie(self.number, self.use, self.full_size, self.wants_siblings, self.epoch,
-                    self.beacon, self.need, self.standby, self.regret, self.heard_ago,
-                    self.capture);
+    return std::tie(self.number, self.use, self.full_size, self.epoch, self.beacon, self.last_lead,
+                    self.main, self.site, self.heard_ago, self.capture);
   }
 };
 
-/// What a node is to a server.
-enum class Standing : std::uint8_t {
-  kStranger,
-  kServed,
-  /// Served, and asked to find another parent.
-  kAskedToLeave,
-  /// Served, but its feedback has stopped arriving.
-  kUnheard,
-  kRefused,
-};
+/// How a server's line stands towards one asker.
+struct Room {
+  /// How many more nodes like the asker it could serve in comfort, or would if the asker left.
+  std::uint16_t spare = 0;
+  /// Of its uplink, with the asker counted.
+  std::uint8_t load_percent = 0;
+  /// How many take the feed from it.
+  std::uint16_t children = 0;
+  /// How many with the asker's main supplier made this server their first backup before it did.
+  std::uint16_t claims_ahead = 0;
+  /// Another edge of the asker's site came here first.
+  bool serves_twin = false;
 
-/// Where a server's children would go if it died, so that they can spread themselves.
-struct Siblings {
-  struct Share {
-    NodeId standby{};
-    std::uint16_t children = 0;
-
-    static auto fields(auto& self) { return std::tie(self.standby, self.children); }
-  };
-
-  std::uint16_t total = 0;
-  /// The most chosen first.
-  std::vector<Share> shares;
-  /// The asker's standby, and how many have a better claim to it.
-  Share ahead;
-
-  static auto fields(auto& self) { return std::tie(self.total, self.shares, self.ahead); }
+  static auto fields(auto& self) {
+    return std::tie(self.spare, self.load_percent, self.children, self.claims_ahead,
+                    self.serves_twin);
+  }
 };
 
 struct Offer {
@@ -99,36 +94,25 @@ struct Offer {
   std::optional<Echo> echo;
   std::optional<FeedTime> sent;
   Frontier frontier;
-  Standing standing = Standing::kStranger;
+  /// It has the feed and the time.
   bool ready = false;
-  bool settled = false;
-  /// How many more nodes like the asker it would take.
-  std::uint16_t spare = 0;
-  /// Of its uplink, with the asker counted.
-  std::uint8_t load_percent = 0;
+  /// It is about to stop.
+  bool draining = false;
+  Room room;
+  /// As in Supply.
   Millis16 age{};
+  Millis16 repaired_age{};
   std::vector<NodeId> path;
   FeedTime directory_version{};
   /// Whichever of the two the asker lacks.
   std::optional<Signed<Charter>> charter;
   std::optional<Signed<Beacon>> beacon;
-  std::optional<Siblings> siblings;
 
   static auto fields(auto& self) {
-    return std::tie(self.echo, self.sent, self.frontier, self.standing, self.ready, self.settled,
-                    self.spare, self.load_percent, self.age, self.path, self.directory_version,
-                    self.charter, self.beacon, self.siblings);
+    return std::tie(self.echo, self.sent, self.frontier, self.ready, self.draining, self.room,
+                    self.age, self.repaired_age, self.path, self.directory_version, self.charter,
+                    self.beacon);
   }
-};
-
-/// Asks for one row of parity, to be sent to wherever this came from. It is padded to that size.
-struct RescueRequest {
-  std::uint8_t row = 0;
-  /// For the answer to bear: one that the asker has seen, so that it shows no loss and hides none.
-  std::uint32_t link_number = 0;
-  LossReport members;
-
-  static auto fields(auto& self) { return std::tie(self.row, self.link_number, self.members); }
 };
 
 /// A relay or standby source asks to be listed.

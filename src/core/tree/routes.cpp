@@ -10,14 +10,10 @@ constexpr Duration kForgetAfter = 30s;
 
 }  // namespace
 
-Routes::Routes(TreeContext& context, const Upstream& upstream, const Directory& directory,
-               RoutedListener& listener)
-    : context_(context), upstream_(upstream), directory_(directory), listener_(listener) {}
+Routes::Routes(TreeContext& context, const Directory& directory, RoutedListener& listener)
+    : context_(context), directory_(directory), listener_(listener) {}
 
-std::optional<NodeId> Routes::parent() const {
-  const Candidate* parent = upstream_.parent();
-  return parent != nullptr ? std::optional(parent->id) : std::nullopt;
-}
+std::optional<NodeId> Routes::parent() const { return context_.parent; }
 
 const Certificate* Routes::leader() const {
   const FeedRecord* record = context_.feed.record();

@@ -2,7 +2,7 @@
 
 #include <unordered_map>
 
-#include "core/tree/upstream.h"
+#include "core/tree/directory.h"
 
 namespace lockstep {
 
@@ -17,8 +17,7 @@ class RoutedListener {
 /// Passes messages up along parents, and back down the way that they came.
 class Routes final : public Router {
  public:
-  Routes(TreeContext& context, const Upstream& upstream, const Directory& directory,
-         RoutedListener& listener);
+  Routes(TreeContext& context, const Directory& directory, RoutedListener& listener);
 
   void send_to_source(LocalTime now, ByteView message) override;
   void send_from_source(LocalTime now, NodeId to, ByteView message) override;
@@ -44,7 +43,6 @@ class Routes final : public Router {
   void pass_down(LocalTime now, std::uint8_t hops_left, NodeId to, ByteView message);
 
   TreeContext& context_;
-  const Upstream& upstream_;
   const Directory& directory_;
   RoutedListener& listener_;
   std::unordered_map<NodeId, Route> routes_;

@@ -1,0 +1,1 @@
+lockstep_module(fanout lockstep_tree)

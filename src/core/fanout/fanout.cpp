@@ -1,0 +1,202 @@
+#include "core/fanout/fanout.h"
+
+namespace lockstep {
+namespace {
+
+/// Beacons cost bytes, and a main supplier normally brings each one first.
+constexpr Duration kBeaconFromOthersAfter = 400ms;
+constexpr double kCourtesyShare = 0.1;
+/// Each costs a walk over the whole cache. An honest child sends one or two for each epoch.
+constexpr size_t kMostReports = 6;
+/// Until then a child's link numbers carry on, should it come back.
+constexpr Duration kForgetAfter = 5s;
+constexpr Duration kPatiencePerChild = 200us;
+constexpr Duration kPatienceWithoutSlack = 2ms;
+constexpr Duration kLongestPatience = 10ms;
+/// Half of the longest round trip on earth, and margins.
+constexpr Duration kFarthestChild = 260ms;
+
+}  // namespace
+
+Fanout::Fanout(TreeContext& context, const Directory& directory)
+    : context_(context), directory_(directory) {
+  for (size_t line = 0; line < context.links.lines().size(); ++line) {
+    uplinks_.emplace_back(context, static_cast<LineIndex>(line));
+  }
+}
+
+void Fanout::handle_probe(LocalTime now, LocalTime arrived, const Peer& from, Path path,
+                          const Probe& probe) {
+  const Watchers::Watcher* watcher = watchers_.handle_probe(arrived, path, from.role(), probe);
+  if (watcher == nullptr) return;
+  context_.note_heard(arrived - probe.heard_ago);
+  const Millis16 held = to_millis16(std::chrono::floor<std::chrono::milliseconds>(now - arrived));
+  send_offer(now, path, *watcher, Offer::Echo{probe.number, held});
+}
+
+void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watcher,
+                        std::optional<Offer::Echo> echo) {
+  const auto found = children_.find(path);
+  const Child* child = found != children_.end() ? &found->second : nullptr;
+  Offer offer{.echo = echo,
+              .frontier = context_.feed.frontier(),
+              .ready = supply_.ready,
+              .draining = draining_,
+              .room = uplinks_.at(path.line).room_for(watcher.role, child),
+              .age = to_millis16(supply_.age),
+              .repaired_age = to_millis16(supply_.repaired_age),
+              .path = supply_.path,
+              .directory_version = directory_.version()};
+  watchers_.describe_rivals(path, watcher, offer.room);
+  if (context_.clock.has_mapping()) offer.sent = context_.clock.to_feed(now);
+
+  const Probe& probe = watcher.probe;
+  const FeedRecord* record = context_.feed.record();
+  if (record != nullptr && probe.epoch != record->epoch()) offer.charter = record->charter;
+  const Duration lead = probe.use == Use::kMain ? 0ms : kBeaconFromOthersAfter;
+  if (offer.charter || (record != nullptr && offer.frontier.beacon > probe.beacon + lead)) {
+    offer.beacon = record->beacon;
+  }
+
+  Bytes message = encode(TreeMessage::kOffer, offer);
+  if (echo && probe.full_size && record != nullptr) {
+    message.resize(std::max(message.size(), kParityHeadBytes + record->charter.body.symbol_bytes));
+  }
+  const bool is_owed = watcher.role != Role::kEdge || (child != nullptr && child->is_subscribed());
+  if (is_owed || can_afford_offer(now, path, wire_bytes(message.size()))) {
+    context_.links.send(now, path, message);
+  }
+}
+
+bool Fanout::can_afford_offer(LocalTime now, Path path, size_t bytes) {
+  // Edges without a feed ask often, and answering them all could starve the feed that they wait
+  // for.
+  const std::optional<double> bps = uplinks_.at(path.line).bits_per_second();
+  if (!bps) return true;
+  courtesy_.refill(now, kCourtesyShare * *bps, 200ms);
+  if (courtesy_.bytes() <= 0) return false;
+  courtesy_.spend(static_cast<double>(bytes));
+  return true;
+}
+
+void Fanout::announce(LocalTime now) {
+  for (const auto& [path, watcher] : watchers_.all()) send_offer(now, path, watcher, std::nullopt);
+}
+
+void Fanout::handle_order(LocalTime now, LocalTime arrived, const Peer& from, Path path,
+                          const Order& order) {
+  if (context_.feed.record() == nullptr || !context_.clock.has_mapping()) return;
+  if (order.reports.size() > kMostReports) return;
+  Child& child = children_.try_emplace(path, path, from.role(), order).first->second;
+  const auto before = std::pair(child.has_order(), child.is_subscribed());
+  child.handle_order(now, context_.clock.to_feed(arrived), context_.feed, order);
+  if (before != std::pair(child.has_order(), child.is_subscribed())) next_seating_ = kLongAgo;
+  next_wake_ = std::min(next_wake_, std::max(child.next_wake(), arrived + patience_));
+}
+
+void Fanout::peer_down(LocalTime now, NodeId peer) {
+  std::erase_if(children_, [peer](const auto& entry) { return entry.first.peer == peer; });
+  watchers_.forget(peer);
+  seat_children(now);
+}
+
+void Fanout::tick(LocalTime now, Supply supply) {
+  supply_ = std::move(supply);
+  if (context_.feed.record() == nullptr) return;
+  if (now >= next_stocktaking_) {
+    next_stocktaking_ = now + 250ms;
+    watchers_.take_stock(now);
+    gather_demand();
+  }
+  // The announcement of a new epoch can be lost, and its symbols are no use without the charter.
+  for (const auto& [path, child] : children_) {
+    if (!child.is_subscribed() || child.knows(context_.feed.record()->epoch())) continue;
+    if (const auto watcher = watchers_.all().find(path); watcher != watchers_.all().end()) {
+      send_offer(now, path, watcher->second, std::nullopt);
+    }
+  }
+}
+
+void Fanout::seat_children(LocalTime now) {
+  next_seating_ = now + 100ms;
+  std::erase_if(children_, [now](const auto& entry) {
+    return now > entry.second.ordered_at() + kForgetAfter;
+  });
+  std::vector<std::vector<Child*>> by_line(uplinks_.size());
+  Duration least_gathering = kForever;
+  int count = 0;
+  for (auto& [path, child] : children_) {
+    child.lapse(now);
+    if (!child.has_order()) continue;
+    by_line.at(path.line).push_back(&child);
+    least_gathering = std::min<Duration>(least_gathering, child.terms().gathering);
+    ++count;
+  }
+  for (size_t line = 0; line < uplinks_.size(); ++line) {
+    uplinks_[line].seat(now, std::move(by_line[line]));
+  }
+  patience_ = std::clamp(least_gathering / 4,
+                         std::min<Duration>(count * kPatiencePerChild, kPatienceWithoutSlack),
+                         kLongestPatience);
+}
+
+void Fanout::send(LocalTime now) {
+  // A source's input comes in batches already.
+  if (now < next_wake_ && !context_.leading) return;
+  next_wake_ = kNever;
+  if (children_.empty() || !context_.clock.has_mapping()) return;
+  if (now >= next_seating_) seat_children(now);
+
+  const SendTurn turn{context_.links, counters_, now, context_.clock.to_feed(now), supply_.age};
+  double allowance = cap_.allowance(now, context_.uplink_bps, context_.links.wire_bytes_sent());
+  for (Uplink& uplink : uplinks_) allowance -= uplink.send(turn, allowance);
+  next_wake_ = next_seating_;
+  for (const auto& [path, child] : children_) next_wake_ = std::min(next_wake_, child.next_wake());
+  next_wake_ = std::max(next_wake_, now + patience_);
+}
+
+std::vector<const Child*> Fanout::subscribers() const {
+  std::vector<const Child*> found;
+  for (const auto& [path, child] : children_) {
+    if (child.is_subscribed()) found.push_back(&child);
+  }
+  return found;
+}
+
+double Fanout::comfortable_bps() const {
+  double bps = 0;
+  for (const Uplink& uplink : uplinks_) bps += uplink.comfortable_bps();
+  return bps;
+}
+
+bool Fanout::is_wanted() const {
+  return std::ranges::any_of(watchers_.all(), [](const auto& entry) {
+    const Watchers::Watcher& watcher = entry.second;
+    return watcher.probe.use == Use::kMain ||
+           (watcher.probe.use != Use::kCandidate && watcher.role == Role::kEdge);
+  });
+}
+
+void Fanout::gather_demand() {
+  const Duration latency = context_.feed.beacon()->latency;
+  // A child's word is unsigned, and the hop above pays for it in parity. So it counts only as far
+  // as distance can explain it.
+  const Duration most = std::max(kFarthestChild, latency * 2 / 5);
+  demand_ = {};
+  const auto require = [&](Duration last, Duration reserve) {
+    // One that cannot be served in time anyway must not make the hop above costly for nothing.
+    if (last > latency - supply_.age) return;
+    demand_ = {std::max(demand_.last, std::min(last, most)), std::max(demand_.reserve, reserve)};
+  };
+  for (const Child* child : subscribers()) {
+    require(child->terms().last_lead, child->terms().reserve_lead);
+  }
+  for (const auto& [path, watcher] : watchers_.all()) {
+    // Servers are often each other's backups, and their needs would feed on each other.
+    if (watcher.probe.use == Use::kFirstBackup && watcher.role == Role::kEdge) {
+      require(watcher.probe.last_lead, {});
+    }
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,71 @@
+#pragma once
+
+// A relay's or source's side of the feed: it answers probes with offers, and fills orders.
+
+#include "core/fanout/uplink.h"
+#include "core/fanout/watchers.h"
+#include "core/tree/directory.h"
+
+namespace lockstep {
+
+class Fanout {
+ public:
+  Fanout(TreeContext& context, const Directory& directory);
+
+  void handle_probe(LocalTime now, LocalTime arrived, const Peer& from, Path path,
+                    const Probe& probe);
+  void handle_order(LocalTime now, LocalTime arrived, const Peer& from, Path path,
+                    const Order& order);
+  void peer_down(LocalTime now, NodeId peer);
+  /// Tells everyone who watches this server of a new epoch, without waiting to be asked.
+  void announce(LocalTime now);
+  /// Goes on serving, but tells everyone to go elsewhere.
+  void drain() { draining_ = true; }
+
+  /// Called about every 10 ms.
+  void tick(LocalTime now, Supply supply);
+  /// Something that children may want reached this machine at `arrived`.
+  void note_news(LocalTime arrived) { next_wake_ = std::min(next_wake_, arrived + patience_); }
+  /// How long news may wait for more, since each turn of sending has a fixed cost.
+  [[nodiscard]] Duration patience() const { return patience_; }
+  void send(LocalTime now);
+  [[nodiscard]] LocalTime next_wake() const { return next_wake_; }
+
+  [[nodiscard]] const Demand& demand() const { return demand_; }
+  [[nodiscard]] std::vector<const Child*> subscribers() const;
+  [[nodiscard]] const std::vector<Uplink>& uplinks() const { return uplinks_; }
+  /// What the subscribers would take in comfort.
+  [[nodiscard]] double comfortable_bps() const;
+  /// Whether some node takes the feed from here, or some edge counts on it as a backup.
+  [[nodiscard]] bool is_wanted() const;
+  [[nodiscard]] bool draining() const { return draining_; }
+  [[nodiscard]] const SendCounters& counters() const { return counters_; }
+
+ private:
+  void send_offer(LocalTime now, Path path, const Watchers::Watcher& watcher,
+                  std::optional<Offer::Echo> echo);
+  [[nodiscard]] bool can_afford_offer(LocalTime now, Path path, size_t bytes);
+  void seat_children(LocalTime now);
+  void gather_demand();
+
+  TreeContext& context_;
+  const Directory& directory_;
+  Supply supply_;
+  std::map<Path, Child> children_;
+  /// One for each line.
+  std::vector<Uplink> uplinks_;
+  /// For this feed's share of the whole host's uplink.
+  RateCap cap_;
+  Watchers watchers_;
+  Demand demand_;
+  SendCounters counters_;
+  bool draining_ = false;
+  Duration patience_{};
+  LocalTime next_wake_ = kNever;
+  LocalTime next_seating_ = kLongAgo;
+  LocalTime next_stocktaking_ = kLongAgo;
+  /// For offers to edges that this server does not feed.
+  TokenBucket courtesy_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,120 @@
+#include "core/fanout/uplink.h"
+
+namespace lockstep {
+namespace {
+
+/// The rest is for clock error and the last packet of a turn.
+constexpr double kShareOfUplink = 0.97;
+constexpr Duration kBurst = 10ms;
+constexpr int kSharingRounds = 4;
+constexpr double kNoLimit = 1e12;
+/// So that load still spreads over relays whose uplink nobody stated.
+constexpr double kChildrenWithoutLimit = 1000;
+/// A subscriber that has been silent for this long may be dead, and must not hold a member's share.
+constexpr Duration kUnheard = 250ms;
+/// An edge that only just fitted stays a member when the feed's rate wavers.
+constexpr double kMostLoad = 1.1;
+
+/// A relay's link carries the parity for every edge below it.
+double shares_of(const Child& child) { return child.role() == Role::kEdge ? 1 : 3; }
+
+}  // namespace
+
+double RateCap::allowance(LocalTime now, std::optional<double> bps, std::uint64_t bytes_sent) {
+  const std::uint64_t charged = std::exchange(bytes_charged_, bytes_sent);
+  if (!bps) return kNoLimit;
+  bucket_.spend(static_cast<double>(bytes_sent - charged));
+  bucket_.refill(now, kShareOfUplink * *bps, kBurst);
+  return bucket_.bytes();
+}
+
+std::optional<double> Uplink::bits_per_second() const {
+  const std::optional<double> stated = context_.links.lines()[line_].uplink_bps;
+  if (stated && context_.uplink_ceiling_bps) return std::min(*stated, *context_.uplink_ceiling_bps);
+  return stated ? stated : context_.uplink_ceiling_bps;
+}
+
+double Uplink::bps_for(Role child) const {
+  // Long hops carry more parity, and a source must also catch up after a takeover.
+  const double feeds = child == Role::kEdge ? 1.22 : context_.role == Role::kSource ? 1.5 : 1.35;
+  return feeds * wire_bps(context_.feed.beacon() != nullptr ? *context_.feed.beacon() : Beacon{});
+}
+
+bool Uplink::is_overloaded() const {
+  return comfortable_bps() > kMostLoad * bits_per_second().value_or(kNoLimit);
+}
+
+void Uplink::seat(LocalTime now, std::vector<Child*> children) {
+  const auto is_unheard = [now](const Child* child) {
+    return now > child->ordered_at() + kUnheard + child->terms().gathering;
+  };
+  std::ranges::sort(children, {}, [&](const Child* child) {
+    return std::tuple(is_unheard(child), child->role() == Role::kEdge, !child->is_subscribed(),
+                      child->subscribed_at(), child->path());
+  });
+  members_.clear();
+  guests_.clear();
+  subscribers_ = 0;
+  relay_bps_ = edge_bps_ = 0;
+  double shares = 0;
+  for (Child* child : children) {
+    const bool counts = child->is_subscribed() && !is_unheard(child);
+    if (counts) {
+      ++subscribers_;
+      (child->role() == Role::kEdge ? edge_bps_ : relay_bps_) +=
+          bps_for(child->role()) * child->terms().stripe.share();
+    }
+    // However thin the line, one child is served as well as may be.
+    const bool fits = counts && (!is_overloaded() || members_.empty());
+    (fits ? members_ : guests_).push_back(child);
+    if (fits) shares += shares_of(*child);
+  }
+  const double bps = kShareOfUplink * bits_per_second().value_or(kNoLimit);
+  const double even_share = bps / static_cast<double>(std::max<size_t>(subscribers_, 1));
+  for (Child* child : members_)
+    child->set_share(std::max(even_share, bps * shares_of(*child) / shares));
+  for (Child* child : guests_) child->set_share(child->is_subscribed() ? even_share : bps);
+}
+
+Room Uplink::room_for(Role asker, const Child* child) const {
+  const bool is_member = std::ranges::find(members_, child) != members_.end();
+  const bool is_counted = child != nullptr && child->is_subscribed();
+  // Relays do not wait for edges, which can go elsewhere.
+  const double others = relay_bps_ + (asker == Role::kEdge ? edge_bps_ : 0) -
+                        (is_counted ? bps_for(asker) * child->terms().stripe.share() : 0);
+  const double whole = bits_per_second().value_or(kChildrenWithoutLimit * bps_for(Role::kEdge));
+  const double fits = std::clamp((whole - others) / bps_for(asker), 0.0, 9999.0);
+  return {.spare = std::max<std::uint16_t>(static_cast<std::uint16_t>(fits),
+                                           is_member || others <= 0 ? 1 : 0),
+          .load_percent = static_cast<std::uint8_t>(
+              std::clamp(std::ceil(100 * (others + bps_for(asker)) / whole), 0.0, 255.0)),
+          .children = static_cast<std::uint16_t>(subscribers_)};
+}
+
+double Uplink::send(const SendTurn& turn, double allowance) {
+  const LineCounters& sent = context_.links.counters().lines.at(line_);
+  allowance =
+      std::min(allowance, cap_.allowance(turn.now, context_.links.lines()[line_].uplink_bps,
+                                         sent.bytes_sent + (sent.packets_sent * kIpUdpBytes)));
+  double left = allowance;
+  if (!members_.empty()) {
+    const size_t first = std::exchange(reached_, 0) % members_.size();
+    std::ranges::rotate(members_, members_.begin() + static_cast<std::ptrdiff_t>(first));
+  }
+  // Even shares, and what some leave goes to the rest: one child's trouble cannot starve another.
+  double wanting = 0;
+  for (const Child* child : members_) wanting += shares_of(*child);
+  for (int round = 0; round < kSharingRounds && wanting > 0 && (round == 0 || left > 0); ++round) {
+    const double each = left / std::exchange(wanting, 0);
+    for (Child* child : members_) {
+      if (round > 0 && !child->wants_more()) continue;
+      if (round == 0 && left > 0) ++reached_;
+      left -= child->send(turn, context_.feed, std::min(each * shares_of(*child), left));
+      if (child->wants_more()) wanting += shares_of(*child);
+    }
+  }
+  for (Child* child : guests_) left -= child->send(turn, context_.feed, left);
+  return allowance - left;
+}
+
+}  // namespace lockstep

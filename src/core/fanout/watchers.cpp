@@ -1,0 +1,56 @@
+#include "core/fanout/watchers.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kForgetAfter = 3s;
+
+}  // namespace
+
+const Watchers::Watcher* Watchers::handle_probe(LocalTime arrived, Path path, Role role,
+                                                const Probe& probe) {
+  Watcher& watcher = watchers_[path];
+  if (arrived < watcher.probed_at + 2ms) return nullptr;
+  const bool has_changed = probe.use != watcher.probe.use || probe.main != watcher.probe.main;
+  watcher.role = role;
+  watcher.probe = probe;
+  watcher.probed_at = arrived;
+  if (has_changed) {
+    watcher.since = arrived;
+    rank(path.peer, watcher);
+  }
+  return &watcher;
+}
+
+void Watchers::rank(NodeId id, Watcher& watcher) {
+  const Probe& probe = watcher.probe;
+  if (probe.use == Use::kFirstBackup) watcher.claims_ahead = claims_[probe.main]++;
+  if (probe.use == Use::kMain && probe.site != 0) first_of_site_.try_emplace(probe.site, id);
+}
+
+void Watchers::forget(NodeId peer) {
+  std::erase_if(watchers_, [peer](const auto& entry) { return entry.first.peer == peer; });
+}
+
+void Watchers::take_stock(LocalTime now) {
+  std::erase_if(watchers_,
+                [now](const auto& entry) { return now > entry.second.probed_at + kForgetAfter; });
+  std::vector<std::pair<LocalTime, Path>> by_seniority;
+  for (const auto& [path, watcher] : watchers_) by_seniority.emplace_back(watcher.since, path);
+  std::ranges::sort(by_seniority);
+  claims_.clear();
+  first_of_site_.clear();
+  for (const auto& [since, path] : by_seniority) rank(path.peer, watchers_.at(path));
+}
+
+void Watchers::describe_rivals(Path path, const Watcher& watcher, Room& room) const {
+  if (watcher.probe.use == Use::kFirstBackup) {
+    room.claims_ahead = watcher.claims_ahead;
+  } else if (const auto claims = claims_.find(watcher.probe.main); claims != claims_.end()) {
+    room.claims_ahead = claims->second;
+  }
+  const auto first = first_of_site_.find(watcher.probe.site);
+  room.serves_twin = first != first_of_site_.end() && first->second != path.peer;
+}
+
+}  // namespace lockstep

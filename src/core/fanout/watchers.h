@@ -1,0 +1,42 @@
+#pragma once
+
+// The nodes that probe this server. Their probes tell it what it must be ready for as a backup, and
+// let it tell each of them who came first, so that they spread themselves without a coordinator.
+
+#include <map>
+
+#include "core/tree/messages.h"
+
+namespace lockstep {
+
+class Watchers {
+ public:
+  struct Watcher {
+    Role role = Role::kEdge;
+    Probe probe;
+    LocalTime probed_at = kLongAgo;
+    /// Since when its use and main supplier have been what they are.
+    LocalTime since{};
+    std::uint16_t claims_ahead = 0;
+  };
+
+  /// Null if it asks far too often.
+  const Watcher* handle_probe(LocalTime arrived, Path path, Role role, const Probe& probe);
+  void forget(NodeId peer);
+  /// Drops the silent, and ranks the rest afresh.
+  void take_stock(LocalTime now);
+
+  void describe_rivals(Path path, const Watcher& watcher, Room& room) const;
+  [[nodiscard]] const std::map<Path, Watcher>& all() const { return watchers_; }
+
+ private:
+  void rank(NodeId id, Watcher& watcher);
+
+  std::map<Path, Watcher> watchers_;
+  /// By main supplier, how many would turn to this server first.
+  std::map<NodeId, std::uint16_t> claims_;
+  /// By site, the edge that first made this server its main supplier.
+  std::map<std::uint32_t, NodeId> first_of_site_;
+};
+
+}  // namespace lockstep

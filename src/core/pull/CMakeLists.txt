@@ -1,0 +1,1 @@
+lockstep_module(pull lockstep_tree)

@@ -1,0 +1,73 @@
+#include "core/pull/arrivals.h"
+
+#include <cmath>
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kLongestReordering = 60ms;
+/// What was lost in a longer silence says nothing of the loss after it.
+constexpr Duration kOutage = 140ms;
+/// So many lost in a row, with a pause to match, are an outage too.
+constexpr LinkNumber kLongRun = 24;
+constexpr Duration kShortOutage = 30ms;
+/// How many packets the two loss figures remember.
+constexpr double kRecentPackets = 250;
+constexpr double kSteadyPackets = 2000;
+constexpr Duration kForgetAfter = 2s;
+
+}  // namespace
+
+void Arrivals::add(LocalTime arrived, std::uint32_t link_number, size_t message_bytes,
+                   Duration transit) {
+  while (!gaps_.empty() && gaps_.front().noticed + kLongestReordering < arrived) gaps_.pop_front();
+  if (arrived > last_at_ + kForgetAfter) recent_loss_ = steady_loss_ = 0;
+
+  const LinkNumber number = unwrap(link_number, highest_);
+  if (number > highest_) {
+    const LinkNumber lost = number - highest_ - 1;
+    if (lost > 0) {
+      gaps_.push_back({highest_ + 1, number, arrived});
+      last_gap_at_ = arrived;
+    }
+    const bool was_out = arrived > last_at_ + (lost > kLongRun ? kShortOutage : kOutage);
+    step_.sent += static_cast<double>(was_out ? 1 : lost + 1);
+    highest_ = number;
+  } else if (const auto gap = std::ranges::upper_bound(gaps_, number, {}, &Gap::end);
+             gap != gaps_.end() && gap->first <= number) {
+    reordering_ = std::max(reordering_, arrived - gap->noticed + 2ms);
+  }
+  last_at_ = arrived;
+  ++count_;
+  ++step_.received;
+  step_.wire_bytes += static_cast<double>(wire_bytes(message_bytes));
+  rate_.add(arrived, static_cast<double>(wire_bytes(message_bytes)));
+  transit_sum_ += transit;
+  longest_in_step_ = std::max(longest_in_step_, transit);
+  longest_transit_.add(arrived, transit);
+}
+
+Arrivals::Step Arrivals::take_step(LocalTime now, Duration probe_transit) {
+  usual_transit_.add(now, probe_transit);
+  Step step = std::exchange(step_, {});
+  const Duration sum = std::exchange(transit_sum_, {});
+  const Duration longest = std::exchange(longest_in_step_, {});
+  if (step.sent == 0) return step;
+
+  const Duration mean = sum / static_cast<int>(step.received);
+  usual_transit_.add(now, mean);
+  step.queue = mean - *usual_transit_.get(now);
+  step.longest_queue = longest - *usual_transit_.get(now);
+  recent_loss_ += (step.loss() - recent_loss_) * -std::expm1(-step.sent / kRecentPackets);
+  steady_loss_ += (step.loss() - steady_loss_) * -std::expm1(-step.sent / kSteadyPackets);
+  // Halves in about a minute.
+  reordering_ -= reordering_ / 1000;
+  return step;
+}
+
+LinkNumber Arrivals::settled(LocalTime now) const {
+  const auto young = std::ranges::upper_bound(gaps_, now - reordering_, {}, &Gap::noticed);
+  return young == gaps_.end() ? highest_ : young->first - 1;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,244 @@
+#include "core/pull/choice.h"
+
+#include <fmt/core.h>
+
+#include "core/pull/costs.h"
+
+namespace lockstep {
+namespace {
+
+constexpr unsigned kProbesForDoubt = 2;
+constexpr unsigned kProbesForDeath = 4;
+constexpr Duration kTallyTime = 700ms;
+constexpr std::uint64_t kLeastToTally = 20;
+constexpr Duration kRest = 3s;
+/// When everything starts at once, the source has the feed a moment before its relays.
+constexpr Duration kWaitForRelays = 1200ms;
+constexpr Duration kWorthMoving = 35ms;
+constexpr Duration kWorthChangingBackup = 80ms;
+/// A gain that calls for a move within a second, and not some time in the next ten.
+constexpr Duration kPressingGain = 350ms;
+constexpr size_t kBackups = 2;
+
+/// Null if `cost_of` gives no cost for any.
+Supplier* cheapest(Suppliers& suppliers, auto cost_of) {
+  Supplier* best = nullptr;
+  Duration best_cost = kForever;
+  for (auto& [path, supplier] : suppliers) {
+    if (const std::optional<Duration> cost = cost_of(supplier); cost && *cost < best_cost) {
+      best = &supplier;
+      best_cost = *cost;
+    }
+  }
+  return best;
+}
+
+}  // namespace
+
+void Choice::clear() {
+  ladder_ = {};
+  context_.parent.reset();
+  for (auto& [path, supplier] : suppliers_) supplier.use = Use::kCandidate;
+}
+
+void Choice::review(const Situation& situation, bool is_quiet) {
+  if (main() == nullptr) {
+    choose_first(situation);
+  } else if (const std::string_view fault = find_fault(situation, is_quiet); fault.empty()) {
+    consider_better(situation);
+  } else if (Supplier* next = best_replacement(situation)) {
+    main()->rest.start(situation.now, kRest);
+    ++failovers_;
+    change_main(situation.now, *next, fault, Severity::kWarning);
+  }
+  if (main() != nullptr) choose_rest_of_ladder(situation);
+}
+
+std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
+  const LocalTime now = situation.now;
+  const Supplier& current = *main();
+  const Supplier* next = is_quiet ? best_replacement(situation) : nullptr;
+  const bool is_left_behind = next != nullptr && is_further_on(*next);
+  const bool is_starved = cost_of_starving(context_, current) > 0ms;
+  ladder_.main_has_stopped =
+      is_left_behind && (is_starved || current.meter.has_missed(now, kProbesForDoubt));
+
+  const bool is_silent =
+      current.answered_at == kLongAgo || current.meter.has_missed(now, kProbesForDeath);
+  if (is_left_behind && is_silent) return "it fell silent";
+  if (current.distrust.left(now) > (next != nullptr ? next->distrust.left(now) : 0ms)) {
+    return "its frames do not verify";
+  }
+  if (current.runs_through(context_.self)) return "its path runs through this node";
+  if (current.meter.drops_large()) return "the path drops large packets";
+  if (!brings_too_little(now)) return {};
+  if (is_starved) return "it has lost the feed";
+  return is_silent ? "it does not hear this node" : "it brings too little of the feed";
+}
+
+Choice::Tally Choice::tally_until(LocalTime end) const {
+  return {end, main()->arrivals.count(), context_.feed.streams().back().stored()};
+}
+
+bool Choice::brings_too_little(LocalTime now) {
+  if (now < tally_.ends) return false;
+  const Tally before = std::exchange(tally_, tally_until(now + kTallyTime));
+  const std::uint64_t gained = tally_.gained - std::min(tally_.gained, before.gained);
+  return gained >= kLeastToTally &&
+         3 * ladder_.carriers.size() * (tally_.brought - before.brought) < gained;
+}
+
+bool Choice::is_further_on(const Supplier& other) const {
+  // For frames, the main supplier gets credit only for what it has sent.
+  Frontier reached = main()->offer.frontier;
+  reached.capture = main()->delivered;
+  return other.offer.frontier.is_ahead_of(reached);
+}
+
+Supplier* Choice::best_replacement(const Situation& situation) const {
+  const LocalTime now = situation.now;
+  return cheapest(suppliers_, [&](const Supplier& supplier) -> std::optional<Duration> {
+    if (&supplier == main() || supplier.fitness(now, context_) < Fitness::kDistrusted ||
+        supplier.meter.has_missed(now, kProbesForDoubt)) {
+      return std::nullopt;
+    }
+    // The first backups of a relay's children are spread over the survivors.
+    return cost_as_main(context_, situation, supplier) + cost_of_starving(context_, supplier) -
+           (supplier.use == Use::kFirstBackup ? 1s : 0s) + (supplier.rest.holds(now) ? 1s : 0s) +
+           (100 * supplier.distrust.left(now));
+  });
+}
+
+void Choice::choose_first(const Situation& situation) {
+  Supplier* best = best_replacement(situation);
+  if (best == nullptr) return;
+  first_offer_at_ = first_offer_at_.value_or(situation.now);
+  const bool may_have_relays = directory_.relay_count() > 0 || directory_.version() == FeedTime{};
+  if (situation.is_edge && best->role == Role::kSource && may_have_relays &&
+      situation.now < *first_offer_at_ + kWaitForRelays) {
+    return;
+  }
+  change_main(situation.now, *best, "first parent", Severity::kInfo);
+}
+
+void Choice::consider_better(const Situation& situation) {
+  const LocalTime now = situation.now;
+  Supplier& current = *main();
+  Supplier* best = cheapest(suppliers_, [&](const Supplier& supplier) -> std::optional<Duration> {
+    if (&supplier == &current || supplier.fitness(now, context_) != Fitness::kFit ||
+        supplier.meter.answers() < 3 ||
+        cost_of_starving(context_, supplier) > cost_of_starving(context_, current)) {
+      return std::nullopt;
+    }
+    return cost_as_main(context_, situation, supplier);
+  });
+  const Duration gain = best == nullptr          ? 0ms
+                        : current.offer.draining ? kForever
+                                                 : cost_as_main(context_, situation, current) -
+                                                       cost_as_main(context_, situation, *best);
+  if (gain < kWorthMoving + (current.meter.distance() / 5)) {
+    move_at_.reset();
+    return;
+  }
+  // Each node waits its own time, so that load drifts and does not stampede.
+  const bool is_pressing = gain > kPressingGain || now < *first_offer_at_ + 5s;
+  const Duration longest_wait = is_pressing ? 1s : 10s;
+  if (!move_at_ || *move_at_ > now + longest_wait) {
+    move_at_ = now + from_seconds(context_.random.between(0.2, 1) * to_seconds(longest_wait));
+  }
+  if (now < *move_at_) return;
+
+  const Policy& policy = context_.policy;
+  const std::string_view reason = policy.pinned_to == best->id()  ? "the operator's pin"
+                                  : policy.bans(current.id())     ? "the operator's ban"
+                                  : current.offer.draining        ? "it asked this node to leave"
+                                  : current.offer.room.spare == 0 ? "it has no room"
+                                  : current.loss() > 0.2          ? "the path loses too much"
+                                                                  : "a better one is on offer";
+  // Overload ends when the children leave, and must not draw them straight back.
+  if (is_pressing && current.loss() > 0.2) current.rest.start(now, kRest);
+  change_main(now, *best, reason, Severity::kInfo);
+  handover_ = {current.path, now + best->round_trip(now) + (2 * kReportDelay)};
+}
+
+void Choice::change_main(LocalTime now, Supplier& next, std::string_view reason,
+                         Severity severity) {
+  const Supplier* previous = main();
+  ladder_ = {.carriers = {&next}};
+  context_.parent = next.id();
+  main_since_ = now;
+  next.delivered = std::max(next.delivered, context_.feed.frontier().capture);
+  tally_ = tally_until(now + (2 * next.round_trip(now)) + kTallyTime);
+  move_at_.reset();
+  handover_.reset();
+
+  const auto& lines = context_.links.lines();
+  const std::string& line = lines.at(next.path.line).name;
+  const std::string to = lines.size() == 1 ? next.name : fmt::format("{} on {}", next.name, line);
+  context_.events.report({severity,
+                          "parent",
+                          previous == nullptr
+                              ? fmt::format("taking the feed from {}", to)
+                              : fmt::format("moved from {} to {}: {}", previous->name, to, reason),
+                          {{"name", next.name},
+                           {"previous", previous != nullptr ? previous->name : ""},
+                           {"line", line},
+                           {"reason", std::string(reason)}}});
+}
+
+void Choice::choose_rest_of_ladder(const Situation& situation) {
+  ladder_.carriers.resize(1);
+  ladder_.backups.clear();
+  add_carriers(situation);
+  while (ladder_.backups.size() < kBackups && add_backup(situation, false)) {
+  }
+  // The source is the last rung, in case every relay dies.
+  if (!main()->leads() && std::ranges::none_of(ladder_.backups, &Supplier::leads)) {
+    add_backup(situation, true);
+  }
+  for (auto& [path, supplier] : suppliers_) supplier.use = Use::kCandidate;
+  for (Supplier* backup : ladder_.backups) backup->use = Use::kBackup;
+  if (!ladder_.backups.empty()) ladder_.backups.front()->use = Use::kFirstBackup;
+  for (Supplier* carrier : ladder_.carriers) carrier->use = Use::kMain;
+}
+
+void Choice::add_carriers(const Situation& situation) {
+  const double wanted = comfortable_bps(situation.beacon);
+  const auto capacity_of = [&](const Supplier& carrier) {
+    return situation.line_bps.at(carrier.path.line).value_or(wanted);
+  };
+  for (double total = capacity_of(*main()); total < wanted;) {
+    Supplier* next = cheapest(suppliers_, [&](const Supplier& supplier) -> std::optional<Duration> {
+      const bool line_is_used = std::ranges::any_of(ladder_.carriers, [&](const Supplier* carrier) {
+        return carrier->path.line == supplier.path.line;
+      });
+      if (line_is_used || supplier.id() != main()->id() ||
+          supplier.fitness(situation.now, context_) < Fitness::kResting) {
+        return std::nullopt;
+      }
+      return cost_as_main(context_, situation, supplier) -
+             (supplier.use == Use::kMain ? kWorthChangingBackup : 0ms);
+    });
+    if (next == nullptr) return;
+    ladder_.carriers.push_back(next);
+    total += capacity_of(*next);
+  }
+}
+
+bool Choice::add_backup(const Situation& situation, bool must_lead) {
+  const Use use = ladder_.backups.empty() ? Use::kFirstBackup : Use::kBackup;
+  Supplier* best = cheapest(suppliers_, [&](const Supplier& supplier) -> std::optional<Duration> {
+    const bool is_taken = std::ranges::count(ladder_.carriers, &supplier) > 0 ||
+                          std::ranges::count(ladder_.backups, &supplier) > 0;
+    if (is_taken || (must_lead && !supplier.leads()) ||
+        supplier.fitness(situation.now, context_) < Fitness::kResting) {
+      return std::nullopt;
+    }
+    return cost_as_backup(context_, situation, supplier, ladder_) -
+           (supplier.use == use ? kWorthChangingBackup : 0ms);
+  });
+  if (best != nullptr) ladder_.backups.push_back(best);
+  return best != nullptr;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,17 @@
+#pragma once
+
+// What it would cost a node to use a supplier, as a time, so that distance, loss and load compare.
+
+#include "core/pull/plan.h"
+
+namespace lockstep {
+
+[[nodiscard]] Duration cost_as_main(const TreeContext& context, const Situation& situation,
+                                    const Supplier& supplier);
+/// As the next backup on `ladder`. It is best if it fails apart from those already there.
+[[nodiscard]] Duration cost_as_backup(const TreeContext& context, const Situation& situation,
+                                      const Supplier& supplier, const Ladder& ladder);
+/// A supplier that has no new frames is no use in a failure, however near it is.
+[[nodiscard]] Duration cost_of_starving(const TreeContext& context, const Supplier& supplier);
+
+}  // namespace lockstep

@@ -1,0 +1,74 @@
+#include "core/pull/line_capacity.h"
+
+#include <cmath>
+
+#include "core/feed/messages.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kQueue = 15ms;
+constexpr Duration kRise = 15ms;
+constexpr int kRisingSteps = 4;
+/// More than a burst, and for longer.
+constexpr double kHeavyLoss = 0.37;
+constexpr int kHeavySteps = 3;
+constexpr double kPush = 1.04;
+constexpr double kMostLossAllowedFor = 0.12;
+constexpr double kGrowthWhenUsed = 0.12;
+constexpr double kGrowthASecond = 0.1;
+/// A keyframe that fills the queue shows that the limit still holds, until the next one.
+constexpr Duration kQueueShowsLimitFor = 2500ms;
+
+}  // namespace
+
+void LineCapacity::observe(LocalTime now, const Step& step, double feed_bps) {
+  const Arrivals::Step& traffic = step.traffic;
+  const double bps = 8 * traffic.wire_bytes / to_seconds(step.length);
+  most_delivered_.add(now, bps);
+
+  const double chance = 3 * std::sqrt(usual_loss_ * (1 - usual_loss_) / traffic.sent);
+  const bool is_lossy = traffic.loss() > usual_loss_ + std::max(0.08, chance);
+  const bool is_queued = traffic.queue > kQueue;
+  rising_steps_ =
+      traffic.queue > std::exchange(last_queue_, traffic.queue) + kRise ? rising_steps_ + 1 : 0;
+  const bool is_stale = found_ && now < found_->in_force_at;
+  heavy_steps_ = is_lossy && traffic.loss() > kHeavyLoss && !is_stale ? heavy_steps_ + 1 : 0;
+  if (traffic.longest_queue > 2 * kQueue) queued_at_ = now;
+
+  const bool is_heavy = heavy_steps_ >= kHeavySteps;
+  if (is_heavy && !is_queued && found_ && bps < 0.7 * found_->bps) {
+    // Slowing down has not lessened it, so it is random.
+    usual_loss_ = traffic.loss();
+    found_.reset();
+  } else if ((is_lossy && is_queued) || rising_steps_ >= kRisingSteps || is_heavy) {
+    note_full(now, step);
+  } else {
+    if (!is_queued) usual_loss_ += (traffic.loss() - usual_loss_) / 20;
+    if (found_) grow(now, step, bps);
+  }
+  if (found_ && found_->bps > kFullPace * feed_bps) found_.reset();
+}
+
+void LineCapacity::note_full(LocalTime now, const Step& step) {
+  const bool is_same_path = !found_ || found_->only_path == step.only_path;
+  found_ = {*most_delivered_.get(now), is_same_path ? step.only_path : std::nullopt,
+            now + step.round_trip + step.length};
+  heavy_steps_ = 0;
+}
+
+void LineCapacity::grow(LocalTime now, const Step& step, double bps) {
+  if (now > queued_at_ + kQueueShowsLimitFor) {
+    found_->bps *= 1 + (kGrowthASecond * to_seconds(step.length));
+  }
+  const bool took_all = bps > 0.85 * found_->bps && step.traffic.longest_queue < 2 * kQueue;
+  if (took_all && now >= found_->in_force_at) bps *= 1 + kGrowthWhenUsed;
+  found_->bps = std::max(found_->bps, bps);
+}
+
+std::optional<double> LineCapacity::limit() const {
+  if (!found_) return std::nullopt;
+  return found_->bps * kPush / (1 - std::min(usual_loss_, kMostLossAllowedFor));
+}
+
+}  // namespace lockstep

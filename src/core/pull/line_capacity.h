@@ -1,0 +1,58 @@
+#pragma once
+
+// Finds out how much one of this node's lines carries.
+//
+// Loss alone proves nothing: a burst takes 30% of packets at any rate, and slowing down would only
+// add to the harm. A line is full when loss comes with a queue, when a queue keeps growing, or when
+// a loss worse than any burst goes on, as behind a policer. Its capacity is then the most that it
+// has lately delivered. Suppliers are held to a little more than that, so the feed pushes a
+// download aside as far as it needs to, and the figure rises whenever more comes through.
+
+#include "core/link/line.h"
+#include "core/pull/arrivals.h"
+
+namespace lockstep {
+
+class LineCapacity {
+ public:
+  /// A tenth of a second or so on the line. Its loss and queue are the least of any busy path's,
+  /// since trouble that one path has and another lacks is not the line's.
+  struct Step {
+    Arrivals::Step traffic;
+    Duration length{};
+    Duration round_trip{};
+    /// Set if only one path was busy.
+    std::optional<Path> only_path;
+  };
+
+  void observe(LocalTime now, const Step& step, double feed_bps);
+
+  /// The most that suppliers should send together, if the line has shown a limit.
+  [[nodiscard]] std::optional<double> limit() const;
+  /// Set while the limit has been seen on one path alone, and so may lie anywhere along that.
+  [[nodiscard]] std::optional<Path> only_seen_on() const {
+    return found_ ? found_->only_path : std::nullopt;
+  }
+
+ private:
+  struct Found {
+    double bps = 0;
+    std::optional<Path> only_path;
+    /// When the suppliers' packets will show that they have slowed down.
+    LocalTime in_force_at{};
+  };
+
+  void note_full(LocalTime now, const Step& step);
+  void grow(LocalTime now, const Step& step, double bps);
+
+  std::optional<Found> found_;
+  /// Longer than a burst, and than most gaps between keyframes.
+  RecentMost<double> most_delivered_{700ms};
+  double usual_loss_ = 0.03;
+  Duration last_queue_{};
+  int rising_steps_ = 0;
+  int heavy_steps_ = 0;
+  LocalTime queued_at_ = kLongAgo;
+};
+
+}  // namespace lockstep

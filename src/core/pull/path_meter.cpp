@@ -1,0 +1,76 @@
+#include "core/pull/path_meter.h"
+
+#include <cmath>
+
+namespace lockstep {
+namespace {
+
+constexpr double kLossWeight = 1.0 / 48;
+constexpr Duration kSizeTestEvery = 5s;
+/// So many small answers with no large one between them do not happen by chance, even in a burst.
+constexpr unsigned kSmallAnswersForProof = 24;
+constexpr int kOutageProbes = 6;
+constexpr Duration kLateness = 30ms;
+
+}  // namespace
+
+void PathMeter::send(LocalTime now, Probe& probe) {
+  probe.number = ++next_number_;
+  probe.full_size = probe.epoch != 0 && now >= next_size_test_ && probe.number % 2 == 0;
+  outstanding_[probe.number % outstanding_.size()] = {now, probe.number, probe.full_size};
+}
+
+void PathMeter::answer(LocalTime arrived, const Offer::Echo& echo,
+                       std::optional<Duration> transit) {
+  Outstanding& probe = outstanding_[echo.number % outstanding_.size()];
+  if (probe.number != echo.number || probe.sent == kLongAgo || probe.answered) return;
+  const Duration round_trip = std::max(arrived - probe.sent - echo.held, Duration{});
+  probe.answered = true;
+  least_round_trip_.add(arrived, round_trip);
+  distance_ = least_round_trip_.get(arrived).value_or(round_trip);
+
+  if (probe.full_size) {
+    next_size_test_ = arrived + kSizeTestEvery;
+    small_answers_in_test_ = 0;
+  } else if (probe.sent >= next_size_test_ && transit) {
+    ++small_answers_in_test_;
+  }
+
+  // A long silence is an outage, which says nothing of the loss after it.
+  if (const auto step = static_cast<std::int16_t>(echo.number - last_answered_); step > 0) {
+    const int lost = step > kOutageProbes || answers_ == 0 ? 0 : step - 1;
+    unanswered_share_ = 1 - ((1 - unanswered_share_) * std::pow(1 - kLossWeight, lost));
+    unanswered_share_ *= 1 - kLossWeight;
+    last_answered_ = echo.number;
+  }
+
+  // Beyond these limits it is a clock that is wrong, not the path that is uneven.
+  const Duration one_way =
+      std::clamp(transit.value_or(round_trip / 2), round_trip / 4, round_trip + 10ms);
+  samples_[answers_++ % samples_.size()] = {round_trip, one_way};
+  summarize();
+}
+
+void PathMeter::summarize() {
+  auto sorted = samples_;
+  const auto held = std::span(sorted).first(std::min<size_t>(answers_, sorted.size()));
+  std::ranges::sort(held, {}, &Sample::round_trip);
+  round_trip_ = held[held.size() * 2 / 3].round_trip;
+  std::ranges::sort(held, {}, &Sample::transit);
+  fast_transit_ = held.front().transit;
+  usual_transit_ = held[held.size() / 2].transit;
+  slow_transit_ = held[held.size() * 5 / 6].transit;
+}
+
+bool PathMeter::has_missed(LocalTime now, unsigned count) const {
+  const auto waiting = static_cast<std::uint16_t>(next_number_ - last_answered_);
+  if (waiting < count) return false;
+  const Outstanding& last = outstanding_[(last_answered_ + count) % outstanding_.size()];
+  return waiting >= outstanding_.size() || now > last.sent + round_trip_ + kLateness;
+}
+
+double PathMeter::loss() const { return 1 - std::sqrt(1 - unanswered_share_); }
+
+bool PathMeter::drops_large() const { return small_answers_in_test_ >= kSmallAnswersForProof; }
+
+}  // namespace lockstep

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "core/pull/recent_extreme.h"
+#include "core/tree/messages.h"
+
+namespace lockstep {
+
+/// Measures one path to a server from probes and their answers.
+class PathMeter {
+ public:
+  /// Numbers the probe, and decides whether it tests the full packet size.
+  void send(LocalTime now, Probe& probe);
+  /// `transit` is from the server's feed time at sending to ours at arrival.
+  void answer(LocalTime arrived, const Offer::Echo& echo, std::optional<Duration> transit);
+
+  [[nodiscard]] std::uint64_t answers() const { return answers_; }
+  /// Whether the last `count` probes that have had time to be answered have not been.
+  [[nodiscard]] bool has_missed(LocalTime now, unsigned count) const;
+  /// With no queue in the way, so it is fit for comparing servers.
+  [[nodiscard]] Duration distance() const { return distance_; }
+  /// Longer than most.
+  [[nodiscard]] Duration round_trip() const { return round_trip_; }
+  // One way, from the server. Unlike half a round trip, they include the two clocks' difference.
+  [[nodiscard]] Duration slow_transit() const { return slow_transit_; }
+  [[nodiscard]] Duration usual_transit() const { return usual_transit_; }
+  [[nodiscard]] Duration fast_transit() const { return fast_transit_; }
+  /// One way, if both ways are alike.
+  [[nodiscard]] double loss() const;
+  /// Small packets cross, and those of the feed's size do not.
+  [[nodiscard]] bool drops_large() const;
+
+ private:
+  struct Outstanding {
+    LocalTime sent = kLongAgo;
+    std::uint16_t number = 0;
+    bool full_size = false;
+    bool answered = false;
+  };
+  struct Sample {
+    Duration round_trip{};
+    Duration transit{};
+  };
+
+  void summarize();
+
+  std::array<Outstanding, 64> outstanding_{};
+  std::uint16_t next_number_ = kFirstShortCount;
+  std::uint16_t last_answered_ = kFirstShortCount;
+  std::array<Sample, 12> samples_{};
+  std::uint64_t answers_ = 0;
+  RecentLeast<Duration> least_round_trip_{30s};
+  Duration distance_{};
+  Duration round_trip_{};
+  Duration slow_transit_{};
+  Duration usual_transit_{};
+  Duration fast_transit_{};
+  double unanswered_share_ = 0;
+  LocalTime next_size_test_ = kLongAgo;
+  unsigned small_answers_in_test_ = 0;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,177 @@
+#include "core/pull/plan.h"
+
+#include <cmath>
+#include <numeric>
+
+namespace lockstep {
+namespace {
+
+/// For jitter beyond what was measured, and a late wake-up at either end.
+constexpr Duration kTransitMargin = 8ms;
+/// The longest dropout of an edge's only line that a reserve is kept for.
+constexpr Duration kDropout = 650ms;
+/// Groups of parity cost far more for each member if there is less time than this to gather them.
+constexpr Duration kGroupTime = 60ms;
+/// A backup's groups may be shorter, since it seldom has to send many.
+constexpr Duration kBackupGroupTime = 25ms;
+/// Orders leave on a tick, and one may be lost.
+constexpr Duration kOrderMargin = 20ms;
+/// One send takes no more than this, so gathering more gains nothing.
+constexpr double kLargestSendBytes = 56'000;
+constexpr Duration kLongestGathering = 80ms;
+/// A line with less than this many feeds has no room for bursts.
+constexpr double kWideLine = 4;
+
+Duration round_of(const Situation& situation, const Supplier& supplier) {
+  return supplier.round_trip(situation.now) + kReportDelay;
+}
+
+/// How long before its deadline a symbol is here, when the supplier sends it at once.
+Duration lead_on_arrival(const Situation& situation, const Supplier& supplier) {
+  return situation.beacon.latency - supplier.offer.age - supplier.transit(situation.now);
+}
+
+/// How long before its deadline a symbol must be asked for at the latest.
+Duration last_chance(const Situation& situation, const Supplier& backup) {
+  return situation.demand.last + backup.round_trip(situation.now) + kTransitMargin + kGuardTime +
+         kBackupGroupTime;
+}
+
+std::optional<double> capacity_for(const Situation& situation, const Supplier& supplier) {
+  if (supplier.path == situation.thin_path) return situation.thin_path_bps;
+  return situation.line_bps.at(supplier.path.line);
+}
+
+Terms terms_for(const Situation& situation, const Supplier& supplier, double bps) {
+  const Duration transit = supplier.transit(situation.now) + kTransitMargin;
+  const Duration available = situation.beacon.latency - Duration(supplier.offer.age);
+  // Asking for more than there is would only buy many small, costly groups.
+  const Duration most = available - kGuardTime - kGroupTime;
+  return {
+      .last_lead = to_millis16(std::max(transit, std::min(situation.demand.last + transit, most))),
+      .useless_lead = to_millis16(supplier.meter.fast_transit() - 5ms),
+      .round_trip = to_millis16(supplier.round_trip(situation.now)),
+      .loss_percent = static_cast<std::uint8_t>(std::lround(100 * supplier.arrivals.recent_loss())),
+      .kbps = static_cast<std::uint32_t>(std::min(bps, full_pace_bps(situation.beacon)) / 1e3)};
+}
+
+/// Spends a carrier's slack: first on a reserve for a dropout, and what is left on gathering.
+void spend_slack(const Situation& situation, const Supplier& carrier, Terms& terms) {
+  const Duration transit = carrier.transit(situation.now);
+  const Duration latency = situation.beacon.latency;
+  const Duration round = round_of(situation, carrier);
+  const Duration after_dropout = kDropout + last_chance(situation, carrier);
+  const Duration wanted = transit + (situation.is_edge ? after_dropout : situation.demand.reserve);
+  const Duration most = latency - carrier.offer.age - kGuardTime - kGroupTime;
+  static const int kTrial = getenv("RESERVE") ? atoi(getenv("RESERVE")) : 0;
+  if (wanted <= most || !situation.is_edge || kTrial == 1)
+    terms.reserve_lead = to_millis16(std::min(wanted, most));
+
+  const double bps = wire_bps(situation.beacon);
+  if (!situation.is_edge || terms.kbps * 1e3 < kWideLine * bps) return;
+  // A symbol waits once to be sent, and each of two rounds of repair waits at both ends.
+  const Duration repaired =
+      std::max<Duration>(carrier.offer.repaired_age, carrier.offer.age + (2 * round));
+  terms.gathering = to_millis16(std::min({(latency - wanted - repaired) / 5, kLongestGathering,
+                                          from_seconds(8 * kLargestSendBytes / bps)}));
+}
+
+/// Fills the carriers' lines in turn. If even all together are tight, each takes its proportion.
+std::vector<Stripe> split_feed(const Situation& situation, const std::vector<Supplier*>& carriers) {
+  std::vector<double> parts;
+  double left = comfortable_bps(situation.beacon);
+  for (const Supplier* carrier : carriers) {
+    parts.push_back(std::min(left, capacity_for(situation, *carrier).value_or(left)));
+    left -= parts.back();
+  }
+  const double total = std::reduce(parts.begin(), parts.end());
+  std::vector<Stripe> stripes;
+  double so_far = 0;
+  for (const double part : parts) {
+    so_far += part;
+    stripes.push_back({stripes.empty() ? std::uint8_t{0} : stripes.back().to,
+                       static_cast<std::uint8_t>(std::lround(Stripe::kWhole * so_far / total))});
+  }
+  return stripes;
+}
+
+void ask_from(const Situation& situation, Rung& rung, Duration lead) {
+  const Duration way_there =
+      rung.supplier->round_trip(situation.now) - rung.supplier->transit(situation.now);
+  rung.terms.fill_lead = to_millis16(lead - way_there);
+  rung.asked_from = lead + kOrderMargin;
+}
+
+}  // namespace
+
+bool is_in_time(const Situation& situation, const Supplier& supplier) {
+  return lead_on_arrival(situation, supplier) > situation.demand.last + (2 * kGuardTime);
+}
+
+Cover cover_of(const Situation& situation, const Supplier& backup, const Supplier& main) {
+  if (!is_in_time(situation, backup)) return Cover::kNone;
+  static const Duration kTrial = 1ms * (getenv("ALWAYS") ? atoi(getenv("ALWAYS")) : 15);
+  return last_chance(situation, backup) < lead_on_arrival(situation, main) + kTrial
+             ? Cover::kOnRequest
+             : Cover::kAlways;
+}
+
+bool has_room_as_backup(const Supplier& backup) {
+  return backup.offer.room.claims_ahead < backup.offer.room.spare;
+}
+
+double comfortable_bps(const Beacon& beacon) { return 1.35 * wire_bps(beacon); }
+
+std::vector<Rung> make_plan(const Situation& situation, const Ladder& ladder) {
+  constexpr double kNoLimit = 1e12;
+  const double feed_bps = wire_bps(situation.beacon);
+  std::vector<double> left_on_line;
+  for (const auto& bps : situation.line_bps) left_on_line.push_back(bps.value_or(kNoLimit));
+
+  std::vector<Rung> plan;
+  const std::vector<Stripe> stripes = split_feed(situation, ladder.carriers);
+  for (Supplier* carrier : ladder.carriers) {
+    Rung rung{carrier,
+              terms_for(situation, *carrier, capacity_for(situation, *carrier).value_or(kNoLimit))};
+    rung.terms.stripe = stripes[plan.size()];
+    spend_slack(situation, *carrier, rung.terms);
+    ask_from(situation, rung, last_chance(situation, *carrier) + round_of(situation, *carrier));
+    if (!ladder.main_has_stopped) {
+      left_on_line[carrier->path.line] -= std::max(carrier->arrivals.rate().bps(situation.now),
+                                                   1.1 * feed_bps * rung.terms.stripe.share());
+    }
+    plan.push_back(rung);
+  }
+
+  const Supplier& main = *ladder.carriers.front();
+  const Duration main_is_done =
+      lead_on_arrival(situation, main) - (3 * Duration(plan.front().terms.gathering)) -
+      kOrderMargin -
+      std::max<Duration>(main.offer.repaired_age - main.offer.age, round_of(situation, main));
+  Duration above_is_done = main_is_done;
+  for (Supplier* backup : ladder.backups) {
+    const bool is_first = plan.size() == ladder.carriers.size();
+    const Duration latest = last_chance(situation, *backup);
+    const Cover cover = cover_of(situation, *backup, main);
+    double& left = left_on_line[backup->path.line];
+    const double bps = left * (is_first && ladder.main_has_stopped ? 1 : 2.0 / 3);
+    // A flow that goes on with no fault is worth it only once, and only where it has room.
+    const bool is_worth_it = is_first ? cover == Cover::kOnRequest ||
+                                            (cover == Cover::kAlways &&
+                                             has_room_as_backup(*backup) && bps > 1.5 * feed_bps)
+                                      : latest < std::max(main_is_done, above_is_done);
+    if (!is_worth_it || bps < 0.05 * feed_bps) continue;
+
+    left -= bps;
+    Rung rung{backup, terms_for(situation, *backup, bps)};
+    const Duration round = round_of(situation, *backup);
+    const Duration lead =
+        std::max(latest, std::min(above_is_done, latest + ((is_first ? 2 : 1) * round)));
+    ask_from(situation, rung, cover == Cover::kAlways ? kMaxLatency : lead);
+    above_is_done = lead - round;
+    plan.push_back(rung);
+  }
+  return plan;
+}
+
+}  // namespace lockstep

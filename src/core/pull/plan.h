@@ -1,0 +1,73 @@
+#pragma once
+
+// The one rule by which a node gets each symbol in time.
+//
+// Its suppliers stand on a ladder. The main one sends every symbol at once. Each backup sends
+// whatever the node still lacks at a set time before the deadline: late enough that those above it
+// have had their chance, and no later than its own last one. Nothing has to notice a failure. A
+// relay that dies, starves, lies or trickles leaves symbols lacking, and the next rung sends them.
+//
+// With slack, nothing is lacking by then, and backups cost nothing. With less, they fill the holes
+// that the main supplier is still repairing. Where there is no time to ask at all, the first backup
+// sends everything. So the flow is the least that would survive the loss of any one supplier now.
+
+#include "core/pull/supplier.h"
+
+namespace lockstep {
+
+/// For an edge to verify a frame, or a relay to pass a symbol on.
+inline constexpr Duration kHandlingTime = 5ms;
+
+/// What a plan is made from, besides its suppliers.
+struct Situation {
+  LocalTime now;
+  const Beacon& beacon;
+  /// What this node and all below it need.
+  Demand demand;
+  bool is_edge = true;
+  /// What each of this node's lines carries, where that is stated or found out.
+  std::vector<std::optional<double>> line_bps;
+  /// A path that has shown too little for the feed, while the rest of its line is untried.
+  std::optional<Path> thin_path;
+  double thin_path_bps = 0;
+};
+
+/// The suppliers that a node has chosen.
+struct Ladder {
+  /// The main supplier first. Any others add their lines to its line, which is too thin alone.
+  std::vector<Supplier*> carriers;
+  /// In the order in which they are asked.
+  std::vector<Supplier*> backups;
+  /// The main supplier has stopped while the feed goes on, so it needs none of its line.
+  bool main_has_stopped = false;
+};
+
+struct Rung {
+  Supplier* supplier = nullptr;
+  Terms terms;
+  /// It is sent orders while anything is lacking that is due within this.
+  Duration asked_from{};
+};
+
+/// How a backup would cover for a main supplier.
+enum class Cover : std::uint8_t {
+  /// It can be asked for what the main one fails to bring.
+  kOnRequest,
+  /// There is no time to ask, so it has to send everything.
+  kAlways,
+  /// Its symbols come too late.
+  kNone,
+};
+
+[[nodiscard]] bool is_in_time(const Situation& situation, const Supplier& supplier);
+[[nodiscard]] Cover cover_of(const Situation& situation, const Supplier& backup,
+                             const Supplier& main);
+/// Whether a backup's uplink would do if all who share this node's main supplier turned to it.
+[[nodiscard]] bool has_room_as_backup(const Supplier& backup);
+/// What carries the feed in comfort.
+[[nodiscard]] double comfortable_bps(const Beacon& beacon);
+
+/// Carriers first. A backup that could add nothing but bytes is left out.
+[[nodiscard]] std::vector<Rung> make_plan(const Situation& situation, const Ladder& ladder);
+
+}  // namespace lockstep

@@ -1,0 +1,234 @@
+#include "core/pull/puller.h"
+
+#include "core/base/ensure.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kPlanEvery = 50ms;
+/// With two frames' time and the gathering, the longest pause in a running feed.
+constexpr Duration kQuietMargin = 25ms;
+/// A node with nothing starts near the live edge, since it does not know what its line can catch
+/// up.
+constexpr Duration kHeadStart = 700ms;
+/// A few orders, so that one arrives.
+constexpr Duration kFarewell = 30ms;
+constexpr size_t kMaxReportBytes = 1000;
+
+}  // namespace
+
+Puller::Puller(TreeContext& context, Scout& scout, const Directory& directory)
+    : context_(context),
+      scout_(scout),
+      receiver_(context, scout.suppliers()),
+      choice_(context, scout.suppliers(), directory),
+      contact_(context) {}
+
+void Puller::handle_packet(LocalTime now, LocalTime arrived, Path from, ByteView message) {
+  Supplier* supplier = scout_.find(from);
+  if (supplier != nullptr && !context_.leading) {
+    receiver_.handle_packet(now, arrived, *supplier, message);
+  }
+}
+
+void Puller::frame_rejected(LocalTime now, NodeId supplier) {
+  receiver_.frame_rejected(now, supplier);
+  next_plan_ = now;
+}
+
+void Puller::tick(LocalTime now, const Demand& children) {
+  demand_ = {children.last + kHandlingTime, children.reserve + kHandlingTime};
+  const bool is_quiet_now = !context_.leading && is_quiet(now);
+  quiet_since_ = is_quiet_now ? std::optional(quiet_since_.value_or(now)) : std::nullopt;
+  const bool searching = is_searching(now);
+
+  // Exploring may drop a supplier that the plan points to.
+  const bool has_explored = scout_.explore(now, searching);
+  if (context_.leading || context_.feed.record() == nullptr) {
+    choice_.clear();
+    plan_.clear();
+  } else {
+    receiver_.measure_lines(now);
+    if (has_explored || searching || now >= next_plan_) replan(now);
+    if (const auto feed_now = main() != nullptr ? feed_time(now) : std::nullopt) {
+      place_orders(now, *feed_now);
+    }
+  }
+  for (auto& [path, supplier] : scout_.suppliers()) {
+    if (now >= supplier.probed_at + probe_interval(now, supplier, searching)) {
+      send_probe(now, supplier);
+    }
+  }
+  contact_.watch(now, scout_.answered_at(), main());
+}
+
+Situation Puller::situation(LocalTime now) const {
+  ensure(context_.feed.beacon() != nullptr, "a plan is made only for a known feed");
+  Situation situation{now, *context_.feed.beacon(), demand_, !context_.is_server()};
+  receiver_.describe_lines(situation);
+  return situation;
+}
+
+void Puller::replan(LocalTime now) {
+  next_plan_ = now + kPlanEvery;
+  const Situation present = situation(now);
+  choice_.review(present, quiet_since_.has_value());
+  if (main() != nullptr) plan_ = make_plan(present, choice_.ladder());
+}
+
+bool Puller::is_quiet(LocalTime now) const {
+  if (plan_.empty()) return true;
+  const double frames_per_second = std::max(context_.feed.beacon()->frames_per_second, 10.0F);
+  const LocalTime expected_from = choice_.main_since() + main()->round_trip(now);
+  return now > std::max(main()->arrivals.last_at(), expected_from) + plan_.front().terms.gathering +
+                   from_seconds(2 / frames_per_second) + kQuietMargin;
+}
+
+bool Puller::is_searching(LocalTime now) const {
+  if (!quiet_since_) return false;
+  if (main() == nullptr || main()->meter.has_missed(now, 2)) return true;
+  // A supplier that has new frames and answers is leaving some out for a thin line's sake.
+  return context_.feed.beacon()->input == InputState::kReceiving &&
+         (now < *quiet_since_ + 300ms || main()->starved_for(context_) > 100ms);
+}
+
+std::optional<FeedTime> Puller::feed_time(LocalTime now) const {
+  if (context_.clock.has_mapping()) return context_.clock.to_feed(now);
+  if (!main()->offer.sent) return std::nullopt;
+  return *main()->offer.sent + main()->meter.usual_transit() + (now - main()->answered_at);
+}
+
+FeedTime Puller::whole_until(FeedTime now) {
+  const Duration latency = context_.feed.beacon()->latency;
+  starts_at_ = std::min(starts_at_, now + std::min(kHeadStart, latency * 2 / 3));
+  FeedTime whole{kForever};
+  for (Stream& stream : context_.feed.streams()) {
+    stream.expire(std::max(now, starts_at_));
+    whole = std::min(whole, stream.whole_until());
+  }
+  return std::max(whole, starts_at_);
+}
+
+void Puller::place_orders(LocalTime now, FeedTime feed_now) {
+  const Duration whole_for = whole_until(feed_now) - feed_now;
+  const Duration latency = context_.feed.beacon()->latency;
+  for (auto& [path, supplier] : scout_.suppliers()) {
+    const auto planned = std::ranges::find(plan_, &supplier, &Rung::supplier);
+    if (planned == plan_.end() && now >= supplier.needed_until) continue;
+    Rung rung = planned != plan_.end() ? *planned : Rung{&supplier, supplier.last_terms};
+    if (planned == plan_.end()) rung.terms.stripe = {}, rung.terms.fill_lead = {};
+    if (choice_.is_handing_over(now, path)) rung.terms = supplier.last_terms;
+    const bool may_fill = planned != plan_.end() && whole_for < rung.asked_from &&
+                          supplier.starved_for(context_) < latency && !receiver_.is_in_doubt(now);
+    if (may_fill || !rung.terms.stripe.empty()) supplier.needed_until = now + kFarewell;
+    const Duration interval = order_interval(now, rung);
+    if (now < supplier.needed_until && now >= supplier.ordered_at + interval) {
+      send_order(now, feed_now, supplier, rung.terms);
+    }
+  }
+}
+
+Duration Puller::order_interval(LocalTime now, const Rung& rung) const {
+  const Supplier& supplier = *rung.supplier;
+  const Terms& terms = rung.terms;
+  if (terms.stripe.empty() || supplier.last_terms.stripe.empty()) return 8ms;
+  if (quiet_since_) return now < *quiet_since_ + 2s ? 18ms : 58ms;
+  const Duration slack =
+      context_.feed.beacon()->latency - supplier.offer.age - Duration(terms.last_lead);
+  if (slack < 3 * (terms.round_trip + kReportDelay)) return 8ms;
+  if (now < supplier.arrivals.last_loss_at() + terms.gathering + 35ms) {
+    return std::max<Duration>(18ms, terms.gathering - 2ms);
+  }
+  return 38ms + terms.gathering;
+}
+
+void Puller::send_order(LocalTime now, FeedTime feed_now, Supplier& supplier, Terms terms) {
+  supplier.last_terms = terms;
+  const Duration way_there = supplier.round_trip(now) - supplier.transit(now);
+  terms.useless_lead = std::max(terms.useless_lead, to_millis16(starts_at_ - feed_now - way_there));
+  Order order{.settled = static_cast<std::uint32_t>(supplier.arrivals.settled(now)),
+              .quiet = now > supplier.arrivals.last_at() + terms.gathering + 30ms,
+              .terms = terms};
+  const auto flush = [&] {
+    order.count = ++supplier.order_count;
+    context_.send(now, supplier.path, FeedMessage::kOrder, order);
+    order.reports.clear();
+  };
+  size_t bytes = 0;
+  for (const Stream& stream : context_.feed.streams()) {
+    // An empty stream ends where this node's beacon begins, which the server might take for having
+    // all before that.
+    const Seq end =
+        stream.end_seq() - (stream.end_seq() == stream.begin_seq() ? Stream::kMaxWindow : 0);
+    for (LossReport& report : report_losses(stream.tag(), stream.missing(), end)) {
+      if (bytes > 0 && bytes + report.runs.size() > kMaxReportBytes) {
+        flush();
+        bytes = 0;
+      }
+      bytes += report.runs.size();
+      order.reports.push_back(std::move(report));
+    }
+  }
+  flush();
+  supplier.ordered_at = now;
+}
+
+Duration Puller::probe_interval(LocalTime now, const Supplier& supplier, bool searching) const {
+  const bool is_in_use = supplier.use != Use::kCandidate;
+  if (searching) return now > *quiet_since_ + 2s ? 100ms : is_in_use ? 18ms : 48ms;
+  // A new supplier is measured quickly, and a silence is confirmed quickly.
+  const bool is_open_question =
+      (supplier.meter.answers() < 4 || supplier.meter.has_missed(now, is_in_use ? 1 : 2)) &&
+      !supplier.meter.has_missed(now, supplier.meter.answers() == 0 ? 32 : 12);
+  if (is_open_question) return supplier.use == Use::kMain ? 18ms : is_in_use ? 48ms : 78ms;
+  if (supplier.use == Use::kMain) return 100ms;
+  // Two sources that both lead must find that out soon.
+  const bool is_rival = supplier.role == Role::kSource && context_.role == Role::kSource;
+  if (supplier.use == Use::kFirstBackup || is_rival) return 200ms;
+  return is_in_use ? 500ms : 1s;
+}
+
+void Puller::send_probe(LocalTime now, Supplier& supplier) {
+  if (context_.links.find(supplier.id()) == nullptr) return;
+  const Frontier frontier = context_.feed.frontier();
+  Probe probe{.use = supplier.use,
+              .epoch = frontier.epoch,
+              .beacon = frontier.beacon,
+              .main = context_.parent.value_or(NodeId{}),
+              .site = context_.site ? static_cast<std::uint32_t>(stable_hash(*context_.site)) : 0,
+              .heard_ago = to_millis16(now - supplier.heard_at() + supplier.meter.round_trip()),
+              .capture = frontier.capture};
+  if (const auto rung = std::ranges::find(plan_, &supplier, &Rung::supplier); rung != plan_.end()) {
+    probe.last_lead = rung->terms.last_lead;
+  }
+  supplier.meter.send(now, probe);
+  supplier.probed_at = now;
+  context_.send(now, supplier.path, TreeMessage::kProbe, probe);
+}
+
+const Supplier* Puller::backup() const {
+  const auto rung =
+      std::ranges::find_if(plan_, [](const Rung& one) { return one.supplier->use != Use::kMain; });
+  return rung != plan_.end() ? rung->supplier : nullptr;
+}
+
+Supply Puller::supply(LocalTime now) const {
+  const Beacon* beacon = context_.feed.beacon();
+  if (context_.leading) return {true, {context_.self}, beacon->age, beacon->age};
+  if (plan_.empty()) return {};
+  const Offer& offer = main()->offer;
+  const Terms& terms = plan_.front().terms;
+  const Duration transit = main()->transit(now) + kHandlingTime;
+  const Duration repaired =
+      std::min(std::max<Duration>(offer.repaired_age, offer.age + terms.round_trip + kReportDelay),
+               Duration(beacon->latency) - std::max(terms.reserve_lead, terms.last_lead));
+  Supply supply{.ready = context_.clock.has_mapping() && now < context_.feed.beacon_rose_at() + 2s,
+                .path = offer.path,
+                .age = offer.age + transit,
+                .repaired_age = std::max<Duration>(repaired, offer.age) + transit};
+  supply.path.resize(std::min(supply.path.size(), kMaxDepth - 1));
+  supply.path.push_back(context_.self);
+  return supply;
+}
+
+}  // namespace lockstep

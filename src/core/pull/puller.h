@@ -1,0 +1,69 @@
+#pragma once
+
+// Draws the feed from a set of suppliers. The scout finds and measures them, the choice puts some
+// on a ladder, and the plan says what each is to send and when (plan.h has the rule). This class
+// sends the probes and orders that follow from those.
+
+#include "core/pull/choice.h"
+#include "core/pull/contact_watch.h"
+#include "core/pull/receiver.h"
+#include "core/pull/scout.h"
+
+namespace lockstep {
+
+class Puller {
+ public:
+  Puller(TreeContext& context, Scout& scout, const Directory& directory);
+
+  /// Data or parity.
+  void handle_packet(LocalTime now, LocalTime arrived, Path from, ByteView message);
+  void frame_rejected(LocalTime now, NodeId supplier);
+  void frame_spoiled(LocalTime now) { receiver_.frame_spoiled(now); }
+
+  /// Called about every 10 ms. `children`: what those below this node need.
+  void tick(LocalTime now, const Demand& children);
+
+  [[nodiscard]] const Supplier* main() const { return choice_.main(); }
+  /// Carriers first. Empty until there is a main supplier.
+  [[nodiscard]] const std::vector<Rung>& plan() const { return plan_; }
+  /// The first backup that the plan counts on, or null.
+  [[nodiscard]] const Supplier* backup() const;
+  /// Only once the feed has a beacon.
+  [[nodiscard]] Situation situation(LocalTime now) const;
+  [[nodiscard]] std::optional<double> found_bps(LineIndex line) const {
+    return receiver_.found_bps(line);
+  }
+  [[nodiscard]] bool in_contact() const { return contact_.in_contact(); }
+  [[nodiscard]] std::uint64_t failovers() const { return choice_.failovers(); }
+  [[nodiscard]] Supply supply(LocalTime now) const;
+
+ private:
+  void replan(LocalTime now);
+  [[nodiscard]] bool is_quiet(LocalTime now) const;
+  [[nodiscard]] bool is_searching(LocalTime now) const;
+  /// Every frame that is due by this is whole or past help.
+  FeedTime whole_until(FeedTime now);
+  /// Until the clock has a mapping, the main supplier's word is good enough to order by.
+  [[nodiscard]] std::optional<FeedTime> feed_time(LocalTime now) const;
+  void place_orders(LocalTime now, FeedTime feed_now);
+  [[nodiscard]] Duration order_interval(LocalTime now, const Rung& rung) const;
+  void send_order(LocalTime now, FeedTime feed_now, Supplier& supplier, Terms terms);
+  [[nodiscard]] Duration probe_interval(LocalTime now, const Supplier& supplier,
+                                        bool searching) const;
+  void send_probe(LocalTime now, Supplier& supplier);
+
+  TreeContext& context_;
+  Scout& scout_;
+  Receiver receiver_;
+  Choice choice_;
+  ContactWatch contact_;
+  Demand demand_;
+  std::vector<Rung> plan_;
+  LocalTime next_plan_ = kLongAgo;
+  /// Since when the main supplier has been quiet, or there has been none.
+  std::optional<LocalTime> quiet_since_;
+  /// A node that has just joined wants no frame that is due before this.
+  FeedTime starts_at_{kForever};
+};
+
+}  // namespace lockstep

@@ -1,0 +1,116 @@
+#include "core/pull/receiver.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kDistrust = 30s;
+constexpr Duration kDoubt = 3s;
+/// A server stops a second after its last order.
+constexpr Duration kLongestAnswer = 2s;
+constexpr Duration kStep = 100ms;
+constexpr Duration kLongestStep = 500ms;
+constexpr double kLeastPackets = 25;
+/// A path with less of a step's packets tells too little of the line.
+constexpr double kBusyShare = 0.15;
+/// What probes, offers and the clock take of a stated rate.
+constexpr double kOtherTrafficBps = 120e3;
+
+}  // namespace
+
+Receiver::Receiver(TreeContext& context, Suppliers& suppliers)
+    : context_(context), suppliers_(suppliers), lines_(context.links.lines().size()) {}
+
+void Receiver::handle_packet(LocalTime now, LocalTime arrived, Supplier& from, ByteView message) {
+  Reader reader(message);
+  const auto type = reader.take<FeedMessage>();
+  const auto head = reader.take<DataHead>();
+  // Otherwise any relay that this node merely measures could spoil every frame.
+  if (!reader.ok() || now > from.ordered_at + kLongestAnswer) return;
+  const Duration transit = context_.clock.has_mapping()
+                               ? time_since(head.sent, context_.clock.to_feed(arrived))
+                               : from.meter.usual_transit();
+  from.arrivals.add(arrived, head.link_number, message.size(), transit);
+
+  Stream* stream = context_.feed.find(head.stream);
+  const bool is_heeded =
+      from.id() == context_.parent || (!from.distrust.holds(now) && !is_in_doubt(now));
+  if (stream == nullptr || !is_heeded) return;
+  const Seq seq = unwrap(head.seq, stream->end_seq());
+  if (type == FeedMessage::kParity) {
+    const auto row = reader.take<std::uint8_t>();
+    const std::vector<Seq> members = read_members(reader, seq);
+    if (reader.ok()) stream->add_parity({now, from.id()}, members, row, reader.rest());
+  } else if (type == FeedMessage::kData) {
+    stream->add_symbol({now, from.id()}, seq, reader.rest());
+    if (const Stream::Slot* slot = stream->find(seq)) {
+      from.delivered = std::min(std::max(from.delivered, slot->capture), stream->newest_capture());
+    }
+  }
+}
+
+void Receiver::frame_rejected(LocalTime now, NodeId supplier) {
+  for (auto& [path, one] : suppliers_) {
+    if (path.peer == supplier) one.distrust.start(now, kDistrust);
+  }
+  in_doubt_until_ = kLongAgo;
+}
+
+void Receiver::frame_spoiled(LocalTime now) { in_doubt_until_ = now + kDoubt; }
+
+void Receiver::measure_lines(LocalTime now) {
+  for (size_t line = 0; line < lines_.size(); ++line) {
+    if (now >= lines_[line].step_began + kStep) take_step(now, static_cast<LineIndex>(line));
+  }
+}
+
+void Receiver::take_step(LocalTime now, LineIndex index) {
+  Line& line = lines_[index];
+  double sent = 0;
+  for (const auto& [path, supplier] : suppliers_) {
+    if (path.line == index) sent += supplier.arrivals.sent_in_step();
+  }
+  if (sent < kLeastPackets && now < line.step_began + kLongestStep) return;
+
+  LineCapacity::Step step{.traffic = {.sent = sent, .queue = kForever, .longest_queue = kForever},
+                          .length = now - std::exchange(line.step_began, now)};
+  int busy_paths = 0;
+  for (auto& [path, supplier] : suppliers_) {
+    if (path.line != index || supplier.meter.answers() == 0) continue;
+    const Arrivals::Step one = supplier.arrivals.take_step(now, supplier.meter.usual_transit());
+    Arrivals::Step& all = step.traffic;
+    all.wire_bytes += one.wire_bytes;
+    if (one.sent <= kBusyShare * sent) continue;
+    all.received = std::max(all.received, sent * (1 - one.loss()));
+    all.queue = std::min(all.queue, one.queue);
+    all.longest_queue = std::min(all.longest_queue, one.longest_queue);
+    step.round_trip = std::max(step.round_trip, supplier.round_trip(now));
+    step.only_path = ++busy_paths == 1 ? std::optional(path) : std::nullopt;
+  }
+  if (busy_paths > 0 && sent >= kLeastPackets && step.length < 2 * kLongestStep) {
+    line.capacity.observe(now, step, wire_bps(*context_.feed.beacon()));
+  }
+}
+
+void Receiver::describe_lines(Situation& situation) const {
+  for (size_t index = 0; index < lines_.size(); ++index) {
+    std::optional<double> bps;
+    const auto limit_to = [&](double limit) { bps = std::min(bps.value_or(limit), limit); };
+    for (const auto& stated : {context_.links.lines()[index].downlink_bps, context_.downlink_bps}) {
+      if (stated) limit_to(std::max(*stated / 2, (0.99 * *stated) - kOtherTrafficBps));
+    }
+    const LineCapacity& capacity = lines_[index].capacity;
+    if (const std::optional<double> found = capacity.limit();
+        found && *found < bps.value_or(1e12)) {
+      // If the feed does not fit, others are worth a try before the line is blamed.
+      if (capacity.only_seen_on() && *found < 1.15 * wire_bps(situation.beacon)) {
+        situation.thin_path = capacity.only_seen_on();
+        situation.thin_path_bps = *found;
+      } else {
+        limit_to(*found);
+      }
+    }
+    situation.line_bps.push_back(bps);
+  }
+}
+
+}  // namespace lockstep

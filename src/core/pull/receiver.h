@@ -1,0 +1,44 @@
+#pragma once
+
+// Takes in the feed's packets from all suppliers: into the streams, and into the figures for each
+// path and each line.
+
+#include "core/pull/line_capacity.h"
+#include "core/pull/plan.h"
+
+namespace lockstep {
+
+class Receiver {
+ public:
+  Receiver(TreeContext& context, Suppliers& suppliers);
+
+  /// Data or parity.
+  void handle_packet(LocalTime now, LocalTime arrived, Supplier& from, ByteView message);
+  void frame_rejected(LocalTime now, NodeId supplier);
+  void frame_spoiled(LocalTime now);
+  /// While a forgery has several suspects, only the main supplier is heeded, so that the next one
+  /// has just one.
+  [[nodiscard]] bool is_in_doubt(LocalTime now) const { return now < in_doubt_until_; }
+
+  /// Called about every 10 ms.
+  void measure_lines(LocalTime now);
+  void describe_lines(Situation& situation) const;
+  [[nodiscard]] std::optional<double> found_bps(LineIndex line) const {
+    return lines_.at(line).capacity.limit();
+  }
+
+ private:
+  struct Line {
+    LineCapacity capacity;
+    LocalTime step_began = kLongAgo;
+  };
+
+  void take_step(LocalTime now, LineIndex index);
+
+  TreeContext& context_;
+  Suppliers& suppliers_;
+  std::vector<Line> lines_;
+  LocalTime in_doubt_until_ = kLongAgo;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "core/pull/supplier.h"
+#include "core/tree/directory.h"
+
+namespace lockstep {
+
+/// Keeps a handful of servers under measurement, over every path: the near ones, and a changing
+/// sample of the rest.
+class Scout {
+ public:
+  Scout(TreeContext& context, const Directory& directory, std::vector<Address> join, LocalTime now);
+
+  void set_join(std::vector<Address> join) { join_ = std::move(join); }
+  /// Any but a main supplier may be dropped in explore().
+  Suppliers& suppliers() { return suppliers_; }
+  [[nodiscard]] const Suppliers& suppliers() const { return suppliers_; }
+  Supplier* find(Path path);
+
+  void peer_up(LocalTime now, const Peer& peer);
+  void peer_down(NodeId peer);
+  /// Null if the sender is not under measurement.
+  const Supplier* handle_offer(LocalTime now, LocalTime arrived, Path path, Offer offer);
+
+  /// Dials, and changes the sample. `searching`: the feed is not coming as it should.
+  /// False if it was too soon for that.
+  bool explore(LocalTime now, bool searching);
+  /// When any server last answered.
+  [[nodiscard]] LocalTime answered_at() const { return answered_at_; }
+
+ private:
+  struct Watched {
+    Role role = Role::kRelay;
+    std::string region;
+    LocalTime since{};
+  };
+
+  [[nodiscard]] size_t room() const;
+  [[nodiscard]] bool is_essential(NodeId id, Role role) const;
+  [[nodiscard]] bool is_in_use(NodeId id) const;
+  void add_paths(NodeId id);
+  void add_from_directory(LocalTime now, bool wants_sources);
+  void drop(NodeId id);
+  void drop_worst(LocalTime now);
+  void dial_join_addresses(LocalTime now);
+
+  TreeContext& context_;
+  const Directory& directory_;
+  std::vector<Address> join_;
+  size_t join_offset_;
+  std::map<NodeId, Watched> watched_;
+  Suppliers suppliers_;
+  LocalTime started_at_;
+  LocalTime answered_at_ = kLongAgo;
+  LocalTime explored_at_ = kLongAgo;
+  LocalTime sample_changed_at_;
+};
+
+}  // namespace lockstep

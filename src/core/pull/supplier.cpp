@@ -1,0 +1,37 @@
+#include "core/pull/supplier.h"
+
+namespace lockstep {
+namespace {
+
+/// Even in a burst, so many probes in a row are seldom lost.
+constexpr unsigned kProbesForSilence = 8;
+
+}  // namespace
+
+Fitness Supplier::fitness(LocalTime now, const TreeContext& context) const {
+  if (answered_at == kLongAgo || meter.has_missed(now, kProbesForSilence)) return Fitness::kSilent;
+  const bool is_too_deep = context.is_server() && offer.path.size() >= kMaxDepth;
+  if (!offer.ready || offer.draining || runs_through(context.self) || meter.drops_large() ||
+      is_too_deep) {
+    return Fitness::kUnfit;
+  }
+  if (distrust.holds(now)) return Fitness::kDistrusted;
+  return rest.holds(now) ? Fitness::kResting : Fitness::kFit;
+}
+
+Duration Supplier::starved_for(const TreeContext& context) const {
+  if (!offer.sent || offer.frontier.epoch != context.feed.frontier().epoch) return kMaxLatency;
+  return std::clamp<Duration>(*offer.sent - offer.frontier.capture - offer.age, 0ms, kMaxLatency);
+}
+
+double Supplier::loss() const {
+  return use == Use::kMain ? std::max(arrivals.steady_loss(), meter.loss() / 2) : meter.loss();
+}
+
+Duration Supplier::transit(LocalTime now) const {
+  // Beyond a round trip and a long queue, it is a clock or a stamp that is wrong.
+  return std::clamp(arrivals.longest_transit(now).value_or(0ms), meter.slow_transit(),
+                    meter.slow_transit() + meter.round_trip() + 300ms);
+}
+
+}  // namespace lockstep

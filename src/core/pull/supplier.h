@@ -1,0 +1,89 @@
+#pragma once
+
+#include <map>
+
+#include "core/pull/arrivals.h"
+#include "core/pull/path_meter.h"
+#include "core/tree/context.h"
+
+namespace lockstep {
+
+/// Keeps a supplier out of use for a while, and for twice as long each time that this recurs.
+class Backoff {
+ public:
+  void start(LocalTime now, Duration first) {
+    if (holds(now)) return;
+    repeats_ = now < until_ + kForgivenAfter ? std::min(repeats_ + 1, kMostRepeats) : 0;
+    until_ = now + first * (1U << repeats_);
+  }
+  [[nodiscard]] bool holds(LocalTime now) const { return now < until_; }
+  [[nodiscard]] Duration left(LocalTime now) const { return std::max(until_, now) - now; }
+
+ private:
+  static constexpr Duration kForgivenAfter = 1min;
+  static constexpr unsigned kMostRepeats = 5;
+
+  LocalTime until_ = kLongAgo;
+  unsigned repeats_ = 0;
+};
+
+/// What a supplier is good for just now, from the worst to the best.
+enum class Fitness : std::uint8_t {
+  /// It has not answered yet, or no longer does.
+  kSilent,
+  /// It has no feed to give, or none that could get here.
+  kUnfit,
+  /// It sent what the source did not sign.
+  kDistrusted,
+  /// It failed as the main supplier a short while ago. It will do as a backup.
+  kResting,
+  kFit,
+};
+
+/// A relay or source over one path, and all that this node knows of it.
+struct Supplier {
+  Path path;
+  Role role = Role::kRelay;
+  std::string name;
+  std::string region;
+  /// A line at either end is paid for by the byte.
+  bool costly = false;
+  Use use = Use::kCandidate;
+
+  PathMeter meter;
+  Arrivals arrivals;
+  Offer offer;
+  LocalTime probed_at = kLongAgo;
+  /// Its last offer that answered a probe.
+  LocalTime answered_at = kLongAgo;
+  LocalTime ordered_at = kLongAgo;
+  Terms last_terms;
+  std::uint16_t order_count = kFirstShortCount;
+  /// Until then it is sent orders, so that it learns when it is no longer needed.
+  LocalTime needed_until = kLongAgo;
+  /// The newest capture time that it has sent.
+  FeedTime delivered{};
+  Backoff rest;
+  Backoff distrust;
+
+  [[nodiscard]] NodeId id() const { return path.peer; }
+  [[nodiscard]] bool leads() const { return role == Role::kSource && offer.path.size() == 1; }
+  [[nodiscard]] bool runs_through(NodeId node) const {
+    return std::ranges::find(offer.path, node) != offer.path.end();
+  }
+  [[nodiscard]] LocalTime heard_at() const { return std::max(answered_at, arrivals.last_at()); }
+  [[nodiscard]] Fitness fitness(LocalTime now, const TreeContext& context) const;
+  /// By its own last offer, how much longer it has gone without a new frame than its age explains.
+  [[nodiscard]] Duration starved_for(const TreeContext& context) const;
+
+  [[nodiscard]] double loss() const;
+  /// From there to here, longer than nearly all.
+  [[nodiscard]] Duration transit(LocalTime now) const;
+  [[nodiscard]] Duration round_trip(LocalTime now) const {
+    return meter.round_trip() - meter.slow_transit() + transit(now);
+  }
+};
+
+using Suppliers = std::map<Path, Supplier>;
+
+}  // namespace lockstep
