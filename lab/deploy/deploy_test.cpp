@@ -16,7 +16,7 @@ using testing::ThrowsMessage;
 
 class DeployTest : public testing::Test {
  protected:
-  std::vector<HostPort> read(const std::string& text) {
+  std::vector<Places> read(const std::string& text) {
     std::istringstream lines(text);
     return read_hosts(world, lines, "hosts");
   }
@@ -68,8 +68,17 @@ TEST_F(DeployTest, KeepsAFoldersAdmittingKeyAndSharesItWithNoOther) {
 
 TEST_F(DeployTest, NodesOnOneHostGetPortsOfTheirOwn) {
   EXPECT_THAT(read("source a\nna-relay-0 a\nna-edge-0 a:7001\nna-edge-1 b\n"),
-              ElementsAre(HostPort{"a", 7000}, HostPort{"a", 7002}, HostPort{"a", 7001},
-                          HostPort{"b", 7000}));
+              ElementsAre(Places{{"a", 7000}}, Places{{"a", 7002}}, Places{{"a", 7001}},
+                          Places{{"b", 7000}}));
+}
+
+TEST_F(DeployTest, ASecondAddressIsASecondLine) {
+  deploy(world, read("source 192.0.2.1 198.51.100.1:7100\nna-relay-0 a\nna-edge-0 b\nna-edge-1 c\n"),
+         folder.path());
+  EXPECT_EQ(read_config(folder.path() / "source.toml").node.lines.size(), 2);
+  EXPECT_THAT(read_config(folder.path() / "na-edge-0.toml").join,
+              ElementsAre(HostPort{"192.0.2.1", 7100}, HostPort{"198.51.100.1", 7100},
+                          HostPort{"a", 7000}));
 }
 
 TEST_F(DeployTest, NamesEachMistake) {
@@ -79,6 +88,7 @@ TEST_F(DeployTest, NamesEachMistake) {
   EXPECT_THAT([&] { read("source a\n"); }, says("add a line `na-relay-0 ADDRESS`"));
   EXPECT_THAT([&] { read("source a\nsource b\n"); }, says("hosts:2: source is listed twice"));
   EXPECT_THAT([&] { read("source\n"); }, says("hosts:1: expected NAME ADDRESS"));
+  EXPECT_THAT([&] { read("source a b\n"); }, says("hosts:1: two lines need two different IP"));
   EXPECT_THAT([&] { read("source a:99999\n"); }, says("hosts:1: expected NAME ADDRESS"));
 }
 

@@ -19,6 +19,12 @@ toml::table to_table(const StatusSettings& status) {
   return table;
 }
 
+void add_rates(const auto& settings, toml::table& table) {
+  const auto mbps = [](double bps) { return fmt::format("{} Mbps", bps / 1e6); };
+  if (settings.uplink_bps) table.insert("uplink", mbps(*settings.uplink_bps));
+  if (settings.downlink_bps) table.insert("downlink", mbps(*settings.downlink_bps));
+}
+
 toml::table to_table(const NodeFile& file) {
   const NodeSettings& settings = file.settings;
   toml::table table{
@@ -27,18 +33,30 @@ toml::table to_table(const NodeFile& file) {
   for (const std::string& place : file.join) join.push_back(place);
   if (!join.empty()) table.insert("join", join);
 
-  const auto mbps = [](double bps) { return fmt::format("{} Mbps", bps / 1e6); };
-  if (settings.uplink_bps) table.insert("uplink", mbps(*settings.uplink_bps));
-  if (settings.downlink_bps) table.insert("downlink", mbps(*settings.downlink_bps));
+  add_rates(settings, table);
+  toml::array lines;
+  for (const auto& [address, public_address] : file.lines) {
+    toml::table line{{"name", fmt::format("line-{}", lines.size())}, {"address", address}};
+    if (!public_address.empty()) line.insert("public_address", public_address);
+    if (lines.size() < settings.lines.size()) add_rates(settings.lines[lines.size()], line);
+    lines.push_back(std::move(line));
+  }
+  if (!lines.empty()) table.insert("lines", lines);
   if (settings.public_address) table.insert("public_address", settings.public_address->to_string());
   if (settings.site) table.insert("site", *settings.site);
   if (settings.trusted_clock) table.insert("trusted_clock", true);
-  if (file.feed.standby) table.insert("standby", true);
-  if (file.role == Role::kSource) {
-    table.insert("input", file.feed_url);
-    table.insert("latency", fmt::format("{} ms", to_ms(file.feed.latency)));
+  toml::table extra_feeds;
+  for (const auto& [name, url] : file.feeds) {
+    toml::table& feed = name == kMainFeed ? table : *extra_feeds.emplace<toml::table>(name).first->second.as_table();
+    if (file.role == Role::kEdge) {
+      feed.insert("outputs", toml::array{url});
+      continue;
+    }
+    feed.insert("input", url);
+    feed.insert("latency", fmt::format("{} ms", to_ms(file.feed.latency)));
+    if (file.feed.standby) feed.insert("standby", true);
   }
-  if (file.role == Role::kEdge) table.insert("outputs", toml::array{file.feed_url});
+  if (!extra_feeds.empty()) table.insert("feeds", extra_feeds);
   if (file.status.listen) table.insert("status", to_table(file.status));
   if (file.viewers_listen) {
     table.insert(
@@ -50,15 +68,20 @@ toml::table to_table(const NodeFile& file) {
 
 }  // namespace
 
-NodeFile describe_node(const World& world, NodeIndex node, const std::string& feed_url,
-                       const std::function<std::string(NodeLine)>& place_of) {
+NodeFile describe_node(const World& world, NodeIndex node,
+                       const std::function<std::string(size_t feed)>& url_of,
+                       const std::function<std::vector<std::string>(NodeIndex)>& places_of) {
   const NodeSpec& spec = world.nodes()[node];
   NodeFile file{.name = spec.name,
                 .role = spec.role,
                 .settings = world.settings(node, [](NodeLine) { return Address{}; }),
-                .feed = world.feed_settings(node),
-                .feed_url = feed_url};
-  for (const NodeLine contact : world.contacts(node)) file.join.push_back(place_of(contact));
+.feed = world.feed_settings(node)};
+  for (const NodeLine contact : world.contacts(node)) {
+    if (contact.line == 0) std::ranges::move(places_of(contact.node), back_inserter(file.join));
+  }
+  for (size_t feed = 0; feed < world.feeds() && spec.role != Role::kRelay; ++feed) {
+    if (world.may_have(node, feed)) file.feeds.emplace_back(world.feed_name(feed), url_of(feed));
+  }
   return file;
 }
 

@@ -16,16 +16,20 @@ struct NodeFile {
   FeedSettings feed;
   std::string listen;
   std::vector<std::string> join;
-  /// A source's input, or an edge's output.
-  std::string feed_url;
+  /// If it has several: this host's address on each line, and where others reach that, if elsewhere.
+  std::vector<std::pair<std::string, std::string>> lines;
+  /// A source's inputs, or an edge's outputs, by the feed's name. The main feed comes first.
+  std::vector<std::pair<std::string, std::string>> feeds;
   StatusSettings status;
   /// Serves viewers without a token, if given.
   std::optional<Address> viewers_listen;
 };
 
-/// All that the scenario lets a node be told. `place_of` gives "HOST:PORT".
-NodeFile describe_node(const World& world, NodeIndex node, const std::string& feed_url,
-                       const std::function<std::string(NodeLine)>& place_of);
+/// All that the scenario lets a node be told, but for `listen` and `lines`. `url_of` gives its
+/// input or output for a feed, and `places_of` a node's "HOST:PORT" on each line.
+NodeFile describe_node(const World& world, NodeIndex node,
+                       const std::function<std::string(size_t feed)>& url_of,
+                       const std::function<std::vector<std::string>(NodeIndex)>& places_of);
 
 /// Writes NAME.toml and NAME.key, over any that are there.
 void write_node(const std::filesystem::path& folder, const NodeFile& file,

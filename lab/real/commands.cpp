@@ -26,15 +26,21 @@ void add_run(CLI::App& app) {
   command->add_option("--keep", options->keep,
                       "Keeps the nodes' files, run.log and usage.csv in this folder");
   CLI::Option* video = command->add_flag("--video", options->video,
-                                         "Has ffmpeg encode 1080p H.264 live as the feed");
+                                         "Has ffmpeg encode 1080p H.264 live as each feed");
   command
       ->add_option("--encoder", options->encoder,
                    "A command that sends MPEG-TS to {url} as the feed")
       ->excludes(video);
   command->callback([options] {
     const World world(options->scenario.load());
-    RigOptions rig{.keep = options->keep, .encoder_command = options->encoder};
-    if (options->video) rig.encoder_command = test_picture_encoder(world.scenario().feed);
+    RigOptions rig{.keep = options->keep, .encoder_command = options->encoder, .video = options->video};
+    rig.on_interim_report = [&](const Report& report) {
+      fmt::print(stderr, "{:5.0f} s  {}\n", report.seconds, to_line(report));
+      // A full disk must not end the run, whose last report says so.
+      if (!options->scenario.report_file.empty()) {
+        std::ofstream(options->scenario.report_file) << to_json(report) << '\n';
+      }
+    };
     fmt::print(stderr, "Running {} processes for {:.0f} s\n", world.size(),
                to_seconds(world.run_end() - kNodesStart));
     options->scenario.finish(Rig(world, rig).run());
@@ -62,7 +68,7 @@ void add_deploy(CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("deploy", "Writes each node's file and key, for any machines");
   command->add_option("SCENARIO", options->scenario, "A scenario file")->required();
-  command->add_option("--hosts", options->hosts, "A file with a line NAME ADDRESS for each node")
+  command->add_option("--hosts", options->hosts, "A file with a line NAME ADDRESS [ADDRESS] for each node")
       ->required()
       ->check(CLI::ExistingPath);
   command->add_option("--out", options->out, "The folder to write to")->required();

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "lab/real/true_clock.h"
-#include "lab/world/world.h"
+#include "lab/world/port.h"
 #include "os/net/udp_sender.h"
 
 namespace lockstep::lab {
@@ -20,6 +20,7 @@ struct Parcel {
   std::uint64_t serial = 0;
   NodeIndex from = 0;
   NodeIndex to = 0;
+  Faces faces;
   /// The sender's public face.
   const UdpSocket* via = nullptr;
   Address source;

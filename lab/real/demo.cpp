@@ -152,7 +152,7 @@ std::string introduction(const World& world, const std::vector<Placement>& place
 Report run_demo(const DemoOptions& options) {
   const World world(demo_scenario(options.seconds));
   Display display(world);
-  RigOptions rig_options{.encoder_command = test_picture_encoder(world.scenario().feed)};
+  RigOptions rig_options{.video = true};
   rig_options.adjust_file = std::bind_front(add_viewing, std::cref(world), options);
   rig_options.on_fault = [&](const Fault& fault, bool ended) {
     display.say(fmt::format(

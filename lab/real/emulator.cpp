@@ -26,8 +26,16 @@ Emulator::Emulator(const World& world, const TrueClock& clock, Loopback& loopbac
       observer_(std::move(observer)) {
   raise_open_file_limit();
   for (NodeIndex node = 0; node < world.size(); ++node) {
-    by_private_address_[sites_.emplace_back(world, node, fresh_address()).inside] = node;
-    show_face(node, fresh_address());
+    const Line lines = world.nodes()[node].lines;
+    if (lines > 1 && ipv6_) throw std::runtime_error("`run` has two lines only over IPv4");
+    Site& site = sites_.emplace_back(world, node);
+    const std::uint16_t own_port = lines > 1 ? loopback.unclaimed_port() : 0;
+    for (Line line = 0; line < lines; ++line) {
+      Address& inside = site.inside.emplace_back(fresh_address());
+      if (lines > 1) inside.port = own_port;
+      by_private_address_[inside] = {node, line};
+      show_face({node, line}, fresh_address());
+    }
   }
   outboxes_.resize(1 + (world.size() / kNodesForEachCourier));
   while (couriers_.size() < outboxes_.size()) {
@@ -36,9 +44,9 @@ Emulator::Emulator(const World& world, const TrueClock& clock, Loopback& loopbac
   thread_ = std::jthread(std::bind_front(&Emulator::work, this));
 }
 
-Address Emulator::public_address(NodeIndex node) {
+Address Emulator::public_address(NodeIndex node, Line line) {
   const std::scoped_lock lock(sites_[node].mutex);
-  return sites_[node].face->address;
+  return sites_[node].faces.at(line)->address;
 }
 
 void Emulator::begin_fault(const Fault& fault) {
@@ -55,10 +63,13 @@ void Emulator::begin_fault(const Fault& fault) {
 void Emulator::end_fault(const Fault& fault) { move_node(fault); }
 
 void Emulator::move_node(const Fault& fault) {
-  if (fault.kind == FaultKind::kNewPort) {
-    show_face(fault.target, loopback_.with_new_port(public_address(fault.target)));
-  } else if (fault.kind == FaultKind::kNewAddress) {
-    show_face(fault.target, fresh_address());
+  for (size_t place = 0; place < sites_[fault.target].inside.size(); ++place) {
+    const NodeLine end{fault.target, static_cast<Line>(place)};
+    if (fault.kind == FaultKind::kNewPort) {
+      show_face(end, loopback_.with_new_port(public_address(end.node, end.line)));
+    } else if (fault.kind == FaultKind::kNewAddress) {
+      show_face(end, fresh_address());
+    }
   }
 }
 
@@ -89,11 +100,11 @@ std::uint64_t Emulator::overflows() const {
 
 Address Emulator::fresh_address() { return ipv6_ ? loopback_.next_ipv6() : loopback_.next_host(); }
 
-void Emulator::show_face(NodeIndex node, const Address& address) {
-  Face& face = faces_.emplace_back(node, address);
+void Emulator::show_face(NodeLine end, const Address& address) {
+  Face& face = faces_.emplace_back(end, address);
   poller_.add(face.socket.descriptor(), face);
-  const std::scoped_lock lock(sites_[node].mutex);
-  if (Face* old = std::exchange(sites_[node].face, &face)) old->retired = true;
+  const std::scoped_lock lock(sites_[end.node].mutex);
+  if (Face* old = std::exchange(sites_[end.node].faces.at(end.line), &face)) old->retired = true;
 }
 
 void Emulator::work(const std::stop_token& stop) {
@@ -121,17 +132,18 @@ void Emulator::collect(Face& face) {
   const StampReader arrival;
   TrueTime latest = kNodesStart;
   while (const ReceivedDatagram* datagram = face.receiver.next()) {
-    if (unbound_ && by_private_address_.try_emplace(datagram->from, *unbound_).second) {
-      sites_[*unbound_].inside = datagram->from;
+    if (unbound_ && by_private_address_.try_emplace(datagram->from, NodeLine{*unbound_}).second) {
+      sites_[*unbound_].inside = {datagram->from};
     }
     const auto sender = by_private_address_.find(datagram->from);
     if (sender == by_private_address_.end() || face.retired) continue;
     latest = std::max(latest, clock_.at(arrival(datagram->stamp)));
     collected_.push_back({.due = latest,
                           .serial = serial_++,
-                          .from = sender->second,
-                          .to = face.node,
-                          .destination = sites_[face.node].inside,
+                          .from = sender->second.node,
+                          .to = face.owner.node,
+                          .faces = {.from_line = sender->second.line, .to_line = face.owner.line},
+                          .destination = private_address(face.owner.node, face.owner.line),
                           .bytes = {datagram->bytes.begin(), datagram->bytes.end()}});
   }
 }
@@ -140,13 +152,14 @@ void Emulator::route(Parcel parcel) {
   Site& site = sites_[parcel.from];
   const std::scoped_lock lock(site.mutex);
   site.latest = std::max(site.latest, parcel.due);
-  const Passage passage = site.port.send(site.latest, parcel.to, parcel.bytes.size());
+  const Passage passage = site.port.send(site.latest, parcel.to, parcel.bytes.size(), parcel.faces);
   if (passage.copies == 0) return;
   passage.corrupt(parcel.bytes);
   const TrueTime sent = std::exchange(parcel.due, passage.arrival);
   if (observer_) observer_(sent, parcel);
-  parcel.via = &site.face->socket;
-  parcel.source = site.face->address;
+  const Face& face = *site.faces.at(parcel.faces.from_line);
+  parcel.via = &face.socket;
+  parcel.source = face.address;
   std::vector<Parcel>& outbox = outboxes_[parcel.to % outboxes_.size()];
   if (passage.copies > 1) outbox.push_back(parcel);
   outbox.push_back(std::move(parcel));
@@ -174,7 +187,7 @@ void Emulator::run_downloads(TrueTime end) {
 std::optional<TrueTime> Emulator::admit(const Parcel& parcel) {
   Site& site = sites_[parcel.to];
   const std::scoped_lock lock(site.mutex);
-  return site.port.receive(parcel.due, parcel.from, parcel.bytes.size());
+  return site.port.receive(parcel.due, parcel.from, parcel.bytes.size(), parcel.faces);
 }
 
 std::uint64_t overflows_of(const UdpSocket& socket) {

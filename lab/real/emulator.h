@@ -13,7 +13,7 @@ namespace lockstep::lab {
 
 /// Carries real UDP packets between processes on this machine as the scenario's network would.
 ///
-/// Each node binds a private address, and is known to the others by a public one, which is a socket
+/// On each line a node has a private address, and is known to the others by a public one, which is a socket
 /// of the emulator. What A sends to B's public address reaches B's private one from A's public one,
 /// so every address that a node learns, from a packet or from another node, leads back here.
 /// Delays run from the kernel's stamp on the sending, and so do not depend on when we read it.
@@ -26,8 +26,8 @@ class Emulator {
   Emulator(const World& world, const TrueClock& clock, Loopback& loopback,
            std::optional<NodeIndex> unbound = {}, Observer observer = {});
 
-  [[nodiscard]] Address private_address(NodeIndex node) const { return sites_[node].inside; }
-  [[nodiscard]] Address public_address(NodeIndex node);
+  [[nodiscard]] Address private_address(NodeIndex node, Line line = 0) const { return sites_[node].inside.at(line); }
+  [[nodiscard]] Address public_address(NodeIndex node, Line line = 0);
 
   void begin_fault(const Fault& fault);
   void end_fault(const Fault& fault);
@@ -42,29 +42,29 @@ class Emulator {
  private:
   /// A public address, present or past.
   struct Face {
-    Face(NodeIndex owner, const Address& where) : node(owner), address(where), socket(where) {}
+    Face(NodeLine its_owner, const Address& where) : owner(its_owner), address(where), socket(where) {}
 
-    NodeIndex node;
+    NodeLine owner;
     Address address;
     UdpSocket socket;
     UdpReceiver receiver{socket};
     std::atomic<bool> retired = false;
   };
   struct Site {
-    Site(const World& world, NodeIndex node, const Address& address)
-        : inside(address), port(world, node) {}
+    Site(const World& world, NodeIndex node) : port(world, node) {}
 
-    Address inside;
+    /// By line, as are the faces.
+    std::vector<Address> inside;
     std::mutex mutex;
     Port port;
-    Face* face = nullptr;
+    std::array<Face*, kMostLines> faces{};
     /// The port's time must not go back.
     TrueTime latest = kNodesStart;
   };
 
   Address fresh_address();
   void move_node(const Fault& fault);
-  void show_face(NodeIndex node, const Address& address);
+  void show_face(NodeLine end, const Address& address);
   void work(const std::stop_token& stop);
   void collect(Face& face);
   void route(Parcel parcel);
@@ -78,7 +78,7 @@ class Emulator {
   Observer observer_;
   std::deque<Site> sites_;
   std::deque<Face> faces_;
-  std::unordered_map<Address, NodeIndex> by_private_address_;
+  std::unordered_map<Address, NodeLine> by_private_address_;
   Poller<Face> poller_;
   std::deque<Courier> couriers_;
   /// Their segments are never really sent: they only take their places in the queues.

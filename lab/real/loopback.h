@@ -19,6 +19,8 @@ class Loopback {
   /// IPv6 has a single loopback host, so these differ by port.
   Address next_ipv6();
   Address with_new_port(Address address);
+  /// For a node that listens on every address, which a port with a claim on it would refuse.
+  std::uint16_t unclaimed_port();
 
  private:
   std::uint16_t claim_port();

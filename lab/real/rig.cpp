@@ -2,18 +2,20 @@
 
 #include <fmt/format.h>
 #include <fmt/ostream.h>
+#include <sys/resource.h>
 
 #include "app/keys/key_file.h"
+#include "os/net/socket_address.h"
 
 namespace lockstep::lab {
 namespace {
 
 constexpr std::uint64_t kMostViewers = 10'000;
+/// A run longer than this reports as it goes.
+constexpr Duration kShortRun = 5min;
 
 /// For opening sockets and writing the nodes' files, each key of which is synced to the disk.
 Duration setting_up_time(const World& world) { return 100ms + (world.size() * 15ms); }
-
-std::string udp_url(const Address& address) { return "udp://" + address.to_string(); }
 
 }  // namespace
 
@@ -27,8 +29,9 @@ Rig::Rig(const World& world, RigOptions options)
       stall_meter_([this](LocalTime ended, Duration length) {
         note(clock_.at(ended), "lab", fmt::format("the machine stalled {:.1f} ms", to_ms(length)));
       }),
-      checker_(world),
-      last_lines_(world.size()) {
+      last_lines_(world.size()),
+      checker_(world) {
+  for (size_t feed = 0; feed < world.feeds(); ++feed) feed_worlds_.push_back(world.of_feed(feed));
   if (!options_.keep.empty()) {
     log_.open(folder_.path() / "run.log");
     usage_log_.open(folder_.path() / "usage.csv");
@@ -45,6 +48,13 @@ Rig::Rig(const World& world, RigOptions options)
     look_for_crashes();
     sample_usage();
   });
+  if (!options_.on_interim_report || world.scenario().length <= kShortRun) return;
+  agenda_.every(1min, kMeasuredStart + 1min, [this] {
+    tell_of_usage();
+    checker_.tell([this, now = clock_.now()](const Checker& checker) {
+      options_.on_interim_report(checker.report(now));
+    });
+  });
 }
 
 Report Rig::run() {
@@ -53,19 +63,20 @@ Report Rig::run() {
 }
 
 EdgeProgress Rig::progress(NodeIndex edge) {
-  const std::scoped_lock lock(checker_mutex_);
-  return checker_.progress(edge);
+  return checker_.ask([edge](const Checker& checker) { return checker.progress(edge); });
 }
 
 void Rig::place_nodes() {
   for (NodeIndex node = 0; node < world_.size(); ++node) {
     if (world_.nodes()[node].attachment != Attachment::kOneAddress) {
-      throw std::runtime_error("`run` gives each node one public address; `sim` can give it two");
+      throw std::runtime_error("`run` gives each line one public address; `sim` can give it two");
     }
     places_.push_back({.node = node,
                        .listen = emulator_.private_address(node),
                        .known_as = emulator_.public_address(node),
                        .feed = loopback_.next_host()});
+    std::generate_n(back_inserter(places_.back().extra_feeds), world_.feeds() - 1,
+ [this] { return loopback_.next_host(); });
   }
   for (const Placement& place : places_) {
     Machine& machine =
@@ -77,10 +88,24 @@ void Rig::place_nodes() {
 
 Command Rig::prepare_node(const Placement& place) {
   if (options_.stand_in) return options_.stand_in(places_, place.node);
-  NodeFile file = describe_node(world_, place.node, udp_url(place.feed), [this](NodeLine end) {
-    return places_[end.node].known_as.to_string();
-  });
-  file.listen = place.listen.to_string();
+  const NodeSpec& spec = world_.nodes()[place.node];
+  const auto url_of = [&](size_t feed) {
+    return (spec.twin ? "rtp://" : "udp://") + place.address_for(feed).to_string();
+  };
+  const auto places_of = [this](NodeIndex node) {
+    std::vector<std::string> texts;
+    for (Line line = 0; line < world_.nodes()[node].lines; ++line) {
+      texts.push_back(emulator_.public_address(node, line).to_string());
+    }
+    return texts;
+  };
+  NodeFile file = describe_node(world_, place.node, url_of, places_of);
+  file.listen = spec.lines == 1 ? place.listen.to_string() : fmt::format(":{}", place.listen.port);
+  for (Line line = 0; line < spec.lines && spec.lines > 1; ++line) {
+    const std::string inside = emulator_.private_address(place.node, line).to_string();
+    file.lines.emplace_back(HostPort::parse(inside)->host,
+                            spec.behind_nat ? "" : places_of(place.node)[line]);
+  }
   // The usual port would do for only one node of this machine.
   file.status.listen = place.feed;
   if (world_.nodes()[place.node].viewers > 0) file.viewers_listen = place.listen;
@@ -93,36 +118,73 @@ Command Rig::prepare_node(const Placement& place) {
 }
 
 void Rig::start_taps() {
-  const NodeIndex first = world_.first_edge();
   std::vector<Address> outputs;
-  for (NodeIndex edge = first; edge < world_.size(); ++edge) outputs.push_back(places_[edge].feed);
-  Taps::Listener listener{.on_frame = [this, first](size_t tap, const Sighting& frame) {
-    const std::scoped_lock lock(checker_mutex_);
-    checker_.frame_output(first + tap, frame);
-  }};
+  std::vector<std::pair<NodeIndex, size_t>> owners;
+  std::vector<Taps::Pair> pairs;
+  for (const World& part : feed_worlds_) {
+    const size_t first_tap = outputs.size();
+    for (NodeIndex edge = part.first_edge(); edge < part.size(); ++edge) {
+      const NodeSpec& spec = part.nodes()[edge];
+      if (spec.twin && *spec.twin < edge) {
+        pairs.emplace_back(first_tap + *spec.twin - part.first_edge(), outputs.size());
+      }
+      outputs.push_back(places_[spec.origin].address_for(part.feed()));
+      owners.emplace_back(spec.origin, part.feed());
+    }
+  }
+  const auto pass_on_to = [this, owners](auto method) {
+    return [this, owners, method](size_t tap, const Sighting& frame) {
+      checker_.tell([method, owner = owners[tap], frame](Checker& checker) {
+        (checker.*method)(owner.first, frame, owner.second);
+      });
+    };
+  };
+  Taps::Listener listener{.on_frame = pass_on_to(&Checker::frame_output),
+                          .on_merged_frame = pass_on_to(&Checker::frame_merged)};
+  listener.on_difference = [this, owners](size_t tap, TrueTime when, std::uint16_t number) {
+    const auto [edge, feed] = owners[tap];
+    tell_of_breach(edge, "legs_differ", when,
+                   fmt::format("its twin sent other bytes as datagram {} of {}", number,
+                               world_.feed_name(feed)));
+  };
   if (options_.on_output) {
-    listener.on_bytes = [this, first](size_t tap, ByteView bytes) {
-      options_.on_output(first + tap, bytes);
+    listener.on_bytes = [this, owners](size_t tap, ByteView bytes) {
+      if (owners[tap].second == 0) options_.on_output(owners[tap].first, bytes);
     };
   }
-  taps_.emplace(outputs, clock_, listener);
+  taps_.emplace(outputs, clock_, listener, pairs);
+}
+
+void Rig::tell_of_breach(NodeIndex node, std::string kind, TrueTime when, std::string detail) {
+  const Breach breach{std::move(kind), world_.nodes()[node].name, 1, when, std::move(detail)};
+  checker_.tell([node, breach](Checker& checker) { checker.breach(node, breach); });
 }
 
 void Rig::start_feeders() {
-  for (std::uint32_t encoder = 0; encoder < world_.encoders(); ++encoder) {
-    Feeder::Plan plan{.encoder = encoder, .command = options_.encoder_command};
-    for (const Placement& place : places_) {
-      const NodeSpec& node = world_.nodes()[place.node];
-      if (node.role == Role::kSource && node.encoder == encoder)
-        plan.inputs[place.node] = place.feed;
+  for (size_t feed = 0; feed < world_.feeds(); ++feed) {
+    for (std::uint32_t encoder = 0; encoder < world_.encoders(); ++encoder) {
+      start_feeder(feed, encoder);
     }
-    plan.on_frame = [this, encoder](const Sighting& frame, Duration slack) {
-      const std::scoped_lock lock(checker_mutex_);
-      checker_.frame_sent(frame, slack, encoder);
-      if (!frames_sent_.empty()) frames_sent_[encoder].push_back(frame);
-    };
-    feeders_.emplace_back(world_, clock_, std::move(plan));
   }
+}
+
+void Rig::start_feeder(size_t feed, std::uint32_t encoder) {
+  const World& part = feed_worlds_[feed];
+  Feeder::Plan plan{.encoder = encoder,
+                    .command = options_.video ? test_picture_encoder(part.scenario().feed)
+                                              : options_.encoder_command};
+  for (NodeIndex source = 0; world_.nodes()[source].role == Role::kSource; ++source) {
+    if (world_.nodes()[source].encoder == encoder) {
+      plan.inputs[source] = places_[source].address_for(feed);
+    }
+  }
+  plan.on_frame = [this, feed, encoder](const Sighting& frame, Duration slack) {
+    checker_.tell([=, this](Checker& checker) {
+      checker.frame_sent(frame, slack, encoder, feed);
+      if (feed == 0 && !frames_sent_.empty()) frames_sent_[encoder].push_back(frame);
+    });
+  };
+  feeders_.emplace_back(part, clock_, std::move(plan));
 }
 
 void Rig::plan_audience() {
@@ -188,8 +250,7 @@ void Rig::begin_fault(Fault fault) {
     machines_[fault.target].end_fault(fault);
     announce(fault, true);
   });
-  const std::scoped_lock lock(checker_mutex_);
-  checker_.fault(fault);
+  checker_.tell([fault](Checker& checker) { checker.fault(fault); });
 }
 
 void Rig::give_order(const Fault& control, bool begins) {
@@ -218,8 +279,7 @@ void Rig::note_line(NodeIndex node, std::string_view line) {
   note(now, world_.nodes()[node].name, line);
   last_lines_[node] = line;
   if (const std::optional<LogLine> parsed = LogLine::parse(line)) {
-    const std::scoped_lock lock(checker_mutex_);
-    checker_.logged(node, now, *parsed);
+    checker_.tell([=](Checker& checker) { checker.logged(node, now, *parsed); });
   }
 }
 
@@ -237,8 +297,7 @@ void Rig::look_for_crashes() {
     const std::string detail = fmt::format("exit code {}, after: {}", *code, last_lines_[node]);
     if (clock_.now() < kFeedStart + 1s)
       throw std::runtime_error(fmt::format("{} did not start: {}", name, detail));
-    crashes_.push_back(
-        {.kind = "crashed", .node = name, .count = 1, .when = clock_.now(), .detail = detail});
+    tell_of_breach(node, "crashed", clock_.now(), detail);
   }
 }
 
@@ -251,6 +310,20 @@ void Rig::sample_usage() {
                usage.open_files);
   }
   log_.flush();
+  usage_log_.flush();
+}
+
+void Rig::tell_of_usage() {
+  for (NodeIndex node = 0; node < world_.size(); ++node) {
+    checker_.tell([node, usage = machines_[node].usage(),
+                   counters = emulator_.counters(node)](Checker& checker) {
+      checker.used(node, usage);
+      checker.carried(node, counters);
+    });
+  }
+  checker_.tell([downloads = emulator_.downloaded()](Checker& checker) {
+    for (const auto& [fault_id, bytes] : downloads) checker.downloaded(fault_id, bytes);
+  });
 }
 
 Report Rig::conclude(TrueTime ended) {
@@ -260,13 +333,8 @@ Report Rig::conclude(TrueTime ended) {
   for (Machine& machine : machines_) machine.power_off();
   for (Machine& machine : machines_) machine.log().drain();
   taps_->finish();
-  for (NodeIndex node = 0; node < world_.size(); ++node) {
-    checker_.used(node, machines_[node].usage());
-    checker_.carried(node, emulator_.counters(node));
-  }
-  for (const auto& [fault_id, bytes] : emulator_.downloaded()) checker_.downloaded(fault_id, bytes);
-  Report report = checker_.report(ended);
-  std::ranges::copy(crashes_, std::back_inserter(report.breaches));
+  tell_of_usage();
+  Report report = checker_.ask([ended](const Checker& checker) { return checker.report(ended); });
   judge_audience(report);
   add_lab_figures(report);
   return report;
@@ -282,6 +350,9 @@ void Rig::add_lab_figures(Report& report) {
       100 * static_cast<double>(lateness.over_1ms) / packets;
   report.extras["lab_packets_overflowed"] =
       static_cast<double>(emulator_.overflows() + taps_->overflows());
+  rusage own{};
+  getrusage(RUSAGE_SELF, &own);
+  report.extras["lab_peak_memory_mb"] = static_cast<double>(own.ru_maxrss) / 1000;
   timespec cpu{};
   clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu);
   report.extras["lab_cores"] =

@@ -2,12 +2,12 @@
 
 #include <fstream>
 
-#include "lab/check/checker.h"
 #include "lab/deploy/node_file.h"
 #include "lab/deploy/work_folder.h"
 #include "lab/real/agenda.h"
 #include "lab/real/emulator.h"
 #include "lab/real/feeder.h"
+#include "lab/real/live_checker.h"
 #include "lab/real/machine.h"
 #include "lab/real/stall_meter.h"
 #include "lab/viewers/audience.h"
@@ -17,11 +17,16 @@ namespace lockstep::lab {
 /// Where one node stands in a run.
 struct Placement {
   NodeIndex node = 0;
-  /// It must send from this address, and is heard at `known_as`.
+  /// On its first line it must send from this address, and is heard at `known_as`.
   Address listen;
   Address known_as;
-  /// Where a source reads the feed, or an edge writes it.
+  /// Where a source reads the main feed, or an edge writes it; and likewise each extra feed.
   Address feed;
+  std::vector<Address> extra_feeds;
+
+  [[nodiscard]] const Address& address_for(size_t number) const {
+    return number == 0 ? feed : extra_feeds[number - 1];
+  }
 };
 
 struct RigOptions {
@@ -29,6 +34,8 @@ struct RigOptions {
   std::filesystem::path keep;
   /// See Feeder::Plan::command.
   std::string encoder_command;
+  /// Has ffmpeg encode each feed live instead.
+  bool video = false;
   /// Another build of `lockstep` than the one beside this program.
   std::filesystem::path program;
 
@@ -41,7 +48,9 @@ struct RigOptions {
   std::function<Command(const std::vector<Placement>&, NodeIndex)> stand_in;
   /// A stand-in that cannot be told which address to send from.
   std::optional<NodeIndex> unbound;
-  /// Each edge's output as it comes, on a thread of the rig's.
+  /// How a long run stands, each minute, on a thread of the rig's. It must not throw.
+  std::function<void(const Report&)> on_interim_report;
+  /// Each edge's output of the main feed as it comes, on a thread of the rig's.
   std::function<void(NodeIndex, ByteView)> on_output;
   /// Each fault once aimed, as it begins and as it ends.
   std::function<void(const Fault&, bool ended)> on_fault;
@@ -68,6 +77,7 @@ class Rig {
   Command prepare_node(const Placement& place);
   void start_taps();
   void start_feeders();
+  void start_feeder(size_t feed, std::uint32_t encoder);
   void plan_audience();
   void judge_audience(Report& report);
   void plan_fault(const Fault& planned);
@@ -77,6 +87,8 @@ class Rig {
   void note(TrueTime when, std::string_view who, std::string_view what);
   void look_for_crashes();
   void sample_usage();
+  void tell_of_breach(NodeIndex node, std::string kind, TrueTime when, std::string detail);
+  void tell_of_usage();
   Report conclude(TrueTime ended);
   void add_lab_figures(Report& report);
 
@@ -92,12 +104,12 @@ class Rig {
   StallMeter stall_meter_;
   std::vector<Placement> places_;
 
-  std::mutex checker_mutex_;
-  Checker checker_;
-  /// By encoder, if there are viewers to check against them.
+  /// By feed.
+  std::vector<World> feed_worlds_;
+  /// By encoder, of the main feed, if there are viewers to check against them.
   std::vector<std::vector<Sighting>> frames_sent_;
-  std::vector<Breach> crashes_;
   std::vector<std::string> last_lines_;
+  LiveChecker checker_;
 
   std::deque<Machine> machines_;
   std::optional<Taps> taps_;

@@ -10,11 +10,14 @@ constexpr Duration kReadGap = 5ms;
 
 }  // namespace
 
-Taps::Taps(const std::vector<Address>& addresses, const TrueClock& clock, Listener listener)
+Taps::Taps(const std::vector<Address>& addresses, const TrueClock& clock, Listener listener, const std::vector<Pair>& pairs)
     : clock_(clock), listener_(std::move(listener)) {
   for (const Address& address : addresses) {
     Tap& tap = taps_.emplace_back(taps_.size(), address, listener_);
     poller_.add(tap.socket.descriptor(), tap);
+  }
+  for (const auto& [first, second] : pairs) {
+    taps_[first].merge = taps_[second].merge = &merges_.emplace_back(first, listener_);
   }
   thread_ = std::jthread(std::bind_front(&Taps::work, this));
 }
@@ -33,17 +36,31 @@ void Taps::work(const std::stop_token& stop) {
     const TrueTime horizon = clock_.now();
     read();
     for (Tap& tap : taps_) tap.cutter.add(horizon, {});
+    for (Merge& merge : merges_) {
+      merge.legs.advance(horizon);
+      merge.cutter.add(horizon - RtpMerge::kHold, {});
+    }
   }
   read();
   for (Tap& tap : taps_) tap.cutter.flush();
+  for (Merge& merge : merges_) {
+    merge.legs.advance(kEndOfTime);
+    merge.cutter.flush();
+  }
 }
 
 void Taps::read() {
   const StampReader arrival;
   poller_.visit_ready(0ms, [&](Tap& tap) {
     while (const ReceivedDatagram* datagram = tap.receiver.next()) {
-      tap.cutter.add(clock_.at(arrival(datagram->stamp)), datagram->bytes);
-      if (listener_.on_bytes) listener_.on_bytes(tap.index, datagram->bytes);
+      const TrueTime when = clock_.at(arrival(datagram->stamp));
+      ByteView bytes = datagram->bytes;
+      if (tap.merge != nullptr) {
+        tap.merge->legs.add(when, bytes);
+        bytes = rtp_payload(bytes);
+      }
+      tap.cutter.add(when, bytes);
+      if (listener_.on_bytes) listener_.on_bytes(tap.index, bytes);
     }
   });
 }
