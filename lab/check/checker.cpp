@@ -62,6 +62,7 @@ void add_output(const Record& record, NodeRecord& node, const std::string& name,
 
 void add_line(NodeRecord& record, TrueTime when, const LogLine& line) {
   if (line.warning) ++record.warnings[line.event];
+  if (line.event == "stall" || line.event == "trouble") record.complaints.push_back(when);
   if (line.event == "gap") {
     const bool is_used = line.cause == "another source had used its number";
     (is_used ? record.used_numbers : record.gaps)

@@ -67,7 +67,9 @@ void add_line_figures(const Record& record, Measured measured, Report& report) {
     }
     if (const auto bytes = record.downloads.find(fault.id); bytes != record.downloads.end()) {
       const double mbps = mbps_of(bytes->second, to_seconds(end - begin));
-      report.downloads.push_back({fault.peer, fault.node, begin, end, mbps});
+      DownloadReport& flow = report.downloads.emplace_back(DownloadReport{
+          fault.peer.empty() ? "a server" : fault.peer, fault.node, begin, end, mbps});
+      if (fault.upload) std::swap(flow.from, flow.to);
       report.download_mbps = report.download_mbps.value_or(0) + mbps;
     }
   }

@@ -91,6 +91,32 @@ void add_cut_overs(const Record& record, std::vector<std::vector<Outage>>& outag
   }
 }
 
+/// Until when downloads fill both directions of the edge's only line, from `now` on.
+TrueTime full_both_ways_until(const Record& record, NodeIndex edge, TrueTime now) {
+  TrueTime in = now;
+  TrueTime out = now;
+  for (const Fault& fault : record.faults) {
+    if (fault.kind != FaultKind::kDownload || !fault.covers(now)) continue;
+    if (!fault.nodes[edge] && !fault.peers[edge]) continue;
+    TrueTime& until = fault.nodes[edge] && !fault.upload ? in : out;
+    until = std::max(until, fault.end);
+  }
+  const bool throttled = record.suffered(edge, {FaultKind::kThrottle}, now, now);
+  return throttled && record.world->nodes()[edge].lines == 1 ? std::min(in, out) : now;
+}
+
+/// An edge that starts behind a line that is full both ways cannot know the time. It may wait, if
+/// it says so.
+void allow_waiting_for_the_time(const Record& record, NodeIndex edge, std::vector<Outage>& list) {
+  for (Outage& outage : list) {
+    if (!record.suffered(edge, {FaultKind::kKill, FaultKind::kDrain}, outage.end, outage.end)) continue;
+    const TrueTime until = full_both_ways_until(record, edge, outage.end);
+    if (until > outage.end && last_up_to(record.nodes[edge].complaints, until) >= outage.end) {
+      outage.end = until;
+    }
+  }
+}
+
 }  // namespace
 
 bool breaks_link(const World& world, const Fault& fault, NodeIndex one, NodeIndex other) {
@@ -142,6 +168,9 @@ std::vector<std::vector<Outage>> find_outages(const Record& record) {
       if (!open && !connected[node]) list.push_back({.begin = now, .total = !in_touch[node]});
       if (!connected[node]) list.back().grace = std::max(list.back().grace, grace);
     }
+  }
+  for (NodeIndex edge = world.first_edge(); edge < world.size(); ++edge) {
+    allow_waiting_for_the_time(record, edge, outages[edge]);
   }
   if (world.encoders() > 1) add_cut_overs(record, outages);
   return outages;

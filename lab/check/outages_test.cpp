@@ -38,6 +38,24 @@ TEST(Outages, StallsDropoutsAndLinesOfEnoughRoomExcuseNothing) {
   EXPECT_EQ(throttled("11.1"), 1);
 }
 
+TEST(Outages, AnEdgeMayWaitForTheTimeOnlyIfBothWaysAreFullAndItSaysSo) {
+  const auto excused_until = [](const std::string& upload, std::vector<TrueTime> complaints) {
+    const World world(load_scenario(
+        LOCKSTEP_SOURCE_DIR "/scenarios/one-path.toml",
+        {"fault=[{at_s=5, for_s=1, do='kill'}, {at_s=0, do='throttle', mbps=20},"
+         "{at_s=0, for_s=30, do='download', rtt_ms=20},"
+         "{at_s=0, for_s=20, do='download', rtt_ms=20, upload=" + upload + "}]",
+         "fault.*.node=af-edge-0"}));
+    const Record record{.world = &world,
+                        .nodes = {{}, {.complaints = std::move(complaints)}},
+                        .faults = world.faults()};
+    return second_of(find_outages(record).back().at(0).end);
+  };
+  EXPECT_EQ(excused_until("true", {at_second(8)}), 20);
+  EXPECT_EQ(excused_until("true", {}), 6);
+  EXPECT_EQ(excused_until("false", {at_second(8)}), 6);
+}
+
 TEST(Outages, TheFailureOfASourceThatOnlyFollowsExcusesNothing) {
   EXPECT_GT(excused_by("do='kill'", 0), 0ns);
   EXPECT_EQ(excused_by("do='kill'", 1), 0ns);

@@ -67,6 +67,8 @@ struct NodeRecord {
   std::vector<NumberedLine> used_numbers;
   std::vector<NumberedLine> playings;
   std::vector<TrueTime> stalls;
+  /// Its "stall" and "trouble" lines.
+  std::vector<TrueTime> complaints;
   std::vector<TrueTime> resumes;
   std::vector<TrueTime> lost_contacts;
   std::vector<std::pair<TrueTime, std::string>> parents;

@@ -35,11 +35,32 @@ Cubic::Ack Download::Pipe::pop() {
 
 Download::Download(const Fault& fault)
     : fault_id_(fault.id),
-      from_(std::ranges::find(fault.peers, true) - fault.peers.begin()),
-      to_(fault.target),
-      line_(fault.line.value_or(0)),
+      node_(fault.target),
+      to_({fault.target, fault.line.value_or(0)}),
+      one_way_(fault.round_trip / 2),
       end_(fault.end),
-      next_send_(fault.begin) {}
+      next_send_(fault.begin) {
+  if (const auto peer = std::ranges::find(fault.peers, true); peer != fault.peers.end()) {
+    from_ = {static_cast<NodeIndex>(peer - fault.peers.begin())};
+  }
+  if (fault.upload) std::swap(from_, to_);
+}
+
+NodeIndex Download::node_of(Half half) const {
+  return place_of(half).value_or(NodeLine{node_}).node;
+}
+
+std::optional<TrueTime> Download::send(Half half, TrueTime now, Port& port, size_t ip_bytes) const {
+  const std::optional<NodeLine>& own = place_of(half);
+  const std::optional<NodeLine>& other = half == Half::kSender ? to_ : from_;
+  const std::optional<TrueTime> gone = own ? port.send_other(now, own->line, other, ip_bytes) : now;
+  return gone ? std::optional(*gone + one_way_) : std::nullopt;
+}
+
+std::optional<TrueTime> Download::receive(Half half, TrueTime now, Port& port, size_t ip_bytes) const {
+  const std::optional<NodeLine>& own = place_of(half);
+  return own ? port.receive_other(now, own->line, ip_bytes) : now;
+}
 
 TrueTime Download::next_time(Half half) {
   if (half == Half::kReceiver) {
@@ -59,7 +80,7 @@ void Download::step_sender(TrueTime now, Port& port) {
   next_send_ = std::max(next_send_, now);
   if (to_sender_.next_arrival() <= now) {
     const Cubic::Ack ack = to_sender_.pop();
-    if (const auto through = port.receive_other(now, 0, kAckIpBytes)) {
+    if (const auto through = receive(Half::kSender, now, port, kAckIpBytes)) {
       in_senders_queue_.push(*through, ack);
     }
   } else if (in_senders_queue_.next_arrival() <= now) {
@@ -69,7 +90,7 @@ void Download::step_sender(TrueTime now, Port& port) {
   } else {
     const Cubic::Ack segment{.number = cubic_.send(now), .sent = now};
     next_send_ += kSegmentGap;
-    if (const auto arrival = port.send_other(now, 0, {to_, line_}, kSegmentIpBytes)) {
+    if (const auto arrival = send(Half::kSender, now, port, kSegmentIpBytes)) {
       to_receiver_.push(*arrival, segment);
     }
   }
@@ -78,7 +99,7 @@ void Download::step_sender(TrueTime now, Port& port) {
 void Download::step_receiver(TrueTime now, Port& port) {
   if (to_receiver_.next_arrival() <= now) {
     const Cubic::Ack segment = to_receiver_.pop();
-    if (const auto through = port.receive_other(now, line_, kSegmentIpBytes)) {
+    if (const auto through = receive(Half::kReceiver, now, port, kSegmentIpBytes)) {
       in_receivers_queue_.push(*through, segment);
     }
     return;
@@ -87,7 +108,7 @@ void Download::step_receiver(TrueTime now, Port& port) {
   ack.arrived = ++arrived_;
   if (port.is_measured(now) && now < end_) measured_bytes_ += kSegmentPayloadBytes;
   if (arrived_ % kSegmentsForAck != 0 && in_receivers_queue_.next_arrival() != kEndOfTime) return;
-  if (const auto arrival = port.send_other(now, line_, {from_, 0}, kAckIpBytes)) {
+  if (const auto arrival = send(Half::kReceiver, now, port, kAckIpBytes)) {
     to_sender_.push(*arrival, ack);
   }
 }

@@ -4,7 +4,7 @@
 // Lockstep's packets. It belongs to other computers at the two sites, so it outlives a killed node.
 //
 // Each half acts on one node's port, and they meet only in two pipes. So each may run on the
-// thread of its own node.
+// thread of its own node. A server outside the scenario has no port, and runs with the node.
 
 #include <deque>
 #include <mutex>
@@ -20,7 +20,7 @@ class Download {
 
   explicit Download(const Fault& fault);
 
-  [[nodiscard]] NodeIndex node_of(Half half) const { return half == Half::kSender ? from_ : to_; }
+  [[nodiscard]] NodeIndex node_of(Half half) const ;
   /// When `half` next has work to do.
   [[nodiscard]] TrueTime next_time(Half half);
   /// Does one piece of that work. `now` is next_time(), or later.
@@ -44,13 +44,21 @@ class Download {
     std::deque<std::pair<TrueTime, Cubic::Ack>> segments_;
   };
 
+  // When a packet that `half` sends reaches the other's line; and when one has passed its own.
+  std::optional<TrueTime> send(Half half, TrueTime now, Port& port, size_t ip_bytes) const;
+  std::optional<TrueTime> receive(Half half, TrueTime now, Port& port, size_t ip_bytes) const;
+  [[nodiscard]] const std::optional<NodeLine>& place_of(Half half) const {
+    return half == Half::kSender ? from_ : to_;
+  }
   void step_sender(TrueTime now, Port& port);
   void step_receiver(TrueTime now, Port& port);
 
   std::uint32_t fault_id_;
-  NodeIndex from_;
-  NodeIndex to_;
-  Line line_;
+  NodeIndex node_;
+  /// Nothing for a server, which is `one_way_` away over a clean path.
+  std::optional<NodeLine> from_;
+  std::optional<NodeLine> to_;
+  Duration one_way_;
   TrueTime end_;
 
   // In the order that a segment and its answer pass through them.

@@ -180,10 +180,12 @@ Passage Port::send(TrueTime now, NodeIndex to, size_t size, Faces faces) {
   return travel(route, *departure, size);
 }
 
-std::optional<TrueTime> Port::send_other(TrueTime now, Line line, NodeLine to, size_t ip_bytes) {
+std::optional<TrueTime> Port::send_other(TrueTime now, Line line, std::optional<NodeLine> to, size_t ip_bytes) {
   if (now >= next_change_) follow_faults(now);
   const std::optional<TrueTime> departure = lines_[line].out.queue.pass(now, ip_bytes);
-  const Passage passage = departure ? travel(route_to(line, to), *departure, 0) : Passage{};
+  if (!departure || isolated_ || lines_[line].down) return std::nullopt;
+  if (!to) return departure;
+  const Passage passage = travel(route_to(line, *to), *departure, 0);
   return passage.copies > 0 ? std::optional(passage.arrival) : std::nullopt;
 }
 

@@ -83,8 +83,8 @@ class Port {
   std::optional<TrueTime> receive(TrueTime now, NodeIndex from, size_t size, Faces faces = {});
 
   // The same for other traffic on the node's lines, which is not counted and has its way through
-  // the NAT.
-  std::optional<TrueTime> send_other(TrueTime now, Line line, NodeLine to, size_t ip_bytes);
+  // the NAT. With no `to`, the answer is when the packet has left the line.
+  std::optional<TrueTime> send_other(TrueTime now, Line line, std::optional<NodeLine> to, size_t ip_bytes);
   std::optional<TrueTime> receive_other(TrueTime now, Line line, size_t ip_bytes);
 
   [[nodiscard]] bool is_measured(TrueTime now) const {

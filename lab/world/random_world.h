@@ -12,7 +12,14 @@ namespace lockstep::lab {
 /// beyond: too little capacity or latency for any design; the nodes must say so, and stay exact.
 inline constexpr std::array<std::string_view, 3> kWorldKinds{"mixed", "takeover", "beyond"};
 
+enum class Lines : std::uint8_t {
+  /// With queues, downloads, heavy jitter, dropouts and second lines, where the kind can bear them.
+  kReal,
+  /// Paths only lose and delay.
+  kPlain,
+};
+
 /// The text of a scenario file, the same for the same arguments.
-std::string random_world(std::string_view kind, std::uint64_t seed);
+std::string random_world(std::string_view kind, std::uint64_t seed, Lines lines = Lines::kPlain);
 
 }  // namespace lockstep::lab

@@ -220,7 +220,12 @@ void read_fault_details(Section& section, FaultSpec& fault) {
       if (section.has("line")) fault.line = read_line(section);
       break;
     case FaultKind::kDownload:
-      fault.peer = section.text("peer");
+      if (section.has("rtt_ms") && !section.has("peer")) {
+        fault.round_trip = from_ms(section.number("rtt_ms", {1, 1e4}));
+        fault.upload = section.flag("upload");
+      } else {
+        fault.peer = section.text("peer");
+      }
       if (section.has("line")) fault.line = read_line(section);
       break;
     case FaultKind::kLineDown:

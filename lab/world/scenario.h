@@ -155,7 +155,7 @@ enum class FaultKind : std::uint8_t {
   kDropLarge,
   /// The node's lines carry `limit` each way, and the node is not told.
   kThrottle,
-  /// A TCP flow from `peer` to `node`.
+  /// A TCP flow to `node`, from `peer` or else from a server that is `round_trip` away.
   kDownload,
   /// A pause that excuses no frame.
   kStall,
@@ -198,6 +198,9 @@ struct FaultSpec {
   LineLimit limit;
   /// Otherwise every line; for a download, the first.
   std::optional<Line> line;
+  Duration round_trip{};
+  /// The flow runs from `node` to the server.
+  bool upload = false;
   size_t bytes = 0;
   Face face = Face::kUsual;
   Duration latency{};

@@ -192,7 +192,7 @@ void World::check_target(const Fault& fault) const {
   if (fault.kind == FaultKind::kLoseAddress) {
     require(!aimed || node.attachment == Attachment::kTwoAddresses, "a node with two addresses");
   }
-  if (fault.kind == FaultKind::kDownload) {
+  if (fault.kind == FaultKind::kDownload && !fault.peer.empty()) {
     require(std::ranges::count(fault.peers, true) == 1 && !(aimed && fault.peers[fault.target]),
             "one other node as `peer`");
   }

@@ -5,6 +5,7 @@
 #include "lab/world/download.h"
 #include "lab/world/encoder.h"
 #include "lab/world/port.h"
+#include "lab/world/random_world.h"
 
 namespace lockstep::lab {
 namespace {
@@ -262,6 +263,20 @@ TEST(Port, ANatLetsInOnlyAnswers) {
   edge.send(at_second(1), 0, 100);
   EXPECT_TRUE(edge.receive(at_second(2), 0, 100));
   EXPECT_FALSE(edge.receive(at_second(6), 0, 100));
+}
+
+TEST(RandomWorld, HasEveryTroubleOfRealLinesAndLoads) {
+  std::string all;
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    for (const std::string_view kind : kWorldKinds) {
+      const std::string text = random_world(kind, seed, Lines::kReal);
+      EXPECT_NO_THROW(World{parse_scenario(text, "random")}) << text;
+      all += text;
+    }
+  }
+  for (const char* words : {"upload = true", "policer", "mbps = [", "line = 1", "\"stall\""}) {
+    EXPECT_THAT(all, HasSubstr(words));
+  }
 }
 
 TEST(Encoder, KeepsToItsRateInWholePackets) {
