@@ -38,7 +38,7 @@ epoch and unseat a leader that had been serving everyone.
 
 That sentence grew into six timers, one for each fault found, and the last (`4615b58`) was never shown to
 cure its fault. So we wrote whole nodes into a test on a network without loss, where a race can be run at
-every instant (`src/node/takeover_test.cpp`). With the encoder pausing for 200 ms, the timers let an isolated
+every instant (`lab/takeovers/races_test.cpp`). With the encoder pausing for 200 ms, the timers let an isolated
 standby lead at 4 of 25 instants. They asked whether it had been heard since the leader's last frame, and it
 had, during the pause.
 

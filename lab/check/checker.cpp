@@ -191,8 +191,7 @@ void Checker::frame_merged(NodeIndex edge, const Sighting& frame, size_t feed) {
 }
 
 void Checker::logged(NodeIndex node, TrueTime when, const LogLine& line) {
-  size_t feed = world_.feeds() - 1;
-  while (feed > 0 && world_.feed_name(feed) != line.feed) --feed;
+  const size_t feed = world_.feed_named(line.feed);
   if (const auto own = worlds_[feed].own_index(node))
     add_line(records_[feed].nodes[*own], when, line);
 }

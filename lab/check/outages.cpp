@@ -109,7 +109,8 @@ TrueTime full_both_ways_until(const Record& record, NodeIndex edge, TrueTime now
 /// it says so.
 void allow_waiting_for_the_time(const Record& record, NodeIndex edge, std::vector<Outage>& list) {
   for (Outage& outage : list) {
-    if (!record.suffered(edge, {FaultKind::kKill, FaultKind::kDrain}, outage.end, outage.end)) continue;
+    if (!record.suffered(edge, {FaultKind::kKill, FaultKind::kDrain}, outage.end, outage.end))
+      continue;
     const TrueTime until = full_both_ways_until(record, edge, outage.end);
     if (until > outage.end && last_up_to(record.nodes[edge].complaints, until) >= outage.end) {
       outage.end = until;

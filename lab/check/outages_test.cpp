@@ -40,12 +40,13 @@ TEST(Outages, StallsDropoutsAndLinesOfEnoughRoomExcuseNothing) {
 
 TEST(Outages, AnEdgeMayWaitForTheTimeOnlyIfBothWaysAreFullAndItSaysSo) {
   const auto excused_until = [](const std::string& upload, std::vector<TrueTime> complaints) {
-    const World world(load_scenario(
-        LOCKSTEP_SOURCE_DIR "/scenarios/one-path.toml",
-        {"fault=[{at_s=5, for_s=1, do='kill'}, {at_s=0, do='throttle', mbps=20},"
-         "{at_s=0, for_s=30, do='download', rtt_ms=20},"
-         "{at_s=0, for_s=20, do='download', rtt_ms=20, upload=" + upload + "}]",
-         "fault.*.node=af-edge-0"}));
+    const World world(
+        load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/one-path.toml",
+                      {"fault=[{at_s=5, for_s=1, do='kill'}, {at_s=0, do='throttle', mbps=20},"
+                       "{at_s=0, for_s=30, do='download', rtt_ms=20},"
+                       "{at_s=0, for_s=20, do='download', rtt_ms=20, upload=" +
+                           upload + "}]",
+                       "fault.*.node=af-edge-0"}));
     const Record record{.world = &world,
                         .nodes = {{}, {.complaints = std::move(complaints)}},
                         .faults = world.faults()};

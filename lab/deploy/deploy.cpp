@@ -78,7 +78,8 @@ Places parse_places(const std::vector<std::string>& words) {
   }
   const std::uint16_t port = std::max(places[0].port, places[1].port);
   for (HostPort& place : places) {
-    if (place.port != 0 && place.port != port) throw std::invalid_argument("two lines share one port");
+    if (place.port != 0 && place.port != port)
+      throw std::invalid_argument("two lines share one port");
     place.port = port;
   }
   return places;
@@ -86,14 +87,15 @@ Places parse_places(const std::vector<std::string>& words) {
 
 Authority authority_in(const std::filesystem::path& folder) {
   const std::filesystem::path path = folder / "feed.admitting-key";
-  if (!exists(path)) save_authority(path, {.feed = "feed", .secret = random_seed()});
+  if (!exists(path))
+    save_authority(path, {.feed = std::string(kMainFeed), .secret = random_seed()});
   return load_authority(path);
 }
 
 }  // namespace
 
 std::vector<Places> read_hosts(const World& world, std::istream& lines,
-                                 const std::string& file_name) {
+                               const std::string& file_name) {
   std::map<std::string, Places> listed;
   size_t number = 0;
   for (std::string line; std::getline(lines, line);) {
@@ -148,7 +150,7 @@ void deploy(const World& world, const std::vector<Places>& places,
     for (const HostPort& place : places[node]) {
       if (places[node].size() > 1) file.lines.emplace_back(place.host, "");
     }
-    write_node(folder, file, authority.admit(file.name, role, random_seed(), now, now + kKeyLife));
+    write_node(folder, file, world.admit(authority, node, random_seed(), now, now + kKeyLife));
   }
 }
 

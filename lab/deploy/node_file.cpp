@@ -47,7 +47,9 @@ toml::table to_table(const NodeFile& file) {
   if (settings.trusted_clock) table.insert("trusted_clock", true);
   toml::table extra_feeds;
   for (const auto& [name, url] : file.feeds) {
-    toml::table& feed = name == kMainFeed ? table : *extra_feeds.emplace<toml::table>(name).first->second.as_table();
+    toml::table& feed = name == kMainFeed
+                            ? table
+                            : *extra_feeds.emplace<toml::table>(name).first->second.as_table();
     if (file.role == Role::kEdge) {
       feed.insert("outputs", toml::array{url});
       continue;
@@ -75,7 +77,7 @@ NodeFile describe_node(const World& world, NodeIndex node,
   NodeFile file{.name = spec.name,
                 .role = spec.role,
                 .settings = world.settings(node, [](NodeLine) { return Address{}; }),
-.feed = world.feed_settings(node)};
+                .feed = world.feed_settings(node).front()};
   for (const NodeLine contact : world.contacts(node)) {
     if (contact.line == 0) std::ranges::move(places_of(contact.node), back_inserter(file.join));
   }

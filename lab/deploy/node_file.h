@@ -16,7 +16,8 @@ struct NodeFile {
   FeedSettings feed;
   std::string listen;
   std::vector<std::string> join;
-  /// If it has several: this host's address on each line, and where others reach that, if elsewhere.
+  /// If it has several: this host's address on each line, and where others reach that, if
+  /// elsewhere.
   std::vector<std::pair<std::string, std::string>> lines;
   /// A source's inputs, or an edge's outputs, by the feed's name. The main feed comes first.
   std::vector<std::pair<std::string, std::string>> feeds;

@@ -11,49 +11,24 @@ namespace lockstep::test {
 VirtualNode::VirtualNode(TestNetwork& test_network, const Address& own_address,
                          const Credentials& credentials, NodeSettings settings,
                          const FeedSettings& feed)
-    : TestHost(test_network, own_address),
-      node(std::move(settings), credentials, digest_of(encode(test_network.random.next())), *this,
-           test_network.now),
-      started_(test_network.now) {
-  node.set_feeds(network.now, {feed});
-}
+    : TestNode(test_network, own_address,
+               {std::move(settings),
+                credentials,
+                digest_of(encode(test_network.random.next())),
+                {feed}}) {}
 
-void VirtualNode::receive(LocalTime now, LineIndex line, const Address& from,
-                          MutableBytes datagram) {
-  node.handle_datagram(now, now, line, from, datagram);
-}
-
-LocalTime VirtualNode::advance(LocalTime now) {
-  if (now >= date_due_) {
-    date_due_ = now + 250ms;
-    node.handle_date(now, kTestDate + now.time_since_epoch());
-  }
-  const bool has_input = encoding && certificate().role == Role::kSource;
-  while (has_input && now >= started_ + encoder_.time()) {
+LocalTime VirtualNode::read_input(LocalTime now) {
+  if (!encoding || certificate().role != Role::kSource) return kNever;
+  while (now >= started + encoder_.time()) {
     const Bytes frame = encoder_.next_frame();
     encoded.insert(digest_of(frame));
     node.feed()->input().handle_bytes(now, now, frame);
   }
-  node.advance(now);
-  const LocalTime wake = std::max(node.next_wake(), now + 100us);
-  return has_input ? std::min(wake, started_ + encoder_.time()) : wake;
+  return started + encoder_.time();
 }
 
-void VirtualNode::report(Event event) {
-  event.message = fmt::format("{:.3f} s: {}", to_seconds(network.now - started_), event.message);
-  events.push_back(std::move(event));
-}
-
-std::string VirtualNode::log() const {
-  std::string lines;
-  for (const Event& event : events) lines += fmt::format("{} at {}\n", event.name, event.message);
-  return lines;
-}
-
-bool VirtualNode::output(const FramePtr& frame, LocalTime /*due*/, LocalTime latest) {
-  if (network.now > latest) return false;
+void VirtualNode::play(const std::string& /*feed*/, const FramePtr& frame) {
   played.push_back({frame->number, frame->latency, digest_of(frame->bytes)});
-  return true;
 }
 
 Tap::Face::Face(TestNetwork& test_network, const End& as, const End& to, Face& other)

@@ -4,32 +4,19 @@
 #include <set>
 
 #include "core/control/reception.h"
-#include "core/host/host.h"
-#include "core/link/test_network.h"
 #include "core/ts/test_stream.h"
+#include "lab/virtual/test_node.h"
 
 namespace lockstep::test {
 
 /// A whole node on a TestNetwork. A source has an encoder, which starts with it.
-class VirtualNode final : public TestHost, public Platform, public FrameOutput {
+class VirtualNode final : public TestNode {
  public:
   VirtualNode(TestNetwork& test_network, const Address& own_address, const Credentials& credentials,
               NodeSettings settings, const FeedSettings& feed = {});
 
-  void receive(LocalTime now, LineIndex line, const Address& from, MutableBytes datagram) override;
-  LocalTime advance(LocalTime now) override;
-  MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override {
-    return post(line, to, size);
-  }
-  void report(Event event) override;
-  FrameOutput& output_for(const std::string& /*feed*/) override { return *this; }
-  bool output(const FramePtr& frame, LocalTime due, LocalTime latest) override;
-
-  [[nodiscard]] NodeStatus status() const { return node.status(network.now); }
   /// Empty if there is none.
   [[nodiscard]] std::string parent() const { return status().parent.value_or(PathStatus{}).name; }
-  /// Its events, for a failed test to show.
-  [[nodiscard]] std::string log() const;
   const Certificate& certificate() { return node.links().credentials().certificate; }
 
   struct Played {
@@ -41,14 +28,13 @@ class VirtualNode final : public TestHost, public Platform, public FrameOutput {
   bool encoding = true;
   /// Of each frame that the encoder made.
   std::set<Digest> encoded;
-  std::vector<Event> events;
-  Host node;
   Control& control = node.control();
 
  private:
+  LocalTime read_input(LocalTime now) override;
+  void play(const std::string& feed, const FramePtr& frame) override;
+
   ts::TestStream encoder_{{.picture_bytes = 3000, .keyframe_bytes = 12'000}};
-  LocalTime started_;
-  LocalTime date_due_ = kLongAgo;
 };
 
 /// Stands in the path between two nodes with the keys of both, and so can make either of them say

@@ -33,7 +33,8 @@ void add_run(CLI::App& app) {
       ->excludes(video);
   command->callback([options] {
     const World world(options->scenario.load());
-    RigOptions rig{.keep = options->keep, .encoder_command = options->encoder, .video = options->video};
+    RigOptions rig{
+        .keep = options->keep, .encoder_command = options->encoder, .video = options->video};
     rig.on_interim_report = [&](const Report& report) {
       fmt::print(stderr, "{:5.0f} s  {}\n", report.seconds, to_line(report));
       // A full disk must not end the run, whose last report says so.
@@ -68,7 +69,9 @@ void add_deploy(CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("deploy", "Writes each node's file and key, for any machines");
   command->add_option("SCENARIO", options->scenario, "A scenario file")->required();
-  command->add_option("--hosts", options->hosts, "A file with a line NAME ADDRESS [ADDRESS] for each node")
+  command
+      ->add_option("--hosts", options->hosts,
+                   "A file with a line NAME ADDRESS [ADDRESS] for each node")
       ->required()
       ->check(CLI::ExistingPath);
   command->add_option("--out", options->out, "The folder to write to")->required();

@@ -13,10 +13,11 @@ namespace lockstep::lab {
 
 /// Carries real UDP packets between processes on this machine as the scenario's network would.
 ///
-/// On each line a node has a private address, and is known to the others by a public one, which is a socket
-/// of the emulator. What A sends to B's public address reaches B's private one from A's public one,
-/// so every address that a node learns, from a packet or from another node, leads back here.
-/// Delays run from the kernel's stamp on the sending, and so do not depend on when we read it.
+/// On each line a node has a private address, and is known to the others by a public one, which is
+/// a socket of the emulator. What A sends to B's public address reaches B's private one from A's
+/// public one, so every address that a node learns, from a packet or from another node, leads back
+/// here. Delays run from the kernel's stamp on the sending, and so do not depend on when we read
+/// it.
 class Emulator {
  public:
   /// Sees each packet that will arrive, in the order of sending, on the emulator's thread.
@@ -26,7 +27,9 @@ class Emulator {
   Emulator(const World& world, const TrueClock& clock, Loopback& loopback,
            std::optional<NodeIndex> unbound = {}, Observer observer = {});
 
-  [[nodiscard]] Address private_address(NodeIndex node, Line line = 0) const { return sites_[node].inside.at(line); }
+  [[nodiscard]] Address private_address(NodeIndex node, Line line = 0) const {
+    return sites_[node].inside.at(line);
+  }
   [[nodiscard]] Address public_address(NodeIndex node, Line line = 0);
 
   void begin_fault(const Fault& fault);
@@ -42,7 +45,8 @@ class Emulator {
  private:
   /// A public address, present or past.
   struct Face {
-    Face(NodeLine its_owner, const Address& where) : owner(its_owner), address(where), socket(where) {}
+    Face(NodeLine its_owner, const Address& where)
+        : owner(its_owner), address(where), socket(where) {}
 
     NodeLine owner;
     Address address;

@@ -76,7 +76,7 @@ void Rig::place_nodes() {
                        .known_as = emulator_.public_address(node),
                        .feed = loopback_.next_host()});
     std::generate_n(back_inserter(places_.back().extra_feeds), world_.feeds() - 1,
- [this] { return loopback_.next_host(); });
+                    [this] { return loopback_.next_host(); });
   }
   for (const Placement& place : places_) {
     Machine& machine =

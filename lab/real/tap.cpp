@@ -10,7 +10,8 @@ constexpr Duration kReadGap = 5ms;
 
 }  // namespace
 
-Taps::Taps(const std::vector<Address>& addresses, const TrueClock& clock, Listener listener, const std::vector<Pair>& pairs)
+Taps::Taps(const std::vector<Address>& addresses, const TrueClock& clock, Listener listener,
+           const std::vector<Pair>& pairs)
     : clock_(clock), listener_(std::move(listener)) {
   for (const Address& address : addresses) {
     Tap& tap = taps_.emplace_back(taps_.size(), address, listener_);

@@ -26,7 +26,8 @@ class Taps {
   /// Two places that take RTP, as the legs of one stream.
   using Pair = std::pair<size_t, size_t>;
 
-  Taps(const std::vector<Address>& addresses, const TrueClock& clock, Listener listener, const std::vector<Pair>& pairs = {});
+  Taps(const std::vector<Address>& addresses, const TrueClock& clock, Listener listener,
+       const std::vector<Pair>& pairs = {});
 
   /// Reads what is left, and reports each tap's last frame.
   void finish();

@@ -89,14 +89,14 @@ void add_worlds_command(CLI::App& app) {
                                  ->description("Prints the world as a scenario file instead")
                                  ->excludes("--seeds");
   const ScenarioOptions& given = options->scenario;
-  const CLI::Option* plain = worlds->add_flag("--plain-lines")->description(
-      "Leaves out queues, downloads, heavy jitter, dropouts and second lines");
+  const CLI::Option* plain =
+      worlds->add_flag("--plain-lines")
+          ->description("Leaves out queues, downloads, heavy jitter, dropouts and second lines");
   const auto text = [&given, plain](std::optional<std::uint64_t> seed) {
     return random_world(given.file, seed.value_or(1), *plain ? Lines::kPlain : Lines::kReal);
   };
   options->make = [&given, text](std::optional<std::uint64_t> seed) {
-    return parse_scenario(text(seed), given.file,
-                          given.overrides());
+    return parse_scenario(text(seed), given.file, given.overrides());
   };
   worlds->callback([options, print, text, &given] {
     *print ? fmt::print("{}", text(given.seed)) : run(*options);

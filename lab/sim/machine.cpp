@@ -5,12 +5,8 @@
 namespace lockstep::lab {
 namespace {
 
-constexpr Duration kChoresEvery = 250ms;
-constexpr Duration kLongestDrain = 10s;
 /// About what a socket buffer of 8 MB holds.
 constexpr size_t kSocketPackets = 3500;
-/// So that a node that always asks to be woken at once cannot stop time.
-constexpr Duration kShortestSleep = 20us;
 
 TrueTime next_in(const std::deque<PacketPtr>& socket) {
   return socket.empty() ? kEndOfTime : socket.front()->passage.arrival;
@@ -34,7 +30,8 @@ SimulatedMachine::SimulatedMachine(const World& world, NodeIndex index, Network&
       network_(network),
       checker_(checker),
       port_(world, index),
-      cutter_([this](const Sighting& frame) { checker_.frame_output(index_, frame); }),
+      cutter_(
+          [this](const Sighting& frame) { checker_.frame_output(index_, frame, feed_being_cut_); }),
       oscillator_(kNodesStart, world.clock(index, 0)) {
   start_program(kNodesStart);
 }
@@ -47,35 +44,24 @@ NodeSettings SimulatedMachine::settings() const {
 
 void SimulatedMachine::start_program(TrueTime now) {
   stop_program();
-  now_ = timer_ = listen_at_ = chores_at_ = now;
-  host_ = std::make_unique<Host>(settings(), world_.credentials(index_, kSimulatedDate),
-                                 world_.secret("start", index_, starts_++), *this,
-                                 oscillator_.read(now));
-  host_->control().restore(oscillator_.read(now), stored_records_);
-  host_->set_feeds(oscillator_.read(now), {world_.feed_settings(index_)});
-}
-
-void SimulatedMachine::feed_opened(LocalTime /*now*/, Node& node) {
-  // It changes nothing that the lab judges but the bytes on the wire, which must count.
-  telemetry_ = std::make_unique<Telemetry>(
-      node.router(), [&node](LocalTime local) { return node.status(local); },
-      world_.random("telemetry", index_, starts_).next());
-  node.attach(Channel::kTelemetry, *telemetry_);
+  now_ = timer_ = listen_at_ = now;
+  program_.emplace(VirtualHost::Setup{.settings = settings(),
+                                      .credentials = world_.credentials(index_, kSimulatedDate),
+                                      .seed = world_.secret("start", index_, starts_++),
+                                      .feeds = world_.feed_settings(index_)},
+                   disk_, *this);
 }
 
 void SimulatedMachine::stop_program() {
   earlier_clock_bytes_ = clock_bytes();
-  if (host_) stored_records_ = host_->control().take_unsaved().value_or(stored_records_);
-  host_.reset();
+  program_.reset();
   replies_ = {};
-  telemetry_.reset();
   socket_.clear();
   input_.clear();
-  stop_at_ = kEndOfTime;
 }
 
 TrueTime SimulatedMachine::next_turn() const {
-  if (!host_ || pauses_ > 0) return kEndOfTime;
+  if (!program_ || pauses_ > 0) return kEndOfTime;
   const TrueTime readable = std::max(std::min(next_in(socket_), next_in(input_)), listen_at_);
   return std::max(now_, std::min(timer_, readable));
 }
@@ -132,7 +118,7 @@ void SimulatedMachine::receive(PacketPtr packet) {
   passage.corrupt(packet->bytes());
   for (int copy = 1; copy <= passage.copies; ++copy) {
     const auto through = port_.receive(passage.arrival, packet->from, packet->size, packet->faces);
-    if (!through || !host_) continue;
+    if (!through || !program_) continue;
     PacketPtr kept = copy < passage.copies ? new_packet() : nullptr;
     if (kept) *kept = *packet;
     deliver(socket_, std::exchange(packet, std::move(kept)), *through);
@@ -140,37 +126,30 @@ void SimulatedMachine::receive(PacketPtr packet) {
 }
 
 void SimulatedMachine::take_turn() {
-  const LocalTime local = oscillator_.read(now_);
-  if (now_ >= chores_at_) {
-    chores_at_ = now_ + kChoresEvery;
-    host_->handle_date(local, oscillator_.date(now_));
-  }
+  timer_ = oscillator_.when(program_->take_turn([this](Host& host) { read_sockets(host); }));
+  if (program_->has_exited()) stop_program();
+}
+
+void SimulatedMachine::read_sockets(Host& host) {
+  const LocalTime local = now();
   const auto arrived = [&](const Packet& packet) {
     return std::min(local, oscillator_.read(packet.passage.arrival));
   };
-  if (std::min(next_in(socket_), next_in(input_)) <= now_) listen_at_ = now_ + host_->patience();
+  if (std::min(next_in(socket_), next_in(input_)) <= now_) listen_at_ = now_ + host.patience();
   for (; next_in(socket_) <= now_; socket_.pop_front()) {
     Packet& packet = *socket_.front();
     if (world_.nodes()[index_].attachment != Attachment::kOneAddress) {
       replies_.note(local, packet.from_address, packet.to_address);
     }
-    host_->handle_datagram(local, arrived(packet), packet.faces.to_line, packet.from_address,
-                           packet.bytes());
+    host.handle_datagram(local, arrived(packet), packet.faces.to_line, packet.from_address,
+                         packet.bytes());
   }
   for (; next_in(input_) <= now_; input_.pop_front()) {
-    host_->feed()->input().handle_bytes(local, arrived(*input_.front()), input_.front()->bytes());
+    Packet& packet = *input_.front();
+    host.feed(world_.feed_name(packet.feed))
+        ->input()
+        .handle_bytes(local, arrived(packet), packet.bytes());
   }
-  host_->advance(local);
-  if (stop_at_ != kEndOfTime && (now_ >= stop_at_ || host_->drained())) {
-    stop_program();
-  } else {
-    set_timer();
-  }
-}
-
-void SimulatedMachine::set_timer() {
-  const LocalTime wake = std::max(host_->next_wake(), oscillator_.read(now_));
-  timer_ = std::max(std::min(oscillator_.when(wake), chores_at_), now_ + kShortestSleep);
 }
 
 MutableBytes SimulatedMachine::add_datagram(LineIndex line, const Address& to, size_t size) {
@@ -203,16 +182,16 @@ void SimulatedMachine::report(Event event) {
   log_.push_back({now_, index_, std::move(event)});
 }
 
-bool SimulatedMachine::output(const FramePtr& frame, LocalTime /*due*/, LocalTime latest) {
-  if (oscillator_.read(now_) > latest) return false;
+void SimulatedMachine::play(const std::string& feed, const FramePtr& frame) {
+  feed_being_cut_ = world_.feed_named(feed);
   cutter_.add(now_, frame->bytes);
   cutter_.flush();
-  return true;
 }
 
-void SimulatedMachine::add_input(TrueTime when, ByteView bytes) {
-  if (!host_ || input_cuts_ > 0) return;
+void SimulatedMachine::add_input(TrueTime when, size_t feed, ByteView bytes) {
+  if (!program_ || input_cuts_ > 0) return;
   PacketPtr packet = new_packet();
+  packet->feed = feed;
   packet->size = bytes.size();
   std::ranges::copy(bytes, packet->storage.begin());
   deliver(input_, std::move(packet), when);
@@ -223,17 +202,15 @@ void SimulatedMachine::begin_fault(TrueTime now, const Fault& fault) {
     case FaultKind::kKill:
       ++downs_;
       stop_program();
-      stored_records_.clear();
+      disk_ = {};
       break;
     case FaultKind::kLoseAddress:
       lost_face_ = fault.face;
       break;
     case FaultKind::kDrain:
       ++downs_;
-      if (world_.nodes()[index_].role != Role::kRelay) stop_program();
-      if (!host_) break;
-      host_->drain(oscillator_.read(now));
-      stop_at_ = now + kLongestDrain;
+      if (program_) program_->terminate();
+      if (program_ && program_->has_exited()) stop_program();
       timer_ = now;
       break;
     case FaultKind::kPause:
@@ -295,16 +272,16 @@ void SimulatedMachine::end_fault(TrueTime now, const Fault& fault) {
 }
 
 void SimulatedMachine::issue(TrueTime now, const ControlRecord& record) {
-  if (!host_ || pauses_ > 0) {
+  if (!program_ || pauses_ > 0) {
     throw ScenarioError(world_.scenario().name + ": a control is given at " +
                         world_.nodes()[index_].name + ", which is not running then");
   }
   now_ = timer_ = now;
-  host_->control().issue(oscillator_.read(now), oscillator_.date(now), record);
+  program_->host().control().issue(oscillator_.read(now), oscillator_.date(now), record);
 }
 
 void SimulatedMachine::look_up_contacts() {
-  if (host_) host_->set_join(settings().join);
+  if (program_) program_->host().set_join(settings().join);
 }
 
 void SimulatedMachine::add_drift(TrueTime now, double ppm) {
@@ -313,12 +290,15 @@ void SimulatedMachine::add_drift(TrueTime now, double ppm) {
 }
 
 std::optional<NodeStatus> SimulatedMachine::status(TrueTime now) const {
-  return host_ ? std::optional(host_->status(oscillator_.read(now))) : std::nullopt;
+  return program_ ? std::optional(program_->host().status(oscillator_.read(now))) : std::nullopt;
 }
 
 std::uint64_t SimulatedMachine::clock_bytes() const {
-  const std::optional<NodeStatus> current = status(now_);
-  return earlier_clock_bytes_ + (current ? current->clock.traffic_bytes : 0);
+  std::uint64_t bytes = earlier_clock_bytes_;
+  if (!program_) return bytes;
+  for (const Node* node : program_->host().feeds())
+    bytes += node->status(now()).clock.traffic_bytes;
+  return bytes;
 }
 
 }  // namespace lockstep::lab

@@ -2,20 +2,18 @@
 
 #include <deque>
 
-#include "core/control/control.h"
-#include "core/host/host.h"
-#include "core/telemetry/telemetry.h"
 #include "lab/check/checker.h"
 #include "lab/sim/network.h"
 #include "lab/sim/oscillator.h"
+#include "lab/virtual/virtual_host.h"
 #include "lab/world/download.h"
 #include "os/net/reply_addresses.h"
 
 namespace lockstep::lab {
 
-/// One simulated machine. It does for a Host what the program and the kernel do, taking no time.
+/// One simulated machine. It gives a VirtualHost its clocks, sockets and faults.
 /// While it runs it touches nothing of another's but an inbox, so machines may run side by side.
-class SimulatedMachine final : public Platform, public FrameOutput {
+class SimulatedMachine final : public VirtualMachine {
  public:
   struct Logged {
     TrueTime when;
@@ -31,7 +29,7 @@ class SimulatedMachine final : public Platform, public FrameOutput {
   // The rest is for the times between runs.
 
   /// A datagram from the encoder, which arrives at `when`.
-  void add_input(TrueTime when, ByteView bytes);
+  void add_input(TrueTime when, size_t feed, ByteView bytes);
   void begin_fault(TrueTime now, const Fault& fault);
   void end_fault(TrueTime now, const Fault& fault);
   /// As an operator's command does; like that, it fails unless the program is running.
@@ -42,9 +40,9 @@ class SimulatedMachine final : public Platform, public FrameOutput {
   void add_download(TrueTime now, Download& download, Download::Half half);
 
   Port& port() { return port_; }
-  /// Nothing while the program is not running.
+  /// Of the main feed. Nothing while the program is not running.
   [[nodiscard]] std::optional<NodeStatus> status(TrueTime now) const;
-  /// Of all its runs of the program.
+  /// Of all its feeds and runs of the program.
   [[nodiscard]] std::uint64_t clock_bytes() const;
   /// Events since the last call.
   std::vector<Logged> take_log() { return std::exchange(log_, {}); }
@@ -55,9 +53,9 @@ class SimulatedMachine final : public Platform, public FrameOutput {
 
   MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override;
   void report(Event event) override;
-  FrameOutput& output_for(const std::string& /*feed*/) override { return *this; }
-  void feed_opened(LocalTime now, Node& node) override;
-  bool output(const FramePtr& frame, LocalTime due, LocalTime latest) override;
+  [[nodiscard]] LocalTime now() const override { return oscillator_.read(now_); }
+  [[nodiscard]] UtcTime date() const override { return oscillator_.date(now_); }
+  void play(const std::string& feed, const FramePtr& frame) override;
 
   void start_program(TrueTime now);
   void stop_program();
@@ -69,7 +67,7 @@ class SimulatedMachine final : public Platform, public FrameOutput {
   [[nodiscard]] Face face_towards(const Address& peer);
   void receive(PacketPtr packet);
   void take_turn();
-  void set_timer();
+  void read_sockets(Host& host);
 
   const World& world_;
   NodeIndex index_;
@@ -77,6 +75,7 @@ class SimulatedMachine final : public Platform, public FrameOutput {
   Checker& checker_;
   Port port_;
   FrameCutter cutter_;
+  size_t feed_being_cut_ = 0;
   std::uint32_t boots_ = 0;
   Oscillator oscillator_;
   /// The rate to go back to when a clock_drift ends.
@@ -85,8 +84,6 @@ class SimulatedMachine final : public Platform, public FrameOutput {
   TrueTime now_ = kNodesStart;
   TrueTime timer_{};
   TrueTime listen_at_{};
-  TrueTime chores_at_{};
-  TrueTime stop_at_ = kEndOfTime;
   // How many faults of each kind hold it now.
   int downs_ = 0;
   int pauses_ = 0;
@@ -95,8 +92,7 @@ class SimulatedMachine final : public Platform, public FrameOutput {
 
   /// The program's choice of address, or a forwarding NAT's.
   ReplyAddresses replies_;
-  /// The revocations and controls on its disk.
-  Bytes stored_records_;
+  VirtualHost::Disk disk_;
 
   std::vector<std::pair<Download*, Download::Half>> downloads_;
 
@@ -108,8 +104,7 @@ class SimulatedMachine final : public Platform, public FrameOutput {
   std::uint32_t starts_ = 0;
   std::uint64_t earlier_clock_bytes_ = 0;
   std::vector<Logged> log_;
-  std::unique_ptr<Telemetry> telemetry_;
-  std::unique_ptr<Host> host_;
+  std::optional<VirtualHost> program_;
 };
 
 }  // namespace lockstep::lab

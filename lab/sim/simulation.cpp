@@ -23,10 +23,13 @@ class Simulation {
     for (NodeIndex node = 0; node < world.size(); ++node) {
       machines_.emplace_back(world, node, network_, checker_);
     }
-    for (std::uint32_t i = 0; i < world.encoders(); ++i) {
-      encoders_.emplace_back(world, i);
-      cutters_.emplace_back(
-          [this, i](const Sighting& frame) { checker_.frame_sent(frame, {}, i); });
+    for (size_t feed = 0; feed < world.feeds(); ++feed) {
+      const World part = world.of_feed(feed);
+      for (std::uint32_t i = 0; i < world.encoders(); ++i) {
+        feeds_[feed].encoders.emplace_back(part, i);
+        feeds_[feed].cutters.emplace_back(
+            [this, i, feed](const Sighting& frame) { checker_.frame_sent(frame, {}, i, feed); });
+      }
     }
     for (const Fault& fault : world.faults()) plan_fault(fault);
     plan_clock_readings();
@@ -52,21 +55,35 @@ class Simulation {
   }
 
  private:
+  struct Feed {
+    std::vector<Encoder> encoders;
+    std::vector<FrameCutter> cutters;
+  };
+
   void at(TrueTime when, std::function<void()> action) { agenda_.emplace(when, std::move(action)); }
 
+  /// In order of time, as the sources' sockets need it.
   void run_encoders() {
-    for (FrameCutter& cutter : cutters_) cutter.add(now_ - network_.least_delay(), {});
+    for (Feed& feed : feeds_) {
+      for (FrameCutter& cutter : feed.cutters) cutter.add(now_ - network_.least_delay(), {});
+    }
     while (true) {
-      const auto next = std::ranges::min_element(encoders_, {}, &Encoder::next_time);
-      const TrueTime when = next->next_time();
-      if (when >= now_) break;
-      const auto index = static_cast<std::uint32_t>(next - encoders_.begin());
-      const ByteView datagram = next->take();
-      cutters_[index].add(when, datagram);
+      std::tuple next{now_, size_t{}, std::uint32_t{}};
+      for (size_t feed = 0; feed < feeds_.size(); ++feed) {
+        for (std::uint32_t i = 0; i < world_.encoders(); ++i) {
+          next = std::min(next, {feeds_[feed].encoders[i].next_time(), feed, i});
+        }
+      }
+      const auto [when, feed, index] = next;
+      if (when == now_) break;
+      Encoder& encoder = feeds_[feed].encoders[index];
+      FrameCutter& cutter = feeds_[feed].cutters[index];
+      const ByteView datagram = encoder.take();
+      cutter.add(when, datagram);
       // Otherwise a frame is noted when the next begins, which keeps two encoders' in step.
-      if (next->between_frames() && world_.encoders() == 1) cutters_[index].flush();
+      if (encoder.between_frames() && world_.encoders() == 1) cutter.flush();
       for (NodeIndex node = 0; world_.nodes()[node].role == Role::kSource; ++node) {
-        if (world_.nodes()[node].encoder == index) machines_[node].add_input(when, datagram);
+        if (world_.nodes()[node].encoder == index) machines_[node].add_input(when, feed, datagram);
       }
     }
   }
@@ -182,8 +199,7 @@ class Simulation {
   Network network_;
   std::deque<SimulatedMachine> machines_;
   std::deque<Download> downloads_;
-  std::vector<Encoder> encoders_;
-  std::vector<FrameCutter> cutters_;
+  std::vector<Feed> feeds_{world_.feeds()};
   std::multimap<TrueTime, std::function<void()>> agenda_;
   std::vector<std::uint64_t> clock_bytes_;
   TrueTime now_ = kNodesStart;

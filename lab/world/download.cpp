@@ -57,7 +57,8 @@ std::optional<TrueTime> Download::send(Half half, TrueTime now, Port& port, size
   return gone ? std::optional(*gone + one_way_) : std::nullopt;
 }
 
-std::optional<TrueTime> Download::receive(Half half, TrueTime now, Port& port, size_t ip_bytes) const {
+std::optional<TrueTime> Download::receive(Half half, TrueTime now, Port& port,
+                                          size_t ip_bytes) const {
   const std::optional<NodeLine>& own = place_of(half);
   return own ? port.receive_other(now, own->line, ip_bytes) : now;
 }

@@ -20,7 +20,7 @@ class Download {
 
   explicit Download(const Fault& fault);
 
-  [[nodiscard]] NodeIndex node_of(Half half) const ;
+  [[nodiscard]] NodeIndex node_of(Half half) const;
   /// When `half` next has work to do.
   [[nodiscard]] TrueTime next_time(Half half);
   /// Does one piece of that work. `now` is next_time(), or later.

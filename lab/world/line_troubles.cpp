@@ -16,7 +16,8 @@ constexpr double kDropoutsApart = 2;
 
 class TroubleWriter : public ScenarioText {
  public:
-  TroubleWriter(const std::vector<PlannedHost>& hosts, double seconds, double budget_ms, Random random)
+  TroubleWriter(const std::vector<PlannedHost>& hosts, double seconds, double budget_ms,
+                Random random)
       : ScenarioText(random), hosts_(hosts), seconds_(seconds), budget_ms_(budget_ms) {}
 
   std::string write() {
@@ -57,7 +58,8 @@ class TroubleWriter : public ScenarioText {
     fault(0, "throttle", host.name, 0);
     line("queue_ms = {:.0f}", queue_ms);
     const double mbps = host.mbps * span(1, 3);
-    chance(0.2) ? line("mbps = [{:.2f}, {:.2f}]", mbps, mbps * span(1.5, 4)) : line("mbps = {:.2f}", mbps);
+    chance(0.2) ? line("mbps = [{:.2f}, {:.2f}]", mbps, mbps * span(1.5, 4))
+                : line("mbps = {:.2f}", mbps);
     if (chance(0.15)) line("policer = true");
     if (chance(0.15)) return;
     const bool upload = chance(0.5);

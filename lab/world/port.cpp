@@ -180,7 +180,8 @@ Passage Port::send(TrueTime now, NodeIndex to, size_t size, Faces faces) {
   return travel(route, *departure, size);
 }
 
-std::optional<TrueTime> Port::send_other(TrueTime now, Line line, std::optional<NodeLine> to, size_t ip_bytes) {
+std::optional<TrueTime> Port::send_other(TrueTime now, Line line, std::optional<NodeLine> to,
+                                         size_t ip_bytes) {
   if (now >= next_change_) follow_faults(now);
   const std::optional<TrueTime> departure = lines_[line].out.queue.pass(now, ip_bytes);
   if (!departure || isolated_ || lines_[line].down) return std::nullopt;

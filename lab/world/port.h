@@ -84,7 +84,8 @@ class Port {
 
   // The same for other traffic on the node's lines, which is not counted and has its way through
   // the NAT. With no `to`, the answer is when the packet has left the line.
-  std::optional<TrueTime> send_other(TrueTime now, Line line, std::optional<NodeLine> to, size_t ip_bytes);
+  std::optional<TrueTime> send_other(TrueTime now, Line line, std::optional<NodeLine> to,
+                                     size_t ip_bytes);
   std::optional<TrueTime> receive_other(TrueTime now, Line line, size_t ip_bytes);
 
   [[nodiscard]] bool is_measured(TrueTime now) const {

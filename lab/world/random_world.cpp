@@ -24,7 +24,11 @@ constexpr double kRest = 6;
 class WorldWriter : ScenarioText {
  public:
   WorldWriter(std::string_view kind, std::uint64_t seed, Lines lines)
-      : ScenarioText(Random(mix(seed) + stable_hash(kind))), kind_(kind), seed_(seed), line_dice_(mix(seed) + stable_hash(kind) + 1), real_lines_(lines == Lines::kReal && kind != "beyond") {}
+      : ScenarioText(Random(mix(seed) + stable_hash(kind))),
+        kind_(kind),
+        seed_(seed),
+        line_dice_(mix(seed) + stable_hash(kind) + 1),
+        real_lines_(lines == Lines::kReal && kind != "beyond") {}
 
   std::string write() {
     place_nodes();
@@ -155,7 +159,8 @@ class WorldWriter : ScenarioText {
     double jitter = span(0.5, 5);
     // Paths keep order, so a packet waits for the slowest of many: about five means on each hop.
     const double wildest = std::min(30.0, budget_ms_ / 10);
-    if (real_lines_ && wildest > 5 && line_dice_.chance(0.25)) jitter = line_dice_.between(5, wildest);
+    if (real_lines_ && wildest > 5 && line_dice_.chance(0.25))
+      jitter = line_dice_.between(5, wildest);
     budget_ms_ -= 10 * jitter;
     const double reorder = chance(0.3) ? span(0.001, 0.05) : 0;
     const double mangled = chance(0.3) ? span(0.0005, 0.005) : 0;

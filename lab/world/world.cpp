@@ -241,6 +241,12 @@ std::string_view World::feed_name(size_t feed) const {
   return feed == 0 ? kMainFeed : scenario_.extra_feeds[feed - 1].name;
 }
 
+size_t World::feed_named(std::string_view name) const {
+  const auto& extras = scenario_.extra_feeds;
+  const auto found = std::ranges::find(extras, name, &ExtraFeedSpec::name);
+  return found == extras.end() ? 0 : 1 + (found - extras.begin());
+}
+
 bool World::may_have(NodeIndex node, size_t feed) const {
   return feed == 0 || node < first_edge_ ||
          std::ranges::count(scenario_.extra_feeds[feed - 1].regions,
@@ -317,13 +323,31 @@ NodeSettings World::settings(NodeIndex node,
   return settings;
 }
 
-FeedSettings World::feed_settings(NodeIndex node) const {
-  return {.latency = scenario_.latency, .standby = nodes_[node].role == Role::kSource && node > 0};
+std::vector<FeedSettings> World::feed_settings(NodeIndex node) const {
+  const Role role = nodes_[node].role;
+  std::vector<FeedSettings> own;
+  for (size_t feed = 0; feed < (role == Role::kRelay ? 1 : feeds()); ++feed) {
+    if (!may_have(node, feed)) continue;
+    own.push_back({.name = std::string(feed == 0 ? "" : feed_name(feed)),
+                   .latency = scenario_.latency,
+                   .standby = role == Role::kSource && node > 0});
+  }
+  return own;
 }
 
 Credentials World::credentials(NodeIndex node, UtcTime date) const {
-  return authority().admit(nodes_[node].name, nodes_[node].role, secret("key", node), date - kYear,
-                           date + kYear);
+  return admit(authority(), node, secret("key", node), date - kYear, date + kYear);
+}
+
+Credentials World::admit(const Authority& by, NodeIndex node, const SecretSeed& node_secret,
+                         UtcTime issued, UtcTime expires) const {
+  const NodeSpec& spec = nodes_[node];
+  if (spec.role != Role::kSource || feeds() == 1) {
+    return by.admit(spec.name, spec.role, node_secret, issued, expires);
+  }
+  std::vector<std::string> names{by.feed};
+  for (const ExtraFeedSpec& feed : scenario_.extra_feeds) names.push_back(feed.name);
+  return by.admit_source(spec.name, names, node_secret, issued, expires);
 }
 
 ControlRecord World::order(const Fault& control, bool begins, UtcTime date) const {

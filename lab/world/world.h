@@ -104,6 +104,8 @@ class World {
   /// Feeds are counted from the main one, which is 0.
   [[nodiscard]] size_t feeds() const { return 1 + scenario_.extra_feeds.size(); }
   [[nodiscard]] std::string_view feed_name(size_t feed) const;
+  /// The main feed, for a name that no other has.
+  [[nodiscard]] size_t feed_named(std::string_view name) const;
   /// Whether `node` has a right to it, as every source and relay has.
   [[nodiscard]] bool may_have(NodeIndex node, size_t feed) const;
   /// The world as one feed sees it: its Scenario::feed is that feed, and it lacks the edges that
@@ -136,10 +138,14 @@ class World {
   [[nodiscard]] std::vector<NodeLine> contacts(NodeIndex node) const;
   [[nodiscard]] NodeSettings settings(NodeIndex node,
                                       const std::function<Address(NodeLine)>& address_of) const;
-  [[nodiscard]] FeedSettings feed_settings(NodeIndex node) const;
+  /// The main feed, and the others that `node` publishes or has a right to play.
+  [[nodiscard]] std::vector<FeedSettings> feed_settings(NodeIndex node) const;
   /// Keys that follow from the seed, and so are no secret: for the lab alone. Valid for a year
   /// either side of `date`.
   [[nodiscard]] Credentials credentials(NodeIndex node, UtcTime date) const;
+  [[nodiscard]] Credentials admit(const Authority& by, NodeIndex node,
+                                  const SecretSeed& node_secret, UtcTime issued,
+                                  UtcTime expires) const;
   /// What the operator gives as a control begins or ends, with keys that were made for `date`.
   [[nodiscard]] ControlRecord order(const Fault& control, bool begins, UtcTime date) const;
   [[nodiscard]] SecretSeed secret(std::string_view purpose, std::uint64_t first,

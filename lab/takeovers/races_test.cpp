@@ -4,9 +4,8 @@
 
 #include <numeric>
 
-#include "core/host/host.h"
-#include "core/link/test_network.h"
 #include "core/ts/test_stream.h"
+#include "lab/virtual/test_node.h"
 
 namespace lockstep {
 namespace {
@@ -43,68 +42,39 @@ std::vector<Bytes> encode_frames(std::uint64_t seed, std::chrono::seconds first_
 
 bool is_large(const test::Datagram& datagram) { return datagram.bytes.size() > 900; }
 
-class Machine final : public test::TestHost, public Platform, public FrameOutput {
+class Machine final : public test::TestNode {
  public:
   Machine(test::TestNetwork& test_network, const std::string& name, Role role)
-      : TestHost(test_network, test_network.new_address()),
-        started_at_(network.now),
-        node_({.region = "here"}, test::test_credentials(name, role), test::seed_of(name), *this,
-              network.now) {
-    node_.set_feeds(network.now, {{.standby = name == "standby"}});
-  }
+      : TestNode(test_network, test_network.new_address(),
+                 {.settings = {.region = "here"},
+                  .credentials = test::test_credentials(name, role),
+                  .seed = test::seed_of(name),
+                  .feeds = {{.standby = name == "standby"}}}) {}
 
-  void join(std::vector<Address> addresses) { node_.set_join(std::move(addresses)); }
+  void join(std::vector<Address> addresses) { node.set_join(std::move(addresses)); }
   [[nodiscard]] size_t count(std::string_view name) const {
-    return std::ranges::count(events_, name, &Event::name);
+    return std::ranges::count(events, name, &Event::name);
   }
 
   std::vector<Bytes> input;
   Arrivals arrivals = on_time;
-  LocalTime frozen_until = kLongAgo;
   std::vector<FramePtr> played;
 
  private:
-  void receive(LocalTime now, LineIndex /*line*/, const Address& from,
-               MutableBytes datagram) override {
-    socket_.emplace_back(now, test::Datagram{from, address, {datagram.begin(), datagram.end()}});
-  }
-
-  LocalTime advance(LocalTime now) override {
-    if (now < frozen_until) return frozen_until;
-    node_.handle_date(now, test::kTestDate + (now - started_at_));
-    for (auto& [arrived, datagram] : std::exchange(socket_, {})) {
-      node_.handle_datagram(now, arrived, 0, datagram.from, datagram.bytes);
-    }
-    const LocalTime next_input = read_input(now);
-    node_.advance(now);
-    return std::max(std::min(next_input, node_.next_wake()), now + 20us);
-  }
-
-  LocalTime read_input(LocalTime now) {
+  LocalTime read_input(LocalTime now) override {
     for (; next_frame_ < std::ssize(input); ++next_frame_) {
       const std::optional<Duration> after = arrivals(next_frame_);
       if (!after) continue;
-      if (started_at_ + *after > now) return started_at_ + *after;
-      node_.feed()->input().handle_bytes(now, started_at_ + *after, input[next_frame_]);
+      if (started + *after > now) return started + *after;
+      node.feed()->input().handle_bytes(now, started + *after, input[next_frame_]);
     }
     return kNever;
   }
 
-  MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override {
-    return post(line, to, size);
-  }
-  void report(Event event) override { events_.push_back(std::move(event)); }
-  FrameOutput& output_for(const std::string& /*feed*/) override { return *this; }
-  bool output(const FramePtr& frame, LocalTime /*due*/, LocalTime latest) override {
-    if (network.now > latest) return false;
+  void play(const std::string& /*feed*/, const FramePtr& frame) override {
     played.push_back(frame);
-    return true;
   }
 
-  LocalTime started_at_;
-  std::vector<Event> events_;
-  Host node_;
-  std::vector<std::pair<LocalTime, test::Datagram>> socket_;
   int next_frame_ = 0;
 };
 

@@ -1,0 +1,1 @@
+lockstep_module(virtual lockstep_host lockstep_telemetry)

@@ -1,0 +1,68 @@
+#include "lab/virtual/virtual_host.h"
+
+#include <algorithm>
+
+namespace lockstep::lab {
+namespace {
+
+constexpr Duration kDateEvery = 250ms;
+constexpr Duration kLongestDrain = 10s;
+/// So that a node that always asks to be woken at once cannot stop time.
+constexpr Duration kShortestSleep = 20us;
+
+}  // namespace
+
+VirtualHost::VirtualHost(Setup setup, Disk& disk, VirtualMachine& machine)
+    : machine_(machine),
+      disk_(disk),
+      role_(setup.credentials.certificate.role),
+      random_(stable_hash(text_of(setup.seed))),
+      host_(std::move(setup.settings), setup.credentials, setup.seed, *this, machine.now()) {
+  host_.control().restore(machine.now(), disk.records);
+  host_.set_feeds(machine.now(), std::move(setup.feeds));
+}
+
+VirtualHost::~VirtualHost() {
+  disk_.records = host_.control().take_unsaved().value_or(disk_.records);
+}
+
+LocalTime VirtualHost::take_turn(const std::function<void(Host&)>& read) {
+  const LocalTime now = machine_.now();
+  if (now >= date_due_) {
+    date_due_ = now + kDateEvery;
+    host_.handle_date(now, machine_.date());
+  }
+  read(host_);
+  host_.advance(now);
+  return std::max(std::min(host_.next_wake(), date_due_), now + kShortestSleep);
+}
+
+void VirtualHost::terminate() {
+  if (role_ == Role::kRelay) host_.drain(machine_.now());
+  exit_by_ = machine_.now() + (role_ == Role::kRelay ? kLongestDrain : Duration{});
+}
+
+bool VirtualHost::has_exited() const {
+  return exit_by_ && (machine_.now() >= *exit_by_ || host_.drained());
+}
+
+FrameOutput& VirtualHost::output_for(const std::string& feed) {
+  return outputs_.try_emplace(feed, machine_, feed).first->second;
+}
+
+void VirtualHost::feed_opened(LocalTime /*now*/, Node& node) {
+  std::unique_ptr<Telemetry>& telemetry = telemetry_[&node];
+  telemetry = std::make_unique<Telemetry>(
+      node.router(), [&node](LocalTime local) { return node.status(local); }, random_.next());
+  node.attach(Channel::kTelemetry, *telemetry);
+}
+
+void VirtualHost::feed_closing(LocalTime /*now*/, Node& node) { telemetry_.erase(&node); }
+
+bool VirtualHost::Output::output(const FramePtr& frame, LocalTime /*due*/, LocalTime latest) {
+  if (machine_.now() > latest) return false;
+  machine_.play(feed_, frame);
+  return true;
+}
+
+}  // namespace lockstep::lab

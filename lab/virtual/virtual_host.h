@@ -1,0 +1,84 @@
+#pragma once
+
+// The program in virtual time. It does for a Host what src/app/program does, and takes no time over
+// it. The simulator and every test of whole nodes run on this one class, so that what the program
+// learns to do is added here once.
+
+#include <map>
+
+#include "core/host/host.h"
+#include "core/telemetry/telemetry.h"
+
+namespace lockstep::lab {
+
+/// What a VirtualHost runs on.
+class VirtualMachine : public DatagramSink, public EventSink {
+ public:
+  [[nodiscard]] virtual LocalTime now() const = 0;
+  [[nodiscard]] virtual UtcTime date() const = 0;
+  /// A frame that leaves inside its window.
+  virtual void play(const std::string& feed, const FramePtr& frame) = 0;
+};
+
+class VirtualHost final : public Platform {
+ public:
+  struct Setup {
+    NodeSettings settings;
+    Credentials credentials;
+    SecretSeed seed{};
+    std::vector<FeedSettings> feeds;
+  };
+  /// What one run of the program leaves for the next.
+  struct Disk {
+    Bytes records;
+  };
+
+  /// `disk` must outlive it.
+  VirtualHost(Setup setup, Disk& disk, VirtualMachine& machine);
+  ~VirtualHost() override;
+  VirtualHost(const VirtualHost&) = delete;
+  VirtualHost& operator=(const VirtualHost&) = delete;
+
+  /// One round of the event loop. `read` hands the Host all that has arrived. Returns when to take
+  /// the next turn, unless something arrives first.
+  LocalTime take_turn(const std::function<void(Host&)>& read);
+
+  /// As on SIGTERM: a relay first hands its children over.
+  void terminate();
+  [[nodiscard]] bool has_exited() const;
+
+  [[nodiscard]] Host& host() { return host_; }
+  [[nodiscard]] const Host& host() const { return host_; }
+
+ private:
+  class Output final : public FrameOutput {
+   public:
+    Output(VirtualMachine& machine, std::string feed) : machine_(machine), feed_(std::move(feed)) {}
+    bool output(const FramePtr& frame, LocalTime due, LocalTime latest) override;
+
+   private:
+    VirtualMachine& machine_;
+    std::string feed_;
+  };
+
+  MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override {
+    return machine_.add_datagram(line, to, size);
+  }
+  void report(Event event) override { machine_.report(std::move(event)); }
+  FrameOutput& output_for(const std::string& feed) override;
+  void feed_opened(LocalTime now, Node& node) override;
+  void feed_closing(LocalTime now, Node& node) override;
+
+  VirtualMachine& machine_;
+  Disk& disk_;
+  Role role_;
+  Random random_;
+  LocalTime date_due_ = kLongAgo;
+  std::optional<LocalTime> exit_by_;
+  std::map<std::string, Output> outputs_;
+  /// It changes nothing that the lab judges but the bytes on the wire, which must count.
+  std::map<const Node*, std::unique_ptr<Telemetry>> telemetry_;
+  Host host_;
+};
+
+}  // namespace lockstep::lab
