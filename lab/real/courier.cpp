@@ -95,7 +95,7 @@ void Courier::send_due() {
   for (const Parcel& parcel : due_) {
     UdpSender& sender = senders_.try_emplace(parcel.source.port, *parcel.via).first->second;
     std::ranges::copy(parcel.bytes,
-                      sender.add(parcel.destination, parcel.bytes.size(), parcel.source).begin());
+                      sender.add(parcel.destination, parcel.bytes.size(), {parcel.source}).begin());
   }
   for (auto& [port, sender] : senders_) sender.flush();
 

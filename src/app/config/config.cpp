@@ -104,7 +104,20 @@ class ConfigReader {
     if (const auto setting = top_.find("downlink", R"("50 Mbps")")) {
       config_.node.downlink_bps = read_bit_rate(*setting);
     }
+    if (const auto setting = top_.find("lines", R"(["eth0", "192.0.2.7"])")) take_lines(*setting);
     read_join();
+  }
+
+  void take_lines(const Setting& setting) {
+    config_.lines = read_lines(setting);
+    config_.node.lines.clear();
+    for (const LineConfig& line : config_.lines) config_.node.lines.push_back(line.settings);
+    if (config_.listen.ip != Address{}.ip && config_.listen.ip != Address::v4(0, 0).ip) {
+      setting.complain(R"(they need listen to be a port alone, such as ":7000")");
+    }
+    if (config_.public_name) {
+      setting.complain("each takes a public_address of its own; move that setting into its line");
+    }
   }
 
   void read_join() {
@@ -236,6 +249,7 @@ std::vector<std::string_view> keys_needing_restart(const Config& running, const 
   compare("region", running.node.region, fresh.node.region);
   compare("site", running.node.site, fresh.node.site);
   compare("listen", running.listen, fresh.listen);
+  compare("lines", running.lines, fresh.lines);
   compare("public_address", running.public_name, fresh.public_name);
   compare("uplink", running.node.uplink_bps, fresh.node.uplink_bps);
   compare("downlink", running.node.downlink_bps, fresh.node.downlink_bps);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "app/config/lines.h"
 #include "app/ops/settings.h"
 #include "app/viewers/settings.h"
 #include "core/feed/symbol.h"
@@ -32,6 +33,8 @@ struct Config {
   /// What `node.public_address` was looked up from.
   std::optional<HostPort> public_name;
   Address listen;
+  /// Empty unless the file lists them.
+  std::vector<LineConfig> lines;
   bool realtime = true;
 
   /// A source has one.

@@ -40,17 +40,19 @@ TimerDelay measure_timer(bool realtime) {
 /// A port of the doctor's own, on the node's address, so that the node keeps all of its packets.
 class VisitorPort final : public DatagramSink {
  public:
-  explicit VisitorPort(const Address& listen) : socket_(Address{listen.ip, 0}) {}
+  explicit VisitorPort(const Config& config) : socket_(Address{config.listen.ip, 0}), lines_(places_of(config.lines)) {}
 
-  MutableBytes add_datagram(LineIndex /*line*/, const Address& to, size_t size) override {
-    return sender_.add(to, size);
+  MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override {
+    if (const auto origin = lines_.origin(line, to)) return sender_.add(to, size, *origin);
+    discarded_.resize(size);
+    return discarded_;
   }
   [[nodiscard]] int buffer_bytes() const { return socket_.buffer_bytes(); }
 
   void run(Survey& survey) {
     for (LocalTime next_step = local_now(); !survey.done();) {
       while (const ReceivedDatagram* datagram = receiver_.next()) {
-        survey.handle_datagram(local_now(), datagram->arrived, 0, datagram->from, datagram->bytes);
+        survey.handle_datagram(local_now(), datagram->arrived, lines_.line_of(datagram->to), datagram->from, datagram->bytes);
       }
       if (const LocalTime now = local_now(); now >= next_step) {
         survey.advance(now);
@@ -67,6 +69,8 @@ class VisitorPort final : public DatagramSink {
   UdpSocket socket_;
   UdpReceiver receiver_{socket_};
   UdpSender sender_{socket_};
+  LocalLines lines_;
+  Bytes discarded_;
 };
 
 /// Runs `step`, and notes its failure so that the other checks go on.
@@ -133,10 +137,10 @@ Facts gather(const Config& config) {
     attempt(facts, [&] { names.push_back(resolve(place)); });
   const std::vector<Address> addresses = first_addresses(config, names, facts);
 
-  VisitorPort port(config.listen);
+  VisitorPort port(config);
   facts.socket_buffer_bytes = port.buffer_bytes();
   facts.plain_socket_buffer_bytes = plain_socket_buffer_bytes();
-  Survey survey(config.credentials, random_seed(), port, addresses, local_now());
+  Survey survey(config.credentials, random_seed(), port, addresses, local_now(), config.node.lines);
   port.run(survey);
   facts.visits = survey.visits();
   drop_spare_addresses(names, survey, facts.visits);

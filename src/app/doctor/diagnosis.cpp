@@ -26,6 +26,7 @@ std::vector<Finding> Examination::run() && {
   check_buffers();
   check_timer();
   check_reach();
+  check_lines();
   check_packet_size();
   if (role() != Role::kSource) check_parents();
   check_clock();

@@ -26,6 +26,8 @@ class Examination {
   void check_reach();
   void explain_silence(const Visit& visit);
   void check_packet_size();
+  // line_checks.cpp
+  void check_lines();
   // supply_checks.cpp
   /// The nodes that this one could take the feed from, best first.
   [[nodiscard]] std::vector<const Visit*> possible_parents() const;

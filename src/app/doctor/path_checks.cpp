@@ -47,6 +47,7 @@ void Examination::explain_silence(const Visit& visit) {
     return visit.listed && other->certificate->id() == visit.listed->id;
   });
   if (elsewhere != others_.end()) {
+    if ((*elsewhere)->lines > 1) return;  // check_lines() names the line.
     return say(kRisk, "reach",
                "{} answers at {}, but the source lists it at {}, which does not answer. Nodes that "
                "lack it in `join` cannot find it; set `public_address` on it.",

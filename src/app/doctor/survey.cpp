@@ -36,8 +36,8 @@ bool Visit::is_blocked(Kind kind) const {
 }
 
 Survey::Survey(Credentials credentials, const SecretSeed& seed, DatagramSink& network,
-               const std::vector<Address>& join, LocalTime now)
-    : links_(std::move(credentials), "", seed, network, *this, *this, Presence::kVisitor) {
+               const std::vector<Address>& join, LocalTime now, std::vector<LineSettings> lines)
+    : links_(std::move(credentials), "", seed, network, *this, *this, Presence::kVisitor, std::move(lines)) {
   for (const Address& address : join) add_errand(now, address, std::nullopt);
 }
 
@@ -66,12 +66,17 @@ void Survey::advance(LocalTime now) {
     if (peer != nullptr && !errand.peer) {
       errand.peer = peer->id;
       errand.visit.certificate = peer->certificate;
+      errand.visit.lines = peer->lines.count;
       errand.ends_at = kNever;
     }
     if (errand.peer && errand.sent_at.size() < kProbes && ++probing <= kProbingAtOnce) {
       step(now, errand);
     }
     errand.done = now >= errand.ends_at;
+    if (errand.done && errand.peer) {
+      std::ranges::copy_if(links_.paths(*errand.peer), std::back_inserter(errand.visit.working_paths),
+                           [&](const Path& path) { return links_.works(now, path); });
+    }
   }
   links_.advance(now);
 }
@@ -137,6 +142,7 @@ void Survey::take_directory(LocalTime now, Errand& errand, const ServerPage& pag
   errand.has_directory = errand.servers_read >= page.total;
   for (const Router::Server& server : page.servers) {
     if (server.address.port != 0) add_errand(now, server.address, server);
+    for (const Address& address : server.other_addresses) add_errand(now, address, server);
   }
 }
 

@@ -32,6 +32,10 @@ struct Visit {
   /// The source's date less local time, if the fastest round trip was even.
   std::optional<Duration> date_offset;
 
+  /// How many lines the node has.
+  size_t lines = 1;
+  std::vector<Path> working_paths;
+
   /// Of the feed's IP packets.
   [[nodiscard]] size_t packet_bytes() const {
     return std::clamp<size_t>(description ? description->packet_bytes : 0, kDefaultPacketBytes,
@@ -51,7 +55,7 @@ struct Visit {
 class Survey final : private LinkListener, private EventSink {
  public:
   Survey(Credentials credentials, const SecretSeed& seed, DatagramSink& network,
-         const std::vector<Address>& join, LocalTime now);
+         const std::vector<Address>& join, LocalTime now, std::vector<LineSettings> lines = {LineSettings{}});
 
   void handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, const Address& from,
                        MutableBytes datagram);

@@ -17,10 +17,11 @@ constexpr int kEnoughBufferBytes = 1 << 20;
 
 }  // namespace
 
-Port::Port(const Address& listen, bool realtime, EventSink& events)
+Port::Port(const Address& listen, const std::vector<LinePlace>& lines, bool realtime, EventSink& events)
     : events_(events),
       socket_(listen),
-      sender_(socket_, std::min(kMostLanes, usable_cores()), realtime) {
+      sender_(socket_, std::min(kMostLanes, usable_cores()), realtime),
+ lines_(lines) {
   if (socket_.buffer_bytes() >= kEnoughBufferBytes) return;
   events_.report({.severity = Severity::kWarning,
                   .name = "small_buffers",
@@ -38,9 +39,10 @@ bool Port::receive(Host& host, LocalTime until) {
     const ReceivedDatagram* datagram = receiver_.next();
     if (datagram == nullptr) break;
     if (++count % kDatagramsPerClockReading == 0 || datagram->arrived > now) now = local_now();
-    replies_.note(now, datagram->from, datagram->to);
-    if (datagram->from == last_to_) last_from_ = datagram->to;
-    host.handle_datagram(now, datagram->arrived, 0, datagram->from, datagram->bytes);
+    const auto line = static_cast<LineIndex>(lines_.line_of(datagram->to));
+    replies_[line].note(now, datagram->from, datagram->to);
+    last_to_.reset();
+    host.handle_datagram(now, datagram->arrived, line, datagram->from, datagram->bytes);
     behind_ = now >= until;
   }
   received_at_ = now;
@@ -48,23 +50,33 @@ bool Port::receive(Host& host, LocalTime until) {
   return count > 0;
 }
 
-MutableBytes Port::add_datagram(const Address& to, size_t size) {
-  if (to != last_to_) {
-    last_to_ = to;
-    last_from_ = replies_.source_for(received_at_, to);
+MutableBytes Port::add_datagram(LineIndex line, const Address& to, size_t size) {
+  if (last_to_ != std::pair(line, to)) {
+    last_to_ = {line, to};
+    last_from_ = lines_.origin(line, to, replies_[line].source_for(received_at_, to));
   }
-  return sender_.add(to, size, last_from_);
+  if (last_from_) return sender_.add(to, size, *last_from_);
+  discarded_.resize(size);
+  return discarded_;
+}
+
+void Port::set_origins(LineOrigins origins) {
+  if (origins == lines_.origins()) return;
+  lines_.set_origins(std::move(origins));
+  replies_ = {};
 }
 
 void Port::flush() {
-  last_to_ = {};
+  last_to_.reset();
   sender_.flush();
   const SendFailures failures = sender_.take_failures();
   if (failures.datagrams == 0) return;
-  // How the kernel refuses an IPv4 or an IPv6 source address that this host no longer has.
-  const bool lost_address = (failures.error == ENETUNREACH || failures.error == EINVAL) &&
-                            replies_.source_for(received_at_, failures.to) != Address{};
-  if (lost_address) {
+  // How the kernel refuses a source address or an interface that this host no longer has.
+  const bool is_gone =
+      failures.error == ENETUNREACH || failures.error == EINVAL || failures.error == ENODEV;
+  // The status names a dead line once, where this would for every check that is sent to it.
+  if (is_gone && origins().size() > 1) return;
+  if (is_gone && replies_[0].source_for(received_at_, failures.to) != Address{}) {
     replies_ = {};
     return;
   }

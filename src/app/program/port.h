@@ -13,7 +13,7 @@ namespace lockstep {
 class Port {
  public:
   /// Throws std::system_error if it cannot listen.
-  Port(const Address& listen, bool realtime, EventSink& events);
+  Port(const Address& listen, const std::vector<LinePlace>& lines, bool realtime, EventSink& events);
 
   /// Hands the node what has arrived, and stops early at about `until`, so that a flood cannot keep
   /// it from its deadlines. Returns whether there was anything.
@@ -21,7 +21,7 @@ class Port {
   /// Whether receive() stopped early, and so must be called again without waiting.
   [[nodiscard]] bool behind() const { return behind_; }
 
-  MutableBytes add_datagram(const Address& to, size_t size);
+  MutableBytes add_datagram(LineIndex line, const Address& to, size_t size);
   void flush();
 
   /// Call it a few times a second.
@@ -32,21 +32,26 @@ class Port {
   /// What to wait for: room to send if any is needed, and arrivals if `listening`.
   [[nodiscard]] pollfd interest(bool listening) const;
   [[nodiscard]] Address address() const { return socket_.address(); }
+  [[nodiscard]] const LineOrigins& origins() const { return lines_.origins(); }
+  void set_origins(LineOrigins origins);
 
  private:
   EventSink& events_;
   UdpSocket socket_;
   UdpReceiver receiver_{socket_};
   SendPool sender_;
-  ReplyAddresses replies_;
+  LocalLines lines_;
+  std::array<ReplyAddresses, kMaxLines> replies_;
+  /// Takes a datagram for a line that is missing.
+  Bytes discarded_;
   bool behind_ = false;
   Duration patience_{};
   LocalTime reviewed_at_ = kLongAgo;
   size_t received_since_review_ = 0;
   LocalTime received_at_ = kLongAgo;
   /// The last datagram's ends: most datagrams continue a run to one peer.
-  Address last_to_;
-  Address last_from_;
+  std::optional<std::pair<LineIndex, Address>> last_to_;
+  std::optional<Origin> last_from_;
 };
 
 }  // namespace lockstep

@@ -27,10 +27,11 @@ Runtime::Runtime(Config config, const Signals& signals, EventSink& log)
     : config_(std::move(config)),
       signals_(signals),
       log_(log),
-      port_(config_.listen, config_.realtime, log),
+      port_(config_.listen, places_of(config_.lines), config_.realtime, log),
       destinations_(config_, log),
       host_(config_.node, config_.credentials, random_seed(), *this, local_now()),
       address_book_(mailbox_, log, host_, config_),
+      line_watch_(mailbox_, log, port_, host_.links(), config_.lines),
       operations_(config_.status, config_.state_dir, open_feed(), log, std::random_device{}(),
                   [this] { return destinations_.status(); }),
       console_(config_.state_dir, host_, log,
@@ -89,6 +90,7 @@ void Runtime::take_turn() {
     host_.handle_date(local_now(), date);
     port_.review(start);
     address_book_.tick(start);
+    line_watch_.tick(start);
     console_.serve(local_now(), date);
   }
   bool busy = port_.receive(host_, end_of_receiving(start));
@@ -159,8 +161,8 @@ void Runtime::drain(const Reply& reply) {
   reply(true, "");
 }
 
-MutableBytes Runtime::add_datagram(LineIndex /*line*/, const Address& to, size_t size) {
-  return port_.add_datagram(to, size);
+MutableBytes Runtime::add_datagram(LineIndex line, const Address& to, size_t size) {
+  return port_.add_datagram(line, to, size);
 }
 
 void Runtime::report(Event event) { log_.report(std::move(event)); }

@@ -8,6 +8,7 @@
 #include "app/program/address_book.h"
 #include "app/program/destinations.h"
 #include "app/program/mailbox.h"
+#include "app/program/line_watch.h"
 #include "app/program/port.h"
 #include "app/program/signals.h"
 #include "app/program/understudy.h"
@@ -59,6 +60,7 @@ class Runtime final : private Platform, private FrameOutput {
   std::optional<Input> input_;
   Host host_;
   AddressBook address_book_;
+  LineWatch line_watch_;
   Operations operations_;
   Console console_;
 

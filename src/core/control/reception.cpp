@@ -6,7 +6,7 @@
 namespace lockstep {
 namespace {
 
-constexpr size_t kServersPerPage = 14;
+constexpr size_t kServersPerPage = 7;
 
 }  // namespace
 

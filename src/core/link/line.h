@@ -27,6 +27,8 @@ struct LineSettings {
   std::optional<double> downlink_bps;
   /// Where others reach this line, if that is known.
   std::optional<Address> address;
+
+  bool operator==(const LineSettings&) const = default;
 };
 
 /// One of our lines, paired with one of a peer's.

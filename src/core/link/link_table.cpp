@@ -133,7 +133,9 @@ void LinkTable::handle_link_message(LocalTime now, Session& session, PathState& 
     case kChecked:
       if (const auto check = decode<wire::Check>(message)) {
         path.checks.note_answer(now, check->sent);
-        endpoint_.counters.lines[path.id.line].answered_at = now;
+        LineCounters& line = endpoint_.counters.lines[path.id.line];
+        if (!line.is_answered(now)) line.answered_since = now;
+        line.answered_at = now;
       }
       break;
     case kAskAddresses:

@@ -81,12 +81,19 @@ enum class Urgency : std::uint8_t {
 };
 
 struct LineCounters {
+  /// Twice the wait between the checks of an idle path.
+  static constexpr Duration kLongestSilence = 4s;
+
   std::uint64_t packets_sent = 0;
   /// UDP payloads.
   std::uint64_t bytes_sent = 0;
   std::uint64_t bytes_received = 0;
   /// When a peer last answered a check by this line. A node with one line may make none.
   LocalTime answered_at = kLongAgo;
+  /// When the present run of answers began.
+  LocalTime answered_since = kLongAgo;
+
+  [[nodiscard]] bool is_answered(LocalTime now) const { return now < answered_at + kLongestSilence; }
 };
 
 struct LinkCounters {

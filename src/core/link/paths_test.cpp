@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "core/link/line_status.h"
 #include "core/link/test_network.h"
 #include "core/link/wire.h"
 
@@ -230,6 +231,25 @@ TEST_F(PathsTest, ARestartIsFoundWhileTheDialledLineIsDead) {
   outage_in(200ms);
   EXPECT_EQ(edge->ups, 2);
   EXPECT_EQ(outage_in(1s), 0s);
+}
+
+TEST_F(PathsTest, ALineIsCalledDeadOnlyWhileAnotherAnswersAndItDoesNot) {
+  start(std::vector<LineSettings>(1), {{.name = "fibre"}, {.name = "lte"}});
+  network.one_way = 190ms;
+  network.loss = 0.07;
+  const auto troubles = [&] { return line_troubles(describe_lines(network.now, edge->links)); };
+  const auto is_troubled = [&] { return !troubles().empty(); };
+  EXPECT_FALSE(network.run_until(is_troubled, 2min));
+  kill(relay->address);
+  EXPECT_FALSE(network.run_until(is_troubled, 10s));
+  mute = deaf = {};
+  EXPECT_FALSE(network.run_until(is_troubled, 10s));
+
+  mute.insert(edge->line_addresses[1]);
+  EXPECT_TRUE(network.run_until(is_troubled, 8s));
+  EXPECT_THAT(troubles(), ::testing::ElementsAre("the line lte is dead, so there is no spare"));
+  mute.clear();
+  EXPECT_TRUE(network.run_until(std::not_fn(is_troubled), 5s));
 }
 
 TEST_F(PathsTest, ChecksDoNotKeepAnUnwantedLinkUp) {

@@ -41,9 +41,11 @@ class Router {
     Role role = Role::kRelay;
     std::string region;
     Address address;
+    /// Of a server with several lines.
+    std::vector<Address> other_addresses;
 
     static auto fields(auto& self) {
-      return std::tie(self.id, self.role, self.region, self.address);
+      return std::tie(self.id, self.role, self.region, self.address, self.other_addresses);
     }
   };
   [[nodiscard]] virtual const std::vector<Server>& servers() const = 0;

@@ -77,6 +77,7 @@ NodeStatus describe(LocalTime now, const NodeParts& parts) {
                     .symbols_sent = parts.fanout.counters().symbols,
                     .repairs_sent = parts.fanout.counters().repairs,
                     .traffic = context.links.counters(),
+ .lines = describe_lines(now, context.links),
                     .clock = context.clock.status(now)};
 
   if (const Beacon* beacon = context.feed.beacon()) {

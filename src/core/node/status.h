@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/clock/feed_clock.h"
+#include "core/link/line_status.h"
 #include "core/ts/framer.h"
 
 namespace lockstep {
@@ -91,6 +92,8 @@ struct NodeStatus {
   std::uint64_t symbols_sent = 0;
   std::uint64_t repairs_sent = 0;
   LinkCounters traffic;
+  /// Empty for a node with one line.
+  std::vector<LineStatus> lines;
   ClockStatus clock;
   /// Sources only.
   std::optional<InputStatus> input;

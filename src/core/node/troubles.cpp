@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "core/link/line_status.h"
+
 namespace lockstep {
 namespace {
 
@@ -79,7 +81,7 @@ void find_upstream_troubles(LocalTime now, const NodeParts& parts,
 }
 
 std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
-  std::vector<std::string> found;
+  std::vector<std::string> found = line_troubles(describe_lines(now, parts.context.links));
   if (!parts.context.leading) find_upstream_troubles(now, parts, found);
   const Beacon* beacon = parts.context.feed.beacon();
   if (beacon == nullptr) return found;

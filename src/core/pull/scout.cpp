@@ -125,10 +125,8 @@ bool Scout::explore(LocalTime now, bool searching) {
 
   for (const auto& [id, watched] : watched_) {
     add_paths(id);
-    if (const Router::Server* server = directory_.find(id)) {
-      const bool urgent = searching || is_in_use(id) || watched.role == Role::kSource;
-      context_.links.dial(now, server->address, urgent ? Urgency::kFeed : Urgency::kBackground);
-    }
+    const bool urgent = searching || is_in_use(id) || watched.role == Role::kSource;
+    directory_.dial(now, id, urgent ? Urgency::kFeed : Urgency::kBackground);
   }
   dial_join_addresses(now);
   return true;

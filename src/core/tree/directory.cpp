@@ -5,8 +5,30 @@ namespace {
 
 constexpr size_t kMaxServers = 1000;
 /// Leaves room for the source's certificate and signature.
-constexpr size_t kPageBytes = 760;
+constexpr size_t kPageBytes = 680;
 constexpr Duration kForgetAfter = 10min;
+/// Longer than a link with several paths is ever silent while it works.
+constexpr Duration kSilence = 3s;
+
+std::vector<Address> addresses_of(const std::vector<LineSettings>& lines) {
+  std::vector<Address> addresses;
+  for (const LineSettings& line : lines) {
+    if (line.address) addresses.push_back(*line.address);
+  }
+  return addresses;
+}
+
+/// Lists a server at its lines' addresses, and first at the one where it was seen if that is none
+/// of them, as behind a NAT. So the list stays the same when its messages move to another line.
+Router::Server with_lines(Router::Server server, std::vector<Address> lines) {
+  if (lines.size() > kMaxLines) return server;
+  if (std::ranges::count(lines, server.address) > 0) {
+    server.address = lines.front();
+    lines.erase(lines.begin());
+  }
+  server.other_addresses = std::move(lines);
+  return server;
+}
 
 }  // namespace
 
@@ -36,6 +58,19 @@ void Directory::list(LocalTime now, Router::Server server) {
     return;
   }
   confirmed_at_[id] = now;
+}
+
+void Directory::dial(LocalTime now, NodeId id, Urgency urgency) const {
+  const Router::Server* server = find(id);
+  if (server == nullptr) return;
+  const Peer* peer = context_.links.find(id);
+  if (!server->other_addresses.empty() && peer != nullptr && now < peer->last_heard + kSilence) {
+    // The link opens its other paths itself, without more handshakes.
+    context_.links.dial(now, peer->address, urgency);
+    return;
+  }
+  context_.links.dial(now, server->address, urgency);
+  for (const Address& address : server->other_addresses) context_.links.dial(now, address, urgency);
 }
 
 void Directory::note(LocalTime now, const Peer& peer) {
@@ -81,15 +116,15 @@ void Directory::handle_page(const Signed<DirectoryPage>& page) {
 void Directory::handle_announcement(LocalTime now, const Sender& sender,
                                     const Announcement& announcement) {
   if (sender.role == Role::kEdge) return;
-  list(now, {sender.id, sender.role, announcement.region,
-             announcement.public_address.value_or(sender.address)});
+  list(now, with_lines({sender.id, sender.role, announcement.region,
+            announcement.public_address.value_or(sender.address)}, announcement.line_addresses));
 
   // Relays may reach us at different addresses: keep to one for as long as it is confirmed.
   const auto address = public_address_ ? public_address_ : announcement.source_address;
   const Router::Server* listed = find(context_.self);
   if (address && (listed == nullptr || listed->address == *address ||
                   now > confirmed_at_.try_emplace(context_.self, kLongAgo).first->second + 5s)) {
-    list(now, {context_.self, context_.role, context_.region, *address});
+    list(now, with_lines({context_.self, context_.role, context_.region, *address}, addresses_of(context_.links.lines())));
   }
 }
 
@@ -104,7 +139,7 @@ void Directory::tick(LocalTime now, Router& router) {
   if (context_.leading) {
     publish(now);
   } else if (context_.is_server() && router.parent() && now >= next_announcement_) {
-    Announcement announcement{context_.region, public_address_};
+    Announcement announcement{.region = context_.region, .public_address = public_address_, .line_addresses = addresses_of(context_.links.lines())};
     const Certificate* leader = router.leader();
     if (const Peer* source = leader != nullptr ? context_.links.find(leader->id()) : nullptr) {
       announcement.source_address = source->address;

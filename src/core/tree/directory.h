@@ -21,6 +21,9 @@ class Directory {
   [[nodiscard]] size_t relay_count() const;
   [[nodiscard]] FeedTime version() const { return version_; }
 
+  /// Dials a listed server, at whichever of its addresses answers.
+  void dial(LocalTime now, NodeId id, Urgency urgency) const;
+
   /// A server is linked to us, so it exists whatever the list says.
   void note(LocalTime now, const Peer& peer);
   void list(LocalTime now, Router::Server server);

@@ -121,9 +121,10 @@ struct Announcement {
   std::optional<Address> public_address;
   /// Where it reaches the source, which cannot see its own address.
   std::optional<Address> source_address;
+  std::vector<Address> line_addresses;
 
   static auto fields(auto& self) {
-    return std::tie(self.region, self.public_address, self.source_address);
+    return std::tie(self.region, self.public_address, self.source_address, self.line_addresses);
   }
 };
 

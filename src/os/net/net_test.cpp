@@ -25,7 +25,7 @@ struct Station {
 
   void send(const Address& to, const std::vector<Bytes>& datagrams, const Address& from = {}) {
     for (const Bytes& bytes : datagrams) {
-      std::ranges::copy(bytes, sender.add(to, bytes.size(), from).begin());
+      std::ranges::copy(bytes, sender.add(to, bytes.size(), {from}).begin());
     }
     sender.flush();
   }

@@ -52,7 +52,7 @@ SendPool::SendPool(const UdpSocket& socket, size_t lanes, bool realtime)
   while (lanes_.size() < lanes) lanes_.emplace_back(socket, realtime);
 }
 
-MutableBytes SendPool::add(const Address& to, size_t size, const Address& from) {
+MutableBytes SendPool::add(const Address& to, size_t size, const Origin& from) {
   // Lanes change only between destinations, so that a peer's burst keeps its order.
   if (spreading_ && sender_->queued_bytes() >= kLaneBytes && to != last_to_) {
     lanes_[filling_].flush_aside();

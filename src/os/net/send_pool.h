@@ -18,7 +18,7 @@ class SendPool {
   SendPool(const UdpSocket& socket, size_t lanes, bool realtime);
 
   // As in UdpSender.
-  MutableBytes add(const Address& to, size_t size, const Address& from = {});
+  MutableBytes add(const Address& to, size_t size, const Origin& from = {});
   void flush();
   [[nodiscard]] bool blocked() const;
   SendFailures take_failures();

@@ -26,13 +26,14 @@ void add_control(msghdr& header, int level, int type, const T& value) {
   header.msg_controllen += CMSG_SPACE(sizeof value);
 }
 
-void add_source(msghdr& header, const Address& from) {
+void add_source(msghdr& header, const Origin& origin) {
+  const Address& from = origin.address;
   if (from.is_v4()) {
-    in_pktinfo source{};
+    in_pktinfo source{.ipi_ifindex = static_cast<int>(origin.interface_index)};
     std::memcpy(&source.ipi_spec_dst, &from.ip[12], sizeof source.ipi_spec_dst);
     add_control(header, IPPROTO_IP, IP_PKTINFO, source);
   } else {
-    in6_pktinfo source{};
+    in6_pktinfo source{.ipi6_ifindex = origin.interface_index};
     std::memcpy(&source.ipi6_addr, from.ip.data(), from.ip.size());
     add_control(header, IPPROTO_IPV6, IPV6_PKTINFO, source);
   }
@@ -52,7 +53,7 @@ UdpSender::UdpSender(const UdpSocket& socket)
       segmenting_(socket.option(SOL_UDP, UDP_SEGMENT) >= 0),
       memory_(std::make_unique_for_overwrite<decltype(memory_)::element_type>()) {}
 
-MutableBytes UdpSender::add(const Address& to, size_t size, const Address& from) {
+MutableBytes UdpSender::add(const Address& to, size_t size, const Origin& from) {
   if (size == 0) return {};
   if (used_ + size > kQueueBytes) make_room(size);
   Run* const last = runs_.empty() ? nullptr : &runs_.back();
@@ -125,7 +126,7 @@ msghdr UdpSender::describe(const Run& run, Slot& slot) const {
   if (run.bytes > run.segment_bytes) {
     add_control(header, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(run.segment_bytes));
   }
-  if (run.from.ip != Address{}.ip) add_source(header, run.from);
+  if (run.from.address.ip != Address{}.ip) add_source(header, run.from);
   return header;
 }
 

@@ -9,6 +9,7 @@
 
 #include "core/base/bytes.h"
 #include "core/base/time.h"
+#include "os/net/local_lines.h"
 #include "os/net/socket_address.h"
 #include "os/net/udp_socket.h"
 
@@ -29,9 +30,8 @@ class UdpSender {
   /// `socket` must outlive this. Senders on several threads may share it.
   explicit UdpSender(const UdpSocket& socket);
 
-  /// Room for one datagram, which the caller fills before its next call. It leaves from this
-  /// machine's address `from`, whose port is ignored; by default the routing table picks one.
-  MutableBytes add(const Address& to, size_t size, const Address& from = {});
+  /// Room for one datagram, which the caller fills before its next call.
+  MutableBytes add(const Address& to, size_t size, const Origin& from = {});
 
   /// Sends what the kernel has room for, and never blocks.
   void flush();
@@ -52,7 +52,7 @@ class UdpSender {
   /// Datagrams of `segment_bytes` each, but for the last, which may be shorter.
   struct Run {
     Address to;
-    Address from;
+    Origin from;
     size_t offset = 0;
     size_t bytes = 0;
     size_t segment_bytes = 0;
