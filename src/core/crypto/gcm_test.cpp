@@ -14,7 +14,7 @@ Bytes random_bytes(Random& random, size_t size) {
 }
 
 TEST(Gcm, EitherLibraryOpensWhatTheOtherSealedAndNothingElse) {
-  const SecretSeed key{7, 8, 9};
+  const SecretSeed key = Digest{7, 8, 9};
   std::unique_ptr<Gcm> sealer = make_openssl_gcm(key);
   std::unique_ptr<Gcm> opener = make_ipsec_mb_gcm(key);
   if (!opener) GTEST_SKIP() << "this processor has only OpenSSL's";

@@ -1,5 +1,7 @@
 #include "core/crypto/noise.h"
 
+#include <sodium/utils.h>
+
 #include <algorithm>
 
 #include "core/base/codec.h"
@@ -12,7 +14,10 @@ constexpr std::string_view kProtocolName = "Noise_XX_25519_AESGCM_SHA256";
 std::pair<SecretSeed, SecretSeed> hkdf(const SecretSeed& chaining_key, ByteView input) {
   const SecretSeed key = keyed_digest(chaining_key, input);
   const SecretSeed first = keyed_digest(key, encode(std::uint8_t{1}));
-  return {first, keyed_digest(key, encode(first, std::uint8_t{2}))};
+  Bytes input_of_second = encode(first, std::uint8_t{2});
+  const SecretSeed second = keyed_digest(key, input_of_second);
+  sodium_memzero(input_of_second.data(), input_of_second.size());
+  return {first, second};
 }
 
 }  // namespace

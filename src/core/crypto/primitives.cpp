@@ -31,8 +31,12 @@ Digest digest_of(ByteView bytes) {
   return digest;
 }
 
-Digest keyed_digest(const SecretSeed& key, ByteView message) {
-  Digest digest{};
+SecretSeed::~SecretSeed() { sodium_memzero(data(), size()); }
+
+void wipe_stack() { sodium_stackzero(size_t{32} << 10U); }
+
+SecretSeed keyed_digest(const SecretSeed& key, ByteView message) {
+  SecretSeed digest;
   crypto_auth_hmacsha256(digest.data(), message.data(), message.size(), key.data());
   return digest;
 }
@@ -47,7 +51,11 @@ std::optional<SecretSeed> ExchangeKey::agree(const PublicKey& theirs) const {
   return shared;
 }
 
-SecretSeed SecretSource::next() { return keyed_digest(seed_, encode(drawn_++)); }
+SecretSeed SecretSource::next() {
+  const SecretSeed drawn = keyed_digest(seed_, bytes_of("drawn"));
+  seed_ = keyed_digest(seed_, bytes_of("next"));
+  return drawn;
+}
 
 std::uint64_t SecretSource::next_number() { return Reader(next()).take<std::uint64_t>(); }
 

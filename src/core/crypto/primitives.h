@@ -13,13 +13,23 @@ using Digest = std::array<std::uint8_t, 32>;
 using Signature = std::array<std::uint8_t, 64>;
 using PublicKey = std::array<std::uint8_t, 32>;
 /// Secret randomness: from the OS in the program, from the scenario's seed in the simulator.
-using SecretSeed = std::array<std::uint8_t, 32>;
+/// Each copy wipes itself, so that freed memory keeps no old key.
+struct SecretSeed : Digest {
+  SecretSeed() : Digest{} {}
+  SecretSeed(const Digest& bytes) : Digest(bytes) {}  // NOLINT(google-explicit-constructor)
+  SecretSeed(const SecretSeed&) = default;
+  SecretSeed& operator=(const SecretSeed&) = default;
+  ~SecretSeed();
+};
+
+/// Overwrites the stack below the caller, where the libraries leave parts of keys.
+void wipe_stack();
 
 /// SHA-256.
 Digest digest_of(ByteView bytes);
 
 /// HMAC-SHA-256.
-Digest keyed_digest(const SecretSeed& key, ByteView message);
+SecretSeed keyed_digest(const SecretSeed& key, ByteView message);
 
 /// An X25519 key pair.
 class ExchangeKey {
@@ -35,7 +45,8 @@ class ExchangeKey {
   PublicKey public_key_{};
 };
 
-/// Any number of unrelated secrets from one.
+/// Any number of unrelated secrets from one. The seed moves on with each, by a hash, so whoever
+/// reads it later cannot work out those that were drawn before.
 class SecretSource {
  public:
   explicit SecretSource(const SecretSeed& seed) : seed_(seed) {}
@@ -45,7 +56,6 @@ class SecretSource {
 
  private:
   SecretSeed seed_;
-  std::uint64_t drawn_ = 0;
 };
 
 /// An Ed25519 key pair.

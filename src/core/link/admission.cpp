@@ -68,6 +68,8 @@ std::string_view explain(wire::Reason reason) {
       return "the key has expired";
     case wire::Reason::kSameName:
       return "both use the same node name; admit each machine under its own";
+    case wire::Reason::kDuplicate:
+      return "another host already runs with that key; admit each host under its own name";
     case wire::Reason::kFull:
       return "there is no room for another link";
   }

@@ -197,7 +197,7 @@ void Dialer::handle_response(LocalTime now, LineIndex line, wire::Index index, B
   std::optional<wire::Hello> hello = decode<wire::Hello>(*payload);
   std::optional<wire::Reason> objection = wire::Reason::kOtherVersion;
   if (hello) objection = endpoint_.objection(now, *hello, dial.attempt->noise.their_identity());
-  if (!objection && !table_.has_room()) objection = wire::Reason::kFull;
+  if (!objection) objection = table_.objection(now, *hello, address);
   if (!objection) {
     finish(now, *entry, line, std::move(*hello));
     return;
@@ -262,6 +262,9 @@ void Dialer::handle_refusal(LocalTime now, wire::Index index, ByteView body) {
     if ((dial.finish && dial.finish->index == index) ||
         (dial.attempt && dial.attempt->lease.index() == index && ++dial.attempt->refusals > 2)) {
       endpoint_.note_rejection(now, address, *refusal);
+      if (dial.finish && refusal->reason == wire::Reason::kDuplicate) {
+        endpoint_.note_duplicate(now, Duplicate::kServed);
+      }
     }
   }
 }

@@ -102,6 +102,7 @@ std::optional<wire::Reason> Endpoint::objection(LocalTime now, const wire::Hello
 void Endpoint::note_refusal(LocalTime now, std::string_view who, const Address& address,
                             wire::Reason reason) {
   ++counters.handshakes_refused;
+  if (reason == wire::Reason::kDuplicate) return;  // It has an event of its own.
   warn(now, "peer_refused",
        fmt::format("refused {} at {} because {}", who, address.to_string(), explain(reason)),
        address);

@@ -82,6 +82,11 @@ struct Endpoint {
   /// Logs that `address` says it turned us away.
   void note_rejection(LocalTime now, const Address& address, const wire::Refusal& refusal);
 
+  void note_duplicate(LocalTime now, Duplicate seen) {
+    duplicate = seen;
+    duplicate_seen_at = now;
+  }
+
   Credentials credentials;
   ExchangeKey link_key;
   std::string region;
@@ -98,6 +103,8 @@ struct Endpoint {
   EventSink& events;
   RateLimit stranger_answers{100us, 4096};
   RateLimit warnings{5s, 2};
+  Duplicate duplicate = Duplicate::kRefused;
+  LocalTime duplicate_seen_at = kLongAgo;
 };
 
 /// A keyed hash of fixed-length input, cheap enough to run on every packet of a flood.

@@ -227,6 +227,46 @@ TEST_F(GuardTest, TwoMachinesWithOneKeyAreNamed) {
   EXPECT_GT(relay.count_events("duplicate_node"), 0);
 }
 
+TEST_F(GuardTest, OfTwoHostsWithOneKeyTheFirstKeepsItsLinkUntilItEnds) {
+  std::optional<LinkHost> first(std::in_place, network, edge.links.credentials());
+  const auto talk_for = [&](Duration span) {
+    for (const LocalTime end = network.now + span; network.now < end; network.run_for(10ms)) {
+      if (first) first->links.send(network.now, relay.id(), Bytes(10, 0x10));
+      edge.links.send(network.now, relay.id(), Bytes(20, 0x10));
+    }
+  };
+  ASSERT_TRUE(connects(*first));
+  edge.dialling = {relay.address};
+  talk_for(200ms);
+  const int ups = relay.ups;
+  relay.messages.clear();
+  talk_for(1min);
+  EXPECT_EQ(relay.ups, ups);
+  EXPECT_EQ(relay.messages, std::vector(6000, Bytes(10, 0x10)));
+  EXPECT_EQ(first->links.duplicate(network.now), Duplicate::kRefused);
+  EXPECT_EQ(edge.links.duplicate(network.now), Duplicate::kServed);
+
+  first.reset();
+  talk_for(20s);
+  EXPECT_EQ(relay.links.find(edge.id())->address, edge.address);
+  EXPECT_EQ(edge.links.duplicate(network.now), std::nullopt);
+}
+
+TEST_F(GuardTest, QuickRestartsAreNotTakenForTwoHosts) {
+  network.loss = 0.1;
+  network.tamper = [&](Datagram& datagram) {
+    datagram.delay += network.random.below(100) * 1ms;
+    return true;
+  };
+  for (int restart = 0; restart < 200; ++restart) {
+    LinkHost host(network, edge.links.credentials());
+    host.dialling = {relay.address};
+    network.run_for((50 + network.random.below(400)) * 1ms);
+  }
+  EXPECT_TRUE(connects(edge));
+  EXPECT_EQ(relay.count_events("duplicate_node"), 0);
+}
+
 TEST_F(GuardTest, AKeyWarnsAMonthAheadAndThenExpires) {
   for (LinkHost* host : {&relay, &edge}) {
     host->links.set_host_date(network.now, kTestDate + kYear - (24h * 30) - 5s);

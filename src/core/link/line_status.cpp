@@ -37,13 +37,18 @@ std::vector<LineStatus> describe_lines(LocalTime now, const FeedLinks& links) {
   return lines;
 }
 
-std::vector<std::string> line_troubles(const std::vector<LineStatus>& lines) {
+std::vector<std::string> link_troubles(LocalTime now, const FeedLinks& links) {
+  const std::vector<LineStatus> lines = describe_lines(now, links);
   const bool has_spare = std::ranges::count(lines, LineState::kAlive, &LineStatus::state) > 1;
   std::vector<std::string> troubles;
   for (const LineStatus& line : lines) {
     if (line.state != LineState::kDead) continue;
     troubles.push_back(
         fmt::format("the line {} is dead{}", line.name, has_spare ? "" : ", so there is no spare"));
+  }
+  if (const std::optional<Duplicate> duplicate = links.duplicate(now)) {
+    troubles.push_back(fmt::format("another host runs with this node's key, and is {}",
+        duplicate == Duplicate::kServed ? "served in its place" : "refused"));
   }
   return troubles;
 }

@@ -31,7 +31,7 @@ struct LineStatus {
 /// Empty for a node with one line.
 std::vector<LineStatus> describe_lines(LocalTime now, const FeedLinks& links);
 
-/// In plain words: each line that is dead.
-std::vector<std::string> line_troubles(const std::vector<LineStatus>& lines);
+/// In plain words: each line that is dead, and any other host that runs with this node's key.
+std::vector<std::string> link_troubles(LocalTime now, const FeedLinks& links);
 
 }  // namespace lockstep

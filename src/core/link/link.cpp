@@ -14,8 +14,9 @@ constexpr Duration kSupersededLife = 8s;
 constexpr Duration kSettling = 1s;
 /// Well inside both the counter's range and what one AES-GCM key may seal.
 constexpr std::uint32_t kRekeyPackets = 1U << 24U;
-constexpr Duration kRekeyAge = 60min;
-constexpr Duration kRekeySpread = 10min;
+/// A key in memory opens what was sealed with it, so this bounds what a core dump gives away.
+constexpr Duration kRekeyAge = 4min;
+constexpr Duration kRekeySpread = 40s;
 
 }  // namespace
 

@@ -92,6 +92,11 @@ class Link {
   std::optional<RunningDate> host_date;
   /// Someone at the peer's address has said that it does not know our session.
   bool doubted = false;
+  /// Boots of this node that were linked before the present one, oldest first.
+  std::vector<std::uint64_t> displaced_boots;
+  /// This boot was displaced and came back, which a process that has ended cannot do. So those
+  /// that displaced it are other hosts with the same key.
+  bool has_duplicates = false;
   /// The end that dials opens the paths, since only its packets can open a NAT in front of it.
   LocalTime dialled_at = kLongAgo;
   /// Where the peer says that its lines are. None of it is proved.

@@ -12,6 +12,9 @@ namespace {
 constexpr size_t kMaxLinks = 8192;
 constexpr Duration kSilenceLimit = 30s;
 constexpr Duration kTendingInterval = 20ms;
+constexpr size_t kMaxDisplacedBoots = 8;
+/// Longer than an idle link is silent. After it, a second host with the key takes the place.
+constexpr Duration kPlaceKept = 7s;
 
 NodeId id_of(const wire::Hello& hello) {
   const NodeId id = hello.certificate.id();
@@ -25,21 +28,24 @@ LinkTable::Installed LinkTable::install(LocalTime now, LinkAgreement agreement, 
   const wire::Hello& hello = agreement.hello;
   const NodeId id = id_of(hello);
   Link* link = find(id);
+  std::vector<std::uint64_t> displaced;
+  bool came_back = false;
   if (link != nullptr &&
       (link->peer.boot != hello.boot || link->peer.role() != hello.certificate.role ||
        link->peer.lines != hello.lines)) {
     if (agreement.started < link->introduced && confirmed) return {};
-    if (std::exchange(displaced_, {id, link->peer.boot}) == std::pair(id, hello.boot)) {
-      endpoint_.warn(now, "duplicate_node",
-                     fmt::format("the machines at {} and {} both use the key of {}",
-                                 link->peer.address.to_string(), agreement.from.address.to_string(),
-                                 link->peer.name()),
-                     agreement.from.address);
-    }
+    displaced = std::move(link->displaced_boots);
+    came_back = std::erase(displaced, hello.boot) > 0 && agreement.started > link->introduced;
+    if (displaced.size() == kMaxDisplacedBoots) displaced.erase(displaced.begin());
+    displaced.push_back(link->peer.boot);
     remove(now, *std::exchange(link, nullptr));
   }
   const bool is_new = link == nullptr;
-  if (is_new) link = (links_[id] = std::make_unique<Link>(endpoint_, id, agreement)).get();
+  if (is_new) {
+    link = (links_[id] = std::make_unique<Link>(endpoint_, id, agreement)).get();
+    link->displaced_boots = std::move(displaced);
+    link->has_duplicates = came_back && !link->visitor;
+  }
   if (link->paths().size() > 1) with_choice_[id] = link;
   PathState& path = *link->find(agreement.path_to(id));
   const bool starts_afresh = is_new || replaces_broken || now > link->peer.last_heard + 1s;
@@ -124,6 +130,11 @@ void LinkTable::handle_link_message(LocalTime now, Session& session, PathState& 
     case kPing:
     case kPong:
       if (const auto echo = decode<wire::Echo>(message)) handle_echo(now, session, path, *echo);
+      break;
+    case kDuplicate:
+      if (link.peer.role() != Role::kEdge && !link.visitor) {
+ endpoint_.note_duplicate(now, Duplicate::kRefused);
+}
       break;
     case kCheck:
       if (const auto check = decode<wire::Check>(message)) {
@@ -230,6 +241,22 @@ std::vector<Link*> LinkTable::all() const {
   return links;
 }
 
-bool LinkTable::has_room() const { return links_.size() < kMaxLinks; }
+std::optional<wire::Reason> LinkTable::objection(LocalTime now, const wire::Hello& hello,
+                                                 const Address& from) {
+  if (links_.size() >= kMaxLinks) return wire::Reason::kFull;
+  // A restart must take its node's place at once, so any new boot does. But two hosts would then
+  // take turns for ever, so the first to come back keeps the place for as long as it is heard.
+  Link* link = find(id_of(hello));
+  if (link == nullptr || !link->has_duplicates || now > link->peer.last_heard + kPlaceKept ||
+      hello.boot == link->peer.boot || std::ranges::count(link->displaced_boots, hello.boot) == 0) {
+    return std::nullopt;
+  }
+  endpoint_.warn(now, "duplicate_node",
+                 fmt::format("the hosts at {} and {} both use the key of {}; the second is refused",
+                             link->peer.address.to_string(), from.to_string(), link->peer.name()),
+                 from);
+  link->send(now, encode(wire::MessageType::kDuplicate), {});
+  return wire::Reason::kDuplicate;
+}
 
 }  // namespace lockstep

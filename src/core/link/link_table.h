@@ -39,7 +39,8 @@ class LinkTable {
   [[nodiscard]] Link* find(const Address& address) const;
   /// By id.
   [[nodiscard]] std::vector<Link*> all() const;
-  [[nodiscard]] bool has_room() const;
+  /// Why there is no place for a peer whose key is good, if there is none.
+  std::optional<wire::Reason> objection(LocalTime now, const wire::Hello& hello, const Address& from);
   void receive_visitors(LinkListener& listener) { visitor_listener_ = &listener; }
 
  private:
@@ -67,8 +68,6 @@ class LinkTable {
   LocalTime next_tending_ = kLongAgo;
   /// The message that the listener is handling, until it is answered.
   std::optional<Request> request_;
-  /// The boot that was last displaced, and whose it was.
-  std::pair<NodeId, std::uint64_t> displaced_{};
 };
 
 }  // namespace lockstep

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kSweepInterval = 1s;
 constexpr Duration kDropReportInterval = 10s;
 constexpr Duration kExpiryNotice = 24h * 30;
+/// A host that is refused tries again every few seconds for as long as it runs.
+constexpr Duration kDuplicateMemory = 10s;
 
 }  // namespace
 
@@ -60,6 +62,7 @@ class Links::State {
     }
     report_drops(now);
     warn_of_expiry(now);
+    wipe_stack();
   }
 
   [[nodiscard]] const PathState* find(const Path& path) const {
@@ -93,7 +96,7 @@ class Links::State {
       return;
     }
     std::optional<LinkAgreement> agreement =
-        responder.handle_finish(now, index, body, table.has_room());
+        responder.handle_finish(now, index, body, table);
     if (!agreement) return;
     const auto [session, is_new_peer] = table.install(now, std::move(*agreement), true, false);
     if (session == nullptr) return;
@@ -291,6 +294,11 @@ std::vector<const Peer*> Links::peers() const {
 }
 
 const Credentials& Links::credentials() const { return state_->endpoint.credentials; }
+
+std::optional<Duplicate> Links::duplicate(LocalTime now) const {
+  const Endpoint& endpoint = state_->endpoint;
+  return now < endpoint.duplicate_seen_at + kDuplicateMemory ? std::optional(endpoint.duplicate) : std::nullopt;
+}
 
 const LinkCounters& Links::counters() const { return state_->endpoint.counters; }
 

@@ -111,6 +111,14 @@ struct LinkCounters {
   std::array<LineCounters, kMaxLines> lines{};
 };
 
+/// What a node knows of another host that runs with its key.
+enum class Duplicate : std::uint8_t {
+  /// A peer keeps to this host, and refuses the other.
+  kRefused,
+  /// A peer keeps to the other host, and refuses this one.
+  kServed,
+};
+
 enum class Presence : std::uint8_t {
   kMember,
   /// A tool that uses a node's key, perhaps while the node runs. Others do not take it for the
@@ -169,6 +177,7 @@ class FeedLinks {
   [[nodiscard]] virtual const LinkCounters& counters() const = 0;
   /// Of this feed alone, with IP headers: what to charge to its share of the uplink.
   [[nodiscard]] virtual std::uint64_t wire_bytes_sent() const = 0;
+  [[nodiscard]] virtual std::optional<Duplicate> duplicate(LocalTime now) const = 0;
 };
 
 /// All of one node's encrypted, authenticated links, over one UDP port.
@@ -224,6 +233,7 @@ class Links final : public FeedLinks {
   [[nodiscard]] std::uint64_t wire_bytes_sent() const override {
     return counters().bytes_sent + (counters().packets_sent * kIpUdpBytes);
   }
+  [[nodiscard]] std::optional<Duplicate> duplicate(LocalTime now) const override;
 
  private:
   class State;

@@ -191,15 +191,15 @@ TEST_F(LinksTest, HostMayAnswerFromAnAddressThatDoesNotReceive) {
   EXPECT_EQ(edge.links.find(relay->address)->name(), "relay");
 }
 
-TEST_F(LinksTest, KeysAreRenewedHourlyWithoutLoss) {
+TEST_F(LinksTest, KeysAreRenewedWithinFiveMinutesWithoutLoss) {
   connect();
-  network.run_for(59min);
+  network.run_for(3min);
   int finishes = 0;
   network.tamper = [&](Datagram& datagram) {
     finishes += wire::PacketType{datagram.bytes[0]} == wire::PacketType::kFinish ? 1 : 0;
     return true;
   };
-  EXPECT_EQ(lost_in(12min), 0);
+  EXPECT_EQ(lost_in(2min), 0);
   EXPECT_THAT(finishes, ::testing::AllOf(::testing::Gt(0), ::testing::Lt(10)));
   EXPECT_EQ(edge.ups + relay->ups, 2);
 }

@@ -237,7 +237,7 @@ TEST_F(PathsTest, ALineIsCalledDeadOnlyWhileAnotherAnswersAndItDoesNot) {
   start(std::vector<LineSettings>(1), {{.name = "fibre"}, {.name = "lte"}});
   network.one_way = 190ms;
   network.loss = 0.07;
-  const auto troubles = [&] { return line_troubles(describe_lines(network.now, edge->links)); };
+  const auto troubles = [&] { return link_troubles(network.now, edge->links); };
   const auto is_troubled = [&] { return !troubles().empty(); };
   EXPECT_FALSE(network.run_until(is_troubled, 2min));
   kill(relay->address);

@@ -121,7 +121,7 @@ void Responder::start(LocalTime now, const Caller& caller) {
 }
 
 std::optional<LinkAgreement> Responder::handle_finish(LocalTime now, wire::Index index,
-                                                      ByteView body, bool has_room) {
+                                                      ByteView body, LinkTable& table) {
   const auto found = by_index_.find(index);
   if (found == by_index_.end()) {
     ++endpoint_.counters.dropped_stale;
@@ -143,7 +143,7 @@ std::optional<LinkAgreement> Responder::handle_finish(LocalTime now, wire::Index
     }
     pending.finished = true;
     pending.refusal = endpoint_.objection(now, *hello, pending.noise.their_identity());
-    if (!pending.refusal && !has_room) pending.refusal = Reason::kFull;
+    if (!pending.refusal) pending.refusal = table.objection(now, *hello, from.address);
     if (!pending.refusal) {
       return LinkAgreement{std::move(pending.lease), pending.noise.split(), std::move(*hello), from,
                            pending.started,          pending.our_issue};

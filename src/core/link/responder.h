@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "core/link/endpoint.h"
+#include "core/link/link_table.h"
 
 namespace lockstep {
 
@@ -14,9 +14,8 @@ class Responder {
   explicit Responder(Endpoint& endpoint);
 
   void handle_initiation(LocalTime now, const Remote& from, wire::Index their_index, ByteView body);
-  /// `has_room` says whether a new peer can be taken.
   std::optional<LinkAgreement> handle_finish(LocalTime now, wire::Index index, ByteView body,
-                                             bool has_room);
+                                             LinkTable& table);
   void forget_old(LocalTime now);
 
  private:

@@ -119,9 +119,10 @@ enum class Reason : std::uint8_t {
   kExpired,
   kSameName,
   kFull,
+  kDuplicate,
 };
 
-/// Not authenticated, so it only ever explains a failure in the log.
+/// Not authenticated, so it only ever explains a failure.
 struct Refusal {
   Reason reason = Reason::kOtherVersion;
   std::uint16_t version = kVersion;
@@ -134,6 +135,8 @@ enum class MessageType : std::uint8_t {
   /// An Echo. The pong returns the ping's token.
   kPing = 0x01,
   kPong = 0x02,
+  /// The type alone: another host was refused for having the receiver's key.
+  kDuplicate = 0x07,
   // The rest pass only between nodes that have several paths.
   /// A Check, which comes back over the same path.
   kCheck = 0x03,

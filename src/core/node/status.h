@@ -94,6 +94,8 @@ struct NodeStatus {
   LinkCounters traffic;
   /// Empty for a node with one line.
   std::vector<LineStatus> lines;
+  /// Set while another host runs with this node's key.
+  std::optional<Duplicate> duplicate;
   ClockStatus clock;
   /// Sources only.
   std::optional<InputStatus> input;

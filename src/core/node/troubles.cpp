@@ -81,7 +81,7 @@ void find_upstream_troubles(LocalTime now, const NodeParts& parts,
 }
 
 std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
-  std::vector<std::string> found = line_troubles(describe_lines(now, parts.context.links));
+  std::vector<std::string> found = link_troubles(now, parts.context.links);
   if (!parts.context.leading) find_upstream_troubles(now, parts, found);
   const Beacon* beacon = parts.context.feed.beacon();
   if (beacon == nullptr) return found;
