@@ -4,9 +4,11 @@
 
 #include <CLI/CLI.hpp>
 
+#include "app/config/secrets.h"
 #include "app/keys/key_file.h"
 #include "app/program/log.h"
 #include "app/program/runtime.h"
+#include "os/net/scheduling.h"
 
 namespace lockstep {
 namespace {
@@ -15,7 +17,10 @@ void run_node(const std::string& file) {
   const Signals signals;
   Log log(STDERR_FILENO);
   try {
-    Runtime(read_config(file), signals, log).run();
+    Config config = read_config(file);
+    if (const auto warning = keep_secrets_private(file)) log.report(*warning);
+    if (!config.realtime) forgo_realtime();
+    Runtime(std::move(config), signals, log).run();
   } catch (const std::exception& error) {
     log.report({.severity = Severity::kError, .name = "failed", .message = error.what()});
     throw CLI::RuntimeError(1);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "app/config/secrets.h"
 #include "app/program/runtime.h"
 #include "os/net/os_clock.h"
 
@@ -16,7 +17,10 @@ void Runtime::reload(const Reply& reply) {
   }
   const auto read = [this, reply, file = config_.file]() -> Mailbox::Task {
     try {
-      return [this, reply, fresh = read_config(file)] { apply(fresh, reply); };
+      return [this, reply, fresh = read_config(file), warning = keep_secrets_private(file)] {
+        if (warning) report(*warning);
+        apply(fresh, reply);
+      };
     } catch (const std::runtime_error& error) {
       return [this, reply, why = std::string(error.what())] { refuse_reload(why, reply); };
     }

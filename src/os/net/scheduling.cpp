@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cstdint>
 
 #include "os/net/os_clock.h"
@@ -30,12 +31,18 @@ constexpr std::uint64_t kResetOnFork = 1;
 /// A thread with a shorter slice than the running one takes the core as soon as it wakes.
 constexpr Duration kShortSlice = 500us;
 
+std::atomic<bool> realtime_allowed = true;
+
 }  // namespace
+
+void forgo_realtime() { realtime_allowed = false; }
 
 bool raise_priority(Priority priority) {
   tighten_timers();
   const sched_param parameters{.sched_priority = static_cast<int>(priority)};
-  if (sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters) == 0) return true;
+  if (realtime_allowed && sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters) == 0) {
+ return true;
+}
   const SchedulingAttributes attributes{.flags = kResetOnFork,
                                         .nice = getpriority(PRIO_PROCESS, 0),
                                         .runtime_ns = kShortSlice.count()};

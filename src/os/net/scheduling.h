@@ -7,6 +7,9 @@ namespace lockstep {
 /// Real-time priorities. Playout comes before forwarding, which has a second to spare.
 enum class Priority : int { kForwarding = 10, kPlayout = 20 };
 
+/// From then on raise_priority() gives no thread of this process real-time priority.
+void forgo_realtime();
+
 /// Makes the calling thread, and none that it starts, wake on time on a busy host. Returns whether
 /// it got real-time priority; if not it asks for short time slices, which helps from Linux 6.12 on.
 bool raise_priority(Priority priority);
