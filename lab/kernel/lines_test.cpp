@@ -38,7 +38,8 @@ class LinesTest : public KernelTest {
 
 TEST_F(LinesTest, AnEdgeTakesUpALineThatComesLateAndPlaysOnWhenTheFirstDies) {
   add("source", kSource);
-  add("oslo", kOslo, "join = '10.0.1.2:7000'\nlines = ['wan', { interface = 'spare', costly = true }]");
+  add("oslo", kOslo,
+      "join = '10.0.1.2:7000'\nlines = ['wan', { interface = 'spare', costly = true }]");
   start();
   ASSERT_TRUE(cluster->logs("oslo", "the line spare is dead, so there is no spare"));
   add_spare_line("oslo", kOslo);

@@ -18,7 +18,9 @@ std::optional<Address> as_address(const std::string& text) {
 
 /// Starting with a letter keeps a mistyped address from passing for an interface that is to come.
 bool is_interface_name(const std::string& text) {
-  const auto is_allowed = [](unsigned char c) { return std::isgraph(c) != 0 && c != '/' && c != ':'; };
+  const auto is_allowed = [](unsigned char c) {
+    return std::isgraph(c) != 0 && c != '/' && c != ':';
+  };
   return !text.empty() && text.size() < IFNAMSIZ && std::ranges::all_of(text, is_allowed) &&
          std::isalpha(static_cast<unsigned char>(text.front())) != 0;
 }

@@ -17,8 +17,8 @@ class LinesConfigTest : public testing::Test {
  protected:
   LinesConfigTest() {
     fs::create_directories(folder);
-    save_credentials(folder / "relay.key", Authority{.feed = "cup"}.admit(
-                                               "relay", Role::kRelay, {}, {}, UtcTime{1h}));
+    save_credentials(folder / "relay.key",
+                     Authority{.feed = "cup"}.admit("relay", Role::kRelay, {}, {}, UtcTime{1h}));
   }
   ~LinesConfigTest() override { fs::remove_all(folder); }
 
@@ -34,7 +34,8 @@ TEST_F(LinesConfigTest, TakesAddressesInterfacesAndTables) {
   const Config config = read(R"(lines = ["192.0.2.7", "2001:db8::7", "eth9",
       { interface = "wwan0", name = "lte", costly = true, downlink = "20 Mbps" }])");
   EXPECT_THAT(places_of(config.lines),
-              testing::ElementsAre(LinePlace(HostPort{"192.0.2.7"}.numeric().value()), LinePlace(HostPort{"2001:db8::7"}.numeric().value()),
+              testing::ElementsAre(LinePlace(HostPort{"192.0.2.7"}.numeric().value()),
+                                   LinePlace(HostPort{"2001:db8::7"}.numeric().value()),
                                    LinePlace("eth9"), LinePlace("wwan0")));
   EXPECT_EQ(config.lines[2].settings.name, "eth9");
   EXPECT_EQ(config.lines[3].settings,

@@ -12,8 +12,9 @@ namespace {
 namespace fs = std::filesystem;
 
 bool is_url_with_secret(std::string_view text) {
-  return std::ranges::any_of(std::initializer_list<const char*>{"passphrase=", "secret=", "password=", "token="},
-                             [text](const char* option) { return text.find(option) != text.npos; });
+  return std::ranges::any_of(
+      std::initializer_list<const char*>{"passphrase=", "secret=", "password=", "token="},
+      [text](const char* option) { return text.find(option) != text.npos; });
 }
 
 bool holds_secret(const toml::table& root) {
@@ -49,8 +50,8 @@ std::optional<Event> keep_secrets_private(const fs::path& file) {
         file.string()));
   }
   return Event{Severity::kWarning, "file_made_private",
-                 fmt::format("{} holds a passphrase or token, and every user could read it until now",
-                             file.string())};
+               fmt::format("{} holds a passphrase or token, and every user could read it until now",
+                           file.string())};
 }
 
 }  // namespace lockstep

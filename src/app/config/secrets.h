@@ -9,8 +9,8 @@
 
 namespace lockstep {
 
-/// Takes other users' rights away from a node file that holds a secret, and returns a warning if it did. Throws
-/// std::runtime_error, with the cure, if this process may not.
+/// Takes other users' rights away from a node file that holds a secret, and returns a warning if it
+/// did. Throws std::runtime_error, with the cure, if this process may not.
 [[nodiscard]] std::optional<Event> keep_secrets_private(const std::filesystem::path& file);
 
 }  // namespace lockstep

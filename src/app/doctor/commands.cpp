@@ -40,7 +40,8 @@ TimerDelay measure_timer(bool realtime) {
 /// A port of the doctor's own, on the node's address, so that the node keeps all of its packets.
 class VisitorPort final : public DatagramSink {
  public:
-  explicit VisitorPort(const Config& config) : socket_(Address{config.listen.ip, 0}), lines_(places_of(config.lines)) {}
+  explicit VisitorPort(const Config& config)
+      : socket_(Address{config.listen.ip, 0}), lines_(places_of(config.lines)) {}
 
   MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override {
     if (const auto origin = lines_.origin(line, to)) return sender_.add(to, size, *origin);
@@ -52,7 +53,8 @@ class VisitorPort final : public DatagramSink {
   void run(Survey& survey) {
     for (LocalTime next_step = local_now(); !survey.done();) {
       while (const ReceivedDatagram* datagram = receiver_.next()) {
-        survey.handle_datagram(local_now(), datagram->arrived, lines_.line_of(datagram->to), datagram->from, datagram->bytes);
+        survey.handle_datagram(local_now(), datagram->arrived, lines_.line_of(datagram->to),
+                               datagram->from, datagram->bytes);
       }
       if (const LocalTime now = local_now(); now >= next_step) {
         survey.advance(now);

@@ -37,7 +37,8 @@ bool Visit::is_blocked(Kind kind) const {
 
 Survey::Survey(Credentials credentials, const SecretSeed& seed, DatagramSink& network,
                const std::vector<Address>& join, LocalTime now, std::vector<LineSettings> lines)
-    : links_(std::move(credentials), "", seed, network, *this, *this, Presence::kVisitor, std::move(lines)) {
+    : links_(std::move(credentials), "", seed, network, *this, *this, Presence::kVisitor,
+             std::move(lines)) {
   for (const Address& address : join) add_errand(now, address, std::nullopt);
 }
 
@@ -74,7 +75,8 @@ void Survey::advance(LocalTime now) {
     }
     errand.done = now >= errand.ends_at;
     if (errand.done && errand.peer) {
-      std::ranges::copy_if(links_.paths(*errand.peer), std::back_inserter(errand.visit.working_paths),
+      std::ranges::copy_if(links_.paths(*errand.peer),
+                           std::back_inserter(errand.visit.working_paths),
                            [&](const Path& path) { return links_.works(now, path); });
     }
   }

@@ -55,7 +55,8 @@ struct Visit {
 class Survey final : private LinkListener, private EventSink {
  public:
   Survey(Credentials credentials, const SecretSeed& seed, DatagramSink& network,
-         const std::vector<Address>& join, LocalTime now, std::vector<LineSettings> lines = {LineSettings{}});
+         const std::vector<Address>& join, LocalTime now,
+         std::vector<LineSettings> lines = {LineSettings{}});
 
   void handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, const Address& from,
                        MutableBytes datagram);

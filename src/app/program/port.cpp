@@ -17,11 +17,12 @@ constexpr int kEnoughBufferBytes = 1 << 20;
 
 }  // namespace
 
-Port::Port(const Address& listen, const std::vector<LinePlace>& lines, bool realtime, EventSink& events)
+Port::Port(const Address& listen, const std::vector<LinePlace>& lines, bool realtime,
+           EventSink& events)
     : events_(events),
       socket_(listen),
       sender_(socket_, std::min(kMostLanes, usable_cores()), realtime),
- lines_(lines) {
+      lines_(lines) {
   if (socket_.buffer_bytes() >= kEnoughBufferBytes) return;
   events_.report({.severity = Severity::kWarning,
                   .name = "small_buffers",

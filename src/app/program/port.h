@@ -13,7 +13,8 @@ namespace lockstep {
 class Port {
  public:
   /// Throws std::system_error if it cannot listen.
-  Port(const Address& listen, const std::vector<LinePlace>& lines, bool realtime, EventSink& events);
+  Port(const Address& listen, const std::vector<LinePlace>& lines, bool realtime,
+       EventSink& events);
 
   /// Hands the node what has arrived, and stops early at about `until`, so that a flood cannot keep
   /// it from its deadlines. Returns whether there was anything.

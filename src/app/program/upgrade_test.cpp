@@ -1,5 +1,6 @@
 // The program and the files around it. Those in released-files/ were made or accepted by the
-// release at commit f25bca8, and must never be made again. Their keys guard nothing, and last until 2037.
+// release at commit f25bca8, and must never be made again. Their keys guard nothing, and last until
+// 2037.
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
@@ -8,9 +9,9 @@
 
 #include "lab/deploy/work_folder.h"
 #include "lab/real/child_process.h"
+#include "os/net/socket_address.h"
 #include "os/net/test_helpers.h"
 #include "os/net/udp_socket.h"
-#include "os/net/socket_address.h"
 
 namespace lockstep {
 namespace {
@@ -34,7 +35,9 @@ class UpgradeTest : public testing::Test {
                    fmt::format("cd '{}'; PATH='" LOCKSTEP_BINARY_DIR "':$PATH; {}",
                                folder.path().string(), script)}});
   }
-  [[nodiscard]] std::string text_of(const std::string& file) const { return text_in(folder.path() / file); }
+  [[nodiscard]] std::string text_of(const std::string& file) const {
+    return text_in(folder.path() / file);
+  }
   [[nodiscard]] std::string output_of(const std::string& script) const {
     start("(" + script + ") >said 2>&1").wait();
     return text_of("said");
@@ -43,14 +46,16 @@ class UpgradeTest : public testing::Test {
   [[nodiscard]] lab::ChildProcess run(const std::string& name, const std::string& more) const {
     std::ofstream(folder.path() / (name + ".toml"))
         << fmt::format("key = '{}.key'\nlisten = '127.0.0.1:0'\nstatus.listen = 0\n{}", name, more);
-    fs::permissions(folder.path() / (name + ".toml"), fs::perms::others_read, fs::perm_options::add);
+    fs::permissions(folder.path() / (name + ".toml"), fs::perms::others_read,
+                    fs::perm_options::add);
     return start(fmt::format("echo $$ >{0}.pid; exec lockstep run {0}.toml 2>{0}.log", name));
   }
   /// The node's address, once it has started.
   [[nodiscard]] std::string address_of(const std::string& name) const {
     constexpr std::string_view kField = R"("listen": ")";
     std::string log;
-    EXPECT_TRUE(eventually([&] { return (log = text_of(name + ".log")).find(kField) != log.npos; })) << log;
+    EXPECT_TRUE(eventually([&] { return (log = text_of(name + ".log")).find(kField) != log.npos; }))
+        << log;
     const size_t at = log.find(kField) + kField.size();
     return log.substr(at, log.find('"', at) - at);
   }
@@ -59,15 +64,19 @@ class UpgradeTest : public testing::Test {
                            HasSubstr("oslo is pinned to north"), HasSubstr("south is banned"),
                            HasSubstr("the latency is 1500 ms"), HasSubstr("off air"));
     std::string said;
-    eventually([&] { return testing::Value(said = output_of("lockstep controls " + name + ".toml"), all); });
+    eventually([&] {
+      return testing::Value(said = output_of("lockstep controls " + name + ".toml"), all);
+    });
     EXPECT_THAT(said, all);
   }
   [[nodiscard]] bool is_readable_by_all(const std::string& file) const {
-    return (fs::status(folder.path() / file).permissions() & fs::perms::others_read) != fs::perms::none;
+    return (fs::status(folder.path() / file).permissions() & fs::perms::others_read) !=
+           fs::perms::none;
   }
 
   lab::WorkFolder folder;
-  const std::string input = "input = 'udp://" + UdpSocket(Address::v4(INADDR_LOOPBACK, 0)).address().to_string() + "'\n";
+  const std::string input =
+      "input = 'udp://" + UdpSocket(Address::v4(INADDR_LOOPBACK, 0)).address().to_string() + "'\n";
 };
 
 TEST_F(UpgradeTest, ReleasedKeysAndNodeFilesOpen) {
@@ -92,14 +101,17 @@ TEST_F(UpgradeTest, AReleasedRevocationCanBeHandedIn) {
   fs::remove_all(folder.path() / "main.state");
   const lab::ChildProcess source = run("main", input);
   std::ignore = address_of("main");
-  EXPECT_THAT(output_of("lockstep revoke main.toml rome.revocation >/dev/null; lockstep controls main.toml"),
-              HasSubstr("the keys of rome issued up to 2027-01-05"));
+  EXPECT_THAT(
+      output_of(
+          "lockstep revoke main.toml rome.revocation >/dev/null; lockstep controls main.toml"),
+      HasSubstr("the keys of rome issued up to 2027-01-05"));
 }
 
 TEST_F(UpgradeTest, ANodeFileWithASecretIsClosedToOtherUsers) {
   const lab::ChildProcess source = run("main", input);
   const lab::ChildProcess edge =
-      run("oslo", "join = '" + address_of("main") + "'\nviewers = { listen = '127.0.0.1:0', tokens = ['only-for-this-test'] }");
+      run("oslo", "join = '" + address_of("main") +
+                      "'\nviewers = { listen = '127.0.0.1:0', tokens = ['only-for-this-test'] }");
   std::ignore = address_of("oslo");
   EXPECT_TRUE(is_readable_by_all("main.toml"));
   EXPECT_FALSE(is_readable_by_all("oslo.toml"));
@@ -110,8 +122,10 @@ TEST_F(UpgradeTest, WithoutRealtimeNoThreadHasRealTimePriority) {
   const lab::ChildProcess source = run("main", input + "realtime = false");
   expect_controls_at("main");
   size_t threads = 0;
-  for (const auto& task : fs::directory_iterator(fmt::format("/proc/{}/task", std::stoi(text_of("main.pid"))))) {
-    EXPECT_NE(sched_getscheduler(std::stoi(task.path().filename())) & ~SCHED_RESET_ON_FORK, SCHED_FIFO);
+  for (const auto& task :
+       fs::directory_iterator(fmt::format("/proc/{}/task", std::stoi(text_of("main.pid"))))) {
+    EXPECT_NE(sched_getscheduler(std::stoi(task.path().filename())) & ~SCHED_RESET_ON_FORK,
+              SCHED_FIFO);
     ++threads;
   }
   EXPECT_GT(threads, 2);

@@ -30,7 +30,9 @@ class FeedView final : public FeedLinks {
 
   // The rest of FeedLinks is the same for all feeds.
   [[nodiscard]] const LinkCounters& counters() const override { return links_.counters(); }
-  [[nodiscard]] std::optional<Duplicate> duplicate(LocalTime now) const override { return links_.duplicate(now); }
+  [[nodiscard]] std::optional<Duplicate> duplicate(LocalTime now) const override {
+    return links_.duplicate(now);
+  }
   [[nodiscard]] std::vector<Path> paths(NodeId peer) const override { return links_.paths(peer); }
   [[nodiscard]] std::optional<Path> main_path(NodeId peer) const override {
     return links_.main_path(peer);

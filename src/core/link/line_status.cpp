@@ -47,8 +47,9 @@ std::vector<std::string> link_troubles(LocalTime now, const FeedLinks& links) {
         fmt::format("the line {} is dead{}", line.name, has_spare ? "" : ", so there is no spare"));
   }
   if (const std::optional<Duplicate> duplicate = links.duplicate(now)) {
-    troubles.push_back(fmt::format("another host runs with this node's key, and is {}",
-        duplicate == Duplicate::kServed ? "served in its place" : "refused"));
+    troubles.push_back(
+        fmt::format("another host runs with this node's key, and is {}",
+                    duplicate == Duplicate::kServed ? "served in its place" : "refused"));
   }
   return troubles;
 }

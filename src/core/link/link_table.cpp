@@ -133,8 +133,8 @@ void LinkTable::handle_link_message(LocalTime now, Session& session, PathState& 
       break;
     case kDuplicate:
       if (link.peer.role() != Role::kEdge && !link.visitor) {
- endpoint_.note_duplicate(now, Duplicate::kRefused);
-}
+        endpoint_.note_duplicate(now, Duplicate::kRefused);
+      }
       break;
     case kCheck:
       if (const auto check = decode<wire::Check>(message)) {

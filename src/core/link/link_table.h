@@ -40,7 +40,8 @@ class LinkTable {
   /// By id.
   [[nodiscard]] std::vector<Link*> all() const;
   /// Why there is no place for a peer whose key is good, if there is none.
-  std::optional<wire::Reason> objection(LocalTime now, const wire::Hello& hello, const Address& from);
+  std::optional<wire::Reason> objection(LocalTime now, const wire::Hello& hello,
+                                        const Address& from);
   void receive_visitors(LinkListener& listener) { visitor_listener_ = &listener; }
 
  private:

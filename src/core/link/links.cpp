@@ -95,8 +95,7 @@ class Links::State {
       }
       return;
     }
-    std::optional<LinkAgreement> agreement =
-        responder.handle_finish(now, index, body, table);
+    std::optional<LinkAgreement> agreement = responder.handle_finish(now, index, body, table);
     if (!agreement) return;
     const auto [session, is_new_peer] = table.install(now, std::move(*agreement), true, false);
     if (session == nullptr) return;
@@ -297,7 +296,8 @@ const Credentials& Links::credentials() const { return state_->endpoint.credenti
 
 std::optional<Duplicate> Links::duplicate(LocalTime now) const {
   const Endpoint& endpoint = state_->endpoint;
-  return now < endpoint.duplicate_seen_at + kDuplicateMemory ? std::optional(endpoint.duplicate) : std::nullopt;
+  return now < endpoint.duplicate_seen_at + kDuplicateMemory ? std::optional(endpoint.duplicate)
+                                                             : std::nullopt;
 }
 
 const LinkCounters& Links::counters() const { return state_->endpoint.counters; }

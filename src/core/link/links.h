@@ -93,7 +93,9 @@ struct LineCounters {
   /// When the present run of answers began.
   LocalTime answered_since = kLongAgo;
 
-  [[nodiscard]] bool is_answered(LocalTime now) const { return now < answered_at + kLongestSilence; }
+  [[nodiscard]] bool is_answered(LocalTime now) const {
+    return now < answered_at + kLongestSilence;
+  }
 };
 
 struct LinkCounters {

@@ -8,7 +8,6 @@
 #include "core/link/endpoint.h"
 #include "core/link/test_network.h"
 
-
 namespace lockstep::test {
 namespace {
 
@@ -49,7 +48,9 @@ TEST(MemoryTest, HoldsNothingThatOpensTheTrafficOfFiveMinutesAgo) {
   edge.dialling = {relay.address};
   network.run_for(5min);
   const std::string dump = dump_memory();
-  const auto is_in_dump = [&](const Digest& secret) { return dump.find(text_of(secret)) != dump.npos; };
+  const auto is_in_dump = [&](const Digest& secret) {
+    return dump.find(text_of(secret)) != dump.npos;
+  };
   ASSERT_TRUE(is_in_dump(edge.links.credentials().secret));
 
   // Only now are the edge's secrets worked out again, and checked against the recording.

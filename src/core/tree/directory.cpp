@@ -117,14 +117,16 @@ void Directory::handle_announcement(LocalTime now, const Sender& sender,
                                     const Announcement& announcement) {
   if (sender.role == Role::kEdge) return;
   list(now, with_lines({sender.id, sender.role, announcement.region,
-            announcement.public_address.value_or(sender.address)}, announcement.line_addresses));
+                        announcement.public_address.value_or(sender.address)},
+                       announcement.line_addresses));
 
   // Relays may reach us at different addresses: keep to one for as long as it is confirmed.
   const auto address = public_address_ ? public_address_ : announcement.source_address;
   const Router::Server* listed = find(context_.self);
   if (address && (listed == nullptr || listed->address == *address ||
                   now > confirmed_at_.try_emplace(context_.self, kLongAgo).first->second + 5s)) {
-    list(now, with_lines({context_.self, context_.role, context_.region, *address}, addresses_of(context_.links.lines())));
+    list(now, with_lines({context_.self, context_.role, context_.region, *address},
+                         addresses_of(context_.links.lines())));
   }
 }
 
@@ -139,7 +141,9 @@ void Directory::tick(LocalTime now, Router& router) {
   if (context_.leading) {
     publish(now);
   } else if (context_.is_server() && router.parent() && now >= next_announcement_) {
-    Announcement announcement{.region = context_.region, .public_address = public_address_, .line_addresses = addresses_of(context_.links.lines())};
+    Announcement announcement{.region = context_.region,
+                              .public_address = public_address_,
+                              .line_addresses = addresses_of(context_.links.lines())};
     const Certificate* leader = router.leader();
     if (const Peer* source = leader != nullptr ? context_.links.find(leader->id()) : nullptr) {
       announcement.source_address = source->address;

@@ -40,9 +40,10 @@ void forgo_realtime() { realtime_allowed = false; }
 bool raise_priority(Priority priority) {
   tighten_timers();
   const sched_param parameters{.sched_priority = static_cast<int>(priority)};
-  if (realtime_allowed && sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters) == 0) {
- return true;
-}
+  if (realtime_allowed &&
+      sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters) == 0) {
+    return true;
+  }
   const SchedulingAttributes attributes{.flags = kResetOnFork,
                                         .nice = getpriority(PRIO_PROCESS, 0),
                                         .runtime_ns = kShortSlice.count()};
