@@ -9,8 +9,6 @@ namespace {
 
 constexpr int kTargetsToHold = 3;
 constexpr Duration kExpiryCheck = 250ms;
-/// A playlist that has stood still for longer may be behind other edges'.
-constexpr Duration kFreshFor = 1s;
 
 /// Returns false if the parameter is there but is no number.
 bool read_number(const HttpRequest& request, std::string_view name,
@@ -73,19 +71,28 @@ const ReadyResponse* FeedService::answer(const Wanted& wanted) const {
   if (wanted.media) {
     const auto found = catalog.media.find(*wanted.media);
     if (found != catalog.media.end()) return &found->second.responses->of(wanted.sharing);
-    return playlist.ready() && playlist.expects(*wanted.media) ? nullptr : &refusals().not_found;
+    const bool is_due = playlist.ready() && playlist.expects(*wanted.media) &&
+                        !has_fallen_behind(wanted.media->segment, wanted.media->part);
+    return is_due ? nullptr : &refusals().not_found;
   }
   if (!playlist.ready()) return &refusals().no_playlist;
   if (wanted.segment) {
+    if (has_fallen_behind(*wanted.segment, wanted.part)) return &refusals().no_feed;
     const Playlist::Reload reload = playlist.reload(*wanted.segment, wanted.part);
     if (reload == Playlist::Reload::kWait) return nullptr;
-    // A 400 ends playback, so it is kept for when the player is surely the one at fault.
-    if (reload == Playlist::Reload::kTooFarAhead) {
-      return now_ < catalog.made_at + kFreshFor ? &refusals().bad_reload : &refusals().no_feed;
-    }
+    if (reload == Playlist::Reload::kTooFarAhead) return &refusals().bad_reload;
   }
   const PlaylistResponses& responses = wanted.segment ? catalog.reloaded : catalog.newest;
   return &(wanted.gzip ? responses.gzipped : responses.plain).of(wanted.sharing);
+}
+
+// When the feed has paused everywhere, players ask for the very next part. One that asks for more
+// has seen another edge's playlist go on.
+bool FeedService::has_fallen_behind(std::uint64_t segment, std::optional<std::uint64_t> part) const {
+  const Catalog& catalog = *known_.catalog;
+  const MediaName next = catalog.playlist.next_part();
+  return now_ > catalog.made_at + catalog.playlist.target &&
+         std::tie(segment, part) > std::tie(next.segment, next.part);
 }
 
 void FeedService::answer_held() {

@@ -245,7 +245,8 @@ TEST_F(ViewerServerTest, WithoutAPlaylistItSaysSoAtOnceAndLeavesViewersToAnother
 
 TEST_F(ViewerServerTest, AnEdgeThatHasFallenBehindDoesNotBlameThePlayer) {
   start_feed();
-  EXPECT_TRUE(eventually([&] { return status_of(kPath + "live.m3u8?_HLS_msn=9") == 503; }));
+  EXPECT_EQ(status_of(kPath + "5-3.0.ts"), 404);
+  EXPECT_EQ(status_of(kPath + "live.m3u8?_HLS_msn=9"), 503);
 }
 
 TEST_F(ViewerServerTest, AReloadIsHeldAcrossARestartOfTheSource) {
