@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include <numeric>
+#include <ranges>
 
+#include "core/marks/marks.h"
 #include "core/ts/test_stream.h"
 #include "lab/virtual/test_node.h"
 
@@ -264,6 +266,28 @@ TEST(Takeover, TheCountOfDatagramsGoesOnWithTheSameEncoder) {
     return next->first_datagram != frame->first_datagram + datagrams_for(frame->bytes.size());
   };
   EXPECT_EQ(std::ranges::adjacent_find(site.edge.played, jumps), site.edge.played.end());
+}
+
+TEST(Takeover, ViewersCutsGoOnWithTheSameEncoder) {
+  const auto cuts_played = [](Site& site) {
+    site.finish();
+    std::vector<Bytes> cuts;
+    for (const FramePtr& frame : site.edge.played | std::views::take(kFrames - 100)) {
+      Marks marks = *marks_of(*frame);
+      marks.date_offset_ms = 0;
+      cuts.push_back(encode(marks, frame->opening));
+    }
+    return cuts;
+  };
+  Site undisturbed;
+  const std::vector<Bytes> expected = cuts_played(undisturbed);
+  for (int fails_at = kTrouble - 60; fails_at < kTrouble; fails_at += 7) {
+    Site site;
+    site.run_until(fails_at);
+    site.isolate(site.source);
+    EXPECT_TRUE(cuts_played(site) == expected) << fails_at;
+    EXPECT_EQ(site.standby.count("epoch"), 1);
+  }
 }
 
 TEST(Takeover, AnotherEncoderTakesOverAtAKeyframe) {

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "app/viewers/viewer_server.h"
 #include "core/hls/test_source.h"
@@ -35,6 +36,16 @@ class Clip final : FrameSink, EventSink {
         "-c:v libx264 -preset ultrafast -bf 2 -g 30 -c:a aac -pes_payload_size 0 -f mpegts -");
     Framer(*this, *this).handle_bytes({}, {}, bytes_of(file));
     frames.pop_back();
+  }
+
+  /// After the first keyframe, turns each SPS and PPS into a unit of a type that decoders ignore.
+  void send_codec_headers_once() {
+    for (Frame& frame : frames | std::views::drop(10)) {
+      for (const std::uint8_t head : {0x67, 0x68}) {
+        const auto found = std::ranges::search(frame.bytes, Bytes{0, 0, 1, head});
+        if (frame.traits.keyframe) frame.bytes.at(found.end() - 1 - frame.bytes.begin()) = 0x1e;
+      }
+    }
   }
 
   std::vector<Frame> frames;
@@ -157,6 +168,8 @@ class Players : public testing::Test {
     return output_of(fmt::format("cat '{}/error.log'", std::string(folder_.path())));
   }
 
+  void send_codec_headers_once() { clip_.send_codec_headers_once(); }
+
   /// Plays so many frames at once, of which the first edge misses one.
   void play_at_once(size_t frames, size_t missed) {
     for (size_t next = 0; next < frames; ++next) {
@@ -192,7 +205,7 @@ class Players : public testing::Test {
     second_->feed.publish(frame);
   }
 
-  const Clip clip_;
+  Clip clip_;
   TestSource source_;
   Frame newest_;
   std::optional<Edge> first_{std::in_place};
@@ -205,14 +218,37 @@ class Players : public testing::Test {
   std::jthread feed_;
 };
 
+void expect_ffmpeg_decodes(const std::string& input) {
+  const std::string frames =
+      output_of(fmt::format("ffmpeg -nostdin -v warning -analyzeduration 1M -i {} -an -frames:v "
+                            "90 -f framecrc - 2>&1 | grep -v '^#'",
+                            input));
+  EXPECT_THAT(frames, testing::MatchesRegex("(0,[ ,0-9xa-f]*\n){90}")) << input;
+}
+
 TEST_F(Players, FfmpegDecodesBothFormatsWithoutAnError) {
   start_feed();
-  for (const char* file : {"live.m3u8", "live.ts"}) {
-    const std::string frames =
-        output_of(fmt::format("ffmpeg -nostdin -v warning -analyzeduration 1M -i {} -an -frames:v "
-                              "90 -f framecrc - 2>&1 | grep -v '^#'",
-                              url(file)));
-    EXPECT_THAT(frames, testing::MatchesRegex("(0,[ ,0-9xa-f]*\n){90}")) << file;
+  for (const char* file : {"live.m3u8", "live.ts"}) expect_ffmpeg_decodes(url(file));
+}
+
+TEST_F(Players, ViewersWhoJoinLateGetCodecHeadersThatCameOnce) {
+  send_codec_headers_once();
+  start_feed();
+  for (const char* file : {"live.m3u8", "live.ts"}) expect_ffmpeg_decodes(url(file));
+  if (has_browser()) watch(url("live.m3u8"), 3);
+}
+
+TEST_F(Players, TheExamplePackagerMakesFragmentedMp4ThatPlaysAsDashAndHls) {
+  const WorkFolder folder;
+  const std::string out = folder.path();
+  start_feed();
+  // It writes a finished manifest when it is told to stop.
+  output_of(fmt::format("timeout 9 '{}/examples/package-dash.sh' {} '{}'", LOCKSTEP_SOURCE_DIR,
+                        url("live.ts"), out));
+  for (const char* file : {"/manifest.mpd", "/master.m3u8"}) {
+    expect_ffmpeg_decodes(out + file);
+    EXPECT_THAT(output_of("ffprobe -v error -show_entries stream=codec_tag_string " + out + file),
+                testing::AllOf(HasSubstr("avc1"), HasSubstr("mp4a")));
   }
 }
 

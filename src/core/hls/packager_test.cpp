@@ -381,6 +381,19 @@ TEST(Packager, TwoLeadersWhoseInputsBreakApartGiveNoNameTwoContents) {
   }
 }
 
+TEST(Packager, ASegmentThatStartsWithAnIntraRefreshIsNotCalledIndependent) {
+  TestSource source;
+  Edge edge;
+  for (int i = 0; i < 200; ++i) {
+    Frame frame = source.next();
+    frame.traits.intra_refresh = frame.traits.keyframe && i > 1;
+    edge.add(frame);
+  }
+  EXPECT_TRUE(edge.segments.at(0).parts.at(0).independent);
+  EXPECT_FALSE(edge.segments.at(1).parts.at(0).independent);
+  EXPECT_EQ(edge.segments.at(1).seconds, 1);
+}
+
 TEST(Packager, ListsSixSegmentsHoweverLongTheyAre) {
   TestSource source;
   source.keyframe_every = 240;

@@ -33,7 +33,7 @@ class TestSource {
                 .capture_utc = UtcTime{1'800'000'000s} + now_.time_since_epoch(),
                 .traits = traits};
     frame.bytes = std::move(bytes);
-    frame.opening = openings_.add(frame.bytes);
+    frame.opening = openings_.add(frame.bytes, traits.keyframe);
     marker_.mark(frame);
     const Marks marks = *marks_of(frame);
     if (marks.opens_segment()) tags_[marks.segment] = marks.tag;

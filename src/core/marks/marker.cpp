@@ -35,10 +35,24 @@ StreamTime to_step(Duration span) {
   return std::chrono::round<StreamTime>(std::clamp<Duration>(span, -1h, 1h));
 }
 
+/// As the tables in the frame's opening give it.
+ts::Program program_of(const Frame& frame) {
+  ts::Tables tables;
+  ts::for_each_packet(frame.opening, [&](const ts::Packet& packet) { tables.add(packet); });
+  const ts::Program* program = tables.main_program();
+  return program != nullptr ? *program : ts::Program{};
+}
+
+/// Of the picture with which the frame starts, if it does.
 std::optional<std::uint32_t> dts_of(const Frame& frame) {
   if (frame.bytes.size() < ts::kPacketBytes) return std::nullopt;
-  const auto start = ts::pes_start(ts::Packet(frame.bytes));
-  if (!start || !start->is_video() || !start->dts) return std::nullopt;
+  const ts::Packet first(frame.bytes);
+  const auto start = ts::pes_start(first);
+  if (!start || !start->dts) return std::nullopt;
+  // Only the tables tell AV1's PES packets from AC-3's.
+  if (!start->is_video() && program_of(frame).video().value_or(ts::Stream{}).pid != first.pid()) {
+    return std::nullopt;
+  }
   return static_cast<std::uint32_t>(*start->dts / kTicksInDts);
 }
 
@@ -59,13 +73,11 @@ bool starts_any_pes(const Frame& frame) {
 }
 
 std::uint16_t tracks_of(const Frame& frame) {
-  ts::Tables tables;
-  ts::for_each_packet(frame.opening, [&](const ts::Packet& packet) { tables.add(packet); });
-  const ts::Program* program = tables.main_program();
-  if (program == nullptr) return 0;
+  const std::vector<ts::Stream> streams = program_of(frame).streams;
+  if (streams.empty()) return 0;
   // A sum, since their order in the table means nothing.
   std::uint64_t sum = 0;
-  for (const ts::Stream& stream : program->streams) sum += mix((stream.pid << 8U) | stream.type);
+  for (const ts::Stream& stream : streams) sum += mix((stream.pid << 8U) | stream.type);
   return std::max<std::uint16_t>(sum, 1);
 }
 

@@ -4,14 +4,14 @@
 // came in some earlier frame, and perhaps only once. The source remembers them and signs them with
 // the frame, so an edge serves the same bytes however lately it started.
 
-#include "core/ts/tables.h"
+#include "core/marks/codec_headers.h"
 
 namespace lockstep {
 
 class Openings {
  public:
   /// Takes each frame of the input in turn, and returns the packets that belong in front of it.
-  Bytes add(ByteView frame);
+  Bytes add(ByteView frame, bool keyframe);
 
  private:
   struct Counters {
@@ -21,6 +21,7 @@ class Openings {
 
   ts::Tables tables_;
   Counters newest_;
+  CodecHeaders codec_headers_;
 };
 
 }  // namespace lockstep

@@ -18,7 +18,7 @@ void Intake::end_frame(LocalTime now, const FrameTraits& traits) {
   // The frame in which the source first heard the stream has no head, through no fault of the path.
   if (traits.damaged && end_serial() > 1) damaged_at_ = now;
   frames_.back().traits = traits;
-  frames_.back().opening = openings_.add(frames_.back().bytes);
+  frames_.back().opening = openings_.add(frames_.back().bytes, traits.keyframe);
   frames_.back().ended = true;
 }
 
