@@ -88,7 +88,8 @@ const ReadyResponse* FeedService::answer(const Wanted& wanted) const {
 
 // When the feed has paused everywhere, players ask for the very next part. One that asks for more
 // has seen another edge's playlist go on.
-bool FeedService::has_fallen_behind(std::uint64_t segment, std::optional<std::uint64_t> part) const {
+bool FeedService::has_fallen_behind(std::uint64_t segment,
+                                    std::optional<std::uint64_t> part) const {
   const Catalog& catalog = *known_.catalog;
   const MediaName next = catalog.playlist.next_part();
   return now_ > catalog.made_at + catalog.playlist.target &&

@@ -44,7 +44,8 @@ class FeedService {
 
   /// Null if the request must wait.
   [[nodiscard]] const ReadyResponse* answer(const Wanted& wanted) const;
-  [[nodiscard]] bool has_fallen_behind(std::uint64_t segment, std::optional<std::uint64_t> part) const;
+  [[nodiscard]] bool has_fallen_behind(std::uint64_t segment,
+                                       std::optional<std::uint64_t> part) const;
   void answer_held();
 
   std::shared_ptr<const Bulletin> bulletin_;

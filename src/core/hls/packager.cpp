@@ -143,10 +143,11 @@ void Packager::start_again(const Frame& frame, const Marks& marks) {
 }
 
 void Packager::open_part(const Frame& frame, const Marks& marks) {
-  part_ = {.bytes = marks.opens_segment() ? frame.opening : Bytes{},
-           .last_frame = frame.number - 1,
-           .whole = marks.frame_in_part == 0,
-           .independent = marks.opens_segment() && frame.traits.keyframe && !frame.traits.intra_refresh};
+  part_ = {
+      .bytes = marks.opens_segment() ? frame.opening : Bytes{},
+      .last_frame = frame.number - 1,
+      .whole = marks.frame_in_part == 0,
+      .independent = marks.opens_segment() && frame.traits.keyframe && !frame.traits.intra_refresh};
   extend_part(frame);
 }
 

@@ -1,0 +1,58 @@
+# HLS through a takeover, a split and a restart
+
+**Problem.** With one encoder a takeover cost UDP nothing, but HLS got a gap and a discontinuity. While two sources led, one
+sequence number had two names. A restarted edge held requests that its twin could have answered. All three showed with hls.js
+behind the example nginx.
+
+**Cause.** Names held the epoch, and the marks held too little for a successor to go on from, so it skipped ahead.
+
+## Names and numbers
+Marks now follow from the stream's time stamps and the last frame's marks (d67cf78), so a standby with the same encoder makes the
+leader's cuts. They grew from 19 to 45 bytes a frame, which is 0.16% more at 8 Mbps and 60 fps.
+
+| names | why not, or why |
+| --- | --- |
+| The epoch (f25bca8) | Changes at a takeover, and differs across a split. |
+| The first leader's epoch, handed on | If one of two leaders loses a keyframe, it counts one segment fewer, and one name gets two contents. That is worse than the fault being mended. |
+| A hash of each part | It is not known when the part must be hinted, nor by an edge that lists it as a gap. |
+| **A hash of the segment's first packet and tables** | Equal exactly when the pictures are. Any frame carries it, and the one before. |
+
+The middle two were not built. The price is that an edge cannot name segments that it missed whole, so it starts its playlist
+again. That also deleted the code that guessed their lengths.
+
+Two leaders with two encoders must use different numbers, and neither knows that the other lives. So a source that cannot carry
+on jumps by at least 100,000, and usually by about a million. We feared that hls.js would put the new segments a million targets
+along its timeline. By our reading it joins them on when the playlist begins in the discontinuity that it last saw, so the
+playlist begins with a gap of 1 ms before the discontinuity, which also lets it be served with its first part. hls.js, ffmpeg and GStreamer's `hlsdemux` play on.
+`playbin3` of GStreamer 1.22 stopped at a change of encoder with both designs.
+
+## Measured
+`bench/failover.py`, real processes on one busy 32-core machine, 30 fps, one-second groups.
+
+| what is killed | f25bca8 | now |
+| --- | --- | --- |
+| the source, then each edge (`source edge-1 edge-2`) | waited in 2 of 2 runs, 2.4 and 2.5 s | never waited in 13 of 17 runs |
+| the source, with another encoder at the standby (`--two-encoders source`) | 0.6, 0.8, 1.2, 2.2 s | 0.8, 1.2, 1.3, 1.4 s |
+
+Three of the four runs that waited ran side by side, and their logs show that the whole machine stood still for 0.4 s and the encoder
+for about 2 s, after the last restart. The fourth waited 0.2 s and met a discontinuity; it kept no log, and we do not know why. Three of the 17
+had two-second groups.
+
+When every process was stopped for 0.4 s and the encoder for 2.7 s, hls.js waited 3.7, 3.9 and 4.8 s, against 2.6, 3.5 and 3.9 s before.
+With the encoder stopped for 0.4 s only, it was 0, 3.5 and 3.8 s against 2.0, 2.1 and 3.3 s. So the other failures cost no less than they did, and perhaps more.
+
+## Parts
+Parts used to end at a frame, so a still picture made one of 500 ms that was listed as 210, and a frame with no picture was taken
+for an encoder's restart, which dropped everything up to the next keyframe. Parts are now fixed stretches of the segment. One in
+which no frame starts holds a null packet; a larger part target was no way out, since it may never change and a picture may stand
+still at any time. The stretches also keep two leaders' parts alike after one of them loses a frame.
+
+## Tables and codec headers
+Edges used to remember the tables and check them against a signed hash, so an edge that started after the only PAT served nothing.
+The source now signs the packets themselves with each keyframe, 3 kbps at one a second, and adds parameter sets that a keyframe lacks.
+
+## An edge that cannot answer
+Holding a request for the first playlist was kind to a viewer of a lone edge, and stalled everyone behind a proxy. A 503 at once
+serves the second; the first must ask again. An edge that is cut off still holds a reload for its very next part, because from there
+it cannot tell that from a pause of the whole feed, and hls.js gives up after a few errors. So a twin that is cut off or frozen, and
+not dead, still makes players wait.
