@@ -7,27 +7,21 @@
 namespace lockstep {
 namespace {
 
-constexpr Duration kCloseEnough = 2ms;
-
 Duration offset_of(const Vote& vote) { return vote.mapping.offset; }
 bool is_rough(const Vote& vote) { return vote.standing == ClockStanding::kRough; }
-double weight_of(const Vote& vote) { return 1 / (5 + to_ms(vote.round_trip)); }
 
 }  // namespace
 
 std::optional<Line> rough_consensus(std::vector<Vote> votes) {
+  if (votes.empty()) return std::nullopt;
   if (!std::ranges::all_of(votes, is_rough)) std::erase_if(votes, is_rough);
   if (std::ranges::any_of(votes, &Vote::from_server)) {
     std::erase_if(votes, [](const Vote& vote) { return !vote.from_server; });
   }
+  // No vote weighs more than another, since a neighbour can fake whatever would give it weight.
   std::ranges::sort(votes, {}, offset_of);
-  double half = 0;
-  for (const Vote& vote : votes) half += weight_of(vote) / 2;
-  for (const Vote& vote : votes) {
-    half -= weight_of(vote);
-    if (half <= 0) return vote.mapping;
-  }
-  return std::nullopt;
+  const Vote& lower = votes[(votes.size() - 1) / 2];
+  return (lower.from_parent ? lower : votes[votes.size() / 2]).mapping;
 }
 
 std::optional<Agreement> sure_consensus(std::vector<Vote> votes) {
@@ -35,20 +29,28 @@ std::optional<Agreement> sure_consensus(std::vector<Vote> votes) {
   if (votes.empty()) return std::nullopt;
   std::ranges::sort(votes, {}, offset_of);
   const Line middle = votes[votes.size() / 2].mapping;
-  const size_t dissenters = std::erase_if(
-      votes, [&](const Vote& vote) { return abs(offset_of(vote) - middle.offset) > kCloseEnough; });
+  const size_t dissenters =
+      std::erase_if(votes, [&](const Vote& vote) { return !vote.supports(middle.offset); });
   if (dissenters >= votes.size()) return std::nullopt;
 
   Agreement agreement{.mapping = middle, .voters = votes.size()};
   std::vector<double> rates;
+  std::vector<Duration> noises;
+  std::vector<Duration> errors;
   for (const Vote& vote : votes) {
     agreement.mapping.offset += (offset_of(vote) - middle.offset) / std::ssize(votes);
-    agreement.guaranteed_error =
-        std::min(agreement.guaranteed_error, vote.guaranteed_error + (2 * kCloseEnough));
-    agreement.includes_server = agreement.includes_server || vote.from_server;
+    agreement.includes_parent = agreement.includes_parent || vote.from_parent;
     rates.push_back(vote.mapping.rate);
+    noises.push_back(vote.noise);
   }
+  for (const Vote& vote : votes) {
+    errors.push_back(vote.guaranteed_error + abs(offset_of(vote) - agreement.mapping.offset));
+  }
+  // Of two rates the smaller, so that one neighbour cannot set the clock racing.
+  if (rates.size() % 2 == 0) rates.push_back(0);
   agreement.mapping.rate = median_of(std::move(rates));
+  agreement.noise = median_of(std::move(noises));
+  agreement.guaranteed_error = median_of(std::move(errors));
   return agreement;
 }
 

@@ -1,5 +1,8 @@
 #pragma once
 
+// What a node's neighbours say of its clock. This is what it goes by while it has no solution from
+// the source: in its first seconds, after a restart, and while the source is down.
+
 #include <optional>
 #include <vector>
 
@@ -11,11 +14,18 @@ namespace lockstep {
 struct Vote {
   Line mapping;
   ClockStanding standing = ClockStanding::kRough;
-  Duration round_trip{};
+  Duration noise{};
   Duration guaranteed_error{};
-  /// The path's unevenness is known, or the path is too short to hide much.
+  /// No queue can be hiding in it, and the path's unevenness is known or too small to matter.
   bool sure = false;
   bool from_server = false;
+  bool from_parent = false;
+
+  /// Whether it is a locked neighbour's sure word that `offset` is about right.
+  [[nodiscard]] bool supports(Duration offset) const {
+    return sure && standing != ClockStanding::kRough &&
+           abs(mapping.offset - offset) <= 2ms + std::min<Duration>(noise, 4ms);
+  }
 };
 
 /// The best guess, from the best-placed neighbours: locked ones first, and of those the servers.
@@ -24,8 +34,9 @@ std::optional<Line> rough_consensus(std::vector<Vote> votes);
 struct Agreement {
   Line mapping;
   size_t voters = 0;
-  bool includes_server = false;
-  Duration guaranteed_error = kForever;
+  bool includes_parent = false;
+  Duration noise{};
+  Duration guaranteed_error{};
 };
 
 /// What most of the sure votes of locked neighbours say, if they agree.

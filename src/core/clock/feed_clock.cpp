@@ -17,9 +17,16 @@ constexpr Duration kUnlockedReviewEvery = 50ms;
 constexpr Duration kChooseEvery = 2s;
 constexpr Duration kUnlockedChooseEvery = 200ms;
 constexpr Duration kUnsolvedReportEvery = 350ms;
-constexpr size_t kReportsAwaited = 12;
 constexpr Duration kDateCalmFor = 3s;
 constexpr Duration kRouteEventEvery = 30s;
+
+template <class Message>
+std::optional<Message> parse(ClockMessage type, ByteView bytes) {
+  Reader reader(bytes);
+  if (reader.take<ClockMessage>() != type) return std::nullopt;
+  auto message = decode<Message>(reader.rest());
+  return message && message->plausible() ? message : std::nullopt;
+}
 
 }  // namespace
 
@@ -54,9 +61,8 @@ class FeedClock::State {
     steering_.set_leading(now, leading);
     solver_.reset();
     if (leading) {
-      solver_.emplace(
-          self().id(), steering_.output().target(), random_.next(),
-          [this](LocalTime when, const Solution& solution) { deliver(when, solution); });
+      solver_.emplace(self().id(), steering_.output().target(), random_.next(),
+                      std::bind_front(&State::deliver, this));
     }
     next_report_ = now;
     review(now);
@@ -69,29 +75,32 @@ class FeedClock::State {
     }
   }
 
-  void handle_probe(LocalTime now, LocalTime arrived, const Peer& from, const ClockProbe& probe) {
-    const ClockPath::Finding finding = neighbours_.handle_probe(now, arrived, from, probe);
-    if (finding == ClockPath::Finding::kJump) begin_era(now);
-    if (finding == ClockPath::Finding::kRouteChange) report_route_change(now, from);
+  void handle_probe(LocalTime now, LocalTime arrived, const Peer& from, Path path,
+                    const ClockProbe& probe) {
+    const PeerClock::Finding finding = neighbours_.handle_probe(now, arrived, from, path, probe);
+    if (finding == PeerClock::Finding::kJump) begin_era(now);
+    if (finding == PeerClock::Finding::kRouteChange) report_route_change(now, from);
     if (!steering_.has_mapping() && own_.timeline && probe.reading) review(now);
   }
 
-  void handle_report(LocalTime now, const Sender& sender, ByteView message) {
-    auto report = decode<ClockReport>(message.subspan(1));
-    if (solver_ && report && report->plausible() && report->timeline == own_.timeline) {
-      solver_->handle_report(now, sender, std::move(*report), fingerprint_of(message));
+  void handle_report(LocalTime now, const Sender& sender, ClockReport report) {
+    if (solver_ && report.timeline == own_.timeline) {
+      solver_->handle_report(now, sender, std::move(report));
     }
   }
 
-  void handle_signed_solution(LocalTime now, ByteView body) {
-    Reader reader(body);
-    const auto signature = reader.take<Signature>();
-    const auto solution = decode<Solution>(reader.rest());
-    const Certificate* leader = router_.leader();
-    if (solution && leader != nullptr && awaits(*solution) &&
-        verify(leader->key, Solution::kPurpose, reader.rest(), signature)) {
-      handle_solution(now, *solution);
+  void handle_solution(LocalTime now, const Solution& solution) {
+    if (solution.timeline != own_.timeline || solution.era != own_.era) return;
+    report_every_ = solution.report_every;
+    if (solution.roster) {
+      choice_.set_roster(*solution.roster);
+      choose_peers(now);
     }
+    if (!solution.settled) return;
+    steering_.apply(now, *solution.settled, 1s + (3 * report_every_));
+    region_correction_ = solution.settled->region_correction;
+    handle_verdict(solution.settled->date);
+    publish(now);
   }
 
   void handle_date(LocalTime now, UtcTime date) {
@@ -130,7 +139,10 @@ class FeedClock::State {
     return status;
   }
 
-  void count(ByteView message) { traffic_bytes_ += wire_bytes(message); }
+  ByteView counted(ByteView message) {
+    traffic_bytes_ += wire_bytes(message);
+    return message;
+  }
   [[nodiscard]] const Steering& steering() const { return steering_; }
 
  private:
@@ -140,8 +152,7 @@ class FeedClock::State {
     own_.timeline = timeline;
     steering_.forget_mapping();
     solver_.reset();
-    awaited_.clear();
-    region_correction_ = 0ns;
+    region_correction_.reset();
     next_report_ = next_choice_ = now;
   }
 
@@ -151,14 +162,13 @@ class FeedClock::State {
     steering_.unlock("this machine's oscillator has jumped, as when it is suspended or moved");
     neighbours_.forget_clocks(now);
     date_.forget();
-    awaited_.clear();
     review(now);
   }
 
   void review(LocalTime now) {
     steering_.review(now);
     if (steering_.standing(now) != ClockStanding::kSolved) {
-      steering_.consult(now, neighbours_.votes(now));
+      steering_.consult(now, neighbours_.votes(now, router_.parent()));
     }
     publish(now);
     if (now >= next_choice_) choose_peers(now);
@@ -191,51 +201,22 @@ class FeedClock::State {
                              .roster = name_of(choice_.roster()),
                              .date = settings_.trusted ? date_.report() : std::nullopt,
                              .links = neighbours_.reports(now)};
-    const Bytes message = encode(ClockMessage::kReport, report);
-    if (awaited_.size() == kReportsAwaited) awaited_.erase(awaited_.begin());
-    awaited_.push_back(fingerprint_of(message));
     const bool starting = !report.locked || (solver_ && own_.standing != ClockStanding::kSolved);
     const Duration wait = starting ? kUnsolvedReportEvery : report_every_;
     next_report_ = now + from_seconds(to_seconds(wait) * random_.between(0.9, 1.1));
     if (solver_) {
-      handle_report(now, {self().id(), Role::kSource}, message);
+      handle_report(now, {self().id(), Role::kSource}, report);
     } else {
-      count(message);
-      router_.send_to_source(now, message);
+      router_.send_to_source(now, counted(encode(ClockMessage::kReport, report)));
     }
   }
 
-  void deliver(LocalTime now, const Solution& solution) {
-    if (solution.node == self().id()) {
-      if (awaits(solution)) handle_solution(now, solution);
-      return;
+  void deliver(LocalTime now, NodeId to, const Solution& solution) {
+    if (to == self().id()) {
+      handle_solution(now, solution);
+    } else {
+      router_.send_from_source(now, to, counted(encode(ClockMessage::kSolution, solution)));
     }
-    // Keys are renewed while a node runs.
-    if (!key_ || key_->public_key() != self().key) key_ = links_.credentials().signing_key();
-    const Bytes body = encode(solution);
-    Bytes message = encode(ClockMessage::kSolution, key_->sign(Solution::kPurpose, body));
-    Writer(message).raw(body);
-    count(message);
-    router_.send_from_source(now, solution.node, message);
-  }
-
-  [[nodiscard]] bool awaits(const Solution& solution) const {
-    return solution.node == self().id() && solution.plausible() &&
-           std::ranges::find(awaited_, solution.report) != awaited_.end();
-  }
-
-  void handle_solution(LocalTime now, const Solution& solution) {
-    awaited_.erase(awaited_.begin(), std::ranges::find(awaited_, solution.report) + 1);
-    report_every_ = solution.report_every;
-    if (solution.roster) {
-      choice_.set_roster(*solution.roster);
-      choose_peers(now);
-    }
-    if (!solution.settled) return;
-    steering_.apply(now, *solution.settled, 1s + (3 * report_every_));
-    region_correction_ = solution.settled->region_correction;
-    handle_verdict(solution.settled->date);
-    publish(now);
   }
 
   void handle_verdict(DateVerdict verdict) {
@@ -253,11 +234,10 @@ class FeedClock::State {
   void report_route_change(LocalTime now, const Peer& peer) {
     if (now - last_route_event_ < kRouteEventEvery) return;
     last_route_event_ = now;
-    events_.report(
-        {Severity::kInfo,
-         "route_change",
-         fmt::format("the round trip to {} has changed; the clock is unaffected", peer.name()),
-         {{"peer", peer.name()}}});
+    events_.report({Severity::kInfo,
+                    "route_change",
+                    fmt::format("the round trip to {} has been longer for some time", peer.name()),
+                    {{"peer", peer.name()}}});
   }
 
   ClockSettings settings_;
@@ -272,12 +252,9 @@ class FeedClock::State {
   Steering steering_;
   DateWatch date_;
   std::optional<Solver> solver_;
-  std::optional<SigningKey> key_;
 
-  /// Fingerprints of the reports that have no answer yet, oldest first.
-  std::vector<std::uint64_t> awaited_;
   Duration report_every_ = 1s;
-  Duration region_correction_{};
+  std::optional<Duration> region_correction_;
   DateVerdict verdict_ = DateVerdict::kUnused;
   LocalTime last_route_event_ = kLongAgo;
   LocalTime last_date_step_ = kLongAgo;
@@ -314,28 +291,22 @@ ClockStatus FeedClock::status(LocalTime now) const { return state_->status(now);
 
 void FeedClock::peer_up(LocalTime now, const Peer& peer) { state_->peer_up(now, peer); }
 
-void FeedClock::handle_message(LocalTime now, LocalTime arrived, const Peer& from,
+void FeedClock::handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                                ByteView message) {
-  state_->count(message);
-  Reader reader(message);
-  if (reader.take<ClockMessage>() != ClockMessage::kProbe) return;
-  if (const auto probe = decode<ClockProbe>(reader.rest()); probe && probe->plausible()) {
-    state_->handle_probe(now, arrived, from, *probe);
+  if (const auto probe = parse<ClockProbe>(ClockMessage::kProbe, state_->counted(message))) {
+    state_->handle_probe(now, arrived, from, path, *probe);
   }
 }
 
 void FeedClock::handle_from_node(LocalTime now, const Sender& sender, ByteView message) {
-  state_->count(message);
-  if (Reader(message).take<ClockMessage>() == ClockMessage::kReport) {
-    state_->handle_report(now, sender, message);
+  if (auto report = parse<ClockReport>(ClockMessage::kReport, state_->counted(message))) {
+    state_->handle_report(now, sender, std::move(*report));
   }
 }
 
 void FeedClock::handle_from_source(LocalTime now, ByteView message) {
-  state_->count(message);
-  Reader reader(message);
-  if (reader.take<ClockMessage>() == ClockMessage::kSolution) {
-    state_->handle_signed_solution(now, reader.rest());
+  if (const auto solution = parse<Solution>(ClockMessage::kSolution, state_->counted(message))) {
+    state_->handle_solution(now, *solution);
   }
 }
 

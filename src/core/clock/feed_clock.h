@@ -54,7 +54,7 @@ class FeedClock {
   void follow(LocalTime now, TimelineId timeline);
   /// A source starts a timeline on which `now` is `reading`. It is locked at once.
   void found(LocalTime now, TimelineId timeline, FeedTime reading);
-  /// Whether this source leads the feed, and so holds the reference and signs solutions. Leading
+  /// Whether this source leads the feed, and so solves the clocks of all nodes. Leading
   /// needs a mapping, which carries on without a step.
   void set_leading(LocalTime now, bool leading);
 
@@ -72,7 +72,8 @@ class FeedClock {
 
   void peer_up(LocalTime now, const Peer& peer);
   // Messages of Channel::kClock, type byte included.
-  void handle_message(LocalTime now, LocalTime arrived, const Peer& from, ByteView message);
+  void handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
+                      ByteView message);
   void handle_from_node(LocalTime now, const Sender& sender, ByteView message);
   void handle_from_source(LocalTime now, ByteView message);
   /// The host's date at `now`; called a few times a second.

@@ -67,6 +67,25 @@ class FeedClockTest : public testing::TestWithParam<std::uint64_t> {
     };
   }
 
+  /// The wait in a queue under a TCP download: it climbs from 70% to all of `longest`, and falls
+  /// back.
+  [[nodiscard]] Duration sawtooth(Duration longest, Duration period) const {
+    const double phase =
+        to_seconds(cluster->network.now.time_since_epoch() % period) / to_seconds(period);
+    return from_seconds(to_seconds(longest) * (0.7 + (0.3 * phase)));
+  }
+  /// Puts such queues on the line of `name`.
+  void fill_line(const std::string& name, Duration inward, Duration outward) {
+    cluster->fault = [=, this](const Site& from, const Site& to) {
+      return (to.id() == node_id(name) ? sawtooth(inward, 9700ms) : 0ns) +
+             (from.id() == node_id(name) ? sawtooth(outward, 6100ms) : 0ns);
+    };
+  }
+  void restart(const std::string& name) {
+    cluster->kill(name);
+    cluster->start(name);
+  }
+
   /// Lets `name` change every report that it sends or passes on.
   void forge_reports(const std::string& name, const std::function<void(ClockReport&)>& change) {
     host(name).tamper_routed = [change](Bytes& message) {
@@ -200,6 +219,114 @@ TEST_P(FeedClockTest, ARouteThatChangedWhileAnEdgeWasDownIsCarried) {
   cluster->start("edge-1-3");
   ASSERT_TRUE(locks_within("edge-1-3", 1500ms));
   EXPECT_LT(cluster->run(40s), 3);
+}
+
+TEST_P(FeedClockTest, AQueueInEitherDirectionMovesNobodyWhereverItIs) {
+  start({.edges_per_region = 3, .unevenness = 0});
+  for (const std::string name : {"edge-1-1", "relay-2", "source"}) {
+    for (const auto& [inward, outward] : {std::pair(300ms, 0ms), {0ms, 50ms}, {8ms, 0ms}}) {
+      fill_line(name, inward, outward);
+      EXPECT_LT(cluster->run(40s), 2) << name << to_ms(inward);
+      EXPECT_NEAR(ms_between("edge-1-1", "source"), 0, 2) << name << to_ms(inward);
+    }
+  }
+  EXPECT_EQ(count_events("clock_holdover"), 0);
+  expect_undisturbed();
+}
+
+TEST_P(FeedClockTest, TheClearDirectionFollowsAnOscillatorThatChangesItsRate) {
+  start({.edges_per_region = 3, .unevenness = 0});
+  fill_line("edge-1-1", 100ms, 0ms);
+  for (const double drift : {80e-6, -80e-6, 0.0}) {
+    host("edge-1-1").set_drift(drift);
+    EXPECT_LT(cluster->run(60s), 3.5) << drift;
+  }
+  expect_undisturbed();
+}
+
+TEST_P(FeedClockTest, ALineThatIsFullBothWaysHoldsOverAndThenWaits) {
+  start({.regions = 2, .edges_per_region = 2, .unevenness = 0});
+  cluster->run(40s);
+  ClockHost& edge = host("edge-1-1");
+  fill_line("edge-1-1", 300ms, 100ms);
+  EXPECT_LT(cluster->run(2min), 2.5);
+  EXPECT_TRUE(edge.locked());
+  EXPECT_TRUE(edge.status().holdover);
+  EXPECT_GE(to_ms(edge.status().estimated_error), std::abs(ms_between("edge-1-1", "edge-0-0")));
+  EXPECT_LT(cluster->run(15min), 5);
+  EXPECT_FALSE(edge.locked());
+  fill_line("edge-1-1", 300ms, 0ms);
+  EXPECT_LT(cluster->run(30s), 5);
+  EXPECT_TRUE(edge.locked());
+}
+
+TEST_P(FeedClockTest, AnEdgeThatRestartsBehindAQueueLocksByTheClearDirection) {
+  for (const auto& [inward, outward] : {std::pair(300ms, 0ms), {0ms, 100ms}}) {
+    start({.unevenness = 0});
+    fill_line("edge-1-3", inward, outward);
+    cluster->run(10s);
+    restart("edge-1-3");
+    EXPECT_TRUE(locks_within("edge-1-3", 1700ms + (2 * (inward + outward)))) << to_ms(inward);
+    EXPECT_LT(cluster->run(30s), 3) << to_ms(inward);
+    expect_undisturbed();
+  }
+}
+
+TEST_P(FeedClockTest, AQueueThatBeganWhileAnEdgeWasDownIsToldByItsWandering) {
+  start({.unevenness = 0});
+  fill_line("edge-1-3", 0ms, 100ms);
+  restart("edge-1-3");
+  EXPECT_LT(cluster->run(30s), 3);
+  expect_undisturbed();
+}
+
+TEST_P(FeedClockTest, AnEdgeThatRestartsBehindTwoQueuesWaits) {
+  start({.unevenness = 0});
+  fill_line("edge-1-3", 200ms, 50ms);
+  cluster->run(10s);
+  restart("edge-1-3");
+  EXPECT_LT(cluster->run(60s), 3);
+  EXPECT_FALSE(host("edge-1-3").locked());
+  cluster->fault = nullptr;
+  EXPECT_TRUE(locks_within("edge-1-3", 4s));
+  EXPECT_LT(cluster->run(10s), 3);
+}
+
+TEST_P(FeedClockTest, RoutesThatChangeBothWaysOrGetShorterMoveNobody) {
+  start({.edges_per_region = 3, .unevenness = 0});
+  cluster->run(20s);
+  for (const auto& [inward, outward] : {std::pair(40ms, 10ms), {0ms, 25ms}, {-6ms, 0ms}}) {
+    cluster->fault = [=](const Site& from, const Site& to) -> Duration {
+      if (to.id() == node_id("edge-1-1")) return inward;
+      return from.id() == node_id("edge-1-1") ? outward : 0ms;
+    };
+    EXPECT_LT(cluster->run(60s), 2) << to_ms(inward);
+    EXPECT_FALSE(host("edge-1-1").status().holdover);
+  }
+  expect_undisturbed();
+}
+
+TEST_P(FeedClockTest, AfterALongCutANodeMeasuresBeforeItPlays) {
+  start({.edges_per_region = 3, .unevenness = 0});
+  host("edge-1-1").set_drift(100e-6);
+  affect(named("edge-1-1"), std::nullopt);
+  EXPECT_LT(cluster->run(200s), 4.5);
+  cluster->fault = nullptr;
+  EXPECT_LT(cluster->run(2s), 2.5);
+  EXPECT_TRUE(cluster->all_locked());
+}
+
+TEST_P(FeedClockTest, DropoutsAndStallsUnlockNobody) {
+  start({.edges_per_region = 3, .unevenness = 0});
+  for (int round = 0; round < 20; ++round) {
+    affect(named("edge-1-1"), std::nullopt);
+    host("edge-2-1").paused = true;
+    cluster->run(800ms);
+    cluster->fault = nullptr;
+    host("edge-2-1").paused = false;
+    EXPECT_LT(cluster->run(1500ms), 1.5);
+  }
+  expect_undisturbed();
 }
 
 TEST_P(FeedClockTest, MadOscillatorsMoveNobodyElse) {
@@ -385,43 +512,11 @@ TEST_P(FeedClockTest, AnEdgeThatLiesInItsReportsMovesNobodyFar) {
   start({.unevenness = 0});
   forge_reports("edge-2-1", [&](ClockReport& report) {
     for (LinkReport& link : report.links) {
-      link.offset += link.first_round_trip > 0.08 ? 8ms : 0ms;
-      link.first_round_trip = link.offset_noise = link.bound = 0;
+      link.offset += link.round_trip > 0.08 ? 8ms : 0ms;
+      link.round_trip = link.offset_noise = link.bound = 0;
     }
   });
   EXPECT_LT(cluster->run(30s), 3);
-}
-
-TEST_P(FeedClockTest, ARelayCannotForgeSolutionsOrTheReportsBehindThem) {
-  start({.unevenness = 0});
-  host("relay-2").tamper_routed = [](Bytes& message) {
-    constexpr size_t kHead = 1 + sizeof(Signature);
-    if (message[0] != static_cast<std::uint8_t>(ClockMessage::kSolution)) return;
-    Solution solution = decode<Solution>(ByteView(message).subspan(kHead)).value_or(Solution{});
-    if (solution.settled) solution.settled->mapping.offset += 10ms;
-    message.resize(kHead);
-    Writer(message).put(solution);
-  };
-  EXPECT_LT(cluster->run(15s), 1.5);
-  EXPECT_TRUE(host("edge-2-0").status().holdover);
-  forge_reports("relay-2", [](ClockReport& report) {
-    for (LinkReport& link : report.links) link.offset += 10ms;
-  });
-  cluster->run(15s);
-  EXPECT_TRUE(host("edge-2-0").status().holdover);
-  EXPECT_NEAR(ms_between("edge-2-0", "edge-0-0"), 0, 3);
-}
-
-TEST_P(FeedClockTest, DamagedMessagesAreHarmless) {
-  start();
-  Random& random = cluster->network.random;
-  host("edge-2-1").tamper_routed = [&](Bytes& message) {
-    for (int flip = 0; flip < 4; ++flip) {
-      message[random.below(message.size())] = static_cast<std::uint8_t>(random.next());
-    }
-  };
-  EXPECT_LT(cluster->run(60s), 4);
-  expect_undisturbed();
 }
 
 TEST_P(FeedClockTest, FeedTimeNeverRunsBackwardsWhileLocked) {

@@ -16,7 +16,6 @@ struct Member {
   };
   struct Arrival {
     ClockReport report;
-    std::uint64_t fingerprint = 0;
     LocalTime at = kLongAgo;
   };
 

@@ -2,17 +2,21 @@
 
 #include <algorithm>
 #include <queue>
+#include <unordered_map>
 
 #include "core/clock/statistics.h"
 
 namespace lockstep {
 namespace {
 
-/// The standard deviation that unevenness gives to an offset, as a share of the round trip.
-constexpr double kUnevenness = 0.03;
 // No link is believed to be better than this, which limits how hard a lie can pull.
 constexpr double kLeastOffsetNoise = 200e-6;
 constexpr double kLeastRateNoise = 2e-6;
+
+// The most weight that one node has in holding another or a region, against all others together.
+constexpr double kMostHoldOnNode = 0.5;
+constexpr double kMostHoldOnRegion = 0.25;
+constexpr double kMostNoiseToPlay = 2e-3;
 
 constexpr double kOffsetPrecision = 30e-6;
 constexpr double kRatePrecision = 0.2e-6;
@@ -25,8 +29,9 @@ constexpr Duration kCostOfBatch = 20us;
 }  // namespace
 
 Work Mesh::solve(FeedTime now, std::uint32_t root) {
-  co_yield find_least_round_trips();
   co_yield state_equations(now);
+  co_yield limit_influence(offsets_);
+  co_yield limit_influence(rates_);
   co_yield offsets_.solve(nodes.size(), kOffsetPrecision);
   co_yield rates_.solve(nodes.size(), kRatePrecision);
 
@@ -50,6 +55,7 @@ Work Mesh::state_equations(FeedTime now) {
   rates_.links.clear();
   offsets_.links.reserve(links.size());
   rates_.links.reserve(links.size());
+  std::vector<double> precisions(nodes.size());
   for (size_t index = 0; index < links.size(); ++index) {
     const auto& [from, to, reported_at, report] = links[index];
     const Line& own = nodes[from].mapping;
@@ -59,30 +65,68 @@ Work Mesh::state_equations(FeedTime now) {
         std::clamp(to_seconds(through.offset - own.offset), -kLargestMisfit, kLargestMisfit);
     const double age = std::abs(to_seconds(own.at - reported_at));
     const double noise = report.offset_noise + (age * (report.rate_noise + kLeastRateNoise));
-    const double round_trip =
-        std::max(report.first_round_trip, least_round_trips_[regions_of(links[index])]);
+    for (const std::uint32_t end : {from, to}) {
+      if (report.fresh) precisions[end] += 1 / squared(noise + kLeastOffsetNoise);
+      nodes[end].measured = precisions[end] >= 1 / squared(kMostNoiseToPlay);
+    }
     offsets_.links.push_back(
         {from, to, misfit,
-         std::sqrt(squared(kLeastOffsetNoise + (kUnevenness * round_trip)) + squared(noise))});
+         std::sqrt(squared(kLeastOffsetNoise + (kUnevenness * report.round_trip)) +
+                   squared(noise))});
     rates_.links.push_back({from, to, through.rate - own.rate,
                             report.rate_noise + (kLeastRateNoise * (1 + (age / 4)))});
     if (index % kBatch == 0) co_yield kCostOfBatch;
   }
 }
 
-Work Mesh::find_least_round_trips() {
-  std::map<Regions, std::vector<float>> between;
-  for (size_t index = 0; index < links.size(); ++index) {
-    const Regions regions = regions_of(links[index]);
-    if (regions.first != regions.second) {
-      between[regions].push_back(links[index].report.first_round_trip);
+// A node can fake everything that gives its links weight. So it may supply at most a third of the
+// weight that holds another node in place, or a fifth of what ties a region to the rest. Outliers
+// lose their weight, so the most that it can then do is move them by about their own standard
+// deviation. Sources are exempt, and so is a relay towards the nodes of its region: they depend on
+// those anyway.
+Work Mesh::limit_influence(LeastSquares& system) const {
+  // Groups are the nodes, followed by the regions.
+  const size_t groups = 2 * nodes.size();
+  const auto for_each_hold = [&](const Link& link, auto&& visit) {
+    for (const auto& [holder, held] : {std::pair(link.from, link.to), {link.to, link.from}}) {
+      const bool crosses = nodes[holder].region != nodes[held].region;
+      const Role role = nodes[holder].role;
+      visit(held, holder, role == Role::kSource || (role == Role::kRelay && !crosses));
+      if (!crosses) continue;
+      for (const std::uint32_t end : {link.from, link.to}) {
+        visit(nodes.size() + nodes[end].region, holder, role == Role::kSource);
+      }
     }
-    if (index % kBatch == 0) co_yield kCostOfBatch;
+  };
+  struct Share {
+    double all = 0;
+    double fresh = 0;
+  };
+  std::vector<double> totals(groups);
+  std::unordered_map<size_t, Share> shares(4 * links.size());
+  for (size_t index = 0; index < links.size(); ++index) {
+    const double weight = 1 / squared(system.links[index].sigma);
+    const double fresh = links[index].report.fresh ? weight : 0;
+    for_each_hold(links[index], [&](size_t group, size_t holder, bool /*exempt*/) {
+      Share& share = shares[(holder * groups) + group];
+      share = {share.all + weight, share.fresh + fresh};
+      // A link that crosses is counted for both of its ends.
+      totals[group] += group < nodes.size() ? fresh : fresh / 2;
+    });
+    co_yield 300ns;
   }
-  least_round_trips_.clear();
-  for (const auto& [regions, round_trips] : between) {
-    least_round_trips_[regions] = 0.75F * median_of(round_trips);
-    co_yield 20ns * std::ssize(round_trips);
+  for (size_t index = 0; index < links.size(); ++index) {
+    double scale = 1;
+    for_each_hold(links[index], [&](size_t group, size_t holder, bool exempt) {
+      const Share& share = shares.at((holder * groups) + group);
+      const double others = totals[group] - share.fresh;
+      // With no other fresh link, what is left is rounding.
+      if (exempt || others < 1e-9 * totals[group] || totals[group] == 0) return;
+      const double most = group < nodes.size() ? kMostHoldOnNode : kMostHoldOnRegion;
+      scale = std::min(scale, most * others / share.all);
+    });
+    system.links[index].sigma /= std::sqrt(scale);
+    co_yield 200ns;
   }
 }
 
@@ -131,6 +175,8 @@ Work Mesh::find_guarantees(std::uint32_t root) {
     frontier.pop();
     if (distance > best[node]) continue;
     nodes[node].guaranteed_error = from_seconds(distance);
+    // An edge could claim to be a short cut between any two nodes.
+    if (nodes[node].role == Role::kEdge) continue;
     for (const auto& [most, next] : hops[node]) {
       if (distance + most < best[next]) frontier.emplace(best[next] = distance + most, next);
     }

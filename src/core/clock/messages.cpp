@@ -14,19 +14,31 @@ constexpr Duration kLongestPath = 10s;
 bool within(Duration value, Duration limit) { return abs(value) <= limit; }
 bool plausible_reading(LocalTime time) { return within(time.time_since_epoch(), kLongestUptime); }
 bool plausible_line(const Line& line) { return line.plausible() && plausible_reading(line.at); }
-bool plausible_span(float seconds) { return seconds >= 0 && seconds <= to_seconds(kLongestPath); }
+bool plausible_span(double seconds) { return seconds >= 0 && seconds <= to_seconds(kLongestPath); }
+bool plausible_delays(const Delays& delays) {
+  return plausible_span(std::abs(delays.outward)) && plausible_span(std::abs(delays.back));
+}
 
 bool plausible_link(const LinkReport& link) {
   return within(link.offset, 2 * kLongestUptime) && std::abs(link.rate) <= 2 * kLargestRate &&
          plausible_span(link.offset_noise) && plausible_span(link.rate_noise) &&
-         plausible_span(link.first_round_trip) && plausible_span(link.bound);
+         plausible_span(link.round_trip) && plausible_span(link.bound);
 }
 
 }  // namespace
 
+PathMemory PathMemory::seen_from_peer() const {
+  PathMemory seen = *this;
+  std::swap(seen.floors.outward, seen.floors.back);
+  if (seen.detour) std::swap(seen.detour->outward, seen.detour->back);
+  std::swap(seen.outward_queued, seen.back_queued);
+  if (bias) seen.bias = -*bias;
+  return seen;
+}
+
 bool PathMemory::plausible() const {
-  return first_round_trip >= 0ns && first_round_trip <= kLongestPath && round_trip >= 0ns &&
-         round_trip <= kLongestPath && within(carry, kLongestPath) &&
+  return plausible_delays(floors) && plausible_delays(detour.value_or(floors)) &&
+         plausible_span(jitter) && plausible_span(longest_queue) &&
          within(bias.value_or(0ns), kLongestPath);
 }
 
@@ -38,8 +50,9 @@ bool ClockProbe::plausible() const {
 
 bool ClockReport::plausible() const {
   return region.size() <= kMaxNameBytes && plausible_line(mapping) &&
-         within(region_correction, kLongestPath) && (!date || plausible_line(date->date)) &&
-         links.size() <= kMostLinks && std::ranges::all_of(links, plausible_link);
+         within(region_correction.value_or(0ns), kLongestPath) &&
+         (!date || plausible_line(date->date)) && links.size() <= kMostLinks &&
+         std::ranges::all_of(links, plausible_link);
 }
 
 bool Solution::plausible() const {
@@ -48,13 +61,9 @@ bool Solution::plausible() const {
          (!roster || roster->size() <= ClockReport::kMostLinks);
 }
 
-std::uint64_t fingerprint_of(ByteView message) {
-  const Digest digest = digest_of(message);
-  return Reader(digest).take<std::uint64_t>();
-}
-
 std::uint32_t name_of(const Roster& roster) {
-  return static_cast<std::uint32_t>(fingerprint_of(encode(roster)));
+  const Digest digest = digest_of(encode(roster));
+  return Reader(digest).take<std::uint32_t>();
 }
 
 }  // namespace lockstep

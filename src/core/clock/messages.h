@@ -1,6 +1,7 @@
 #pragma once
 
-// What the clocks of a feed say to each other. docs/protocol.md describes each message.
+// What the clocks of a feed say to each other. docs/protocol.md describes each message. The
+// Router proves who sent a report or a solution; whether it is true is another matter.
 
 #include <optional>
 #include <string>
@@ -18,6 +19,14 @@ enum class ClockMessage : std::uint8_t { kProbe = 0x30, kReport = 0x31, kSolutio
 /// Names one unbroken run of a node's oscillator: it changes with a restart or a jump.
 enum class Era : std::uint32_t {};
 
+/// The standard deviation that unevenness gives to an offset, as a share of the round trip.
+inline constexpr double kUnevenness = 0.03;
+/// A silent node or link stays in the mesh this long, with fading weight, so that nobody else
+/// moves.
+inline constexpr Duration kFadeFor = 120s;
+/// What is known of its paths and its peers is kept this long, for its return.
+inline constexpr Duration kRememberFor = 1h;
+
 /// How good a node's mapping is.
 enum class ClockStanding : std::uint8_t {
   kRough,
@@ -26,23 +35,44 @@ enum class ClockStanding : std::uint8_t {
   kSolved,
 };
 
+/// A delay in each direction of a path, in seconds.
+struct Delays {
+  double outward = 0;
+  double back = 0;
+
+  static Delays even(double round_trip) { return {round_trip / 2, round_trip / 2}; }
+  [[nodiscard]] double sum() const { return outward + back; }
+  Delays operator-(const Delays& other) const {
+    return {outward - other.outward, back - other.back};
+  }
+
+  static auto fields(auto& self) { return std::tie(self.outward, self.back); }
+};
+
 /// What has been learnt of a path rather than of a clock, so that it outlasts either end's restart.
 struct PathMemory {
-  /// The round trip when the path was first measured.
-  Duration first_round_trip{};
-  Duration round_trip{};
-  /// Added to the measured offset, to cancel the route changes since then.
-  Duration carry{};
+  /// The least delays ever seen. Only their sum can be measured, so they start out equal.
+  Delays floors;
+  /// The floors of a longer route, while packets take one.
+  std::optional<Delays> detour;
+  /// A packet's mean wait when there is no queue, in seconds.
+  double jitter = 0;
+  // The queues when it was last measured, and the most that they had added to a round trip.
+  bool outward_queued = false;
+  bool back_queued = false;
+  double longest_queue = 0;
   /// What this path still lacks to agree with the whole mesh: its unevenness.
   std::optional<Duration> bias;
 
-  [[nodiscard]] PathMemory seen_from_peer() const {
-    return {first_round_trip, round_trip, -carry, bias ? std::optional(-*bias) : std::nullopt};
+  void lower_to(double round_trip) {
+    floors = floors - Delays::even(std::max(0.0, floors.sum() - round_trip));
   }
+  [[nodiscard]] PathMemory seen_from_peer() const;
   [[nodiscard]] bool plausible() const;
 
   static auto fields(auto& self) {
-    return std::tie(self.first_round_trip, self.round_trip, self.carry, self.bias);
+    return std::tie(self.floors, self.detour, self.jitter, self.outward_queued, self.back_queued,
+                    self.longest_queue, self.bias);
   }
 };
 
@@ -52,7 +82,7 @@ struct ClockProbe {
   static constexpr std::uint8_t kChosen = 1;
   static constexpr std::uint8_t kAnswerAtOnce = 2;
   static constexpr std::uint8_t kAsksForMemory = 4;
-  /// A queue on the sender's own link may have held up all exchanges so far.
+  /// A queue on the sender's own line may have held up all exchanges so far.
   static constexpr std::uint8_t kMayBeQueued = 8;
 
   struct Echo {
@@ -95,20 +125,21 @@ struct ClockProbe {
 struct LinkReport {
   NodeId peer{};
   Era peer_era{};
-  /// Of the peer's oscillator, carry included.
+  /// Of the peer's oscillator.
   Duration offset{};
   float rate = 0;
   /// Standard deviations from jitter and age alone.
   float offset_noise = 0;
   float rate_noise = 0;
-  float first_round_trip = 0;
+  float round_trip = 0;
   /// The most by which `offset` can be wrong.
   float bound = 0;
-  bool live = false;
+  /// A direction has been clear of late, so this is a measurement and not a prediction.
+  bool fresh = false;
 
   static auto fields(auto& self) {
     return std::tie(self.peer, self.peer_era, self.offset, self.rate, self.offset_noise,
-                    self.rate_noise, self.first_round_trip, self.bound, self.live);
+                    self.rate_noise, self.round_trip, self.bound, self.fresh);
   }
 };
 
@@ -124,7 +155,7 @@ struct DateReport {
 
 /// From every node to the leading source.
 struct ClockReport {
-  static constexpr size_t kMostLinks = 22;
+  static constexpr size_t kMostLinks = 17;
 
   TimelineId timeline{};
   Era era{};
@@ -132,8 +163,8 @@ struct ClockReport {
   /// Stated at the instant of the report.
   Line mapping;
   bool locked = false;
-  /// From the last solution, so that a new leader can carry on from it.
-  Duration region_correction{};
+  /// From the last solution, if there was one, so that a new leader can carry on from it.
+  std::optional<Duration> region_correction;
   /// Names the list of peers that the node has.
   std::uint32_t roster = 0;
   std::optional<DateReport> date;
@@ -157,10 +188,8 @@ using Roster = std::vector<Contact>;
 
 enum class DateVerdict : std::uint8_t { kUnused, kUsed, kWrong };
 
-/// From the leading source to one node, after the source's signature on it.
+/// From the leading source to one node.
 struct Solution {
-  static constexpr std::string_view kPurpose = "clock solution";
-
   struct Settled {
     Line mapping;
     Duration region_correction{};
@@ -175,9 +204,9 @@ struct Solution {
     }
   };
 
-  NodeId node{};
-  /// The fingerprint of the report that this answers, so that neither can be replayed or altered.
-  std::uint64_t report = 0;
+  // Of the report that this answers.
+  TimelineId timeline{};
+  Era era{};
   Duration report_every{};
   std::optional<Settled> settled;
   /// The edges to measure, if the node's list is out of date.
@@ -186,14 +215,13 @@ struct Solution {
   [[nodiscard]] bool plausible() const;
 
   static auto fields(auto& self) {
-    return std::tie(self.node, self.report, self.report_every, self.settled, self.roster);
+    return std::tie(self.timeline, self.era, self.report_every, self.settled, self.roster);
   }
 };
 
 /// What a message costs on one hop.
 inline size_t wire_bytes(ByteView message) { return message.size() + kSealBytes + kIpUdpBytes; }
 
-std::uint64_t fingerprint_of(ByteView message);
 std::uint32_t name_of(const Roster& roster);
 
 }  // namespace lockstep

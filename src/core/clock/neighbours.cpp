@@ -7,22 +7,19 @@
 namespace lockstep {
 namespace {
 
+using Finding = PeerClock::Finding;
+
 constexpr Duration kProbeEvery = 500ms;
-constexpr Duration kYoungProbeEvery = 250ms;
 constexpr Duration kQuickProbeEvery = 40ms;
 /// Probes that fall due this close together share a wake-up.
 constexpr Duration kTick = 100ms;
 constexpr int kMostQuickProbes = 24;
-constexpr Duration kLongestExchange = 3s;
 constexpr Duration kSilence = 4s;
-/// A silent link's line is still reported, so that the mesh loses it gradually.
-constexpr Duration kReportSilentFor = 120s;
-constexpr Duration kRememberFor = 1h;
 constexpr size_t kMostNeighbours = 4096;
-constexpr size_t kMostGuestsOfEdge = 24;
-constexpr size_t kWitnessesOfJump = 3;
-/// A path this short cannot be uneven enough to endanger the skew promise.
-constexpr Duration kShortPath = 5ms;
+constexpr size_t kMostGuestsOfEdge = 32;
+constexpr size_t kPeersToShowJump = 3;
+/// A path this short, in seconds, cannot be uneven enough to endanger the skew promise.
+constexpr double kShortPath = 5e-3;
 
 std::uint32_t short_name(TimelineId timeline) { return static_cast<std::uint32_t>(timeline); }
 
@@ -31,31 +28,47 @@ std::uint32_t short_name(TimelineId timeline) { return static_cast<std::uint32_t
 Neighbours::Neighbours(const OwnClock& own, FeedLinks& links, std::uint64_t seed)
     : own_(own), links_(links), random_(seed) {}
 
-void Neighbours::choose(LocalTime now, const std::vector<NodeId>& peers) {
-  for (auto& [id, neighbour] : neighbours_) {
-    // Only such a path can show when the queue is gone.
-    const bool is_witness =
-        neighbour.sighting.clear && queue_.stands() && now - neighbour.last_exchange < kSilence;
-    neighbour.chosen =
-        neighbour.chosen && (is_witness || std::ranges::find(peers, id) != peers.end());
-  }
-  for (const NodeId id : peers) {
-    Neighbour& neighbour = neighbours_[id];
-    neighbour.last_used = now;
-    if (!std::exchange(neighbour.chosen, true)) hasten(now, neighbour);
-  }
+void Neighbours::choose(LocalTime now, std::vector<NodeId> peers) {
+  chosen_peers_ = std::move(peers);
   const bool crowded = neighbours_.size() > kMostNeighbours * 3 / 4;
-  std::erase_if(neighbours_, [&](const auto& entry) {
-    const bool worth_keeping = entry.second.path.memory() && !crowded;
+  std::erase_if(neighbours_, [&](const Entry& entry) {
+    const bool worth_keeping = entry.second.clock.memory() && !crowded;
     return now - entry.second.last_used > (worth_keeping ? kRememberFor : 2 * kSilence);
   });
+  for (auto& [path, neighbour] : neighbours_) {
+    // While a line is queued, only the paths that knew it clear can tell when that ends.
+    const OwnLine& line = lines_.at(path.line);
+    neighbour.chosen = neighbour.chosen && neighbour.seen_clear && line.measured > line.clear &&
+                       now - neighbour.last_exchange < kSilence;
+  }
+  for (const NodeId peer : chosen_peers_) choose_paths(now, peer);
+}
+
+// Each line of either host is measured once, so that floors are ready when another line fails or
+// fills. A line that is paid for by the byte is measured only while the link depends on it.
+void Neighbours::choose_paths(LocalTime now, NodeId peer) {
+  const std::vector<Path> paths = links_.paths(peer);
+  for (const Path path : paths) {
+    const LineIndex higher = std::max(path.line, path.peer_line);
+    const Path straight{peer, higher, higher};
+    const bool spare = (path != straight && std::ranges::count(paths, straight) > 0) ||
+                       links_.lines().at(path.line).costly ||
+                       links_.find(peer)->is_costly(path.peer_line);
+    if (spare && path != links_.main_path(peer)) continue;
+    Neighbour& neighbour = neighbours_[path];
+    neighbour.chosen = true;
+    if (now - std::exchange(neighbour.last_used, now) > kSilence) hasten(now, neighbour);
+    next_tick_ = std::min(next_tick_, std::max(now, neighbour.next_probe));
+  }
 }
 
 void Neighbours::peer_up(LocalTime now, NodeId peer) {
-  if (const auto found = neighbours_.find(peer); found != neighbours_.end()) {
-    found->second.unanswered.reset();
-    found->second.may_have_restarted = true;
-    hasten(now, found->second);
+  if (std::ranges::count(chosen_peers_, peer) > 0) choose_paths(now, peer);
+  for (auto entry = neighbours_.lower_bound({peer});
+       entry != neighbours_.end() && entry->first.peer == peer; ++entry) {
+    entry->second.unanswered.reset();
+    entry->second.may_have_restarted = true;
+    hasten(now, entry->second);
   }
 }
 
@@ -65,8 +78,8 @@ void Neighbours::hasten(LocalTime now, Neighbour& neighbour) {
   next_tick_ = std::min(next_tick_, now);
 }
 
-Neighbours::Neighbour* Neighbours::admit(LocalTime now, const Peer& peer) {
-  const auto found = neighbours_.find(peer.id);
+Neighbours::Neighbour* Neighbours::admit(LocalTime now, const Peer& peer, Path path) {
+  const auto found = neighbours_.find(path);
   const bool known = found != neighbours_.end();
   if (known && (found->second.chosen || now - found->second.chose_us < kSilence)) {
     return &found->second;
@@ -77,16 +90,17 @@ Neighbours::Neighbour* Neighbours::admit(LocalTime now, const Peer& peer) {
     ++guests_;
   }
   next_tick_ = std::min(next_tick_, now + kTick);
-  return &neighbours_[peer.id];
+  return &neighbours_[path];
 }
 
-ClockPath::Finding Neighbours::handle_probe(LocalTime now, LocalTime arrived, const Peer& from,
-                                            const ClockProbe& probe) {
-  Neighbour* neighbour = admit(now, from);
-  if (neighbour == nullptr) return ClockPath::Finding::kNothing;
+Finding Neighbours::handle_probe(LocalTime now, LocalTime arrived, const Peer& from, Path path,
+                                 const ClockProbe& probe) {
+  Neighbour* neighbour = admit(now, from, path);
+  if (neighbour == nullptr) return Finding::kNothing;
+  PeerClock& clock = neighbour->clock;
   // Before the era is compared, so that a restarted peer is measured afresh at once.
-  const bool was_hungry = neighbour->path.hungry();
-  if (std::exchange(neighbour->era, probe.era) != probe.era) neighbour->path.forget_clock();
+  const bool was_hungry = clock.hungry();
+  if (std::exchange(neighbour->era, probe.era) != probe.era) clock.forget_clock();
   neighbour->may_have_restarted = false;
   neighbour->role = from.role();
   neighbour->last_used = now;
@@ -95,72 +109,91 @@ ClockPath::Finding Neighbours::handle_probe(LocalTime now, LocalTime arrived, co
   neighbour->unanswered = {probe.sent, arrived};
   neighbour->reading = probe.reading;
   neighbour->reading_at = probe.sent;
-  if (probe.memory) neighbour->path.inherit(probe.memory->seen_from_peer());
+  if (probe.memory) clock.inherit(probe.memory->seen_from_peer());
 
-  if ((probe.flags & ClockProbe::kAnswerAtOnce) != 0) send(now, from.id, *neighbour, false);
+  if ((probe.flags & ClockProbe::kAnswerAtOnce) != 0) send(now, path, *neighbour, false);
   // By `now`, since the kernel's stamps are dates, which someone may just have set.
-  const bool jumped = neighbour->path.is_impossible(probe.sent, now);
-  if (jumped) neighbour->path.forget_clock();
-  const ClockPath::Finding finding =
-      jumped ? ClockPath::Finding::kJump : measure(arrived, *neighbour, probe);
-  if (!was_hungry && neighbour->path.hungry()) hasten(now, *neighbour);
-  return weigh_jump(now, from.id, finding);
+  const bool jumped = clock.is_impossible(probe.sent, now);
+  if (jumped) clock.forget_clock();
+  const Finding finding = jumped ? Finding::kJump : measure(arrived, path, *neighbour, probe);
+  if (!was_hungry && clock.hungry()) hasten(now, *neighbour);
+  return weigh_jump(now, from, finding);
 }
 
-ClockPath::Finding Neighbours::measure(LocalTime arrived, Neighbour& neighbour,
-                                       const ClockProbe& probe) {
-  if (!probe.echo) return ClockPath::Finding::kNothing;
+Finding Neighbours::measure(LocalTime arrived, Path path, Neighbour& neighbour,
+                            const ClockProbe& probe) {
+  if (!probe.echo) return Finding::kNothing;
   const LocalTime sent = probe.echo->sent;
   const Duration held{probe.echo->held_ns};
-  if (sent < own_.era_began || arrived - sent > kLongestExchange || arrived - sent < held - 1ms) {
-    return ClockPath::Finding::kNothing;
+  if (sent < own_.era_began || arrived - sent > kSilence || arrived - sent < held - 1ms) {
+    return Finding::kNothing;
+  }
+  PeerClock& clock = neighbour.clock;
+  const bool peer_locked =
+      mapping_through(neighbour) && probe.reading->standing != ClockStanding::kRough;
+  const bool locked = own_.standing != ClockStanding::kRough;
+  std::optional<Expected> expected;
+  if (const auto& own = locked ? own_.mapping : hint_; own && peer_locked) {
+    expected = {own->offset_at(arrived) - probe.reading->offset, locked};
+  }
+  const Exchange exchange{sent, arrived, probe.sent - held - sent, arrived - probe.sent};
+  const Finding finding = clock.add(exchange, expected);
+  if (finding == Finding::kJump) return finding;
+  if (expected && std::min(own_.standing, probe.reading->standing) == ClockStanding::kSolved) {
+    clock.learn_bias(expected->offset - clock.line().offset_at(arrived));
+  }
+  if (locked) {
+    hint_.reset();
+  } else if (const auto bias = clock.bias(); bias && peer_locked && clock.sure()) {
+    hint_ = mapping_through(neighbour);
+    if (hint_) hint_->offset += *bias;
+  }
+
+  // A node's first path is measured before it asks for the feed. Any other has met a clear line if
+  // one of those found it so between two of its own exchanges.
+  OwnLine& line = lines_.at(path.line);
+  const LocalTime before = std::exchange(neighbour.last_exchange, arrived);
+  neighbour.seen_clear = neighbour.seen_clear || clock.floors_confirmed() ||
+                         arrived - line.measured > kSilence ||
+                         (line.clear >= before && arrived - before < 2 * kProbeEvery);
+  if (neighbour.seen_clear) {
+    line.measured = arrived;
+    if (!clock.met_queue(exchange)) line.clear = arrived;
+    if ((probe.flags & ClockProbe::kMayBeQueued) == 0) clock.confirm_floors();
   }
   neighbour.quick_probes = 0;
-  const ClockPath::Finding finding =
-      neighbour.path.add({arrived, probe.sent - held - sent, arrived - probe.sent}, sent,
-                         agreed_offset(arrived, neighbour));
-  queue_.add(arrived, arrived - sent - held, neighbour.path, neighbour.sighting);
-  neighbour.last_exchange = arrived;
-  neighbour.path.set_doubted(!neighbour.sighting.clear ||
-                             (probe.flags & ClockProbe::kMayBeQueued) != 0);
-
-  const auto mapping = mapping_through(neighbour);
-  if (mapping && own_.mapping && own_.standing == ClockStanding::kSolved &&
-      neighbour.reading->standing == ClockStanding::kSolved) {
-    neighbour.path.learn_bias(own_.mapping->offset_at(arrived) - mapping->offset_at(arrived));
-  }
   return finding;
 }
 
-ClockPath::Finding Neighbours::weigh_jump(LocalTime now, NodeId peer, ClockPath::Finding finding) {
-  if (finding == ClockPath::Finding::kAgreement) jumped_.clear();
-  if (finding == ClockPath::Finding::kPerhapsJump || finding == ClockPath::Finding::kJump)
-    check_all(now);
-  if (finding != ClockPath::Finding::kJump) return finding;
-  jumped_.insert(peer);
-  const auto usable = std::ranges::count_if(neighbours_, [&](const auto& entry) {
-    return entry.second.path.usable() && !jumped_.contains(entry.first);
+Finding Neighbours::weigh_jump(LocalTime now, const Peer& peer, Finding finding) {
+  if (finding == Finding::kAgreement) jumped_.clear();
+  if (finding == Finding::kPerhapsJump || finding == Finding::kJump) check_all(now);
+  if (finding != Finding::kJump) return finding;
+  jumped_.insert(peer.id);
+  const bool others = std::ranges::any_of(neighbours_, [&](const Entry& entry) {
+    return entry.second.clock.sure() && !jumped_.contains(entry.first.peer);
   });
   // With one link there is no telling whose clock it was, and the one nearer the source prevails.
-  const bool outranked = neighbours_.at(peer).role < links_.credentials().certificate.role;
-  const bool unanimous = usable == 0 && (jumped_.size() > 1 || outranked);
-  return jumped_.size() >= kWitnessesOfJump || unanimous ? finding : ClockPath::Finding::kNothing;
+  const bool outranked = peer.role() < links_.credentials().certificate.role;
+  const bool unanimous = !others && (jumped_.size() > 1 || outranked);
+  return jumped_.size() >= kPeersToShowJump || unanimous ? finding : Finding::kNothing;
 }
 
 void Neighbours::forget_clocks(LocalTime now) {
   jumped_.clear();
-  for (auto& [id, neighbour] : neighbours_) {
-    neighbour.path.forget_clock();
+  lines_ = {};
+  for (auto& [path, neighbour] : neighbours_) {
+    neighbour.clock.forget_clock();
     neighbour.unanswered.reset();
     hasten(now, neighbour);
   }
 }
 
 void Neighbours::check_all(LocalTime now) {
-  if (now - last_check_ < 1s) return;
+  if (now - last_check_ < kProbeEvery) return;
   last_check_ = now;
-  for (auto& [id, neighbour] : neighbours_) {
-    if (neighbour.chosen) send(now, id, neighbour, true);
+  for (auto& [path, neighbour] : neighbours_) {
+    if (neighbour.chosen) send(now, path, neighbour, true);
   }
 }
 
@@ -168,41 +201,40 @@ void Neighbours::advance(LocalTime now) {
   if (now < next_tick_) return;
   next_tick_ = kNever;
   guests_ = 0;
-  for (auto& [id, neighbour] : neighbours_) {
+  for (auto& [path, neighbour] : neighbours_) {
     if (!neighbour.chosen && now - neighbour.chose_us >= kSilence) continue;
     if (!neighbour.chosen && neighbour.role == Role::kEdge) ++guests_;
-    probe_if_due(now, id, neighbour);
+    probe_if_due(now, path, neighbour);
   }
 }
 
-void Neighbours::probe_if_due(LocalTime now, NodeId id, Neighbour& neighbour) {
+void Neighbours::probe_if_due(LocalTime now, Path path, Neighbour& neighbour) {
   // The end that chose a new link sets its pace, and the other end learns from answering.
-  const bool quick = (neighbour.path.hungry() || neighbour.may_have_restarted) &&
+  const bool quick = (neighbour.clock.hungry() || neighbour.may_have_restarted) &&
                      neighbour.quick_probes < kMostQuickProbes &&
-                     (neighbour.chosen || neighbour.path.memory());
+                     (neighbour.chosen || neighbour.clock.memory());
+  // Varied, so that probes do not keep step with the frames' bursts.
+  const auto about = [&](Duration span) {
+    return now + from_seconds(to_seconds(span) * random_.between(0.8, 1.2));
+  };
   if (neighbour.next_probe <= now + (quick ? kQuickProbeEvery : kTick) / 2) {
-    send(now, id, neighbour, quick);
-    const bool young = neighbour.path.measured() && !neighbour.path.steady();
-    const Duration usual = young ? kYoungProbeEvery : kProbeEvery;
+    send(now, path, neighbour, quick);
     neighbour.quick_probes += quick ? 1 : 0;
-    // Varied, so that probes do not keep step with the frames' bursts.
-    neighbour.next_probe = now + from_seconds(to_seconds(quick ? kQuickProbeEvery : usual) *
-                                              random_.between(0.8, 1.2));
+    neighbour.next_probe = about(quick ? kQuickProbeEvery : kProbeEvery);
   }
-  next_tick_ = std::min(
-      next_tick_, std::max(neighbour.next_probe, now + (quick ? kQuickProbeEvery * 3 / 4 : kTick)));
+  next_tick_ =
+      std::min(next_tick_, std::max(neighbour.next_probe, about(quick ? kQuickProbeEvery : kTick)));
 }
 
-void Neighbours::send(LocalTime now, NodeId id, Neighbour& neighbour, bool answer_at_once) {
+void Neighbours::send(LocalTime now, Path path, Neighbour& neighbour, bool answer_at_once) {
   ClockProbe probe{.era = own_.era, .sent = now};
   if (neighbour.chosen) probe.flags |= ClockProbe::kChosen;
-  if (!neighbour.sighting.clear && queue_.stands()) probe.flags |= ClockProbe::kMayBeQueued;
+  if (!neighbour.seen_clear) probe.flags |= ClockProbe::kMayBeQueued;
   if (answer_at_once) probe.flags |= ClockProbe::kAnswerAtOnce;
-  if (!neighbour.path.memory() && neighbour.path.hungry())
-    probe.flags |= ClockProbe::kAsksForMemory;
-  if (neighbour.asks_for_memory) probe.memory = neighbour.path.memory();
+  if (!neighbour.clock.memory()) probe.flags |= ClockProbe::kAsksForMemory;
+  if (neighbour.asks_for_memory) probe.memory = neighbour.clock.memory();
   if (const auto heard = std::exchange(neighbour.unanswered, std::nullopt);
-      heard && heard->arrived <= now && now - heard->arrived < kLongestExchange) {
+      heard && heard->arrived <= now && now - heard->arrived < kSilence) {
     probe.echo = {heard->sent, static_cast<std::uint32_t>((now - heard->arrived).count())};
   }
   if (own_.timeline && own_.mapping) {
@@ -211,73 +243,76 @@ void Neighbours::send(LocalTime now, NodeId id, Neighbour& neighbour, bool answe
                      static_cast<float>(own_.mapping->rate), static_cast<std::uint16_t>(error_ms)};
   }
   const Bytes message = encode(ClockMessage::kProbe, probe);
-  if (links_.send(now, id, message)) bytes_sent_ += wire_bytes(message);
-}
-
-bool Neighbours::shares_timeline(const Neighbour& neighbour) const {
-  return neighbour.reading && own_.timeline &&
-         neighbour.reading->timeline == short_name(*own_.timeline);
-}
-
-std::optional<Duration> Neighbours::agreed_offset(LocalTime at, const Neighbour& neighbour) const {
-  if (!shares_timeline(neighbour) || !own_.mapping || own_.standing == ClockStanding::kRough ||
-      neighbour.reading->standing == ClockStanding::kRough) {
-    return std::nullopt;
-  }
-  return own_.mapping->offset_at(at) - neighbour.reading->offset;
+  if (links_.send(now, path, message)) bytes_sent_ += wire_bytes(message);
 }
 
 std::optional<Line> Neighbours::mapping_through(const Neighbour& neighbour) const {
-  if (!shares_timeline(neighbour) || !neighbour.path.measured()) return std::nullopt;
   const auto& reading = neighbour.reading;
+  if (!reading || !own_.timeline || reading->timeline != short_name(*own_.timeline) ||
+      !neighbour.clock.measured()) {
+    return std::nullopt;
+  }
   const Line mapping =
-      neighbour.path.line().then({neighbour.reading_at, reading->offset, reading->rate});
+      neighbour.clock.line().then({neighbour.reading_at, reading->offset, reading->rate});
   return mapping.plausible() ? std::optional(mapping) : std::nullopt;
 }
 
-std::vector<Vote> Neighbours::votes(LocalTime now) const {
+std::vector<const Neighbours::Entry*> Neighbours::best_paths(LocalTime now,
+                                                             Duration heard_within) const {
+  const auto rank = [now](const Entry& entry) {
+    const LinkReport link = entry.second.clock.report(now);
+    return std::pair(!link.fresh, link.offset_noise + (kUnevenness * link.round_trip));
+  };
+  std::vector<const Entry*> best;
+  for (const Entry& entry : neighbours_) {
+    if (!entry.second.clock.measured() || now - entry.second.last_exchange > heard_within) continue;
+    if (best.empty() || best.back()->first.peer != entry.first.peer) {
+      best.push_back(&entry);
+    } else if (rank(entry) < rank(*best.back())) {
+      best.back() = &entry;
+    }
+  }
+  return best;
+}
+
+std::vector<Vote> Neighbours::votes(LocalTime now, std::optional<NodeId> parent) const {
   std::vector<Vote> votes;
-  for (const auto& [id, neighbour] : neighbours_) {
+  for (const Entry* entry : best_paths(now, kSilence)) {
+    const Neighbour& neighbour = entry->second;
     auto mapping = mapping_through(neighbour);
-    if (!mapping || now - mapping->at >= kSilence) continue;
-    const ClockPath& path = neighbour.path;
-    const Duration bias = path.bias().value_or(0ns);
-    mapping->offset += bias;
-    const Duration most_error = from_ms(neighbour.reading->guaranteed_error_ms) + abs(bias) +
-                                from_seconds(path.report(now).bound);
-    votes.push_back({mapping->moved_to(now), neighbour.reading->standing, path.round_trip(),
-                     most_error, path.usable() && (path.bias() || path.round_trip() <= kShortPath),
-                     neighbour.role != Role::kEdge});
+    if (!mapping) continue;
+    const LinkReport link = neighbour.clock.report(now);
+    const auto bias = neighbour.clock.bias();
+    mapping->offset += bias.value_or(0ns);
+    votes.push_back({.mapping = mapping->moved_to(now),
+                     .standing = neighbour.reading->standing,
+                     .noise = from_seconds(link.offset_noise),
+                     .guaranteed_error = from_ms(neighbour.reading->guaranteed_error_ms) +
+                                         abs(bias.value_or(0ns)) + from_seconds(link.bound),
+                     .sure = neighbour.clock.sure() && (bias || link.round_trip <= kShortPath),
+                     .from_server = neighbour.role != Role::kEdge,
+                     .from_parent = entry->first.peer == parent});
   }
   return votes;
 }
 
 std::vector<LinkReport> Neighbours::reports(LocalTime now) const {
-  const NodeId self = links_.credentials().certificate.id();
   std::vector<LinkReport> reports;
-  for (const auto& [id, neighbour] : neighbours_) {
-    const bool peer_reports = now - neighbour.chose_us < kSilence && id < self;
-    // A node with no lock to keep must make do with routes that have changed.
-    const bool misleads = neighbour.path.swollen() && own_.standing != ClockStanding::kRough;
-    if (!neighbour.chosen || peer_reports || !neighbour.path.usable() || misleads ||
-        now - neighbour.last_exchange > kReportSilentFor ||
-        reports.size() == ClockReport::kMostLinks) {
-      continue;
-    }
-    LinkReport& report = reports.emplace_back(neighbour.path.report(now));
-    report.peer = id;
+  for (const Entry* entry : best_paths(now, kFadeFor)) {
+    const auto& [path, neighbour] = *entry;
+    if (std::ranges::count(chosen_peers_, path.peer) == 0) continue;
+    LinkReport& report = reports.emplace_back(neighbour.clock.report(now));
+    report.peer = path.peer;
     report.peer_era = neighbour.era;
-    report.live = now - neighbour.last_exchange < kSilence;
+    if (reports.size() == ClockReport::kMostLinks) break;
   }
   return reports;
 }
 
 Neighbours::Census Neighbours::live_links(LocalTime now) const {
   Census census;
-  for (const auto& [id, neighbour] : neighbours_) {
-    if (now - neighbour.last_exchange < kSilence) {
-      ++(neighbour.role == Role::kEdge ? census.edges : census.servers);
-    }
+  for (const Entry* entry : best_paths(now, kSilence)) {
+    ++(entry->second.role == Role::kEdge ? census.edges : census.servers);
   }
   return census;
 }

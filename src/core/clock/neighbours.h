@@ -1,12 +1,16 @@
 #pragma once
 
+// Probes the peers that this node chose and those that chose it, and keeps a PeerClock for each
+// path to them. It also draws the two conclusions that need several paths: that this node's own
+// oscillator has jumped, and that its own line has a queue.
+
+#include <array>
 #include <map>
 #include <set>
 
 #include "core/base/random.h"
 #include "core/clock/consensus.h"
-#include "core/clock/path.h"
-#include "core/clock/queue_watch.h"
+#include "core/clock/peer_clock.h"
 
 namespace lockstep {
 
@@ -20,7 +24,6 @@ struct OwnClock {
   Duration guaranteed_error{};
 };
 
-/// Probes the peers that this node chose and those that chose it, and keeps a ClockPath to each.
 class Neighbours {
  public:
   struct Census {
@@ -31,21 +34,21 @@ class Neighbours {
   Neighbours(const OwnClock& own, FeedLinks& links, std::uint64_t seed);
 
   /// Replaces the choice of peers. Their links are opened by the caller.
-  void choose(LocalTime now, const std::vector<NodeId>& peers);
+  void choose(LocalTime now, std::vector<NodeId> peers);
   void peer_up(LocalTime now, NodeId peer);
   /// kJump means that it is this node's oscillator which has jumped.
-  ClockPath::Finding handle_probe(LocalTime now, LocalTime arrived, const Peer& from,
+  PeerClock::Finding handle_probe(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                                   const ClockProbe& probe);
   /// This node's oscillator has started a new era.
   void forget_clocks(LocalTime now);
-  /// Asks every live neighbour for an exchange now, since an oscillator may have jumped.
+  /// Asks every chosen neighbour for an exchange now, since an oscillator may have jumped.
   void check_all(LocalTime now);
 
   void advance(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const { return next_tick_; }
 
-  [[nodiscard]] std::vector<Vote> votes(LocalTime now) const;
-  /// The links that it falls to this node to report.
+  // Each peer counts once, by its best path.
+  [[nodiscard]] std::vector<Vote> votes(LocalTime now, std::optional<NodeId> parent) const;
   [[nodiscard]] std::vector<LinkReport> reports(LocalTime now) const;
   [[nodiscard]] Census live_links(LocalTime now) const;
   [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
@@ -55,6 +58,7 @@ class Neighbours {
     LocalTime sent;
     LocalTime arrived;
   };
+  /// A peer, over one path.
   struct Neighbour {
     Role role = Role::kEdge;
     bool chosen = false;
@@ -72,32 +76,42 @@ class Neighbours {
     bool may_have_restarted = false;
     /// Quick probes since it was last heard, so that a silent peer is not flooded.
     int quick_probes = 0;
-    ClockPath path;
-    QueueWatch::Sighting sighting;
+    /// Some exchange is known to have met no queue on this node's own line.
+    bool seen_clear = false;
+    PeerClock clock;
   };
+  /// What the paths with known floors show of one of this node's lines. A new path cannot see a
+  /// queue that was there before it, as when an edge catches up on a thin downlink.
+  struct OwnLine {
+    LocalTime measured = kLongAgo;
+    LocalTime clear = kLongAgo;
+  };
+  using Entry = std::pair<const Path, Neighbour>;
 
-  Neighbour* admit(LocalTime now, const Peer& peer);
-  ClockPath::Finding measure(LocalTime arrived, Neighbour& neighbour, const ClockProbe& probe);
-  ClockPath::Finding weigh_jump(LocalTime now, NodeId peer, ClockPath::Finding finding);
-  void probe_if_due(LocalTime now, NodeId id, Neighbour& neighbour);
-  void send(LocalTime now, NodeId id, Neighbour& neighbour, bool answer_at_once);
+  void choose_paths(LocalTime now, NodeId peer);
+  Neighbour* admit(LocalTime now, const Peer& peer, Path path);
+  PeerClock::Finding measure(LocalTime arrived, Path path, Neighbour& neighbour,
+                             const ClockProbe& probe);
+  PeerClock::Finding weigh_jump(LocalTime now, const Peer& peer, PeerClock::Finding finding);
+  void probe_if_due(LocalTime now, Path path, Neighbour& neighbour);
+  void send(LocalTime now, Path path, Neighbour& neighbour, bool answer_at_once);
   void hasten(LocalTime now, Neighbour& neighbour);
-  [[nodiscard]] bool shares_timeline(const Neighbour& neighbour) const;
-  /// The neighbour's oscillator less this node's, if both are locked.
-  [[nodiscard]] std::optional<Duration> agreed_offset(LocalTime at,
-                                                      const Neighbour& neighbour) const;
+  [[nodiscard]] std::vector<const Entry*> best_paths(LocalTime now, Duration heard_within) const;
   /// This node's mapping if the neighbour's is right and the path is even.
   [[nodiscard]] std::optional<Line> mapping_through(const Neighbour& neighbour) const;
 
   const OwnClock& own_;
   FeedLinks& links_;
   Random random_;
-  std::map<NodeId, Neighbour> neighbours_;
-  /// Edges that are being probed only because they chose this node.
+  std::vector<NodeId> chosen_peers_;
+  std::map<Path, Neighbour> neighbours_;
+  std::array<OwnLine, kMaxLines> lines_;
+  /// Until this node is locked, its mapping by the last path that was sure.
+  std::optional<Line> hint_;
+  /// Paths to edges that are being probed only because those chose this node.
   size_t guests_ = 0;
   /// Those whose paths have shown a jump since any path last showed that there was none.
   std::set<NodeId> jumped_;
-  QueueWatch queue_;
   LocalTime last_check_ = kLongAgo;
   LocalTime next_tick_ = kNever;
   std::uint64_t bytes_sent_ = 0;

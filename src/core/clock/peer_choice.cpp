@@ -46,7 +46,7 @@ void PeerChoice::choose(LocalTime now, bool locked) {
   // The one link that is sure to work, for a node behind a strict firewall.
   if (const auto parent = router_.parent()) chosen.push_back(*parent);
   if (!locked) std::ranges::copy(first_contacts(), std::back_inserter(chosen));
-  neighbours_.choose(now, chosen);
+  neighbours_.choose(now, std::move(chosen));
 }
 
 void PeerChoice::review_reach(LocalTime now) {

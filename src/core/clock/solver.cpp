@@ -12,9 +12,6 @@ constexpr Duration kSlice = 200us;
 constexpr Duration kBetweenSlices = 1ms;
 constexpr Duration kCostOfSigning = 40us;
 
-/// A silent member's links stay in the mesh, with fading weight, so that nobody else moves.
-constexpr Duration kSolveSilentFor = 120s;
-constexpr Duration kRememberFor = 1h;
 /// A mapping further than this from the source's is of no use even as a first guess.
 constexpr Duration kFarthestMapping = 60s;
 
@@ -40,8 +37,7 @@ Duration Solver::shortest_round() const {
   return std::max<Duration>(200ms, 400us * std::ssize(members_));
 }
 
-void Solver::handle_report(LocalTime now, const Sender& sender, ClockReport report,
-                           std::uint64_t fingerprint) {
+void Solver::handle_report(LocalTime now, const Sender& sender, ClockReport report) {
   const FeedTime claimed = report.mapping.feed_time(report.mapping.at);
   if (abs(claimed - own_mapping_.feed_time(now)) > kFarthestMapping) return;
   if (members_.size() >= kMostMembers && !members_.contains(sender.id)) return;
@@ -52,7 +48,7 @@ void Solver::handle_report(LocalTime now, const Sender& sender, ClockReport repo
   next_round_ = std::min(next_round_, round_began_ + wait);
   next_wake_ = std::min(next_wake_, std::max(now, next_round_));
   entry->second.sender = sender;
-  entry->second.waiting = {std::move(report), fingerprint, now};
+  entry->second.waiting = {std::move(report), now};
 }
 
 void Solver::advance(LocalTime now) {
@@ -72,7 +68,7 @@ Work Solver::round() {
   const auto own = members_.find(self_);
   if (own == members_.end() || !own->second.index) co_return;
   const std::uint32_t root = *own->second.index;
-  adopt_corrections();
+  recall_corrections();
   co_yield 100ns * std::ssize(solved_);
   co_yield build_mesh();
   co_yield mesh_.solve(own_mapping_.feed_time(now_), root);
@@ -89,7 +85,7 @@ Work Solver::take_in_reports() {
   for (auto& [id, member] : members_) {
     if (member.waiting) {
       const bool new_era = member.waiting->report.era != member.report().era;
-      if (new_era || member.waiting->at - member.latest.at > kSolveSilentFor / 4) {
+      if (new_era || member.waiting->at - member.latest.at > kFadeFor / 4) {
         member.era_seen = member.waiting->at;
         for (Member::Match& match : member.matches) match.confirmed = now_;
       }
@@ -98,7 +94,7 @@ Work Solver::take_in_reports() {
     }
     member.index.reset();
     member.measured_by = 0;
-    if (now_ - member.latest.at <= kSolveSilentFor) {
+    if (now_ - member.latest.at <= kFadeFor) {
       member.index = solved_.size();
       solved_.push_back(&member);
     }
@@ -114,17 +110,30 @@ Work Solver::take_in_reports() {
   }
 }
 
-void Solver::adopt_corrections() {
+void Solver::recall_corrections() {
   std::map<std::string, std::vector<Duration>> held;
   for (const Member* member : solved_) {
     const ClockReport& report = member->report();
-    if (report.locked) held[report.region].push_back(report.region_correction);
+    if (report.region_correction) held[report.region].push_back(*report.region_correction);
   }
   std::erase_if(corrections_, [&](const auto& entry) { return !held.contains(entry.first); });
-  for (const auto& [region, values] : held) {
-    const Duration correction = median_of(values);
-    if (correction != 0ns && values.size() >= 2) corrections_.try_emplace(region, correction);
+  recalled_.clear();
+  for (auto& [region, values] : held) {
+    // Where one voice would decide, it is joined by one for no correction.
+    if (values.size() % 2 == 0) values.emplace_back();
+    if (values.size() > 1) recalled_[region] = median_of(values);
   }
+}
+
+// What a node says that it holds is believed of that node. Only a newcomer takes its region's word.
+Duration Solver::correction_for(const Member& member) const {
+  const ClockReport& report = member.report();
+  if (corrections_.contains(report.region)) return corrections_.at(report.region);
+  return report.region_correction.value_or(correction_of(recalled_, report.region));
+}
+
+bool Solver::is_present(const Member& member) const {
+  return now_ - member.latest.at <= 3 * report_every();
 }
 
 Work Solver::build_mesh() {
@@ -135,9 +144,9 @@ Work Solver::build_mesh() {
   for (const Member* member : solved_) {
     const ClockReport& report = member->report();
     Line guess = report.mapping;
-    guess.offset += correction_of(corrections_, report.region);
+    guess.offset += correction_for(*member);
     const auto region = regions.try_emplace(report.region, regions.size()).first->second;
-    mesh_.nodes.push_back({.mapping = guess, .region = region});
+    mesh_.nodes.push_back({.mapping = guess, .region = region, .role = member->sender.role});
 
     const auto from = static_cast<std::uint32_t>(mesh_.nodes.size() - 1);
     const auto first = std::ssize(mesh_.links);
@@ -146,9 +155,15 @@ Work Solver::build_mesh() {
       if (peer == members_.end() || peer->second.report().era != link.peer_era) continue;
       const std::uint32_t to = peer->second.index.value_or(from);
       const auto listed = std::span(mesh_.links).subspan(first);
-      if (to != from && std::ranges::find(listed, to, &Mesh::Link::to) == listed.end()) {
-        mesh_.links.push_back({from, to, report.mapping.at, link});
+      // A link that both ends report counts once.
+      if (to == from || std::ranges::count(listed, to, &Mesh::Link::to) > 0 ||
+          (to < from && is_present(peer->second) &&
+           std::ranges::count(peer->second.report().links, member->sender.id, &LinkReport::peer) >
+               0)) {
+        continue;
       }
+      mesh_.links.push_back({from, to, report.mapping.at, link});
+      mesh_.links.back().report.fresh = link.fresh && is_present(*member);
     }
     co_yield 200ns * (1 + std::ssize(report.links));
   }
@@ -160,32 +175,32 @@ bool Solver::is_connected(const Member& member) const {
 }
 
 void Solver::consult_dates() {
-  std::vector<DateWitness> witnesses;
+  std::vector<TrustedDate> dates;
   std::vector<size_t> places;
   for (size_t index = 0; index < solved_.size(); ++index) {
     const Member& member = *solved_[index];
     const auto& date = member.report().date;
-    if (!date || !is_connected(member) || now_ - member.latest.at > 3 * report_every()) continue;
+    if (!date || !is_connected(member) || !is_present(member)) continue;
     const Mesh::Node& node = mesh_.nodes[index];
     const LocalTime at = member.report().mapping.at;
     places.push_back(index);
-    witnesses.push_back({.region = member.report().region,
-                         .lead = node.mapping.offset_at(at) - date->date.offset_at(at),
-                         .lead_rate = date->rate_is_known
-                                          ? std::optional(node.mapping.rate - date->date.rate)
-                                          : std::nullopt,
-                         .rate_noise = node.rate_noise,
-                         .guaranteed_error = node.guaranteed_error,
-                         .suspect = date->suspect});
+    dates.push_back({.region = member.report().region,
+                     .lead = node.mapping.offset_at(at) - date->date.offset_at(at),
+                     .lead_rate = date->rate_is_known
+                                      ? std::optional(node.mapping.rate - date->date.rate)
+                                      : std::nullopt,
+                     .rate_noise = node.rate_noise,
+                     .guaranteed_error = node.guaranteed_error,
+                     .suspect = date->suspect});
   }
-  correct_regions(witnesses, corrections_);
+  correct_regions(dates, recalled_, corrections_);
   verdicts_.assign(solved_.size(), DateVerdict::kUnused);
-  for (size_t at = 0; at < places.size(); ++at) verdicts_[places[at]] = witnesses[at].verdict;
+  for (size_t at = 0; at < places.size(); ++at) verdicts_[places[at]] = dates[at].verdict;
 }
 
 Line Solver::corrected(const Member& member) const {
   Line mapping = mesh_.nodes[member.index.value_or(0)].mapping;
-  mapping.offset -= correction_of(corrections_, member.report().region);
+  mapping.offset -= correction_for(member);
   return mapping;
 }
 
@@ -198,7 +213,7 @@ Solver::Shift Solver::anchor() const {
   std::vector<double> rates;
   for (const Member* member : solved_) {
     if (member->sender.id == self_ || !member->report().locked || !is_connected(*member) ||
-        now_ - member->latest.at > 3 * report_every()) {
+        !is_present(*member)) {
       continue;
     }
     const Shift shift = shift_to(*member, member->report().mapping);
@@ -214,11 +229,14 @@ Solver::Shift Solver::anchor() const {
 }
 
 bool Solver::is_ready(const Member& member) const {
+  // One that nothing measures is better off going by its own oscillator, and knowing that it does.
+  const bool alone = member.sender.id == self_ && member.report().links.empty();
+  if (!alone && !mesh_.nodes[member.index.value_or(0)].measured) return false;
   size_t live = 0;
   size_t known = 0;
   size_t to_edges = 0;
   for (const LinkReport& link : member.report().links) {
-    if (!link.live) continue;
+    if (!link.fresh) continue;
     ++live;
     const auto peer = members_.find(link.peer);
     if (peer == members_.end() || !peer->second.index) continue;
@@ -233,31 +251,30 @@ bool Solver::is_ready(const Member& member) const {
 
 Work Solver::answer_all() {
   const Shift shift = anchor();
-  const Duration own_correction = correction_of(corrections_, members_.at(self_).report().region);
+  const Duration own_correction = correction_for(members_.at(self_));
   std::vector<Member*> present;
-  std::ranges::copy_if(solved_, std::back_inserter(present), [&](const Member* member) {
-    return now_ - member->latest.at <= 3 * report_every();
-  });
-  Matchmaker matchmaker(members_, present, random_);
+  std::ranges::copy_if(solved_, std::back_inserter(present),
+                       [&](const Member* member) { return is_present(*member); });
+  Rosters rosters(members_, present, random_);
   co_yield 300ns * std::ssize(solved_);
 
   for (size_t index = 0; index < solved_.size(); ++index) {
     Member& member = *solved_[index];
     if (std::exchange(member.answered, true)) continue;
-    Solution solution{member.sender.id, member.latest.fingerprint, report_every()};
+    Solution solution{member.report().timeline, member.report().era, report_every()};
 
     // A node keeps an earlier leader's matches until this one has had time to hear from them.
     const bool may_rematch = member.report().roster == name_of({}) || !member.report().locked ||
                              now_ - member.era_seen >= 2 * kPatience;
-    matchmaker.review(now_, member, may_rematch);
-    if (Roster roster = matchmaker.roster_of(member);
+    rosters.review(now_, member, may_rematch);
+    if (Roster roster = rosters.roster_of(member);
         may_rematch && name_of(roster) != member.report().roster) {
       solution.roster = std::move(roster);
     }
 
     if (is_connected(member) && is_ready(member)) {
       const Mesh::Node& node = mesh_.nodes[index];
-      const Duration correction = correction_of(corrections_, member.report().region);
+      const Duration correction = correction_for(member);
       Line mapping = corrected(member);
       mapping.offset += shift.offset;
       mapping.rate += shift.rate;
@@ -268,7 +285,7 @@ Work Solver::answer_all() {
                           static_cast<float>(node.rate_noise),
                           verdicts_[index]};
     }
-    deliver_(now_, solution);
+    if (solution.plausible()) deliver_(now_, member.sender.id, solution);
     co_yield kCostOfSigning;
   }
 }

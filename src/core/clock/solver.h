@@ -2,8 +2,8 @@
 
 #include <functional>
 
-#include "core/clock/matchmaker.h"
 #include "core/clock/mesh.h"
+#include "core/clock/rosters.h"
 #include "core/clock/trusted_clocks.h"
 
 namespace lockstep {
@@ -12,13 +12,12 @@ namespace lockstep {
 /// answers each. All that it needs is in the reports, so a new leader carries on without a step.
 class Solver {
  public:
-  using Deliver = std::function<void(LocalTime, const Solution&)>;
+  using Deliver = std::function<void(LocalTime, NodeId, const Solution&)>;
 
   /// `own_mapping` is the source's, and is read at each round.
   Solver(NodeId self, const Line& own_mapping, std::uint64_t seed, Deliver deliver);
 
-  void handle_report(LocalTime now, const Sender& sender, ClockReport report,
-                     std::uint64_t fingerprint);
+  void handle_report(LocalTime now, const Sender& sender, ClockReport report);
   void advance(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const { return next_wake_; }
 
@@ -31,12 +30,14 @@ class Solver {
 
   Work round();
   Work take_in_reports();
-  void adopt_corrections();
+  void recall_corrections();
   Work build_mesh();
   void consult_dates();
   [[nodiscard]] Shift anchor() const;
   Work answer_all();
   [[nodiscard]] bool is_ready(const Member& member) const;
+  [[nodiscard]] Duration correction_for(const Member& member) const;
+  [[nodiscard]] bool is_present(const Member& member) const;
   [[nodiscard]] Line corrected(const Member& member) const;
   [[nodiscard]] bool is_connected(const Member& member) const;
   [[nodiscard]] Duration report_every() const;
@@ -48,7 +49,10 @@ class Solver {
   Deliver deliver_;
 
   Members members_;
+  /// What trusted clocks have shown this source, and what nodes say that they showed an earlier
+  /// one.
   RegionCorrections corrections_;
+  RegionCorrections recalled_;
   LocalTime last_newcomer_{};
   LocalTime now_{};
   LocalTime round_began_ = kLongAgo;

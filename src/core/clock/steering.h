@@ -1,12 +1,13 @@
 #pragma once
 
+// Decides which mapping a node keeps to, and whether that is good enough to play by. A fresh
+// solution comes first, then locked neighbours that agree, then the oscillator alone.
+
 #include "core/clock/consensus.h"
 #include "core/clock/output_clock.h"
 
 namespace lockstep {
 
-/// Decides which mapping a node keeps to, and whether that is good enough to play by. A fresh
-/// solution comes first, then locked neighbours that agree, then the oscillator alone.
 class Steering {
  public:
   explicit Steering(EventSink& events) : events_(events) {}
@@ -24,37 +25,53 @@ class Steering {
   /// Reports the beginning and the end of a holdover.
   void review(LocalTime now);
 
-  [[nodiscard]] bool has_mapping() const { return has_mapping_; }
+  [[nodiscard]] bool has_mapping() const { return state_ != State::kUnmapped; }
   [[nodiscard]] const OutputClock& output() const { return output_; }
   [[nodiscard]] bool locked(LocalTime now) const {
-    return now >= locked_from_ && (leading_ || now < locked_until_);
+    return state_ == State::kLocked && now >= plays_from_ &&
+           (role_ != Lead::kFollows || now < std::min(holds_until_, checked_at_ + kUncheckedFor));
   }
   [[nodiscard]] ClockStanding standing(LocalTime now) const;
   /// Fills in what concerns the mapping.
   [[nodiscard]] ClockStatus status(LocalTime now) const;
 
  private:
+  enum class State : std::uint8_t {
+    kUnmapped,
+    kRough,
+    /// Was locked, and has since had nothing to check its oscillator against. It does not play, but
+    /// a source that restarts can still take the time from it.
+    kUnchecked,
+    kLocked,
+  };
+  enum class Lead : std::uint8_t {
+    kFollows,
+    kLeads,
+    /// It began to lead before it was locked, as after a restart.
+    kLeadsOnAGuess,
+  };
   struct Quality {
     Duration estimated_error{};
     Duration guaranteed_error{};
-    /// How fast the error may grow.
+    /// How far the rate may be wrong.
     double drift = 0;
   };
 
-  void join(LocalTime now, const std::vector<Vote>& votes);
   void steer(LocalTime now, const Line& mapping, std::string_view by);
   void confirm(LocalTime now, Quality quality);
+  void fall_to(State state, std::string_view cause);
 
   EventSink& events_;
   OutputClock output_;
-  bool has_mapping_ = false;
-  bool leading_ = false;
-  /// It began to lead before it was locked, as after a restart.
-  bool leads_on_a_guess_ = false;
-  LocalTime locked_from_ = kNever;
-  LocalTime locked_until_ = kLongAgo;
+  State state_ = State::kUnmapped;
+  Lead role_ = Lead::kFollows;
+  /// A step holds playout back for a moment.
+  LocalTime plays_from_{};
+  LocalTime holds_until_ = kLongAgo;
   LocalTime fresh_until_ = kLongAgo;
   LocalTime confirmed_at_{};
+  /// When a solution or any one neighbour last bore the mapping out.
+  LocalTime checked_at_{};
   Quality quality_;
   std::optional<LocalTime> voting_since_;
   bool holdover_ = false;

@@ -14,7 +14,7 @@ class SteeringTest : public testing::Test, public EventSink {
   }
   [[nodiscard]] Vote server_says(Duration offset) const {
     Vote vote = edge_says(offset);
-    vote.from_server = true;
+    vote.from_server = vote.from_parent = true;
     return vote;
   }
   /// Offers the same votes for a second.
@@ -27,7 +27,7 @@ class SteeringTest : public testing::Test, public EventSink {
   Steering steering{*this};
 };
 
-TEST_F(SteeringTest, OneServerIsEnoughToLockButOneEdgeIsNot) {
+TEST_F(SteeringTest, TheParentIsEnoughToLockButOneEdgeIsNot) {
   consult({edge_says(1s)});
   EXPECT_TRUE(steering.has_mapping());
   EXPECT_FALSE(steering.locked(now));

@@ -245,8 +245,8 @@ inline void ClockHost::tend_tree() {
   }
 }
 
-inline void ClockHost::handle_message(LocalTime now, LocalTime arrived, const Peer& from,
-                                      Path /*path*/, ByteView message) {
+inline void ClockHost::handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
+                                      ByteView message) {
   Reader reader(message);
   const auto type = reader.take<std::uint8_t>();
   if (type == kUp) {
@@ -259,7 +259,7 @@ inline void ClockHost::handle_message(LocalTime now, LocalTime arrived, const Pe
     if (tamper_routed) tamper_routed(routed);
     send_from_source(now, to, routed);
   } else {
-    clock.handle_message(now, arrived, from, message);
+    clock.handle_message(now, arrived, from, path, message);
   }
 }
 

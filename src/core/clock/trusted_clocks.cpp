@@ -14,31 +14,31 @@ constexpr Duration kAgreement = 2ms;
 /// Under a leap smear's 11.6 ppm.
 constexpr double kRateAgreement = 5e-6;
 
-using Witnesses = std::vector<DateWitness*>;
+using Dates = std::vector<TrustedDate*>;
 
-/// The median witness, or of two the one that is nearer to the source. Suspects count last.
-const DateWitness& middle_of(Witnesses witnesses) {
-  if (!std::ranges::all_of(witnesses, &DateWitness::suspect)) {
-    std::erase_if(witnesses, [](const DateWitness* one) { return one->suspect; });
+/// The median date, or of two the one that is nearer to the source. Suspects count last.
+const TrustedDate& middle_of(Dates dates) {
+  if (!std::ranges::all_of(dates, &TrustedDate::suspect)) {
+    std::erase_if(dates, [](const TrustedDate* one) { return one->suspect; });
   }
-  std::ranges::sort(witnesses, {}, &DateWitness::lead);
-  const DateWitness& lower = *witnesses[(witnesses.size() - 1) / 2];
-  const DateWitness& upper = *witnesses[witnesses.size() / 2];
+  std::ranges::sort(dates, {}, &TrustedDate::lead);
+  const TrustedDate& lower = *dates[(dates.size() - 1) / 2];
+  const TrustedDate& upper = *dates[dates.size() / 2];
   return lower.guaranteed_error < upper.guaranteed_error ? lower : upper;
 }
 
-/// Keeps the witnesses whose dates the network cannot refute.
-Witnesses drop_the_implausible(std::span<DateWitness> all) {
-  Witnesses witnesses;
+/// Keeps the dates whose dates the network cannot refute.
+Dates drop_the_implausible(std::span<TrustedDate> all) {
+  Dates dates;
   std::vector<double> rates;
-  for (DateWitness& witness : all) {
-    witnesses.push_back(&witness);
-    if (witness.lead_rate) rates.push_back(*witness.lead_rate);
+  for (TrustedDate& date : all) {
+    dates.push_back(&date);
+    if (date.lead_rate) rates.push_back(*date.lead_rate);
   }
-  const DateWitness middle = middle_of(witnesses);
+  const TrustedDate middle = middle_of(dates);
   // Of two rates, neither is the median.
   const auto usual_rate = rates.size() >= 3 ? std::optional(median_of(rates)) : middle.lead_rate;
-  std::erase_if(witnesses, [&](DateWitness* one) {
+  std::erase_if(dates, [&](TrustedDate* one) {
     one->lead = middle.lead + without_leap_second(one->lead - middle.lead);
     const double reach = to_seconds(one->guaranteed_error + middle.guaranteed_error);
     const bool off =
@@ -49,7 +49,7 @@ Witnesses drop_the_implausible(std::span<DateWitness> all) {
     one->verdict = DateVerdict::kWrong;
     return off || drifts;
   });
-  return witnesses;
+  return dates;
 }
 
 }  // namespace
@@ -59,33 +59,39 @@ Duration correction_of(const RegionCorrections& corrections, const std::string& 
   return found == corrections.end() ? 0ns : found->second;
 }
 
-void correct_regions(std::span<DateWitness> witnesses, RegionCorrections& corrections) {
-  if (witnesses.empty()) return;
-  const Witnesses plausible = drop_the_implausible(witnesses);
-  if (plausible.empty()) return;
-  std::map<std::string, Witnesses> by_region;
-  for (DateWitness* witness : plausible) by_region[witness->region].push_back(witness);
+void correct_regions(std::span<TrustedDate> dates, const RegionCorrections& recalled,
+                     RegionCorrections& corrections) {
+  if (dates.empty()) return;
+  const Dates plausible = drop_the_implausible(dates);
+  std::map<std::string, Dates> by_region;
+  for (TrustedDate* date : plausible) by_region[date->region].push_back(date);
+  if (by_region.empty()) return;
+  RegionCorrections held = corrections;
+  held.insert(recalled.begin(), recalled.end());
 
   // Only differences between regions matter. The region nearest to the source keeps its correction,
   // since regions without a trusted clock hang from there.
-  const DateWitness* nearest = std::ranges::min(plausible, {}, [](const DateWitness* one) {
+  const TrustedDate* nearest = std::ranges::min(plausible, {}, [](const TrustedDate* one) {
     return std::pair(one->suspect, one->guaranteed_error);
   });
-  const Duration base =
-      middle_of(by_region[nearest->region]).lead - correction_of(corrections, nearest->region);
+  const Duration base = nearest->lead - correction_of(held, nearest->region);
 
   for (auto& [region, local] : by_region) {
-    if (const auto held = corrections.find(region); held != corrections.end()) {
-      std::erase_if(local, [&](const DateWitness* one) {
-        return one->suspect && abs(one->lead - base - held->second) > kAgreement;
-      });
-    }
+    const Duration standing = base + correction_of(held, region);
+    std::erase_if(local, [&](const TrustedDate* one) {
+      return one->suspect && held.contains(one->region) && abs(one->lead - standing) > kAgreement;
+    });
     if (local.empty()) continue;
-    const Duration lead = middle_of(local).lead;
-    for (DateWitness* one : local) {
+    // Of two dates that disagree, the one that moves the region less is believed.
+    std::vector<Duration> leads;
+    for (const TrustedDate* one : local) leads.push_back(one->lead);
+    if (leads.size() % 2 == 0) leads.push_back(standing);
+    const Duration lead = median_of(leads);
+    for (TrustedDate* one : local) {
       if (abs(one->lead - lead) <= 2 * kAgreement) one->verdict = DateVerdict::kUsed;
     }
-    corrections[region] = lead - base;
+    // One region's dates have nothing to be compared with.
+    if (by_region.size() > 1) corrections[region] = lead - base;
   }
 }
 

@@ -9,7 +9,7 @@
 namespace lockstep {
 
 /// What one trusted host's date says of the mesh's solution.
-struct DateWitness {
+struct TrustedDate {
   std::string region;
   /// The solution's feed time less the date, and how fast that grows.
   Duration lead{};
@@ -26,7 +26,9 @@ using RegionCorrections = std::map<std::string, Duration, std::less<>>;
 
 Duration correction_of(const RegionCorrections& corrections, const std::string& region);
 
-/// Gives each witness its verdict, and updates the corrections of those that are believed.
-void correct_regions(std::span<DateWitness> witnesses, RegionCorrections& corrections);
+/// Gives each date its verdict, and updates the corrections of those that are believed.
+/// `recalled` stands in for regions that `corrections` lacks.
+void correct_regions(std::span<TrustedDate> dates, const RegionCorrections& recalled,
+                     RegionCorrections& corrections);
 
 }  // namespace lockstep

@@ -197,7 +197,7 @@ void Node::State::handle_message(LocalTime now, LocalTime arrived, const Peer& f
   } else if (channel == Channel::kTree) {
     handle_tree_message(now, arrived, from, path, message);
   } else if (channel == Channel::kClock) {
-    clock_.handle_message(now, arrived, from, message);
+    clock_.handle_message(now, arrived, from, path, message);
   } else if (NodeService* service = service_for(message)) {
     service->handle_message(now, from, message);
   }

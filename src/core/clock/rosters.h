@@ -10,10 +10,10 @@ namespace lockstep {
 /// Tells edges and sources which edges to measure: a few in their own region, which pool its long
 /// paths, and a few outside it. A match lasts while it works, because its link holds a carry.
 /// Lives for one round.
-class Matchmaker {
+class Rosters {
  public:
   /// `present` are the members that can be handed out.
-  Matchmaker(Members& members, std::span<Member* const> present, Random& random);
+  Rosters(Members& members, std::span<Member* const> present, Random& random);
 
   /// Notes which of its matches the member reports, and if `may_change` replaces the rest.
   void review(LocalTime now, Member& member, bool may_change);

@@ -1,4 +1,4 @@
-#include "core/clock/matchmaker.h"
+#include "core/clock/rosters.h"
 
 #include <algorithm>
 
@@ -18,7 +18,7 @@ bool matched(const Member& member, NodeId peer) {
 
 }  // namespace
 
-Matchmaker::Matchmaker(Members& members, std::span<Member* const> present, Random& random)
+Rosters::Rosters(Members& members, std::span<Member* const> present, Random& random)
     : members_(members), random_(random) {
   for (Member* member : present) {
     if (member->sender.role != Role::kEdge) continue;
@@ -27,13 +27,13 @@ Matchmaker::Matchmaker(Members& members, std::span<Member* const> present, Rando
   }
 }
 
-void Matchmaker::review(LocalTime now, Member& member, bool may_change) {
+void Rosters::review(LocalTime now, Member& member, bool may_change) {
   if (member.sender.role == Role::kRelay) return;
   confirm(now, member);
   if (may_change) top_up(now, member);
 }
 
-void Matchmaker::confirm(LocalTime now, Member& member) {
+void Rosters::confirm(LocalTime now, Member& member) {
   for (const LinkReport& link : member.report().links) {
     const auto match = std::ranges::find(member.matches, link.peer, &Member::Match::peer);
     if (match != member.matches.end()) {
@@ -48,7 +48,7 @@ void Matchmaker::confirm(LocalTime now, Member& member) {
   }
 }
 
-void Matchmaker::top_up(LocalTime now, Member& member) {
+void Rosters::top_up(LocalTime now, Member& member) {
   size_t near = 0;
   std::erase_if(member.matches, [&](const Member::Match& match) {
     const auto peer = members_.find(match.peer);
@@ -67,7 +67,7 @@ void Matchmaker::top_up(LocalTime now, Member& member) {
   for (size_t count = far; count < kFar; ++count) add_from(now, member, edges_, false);
 }
 
-void Matchmaker::add_from(LocalTime now, Member& member, std::span<Member* const> pool, bool near) {
+void Rosters::add_from(LocalTime now, Member& member, std::span<Member* const> pool, bool near) {
   if (pool.empty() || member.matches.size() >= kMatches) return;
   Member* best = nullptr;
   for (int draw = 0; draw < kDraws; ++draw) {
@@ -82,7 +82,7 @@ void Matchmaker::add_from(LocalTime now, Member& member, std::span<Member* const
   member.matches.push_back({best->sender.id, now});
 }
 
-Roster Matchmaker::roster_of(const Member& member) const {
+Roster Rosters::roster_of(const Member& member) const {
   Roster roster;
   for (const Member::Match& match : member.matches) {
     if (const auto peer = members_.find(match.peer); peer != members_.end()) {

@@ -1,0 +1,362 @@
+#include "core/clock/peer_clock.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kBatch = 8;
+constexpr size_t kLeastToFind = 4;
+constexpr size_t kEnoughToTrack = 2 * kBatch;
+constexpr size_t kMostSearched = 12 * kBatch;
+
+// Delays and errors are in seconds.
+/// Of a time stamp, however calm the path is.
+constexpr double kLeastNoise = 50e-6;
+/// A direction this close to its floor is taken to be clear.
+constexpr double kNearFloor = 2e-3;
+constexpr double kSmallestJump = 4e-3;
+constexpr double kShortestQueue = 6e-3;
+/// Queues fill and drain faster than this many seconds a second.
+constexpr double kSlowestQueue = 500e-6;
+
+/// Traffic never holds a queue at one length for this long, so such a delay belongs to the route.
+constexpr Duration kRouteAfter = 20s;
+/// A link's report counts as a measurement for this long after a direction was last clear.
+constexpr Duration kFreshFor = 12s;
+constexpr Duration kBoundStandsFor = 3s;
+
+using Clear = PeerClock::Clear;
+
+/// What the line's offset lacks, if the `clear` directions are `noise` above their floors.
+double error_from(Clear clear, const Delays& heights, double noise) {
+  if (clear == Clear::kBoth) return (heights.outward - heights.back) / 2;
+  return clear == Clear::kOutward ? heights.outward - noise : noise - heights.back;
+}
+
+}  // namespace
+
+PeerClock::Finding PeerClock::add(const Exchange& exchange, std::optional<Expected> expected) {
+  if (exchange.arrived - last_exchange_ > kUncheckedFor) forget_clock();
+  last_exchange_ = exchange.arrived;
+  if (!filter_ || last_exchange_ - quickest_.arrived > kBoundStandsFor ||
+      exchange.outward + exchange.back < quickest_.outward + quickest_.back) {
+    quickest_ = exchange;
+  }
+  if (!filter_) filter_.emplace(Line{exchange.arrived, (exchange.outward - exchange.back) / 2});
+
+  if (state_ == State::kSearching || state_ == State::kFound) {
+    while (batch_.size() == kMostSearched ||
+           (!batch_.empty() && last_exchange_ - batch_.front().arrived > kFreshFor)) {
+      batch_.erase(batch_.begin());
+    }
+    ++searched_;
+    batch_.push_back(exchange);
+    if (expected) expected->offset -= path_.bias.value_or(0ns);
+    search(expected);
+    return Finding::kNothing;
+  }
+  const Finding finding = check(exchange);
+  if (batch_.size() >= kLeastToFind) note_queues();
+  if (batch_.size() < kBatch) return finding;
+  track();
+  const Finding route = watch_round_trip(least_of(batch_));
+  batch_.clear();
+  return route == Finding::kNothing ? finding : route;
+}
+
+// For a restart, which may come at any moment.
+void PeerClock::note_queues() {
+  const Delays heights = least_of(std::span(batch_).last(kLeastToFind)) - floors();
+  const double near = tolerance(kLeastToFind);
+  path_.outward_queued = heights.outward > near;
+  path_.back_queued = heights.back > near;
+  const double queue = (least_of(std::span(batch_).last(1)) - floors()).sum();
+  path_.longest_queue = heights.sum() > near ? std::max(path_.longest_queue, queue) : 0;
+}
+
+// With no line to go by, the round trip still shows how much queue there is, but not where.
+void PeerClock::search(std::optional<Expected> expected) {
+  filter_ = filter_->at(last_exchange_);
+  const size_t count = batch_.size();
+  const Delays least = least_of(batch_);
+  if (!has_floors_) path_ = {.floors = Delays::even(least.sum()), .jitter = jitter_of(batch_)};
+  path_.lower_to(least.sum());
+  if (path_.detour && least.sum() < path_.detour->sum() - tolerance(count)) path_.detour.reset();
+
+  const Delays heights = least - floors();
+  const double queue = std::max(0.0, heights.sum());
+  const double noise = noise_of(count);
+  const Clear clear = queue <= tolerance(count) + kNearFloor
+                          ? Clear::kBoth
+                          : guess_clear_direction(heights, expected);
+  if (clear == Clear::kNeither || count < kLeastToFind) {
+    state_ = State::kSearching;
+    filter_->replace_offset(std::min(std::max(0.0, -heights.back), heights.outward),
+                            noise + (queue / 2));
+    if (count < kBatch) return;
+    // The route has changed while nobody measured it. Only the two mappings know which way.
+    const Delays recent = least_of(std::span(batch_).last(kBatch));
+    const double lean = expected && expected->locked
+                            ? to_seconds(expected->offset - line().offset)
+                            : error_from(Clear::kBoth, recent - floors(), 0);
+    if (watch_round_trip({recent.outward - lean, recent.back + lean}) == Finding::kRouteChange) {
+      path_.bias.reset();
+    }
+    return;
+  }
+  filter_->replace_offset(error_from(clear, heights, noise),
+                          noise + (clear == Clear::kBoth ? queue / 2 : noise));
+  state_ = State::kFound;
+  last_clear_ = last_exchange_;
+  if (count < kEnoughToTrack) return;
+  state_ = State::kTracking;
+  has_floors_ = true;
+  searched_ = 0;
+  batch_.clear();
+}
+
+PeerClock::Clear PeerClock::guess_clear_direction(const Delays& heights,
+                                                  std::optional<Expected> expected) const {
+  if (expected) {
+    const double error = to_seconds(expected->offset - line().offset);
+    if (std::abs(heights.outward - error) < kNearFloor) return Clear::kOutward;
+    if (std::abs(heights.back + error) < kNearFloor) return Clear::kBack;
+    if (expected->locked) return Clear::kNeither;
+  }
+  if (batch_.size() < kBatch) return Clear::kNeither;
+
+  // Many packets in a clear direction come close to the quickest, while a queue wanders.
+  std::vector<double> outward;
+  std::vector<double> back;
+  for (const Exchange& one : batch_) {
+    outward.push_back(least_of({&one, 1}).outward);
+    back.push_back(least_of({&one, 1}).back);
+  }
+  std::ranges::sort(outward);
+  std::ranges::sort(back);
+  // How far above the quickest the quickest part reaches, against what jitter would explain.
+  const auto spread = [&](const std::vector<double>& delays, size_t parts) {
+    return (delays[delays.size() / parts] - delays[0]) / (path_.jitter + (kNearFloor / 4));
+  };
+  // The queue that was there before is taken to be there still, unless there is now more of it.
+  if (heights.sum() <= (1.25 * path_.longest_queue) + kShortestQueue) {
+    if (!path_.outward_queued && path_.back_queued && spread(outward, 3) < 1)
+      return Clear::kOutward;
+    if (path_.outward_queued && !path_.back_queued && spread(back, 3) < 1) return Clear::kBack;
+  }
+  // A queue can rest for seconds, so it takes a long calm to show that one has gone.
+  const Duration calm = path_.outward_queued && path_.back_queued ? kFreshFor - 1s : kFreshFor / 4;
+  if (last_exchange_ - batch_.front().arrived < calm) return Clear::kNeither;
+  if (spread(outward, 2) < 1 && spread(back, 2) > 2) return Clear::kOutward;
+  if (spread(back, 2) < 1 && spread(outward, 2) > 2) return Clear::kBack;
+  return Clear::kNeither;
+}
+
+// A queue cannot bring a packet early, so an early one is looked into at once.
+PeerClock::Finding PeerClock::check(const Exchange& exchange) {
+  const Delays heights = least_of({&exchange, 1}) - path_.floors;
+  const auto [lowest, highest] = std::minmax(heights.outward, heights.back);
+  const double slack = tolerance(kBatch) + (3 * filter_->at(last_exchange_).offset_noise());
+  const double early = -lowest - slack;
+  // Early one way and late by as much the other: no queue or route does that.
+  const bool jumped = early > kSmallestJump && heights.sum() > -slack && heights.sum() < early;
+  if (jumped && state_ == State::kSuspectsJump) {
+    forget_clock();
+    return Finding::kJump;
+  }
+  if (early > 0 && state_ == State::kTracking) {
+    // Packets from before and after a change must not share a batch.
+    batch_.clear();
+    state_ = State::kChecking;
+  } else {
+    batch_.push_back(exchange);
+  }
+  if (state_ != State::kTracking) state_ = jumped ? State::kSuspectsJump : State::kChecking;
+  if (jumped) return Finding::kPerhapsJump;
+  return early <= 0 && highest < kSmallestJump ? Finding::kAgreement : Finding::kNothing;
+}
+
+void PeerClock::track() {
+  filter_ = filter_->at(batch_[kBatch / 2].arrived);
+  state_ = State::kTracking;
+  lower_floors(least_of(batch_));
+  const Delays heights = least_of(batch_) - floors();
+  Clear clear = heights.outward < heights.back ? Clear::kOutward : Clear::kBack;
+  // A direction that has been rising gently is followed a little further.
+  if (std::min(heights.outward, heights.back) > near_floor() * (trend_ ? 2 : 1))
+    clear = Clear::kNeither;
+  if (heights.sum() <= tolerance(kBatch)) clear = Clear::kBoth;
+  if (clear == Clear::kNeither) {
+    trend_.reset();
+    // By now a queue could pass for a floor.
+    if (filter_->offset_noise() > near_floor() / 2) state_ = State::kSearching;
+    return;
+  }
+  last_clear_ = last_exchange_;
+  // A batch in which a queue began must not pass it off as jitter.
+  path_.jitter +=
+      (std::min(jitter_of(batch_), (2 * path_.jitter) + kLeastNoise) - path_.jitter) / 8;
+  correct(clear, heights);
+}
+
+void PeerClock::lower_floors(const Delays& least) {
+  if (const Delays over = least - floors(); std::min(over.outward, over.back) < -near_floor()) {
+    path_.detour.reset();
+  }
+  const double fall = path_.floors.sum() - least.sum();
+  if (fall <= tolerance(kBatch)) {
+    // Only part of the way, since a wrong rate can understate a round trip.
+    path_.lower_to(path_.floors.sum() - (fall / 4));
+  } else if (floors_confirmed_ && level_since_ <= last_exchange_ - kRouteAfter) {
+    // What lay there so calmly was a route, so the line is right and the route is shorter.
+    path_.floors = {std::min(path_.floors.outward, least.outward),
+                    std::min(path_.floors.back, least.back)};
+  } else {
+    // The floors were measured behind a queue, and so was the line.
+    path_.lower_to(least.sum());
+    path_.bias.reset();
+    filter_->replace_offset(error_from(Clear::kBoth, least - path_.floors, 0), noise_of(kBatch));
+    trend_.reset();
+  }
+}
+
+void PeerClock::correct(Clear clear, const Delays& heights) {
+  const double noise = noise_of(kBatch);
+  const double error = error_from(clear, heights, noise);
+  const double doubt = noise + (clear == Clear::kBoth ? std::abs(heights.sum()) / 2 : noise);
+  Line measured = line();
+  measured.offset += from_seconds(error);
+
+  // An error that keeps growing is an oscillator that has changed its rate. With only one direction
+  // to go by, a fast one may as well be a queue that drains.
+  if (trend_ && trend_->rising != (error > 0)) trend_.reset();
+  if (trend_ && std::abs(error) > doubt) {
+    const double span = std::max(1.0, to_seconds(measured.at - trend_->first.at));
+    const double rate = to_seconds(measured.offset - trend_->first.offset_at(measured.at)) / span;
+    if ((trend_->rising ? rate : -rate) > 2 * ((doubt / span) + filter_->rate_noise()) &&
+        (clear == Clear::kBoth || std::abs(rate) < kSlowestQueue)) {
+      filter_->replace_offset(error, doubt);
+      filter_->bend(rate);
+      trend_.reset();
+      return;
+    }
+  }
+  if (!trend_ && std::abs(error) > doubt) trend_ = {measured, error > 0};
+
+  if (std::abs(error) <= doubt + noise + (2 * filter_->offset_noise())) {
+    filter_->correct(error, doubt);
+  } else if (clear == Clear::kBoth || std::min(heights.outward, heights.back) < 0) {
+    // A packet below its floor proves the line wrong. One above may have met the start of a queue.
+    filter_->replace_offset(error, doubt);
+  }
+}
+
+PeerClock::Finding PeerClock::watch_round_trip(const Delays& least) {
+  if (std::abs(least.sum() - level_) > tolerance(kBatch) / 2) {
+    level_ = least.sum();
+    level_since_ = last_exchange_;
+  }
+  if (level_since_ > last_exchange_ - kRouteAfter ||
+      least.sum() <= floors().sum() + tolerance(kBatch)) {
+    return Finding::kNothing;
+  }
+  // A direction that is still clear keeps its floor, and goes on anchoring the line.
+  const auto raised = [&](double floor, double delay) {
+    return std::abs(delay - floor) < tolerance(kBatch) / 2 ? floor : delay;
+  };
+  path_.detour = {raised(floors().outward, least.outward), raised(floors().back, least.back)};
+  return Finding::kRouteChange;
+}
+
+void PeerClock::forget_clock() {
+  state_ = State::kSearching;
+  batch_.clear();
+  filter_.reset();
+  trend_.reset();
+  searched_ = 0;
+  level_ = 0;
+}
+
+void PeerClock::inherit(const PathMemory& memory) {
+  if (has_floors_ && floors_confirmed_) return;
+  forget_clock();
+  path_ = memory;
+  has_floors_ = floors_confirmed_ = true;
+}
+
+void PeerClock::learn_bias(Duration bias) {
+  if (!sure() || state_ != State::kTracking) return;
+  if (to_seconds(abs(bias)) > path_.floors.sum() + kNearFloor) return;
+  const Duration known = path_.bias.value_or(bias);
+  path_.bias = known + ((bias - known) / 4);
+}
+
+bool PeerClock::hungry() const { return state_ != State::kTracking && searched_ < kMostSearched; }
+
+bool PeerClock::is_impossible(LocalTime sent_by_peer, LocalTime arrived) const {
+  if (!sure() || state_ == State::kFound || arrived - last_exchange_ > kFreshFor) return false;
+  const double delay = to_seconds(line().peer_time(arrived) - sent_by_peer);
+  return delay < -((path_.floors.sum() / 2) + kSmallestJump + tolerance(kBatch));
+}
+
+std::optional<PathMemory> PeerClock::memory() const {
+  return has_floors_ && floors_confirmed_ ? std::optional(path_) : std::nullopt;
+}
+
+bool PeerClock::met_queue(const Exchange& exchange) const {
+  return least_of({&exchange, 1}).sum() > floors().sum() + kShortestQueue + path_.jitter;
+}
+
+LinkReport PeerClock::report(LocalTime now) const {
+  const DriftFilter filter = filter_->at(now);
+  const double noise = filter.offset_noise();
+  // Neither packet of an exchange arrived before it was sent, whatever else may be wrong.
+  const Delays delays = least_of({&quickest_, 1});
+  const double drift = kWorstDrift + (3 * filter.rate_noise());
+  const double bound =
+      std::max({delays.outward, delays.back, 0.0}) + (drift * to_seconds(now - quickest_.arrived));
+  const auto seconds = [](double value) {
+    return static_cast<float>(std::clamp(value, 0.0, 10.0));
+  };
+  return {
+      .offset = filter.line().offset,
+      .rate = static_cast<float>(filter.line().rate),
+      // A queue on a node's own line misleads all of its links alike, so they cannot average it.
+      .offset_noise = seconds(sure() ? noise : 8 * (noise + bound)),
+      .rate_noise = seconds(filter.rate_noise()),
+      .round_trip = seconds(path_.floors.sum()),
+      .bound = seconds(bound),
+      .fresh = sure() && now - last_clear_ < kFreshFor};
+}
+
+Delays PeerClock::least_of(std::span<const Exchange> exchanges) const {
+  Delays least{INFINITY, INFINITY};
+  for (const Exchange& one : exchanges) {
+    least.outward = std::min(least.outward, to_seconds(one.outward - line().offset_at(one.sent)));
+    least.back = std::min(least.back, to_seconds(one.back + line().offset_at(one.arrived)));
+  }
+  return least;
+}
+
+// The mean wait of the calmer direction, since the other may be behind a queue.
+double PeerClock::jitter_of(std::span<const Exchange> exchanges) const {
+  const Delays least = least_of(exchanges);
+  Delays waited;
+  for (const Exchange& one : exchanges) {
+    const Delays heights = least_of({&one, 1}) - least;
+    waited = {waited.outward + heights.outward, waited.back + heights.back};
+  }
+  return std::min(waited.outward, waited.back) / std::max(1.0, 0.8 * (std::ssize(exchanges) - 1.0));
+}
+
+double PeerClock::noise_of(size_t count) const {
+  return kLeastNoise + (path_.jitter / static_cast<double>(count));
+}
+
+double PeerClock::near_floor() const { return kNearFloor + (3 * noise_of(kBatch)); }
+
+double PeerClock::tolerance(size_t count) const { return (kNearFloor / 4) + (5 * noise_of(count)); }
+
+}  // namespace lockstep
