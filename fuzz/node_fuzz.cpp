@@ -36,7 +36,7 @@ class Arena {
         face->rewrite = [this](Bytes& message) { samples_[message[0]] = message; };
       }
     }
-    cluster_.order({.kind = RecordKind::kPin, .subject = "edge-0", .relay = "north"});
+    cluster_.order({.kind = RecordKind::kPin, .subject = "edge-0", .argument = "north"});
     cluster_.network.loss = 0.03;
     cluster_.network.run_for(4s);
     visitor_.dialling = {cluster_.north.address};

@@ -52,7 +52,7 @@ class ControlsTest : public ::testing::Test {
 
 TEST_F(ControlsTest, PinMovesAnEdge) {
   for (const char* relay : {"north", "south", "north"}) {
-    cluster.order({.kind = RecordKind::kPin, .subject = "edge-0", .relay = relay});
+    cluster.order({.kind = RecordKind::kPin, .subject = "edge-0", .argument = relay});
     network.run_for(5s);
     EXPECT_EQ(edge.parent(), relay);
   }
@@ -73,7 +73,7 @@ TEST_F(ControlsTest, APinOutranksWhatAFailoverTaught) {
 
   network.run_for(10s);
   for (const std::string& relay : {first, second}) {
-    cluster.order({.kind = RecordKind::kPin, .subject = "abroad", .relay = relay});
+    cluster.order({.kind = RecordKind::kPin, .subject = "abroad", .argument = relay});
     network.run_for(5s);
     EXPECT_EQ(abroad.parent(), relay) << abroad.log();
   }
@@ -187,7 +187,7 @@ TEST_F(ControlsTest, ASourceWithAnEmptyDiskSendsNoFrameAtItsOldLatency) {
 }
 
 TEST_F(ControlsTest, ARelayThatCannotTakeARecordIsFedInTheEnd) {
-  cluster.order({.kind = RecordKind::kOffAir, .in_force = false});
+  cluster.order(ControlRecord::revocation(test_authority(), "stranger", kTestDate));
   VirtualNode& west = cluster.add("west", Role::kRelay, {.join = {cluster.source.address}});
   cluster.tamper = [&](Datagram& datagram) {
     const auto is_other = [&](const VirtualNode& node) {

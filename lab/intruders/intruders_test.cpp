@@ -15,7 +15,7 @@ class IntrudersTest : public ::testing::TestWithParam<std::uint64_t> {
   /// Until every edge plays, with the first one on the north relay.
   void start() {
     cluster.network.run_for(6s);
-    cluster.order({.kind = RecordKind::kPin, .subject = "edge-0", .relay = "north"});
+    cluster.order({.kind = RecordKind::kPin, .subject = "edge-0", .argument = "north"});
     cluster.network.run_for(6s);
     ASSERT_EQ(edge.parent(), "north");
     for (VirtualNode* node : cluster.edges) ASSERT_FALSE(node->played.empty());

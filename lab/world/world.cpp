@@ -356,7 +356,7 @@ ControlRecord World::order(const Fault& control, bool begins, UtcTime date) cons
       return {.kind = RecordKind::kPin,
               .subject = control.node,
               .in_force = begins,
-              .relay = control.peer};
+              .argument = control.peer};
     case FaultKind::kBan:
       return {.kind = RecordKind::kBan, .subject = control.node, .in_force = begins};
     case FaultKind::kLatency:

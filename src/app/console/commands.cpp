@@ -72,8 +72,9 @@ class CommandSet {
   CLI::App* add_control(const char* name, const char* description, RecordKind kind, bool in_force,
                         const char* subject = nullptr) {
     CLI::App* command = add(name, description, "SOURCE.toml", [=](const Arguments& given) {
-      issue(given,
-            {.kind = kind, .subject = given.subject, .in_force = in_force, .relay = given.relay});
+      issue(
+          given,
+          {.kind = kind, .subject = given.subject, .in_force = in_force, .argument = given.relay});
     });
     if (subject != nullptr) add_name(command, subject, arguments_->subject);
     return command;

@@ -98,7 +98,7 @@ std::string Console::remark_on(const ControlRecord& record) const {
   }
   const bool is_pin = record.kind == RecordKind::kPin;
   if (!record.in_force || (!is_pin && record.kind != RecordKind::kBan)) return {};
-  const std::string& relay = is_pin ? record.relay : record.subject;
+  const std::string& relay = is_pin ? record.argument : record.subject;
   for (Node* feed : host_.feeds()) {
     if (std::ranges::count(feed->router().servers(), node_id(relay), &Router::Server::id) > 0)
       return {};

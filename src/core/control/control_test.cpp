@@ -73,7 +73,7 @@ class ControlTest : public ::testing::Test {
 };
 
 TEST_F(ControlTest, ControlsReachTheEdgeAreLoggedAndCanBeUndone) {
-  source.issue({.kind = RecordKind::kPin, .subject = "edge", .relay = "north"});
+  source.issue({.kind = RecordKind::kPin, .subject = "edge", .argument = "north"});
   source.issue({.kind = RecordKind::kBan, .subject = "south"});
   source.issue(latency_of(1500ms));
   source.issue({.kind = RecordKind::kOffAir});

@@ -42,13 +42,16 @@ constexpr Duration kLongestWaitForProgress = 1500ms;
 Gossip::Neighbour& Gossip::neighbour(LocalTime now, const Peer& peer) {
   const auto [place, is_new] = neighbours_.try_emplace(peer.id);
   if (is_new || place->second.boot != peer.boot)
-    place->second = {.boot = peer.boot, .stirred = now};
+    place->second = {.boot = peer.boot, .met_at = now, .stirred = now};
   return place->second;
 }
 
 void Gossip::spread(LocalTime now, const ControlRecord& record) {
   changed_ = look_at_ = now;
-  for (auto& [id, known] : neighbours_) known.fruitless_answers = 0;
+  if (!record.issuer) {
+    for (auto& [id, known] : neighbours_) known.fruitless_answers = 0;
+  }
+  if (!record.issuer || links_.credentials().for_feed(record.feed())) learned_at_ = now;
   for (const Peer* peer : links_.peers()) {
     // Sending it unasked saves a round trip on every hop. Edges are the last hop, but it may be the
     // last chance to tell a revoked node, which then stops offering its feed.
@@ -87,7 +90,7 @@ bool Gossip::may_feed(LocalTime now, const Peer& peer) {
   // An edge passes nothing on, and a new record must not cost a running child a frame.
   if (peer.role() == Role::kEdge) return true;
   Neighbour& known = neighbour(now, peer);
-  if (agrees(known) || now < known.fed_at + kBreakInFeed ||
+  if (known.binding_sum == records_.binding_sum() || now < known.fed_at + kBreakInFeed ||
       known.fruitless_answers >= kHopelessAnswers) {
     known.fed_at = now;
     return true;
@@ -109,7 +112,7 @@ void Gossip::review_awaited(LocalTime now) {
       if (is_server && known.is_established) ++established_servers_agreed_;
       return true;
     }
-    if (now > std::max(changed_, known.stirred) + kLongestWaitForProgress) return true;
+    if (now > std::max(learned_at_, known.met_at) + kLongestWaitForProgress) return true;
     awaits_server |= is_server;
     ask(now, *peer, kQuickAsk / 2);
     return false;
@@ -164,16 +167,16 @@ void Gossip::handle_sums(LocalTime now, const Peer& from, ByteView body, bool is
   Reader reader(body);
   RecordSet::Sums sums{};
   for (std::uint32_t& sum : sums) reader.get(sum);
+  const auto binding_sum = reader.take<std::uint64_t>();
   if (!reader.ok()) return;
   Neighbour& known = neighbour(now, from);
   known.has_told_sums = true;
   known.is_established = decode<bool>(reader.rest()).value_or(false);
-  if (std::exchange(known.sums, sums) != sums) {
-    known.stirred = look_at_ = now;
-    known.fruitless_answers = 0;
-  }
+  if (std::exchange(known.sums, sums) != sums) known.stirred = look_at_ = now;
+  if (std::exchange(known.binding_sum, binding_sum) != binding_sum) known.fruitless_answers = 0;
   if (is_answer) {
-    if (!agrees(known) && known.fruitless_answers < kHopelessAnswers) ++known.fruitless_answers;
+    if (binding_sum != records_.binding_sum() && known.fruitless_answers < kHopelessAnswers)
+      ++known.fruitless_answers;
     if (!may_lead_) review_awaited(now);
     return;
   }
@@ -185,6 +188,7 @@ void Gossip::send_sums(LocalTime now, NodeId to, bool is_answer) {
   Bytes message = encode(is_answer ? Type::kSumsInAnswer : Type::kSums);
   Writer writer(message);
   for (const std::uint32_t sum : records_.sums()) writer.put(sum);
+  writer.put(records_.binding_sum());
   writer.put(now - kEstablishedAfter > first_link_at_);
   links_.send(now, to, message);
 }

@@ -14,9 +14,10 @@ namespace lockstep {
 /// A node that knows of a difference sends its sums. The peer answers with its own, and with the
 /// fingerprints that it holds in the buckets that differ. The node then sends what is missing.
 ///
-/// The feed waits for that agreement. A server starts to feed another only once the two agree, and
-/// a source that has just started leads only once it agrees with its peers. So whoever holds the
-/// feed holds the records too, whatever its disk held, and nobody has to know that it is behind.
+/// The feed waits for that agreement. A server starts to feed another only once the two agree on
+/// what the admitting key has signed, and a source that has just started leads only once it agrees
+/// with its peers. So whoever holds the feed holds the records too, whatever its disk held, and
+/// nobody has to know that it is behind.
 class Gossip {
  public:
   /// `offer` is given each record that arrives and is news.
@@ -42,11 +43,13 @@ class Gossip {
     std::uint64_t boot = 0;
     /// A peer is taken to hold nothing until it says otherwise.
     RecordSet::Sums sums{};
+    std::uint64_t binding_sum = 0;
     bool has_told_sums = false;
     /// It has been among other nodes for long enough to hold all that they do.
     bool is_established = false;
-    /// Answers that have differed from our sums since either side's last changed.
+    /// Answers that have differed from our binding sum since either side's last changed.
     int fruitless_answers = 0;
+    LocalTime met_at = kLongAgo;
     LocalTime stirred = kLongAgo;
     LocalTime asked_at = kLongAgo;
     LocalTime fed_at = kLongAgo;
@@ -74,6 +77,9 @@ class Gossip {
   /// For all peers together, so that gossip never crowds out the feed.
   RateLimit records_out_{500us, 512};
   LocalTime changed_ = kLongAgo;
+  /// When a source last learned something that bears on its own feeds. Only a signature can put off
+  /// its lead, never a peer's word.
+  LocalTime learned_at_ = kLongAgo;
   LocalTime look_at_ = kLongAgo;
 
   LocalTime first_link_at_ = kNever;

@@ -62,6 +62,7 @@ std::vector<ControlRecord> RecordSet::add(const ControlRecord& record) {
 
 void RecordSet::toggle_in_sums(const Entry& entry) {
   sums_[entry.bucket()] ^= static_cast<std::uint32_t>(entry.fingerprint >> 32U);
+  if (!entry.record.issuer) binding_sum_ ^= entry.fingerprint;
 }
 
 Policy RecordSet::policy_for(const std::string& node, const std::string& feed) const {
@@ -75,7 +76,7 @@ Policy RecordSet::policy_for(const std::string& node, const std::string& feed) c
   };
   Policy policy;
   if (const ControlRecord* pin = in_force(RecordKind::kPin, node))
-    policy.pinned_to = node_id(pin->relay);
+    policy.pinned_to = node_id(pin->argument);
   if (const ControlRecord* set = in_force(RecordKind::kLatency, {})) policy.latency = set->latency;
   policy.off_air = in_force(RecordKind::kOffAir, {}) != nullptr;
   for (auto ban = entries_.lower_bound({RecordKind::kBan, {}, {}});

@@ -41,6 +41,8 @@ class RecordSet {
   }
   [[nodiscard]] const std::map<Key, Entry>& entries() const { return entries_; }
   [[nodiscard]] const Sums& sums() const { return sums_; }
+  /// Of what the admitting key has signed, which no source can keep changing.
+  [[nodiscard]] std::uint64_t binding_sum() const { return binding_sum_; }
   /// Of a feed's own control and that for all feeds, the later holds.
   [[nodiscard]] Policy policy_for(const std::string& node, const std::string& feed) const;
 
@@ -50,6 +52,7 @@ class RecordSet {
 
   std::map<Key, Entry> entries_;
   Sums sums_{};
+  std::uint64_t binding_sum_ = 0;
   /// By whether they are revocations, and by feed.
   std::map<std::pair<bool, std::string>, size_t> counts_;
 };

@@ -34,7 +34,7 @@ void ControlRecord::sign_as(const Authority& authority) {
 }
 
 bool ControlRecord::is_genuine(const Credentials& ours) const {
-  if (std::max(subject.size(), relay.size()) > kMaxNameBytes) return false;
+  if (std::max(subject.size(), argument.size()) > kMaxNameBytes) return false;
   if (!issuer) {
     return verify(ours.authority, kPurpose, signed_part(ours.certificate.feed, *this), signature);
   }
@@ -50,7 +50,7 @@ std::string describe(const ControlRecord& record) {
       return fmt::format("the keys of {} issued up to {} are revoked", record.subject,
                          date_text(record.version));
     case RecordKind::kPin:
-      return on ? fmt::format("{} is pinned to {}", record.subject, record.relay)
+      return on ? fmt::format("{} is pinned to {}", record.subject, record.argument)
                 : record.subject + " chooses its own relay";
     case RecordKind::kBan:
       return record.subject + (on ? " is banned" : " is no longer banned");

@@ -19,8 +19,8 @@ struct ControlRecord {
   UtcTime version{};
   /// False undoes the control.
   bool in_force = true;
-  /// Of a pin.
-  std::string relay;
+  /// The relay of a pin.
+  std::string argument;
   Duration latency{};
   /// The source that signed it, for the feed in this certificate. Without one the admitting key
   /// did, for all feeds.
@@ -38,8 +38,8 @@ struct ControlRecord {
 
   bool operator==(const ControlRecord&) const = default;
   static auto fields(auto& self) {
-    return std::tie(self.kind, self.subject, self.version, self.in_force, self.relay, self.latency,
-                    self.issuer, self.signature);
+    return std::tie(self.kind, self.subject, self.version, self.in_force, self.argument,
+                    self.latency, self.issuer, self.signature);
   }
 };
 

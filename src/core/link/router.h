@@ -7,20 +7,22 @@
 
 namespace lockstep {
 
-/// The largest message that can be routed through the tree.
-inline constexpr size_t kRoutedMessageBytes = kSafeMessageBytes - 48;
+/// The largest message that can be routed through the tree, beside its way, a certificate and a
+/// seal.
+inline constexpr size_t kRoutedMessageBytes = kSafeMessageBytes - 368;
 
-/// Who sent a message up the tree, as vouched for by the relays on its way.
+/// Who sent a message up the tree. Its own key proves the id and the role.
 struct Sender {
   NodeId id{};
   Role role = Role::kEdge;
-  /// As its parent sees it. The port is 0 for the source's own messages.
+  /// As its parent says. The port is 0 for the source's own messages.
   Address address;
 
   static auto fields(auto& self) { return std::tie(self.id, self.role, self.address); }
 };
 
 /// Carries small messages between any node and the leading source, hop by hop and without repair.
+/// Relays can read or lose one, but cannot forge, alter or repeat it.
 /// A message starts with its type, whose Channel decides who is handed it.
 class Router {
  public:
@@ -28,8 +30,7 @@ class Router {
 
   /// At the leading source it is handed straight back.
   virtual void send_to_source(LocalTime now, ByteView message) = 0;
-  /// From the leading source, along the way by which `to` last sent to it. Relays could alter it,
-  /// so sign what matters.
+  /// From the leading source, along the way by which `to` last sent to it.
   virtual void send_from_source(LocalTime now, NodeId to, ByteView message) = 0;
 
   [[nodiscard]] virtual std::optional<NodeId> parent() const = 0;

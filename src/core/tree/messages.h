@@ -17,9 +17,9 @@ enum class TreeMessage : std::uint8_t {
   kDirectoryPage,
   /// To the source: an Announcement.
   kAnnounce,
-  /// Hops left, a Sender, then a message for the source.
+  /// An UpHead, then a message for the source.
   kUp,
-  /// Hops left, a NodeId, then a message from the source.
+  /// A DownHead, then a message from the source.
   kDown,
 };
 

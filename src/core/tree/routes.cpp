@@ -3,10 +3,17 @@
 namespace lockstep {
 namespace {
 
-constexpr auto kMaxHops = static_cast<std::uint8_t>(kMaxDepth + 1);
+constexpr size_t kLongestWay = kMaxDepth + 1;
 constexpr size_t kMaxRoutes = 20'000;
-constexpr unsigned kMaxMessagesPerSecond = 100;
 constexpr Duration kForgetAfter = 30s;
+/// Well within that, a node that has had no answer says again who it is.
+constexpr Duration kSurelyKnown = 10s;
+
+/// A record of the feed bears its own signatures, and matters most when its sender and the leader
+/// disagree on who leads.
+bool proves_itself(ByteView message) {
+  return static_cast<TreeMessage>(message[0]) == TreeMessage::kShow;
+}
 
 }  // namespace
 
@@ -22,69 +29,145 @@ const Certificate* Routes::leader() const {
 
 const std::vector<Router::Server>& Routes::servers() const { return directory_.servers(); }
 
+FeedTime Routes::feed_now(LocalTime now) const {
+  return context_.feed.beacon()->time + (now - context_.feed.beacon_rose_at());
+}
+
+RouteSealer* Routes::sealer_for_leader() {
+  const Certificate* source = leader();
+  if (source == nullptr) return nullptr;
+  // Stamps of different timelines do not compare.
+  if (const TimelineId timeline = context_.feed.record()->timeline();
+      std::exchange(timeline_, timeline) != timeline) {
+    to_leader_.reset();
+    routes_.clear();
+  }
+  const Credentials& own = context_.links.credentials();
+  if (!to_leader_ || !to_leader_->joins(own.certificate, *source)) {
+    to_leader_.emplace(own, *source);
+    answered_ = {0, kLongAgo};
+  }
+  return &*to_leader_;
+}
+
 void Routes::send_to_source(LocalTime now, ByteView message) {
-  pass_up(now, kMaxHops, {context_.self, context_.role}, message);
+  if (context_.leading)
+    return listener_.handle_from_node(now, {context_.self, context_.role}, message);
+  RouteSealer* sealer = sealer_for_leader();
+  const std::optional<NodeId> next = parent();
+  if (sealer == nullptr || !next) return;
+  UpHead head{.seal = sealer->seal(Direction::kToSource, feed_now(now), message)};
+  if (answered_.first != context_.feed.record()->epoch() || now > answered_.second + kSurelyKnown) {
+    head.certificate = context_.links.credentials().certificate;
+  }
+  context_.links.send(now, *next, encode(TreeMessage::kUp, head), message);
 }
 
 void Routes::send_from_source(LocalTime now, NodeId to, ByteView message) {
-  pass_down(now, kMaxHops, to, message);
+  if (to == context_.self) return listener_.handle_from_source(now, message);
+  const auto found = routes_.find(to);
+  if (found == routes_.end() || found->second.way.empty() || !context_.leading) return;
+  Route& route = found->second;
+  pass_down(now, {route.way, route.sealer.seal(Direction::kFromSource, feed_now(now), message)},
+            message);
+}
+
+bool Routes::is_admitted(const Certificate& certificate) const {
+  if (certificate.role == Role::kSource) return is_source_of_feed(certificate, context_.links);
+  return !context_.links.is_revoked(certificate) &&
+         certificate.is_signed_by(context_.links.credentials().authority);
 }
 
 void Routes::handle_up(LocalTime now, const Peer& from, ByteView body) {
   Reader reader(body);
-  const auto hops_left = reader.take<std::uint8_t>();
-  // A node's own messages name nobody; only servers may speak for others.
-  const auto named = reader.take<std::optional<Sender>>();
-  if (!reader.ok() || reader.rest().empty() || reader.rest().size() > kRoutedMessageBytes ||
-      !context_.is_server() || (named && from.role() == Role::kEdge)) {
+  auto head = reader.take<UpHead>();
+  const ByteView message = reader.rest();
+  const bool is_edge = from.role() == Role::kEdge;
+  if (message.empty() || message.size() > kRoutedMessageBytes || !context_.is_server() ||
+      head.way.size() >= (is_edge ? 1 : kLongestWay)) {
     return;
   }
-  const Sender sender = named.value_or(Sender{from.id, from.role(), from.address});
-  if (sender.id == context_.self ||
-      (routes_.size() >= kMaxRoutes && !routes_.contains(sender.id))) {
-    return;
+  const Allowance fresh{is_edge ? RateLimit(10ms, 100) : RateLimit(100us, 2000)};
+  Allowance& allowance = allowances_.try_emplace(from.id, fresh).first->second;
+  allowance.used_at = now;
+  if (!allowance.messages.allow(now)) return;
+
+  if (head.way.empty()) head.address = from.address;
+  head.way.push_back(from.id);
+  // Every relay checks, so that no honest one is ever charged for another's forgeries.
+  if (head.certificate) {
+    // Only a check that fails is paid for.
+    RateLimit charged = allowance.forgeries;
+    if (!charged.allow(now)) return;
+    if (head.certificate->id() != head.way.front() || !is_admitted(*head.certificate)) {
+      allowance.forgeries = charged;
+      return;
+    }
   }
-  Route& route = routes_[sender.id];
-  if (now >= route.second_ends) route = {.second_ends = now + 1s};
-  route.via = from.id;
-  route.used_at = now;
-  if (++route.messages <= kMaxMessagesPerSecond) {
-    pass_up(now, std::min(hops_left, kMaxHops), sender, reader.rest());
+  if (context_.leading) {
+    deliver_up(now, std::move(head), message, allowance);
+  } else if (const std::optional<NodeId> next = parent()) {
+    context_.links.send(now, *next, encode(TreeMessage::kUp, head), message);
   }
 }
 
-void Routes::pass_up(LocalTime now, std::uint8_t hops_left, const Sender& sender,
-                     ByteView message) {
-  if (context_.leading) {
-    listener_.handle_from_node(now, sender, message);
-  } else if (const auto next = parent(); next && hops_left-- > 0) {
-    const auto named = sender.id == context_.self ? std::nullopt : std::optional(sender);
-    context_.links.send(now, *next, encode(TreeMessage::kUp, hops_left, named), message);
+void Routes::deliver_up(LocalTime now, UpHead head, ByteView message, Allowance& allowance) {
+  const NodeId id = head.way.front();
+  if (id == context_.self || sealer_for_leader() == nullptr) return;
+  if (proves_itself(message)) {
+    if (allowance.records.allow(now)) listener_.handle_from_node(now, {}, message);
+    return;
+  }
+  const Credentials& own = context_.links.credentials();
+  auto found = routes_.find(id);
+  const Certificate* sender = found != routes_.end() ? &found->second.sealer.other() : nullptr;
+  if (head.certificate && (sender == nullptr || head.certificate->issued > sender->issued)) {
+    sender = &*head.certificate;
+  }
+  if (sender == nullptr || context_.links.is_revoked(*sender)) return;
+  if (found == routes_.end() || !found->second.sealer.joins(own.certificate, *sender)) {
+    if (routes_.size() >= kMaxRoutes) return;
+    found = routes_.insert_or_assign(id, Route{.sealer = {own, *sender}, .used_at = now}).first;
+  }
+  Route& route = found->second;
+  if (!route.sealer.accept(Direction::kToSource, feed_now(now), head.seal, message)) return;
+  route.way = std::move(head.way);
+  route.used_at = now;
+  if (route.messages.allow(now)) {
+    listener_.handle_from_node(
+        now, {id, route.sealer.other().role, head.address.value_or(Address{})}, message);
   }
 }
 
 void Routes::handle_down(LocalTime now, const Peer& from, ByteView body) {
   Reader reader(body);
-  const auto hops_left = reader.take<std::uint8_t>();
-  const auto to = reader.take<NodeId>();
-  if (reader.ok() && !reader.rest().empty() && from.role() != Role::kEdge) {
-    pass_down(now, std::min(hops_left, kMaxHops), to, reader.rest());
+  auto head = reader.take<DownHead>();
+  const ByteView message = reader.rest();
+  if (message.empty() || from.role() == Role::kEdge || head.way.size() >= kLongestWay) return;
+  if (!head.way.empty()) {
+    if (context_.is_server()) pass_down(now, std::move(head), message);
+    return;
   }
+  RouteSealer* sealer = sealer_for_leader();
+  if (sealer == nullptr ||
+      !sealer->accept(Direction::kFromSource, feed_now(now), head.seal, message))
+    return;
+  answered_ = {context_.feed.record()->epoch(), now};
+  listener_.handle_from_source(now, message);
 }
 
-void Routes::pass_down(LocalTime now, std::uint8_t hops_left, NodeId to, ByteView message) {
-  if (to == context_.self) {
-    listener_.handle_from_source(now, message);
-  } else if (const auto route = routes_.find(to); route != routes_.end() && hops_left-- > 0) {
-    context_.links.send(now, route->second.via, encode(TreeMessage::kDown, hops_left, to), message);
-  }
+void Routes::pass_down(LocalTime now, DownHead head, ByteView message) {
+  const NodeId next = head.way.back();
+  head.way.pop_back();
+  context_.links.send(now, next, encode(TreeMessage::kDown, head), message);
 }
 
 void Routes::forget_old(LocalTime now) {
   if (now < next_sweep_) return;
   next_sweep_ = now + kForgetAfter;
-  std::erase_if(routes_,
-                [&](const auto& entry) { return now > entry.second.used_at + kForgetAfter; });
+  const auto is_old = [&](const auto& entry) { return now > entry.second.used_at + kForgetAfter; };
+  std::erase_if(routes_, is_old);
+  std::erase_if(allowances_, is_old);
 }
 
 }  // namespace lockstep

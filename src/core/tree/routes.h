@@ -1,8 +1,16 @@
 #pragma once
 
+// Passes messages up along parents to the leading source, and back down the way that they came.
+//
+// Relays are trusted with nothing. Each message is sealed from end to end, and carries its own way:
+// each relay adds where it got it from, and the source sends its answers back along the way of the
+// node's last genuine message. So a relay can lose what passes through it, and do nothing else.
+
 #include <unordered_map>
 
+#include "core/base/rate_limit.h"
 #include "core/tree/directory.h"
+#include "core/tree/route_seal.h"
 
 namespace lockstep {
 
@@ -14,7 +22,30 @@ class RoutedListener {
   virtual void handle_from_source(LocalTime now, ByteView message) = 0;
 };
 
-/// Passes messages up along parents, and back down the way that they came.
+/// Follows TreeMessage::kUp, and is followed by the message.
+struct UpHead {
+  /// The sender, and then each relay but the last. The sender leaves it empty.
+  std::vector<NodeId> way;
+  /// The sender's, as its parent sees it.
+  std::optional<Address> address;
+  /// The sender's, until the source has answered.
+  std::optional<Certificate> certificate;
+  RouteSeal seal;
+
+  static auto fields(auto& self) {
+    return std::tie(self.way, self.address, self.certificate, self.seal);
+  }
+};
+
+/// Follows TreeMessage::kDown.
+struct DownHead {
+  /// Those that it has yet to reach after the receiver, the next one last.
+  std::vector<NodeId> way;
+  RouteSeal seal;
+
+  static auto fields(auto& self) { return std::tie(self.way, self.seal); }
+};
+
 class Routes final : public Router {
  public:
   Routes(TreeContext& context, const Directory& directory, RoutedListener& listener);
@@ -31,21 +62,41 @@ class Routes final : public Router {
   void forget_old(LocalTime now);
 
  private:
+  /// At the leading source, of one node.
   struct Route {
-    NodeId via{};
+    RouteSealer sealer;
+    /// Of its last genuine message. A certificate alone, which anyone can show, leaves it empty.
+    std::vector<NodeId> way;
     LocalTime used_at = kLongAgo;
-    /// Messages in the current second.
-    unsigned messages = 0;
-    LocalTime second_ends = kLongAgo;
+    RateLimit messages{10ms, 100};
+  };
+  /// What one peer may make this node do.
+  struct Allowance {
+    RateLimit messages;
+    // Each of these costs a check of a signature.
+    RateLimit forgeries{20ms, 20};
+    RateLimit records{10ms, 100};
+    LocalTime used_at = kLongAgo;
   };
 
-  void pass_up(LocalTime now, std::uint8_t hops_left, const Sender& sender, ByteView message);
-  void pass_down(LocalTime now, std::uint8_t hops_left, NodeId to, ByteView message);
+  [[nodiscard]] bool is_admitted(const Certificate& certificate) const;
+  void deliver_up(LocalTime now, UpHead head, ByteView message, Allowance& allowance);
+  void pass_down(LocalTime now, DownHead head, ByteView message);
+  /// Null while there is no leader.
+  RouteSealer* sealer_for_leader();
+  /// By the newest beacon, so that it needs no clock.
+  [[nodiscard]] FeedTime feed_now(LocalTime now) const;
 
   TreeContext& context_;
   const Directory& directory_;
   RoutedListener& listener_;
   std::unordered_map<NodeId, Route> routes_;
+  std::unordered_map<NodeId, Allowance> allowances_;
+  std::optional<RouteSealer> to_leader_;
+  /// The epoch in which the leader was last heard, and when.
+  std::pair<Epoch, LocalTime> answered_{0, kLongAgo};
+  /// Of the keys and stamps above.
+  TimelineId timeline_{};
   LocalTime next_sweep_ = kLongAgo;
 };
 
