@@ -47,7 +47,7 @@ Cutter::Verdict Cutter::add(LocalTime arrived, const Packet& packet) {
   jump_announced_ |= packet.discontinuity() && (is_video || packet.pid() == pcr_pid_);
   read_pcr(arrived, packet, verdict);
   if (!is_video) {
-    if (std::ranges::count(streams_, packet.pid(), &Stream::pid) > 0) pictures_.add_other(packet);
+    pictures_.add_other(packet, std::ranges::count(streams_, packet.pid(), &Stream::pid) > 0);
     return verdict;
   }
 

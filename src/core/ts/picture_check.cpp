@@ -44,13 +44,15 @@ PictureCheck::Place PictureCheck::add(const Packet& packet) {
   return place;
 }
 
-// Datagrams that were lost from the middle of a picture hardly held other streams' packets alone.
-void PictureCheck::add_other(const Packet& packet) {
+// A muxer or a tuner may drop one table. When a piece of audio, or two PIDs' packets, are missing
+// from the middle of a picture, it is datagrams that were lost, and those held video too.
+void PictureCheck::add_other(const Packet& packet, bool is_of_program) {
   if (!may_hide_loss_) return;
   Counter& counter = other_counters_[packet.pid()];
   if (counter.add(packet) != Counter::Step::kJump || !counter.is_believed()) return;
-  open_.beside_jump = true;
-  if (unfinished()) note_loss();
+  const bool is_second = open_.jumped_pid.value_or(packet.pid()) != packet.pid();
+  open_.jumped_pid = packet.pid();
+  if (unfinished() && (is_of_program || is_second)) note_loss();
 }
 
 PictureCheck::Break PictureCheck::judge_step(Counter::Step step) {
@@ -143,7 +145,7 @@ void PictureCheck::begin_picture(const Packet& packet) {
 }
 
 bool PictureCheck::hides_loss() const {
-  if (is_stray() || (open_.beside_jump && skips(open_.step))) return true;
+  if (is_stray() || (open_.jumped_pid && skips(open_.step))) return true;
   if (!is_odd()) return false;
   if (goes_back(open_.step)) return true;
   // Chance makes a picture odd now and then, so that needs a skip which is not the encoder's.

@@ -35,8 +35,8 @@ class PictureCheck {
   void note_arrival(LocalTime arrived);
   /// Then takes it, if it is of the video's PID.
   Place add(const Packet& packet);
-  /// Or this, if it is of another stream of the program.
-  void add_other(const Packet& packet);
+  /// Or this, if it is of another.
+  void add_other(const Packet& packet, bool is_of_program);
   /// Up to that many bytes are missing here, of any PID.
   void note_hole(size_t bytes) { hole_bytes_ += bytes; }
   /// Packets are missing somewhere in the open picture's time, more than its counter can show.
@@ -72,8 +72,8 @@ class PictureCheck {
     std::optional<std::int64_t> bytes_due;
     bool ends_padded = false;
     bool padded_inside = false;
-    /// Another stream's counter jumped in its frame.
-    bool beside_jump = false;
+    /// The last other PID whose counter jumped in its frame.
+    std::optional<Pid> jumped_pid;
     /// The longest between its first packet and its last.
     Duration silence{};
     LocalTime silence_ended{};
