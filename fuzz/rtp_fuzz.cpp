@@ -1,37 +1,57 @@
-// RTP datagrams from two senders, changed and timed as the input directs, through a UDP input's
-// parts.
+// RTP datagrams from two senders on each of two legs, changed and timed as the input directs,
+// through an input's parts.
 
-#include "core/ts/packet.h"
+#include <deque>
+
+#include "core/input/legs.h"
+#include "core/input/rtp_unwrapper.h"
+#include "core/input/sender_lock.h"
+#include "core/ts/test_stream.h"
 #include "fuzz/target.h"
-#include "os/io/rtp.h"
-#include "os/io/sender_lock.h"
 
 namespace lockstep::fuzz {
 namespace {
 
-void run(Reader script) {
-  size_t sent = 0;
-  size_t delivered = 0;
-  io::RtpUnwrapper unwrapper(
-      [&delivered](const io::Chunk& chunk) { delivered += chunk.bytes.size(); });
-  io::SenderLock lock([&unwrapper](io::Chunk chunk) { unwrapper.add(std::move(chunk)); });
-  LocalTime now{};
+const Bytes kStream =
+    ts::joined(ts::TestStream({.picture_bytes = 600, .keyframe_bytes = 900}).frames(20));
+constexpr size_t kDatagramBytes = 2 * ts::kPacketBytes;
+
+struct Leg {
+  explicit Leg(io::ChunkHandler deliver) : unwrapper(std::move(deliver)) {}
+
+  io::RtpUnwrapper unwrapper;
+  io::SenderLock lock{[this](io::Chunk chunk) { unwrapper.add(std::move(chunk)); }};
   std::uint16_t sequence = 65'500;
+};
+
+void run(Reader script) {
+  ts::TestFramer test;
+  io::Legs merge({"a", "b"}, test.events);
+  std::deque<Leg> legs;
+  for (const size_t leg : {0, 1}) {
+    legs.emplace_back([&, leg](io::Chunk chunk) { merge.add(test.now, leg, std::move(chunk)); });
+  }
+  size_t sent = 0;
   while (!script.rest().empty()) {
     const auto action = script.take<std::uint8_t>();
-    sequence += action % 4 == 0 ? script.take<std::int8_t>() : 1;
-    const io::RtpHeader header = io::rtp_header(sequence, now, action == 1 ? 8 : 7);
-    Bytes datagram(header.begin(), header.end());
-    datagram.resize(header.size() + (2 * ts::kPacketBytes), ts::kSyncByte);
+    Leg& leg = legs[action / 16 % 2];
+    leg.sequence += action % 4 == 0 ? script.take<std::int8_t>() : 1;
+    const io::RtpHeader header = io::rtp_header(leg.sequence, {}, action == 1 ? 8 : 7);
+    const size_t place = leg.sequence % (kStream.size() / kDatagramBytes);
+    const ByteView packets = ByteView(kStream).subspan(place * kDatagramBytes, kDatagramBytes);
+    Bytes datagram = ts::joined({{header.begin(), header.end()}, {packets.begin(), packets.end()}});
     if (action % 4 == 2) mutate(script, datagram);
-    if (action % 8 == 7) now += script.take<std::uint8_t>() * 2ms;
-    if (action == 3) lock.note_loss();
+    if (action % 8 == 7) test.wait_until(test.now + (script.take<std::uint8_t>() * 2ms));
+    if (action == 3) leg.lock.note_loss();
     sent += datagram.size();
-    lock.add(Address::v4(1, action < 240 ? 1 : 2), {.arrived = now, .bytes = std::move(datagram)});
-    lock.advance(now);
-    unwrapper.advance(now);
-    require(unwrapper.next_wake() > now && lock.next_wake() > now, "nothing is left overdue");
-    require(delivered <= sent, "no bytes are made up");
+    leg.lock.add(Address::v4(1, action < 240 ? 1 : 2),
+                 {.arrived = test.now, .bytes = std::move(datagram)});
+    leg.lock.advance(test.now);
+    leg.unwrapper.advance(test.now);
+    merge.advance(test.now, test.framer);
+    require(leg.unwrapper.next_wake() > test.now && leg.lock.next_wake() > test.now,
+            "nothing is left overdue");
+    require(test.framer.status(test.now).bytes <= sent, "no bytes are made up");
   }
 }
 

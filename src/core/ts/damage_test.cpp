@@ -19,14 +19,6 @@ void erase(Bytes& bytes, size_t at, size_t size) {
   bytes.erase(first, first + static_cast<std::ptrdiff_t>(std::min(size, bytes.size() - at)));
 }
 
-std::string picture_of(ByteView frame) {
-  std::string picture;
-  for_each_packet(frame, [&picture](const Packet& packet) {
-    if (packet.pid() == 0x100) picture += text_of(packet.payload());
-  });
-  return picture;
-}
-
 class Damage : public testing::Test {
  protected:
   std::vector<size_t> damaged() {
@@ -35,18 +27,9 @@ class Damage : public testing::Test {
     return test_.having(kDamaged);
   }
 
-  /// The places among `sent` of those that did not pass whole. Nothing else may pass.
   std::vector<size_t> missed(const std::vector<Bytes>& sent) {
     damaged();
-    std::vector<size_t> places;
-    size_t next = 0;
-    for (const FrameRecord::Cut& cut : test_.cuts) {
-      if (cut.traits.damaged) continue;
-      while (next < sent.size() && sent[next] != cut.bytes) places.push_back(next++);
-      EXPECT_LT(next++, sent.size()) << "a piece of a frame passed";
-    }
-    while (next < sent.size()) places.push_back(next++);
-    return places;
+    return test_.missed_of(sent);
   }
 
   /// `counter` gets each packet with a payload, and returns its new continuity counter.

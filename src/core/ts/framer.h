@@ -32,6 +32,7 @@ struct InputStatus {
   std::uint64_t damaged_frames = 0;
   /// The recent worst from a frame's capture time until it was known to be whole.
   Duration budget_eaten{};
+  std::vector<LegStatus> legs;
 };
 
 /// Cuts a live transport stream into frames and gives each its capture time.
@@ -46,6 +47,7 @@ class Framer final : public InputSink {
   void handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration doubt = {}) override;
   void handle_loss(LocalTime now, size_t most_bytes = kUnknownLoss) override;
   void handle_restart(LocalTime now, InputSender sender = {}) override;
+  void handle_legs(std::vector<LegStatus> legs) override;
 
   /// Ends the open frame when the input has stopped.
   void advance(LocalTime now);

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <limits>
+#include <vector>
 
 #include "core/base/bytes.h"
 #include "core/base/time.h"
+#include "core/ts/leg_status.h"
 
 namespace lockstep {
 
@@ -29,6 +31,8 @@ class InputSink {
   virtual void handle_loss(LocalTime now, size_t most_bytes = kUnknownLoss) = 0;
   /// What follows comes from a new connection or sender.
   virtual void handle_restart(LocalTime now, InputSender sender = {}) = 0;
+  /// The state of the legs that the stream comes by, for the node's status.
+  virtual void handle_legs(std::vector<LegStatus> legs) = 0;
 };
 
 }  // namespace lockstep

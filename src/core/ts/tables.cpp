@@ -92,7 +92,12 @@ void SectionReader::take_sections(std::vector<Bytes>& sections) {
     if (std::ssize(partial_) < size) return;
     Bytes section(partial_.begin(), partial_.begin() + size);
     partial_.erase(partial_.begin(), partial_.begin() + size);
-    if (section_crc(section) == 0) sections.push_back(std::move(section));
+    const bool has_crc = (section[1] & 0x80U) != 0;
+    if (section_crc(section) == 0) {
+      sections.push_back(std::move(section));
+    } else if (has_crc) {
+      ++failures_;
+    }
   }
   if (!partial_.empty() && partial_[0] == kStuffing) partial_.clear();
 }

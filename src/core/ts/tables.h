@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "core/ts/packet.h"
@@ -17,11 +18,14 @@ class SectionReader {
  public:
   /// The sections that end in this packet and pass their CRC.
   std::vector<Bytes> add(const Packet& packet);
+  /// How many have failed it since the last call.
+  size_t take_failures() { return std::exchange(failures_, 0); }
 
  private:
   void take_sections(std::vector<Bytes>& sections);
 
   Bytes partial_;
+  size_t failures_ = 0;
 };
 
 enum class VideoCodec : std::uint8_t { kMpeg2, kH264, kHevc, kAv1, kOther };

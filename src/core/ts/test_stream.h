@@ -214,6 +214,14 @@ inline Bytes joined(const std::vector<Bytes>& pieces) {
   return all;
 }
 
+inline std::string picture_of(ByteView frame) {
+  std::string picture;
+  for_each_packet(frame, [&picture](const Packet& packet) {
+    if (packet.pid() == TestStreamShape{}.video_pid) picture += text_of(packet.payload());
+  });
+  return picture;
+}
+
 /// Keeps events, from any thread.
 class EventRecord : public EventSink {
  public:
@@ -265,6 +273,20 @@ class FrameRecord : public FrameSink {
     for (size_t i = 0; i < cuts.size(); ++i) {
       if (cuts[i].traits.*trait) places.push_back(i);
     }
+    return places;
+  }
+
+  /// The places among `sent` of those that did not pass whole. If anything else passed, the list
+  /// ends in a place beyond them.
+  [[nodiscard]] std::vector<size_t> missed_of(const std::vector<Bytes>& sent) const {
+    std::vector<size_t> places;
+    size_t next = 0;
+    for (const Cut& cut : cuts) {
+      if (cut.traits.damaged) continue;
+      while (next < sent.size() && sent[next] != cut.bytes) places.push_back(next++);
+      if (next++ == sent.size()) places.push_back(next);
+    }
+    while (next < sent.size()) places.push_back(next++);
     return places;
   }
 

@@ -68,7 +68,7 @@ void pass_pipe(int descriptor, Worker& worker, const ChunkHandler& deliver) {
     deliver({.arrived = now,
              .doubt = backlog.doubt(now),
              .bytes{bytes.begin(), bytes.end()},
-             .restart = !start});
+             .join = start ? Join::kFollows : Join::kNewSender});
     start = start.value_or(now);
     aligner.add(bytes);
     // A little fast, so that a live encoder's clock can never run ahead of it.
@@ -81,13 +81,13 @@ void play_file(int descriptor, bool loop, Worker& worker, const ChunkHandler& de
   LocalTime start = local_now();
   bool played = false;
   // Each round is a new sender, so that a picture that the file's end cuts short is found.
-  bool at_start = true;
+  Join join = Join::kNewSender;
   ts::ReplaySchedule schedule([&](Duration at, ByteView packets) {
     if (const LocalTime now = local_now(); now - (start + at) > kMostFileLag) start = now - at;
     worker.sleep_until(start + at);
     deliver({.arrived = start + at,
              .bytes{packets.begin(), packets.end()},
-             .restart = std::exchange(at_start, false)});
+             .join = std::exchange(join, Join::kFollows)});
     if (!std::exchange(played, true)) worker.report_working(loop ? "playing in a loop" : "playing");
   });
   Bytes junk;
@@ -102,7 +102,7 @@ void play_file(int descriptor, bool loop, Worker& worker, const ChunkHandler& de
     }
     schedule.flush();
     aligner.reset();
-    at_start = true;
+    join = Join::kNewSender;
     checked(lseek(descriptor, 0, SEEK_SET), "cannot go back to the file's start");
   } while (loop && played && !worker.stopping());
 

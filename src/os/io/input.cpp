@@ -1,8 +1,11 @@
 #include "os/io/input.h"
 
-#include <vector>
+#include <algorithm>
+#include <deque>
+#include <utility>
 
 #include "core/base/frame.h"
+#include "core/input/legs.h"
 #include "os/io/readers.h"
 
 namespace lockstep {
@@ -10,13 +13,38 @@ namespace {
 
 constexpr size_t kMostQueuedBytes = 4 * kMaxFrameBytes;
 
+std::vector<std::string> names_of(const std::vector<StreamUrl>& urls) {
+  std::vector<std::string> names(urls.size());
+  std::ranges::transform(urls, names.begin(), &StreamUrl::name);
+  return names;
+}
+
+void read(const StreamUrl& url, io::Worker& worker, const io::ChunkHandler& deliver) {
+  switch (url.transport) {
+    case Transport::kUdp:
+    case Transport::kRtp:
+      return read_udp(url, worker, deliver);
+    case Transport::kSrt:
+      return read_srt(url, worker, deliver);
+    case Transport::kStandardStream:
+    case Transport::kFile:
+      return read_file(url, worker, deliver);
+  }
+}
+
 }  // namespace
 
 class Input::State {
  public:
-  State(StreamUrl url, EventSink& events)
-      : url_(std::move(url)), worker_(io::Worker::Kind::kInput, url_.name, events) {
-    worker_.start([this] { read(); });
+  State(const std::vector<StreamUrl>& urls, EventSink& events)
+      : legs_(names_of(urls), events), dropped_(urls.size(), io::Join::kFollows) {
+    for (const StreamUrl& url : urls) {
+      const size_t leg = workers_.size();
+      io::Worker& worker = workers_.emplace_back(io::Worker::Kind::kInput, url.name, events);
+      worker.start([this, url, leg, &worker] {
+        read(url, worker, [this, leg](io::Chunk chunk) { push(leg, std::move(chunk)); });
+      });
+    }
   }
 
   [[nodiscard]] int fd() const { return doorbell_.fd(); }
@@ -24,67 +52,49 @@ class Input::State {
   void drain(LocalTime now, InputSink& sink) {
     {
       const std::lock_guard lock(mutex_);
-      if (queue_.empty()) return;
-      doorbell_.clear();
+      if (!queue_.empty()) doorbell_.clear();
       draining_.swap(queue_);
       queued_bytes_ = 0;
     }
-    for (const io::Chunk& chunk : draining_) {
-      if (chunk.restart) {
-        sink.handle_restart(now,
-                            {.under_way = chunk.under_way, .may_hide_loss = chunk.may_hide_loss});
-      }
-      if (chunk.after_loss) sink.handle_loss(now);
-      sink.handle_bytes(now, chunk.arrived, chunk.bytes, chunk.doubt);
-    }
+    for (auto& [leg, chunk] : draining_) legs_.add(now, leg, std::move(chunk));
     draining_.clear();
+    legs_.advance(now, sink);
   }
 
  private:
-  [[nodiscard]] bool is_local() const {
-    return url_.transport == Transport::kFile || url_.transport == Transport::kStandardStream;
-  }
-
-  void read() {
-    const io::ChunkHandler deliver = [this](io::Chunk chunk) { push(std::move(chunk)); };
-    if (is_local()) {
-      read_file(url_, worker_, deliver);
-    } else if (url_.transport == Transport::kSrt) {
-      read_srt(url_, worker_, deliver);
-    } else {
-      read_udp(url_, worker_, deliver);
-    }
-  }
-
-  void push(io::Chunk chunk) {
+  void push(size_t leg, io::Chunk chunk) {
     const size_t cost = chunk.bytes.size() + sizeof chunk;
     const std::lock_guard lock(mutex_);
+    io::Join& dropped = dropped_[leg];
     if (queued_bytes_ + cost > kMostQueuedBytes) {
-      overflowed_ = true;
-      dropped_restart_ |= chunk.restart;
+      const bool is_new = chunk.join == io::Join::kNewSender || dropped == io::Join::kNewSender;
+      dropped = is_new ? io::Join::kNewSender : io::Join::kAfterLoss;
       return;
     }
-    chunk.after_loss |= std::exchange(overflowed_, false);
-    if (std::exchange(dropped_restart_, false)) chunk.restart = chunk.under_way = true;
+    if (dropped != io::Join::kFollows && chunk.join != io::Join::kNewSender) {
+      chunk.join = dropped;
+      chunk.under_way = true;
+    }
+    dropped = io::Join::kFollows;
     if (queue_.empty()) doorbell_.ring();
     queued_bytes_ += cost;
-    queue_.push_back(std::move(chunk));
+    queue_.emplace_back(leg, std::move(chunk));
   }
 
-  StreamUrl url_;
+  io::Legs legs_;
   Doorbell doorbell_;
   std::mutex mutex_;
-  std::vector<io::Chunk> queue_;
+  std::vector<std::pair<size_t, io::Chunk>> queue_;
   size_t queued_bytes_ = 0;
-  bool overflowed_ = false;
-  bool dropped_restart_ = false;
-  std::vector<io::Chunk> draining_;
-  /// Last, so that its thread ends before the rest goes.
-  io::Worker worker_;
+  /// For each leg, how its next chunk joins the last one that the queue had room for.
+  std::vector<io::Join> dropped_;
+  std::vector<std::pair<size_t, io::Chunk>> draining_;
+  /// Last, so that their threads end before the rest goes.
+  std::deque<io::Worker> workers_;
 };
 
-Input::Input(const StreamUrl& url, EventSink& events)
-    : state_(std::make_unique<State>(url, events)) {}
+Input::Input(const std::vector<StreamUrl>& legs, EventSink& events)
+    : state_(std::make_unique<State>(legs, events)) {}
 Input::~Input() = default;
 
 int Input::fd() const { return state_->fd(); }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "core/base/event.h"
 #include "core/ts/input_sink.h"
@@ -8,18 +9,21 @@
 
 namespace lockstep {
 
-/// A source's input. A thread of its own opens it, reads it, and opens it again when it fails.
+/// A source's input. Each leg has a thread that opens it, reads it, and opens it again when it
+/// fails.
 class Input {
  public:
-  /// `events` is called from that thread.
-  Input(const StreamUrl& url, EventSink& events);
+  /// `events` is called from those threads.
+  Input(const std::vector<StreamUrl>& legs, EventSink& events);
+  Input(const StreamUrl& url, EventSink& events) : Input(std::vector{url}, events) {}
   ~Input();
   Input(const Input&) = delete;
   Input& operator=(const Input&) = delete;
 
   /// Readable while drain() has something to hand over. Never changes.
   [[nodiscard]] int fd() const;
-  /// Hands over what has arrived, with its arrival times. Never blocks.
+  /// Hands over what has arrived, with its arrival times. Never blocks. Call it every 10 ms or so
+  /// even if nothing has, to end the wait for what one leg lost.
   void drain(LocalTime now, InputSink& sink);
 
  private:

@@ -2,8 +2,8 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 
+#include "core/input/rtp.h"
 #include "os/io/pacing.h"
-#include "os/io/rtp.h"
 #include "os/io/test_tools.h"
 #include "os/io/writer.h"
 #include "os/net/test_network.h"

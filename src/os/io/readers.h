@@ -1,6 +1,6 @@
 #pragma once
 
-#include "os/io/chunk.h"
+#include "core/input/chunk.h"
 #include "os/io/stream_url.h"
 #include "os/io/worker.h"
 

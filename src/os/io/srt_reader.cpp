@@ -2,8 +2,9 @@
 #include <array>
 #include <vector>
 
+#include "core/input/rtp_unwrapper.h"
+#include "core/input/sender_lock.h"
 #include "os/io/readers.h"
-#include "os/io/sender_lock.h"
 #include "os/io/srt_socket.h"
 #include "os/net/os_clock.h"
 
@@ -17,7 +18,7 @@ constexpr std::uint32_t kSequenceMask = 0x7fffffff;
 
 class SrtReader {
  public:
-  SrtReader(Worker& worker, const ChunkHandler& deliver) : worker_(worker), lock_(deliver) {}
+  SrtReader(Worker& worker, const ChunkHandler& deliver) : worker_(worker), unwrapper_(deliver) {}
   ~SrtReader() {
     if (poller_) srt_epoll_release(*poller_);
   }
@@ -61,6 +62,7 @@ class SrtReader {
       }
     }
     lock_.advance(before_reading);
+    unwrapper_.advance(before_reading);
     if (const auto warning = lock_.take_warning()) worker_.warn(*warning);
   }
 
@@ -89,18 +91,19 @@ class SrtReader {
       // numbers would not do, as a packet that FEC has rebuilt has none.
       const auto last = static_cast<std::uint32_t>(about.pktseq);
       const std::uint32_t first = (last - ((size - 1) / connection.payload_bytes)) & kSequenceMask;
-      const bool after_loss = connection.next_sequence.value_or(first) != first;
+      const size_t lost = (first - connection.next_sequence.value_or(first)) & kSequenceMask;
       connection.next_sequence = (last + 1) & kSequenceMask;
       lock_.add(connection.socket.peer(), {.arrived = connection.heard,
                                            .bytes{buffer.begin(), buffer.begin() + size},
-                                           .after_loss = after_loss,
+                                           .lost = lost,
                                            .under_way = connection.heard < connection.settled});
     }
     return true;
   }
 
   Worker& worker_;
-  SenderLock lock_;
+  RtpUnwrapper unwrapper_;
+  SenderLock lock_{[this](Chunk chunk) { unwrapper_.add(std::move(chunk)); }};
   /// Made once libsrt has started.
   std::optional<int> poller_;
   std::vector<Connection> connections_;

@@ -91,7 +91,11 @@ class Command {
 /// An Input and its Framer, driven as a source drives them.
 class TestInput : public ts::FrameRecord {
  public:
-  explicit TestInput(const std::string& url) : input_(parse_input_url(url).value(), events) {}
+  template <class... Urls>
+  explicit TestInput(const Urls&... legs)
+      : input_(std::vector{parse_input_url(legs).value()...}, events) {}
+
+  [[nodiscard]] InputStatus status() const { return framer_.status(local_now()); }
 
   bool run_until(const std::function<bool()>& done) {
     return eventually([&] {

@@ -2,10 +2,10 @@
 
 #include <utility>
 
+#include "core/input/rtp_unwrapper.h"
+#include "core/input/sender_lock.h"
 #include "os/io/multicast.h"
 #include "os/io/readers.h"
-#include "os/io/rtp.h"
-#include "os/io/sender_lock.h"
 #include "os/net/os_clock.h"
 #include "os/net/scheduling.h"
 #include "os/net/udp_receiver.h"
@@ -52,7 +52,8 @@ void read_udp(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver)
       lock.add(datagram->from, {.arrived = datagram->arrived,
                                 .doubt = datagram->doubt,
                                 .bytes{datagram->bytes.begin(), datagram->bytes.end()},
-                                .under_way = datagram->arrived < settled});
+                                .under_way = datagram->arrived < settled,
+                                .may_hide_loss = true});
     }
     lock.advance(before_reading);
     unwrapper.advance(before_reading);

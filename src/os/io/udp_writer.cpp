@@ -5,8 +5,8 @@
 #include <random>
 #include <vector>
 
+#include "core/input/rtp.h"
 #include "os/io/multicast.h"
-#include "os/io/rtp.h"
 #include "os/io/writer.h"
 #include "os/net/os_clock.h"
 #include "os/net/segmentation.h"

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "core/base/address.h"
-#include "os/io/chunk.h"
+#include "core/input/chunk.h"
 
 namespace lockstep::io {
 

@@ -7,16 +7,26 @@
 
 namespace lockstep::io {
 
-/// A piece of the input, on its way to the framer.
+/// What a transport knows about the place between a chunk and the one before it.
+enum class Join : std::uint8_t {
+  /// The chunk follows, after any that are counted as lost.
+  kFollows,
+  /// An unknown amount is missing.
+  kAfterLoss,
+  /// The sender numbers its datagrams afresh, so only the stream can show whether any are missing.
+  kRenumbered,
+  kNewSender,
+};
+
+/// A datagram of the input, or a piece of a file, on its way to the framer.
 struct Chunk {
   LocalTime arrived{};
   /// It may have come up to this much earlier, unnoticed.
   Duration doubt{};
   Bytes bytes;
-  /// Bytes are missing before it.
-  bool after_loss = false;
-  /// It is the first from a new sender.
-  bool restart = false;
+  Join join = Join::kFollows;
+  /// How many datagrams are missing before it.
+  size_t lost = 0;
   /// It came so soon after we began to listen that its sender may have started earlier.
   bool under_way = false;
   /// Its transport does not number what it carries, and may lose some.

@@ -1,4 +1,4 @@
-#include "os/io/sender_lock.h"
+#include "core/input/sender_lock.h"
 
 #include <gmock/gmock.h>
 
@@ -24,8 +24,8 @@ class Senders : public testing::Test {
   LocalTime now_{};
   std::string got_;
   SenderLock lock_{[this](const Chunk& chunk) {
-    got_ += std::string(chunk.restart ? "!" : "") + (chunk.after_loss ? "?" : "") +
-            static_cast<char>(chunk.bytes.back());
+    got_ += std::string(chunk.join == Join::kNewSender ? "!" : "") +
+            (chunk.join == Join::kAfterLoss ? "?" : "") + static_cast<char>(chunk.bytes.back());
   }};
 };
 

@@ -1,4 +1,4 @@
-#include "os/io/rtp.h"
+#include "core/input/rtp_unwrapper.h"
 
 #include <gmock/gmock.h>
 
@@ -18,17 +18,19 @@ class Rtp : public testing::Test {
       Bytes datagram(header.size() + ts::kPacketBytes, ts::kSyncByte);
       std::ranges::copy(header, datagram.begin());
       datagram.back() = sequence;
+      datagram[20] = content_;
       unwrapper_.add({.arrived = now_, .bytes = datagram});
     }
   }
 
   LocalTime now_{5s};
-  bool under_way_ = false;
-  /// The low byte of each sequence number, after "?" for a loss and "!" for a restart.
+  std::uint8_t content_ = 0;
+  /// The low byte of each sequence number, after "?" for each loss, "#" for a new count and "!" for
+  /// a new sender.
   std::string got_;
   RtpUnwrapper unwrapper_{[this](const Chunk& chunk) {
-    if (chunk.restart) under_way_ = chunk.under_way;
-    got_ += std::string(chunk.restart ? "!" : "") + (chunk.after_loss ? "?" : "") +
+    got_ += std::string(chunk.join == Join::kNewSender ? "!" : "") +
+            (chunk.join == Join::kRenumbered ? "#" : "") + std::string(chunk.lost, '?') +
             std::to_string(chunk.bytes.back()) + " ";
   }};
 };
@@ -46,36 +48,49 @@ TEST_F(Rtp, GivesUpOnALostPacketAfterAMoment) {
   EXPECT_EQ(got_, "!1 ?3 4 5 ");
 }
 
-TEST_F(Rtp, TakesANewSourceOrAFreshCountAsARestart) {
+TEST_F(Rtp, TakesANewSourceOrAFreshCountForTheSameStream) {
   send({10, 11});
-  send({3}, 8);
+  send({3, 4}, 8);
+  EXPECT_EQ(got_, "!10 11 ");
+  unwrapper_.advance(unwrapper_.next_wake());
   now_ += 1s;
   send({0, 1}, 8);
-  EXPECT_EQ(got_, "!10 11 !3 !0 1 ");
+  EXPECT_EQ(got_, "!10 11 #3 4 #0 1 ");
 }
 
-TEST_F(Rtp, AnOutageOfOverHalfTheNumbersIsNoFreshStart) {
-  send({10});
-  EXPECT_FALSE(under_way_);
-  now_ += 1min;
-  send({40'010});
-  EXPECT_TRUE(under_way_);
-}
-
-TEST_F(Rtp, ACountThatGoesBackWithoutAPauseIsSoonFollowed) {
-  send({2000});
+TEST_F(Rtp, ASecondStreamFromTheSameSocketIsIgnored) {
   for (int sequence = 0; sequence < 5; ++sequence) {
-    now_ += 100ms;
     send({sequence});
+    now_ += 20ms;
+    send({100 + sequence}, 8);
+    now_ += 20ms;
   }
-  EXPECT_EQ(got_, "!208 !3 4 ");
+  EXPECT_EQ(got_, "!0 1 2 3 4 ");
+}
+
+TEST_F(Rtp, ACountThatJumpsOrGoesBackIsFollowedAtOnce) {
+  send({2000, 0, 1, 10'000, 10'001});
+  ++content_;
+  send({10'000, 10'001});
+  EXPECT_EQ(got_, "!208 #0 1 #16 17 #16 17 ");
+}
+
+TEST_F(Rtp, RepairPacketsOnTheSamePortAreIgnored) {
+  Bytes repair(1344);
+  repair[0] = 0x80;
+  repair[1] = 96;
+  send({1});
+  unwrapper_.add({.arrived = now_, .bytes = repair});
+  send({2});
+  EXPECT_EQ(got_, "!1 2 ");
+  EXPECT_EQ(unwrapper_.next_wake(), kNever);
 }
 
 TEST_F(Rtp, RtcpOnTheSamePortDoesNotPassTheSenderOffAsRaw) {
   Bytes report(28);
   report[0] = 0x80;
   report[1] = 200;
-  unwrapper_.add({.arrived = now_, .bytes = report, .restart = true});
+  unwrapper_.add({.arrived = now_, .bytes = report, .join = Join::kNewSender});
   got_.clear();
   send({1, 3, 2});
   now_ += 1s;

@@ -1,10 +1,10 @@
-#include "os/io/sender_lock.h"
+#include "core/input/sender_lock.h"
 
 #include <utility>
 
 #include "core/base/frame.h"
+#include "core/input/rtp.h"
 #include "core/ts/aligner.h"
-#include "os/io/rtp.h"
 
 namespace lockstep::io {
 namespace {
@@ -26,7 +26,7 @@ void SenderLock::add(const Address& from, Chunk chunk) {
       ignore(newcomer_);
       held_.clear();
     }
-    chunk.after_loss |= std::exchange(lost_, false);
+    if (std::exchange(lost_, false)) chunk.join = Join::kAfterLoss;
     deliver_(std::move(chunk));
     return;
   }
@@ -63,7 +63,7 @@ void SenderLock::advance(LocalTime now) {
 void SenderLock::hand_over() {
   sender_ = newcomer_;
   if (could_be_feed(held_.back().bytes)) heard_ = held_.back().arrived;
-  held_.front().restart = true;
+  held_.front().join = Join::kNewSender;
   // Its first bytes may be among those that were ignored or dropped.
   held_.front().under_way |= std::exchange(ignored_, std::nullopt) == sender_;
   held_.front().under_way |= std::exchange(lost_, false);

@@ -1,0 +1,1 @@
+lockstep_module(input lockstep_ts)

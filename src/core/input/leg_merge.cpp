@@ -1,0 +1,205 @@
+#include "core/input/leg_merge.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/base/ensure.h"
+#include "core/ts/aligner.h"
+
+namespace lockstep::io {
+namespace {
+
+constexpr Duration kSilence = 300ms;
+/// A leg that is further ahead or behind than this is taken for another stream.
+constexpr Duration kMemory = 1s;
+/// An earlier leg must have worked this long before a fallback gives way, which costs a picture.
+constexpr Duration kSteadyFor = 2s;
+constexpr size_t kMostRemembered = 32'768;
+/// How many datagrams a new leader may have lost at its very start.
+constexpr std::int64_t kRoomBeforeFirst = 64;
+
+/// Padding and tables recur, so they cannot show where a leg is.
+bool is_distinctive(const Chunk& chunk) {
+  return 2 * std::ranges::count(chunk.bytes, chunk.bytes.back()) < std::ssize(chunk.bytes);
+}
+
+}  // namespace
+
+LegMerge::LegMerge(size_t legs) : legs_(legs) {
+  ensure(legs >= 1 && legs <= kMostLegs, "an input has from one to four legs");
+}
+
+void LegMerge::add(LocalTime now, size_t index, Chunk chunk) {
+  if (legs_.size() == 1) {
+    ready_.push_back(std::move(chunk));
+    return;
+  }
+  if (chunk.bytes.empty()) return;
+  Leg& leg = legs_[index];
+  // Junk must not keep a working leg waiting.
+  if (chunk.bytes[0] == ts::kSyncByte || ts::could_be_transport_stream(chunk.bytes))
+    leg.heard = now;
+  if (chunk.join != Join::kFollows) {
+    const bool waits_whole = leg.offset || chunk.join == Join::kNewSender;
+    leg = {.count = leg.count, .heard = leg.heard, .waits_whole = waits_whole};
+  }
+  leg.count += 1 + static_cast<std::int64_t>(chunk.lost);
+  const size_t hash = std::hash<std::string_view>{}(text_of(chunk.bytes));
+  Datagram datagram{leg.count, hash, std::move(chunk)};
+
+  // Content goes before count, since a raw leg's count slips at each loss.
+  const auto same = numbers_.find(hash);
+  if (same != numbers_.end() && (known_.at(same->second).legs & (1U << index)) == 0) {
+    line_up(now, index, same->second - leg.count);
+  }
+  if (leg.offset && !place(now, index, datagram)) {
+    leg.offset.reset();
+    leg.waits_whole = false;
+  }
+  if (leg.offset) {
+    line_up_others_at(now, hash, leg.count + *leg.offset);
+  } else {
+    keep_waiting(now, leg, std::move(datagram));
+  }
+}
+
+bool LegMerge::place(LocalTime now, size_t leg, Datagram& datagram) {
+  const std::int64_t number = datagram.count + legs_[leg].offset.value();
+  if (const auto known = known_.find(number); known != known_.end()) {
+    if (known->second.hash != datagram.hash) return false;
+    known->second.legs |= 1U << leg;
+    return true;
+  }
+  if (number < next_) return !known_.empty() && number > known_.begin()->first;
+  known_.emplace(number, Known{datagram.hash, now, 1U << leg});
+  if (is_distinctive(datagram.chunk)) numbers_[datagram.hash] = number;
+  // The stream had got this far when the next one came, so a repair does not move its times.
+  LocalTime& arrived = datagram.chunk.arrived;
+  if (const auto later = held_.upper_bound(number); later != held_.end()) {
+    arrived = std::min(arrived, later->second.arrived);
+  }
+  held_.emplace(number, std::move(datagram.chunk));
+  return true;
+}
+
+void LegMerge::keep_waiting(LocalTime now, Leg& leg, Datagram datagram) {
+  const LocalTime arrived = datagram.chunk.arrived;
+  if (leg.waiting.empty() || arrived > leg.waiting.back().chunk.arrived + kSilence) {
+    leg.waiting_since = now;
+  }
+  if (is_distinctive(datagram.chunk)) leg.waiting_counts[datagram.hash] = datagram.count;
+  leg.waiting.push_back(std::move(datagram));
+  while (leg.waiting.size() > kMostRemembered ||
+         leg.waiting.front().chunk.arrived < arrived - kMemory) {
+    leg.waiting_counts.erase(leg.waiting.front().hash);
+    leg.waiting.pop_front();
+    leg.waits_whole = false;
+  }
+}
+
+void LegMerge::line_up(LocalTime now, size_t index, std::int64_t offset) {
+  Leg& leg = legs_[index];
+  leg.offset = offset;
+  leg.waiting_counts.clear();
+  for (Datagram& datagram : std::exchange(leg.waiting, {})) place(now, index, datagram);
+}
+
+void LegMerge::line_up_others_at(LocalTime now, size_t hash, std::int64_t number) {
+  for (size_t index = 0; index < legs_.size(); ++index) {
+    const auto& counts = legs_[index].waiting_counts;
+    if (const auto same = counts.find(hash); same != counts.end()) {
+      line_up(now, index, number - same->second);
+    }
+  }
+}
+
+void LegMerge::choose_leader(LocalTime now) {
+  for (size_t index = 0; index < legs_.size(); ++index) {
+    const Leg& leg = legs_[index];
+    if (leg.waiting.empty() || now >= leg.heard + kSilence) continue;
+    // A fallback that stops with the others has nothing to add.
+    const LocalTime goes_on_until = leg.waits_whole ? now : leg.heard;
+    const auto first_working = std::ranges::find_if(legs_, [goes_on_until](const Leg& other) {
+      return other.offset && goes_on_until < other.heard + kSilence;
+    });
+    const bool goes_before = index < static_cast<size_t>(first_working - legs_.begin());
+    if (first_working == legs_.end() || (goes_before && now >= leg.waiting_since + kSteadyFor)) {
+      lead_with(now, index);
+      return;
+    }
+  }
+}
+
+void LegMerge::lead_with(LocalTime now, size_t index) {
+  while (!held_.empty()) release_first();
+  Leg& leg = legs_[index];
+  const Chunk& first = leg.waiting.front().chunk;
+  opening_ = {first.join, first.under_way};
+  if (!leg.waits_whole) {
+    opening_ = {Join::kNewSender, true};
+    while (leg.waiting.size() > 1 && leg.waiting.front().chunk.arrived < last_arrival_) {
+      leg.waiting.pop_front();
+    }
+  }
+  known_.clear();
+  numbers_.clear();
+  for (Leg& other : legs_) other.offset.reset();
+  line_up(now, index, next_ + kRoomBeforeFirst - leg.waiting.front().count);
+  // A copy, since the others may add to it.
+  for (const auto& [hash, number] : std::unordered_map(numbers_))
+    line_up_others_at(now, hash, number);
+}
+
+std::optional<Chunk> LegMerge::take(LocalTime now) {
+  if (ready_.empty() && legs_.size() > 1) {
+    choose_leader(now);
+    while (!held_.empty() && !may_yet_fill(now, held_.begin()->first)) release_first();
+    forget(now);
+  }
+  if (ready_.empty()) return std::nullopt;
+  Chunk chunk = std::move(ready_.front());
+  ready_.pop_front();
+  return chunk;
+}
+
+// A silent leg is waited for too, since it may be back with the very packet.
+bool LegMerge::may_yet_fill(LocalTime now, std::int64_t before) const {
+  if (before == next_ || held_.size() > kMostRemembered) return false;
+  return now < known_.at(before).since + kPatience &&
+         std::ranges::any_of(
+             legs_,
+             [before](const Leg& leg) {
+               return !leg.offset || leg.count + *leg.offset < before - 1;
+             });
+}
+
+void LegMerge::release_first() {
+  auto node = held_.extract(held_.begin());
+  Chunk& chunk = node.mapped();
+  chunk.join = Join::kFollows;
+  chunk.lost = node.key() - next_;
+  if (const std::optional<Opening> opening = std::exchange(opening_, std::nullopt)) {
+    chunk.join = opening->join;
+    chunk.under_way = opening->under_way;
+    chunk.lost = 0;
+  }
+  next_ = node.key() + 1;
+  last_arrival_ = chunk.arrived;
+  ready_.push_back(std::move(chunk));
+}
+
+void LegMerge::forget(LocalTime now) {
+  while (known_.size() > 1 && known_.begin()->first < next_) {
+    const auto& [number, oldest] = *known_.begin();
+    if (now < oldest.since + kMemory && known_.size() <= kMostRemembered) break;
+    const auto same = numbers_.find(oldest.hash);
+    if (same != numbers_.end() && same->second == number) numbers_.erase(same);
+    known_.erase(known_.begin());
+  }
+}
+
+bool LegMerge::is_fallback(LocalTime now, size_t leg) const {
+  return !legs_[leg].waiting.empty() && now > legs_[leg].waiting_since + kMemory;
+}
+
+}  // namespace lockstep::io

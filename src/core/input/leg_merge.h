@@ -1,0 +1,94 @@
+#pragma once
+
+// Makes one stream of several legs from the encoder.
+//
+// Legs are lined up by content: when two have brought the same datagram, their counts are tied
+// together. From then on each datagram has one number whichever leg brings it, and the first copy
+// goes on at once. That covers SMPTE 2022-7, RTP legs that number differently, SRT and RIST alike.
+// A hole that one leg reports is held open for the others. Raw UDP reports none, so a second leg
+// covers its outages but not its stray losses.
+//
+// A leg that matches no other, such as a second encoder's, is a fallback: it takes over when the
+// others fall silent, and gives way when an earlier one in the list is back.
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "core/input/chunk.h"
+
+namespace lockstep::io {
+
+class LegMerge {
+ public:
+  static constexpr size_t kMostLegs = 4;
+  /// Legs may be 150 ms apart. Each has waited for its own reordered packets before this.
+  static constexpr Duration kPatience = 170ms;
+
+  explicit LegMerge(size_t legs);
+
+  /// Takes each leg's chunks in that leg's order.
+  void add(LocalTime now, size_t leg, Chunk chunk);
+  /// The next chunk of the merged stream, if it is ready.
+  std::optional<Chunk> take(LocalTime now);
+
+  /// Whether what that leg brings does not match the merged stream.
+  [[nodiscard]] bool is_fallback(LocalTime now, size_t leg) const;
+
+ private:
+  struct Datagram {
+    /// In its leg's own count.
+    std::int64_t count = 0;
+    size_t hash = 0;
+    Chunk chunk;
+  };
+  struct Leg {
+    std::int64_t count = 0;
+    /// What turns its count into the common number, while it is lined up.
+    std::optional<std::int64_t> offset;
+    LocalTime heard = kLongAgo;
+    /// What it has brought lately while it was not lined up, and their counts by hash.
+    std::deque<Datagram> waiting;
+    std::unordered_map<size_t, std::int64_t> waiting_counts;
+    LocalTime waiting_since{};
+    /// Nothing lies between the first that waits and what the leg brought before, or its start.
+    bool waits_whole = true;
+  };
+  struct Opening {
+    Join join;
+    bool under_way;
+  };
+  struct Known {
+    size_t hash = 0;
+    LocalTime since{};
+    /// A bit for each leg that has brought it.
+    unsigned legs = 0;
+  };
+
+  /// Returns false if its number belongs to something else.
+  bool place(LocalTime now, size_t leg, Datagram& datagram);
+  void keep_waiting(LocalTime now, Leg& leg, Datagram datagram);
+  void line_up(LocalTime now, size_t leg, std::int64_t offset);
+  void line_up_others_at(LocalTime now, size_t hash, std::int64_t number);
+  void choose_leader(LocalTime now);
+  void lead_with(LocalTime now, size_t leg);
+  [[nodiscard]] bool may_yet_fill(LocalTime now, std::int64_t before) const;
+  void release_first();
+  void forget(LocalTime now);
+
+  std::vector<Leg> legs_;
+  /// The number that goes on next, and those after it that have come.
+  std::int64_t next_ = 0;
+  std::map<std::int64_t, Chunk> held_;
+  /// While a new leader's first chunk is held: how that joins the stream before it.
+  std::optional<Opening> opening_;
+  std::deque<Chunk> ready_;
+  LocalTime last_arrival_ = kLongAgo;
+  /// What the recent numbers stand for, and the other way round.
+  std::map<std::int64_t, Known> known_;
+  std::unordered_map<size_t, std::int64_t> numbers_;
+};
+
+}  // namespace lockstep::io

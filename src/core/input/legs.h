@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "core/base/event.h"
+#include "core/input/leg_merge.h"
+#include "core/input/stream_health.h"
+#include "core/ts/input_sink.h"
+
+namespace lockstep::io {
+
+/// A source's input from its legs to one stream: it merges them, and watches each by itself, since
+/// a merge that works hides the failure of a leg until the other fails too.
+class Legs {
+ public:
+  /// One name for each leg, and LegMerge::kMostLegs at most.
+  Legs(const std::vector<std::string>& names, EventSink& events);
+
+  void add(LocalTime now, size_t leg, Chunk chunk);
+  /// Hands over what is ready. Call it after adding, and every 10 ms or so.
+  void advance(LocalTime now, InputSink& sink);
+
+ private:
+  struct Leg {
+    LegStatus status;
+    StreamHealth health;
+    LocalTime heard = kLongAgo;
+    /// With no stop since.
+    LocalTime heard_since = kLongAgo;
+    LocalTime lost_at = kLongAgo;
+    /// What the log last said of it.
+    std::string_view reported_trouble;
+    StreamErrors reported_errors{};
+    LocalTime errors_reported_at = kLongAgo;
+  };
+
+  void hand_over(LocalTime now, const Chunk& chunk, InputSink& sink);
+  void review(LocalTime now, size_t index);
+  void report_errors(LocalTime now, Leg& leg);
+
+  EventSink& events_;
+  std::deque<Leg> legs_;
+  LegMerge merge_;
+  size_t largest_datagram_ = 0;
+  LocalTime review_at_ = kLongAgo;
+};
+
+}  // namespace lockstep::io

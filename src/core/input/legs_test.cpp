@@ -1,0 +1,203 @@
+// Legs from the encoder's datagrams to frames, in virtual time.
+
+#include "core/input/legs.h"
+
+#include <gmock/gmock.h>
+
+#include "core/input/rtp_unwrapper.h"
+#include "core/ts/test_stream.h"
+
+namespace lockstep::io {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Duration kFrameTime = Duration{1s} / 60;
+
+struct Path {
+  bool is_rtp = true;
+  Duration delay{};
+  std::uint16_t first_sequence = 65'000;
+  /// Whether it loses the datagram with that place, which is sent then.
+  std::function<bool(size_t, Duration)> loses = [](size_t, Duration) { return false; };
+};
+
+class TwoLegs : public testing::Test {
+ protected:
+  /// Plans that leg's arrivals.
+  void send(size_t leg, const std::vector<Bytes>& frames, const Path& path, Duration start = {}) {
+    size_t place = 0;
+    for (size_t number = 0; number < frames.size(); ++number) {
+      const Duration sent = start + (kFrameTime * number);
+      for (ByteView rest = frames[number]; !rest.empty(); ++place) {
+        const ByteView packets = rest.first(std::min<size_t>(1316, rest.size()));
+        rest = rest.subspan(packets.size());
+        if (path.loses(place, sent)) continue;
+        const RtpHeader header = rtp_header(path.first_sequence + place, {}, path.first_sequence);
+        Bytes bytes(header.begin(), path.is_rtp ? header.end() : header.begin());
+        bytes.insert(bytes.end(), packets.begin(), packets.end());
+        const LocalTime arrived = start_ + sent + path.delay;
+        arrivals_.emplace(arrived, std::pair(leg, Chunk{.arrived = arrived,
+                                                        .bytes = std::move(bytes),
+                                                        .may_hide_loss = !path.is_rtp}));
+      }
+    }
+  }
+
+  void run_until(Duration end) {
+    for (; test_.now < start_ + end; test_.wait_until(test_.now + 1ms)) {
+      while (!arrivals_.empty() && arrivals_.begin()->first <= test_.now) {
+        auto [leg, chunk] = std::move(arrivals_.extract(arrivals_.begin()).mapped());
+        if (!std::exchange(heard_[leg], true)) chunk.join = Join::kNewSender;
+        unwrappers_[leg].add(std::move(chunk));
+      }
+      for (RtpUnwrapper& unwrapper : unwrappers_) unwrapper.advance(test_.now);
+      legs_.advance(test_.now, test_.framer);
+    }
+  }
+
+  std::vector<size_t> missed() {
+    run_until(13s);
+    return test_.missed_of(frames_);
+  }
+
+  LegStatus status(size_t leg) { return test_.framer.status(test_.now).legs.at(leg); }
+  RtpUnwrapper unwrapper_of(size_t leg) {
+    return RtpUnwrapper([this, leg](Chunk chunk) { legs_.add(test_.now, leg, std::move(chunk)); });
+  }
+
+  std::vector<Bytes> frames_ = ts::TestStream().frames(600);
+  ts::TestFramer test_;
+  LocalTime start_ = test_.now;
+  Legs legs_{{"a", "b"}, test_.events};
+  std::array<RtpUnwrapper, 2> unwrappers_{unwrapper_of(0), unwrapper_of(1)};
+  std::array<bool, 2> heard_{};
+  std::multimap<LocalTime, std::pair<size_t, Chunk>> arrivals_;
+};
+
+class LossyLegs : public TwoLegs,
+                  public testing::WithParamInterface<std::tuple<int, bool, bool>> {};
+
+INSTANTIATE_TEST_SUITE_P(SkewNumberingAndPadding, LossyLegs,
+                         testing::Combine(testing::Values(0, 20, 150, -150), testing::Bool(),
+                                          testing::Bool()));
+
+TEST_P(LossyLegs, LoseNothingThatEitherHas) {
+  const auto [skew_ms, numbered_alike, padded] = GetParam();
+  if (padded) frames_ = ts::TestStream({.mux_bps = 9e6}).frames(600);
+  const auto loses = [](size_t leg) {
+    return [leg](size_t place, Duration sent) {
+      const auto is_down = [sent](size_t which) { return sent / 2s == (which == 0 ? 1 : 3); };
+      // Each loses 3%, and the first its very first datagram.
+      const size_t lot = place == 0 ? 0 : Random(place).below(100) / 3;
+      return is_down(leg) || (lot == leg && !is_down(1 - leg));
+    };
+  };
+  send(0, frames_, {.delay = std::max(-skew_ms, 0) * 1ms, .loses = loses(0)});
+  send(1, frames_,
+       {.delay = std::max(skew_ms, 0) * 1ms,
+        .first_sequence = static_cast<std::uint16_t>(numbered_alike ? 65'000 : 123),
+        .loses = loses(1)});
+  EXPECT_THAT(missed(), IsEmpty());
+  EXPECT_THAT(test_.having(&FrameTraits::discontinuity), IsEmpty());
+  for (const std::string leg : {"a", "b"}) {
+    EXPECT_EQ(test_.events.count("the leg " + leg + " brings nothing"), 1);
+    EXPECT_GE(test_.events.count("the leg " + leg + " is losing packets"), 1);
+  }
+}
+
+TEST_F(TwoLegs, ThatAreWholeAddNoWaitAndRaiseNoAlarm) {
+  send(0, frames_, {.delay = 150ms});
+  send(1, frames_, {});
+  run_until((kFrameTime * 100) + 2ms);
+  EXPECT_EQ(test_.cuts.size(), 100);
+  EXPECT_THAT(missed(), IsEmpty());
+  EXPECT_EQ(test_.events.count("leg_"), 0);
+  EXPECT_EQ(status(0).errors, StreamErrors{});
+}
+
+TEST_F(TwoLegs, ARepairFromTheSlowerDoesNotMoveCaptureTimes) {
+  send(0, frames_, {.loses = [](size_t place, Duration) { return place % 30 == 29; }});
+  send(1, frames_, {.delay = 150ms});
+  EXPECT_THAT(missed(), IsEmpty());
+  for (size_t at = 10; at < test_.cuts.size(); ++at) {
+    ASSERT_NEAR(to_ms(test_.cuts[at].capture - start_), to_ms(kFrameTime * at), 1) << at;
+  }
+  EXPECT_EQ(status(0).lost_datagrams, (status(1).datagrams - 1) / 30);
+}
+
+TEST_F(TwoLegs, MissOnlyTheFrameThatBothLack) {
+  const auto loses = [](size_t, Duration sent) { return sent == kFrameTime * 100; };
+  send(0, frames_, {.loses = loses});
+  send(1, frames_, {.delay = 100ms, .loses = loses});
+  EXPECT_THAT(missed(), ElementsAre(100));
+}
+
+TEST_F(TwoLegs, FollowAnEncoderThatRestarts) {
+  const std::vector<Bytes> again = ts::TestStream({.seed = 2}).frames(300);
+  frames_.resize(200);
+  for (const size_t leg : {0, 1}) {
+    const auto loses = [leg](size_t place, Duration) { return place % 40 == 5 + leg; };
+    send(leg, frames_, {.delay = leg * 120ms, .loses = loses});
+    send(leg, again, {.delay = leg * 120ms, .first_sequence = 7, .loses = loses}, 200 * kFrameTime);
+  }
+  frames_.insert(frames_.end(), again.begin(), again.end());
+  EXPECT_THAT(missed(), IsEmpty());
+  EXPECT_THAT(test_.having(&FrameTraits::discontinuity), ElementsAre(200));
+}
+
+TEST_F(TwoLegs, OfRawUdpCoverEachOthersOutages) {
+  send(0, frames_, {.is_rtp = false, .loses = [](size_t, Duration at) { return at / 2s == 1; }});
+  send(1, frames_, {.is_rtp = false, .delay = 100ms, .loses = [](size_t, Duration at) {
+                      return at / 2s == 3;
+                    }});
+  EXPECT_THAT(missed(), IsEmpty());
+}
+
+TEST_F(TwoLegs, OfRawUdpPassNoWrongPictureUnderLoss) {
+  for (const size_t leg : {0, 1}) {
+    const auto loses = [leg](size_t place, Duration) { return Random(place).below(200) == leg; };
+    send(leg, frames_, {.is_rtp = false, .delay = leg * 5ms, .loses = loses});
+  }
+  run_until(13s);
+  size_t next = 0;
+  size_t passed = 0;
+  for (const ts::FrameRecord::Cut& cut : test_.cuts) {
+    if (cut.traits.damaged) continue;
+    while (next < frames_.size() && ts::picture_of(frames_[next]) != ts::picture_of(cut.bytes))
+      ++next;
+    ASSERT_LT(next++, frames_.size());
+    ++passed;
+  }
+  EXPECT_GT(passed, 570);
+}
+
+TEST_F(TwoLegs, AnotherStreamIsAFallbackThatGivesWayAgain) {
+  const std::vector<Bytes> other = ts::TestStream({.video_type = 0x24, .seed = 2}).frames(600);
+  send(0, frames_, {.loses = [](size_t, Duration at) { return at / 3s == 1; }});
+  send(1, other, {.delay = 5ms});
+  const auto format_at = [this](Duration time) {
+    run_until(time);
+    return test_.framer.status(test_.now).format;
+  };
+  EXPECT_EQ(format_at(2s), "H.264 on PID 256");
+  EXPECT_TRUE(status(1).is_fallback);
+  EXPECT_EQ(format_at(4s), "HEVC on PID 256");
+  EXPECT_EQ(format_at(7s), "HEVC on PID 256");
+  EXPECT_EQ(format_at(9s), "H.264 on PID 256");
+  run_until(13s);
+  EXPECT_EQ(test_.having(&FrameTraits::discontinuity).size(), 2);
+  EXPECT_NEAR(static_cast<double>(test_.cuts.size()), 600, 2);
+}
+
+TEST_F(TwoLegs, ASenderThatRenumbersInMidPictureLosesNothing) {
+  send(0, frames_, {.loses = [](size_t place, Duration) { return place >= 1000; }});
+  send(0, frames_,
+       {.first_sequence = 9, .loses = [](size_t place, Duration) { return place < 1000; }});
+  EXPECT_THAT(missed(), IsEmpty());
+  EXPECT_THAT(test_.having(&FrameTraits::discontinuity), IsEmpty());
+}
+
+}  // namespace
+}  // namespace lockstep::io

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "core/base/bytes.h"
+#include "core/base/time.h"
+
+namespace lockstep::io {
+
+struct RtpPacket {
+  std::uint8_t payload_type = 0;
+  std::uint16_t sequence = 0;
+  std::uint32_t source = 0;
+  ByteView payload;
+
+  [[nodiscard]] bool carries_transport_stream() const;
+};
+
+std::optional<RtpPacket> parse_rtp(ByteView datagram);
+
+using RtpHeader = std::array<std::uint8_t, 12>;
+/// For a transport stream that is sent at `time`.
+RtpHeader rtp_header(std::uint16_t sequence, LocalTime time, std::uint32_t source);
+
+}  // namespace lockstep::io

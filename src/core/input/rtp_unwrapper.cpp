@@ -1,0 +1,136 @@
+#include "core/input/rtp_unwrapper.h"
+
+#include <utility>
+
+#include "core/ts/aligner.h"
+
+namespace lockstep::io {
+namespace {
+
+constexpr size_t kMostHeld = 1024;
+constexpr size_t kMostRivals = 4096;
+constexpr size_t kMostRemembered = 16'384;
+constexpr Duration kMemory = 1s;
+/// How far out of order a packet may be, however thin the stream.
+constexpr size_t kLeastRemembered = 64;
+constexpr Duration kPause = 300ms;
+/// Longer than the pause between two frames.
+constexpr Duration kSilenceToYield = 100ms;
+
+size_t hash_of(const Chunk& chunk) { return std::hash<std::string_view>{}(text_of(chunk.bytes)); }
+
+}  // namespace
+
+void RtpUnwrapper::add(Chunk datagram) {
+  const std::optional<RtpPacket> packet = parse_rtp(datagram.bytes);
+  const bool was_rtp = is_rtp_;
+  recognize(datagram, packet);
+  if (datagram.join == Join::kNewSender || !is_rtp_) {
+    release_all();
+    source_.reset();
+    rivals_.clear();
+  }
+  if (!is_rtp_) {
+    last_arrival_ = datagram.arrived;
+    if (was_rtp) datagram.join = Join::kNewSender;
+    deliver_(std::move(datagram));
+  } else if (packet && packet->carries_transport_stream()) {
+    add_numbered({packet->source,
+                  packet->sequence,
+                  {.arrived = datagram.arrived,
+                   .doubt = datagram.doubt,
+                   .bytes{packet->payload.begin(), packet->payload.end()},
+                   .under_way = datagram.under_way}});
+    advance(datagram.arrived);
+  }
+}
+
+// Not for each datagram, since one that is cut in mid-packet can start with any bytes.
+void RtpUnwrapper::recognize(const Chunk& datagram, const std::optional<RtpPacket>& packet) {
+  const bool is_first = datagram.join == Join::kNewSender;
+  undecided_ |= is_first || datagram.arrived - last_arrival_ > kPause;
+  if (!undecided_) return;
+  const bool is_rtp = packet && packet->carries_transport_stream();
+  const bool is_raw =
+      datagram.bytes.size() >= ts::kPacketBytes && ts::could_be_transport_stream(datagram.bytes);
+  // RTCP and junk show nothing.
+  undecided_ = !is_rtp && !is_raw;
+  if (!undecided_ || is_first) is_rtp_ = is_rtp;
+}
+
+void RtpUnwrapper::add_numbered(Numbered packet) {
+  if (!source_) start_count(packet, Join::kNewSender);
+  if (packet.source != source_) {
+    if (rivals_.size() < kMostRivals) rivals_.push_back(std::move(packet));
+    return;
+  }
+  rivals_.clear();
+  std::int64_t ahead =
+      static_cast<std::int16_t>(packet.sequence - static_cast<std::uint16_t>(expected_));
+  if (is_new_count(ahead, packet.chunk)) {
+    start_count(packet, Join::kRenumbered);
+    ahead = 0;
+  }
+  if (ahead < 0) return;
+  last_arrival_ = packet.chunk.arrived;
+  held_.try_emplace(expected_ + ahead, std::move(packet.chunk));
+  if (ahead == 0 || held_.size() > kMostHeld) release_run();
+}
+
+bool RtpUnwrapper::is_new_count(std::int64_t ahead, const Chunk& chunk) const {
+  // An outage of over half the numbers goes back too.
+  if (chunk.arrived - last_arrival_ > kPause) return ahead < 0;
+  // Without a pause, more than a second's worth cannot have been lost.
+  if (ahead >= 0) return ahead > std::ssize(passed_) + std::ssize(held_) + std::int64_t{kMostHeld};
+  if (-ahead > std::ssize(passed_)) return true;
+  const std::optional<size_t> hash = passed_.end()[ahead].hash;
+  return hash && hash != hash_of(chunk);
+}
+
+void RtpUnwrapper::start_count(Numbered& first, Join join) {
+  release_all();
+  source_ = first.source;
+  expected_ = first.sequence;
+  passed_.assign(kLeastRemembered, {.arrived = first.chunk.arrived});
+  first.chunk.join = join;
+}
+
+void RtpUnwrapper::release_run() {
+  do {
+    auto node = held_.extract(held_.begin());
+    Chunk& chunk = node.mapped();
+    chunk.lost = node.key() - expected_;
+    expected_ = node.key() + 1;
+    passed_.resize(passed_.size() + chunk.lost, {.arrived = chunk.arrived});
+    passed_.push_back({chunk.arrived, hash_of(chunk)});
+    while (
+        passed_.size() > kMostRemembered ||
+        (passed_.size() > kLeastRemembered && passed_.front().arrived < chunk.arrived - kMemory)) {
+      passed_.pop_front();
+    }
+    deliver_(std::move(chunk));
+  } while (held_.contains(expected_));
+}
+
+void RtpUnwrapper::release_all() {
+  while (!held_.empty()) release_run();
+}
+
+void RtpUnwrapper::advance(LocalTime now) {
+  while (now >= next_wake()) {
+    if (!held_.empty()) {
+      release_run();
+      continue;
+    }
+    std::vector<Numbered> rivals = std::exchange(rivals_, {});
+    start_count(rivals.front(), Join::kRenumbered);
+    for (Numbered& packet : rivals) add_numbered(std::move(packet));
+  }
+}
+
+LocalTime RtpUnwrapper::next_wake() const {
+  if (!held_.empty()) return held_.begin()->second.arrived + kPatience;
+  return rivals_.empty() ? kNever : last_arrival_ + kSilenceToYield;
+}
+
+}  // namespace lockstep::io

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "core/input/chunk.h"
+#include "core/input/rtp.h"
+
+namespace lockstep::io {
+
+/// Turns one sender's datagrams into the stream's bytes, whatever transport brought them. If the
+/// sender opens with RTP, this strips the headers, restores the order and counts losses; otherwise
+/// the datagrams pass as they are.
+///
+/// RTP packets that hold no transport stream, such as RTCP and FEC, are ignored. Numbers that make
+/// no sense are taken for a new count and not for a new stream, since gateways renumber in
+/// mid-picture and the stream itself shows when it restarts.
+class RtpUnwrapper {
+ public:
+  /// How long a missing packet is waited for.
+  static constexpr Duration kPatience = 50ms;
+
+  explicit RtpUnwrapper(ChunkHandler deliver) : deliver_(std::move(deliver)) {}
+
+  void add(Chunk datagram);
+  void advance(LocalTime now);
+  [[nodiscard]] LocalTime next_wake() const;
+
+ private:
+  /// A packet's payload, with what its header said.
+  struct Numbered {
+    std::uint32_t source = 0;
+    std::uint16_t sequence = 0;
+    Chunk chunk;
+  };
+  struct Passed {
+    LocalTime arrived{};
+    /// Of its payload; nothing if it never came.
+    std::optional<size_t> hash;
+  };
+
+  void recognize(const Chunk& datagram, const std::optional<RtpPacket>& packet);
+  void add_numbered(Numbered packet);
+  [[nodiscard]] bool is_new_count(std::int64_t ahead, const Chunk& chunk) const;
+  void start_count(Numbered& first, Join join);
+  /// Passes on the first held packet, whatever is missing before it, and those that follow it.
+  void release_run();
+  void release_all();
+
+  ChunkHandler deliver_;
+  bool is_rtp_ = false;
+  /// Since the sender's start or its last pause, nothing has shown whether it sends RTP.
+  bool undecided_ = true;
+  /// Of the last datagram that was of use.
+  LocalTime last_arrival_ = kLongAgo;
+  std::optional<std::uint32_t> source_;
+  /// Sequence numbers, unwrapped.
+  std::int64_t expected_ = 0;
+  std::map<std::int64_t, Chunk> held_;
+  /// The numbers just before the expected one, over the last second or so.
+  std::deque<Passed> passed_;
+  /// Packets of another source, which takes over if this one stays silent.
+  std::vector<Numbered> rivals_;
+};
+
+}  // namespace lockstep::io

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <tuple>
+
+namespace lockstep {
+
+/// The indicators of ETSI TR 101 290 that a source counts: all of priority 1, and some of 2.
+enum class StreamError : std::uint8_t {
+  kSyncLoss,
+  kSyncByte,
+  kPat,
+  kContinuity,
+  kPmt,
+  kPid,
+  kTransport,
+  kCrc,
+  kPcrRepetition,
+  kPcrDiscontinuity,
+};
+
+/// In the order of StreamError, for metrics and logs.
+inline constexpr std::array<std::string_view, 10> kStreamErrorNames{
+    "sync_loss", "sync_byte", "pat", "continuity",     "pmt",
+    "pid",       "transport", "crc", "pcr_repetition", "pcr_discontinuity"};
+
+/// How often each has happened, in that order.
+using StreamErrors = std::array<std::uint64_t, kStreamErrorNames.size()>;
+
+/// One of the URLs in a source's `input`.
+struct LegStatus {
+  /// The URL without its options.
+  std::string name;
+  bool receiving = false;
+  /// It has brought nothing for a second while another leg did.
+  bool is_down = false;
+  /// It carries another stream than the legs in use, so it cannot fill their holes.
+  bool is_fallback = false;
+  /// It has lost a datagram in the last ten seconds.
+  bool is_losing = false;
+  std::uint64_t datagrams = 0;
+  /// As far as its transport tells.
+  std::uint64_t lost_datagrams = 0;
+  /// In the stream as this leg brought it, before any merging.
+  StreamErrors errors{};
+
+  /// What to tell the operator after "the leg NAME"; empty if all is well.
+  [[nodiscard]] std::string_view trouble() const {
+    if (is_down) return "brings nothing";
+    if (is_fallback) return "carries another stream, so it is only a fallback";
+    return is_losing ? "is losing packets" : "";
+  }
+
+  static auto fields(auto& self) {
+    return std::tie(self.name, self.receiving, self.is_down, self.is_fallback, self.is_losing,
+                    self.datagrams, self.lost_datagrams, self.errors);
+  }
+};
+
+}  // namespace lockstep
