@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
 #include <numeric>
-#include <ranges>
 
 #include "core/marks/marks.h"
 #include "core/ts/test_stream.h"
@@ -268,19 +268,21 @@ TEST(Takeover, TheCountOfDatagramsGoesOnWithTheSameEncoder) {
   EXPECT_EQ(std::ranges::adjacent_find(site.edge.played, jumps), site.edge.played.end());
 }
 
+/// Runs to the end, and returns where viewers' segments and parts were cut, by frame.
+std::map<FrameNumber, Bytes> cuts_played(Site& site) {
+  site.finish();
+  std::map<FrameNumber, Bytes> cuts;
+  for (const FramePtr& frame : site.edge.played) {
+    Marks marks = *marks_of(*frame);
+    marks.date_offset_ms = 0;
+    if (frame->number < Site::kEndJudged) cuts[frame->number] = encode(marks, frame->opening);
+  }
+  return cuts;
+}
+
 TEST(Takeover, ViewersCutsGoOnWithTheSameEncoder) {
-  const auto cuts_played = [](Site& site) {
-    site.finish();
-    std::vector<Bytes> cuts;
-    for (const FramePtr& frame : site.edge.played | std::views::take(kFrames - 100)) {
-      Marks marks = *marks_of(*frame);
-      marks.date_offset_ms = 0;
-      cuts.push_back(encode(marks, frame->opening));
-    }
-    return cuts;
-  };
   Site undisturbed;
-  const std::vector<Bytes> expected = cuts_played(undisturbed);
+  const auto expected = cuts_played(undisturbed);
   for (int fails_at = kTrouble - 60; fails_at < kTrouble; fails_at += 7) {
     Site site;
     site.run_until(fails_at);
@@ -288,6 +290,19 @@ TEST(Takeover, ViewersCutsGoOnWithTheSameEncoder) {
     EXPECT_TRUE(cuts_played(site) == expected) << fails_at;
     EXPECT_EQ(site.standby.count("epoch"), 1);
   }
+}
+
+TEST(Takeover, ViewersCutsGoOnAfterFramesThatWereTooOldToSend) {
+  Site undisturbed;
+  const auto expected = cuts_played(undisturbed);
+  Site site;
+  site.run_until(kTrouble - 60);
+  site.isolate(site.source);
+  site.standby.frozen_until = site.network.now + 1300ms;
+  const auto cuts = cuts_played(site);
+  EXPECT_LT(cuts.size(), expected.size());
+  EXPECT_TRUE(cuts.contains(kTrouble + 100));
+  EXPECT_TRUE(std::ranges::includes(expected, cuts));
 }
 
 TEST(Takeover, AnotherEncoderTakesOverAtAKeyframe) {

@@ -114,13 +114,31 @@ bool Publisher::find_usable_frame(LocalTime now) {
     if (!is_overdue && (piece.traits.keyframe || !next_.needs_keyframe)) return true;
     // An open frame may yet turn out to be a keyframe.
     if (!piece.ended) break;
+    if (!next_.discontinuity) mark_unsent(now, piece);
     next_.first_datagram += datagrams_for(piece.bytes.size());
   }
   return false;
 }
 
+// Viewers' cuts then go on as a leader that did send the frame has made them.
+void Publisher::mark_unsent(LocalTime now, const Intake::Piece& piece) {
+  const FeedTime capture = own_capture(now, piece);
+  Frame frame{.epoch = beacon_.epoch,
+              .number = next_.first_number,
+              .capture = capture,
+              .capture_utc = UtcTime{capture.time_since_epoch() + beacon_.utc_offset},
+              .traits = piece.traits,
+              .opening = piece.opening,
+              .bytes = piece.bytes};
+  marker_.mark(frame);
+}
+
+FeedTime Publisher::own_capture(LocalTime now, const Intake::Piece& piece) const {
+  return input_zero(now) + piece.capture.time_since_epoch() + next_.capture_offset;
+}
+
 void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
-  FeedTime capture = input_zero(now) + piece.capture.time_since_epoch() + next_.capture_offset;
+  FeedTime capture = own_capture(now, piece);
   if (auto given = next_.captures.extract(next_.first_number)) capture = given.mapped();
   // Edges take a new epoch's first frame for a copy of the last, unless it is clearly later.
   const std::optional<Frame> previous = std::exchange(next_.previous, std::nullopt);

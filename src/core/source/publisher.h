@@ -47,6 +47,8 @@ class Publisher {
   [[nodiscard]] Duration utc_offset(LocalTime now) const;
   [[nodiscard]] EncoderId name_encoder(Epoch epoch) const;
   bool find_usable_frame(LocalTime now);
+  void mark_unsent(LocalTime now, const Intake::Piece& piece);
+  [[nodiscard]] FeedTime own_capture(LocalTime now, const Intake::Piece& piece) const;
   void open_frame(LocalTime now, const Intake::Piece& piece);
   void publish_symbol(ByteView payload, bool keyframe, bool last);
   void close_frame(Intake::Piece& piece);
