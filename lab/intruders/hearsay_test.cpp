@@ -12,7 +12,8 @@ using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 using ::testing::Pair;
 
-constexpr auto kNote = static_cast<std::uint8_t>(Channel::kTelemetry);
+/// A type that real telemetry does not use.
+constexpr std::uint8_t kNote = static_cast<std::uint8_t>(Channel::kTelemetry) + 15;
 
 Bytes note(const std::string& text) { return encode(kNote, text); }
 
@@ -21,9 +22,11 @@ class Inbox final : public NodeService {
   explicit Inbox(VirtualNode& host) { host.node.feed()->attach(Channel::kTelemetry, *this); }
 
   void handle_from_node(LocalTime /*now*/, const Sender& sender, ByteView message) override {
+    if (message[0] != kNote) return;
     from_nodes.emplace_back(sender.id, decode<std::string>(message.subspan(1)).value_or("?"));
   }
   void handle_from_source(LocalTime /*now*/, ByteView message) override {
+    if (message[0] != kNote) return;
     from_source.push_back(decode<std::string>(message.subspan(1)).value_or("?"));
   }
   void tick(LocalTime /*now*/) override {}

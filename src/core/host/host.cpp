@@ -126,6 +126,11 @@ void Host::State::handle_message(LocalTime now, LocalTime arrived, const Peer& f
   const bool is_from_edge = from.role() == Role::kEdge;
   OpenFeed* feed = is_from_edge ? find_or_open(now, *name) : find(*name);
   if (feed == nullptr || !feed->view.is_member(from)) return;
+  // A relay that lacks some revocation or right is not even told where the feed stands.
+  if (from.role() == Role::kRelay && channel_of(message[0]) == Channel::kTree &&
+      role() != Role::kEdge && !control_.may_feed(now, from)) {
+    return;
+  }
   if (is_from_edge) feed->wanted_at = now;
   feed->has_news = true;
   feed->node.handle_message(now, arrived, from, path, message);
