@@ -1,5 +1,7 @@
 #include "core/fanout/child.h"
 
+#include <cmath>
+
 namespace lockstep {
 namespace {
 
@@ -57,6 +59,11 @@ StreamSender& Child::sender_for(const Stream& stream) {
   return *senders_.emplace(sender, stream);
 }
 
+double Child::urgent_bytes(LocalTime now, double steady_bps) {
+  steady_.refill(now, steady_bps * terms().stripe.share(), kLongestGathering);
+  return pressed_ ? HUGE_VAL : steady_.bytes();
+}
+
 double Child::send(const SendTurn& turn, const Feed& feed, double allowance) {
   if (!has_order()) return 0;
   if (turn.now < rests_until_) {
@@ -76,14 +83,17 @@ double Child::send(const SendTurn& turn, const Feed& feed, double allowance) {
 
   Outlet outlet(turn, path_, last_number_, std::min(allowance, pace_.bytes()));
   Duration rest = kForever;
+  pressed_ = false;
   std::erase_if(senders_, [&](StreamSender& sender) {
     const auto stream = std::ranges::find(feed.streams(), sender.epoch(), &Stream::epoch);
     if (stream == feed.streams().end()) return true;
     sender.send(*stream, service, outlet);
+    pressed_ |= !outlet.has_room() && sender.is_pressed(*stream, service, turn.feed_now);
     rest = std::min(rest, sender.next_due() - turn.feed_now);
     return false;
   });
   pace_.spend(outlet.spent());
+  steady_.spend(std::min(outlet.spent(), std::max(steady_.bytes(), 0.0) + kMaxPacketBytes));
 
   backlogged_ = !outlet.has_room();
   if (backlogged_) {

@@ -21,6 +21,9 @@ class Child {
   double send(const SendTurn& turn, const Feed& feed, double allowance);
   /// Whether more is due, and only the allowance held it back.
   [[nodiscard]] bool wants_more() const { return backlogged_ && pace_.bytes() > 0; }
+  /// What it cannot do without just now: enough to keep up, or all that it can get if it is pressed
+  /// for time. Catching up with time in hand can wait.
+  double urgent_bytes(LocalTime now, double steady_bps);
   [[nodiscard]] LocalTime next_wake() const { return next_wake_; }
 
   [[nodiscard]] Path path() const { return path_; }
@@ -47,6 +50,8 @@ class Child {
   Epoch newest_reported_ = 0;
   std::vector<StreamSender> senders_;
   TokenBucket pace_;
+  TokenBucket steady_;
+  bool pressed_ = false;
   double share_bps_ = 1e12;
   bool backlogged_ = false;
   /// Until then it gathers.

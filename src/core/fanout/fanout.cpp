@@ -26,9 +26,10 @@ Fanout::Fanout(TreeContext& context, const Directory& directory)
 }
 
 void Fanout::handle_probe(LocalTime now, LocalTime arrived, const Peer& from, Path path,
-                          const Probe& probe) {
-  const Watchers::Watcher* watcher = watchers_.handle_probe(arrived, path, from.role(), probe);
+                          const Probe& probe, bool may_feed) {
+  Watchers::Watcher* watcher = watchers_.handle_probe(arrived, path, from.role(), probe);
   if (watcher == nullptr) return;
+  watcher->may_feed = may_feed;
   context_.note_heard(arrived - probe.heard_ago);
   const Millis16 held = to_millis16(std::chrono::floor<std::chrono::milliseconds>(now - arrived));
   send_offer(now, path, *watcher, Offer::Echo{probe.number, held});
@@ -40,7 +41,7 @@ void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watch
   const Child* child = found != children_.end() ? &found->second : nullptr;
   Offer offer{.echo = echo,
               .frontier = context_.feed.frontier(),
-              .ready = supply_.ready,
+              .ready = supply_.ready && watcher.may_feed,
               .draining = draining_,
               .room = uplinks_.at(path.line).room_for(watcher.role, child),
               .age = to_millis16(supply_.age),
@@ -186,10 +187,12 @@ void Fanout::gather_demand() {
   const auto require = [&](Duration last, Duration reserve) {
     // One that cannot be served in time anyway must not make the hop above costly for nothing.
     if (last > latency - supply_.age) return;
-    demand_ = {std::max(demand_.last, std::min(last, most)), std::max(demand_.reserve, reserve)};
+    demand_.last = std::max(demand_.last, std::min(last, most));
+    demand_.reserve = std::max(demand_.reserve, reserve);
   };
   for (const Child* child : subscribers()) {
     require(child->terms().last_lead, child->terms().reserve_lead);
+    demand_.reserve_is_firm |= child->terms().reserve_is_firm;
   }
   for (const auto& [path, watcher] : watchers_.all()) {
     // Servers are often each other's backups, and their needs would feed on each other.

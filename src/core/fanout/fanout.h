@@ -13,7 +13,7 @@ class Fanout {
   Fanout(TreeContext& context, const Directory& directory);
 
   void handle_probe(LocalTime now, LocalTime arrived, const Peer& from, Path path,
-                    const Probe& probe);
+                    const Probe& probe, bool may_feed);
   void handle_order(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                     const Order& order);
   void peer_down(LocalTime now, NodeId peer);

@@ -9,6 +9,7 @@ constexpr double kWorstLoss = 0.6;
 constexpr double kRiskInBurst = 0.001;
 /// A backup's parity and a reserve's matter only when something else has failed as well.
 constexpr double kRiskAfterFailure = 0.01;
+constexpr double kRiskInFirstDropout = 0.05;
 /// How far the loss may stray from what was measured.
 constexpr double kLossMargin = 0.02;
 /// Small groups cost far more for each member, so even an overdue symbol waits this long.
@@ -98,6 +99,15 @@ void StreamSender::send(const Stream& stream, const Service& service, Outlet& ou
   guard_what_is_due(stream, service, outlet);
 }
 
+bool StreamSender::is_pressed(const Stream& stream, const Service& service, FeedTime now) const {
+  const auto held =
+      std::ranges::find_if(wanted_, [&](Seq seq) { return stream.find(seq) != nullptr; });
+  const Stream::Slot* oldest = stream.find(held != wanted_.end() ? *held : next_new_);
+  return guard_.rows_left > 0 || now >= next_guard_ ||
+         (oldest != nullptr &&
+          oldest->deadline() < now + service.terms.last_lead + (2 * service.round()) + 100ms);
+}
+
 bool StreamSender::pick(Seq seq, const Stream& stream, const Service& service, Outlet& outlet) {
   if (!sent_.contains(seq)) return true;
   const Stream::Slot* slot = stream.find(seq);
@@ -169,8 +179,11 @@ void StreamSender::plan_guard(const Stream& stream, const Service& service, Feed
 
   const bool is_last = first.stage == Stage::kGuarded;
   const double measured = (service.terms.loss_percent / 100.0) + kLossMargin;
-  const double loss = std::clamp(measured, is_last ? kBurstLoss : 0, kWorstLoss);
-  const double risk = is_last && !service.terms.stripe.empty() ? kRiskInBurst : kRiskAfterFailure;
+  const bool is_for_burst = is_last || service.terms.reserve_is_firm;
+  const double loss = std::clamp(measured, is_for_burst ? kBurstLoss : 0, kWorstLoss);
+  const double risk = !is_for_burst                              ? kRiskInFirstDropout
+                      : is_last && !service.terms.stripe.empty() ? kRiskInBurst
+                                                                 : kRiskAfterFailure;
   guard_.rows_left =
       std::min(parity_rows_needed(members.size(), loss, risk), static_cast<size_t>(rows_earned_));
   rows_earned_ -= static_cast<double>(guard_.rows_left);

@@ -32,6 +32,8 @@ class StreamSender {
   /// Sends what is due, earliest deadline first.
   void send(const Stream& stream, const Service& service, Outlet& outlet);
 
+  /// Whether something is waiting that can hardly be repaired if it waits longer.
+  [[nodiscard]] bool is_pressed(const Stream& stream, const Service& service, FeedTime now) const;
   /// When send() must next be called if nothing arrives.
   [[nodiscard]] FeedTime next_due() const { return std::min(next_guard_, next_fill_); }
 

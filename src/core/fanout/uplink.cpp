@@ -101,19 +101,33 @@ double Uplink::send(const SendTurn& turn, double allowance) {
     const size_t first = std::exchange(reached_, 0) % members_.size();
     std::ranges::rotate(members_, members_.begin() + static_cast<std::ptrdiff_t>(first));
   }
-  // Even shares, and what some leave goes to the rest: one child's trouble cannot starve another.
-  double wanting = 0;
-  for (const Child* child : members_) wanting += shares_of(*child);
-  for (int round = 0; round < kSharingRounds && wanting > 0 && (round == 0 || left > 0); ++round) {
-    const double each = left / std::exchange(wanting, 0);
-    for (Child* child : members_) {
-      if (round > 0 && !child->wants_more()) continue;
-      if (round == 0 && left > 0) ++reached_;
-      left -= child->send(turn, context_.feed, std::min(each * shares_of(*child), left));
-      if (child->wants_more()) wanting += shares_of(*child);
-    }
-  }
+  left -= share_evenly(turn, left, true);
   for (Child* child : guests_) left -= child->send(turn, context_.feed, left);
+  if (left > 0) left -= share_evenly(turn, left, false);
+  return allowance - left;
+}
+
+double Uplink::share_evenly(const SendTurn& turn, double allowance, bool is_urgent) {
+  std::vector<Child*> wanting;
+  std::ranges::copy_if(members_, std::back_inserter(wanting),
+                       [&](const Child* child) { return is_urgent || child->wants_more(); });
+  double left = allowance;
+  // What some leave goes to the rest.
+  for (int round = 0; round < kSharingRounds && !wanting.empty() && (round == 0 || left > 0);
+       ++round) {
+    double shares = 0;
+    for (const Child* child : wanting) shares += shares_of(*child);
+    const double each = left / shares;
+    std::erase_if(wanting, [&](Child* child) {
+      if (is_urgent && round == 0 && left > 0) ++reached_;
+      const double share = std::min(each * shares_of(*child), left);
+      const double most = is_urgent && allowance < kNoLimit / 2
+                              ? child->urgent_bytes(turn.now, bps_for(child->role()))
+                              : share;
+      left -= child->send(turn, context_.feed, std::min(share, most));
+      return !child->wants_more() || most < share;
+    });
+  }
   return allowance - left;
 }
 

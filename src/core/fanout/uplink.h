@@ -3,9 +3,10 @@
 // Shares one line's uplink among the children that are served over it.
 //
 // Nobody is refused. The subscribers that fit in comfort, relays first and then the earliest, are
-// members and share the line evenly. Everyone else is a guest, and is served in order from what the
-// members leave: subscribers that do not fit, and nodes that use this server as a backup. So a
-// newcomer never costs a member a frame, and no spare capacity goes unused in an emergency.
+// members. They are served first, evenly, with what they cannot do without. Everyone else is a
+// guest, and is served next, in order: subscribers that do not fit, and nodes that use this server
+// as a backup. The rest goes to members that are catching up with time in hand. So a newcomer never
+// costs a member a frame, and no spare capacity goes unused in an emergency.
 
 #include "core/fanout/child.h"
 #include "core/tree/context.h"
@@ -43,6 +44,8 @@ class Uplink {
   [[nodiscard]] std::optional<double> bits_per_second() const;
 
  private:
+  /// Returns how many of the `allowance` bytes the members have taken.
+  double share_evenly(const SendTurn& turn, double allowance, bool is_urgent);
   /// With room for keyframes, bursts and catching up.
   [[nodiscard]] double bps_for(Role child) const;
 

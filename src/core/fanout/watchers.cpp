@@ -7,8 +7,8 @@ constexpr Duration kForgetAfter = 3s;
 
 }  // namespace
 
-const Watchers::Watcher* Watchers::handle_probe(LocalTime arrived, Path path, Role role,
-                                                const Probe& probe) {
+Watchers::Watcher* Watchers::handle_probe(LocalTime arrived, Path path, Role role,
+                                          const Probe& probe) {
   Watcher& watcher = watchers_[path];
   if (arrived < watcher.probed_at + 2ms) return nullptr;
   const bool has_changed = probe.use != watcher.probe.use || probe.main != watcher.probe.main;

@@ -14,6 +14,8 @@ class Watchers {
   struct Watcher {
     Role role = Role::kEdge;
     Probe probe;
+    /// Its orders would be filled.
+    bool may_feed = false;
     LocalTime probed_at = kLongAgo;
     /// Since when its use and main supplier have been what they are.
     LocalTime since{};
@@ -21,7 +23,7 @@ class Watchers {
   };
 
   /// Null if it asks far too often.
-  const Watcher* handle_probe(LocalTime arrived, Path path, Role role, const Probe& probe);
+  Watcher* handle_probe(LocalTime arrived, Path path, Role role, const Probe& probe);
   void forget(NodeId peer);
   /// Drops the silent, and ranks the rest afresh.
   void take_stock(LocalTime now);

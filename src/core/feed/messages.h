@@ -107,6 +107,8 @@ struct Terms {
   Millis16 fill_lead{};
   /// Repairs are finished by this lead if a little parity does it, which leaves room for a dropout.
   Millis16 reserve_lead{};
+  /// Even if that takes enough parity for a burst.
+  bool reserve_is_firm = false;
   /// The last lead at which a packet is sure to reach every edge below in time.
   Millis16 last_lead{};
   /// Later than this, a packet is useless.
@@ -118,9 +120,9 @@ struct Terms {
   std::uint32_t kbps = 0;
 
   static auto fields(auto& self) {
-    return std::tie(self.stripe, self.fill_lead, self.reserve_lead, self.last_lead,
-                    self.useless_lead, self.round_trip, self.gathering, self.loss_percent,
-                    self.kbps);
+    return std::tie(self.stripe, self.fill_lead, self.reserve_lead, self.reserve_is_firm,
+                    self.last_lead, self.useless_lead, self.round_trip, self.gathering,
+                    self.loss_percent, self.kbps);
   }
 };
 

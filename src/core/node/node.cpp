@@ -209,7 +209,7 @@ void Node::State::handle_tree_message(LocalTime now, LocalTime arrived, const Pe
     case TreeMessage::kProbe:
       if (!context_.is_server()) return;
       return with_body<Probe>(message, [&](const Probe& probe) {
-        fanout_.handle_probe(now, arrived, from, path, probe);
+        fanout_.handle_probe(now, arrived, from, path, probe, may_feed(now, from));
         if (source_) source_->hear(now, word_of(arrived, from, probe));
       });
     case TreeMessage::kOffer:

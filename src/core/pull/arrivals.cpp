@@ -11,6 +11,8 @@ constexpr Duration kOutage = 140ms;
 /// So many lost in a row, with a pause to match, are an outage too.
 constexpr LinkNumber kLongRun = 24;
 constexpr Duration kShortOutage = 30ms;
+constexpr LinkNumber kLeastOutage = 12;
+constexpr Duration kLongestDropout = 1s;
 /// How many packets the two loss figures remember.
 constexpr double kRecentPackets = 250;
 constexpr double kSteadyPackets = 2000;
@@ -32,6 +34,8 @@ void Arrivals::add(LocalTime arrived, std::uint32_t link_number, size_t message_
     }
     const bool was_out = arrived > last_at_ + (lost > kLongRun ? kShortOutage : kOutage);
     step_.sent += static_cast<double>(was_out ? 1 : lost + 1);
+    if (was_out && lost >= kLeastOutage && arrived < last_at_ + kLongestDropout)
+      last_outage_at_ = arrived;
     highest_ = number;
   } else if (const auto gap = std::ranges::upper_bound(gaps_, number, {}, &Gap::end);
              gap != gaps_.end() && gap->first <= number) {

@@ -34,6 +34,8 @@ class Arrivals {
   /// When the latest loss is, or will be, settled.
   [[nodiscard]] LocalTime last_loss_at() const { return last_gap_at_ + reordering_; }
   [[nodiscard]] LocalTime last_at() const { return last_at_; }
+  /// When packets last came again after the path had been dark.
+  [[nodiscard]] LocalTime last_outage_at() const { return last_outage_at_; }
   [[nodiscard]] std::uint64_t count() const { return count_; }
 
   /// Over the last few tenths of a second.
@@ -58,6 +60,7 @@ class Arrivals {
   std::deque<Gap> gaps_;
   LocalTime last_gap_at_ = kLongAgo;
   LocalTime last_at_ = kLongAgo;
+  LocalTime last_outage_at_ = kLongAgo;
   Duration reordering_{};
   std::uint64_t count_ = 0;
   RateMeter rate_;

@@ -9,6 +9,7 @@ namespace {
 
 constexpr unsigned kProbesForDoubt = 2;
 constexpr unsigned kProbesForDeath = 4;
+constexpr Duration kTimeToAnswer = 150ms;
 constexpr Duration kTallyTime = 700ms;
 constexpr std::uint64_t kLeastToTally = 20;
 constexpr Duration kRest = 3s;
@@ -58,14 +59,21 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
   const LocalTime now = situation.now;
   const Supplier& current = *main();
   const Supplier* next = is_quiet ? best_replacement(situation) : nullptr;
-  const bool is_left_behind = next != nullptr && is_further_on(*next);
+  if (is_quiet && next == nullptr) cut_off_at_ = now;
+  // When this node's own line returns, the main supplier gets time to answer like the rest.
+  const bool is_left_behind = next != nullptr && is_further_on(*next) &&
+                              now > cut_off_at_ + current.meter.round_trip() + kTimeToAnswer;
   const bool is_starved = cost_of_starving(context_, current) > 0ms;
   ladder_.main_has_stopped =
       is_left_behind && (is_starved || current.meter.has_missed(now, kProbesForDoubt));
 
   const bool is_silent =
       current.answered_at == kLongAgo || current.meter.has_missed(now, kProbesForDeath);
-  if (is_left_behind && is_silent) return "it fell silent";
+  ladder_.silent_since.reset();
+  if (is_quiet && current.meter.has_missed(now, kProbesForDoubt))
+    ladder_.silent_since = current.heard_at();
+  if (is_left_behind && is_silent && next->has_answered_since(current.heard_at()))
+    return "it fell silent";
   if (current.distrust.left(now) > (next != nullptr ? next->distrust.left(now) : 0ms)) {
     return "its frames do not verify";
   }
@@ -85,14 +93,15 @@ bool Choice::brings_too_little(LocalTime now) {
   const Tally before = std::exchange(tally_, tally_until(now + kTallyTime));
   const std::uint64_t gained = tally_.gained - std::min(tally_.gained, before.gained);
   return gained >= kLeastToTally &&
-         3 * ladder_.carriers.size() * (tally_.brought - before.brought) < gained;
+         2 * ladder_.carriers.size() * (tally_.brought - before.brought) < gained;
 }
 
 bool Choice::is_further_on(const Supplier& other) const {
   // For frames, the main supplier gets credit only for what it has sent.
   Frontier reached = main()->offer.frontier;
   reached.capture = main()->delivered;
-  return other.offer.frontier.is_ahead_of(reached);
+  return other.answered_at > main()->arrivals.last_at() + kReportDelay &&
+         other.offer.frontier.is_ahead_of(reached);
 }
 
 Supplier* Choice::best_replacement(const Situation& situation) const {
@@ -205,7 +214,7 @@ void Choice::choose_rest_of_ladder(const Situation& situation) {
 void Choice::add_carriers(const Situation& situation) {
   const double wanted = comfortable_bps(situation.beacon);
   const auto capacity_of = [&](const Supplier& carrier) {
-    return situation.line_bps.at(carrier.path.line).value_or(wanted);
+    return situation.capacity_of(carrier.path).value_or(wanted);
   };
   for (double total = capacity_of(*main()); total < wanted;) {
     Supplier* next = cheapest(suppliers_, [&](const Supplier& supplier) -> std::optional<Duration> {

@@ -66,6 +66,8 @@ class Choice {
   std::optional<Handover> handover_;
   /// When a supplier was first on offer.
   std::optional<LocalTime> first_offer_at_;
+  /// When no supplier at all was last answering.
+  LocalTime cut_off_at_ = kLongAgo;
   LocalTime main_since_ = kLongAgo;
   /// When to move, if a better supplier is still on offer then.
   std::optional<LocalTime> move_at_;

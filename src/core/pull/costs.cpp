@@ -34,14 +34,20 @@ Duration penalty(double value, Duration gentle, double knee, Duration steep) {
 Duration cost_in_any_use(const TreeContext& context, const Situation& situation,
                          const Supplier& supplier) {
   const Offer& offer = supplier.offer;
+  // On a line with a limit, the feed's own packets are lost whoever sends them.
+  const double loss =
+      situation.line_bps.at(supplier.path.line) ? supplier.meter.loss() : supplier.loss();
   Duration cost = (Duration(offer.age) / 2) + (supplier.meter.distance() * 3 / 2) +
-                  penalty(supplier.loss(), 400ms, 0.2, 8s) +
+                  penalty(loss, 400ms, 0.2, 8s) +
                   penalty(offer.room.load_percent / 100.0, 120ms, 0.8, 500ms);
   if (supplier.region != context.region) cost += kOtherRegion;
   cost += (static_cast<int>(offer.path.size()) - 1) * (situation.is_edge ? kEdgeTier : kRelayTier);
   if (supplier.role == Role::kSource && situation.is_edge) cost += kEdgeAtSource;
   if (supplier.leads() && !situation.is_edge) cost -= kFirstTierBonus;
-  if (supplier.path == situation.thin_path) cost += kThinPath;
+  if (const auto limit = situation.path_bps.find(supplier.path);
+      limit != situation.path_bps.end() && limit->second < 1.15 * wire_bps(situation.beacon)) {
+    cost += kThinPath;
+  }
   if (!is_in_time(situation, supplier)) cost += kTooLate;
   if (context.policy.bans(supplier.id())) cost += kOperatorsWord;
   return cost;

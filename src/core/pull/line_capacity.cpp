@@ -13,8 +13,11 @@ constexpr int kRisingSteps = 4;
 /// More than a burst, and for longer.
 constexpr double kHeavyLoss = 0.37;
 constexpr int kHeavySteps = 3;
+/// A line that has less than this many feeds is pushed, and one that has more is kept unqueued.
+constexpr double kEnough = 1.25;
 constexpr double kPush = 1.04;
-constexpr double kMostLossAllowedFor = 0.12;
+constexpr double kEase = 0.98;
+constexpr double kMostLossAllowedFor = 0.1;
 constexpr double kGrowthWhenUsed = 0.12;
 constexpr double kGrowthASecond = 0.1;
 /// A keyframe that fills the queue shows that the limit still holds, until the next one.
@@ -44,8 +47,9 @@ void LineCapacity::observe(LocalTime now, const Step& step, double feed_bps) {
   } else if ((is_lossy && is_queued) || rising_steps_ >= kRisingSteps || is_heavy) {
     note_full(now, step);
   } else {
-    if (!is_queued) usual_loss_ += (traffic.loss() - usual_loss_) / 20;
+    if (traffic.longest_queue < 2 * kQueue) usual_loss_ += (traffic.loss() - usual_loss_) / 20;
     if (found_) grow(now, step, bps);
+    if (found_ && traffic.longest_queue > 2 * kQueue && !step.only_path) found_->only_path.reset();
   }
   if (found_ && found_->bps > kFullPace * feed_bps) found_.reset();
 }
@@ -66,9 +70,10 @@ void LineCapacity::grow(LocalTime now, const Step& step, double bps) {
   found_->bps = std::max(found_->bps, bps);
 }
 
-std::optional<double> LineCapacity::limit() const {
+std::optional<double> LineCapacity::limit(double feed_bps) const {
   if (!found_) return std::nullopt;
-  return found_->bps * kPush / (1 - std::min(usual_loss_, kMostLossAllowedFor));
+  return found_->bps * (found_->bps < kEnough * feed_bps ? kPush : kEase) /
+         (1 - std::min(usual_loss_, kMostLossAllowedFor));
 }
 
 }  // namespace lockstep

@@ -5,8 +5,11 @@
 // Loss alone proves nothing: a burst takes 30% of packets at any rate, and slowing down would only
 // add to the harm. A line is full when loss comes with a queue, when a queue keeps growing, or when
 // a loss worse than any burst goes on, as behind a policer. Its capacity is then the most that it
-// has lately delivered. Suppliers are held to a little more than that, so the feed pushes a
-// download aside as far as it needs to, and the figure rises whenever more comes through.
+// has lately delivered. Suppliers are held to that, or if it is tight to a little more, so the feed
+// pushes a download aside as far as it needs to, and the figure rises whenever more comes through.
+//
+// A full path may as well be full at the server's end. So a limit binds only the path on which it
+// was seen, until another server's packets meet the same queue or the same loss.
 
 #include "core/link/line.h"
 #include "core/pull/arrivals.h"
@@ -21,14 +24,14 @@ class LineCapacity {
     Arrivals::Step traffic;
     Duration length{};
     Duration round_trip{};
-    /// Set if only one path was busy.
+    /// Set if only one path was busy, and probes over the others did not meet its queue.
     std::optional<Path> only_path;
   };
 
   void observe(LocalTime now, const Step& step, double feed_bps);
 
   /// The most that suppliers should send together, if the line has shown a limit.
-  [[nodiscard]] std::optional<double> limit() const;
+  [[nodiscard]] std::optional<double> limit(double feed_bps) const;
   /// Set while the limit has been seen on one path alone, and so may lie anywhere along that.
   [[nodiscard]] std::optional<Path> only_seen_on() const {
     return found_ ? found_->only_path : std::nullopt;

@@ -10,6 +10,7 @@ constexpr Duration kSizeTestEvery = 5s;
 /// So many small answers with no large one between them do not happen by chance, even in a burst.
 constexpr unsigned kSmallAnswersForProof = 24;
 constexpr int kOutageProbes = 6;
+constexpr Duration kQueue = 15ms;
 constexpr Duration kLateness = 30ms;
 
 }  // namespace
@@ -49,6 +50,9 @@ void PathMeter::answer(LocalTime arrived, const Offer::Echo& echo,
       std::clamp(transit.value_or(round_trip / 2), round_trip / 4, round_trip + 10ms);
   samples_[answers_++ % samples_.size()] = {round_trip, one_way};
   summarize();
+  if (answers_ >= samples_.size() / 2)
+    calmest_transit_.add(arrived, slow_transit_ + (slow_transit_ - fast_transit_));
+  met_queue_ = one_way > calmest_transit_.get(arrived).value_or(kForever) + kQueue;
 }
 
 void PathMeter::summarize() {

@@ -37,11 +37,6 @@ Duration last_chance(const Situation& situation, const Supplier& backup) {
          kBackupGroupTime;
 }
 
-std::optional<double> capacity_for(const Situation& situation, const Supplier& supplier) {
-  if (supplier.path == situation.thin_path) return situation.thin_path_bps;
-  return situation.line_bps.at(supplier.path.line);
-}
-
 Terms terms_for(const Situation& situation, const Supplier& supplier, double bps) {
   const Duration transit = supplier.transit(situation.now) + kTransitMargin;
   const Duration available = situation.beacon.latency - Duration(supplier.offer.age);
@@ -56,16 +51,18 @@ Terms terms_for(const Situation& situation, const Supplier& supplier, double bps
 }
 
 /// Spends a carrier's slack: first on a reserve for a dropout, and what is left on gathering.
-void spend_slack(const Situation& situation, const Supplier& carrier, Terms& terms) {
+void spend_slack(const Situation& situation, const Supplier& carrier, bool is_alone, Terms& terms) {
   const Duration transit = carrier.transit(situation.now);
   const Duration latency = situation.beacon.latency;
   const Duration round = round_of(situation, carrier);
   const Duration after_dropout = kDropout + last_chance(situation, carrier);
   const Duration wanted = transit + (situation.is_edge ? after_dropout : situation.demand.reserve);
   const Duration most = latency - carrier.offer.age - kGuardTime - kGroupTime;
-  static const int kTrial = getenv("RESERVE") ? atoi(getenv("RESERVE")) : 0;
-  if (wanted <= most || !situation.is_edge || kTrial == 1)
+  terms.reserve_is_firm = situation.demand.reserve_is_firm;
+  // A lone path is as cheap as it can be, unless it has shown that it drops out.
+  if (wanted <= most || terms.reserve_is_firm || !is_alone) {
     terms.reserve_lead = to_millis16(std::min(wanted, most));
+  }
 
   const double bps = wire_bps(situation.beacon);
   if (!situation.is_edge || terms.kbps * 1e3 < kWideLine * bps) return;
@@ -81,7 +78,7 @@ std::vector<Stripe> split_feed(const Situation& situation, const std::vector<Sup
   std::vector<double> parts;
   double left = comfortable_bps(situation.beacon);
   for (const Supplier* carrier : carriers) {
-    parts.push_back(std::min(left, capacity_for(situation, *carrier).value_or(left)));
+    parts.push_back(std::min(left, situation.capacity_of(carrier->path).value_or(left)));
     left -= parts.back();
   }
   const double total = std::reduce(parts.begin(), parts.end());
@@ -104,14 +101,20 @@ void ask_from(const Situation& situation, Rung& rung, Duration lead) {
 
 }  // namespace
 
+std::optional<double> Situation::capacity_of(Path path) const {
+  const std::optional<double> line = line_bps.at(path.line);
+  const auto own = path_bps.find(path);
+  return own == path_bps.end() ? line : std::min(own->second, line.value_or(own->second));
+}
+
 bool is_in_time(const Situation& situation, const Supplier& supplier) {
   return lead_on_arrival(situation, supplier) > situation.demand.last + (2 * kGuardTime);
 }
 
 Cover cover_of(const Situation& situation, const Supplier& backup, const Supplier& main) {
   if (!is_in_time(situation, backup)) return Cover::kNone;
-  static const Duration kTrial = 1ms * (getenv("ALWAYS") ? atoi(getenv("ALWAYS")) : 15);
-  return last_chance(situation, backup) < lead_on_arrival(situation, main) + kTrial
+  // Most symbols are here a frame sooner than the age says, which is that of a frame's last.
+  return last_chance(situation, backup) < lead_on_arrival(situation, main) + kGuardTime
              ? Cover::kOnRequest
              : Cover::kAlways;
 }
@@ -131,14 +134,16 @@ std::vector<Rung> make_plan(const Situation& situation, const Ladder& ladder) {
   std::vector<Rung> plan;
   const std::vector<Stripe> stripes = split_feed(situation, ladder.carriers);
   for (Supplier* carrier : ladder.carriers) {
-    Rung rung{carrier,
-              terms_for(situation, *carrier, capacity_for(situation, *carrier).value_or(kNoLimit))};
+    Rung rung{carrier, terms_for(situation, *carrier,
+                                 situation.capacity_of(carrier->path).value_or(kNoLimit))};
     rung.terms.stripe = stripes[plan.size()];
-    spend_slack(situation, *carrier, rung.terms);
+    spend_slack(situation, *carrier, situation.is_edge && ladder.backups.empty(), rung.terms);
     ask_from(situation, rung, last_chance(situation, *carrier) + round_of(situation, *carrier));
     if (!ladder.main_has_stopped) {
-      left_on_line[carrier->path.line] -= std::max(carrier->arrivals.rate().bps(situation.now),
-                                                   1.1 * feed_bps * rung.terms.stripe.share());
+      const Arrivals& arrivals = carrier->arrivals;
+      left_on_line[carrier->path.line] -=
+          std::max(arrivals.rate().bps(situation.now) / (1 - std::min(arrivals.recent_loss(), 0.5)),
+                   1.15 * feed_bps * rung.terms.stripe.share());
     }
     plan.push_back(rung);
   }
@@ -148,7 +153,7 @@ std::vector<Rung> make_plan(const Situation& situation, const Ladder& ladder) {
       lead_on_arrival(situation, main) - (3 * Duration(plan.front().terms.gathering)) -
       kOrderMargin -
       std::max<Duration>(main.offer.repaired_age - main.offer.age, round_of(situation, main));
-  Duration above_is_done = main_is_done;
+  Duration above_is_done = ladder.silent_since ? kMaxLatency : main_is_done;
   for (Supplier* backup : ladder.backups) {
     const bool is_first = plan.size() == ladder.carriers.size();
     const Duration latest = last_chance(situation, *backup);
@@ -168,7 +173,10 @@ std::vector<Rung> make_plan(const Situation& situation, const Ladder& ladder) {
     const Duration lead =
         std::max(latest, std::min(above_is_done, latest + ((is_first ? 2 : 1) * round)));
     ask_from(situation, rung, cover == Cover::kAlways ? kMaxLatency : lead);
-    above_is_done = lead - round;
+    // Nobody waits for a rung that may be dead.
+    if (!ladder.silent_since || backup->has_answered_since(*ladder.silent_since)) {
+      above_is_done = lead - round;
+    }
     plan.push_back(rung);
   }
   return plan;

@@ -27,9 +27,10 @@ struct Situation {
   bool is_edge = true;
   /// What each of this node's lines carries, where that is stated or found out.
   std::vector<std::optional<double>> line_bps;
-  /// A path that has shown too little for the feed, while the rest of its line is untried.
-  std::optional<Path> thin_path;
-  double thin_path_bps = 0;
+  /// Limits that have been seen on one path alone.
+  std::map<Path, double> path_bps;
+
+  [[nodiscard]] std::optional<double> capacity_of(Path path) const;
 };
 
 /// The suppliers that a node has chosen.
@@ -40,6 +41,8 @@ struct Ladder {
   std::vector<Supplier*> backups;
   /// The main supplier has stopped while the feed goes on, so it needs none of its line.
   bool main_has_stopped = false;
+  /// Set while the main supplier neither sends nor answers. Others may have died with it.
+  std::optional<LocalTime> silent_since;
 };
 
 struct Rung {

@@ -11,6 +11,8 @@ constexpr Duration kQuietMargin = 25ms;
 /// A node with nothing starts near the live edge, since it does not know what its line can catch
 /// up.
 constexpr Duration kHeadStart = 700ms;
+/// A line that has dropped out, as a satellite's does, is expected to do so again.
+constexpr Duration kDropoutsRecurFor = 5min;
 /// A few orders, so that one arrives.
 constexpr Duration kFarewell = 30ms;
 constexpr size_t kMaxReportBytes = 1000;
@@ -37,7 +39,11 @@ void Puller::frame_rejected(LocalTime now, NodeId supplier) {
 }
 
 void Puller::tick(LocalTime now, const Demand& children) {
-  demand_ = {children.last + kHandlingTime, children.reserve + kHandlingTime};
+  demand_ = {children.last + kHandlingTime, children.reserve + kHandlingTime,
+             children.reserve_is_firm};
+  if (!context_.is_server() && main() != nullptr) {
+    demand_.reserve_is_firm = now < main()->arrivals.last_outage_at() + kDropoutsRecurFor;
+  }
   const bool is_quiet_now = !context_.leading && is_quiet(now);
   quiet_since_ = is_quiet_now ? std::optional(quiet_since_.value_or(now)) : std::nullopt;
   const bool searching = is_searching(now);
@@ -181,11 +187,12 @@ Duration Puller::probe_interval(LocalTime now, const Supplier& supplier, bool se
       (supplier.meter.answers() < 4 || supplier.meter.has_missed(now, is_in_use ? 1 : 2)) &&
       !supplier.meter.has_missed(now, supplier.meter.answers() == 0 ? 32 : 12);
   if (is_open_question) return supplier.use == Use::kMain ? 18ms : is_in_use ? 48ms : 78ms;
-  if (supplier.use == Use::kMain) return 100ms;
+  if (supplier.use == Use::kMain) return supplier.last_terms.gathering > 20ms ? 200ms : 100ms;
   // Two sources that both lead must find that out soon.
   const bool is_rival = supplier.role == Role::kSource && context_.role == Role::kSource;
-  if (supplier.use == Use::kFirstBackup || is_rival) return 200ms;
-  return is_in_use ? 500ms : 1s;
+  // The source's uplink is spared.
+  const bool is_spared = supplier.role == Role::kSource && !context_.is_server();
+  return (supplier.use == Use::kFirstBackup && !is_spared) || is_rival ? 200ms : 1s;
 }
 
 void Puller::send_probe(LocalTime now, Supplier& supplier) {

@@ -63,6 +63,16 @@ void Receiver::measure_lines(LocalTime now) {
   }
 }
 
+bool Receiver::is_queue_shared(Path path, LocalTime since) const {
+  bool has_others = false;
+  for (const auto& [other, supplier] : suppliers_) {
+    if (other.line != path.line || other.peer == path.peer) continue;
+    if (supplier.answered_at >= since && supplier.meter.met_queue()) return true;
+    has_others = true;
+  }
+  return !has_others;
+}
+
 void Receiver::take_step(LocalTime now, LineIndex index) {
   Line& line = lines_[index];
   double sent = 0;
@@ -86,6 +96,7 @@ void Receiver::take_step(LocalTime now, LineIndex index) {
     step.round_trip = std::max(step.round_trip, supplier.round_trip(now));
     step.only_path = ++busy_paths == 1 ? std::optional(path) : std::nullopt;
   }
+  if (step.only_path && is_queue_shared(*step.only_path, now - step.length)) step.only_path.reset();
   if (busy_paths > 0 && sent >= kLeastPackets && step.length < 2 * kLongestStep) {
     line.capacity.observe(now, step, wire_bps(*context_.feed.beacon()));
   }
@@ -98,16 +109,11 @@ void Receiver::describe_lines(Situation& situation) const {
     for (const auto& stated : {context_.links.lines()[index].downlink_bps, context_.downlink_bps}) {
       if (stated) limit_to(std::max(*stated / 2, (0.99 * *stated) - kOtherTrafficBps));
     }
-    const LineCapacity& capacity = lines_[index].capacity;
-    if (const std::optional<double> found = capacity.limit();
-        found && *found < bps.value_or(1e12)) {
-      // If the feed does not fit, others are worth a try before the line is blamed.
-      if (capacity.only_seen_on() && *found < 1.15 * wire_bps(situation.beacon)) {
-        situation.thin_path = capacity.only_seen_on();
-        situation.thin_path_bps = *found;
-      } else {
-        limit_to(*found);
-      }
+    const std::optional<double> found = found_bps(static_cast<LineIndex>(index));
+    if (const std::optional<Path> path = lines_[index].capacity.only_seen_on()) {
+      situation.path_bps[*path] = *found;
+    } else if (found) {
+      limit_to(*found);
     }
     situation.line_bps.push_back(bps);
   }

@@ -24,7 +24,7 @@ class Receiver {
   void measure_lines(LocalTime now);
   void describe_lines(Situation& situation) const;
   [[nodiscard]] std::optional<double> found_bps(LineIndex line) const {
-    return lines_.at(line).capacity.limit();
+    return lines_.at(line).capacity.limit(wire_bps(*context_.feed.beacon()));
   }
 
  private:
@@ -33,6 +33,9 @@ class Receiver {
     LocalTime step_began = kLongAgo;
   };
 
+  /// Whether the line, and not only `path`, is known to hold a queue, or has no other path to tell
+  /// by.
+  [[nodiscard]] bool is_queue_shared(Path path, LocalTime since) const;
   void take_step(LocalTime now, LineIndex index);
 
   TreeContext& context_;

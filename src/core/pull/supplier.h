@@ -72,6 +72,10 @@ struct Supplier {
     return std::ranges::find(offer.path, node) != offer.path.end();
   }
   [[nodiscard]] LocalTime heard_at() const { return std::max(answered_at, arrivals.last_at()); }
+  /// Whether it has answered a probe that was sent after `time`.
+  [[nodiscard]] bool has_answered_since(LocalTime time) const {
+    return answered_at - meter.distance() > time;
+  }
   [[nodiscard]] Fitness fitness(LocalTime now, const TreeContext& context) const;
   /// By its own last offer, how much longer it has gone without a new frame than its age explains.
   [[nodiscard]] Duration starved_for(const TreeContext& context) const;

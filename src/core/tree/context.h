@@ -62,6 +62,8 @@ struct Demand {
   Duration last{};
   /// Any later, and some edge would miss it if its line dropped out.
   Duration reserve{};
+  /// Such a line has lately dropped out, so the reserve is worth keeping even in a burst.
+  bool reserve_is_firm = false;
 };
 
 }  // namespace lockstep
