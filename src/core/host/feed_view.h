@@ -17,7 +17,6 @@ class FeedView final : public FeedLinks {
   void dial(LocalTime now, const Address& address, Urgency urgency) override;
   bool send(LocalTime now, NodeId to, ByteView head, ByteView body = {}) override;
   bool send(LocalTime now, Path path, ByteView head, ByteView body = {}) override;
-  bool answer(ByteView message) override { return links_.answer(tagged(message)); }
 
   [[nodiscard]] const Peer* find(NodeId id) const override { return if_member(links_.find(id)); }
   [[nodiscard]] const Peer* find(const Address& address) const override {

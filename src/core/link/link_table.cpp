@@ -102,34 +102,28 @@ void LinkTable::handle_data(LocalTime now, LocalTime arrived, const Remote& from
   link.hear(now, session);
 
   const ByteView message = datagram.subspan(sizeof header, datagram.size() - kSealBytes);
-  request_ = {&session, path->id, from.address, message.size()};
   if (channel_of(message[0]) == Channel::kLink) {
-    handle_link_message(now, session, *path, message);
+    // A challenge is an answer too, and an unproved address gets only one.
+    if (handle_link_message(now, session, *path, from.address, message)) return;
   } else if (LinkListener* listener = listener_of(link)) {
     listener->handle_message(now, arrived, link.peer, path->id, message);
   }
-  // A challenge is an answer too, and an unproved address gets only one.
-  const bool is_unanswered = std::exchange(request_, std::nullopt).has_value();
-  if (from.address != path->address.proved() && newest && is_unanswered &&
+  if (from.address != path->address.proved() && newest &&
       message.size() >= wire::kEchoBytes) {
     link.challenge(now, session, *path, from.address);
   }
 }
 
-bool LinkTable::answer(ByteView message) {
-  if (!request_ || message.size() > request_->bytes) return false;
-  const Request request = *std::exchange(request_, std::nullopt);
-  return request.session->link.seal(*request.session, request.path, request.from, message);
-}
-
-void LinkTable::handle_link_message(LocalTime now, Session& session, PathState& path,
+bool LinkTable::handle_link_message(LocalTime now, Session& session, PathState& path, const Address& from,
                                     ByteView message) {
   using enum wire::MessageType;
   Link& link = session.link;
   switch (wire::MessageType{message[0]}) {
     case kPing:
     case kPong:
-      if (const auto echo = decode<wire::Echo>(message)) handle_echo(now, session, path, *echo);
+      if (const auto echo = decode<wire::Echo>(message)) {
+ return handle_echo(now, session, path, from, *echo);
+}
       break;
     case kDuplicate:
       if (link.peer.role() != Role::kEdge && !link.visitor) {
@@ -158,22 +152,21 @@ void LinkTable::handle_link_message(LocalTime now, Session& session, PathState& 
       }
       break;
   }
+  return false;
 }
 
-void LinkTable::handle_echo(LocalTime now, Session& session, PathState& path,
+bool LinkTable::handle_echo(LocalTime now, Session& session, PathState& path, const Address& from,
                             const wire::Echo& echo) {
   if (echo.type == wire::MessageType::kPong) {
     if (const auto proved = path.address.take_proof(echo.token)) {
       move(now, session.link, path, *proved);
     }
-    return;
+    return false;
   }
-  const Bytes pong = encode(wire::Echo{wire::MessageType::kPong, echo.token});
-  if (path.is_open()) {
-    session.link.reply(session, path.id, pong);
-  } else {
-    answer(pong);
-  }
+  // A path must be able to open while all others are dead, so its first pong goes by itself.
+  session.link.seal(session, path.id, path.address.proved().value_or(from),
+                    encode(wire::Echo{wire::MessageType::kPong, echo.token}));
+  return !path.is_open();
 }
 
 void LinkTable::move(LocalTime now, Link& link, PathState& path, const Address& address) {

@@ -22,8 +22,6 @@ class LinkTable {
   void announce(LocalTime now, const Link& link);
 
   void handle_data(LocalTime now, LocalTime arrived, const Remote& from, MutableBytes datagram);
-  /// See Links::answer.
-  bool answer(ByteView message);
   /// Ends links that are silent, revoked or expired.
   void sweep(LocalTime now);
   /// Looks after the paths of links that have several.
@@ -45,16 +43,10 @@ class LinkTable {
   void receive_visitors(LinkListener& listener) { visitor_listener_ = &listener; }
 
  private:
-  struct Request {
-    Session* session;
-    Path path;
-    Address from;
-    size_t bytes;
-  };
-
   [[nodiscard]] LinkListener* listener_of(const Link& link) const;
-  void handle_link_message(LocalTime now, Session& session, PathState& path, ByteView message);
-  void handle_echo(LocalTime now, Session& session, PathState& path, const wire::Echo& echo);
+  /// Returns whether it sent an answer to `from`, where nothing is proved yet.
+  bool handle_link_message(LocalTime now, Session& session, PathState& path, const Address& from, ByteView message);
+  bool handle_echo(LocalTime now, Session& session, PathState& path, const Address& from, const wire::Echo& echo);
   void move(LocalTime now, Link& link, PathState& path, const Address& address);
   void unlist(const Link& link, const Address& address);
   void remove(LocalTime now, Link& link);
@@ -67,8 +59,6 @@ class LinkTable {
   /// The links that have several paths.
   std::map<NodeId, Link*> with_choice_;
   LocalTime next_tending_ = kLongAgo;
-  /// The message that the listener is handling, until it is answered.
-  std::optional<Request> request_;
 };
 
 }  // namespace lockstep

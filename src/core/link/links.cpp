@@ -200,8 +200,6 @@ void Links::set_line_address(LineIndex line, std::optional<Address> address) {
   state_->endpoint.lines.at(line).address = address;
 }
 
-bool Links::answer(ByteView message) { return state_->table.answer(message); }
-
 void Links::handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, const Address& from,
                             MutableBytes datagram) {
   ensure(line < lines().size(), "a datagram arrives by one of the node's lines");

@@ -156,10 +156,6 @@ class FeedLinks {
   /// Ours: at least one.
   [[nodiscard]] virtual const std::vector<LineSettings>& lines() const = 0;
 
-  /// From within LinkListener::handle_message: sends `message` to the address that the request came
-  /// from, proved or not. False if it is larger than the request, or that has had its answer.
-  virtual bool answer(ByteView message) = 0;
-
   /// Valid until the peer goes down.
   [[nodiscard]] virtual const Peer* find(NodeId id) const = 0;
   /// The peer that answered a dial of `address`, or whose packets come from there.
@@ -200,7 +196,6 @@ class Links final : public FeedLinks {
   [[nodiscard]] std::optional<Address> address_of(Path path) const override;
   [[nodiscard]] bool works(LocalTime now, Path path) const override;
   [[nodiscard]] const std::vector<LineSettings>& lines() const override;
-  bool answer(ByteView message) override;
   void set_line_address(LineIndex line, std::optional<Address> address);
 
   /// `datagram` is opened in place. Messages of Channel::kLink are not passed on.

@@ -156,17 +156,7 @@ TEST_F(LinksTest, FollowsAPeerToANewPortOnceItIsProved) {
 }
 
 TEST_F(LinksTest, AnUnprovedAddressGetsOneAnswerNoLargerThanItsRequest) {
-  struct Answerer final : LinkHost {
-    using LinkHost::LinkHost;
-    void handle_message(LocalTime /*now*/, LocalTime /*arrived*/, const Peer& /*from*/,
-                        Path /*path*/, ByteView message) override {
-      EXPECT_FALSE(links.answer(Bytes(message.size() + 1, 0x10)));
-      EXPECT_TRUE(links.answer(message));
-      EXPECT_FALSE(links.answer(message));
-    }
-  } server(network, "server");
-  edge.dialling = {server.address};
-  network.run_for(1s);
+  connect();
   const Address outside = network.new_address();
   std::vector<size_t> answers;
   network.tamper = [&](Datagram& datagram) {
@@ -174,10 +164,11 @@ TEST_F(LinksTest, AnUnprovedAddressGetsOneAnswerNoLargerThanItsRequest) {
     if (datagram.to == outside) answers.push_back(datagram.bytes.size());
     return true;
   };
-  edge.links.send(network.now, server.id(), Bytes(500, 0x10));
-  network.run_for(50ms);
-  EXPECT_THAT(answers, ::testing::ElementsAre(500 + kSealBytes));
-  EXPECT_FALSE(server.links.answer(Bytes(1, 0x10)));
+  for (const size_t size : {wire::kEchoBytes - 1, wire::kEchoBytes, size_t{500}}) {
+    edge.links.send(network.now, relay->id(), Bytes(size, 0x10));
+    network.run_for(50ms);
+  }
+  EXPECT_THAT(answers, ElementsAre(wire::kEchoBytes + kSealBytes, wire::kEchoBytes + kSealBytes));
 }
 
 TEST_F(LinksTest, HostMayAnswerFromAnAddressThatDoesNotReceive) {
