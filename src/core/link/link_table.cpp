@@ -108,22 +108,21 @@ void LinkTable::handle_data(LocalTime now, LocalTime arrived, const Remote& from
   } else if (LinkListener* listener = listener_of(link)) {
     listener->handle_message(now, arrived, link.peer, path->id, message);
   }
-  if (from.address != path->address.proved() && newest &&
-      message.size() >= wire::kEchoBytes) {
+  if (from.address != path->address.proved() && newest && message.size() >= wire::kEchoBytes) {
     link.challenge(now, session, *path, from.address);
   }
 }
 
-bool LinkTable::handle_link_message(LocalTime now, Session& session, PathState& path, const Address& from,
-                                    ByteView message) {
+bool LinkTable::handle_link_message(LocalTime now, Session& session, PathState& path,
+                                    const Address& from, ByteView message) {
   using enum wire::MessageType;
   Link& link = session.link;
   switch (wire::MessageType{message[0]}) {
     case kPing:
     case kPong:
       if (const auto echo = decode<wire::Echo>(message)) {
- return handle_echo(now, session, path, from, *echo);
-}
+        return handle_echo(now, session, path, from, *echo);
+      }
       break;
     case kDuplicate:
       if (link.peer.role() != Role::kEdge && !link.visitor) {

@@ -45,8 +45,10 @@ class LinkTable {
  private:
   [[nodiscard]] LinkListener* listener_of(const Link& link) const;
   /// Returns whether it sent an answer to `from`, where nothing is proved yet.
-  bool handle_link_message(LocalTime now, Session& session, PathState& path, const Address& from, ByteView message);
-  bool handle_echo(LocalTime now, Session& session, PathState& path, const Address& from, const wire::Echo& echo);
+  bool handle_link_message(LocalTime now, Session& session, PathState& path, const Address& from,
+                           ByteView message);
+  bool handle_echo(LocalTime now, Session& session, PathState& path, const Address& from,
+                   const wire::Echo& echo);
   void move(LocalTime now, Link& link, PathState& path, const Address& address);
   void unlist(const Link& link, const Address& address);
   void remove(LocalTime now, Link& link);

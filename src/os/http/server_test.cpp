@@ -82,10 +82,17 @@ TEST_F(HttpServerTest, ASecondServerCannotTakeTheSamePort) {
 }
 
 /// More than a socket takes at once, and nowhere the same.
-std::string pattern(const std::string& seed) {
+std::string make_pattern(const std::string& seed) {
   std::string text;
   while (text.size() < 5'000'000) text += seed + ":" + std::to_string(text.size());
   return text;
+}
+
+/// Each is made once: under a sanitizer, making them again can outlast the response's time limit.
+const std::string& pattern(const std::string& seed) {
+  static const std::string one = make_pattern("1");
+  static const std::string two = make_pattern("2");
+  return seed == "1" ? one : two;
 }
 
 class HttpLoopTest : public testing::Test {
