@@ -1,13 +1,30 @@
 # Prometheus alert rules. They need only the sources to be scraped, by a job named "lockstep":
-# a source reports on every node. While a feed is off air only LockstepKeyExpiring can fire.
+# a source reports on every node. While a feed is off air, only LockstepKeyExpiring fires for it.
+#
+# A node's own figures have a feed label on every feed but its default one, whose name is in
+# lockstep_info. A host of a site has a host_of label; its faults are warnings, and the site's are not.
 groups:
   - name: lockstep
     rules:
       - record: feed:lockstep:off_air
-        expr: max by (feed) (lockstep_info and on (instance) lockstep_state{state="off_air"} == 1)
+        expr: >-
+          max by (feed) (
+            lockstep_state{state="off_air", feed!=""} == 1
+            or (lockstep_info and on (instance) lockstep_state{state="off_air", feed=""} == 1))
+
+      # A dead source says nothing, so its feeds are those that it had when it last spoke.
+      - record: instance_feed:lockstep:last_known
+        expr: >-
+          group by (instance, feed) (
+            last_over_time(lockstep_state{state="off_air", feed!=""}[1d])
+            or (last_over_time(lockstep_info[1d])
+                and on (instance) last_over_time(lockstep_state{state="off_air", feed=""}[1d])))
 
       - alert: LockstepScrapeFailing
-        expr: up{job="lockstep"} == 0 unless on () feed:lockstep:off_air
+        expr: >-
+          up{job="lockstep"} == 0 unless on (instance) (
+            instance_feed:lockstep:last_known unless on (instance) (
+              instance_feed:lockstep:last_known unless on (feed) feed:lockstep:off_air))
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -15,45 +32,85 @@ groups:
 
       - alert: LockstepNoInput
         expr: >-
-          max by (feed, node) (lockstep_info and on (instance) lockstep_input_receiving == 0)
+          max by (feed, node) (
+            (lockstep_input_receiving{feed!=""} == 0) * on (instance) group_left (node) lockstep_info
+            or (lockstep_info and on (instance) lockstep_input_receiving{feed=""} == 0))
           unless on (feed) feed:lockstep:off_air
         for: 10s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.node }} has no input: check the encoder"
+          summary: "{{ $labels.node }} has no input for {{ $labels.feed }}: check the encoder"
 
       - alert: LockstepInputDamaged
         expr: >-
-          max by (feed, node)
-            (lockstep_info and on (instance) increase(lockstep_input_damaged_frames_total[2m]) > 0)
+          max by (feed, node) (
+            (increase(lockstep_input_damaged_frames_total{feed!=""}[2m]) > 0)
+              * on (instance) group_left (node) lockstep_info
+            or (lockstep_info
+                and on (instance) increase(lockstep_input_damaged_frames_total{feed=""}[2m]) > 0))
           unless on (feed) feed:lockstep:off_air
         labels: {severity: warning}
         annotations:
-          summary: "Frames are lost between the encoder and {{ $labels.node }}"
+          summary: "Frames of {{ $labels.feed }} are lost between the encoder and {{ $labels.node }}"
 
       - alert: LockstepNodeSilent
-        expr: max by (feed, site) (lockstep_site_up) == 0 unless on (feed) feed:lockstep:off_air
+        expr: >-
+          max by (feed, site) (lockstep_site_up{host_of=""}) == 0
+          unless on (feed) feed:lockstep:off_air
         for: 10s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.site }} is not answering: dead, or cut off"
 
       - alert: LockstepNodeStalled
-        expr: max by (feed, site) (lockstep_site_stalled) == 1 unless on (feed) feed:lockstep:off_air
+        expr: >-
+          max by (feed, site) (lockstep_site_stalled{host_of=""}) == 1
+          unless on (feed) feed:lockstep:off_air
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.site }} is stalled: the feed is not reaching it"
+          summary: "{{ $labels.site }} is stalled: {{ $labels.feed }} is not reaching it"
+
+      # Only where no alert above has named the cause.
+      - alert: LockstepSiteDark
+        expr: >-
+          max by (feed, site) (lockstep_delivery_hosts_delivering) == 0
+          unless on (feed, site) max by (feed, site) (lockstep_site_up{host_of=""}) == 0
+          unless on (feed, site) lockstep_site_stalled{host_of=""} == 1
+          unless on (feed) max by (feed) (lockstep_delivery_on_air) == 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }} is dark: no host delivers {{ $labels.feed }} to an output"
+
+      - alert: LockstepSiteOnOneHost
+        expr: >-
+          max by (feed, site) (lockstep_delivery_hosts_delivering) == 1
+          and max by (feed, site) (lockstep_delivery_hosts) > 1
+          unless on (feed) feed:lockstep:off_air
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} is down to one host for {{ $labels.feed }}"
+
+      - alert: LockstepKeyShared
+        expr: max by (feed, site) (lockstep_site_key_shared) == 1 unless on (feed) feed:lockstep:off_air
+        labels: {severity: critical}
+        annotations:
+          summary: "Two hosts are running with the key of {{ $labels.site }}"
 
       - alert: LockstepFramesMissed
         expr: >-
           max by (feed, site) (
-            increase(lockstep_site_frames_missed_total[2m])
+            increase(lockstep_site_frames_missed_total{host_of=""}[2m])
             / (increase(lockstep_site_frames_missed_total[2m])
-               + increase(lockstep_site_frames_output_total[2m]))) > 0.001
+               + increase(lockstep_site_frames_output_total[2m]))
+            or increase(lockstep_delivery_frames_missed_total[2m])
+            / (increase(lockstep_delivery_frames_missed_total[2m])
+               + increase(lockstep_delivery_frames_played_total[2m]))) > 0.001
           unless on (feed) feed:lockstep:off_air
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.site }} played under 99.9% of frames in the last two minutes"
+          summary: "{{ $labels.site }} played under 99.9% of {{ $labels.feed }} in the last two minutes"
 
       - alert: LockstepNoSafeStandby
         expr: >-
@@ -66,8 +123,10 @@ groups:
 
       - alert: LockstepLatencyTooLow
         expr: >-
-          max by (feed, site) (lockstep_site_lowest_latency_seconds
-                               > on (instance) group_left () lockstep_latency_seconds)
+          max by (feed, site) (
+            lockstep_site_lowest_latency_seconds > on (instance, feed) group_left () (
+              lockstep_latency_seconds{feed!=""}
+              or lockstep_latency_seconds{feed=""} * on (instance) group_left (feed) lockstep_info))
           unless on (feed) feed:lockstep:off_air
         for: 2m
         labels: {severity: warning}

@@ -7,6 +7,10 @@ tests:
     input_series:
       - series: 'up{instance="b",job="lockstep"}'
         values: 1x2 0x10
+      - series: 'lockstep_info{instance="b",feed="final",node="backup"}'
+        values: 1x2 stale
+      - series: 'lockstep_state{instance="b",state="off_air"}'
+        values: 0x2 stale
       - series: 'lockstep_info{instance="a",feed="final",node="main"}'
         values: 1x13
       - series: 'lockstep_state{instance="a",state="off_air"}'
@@ -62,3 +66,48 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="LockstepKeyExpiring"}', value: 1}
+
+  - name: a feed that is off air silences nothing of another feed
+    interval: 1m
+    input_series:
+      - series: 'lockstep_info{instance="a",feed="cup",node="main"}'
+        values: 1x8
+      - series: 'lockstep_state{instance="a",feed="final",state="off_air"}'
+        values: 1x8
+      - series: 'lockstep_input_receiving{instance="a",feed="final"}'
+        values: 0x8
+      - series: 'lockstep_input_receiving{instance="a",feed="third"}'
+        values: 0x8
+      - series: 'lockstep_state{instance="b",feed="semi",state="off_air"}'
+        values: 0x2 stale
+      - series: 'lockstep_state{instance="b",feed="final",state="off_air"}'
+        values: 1x2 stale
+      - series: 'lockstep_state{instance="c",feed="final",state="off_air"}'
+        values: 1x2 stale
+      - series: 'up{instance="b",job="lockstep"}'
+        values: 1x2 0x5
+      - series: 'up{instance="c",job="lockstep"}'
+        values: 1x2 0x5
+    promql_expr_test:
+      - expr: count by (alertname, instance, feed) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="LockstepScrapeFailing",instance="b"}', value: 1}
+          - {labels: '{alertname="LockstepNoInput",feed="third"}', value: 1}
+
+  - name: a site loses one host, and then the other
+    interval: 1m
+    input_series:
+      - series: 'lockstep_site_up{instance="a",feed="final",site="oslo-a",host_of="oslo"}'
+        values: 0x8
+      - series: 'lockstep_delivery_hosts{instance="a",feed="final",site="oslo"}'
+        values: 2x8
+      - series: 'lockstep_delivery_hosts_delivering{instance="a",feed="final",site="oslo"}'
+        values: 1x3 0x4
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="LockstepSiteOnOneHost",site="oslo"}', value: 1}]
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="LockstepSiteDark",site="oslo"}', value: 1}]

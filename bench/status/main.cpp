@@ -8,6 +8,7 @@
 #include "app/ops/status_json.h"
 #include "app/ops/test_snapshots.h"
 #include "core/base/codec.h"
+#include "core/base/utc_text.h"
 #include "core/telemetry/telemetry.h"
 #include "os/http/message.h"
 #include "os/net/os_clock.h"
@@ -53,8 +54,8 @@ void measure_loop(const Snapshot& cluster) {
   measure("loop: encode and take a report with a gap", 100 * nodes.size(), [&](size_t index) {
     const NodeSummary& node = *nodes[index % nodes.size()].summary;
     const auto round = static_cast<std::uint32_t>(index / nodes.size());
-    const UtcTime at = kTestDate + round * 10s;
-    const NodeReport report{1, round, node, round, {{std::string(kGapEntry), at, at}}};
+    const UtcTime at = kTestDate - 1h + round * 10s;
+    const NodeReport report{1, round, node, false, round, {{std::string(kGapEntry), at, at}}};
     telemetry.handle_from_node(now, {node_id(node.name), node.role},
                                encode(TelemetryMessage::kReport, report));
   });
@@ -67,15 +68,16 @@ void measure_loop(const Snapshot& cluster) {
 void measure_pages(const Snapshot& cluster) {
   size_t bytes = 0;
   measure("status port: status.json, zipped", 50,
-          [&](size_t) { bytes = gzip(status_json(cluster, {})).size(); });
+          [&](size_t) { bytes = gzip(json_text(status_json(cluster))).size(); });
   fmt::print("  {} bytes\n", bytes);
-  measure("status port: metrics", 50, [&](size_t) { bytes = metrics_text(cluster).size(); });
+  measure("status port: metrics", 50, [&](size_t) { bytes = metrics_text(only(cluster)).size(); });
   fmt::print("  {} bytes\n", bytes);
 }
 
 void measure_record() {
   namespace fs = std::filesystem;
   const fs::path folder = fs::temp_directory_path() / fmt::format("bench-status-{}", getpid());
+  RecordFiles files(folder, Authority{"final"}.admit("main", Role::kSource, {}, {}, {}));
   measure("record: write ten seconds of all edges", 3h / kEntryPeriod, [&](size_t period) {
     const UtcTime at = kTestDate + static_cast<int>(period) * kEntryPeriod;
     const Entry played{.kind = std::string(kPlayedEntry),
@@ -86,17 +88,20 @@ void measure_record() {
                        .last = (period * 600) + 599,
                        .frames = 600,
                        .clock_error = 1500us};
-    std::vector<SiteEntry> entries;
+    std::vector<NodeEntry> entries;
     entries.reserve(kEdges);
     for (size_t edge = 0; edge < kEdges; ++edge) {
-      entries.push_back({fmt::format("edge-{}", edge), Role::kEdge, UINT32_MAX, period, played});
+      const std::string name = fmt::format("edge-{}", edge);
+      entries.push_back({"final", name, name, Role::kEdge, UINT32_MAX, period, played});
     }
-    append_entries(folder, entries);
+    files.append(entries);
   });
-  fmt::print("  {} bytes for three hours\n", fs::directory_iterator(folder)->file_size());
+  fmt::print("  {} bytes for three hours\n",
+             fs::file_size(folder / (utc_text(kTestDate).substr(0, 10) + ".1.v2.jsonl")));
   measure("report: three hours of all edges", 1, [&](size_t) {
     AsRun as_run(kTestDate, kTestDate + 3h);
-    read_entries(folder, kTestDate, kTestDate + 3h, [&](const auto& entry) { as_run.add(entry); });
+    read_entries(folder, kTestDate, kTestDate + 3h, {},
+                 [&](const auto& entry, bool own) { as_run.add(entry, own); });
     std::ignore = as_run.sites(kTestDate + 4h);
   });
   fs::remove_all(folder);

@@ -53,7 +53,8 @@ FrameOutput& VirtualHost::output_for(const std::string& feed) {
 void VirtualHost::feed_opened(LocalTime /*now*/, Node& node) {
   std::unique_ptr<Telemetry>& telemetry = telemetry_[&node];
   telemetry = std::make_unique<Telemetry>(
-      node.router(), [&node](LocalTime local) { return node.status(local); }, random_.next());
+      node.router(), [&node](LocalTime local) { return node.status(local); }, random_.next(),
+      Telemetry::EntryListener{}, lookups_in(host_.links()));
   node.attach(Channel::kTelemetry, *telemetry);
 }
 

@@ -12,6 +12,8 @@ namespace {
 
 constexpr size_t kMostJoins = 64;
 constexpr size_t kMostOutputs = 64;
+/// Two sources for each of 64 feeds.
+constexpr size_t kMostOtherPorts = 128;
 
 /// Leaves the default in place if the value was wrong.
 template <class Field, class Value>
@@ -213,6 +215,17 @@ class ConfigReader {
     if (const auto setting = section.find("players", R"("node_modules")")) {
       assign(config_.status.players, setting->path());
     }
+    const auto names = section.find("names", R"(["wall.example.net"])");
+    for (const Setting& item : names ? names->items() : std::vector<Setting>{}) {
+      if (const auto name = item.text()) config_.status.names.push_back(*name);
+    }
+    const auto others = section.find("others", R"(["stadium-2.example.net:7080"])");
+    for (const Setting& item : others ? others->items() : std::vector<Setting>{}) {
+      if (const auto port = read_peer(item)) config_.status.others.push_back(*port);
+    }
+    if (config_.status.others.size() > kMostOtherPorts) {
+      others->reject(fmt::format("a list of at most {}", kMostOtherPorts));
+    }
     if (const auto setting = section.find("monitors", R"({ oslo = "http://oslo:8080/live.ts" })")) {
       for (const auto& [name, url] : setting->entries()) {
         config_.status.monitors.push_back({name, url.text("a URL in quotes").value_or("")});
@@ -244,7 +257,7 @@ std::vector<std::string_view> keys_needing_restart(const Config& running, const 
   const auto page = [](const StatusSettings& status) {
     std::vector<std::pair<std::string, std::string>> monitors;
     for (const Monitor& monitor : status.monitors) monitors.emplace_back(monitor.name, monitor.url);
-    return std::tuple{status.listen, status.players, monitors};
+    return std::tuple{status.listen, status.players, status.names, status.others, monitors};
   };
   compare("region", running.node.region, fresh.node.region);
   compare("site", running.node.site, fresh.node.site);

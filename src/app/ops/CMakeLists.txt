@@ -1,7 +1,7 @@
 find_package(Boost 1.81 REQUIRED CONFIG)
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
-lockstep_module(ops lockstep_telemetry lockstep_node lockstep_config lockstep_http Boost::headers
+lockstep_module(ops lockstep_telemetry lockstep_host lockstep_config lockstep_http Boost::headers
                 CLI11::CLI11 nlohmann_json::nlohmann_json)
 set_source_files_properties(metrics.cpp PROPERTIES
                             COMPILE_DEFINITIONS LOCKSTEP_VERSION="${PROJECT_VERSION}")

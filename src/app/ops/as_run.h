@@ -1,21 +1,21 @@
+// Adds the record up. Every second in which a feed was on air is, for each site, each of its hosts
+// and each of their outputs, one of three things: played, a gap with its cause, or unrecorded.
 #pragma once
 
 #include <map>
-#include <string>
 #include <unordered_set>
-#include <vector>
 
-#include "core/telemetry/entry.h"
+#include "app/ops/spans.h"
+#include "core/telemetry/coverage.h"
 
 namespace lockstep {
 
-/// What one edge did during a span of capture time.
-struct SiteReport {
-  std::string site;
+/// What was delivered during a span of capture time.
+struct Account {
   std::uint64_t frames_played = 0;
   std::uint64_t frames_missed = 0;
   Duration spoiled{};
-  /// While the feed was on air, the site recorded neither frames nor gaps: it was down, had not
+  /// While the feed was on air, neither frames nor gaps were recorded: the edge was down, had not
   /// yet joined, or has not been heard since.
   Duration unrecorded{};
   Duration worst_clock_error{};
@@ -23,35 +23,56 @@ struct SiteReport {
   std::vector<Entry> gaps;
 };
 
-/// Adds up entries, which may come in any order and more than once.
+struct HostReport {
+  std::string name;
+  Account account;
+  std::map<std::string, Account> outputs;
+};
+
+struct SiteReport {
+  std::string feed;
+  std::string site;
+  /// A frame counts as played if any host played it.
+  Account account;
+  std::vector<HostReport> hosts;
+};
+
+/// Takes entries in any order, and more than once.
 class AsRun {
  public:
   AsRun(UtcTime from, UtcTime to) : from_(from), to_(to) {}
 
-  void add(const SiteEntry& named);
-  /// In order of name. Entries for the last moments before `now` are still on their way, so those
-  /// are not counted as unrecorded.
+  /// An edge's frames show that the feed was on air only if `first_hand`, from a record that the
+  /// operator named. Otherwise one edge could make all the others look absent.
+  void add(const NodeEntry& named, bool first_hand = true);
+
+  /// In order of feed and name. Entries for the last moments before `now` are still on their way,
+  /// so nobody is blamed for those.
   [[nodiscard]] std::vector<SiteReport> sites(UtcTime now) const;
 
  private:
-  struct Span {
-    UtcTime from;
-    UtcTime to;
-    auto operator<=>(const Span&) const = default;
-  };
-  struct Site {
-    SiteReport report;
-    std::vector<Span> recorded;
+  /// For each run of the process.
+  using Runs = std::map<std::uint32_t, Coverage>;
+  struct Host {
+    Runs runs;
+    std::map<std::string, Runs> outputs;
     std::unordered_set<std::uint64_t> seen;
   };
+  struct Feed {
+    std::vector<Span> on_air;
+    std::vector<Span> no_input;
+    std::vector<Span> off_air;
+    /// For each node, whether it was excluded from that moment on.
+    std::map<std::string, std::map<UtcTime, bool>> exclusions;
+    std::map<std::string, std::map<std::string, Host>> sites;
+  };
+  class Accountant;
 
-  static std::vector<Span> joined(std::vector<Span> spans);
-  static Duration uncovered(const std::vector<Span>& whole, const std::vector<Span>& covered);
+  void add_source_entry(Feed& feed, const Entry& entry) const;
 
   UtcTime from_;
   UtcTime to_;
-  std::map<std::string, Site> sites_;
-  std::vector<Span> on_air_;
+  std::map<std::string, Feed> feeds_;
 };
 
 }  // namespace lockstep

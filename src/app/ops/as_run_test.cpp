@@ -8,6 +8,7 @@
 #include "app/ops/as_run_text.h"
 #include "app/ops/json.h"
 #include "app/ops/record_file.h"
+#include "app/ops/record_line.h"
 #include "app/ops/record_writer.h"
 #include "core/base/utc_text.h"
 
@@ -25,11 +26,13 @@ class AsRunTest : public testing::Test {
  protected:
   ~AsRunTest() override { fs::remove_all(root_); }
 
-  SiteEntry entry(std::string site, std::string_view kind, Duration from, Duration to) {
+  NodeEntry entry(std::string site, std::string_view kind, Duration from, Duration to) {
     const auto first = static_cast<FrameNumber>(from / kSpan);
     const auto frames = static_cast<std::uint64_t>((to - from) / kSpan);
     const bool gap = kind == kGapEntry;
-    return {.site = std::move(site),
+    return {.feed = "final",
+            .node = site,
+            .site = site,
             .role = kind == kOnAirEntry ? Role::kSource : Role::kEdge,
             .number = next_number_++,
             .entry = {.kind = std::string(kind),
@@ -43,7 +46,7 @@ class AsRunTest : public testing::Test {
                       .clock_error = gap ? 0s : to / 10'000}};
   }
   /// "lima" plays 30 s with a gap over midnight, and "oslo" dies after 10 s.
-  std::vector<SiteEntry> match() {
+  std::vector<NodeEntry> match() {
     std::vector entries{entry("lima", kPlayedEntry, 0s, 10s), entry("lima", kPlayedEntry, 10s, 19s),
                         entry("lima", kGapEntry, 19s, 21s),   entry("lima", kPlayedEntry, 21s, 30s),
                         entry("oslo", kPlayedEntry, 0s, 10s), entry("main", kOnAirEntry, 0s, 30s)};
@@ -54,30 +57,42 @@ class AsRunTest : public testing::Test {
                                  std::initializer_list<const char*> folders = {"one"}) {
     AsRun as_run(kStart + from, kStart + to);
     for (const char* folder : folders) {
-      damaged_ += read_entries(root_ / folder, kStart + from, kStart + to,
-                               [&](const SiteEntry& named) { as_run.add(named); });
+      reading_ = read_entries(root_ / folder, kStart + from, kStart + to, key_.authority,
+                              [&](const NodeEntry& named, bool own) { as_run.add(named, own); });
     }
     return as_run.sites(now_);
   }
 
+  void write(const char* folder, std::span<const NodeEntry> entries) {
+    RecordFiles(root_ / folder, key_).append(entries);
+  }
+  Account total(Duration from, Duration to) { return report(from, to).at(0).account; }
+  Proof proof() {
+    report(-1h, 1h);
+    return reading_.proof;
+  }
+
   fs::path root_ = fs::path(testing::TempDir()) / ("as-run-" + std::to_string(getpid()));
   std::uint64_t next_number_ = 0;
-  size_t damaged_ = 0;
+  RecordReading reading_;
+  Authority authority_{"final", digest_of(bytes_of("1"))};
+  Credentials key_ =
+      authority_.admit("main", Role::kSource, digest_of(bytes_of("2")), {}, kStart + 24h);
   UtcTime now_ = kStart + 1h;
 };
 
 TEST_F(AsRunTest, AddsUpAMatchAcrossMidnightAndDoesNotPassADeadSiteAsPerfect) {
-  append_entries(root_ / "one", match());
-  EXPECT_THAT(sites_csv(report(-1h, 1h)),
-              testing::EndsWith("\nlima,1400,100,1,2.500,0.000,3.000,late: 100\n"
-                                "oslo,500,0,0,0.000,20.000,1.000,\n"));
+  write("one", match());
+  EXPECT_THAT(sites_csv({report(-1h, 1h)}),
+              testing::EndsWith("\nlima,1400,100,1,2.500,0.000,3.000,late: 100,final,sealed\n"
+                                "oslo,500,0,0,0.000,20.000,1.000,,final,sealed\n"));
 }
 
 TEST_F(AsRunTest, AdjoiningSpansAddUpToTheWhole) {
-  append_entries(root_ / "one", match());
+  write("one", match());
   for (Duration seam = 7ms; seam < 30s; seam += 333ms) {
-    const SiteReport before = report(0s, seam).at(0);
-    const SiteReport after = report(seam, 30s).at(0);
+    const Account before = total(0s, seam);
+    const Account after = total(seam, 30s);
     EXPECT_EQ(before.frames_played + before.frames_missed, (seam + kSpan - 1ns) / kSpan);
     EXPECT_EQ(before.frames_played + after.frames_played, 1400U);
     EXPECT_EQ(before.frames_missed + after.frames_missed, 100U);
@@ -86,63 +101,168 @@ TEST_F(AsRunTest, AdjoiningSpansAddUpToTheWhole) {
 }
 
 TEST_F(AsRunTest, CutsAGapToTheSpanAndListsASiteThatIsAbsentFromIt) {
-  append_entries(root_ / "one", match());
+  write("one", match());
   const auto sites = report(20s, 30s);
-  EXPECT_THAT(gaps_csv(sites), HasSubstr("\nlima,2027-06-15T00:00:00.000Z,2027-06-15T00:00:01.000Z,"
-                                         "0,1000,1049,50,late\n"));
-  EXPECT_EQ(Json::parse(sites_json(sites))["sites"][1]["unrecorded_seconds"], 10);
+  EXPECT_THAT(gaps_csv({sites}),
+              HasSubstr("\nlima,2027-06-15T00:00:00.000Z,2027-06-15T00:00:01.000Z,"
+                        "0,1000,1049,50,late,"));
+  EXPECT_EQ(Json::parse(report_json({sites}))["sites"][1]["unrecorded_seconds"], 10);
 }
 
 TEST_F(AsRunTest, DoesNotBlameASiteForEntriesThatAreStillOnTheirWay) {
-  append_entries(root_ / "one", match());
+  write("one", match());
   now_ = kStart + 33s;
-  EXPECT_EQ(report(0s, 1h).at(1).unrecorded, 3s);
+  EXPECT_EQ(report(0s, 1h).at(1).account.unrecorded, 3s);
 }
 
 TEST_F(AsRunTest, JoinsThePiecesOfOneGap) {
-  append_entries(root_ / "one",
-                 std::vector{entry("lima", kGapEntry, 1s, 2s), entry("lima", kGapEntry, 0s, 1s),
-                             entry("lima", kGapEntry, 3s, 4s)});
-  EXPECT_THAT(report(0s, 10s).at(0).gaps, testing::ElementsAre(testing::Field(&Entry::frames, 100),
-                                                               testing::Field(&Entry::frames, 50)));
+  write("one", std::vector{entry("lima", kGapEntry, 1s, 2s), entry("lima", kGapEntry, 0s, 1s),
+                           entry("lima", kGapEntry, 3s, 4s)});
+  EXPECT_THAT(report(0s, 10s).at(0).account.gaps,
+              testing::ElementsAre(testing::Field(&Entry::frames, 100),
+                                   testing::Field(&Entry::frames, 50)));
 }
 
 TEST_F(AsRunTest, MergesOverlappingRecordsWithoutCountingTwice) {
   const auto entries = match();
-  append_entries(root_ / "one", std::span(entries).first(3));
-  append_entries(root_ / "two", std::span(entries).subspan(1));
-  EXPECT_EQ(report(0s, 30s, {"one", "two"}).at(0).frames_played, 1400U);
+  write("one", std::span(entries).first(3));
+  write("two", std::span(entries).subspan(1));
+  EXPECT_EQ(report(0s, 30s, {"one", "two"}).at(0).account.frames_played, 1400U);
 }
 
-TEST_F(AsRunTest, HalfALineCostsOnlyItself) {
-  RecordWriter(root_ / "one").add(entry("lima", kPlayedEntry, 0s, 5s));
-  std::ofstream(root_ / "one/2027-06-14.v1.jsonl", std::ios::app) << R"({"site":"li)";
-  RecordWriter(root_ / "one").add(entry("lima", kPlayedEntry, 5s, 10s));
-  EXPECT_EQ(report(0s, 10s).at(0).frames_played, 500U);
-  EXPECT_EQ(damaged_, 1U);
+TEST_F(AsRunTest, APowerCutInMidWriteCostsOnlyThatWriteAndIsNoEdit) {
+  write("one", std::vector{entry("lima", kPlayedEntry, 0s, 5s)});
+  const fs::path file = root_ / "one/2027-06-14.1.v2.jsonl";
+  const FileMark written = read_seal(file).value().written;
+  FileMark intended = written;
+  const std::string line = record_line(entry("lima", kPlayedEntry, 10s, 15s));
+  intended.add_line(line);
+  write_seal(file, written, intended, key_);
+  std::ofstream(file, std::ios::app) << line.substr(0, 20);
+  write("one", std::vector{entry("lima", kPlayedEntry, 5s, 10s)});
+  EXPECT_EQ(total(0s, 1h).frames_played, 500U);
+  EXPECT_EQ(reading_.proof, Proof::kSealed);
+}
+
+TEST_F(AsRunTest, EveryKindOfEditShows) {
+  const fs::path file = root_ / "one/2027-06-14.1.v2.jsonl";
+  const auto rewrite = [&](auto edit) {
+    std::string text = (std::ostringstream() << std::ifstream(file).rdbuf()).str();
+    edit(text);
+    std::ofstream(file) << text;
+  };
+  const auto reseal = [&](const Credentials& key) {
+    const FileMark mark = read_seal(file).value().written;
+    write_seal(file, mark, mark, key);
+  };
+  const std::vector<std::function<void()>> edits{
+      [&] { rewrite([](auto& text) { text[text.find("\"frames\":500") + 9] = '6'; }); },
+      [&] { rewrite([](auto& text) { text.erase(0, text.find('\n') + 1); }); },
+      [&] { rewrite([](auto& text) { text.erase(text.rfind('\n', text.size() - 2) + 1); }); },
+      [&] { rewrite([](auto& text) { text += text.substr(0, text.find('\n') + 1); }); },
+      [&] { fs::remove(file); },
+      [&] { fs::remove(seal_path(file)); },
+      [&] { fs::remove(file) && fs::remove(seal_path(file)); },
+      [&] {
+        reseal(Authority{"final", digest_of(bytes_of("9"))}.admit(
+            "main", Role::kSource, digest_of(bytes_of("2")), {}, kStart));
+      },
+      [&] { reseal(authority_.admit("lima", Role::kEdge, digest_of(bytes_of("3")), {}, kStart)); }};
+  for (size_t index = 0; index < edits.size(); ++index) {
+    fs::remove_all(root_);
+    write("one", match());
+    write("one", match());
+    ASSERT_EQ(proof(), Proof::kSealed);
+    edits[index]();
+    EXPECT_EQ(proof(), Proof::kEdited) << index;
+  }
+}
+
+// testdata/record-v1 holds a source's record and its two reports, as release 0.1 made them. One
+// edge was frozen for a while, and the other killed and started again.
+TEST_F(AsRunTest, ARecordOfTheFirstReleaseGivesTheFiguresThatItGaveThen) {
+  const fs::path folder = LOCKSTEP_SOURCE_DIR "/src/app/ops/testdata/record-v1";
+  AsRun as_run(UtcTime{}, kStart);
+  const RecordReading reading =
+      read_entries(folder, UtcTime{}, kStart, {},
+                   [&](const NodeEntry& named, bool own) { as_run.add(named, own); });
+  EXPECT_THAT(reading.remarks, testing::IsEmpty());
+  const Report report{as_run.sites(kStart), reading};
+  for (const auto& [name, text] :
+       {std::pair{"sites.csv", sites_csv(report)}, {"gaps.csv", gaps_csv(report)}}) {
+    std::ifstream then(folder / name);
+    std::string expected;
+    for (std::string line; std::getline(then, line);) {
+      expected += line + (expected.empty() ? ",feed,record\n" : ",,unsealed\n");
+    }
+    EXPECT_EQ(text, expected);
+  }
+}
+
+TEST_F(AsRunTest, KeepsTwoFeedsApart) {
+  std::vector entries{entry("lima", kPlayedEntry, 0s, 10s), entry("lima", kPlayedEntry, 0s, 4s)};
+  entries[1].feed = "semi";
+  write("one", entries);
+  EXPECT_THAT(sites_csv({report(0s, 10s)}),
+              testing::ContainsRegex("\nlima,500,[^\n]*,final,sealed\nlima,200,[^\n]*,semi,"));
+}
+
+TEST_F(AsRunTest, ASiteMissesOnlyWhatBothHostsMissedAndAnOutputWhatItDidNotTake) {
+  std::vector entries{entry("a", kPlayedEntry, 0s, 2s),  entry("a", kGapEntry, 2s, 5s),
+                      entry("a", kPlayedEntry, 5s, 10s), entry("b", kPlayedEntry, 1s, 4s),
+                      entry("b", kGapEntry, 4s, 7s),     entry("a", kPlayedEntry, 0s, 2s),
+                      entry("a", kGapEntry, 5s, 10s)};
+  for (NodeEntry& named : entries) named.site = "lima";
+  entries[5].entry.output = entries[6].entry.output = "srt://decoder";
+  entries.push_back(entry("main", kOnAirEntry, 0s, 10s));
+  write("one", entries);
+  EXPECT_THAT(sites_csv({report(0s, 10s)}), HasSubstr("\nlima,450,50,1,1.000,0.000,"));
+  EXPECT_THAT(outputs_csv({report(0s, 10s)}),
+              testing::AllOf(HasSubstr("\nlima,a,,350,150,1,3.000,0.000,"),
+                             HasSubstr("\nlima,a,srt://decoder,100,400,1,8.000,0.000,"),
+                             HasSubstr("\nlima,b,,150,150,1,3.000,4.000,")));
+}
+
+TEST_F(AsRunTest, BlamesNoSiteForTimeOffAirOrWithoutARight) {
+  std::vector entries{entry("main", kOnAirEntry, 0s, 10s), entry("main", kOnAirEntry, 10s, 15s),
+                      entry("main", kOnAirEntry, 6s, 6s), entry("lima", kGapEntry, 0s, 15s),
+                      entry("oslo", kPlayedEntry, 0s, 5s)};
+  entries[1].entry.kind = kOffAirEntry;
+  entries[2].entry.kind = kExcludedEntry;
+  entries[2].entry.subject = "oslo";
+  entries[3].entry.timed = true;
+  write("one", entries);
+  EXPECT_EQ(total(0s, 15s).frames_missed, 500U);
+  EXPECT_EQ(report(0s, 15s).at(1).account.unrecorded, 0s);
+}
+
+TEST_F(AsRunTest, OneEdgesClaimsMakeNoOtherLookAbsent) {
+  write("one", std::vector{entry("main", kOnAirEntry, 0s, 5s), entry("lima", kPlayedEntry, 0s, 5s),
+                           entry("oslo", kPlayedEntry, 0s, 19s)});
+  EXPECT_EQ(total(0s, 1h).unrecorded, 0s);
 }
 
 TEST_F(AsRunTest, KeepsEntriesUntilTheDiskTakesThem) {
   fs::create_directories(root_);
   std::ofstream(root_ / "one") << "a file where the folder should be";
   {
-    RecordWriter writer(root_ / "one");
+    RecordWriter writer(root_ / "one", key_);
     writer.add(entry("lima", kPlayedEntry, 0s, 5s));
     while (!writer.trouble()) std::this_thread::sleep_for(20ms);
     fs::remove(root_ / "one");
     writer.add(entry("lima", kPlayedEntry, 5s, 10s));
   }
-  EXPECT_EQ(report(0s, 10s).at(0).frames_played, 500U);
+  EXPECT_EQ(report(0s, 10s).at(0).account.frames_played, 500U);
 }
 
 TEST_F(AsRunTest, RefusesANewerFormat) {
-  append_entries(root_ / "one", match());
-  std::ofstream(root_ / "one/2027-06-14.v2.jsonl") << "{}\n";
+  write("one", match());
+  std::ofstream(root_ / "one/2027-06-14.v3.jsonl") << "{}\n";
   EXPECT_THROW(report(0s, 10s), std::runtime_error);
 }
 
 TEST(AsRunText, WordsStayWordsInASpreadsheet) {
-  EXPECT_THAT(sites_csv({{.site = "=a,\"b\""}}), HasSubstr("\n\"'=a,\"\"b\"\"\",0,"));
+  EXPECT_THAT(sites_csv({{{.site = "=a,\"b\""}}}), HasSubstr("\n\"'=a,\"\"b\"\"\",0,"));
 }
 
 TEST(UtcText, ReadsWhatPeopleWriteAndRefusesTheRest) {

@@ -8,9 +8,13 @@
 namespace lockstep {
 namespace {
 
-std::map<std::string, std::uint64_t> missed_by_cause(const SiteReport& site) {
+constexpr std::string_view kAccountColumns =
+    "frames_played,frames_missed,gaps,spoiled_seconds,unrecorded_seconds,worst_clock_error_ms,"
+    "missed_by_cause";
+
+std::map<std::string, std::uint64_t> missed_by_cause(const Account& account) {
   std::map<std::string, std::uint64_t> causes;
-  for (const Entry& gap : site.gaps) causes[gap.subject] += gap.frames;
+  for (const Entry& gap : account.gaps) causes[gap.subject] += gap.frames;
   return causes;
 }
 
@@ -22,58 +26,105 @@ std::string csv_text(std::string_view text) {
   return cell.find_first_of(",\"\r\n") == std::string::npos ? cell : '"' + cell + '"';
 }
 
+std::string account_cells(const Account& account) {
+  std::string causes;
+  for (const auto& [cause, frames] : missed_by_cause(account)) {
+    causes += fmt::format("{}{}: {}", causes.empty() ? "" : "; ", cause, frames);
+  }
+  return fmt::format("{},{},{},{:.3f},{:.3f},{:.3f},{}", account.frames_played,
+                     account.frames_missed, account.gaps.size(), to_seconds(account.spoiled),
+                     to_seconds(account.unrecorded), to_ms(account.worst_clock_error),
+                     csv_text(causes));
+}
+
+std::string row(const Report& report, const SiteReport& site, std::string_view cells) {
+  return fmt::format("{},{},{},{}\n", csv_text(site.site), cells, csv_text(site.feed),
+                     proof_name(report.record.proof));
+}
+
 Json gap_json(const Entry& gap) {
-  return {{"from", utc_text(gap.from)}, {"to", utc_text(gap.to)}, {"epoch", gap.epoch},
-          {"first", gap.first},         {"last", gap.last},       {"frames", gap.frames},
+  return {{"from", utc_text(gap.from)},
+          {"to", utc_text(gap.to)},
+          {"epoch", gap.epoch},
+          {"first", gap.timed ? Json() : Json(gap.first)},
+          {"last", gap.timed ? Json() : Json(gap.last)},
+          {"frames", gap.frames},
           {"cause", gap.subject}};
+}
+
+Json with_account(Json row, const Account& account) {
+  Json gaps = Json::array();
+  std::ranges::transform(account.gaps, std::back_inserter(gaps), gap_json);
+  row.update({{"frames_played", account.frames_played},
+              {"frames_missed", account.frames_missed},
+              {"spoiled_seconds", rounded(to_seconds(account.spoiled))},
+              {"unrecorded_seconds", rounded(to_seconds(account.unrecorded))},
+              {"worst_clock_error_ms", rounded(to_ms(account.worst_clock_error))},
+              {"missed_by_cause", missed_by_cause(account)},
+              {"gaps", std::move(gaps)}});
+  return row;
+}
+
+Json host_json(const HostReport& host) {
+  Json row = with_account({{"host", host.name}}, host.account);
+  Json& outputs = row["outputs"] = Json::array();
+  for (const auto& [name, account] : host.outputs) {
+    outputs.push_back(with_account({{"output", name}}, account));
+  }
+  return row;
 }
 
 }  // namespace
 
-std::string sites_csv(const std::vector<SiteReport>& sites) {
-  std::string csv =
-      "site,frames_played,frames_missed,gaps,spoiled_seconds,unrecorded_seconds,"
-      "worst_clock_error_ms,missed_by_cause\n";
-  for (const SiteReport& site : sites) {
-    std::string causes;
-    for (const auto& [cause, frames] : missed_by_cause(site)) {
-      causes += fmt::format("{}{}: {}", causes.empty() ? "" : "; ", cause, frames);
-    }
-    csv += fmt::format("{},{},{},{},{:.3f},{:.3f},{:.3f},{}\n", csv_text(site.site),
-                       site.frames_played, site.frames_missed, site.gaps.size(),
-                       to_seconds(site.spoiled), to_seconds(site.unrecorded),
-                       to_ms(site.worst_clock_error), csv_text(causes));
-  }
+std::string sites_csv(const Report& report) {
+  std::string csv = fmt::format("site,{},feed,record\n", kAccountColumns);
+  for (const SiteReport& site : report.sites) csv += row(report, site, account_cells(site.account));
   return csv;
 }
 
-std::string gaps_csv(const std::vector<SiteReport>& sites) {
-  std::string csv = "site,from,to,epoch,first,last,frames,cause\n";
-  for (const SiteReport& site : sites) {
-    for (const Entry& gap : site.gaps) {
-      csv += fmt::format("{},{},{},{},{},{},{},{}\n", csv_text(site.site), utc_text(gap.from),
-                         utc_text(gap.to), gap.epoch, gap.first, gap.last, gap.frames,
-                         csv_text(gap.subject));
+std::string outputs_csv(const Report& report) {
+  std::string csv = fmt::format("site,host,output,{},feed,record\n", kAccountColumns);
+  for (const SiteReport& site : report.sites) {
+    for (const HostReport& host : site.hosts) {
+      const auto add = [&](std::string_view output, const Account& account) {
+        csv += row(
+            report, site,
+            fmt::format("{},{},{}", csv_text(host.name), csv_text(output), account_cells(account)));
+      };
+      add("", host.account);
+      for (const auto& [output, account] : host.outputs) add(output, account);
     }
   }
   return csv;
 }
 
-std::string sites_json(const std::vector<SiteReport>& sites) {
+std::string gaps_csv(const Report& report) {
+  std::string csv = "site,from,to,epoch,first,last,frames,cause,feed,record\n";
+  for (const SiteReport& site : report.sites) {
+    for (const Entry& gap : site.account.gaps) {
+      const std::string numbers = gap.timed ? "," : fmt::format("{},{}", gap.first, gap.last);
+      csv += row(report, site,
+                 fmt::format("{},{},{},{},{},{}", utc_text(gap.from), utc_text(gap.to), gap.epoch,
+                             numbers, gap.frames, csv_text(gap.subject)));
+    }
+  }
+  return csv;
+}
+
+std::string report_json(const Report& report) {
   Json rows = Json::array();
-  for (const SiteReport& site : sites) {
-    Json gaps = Json::array();
-    std::ranges::transform(site.gaps, std::back_inserter(gaps), gap_json);
-    rows.push_back({{"site", site.site},
-                    {"frames_played", site.frames_played},
-                    {"frames_missed", site.frames_missed},
-                    {"spoiled_seconds", rounded(to_seconds(site.spoiled))},
-                    {"unrecorded_seconds", rounded(to_seconds(site.unrecorded))},
-                    {"worst_clock_error_ms", rounded(to_ms(site.worst_clock_error))},
-                    {"missed_by_cause", missed_by_cause(site)},
-                    {"gaps", std::move(gaps)}});
+  for (const SiteReport& site : report.sites) {
+    Json& row =
+        rows.emplace_back(with_account({{"site", site.site}, {"feed", site.feed}}, site.account));
+    std::ranges::transform(site.hosts, std::back_inserter(row["hosts"] = Json::array()), host_json);
   }
-  return json_text({{"version", 1}, {"sites", std::move(rows)}}, 2) + '\n';
+  return json_text({{"version", 1},
+                    {"record", proof_name(report.record.proof)},
+                    {"sealed_by", report.record.signers},
+                    {"remarks", report.record.remarks},
+                    {"sites", std::move(rows)}},
+                   2) +
+         '\n';
 }
 
 }  // namespace lockstep

@@ -1,13 +1,23 @@
+// The report as CSV and JSON. Every row says how far its record can be trusted, so that the word
+// stays with the figures when they are passed on.
 #pragma once
 
 #include "app/ops/as_run.h"
+#include "app/ops/record_file.h"
 
 namespace lockstep {
 
+struct Report {
+  std::vector<SiteReport> sites;
+  RecordReading record;
+};
+
 /// A row for each site.
-std::string sites_csv(const std::vector<SiteReport>& sites);
-/// A row for each gap.
-std::string gaps_csv(const std::vector<SiteReport>& sites);
-std::string sites_json(const std::vector<SiteReport>& sites);
+std::string sites_csv(const Report& report);
+/// A row for each host, and one for each of its outputs.
+std::string outputs_csv(const Report& report);
+/// A row for each of a site's gaps.
+std::string gaps_csv(const Report& report);
+std::string report_json(const Report& report);
 
 }  // namespace lockstep

@@ -5,99 +5,78 @@
 #include <CLI/CLI.hpp>
 
 #include "app/config/config.h"
-#include "app/ops/as_run_text.h"
-#include "app/ops/record_file.h"
+#include "app/ops/overview.h"
+#include "app/ops/print.h"
+#include "app/ops/report_command.h"
 #include "app/ops/status_client.h"
 #include "app/ops/status_text.h"
-#include "core/base/utc_text.h"
-#include "os/net/file_descriptor.h"
-#include "os/net/os_clock.h"
 
 namespace lockstep {
 namespace {
 
 namespace fs = std::filesystem;
 
-void print(std::string_view text) {
-  std::fwrite(text.data(), 1, text.size(), stdout);
-  checked(std::fflush(stdout) == 0 && std::ferror(stdout) == 0 ? 0 : -1, "cannot write the output");
-}
-
 struct StatusOptions {
-  std::string node;
+  std::vector<std::string> nodes;
+  std::string feed;
+  bool feeds = false;
   bool json = false;
   bool all = false;
 };
 
-Json status_of_file(const fs::path& file) {
+Address port_of_file(const fs::path& file) {
   const Config config = read_config(file);
   Address address = config.status.listen.value_or(kDefaultStatusAddress);
   // A port that is open on every address is open on loopback.
   if (address.ip == Address{}.ip) address.ip = kDefaultStatusAddress.ip;
-  Json status = fetch_status(address);
-  if (status.at("node") == config.name()) return status;
+  const Json owner = fetch_status(address).at("node");
+  if (owner == config.name()) return address;
   throw std::runtime_error(
       fmt::format("the status port {} belongs to {}; give {} a [status] listen address of its own",
-                  address.to_string(), json_text(status.at("node")), config.name()));
+                  address.to_string(), json_text(owner), config.name()));
 }
 
-Json status_of(const std::string& node) {
-  if (node.empty()) return fetch_status(kDefaultStatusAddress);
+Address port_of(const std::string& node) {
   const auto host = HostPort::parse(node);
-  return host ? fetch_status(resolve(*host).front()) : status_of_file(node);
+  return host ? resolve(*host).front() : port_of_file(node);
+}
+
+Json overview_of(const std::vector<std::string>& nodes) {
+  std::vector<PortView> ports;
+  for (const std::string& node : nodes) {
+    PortView& port = ports.emplace_back(PortView{node});
+    try {
+      port.feeds = fetch_feeds(port_of(node), 5s);
+    } catch (const std::runtime_error& error) {
+      fmt::print(stderr, "{}\n", error.what());
+      port.answers = false;
+    }
+  }
+  if (std::ranges::none_of(ports, &PortView::answers)) throw std::runtime_error("no node answers");
+  return overview_json(ports);
+}
+
+Json status_of(const StatusOptions& options) {
+  if (!options.feed.empty() && (options.nodes.size() > 1 || !is_valid_name(options.feed))) {
+    throw std::runtime_error("--feed takes a feed's name, and one NODE");
+  }
+  if (options.nodes.size() > 1) return overview_of(options.nodes);
+  const Address port =
+      options.nodes.empty() ? kDefaultStatusAddress : port_of(options.nodes.front());
+  if (options.feeds) return fetch_status(port, "/feeds.json");
+  if (!options.feed.empty()) return fetch_status(port, "/status.json?feed=" + options.feed);
+  Json status = fetch_status(port);
+  // A person should see every feed. A script gets the same keys however many there are.
+  if (!options.json && status.value("has_other_feeds", false))
+    return fetch_status(port, "/feeds.json");
+  return status;
 }
 
 void show_status(const StatusOptions& options) {
-  const Json status = status_of(options.node);
-  print(options.json ? json_text(status, 2) + '\n' : status_text(status, options.all));
-}
-
-struct ReportOptions {
-  std::vector<std::string> records;
-  std::string from;
-  std::string to;
-  std::vector<std::string> sites;
-  bool json = false;
-  bool gaps = false;
-};
-
-UtcTime time_option(std::string_view option, const std::string& text, UtcTime unstated) {
-  if (text.empty()) return unstated;
-  if (const auto time = parse_utc(text)) return *time;
-  throw std::runtime_error(
-      fmt::format("{} \"{}\" is not a UTC time; write it like 2027-06-14T19:00:00Z", option, text));
-}
-
-fs::path folder_of(const fs::path& record) {
-  if (fs::is_directory(record) && !fs::exists(record_folder(record))) return record;
-  return record_folder(fs::is_directory(record) ? record : read_config(record).state_dir);
-}
-
-void show_report(const ReportOptions& options) {
-  const UtcTime from = time_option("--from", options.from, UtcTime{});
-  const UtcTime to = time_option("--to", options.to, UtcTime{3 * kForever});
-  if (from >= to) throw std::runtime_error("--from must be before --to");
-
-  AsRun as_run(from, to);
-  for (const std::string& record : options.records) {
-    const fs::path folder = folder_of(record);
-    if (!fs::exists(folder)) throw std::runtime_error("no record yet in " + folder.string());
-    const size_t damaged =
-        read_entries(folder, from, to, [&](const SiteEntry& entry) { as_run.add(entry); });
-    if (damaged > 0) fmt::print(stderr, "{}: skipped {} damaged lines\n", folder.string(), damaged);
-  }
-
-  std::vector<SiteReport> sites = as_run.sites(utc_now());
-  if (sites.empty()) throw std::runtime_error("the record holds no edge for this span");
-  for (const std::string& wanted : options.sites) {
-    if (std::ranges::find(sites, wanted, &SiteReport::site) == sites.end()) {
-      throw std::runtime_error("the record holds no edge named " + wanted + " for this span");
-    }
-  }
-  std::erase_if(sites, [&](const SiteReport& one) {
-    return !options.sites.empty() && std::ranges::count(options.sites, one.site) == 0;
-  });
-  print((options.json ? sites_json : options.gaps ? gaps_csv : sites_csv)(sites));
+  const Json status = status_of(options);
+  print(options.json               ? json_text(status, 2) + '\n'
+        : status.contains("feeds") ? overview_text(status, options.all)
+                                   : status_text(status, options.all));
 }
 
 }  // namespace
@@ -106,23 +85,16 @@ void add_ops_commands(CLI::App& app) {
   const auto view = std::make_shared<StatusOptions>();
   CLI::App* status =
       app.add_subcommand("status", "Show a running node; on a source, the whole cluster");
-  status->add_option("NODE", view->node,
-                     "The node's file, or HOST:PORT of its status port (default 127.0.0.1:7080)");
+  status->add_option("NODE", view->nodes,
+                     "The node's file, or HOST:PORT of its status port (default 127.0.0.1:7080). "
+                     "Several show all their feeds together");
+  CLI::Option* feed = status->add_option("--feed", view->feed, "Show this feed in full");
+  status->add_flag("--feeds", view->feeds, "Show a line for each feed")->excludes(feed);
   status->add_flag("--json", view->json, "Print JSON");
   status->add_flag("--all", view->all, "Do not shorten long lists");
   status->callback([view] { show_status(*view); });
 
-  const auto span = std::make_shared<ReportOptions>();
-  CLI::App* report = app.add_subcommand("report", "Print what each site played and missed, as CSV");
-  report->add_option("RECORD", span->records, "Nodes' files or state folders; several are merged")
-      ->required();
-  report->add_option("--from", span->from, "The first capture time, as 2027-06-14T19:00:00Z");
-  report->add_option("--to", span->to, "The capture time at which to stop");
-  report->add_option("--site", span->sites, "Only this edge; may be repeated")
-      ->allow_extra_args(false);
-  report->add_flag("--gaps", span->gaps, "A row for each gap, not for each site");
-  report->add_flag("--json", span->json, "Print JSON, with sites and their gaps");
-  report->callback([span] { show_report(*span); });
+  add_report_command(app);
 }
 
 }  // namespace lockstep

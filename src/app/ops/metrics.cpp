@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "app/ops/assessment.h"
 #include "app/ops/json.h"
 #include "app/ops/wording.h"
 #include "core/base/codec.h"
@@ -76,6 +77,8 @@ void add_summary(Exposition& out, const NodeSummary& node) {
     out.add("survives_parent_death", "1 if the standby could take over without a frame lost.",
             node.survives_parent_death);
   }
+  out.add("suppliers_sending", "Suppliers that send a share of the feed unasked.",
+          std::ranges::count_if(node.suppliers, [](const auto& one) { return one.share > 0; }));
   out.add("failovers_total", "Moves to the standby parent.", node.failovers);
   if (node.role != Role::kEdge) {
     out.add("children", "Nodes that take the feed from this one.", node.children);
@@ -85,6 +88,8 @@ void add_summary(Exposition& out, const NodeSummary& node) {
   }
   out.add("frames_output_total", "Frames output on time.", node.frames_output);
   out.add("frames_missed_total", "Frames logged as gaps.", node.frames_missed);
+  out.add("delivers_nothing", "1 while the edge plays and no output takes the frames.",
+          node.delivers_nothing);
   out.add("stalls_total", "Times that the edge ran dry.", node.stalls);
   out.add("time_to_spare_seconds", "The recent least time from a whole frame to its deadline.",
           node.time_to_spare);
@@ -93,7 +98,13 @@ void add_summary(Exposition& out, const NodeSummary& node) {
   out.add("viewers", "Viewers connected to the edge.", node.viewers);
 }
 
-void add_traffic(Exposition& out, const NodeStatus& own) {
+/// What all feeds share.
+void add_host(Exposition& out, const Snapshot& snapshot) {
+  const NodeStatus& own = snapshot.own;
+  out.add("info", "Which node this is.", 1,
+          fmt::format("{},{},{},{},{}", label("feed", snapshot.default_feed),
+                      label("node", own.name), label("role", to_string(own.role)),
+                      label("region", own.region), label("version", LOCKSTEP_VERSION)));
   const LinkCounters& traffic = own.traffic;
   out.add("sent_packets_total", "UDP datagrams sent.", traffic.packets_sent);
   out.add("sent_bytes_total", "UDP payload bytes sent.", traffic.bytes_sent);
@@ -105,17 +116,10 @@ void add_traffic(Exposition& out, const NodeStatus& own) {
     out.add("dropped_packets_total", "Datagrams refused.", count, label("reason", reason));
   }
   out.add("refused_handshakes_total", "Handshakes refused.", traffic.handshakes_refused);
-  out.add("sent_symbols_total", "Pieces of the feed sent to children.", own.symbols_sent);
-  out.add("sent_repairs_total", "Pieces sent to repair loss.", own.repairs_sent);
-  out.add("frames_rejected_total", "Frames whose signature did not verify.", own.frames_rejected);
 }
 
 void add_own(Exposition& out, const Snapshot& snapshot) {
   const NodeStatus& own = snapshot.own;
-  out.add("info", "Which node this is.", 1,
-          fmt::format("{},{},{},{},{}", label("feed", own.feed), label("node", own.name),
-                      label("role", to_string(own.role)), label("region", own.region),
-                      label("version", LOCKSTEP_VERSION)));
   for (auto index = std::uint8_t{0}; state_name(NodeState{index}) != "unknown"; ++index) {
     out.add("state", "1 for the state that the node is in.", own.state == NodeState{index},
             label("state", state_name(NodeState{index})));
@@ -123,7 +127,9 @@ void add_own(Exposition& out, const Snapshot& snapshot) {
   out.add("latency_seconds", "From capture to output.", own.latency);
   out.add("feed_bytes_per_second", "The feed's recent rate.", own.feed_bps / 8);
   out.add("clock_holdover", "1 while the clock has no fresh solution.", own.clock.holdover);
-  add_traffic(out, own);
+  out.add("sent_symbols_total", "Pieces of the feed sent to children.", own.symbols_sent);
+  out.add("sent_repairs_total", "Pieces sent to repair loss.", own.repairs_sent);
+  out.add("frames_rejected_total", "Frames whose signature did not verify.", own.frames_rejected);
   if (own.input) {
     out.add("input_receiving", "1 while the encoder's stream arrives.", own.input->receiving);
     out.add("input_bytes_total", "Bytes from the encoder.", own.input->bytes);
@@ -136,25 +142,58 @@ void add_own(Exposition& out, const Snapshot& snapshot) {
   for (const Figure& figure : snapshot.figures) out.add(figure.name, figure.help, figure.value);
 }
 
-}  // namespace
-
-std::string metrics_text(const Snapshot& snapshot) {
-  Exposition out;
-  out.select("lockstep_");
-  add_own(out, snapshot);
+void add_nodes(Exposition& out, const Snapshot& snapshot) {
   for (const NodeView& node : snapshot.cluster.nodes) {
+    if (!node.answers() && node.standing != Standing::kSilent) continue;
     const NodeSummary& summary = *node.summary;
-    if (summary.name == snapshot.own.name) {
-      out.select("lockstep_");
-      add_summary(out, summary);
-    }
-    if (snapshot.own.role != Role::kSource || summary.stopped) continue;
     out.select(
         "lockstep_site_",
-        fmt::format("{},{},{},{}", label("feed", snapshot.own.feed), label("site", summary.name),
-                    label("role", to_string(summary.role)), label("region", summary.region)));
-    out.add("up", "1 while the node answers the source.", !node.silent());
-    if (!node.silent()) add_summary(out, summary);
+        fmt::format("{},{},{},{}{}", label("feed", snapshot.own.feed), label("site", summary.name),
+                    label("role", to_string(summary.role)), label("region", summary.region),
+                    summary.given_site.empty() ? "" : ',' + label("host_of", summary.site())));
+    out.add("up", "1 while the node answers the source.", node.answers());
+    if (!node.answers()) continue;
+    out.add("key_shared", "1 while two hosts run with the node's key.", node.key_shared);
+    add_summary(out, summary);
+  }
+}
+
+void add_sites(Exposition& out, const Snapshot& snapshot) {
+  const ClusterSnapshot& cluster = snapshot.cluster;
+  out.select("lockstep_delivery_", label("feed", snapshot.own.feed));
+  out.add("on_air", "1 while the leading source has frames for the sites.", has_input(snapshot));
+  for (const SiteView& site : cluster.sites) {
+    // A site that was shut down or sent away is no fault, so nothing is to fire for it.
+    if (std::ranges::all_of(site.hosts, [&](size_t host) {
+          return !cluster.nodes[host].answers() &&
+                 cluster.nodes[host].standing != Standing::kSilent;
+        })) {
+      continue;
+    }
+    const HostCount hosts = count_hosts(site, cluster);
+    out.select("lockstep_delivery_",
+               label("feed", snapshot.own.feed) + ',' + label("site", site.name));
+    out.add("hosts", "The site's hosts that should be playing.", hosts.expected);
+    out.add("hosts_delivering", "The site's hosts whose frames reach an output.", hosts.delivering);
+    out.add("frames_played_total", "Frames that any host delivered.", site.frames_played);
+    out.add("frames_missed_total", "Frames that no host delivered.", site.frames_missed);
+  }
+}
+
+}  // namespace
+
+std::string metrics_text(const Snapshots& feeds) {
+  Exposition out;
+  out.select("lockstep_");
+  add_host(out, *feeds.front());
+  for (const auto& snapshot : feeds) {
+    const NodeStatus& own = snapshot->own;
+    out.select("lockstep_", own.feed == snapshot->default_feed ? "" : label("feed", own.feed));
+    add_own(out, *snapshot);
+    if (const NodeView* self = snapshot->own_view()) add_summary(out, *self->summary);
+    if (own.role != Role::kSource) continue;
+    add_nodes(out, *snapshot);
+    add_sites(out, *snapshot);
   }
   return out.text();
 }

@@ -6,8 +6,9 @@
 
 namespace lockstep {
 
-/// In Prometheus's text format. Every node describes itself; a source also describes every node
-/// that it hears from, as lockstep_site_*, since an edge behind NAT cannot be scraped.
-std::string metrics_text(const Snapshot& snapshot);
+/// In Prometheus's text format. Every node describes itself, with a `feed` label on all feeds but
+/// the default one. A source also describes every node as lockstep_site_*, since an edge behind NAT
+/// cannot be scraped, and what each site delivered as lockstep_delivery_*.
+std::string metrics_text(const Snapshots& feeds);
 
 }  // namespace lockstep

@@ -1,8 +1,9 @@
 #include "app/ops/operations.h"
 
 #include <mutex>
+#include <random>
 
-#include "app/ops/record_file.h"
+#include "app/ops/charts.h"
 #include "app/ops/record_writer.h"
 #include "app/ops/status_site.h"
 #include "core/telemetry/telemetry.h"
@@ -10,74 +11,115 @@
 #include "os/net/os_clock.h"
 
 namespace lockstep {
+namespace {
 
-class Operations::State : public Telemetry {
+constexpr Duration kSnapshotEvery = 100ms;
+
+/// One feed's telemetry, with what only the program knows added to it.
+class FeedWatch {
  public:
-  State(const StatusSettings& settings, const std::filesystem::path& state_dir, Node& node,
-        std::uint64_t seed, HostReader read_host)
-      : Telemetry(
-            node.router(), [this, &node](LocalTime now) { return amend(node.status(now)); }, seed,
-            [this](SiteEntry entry) { record(std::move(entry)); }),
-        read_host_(std::move(read_host)),
-        record_(record_folder(state_dir)),
-        site_(settings) {}
-
-  void listen(const Address& address) {
-    server_.emplace(address, [this](const HttpRequest& request) {
-      const auto snapshot = latest();
-      return site_.answer(request, *snapshot, local_now());
-    });
+  FeedWatch(Node& node, Lookups lookups, std::function<HostStatus()> read_host,
+            RecordWriter& record)
+      : read_host_(std::move(read_host)),
+        record_(record),
+        telemetry_(
+            node.router(), [this, &node](LocalTime now) { return amend(node.status(now)); },
+            std::random_device{}(), [this](NodeEntry entry) { keep(std::move(entry)); },
+            std::move(lookups)) {
+    node.attach(Channel::kTelemetry, telemetry_);
   }
-  [[nodiscard]] Address address() const { return server_->address(); }
 
-  void tick(LocalTime now) override {
-    Telemetry::tick(now);
-    if (!server_) return;
-    auto fresh = std::make_shared<const Snapshot>(
-        Snapshot{now, status(), figures_, snapshot(now), lacks_playlist_});
-    const std::lock_guard lock(mutex_);
-    latest_.swap(fresh);
+  void stop(LocalTime now) { telemetry_.stop(now); }
+  [[nodiscard]] bool has_ticked() const { return !telemetry_.status().name.empty(); }
+
+  Snapshot snapshot(LocalTime now) {
+    Snapshot snapshot{.taken_at = now,
+                      .own = telemetry_.status(),
+                      .lacks_playlist = host_.lacks_playlist,
+                      .figures = host_.figures,
+                      .cluster = telemetry_.snapshot(now),
+                      .charts = charts_};
+    charts_->add(snapshot);
+    return snapshot;
   }
 
  private:
   NodeStatus amend(NodeStatus status) {
-    HostStatus host = read_host_ ? read_host_() : HostStatus{};
-    std::ranges::move(host.troubles, std::back_inserter(status.troubles));
+    if (read_host_) host_ = read_host_();
+    std::ranges::copy(host_.troubles, std::back_inserter(status.troubles));
     if (auto trouble = record_.trouble()) status.troubles.push_back(std::move(*trouble));
-    if (host.viewers) set_viewers(*host.viewers);
-    figures_ = std::move(host.figures);
-    lacks_playlist_ = host.lacks_playlist;
+    if (host_.viewers) telemetry_.set_viewers(*host_.viewers);
     return status;
   }
 
-  void record(SiteEntry named) {
+  void keep(NodeEntry named) {
     if (named.entry.from <= UtcTime{}) named.entry.from = named.entry.to = utc_now();
     record_.add(std::move(named));
   }
 
-  std::shared_ptr<const Snapshot> latest() {
-    const std::lock_guard lock(mutex_);
-    return latest_;
+  std::function<HostStatus()> read_host_;
+  RecordWriter& record_;
+  HostStatus host_;
+  std::shared_ptr<Charts> charts_ = std::make_shared<Charts>();
+  Telemetry telemetry_;
+};
+
+}  // namespace
+
+class Operations::State {
+ public:
+  State(const StatusSettings& settings, const std::filesystem::path& state_dir, Host& host)
+      : host_(host),
+        record_(record_folder(state_dir), host.links().credentials()),
+        site_(settings) {}
+
+ private:
+  friend class Operations;
+
+  Address listen(const Address& address) {
+    server_.emplace(address, [this](const HttpRequest& request) {
+      std::unique_lock lock(mutex_);
+      const Snapshots feeds = latest_;
+      lock.unlock();
+      return site_.answer(request, feeds, local_now());
+    });
+    return server_->address();
   }
 
-  HostReader read_host_;
-  std::vector<Figure> figures_;
-  bool lacks_playlist_ = false;
+  void publish(LocalTime now) {
+    Snapshots fresh;
+    const auto add = [&](Snapshot snapshot) {
+      snapshot.default_feed = host_.links().credentials().certificate.feed;
+      fresh.push_back(std::make_shared<const Snapshot>(std::move(snapshot)));
+    };
+    for (const Node* node : host_.feeds()) {
+      if (FeedWatch& feed = *feeds_.at(node); feed.has_ticked()) add(feed.snapshot(now));
+    }
+    if (fresh.empty()) {
+      add({.taken_at = now, .own = host_.status(now), .charts = std::make_shared<Charts>()});
+    }
+    const std::lock_guard lock(mutex_);
+    latest_.swap(fresh);
+  }
+
+  Host& host_;
   RecordWriter record_;
+  std::map<const Node*, std::unique_ptr<FeedWatch>> feeds_;
+  LocalTime publish_at_ = kLongAgo;
 
   std::mutex mutex_;
-  std::shared_ptr<const Snapshot> latest_ = std::make_shared<Snapshot>();
+  Snapshots latest_{std::make_shared<const Snapshot>()};
   /// Only the server's thread uses it.
   StatusSite site_;
   std::optional<HttpServer> server_;
 };
 
 Operations::Operations(const StatusSettings& settings, const std::filesystem::path& state_dir,
-                       Node& node, EventSink& events, std::uint64_t seed, HostReader read_host)
-    : state_(std::make_unique<State>(settings, state_dir, node, seed, std::move(read_host))) {
+                       Host& host, EventSink& events)
+    : state_(std::make_unique<State>(settings, state_dir, host)) {
   try {
-    state_->listen(settings.listen.value_or(kDefaultStatusAddress));
-    const std::string url = "http://" + state_->address().to_string() + "/";
+    const Address address = state_->listen(settings.listen.value_or(kDefaultStatusAddress));
+    const std::string url = "http://" + address.to_string() + "/";
     events.report({.name = "status_port", .message = "status at " + url, .fields = {{"url", url}}});
   } catch (const std::system_error& error) {
     if (settings.listen) throw;
@@ -85,11 +127,29 @@ Operations::Operations(const StatusSettings& settings, const std::filesystem::pa
                    .message = std::string("no status port (") + error.what() +
                               "); to have one, set [status] listen"});
   }
-  node.attach(Channel::kTelemetry, *state_);
 }
 
 Operations::~Operations() = default;
 
-void Operations::stop(LocalTime now) { state_->stop(now); }
+void Operations::feed_opened(LocalTime /*now*/, Node& node, DestinationReaders destinations) {
+  Lookups lookups = lookups_in(state_->host_.links());
+  lookups.take_deliveries = std::move(destinations.take_deliveries);
+  state_->feeds_[&node] = std::make_unique<FeedWatch>(
+      node, std::move(lookups), std::move(destinations.status), state_->record_);
+}
+
+void Operations::feed_closing(LocalTime now, Node& node) {
+  state_->feeds_.extract(&node).mapped()->stop(now);
+}
+
+void Operations::advance(LocalTime now) {
+  if (!state_->server_ || now < state_->publish_at_) return;
+  state_->publish_at_ = now + kSnapshotEvery;
+  state_->publish(now);
+}
+
+void Operations::stop(LocalTime now) {
+  for (const auto& [node, feed] : state_->feeds_) feed->stop(now);
+}
 
 }  // namespace lockstep

@@ -1,30 +1,41 @@
+// All that an operator sees of a running host: each feed's telemetry, the status port and the
+// as-run record. Call it from the host's thread. It does its slow work on threads of its own.
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <memory>
 
 #include "app/ops/settings.h"
 #include "app/ops/snapshot.h"
-#include "core/node/node.h"
+#include "core/base/delivery.h"
+#include "core/host/host.h"
 
 namespace lockstep {
 
-/// All that an operator sees of a running node: telemetry, the status port and the as-run record.
-/// It attaches itself to the node, and does its slow work on threads of its own.
+/// How to ask after one feed's outputs and viewers, ten times a second. Either may be left empty.
+struct DestinationReaders {
+  std::function<HostStatus()> status;
+  std::function<std::vector<OutputDeliveries>()> take_deliveries;
+};
+
 class Operations {
  public:
-  /// Called on the node's thread, ten times a second.
-  using HostReader = std::function<HostStatus()>;
-
-  /// `seed` must differ from one start to the next. Throws if a stated address cannot be bound.
-  Operations(const StatusSettings& settings, const std::filesystem::path& state_dir, Node& node,
-             EventSink& events, std::uint64_t seed, HostReader read_host = {});
+  /// Throws if a stated address cannot be bound.
+  Operations(const StatusSettings& settings, const std::filesystem::path& state_dir, Host& host,
+             EventSink& events);
   /// Waits until the record is on disk.
   ~Operations();
   Operations(const Operations&) = delete;
   Operations& operator=(const Operations&) = delete;
 
-  /// Closes the record and tells the sources that this node stops on purpose. Send the node's
+  // As the Platform's calls of these names. The readers are used until feed_closing() returns.
+  void feed_opened(LocalTime now, Node& node, DestinationReaders destinations);
+  void feed_closing(LocalTime now, Node& node);
+
+  /// Call it on every turn of the loop.
+  void advance(LocalTime now);
+  /// Closes the record and tells the sources that this host stops on purpose. Send the host's
   /// datagrams once more afterwards.
   void stop(LocalTime now);
 

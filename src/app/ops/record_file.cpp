@@ -1,11 +1,13 @@
 #include "app/ops/record_file.h"
 
-#include <fcntl.h>
+#include <fmt/format.h>
 
+#include <algorithm>
+#include <charconv>
 #include <fstream>
-#include <map>
+#include <set>
 
-#include "app/ops/json.h"
+#include "app/ops/record_line.h"
 #include "core/base/utc_text.h"
 #include "os/net/file_descriptor.h"
 
@@ -14,119 +16,204 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kSuffix = ".v1.jsonl";
+constexpr std::string_view kSuffix = ".v2.jsonl";
+constexpr std::string_view kUnsealedSuffix = ".v1.jsonl";
 constexpr size_t kDayLetters = std::string_view("2027-06-14").size();
+/// Entries are dated within a week of the source's date.
+constexpr size_t kMaxOpenDays = 32;
 
-std::string line_of(const SiteEntry& named) {
-  const Entry& entry = named.entry;
-  Json line{{"site", named.site}, {"role", to_string(named.role)},
-            {"boot", named.boot}, {"n", named.number},
-            {"kind", entry.kind}, {"from_us", entry.from.time_since_epoch() / 1us}};
-  const auto add = [&line](const char* key, const auto& value) {
-    if (value != std::decay_t<decltype(value)>{}) line[key] = value;
-  };
-  add("us", (entry.to - entry.from) / 1us);
-  add("epoch", entry.epoch);
-  add("first", entry.first);
-  add("last", entry.last);
-  add("frames", entry.frames);
-  add("spoiled_us", entry.spoiled / 1us);
-  add("clock_us", entry.clock_error / 1us);
-  add("subject", entry.subject);
-  add("message", entry.message);
-  return json_text(line) + '\n';
+std::string day_of(UtcTime time) { return utc_text(time).substr(0, kDayLetters); }
+
+fs::path numbered(const fs::path& folder, std::string_view day, unsigned number) {
+  return folder / fmt::format("{}.{}{}", day, number, kSuffix);
 }
 
-Duration microseconds_at(const Json& line, const char* key) {
-  const auto count = line.value(key, std::int64_t{0});
-  return std::clamp(count, -kForever / 1us, 2 * kForever / 1us) * 1us;
+/// 0 if it has none.
+unsigned number_of(std::string_view name) {
+  unsigned number = 0;
+  name.remove_prefix(std::min(name.size(), kDayLetters + 1));
+  std::from_chars(name.begin(), name.end(), number);
+  return number;
 }
 
-SiteEntry entry_of(const Json& line) {
-  const UtcTime from{microseconds_at(line, "from_us")};
-  const std::string role = line.at("role");
-  return {.site = line.at("site"),
-          .role = role == to_string(Role::kEdge)    ? Role::kEdge
-                  : role == to_string(Role::kRelay) ? Role::kRelay
-                                                    : Role::kSource,
-          .boot = line.at("boot"),
-          .number = line.at("n"),
-          .entry = {.kind = line.at("kind"),
-                    .from = from,
-                    .to = from + microseconds_at(line, "us"),
-                    .subject = line.value("subject", ""),
-                    .message = line.value("message", ""),
-                    .epoch = line.value("epoch", Epoch{0}),
-                    .first = line.value("first", FrameNumber{0}),
-                    .last = line.value("last", FrameNumber{0}),
-                    .frames = line.value("frames", std::uint64_t{0}),
-                    .spoiled = microseconds_at(line, "spoiled_us"),
-                    .clock_error = microseconds_at(line, "clock_us")}};
-}
-
-void append_lines(const fs::path& path, std::string lines) {
-  const std::string what = "cannot write " + path.string();
-  const FileDescriptor file(
-      checked(open(path.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0644), what));
-  // A power cut or a full disk may have left half a line, which must not swallow a whole one.
-  char last = '\n';
-  if (const off_t size = checked(lseek(file.get(), 0, SEEK_END), what); size > 0) {
-    checked(pread(file.get(), &last, 1, size - 1), what);
+/// A seal counts for its file, even if that is gone.
+std::set<fs::path> files_in(const fs::path& folder) {
+  std::set<fs::path> files;
+  for (fs::path path : fs::directory_iterator(folder)) {
+    if (path.extension() == ".seal") path.replace_extension(".jsonl");
+    if (path.extension() == ".jsonl") files.insert(path);
   }
-  if (last != '\n') lines.insert(lines.begin(), '\n');
-  for (std::string_view rest = lines; !rest.empty();) {
-    rest.remove_prefix(checked(write(file.get(), rest.data(), rest.size()), what));
-  }
-  checked(fdatasync(file.get()), what);
+  return files;
 }
 
-size_t read_file(const fs::path& path, const std::function<void(const SiteEntry&)>& visit) {
-  std::ifstream file(path);
-  checked(file ? 0 : -1, "cannot read " + path.string());
-  size_t damaged = 0;
-  for (std::string line; std::getline(file, line);) {
-    try {
-      visit(entry_of(Json::parse(line)));
-    } catch (const Json::exception&) {
-      ++damaged;
+class FolderReader {
+ public:
+  FolderReader(const std::optional<PublicKey>& authority, const EntryVisitor& visit)
+      : authority_(authority), visit_(visit) {}
+
+  void read_unsealed(const fs::path& path) {
+    std::ifstream file = open(path);
+    reading_.proof = std::max(reading_.proof, Proof::kUnsealed);
+    size_t damaged = 0;
+    for (std::string line; std::getline(file, line);) {
+      auto entry = parse_record_line(line);
+      if (entry) visit_(std::move(*entry), true);
+      damaged += entry ? 0 : 1;
+    }
+    if (damaged > 0) remark(path, fmt::format("skipped {} damaged lines", damaged));
+  }
+
+  void read_sealed(const fs::path& path) {
+    // The node may be writing. It seals first, so a file that is measured first is never the
+    // longer.
+    const std::uintmax_t size = fs::exists(path) ? fs::file_size(path) : 0;
+    const std::optional<RecordSeal> seal = read_seal(path);
+    const bool agrees = read_lines(path, seal, seal && size <= seal->intended.length);
+    const std::string name = path.filename();
+    const unsigned number = number_of(name);
+    const fs::path before = numbered(path.parent_path(), name.substr(0, kDayLetters), number - 1);
+    if (!seal) {
+      edited(path, "its seal is missing or broken");
+    } else if (!agrees) {
+      edited(path, "it is not as " + seal->signer.name + " wrote it");
+    } else if (authority_ && seal->authority != *authority_) {
+      edited(path, "it was sealed with a key that your admitting key did not issue");
+    } else if (number > 1 && !fs::exists(seal_path(before))) {
+      edited(before, "it has been removed");
+    } else if (!authority_) {
+      reading_.proof = std::max(reading_.proof, Proof::kUnchecked);
+    }
+    if (seal && std::ranges::count(reading_.signers, seal->signer.name) == 0) {
+      reading_.signers.push_back(seal->signer.name);
     }
   }
-  return damaged;
-}
+
+  RecordReading finish() { return std::move(reading_); }
+
+ private:
+  static std::ifstream open(const fs::path& path) {
+    std::ifstream file(path);
+    checked(file ? 0 : -1, "cannot read " + path.string());
+    return file;
+  }
+
+  /// Returns whether the lines agree with the seal. With `stop_at_seal` it reads no further.
+  bool read_lines(const fs::path& path, const std::optional<RecordSeal>& seal, bool stop_at_seal) {
+    if (!fs::exists(path)) return stop_at_seal && seal->written.length == 0;
+    std::ifstream file = open(path);
+    FileMark mark;
+    bool has_written = seal && seal->written == mark;
+    bool in_own_name = true;
+    // The last write counts only if all of it reached the disk.
+    std::vector<NodeEntry> held;
+    const auto release = [&] {
+      for (NodeEntry& entry : std::exchange(held, {})) {
+        const bool first_hand = seal && entry.node == seal->signer.name;
+        in_own_name = in_own_name && (!seal || seal->signer.role == Role::kSource ||
+                                      (first_hand && entry.role == seal->signer.role));
+        visit_(std::move(entry), first_hand);
+      }
+    };
+    for (std::string line;
+         !(stop_at_seal && mark.length >= seal->intended.length) && std::getline(file, line);) {
+      const bool is_last_write = stop_at_seal && has_written;
+      mark.add_line(line);
+      if (auto entry = parse_record_line(line)) held.push_back(std::move(*entry));
+      if (!is_last_write) release();
+      has_written = has_written || (seal && mark == seal->written);
+    }
+    if (!stop_at_seal || !has_written) return false;
+    if (mark == seal->intended) release();
+    return in_own_name;
+  }
+
+  void remark(const fs::path& path, std::string_view text) {
+    reading_.remarks.push_back(fmt::format("{}: {}", path.string(), text));
+  }
+
+  void edited(const fs::path& path, const std::string& how) {
+    reading_.proof = Proof::kEdited;
+    remark(path, "edited: " + how);
+  }
+
+  const std::optional<PublicKey>& authority_;
+  const EntryVisitor& visit_;
+  RecordReading reading_;
+};
 
 }  // namespace
 
 fs::path record_folder(const fs::path& state_dir) { return state_dir / "as-run"; }
 
-// An entry goes into the files of the days on which it starts and ends.
-void append_entries(const fs::path& folder, std::span<const SiteEntry> entries) {
-  std::map<std::string, std::string> days;
-  for (const SiteEntry& named : entries) {
-    const std::string line = line_of(named);
-    const std::string first_day = utc_text(named.entry.from).substr(0, kDayLetters);
-    const std::string last_day = utc_text(named.entry.to).substr(0, kDayLetters);
-    days[first_day] += line;
-    if (last_day != first_day) days[last_day] += line;
+RecordFiles::RecordFiles(fs::path folder, Credentials signer)
+    : folder_(std::move(folder)), signer_(std::move(signer)) {}
+
+RecordFiles::File& RecordFiles::file_for(const std::string& day) {
+  // A file that has been moved away or cut short is not ours to go on with.
+  if (const auto open = days_.find(day); open != days_.end()) {
+    const File& file = open->second;
+    const std::uintmax_t size = fs::exists(file.path) ? fs::file_size(file.path) : 0;
+    const std::optional<RecordSeal> seal = read_seal(file.path);
+    if (seal && size >= file.end.length && size <= seal->intended.length) return open->second;
   }
-  fs::create_directories(folder);
-  for (auto& [day, lines] : days)
-    append_lines(folder / (day + std::string(kSuffix)), std::move(lines));
+  if (days_.size() >= kMaxOpenDays) days_.erase(days_.begin());
+  unsigned highest = 0;
+  for (const fs::path& path : files_in(folder_)) {
+    const std::string name = path.filename();
+    if (name.starts_with(day)) highest = std::max(highest, number_of(name));
+  }
+  return days_[day] = {numbered(folder_, day, highest + 1)};
 }
 
-size_t read_entries(const fs::path& folder, UtcTime from, UtcTime to,
-                    const std::function<void(const SiteEntry&)>& visit) {
-  size_t damaged = 0;
-  for (const fs::path& path : fs::directory_iterator(folder)) {
+// An entry goes into the files of the days on which it starts and ends.
+void RecordFiles::append(std::span<const NodeEntry> entries) {
+  std::map<std::string, std::vector<std::string>> days;
+  for (const NodeEntry& named : entries) {
+    for (const std::string& day : std::set{day_of(named.entry.from), day_of(named.entry.to)}) {
+      days[day].push_back(record_line(named));
+    }
+  }
+  fs::create_directories(folder_);
+  for (const auto& [day, lines] : days) {
+    File& file = file_for(day);
+    FileMark end = file.end;
+    for (const std::string& line : lines) end.add_line(line);
+    write_seal(file.path, file.end, end, signer_);
+    write_durably(file.path, file.end.length, fmt::format("{}\n", fmt::join(lines, "\n")));
+    file.end = end;
+    write_seal(file.path, end, end, signer_);
+  }
+}
+
+std::string_view proof_name(Proof proof) {
+  constexpr std::array<std::string_view, 4> kNames{"sealed", "unchecked", "unsealed", "edited"};
+  return kNames.at(static_cast<size_t>(proof));
+}
+
+RecordReading read_entries(const fs::path& folder, UtcTime from, UtcTime to,
+                           const std::optional<PublicKey>& authority, const EntryVisitor& visit) {
+  FolderReader reader(authority, visit);
+  for (const fs::path& path : files_in(folder)) {
     const std::string name = path.filename();
     const auto day = parse_utc(name.substr(0, kDayLetters));
     // The day before names the sites that were expected, even those that then recorded nothing.
-    if (!day || !name.ends_with(".jsonl") || *day + 48h <= from || *day >= to) continue;
-    if (!name.ends_with(kSuffix)) {
+    if (!day || *day + 48h <= from || *day >= to) continue;
+    if (name.ends_with(kSuffix)) {
+      reader.read_sealed(path);
+    } else if (name.ends_with(kUnsealedSuffix)) {
+      reader.read_unsealed(path);
+    } else {
       throw std::runtime_error(path.string() + " was written by a newer lockstep; use that one");
     }
-    damaged += read_file(path, visit);
   }
-  return damaged;
+  return reader.finish();
+}
+
+std::optional<std::string> feed_of_folder(const fs::path& folder) {
+  for (const fs::path& path : files_in(folder)) {
+    if (const auto seal = read_seal(path)) return seal->signer.feed;
+  }
+  return std::nullopt;
 }
 
 }  // namespace lockstep

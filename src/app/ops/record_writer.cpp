@@ -2,21 +2,20 @@
 
 #include <vector>
 
-#include "app/ops/record_file.h"
-
 namespace lockstep {
 namespace {
 
-/// Eight minutes of a thousand sites.
+/// Four minutes of a thousand edges with an output each.
 constexpr size_t kMaxWaiting = 50'000;
 constexpr Duration kWriteEvery = 1s;
 
 }  // namespace
 
-RecordWriter::RecordWriter(std::filesystem::path folder)
-    : folder_(std::move(folder)), thread_([this](const std::stop_token& stop) { run(stop); }) {}
+RecordWriter::RecordWriter(std::filesystem::path folder, Credentials signer)
+    : files_(std::move(folder), std::move(signer)),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-void RecordWriter::add(SiteEntry entry) {
+void RecordWriter::add(NodeEntry entry) {
   const std::lock_guard lock(mutex_);
   if (waiting_.size() < kMaxWaiting) {
     waiting_.push_back(std::move(entry));
@@ -32,9 +31,9 @@ std::optional<std::string> RecordWriter::trouble() const {
 
 void RecordWriter::run(const std::stop_token& stop) {
   std::condition_variable_any sleeper;
-  std::vector<SiteEntry> batch;
+  std::vector<NodeEntry> batch;
   for (bool last = false; !last;) {
-    std::deque<SiteEntry> taken;
+    std::deque<NodeEntry> taken;
     std::unique_lock lock(mutex_);
     sleeper.wait_for(lock, stop, kWriteEvery, [] { return false; });
     last = stop.stop_requested();
@@ -45,7 +44,7 @@ void RecordWriter::run(const std::stop_token& stop) {
     if (batch.empty()) continue;
     std::optional<std::string> trouble;
     try {
-      append_entries(folder_, batch);
+      files_.append(batch);
       batch = {};
     } catch (const std::exception& error) {
       trouble = std::string("the as-run record is not being kept: ") + error.what();

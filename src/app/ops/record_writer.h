@@ -7,7 +7,7 @@
 #include <optional>
 #include <thread>
 
-#include "core/telemetry/entry.h"
+#include "app/ops/record_file.h"
 
 namespace lockstep {
 
@@ -15,18 +15,19 @@ namespace lockstep {
 /// cannot be written is kept, within a bound, and tried again.
 class RecordWriter {
  public:
-  explicit RecordWriter(std::filesystem::path folder);
+  RecordWriter(std::filesystem::path folder, Credentials signer);
 
-  void add(SiteEntry entry);
+  void add(NodeEntry entry);
   /// Why entries are not reaching the disk, if they are not.
   [[nodiscard]] std::optional<std::string> trouble() const;
 
  private:
   void run(const std::stop_token& stop);
 
-  const std::filesystem::path folder_;
+  /// Only the thread uses it.
+  RecordFiles files_;
   mutable std::mutex mutex_;
-  std::deque<SiteEntry> waiting_;
+  std::deque<NodeEntry> waiting_;
   std::optional<std::string> trouble_;
   /// Last, so that it has written what is waiting before the rest is destroyed.
   std::jthread thread_;

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "core/base/address.h"
+#include "os/net/socket_address.h"
 
 namespace lockstep {
 
@@ -22,6 +22,10 @@ struct Monitor {
 struct StatusSettings {
   /// Without one the node takes the default port on loopback, unless another node already has.
   std::optional<Address> listen;
+  /// Besides localhost and addresses, the host names under which the wall shows its monitors.
+  std::vector<std::string> names;
+  /// The status ports of the sources of other feeds.
+  std::vector<HostPort> others;
   std::vector<Monitor> monitors;
   /// The node_modules folder that holds hls.js and mpegts.js, which monitors need.
   std::filesystem::path players;

@@ -1,11 +1,12 @@
 #pragma once
 
-#include <string>
-#include <vector>
+#include <memory>
 
-#include "core/telemetry/cluster_view.h"
+#include "core/telemetry/cluster_snapshot.h"
 
 namespace lockstep {
+
+class Charts;
 
 /// One more number for the metrics. A name that ends in "_total" is a counter.
 struct Figure {
@@ -16,23 +17,37 @@ struct Figure {
   double value = 0;
 };
 
-/// What the program knows and the Node does not.
+/// What the program knows of one feed and the Node does not.
 struct HostStatus {
   /// In plain words, such as an output that fails.
   std::vector<std::string> troubles;
-  std::optional<std::uint32_t> viewers;
   /// It serves viewers, but could not give them HLS yet.
   bool lacks_playlist = false;
+  std::optional<std::uint32_t> viewers;
   std::vector<Figure> figures;
 };
 
-/// Everything that the status port shows, as of one tick of the node's loop.
+/// Everything that the status port shows of one feed, as of one tick of the node's loop.
 struct Snapshot {
   LocalTime taken_at = kLongAgo;
   NodeStatus own;
+  /// The name in the node's key. The feed of that name is the one that needs no naming.
+  std::string default_feed;
+  bool lacks_playlist = false;
   std::vector<Figure> figures;
   ClusterSnapshot cluster;
-  bool lacks_playlist = false;
+  std::shared_ptr<const Charts> charts;
+
+  /// Null until the node's first tick.
+  [[nodiscard]] const NodeView* own_view() const {
+    for (const NodeView& node : cluster.nodes) {
+      if (node.summary->name == own.name) return &node;
+    }
+    return nullptr;
+  }
 };
+
+/// One for each feed that is open at the node, in order of name. Never empty.
+using Snapshots = std::vector<std::shared_ptr<const Snapshot>>;
 
 }  // namespace lockstep

@@ -14,12 +14,10 @@ namespace {
 namespace asio = boost::asio;
 namespace http = boost::beast::http;
 
-constexpr Duration kPatience = 5s;
-
-asio::awaitable<std::string> get(Address address, std::string path) {
+asio::awaitable<std::string> get(Address address, std::string path, Duration patience) {
   const asio::ip::address_v6 ip(address.ip);
   boost::beast::tcp_stream stream(co_await asio::this_coro::executor);
-  stream.expires_after(kPatience);
+  stream.expires_after(patience);
   asio::ip::tcp::endpoint endpoint(ip, address.port);
   if (address.is_v4()) endpoint.address(make_address_v4(asio::ip::v4_mapped, ip));
   co_await stream.async_connect(endpoint, asio::use_awaitable);
@@ -35,13 +33,14 @@ asio::awaitable<std::string> get(Address address, std::string path) {
 
 }  // namespace
 
-Json fetch_status(const Address& address) {
+Json fetch_status(const Address& address, const std::string& path, Duration patience) {
   asio::io_context context;
-  auto body = asio::co_spawn(context, get(address, "/status.json"), asio::use_future);
+  auto body = asio::co_spawn(context, get(address, path, patience), asio::use_future);
   context.run();
   try {
     Json status = Json::parse(body.get(), nullptr, false);
-    if (status.contains("nodes")) return status;
+    if (status.contains("headline")) return status;
+    if (status.contains("error")) throw std::runtime_error(json_text(status["error"]));
     throw std::runtime_error(
         fmt::format("{} gave no status: the node is frozen, or this is not a status port",
                     address.to_string()));

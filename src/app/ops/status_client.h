@@ -2,10 +2,12 @@
 
 #include "app/ops/json.h"
 #include "core/base/address.h"
+#include "core/base/time.h"
 
 namespace lockstep {
 
-/// A node's /status.json. Throws std::runtime_error, within a few seconds, if there is none.
-Json fetch_status(const Address& address);
+/// A page of a node's status port. Throws std::runtime_error, within `patience`, if there is none.
+Json fetch_status(const Address& address, const std::string& path = "/status.json",
+                  Duration patience = 5s);
 
 }  // namespace lockstep

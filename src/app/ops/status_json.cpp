@@ -1,16 +1,18 @@
 #include "app/ops/status_json.h"
 
 #include <algorithm>
-#include <ranges>
 #include <unordered_map>
 
 #include "app/ops/assessment.h"
-#include "app/ops/json.h"
+#include "app/ops/charts.h"
 #include "app/ops/wording.h"
 #include "core/base/utc_text.h"
 
 namespace lockstep {
 namespace {
+
+/// Of one incident. The rest are in their own histories.
+constexpr size_t kNamedNodes = 128;
 
 Json ms(std::optional<Duration> span) { return span ? Json(rounded(to_ms(*span), 100)) : Json(); }
 
@@ -26,16 +28,29 @@ Json path_json(const std::optional<PathStatus>& path) {
           {"loss", rounded(path->loss, 10'000)}};
 }
 
+Json suppliers_json(const std::vector<SupplierStatus>& suppliers) {
+  Json list = Json::array();
+  for (const SupplierStatus& supplier : suppliers) {
+    list.emplace_back(path_json(supplier.path))
+        .update({{"line", supplier.line},
+                 {"share", rounded(supplier.share)},
+                 {"mbps", rounded(supplier.bits_per_second / 1e6)}});
+  }
+  return list;
+}
+
 Json node_json(const NodeView& node, Severity severity) {
   const NodeSummary& summary = *node.summary;
   return {{"name", summary.name},
           {"role", to_string(summary.role)},
           {"region", summary.region},
+          {"site", summary.role == Role::kEdge ? Json(summary.site()) : Json()},
           {"state", state_name(node)},
           {"severity", severity_name(severity)},
           {"heard_ms_ago", node.last_heard_ago / 1ms},
           {"parent", path_json(summary.parent)},
           {"standby", path_json(summary.standby)},
+          {"suppliers", suppliers_json(summary.suppliers)},
           {"survives_parent_death", summary.survives_parent_death},
           {"failovers", summary.failovers},
           {"children", summary.children},
@@ -45,6 +60,7 @@ Json node_json(const NodeView& node, Severity severity) {
           {"frames_missed", summary.frames_missed},
           {"recently_missed", node.recently_missed},
           {"stalls", summary.stalls},
+          {"outages", node.history.outages()},
           {"time_to_spare_ms", ms(summary.time_to_spare)},
           {"lowest_latency_ms", ms(summary.lowest_latency)},
           {"clock_locked", summary.clock.locked},
@@ -53,11 +69,21 @@ Json node_json(const NodeView& node, Severity severity) {
           {"key_expires", utc_text(summary.key_expires)}};
 }
 
-Json nodes_json(std::vector<NodeView> nodes, const Assessment& assessment) {
-  std::unordered_map<std::string_view, Severity> worst;
-  for (const Alarm& alarm : assessment.alarms) {
-    for (const std::string& name : alarm.nodes) worst.try_emplace(name, alarm.severity);
+/// The worst alarm of each node, and of each site of several hosts.
+struct Severities {
+  explicit Severities(const Assessment& assessment) {
+    for (const Alarm& alarm : assessment.alarms) {
+      for (const std::string& name : alarm.sites) sites.try_emplace(name, alarm.severity);
+      if (!alarm.sites.empty()) continue;
+      for (const std::string& name : alarm.nodes) nodes.try_emplace(name, alarm.severity);
+    }
   }
+
+  std::unordered_map<std::string_view, Severity> nodes;
+  std::unordered_map<std::string_view, Severity> sites;
+};
+
+Json nodes_json(std::vector<NodeView> nodes, Severities& worst) {
   // Shorter names first puts edge-2 before edge-10.
   std::ranges::sort(nodes, {}, [](const NodeView& node) {
     const NodeSummary& summary = *node.summary;
@@ -65,26 +91,69 @@ Json nodes_json(std::vector<NodeView> nodes, const Assessment& assessment) {
                       std::string_view(summary.name));
   });
   Json list = Json::array();
-  for (const NodeView& node : nodes) list.push_back(node_json(node, worst[node.summary->name]));
+  for (const NodeView& node : nodes)
+    list.push_back(node_json(node, worst.nodes[node.summary->name]));
   return list;
 }
 
-Json timeline_json(std::vector<Incident> incidents) {
-  std::ranges::sort(incidents, {},
-                    [](const Incident& one) { return std::tie(one.entry.from, one.entry.kind); });
+Json sites_json(const ClusterSnapshot& cluster, Severities& worst) {
   Json list = Json::array();
-  for (const Incident& incident : std::views::reverse(incidents)) {
-    const Entry& entry = incident.entry;
-    list.push_back({{"from", utc_text(entry.from)},
-                    {"to", utc_text(entry.to)},
-                    {"kind", entry.kind},
-                    {"subject", entry.subject},
-                    {"severity", severity_name(entry.severity)},
-                    {"text", describe(incident)},
-                    {"node_count", incident.node_count},
-                    {"nodes", incident.names}});
+  for (const SiteView& site : cluster.sites) {
+    Severity severity = worst.sites[site.name];
+    std::vector<std::string> hosts;
+    for (const size_t host : site.hosts) {
+      severity =
+          std::max(severity, worst.nodes[hosts.emplace_back(cluster.nodes[host].summary->name)]);
+    }
+    std::ranges::sort(hosts);
+    list.push_back({{"name", site.name},
+                    {"region", cluster.nodes[site.hosts.front()].summary->region},
+                    {"state", state_name(site, cluster)},
+                    {"severity", severity_name(severity)},
+                    {"hosts", hosts},
+                    {"hosts_delivering", count_hosts(site, cluster).delivering},
+                    {"frames_played", site.frames_played},
+                    {"frames_missed", site.frames_missed},
+                    {"recently_missed", site.recently_missed},
+                    {"outages", site.history.outages()}});
   }
   return list;
+}
+
+Json timeline_json(const std::vector<Incident>& incidents, UtcTime date) {
+  Json list = Json::array();
+  for (const Incident& incident : incidents) {
+    const Entry& entry = incident.first();
+    Json names = Json::array();
+    Json frames = Json::object();
+    for (const auto& [name, episode] : incident.members) {
+      if (names.size() == kNamedNodes) break;
+      names.push_back(*name);
+      if (entry.kind == kGapEntry) frames[*name] = episode->entry.frames;
+    }
+    const UtcTime end = incident.end(date);
+    list.push_back({{"from", utc_text(entry.from)},
+                    {"to", utc_text(end)},
+                    {"duration_ms", (end - entry.from) / 1ms},
+                    {"ongoing", incident.ongoing()},
+                    {"kind", entry.kind},
+                    {"subject", entry.subject},
+                    {"severity", severity_name(incident.severity())},
+                    {"text", describe(incident, date)},
+                    {"node_count", incident.members.size()},
+                    {"nodes", std::move(names)},
+                    {"frames_missed", std::move(frames)},
+                    {"moved_to", moves_of(incident)}});
+  }
+  return list;
+}
+
+Json alignment_json(const std::optional<Alignment>& alignment) {
+  return {{"in_step", alignment ? Json(alignment->in_step()) : Json()},
+          {"within_ms", alignment ? ms(alignment->within) : Json()},
+          {"worst_edge", alignment ? Json(alignment->worst_edge) : Json()},
+          {"limit_ms", ms(2 * kClockErrorLimit)},
+          {"clock_error_limit_ms", ms(kClockErrorLimit)}};
 }
 
 Json input_json(const std::optional<InputStatus>& input) {
@@ -96,37 +165,75 @@ Json input_json(const std::optional<InputStatus>& input) {
           {"budget_eaten_ms", ms(input->budget_eaten)}};
 }
 
-}  // namespace
-
-std::string status_json(const Snapshot& snapshot, std::span<const Monitor> monitors) {
+/// What the page of one feed and the page of all feeds have in common.
+Json feed_json(const Snapshot& snapshot, const Assessment& assessment, Severities& worst) {
   const NodeStatus& own = snapshot.own;
-  const Assessment assessment = assess(snapshot);
   Json alarms = Json::array();
   for (const Alarm& alarm : assessment.alarms) {
     alarms.push_back({{"severity", severity_name(alarm.severity)},
                       {"text", alarm.text},
-                      {"nodes", alarm.nodes}});
+                      {"nodes", alarm.nodes},
+                      {"sites", alarm.sites}});
   }
-  Json pictures = Json::array();
-  for (const Monitor& monitor : monitors) {
-    pictures.push_back({{"name", monitor.name}, {"url", monitor.url}});
+  return {{"version", 1},
+          {"feed", own.feed},
+          {"node", own.name},
+          {"role", to_string(own.role)},
+          {"state", state_name(own.state)},
+          {"date", own.date ? Json(utc_text(*own.date)) : Json()},
+          {"epoch", own.epoch},
+          {"latency_ms", ms(own.latency)},
+          {"feed_mbps", rounded(own.feed_bps / 1e6)},
+          {"input", input_json(own.input)},
+          {"severity", severity_name(assessment.severity)},
+          {"headline", assessment.headline},
+          {"alignment", alignment_json(assessment.alignment)},
+          {"alarms", std::move(alarms)},
+          {"sites", sites_json(snapshot.cluster, worst)}};
+}
+
+}  // namespace
+
+Json feed_summary_json(const Snapshot& snapshot) {
+  const Assessment assessment = assess(snapshot);
+  Severities worst(assessment);
+  return feed_json(snapshot, assessment, worst);
+}
+
+Json status_json(const Snapshot& snapshot) {
+  const Assessment assessment = assess(snapshot);
+  Severities worst(assessment);
+  Json status = feed_json(snapshot, assessment, worst);
+  status["nodes"] = nodes_json(snapshot.cluster.nodes, worst);
+  status["timeline"] =
+      timeline_json(timeline_of(snapshot.cluster), snapshot.own.date.value_or(UtcTime{}));
+  return status;
+}
+
+std::optional<Json> history_json(const Snapshot& snapshot, const std::string& name) {
+  const ClusterSnapshot& cluster = snapshot.cluster;
+  const UtcTime date = snapshot.own.date.value_or(UtcTime{});
+  const auto is_named = [&](size_t node) { return cluster.nodes[node].summary->name == name; };
+  const auto site = std::ranges::find_if(cluster.sites, [&](const SiteView& one) {
+    return one.name == name || std::ranges::any_of(one.hosts, is_named);
+  });
+  Json history{{"feed", snapshot.own.feed}, {"site", nullptr}, {"nodes", Json::array()}};
+  if (site != cluster.sites.end()) {
+    history["site"] = {{"name", site->name},
+                       {"timeline", timeline_json(timeline_of(site->name, site->history), date)}};
   }
-  return json_text({{"version", 1},
-                    {"feed", own.feed},
-                    {"node", own.name},
-                    {"role", to_string(own.role)},
-                    {"state", state_name(own.state)},
-                    {"date", own.date ? Json(utc_text(*own.date)) : Json()},
-                    {"epoch", own.epoch},
-                    {"latency_ms", ms(own.latency)},
-                    {"feed_mbps", rounded(own.feed_bps / 1e6)},
-                    {"input", input_json(own.input)},
-                    {"severity", severity_name(assessment.severity)},
-                    {"headline", assessment.headline},
-                    {"alarms", std::move(alarms)},
-                    {"nodes", nodes_json(snapshot.cluster.nodes, assessment)},
-                    {"timeline", timeline_json(snapshot.cluster.incidents)},
-                    {"monitors", std::move(pictures)}});
+  for (size_t index = 0; index < cluster.nodes.size(); ++index) {
+    if (!is_named(index) &&
+        (site == cluster.sites.end() || std::ranges::count(site->hosts, index) == 0)) {
+      continue;
+    }
+    const NodeView& node = cluster.nodes[index];
+    const std::string& host = node.summary->name;
+    history["nodes"].push_back({{"name", host},
+                                {"timeline", timeline_json(timeline_of(host, node.history), date)},
+                                {"charts", snapshot.charts->of_node(host)}});
+  }
+  return history["nodes"].empty() ? std::nullopt : std::optional(std::move(history));
 }
 
 }  // namespace lockstep

@@ -1,14 +1,16 @@
+// What the wall and `lockstep status` show. docs/status.md lists the keys.
 #pragma once
 
-#include <span>
-#include <string>
-
-#include "app/ops/settings.h"
+#include "app/ops/json.h"
 #include "app/ops/snapshot.h"
 
 namespace lockstep {
 
-/// What the wall and `lockstep status` show; docs/operations.md lists the keys.
-std::string status_json(const Snapshot& snapshot, std::span<const Monitor> monitors);
+Json status_json(const Snapshot& snapshot);
+/// The same without its nodes and timeline, for the page of all feeds.
+Json feed_summary_json(const Snapshot& snapshot);
+/// The whole history and the charts of a node, or of a site and its hosts. A host's name stands for
+/// its site. Nothing if the name is unknown.
+std::optional<Json> history_json(const Snapshot& snapshot, const std::string& name);
 
 }  // namespace lockstep

@@ -1,21 +1,22 @@
+// Answers the status port's requests: the wall, its JSON pages, /metrics and /health. The pages of
+// one feed take ?feed=NAME, and without it show the default feed, or else the first.
 #pragma once
 
 #include <map>
-#include <memory>
 
+#include "app/ops/overview.h"
 #include "app/ops/settings.h"
 #include "app/ops/snapshot.h"
 #include "os/http/message.h"
 
 namespace lockstep {
 
-/// Answers the status port's requests: the wall, /status.json, /metrics and /health.
 class StatusSite {
  public:
   /// Throws if there are monitors and their players cannot be read.
   explicit StatusSite(const StatusSettings& settings);
 
-  HttpResponse answer(const HttpRequest& request, const Snapshot& snapshot, LocalTime now);
+  HttpResponse answer(const HttpRequest& request, const Snapshots& feeds, LocalTime now);
 
  private:
   /// With a thousand nodes a page is worth making only once for all who watch.
@@ -25,14 +26,19 @@ class StatusSite {
     std::string zipped;
   };
 
-  template <class Render>
-  static HttpResponse serve(Page& page, const HttpRequest& request, LocalTime now, Render render);
+  /// `key` tells the pages of one path apart.
+  HttpResponse serve(const HttpRequest& request, const std::string& key, LocalTime now,
+                     const std::function<std::string()>& render);
+  HttpResponse feed_page(const HttpRequest& request, const Snapshots& feeds, const Snapshot& feed,
+                         LocalTime now);
+  [[nodiscard]] Json overview(const Snapshots& feeds, bool own_only) const;
+  [[nodiscard]] bool may_see_tokens(const HttpRequest& request) const;
   [[nodiscard]] HttpResponse file(std::string_view path) const;
 
-  std::vector<Monitor> monitors_;
+  StatusSettings settings_;
   std::map<std::string, std::string, std::less<>> players_;
-  Page status_;
-  Page metrics_;
+  std::map<std::string, Page> pages_;
+  OtherPorts others_;
 };
 
 }  // namespace lockstep

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <cstdlib>
+#include <fstream>
 
 #include "app/ops/assessment.h"
 #include "app/ops/metrics.h"
@@ -37,7 +38,7 @@ struct ServedSnapshot {
   Snapshot snapshot;
   StatusSite site{{}};
   HttpServer server{kAnyLoopbackPort, [this](const HttpRequest& request) {
-                      return site.answer(request, snapshot, snapshot.taken_at);
+                      return site.answer(request, only(snapshot), snapshot.taken_at);
                     }};
 };
 
@@ -60,7 +61,7 @@ TEST(Assessment, PutsTheWorstFirstAndCausesBeforeEffects) {
 TEST(Assessment, OneCauseIsOneAlarm) {
   Snapshot snapshot = healthy_cluster(49, 950);
   for (int index = 0; index < 280; ++index) {
-    change(snapshot, fmt::format("edge-{}", index)).last_heard_ago = 1min;
+    change(snapshot, fmt::format("edge-{}", index)).standing = Standing::kSilent;
   }
   EXPECT_THAT(alarms_of(snapshot), ElementsAre("280 edges are not answering: dead, or cut off"));
 }
@@ -88,12 +89,152 @@ TEST(Assessment, OffAirQuietsEveryAlarm) {
   EXPECT_EQ(assess(snapshot).headline, "Off air");
 }
 
+TEST(Assessment, AHostsFaultIsAWarningUntilItsSiteIsDark) {
+  Snapshot snapshot = healthy_cluster(1, 3);
+  make_twins(snapshot, "oslo", "edge-0", "edge-1");
+  change(snapshot, "edge-0").standing = Standing::kSilent;
+  change(snapshot, "edge-1").recently_missed = 40;
+  EXPECT_EQ(assess(snapshot).headline, "Both sites are playing, 1 on one host");
+  EXPECT_EQ(assess(snapshot).severity, Severity::kWarning);
+  EXPECT_EQ(alarms_of(snapshot).at(0), "oslo is down to one host");
+
+  change(snapshot, "edge-1", [](NodeSummary& edge) { edge.delivers_nothing = true; });
+  EXPECT_EQ(assess(snapshot).headline, "1 of 2 sites is not playing");
+  EXPECT_EQ(assess(snapshot).severity, Severity::kError);
+  EXPECT_EQ(alarms_of(snapshot).at(0), "oslo is dark: none of its hosts delivers");
+  EXPECT_THAT(metrics_text(only(snapshot)),
+              HasSubstr(R"(lockstep_delivery_hosts_delivering{feed="final",site="oslo"} 0)"));
+}
+
+TEST(Assessment, ANodeThatWasSentAwayIsNoFault) {
+  Snapshot snapshot = healthy_cluster(1, 4);
+  change(snapshot, "edge-0").standing = Standing::kRevoked;
+  change(snapshot, "edge-1").standing = Standing::kNoRight;
+  EXPECT_EQ(assess(snapshot).headline, "Both edges are playing");
+  EXPECT_EQ(assess(snapshot).severity, Severity::kInfo);
+  EXPECT_THAT(metrics_text(only(snapshot)), Not(testing::ContainsRegex("edge-[01]")));
+}
+
+TEST(Assessment, InStepAndTheClockAlarmShareOneThreshold) {
+  Snapshot snapshot = healthy_cluster(1, 2);
+  for (const Duration error : {Duration(8ms), 8ms + 1ns}) {
+    change(snapshot, "edge-1", [&](NodeSummary& edge) { edge.clock.estimated_error = error; });
+    const Assessment assessment = assess(snapshot);
+    EXPECT_EQ(assessment.alignment->within, 2 * error);
+    EXPECT_EQ(assessment.alignment->in_step(), error == 8ms);
+    EXPECT_EQ(assessment.alarms.empty(), error == 8ms);
+  }
+}
+
+TEST(Timeline, TwoOutagesAreTwoLinesAndEachHasItsLength) {
+  Snapshot snapshot = healthy_cluster(1, 2);
+  for (const char* name : {"edge-0", "edge-1"}) {
+    History& history = change(snapshot, name).history;
+    for (const UtcTime at : {kTestDate - 9s, kTestDate - 7s}) {
+      history.add({"stall", at, at, Severity::kError, "cut off"}, 100);
+      if (at < kTestDate - 8s) history.add({"resume", at + 1500ms, at + 1500ms}, 100);
+    }
+  }
+  const Json status = status_json(snapshot);
+  ASSERT_EQ(status["timeline"].size(), 2U);
+  EXPECT_EQ(status["timeline"][0]["text"], "2 nodes stalled for up to 7.0 s so far (cut off)");
+  EXPECT_EQ(status["timeline"][1]["duration_ms"], 1500);
+  EXPECT_EQ(status["nodes"].back()["outages"], 2);
+}
+
+TEST(Timeline, AFloodFromOneNodeHidesNoOtherAndASiteKeepsItsWholeHistory) {
+  Snapshot snapshot = troubled_cluster(2, 3);
+  for (int count = 0; count < 1000; ++count) {
+    const UtcTime at = kTestDate - 1s + count * 1ms;
+    change(snapshot, "edge-2").history.add({"noise", at, at}, 2000);
+  }
+  EXPECT_THAT(status_json(snapshot)["timeline"].dump(), HasSubstr("relay-1 stopped answering"));
+  EXPECT_EQ(history_json(snapshot, "edge-2").value()["nodes"][0]["timeline"].size(), 1002U);
+}
+
+TEST(Charts, KeepTheWorstOfEachPeriodWithinABound) {
+  Snapshot snapshot = healthy_cluster(1, 1);
+  Charts charts;
+  for (int second = 0; second < 1000; ++second) {
+    snapshot.taken_at = LocalTime{second * 1s};
+    snapshot.own.date = kTestDate + second * 1s;
+    change(snapshot, "edge-0",
+           [&](NodeSummary& edge) { edge.time_to_spare = second == 997 ? 30ms : 500ms; });
+    charts.add(snapshot);
+  }
+  const Json recent = charts.of_node("edge-0")["recent"];
+  EXPECT_EQ(recent.size(), 180U);
+  EXPECT_EQ(recent.back()["time_to_spare_ms"], 30);
+  EXPECT_EQ(charts.of_feed()["worst"]["day"].back()["time_to_spare_ms"], 30);
+}
+
+TEST(StatusSite, GivesMonitorsTokensOnlyUnderANameOfTheOperators) {
+  const std::filesystem::path players = testing::TempDir() + "players-" + std::to_string(getpid());
+  for (const char* file : {"hls.js/dist/hls.min.js", "mpegts.js/dist/mpegts.js"}) {
+    std::filesystem::create_directories((players / file).parent_path());
+    std::ofstream(players / file) << "//";
+  }
+  StatusSite site({.names = {"wall.example.net"},
+                   .monitors = {{"lima", "http://lima/SECRET/live.ts"}},
+                   .players = players});
+  std::filesystem::remove_all(players);
+  const auto shows_token = [&](const char* host) {
+    const HttpRequest request{.method = "GET", .path = "/status.json", .headers = {{"host", host}}};
+    return site.answer(request, only(healthy_cluster(1, 1)), {}).body.find("SECRET") !=
+           std::string::npos;
+  };
+  for (const char* host : {"localhost:7080", "10.0.0.7", "[::1]:7080", "WALL.example.net:80"}) {
+    EXPECT_TRUE(shows_token(host)) << host;
+  }
+  for (const char* host : {"other.example:7080", "127.0.0.1.other.example", "localhost.example"}) {
+    EXPECT_FALSE(shows_token(host)) << host;
+  }
+}
+
+TEST(StatusSite, ShowsEachFeedAndOneFeedsTroubleTurnsNoBalancerFromAnother) {
+  Snapshot other = troubled_cluster(2, 3);
+  other.own.feed = "semi";
+  other.own.state = NodeState::kStalled;
+  const Snapshots feeds{only(healthy_cluster(1, 3))[0], only(other)[0]};
+  StatusSite site({});
+  const auto get = [&](const char* path, const char* query = "") {
+    return site.answer({.method = "GET", .path = path, .query = query}, feeds, {});
+  };
+  EXPECT_EQ(get("/health").status, 200);
+  EXPECT_EQ(get("/health", "feed=semi").status, 503);
+  EXPECT_EQ(Json::parse(get("/status.json").body)["feed"], "final");
+  EXPECT_EQ(Json::parse(get("/status.json", "feed=semi").body)["feed"], "semi");
+  EXPECT_EQ(get("/status.json", "feed=none").status, 404);
+  EXPECT_THAT(get("/metrics").body, HasSubstr("\nlockstep_latency_seconds 1.2\n"
+                                              "lockstep_latency_seconds{feed=\"semi\"} 1.2\n"));
+}
+
+TEST(Overview, ShowsEachFeedAsItsLeaderSeesItAndNeverAnOldPicture) {
+  Snapshot standby = healthy_cluster(1, 3);
+  standby.own.state = NodeState::kStandby;
+  Snapshot semi = healthy_cluster(1, 3);
+  semi.own.feed = "semi";
+  std::vector<PortView> ports;
+  for (const Snapshot& feed : {standby, healthy_cluster(1, 3), semi}) {
+    const ServedSnapshot served(feed);
+    ports.push_back({served.url(), fetch_feeds(served.server.address(), 5s)});
+  }
+  EXPECT_EQ(overview_json(ports)["headline"], "2 feeds: nothing needs attention");
+  EXPECT_EQ(overview_json(ports)["feeds"][0]["state"], "live");
+  ports[1].answers = ports[2].answers = false;
+  EXPECT_THAT(overview_text(overview_json(ports), false),
+              testing::AllOf(StartsWith("1 of 2 feeds is in trouble; no answer from 2 ports"),
+                             testing::ContainsRegex("final +standby"),
+                             testing::ContainsRegex("semi +silent !.*No source of this feed")));
+}
+
 TEST(StatusSite, HealthTurnsABalancerAwayOnlyFromANodeThatIsWorseThanOthers) {
   StatusSite site({});
   Snapshot snapshot = healthy_cluster(1, 1);
   const auto status_of = [&](const char* path, NodeState state, Duration age = 0s) {
     snapshot.own.state = state;
-    return site.answer({.method = "GET", .path = path}, snapshot, snapshot.taken_at + age).status;
+    return site.answer({.method = "GET", .path = path}, only(snapshot), snapshot.taken_at + age)
+        .status;
   };
   EXPECT_EQ(status_of("/health", NodeState::kLive), 200);
   EXPECT_EQ(status_of("/health", NodeState::kNoInput), 200);
@@ -114,14 +255,14 @@ TEST(StatusText, ShowsTheTreeAsFetchedOverHttp) {
   const std::string text = status_text(fetch_status(served.server.address()), false);
   EXPECT_THAT(text, StartsWith("final: 1 of 3 edges is not playing"));
   EXPECT_THAT(text, testing::ContainsRegex("\n  relay-1 +silent ![^\n]*\n    edge-1 +stalled !"));
-  EXPECT_THAT(text, HasSubstr("2 nodes moved away from relay-1"));
+  EXPECT_THAT(text, HasSubstr("2 nodes moved away from relay-1: 2 to relay-0"));
   EXPECT_THAT(text, Not(HasSubstr("\x1b")));
 }
 
 TEST(StatusText, KeepsTheTroubledOfAThousandAndListsAllWhenAsked) {
   Snapshot snapshot = healthy_cluster(49, 950);
   change(snapshot, "edge-900", [](NodeSummary& edge) { edge.state = NodeState::kStalled; });
-  const Json status = Json::parse(status_json(snapshot, {}));
+  const Json status = status_json(snapshot);
   EXPECT_THAT(status_text(status, false), HasSubstr("  edge-900 "));
   EXPECT_LT(std::ranges::count(status_text(status, false), '\n'), 170);
   EXPECT_GT(std::ranges::count(status_text(status, true), '\n'), 1000);
@@ -136,12 +277,12 @@ TEST(StatusClient, SaysWhenThePortIsSomethingElse) {
 TEST(Metrics, ASourceSpeaksForEverySiteAndAnEdgeForItself) {
   Snapshot snapshot = troubled_cluster(2, 3);
   EXPECT_THAT(
-      metrics_text(snapshot),
+      metrics_text(only(snapshot)),
       HasSubstr(R"(lockstep_site_up{feed="final",site="relay-1",role="relay",region="eu"} 0)"));
   snapshot.own.name = "edge-2";
   snapshot.own.role = Role::kEdge;
-  EXPECT_THAT(metrics_text(snapshot), HasSubstr("\nlockstep_frames_missed_total 2\n"));
-  EXPECT_THAT(metrics_text(snapshot), Not(HasSubstr("lockstep_site_")));
+  EXPECT_THAT(metrics_text(only(snapshot)), HasSubstr("\nlockstep_frames_missed_total 2\n"));
+  EXPECT_THAT(metrics_text(only(snapshot)), Not(HasSubstr("lockstep_site_")));
 }
 
 TEST(Metrics, PassPromtool) {

@@ -48,6 +48,10 @@ std::string table(const std::vector<Row>& rows) {
 
 bool is_troubled(const Json* node) { return node->at("severity") != "info"; }
 
+std::string state_cell(const Json& item) {
+  return item.at("state").get<std::string>() + (is_troubled(&item) ? " !" : "");
+}
+
 class Tree {
  public:
   Tree(const Json& nodes, size_t edges_per_parent) : edges_per_parent_(edges_per_parent) {
@@ -89,7 +93,7 @@ class Tree {
     const Json& standby = node.at("standby");
     const bool edge = node.at("role") == "edge";
     return {std::string(2 * depth, ' ') + node.at("name").get<std::string>(),
-            node.at("state").get<std::string>() + (is_troubled(&node) ? " !" : ""),
+            state_cell(node),
             number(link.value("round_trip_ms", Json()), 0, " ms"),
             number(link.value("loss", Json()), 1, "%", 100),
             edge ? number(node.at("frames_missed"), 0, "") : "-",
@@ -131,7 +135,55 @@ std::string section(const Json& items, size_t limit, std::string (*line)(const J
   return text;
 }
 
+/// Lone hosts are in the tree already.
+std::string twins_table(const Json& sites, bool all) {
+  std::vector<Row> rows{{"SITE", "STATE", "HOSTS", "MISSED", "OUTAGES"}};
+  size_t calm = 0;
+  for (const Json& site : sites) {
+    if (site.at("hosts").size() < 2) continue;
+    if (!all && !is_troubled(&site) && ++calm > kShownEdgesPerParent) continue;
+    rows.push_back(
+        {site.at("name"), state_cell(site),
+         fmt::format("{} of {}", site.at("hosts_delivering").dump(), site.at("hosts").size()),
+         site.at("frames_missed").dump(), site.at("outages").dump()});
+  }
+  if (calm > kShownEdgesPerParent) {
+    rows.push_back({fmt::format("and {} more (--all)", calm - kShownEdgesPerParent)});
+  }
+  return rows.size() == 1 ? "" : table(rows) + '\n';
+}
+
+std::string alignment_text(const Json& alignment) {
+  if (!alignment.is_object() || alignment.at("in_step").is_null()) return "";
+  return fmt::format("{}, within {}", alignment.at("in_step") ? "in step" : "out of step",
+                     number(alignment.at("within_ms"), 1, " ms"));
+}
+
 }  // namespace
+
+std::string overview_text(const Json& overview, bool all) {
+  std::vector<Row> rows{{"FEED", "STATE", "SEEN FROM", "ALIGNMENT", "SITES"}};
+  Json alarms = Json::array();
+  for (const Json& feed : overview.at("feeds")) {
+    const std::string name = feed.at("feed");
+    rows.push_back({name, state_cell(feed), feed.at("node"), alignment_text(feed.at("alignment")),
+                    feed.at("headline")});
+    for (const Json& alarm : feed.at("alarms")) {
+      alarms.emplace_back(alarm)["text"] = name + ": " + alarm.at("text").get<std::string>();
+    }
+  }
+  for (const Json& port : overview.at("unreachable")) {
+    alarms.push_back({{"severity", "warning"},
+                      {"text", "no answer from " + port.get<std::string>()},
+                      {"nodes", Json::array()}});
+  }
+  const auto urgency = [](const Json& alarm) {
+    return std::pair(alarm.at("severity") == "error", alarm.at("severity") == "warning");
+  };
+  std::ranges::stable_sort(alarms.get_ref<Json::array_t&>(), std::greater{}, urgency);
+  return printable(overview.at("headline")) + '\n' +
+         section(alarms, all ? SIZE_MAX : kShownAlarms, alarm_line) + '\n' + table(rows);
+}
 
 std::string status_text(const Json& status, bool all) {
   const Json& nodes = status.at("nodes");
@@ -141,9 +193,10 @@ std::string status_text(const Json& status, bool all) {
       "{}: {} ({} at {} latency, seen from {})", status.at("feed").get<std::string>(),
       status.at("headline").get<std::string>(), number(status.at("feed_mbps"), 1, " Mbps"),
       number(status.at("latency_ms"), 0, " ms"), status.at("node").get<std::string>());
-  return printable(title) + '\n' +
+  const std::string alignment = alignment_text(status.at("alignment"));
+  return printable(title) + '\n' + (alignment.empty() ? "" : "Edges are " + alignment + '\n') +
          section(status.at("alarms"), all ? SIZE_MAX : kShownAlarms, alarm_line) + '\n' +
-         Tree(nodes, all ? SIZE_MAX : edges).text() +
+         twins_table(status.at("sites"), all) + Tree(nodes, all ? SIZE_MAX : edges).text() +
          section(status.at("timeline"), all ? SIZE_MAX : kShownIncidents, incident_line);
 }
 

@@ -8,5 +8,7 @@ namespace lockstep {
 
 /// The wall for a terminal, from a node's /status.json. Unless `all`, long lists keep their worst.
 std::string status_text(const Json& status, bool all);
+/// Likewise from /feeds.json, with a line for each feed.
+std::string overview_text(const Json& overview, bool all);
 
 }  // namespace lockstep

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "app/ops/snapshot.h"
+#include "app/ops/charts.h"
 
 namespace lockstep {
 
@@ -34,7 +34,9 @@ inline Snapshot healthy_cluster(size_t relays, size_t edges) {
                             .state = NodeState::kLive,
                             .date = kTestDate,
                             .latency = 1200ms,
-                            .feed_bps = 8e6}};
+                            .feed_bps = 8e6},
+                    .default_feed = "final",
+                    .charts = std::make_shared<Charts>()};
   snapshot.own.input = InputStatus{.receiving = true, .format = "H.264 on PID 256"};
   Random random(1);
   const auto add = [&](std::string name, Role role, size_t place, const std::string& parent) {
@@ -54,6 +56,8 @@ inline Snapshot healthy_cluster(size_t relays, size_t edges) {
       node.time_to_spare = from_ms(random.between(300, 900));
       node.lowest_latency = 1300ms - *node.time_to_spare;
     }
+    if (role == Role::kEdge)
+      snapshot.cluster.sites.push_back({node.name, {snapshot.cluster.nodes.size()}});
     snapshot.cluster.nodes.push_back({std::make_shared<NodeSummary>(node)});
   };
   add("main", Role::kSource, 0, "");
@@ -68,13 +72,28 @@ inline Snapshot healthy_cluster(size_t relays, size_t edges) {
   return snapshot;
 }
 
+/// Makes two edges the hosts of one site.
+inline SiteView& make_twins(Snapshot& snapshot, const std::string& site, const std::string& one,
+                            const std::string& other) {
+  SiteView twins{site};
+  for (const std::string& name : {one, other}) {
+    const NodeView& host =
+        change(snapshot, name, [&](NodeSummary& edge) { edge.given_site = site; });
+    twins.hosts.push_back(&host - snapshot.cluster.nodes.data());
+    std::erase_if(snapshot.cluster.sites, [&](const SiteView& lone) { return lone.name == name; });
+  }
+  return snapshot.cluster.sites.emplace_back(std::move(twins));
+}
+
+inline Snapshots only(const Snapshot& feed) { return {std::make_shared<Snapshot>(feed)}; }
+
 /// Words that would break a page, a terminal or a metric if they were not kept as text.
 inline constexpr std::string_view kAwkwardWords = "<img src=x>\"\\\n\x1b[2J\xff";
 
 /// relay-1 is dead, edge-1 stalled, edge-0 has no good standby, and edge-2 says awkward words.
 inline Snapshot troubled_cluster(size_t relays, size_t edges) {
   Snapshot snapshot = healthy_cluster(relays, edges);
-  change(snapshot, "relay-1").last_heard_ago = 20s;
+  change(snapshot, "relay-1").standing = Standing::kSilent;
   change(snapshot, "edge-1", [](NodeSummary& edge) { edge.state = NodeState::kStalled; });
   change(snapshot, "edge-0", [](NodeSummary& edge) {
     edge.survives_parent_death = false;
@@ -86,20 +105,17 @@ inline Snapshot troubled_cluster(size_t relays, size_t edges) {
     edge.frames_missed = 2;
   }).recently_missed = 2;
 
-  Timeline timeline;
   const UtcTime at = kTestDate - 20s;
-  timeline.add("relay-1", {"silent", at, at, Severity::kError});
-  timeline.add("edge-1", {"stall", at + 1s, at + 1s, Severity::kError, "cut_off"});
-  timeline.add("edge-2", {.kind = "gap",
-                          .from = at,
-                          .to = at,
-                          .severity = Severity::kWarning,
-                          .subject = "late",
-                          .frames = 2});
+  const auto note = [&](const char* name, Entry entry) {
+    entry.from = entry.to = at;
+    change(snapshot, name).history.add(entry, 100);
+  };
+  note("relay-1", {.kind = "silent", .severity = Severity::kError});
+  note("edge-1", {.kind = "stall", .severity = Severity::kError, .subject = "cut_off"});
+  note("edge-2", {.kind = "gap", .severity = Severity::kWarning, .subject = "late", .frames = 2});
   for (const char* edge : {"edge-0", "edge-2"}) {
-    timeline.add(edge, {"parent", at, at, Severity::kInfo, "relay-1"});
+    note(edge, {.kind = "parent", .subject = "relay-1", .moved_to = "relay-0"});
   }
-  snapshot.cluster.incidents = timeline.incidents();
   return snapshot;
 }
 

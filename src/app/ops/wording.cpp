@@ -6,6 +6,27 @@
 #include <map>
 
 namespace lockstep {
+namespace {
+
+std::string length_text(Duration length) {
+  if (length < 100s) return fmt::format("{:.1f} s", to_seconds(length));
+  return fmt::format("{} min", (length + 30s) / 1min);
+}
+
+std::string moves_text(const Incident& incident) {
+  constexpr size_t kNamedParents = 4;
+  const std::map<std::string, size_t> moves = moves_of(incident);
+  std::vector<std::pair<std::string, size_t>> busiest(moves.begin(), moves.end());
+  std::ranges::stable_sort(busiest, std::greater{}, [](const auto& move) { return move.second; });
+  std::string text;
+  for (size_t index = 0; index < std::min(busiest.size(), kNamedParents); ++index) {
+    text += fmt::format("{} {} to {}", index == 0 ? ":" : ",", busiest[index].second,
+                        busiest[index].first);
+  }
+  return busiest.size() > kNamedParents ? text + ", and others elsewhere" : text;
+}
+
+}  // namespace
 
 std::string_view state_name(NodeState state) {
   switch (state) {
@@ -32,8 +53,18 @@ std::string_view state_name(NodeState state) {
 }
 
 std::string_view state_name(const NodeView& node) {
-  if (node.summary->stopped) return "stopped";
-  return node.silent() ? "silent" : state_name(node.summary->state);
+  constexpr std::array<std::string_view, 5> kStandings{"", "silent", "stopped", "revoked",
+                                                       "no_right"};
+  if (!node.answers()) return kStandings.at(static_cast<size_t>(node.standing));
+  const NodeSummary& summary = *node.summary;
+  return summary.state == NodeState::kLive && summary.delivers_nothing ? "no_output"
+                                                                       : state_name(summary.state);
+}
+
+std::string_view state_name(const SiteView& site, const ClusterSnapshot& cluster) {
+  return state_name(cluster.nodes[std::ranges::min(site.hosts, {}, [&](size_t host) {
+    return std::pair(!cluster.nodes[host].delivers(), cluster.nodes[host].standing);
+  })]);
 }
 
 std::string_view severity_name(Severity severity) {
@@ -45,33 +76,47 @@ std::string counted(std::uint64_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
-std::string describe(const Incident& incident) {
+std::map<std::string, size_t> moves_of(const Incident& incident) {
+  std::map<std::string, size_t> moves;
+  for (const Incident::Member& member : incident.members) {
+    const std::string& parent = member.episode->entry.moved_to;
+    if (!parent.empty()) ++moves[parent];
+  }
+  return moves;
+}
+
+std::string describe(const Incident& incident, UtcTime date) {
   static const std::map<std::string_view, std::string_view> kVerbs{
-      {"silent", "stopped answering"},
-      {"heard", "answered again"},
+      {kSilentEpisode, "stopped answering"},
+      {kStallEpisode, "stalled"},
       {"restarted", "restarted"},
       {"stopped", "shut down"},
-      {"stall", "stalled"},
-      {"resume", "resumed"},
+      {"revoked", "lost admission: the key is revoked"},
+      {"no_right", "lost the right to this feed"},
       {"playing", "began to play"},
       {"lost_contact", "lost contact with the feed"}};
-  const Entry& entry = incident.entry;
-  const bool alone = incident.node_count == 1;
-  const std::string who = alone ? incident.names.front() : counted(incident.node_count, "node");
+  const Entry& entry = incident.first();
+  const bool alone = incident.members.size() == 1;
+  const std::string who =
+      alone ? *incident.members.front().name : counted(incident.members.size(), "node");
   std::string cause = entry.subject.empty() ? "" : " (" + entry.subject + ")";
   std::ranges::replace(cause, '_', ' ');
 
   if (entry.kind == kGapEntry) {
-    return fmt::format("{} missed {}{}{}", who, counted(entry.frames, "frame"),
+    return fmt::format("{} missed {}{}{}", who, counted(incident.frames(), "frame"),
                        alone ? "" : " in all", cause);
+  }
+  if (entry.kind == kSilentEpisode || entry.kind == kStallEpisode) {
+    cause = fmt::format(" for {}{}{}{}", alone ? "" : "up to ",
+                        length_text(incident.end(date) - entry.from),
+                        incident.ongoing() ? " so far" : "", cause);
   }
   if (const auto verb = kVerbs.find(entry.kind); verb != kVerbs.end()) {
     return fmt::format("{} {}{}", who, verb->second, cause);
   }
-  if (entry.kind == "parent" && !alone) {
-    return who + (entry.subject.empty() ? " joined the tree" : " moved away from " + entry.subject);
-  }
-  return fmt::format("{}: {}", who, entry.message);
+  if (entry.kind != "parent" || alone) return fmt::format("{}: {}", who, entry.message);
+  if (entry.subject.empty()) return who + " joined the tree";
+  return fmt::format("{} moved away from {}{}", who, entry.subject, moves_text(incident));
 }
 
 }  // namespace lockstep

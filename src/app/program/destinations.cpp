@@ -52,7 +52,10 @@ bool Destinations::output(const FramePtr& frame, LocalTime due, LocalTime latest
   const std::scoped_lock lock(writing_);
   if (local_now() > latest) return false;
   outputs_.write(frame, due);
-  if (viewers_feed_) viewers_feed_->publish(frame);
+  if (viewers_feed_) {
+    viewers_feed_->publish(frame);
+    note_delivery(given_to_viewers_, *frame, true);
+  }
   // The host can stop between the reading above and the write, and nothing can prevent that.
   if (const Duration late = local_now() - due; late > kOutputWindow) {
     events_.report(
@@ -69,6 +72,13 @@ void Destinations::reload(const Config& config) {
   outputs_.set(config.outputs);
   // Taking [viewers] out of the file shuts everyone out at once, though the port stays open.
   if (viewers_) viewers_->set_access(config.viewers.value_or(ViewerSettings{}).access);
+}
+
+std::vector<OutputDeliveries> Destinations::take_deliveries() {
+  const std::scoped_lock lock(writing_);
+  std::vector<OutputDeliveries> all = outputs_.take_deliveries();
+  if (viewers_feed_) all.push_back({"viewers", std::exchange(given_to_viewers_, {})});
+  return all;
 }
 
 HostStatus Destinations::status() const {

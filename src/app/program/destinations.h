@@ -21,6 +21,8 @@ class Destinations {
   void reload(const Config& config);
 
   [[nodiscard]] HostStatus status() const;
+  /// As Outputs::take_deliveries, with the viewers' server as one more output.
+  std::vector<OutputDeliveries> take_deliveries();
 
  private:
   EventSink& events_;
@@ -28,6 +30,7 @@ class Destinations {
   Outputs outputs_;
   std::optional<ViewerServer> viewers_;
   std::optional<ViewerFeed> viewers_feed_;
+  std::vector<FrameFate> given_to_viewers_;
 };
 
 }  // namespace lockstep

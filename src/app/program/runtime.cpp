@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <random>
 
 #include "app/keys/key_file.h"
 #include "os/net/os_clock.h"
@@ -32,17 +31,18 @@ Runtime::Runtime(Config config, const Signals& signals, EventSink& log)
       host_(config_.node, config_.credentials, random_seed(), *this, local_now()),
       address_book_(mailbox_, log, host_, config_),
       line_watch_(mailbox_, log, port_, host_.links(), config_.lines),
-      operations_(config_.status, config_.state_dir, open_feed(), log, std::random_device{}(),
-                  [this] { return destinations_.status(); }),
+      operations_(config_.status, config_.state_dir, host_, log),
       console_(config_.state_dir, host_, log,
                {.reload = std::bind_front(&Runtime::reload, this),
                 .drain = std::bind_front(&Runtime::drain, this)}) {
   if (config_.input) input_.emplace(*config_.input, log);
+  host_.set_feeds(local_now(), {config_.feed});
 }
 
-Node& Runtime::open_feed() {
-  host_.set_feeds(local_now(), {config_.feed});
-  return *host_.feed();
+void Runtime::feed_opened(LocalTime now, Node& node) {
+  operations_.feed_opened(now, node,
+                          {.status = [this] { return destinations_.status(); },
+                           .take_deliveries = [this] { return destinations_.take_deliveries(); }});
 }
 
 void Runtime::run() {
@@ -101,6 +101,7 @@ void Runtime::take_turn() {
   const LocalTime received = local_now();
   host_.advance(received);
   port_.flush();
+  operations_.advance(received);
   sending_time_ = std::max(sending_time_ * 7 / 8, local_now() - received);
   if (busy) listen_at_ = start + patience();
 }

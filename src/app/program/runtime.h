@@ -29,7 +29,8 @@ class Runtime final : private Platform, private FrameOutput {
   MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override;
   void report(Event event) override;
   FrameOutput& output_for(const std::string& /*feed*/) override { return *this; }
-  Node& open_feed();
+  void feed_opened(LocalTime now, Node& node) override;
+  void feed_closing(LocalTime now, Node& node) override { operations_.feed_closing(now, node); }
   bool output(const FramePtr& frame, LocalTime due, LocalTime latest) override;
   void lend_cues(std::vector<Cue> cues) override;
   std::vector<Cue> recall_cues() override;

@@ -69,6 +69,7 @@ NodeStatus describe(LocalTime now, const NodeParts& parts) {
                     .region = context.region,
                     .role = context.role,
                     .state = state_of(now, parts),
+                    .key_issued = certificate.issued,
                     .key_expires = certificate.expires,
                     .parent = path_to(parts.puller.main()),
                     .standby = path_to(parts.puller.backup()),

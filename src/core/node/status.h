@@ -61,6 +61,7 @@ struct NodeStatus {
   NodeState state = NodeState::kStarting;
   /// Known only with a clock mapping; on the source's date.
   std::optional<UtcTime> date;
+  UtcTime key_issued{};
   UtcTime key_expires{};
   Epoch epoch = 0;
   Duration latency{};

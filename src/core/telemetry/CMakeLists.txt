@@ -1,1 +1,1 @@
-lockstep_module(telemetry lockstep_base)
+lockstep_module(telemetry lockstep_node)

@@ -10,105 +10,316 @@ constexpr Duration kOverdueAfter = kReportPeriod + 500ms;
 constexpr Duration kAskEvery = 180ms;
 /// Keeps a tick short when a whole region goes quiet; the rest are asked at the next.
 constexpr size_t kMaxAsksAtOnce = 150;
+/// Time for four requests, on top of the round trip.
+constexpr Duration kTimeToAnswer = 700ms;
+/// About how long ago a child fell quiet when its parent's word of it arrives.
+constexpr Duration kAgeOfSuspicion = 500ms;
+constexpr Duration kOwnFreeze = 500ms;
+/// No report of a process that has ended is this late.
+constexpr Duration kLatestReport = 3s;
+constexpr Duration kKeySharedFor = 10s;
 /// Longer than a day's matches, so that a dead site does not drop off the wall during one.
 constexpr Duration kForgetAfter = 12h;
+/// A site's count does not wait longer than this for one host's entries.
+constexpr Duration kLongestLag = 30s;
+constexpr size_t kMaxEpisodesInAll = 200'000;
+constexpr int kMaxDepth = 16;
+
+/// Keeps one node from filling the record's folder with days, or overflowing a sum.
+bool is_plausible(const Entry& entry, UtcTime date) {
+  constexpr Duration kWeek = 7 * 24h;
+  constexpr std::uint64_t kFramesInAWeek = 1000 * (kWeek / 1s);
+  return entry.from <= entry.to && entry.from >= date - kWeek && entry.to <= date + kWeek &&
+         entry.frames <= kFramesInAWeek && entry.holes.size() <= kMaxHoles && entry.spoiled >= 0s &&
+         entry.spoiled <= kWeek && entry.severity <= Severity::kError;
+}
+
+std::uint64_t sum_of(const auto& counts) { return std::reduce(counts.begin(), counts.end()); }
+
+void shift(auto& counts) {
+  std::ranges::rotate(counts, counts.end() - 1);
+  counts.front() = 0;
+}
 
 }  // namespace
 
-std::vector<SiteEntry> ClusterView::accept(LocalTime now, UtcTime date, NodeReport report) {
+std::vector<NodeEntry> ClusterView::accept(LocalTime now, UtcTime date, NodeReport report) {
   const NodeId id = node_id(report.summary.name);
-  if (nodes_.size() >= kMaxViewedNodes && !nodes_.contains(id)) return {};
+  const auto found = nodes_.find(id);
+  if (found == nodes_.end() && (report.entries_only || nodes_.size() >= kMaxViewedNodes)) return {};
   Known& known = nodes_[id];
-  const bool restarted = known.summary && known.boot != report.boot;
-  if (restarted) {
-    mark(report.summary.name, date, "restarted", Severity::kInfo);
-    known.next_entry = 0;
-    known.silent = false;
-  }
-  if (!known.summary || restarted || report.sequence > known.sequence) {
-    known.boot = report.boot;
-    known.sequence = report.sequence;
-    take_summary(now, date, known, std::move(report.summary));
-  }
+  if (!known.summary) known.run = {.boot = report.boot, .first_heard_at = now};
+  Run& run = run_of(now, date, known, report.boot);
+  const bool is_newest = &run == &known.run && (!known.summary || report.sequence > run.sequence);
+  run.sequence = std::max(run.sequence, report.sequence);
+  if (is_newest && !report.entries_only) take_summary(now, date, known, std::move(report.summary));
+  const NodeSummary& summary = *known.summary;
 
-  std::vector<SiteEntry> fresh;
+  std::vector<NodeEntry> fresh;
   std::uint64_t number = report.first_entry;
   for (Entry& entry : report.entries) {
-    if (number >= known.next_entry) {
-      if (entry.from <= UtcTime{}) entry.from = entry.to = date;
-      take_entry(known, entry);
-      fresh.push_back(
-          {known.summary->name, known.summary->role, known.boot, number, std::move(entry)});
-      known.next_entry = number + 1;
+    if (number++ < run.next_entry) continue;
+    if (!known.entries.allow(now)) return fresh;
+    run.next_entry = number;
+    if (entry.from <= UtcTime{}) entry.from = entry.to = date;
+    if (!is_plausible(entry, date > UtcTime{} ? date : entry.from) ||
+        (entry.describes_feed() && summary.role != Role::kSource)) {
+      continue;
     }
-    ++number;
+    take_entry(date, known, run.boot, entry);
+    fresh.push_back({.node = summary.name,
+                     .site = summary.site(),
+                     .role = summary.role,
+                     .boot = run.boot,
+                     .number = number - 1,
+                     .entry = std::move(entry)});
   }
+  if (is_newest && report.complete_until) {
+    known.complete_until = std::min(*report.complete_until, date);
+    if (summary.state == NodeState::kLive) known.history.end(kStallEpisode, date);
+  }
+  review_site(date, summary.site());
   return fresh;
 }
 
+ClusterView::Run& ClusterView::run_of(LocalTime now, UtcTime date, Known& known,
+                                      std::uint32_t boot) {
+  if (boot == known.run.boot) return known.run;
+  if (known.earlier_run && boot == known.earlier_run->boot) {
+    if (now > known.run.first_heard_at + kLatestReport)
+      known.key_shared_until = now + kKeySharedFor;
+    // The newer process has ended, and the older one never did.
+    if (now < known.heard_at + kOverdueAfter) return *known.earlier_run;
+    std::swap(known.run, *known.earlier_run);
+    return known.run;
+  }
+  known.earlier_run = std::exchange(known.run, {.boot = boot, .first_heard_at = now});
+  known.complete_until = {};
+  known.history.end(kStallEpisode, date);
+  mark(known, date, "restarted", Severity::kInfo);
+  return known.run;
+}
+
 void ClusterView::take_summary(LocalTime now, UtcTime date, Known& known, NodeSummary summary) {
-  if (std::exchange(known.silent, false)) mark(summary.name, date, "heard", Severity::kInfo);
-  if (summary.stopped && !(known.summary && known.summary->stopped)) {
-    mark(summary.name, date, "stopped", Severity::kInfo);
+  if (!known.summary || known.summary->site() != summary.site()) {
+    if (known.summary) leave_site(*known.summary);
+    if (summary.role == Role::kEdge) sites_[summary.site()].hosts.insert(node_id(summary.name));
   }
   known.summary = std::make_shared<const NodeSummary>(std::move(summary));
   known.heard_at = now;
   known.ask_at = now + kOverdueAfter;
+  known.suspicion.reset();
+  if (!is_excluded(known.standing)) {
+    set_standing(date, known, known.summary->stopped ? Standing::kStopped : Standing::kAnswering);
+  }
 }
 
-void ClusterView::take_entry(Known& known, const Entry& entry) {
-  if (entry.kind == kPlayedEntry || entry.kind == kOnAirEntry) return;
+void ClusterView::set_standing(UtcTime date, Known& known, Standing standing) {
+  const Standing before = std::exchange(known.standing, standing);
+  if (before == standing) return;
+  if (is_excluded(before) != is_excluded(standing)) {
+    exclusions_.push_back(
+        {.kind = std::string(is_excluded(before) ? kReadmittedEntry : kExcludedEntry),
+         .from = date,
+         .to = date,
+         .subject = known.summary->name});
+  }
+  known.history.end(kSilentEpisode, date);
+  if (standing == Standing::kSilent) {
+    mark(known, date, kSilentEpisode, Severity::kError);
+  } else if (standing != Standing::kAnswering) {
+    known.history.end(kStallEpisode, date);
+    mark(known, date,
+         standing == Standing::kStopped   ? "stopped"
+         : standing == Standing::kRevoked ? "revoked"
+                                          : "no_right",
+         Severity::kInfo);
+  }
+}
+
+void ClusterView::take_entry(UtcTime date, Known& known, std::uint32_t boot, Entry entry) {
+  if (entry.describes_feed() || !entry.output.empty() || is_excluded(known.standing)) return;
+  const auto site = sites_.find(known.summary->site());
+  if (entry.counts_frames() && site != sites_.end()) {
+    site->second.tally.add(node_id(known.summary->name), boot, entry);
+  }
+  if (entry.kind == kPlayedEntry || (entry.kind == kGapEntry && entry.frames == 0)) return;
   if (entry.kind == kGapEntry) known.missed.front() += entry.frames;
-  timeline_.add(known.summary->name, entry);
+  entry.from = std::min(entry.from, date);
+  entry.to = std::min(entry.to, date);
+  known.history.add(entry, history_limit());
 }
 
-void ClusterView::mark(const std::string& name, UtcTime date, std::string kind, Severity severity) {
-  timeline_.add(name, {.kind = std::move(kind), .from = date, .to = date, .severity = severity});
+void ClusterView::mark(Known& known, UtcTime date, std::string_view kind, Severity severity) {
+  known.history.add({.kind = std::string(kind), .from = date, .to = date, .severity = severity},
+                    history_limit());
 }
 
-std::optional<Receipt> ClusterView::receipt(NodeId node) const {
+size_t ClusterView::history_limit() const {
+  return std::min<size_t>(kMaxEpisodesInAll / nodes_.size(), 2000);
+}
+
+void ClusterView::leave_site(const NodeSummary& summary) {
+  const auto site = sites_.find(summary.site());
+  if (site == sites_.end()) return;
+  site->second.hosts.erase(node_id(summary.name));
+  if (site->second.hosts.empty()) sites_.erase(site);
+}
+
+void ClusterView::review_site(UtcTime date, const std::string& name) {
+  const auto found = sites_.find(name);
+  if (found == sites_.end()) return;
+  Site& site = found->second;
+  UtcTime furthest{};
+  UtcTime slowest = UtcTime::max();
+  bool delivers = false;
+  bool is_expected = false;
+  for (const NodeId id : site.hosts) {
+    const Known& host = nodes_.at(id);
+    const NodeView view{.summary = host.summary, .standing = host.standing};
+    delivers = delivers || view.delivers();
+    is_expected =
+        is_expected || (!is_excluded(host.standing) && host.summary->state != NodeState::kOffAir);
+    furthest = std::max(furthest, host.complete_until);
+    if (view.answers() && host.complete_until > UtcTime{}) {
+      slowest = std::min(slowest, host.complete_until);
+    }
+  }
+  const UtcTime until = std::clamp(slowest, furthest - kLongestLag, furthest);
+  for (const Entry& gap : site.tally.settle(until, until == furthest)) {
+    site.missed.front() += gap.frames;
+    site.history.add(gap, history_limit());
+  }
+  site.has_delivered = delivers || (site.has_delivered && is_expected);
+  if (delivers || !site.has_delivered) {
+    site.history.end(kStallEpisode, date);
+  } else {
+    site.history.add({std::string(kStallEpisode), date, date, Severity::kError}, history_limit());
+  }
+}
+
+std::optional<Receipt> ClusterView::receipt(NodeId node, std::uint32_t boot) const {
   const auto found = nodes_.find(node);
   if (found == nodes_.end()) return std::nullopt;
-  return Receipt{.node = node, .boot = found->second.boot, .next_entry = found->second.next_entry};
+  const Known& known = found->second;
+  const Run& run = known.run.boot == boot ? known.run : known.earlier_run.value_or(known.run);
+  return Receipt{.node = node, .boot = run.boot, .next_entry = run.next_entry};
+}
+
+void ClusterView::suspect(LocalTime now, const QuietChildren& quiet) {
+  std::set<std::string> servers;
+  for (const NodeId child : quiet.children) {
+    const auto found = nodes_.find(child);
+    if (found == nodes_.end()) continue;
+    Known& known = found->second;
+    const std::optional<PathStatus>& parent = known.summary->parent;
+    if (known.suspicion || !parent || node_id(parent->name) != quiet.parent) continue;
+    known.suspicion = Suspicion{now};
+    known.ask_at = now;
+    if (known.summary->role != Role::kEdge) servers.insert(known.summary->name);
+  }
+  suspect_below(now, std::move(servers));
+}
+
+// Nobody is left to speak for the children of a server that is cut off with them. Those that can
+// move to another parent get the time to do so first.
+void ClusterView::suspect_below(LocalTime now, std::set<std::string> parents) {
+  while (!parents.empty()) {
+    std::set<std::string> servers;
+    for (auto& [id, known] : nodes_) {
+      const std::optional<PathStatus>& parent = known.summary->parent;
+      if (known.suspicion || !parent || !parents.contains(parent->name)) continue;
+      known.suspicion = Suspicion{now};
+      known.ask_at = std::min(known.ask_at, now + kAgeOfSuspicion);
+      if (known.summary->role != Role::kEdge) servers.insert(known.summary->name);
+    }
+    parents = std::move(servers);
+  }
+}
+
+Duration ClusterView::round_trip_from_leader(NodeId node) const {
+  Duration total{};
+  for (int depth = 0; depth < kMaxDepth; ++depth) {
+    const auto found = nodes_.find(node);
+    if (found == nodes_.end() || !found->second.summary->parent) break;
+    const PathStatus& parent = *found->second.summary->parent;
+    total += std::clamp<Duration>(parent.round_trip, 0s, kSilentAfter);
+    node = node_id(parent.name);
+  }
+  return total;
+}
+
+std::optional<Duration> ClusterView::silent_for(LocalTime now, const Known& known,
+                                                NodeId self) const {
+  if (known.suspicion && known.suspicion->first_asked_at) {
+    const Duration round_trip =
+        round_trip_from_leader(node_id(known.summary->name)) + round_trip_from_leader(self);
+    if (now >= *known.suspicion->first_asked_at + round_trip + kTimeToAnswer) {
+      return now - known.suspicion->since + kAgeOfSuspicion;
+    }
+  }
+  if (now < known.heard_at + kSilentAfter) return std::nullopt;
+  return kSilentAfter - kReportPeriod;
 }
 
 void ClusterView::age(LocalTime now) {
   aged_at_ = now;
-  std::erase_if(nodes_,
-                [&](const auto& node) { return now - node.second.heard_at > kForgetAfter; });
-  for (auto& [id, known] : nodes_) {
-    std::ranges::rotate(known.missed, known.missed.end() - 1);
-    known.missed.front() = 0;
-  }
+  std::erase_if(nodes_, [&](const auto& node) {
+    const bool is_forgotten = now - node.second.heard_at > kForgetAfter;
+    if (is_forgotten) leave_site(*node.second.summary);
+    return is_forgotten;
+  });
+  for (auto& [id, known] : nodes_) shift(known.missed);
+  for (auto& [name, site] : sites_) shift(site.missed);
 }
 
-void ClusterView::discount(LocalTime now, Duration span) {
-  for (auto& [id, known] : nodes_) known.heard_at = std::min(now, known.heard_at + span);
-}
-
-std::vector<Receipt> ClusterView::chase(LocalTime now, UtcTime date) {
+std::vector<Receipt> ClusterView::chase(LocalTime now, UtcTime date, NodeId self,
+                                        const Exclusion& exclusion) {
   if (now - aged_at_ >= 10s) age(now);
+  // While this process was not running it heard nobody, which says nothing about them.
+  const bool was_frozen = now > std::exchange(chased_at_, now) + kOwnFreeze;
   std::vector<Receipt> requests;
   for (auto& [id, known] : nodes_) {
-    if (known.silent || now < known.ask_at || known.summary->stopped) continue;
-    const Duration quiet = now - known.heard_at;
-    if (quiet >= kSilentAfter) {
-      known.silent = true;
-      mark(known.summary->name, date - kSilentAfter + kReportPeriod, "silent", Severity::kError);
-    } else if (requests.size() < kMaxAsksAtOnce) {
+    const Standing before = known.standing;
+    const auto excluded = exclusion ? exclusion(now, *known.summary) : std::nullopt;
+    if (excluded) {
+      set_standing(date, known, *excluded);
+    } else if (is_excluded(before) || (was_frozen && before == Standing::kAnswering)) {
+      set_standing(date, known, known.summary->stopped ? Standing::kStopped : Standing::kAnswering);
+      known.heard_at = now;
+      known.suspicion.reset();
+    } else if (before != Standing::kAnswering) {
+      continue;
+    } else if (const auto silence = silent_for(now, known, self)) {
+      set_standing(date - *silence, known, Standing::kSilent);
+      review_site(date - *silence, known.summary->site());
+    } else if (now >= known.ask_at && requests.size() < kMaxAsksAtOnce) {
       known.ask_at = now + kAskEvery;
-      requests.push_back({id, known.boot, known.next_entry, true});
+      if (known.suspicion && !known.suspicion->first_asked_at)
+        known.suspicion->first_asked_at = now;
+      requests.push_back({id, known.run.boot, known.run.next_entry, true});
     }
+    if (known.standing != before) review_site(date, known.summary->site());
   }
   return requests;
 }
 
 ClusterSnapshot ClusterView::snapshot(LocalTime now) const {
-  ClusterSnapshot snapshot{.incidents = timeline_.incidents()};
+  ClusterSnapshot snapshot;
+  std::vector<NodeId> ids;
   snapshot.nodes.reserve(nodes_.size());
   for (const auto& [id, known] : nodes_) {
-    snapshot.nodes.push_back({known.summary, now - known.heard_at,
-                              std::reduce(known.missed.begin(), known.missed.end())});
+    ids.push_back(id);
+    snapshot.nodes.push_back({known.summary, known.standing, now - known.heard_at,
+                              sum_of(known.missed), now < known.key_shared_until, known.history});
+  }
+  snapshot.sites.reserve(sites_.size());
+  for (const auto& [name, site] : sites_) {
+    SiteView& view = snapshot.sites.emplace_back(SiteView{
+        name, {}, site.tally.played(), site.tally.missed(), sum_of(site.missed), site.history});
+    for (const NodeId host : site.hosts) {
+      view.hosts.push_back(std::ranges::lower_bound(ids, host) - ids.begin());
+    }
   }
   return snapshot;
 }

@@ -1,69 +1,102 @@
+// What a node knows of one feed's cluster: a source, of every node; any other, of itself.
+//
+// Reports come every two seconds and may be lost, so a node is called silent only after it has been
+// asked and has not answered. The asking starts when its report is overdue, or sooner when its
+// parent, which hears from it many times a second, says that it has gone quiet. A parent's word
+// alone changes nothing that is shown. Everything that a node says is kept under its own name, and
+// within a bound of its own.
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
-#include <memory>
-#include <vector>
+#include <set>
 
+#include "core/base/rate_limit.h"
+#include "core/telemetry/cluster_snapshot.h"
 #include "core/telemetry/messages.h"
-#include "core/telemetry/timeline.h"
+#include "core/telemetry/site_tally.h"
 
 namespace lockstep {
 
 inline constexpr size_t kMaxViewedNodes = 10'000;
-/// A node that has answered nothing for this long is taken for dead or cut off.
+/// Without a word from its parent, a node that has answered nothing for this long is silent.
 inline constexpr Duration kSilentAfter = 6s;
 
-struct NodeView {
-  std::shared_ptr<const NodeSummary> summary;
-  Duration last_heard_ago{};
-  /// In about the last minute.
-  std::uint64_t recently_missed = 0;
-
-  [[nodiscard]] bool silent() const { return last_heard_ago >= kSilentAfter; }
-};
-
-/// Cheap to take, and safe to hand to another thread.
-struct ClusterSnapshot {
-  std::vector<NodeView> nodes;
-  std::vector<Incident> incidents;
-};
-
-/// What a node knows of the cluster: a source, of every node; any other, of itself.
 class ClusterView {
  public:
+  /// Says whether the operator has revoked a node or withdrawn its right.
+  using Exclusion = std::function<std::optional<Standing>(LocalTime, const NodeSummary&)>;
+
   /// Returns the report's entries that are new. `date` labels those that have none.
-  std::vector<SiteEntry> accept(LocalTime now, UtcTime date, NodeReport report);
-  /// For the entries that have arrived from a node that accept() has seen.
-  [[nodiscard]] std::optional<Receipt> receipt(NodeId node) const;
-  /// This process did not run for `span`, which is no silence of the others'.
-  void discount(LocalTime now, Duration span);
-  /// Notes which nodes have fallen silent, and returns requests to those that are overdue.
-  std::vector<Receipt> chase(LocalTime now, UtcTime date);
+  std::vector<NodeEntry> accept(LocalTime now, UtcTime date, NodeReport report);
+  /// For the entries that have arrived from a run that accept() has seen.
+  [[nodiscard]] std::optional<Receipt> receipt(NodeId node, std::uint32_t boot) const;
+  void suspect(LocalTime now, const QuietChildren& quiet);
+  /// Notes which nodes have fallen silent, and returns requests to those that are overdue. `self`
+  /// is the node that asks.
+  std::vector<Receipt> chase(LocalTime now, UtcTime date, NodeId self, const Exclusion& exclusion);
+  /// For the record: the nodes that chase() has found excluded or readmitted since the last call.
+  std::vector<Entry> take_exclusions() { return std::exchange(exclusions_, {}); }
 
   [[nodiscard]] ClusterSnapshot snapshot(LocalTime now) const;
 
  private:
-  struct Known {
-    std::shared_ptr<const NodeSummary> summary;
+  /// One run of a node's process.
+  struct Run {
     std::uint32_t boot = 0;
     std::uint32_t sequence = 0;
     std::uint64_t next_entry = 0;
+    LocalTime first_heard_at{};
+  };
+  /// Frames missed in each ten seconds of the last minute, the newest first.
+  using RecentMisses = std::array<std::uint64_t, 6>;
+  struct Suspicion {
+    LocalTime since;
+    std::optional<LocalTime> first_asked_at;
+  };
+  struct Known {
+    std::shared_ptr<const NodeSummary> summary;
+    Standing standing = Standing::kAnswering;
+    Run run;
+    std::optional<Run> earlier_run;
+    LocalTime key_shared_until = kLongAgo;
     LocalTime heard_at{};
     LocalTime ask_at{};
-    bool silent = false;
-    /// Frames missed in each ten seconds of the last minute, the newest first.
-    std::array<std::uint64_t, 6> missed{};
+    std::optional<Suspicion> suspicion;
+    UtcTime complete_until{};
+    RecentMisses missed{};
+    History history;
+    /// Several times what the worst flood of gaps needs. The node repeats what is refused.
+    RateLimit entries{20ms, 8192};
+  };
+  struct Site {
+    std::set<NodeId> hosts;
+    SiteTally tally;
+    RecentMisses missed{};
+    History history;
+    bool has_delivered = false;
   };
 
+  Run& run_of(LocalTime now, UtcTime date, Known& known, std::uint32_t boot);
   void take_summary(LocalTime now, UtcTime date, Known& known, NodeSummary summary);
-  void take_entry(Known& known, const Entry& entry);
+  void take_entry(UtcTime date, Known& known, std::uint32_t boot, Entry entry);
+  void set_standing(UtcTime date, Known& known, Standing standing);
+  void mark(Known& known, UtcTime date, std::string_view kind, Severity severity);
+  void leave_site(const NodeSummary& summary);
+  void review_site(UtcTime date, const std::string& name);
+  void suspect_below(LocalTime now, std::set<std::string> parents);
+  [[nodiscard]] std::optional<Duration> silent_for(LocalTime now, const Known& known,
+                                                   NodeId self) const;
+  [[nodiscard]] Duration round_trip_from_leader(NodeId node) const;
+  [[nodiscard]] size_t history_limit() const;
   void age(LocalTime now);
-  void mark(const std::string& name, UtcTime date, std::string kind, Severity severity);
 
   std::map<NodeId, Known> nodes_;
-  Timeline timeline_;
+  std::map<std::string, Site> sites_;
+  std::vector<Entry> exclusions_;
   LocalTime aged_at_ = kLongAgo;
+  LocalTime chased_at_ = kNever;
 };
 
 }  // namespace lockstep

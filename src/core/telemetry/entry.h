@@ -1,8 +1,12 @@
+// The as-run record is a list of entries. An edge accounts for every moment since its first frame:
+// as played, as a gap, or as nothing at all while the feed is off air. The leading source says when
+// the feed was on air, which shows up an edge that recorded nothing.
 #pragma once
 
 #include <string>
 #include <string_view>
 #include <tuple>
+#include <vector>
 
 #include "core/base/event.h"
 #include "core/base/frame.h"
@@ -10,14 +14,26 @@
 
 namespace lockstep {
 
-/// An edge output `frames` frames that were captured between `from` and `to`.
+/// An edge delivered `frames` frames that were captured between `from` and `to`.
 inline constexpr std::string_view kPlayedEntry = "played";
 /// An edge missed `frames` frames that were captured between `from` and `to`.
 inline constexpr std::string_view kGapEntry = "gap";
 /// The leading source had input from `from` until `to`.
 inline constexpr std::string_view kOnAirEntry = "on_air";
+/// It had none, and should have.
+inline constexpr std::string_view kNoInputEntry = "no_input";
+/// It had none, as the operator had announced.
+inline constexpr std::string_view kOffAirEntry = "off_air";
 
-/// One line of a node's as-run record. Times are on the source's date.
+/// From this moment the node named by `subject` was revoked, or had no right to the feed.
+inline constexpr std::string_view kExcludedEntry = "excluded";
+inline constexpr std::string_view kReadmittedEntry = "readmitted";
+
+/// No entry of played frames crosses a multiple of this in UTC.
+inline constexpr Duration kEntryPeriod = 10s;
+inline constexpr size_t kMaxHoles = 64;
+
+/// Times are on the source's date.
 struct Entry {
   /// One of the kinds above, or the name of an event that happened at `from`.
   std::string kind;
@@ -28,27 +44,50 @@ struct Entry {
   /// What entries of many nodes may have in common: a gap's cause, or the parent that was left.
   std::string subject;
   std::string message;
+  /// The new parent.
+  std::string moved_to;
+  /// The one output that played or missed these frames. Empty for the edge as a whole.
+  std::string output;
 
   Epoch epoch = 0;
   FrameNumber first = 0;
   FrameNumber last = 0;
   std::uint64_t frames = 0;
+  /// The numbers between `first` and `last` that are not among the frames, less `first`, rising.
+  std::vector<std::uint16_t> holes;
+  /// A gap whose frames had no numbers that the edge knew of, so it went by the time that passed.
+  bool timed = false;
   /// Time without a sound picture: missed frames, and those after them until a keyframe.
   Duration spoiled{};
   /// The worst of the node's own estimates.
   Duration clock_error{};
 
+  [[nodiscard]] bool counts_frames() const { return kind == kPlayedEntry || kind == kGapEntry; }
+  /// Only a source can say these.
+  [[nodiscard]] bool describes_feed() const {
+    return kind == kOnAirEntry || kind == kNoInputEntry || kind == kOffAirEntry ||
+           kind == kExcludedEntry || kind == kReadmittedEntry;
+  }
+  /// Whether it says exactly which frames it holds.
+  [[nodiscard]] bool is_numbered() const {
+    return !timed && frames > 0 && last >= first && last - first + 1 == frames + holes.size();
+  }
+
   static auto fields(auto& self) {
     return std::tie(self.kind, self.from, self.to, self.severity, self.subject, self.message,
-                    self.epoch, self.first, self.last, self.frames, self.spoiled, self.clock_error);
+                    self.moved_to, self.output, self.epoch, self.first, self.last, self.frames,
+                    self.holes, self.timed, self.spoiled, self.clock_error);
   }
 };
 
 /// An entry with a name that is the same wherever it is recorded, so that records can be merged.
-struct SiteEntry {
+struct NodeEntry {
+  std::string feed;
+  std::string node;
+  /// Of an edge.
   std::string site;
   Role role = Role::kEdge;
-  /// Tells one run of the site's process from another.
+  /// Tells one run of the node's process from another.
   std::uint32_t boot = 0;
   std::uint64_t number = 0;
   Entry entry;

@@ -17,6 +17,8 @@ enum class TelemetryMessage : std::uint8_t {
   kReport = static_cast<std::uint8_t>(Channel::kTelemetry),
   /// A Receipt: from a source, by way of the leader, to a node.
   kReceipt,
+  /// QuietChildren: from a server whose children have gone quiet. It travels like a report.
+  kQuietChildren,
 };
 
 struct NodeReport {
@@ -24,12 +26,17 @@ struct NodeReport {
   /// Rises with each report of a boot.
   std::uint32_t sequence = 0;
   NodeSummary summary;
+  /// The summary left no room for the entries, so this one has only the name and the role.
+  bool entries_only = false;
   std::uint64_t first_entry = 0;
   /// The oldest entries without a receipt, numbered from `first_entry`.
   std::vector<Entry> entries;
+  /// If these are all that it has: the capture time up to which an edge has accounted for itself.
+  std::optional<UtcTime> complete_until;
 
   static auto fields(auto& self) {
-    return std::tie(self.boot, self.sequence, self.summary, self.first_entry, self.entries);
+    return std::tie(self.boot, self.sequence, self.summary, self.entries_only, self.first_entry,
+                    self.entries, self.complete_until);
   }
 };
 
@@ -44,6 +51,13 @@ struct Receipt {
   static auto fields(auto& self) {
     return std::tie(self.node, self.boot, self.next_entry, self.wants_report);
   }
+};
+
+struct QuietChildren {
+  NodeId parent{};
+  std::vector<NodeId> children;
+
+  static auto fields(auto& self) { return std::tie(self.parent, self.children); }
 };
 
 inline constexpr Duration kReportPeriod = 2s;

@@ -1,9 +1,13 @@
 #include "core/telemetry/summary.h"
 
+#include "core/base/codec.h"
+#include "core/link/router.h"
+
 namespace lockstep {
 namespace {
 
-constexpr size_t kAllTroublesBytes = 420;
+/// The rest of a routed message is for the report's own fields.
+constexpr size_t kSummaryBytes = kRoutedMessageBytes - 64;
 constexpr size_t kTroubleBytes = 240;
 
 }  // namespace
@@ -19,9 +23,12 @@ std::string shorten(std::string_view text, size_t limit) {
 NodeSummary summarize(const NodeStatus& status) {
   NodeSummary summary{.name = status.name,
                       .region = status.region,
+                      .given_site = status.site == status.name ? "" : status.site,
                       .role = status.role,
                       .state = status.state,
+                      .key_issued = status.key_issued,
                       .key_expires = status.key_expires,
+                      .suppliers = status.suppliers,
                       .parent = status.parent,
                       .standby = status.standby,
                       .survives_parent_death = status.survives_parent_death,
@@ -34,11 +41,14 @@ NodeSummary summarize(const NodeStatus& status) {
                       .time_to_spare = status.time_to_spare,
                       .lowest_latency = status.lowest_latency,
                       .clock = status.clock};
-  size_t bytes = 0;
+  size_t bytes = encode(summary).size();
+  for (; bytes > kSummaryBytes && !summary.suppliers.empty(); summary.suppliers.pop_back()) {
+    bytes -= encode(summary.suppliers.back()).size();
+  }
   for (const std::string& trouble : status.troubles) {
     std::string text = shorten(trouble, kTroubleBytes);
     bytes += text.size() + sizeof(std::uint16_t);
-    if (bytes > kAllTroublesBytes) break;
+    if (bytes > kSummaryBytes) break;
     summary.troubles.push_back(std::move(text));
   }
   return summary;

@@ -12,12 +12,18 @@ namespace lockstep {
 struct NodeSummary {
   std::string name;
   std::string region;
+  /// Of an edge that was given one.
+  std::string given_site;
   Role role = Role::kEdge;
   NodeState state = NodeState::kStarting;
   /// This is the node's last word: it was told to stop.
   bool stopped = false;
+  /// An edge that plays, with no output that takes the frames.
+  bool delivers_nothing = false;
+  UtcTime key_issued{};
   UtcTime key_expires{};
 
+  std::vector<SupplierStatus> suppliers;
   std::optional<PathStatus> parent;
   std::optional<PathStatus> standby;
   bool survives_parent_death = false;
@@ -34,8 +40,14 @@ struct NodeSummary {
   ClockStatus clock;
   std::vector<std::string> troubles;
 
+  /// Empty unless it is an edge.
+  [[nodiscard]] std::string site() const {
+    return role != Role::kEdge ? "" : given_site.empty() ? name : given_site;
+  }
+
   static auto fields(auto& self) {
-    return std::tie(self.name, self.region, self.role, self.state, self.stopped, self.key_expires,
+    return std::tie(self.name, self.region, self.given_site, self.role, self.state, self.stopped,
+                    self.delivers_nothing, self.key_issued, self.key_expires, self.suppliers,
                     self.parent, self.standby, self.survives_parent_death, self.failovers,
                     self.children, self.spare_children, self.viewers, self.frames_output,
                     self.frames_missed, self.stalls, self.time_to_spare, self.lowest_latency,
@@ -43,7 +55,7 @@ struct NodeSummary {
   }
 };
 
-/// Always leaves room in a routed message for at least one entry.
+/// Always fits in a routed message.
 NodeSummary summarize(const NodeStatus& status);
 
 /// At most `limit` bytes of `text`, cut between characters.

@@ -1,3 +1,5 @@
+// Tells a feed's sources how this node is and what it has played, and at a source keeps the view of
+// the whole cluster. The router proves who sent each message, so a node can speak only for itself.
 #pragma once
 
 #include <deque>
@@ -5,29 +7,40 @@
 
 #include "core/node/node.h"
 #include "core/telemetry/cluster_view.h"
-#include "core/telemetry/diary.h"
+#include "core/telemetry/recorder.h"
 
 namespace lockstep {
 
 /// What an edge keeps for the sources while it is cut off; past this the oldest entries go.
 inline constexpr size_t kMaxUnsentEntries = 4096;
 
-/// Tells the sources how this node is and what it has played, and at a source keeps the view of
-/// the whole cluster. Attach it to Channel::kTelemetry.
+/// What telemetry asks the rest of the host, besides the node's status. Any may be left empty.
+struct Lookups {
+  /// When a peer last sent anything.
+  std::function<std::optional<LocalTime>(NodeId)> last_heard;
+  ClusterView::Exclusion exclusion;
+  /// Every output of an edge, with what it has taken and dropped since the last call.
+  std::function<std::vector<OutputDeliveries>()> take_deliveries;
+};
+
+/// The lookups that the node's links can answer.
+Lookups lookups_in(const FeedLinks& links);
+
+/// Attach it to Channel::kTelemetry.
 class Telemetry : public NodeService {
  public:
   using StatusReader = std::function<NodeStatus(LocalTime)>;
   /// Is given each of the node's own entries once, and at a source every other node's too.
-  using EntryListener = std::function<void(SiteEntry)>;
+  using EntryListener = std::function<void(NodeEntry)>;
 
   /// `seed` must differ from one start of the node to the next.
   Telemetry(Router& router, StatusReader read_status, std::uint64_t seed,
-            EntryListener on_entry = {});
+            EntryListener on_entry = {}, Lookups lookups = {});
 
   void handle_from_node(LocalTime now, const Sender& sender, ByteView message) override;
   void handle_from_source(LocalTime now, ByteView message) override;
-  void observe(const Event& event) override { diary_.observe(event); }
-  void observe_frame(const Frame& frame) override { diary_.observe_frame(frame); }
+  void observe(const Event& event) override { recorder_.observe(event); }
+  void observe_frame(const Frame& frame) override { recorder_.observe_frame(frame); }
   void tick(LocalTime now) override;
 
   void set_viewers(std::uint32_t viewers) { viewers_ = viewers; }
@@ -39,36 +52,50 @@ class Telemetry : public NodeService {
   [[nodiscard]] ClusterSnapshot snapshot(LocalTime now) const { return view_.snapshot(now); }
 
  private:
+  void record(LocalTime now);
   void update_own_view(LocalTime now);
-  void send_report(LocalTime now);
-  void accept(LocalTime now, NodeReport report);
-  void lead_report(LocalTime now, const Sender& sender, NodeReport report, ByteView message);
+  void tell_of_quiet_children(LocalTime now);
+  /// Returns the number of the first entry that it had no room for.
+  std::uint64_t send_report(LocalTime now);
+  /// Adds as many of the unsent entries as fit.
+  void fill(NodeReport& report) const;
+  void accept(LocalTime now, NodeReport report, bool writes_receipt);
+  /// Returns false if there is no standby.
+  bool pass_to_standby(LocalTime now, NodeId sender, ByteView message);
   void take_receipt(const Receipt& receipt);
   void send_receipt(LocalTime now, const Receipt& receipt);
   [[nodiscard]] NodeReport blank_report();
   [[nodiscard]] bool leading() const;
-  [[nodiscard]] UtcTime date() const { return status_.date.value_or(UtcTime{}); }
+  [[nodiscard]] NodeId self() const { return node_id(status_.name); }
+  /// Zero if it is unknown. After a freeze, reports are handled before the next tick.
+  [[nodiscard]] UtcTime date(LocalTime now) const {
+    return status_.date ? *status_.date + (now - status_at_) : UtcTime{};
+  }
 
   Router& router_;
   StatusReader read_status_;
   EntryListener on_entry_;
+  Lookups lookups_;
   Random random_;
   std::uint32_t boot_;
 
   NodeStatus status_;
+  LocalTime status_at_{};
   std::optional<std::uint32_t> viewers_;
   bool stopped_ = false;
-  Diary diary_;
+  Recorder recorder_;
   ClusterView view_;
 
   std::deque<Entry> unsent_;
   std::uint64_t first_unsent_ = 0;
   std::uint32_t sequence_ = 0;
   LocalTime report_at_ = kLongAgo;
-  std::optional<LocalTime> ticked_at_;
   LocalTime reported_at_ = kLongAgo;
-  bool has_news_ = false;
+  /// How many reports are to go out as fast as they may.
+  int urgent_reports_ = 0;
 
+  /// At a server: when each recent child was last being fed.
+  std::map<NodeId, LocalTime> children_;
   /// At the leader: the other source, and when it was last heard.
   NodeId standby_{};
   LocalTime standby_heard_at_ = kLongAgo;

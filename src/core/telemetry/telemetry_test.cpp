@@ -24,7 +24,13 @@ class Cluster {
     void restart() {
       telemetry.emplace(
           *this, [this](LocalTime) { return status; }, cluster.random_.next(),
-          [this](SiteEntry entry) { record.push_back(std::move(entry)); });
+          [this](NodeEntry entry) { record.push_back(std::move(entry)); },
+          Lookups{.last_heard = [this](NodeId peer) { return cluster.members_.at(peer).heard_at; },
+                  .exclusion =
+                      [this](LocalTime, const NodeSummary& node) {
+                        return node.name == cluster.revoked ? std::optional(Standing::kRevoked)
+                                                            : std::nullopt;
+                      }});
     }
     void send_to_source(LocalTime /*now*/, ByteView message) override {
       cluster.post(*this, node_id(cluster.leader.name), message, true);
@@ -43,8 +49,8 @@ class Cluster {
     }
     [[nodiscard]] std::multiset<FrameNumber> gaps_of(std::string_view site) const {
       std::multiset<FrameNumber> frames;
-      for (const SiteEntry& named : record) {
-        if (named.site == site && named.entry.kind == kGapEntry) frames.insert(named.entry.first);
+      for (const NodeEntry& named : record) {
+        if (named.node == site && named.entry.kind == kGapEntry) frames.insert(named.entry.first);
       }
       return frames;
     }
@@ -52,7 +58,8 @@ class Cluster {
     Cluster& cluster;
     NodeStatus status;
     bool cut_off = false;
-    std::vector<SiteEntry> record;
+    LocalTime heard_at;
+    std::vector<NodeEntry> record;
     std::vector<Server> no_servers;
     std::optional<Telemetry> telemetry;
   };
@@ -66,12 +73,14 @@ class Cluster {
       for (const auto& deliver : std::exchange(in_flight_, {})) deliver();
       for (auto& [id, member] : members_) {
         member.status.date = UtcTime{1'800'000'000s + now.time_since_epoch()};
+        if (!member.cut_off) member.heard_at = now;
         member.telemetry->tick(now);
       }
     }
   }
 
   Certificate leader{.name = "main"};
+  std::string revoked;
   double hop_loss = 0;
   size_t bytes_a_hop = 0;
   LocalTime now{1h};
@@ -108,8 +117,13 @@ class TelemetryTest : public testing::Test {
     }
     throw std::out_of_range(std::string(name));
   }
-  std::vector<Incident> incidents(const Cluster::Member& source) {
-    return source.telemetry->snapshot(cluster_.now).incidents;
+  /// Of all nodes.
+  std::vector<Episode> incidents(const Cluster::Member& source) {
+    std::vector<Episode> all;
+    for (const NodeView& node : source.telemetry->snapshot(cluster_.now).nodes) {
+      for (const auto& episode : *node.history.episodes()) all.push_back(*episode);
+    }
+    return all;
   }
   std::multiset<FrameNumber> miss_one_a_second(FrameNumber first, FrameNumber count) {
     std::multiset<FrameNumber> missed;
@@ -130,7 +144,7 @@ TEST_F(TelemetryTest, ASourcesOwnFreezeIsNoSilenceOfTheOthers) {
   cluster_.run(5s);
   cluster_.now += 15s;
   cluster_.run(kTick);
-  EXPECT_FALSE(view(main_, edge_.status.name).silent());
+  EXPECT_TRUE(view(main_, edge_.status.name).answers());
   cluster_.run(5s);
   EXPECT_TRUE(incidents(main_).empty());
 }
@@ -151,7 +165,7 @@ TEST_F(TelemetryTest, EntriesOutlastACutOffAndThirtyPercentLoss) {
   cluster_.run(10s);
   edge_.cut_off = true;
   const auto missed = miss_one_a_second(0, 100);
-  EXPECT_TRUE(view(main_, "edge").silent());
+  EXPECT_EQ(view(main_, "edge").standing, Standing::kSilent);
   edge_.cut_off = false;
   cluster_.run(60s);
   EXPECT_EQ(main_.gaps_of("edge"), missed);
@@ -177,8 +191,8 @@ TEST_F(TelemetryTest, TheStandbyLosesNothingWhenItTakesOver) {
   missed.merge(miss_one_a_second(7, 10));
   cluster_.run(3s);
   EXPECT_EQ(backup.gaps_of("edge"), missed);
-  EXPECT_TRUE(view(backup, "main").silent());
-  EXPECT_FALSE(view(backup, "edge").silent());
+  EXPECT_EQ(view(backup, "main").standing, Standing::kSilent);
+  EXPECT_TRUE(view(backup, "edge").answers());
 }
 
 TEST_F(TelemetryTest, ARestartedEdgeIsNumberedAfresh) {
@@ -216,15 +230,18 @@ TEST_F(TelemetryTest, LossAloneSilencesNobodyAndTheBytesAreFew) {
   EXPECT_LT(cluster_.bytes_a_hop / 300 / kEdges, 200U);
 }
 
-TEST_F(TelemetryTest, ARegionThatDiesIsOneIncident) {
+TEST_F(TelemetryTest, ARegionThatDiesFallsSilentTogether) {
   std::vector<Cluster::Member*> region;
   region.reserve(280);
   for (int index = 0; index < 280; ++index) region.push_back(&cluster_.add(std::to_string(index)));
   cluster_.run(5s);
   for (Cluster::Member* member : region) member->cut_off = true;
   cluster_.run(7s);
-  ASSERT_EQ(incidents(main_).size(), 1U);
-  EXPECT_EQ(incidents(main_)[0].node_count, 280U);
+  const std::vector<Episode> silences = incidents(main_);
+  ASSERT_EQ(silences.size(), 280U);
+  const auto [first, last] =
+      std::ranges::minmax(silences, {}, [](auto& one) { return one.entry.from; });
+  EXPECT_LT(last.entry.from - first.entry.from, 3s);
 }
 
 TEST_F(TelemetryTest, TheLongestWordsStillLeaveRoomForAnEntry) {
@@ -249,6 +266,109 @@ TEST_F(TelemetryTest, IgnoresAReportInAnothersNameAndCutMessages) {
                                       ByteView(message).first(size));
   }
   EXPECT_EQ(main_.telemetry->snapshot(cluster_.now).nodes.size(), 2U);
+}
+
+TEST_F(TelemetryTest, ADeadEdgeIsKnownWithinTwoSecondsAtBothSources) {
+  const auto& backup = cluster_.add("backup", Role::kSource);
+  cluster_.add("relay", Role::kRelay).status.children = {{"edge"}};
+  edge_.status.parent = PathStatus{"relay", 200ms};
+  cluster_.hop_loss = 0.07;
+  for (int death = 0; death < 20; ++death) {
+    edge_.cut_off = false;
+    cluster_.run(5s + death * kTick);
+    ASSERT_TRUE(view(main_, "edge").answers());
+    edge_.cut_off = true;
+    cluster_.run(2s);
+    EXPECT_EQ(view(main_, "edge").standing, Standing::kSilent);
+    EXPECT_EQ(view(backup, "edge").standing, Standing::kSilent);
+  }
+  EXPECT_EQ(main_.telemetry->snapshot(cluster_.now).sites.at(0).history.outages(), 20U);
+}
+
+TEST_F(TelemetryTest, ARelaysWordAloneSilencesNobody) {
+  cluster_.add("relay", Role::kRelay);
+  edge_.status.parent = PathStatus{"relay", 200ms};
+  const Bytes lie = encode(TelemetryMessage::kQuietChildren,
+                           QuietChildren{node_id("relay"), {node_id("edge"), node_id("main")}});
+  for (int tick = 0; tick < 200; ++tick) {
+    main_.telemetry->handle_from_node(cluster_.now, {node_id("relay"), Role::kRelay}, lie);
+    cluster_.run(kTick);
+  }
+  EXPECT_TRUE(incidents(main_).empty());
+}
+
+TEST_F(TelemetryTest, ARevokedEdgeIsShownAsThatAndGoesIntoTheRecord) {
+  cluster_.run(3s);
+  cluster_.revoked = "edge";
+  edge_.cut_off = true;
+  cluster_.run(20s);
+  EXPECT_EQ(view(main_, "edge").standing, Standing::kRevoked);
+  EXPECT_EQ(main_.telemetry->snapshot(cluster_.now).sites.at(0).history.outages(), 0U);
+  EXPECT_EQ(main_.record.back().entry.kind, kExcludedEntry);
+}
+
+TEST_F(TelemetryTest, TwoHostsWithOneKeyAreNamedAndARestartIsNot) {
+  cluster_.run(3s);
+  edge_.restart();
+  cluster_.run(10s);
+  EXPECT_FALSE(view(main_, "edge").key_shared);
+  cluster_.add("copy").status.name = "edge";
+  cluster_.run(10s);
+  EXPECT_TRUE(view(main_, "edge").key_shared);
+  EXPECT_EQ(incidents(main_).size(), 2U);
+}
+
+TEST_F(TelemetryTest, ASiteMissesOnlyTheFramesThatBothHostsMissed) {
+  auto& twin = cluster_.add("twin");
+  edge_.status.site = twin.status.site = "oslo";
+  Random random(5);
+  std::uint64_t both_missed = 0;
+  constexpr FrameNumber kFrames = 3000;
+  for (FrameNumber number = 0; number < kFrames; ++number) {
+    const Duration capture = number * 20ms + from_ms(random.between(0, 8));
+    int misses = 0;
+    for (Cluster::Member* host : {&edge_, &twin}) {
+      if (number > 10 && number < kFrames - 10 && random.chance(0.2)) {
+        host->miss(number);
+        ++misses;
+      } else {
+        host->telemetry->observe_frame({.number = number,
+                                        .capture = FeedTime{capture},
+                                        .capture_utc = UtcTime{1'800'000'000s + 1h - 1s + capture},
+                                        .traits = {.span = 20ms}});
+      }
+    }
+    both_missed += misses == 2 ? 1 : 0;
+    if (number % 5 == 4) cluster_.run(kTick);
+  }
+  cluster_.run(15s);
+  const SiteView site = main_.telemetry->snapshot(cluster_.now).sites.at(0);
+  EXPECT_EQ(site.frames_missed, both_missed);
+  EXPECT_EQ(site.frames_played, kFrames - both_missed);
+}
+
+TEST_F(TelemetryTest, OneNodesFloodIsBoundedAndCannotSpeakForTheFeed) {
+  cluster_.run(1s);
+  cluster_.add("liar");
+  const UtcTime date = *main_.status.date;
+  for (std::uint32_t count = 0; count < 4000; ++count) {
+    const NodeReport report{
+        .boot = count / 10,
+        .sequence = count,
+        .summary = {.name = "liar", .given_site = fmt::format("site-{}", count)},
+        .first_entry = count * 5,
+        .entries = {{"noise", date, date},
+                    {"noise", date, date},
+                    {"noise", date, date},
+                    {"noise", date + count % 1000 * 24h * 8, date + count % 1000 * 24h * 8},
+                    {std::string(kOffAirEntry), date, date + 1h}}};
+    main_.telemetry->handle_from_node(cluster_.now, {node_id("liar"), Role::kEdge},
+                                      encode(TelemetryMessage::kReport, report));
+  }
+  EXPECT_EQ(main_.telemetry->snapshot(cluster_.now).sites.size(), 2U);
+  EXPECT_LE(incidents(main_).size(), 2000U);
+  EXPECT_LT(main_.record.size(), 8192U);
+  for (const NodeEntry& named : main_.record) ASSERT_EQ(named.entry.to, date);
 }
 
 TEST(Shorten, CutsBetweenCharacters) { EXPECT_EQ(shorten("São Paulo", 5), "S..."); }

@@ -75,6 +75,7 @@ void Output::drop_stale(LocalTime now) {
 }
 
 void Output::count_dropped(const Frame& frame) {
+  note_delivery(deliveries_, frame, false);
   ++counts_.dropped_frames;
   if (skipped_.frames++ == 0) skipped_.first = frame.number;
   skipped_.first = std::min(skipped_.first, frame.number);
@@ -94,8 +95,14 @@ void Output::report_skipped(const Skipped& skipped) {
 }
 
 void Output::count_sent(const Frame& frame) {
+  note_delivery(deliveries_, frame, true);
   ++counts_.frames;
   counts_.bytes += frame.bytes.size();
+}
+
+OutputDeliveries Output::take_deliveries() {
+  const std::lock_guard lock(mutex_);
+  return {url_.name, std::exchange(deliveries_, {})};
 }
 
 OutputStatus Output::status() const {

@@ -20,6 +20,7 @@ class Output {
   void close() { worker_.request_stop(); }
   [[nodiscard]] bool closed() const { return worker_.finished(); }
   [[nodiscard]] OutputStatus status() const;
+  OutputDeliveries take_deliveries();
 
  private:
   struct Queued {
@@ -66,6 +67,7 @@ class Output {
   /// Lent by the worker while it has nothing to send.
   OutputWriter* idle_writer_ = nullptr;
   OutputStatus counts_;
+  std::vector<FrameFate> deliveries_;
   Skipped skipped_;
 
   /// Last, so that its thread ends before the rest goes.

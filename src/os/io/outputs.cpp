@@ -40,6 +40,12 @@ class Outputs::State {
     return all;
   }
 
+  std::vector<OutputDeliveries> take_deliveries() {
+    std::vector<OutputDeliveries> all;
+    for (const auto& output : outputs_) all.push_back(output->take_deliveries());
+    return all;
+  }
+
  private:
   using List = std::vector<std::unique_ptr<io::Output>>;
 
@@ -58,5 +64,7 @@ Outputs::~Outputs() { state_->set({}); }
 void Outputs::set(const std::vector<StreamUrl>& urls) { state_->set(urls); }
 void Outputs::write(const FramePtr& frame, LocalTime due) { state_->write(frame, due); }
 std::vector<OutputStatus> Outputs::status() const { return state_->status(); }
+
+std::vector<OutputDeliveries> Outputs::take_deliveries() { return state_->take_deliveries(); }
 
 }  // namespace lockstep

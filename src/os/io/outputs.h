@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "core/base/delivery.h"
 #include "core/base/event.h"
 #include "core/base/frame.h"
 #include "os/io/stream_url.h"
@@ -40,6 +41,8 @@ class Outputs {
   void write(const FramePtr& frame, LocalTime due);
 
   [[nodiscard]] std::vector<OutputStatus> status() const;
+  /// For the as-run record: every output, with what it has taken and dropped since the last call.
+  std::vector<OutputDeliveries> take_deliveries();
 
  private:
   class State;

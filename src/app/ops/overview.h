@@ -1,0 +1,45 @@
+// Each feed's sources know that feed, and they stand in different stadiums. So one wall for the
+// whole tournament is made by asking their status ports, over the network on which Prometheus
+// already scrapes them. Nothing is added to the feeds' own paths, and any node can do the asking.
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "app/ops/json.h"
+#include "os/net/socket_address.h"
+
+namespace lockstep {
+
+/// What one status port says of its own feeds.
+struct PortView {
+  /// As "HOST:PORT". Empty for this node's own.
+  std::string address;
+  /// A list of feed_summary_json(), from the last answer.
+  Json feeds = Json::array();
+  bool answers = true;
+};
+
+/// /feeds.json: each feed once, as its best-placed node sees it, under one headline.
+Json overview_json(const std::vector<PortView>& ports);
+
+/// Throws std::runtime_error if the port does not answer as one should.
+Json fetch_feeds(const Address& port, Duration patience);
+
+/// Asks other status ports twice a second, each on its own thread, so that a dead one delays none.
+class OtherPorts {
+ public:
+  explicit OtherPorts(const std::vector<HostPort>& ports);
+
+  [[nodiscard]] std::vector<PortView> views() const;
+
+ private:
+  void ask(const std::stop_token& stop, const HostPort& port, size_t index);
+
+  mutable std::mutex mutex_;
+  std::vector<PortView> views_;
+  /// Last, so that they end before the rest goes.
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace lockstep

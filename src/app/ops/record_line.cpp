@@ -1,0 +1,77 @@
+#include "app/ops/record_line.h"
+
+#include "app/ops/json.h"
+
+namespace lockstep {
+namespace {
+
+Duration microseconds_at(const Json& line, const char* key) {
+  const auto count = line.value(key, std::int64_t{0});
+  return std::clamp(count, -kForever / 1us, 2 * kForever / 1us) * 1us;
+}
+
+NodeEntry entry_of(const Json& line) {
+  const UtcTime from{microseconds_at(line, "from_us")};
+  const std::string role = line.at("role");
+  const std::string site = line.at("site");
+  return {.feed = line.value("feed", ""),
+          .node = line.value("node", site),
+          .site = site,
+          .role = role == to_string(Role::kEdge)    ? Role::kEdge
+                  : role == to_string(Role::kRelay) ? Role::kRelay
+                                                    : Role::kSource,
+          .boot = line.at("boot"),
+          .number = line.at("n"),
+          .entry = {.kind = line.at("kind"),
+                    .from = from,
+                    .to = from + std::max<Duration>(microseconds_at(line, "us"), 0s),
+                    .subject = line.value("subject", ""),
+                    .message = line.value("message", ""),
+                    .output = line.value("output", ""),
+                    .epoch = line.value("epoch", Epoch{0}),
+                    .first = line.value("first", FrameNumber{0}),
+                    .last = line.value("last", FrameNumber{0}),
+                    .frames = line.value("frames", std::uint64_t{0}),
+                    .holes = line.value("holes", std::vector<std::uint16_t>{}),
+                    .timed = line.value("timed", false),
+                    .spoiled = microseconds_at(line, "spoiled_us"),
+                    .clock_error = microseconds_at(line, "clock_us")}};
+}
+
+}  // namespace
+
+std::string record_line(const NodeEntry& named) {
+  const Entry& entry = named.entry;
+  const std::string& site = named.site.empty() ? named.node : named.site;
+  const auto from_us = entry.from.time_since_epoch() / 1us;
+  Json line{{"feed", named.feed}, {"site", site},      {"role", to_string(named.role)},
+            {"boot", named.boot}, {"n", named.number}, {"kind", entry.kind},
+            {"from_us", from_us}};
+  const auto add = [&line](const char* key, const auto& value) {
+    if (value != std::decay_t<decltype(value)>{}) line[key] = value;
+  };
+  if (named.node != site) line["node"] = named.node;
+  add("us", entry.to.time_since_epoch() / 1us - from_us);
+  add("output", entry.output);
+  add("epoch", entry.epoch);
+  add("first", entry.first);
+  add("last", entry.last);
+  add("frames", entry.frames);
+  add("holes", entry.holes);
+  add("timed", entry.timed);
+  add("spoiled_us", entry.spoiled / 1us);
+  add("clock_us", entry.clock_error / 1us);
+  add("subject", entry.subject);
+  add("message", entry.message);
+  return json_text(line);
+}
+
+std::optional<NodeEntry> parse_record_line(std::string_view text) {
+  try {
+    return entry_of(Json::parse(text));
+  } catch (const Json::exception&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace lockstep

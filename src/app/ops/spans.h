@@ -1,0 +1,42 @@
+// Sets of times, for the report's sums: what was on air, less what is accounted for.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "core/base/time.h"
+
+namespace lockstep {
+
+struct Span {
+  UtcTime from;
+  UtcTime to;
+
+  auto operator<=>(const Span&) const = default;
+};
+
+/// In order and apart. Spans with no more than `seam` between them become one.
+inline std::vector<Span> joined(std::vector<Span> spans, Duration seam) {
+  std::ranges::sort(spans);
+  std::vector<Span> result;
+  for (const Span& span : spans) {
+    if (result.empty() || span.from > result.back().to + seam) result.push_back(span);
+    result.back().to = std::max(result.back().to, span.to);
+  }
+  return result;
+}
+
+/// The parts of `span` that `covered` lacks, which is in order and apart.
+inline std::vector<Span> uncovered(const Span& span, const std::vector<Span>& covered) {
+  std::vector<Span> rest;
+  UtcTime reached = span.from;
+  auto piece = std::ranges::upper_bound(covered, span.from, {}, &Span::to);
+  for (; piece != covered.end() && piece->from < span.to; ++piece) {
+    if (piece->from > reached) rest.push_back({reached, piece->from});
+    reached = piece->to;
+  }
+  if (span.to > reached) rest.push_back({reached, span.to});
+  return rest;
+}
+
+}  // namespace lockstep

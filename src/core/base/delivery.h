@@ -1,0 +1,46 @@
+// What became of each frame at each of an edge's outputs. The as-run record is proof of delivery,
+// so it goes by these, and not by what playout handed over.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/base/frame.h"
+
+namespace lockstep {
+
+/// A frame's name and times, without its bytes.
+struct FrameLabel {
+  Epoch epoch = 0;
+  FrameNumber number = 0;
+  FeedTime capture{};
+  UtcTime capture_utc{};
+  Duration span{};
+  bool keyframe = false;
+};
+
+inline FrameLabel label_of(const Frame& frame) {
+  return {frame.epoch,       frame.number,      frame.capture,
+          frame.capture_utc, frame.traits.span, frame.traits.keyframe};
+}
+
+struct FrameFate {
+  FrameLabel frame;
+  /// Otherwise the output was blocked or broken, and dropped it.
+  bool taken = false;
+};
+
+/// The frames that one output has taken or dropped since it was last asked.
+struct OutputDeliveries {
+  std::string output;
+  std::vector<FrameFate> frames;
+};
+
+/// An output that nobody asks stops noting deliveries at this many.
+inline constexpr size_t kMaxUnreadDeliveries = 4096;
+
+inline void note_delivery(std::vector<FrameFate>& unread, const Frame& frame, bool taken) {
+  if (unread.size() < kMaxUnreadDeliveries) unread.push_back({label_of(frame), taken});
+}
+
+}  // namespace lockstep

@@ -1,0 +1,57 @@
+#include "core/telemetry/air_log.h"
+
+namespace lockstep {
+namespace {
+
+/// Frames that are further apart than this leave a time with no input.
+constexpr Duration kLongestPause = 1500ms;
+constexpr Duration kDateJump = 1s;
+
+}  // namespace
+
+void AirLog::tick(LocalTime now, const NodeStatus& status, std::vector<Entry>& finished) {
+  if (!status.input || !status.date) return;
+  const UtcTime date = *status.date;
+  const Tick last =
+      std::exchange(last_tick_, Tick{now, date, status.input->frames}).value_or(Tick{now, date});
+  const bool has_frames = status.state == NodeState::kLive && status.input->frames != last.frames;
+  const bool leads = status.state == NodeState::kLive || status.state == NodeState::kNoInput ||
+                     status.state == NodeState::kOffAir;
+  if (!leads || std::chrono::abs(date - last.date - (now - last.at)) > kDateJump) close(finished);
+
+  if (!open_) {
+    if (has_frames) open_ = Entry{.kind = std::string(kOnAirEntry), .from = date, .to = date};
+  } else if (open_->kind != kOnAirEntry) {
+    extend(has_frames                           ? open_->kind
+           : status.state == NodeState::kOffAir ? kOffAirEntry
+                                                : kNoInputEntry,
+           date, finished);
+    if (has_frames) extend(kOnAirEntry, date, finished);
+  } else if (has_frames || now - last.at > kLongestPause) {
+    // The newest frames may be the last, and no site is to be blamed for the moment after them.
+    // The encoder does not stop when this process does, so a freeze is time on air.
+    extend(kOnAirEntry, has_frames ? std::max(frames_at_, open_->to) : date, finished);
+    frames_at_ = date;
+  } else if (date - frames_at_ > kLongestPause) {
+    extend(status.state == NodeState::kOffAir ? kOffAirEntry : kNoInputEntry, date, finished);
+  }
+  if (has_frames) frames_at_ = date;
+}
+
+void AirLog::extend(std::string_view kind, UtcTime to, std::vector<Entry>& finished) {
+  Entry next{.kind = std::string(kind), .from = open_->to, .to = to};
+  const auto period_of = [](UtcTime time) { return time.time_since_epoch() / kEntryPeriod; };
+  if (kind == open_->kind && period_of(open_->from) == period_of(open_->to)) {
+    open_->to = to;
+    return;
+  }
+  close(finished);
+  open_ = std::move(next);
+}
+
+void AirLog::close(std::vector<Entry>& finished) {
+  if (open_ && open_->to > open_->from) finished.push_back(std::move(*open_));
+  open_.reset();
+}
+
+}  // namespace lockstep

@@ -1,0 +1,33 @@
+// An edge that is down records nothing, and so looks perfect. What shows it up is the leading
+// source's account of when there was something to play.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/node/status.h"
+#include "core/telemetry/entry.h"
+
+namespace lockstep {
+
+/// Divides a source's time in the lead, from its first frame, into on air, no input and off air.
+class AirLog {
+ public:
+  void tick(LocalTime now, const NodeStatus& status, std::vector<Entry>& finished);
+  void close(std::vector<Entry>& finished);
+
+ private:
+  void extend(std::string_view kind, UtcTime to, std::vector<Entry>& finished);
+
+  struct Tick {
+    LocalTime at;
+    UtcTime date;
+    std::uint64_t frames = 0;
+  };
+  std::optional<Tick> last_tick_;
+  /// The last tick that found new frames.
+  UtcTime frames_at_{};
+  std::optional<Entry> open_;
+};
+
+}  // namespace lockstep

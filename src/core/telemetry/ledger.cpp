@@ -1,0 +1,132 @@
+#include "core/telemetry/ledger.h"
+
+#include <algorithm>
+
+namespace lockstep {
+namespace {
+
+/// How long an entry stays open for more of the same.
+constexpr Duration kLinger = 500ms;
+/// The first piece of a gap is news. The rest of a long one can come in larger pieces.
+constexpr Duration kLongGapPiece = 5s;
+constexpr Duration kLongestFrame = 2s;
+
+auto period_of(UtcTime time) { return time.time_since_epoch() / kEntryPeriod; }
+
+/// Readers share an entry's time out evenly among its numbers, so only a short entry takes holes.
+bool can_reach(const Entry& entry, Epoch epoch, FrameNumber number, UtcTime capture) {
+  if (epoch != entry.epoch || number <= entry.last || !entry.is_numbered()) return false;
+  const FrameNumber skipped = number - entry.last - 1;
+  if (skipped == 0) return std::chrono::abs(capture - entry.to) < kLinger / 2;
+  return skipped <= kMaxHoles - entry.holes.size() && number - entry.first <= UINT16_MAX &&
+         capture > entry.from && capture < entry.from + 1s;
+}
+
+void leave_holes_before(Entry& entry, FrameNumber number) {
+  for (FrameNumber hole = entry.last + 1; hole < number; ++hole) {
+    entry.holes.push_back(static_cast<std::uint16_t>(hole - entry.first));
+  }
+}
+
+bool continues(const Entry& open, const Entry& gap) {
+  if (open.subject != gap.subject || open.timed != gap.timed) return false;
+  if (gap.timed) return open.to == gap.from;
+  return gap.is_numbered() && can_reach(open, gap.epoch, gap.first, gap.from);
+}
+
+}  // namespace
+
+Duration length_of(const FrameLabel& frame) {
+  return std::clamp<Duration>(frame.span, 0s, kLongestFrame);
+}
+
+Entry gap_of(const FrameLabel& frame, std::string_view cause) {
+  return {.kind = std::string(kGapEntry),
+          .from = frame.capture_utc,
+          .to = frame.capture_utc + length_of(frame),
+          .severity = Severity::kWarning,
+          .subject = std::string(cause),
+          .epoch = frame.epoch,
+          .first = frame.number,
+          .last = frame.number,
+          .frames = 1};
+}
+
+void Ledger::add_played(LocalTime now, const FrameLabel& frame, Duration clock_error) {
+  if (played_ && (period_of(frame.capture_utc) != period_of(played_->entry.from) ||
+                  !can_reach(played_->entry, frame.epoch, frame.number, frame.capture_utc))) {
+    finish_played();
+  }
+  if (played_) {
+    leave_holes_before(played_->entry, frame.number);
+  } else {
+    played_ = Growing{{.kind = std::string(kPlayedEntry),
+                       .from = frame.capture_utc,
+                       .output = output_,
+                       .epoch = frame.epoch,
+                       .first = frame.number}};
+  }
+  const bool skipped = last_played_ && frame.number != *last_played_ + 1;
+  awaiting_keyframe_ = (awaiting_keyframe_ || skipped) && !frame.keyframe;
+
+  Entry& entry = played_->entry;
+  entry.to = reached_ = frame.capture_utc + length_of(frame);
+  entry.last = frame.number;
+  ++entry.frames;
+  if (awaiting_keyframe_) entry.spoiled += length_of(frame);
+  entry.clock_error = std::max(entry.clock_error, clock_error);
+  played_->closes_at = now + length_of(frame) + kLinger;
+
+  last_played_ = frame.number;
+  in_gap_ = false;
+  for (Growing& gap : gaps_) gap.closes_at = std::min(gap.closes_at, now + kLinger);
+}
+
+void Ledger::add_gap(LocalTime now, Entry gap) {
+  if (gap.timed) finish_played();
+  const bool goes_on = in_gap_ && std::chrono::abs(gap.from - reached_) < kLinger / 2;
+  in_gap_ = true;
+  reached_ = gap.to;
+  awaiting_keyframe_ = awaiting_keyframe_ || gap.frames > 0;
+  gap.output = output_;
+  gap.spoiled = gap.to - gap.from;
+
+  const auto open = std::ranges::find_if(gaps_, [&](const Growing& one) {
+    return continues(one.entry, gap) && (!gap.timed || &one == &gaps_.back());
+  });
+  if (open == gaps_.end()) {
+    gaps_.push_back({std::move(gap), now + (goes_on ? kLongGapPiece : kLinger)});
+    return;
+  }
+  Entry& entry = open->entry;
+  if (!gap.timed) leave_holes_before(entry, gap.first);
+  entry.to = gap.to;
+  entry.last = gap.last;
+  entry.frames += gap.frames;
+  entry.spoiled += gap.spoiled;
+}
+
+void Ledger::finish_played() {
+  if (played_) finished_.push_back(std::move(played_->entry));
+  played_.reset();
+}
+
+void Ledger::take(LocalTime now, std::vector<Entry>& finished) {
+  if (played_ && now >= played_->closes_at) finish_played();
+  const auto is_due = [now](const Growing& gap) { return now >= gap.closes_at; };
+  // The frames around a gap go with it, so that a site's loss can be settled without delay.
+  if (std::ranges::any_of(gaps_, is_due)) finish_played();
+  for (const Growing& gap : gaps_) {
+    if (is_due(gap)) finished_.push_back(gap.entry);
+  }
+  std::erase_if(gaps_, is_due);
+  std::ranges::move(std::exchange(finished_, {}), std::back_inserter(finished));
+}
+
+UtcTime Ledger::complete_until() const {
+  UtcTime until = played_ ? played_->entry.from : reached_;
+  for (const Growing& gap : gaps_) until = std::min(until, gap.entry.from);
+  return until;
+}
+
+}  // namespace lockstep

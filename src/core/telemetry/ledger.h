@@ -1,0 +1,55 @@
+// A line for each frame would be 620 million lines a match. The ledger gathers frames into runs, so
+// that steady play costs an entry every ten seconds and a flood of gaps a few a second, and still
+// keeps every frame's number, which is what lets two hosts' records be laid over each other.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/base/delivery.h"
+#include "core/telemetry/entry.h"
+
+namespace lockstep {
+
+/// How long a frame is taken to last, however long the source says.
+Duration length_of(const FrameLabel& frame);
+
+/// One frame as a gap.
+Entry gap_of(const FrameLabel& frame, std::string_view cause);
+
+/// Turns what an edge, or one of its outputs, played and missed into entries. Give it both in
+/// order.
+class Ledger {
+ public:
+  /// `output` is empty for the edge as a whole.
+  explicit Ledger(std::string output = {}) : output_(std::move(output)) {}
+
+  void add_played(LocalTime now, const FrameLabel& frame, Duration clock_error);
+  void add_gap(LocalTime now, Entry gap);
+  /// Moves the entries that have stopped growing by `now` to `finished`.
+  void take(LocalTime now, std::vector<Entry>& finished);
+
+  /// Every entry about an earlier capture time has been taken.
+  [[nodiscard]] UtcTime complete_until() const;
+
+ private:
+  struct Growing {
+    Entry entry;
+    LocalTime closes_at;
+  };
+
+  void finish_played();
+
+  std::string output_;
+  std::optional<Growing> played_;
+  /// One for each recent cause.
+  std::vector<Growing> gaps_;
+  std::vector<Entry> finished_;
+
+  std::optional<FrameNumber> last_played_;
+  UtcTime reached_{};
+  bool in_gap_ = false;
+  bool awaiting_keyframe_ = false;
+};
+
+}  // namespace lockstep

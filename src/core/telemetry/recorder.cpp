@@ -1,0 +1,173 @@
+#include "core/telemetry/recorder.h"
+
+#include <algorithm>
+#include <array>
+
+#include "core/telemetry/summary.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kSubjectBytes = 64;
+constexpr size_t kMessageBytes = 200;
+constexpr size_t kOutputBytes = 160;
+/// A recording, the most patient output, may start on a frame five seconds late.
+constexpr Duration kLongestWait = 6s;
+constexpr Duration kDarkAfter = 1s;
+constexpr std::string_view kStall = "stall";
+
+bool is_notable(const Event& event) {
+  constexpr std::array<std::string_view, 7> kGoodNews{kStall,  "resume",  "playing",   "parent",
+                                                      "epoch", "control", "revocation"};
+  return event.severity != Severity::kInfo ||
+         std::ranges::find(kGoodNews, event.name) != kGoodNews.end();
+}
+
+std::string text_of(const Event& event, std::string_view key) {
+  const auto* text = event.field<std::string>(key);
+  return text != nullptr ? shorten(*text, kSubjectBytes) : "";
+}
+
+std::uint64_t number_of(const Event& event, std::string_view key) {
+  const auto* number = event.field<std::uint64_t>(key);
+  return number != nullptr ? *number : 0;
+}
+
+Entry gap_of(const Event& event) {
+  const FrameNumber first = number_of(event, "first");
+  const FrameNumber last = std::max(first, number_of(event, "last"));
+  return {.kind = std::string(kGapEntry),
+          .severity = Severity::kWarning,
+          .subject = text_of(event, "cause"),
+          .epoch = number_of(event, "epoch"),
+          .first = first,
+          .last = last,
+          .frames = last - first + 1};
+}
+
+Entry note_of(const Event& event, UtcTime at) {
+  const bool is_move = event.name == "parent";
+  return {.kind = std::string(event.name),
+          .from = at,
+          .to = at,
+          .severity = event.severity,
+          .subject = text_of(event, is_move ? "previous" : "cause"),
+          .message = shorten(event.message, kMessageBytes),
+          .moved_to = is_move ? text_of(event, "name") : ""};
+}
+
+}  // namespace
+
+void Recorder::observe(const Event& event) {
+  if (event.name != kGapEntry) {
+    if (event.name == kStall) unsorted_.emplace_back(note_of(event, {}));
+    if (is_notable(event)) note(event);
+    return;
+  }
+  // The frames that an edge passes over as it joins are only logged.
+  if (event.severity == Severity::kInfo) return;
+  // A gap is logged just after the frame that ends it.
+  Entry gap = gap_of(event);
+  auto place = unsorted_.end();
+  for (; place != unsorted_.begin(); --place) {
+    const auto* frame = std::get_if<FrameLabel>(&*std::prev(place));
+    if (frame == nullptr || frame->number < gap.first) break;
+  }
+  unsorted_.insert(place, std::move(gap));
+}
+
+void Recorder::note(const Event& event) {
+  if (notes_.allow(now_)) finished_.push_back(note_of(event, date_.value_or(UtcTime{})));
+}
+
+void Recorder::tick(LocalTime now, const NodeStatus& status,
+                    std::span<const OutputDeliveries> outputs) {
+  date_ = status.date;
+  clock_error_ = status.clock.estimated_error;
+  sort_in(now, date_ ? *date_ - status.latency : UtcTime{});
+  now_ = now;
+  take_deliveries(outputs);
+  settle();
+  edge_.take(now, finished_);
+  air_.tick(now, status, finished_);
+}
+
+void Recorder::sort_in(LocalTime now, UtcTime due) {
+  const auto add_gaps = [this](std::vector<Entry> gaps) {
+    std::ranges::move(gaps, std::back_inserter(waiting_));
+  };
+  for (auto& item : std::exchange(unsorted_, {})) {
+    if (const auto* frame = std::get_if<FrameLabel>(&item)) {
+      add_gaps(gaps_.end_with(now_, now, *frame));
+      waiting_.emplace_back(Waiting{*frame, now, outputs_.size()});
+    } else if (auto& entry = std::get<Entry>(item); entry.kind == kGapEntry) {
+      gaps_.note_missed(std::move(entry));
+    } else {
+      const bool off_air = entry.severity == Severity::kInfo;
+      gaps_.note_stall(now, off_air ? std::nullopt : std::optional(entry.subject));
+    }
+  }
+  add_gaps(gaps_.advance(now, due));
+}
+
+void Recorder::take_deliveries(std::span<const OutputDeliveries> outputs) {
+  std::map<std::string, Ledger> present;
+  for (const auto& [name, deliveries] : outputs) {
+    auto kept = outputs_.extract(name);
+    Ledger& ledger = kept ? present.insert(std::move(kept)).position->second
+                          : present.try_emplace(name, shorten(name, kOutputBytes)).first->second;
+    for (const auto& [frame, taken] : deliveries) {
+      if (taken) {
+        ledger.add_played(now_, frame, clock_error_);
+      } else {
+        ledger.add_gap(now_, gap_of(frame, kOutputFailed));
+      }
+      Answers& answers = answers_[frame.number];
+      answers.taken = answers.taken || taken;
+      answers.drops += taken ? 0 : 1;
+      if (answers_.size() > kMaxUnreadDeliveries) answers_.erase(answers_.begin());
+    }
+    ledger.take(now_, finished_);
+  }
+  for (auto& [name, removed] : outputs_) removed.take(kNever, finished_);
+  outputs_ = std::move(present);
+}
+
+void Recorder::settle() {
+  for (; !waiting_.empty(); waiting_.pop_front()) {
+    const auto* waiting = std::get_if<Waiting>(&waiting_.front());
+    if (waiting == nullptr) {
+      edge_.add_gap(now_, std::get<Entry>(std::move(waiting_.front())));
+      continue;
+    }
+    const Answers answers = answers_[waiting->frame.number];
+    if (answers.taken || outputs_.empty()) {
+      edge_.add_played(now_, waiting->frame, clock_error_);
+      untaken_since_.reset();
+    } else {
+      untaken_since_ = untaken_since_.value_or(waiting->since);
+      const size_t outputs = std::clamp<size_t>(waiting->outputs, 1, outputs_.size());
+      if (answers.drops < outputs && now_ < waiting->since + kLongestWait) return;
+      edge_.add_gap(now_, gap_of(waiting->frame, kNoOutputTookIt));
+    }
+    answers_.erase(answers_.begin(), answers_.upper_bound(waiting->frame.number));
+  }
+}
+
+bool Recorder::delivers_nothing() const {
+  return untaken_since_ && now_ >= *untaken_since_ + kDarkAfter;
+}
+
+void Recorder::close() {
+  // What an output still holds is neither played nor missed, so it stays unrecorded.
+  std::erase_if(waiting_, [this](const auto& item) {
+    const auto* waiting = std::get_if<Waiting>(&item);
+    return waiting != nullptr && !answers_[waiting->frame.number].taken;
+  });
+  settle();
+  edge_.take(kNever, finished_);
+  for (auto& [name, ledger] : outputs_) ledger.take(kNever, finished_);
+  air_.close(finished_);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,76 @@
+// A node's own as-run entries. A frame counts as played only when playout has released it on time
+// and an output has taken it, so frames wait here, in order, for the outputs' word.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <span>
+#include <variant>
+
+#include "core/base/rate_limit.h"
+#include "core/telemetry/air_log.h"
+#include "core/telemetry/gap_timer.h"
+#include "core/telemetry/ledger.h"
+
+namespace lockstep {
+
+inline constexpr std::string_view kNoOutputTookIt = "no output took it";
+inline constexpr std::string_view kOutputFailed = "the output was blocked or broken";
+
+/// Turns a node's frames and events into a few entries a second.
+class Recorder {
+ public:
+  void observe_frame(const Frame& frame) { unsorted_.emplace_back(label_of(frame)); }
+  void observe(const Event& event);
+  /// `outputs` lists every output of the edge, even one with nothing new. An edge that has none is
+  /// judged by its playout alone.
+  void tick(LocalTime now, const NodeStatus& status,
+            std::span<const OutputDeliveries> outputs = {});
+  /// Ends the entries that are still growing.
+  void close();
+
+  /// The entries finished since the last call.
+  std::vector<Entry> take() { return std::exchange(finished_, {}); }
+  /// Every entry about the edge's frames before this capture time is finished.
+  [[nodiscard]] UtcTime complete_until() const { return edge_.complete_until(); }
+  /// Whether the edge plays, and for some time no output has taken anything.
+  [[nodiscard]] bool delivers_nothing() const;
+
+ private:
+  struct Waiting {
+    FrameLabel frame;
+    LocalTime since;
+    /// How many outputs it was given to.
+    size_t outputs = 0;
+  };
+  struct Answers {
+    bool taken = false;
+    size_t drops = 0;
+  };
+
+  void sort_in(LocalTime now, UtcTime due);
+  void take_deliveries(std::span<const OutputDeliveries> outputs);
+  void settle();
+  void note(const Event& event);
+
+  LocalTime now_{};
+  std::optional<UtcTime> date_;
+  Duration clock_error_{};
+  RateLimit notes_{1s, 12};
+
+  /// Since the last tick: frames played, gaps, and stalls.
+  std::vector<std::variant<FrameLabel, Entry>> unsorted_;
+  GapTimer gaps_;
+  std::deque<std::variant<Waiting, Entry>> waiting_;
+  /// An output may have its say before playout has told of the frame.
+  std::map<FrameNumber, Answers> answers_;
+  /// When playout released the first of the frames that no output has taken since.
+  std::optional<LocalTime> untaken_since_;
+
+  Ledger edge_;
+  std::map<std::string, Ledger> outputs_;
+  AirLog air_;
+  std::vector<Entry> finished_;
+};
+
+}  // namespace lockstep

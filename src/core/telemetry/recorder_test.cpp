@@ -1,0 +1,247 @@
+#include "core/telemetry/recorder.h"
+
+#include <gtest/gtest.h>
+
+namespace lockstep {
+namespace {
+
+constexpr UtcTime kKickOff{1'800'000'000s};
+constexpr Duration kSpan = 20ms;
+constexpr Duration kLatency = 1200ms;
+
+/// An edge at 50 frames a second, with a keyframe each second.
+class RecorderTest : public testing::Test {
+ protected:
+  void pass(Duration span) {
+    for (const Duration end = elapsed_ + span; elapsed_ < end;) {
+      if (elapsed_ % 100ms == 0s) {
+        status_.date = kKickOff + kLatency + elapsed_ + date_step_;
+        recorder_.tick(LocalTime{elapsed_}, status_, outputs_);
+        for (OutputDeliveries& output : outputs_) output.frames.clear();
+      }
+      elapsed_ += kSpan;
+    }
+  }
+  void play(int frames) {
+    for (; frames > 0; --frames, ++next_) {
+      const Frame frame{.epoch = 7,
+                        .number = next_,
+                        .capture = FeedTime{elapsed_},
+                        .capture_utc = kKickOff + elapsed_ + date_step_,
+                        .traits = {.keyframe = next_ % 50 == 0, .span = kSpan}};
+      recorder_.observe_frame(frame);
+      for (auto& [name, deliveries] : outputs_)
+        deliveries.push_back({label_of(frame), name == "good"});
+      pass(kSpan);
+    }
+  }
+  void miss(FrameNumber frames, const std::string& cause) {
+    pass(kSpan * frames);
+    report_gap(frames, cause);
+    next_ += frames;
+  }
+  void report_gap(FrameNumber frames, const std::string& cause) {
+    recorder_.observe({.severity = Severity::kWarning,
+                       .name = "gap",
+                       .fields = {{"epoch", Epoch{7}},
+                                  {"first", next_},
+                                  {"last", next_ + frames - 1},
+                                  {"cause", cause}}});
+  }
+  void stall(const std::string& cause, Severity severity = Severity::kError) {
+    recorder_.observe({.severity = severity, .name = "stall", .fields = {{"cause", cause}}});
+  }
+
+  /// All gaps as one.
+  Entry whole_gap() {
+    std::vector<Entry> pieces = entries(kGapEntry);
+    std::ranges::sort(pieces, {},
+                      [](const Entry& piece) { return std::tie(piece.from, piece.to); });
+    Entry gap = pieces.at(0);
+    for (const Entry& piece : std::span(pieces).subspan(1)) {
+      EXPECT_EQ(piece.from, std::exchange(gap.to, piece.to));
+      gap.frames += piece.frames;
+    }
+    return gap;
+  }
+
+  std::vector<Entry> entries(std::string_view kind, std::string_view output = "") {
+    recorder_.tick(LocalTime{elapsed_}, status_, outputs_);
+    recorder_.close();
+    std::ranges::move(recorder_.take(), std::back_inserter(taken_));
+    std::vector<Entry> found = taken_;
+    std::erase_if(found,
+                  [&](const Entry& entry) { return entry.kind != kind || entry.output != output; });
+    return found;
+  }
+
+  Recorder recorder_;
+  NodeStatus status_{.state = NodeState::kLive, .latency = kLatency};
+  Duration elapsed_{};
+  Duration date_step_{};
+  std::vector<OutputDeliveries> outputs_;
+  FrameNumber next_ = 0;
+  std::vector<Entry> taken_;
+};
+
+TEST_F(RecorderTest, CutsSteadyPlayAtEachTenSecondsOfUtc) {
+  status_.clock.estimated_error = 2ms;
+  play(1250);
+  const auto played = entries(kPlayedEntry);
+  ASSERT_EQ(played.size(), 3U);
+  EXPECT_EQ(played[1].from, kKickOff + 10s);
+  EXPECT_EQ(played[1].to, kKickOff + 20s);
+  EXPECT_EQ(played[1].frames, 500U);
+  EXPECT_EQ(played[1].clock_error, 2ms);
+  EXPECT_EQ(played[2].frames, 250U);
+}
+
+TEST_F(RecorderTest, NoGapEndsBeforeItBeginsWhenTheDateGoesBack) {
+  play(100);
+  miss(2, "cut off");
+  play(1);
+  date_step_ = -48h;
+  play(2);
+  miss(3, "cut off");
+  play(100);
+  std::uint64_t frames = 0;
+  for (const Entry& gap : entries(kGapEntry)) {
+    EXPECT_EQ(gap.to - gap.from, kSpan * gap.frames);
+    frames += gap.frames;
+  }
+  EXPECT_EQ(frames, 5U);
+}
+
+TEST_F(RecorderTest, SpoilsThePictureFromAGapToTheNextKeyframeOnce) {
+  play(110);
+  miss(2, "late");
+  play(8);
+  miss(1, "late");
+  play(100);
+  const auto gaps = entries(kGapEntry);
+  ASSERT_EQ(gaps.size(), 1U);
+  EXPECT_EQ(gaps[0].frames, 3U);
+  EXPECT_EQ(gaps[0].from, kKickOff + 110 * kSpan);
+  Duration spoiled = gaps[0].spoiled;
+  for (const Entry& played : entries(kPlayedEntry)) spoiled += played.spoiled;
+  EXPECT_EQ(spoiled, 40 * kSpan);
+}
+
+TEST_F(RecorderTest, PlacesALongGapAndOneAfterAPauseInTheInput) {
+  play(100);
+  miss(3000, "stalled");
+  play(50);
+  pass(600s);
+  miss(1, "late");
+  const auto gaps = entries(kGapEntry);
+  ASSERT_EQ(gaps.size(), 2U);
+  EXPECT_EQ(gaps[0].from, kKickOff + 2s);
+  EXPECT_NEAR(to_seconds(gaps[0].to - kKickOff), 62, 0.11);
+  EXPECT_NEAR(to_seconds(gaps[1].from - kKickOff), 663, 0.11);
+}
+
+TEST_F(RecorderTest, PlacesAFreezeThatIsReportedAfterTheFrameThatEndsIt) {
+  play(100);
+  elapsed_ += 420 * kSpan;
+  recorder_.observe_frame({.epoch = 7,
+                           .number = 520,
+                           .capture = FeedTime{elapsed_},
+                           .capture_utc = kKickOff + elapsed_,
+                           .traits = {.span = kSpan}});
+  report_gap(420, "frozen");
+  next_ = 521;
+  elapsed_ += kSpan;
+  play(100);
+  const auto gaps = entries(kGapEntry);
+  ASSERT_EQ(gaps.size(), 1U);
+  EXPECT_EQ(gaps[0].from, kKickOff + 100 * kSpan);
+  EXPECT_EQ(gaps[0].to, kKickOff + 520 * kSpan);
+  EXPECT_EQ(entries(kPlayedEntry).at(1).spoiled, 30 * kSpan);
+}
+
+TEST_F(RecorderTest, CountsAndDatesAFrozenSourceByTimeWhenItsNumbersFallShort) {
+  play(400);
+  stall("no word from the source");
+  pass(14s);
+  report_gap(300, "no word from the source");
+  next_ += 300;
+  stall("no input at the source");
+  pass(1s);
+  play(100);
+  const Entry gap = whole_gap();
+  EXPECT_EQ(gap.frames, 750U);
+  EXPECT_EQ(gap.from, kKickOff + 8s);
+  EXPECT_EQ(gap.to, kKickOff + 23s);
+}
+
+TEST_F(RecorderTest, NumbersThatComeAfterACutOffAreNotCountedAgain) {
+  play(400);
+  stall("cut off from the feed");
+  miss(3001, "cut off from the feed");
+  play(100);
+  EXPECT_EQ(whole_gap().frames, 3001U);
+}
+
+TEST_F(RecorderTest, NoInputSpoilsItsTimeAndOffAirDoesNot) {
+  play(100);
+  stall("no input at the source");
+  pass(5s);
+  play(100);
+  stall("no input at the source");
+  pass(400ms);
+  stall("off air", Severity::kInfo);
+  pass(60s);
+  play(100);
+  const Entry gap = whole_gap();
+  EXPECT_EQ(gap.frames, 0U);
+  EXPECT_EQ(gap.to - gap.from, 5s);
+}
+
+TEST_F(RecorderTest, AFrameIsPlayedOnlyIfAnOutputTookIt) {
+  outputs_ = {{"bad"}};
+  play(100);
+  EXPECT_TRUE(recorder_.delivers_nothing());
+  outputs_.push_back({"good"});
+  play(50);
+  pass(200ms);
+  EXPECT_FALSE(recorder_.delivers_nothing());
+  EXPECT_EQ(whole_gap().frames, 100U);
+  EXPECT_EQ(entries(kPlayedEntry).front().first, 100U);
+  EXPECT_EQ(entries(kPlayedEntry).back().last, 149U);
+  EXPECT_EQ(entries(kPlayedEntry, "good").at(0).frames, 50U);
+  EXPECT_TRUE(entries(kPlayedEntry, "bad").empty());
+}
+
+TEST_F(RecorderTest, CountsEveryFrameOfAFloodOfGapsInFewEntries) {
+  for (int pair = 0; pair < 500; ++pair) {
+    play(1);
+    miss(1, "late");
+  }
+  std::uint64_t missed = 0;
+  for (const Entry& gap : entries(kGapEntry)) missed += gap.frames;
+  EXPECT_EQ(missed, 500U);
+  EXPECT_LT(taken_.size(), 70U);
+}
+
+TEST_F(RecorderTest, KeepsAFewOfAFloodOfWarningsAndNoChatter) {
+  pass(1s);
+  recorder_.observe({.name = "chatter"});
+  for (int count = 0; count < 1000; ++count)
+    recorder_.observe({Severity::kWarning, "trouble", "bad"});
+  EXPECT_EQ(entries("trouble").size(), 12U);
+  EXPECT_TRUE(entries("chatter").empty());
+}
+
+TEST_F(RecorderTest, ASourceIsOnAirOnlyWhileFramesCome) {
+  status_.input = InputStatus{};
+  for (int tick = 0; tick < 50; ++tick) {
+    status_.input->frames += tick < 30 ? 5 : 0;
+    pass(100ms);
+  }
+  const auto on_air = entries(kOnAirEntry);
+  ASSERT_EQ(on_air.size(), 1U);
+  EXPECT_EQ(on_air[0].to - on_air[0].from, 2800ms);
+}
+
+}  // namespace
+}  // namespace lockstep
