@@ -22,6 +22,7 @@ std::pair<SecretSeed, SecretSeed> hkdf(const SecretSeed& chaining_key, ByteView 
 
 }  // namespace
 
+// NOLINTNEXTLINE(modernize-pass-by-value): a move of a key is one more copy to wipe.
 NoiseHandshake::NoiseHandshake(bool initiator, ByteView prologue, const ExchangeKey& ephemeral,
                                const PublicKey& first_message)
     : initiator_(initiator), ephemeral_(ephemeral) {

@@ -144,7 +144,7 @@ LocalTime Dialer::initiate(LocalTime now, Entry& entry) {
   const Attempt& attempt = *dial.attempt;
   const PublicKey& ephemeral = attempt.noise.ephemeral();
   // Any line may be dead, so all of them try, and the first response decides.
-  for (LineIndex line = 0; line < endpoint_.lines.size(); ++line) {
+  for (LineIndex line = 0; line < endpoint_.line_count(); ++line) {
     Bytes datagram =
         encode(Header(PacketType::kInitiation, attempt.lease.index()), wire::Preamble{},
                wire::Initiation{endpoint_.credentials.certificate.feed, ephemeral,

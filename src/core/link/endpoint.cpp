@@ -66,7 +66,7 @@ Bytes Endpoint::hello(LocalTime now, wire::Index index, LineIndex line) const {
                    .boot = boot,
                    .visitor = presence == Presence::kVisitor,
                    .index = index,
-                   .lines = {.count = static_cast<std::uint8_t>(lines.size())},
+                   .lines = {.count = line_count()},
                    .line = line};
   for (size_t each = 0; each < lines.size(); ++each) {
     if (lines[each].costly) ours.lines.costly |= 1U << each;

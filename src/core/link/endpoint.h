@@ -72,6 +72,7 @@ struct Endpoint {
 
   [[nodiscard]] wire::Mac ticket_for(const PublicKey& ephemeral) const;
   [[nodiscard]] Bytes hello(LocalTime now, wire::Index index, LineIndex line) const;
+  [[nodiscard]] LineIndex line_count() const { return static_cast<LineIndex>(lines.size()); }
   [[nodiscard]] wire::LineAddresses line_addresses() const;
   /// Why the author of `theirs`, who proved `identity`, may not link with us, if it may not.
   [[nodiscard]] std::optional<wire::Reason> objection(LocalTime now, const wire::Hello& theirs,

@@ -49,7 +49,7 @@ Link::Link(Endpoint& endpoint, NodeId id, const LinkAgreement& first)
       introduced(first.started),
       endpoint_(endpoint) {
   const Duration settling = (endpoint.credentials.certificate.id() < id ? 1 : 2) * kSettling;
-  for (LineIndex line = 0; line < endpoint.lines.size(); ++line) {
+  for (LineIndex line = 0; line < endpoint.line_count(); ++line) {
     for (LineIndex peer_line = 0; peer_line < peer.lines.count; ++peer_line) {
       paths_.push_back({.id = {id, line, peer_line}, .address = AddressProof(settling)});
     }
