@@ -308,14 +308,15 @@ TEST_F(Players, NginxCachesKeepsTheTokenRuleAndFindsAPartAtAnotherEdge) {
   };
   const std::string bearer = "-H 'Authorization: Bearer " + kToken + "' ";
   EXPECT_THAT(head(url(name(1, 0))), HasSubstr(" 404 "));
+  const std::string with_token = bearer + proxy;
   // Each query makes a new entry in the cache, so one of these starts at the edge that lacks it.
   for (const std::string& file : {name(1, 0) + "?a", name(1, 0) + "?b", name(1, std::nullopt)}) {
-    EXPECT_THAT(head(bearer + proxy + file), HasSubstr("HTTP/2 200"));
-    EXPECT_THAT(head(bearer + proxy + file), HasSubstr("x-cache: HIT"));
+    EXPECT_THAT(head(with_token + file), HasSubstr("HTTP/2 200"));
+    EXPECT_THAT(head(with_token + file), HasSubstr("x-cache: HIT"));
     EXPECT_THAT(head(proxy + file), HasSubstr("HTTP/2 401"));
   }
   start_feed();
-  EXPECT_THAT(head(bearer + proxy + "live.ts"), HasSubstr("video/mp2t"));
+  EXPECT_THAT(head(with_token + "live.ts"), HasSubstr("video/mp2t"));
 }
 
 }  // namespace

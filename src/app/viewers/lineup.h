@@ -25,7 +25,7 @@ class SharedLineup {
   }
 
   template <class Edit>
-  void change(Edit edit) {
+  void change(const Edit& edit) {
     const std::scoped_lock lock(mutex_);
     auto next = std::make_shared<Lineup>(*lineup_);
     edit(*next);
