@@ -294,7 +294,8 @@ TEST_F(Players, HlsJsMeetsNoErrorOrHoleInATakeoverAndARestartOfEachTwin) {
   const auto seen = watch(proxy + kToken + "/live.m3u8", 11);
   EXPECT_EQ(seen["discontinuities"], 0);
   EXPECT_EQ(seen["holes"], 0);
-  EXPECT_THAT(seen["errors"].dump(), testing::Not(testing::ContainsRegex("fragGap|level")));
+  EXPECT_THAT(seen["errors"].dump(),
+              testing::Not(testing::ContainsRegex("fragGap|LoadError|ParsingError")));
   EXPECT_THAT(nginx_log(), testing::Not(HasSubstr(kToken)));
 }
 
