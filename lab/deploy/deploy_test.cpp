@@ -76,6 +76,7 @@ TEST_F(DeployTest, ASecondAddressIsASecondLine) {
   deploy(world,
          read("source 192.0.2.1 198.51.100.1:7100\nna-relay-0 a\nna-edge-0 b\nna-edge-1 c\n"),
          folder.path());
+  EXPECT_EQ(read_config(folder.path() / "source.toml").node.lines.size(), 2);
   EXPECT_THAT(read_config(folder.path() / "na-edge-0.toml").join,
               ElementsAre(HostPort{"192.0.2.1", 7100}, HostPort{"198.51.100.1", 7100},
                           HostPort{"a", 7000}));
