@@ -278,6 +278,7 @@ void Rig::note_line(NodeIndex node, std::string_view line) {
   const TrueTime now = clock_.now();
   note(now, world_.nodes()[node].name, line);
   last_lines_[node] = line;
+  if (options_.on_log) options_.on_log(node, line);
   if (const std::optional<LogLine> parsed = LogLine::parse(line)) {
     checker_.tell([=](Checker& checker) { checker.logged(node, now, *parsed); });
   }

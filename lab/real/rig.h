@@ -52,6 +52,8 @@ struct RigOptions {
   std::function<void(const Report&)> on_interim_report;
   /// Each edge's output of the main feed as it comes, on a thread of the rig's.
   std::function<void(NodeIndex, ByteView)> on_output;
+  /// Each line of each node's log.
+  std::function<void(NodeIndex, std::string_view)> on_log;
   /// Each fault once aimed, as it begins and as it ends.
   std::function<void(const Fault&, bool ended)> on_fault;
   Emulator::Observer on_packet;

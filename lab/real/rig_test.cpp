@@ -4,12 +4,10 @@
 
 #include <algorithm>
 
+#include "lab/witness/witness.h"
+
 namespace lockstep::lab {
 namespace {
-
-using testing::AnyOf;
-using testing::Each;
-using testing::Field;
 
 constexpr std::string_view kChain = R"(
   seconds = 4
@@ -50,16 +48,37 @@ class UnbrokenRun {
   Bytes stream_;
 };
 
+/// Runs `world`, and demands every promise and every frame. The one excuse is for a frame at whose
+/// deadline the test machine was seen to stand still.
+Report run_and_demand_every_frame(const World& world, RigOptions options) {
+  std::vector<std::string> logs(world.size());
+  options.on_log = [&](NodeIndex node, std::string_view line) { (logs[node] += line) += '\n'; };
+  Witness stalls;
+  Report report = Rig(world, options).run();
+
+  std::uint64_t excused = 0;
+  for (NodeIndex edge = world.first_edge(); edge < world.size(); ++edge) {
+    const MissedFrames missed =
+        stalls.judge(logs[edge], from_seconds(1 / world.scenario().feed.fps));
+    EXPECT_THAT(missed.unexcused, testing::IsEmpty());
+    excused += missed.excused;
+  }
+  EXPECT_LE(report.missed, excused) << to_text(report);
+  for (const Breach& breach : report.breaches) {
+    // A stall between an edge's last look at its clock and its write makes that one frame late.
+    const bool stalled = breach.kind == "late" && static_cast<double>(breach.count) <=
+                                                      report.extras["machine_stalls_over_8ms"];
+    EXPECT_TRUE(breach.kind == "missed" || stalled) << to_text(report);
+  }
+  return report;
+}
+
 TEST(RigTest, FfmpegDecodesWhatFfmpegEncodedAcrossTwoLossyHops) {
   const World world(parse_scenario(kChain, "chain"));
   UnbrokenRun output;
   RigOptions options{.encoder_command = test_picture_encoder(world.scenario().feed, "320x180")};
   options.on_output = [&](NodeIndex, ByteView bytes) { output.add(bytes); };
-  const Report report = Rig(world, options).run();
-
-  // Every frame is the encoder's, byte for byte, and in order. Timing is for the benchmarks.
-  EXPECT_THAT(report.breaches, Each(Field(&Breach::kind, AnyOf("late", "missed"))))
-      << to_text(report);
+  EXPECT_GE(run_and_demand_every_frame(world, options).due, 100);
 
   const WorkFolder folder;
   const std::string file = folder.path() / "edge.ts";
