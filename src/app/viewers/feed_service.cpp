@@ -29,12 +29,12 @@ bool accepts_gzip(const HttpRequest& request) {
 
 }  // namespace
 
-FeedService::FeedService(std::shared_ptr<const Bulletin> bulletin)
-    : bulletin_(std::move(bulletin)), known_(bulletin_->copy()), now_(local_now()) {}
+FeedService::FeedService(std::shared_ptr<const ServedFeed> served)
+    : served_(std::move(served)), known_(served_->copy()), now_(local_now()) {}
 
 void FeedService::handle_request(HttpConnection& connection, const HttpRequest& request,
                                  const ViewerTarget& target, Sharing sharing) {
-  if (target.file == "live.ts") return streams_.add(connection, target.token, bulletin_->streams);
+  if (target.file == "live.ts") return streams_.add(connection, target.token, served_->streams);
   Wanted wanted{.sharing = sharing, .media = MediaName::parse(target.file)};
   if (!wanted.media) {
     if (target.file != "live.m3u8") return connection.reply(refusals().not_found);
@@ -53,7 +53,7 @@ void FeedService::handle_wake(LocalTime now) {
   now_ = now;
   const auto catalog = known_.catalog;
   // Streams must not silently skip frames that the edge did output.
-  if (!bulletin_->refresh(known_)) streams_.keep_admitted(ViewerAccess{});
+  if (!served_->refresh(known_)) streams_.keep_admitted(ViewerAccess{});
   if (known_.catalog != catalog || now >= next_expiry_check_) answer_held();
   streams_.send(now, known_.frames);
 }

@@ -5,7 +5,7 @@
 // A request is held only for what this edge is about to have. One that another edge might answer
 // better is refused at once, so that a proxy tries that edge before the player's buffer runs dry.
 
-#include "app/viewers/bulletin.h"
+#include "app/viewers/served_feed.h"
 #include "app/viewers/streams.h"
 #include "app/viewers/target.h"
 
@@ -13,7 +13,7 @@ namespace lockstep {
 
 class FeedService {
  public:
-  explicit FeedService(std::shared_ptr<const Bulletin> bulletin);
+  explicit FeedService(std::shared_ptr<const ServedFeed> served);
 
   /// The target's token has been admitted.
   void handle_request(HttpConnection& connection, const HttpRequest& request,
@@ -22,7 +22,7 @@ class FeedService {
   /// Closes the connections that `access` does not admit.
   void keep_admitted(const ViewerAccess& access);
 
-  [[nodiscard]] const std::shared_ptr<const Bulletin>& bulletin() const { return bulletin_; }
+  [[nodiscard]] const std::shared_ptr<const ServedFeed>& served() const { return served_; }
   [[nodiscard]] bool idle() const { return streams_.empty() && held_.empty(); }
 
  private:
@@ -48,8 +48,8 @@ class FeedService {
                                        std::optional<std::uint64_t> part) const;
   void answer_held();
 
-  std::shared_ptr<const Bulletin> bulletin_;
-  Bulletin::Copy known_;
+  std::shared_ptr<const ServedFeed> served_;
+  ServedFeed::Copy known_;
   Streams streams_;
   std::vector<Held> held_;
   LocalTime now_;

@@ -6,7 +6,7 @@
 #include <map>
 #include <mutex>
 
-#include "app/viewers/bulletin.h"
+#include "app/viewers/served_feed.h"
 #include "app/viewers/settings.h"
 
 namespace lockstep {
@@ -14,7 +14,7 @@ namespace lockstep {
 struct Lineup {
   ViewerAccess access;
   /// By name. The default feed is there under the empty name as well.
-  std::map<std::string, std::shared_ptr<const Bulletin>, std::less<>> feeds;
+  std::map<std::string, std::shared_ptr<const ServedFeed>, std::less<>> feeds;
 };
 
 class SharedLineup {

@@ -37,18 +37,18 @@ class Worker {
 
 }  // namespace
 
-/// A feed's frames on their way from playout to its bulletin.
+/// A feed's frames on their way from playout to the serving threads.
 struct QueuedFeed {
   boost::lockfree::spsc_queue<FramePtr> queue{kQueuedFrames};
   Cataloguer cataloguer;
-  std::shared_ptr<Bulletin> bulletin = std::make_shared<Bulletin>();
+  std::shared_ptr<ServedFeed> served = std::make_shared<ServedFeed>();
   std::atomic<std::uint64_t> frames_dropped = 0;
   std::atomic<bool> has_playlist = false;
 
   void prepare_frames() {
     queue.consume_all([this](const FramePtr& frame) {
       try {
-        bulletin->post(cataloguer.add(*frame));
+        served->post(cataloguer.add(*frame));
       } catch (const std::bad_alloc&) {
         // Viewers lose this frame, and playout goes on.
         ++frames_dropped;
@@ -78,8 +78,8 @@ class ViewerServer::State {
 
   void add(const std::shared_ptr<QueuedFeed>& feed, const std::string& name, bool is_default) {
     change_lineup([&](Lineup& lineup) {
-      lineup.feeds[name] = feed->bulletin;
-      if (is_default) lineup.feeds[""] = feed->bulletin;
+      lineup.feeds[name] = feed->served;
+      if (is_default) lineup.feeds[""] = feed->served;
     });
     const std::scoped_lock lock(feeds_mutex_);
     feeds_.push_back(feed);
@@ -87,8 +87,7 @@ class ViewerServer::State {
 
   void remove(const std::shared_ptr<QueuedFeed>& feed) {
     change_lineup([&](Lineup& lineup) {
-      std::erase_if(lineup.feeds,
-                    [&](const auto& entry) { return entry.second == feed->bulletin; });
+      std::erase_if(lineup.feeds, [&](const auto& entry) { return entry.second == feed->served; });
     });
     const std::scoped_lock lock(feeds_mutex_);
     std::erase(feeds_, feed);
@@ -175,8 +174,8 @@ void ViewerFeed::publish(const FramePtr& frame) {
 }
 
 ViewerFeedStatus ViewerFeed::status() const {
-  return {.viewers = feed_->bulletin->viewers.get(),
-          .streams = feed_->bulletin->streams.get(),
+  return {.viewers = feed_->served->viewers.get(),
+          .streams = feed_->served->streams.get(),
           .frames_dropped = feed_->frames_dropped,
           .has_playlist = feed_->has_playlist};
 }

@@ -16,10 +16,10 @@ void ViewerService::handle_request(HttpConnection& connection, const HttpRequest
   const auto feed = lineup_->feeds.find(target.feed);
   if (feed == lineup_->feeds.end()) return connection.reply(refusals().unknown_feed);
 
-  const auto& [name, bulletin] = *feed;
-  if (!target.is_monitor) connection.take_place(bulletin->viewers.place());
+  const auto& [name, served] = *feed;
+  if (!target.is_monitor) connection.take_place(served->viewers.place());
   const bool by_token = target.token_is_in_header && !lineup_->access.open;
-  FeedService& service = feeds_.try_emplace(name, bulletin).first->second;
+  FeedService& service = feeds_.try_emplace(name, served).first->second;
   service.handle_request(connection, request, target,
                          by_token ? Sharing::kByToken : Sharing::kByUrl);
 }
@@ -36,7 +36,7 @@ void ViewerService::follow_lineup() {
   for (auto entry = feeds_.begin(); entry != feeds_.end();) {
     auto& [name, service] = *entry;
     const auto feed = lineup_->feeds.find(name);
-    const bool is_served = feed != lineup_->feeds.end() && feed->second == service.bulletin();
+    const bool is_served = feed != lineup_->feeds.end() && feed->second == service.served();
     service.keep_admitted(is_served ? lineup_->access : ViewerAccess{});
     entry = is_served ? std::next(entry) : feeds_.erase(entry);
   }

@@ -10,7 +10,7 @@
 
 namespace lockstep {
 
-class Bulletin {
+class ServedFeed {
  public:
   /// What one thread knows.
   struct Copy {
