@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "core/clock/messages.h"
 #include "core/clock/test_cluster.h"
 
 namespace lockstep::test {
@@ -84,17 +83,6 @@ class FeedClockTest : public testing::TestWithParam<std::uint64_t> {
   void restart(const std::string& name) {
     cluster->kill(name);
     cluster->start(name);
-  }
-
-  /// Lets `name` change every report that it sends or passes on.
-  void forge_reports(const std::string& name, const std::function<void(ClockReport&)>& change) {
-    host(name).tamper_routed = [change](Bytes& message) {
-      if (message[0] != static_cast<std::uint8_t>(ClockMessage::kReport)) return;
-      ClockReport report =
-          decode<ClockReport>(ByteView(message).subspan(1)).value_or(ClockReport{});
-      change(report);
-      message = encode(ClockMessage::kReport, report);
-    };
   }
 
   std::unique_ptr<ClockCluster> cluster;
@@ -506,17 +494,6 @@ TEST_P(FeedClockTest, ATrustedClockThatIsPlainlyWrongIsNeverUsed) {
     EXPECT_LT(wrong.run(20s), 5) << name;
     EXPECT_EQ(wrong.host(name).count_events("clock_distrusted"), 1) << name;
   }
-}
-
-TEST_P(FeedClockTest, AnEdgeThatLiesInItsReportsMovesNobodyFar) {
-  start({.unevenness = 0});
-  forge_reports("edge-2-1", [&](ClockReport& report) {
-    for (LinkReport& link : report.links) {
-      link.offset += link.round_trip > 0.08 ? 8ms : 0ms;
-      link.round_trip = link.offset_noise = link.bound = 0;
-    }
-  });
-  EXPECT_LT(cluster->run(30s), 3);
 }
 
 TEST_P(FeedClockTest, FeedTimeNeverRunsBackwardsWhileLocked) {

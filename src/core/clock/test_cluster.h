@@ -58,7 +58,9 @@ class ClockHost : public LinkHost, public Router {
                       ByteView message) override;
 
   void send_to_source(LocalTime now, ByteView message) override {
-    send_up(now, {id(), site.role(), address}, message);
+    Bytes report(message.begin(), message.end());
+    if (tamper_report) tamper_report(report);
+    send_up(now, {id(), site.role(), address}, report);
   }
   void send_from_source(LocalTime now, NodeId to, ByteView message) override {
     if (to == id()) {
@@ -75,8 +77,11 @@ class ClockHost : public LinkHost, public Router {
   Site& site;
   FeedClock clock;
   bool paused = false;
-  /// Sees, and may change, what the clock is about to send up or has been sent down.
-  std::function<void(Bytes&)> tamper_routed;
+  /// The skew of a cluster leaves out those that are not.
+  bool honest = true;
+  // They see, and may change, this node's own messages.
+  std::function<void(Bytes&)> tamper_report;
+  std::function<void(Bytes&)> tamper_probe;
 
  private:
   static constexpr auto kUp = static_cast<std::uint8_t>(Channel::kTree);
@@ -147,7 +152,7 @@ class ClockCluster {
   [[nodiscard]] Duration skew() const {
     std::vector<FeedTime> readings;
     for (const auto& [name, one] : hosts) {
-      if (one->site.role() == Role::kEdge && one->locked()) readings.push_back(one->feed_time());
+      if (one->site.role() == Role::kEdge && one->honest && one->locked()) readings.push_back(one->feed_time());
     }
     return readings.empty() ? 0ns : std::ranges::max(readings) - std::ranges::min(readings);
   }
@@ -255,21 +260,22 @@ inline void ClockHost::handle_message(LocalTime now, LocalTime arrived, const Pe
     send_up(now, sender, reader.rest());
   } else if (type == kDown) {
     const auto to = reader.take<NodeId>();
-    Bytes routed(reader.rest().begin(), reader.rest().end());
-    if (tamper_routed) tamper_routed(routed);
-    send_from_source(now, to, routed);
+    send_from_source(now, to, reader.rest());
   } else {
-    clock.handle_message(now, arrived, from, path, message);
+    Bytes probe(message.begin(), message.end());
+    const auto sender = cluster.hosts.find(from.name());
+    if (sender != cluster.hosts.end() && sender->second->tamper_probe) {
+      sender->second->tamper_probe(probe);
+    }
+    clock.handle_message(now, arrived, from, path, probe);
   }
 }
 
 inline void ClockHost::send_up(LocalTime now, const Sender& sender, ByteView message) {
-  Bytes routed(message.begin(), message.end());
-  if (tamper_routed) tamper_routed(routed);
   if (cluster.leader == &site) {
-    clock.handle_from_node(now, sender, routed);
+    clock.handle_from_node(now, sender, message);
   } else if (parent_) {
-    links.send(now, *parent_, encode(kUp, sender), routed);
+    links.send(now, *parent_, encode(kUp, sender), message);
   }
 }
 
