@@ -61,7 +61,7 @@ class DriftFilter {
   /// How far the rate wanders in a second. It comes to 2 ppm in a minute and 5 ppm in five.
   static constexpr double kWander = 0.3e-6;
   /// Wide, or all of a node's young links would err towards no drift together.
-  static constexpr double kUnknownRate = 250e-6;
+  static constexpr double kUnknownRate = 120e-6;
 
   Line line_;
   double offset_variance_ = 0;

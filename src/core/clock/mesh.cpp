@@ -16,7 +16,6 @@ constexpr double kLeastRateNoise = 2e-6;
 // The most weight that one node has in holding another or a region, against all others together.
 constexpr double kMostHoldOnNode = 0.5;
 constexpr double kMostHoldOnRegion = 0.25;
-constexpr double kMostNoiseToPlay = 2e-3;
 
 constexpr double kOffsetPrecision = 30e-6;
 constexpr double kRatePrecision = 0.2e-6;
@@ -55,7 +54,6 @@ Work Mesh::state_equations(FeedTime now) {
   rates_.links.clear();
   offsets_.links.reserve(links.size());
   rates_.links.reserve(links.size());
-  std::vector<double> precisions(nodes.size());
   for (size_t index = 0; index < links.size(); ++index) {
     const auto& [from, to, reported_at, report] = links[index];
     const Line& own = nodes[from].mapping;
@@ -65,10 +63,7 @@ Work Mesh::state_equations(FeedTime now) {
         std::clamp(to_seconds(through.offset - own.offset), -kLargestMisfit, kLargestMisfit);
     const double age = std::abs(to_seconds(own.at - reported_at));
     const double noise = report.offset_noise + (age * (report.rate_noise + kLeastRateNoise));
-    for (const std::uint32_t end : {from, to}) {
-      if (report.fresh) precisions[end] += 1 / squared(noise + kLeastOffsetNoise);
-      nodes[end].measured = precisions[end] >= 1 / squared(kMostNoiseToPlay);
-    }
+    if (report.fresh) nodes[from].measured = nodes[to].measured = true;
     offsets_.links.push_back(
         {from, to, misfit,
          std::sqrt(squared(kLeastOffsetNoise + (kUnevenness * report.round_trip)) +

@@ -21,7 +21,7 @@ class Mesh {
     /// Against the root. kForever if no links lead there.
     Duration guaranteed_error = kForever;
     double rate_noise = 0;
-    /// Its fresh links together fix its offset well enough to play by.
+    /// It has a fresh link.
     bool measured = false;
   };
   struct Link {

@@ -9,11 +9,11 @@ namespace {
 
 using Finding = PeerClock::Finding;
 
-constexpr Duration kProbeEvery = 500ms;
 constexpr Duration kQuickProbeEvery = 40ms;
 /// Probes that fall due this close together share a wake-up.
 constexpr Duration kTick = 100ms;
 constexpr int kMostQuickProbes = 24;
+constexpr Duration kCheckEvery = 500ms;
 constexpr Duration kSilence = 4s;
 constexpr size_t kMostNeighbours = 4096;
 constexpr size_t kMostGuestsOfEdge = 32;
@@ -155,7 +155,7 @@ Finding Neighbours::measure(LocalTime arrived, Path path, Neighbour& neighbour,
   const LocalTime before = std::exchange(neighbour.last_exchange, arrived);
   neighbour.seen_clear = neighbour.seen_clear || clock.floors_confirmed() ||
                          arrived - line.measured > kSilence ||
-                         (line.clear >= before && arrived - before < 2 * kProbeEvery);
+                         (line.clear >= before && arrived - before < 2 * clock.probe_every());
   if (neighbour.seen_clear) {
     line.measured = arrived;
     if (!clock.met_queue(exchange)) line.clear = arrived;
@@ -190,7 +190,7 @@ void Neighbours::forget_clocks(LocalTime now) {
 }
 
 void Neighbours::check_all(LocalTime now) {
-  if (now - last_check_ < kProbeEvery) return;
+  if (now - last_check_ < kCheckEvery) return;
   last_check_ = now;
   for (auto& [path, neighbour] : neighbours_) {
     if (neighbour.chosen) send(now, path, neighbour, true);
@@ -220,7 +220,7 @@ void Neighbours::probe_if_due(LocalTime now, Path path, Neighbour& neighbour) {
   if (neighbour.next_probe <= now + (quick ? kQuickProbeEvery : kTick) / 2) {
     send(now, path, neighbour, quick);
     neighbour.quick_probes += quick ? 1 : 0;
-    neighbour.next_probe = about(quick ? kQuickProbeEvery : kProbeEvery);
+    neighbour.next_probe = about(quick ? kQuickProbeEvery : neighbour.clock.probe_every());
   }
   next_tick_ =
       std::min(next_tick_, std::max(neighbour.next_probe, about(quick ? kQuickProbeEvery : kTick)));

@@ -6,14 +6,16 @@
 namespace lockstep {
 namespace {
 
-constexpr size_t kBatch = 8;
 constexpr size_t kLeastToFind = 4;
-constexpr size_t kEnoughToTrack = 2 * kBatch;
-constexpr size_t kMostSearched = 12 * kBatch;
+constexpr size_t kSmallBatch = 8;
+constexpr size_t kLargeBatch = 32;
+constexpr size_t kMostSearched = 96;
+constexpr Duration kBatchEvery = 4s;
 
 // Delays and errors are in seconds.
 /// Of a time stamp, however calm the path is.
 constexpr double kLeastNoise = 50e-6;
+constexpr double kWantedNoise = 500e-6;
 /// A direction this close to its floor is taken to be clear.
 constexpr double kNearFloor = 2e-3;
 constexpr double kSmallestJump = 4e-3;
@@ -59,7 +61,7 @@ PeerClock::Finding PeerClock::add(const Exchange& exchange, std::optional<Expect
   }
   const Finding finding = check(exchange);
   if (batch_.size() >= kLeastToFind) note_queues();
-  if (batch_.size() < kBatch) return finding;
+  if (batch_.size() < batch_size()) return finding;
   track();
   const Finding route = watch_round_trip(least_of(batch_));
   batch_.clear();
@@ -95,9 +97,9 @@ void PeerClock::search(std::optional<Expected> expected) {
     state_ = State::kSearching;
     filter_->replace_offset(std::min(std::max(0.0, -heights.back), heights.outward),
                             noise + (queue / 2));
-    if (count < kBatch) return;
+    if (count < batch_size()) return;
     // The route has changed while nobody measured it. Only the two mappings know which way.
-    const Delays recent = least_of(std::span(batch_).last(kBatch));
+    const Delays recent = least_of(std::span(batch_).last(batch_size()));
     const double lean = expected && expected->locked
                             ? to_seconds(expected->offset - line().offset)
                             : error_from(Clear::kBoth, recent - floors(), 0);
@@ -110,7 +112,7 @@ void PeerClock::search(std::optional<Expected> expected) {
                           noise + (clear == Clear::kBoth ? queue / 2 : noise));
   state_ = State::kFound;
   last_clear_ = last_exchange_;
-  if (count < kEnoughToTrack) return;
+  if (count < 2 * batch_size()) return;
   state_ = State::kTracking;
   has_floors_ = true;
   searched_ = 0;
@@ -125,7 +127,7 @@ PeerClock::Clear PeerClock::guess_clear_direction(const Delays& heights,
     if (std::abs(heights.back + error) < kNearFloor) return Clear::kBack;
     if (expected->locked) return Clear::kNeither;
   }
-  if (batch_.size() < kBatch) return Clear::kNeither;
+  if (batch_.size() < kSmallBatch) return Clear::kNeither;
 
   // Many packets in a clear direction come close to the quickest, while a queue wanders.
   std::vector<double> outward;
@@ -158,7 +160,7 @@ PeerClock::Clear PeerClock::guess_clear_direction(const Delays& heights,
 PeerClock::Finding PeerClock::check(const Exchange& exchange) {
   const Delays heights = least_of({&exchange, 1}) - path_.floors;
   const auto [lowest, highest] = std::minmax(heights.outward, heights.back);
-  const double slack = tolerance(kBatch) + (3 * filter_->at(last_exchange_).offset_noise());
+  const double slack = tolerance(batch_size()) + (3 * filter_->at(last_exchange_).offset_noise());
   const double early = -lowest - slack;
   // Early one way and late by as much the other: no queue or route does that.
   const bool jumped = early > kSmallestJump && heights.sum() > -slack && heights.sum() < early;
@@ -179,7 +181,7 @@ PeerClock::Finding PeerClock::check(const Exchange& exchange) {
 }
 
 void PeerClock::track() {
-  filter_ = filter_->at(batch_[kBatch / 2].arrived);
+  filter_ = filter_->at(batch_[batch_.size() / 2].arrived);
   state_ = State::kTracking;
   lower_floors(least_of(batch_));
   const Delays heights = least_of(batch_) - floors();
@@ -187,7 +189,7 @@ void PeerClock::track() {
   // A direction that has been rising gently is followed a little further.
   if (std::min(heights.outward, heights.back) > near_floor() * (trend_ ? 2 : 1))
     clear = Clear::kNeither;
-  if (heights.sum() <= tolerance(kBatch)) clear = Clear::kBoth;
+  if (heights.sum() <= tolerance(batch_size())) clear = Clear::kBoth;
   if (clear == Clear::kNeither) {
     trend_.reset();
     // By now a queue could pass for a floor.
@@ -206,7 +208,7 @@ void PeerClock::lower_floors(const Delays& least) {
     path_.detour.reset();
   }
   const double fall = path_.floors.sum() - least.sum();
-  if (fall <= tolerance(kBatch)) {
+  if (fall <= tolerance(batch_size())) {
     // Only part of the way, since a wrong rate can understate a round trip.
     path_.lower_to(path_.floors.sum() - (fall / 4));
   } else if (floors_confirmed_ && level_since_ <= last_exchange_ - kRouteAfter) {
@@ -217,13 +219,13 @@ void PeerClock::lower_floors(const Delays& least) {
     // The floors were measured behind a queue, and so was the line.
     path_.lower_to(least.sum());
     path_.bias.reset();
-    filter_->replace_offset(error_from(Clear::kBoth, least - path_.floors, 0), noise_of(kBatch));
+    filter_->replace_offset(error_from(Clear::kBoth, least - path_.floors, 0), noise_of(batch_size()));
     trend_.reset();
   }
 }
 
 void PeerClock::correct(Clear clear, const Delays& heights) {
-  const double noise = noise_of(kBatch);
+  const double noise = noise_of(batch_size());
   const double error = error_from(clear, heights, noise);
   const double doubt = noise + (clear == Clear::kBoth ? std::abs(heights.sum()) / 2 : noise);
   Line measured = line();
@@ -254,17 +256,17 @@ void PeerClock::correct(Clear clear, const Delays& heights) {
 }
 
 PeerClock::Finding PeerClock::watch_round_trip(const Delays& least) {
-  if (std::abs(least.sum() - level_) > tolerance(kBatch) / 2) {
+  if (std::abs(least.sum() - level_) > tolerance(batch_size()) / 2) {
     level_ = least.sum();
     level_since_ = last_exchange_;
   }
   if (level_since_ > last_exchange_ - kRouteAfter ||
-      least.sum() <= floors().sum() + tolerance(kBatch)) {
+      least.sum() <= floors().sum() + tolerance(batch_size())) {
     return Finding::kNothing;
   }
   // A direction that is still clear keeps its floor, and goes on anchoring the line.
   const auto raised = [&](double floor, double delay) {
-    return std::abs(delay - floor) < tolerance(kBatch) / 2 ? floor : delay;
+    return std::abs(delay - floor) < tolerance(batch_size()) / 2 ? floor : delay;
   };
   path_.detour = {raised(floors().outward, least.outward), raised(floors().back, least.back)};
   return Finding::kRouteChange;
@@ -298,7 +300,7 @@ bool PeerClock::hungry() const { return state_ != State::kTracking && searched_ 
 bool PeerClock::is_impossible(LocalTime sent_by_peer, LocalTime arrived) const {
   if (!sure() || state_ == State::kFound || arrived - last_exchange_ > kFreshFor) return false;
   const double delay = to_seconds(line().peer_time(arrived) - sent_by_peer);
-  return delay < -((path_.floors.sum() / 2) + kSmallestJump + tolerance(kBatch));
+  return delay < -((path_.floors.sum() / 2) + kSmallestJump + tolerance(batch_size()));
 }
 
 std::optional<PathMemory> PeerClock::memory() const {
@@ -351,11 +353,18 @@ double PeerClock::jitter_of(std::span<const Exchange> exchanges) const {
   return std::min(waited.outward, waited.back) / std::max(1.0, 0.8 * (std::ssize(exchanges) - 1.0));
 }
 
+// The quickest of n packets waits an nth as long as a typical one, so more jitter takes more probes.
+size_t PeerClock::batch_size() const {
+  return std::clamp(static_cast<size_t>(path_.jitter / kWantedNoise), kSmallBatch, kLargeBatch);
+}
+
+Duration PeerClock::probe_every() const { return kBatchEvery / static_cast<int>(batch_size()); }
+
 double PeerClock::noise_of(size_t count) const {
   return kLeastNoise + (path_.jitter / static_cast<double>(count));
 }
 
-double PeerClock::near_floor() const { return kNearFloor + (3 * noise_of(kBatch)); }
+double PeerClock::near_floor() const { return kNearFloor + (3 * noise_of(batch_size())); }
 
 double PeerClock::tolerance(size_t count) const { return (kNearFloor / 4) + (5 * noise_of(count)); }
 

@@ -71,6 +71,8 @@ class PeerClock {
   [[nodiscard]] bool sure() const { return floors_confirmed_ && state_ != State::kSearching; }
   /// Whether exchanges are needed as quickly as they can be had.
   [[nodiscard]] bool hungry() const;
+  /// When it is not.
+  [[nodiscard]] Duration probe_every() const;
   /// Whether a packet arrived before it was sent. Only a jump does that.
   [[nodiscard]] bool is_impossible(LocalTime sent_by_peer, LocalTime arrived) const;
   [[nodiscard]] std::optional<PathMemory> memory() const;
@@ -115,6 +117,7 @@ class PeerClock {
   [[nodiscard]] Delays least_of(std::span<const Exchange> exchanges) const;
   [[nodiscard]] double jitter_of(std::span<const Exchange> exchanges) const;
   [[nodiscard]] const Delays& floors() const { return path_.detour ? *path_.detour : path_.floors; }
+  [[nodiscard]] size_t batch_size() const;
   /// How far above its floor the quickest of `count` packets typically is.
   [[nodiscard]] double noise_of(size_t count) const;
   [[nodiscard]] double near_floor() const;
