@@ -150,16 +150,18 @@ Finding Neighbours::measure(LocalTime arrived, Path path, Neighbour& neighbour,
   }
 
   // A node's first path is measured before it asks for the feed. Any other has met a clear line if
-  // one of those found it so between two of its own exchanges.
+  // one of those has only just found it so.
   OwnLine& line = lines_.at(path.line);
   const LocalTime before = std::exchange(neighbour.last_exchange, arrived);
   neighbour.seen_clear = neighbour.seen_clear || clock.floors_confirmed() ||
                          arrived - line.measured > kSilence ||
-                         (line.clear >= before && arrived - before < 2 * clock.probe_every());
-  if (neighbour.seen_clear) {
+                         (before != kLongAgo && line.clear >= std::max(before, arrived - kTick));
+  if (neighbour.seen_clear && (!locked || clock.floors_confirmed())) {
     line.measured = arrived;
     if (!clock.met_queue(exchange)) line.clear = arrived;
-    if ((probe.flags & ClockProbe::kMayBeQueued) == 0) clock.confirm_floors();
+  }
+  if (neighbour.seen_clear && (probe.flags & ClockProbe::kMayBeQueued) == 0) {
+    clock.confirm_floors(expected);
   }
   neighbour.quick_probes = 0;
   return finding;
@@ -169,6 +171,7 @@ Finding Neighbours::weigh_jump(LocalTime now, const Peer& peer, Finding finding)
   if (finding == Finding::kAgreement) jumped_.clear();
   if (finding == Finding::kPerhapsJump || finding == Finding::kJump) check_all(now);
   if (finding != Finding::kJump) return finding;
+  if (now - std::exchange(last_jump_, now) > kSilence) jumped_.clear();
   jumped_.insert(peer.id);
   const bool others = std::ranges::any_of(neighbours_, [&](const Entry& entry) {
     return entry.second.clock.sure() && !jumped_.contains(entry.first.peer);

@@ -112,6 +112,7 @@ class Neighbours {
   size_t guests_ = 0;
   /// Those whose paths have shown a jump since any path last showed that there was none.
   std::set<NodeId> jumped_;
+  LocalTime last_jump_ = kLongAgo;
   LocalTime last_check_ = kLongAgo;
   LocalTime next_tick_ = kNever;
   std::uint64_t bytes_sent_ = 0;

@@ -288,6 +288,15 @@ void PeerClock::inherit(const PathMemory& memory) {
   has_floors_ = floors_confirmed_ = true;
 }
 
+void PeerClock::confirm_floors(std::optional<Expected> expected) {
+  if (state_ >= State::kChecking) return;
+  // No route is taken to be more than twice as slow one way.
+  const bool queued = expected && expected->locked &&
+                      to_seconds(abs(expected->offset - line().offset_at(last_exchange_))) >
+                          (path_.floors.sum() / 6) + (2 * near_floor());
+  floors_confirmed_ = floors_confirmed_ || !queued;
+}
+
 void PeerClock::learn_bias(Duration bias) {
   if (!sure() || state_ != State::kTracking) return;
   if (to_seconds(abs(bias)) > path_.floors.sum() + kNearFloor) return;

@@ -62,7 +62,7 @@ class PeerClock {
   void inherit(const PathMemory& memory);
   /// Says that some exchange so far has met no queue on either end's own line. Until then the
   /// floors may hold such a queue, so they are neither relied on nor remembered.
-  void confirm_floors() { floors_confirmed_ = floors_confirmed_ || state_ < State::kChecking; }
+  void confirm_floors(std::optional<Expected> expected);
   void learn_bias(Duration bias);
 
   [[nodiscard]] bool measured() const { return filter_.has_value(); }
