@@ -27,6 +27,7 @@ constexpr double kSlowestQueue = 500e-6;
 constexpr Duration kRouteAfter = 20s;
 /// A link's report counts as a measurement for this long after a direction was last clear.
 constexpr Duration kFreshFor = 12s;
+constexpr Duration kShortestCalm = 750ms;
 constexpr Duration kBoundStandsFor = 3s;
 
 using Clear = PeerClock::Clear;
@@ -149,10 +150,10 @@ PeerClock::Clear PeerClock::guess_clear_direction(const Delays& heights,
     if (path_.outward_queued && !path_.back_queued && spread(back, 3) < 1) return Clear::kBack;
   }
   // A queue can rest for seconds, so it takes a long calm to show that one has gone.
-  const Duration calm = path_.outward_queued && path_.back_queued ? kFreshFor - 1s : kFreshFor / 4;
+  const Duration calm = path_.outward_queued && path_.back_queued ? kFreshFor - 1s : kShortestCalm;
   if (last_exchange_ - batch_.front().arrived < calm) return Clear::kNeither;
-  if (spread(outward, 2) < 1 && spread(back, 2) > 2) return Clear::kOutward;
-  if (spread(back, 2) < 1 && spread(outward, 2) > 2) return Clear::kBack;
+  if (spread(outward, 2) < 1 && spread(back, 2) > 3) return Clear::kOutward;
+  if (spread(back, 2) < 1 && spread(outward, 2) > 3) return Clear::kBack;
   return Clear::kNeither;
 }
 
@@ -219,7 +220,8 @@ void PeerClock::lower_floors(const Delays& least) {
     // The floors were measured behind a queue, and so was the line.
     path_.lower_to(least.sum());
     path_.bias.reset();
-    filter_->replace_offset(error_from(Clear::kBoth, least - path_.floors, 0), noise_of(batch_size()));
+    filter_->replace_offset(error_from(Clear::kBoth, least - path_.floors, 0),
+                            noise_of(batch_size()));
     trend_.reset();
   }
 }
@@ -362,7 +364,8 @@ double PeerClock::jitter_of(std::span<const Exchange> exchanges) const {
   return std::min(waited.outward, waited.back) / std::max(1.0, 0.8 * (std::ssize(exchanges) - 1.0));
 }
 
-// The quickest of n packets waits an nth as long as a typical one, so more jitter takes more probes.
+// The quickest of n packets waits an nth as long as a typical one, so more jitter takes more
+// probes.
 size_t PeerClock::batch_size() const {
   return std::clamp(static_cast<size_t>(path_.jitter / kWantedNoise), kSmallBatch, kLargeBatch);
 }

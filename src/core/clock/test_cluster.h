@@ -152,7 +152,8 @@ class ClockCluster {
   [[nodiscard]] Duration skew() const {
     std::vector<FeedTime> readings;
     for (const auto& [name, one] : hosts) {
-      if (one->site.role() == Role::kEdge && one->honest && one->locked()) readings.push_back(one->feed_time());
+      if (one->site.role() == Role::kEdge && one->honest && one->locked())
+        readings.push_back(one->feed_time());
     }
     return readings.empty() ? 0ns : std::ranges::max(readings) - std::ranges::min(readings);
   }
