@@ -85,7 +85,7 @@ Room Uplink::room_for(Role asker, const Child* child) const {
   const double whole = bits_per_second().value_or(kChildrenWithoutLimit * bps_for(Role::kEdge));
   const double fits = std::clamp((whole - others) / bps_for(asker), 0.0, 9999.0);
   return {.spare = std::max<std::uint16_t>(static_cast<std::uint16_t>(fits),
-                                           is_member || others <= 0 ? 1 : 0),
+                                           is_member || subscribers_ == 0 ? 1 : 0),
           .load_percent = static_cast<std::uint8_t>(
               std::clamp(std::ceil(100 * (others + bps_for(asker)) / whole), 0.0, 255.0)),
           .children = static_cast<std::uint16_t>(subscribers_)};

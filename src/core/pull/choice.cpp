@@ -64,14 +64,12 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
   const bool is_left_behind = next != nullptr && is_further_on(*next) &&
                               now > cut_off_at_ + current.meter.round_trip() + kTimeToAnswer;
   const bool is_starved = cost_of_starving(context_, current) > 0ms;
-  ladder_.main_has_stopped =
-      is_left_behind && (is_starved || current.meter.has_missed(now, kProbesForDoubt));
-
+  ladder_.main_state = !is_quiet                                        ? MainState::kSending
+                       : current.meter.has_missed(now, kProbesForDoubt) ? MainState::kSilent
+                       : is_left_behind                                 ? MainState::kLeftBehind
+                                                                        : MainState::kQuiet;
   const bool is_silent =
       current.answered_at == kLongAgo || current.meter.has_missed(now, kProbesForDeath);
-  ladder_.silent_since.reset();
-  if (is_quiet && current.meter.has_missed(now, kProbesForDoubt))
-    ladder_.silent_since = current.heard_at();
   if (is_left_behind && is_silent && next->has_answered_since(current.heard_at()))
     return "it fell silent";
   if (current.distrust.left(now) > (next != nullptr ? next->distrust.left(now) : 0ms)) {

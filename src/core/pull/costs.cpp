@@ -39,7 +39,7 @@ Duration cost_in_any_use(const TreeContext& context, const Situation& situation,
       situation.line_bps.at(supplier.path.line) ? supplier.meter.loss() : supplier.loss();
   Duration cost = (Duration(offer.age) / 2) + (supplier.meter.distance() * 3 / 2) +
                   penalty(loss, 400ms, 0.2, 8s) +
-                  penalty(offer.room.load_percent / 100.0, 120ms, 0.8, 500ms);
+                  penalty(offer.room.load_percent / 100.0, 80ms, 0.8, 200ms);
   if (supplier.region != context.region) cost += kOtherRegion;
   cost += (static_cast<int>(offer.path.size()) - 1) * (situation.is_edge ? kEdgeTier : kRelayTier);
   if (supplier.role == Role::kSource && situation.is_edge) cost += kEdgeAtSource;
@@ -92,6 +92,8 @@ Duration cost_as_backup(const TreeContext& context, const Situation& situation,
   if (cover_of(situation, supplier, main) != Cover::kOnRequest) {
     cost += supplier.costly ? kCostlyLine : kFlowsAlways;
   }
+  // A node that is short of time keeps the nearest backup, and leaves spreading to the others.
+  cost += std::min<Duration>(3 * shortfall_of(situation, supplier, main), kFailsTogether);
   const unsigned ahead = supplier.offer.room.claims_ahead;
   if (!has_room_as_backup(supplier)) {
     cost += 3 * kCrowded;

@@ -46,15 +46,20 @@ class LineCapacity {
   };
 
   void note_full(LocalTime now, const Step& step);
-  void grow(LocalTime now, const Step& step, double bps);
+  void grow(LocalTime now, const Step& step, double bps, bool has_swelled);
 
   std::optional<Found> found_;
-  /// Longer than a burst, and than most gaps between keyframes.
-  RecentMost<double> most_delivered_{700ms};
-  double usual_loss_ = 0.03;
+  /// By step. Longer than a burst, and than most gaps between keyframes, and a pause ages nothing.
+  std::array<double, 14> delivered_{};
+  size_t steps_ = 0;
+  double usual_loss_ = 0.07;
   Duration last_queue_{};
+  /// The median change of the queue from step to step, which is the path's jitter.
+  Duration noise_ = 10ms;
   int rising_steps_ = 0;
   int heavy_steps_ = 0;
+  /// About the share of recent steps in which a queue stood that the feed had not made.
+  double crowded_ = 0;
   LocalTime queued_at_ = kLongAgo;
 };
 

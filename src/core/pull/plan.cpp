@@ -119,6 +119,11 @@ Cover cover_of(const Situation& situation, const Supplier& backup, const Supplie
              : Cover::kAlways;
 }
 
+Duration shortfall_of(const Situation& situation, const Supplier& backup, const Supplier& main) {
+  return std::max<Duration>(0ms, last_chance(situation, backup) + round_of(situation, backup) -
+                                     lead_on_arrival(situation, main));
+}
+
 bool has_room_as_backup(const Supplier& backup) {
   return backup.offer.room.claims_ahead < backup.offer.room.spare;
 }
@@ -139,7 +144,13 @@ std::vector<Rung> make_plan(const Situation& situation, const Ladder& ladder) {
     rung.terms.stripe = stripes[plan.size()];
     spend_slack(situation, *carrier, situation.is_edge && ladder.backups.empty(), rung.terms);
     ask_from(situation, rung, last_chance(situation, *carrier) + round_of(situation, *carrier));
-    if (!ladder.main_has_stopped) {
+    // On a line that is too thin, a carrier pauses because it leaves out groups of pictures.
+    const bool may_be_skipping =
+        rung.terms.kbps * 1e3 < 1.15 * feed_bps * rung.terms.stripe.share();
+    const bool has_stopped =
+        ladder.main_state >= (may_be_skipping ? MainState::kSilent : MainState::kLeftBehind) &&
+        situation.now > carrier->arrivals.last_at() + kReportDelay;
+    if (!has_stopped) {
       const Arrivals& arrivals = carrier->arrivals;
       left_on_line[carrier->path.line] -=
           std::max(arrivals.rate().bps(situation.now) / (1 - std::min(arrivals.recent_loss(), 0.5)),
@@ -153,13 +164,13 @@ std::vector<Rung> make_plan(const Situation& situation, const Ladder& ladder) {
       lead_on_arrival(situation, main) - (3 * Duration(plan.front().terms.gathering)) -
       kOrderMargin -
       std::max<Duration>(main.offer.repaired_age - main.offer.age, round_of(situation, main));
-  Duration above_is_done = ladder.silent_since ? kMaxLatency : main_is_done;
+  Duration above_is_done = ladder.main_state == MainState::kSending ? main_is_done : kMaxLatency;
   for (Supplier* backup : ladder.backups) {
     const bool is_first = plan.size() == ladder.carriers.size();
     const Duration latest = last_chance(situation, *backup);
     const Cover cover = cover_of(situation, *backup, main);
     double& left = left_on_line[backup->path.line];
-    const double bps = left * (is_first && ladder.main_has_stopped ? 1 : 2.0 / 3);
+    const double bps = left * (is_first && ladder.main_state != MainState::kSending ? 1 : 2.0 / 3);
     // A flow that goes on with no fault is worth it only once, and only where it has room.
     const bool is_worth_it = is_first ? cover == Cover::kOnRequest ||
                                             (cover == Cover::kAlways &&
@@ -167,14 +178,14 @@ std::vector<Rung> make_plan(const Situation& situation, const Ladder& ladder) {
                                       : latest < std::max(main_is_done, above_is_done);
     if (!is_worth_it || bps < 0.05 * feed_bps) continue;
 
-    left -= bps;
+    left -= std::min(bps, full_pace_bps(situation.beacon));
     Rung rung{backup, terms_for(situation, *backup, bps)};
     const Duration round = round_of(situation, *backup);
     const Duration lead =
         std::max(latest, std::min(above_is_done, latest + ((is_first ? 2 : 1) * round)));
     ask_from(situation, rung, cover == Cover::kAlways ? kMaxLatency : lead);
     // Nobody waits for a rung that may be dead.
-    if (!ladder.silent_since || backup->has_answered_since(*ladder.silent_since)) {
+    if (ladder.main_state != MainState::kSilent || backup->has_answered_since(main.heard_at())) {
       above_is_done = lead - round;
     }
     plan.push_back(rung);

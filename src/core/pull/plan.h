@@ -33,16 +33,24 @@ struct Situation {
   [[nodiscard]] std::optional<double> capacity_of(Path path) const;
 };
 
+/// How much is known of a pause in the main supplier's flow.
+enum class MainState : std::uint8_t {
+  kSending,
+  /// It sends nothing, so there are no repairs to wait for. The source may be what has stopped.
+  kQuiet,
+  /// The feed goes on elsewhere, so it needs none of its line.
+  kLeftBehind,
+  /// It does not answer either. Others may have died with it.
+  kSilent,
+};
+
 /// The suppliers that a node has chosen.
 struct Ladder {
   /// The main supplier first. Any others add their lines to its line, which is too thin alone.
   std::vector<Supplier*> carriers;
   /// In the order in which they are asked.
   std::vector<Supplier*> backups;
-  /// The main supplier has stopped while the feed goes on, so it needs none of its line.
-  bool main_has_stopped = false;
-  /// Set while the main supplier neither sends nor answers. Others may have died with it.
-  std::optional<LocalTime> silent_since;
+  MainState main_state = MainState::kSending;
 };
 
 struct Rung {
@@ -65,6 +73,9 @@ enum class Cover : std::uint8_t {
 [[nodiscard]] bool is_in_time(const Situation& situation, const Supplier& supplier);
 [[nodiscard]] Cover cover_of(const Situation& situation, const Supplier& backup,
                              const Supplier& main);
+/// How much longer the latency would have to be for a backup to have a round of repair too.
+[[nodiscard]] Duration shortfall_of(const Situation& situation, const Supplier& backup,
+                                    const Supplier& main);
 /// Whether a backup's uplink would do if all who share this node's main supplier turned to it.
 [[nodiscard]] bool has_room_as_backup(const Supplier& backup);
 /// What carries the feed in comfort.
