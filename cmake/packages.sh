@@ -4,11 +4,11 @@
 build_packages=(
   cmake g++ ninja-build pkgconf
   libbitstream-dev libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libgmock-dev
-  libgtest-dev libisal-dev libsodium-dev libsrt-openssl-dev libssl-dev libtomlplusplus-dev
-  libxxhash-dev nlohmann-json3-dev zlib1g-dev
+  libgtest-dev libisal-dev librist-dev libsodium-dev libsrt-openssl-dev libssl-dev
+  libtomlplusplus-dev libxxhash-dev nlohmann-json3-dev zlib1g-dev
 )
 [[ $(uname -m) != x86_64 ]] || build_packages+=(libipsec-mb-dev)
-test_packages=(curl ffmpeg python3 qemu-user srt-tools)
+test_packages=(curl ffmpeg python3 qemu-user rist-tools srt-tools)
 packaging_packages=(dpkg-dev file)
 # Tests that need one of these are skipped without it. ./run test leaves them out, since they are
 # large, and Debian starts nginx and Prometheus as services when it installs them.

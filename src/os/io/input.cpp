@@ -26,6 +26,8 @@ void read(const StreamUrl& url, io::Worker& worker, const io::ChunkHandler& deli
       return read_udp(url, worker, deliver);
     case Transport::kSrt:
       return read_srt(url, worker, deliver);
+    case Transport::kRist:
+      return read_rist(url, worker, deliver);
     case Transport::kStandardStream:
     case Transport::kFile:
       return read_file(url, worker, deliver);
@@ -41,6 +43,7 @@ class Input::State {
     for (const StreamUrl& url : urls) {
       const size_t leg = workers_.size();
       io::Worker& worker = workers_.emplace_back(io::Worker::Kind::kInput, url.name, events);
+      if (!url.caution.empty()) worker.warn(url.caution);
       worker.start([this, url, leg, &worker] {
         read(url, worker, [this, leg](io::Chunk chunk) { push(leg, std::move(chunk)); });
       });

@@ -1,7 +1,11 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <sched.h>
 #include <sys/stat.h>
 
+#include <thread>
+
+#include "core/input/rtp.h"
 #include "os/io/test_tools.h"
 
 namespace lockstep::io {
@@ -56,6 +60,47 @@ TEST(UdpInput, TakesIpv6) {
   EXPECT_TRUE(input.receives(joined(small_frames(10))));
 }
 
+TEST(UdpInput, CarriesOneLegAndNamesTheOther) {
+  const std::array<std::string, 2> addresses{"127.0.0.1:" + free_port(),
+                                             "127.0.0.1:" + free_port()};
+  TestInput input("rtp://" + addresses[0], "rtp://" + addresses[1]);
+  ASSERT_TRUE(input.logs("input_open", 2));
+  const TestSocket encoder;
+  ts::TestStream stream({.picture_bytes = 500, .keyframe_bytes = 900});
+  std::vector<Bytes> sent;
+  const auto send = [&](size_t leg) {
+    const RtpHeader header = rtp_header(sent.size(), {}, 7);
+    sent.push_back(stream.next_frame());
+    encoder.send(addresses.at(leg), joined({{header.begin(), header.end()}, sent.back()}), 9000);
+  };
+  ASSERT_TRUE(input.run_until([&] {
+    send(1);
+    return input.events.count(addresses[0] + " brings nothing") > 0;
+  }));
+  EXPECT_TRUE(input.receives(joined(sent)));
+}
+
+TEST(UdpOutput, BindsItsLocalAddress) {
+  const std::string port = free_port();
+  TestInput input("udp://127.0.0.9@127.0.0.1:" + port);
+  TestOutputs sender({"udp://127.0.0.1:" + port + "?localaddr=127.0.0.9"});
+  ASSERT_TRUE(input.logs("input_open") && sender.logs("output_open"));
+  sender.play(small_frames(10));
+  EXPECT_TRUE(input.receives(joined(small_frames(10))));
+}
+
+TEST(SrtOutput, BindsItsLocalAddressAndPassesTuningToLibsrt) {
+  const std::string url = "srt://127.0.0.1:" + free_port() + "?latency=500&";
+  const std::string own = "127.0.0.9:" + free_port();
+  TestInput input(url + "mode=listener&lossmaxttl=40&tlpktdrop=1&nakreport=1&drifttracer=0");
+  TestOutputs sender(
+      {url + "bind=" + own +
+       "&maxbw=0&inputbw=9000000&oheadbw=25&mss=1360&ipttl=9&iptos=4&conntimeo=5000"});
+  ASSERT_TRUE(input.logs("connected to " + own) && sender.logs("sending to"));
+  sender.play(small_frames(10));
+  EXPECT_TRUE(input.receives(joined(small_frames(10))));
+}
+
 TEST(MulticastInput, CarriesOnlyItsOwnGroupAndSender) {
   const std::string rest = fmt::format(":{}?interface=lo", free_port());
   TestInput first("udp://239.255.7.1" + rest);
@@ -71,6 +116,30 @@ TEST(MulticastInput, CarriesOnlyItsOwnGroupAndSender) {
   EXPECT_TRUE(twin.receives(joined(small_frames(10, 1))));
   EXPECT_TRUE(second.receives(joined(small_frames(10, 2))));
   EXPECT_TRUE(choosy.receives({}));
+}
+
+TEST(MulticastInput, JoinsAgainWhenItsInterfaceIsMadeAgain) {
+  // A network namespace belongs to one thread, and to the threads and programs that it starts.
+  std::jthread([] {
+    const std::string make =
+        "PATH=$PATH:/usr/sbin:/sbin; ip link add feed type veth peer name far && "
+        "ip addr add 192.0.2.1/24 dev feed && ip link set feed up && ip link set far up";
+    if (unshare(CLONE_NEWNET) != 0 || !Command(make).succeeds()) {
+      GTEST_SKIP() << "it takes root and iproute2";
+    }
+    const std::string url = "udp://239.255.7.1:5000?interface=feed";
+    TestInput input(url);
+    for (int life = 0; life < 2; ++life) {
+      TestOutputs encoder({url});
+      ts::TestStream stream({.picture_bytes = 500, .keyframe_bytes = 2000});
+      const size_t before = input.cuts.size();
+      ASSERT_TRUE(input.run_until([&] {
+        encoder.play({stream.next_frame()}, 15ms);
+        return input.cuts.size() > before + 10;
+      })) << life;
+      ASSERT_TRUE(Command("PATH=$PATH:/usr/sbin:/sbin; ip link del feed; " + make).succeeds());
+    }
+  }).join();
 }
 
 TEST(FileInput, PlaysAtItsOwnPaceAndLoops) {

@@ -28,6 +28,8 @@ unsigned interface_index(const std::string& interface) {
       return if_nametoindex(entry->ifa_name);
     }
   }
+  // Loopback has all of 127.0.0.0/8, and lists only the first.
+  if (wanted && wanted->is_v4() && wanted->ip[12] == IN_LOOPBACKNET) return if_nametoindex("lo");
   throw std::runtime_error(fmt::format("this machine has no interface \"{}\"", interface));
 }
 
@@ -70,6 +72,19 @@ void join_group(const UdpSocket& socket, const Address& group, const std::option
   } else {
     set_option(socket, level, MCAST_JOIN_GROUP, group_req{index, storage_of(group)}, failure);
   }
+}
+
+void receive_through(const UdpSocket& socket, const std::string& interface) {
+  const auto index = static_cast<int>(interface_index(interface));
+  if (index == 0) return;
+  set_option(socket, SOL_SOCKET, SO_BINDTOIFINDEX, index, "cannot listen on that interface");
+}
+
+Address sending_address(const Address& to, const std::string& interface, std::uint16_t port) {
+  const std::optional<Address> named = HostPort{interface, port}.numeric();
+  // An address of the other family still names an interface.
+  if (named && named->is_v4() == to.is_v4()) return *named;
+  return to.is_v4() ? Address::v4(INADDR_ANY, port) : Address{.port = port};
 }
 
 void send_through(const UdpSocket& socket, const Address& to, const std::string& interface) {

@@ -17,6 +17,10 @@ Address resolve_host(const std::string& host, std::uint16_t port);
 
 void join_group(const UdpSocket& socket, const Address& group, const std::optional<Address>& sender,
                 const std::string& interface);
+/// Takes only what comes in by that interface.
+void receive_through(const UdpSocket& socket, const std::string& interface);
+/// What a socket that sends to `to` binds: `interface` if it is an address, or else any.
+Address sending_address(const Address& to, const std::string& interface, std::uint16_t port);
 void send_through(const UdpSocket& socket, const Address& to, const std::string& interface);
 
 }  // namespace lockstep::io

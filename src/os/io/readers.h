@@ -11,6 +11,7 @@ namespace lockstep::io {
 
 void read_udp(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver);
 void read_srt(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver);
+void read_rist(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver);
 /// A file, a named pipe or standard input.
 void read_file(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver);
 

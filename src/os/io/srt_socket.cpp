@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "os/io/multicast.h"
+#include "os/io/srt_tuning.h"
 #include "os/net/os_clock.h"
 #include "os/net/socket_address.h"
 #include "os/net/udp_socket.h"
@@ -96,6 +97,22 @@ SrtSocket::SrtSocket(const StreamUrl& url) : SrtSocket(create_socket(), {}) {
   set_option(id_, SRTO_PASSPHRASE, url.passphrase);
   if (url.key_bytes) set_option(id_, SRTO_PBKEYLEN, *url.key_bytes);
   if (!url.listener) set_option(id_, SRTO_STREAMID, url.stream_id);
+  set_option(id_, SRTO_PACKETFILTER, url.srt_packet_filter);
+  if (!HostPort{url.interface}.numeric()) set_option(id_, SRTO_BINDTODEVICE, url.interface);
+  for (const auto& [place, value] : url.srt_tunings) {
+    const SrtTuning& tuning = kSrtTunings.at(place);
+    if (tuning.is_rate()) {
+      set_option(id_, tuning.option, &value, sizeof value);
+    } else {
+      set_option(id_, tuning.option, static_cast<std::int32_t>(value));
+    }
+  }
+}
+
+void SrtSocket::bind(const Address& address, std::string_view failure) const {
+  if (!address.is_v4()) set_option(id_, SRTO_IPV6ONLY, 0);
+  const SocketAddress name(address);
+  srt_checked(srt_bind(id_, name.get(), static_cast<int>(name.size())), failure);
 }
 
 SrtSocket::~SrtSocket() {
@@ -111,6 +128,8 @@ SrtSocket& SrtSocket::operator=(SrtSocket other) noexcept {
 SrtSocket SrtSocket::call(const StreamUrl& url, const Worker& worker) {
   SrtSocket socket(url);
   socket.peer_ = resolve_host(url.host, url.port);
+  const Address own = sending_address(socket.peer_, url.interface, url.local_port);
+  socket.bind(own, "cannot call from " + own.to_string());
   const SocketAddress name(socket.peer_);
   srt_checked(srt_connect(socket.id_, name.get(), static_cast<int>(name.size())), "cannot call");
   while (srt_getsockstate(socket.id_) == SRTS_CONNECTING && !worker.stopping() &&
@@ -139,10 +158,8 @@ SrtListener::SrtListener(const StreamUrl& url, Worker& worker)
       stream_id_(url.stream_id),
       address_(resolve_host(url.host, url.port)),
       socket_(url) {
-  if (!address_.is_v4()) set_option(id(), SRTO_IPV6ONLY, 0);
-  const SocketAddress name(address_);
   const std::string failure = "cannot listen on " + address_.to_string();
-  srt_checked(srt_bind(id(), name.get(), static_cast<int>(name.size())), failure);
+  socket_.bind(address_, failure);
   srt_checked(srt_listen_callback(id(), screen, this), failure);
   srt_checked(srt_listen(id(), kBacklog), failure);
 }

@@ -27,6 +27,8 @@ class SrtSocket {
   /// Waits until the call is answered or has failed.
   static SrtSocket call(const StreamUrl& url, const Worker& worker);
 
+  void bind(const Address& address, std::string_view failure) const;
+
   [[nodiscard]] SRTSOCKET id() const { return id_; }
   [[nodiscard]] const Address& peer() const { return peer_; }
   [[nodiscard]] bool connected() const { return srt_getsockstate(id_) == SRTS_CONNECTED; }

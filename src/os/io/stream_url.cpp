@@ -3,15 +3,29 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cctype>
 #include <charconv>
+#include <regex>
 #include <stdexcept>
+#include <utility>
 
 #include "core/base/percent.h"
 #include "core/ts/packet.h"
+#include "os/io/multicast.h"
+#include "os/io/srt_tuning.h"
 #include "os/net/socket_address.h"
 
 namespace lockstep {
 namespace {
+
+constexpr size_t kLongestUrl = 2048;
+/// librist's own default.
+constexpr Duration kRistBuffer = 1s;
+constexpr std::string_view kAmbiguousPassphrase =
+    "its passphrase has a + or a %, which tools read differently. Here + is a plus and %XX is one "
+    "character, but the peer may take + for a space, or %XX as it stands. Letters, digits and - "
+    "are "
+    "safe";
 
 enum class Direction : std::uint8_t { kIn, kOut };
 
@@ -31,22 +45,70 @@ std::pair<std::string_view, std::string_view> split(std::string_view text, char 
   return {text.substr(0, at), text.substr(at + 1)};
 }
 
-std::optional<int> to_int(std::string_view text) {
-  int value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+std::optional<std::int64_t> to_int(std::string_view text) {
+  std::int64_t value = 0;
+  const bool is_hex = text.starts_with("0x");
+  const auto [end, error] =
+      std::from_chars(text.begin() + (is_hex ? 2 : 0), text.end(), value, is_hex ? 16 : 10);
   return error == std::errc{} && end == text.end() ? std::optional(value) : std::nullopt;
+}
+
+std::string lower_case(std::string_view text) {
+  std::string lower(text);
+  for (char& letter : lower) letter = static_cast<char>(std::tolower(letter & 0xff));
+  return lower;
+}
+
+std::string unbracketed(std::string_view host) {
+  const bool bracketed = host.starts_with('[') && host.ends_with(']');
+  return std::string(bracketed ? host.substr(1, host.size() - 2) : host);
+}
+
+std::optional<Transport> network_transport(std::string_view scheme) {
+  if (scheme == "udp") return Transport::kUdp;
+  if (scheme == "rtp") return Transport::kRtp;
+  if (scheme == "srt") return Transport::kSrt;
+  return scheme == "rist" ? std::optional(Transport::kRist) : std::nullopt;
+}
+
+/// Whether this is more likely a mistyped address than the name of a file.
+bool looks_like_address(std::string_view place) {
+  static const std::regex kPath(R"((\.{0,2}/(?!/)).*)");
+  static const std::regex kScheme(R"(\s*([a-z0-9+]+\s*[:;]\s*[/\\]|[a-z]+//|//|@|pipe:).*)"
+                                  R"(|\s*(udp|rtp|srt|rist)\s*[:;@\\].*)");
+  static const std::regex kMediaFile(R"(.*\.(ts|m2ts|mts|m2t|trp|mpg|mpeg|mpegts))");
+  static const std::regex kHost(R"(.*:.*|[0-9.\s]+|.*(\d+\.){3}\d+.*|localhost\b.*)"
+                                R"(|([a-z0-9-]+\.){2,}[a-z]+|(udp|rtp|srt|rist)\b.*\d)");
+  const std::string text = lower_case(place);
+  if (std::regex_match(text, kPath)) return false;
+  return std::regex_match(text, kScheme) ||
+         (!std::regex_match(text, kMediaFile) && std::regex_match(text, kHost));
+}
+
+bool is_address(const std::string& host) { return !host.empty() && HostPort{host}.numeric(); }
+
+bool is_every_address(const std::string& host) {
+  const std::optional<Address> address = HostPort{host}.numeric();
+  // The resolver takes "0" and "0.0" for that too.
+  return address == Address{} || address == Address::v4(0, 0) ||
+         host.find_first_not_of("0.") == std::string::npos;
+}
+
+bool is_group(const std::string& host) {
+  return is_address(host) && io::is_multicast(HostPort{host}.numeric().value_or(Address{}));
 }
 
 struct Option {
   std::string_view key;
   std::string value;
 
-  [[nodiscard]] int number(int least, int most) const {
-    const std::optional<int> parsed = to_int(value);
+  template <class Number>
+  [[nodiscard]] Number number(Number least, Number most) const {
+    const std::optional<std::int64_t> parsed = to_int(value);
     if (!parsed || *parsed < least || *parsed > most) {
       fail("{} must be a number from {} to {}", key, least, most);
     }
-    return *parsed;
+    return static_cast<Number>(*parsed);
   }
 
   [[nodiscard]] bool flag() const {
@@ -57,12 +119,17 @@ struct Option {
 
   /// srt-live-transmit counts in milliseconds and ffmpeg in microseconds; their ranges do not meet.
   [[nodiscard]] Duration latency() const {
-    const bool has_unit = value.ends_with("ms");
-    const int count = to_int(value.substr(0, value.size() - (has_unit ? 2 : 0))).value_or(-1);
-    const Duration span =
-        has_unit || count < 20'000 ? count * Duration{1ms} : count * Duration{1us};
-    if (span < 0s || span >= 20s) fail("{} must be under 20 s, as in {}=120ms", key, key);
-    return span;
+    double count = 0;
+    const auto [end, error] = std::from_chars(value.data(), value.data() + value.size(), count);
+    const std::string_view unit(end, value.data() + value.size());
+    if (error != std::errc{} || !is_one_of(unit, {"", "ms", "s"})) {
+      fail("{0} must be a time, as in {0}=120ms or {0}=2s", key);
+    }
+    const double ms = unit == "s"                       ? count * 1000
+                      : unit.empty() && count >= 20'000 ? count / 1000
+                                                        : count;
+    if (!(ms >= 0 && ms < 20'000)) fail("{0} must be from 0 to under 20 s, as in {0}=120ms", key);
+    return from_ms(ms);
   }
 };
 
@@ -72,51 +139,59 @@ class Parser {
       : input_(direction == Direction::kIn), folder_(std::move(folder)) {}
 
   StreamUrl parse(std::string_view text) {
+    if (text.size() > kLongestUrl) fail("a URL may have {} characters at most", kLongestUrl);
     const auto [place, query] = split(text, '?');
     url_.name = place;
     read_place(place);
     for (std::string_view rest = query; !rest.empty(); rest = split(rest, '&').second) {
       const auto [key, value] = split(split(rest, '&').first, '=');
       if (!key.empty()) read_option({key, percent_decoded(value)});
+      if (is_one_of(key, {"passphrase", "secret"}) && value.find_first_of("+%") != value.npos) {
+        url_.caution = kAmbiguousPassphrase;
+      }
     }
     if (url_.port != 0) settle_host();
+    if (url_.transport == Transport::kRist) check_rist();
     return url_;
   }
 
  private:
   void read_place(std::string_view place) {
-    const auto [scheme, rest] = split(place, ':');
+    const std::string scheme = lower_case(split(place, ':').first);
+    const std::string_view rest = split(place, ':').second;
+    const std::optional<Transport> transport = network_transport(scheme);
     if (is_one_of(place, {"-", "pipe:", "file://con", input_ ? "pipe:0" : "pipe:1",
                           input_ ? "stdin" : "stdout", input_ ? "/dev/stdin" : "/dev/stdout"})) {
       url_.transport = Transport::kStandardStream;
       url_.name = input_ ? "standard input" : "standard output";
-    } else if (is_one_of(scheme, {"udp", "rtp", "srt"}) && rest.starts_with("//")) {
-      url_.transport = scheme == "udp"   ? Transport::kUdp
-                       : scheme == "rtp" ? Transport::kRtp
-                                         : Transport::kSrt;
+    } else if (transport && rest.starts_with("//")) {
+      url_.transport = *transport;
+      if (transport == Transport::kRist) url_.latency = kRistBuffer;
       read_address(scheme, rest.substr(2));
     } else if (scheme == "file") {
       read_path(percent_decoded(rest.substr(rest.starts_with("//") ? 2 : 0)));
-    } else if (rest.starts_with("/") || scheme == "pipe" || HostPort::parse(place) ||
-               is_one_of(scheme, {"udp", "rtp", "srt"})) {
-      fail("write udp://HOST:PORT, rtp://HOST:PORT, srt://HOST:PORT, a file's path, or - for {}",
-           input_ ? "standard input" : "standard output");
+    } else if (looks_like_address(place)) {
+      fail(
+          "write udp://HOST:PORT, rtp://HOST:PORT, srt://HOST:PORT, rist://HOST:PORT, or - for {}; "
+          "for a file of this name, put ./ before it",
+          input_ ? "standard input" : "standard output");
     } else {
       read_path(place);
     }
   }
 
   void read_path(const std::filesystem::path& path) {
-    if (path.empty()) fail("give a file's path, or a URL such as udp://127.0.0.1:5000");
+    if (path.empty()) fail("give a file's path, or a URL such as rtp://127.0.0.1:5000");
     url_.transport = Transport::kFile;
     url_.path = folder_ / path;
   }
 
   void read_address(std::string_view scheme, std::string_view address) {
     if (address.ends_with('/')) address.remove_suffix(1);
-    if (address.find('@') != std::string_view::npos) {
+    const bool has_at = address.find('@') != std::string_view::npos;
+    if (has_at) {
       const auto [sender, rest] = split(address, '@');
-      if (!sender.empty() && (!input_ || url_.transport == Transport::kSrt)) {
+      if (!sender.empty() && (!input_ || !is_udp())) {
         fail("only a UDP or RTP input takes SENDER@ before its address");
       }
       url_.sender = unbracketed(sender);
@@ -131,25 +206,17 @@ class Parser {
     }
     url_.host = place->host;
     url_.port = place->port;
-    url_.listener =
-        url_.transport == Transport::kSrt && is_one_of(url_.host, {"", "0.0.0.0", "::"});
+    if (url_.transport == Transport::kSrt) url_.listener = is_every_address(url_.host);
+    if (url_.transport == Transport::kRist) url_.listener = has_at;
   }
 
-  static std::string unbracketed(std::string_view host) {
-    const bool bracketed = host.starts_with('[') && host.ends_with(']');
-    return std::string(bracketed ? host.substr(1, host.size() - 2) : host);
+  [[nodiscard]] bool is_udp() const {
+    return url_.transport == Transport::kUdp || url_.transport == Transport::kRtp;
   }
 
   void read_option(const Option& option) {
-    const bool network = url_.port != 0;
-    if (!input_ && network && option.key == "pace") {
-      url_.paced = option.flag();
-    } else if (network && is_one_of(option.key, {"pkt_size", "payloadsize", "payload_size"})) {
-      if (!input_) read_datagram_size(option);
-    } else if (url_.transport == Transport::kSrt) {
-      read_srt_option(option);
-    } else if (network) {
-      read_udp_option(option);
+    if (url_.port != 0) {
+      read_network_option(option);
     } else if (input_ && url_.transport == Transport::kFile) {
       if (option.key != "loop") fail("unknown option \"{}\"; a file takes only loop", option.key);
       url_.loop = option.flag();
@@ -158,27 +225,56 @@ class Parser {
     }
   }
 
+  void read_network_option(const Option& option) {
+    const std::string_view key = option.key;
+    if (!input_ && key == "pace") {
+      url_.paced = option.flag();
+    } else if (key == "open") {
+      open_ = option.flag();
+    } else if (is_one_of(key, {"pkt_size", "payloadsize", "payload_size"})) {
+      if (!input_) read_datagram_size(option);
+    } else if (is_one_of(key, {"interface", "localaddr", "adapter", "bindtodevice", "miface"})) {
+      url_.interface = unbracketed(option.value);
+    } else if (is_udp()) {
+      read_udp_option(option);
+    } else if (url_.transport == Transport::kSrt) {
+      read_srt_option(option);
+    } else {
+      read_rist_option(option);
+    }
+  }
+
   void read_datagram_size(const Option& option) {
-    const int most = url_.transport == Transport::kSrt ? 1456 : 9000;
-    const size_t bytes = option.number(ts::kPacketBytes, most);
+    const size_t bytes = option.number<int>(ts::kPacketBytes, is_udp() ? 9000 : 1456);
     url_.datagram_bytes = bytes - (bytes % ts::kPacketBytes);
+  }
+
+  [[noreturn]] void fail_unknown(std::string_view key, std::string_view known) const {
+    // After a passphrase, what looks like an option may be the rest of it.
+    if (url_.passphrase.empty()) fail("unknown option \"{}\"; use {}", key, known);
+    fail("unknown option after the passphrase; use {} (and write an & in a value as %26)", known);
   }
 
   void read_udp_option(const Option& option) {
     const std::string_view key = option.key;
-    if (is_one_of(key, {"interface", "localaddr", "adapter"})) {
-      url_.interface = unbracketed(option.value);
-    } else if (input_ && is_one_of(key, {"source", "sources"})) {
+    if (input_ && is_one_of(key, {"source", "sources"})) {
       if (option.value.find(',') != std::string::npos) fail("{} takes one sender", key);
       url_.sender = unbracketed(option.value);
-    } else if (!input_ && key == "ttl") {
+    } else if (is_one_of(key, {"localport", "local_port", "localrtpport", "local_rtpport"})) {
+      (input_ ? url_.port : url_.local_port) = option.number<std::uint16_t>(1, 65535);
+    } else if (key == "ttl") {
       url_.ttl = option.number(1, 255);
-    } else if (!input_ && is_one_of(key, {"tos", "iptos"})) {
-      url_.tos = option.number(0, 255);
-    } else if (!is_one_of(key, {"buffer_size", "fifo_size", "overrun_nonfatal", "reuse", "rcvbuf",
-                                "sndbuf"})) {  // Other programs' tuning, which is not needed here.
-      fail("unknown option \"{}\"; use {}", key,
-           input_ ? "interface or source" : "pace, pkt_size, ttl, tos or interface");
+    } else if (is_one_of(key, {"tos", "iptos", "dscp"})) {
+      url_.tos = key == "dscp" ? 4 * option.number(0, 63) : option.number(0, 255);
+    } else if (key == "bitrate") {
+      url_.paced = option.value != "0";
+    } else if (!is_one_of(key, {"buffer_size", "fifo_size", "rcvbuf", "sndbuf", "overrun_nonfatal",
+                                "reuse", "reuse_socket", "timeout", "rw_timeout", "burst_bits",
+                                "broadcast", "connect", "listen", "multicast", "mcloop", "rtcpport",
+                                "rtcp_port", "localrtcpport", "local_rtcpport"})) {
+      // Those are other programs' tuning, which is not needed here.
+      fail_unknown(key, input_ ? "interface, source or open"
+                               : "pace, pkt_size, ttl, tos, interface or localport");
     }
   }
 
@@ -193,33 +289,112 @@ class Parser {
       if (value.size() < 10 || value.size() > 79) fail("passphrase must be 10 to 79 characters");
       url_.passphrase = value;
     } else if (key == "pbkeylen") {
-      if (!is_one_of(value, {"16", "24", "32"})) fail("pbkeylen must be 16, 24 or 32");
-      url_.key_bytes = to_int(value);
+      if (!is_one_of(value, {"0", "16", "24", "32"})) fail("pbkeylen must be 0, 16, 24 or 32");
+      if (value != "0") url_.key_bytes = option.number(16, 32);
     } else if (is_one_of(key, {"streamid", "srt_streamid"})) {
       if (value.size() > 512) fail("streamid must be at most 512 characters");
       url_.stream_id = value;
-    } else if (is_one_of(key, {"latency", input_ ? "rcvlatency" : "peerlatency"})) {
+    } else if (is_one_of(key, {"latency", "tsbpddelay", input_ ? "rcvlatency" : "peerlatency"})) {
       url_.latency = option.latency();
-    } else if (key != "transtype" || value != "live") {
-      // After a passphrase, what looks like an option may be the rest of it.
-      fail(
-          "unknown option{}; use mode, passphrase, pbkeylen, streamid{} or latency (and write an & "
-          "in a value as %26)",
-          url_.passphrase.empty() ? fmt::format(" \"{}\"", key) : " after the passphrase",
-          input_ ? "" : ", pace, pkt_size");
+    } else if (is_one_of(key, {"port", "localport"})) {
+      url_.local_port = option.number<std::uint16_t>(1, 65535);
+    } else if (key == "bind") {
+      const std::optional<HostPort> place = HostPort::parse(value);
+      url_.interface = place ? place->host : unbracketed(value);
+      if (place) url_.local_port = place->port;
+    } else {
+      read_srt_tuning(option);
     }
   }
 
+  void read_srt_tuning(const Option& option) {
+    const auto& [key, value] = option;
+    const auto* tuning = std::ranges::find(io::kSrtTunings, key, &io::SrtTuning::key);
+    if (tuning != io::kSrtTunings.end()) {
+      // ffmpeg writes -1 for "as libsrt likes".
+      if (value == "-1" && tuning->least >= 0) return;
+      url_.srt_tunings[tuning - io::kSrtTunings.begin()] =
+          tuning->most == 1 ? std::int64_t{option.flag()}
+                            : option.number(tuning->least, tuning->most);
+    } else if (key == "packetfilter") {
+      url_.srt_packet_filter = value;
+    } else if (is_one_of(key, {"transtype", "smoother", "congestion"})) {
+      if (value != "live") fail("{} must be live, as the feed is", key);
+    } else if (is_one_of(key, {"tsbpd", "tsbpdmode", "messageapi"})) {
+      if (!option.flag()) fail("{} must be 1, as it is for any live feed", key);
+    } else if (is_one_of(key, {"enforced_encryption", "enforcedencryption"})) {
+      if (!option.flag()) fail("{} must be 1: a peer with another passphrase is refused", key);
+    } else if (!is_one_of(key,
+                          {"rcvlatency", "peerlatency", "rcvbuf", "sndbuf", "fc", "ffs",
+                           "recv_buffer_size", "send_buffer_size", "timeout", "rw_timeout",
+                           "listen_timeout", "linger", "blocking", "minversion", "ipv6only"})) {
+      // Our buffers are larger, we try again for ever, and the feed goes only one way.
+      fail_unknown(key, "mode, passphrase, pbkeylen, streamid, latency or libsrt's tuning");
+    }
+  }
+
+  void read_rist_option(const Option& option) {
+    const auto& [key, value] = option;
+    if (is_one_of(key, {"profile", "rist_profile"})) {
+      url_.rist_simple = is_one_of(value, {"simple", "0"});
+      if (!url_.rist_simple && !is_one_of(value, {"main", "1"})) {
+        fail("profile must be main or simple");
+      }
+    } else if (is_one_of(key, {"secret", "passphrase"})) {
+      if (value.empty() || value.size() > 127) fail("{} must be 1 to 127 characters", key);
+      url_.passphrase = value;
+    } else if (is_one_of(key, {"aes-type", "encryption"})) {
+      if (!is_one_of(value, {"0", "128", "256"})) fail("{} must be 128 or 256", key);
+      if (value != "0") url_.key_bytes = option.number(128, 256) / 8;
+    } else if (is_one_of(key, {"buffer", "buffer-max", "buffer_size", "latency"})) {
+      url_.latency = option.latency();
+    } else if (key == "bandwidth") {
+      url_.rist_kbps = option.number(1, 10'000'000);
+    } else if (key == "cname") {
+      if (value.size() > 127) fail("cname must be at most 127 characters");
+      url_.stream_id = value;
+    } else if (!is_one_of(key,
+                          {"buffer-min", "return-bandwidth", "reorder-buffer", "rtt", "rtt-min",
+                           "rtt-max", "weight", "session-timeout", "keepalive-interval",
+                           "congestion-control", "min-retries", "max-retries", "fifo_size",
+                           "overrun_nonfatal", "verbose-level", "log_level"})) {
+      fail_unknown(key, "profile, secret, aes-type, buffer, bandwidth, cname or open");
+    }
+  }
+
+  void check_rist() const {
+    if (!input_) fail("RIST is not an output yet");
+    if (url_.key_bytes && url_.passphrase.empty()) fail("aes-type needs a secret");
+    if (!url_.rist_simple) return;
+    if (!url_.passphrase.empty()) fail("the simple profile cannot encrypt; use the main one");
+    if (url_.port % 2 != 0) fail("the simple profile needs an even port, and uses the next too");
+  }
+
   void settle_host() {
-    const bool srt_caller = url_.transport == Transport::kSrt && !url_.listener;
-    if (srt_caller && url_.host.empty()) fail("an SRT caller needs a host to call");
-    // A port without a password stays on this machine unless the URL says otherwise.
-    if (url_.host.empty()) url_.host = url_.passphrase.empty() ? "127.0.0.1" : "0.0.0.0";
+    const bool listens = is_udp() ? input_ : url_.listener;
+    if (!listens) {
+      if (url_.host.empty() && is_udp()) url_.host = "127.0.0.1";
+      if (url_.host.empty()) fail("a caller needs a host to call");
+      return;
+    }
+    if (is_group(url_.host)) return;
+    if (is_address(url_.interface)) url_.host = std::exchange(url_.interface, {});
+    // A port that anyone could use stays on this machine unless the URL says otherwise.
+    const bool guarded = !url_.passphrase.empty() || !url_.sender.empty();
+    if (url_.host.empty())
+      url_.host = guarded || open_ || !url_.interface.empty() ? "0.0.0.0" : "127.0.0.1";
+    if (!is_every_address(url_.host) || guarded || open_) return;
+    fail("anyone who can reach this port could {} the feed; {}, or name one address, or add open=1",
+         input_ ? "replace" : "take",
+         is_udp()                            ? "name the sender, as in rtp://SENDER@:PORT"
+         : url_.transport == Transport::kSrt ? "add a passphrase"
+                                             : "add a secret");
   }
 
   bool input_;
   std::filesystem::path folder_;
   StreamUrl url_;
+  bool open_ = false;
 };
 
 tl::expected<StreamUrl, std::string> parse(std::string_view text, Direction direction,

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -11,7 +12,7 @@
 
 namespace lockstep {
 
-enum class Transport : std::uint8_t { kUdp, kRtp, kSrt, kStandardStream, kFile };
+enum class Transport : std::uint8_t { kUdp, kRtp, kSrt, kRist, kStandardStream, kFile };
 
 /// Where a feed comes from or goes to.
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): grouped by meaning; there are few.
@@ -26,20 +27,33 @@ struct StreamUrl {
   /// An output spreads each frame over its span.
   bool paced = false;
 
-  // UDP and RTP.
-  /// An interface's name or address.
+  /// Something that the operator should hear at the start, or nothing.
+  std::string caution;
+  /// An interface's name or address: where to join a group, and what a sender or caller binds to.
   std::string interface;
+  /// What a sender or caller binds to, or 0 for any.
+  std::uint16_t local_port = 0;
+
+  // UDP and RTP.
   /// The only sender that an input takes.
   std::string sender;
   std::optional<int> ttl;
   std::optional<int> tos;
 
-  // SRT.
+  // SRT and RIST.
   bool listener = false;
   std::string passphrase;
   std::optional<int> key_bytes;
+  /// In RIST, the CNAME.
   std::string stream_id;
+  /// The receiver's buffer.
   Duration latency = 120ms;
+  /// By their places in kSrtTunings.
+  std::map<size_t, std::int64_t> srt_tunings;
+  std::string srt_packet_filter;
+  /// The simple profile, and not the main one.
+  bool rist_simple = false;
+  std::optional<int> rist_kbps;
 
   // Files.
   std::filesystem::path path;

@@ -5,6 +5,7 @@
 namespace lockstep {
 namespace {
 
+using testing::_;
 using testing::HasSubstr;
 using testing::Not;
 
@@ -24,10 +25,72 @@ TEST(StreamUrl, ReadsMulticastAsEachToolSpellsIt) {
 
 TEST(StreamUrl, APortWithoutAPasswordStaysOnLoopback) {
   EXPECT_EQ(input("udp://:5000").host, "127.0.0.1");
-  EXPECT_EQ(input("udp://0.0.0.0:5000").host, "0.0.0.0");
+  EXPECT_EQ(input("udp://0.0.0.0:5000?open=1").host, "0.0.0.0");
   EXPECT_EQ(input("srt://:9000").host, "127.0.0.1");
   EXPECT_EQ(output("srt://:9000").host, "127.0.0.1");
   EXPECT_EQ(input("srt://:9000?passphrase=0123456789").host, "0.0.0.0");
+}
+
+TEST(StreamUrl, APortOnEveryAddressNeedsAGuardOrTheOption) {
+  for (const std::string text : {"udp://0.0.0.0:5000?", "rtp://@[::]:5000?", "udp://0:5000?",
+                                 "udp://:5000?localaddr=0.0.0.0&", "udp://:5000?interface=eth0&",
+                                 "srt://0.0.0.0:9000?streamid=a&", "rist://@0.0.0.0:9000?"}) {
+    EXPECT_THAT(parse_input_url(text).error(), HasSubstr("open=1")) << text;
+    EXPECT_TRUE(parse_input_url(text + "open=1")) << text;
+  }
+  EXPECT_THAT(parse_output_url("srt://[::]:9000").error(), HasSubstr("could take the feed"));
+  EXPECT_EQ(input("rtp://192.0.2.1@:5000").host, "0.0.0.0");
+  EXPECT_EQ(input("rist://@:9000").host, "127.0.0.1");
+  EXPECT_EQ(input("rist://@:9000?secret=x").host, "0.0.0.0");
+}
+
+TEST(StreamUrl, AListenerBindsItsLocalAddress) {
+  for (const char* text : {"udp://@:5000?localaddr=192.0.2.9", "srt://:9000?adapter=192.0.2.9",
+                           "udp://0.0.0.0:5000?localaddr=192.0.2.9"}) {
+    EXPECT_EQ(input(text).host, "192.0.2.9") << text;
+  }
+}
+
+TEST(StreamUrl, TakesOtherProgramsTuningAndKeepsWhatMatters) {
+  const StreamUrl srt = input(
+      "SRT://:9000?rcvbuf=12058624&ffs=25600&timeout=5000000&smoother=live&pbkeylen=0&"
+      "rcvlatency=1.5s&peerlatency=200&maxbw=-1&oheadbw=-1&tlpktdrop=true&iptos=0xb8");
+  EXPECT_EQ(srt.latency, 1500ms);
+  EXPECT_THAT(srt.srt_tunings, testing::ElementsAre(testing::Pair(_, -1), testing::Pair(_, 0xb8),
+                                                    testing::Pair(_, 1)));
+  const StreamUrl udp =
+      output("udp://192.0.2.1:6000?bitrate=9000000&dscp=46&localport=7&connect=1");
+  EXPECT_EQ(std::tuple(udp.paced, udp.tos, udp.local_port), std::tuple(true, 0xb8, 7));
+}
+
+TEST(StreamUrl, SaysWhenToolsWouldReadAPassphraseDifferently) {
+  EXPECT_EQ(input("srt://:9000?passphrase=correct+horse").passphrase, "correct+horse");
+  for (const std::string passphrase : {"correct+horse", "correct%20horse", "hundred-100%"}) {
+    EXPECT_THAT(input("srt://:9000?passphrase=" + passphrase).caution, HasSubstr("+ or a %"));
+  }
+  EXPECT_EQ(input("srt://:9000?passphrase=correct-horse").caution, "");
+}
+
+TEST(StreamUrl, AMistypedAddressIsNoRecording) {
+  for (const char* text :
+       {"udp//127.0.0.1:6000", "srt//host", "UDP:127.0.0.1:6000", "239.1.1.1", "239.1.1.1.6000",
+        "udp;//host:6000", "udp/239.1.1.1:6000", "@239.1.1.1:6000", ":6000", "6000", "localhost",
+        "decoder.example.net", "udp 10.0.0.1 6000", " udp://host:6000", "http://host/live.ts",
+        "//host:6000", "udp:\\\\host:6000", "rist:host:9000"}) {
+    EXPECT_FALSE(parse_output_url(text)) << text;
+  }
+  for (const char* text : {"match", "udp.ts", "srt/match.ts", "10.0.0.1.ts", "final 20:45.ts",
+                           "./239.1.1.1", "/run/feed:1", "file:6000", "pipe", "out.fifo"}) {
+    EXPECT_EQ(output(text).transport, Transport::kFile) << text;
+  }
+}
+
+TEST(StreamUrl, ReadsRistAsItsToolsSpellIt) {
+  const StreamUrl url = input("rist://@192.0.2.9:9000?secret=horse&aes-type=256&buffer=400");
+  EXPECT_EQ(std::tuple(url.name, url.listener, url.passphrase, url.key_bytes, url.latency),
+            std::tuple("rist://@192.0.2.9:9000", true, "horse", 32, 400ms));
+  EXPECT_FALSE(input("rist://192.0.2.9:9000").listener);
+  EXPECT_TRUE(input("rist://192.0.2.9:9000?profile=simple").rist_simple);
 }
 
 TEST(StreamUrl, ReadsSrtAndKeepsItsSecretsOutOfTheName) {
@@ -72,6 +135,11 @@ TEST(StreamUrl, AMistakeNamesItsCure) {
       {"srt://:9000?passphrase=secret", "10 to 79"},
       {"srt://:9000?passphrase=0123456789&secret", "%26"},
       {"srt://:9000&passphrase=secretsecret", "srt://HOST:PORT"},
+      {"srt://:9000?latency=21s", "under 20 s"},
+      {"srt://:9000?transtype=file", "must be live"},
+      {"rist://@:9001?profile=simple", "even port"},
+      {"rist://@:9000?profile=simple&secret=x", "cannot encrypt"},
+      {"rist://:9000", "needs a host"},
       {"clip.ts?loop=maybe", "1 or 0"}};
   for (const auto& [text, cure] : mistakes) {
     const auto url = parse_input_url(text);

@@ -17,6 +17,9 @@ namespace {
 /// looks an encoder's silence would pass for a freeze.
 constexpr Duration kLookEvery = 20ms;
 
+/// A socket stays tied to an interface that has gone, and nothing but silence shows it.
+constexpr Duration kReopenAfter = 1s;
+
 /// A group's own address keeps out the other groups on its port, but a link-local IPv6 one cannot
 /// be bound without its interface.
 Address bind_address(const Address& address) {
@@ -24,36 +27,55 @@ Address bind_address(const Address& address) {
   return link_local ? Address{.port = address.port} : address;
 }
 
+struct Port {
+  Port(const Address& address, const std::optional<Address>& only_sender,
+       const std::string& interface)
+      : socket(bind_address(address), is_multicast(address)) {
+    if (is_multicast(address)) {
+      join_group(socket, address, only_sender, interface);
+    } else {
+      receive_through(socket, interface);
+    }
+  }
+
+  UdpSocket socket;
+  UdpReceiver receiver{socket};
+  std::uint32_t drops = 0;
+  LocalTime quiet_since = local_now();
+};
+
 }  // namespace
 
 void read_udp(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver) {
   const Address address = resolve_host(url.host, url.port);
   std::optional<Address> only_sender;
   if (!url.sender.empty()) only_sender = resolve_host(url.sender, 0);
-  const UdpSocket socket(bind_address(address), is_multicast(address));
-  UdpReceiver receiver(socket);
-  if (is_multicast(address)) join_group(socket, address, only_sender, url.interface);
+  std::optional<Port> port(std::in_place, address, only_sender, url.interface);
+  const bool needs_interface = is_multicast(address) || !url.interface.empty();
   worker.report_working("listening on " + address.to_string());
 
   const LocalTime settled = local_now() + SenderLock::kSilence;
   raise_priority(Priority::kForwarding);
   RtpUnwrapper unwrapper(deliver);
   SenderLock lock([&unwrapper](Chunk chunk) { unwrapper.add(std::move(chunk)); });
-  std::uint32_t drops = 0;
   while (!worker.stopping()) {
     const LocalTime look_again = local_now() + kLookEvery;
     worker.wait(std::min({lock.next_wake(), unwrapper.next_wake(), look_again}),
-                socket.descriptor(), POLLIN);
+                port->socket.descriptor(), POLLIN);
     const LocalTime before_reading = local_now();
-    while (const ReceivedDatagram* datagram = receiver.next()) {
+    while (const ReceivedDatagram* datagram = port->receiver.next()) {
       if (worker.stopping()) return;
+      port->quiet_since = before_reading;
       if (only_sender && datagram->from.ip != only_sender->ip) continue;
-      if (std::exchange(drops, datagram->drops) != datagram->drops) lock.note_loss();
+      if (std::exchange(port->drops, datagram->drops) != datagram->drops) lock.note_loss();
       lock.add(datagram->from, {.arrived = datagram->arrived,
                                 .doubt = datagram->doubt,
                                 .bytes{datagram->bytes.begin(), datagram->bytes.end()},
                                 .under_way = datagram->arrived < settled,
                                 .may_hide_loss = true});
+    }
+    if (needs_interface && before_reading > port->quiet_since + kReopenAfter) {
+      port.emplace(address, only_sender, url.interface);
     }
     lock.advance(before_reading);
     unwrapper.advance(before_reading);

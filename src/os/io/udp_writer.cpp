@@ -26,7 +26,7 @@ class UdpWriter : public OutputWriter {
   explicit UdpWriter(const StreamUrl& url)
       : to_(resolve_host(url.host, url.port)),
         name_(to_),
-        socket_(to_.is_v4() ? Address::v4(INADDR_ANY, 0) : Address{}),
+        socket_(sending_address(to_, url.interface, url.local_port)),
         datagram_bytes_(url.datagram_bytes),
         header_bytes_(url.transport == Transport::kRtp ? sizeof(RtpHeader) : 0) {
     const bool v4 = to_.is_v4();
