@@ -30,7 +30,7 @@ void Control::restore(LocalTime now, ByteView saved) {
 }
 
 std::optional<Bytes> Control::take_unsaved() {
-  if (!std::exchange(unsaved_, false)) return std::nullopt;
+  if (awaits_pages_ || !std::exchange(unsaved_, false)) return std::nullopt;
   Bytes saved = encode(static_cast<std::uint16_t>(records_.entries().size()));
   Writer writer(saved);
   for (const auto& [key, entry] : records_.entries()) writer.put(entry.record);
@@ -75,6 +75,8 @@ void Control::issue_signed(LocalTime now, const ControlRecord& record) {
     accept(now, record);
   } else if (record.issuer) {
     throw std::runtime_error("this source's key is revoked, or a stolen one has yet to be");
+  } else if (!is_revocation && record.kind != RecordKind::kRights) {
+    throw std::runtime_error("a control with a later date is in force; check this host's date");
   }
 }
 
@@ -102,7 +104,9 @@ void Control::offer(LocalTime now, const ControlRecord& record) {
 
 void Control::accept(LocalTime now, const ControlRecord& record) {
   const ControlRecord* held = records_.find(record);
-  if ((held == nullptr || describe(*held) != describe(record)) && log_lines_.allow(now)) {
+  const bool is_page = record.kind == RecordKind::kRights;
+  if (!is_page && (held == nullptr || describe(*held) != describe(record)) &&
+      log_lines_.allow(now)) {
     log(record);
   }
   for (const ControlRecord& fallen : records_.add(record)) {
@@ -117,8 +121,27 @@ void Control::accept(LocalTime now, const ControlRecord& record) {
   if (record.kind == RecordKind::kRevocation) {
     links_.revoke(now, node_id(record.subject), record.version);
   }
+  if (is_page) review_rights();
   obey_();
   gossip_.spread(now, record);
+}
+
+void Control::review_rights() {
+  std::vector<ControlRecord> pages;
+  for (const auto& [key, entry] : records_.entries()) {
+    if (entry.record.kind == RecordKind::kRights) pages.push_back(entry.record);
+  }
+  const UtcTime newest = std::ranges::max(pages, {}, &ControlRecord::version).version;
+  std::erase_if(pages, [&](const ControlRecord& page) { return page.version != newest; });
+  if (pages == rights_pages_) return;
+  const std::optional<Rights> table = Rights::from_pages(pages);
+  awaits_pages_ = !table;
+  if (!table) return;
+  rights_ = RightsIndex(*table);
+  rights_pages_ = std::move(pages);
+  events_.report({.name = "rights",
+                  .message = describe(rights_pages_.front()) + " are in force",
+                  .fields = {{"signed_at", date_text(newest)}}});
 }
 
 void Control::log(const ControlRecord& record) {
@@ -163,7 +186,7 @@ std::string Control::listing() const {
   std::string lines;
   for (const auto& [key, entry] : records_.entries()) {
     const ControlRecord& record = entry.record;
-    if (!record.in_force) continue;
+    if (!record.in_force || record.kind == RecordKind::kRights) continue;
     lines += describe(record);
     if (record.issuer) {
       const bool is_sets_own = record.feed() == links_.feed();
@@ -172,6 +195,8 @@ std::string Control::listing() const {
     }
     lines += '\n';
   }
+  if (const std::optional<Rights> table = Rights::from_pages(rights_pages_))
+    lines += table->listing();
   return lines;
 }
 

@@ -1,11 +1,12 @@
 #pragma once
 
 #include "core/control/gossip.h"
+#include "core/control/rights.h"
 
 namespace lockstep {
 
-/// A host's part in revocations and the operator's controls: it checks, logs, obeys and passes on
-/// each record.
+/// A host's part in revocations, rights and the operator's controls: it checks, logs, obeys and
+/// passes on each record.
 class Control {
  public:
   /// `obey` is called whenever a policy may have changed.
@@ -26,6 +27,10 @@ class Control {
     return records_.policy_for(links_.credentials().certificate.name, feed);
   }
 
+  [[nodiscard]] const RightsIndex& rights() const { return rights_; }
+  /// The pages of the table in force; none if no rights were ever stated.
+  [[nodiscard]] const std::vector<ControlRecord>& rights_pages() const { return rights_pages_; }
+
   /// What is in force, a line each.
   [[nodiscard]] std::string listing() const;
   [[nodiscard]] size_t peers_behind() const { return gossip_.peers_behind(); }
@@ -41,6 +46,8 @@ class Control {
  private:
   void offer(LocalTime now, const ControlRecord& record);
   void accept(LocalTime now, const ControlRecord& record);
+  /// Puts the newest table into force, once all its pages are here.
+  void review_rights();
   void log(const ControlRecord& record);
   void issue_signed(LocalTime now, const ControlRecord& record);
   void sign(UtcTime date, ControlRecord& control, const Credentials& source) const;
@@ -52,6 +59,10 @@ class Control {
   std::function<void()> obey_;
   RecordSet records_;
   Gossip gossip_;
+  RightsIndex rights_;
+  std::vector<ControlRecord> rights_pages_;
+  /// Some pages of a newer table have come. Saved so, the records would hold no whole table.
+  bool awaits_pages_ = false;
   bool unsaved_ = false;
   /// This node's own key is. Only nodes that do not know it yet would take its feed.
   bool is_revoked_ = false;

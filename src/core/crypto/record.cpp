@@ -34,11 +34,13 @@ void ControlRecord::sign_as(const Authority& authority) {
 }
 
 bool ControlRecord::is_genuine(const Credentials& ours) const {
-  if (std::max(subject.size(), argument.size()) > kMaxNameBytes) return false;
+  const bool is_page = kind == RecordKind::kRights;
+  if (subject.size() > kMaxNameBytes || argument.size() > (is_page ? kMaxPageBytes : kMaxNameBytes))
+    return false;
   if (!issuer) {
     return verify(ours.authority, kPurpose, signed_part(ours.certificate.feed, *this), signature);
   }
-  return kind != RecordKind::kRevocation && issuer->role == Role::kSource &&
+  return kind != RecordKind::kRevocation && !is_page && issuer->role == Role::kSource &&
          issuer->is_signed_by(ours.authority) &&
          verify(issuer->key, kPurpose, signed_part(issuer->feed, *this), signature);
 }
@@ -59,6 +61,8 @@ std::string describe(const ControlRecord& record) {
                 : "the latency is that of the source's file";
     case RecordKind::kOffAir:
       return on ? "the feed is off air" : "the feed is on air";
+    case RecordKind::kRights:
+      return "the rights signed " + date_text(record.version);
   }
   return "a control of a later release";
 }

@@ -6,7 +6,10 @@
 
 namespace lockstep {
 
-enum class RecordKind : std::uint8_t { kRevocation, kPin, kBan, kLatency, kOffAir };
+enum class RecordKind : std::uint8_t { kRevocation, kPin, kBan, kLatency, kOffAir, kRights };
+
+/// The longest argument of a page of the rights, which then fits in a packet.
+inline constexpr size_t kMaxPageBytes = 1000;
 
 /// A signed decision of the operator's. Of those with one kind, subject and feed, the highest
 /// version stands.
@@ -19,7 +22,7 @@ struct ControlRecord {
   UtcTime version{};
   /// False undoes the control.
   bool in_force = true;
-  /// The relay of a pin.
+  /// The relay of a pin, or a page of the rights.
   std::string argument;
   Duration latency{};
   /// The source that signed it, for the feed in this certificate. Without one the admitting key

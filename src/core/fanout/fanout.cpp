@@ -178,6 +178,12 @@ bool Fanout::is_wanted() const {
   });
 }
 
+bool Fanout::backs_a_server() const {
+  return std::ranges::any_of(watchers_.all(), [](const auto& entry) {
+    return entry.second.probe.use == Use::kFirstBackup && entry.second.role != Role::kEdge;
+  });
+}
+
 void Fanout::gather_demand() {
   const Duration latency = context_.feed.beacon()->latency;
   // A child's word is unsigned, and the hop above pays for it in parity. So it counts only as far

@@ -38,6 +38,7 @@ class Fanout {
   [[nodiscard]] double comfortable_bps() const;
   /// Whether some node takes the feed from here, or some edge counts on it as a backup.
   [[nodiscard]] bool is_wanted() const;
+  [[nodiscard]] bool backs_a_server() const;
   [[nodiscard]] bool draining() const { return draining_; }
   [[nodiscard]] const SendCounters& counters() const { return counters_; }
 

@@ -39,6 +39,7 @@ void Feed::open(LocalTime now, const FeedRecord& opened) {
   });
   if (streams_.size() == kMaxStreams) streams_.pop_front();
   streams_.emplace_back(opened, listener_);
+  claimed_capture_ = FeedTime{-kForever};
   opened_at_ = beacon_rose_at_ = now;
 }
 
@@ -51,7 +52,8 @@ void Feed::retire(LocalTime now) {
 
 Frontier Feed::frontier() const {
   if (streams_.empty()) return {};
-  return {beacon()->epoch, beacon()->time, streams_.back().newest_capture()};
+  return {beacon()->epoch, beacon()->time,
+          std::max(streams_.back().newest_capture(), claimed_capture_)};
 }
 
 Stream* Feed::find(StreamTag tag) {

@@ -40,6 +40,8 @@ class Feed {
   Verdict offer(LocalTime now, const Signed<Beacon>& offered);
   /// Follows a genuine record, whatever came before.
   void open(LocalTime now, const FeedRecord& opened);
+  /// An idle relay stands as far on as it would if it drew the feed, so that it can be chosen.
+  void claim_capture(FeedTime capture) { claimed_capture_ = capture; }
   /// Drops earlier epochs once their last frame is past.
   void retire(LocalTime now);
 
@@ -65,6 +67,7 @@ class Feed {
   const FeedLinks& links_;
   FrameListener& listener_;
   std::list<Stream> streams_;
+  FeedTime claimed_capture_{-kForever};
   LocalTime opened_at_ = kLongAgo;
   LocalTime beacon_rose_at_ = kLongAgo;
 };

@@ -4,8 +4,13 @@
 
 namespace lockstep {
 
-FeedView::FeedView(Links& links, const PeerFeeds& peer_feeds, std::string feed, FeedTag tag)
-    : links_(links), peer_feeds_(peer_feeds), feed_(std::move(feed)), tag_(tag) {
+FeedView::FeedView(Links& links, const PeerFeeds& peer_feeds, RightCheck has_right,
+                   std::string feed, FeedTag tag)
+    : links_(links),
+      peer_feeds_(peer_feeds),
+      has_right_(std::move(has_right)),
+      feed_(std::move(feed)),
+      tag_(tag) {
   renew_credentials();
 }
 
@@ -43,9 +48,12 @@ void FeedView::introduce(LocalTime now, NodeId to) {
 bool FeedView::prepare_to_send(LocalTime now, NodeId to) {
   auto contact = contacts_.find(to);
   if (contact == contacts_.end()) {
-    if (find(to) == nullptr) return false;
-    contact = contacts_.try_emplace(to).first;
+    const Peer* peer = links_.find(to);
+    if (peer == nullptr || !admits(now, *peer)) return false;
+    contact = contacts_.try_emplace(to, Contact{.is_edge = peer->role() == Role::kEdge}).first;
     introduce(now, to);
+  } else if (contact->second.is_edge && !has_right_(now, to)) {
+    return false;
   }
   contact->second.sent_at = now;
   return true;

@@ -2,8 +2,9 @@
 
 // One feed's view of a host's links. Everything that the feed sends or receives passes through
 // here, so this is the one place that decides who may have to do with it: every relay, the sources
-// that publish it, and edges.
+// that publish it, and the edges that have a right to it now.
 
+#include <functional>
 #include <unordered_map>
 
 #include "core/host/peer_feeds.h"
@@ -12,7 +13,11 @@ namespace lockstep {
 
 class FeedView final : public FeedLinks {
  public:
-  FeedView(Links& links, const PeerFeeds& peer_feeds, std::string feed, FeedTag tag);
+  /// Whether an edge has a right to the feed.
+  using RightCheck = std::function<bool(LocalTime, NodeId)>;
+
+  FeedView(Links& links, const PeerFeeds& peer_feeds, RightCheck has_right, std::string feed,
+           FeedTag tag);
 
   void dial(LocalTime now, const Address& address, Urgency urgency) override;
   bool send(LocalTime now, NodeId to, ByteView head, ByteView body = {}) override;
@@ -23,6 +28,12 @@ class FeedView final : public FeedLinks {
     return if_member(links_.find(address));
   }
   [[nodiscard]] std::vector<const Peer*> peers() const override;
+  [[nodiscard]] std::vector<Path> paths(NodeId peer) const override {
+    return find(peer) != nullptr ? links_.paths(peer) : std::vector<Path>{};
+  }
+  [[nodiscard]] std::optional<Path> main_path(NodeId peer) const override {
+    return find(peer) != nullptr ? links_.main_path(peer) : std::nullopt;
+  }
   [[nodiscard]] const std::string& feed() const override { return feed_; }
   [[nodiscard]] const Credentials& credentials() const override { return credentials_; }
   [[nodiscard]] std::uint64_t wire_bytes_sent() const override { return wire_bytes_sent_; }
@@ -31,10 +42,6 @@ class FeedView final : public FeedLinks {
   [[nodiscard]] const LinkCounters& counters() const override { return links_.counters(); }
   [[nodiscard]] std::optional<Duplicate> duplicate(LocalTime now) const override {
     return links_.duplicate(now);
-  }
-  [[nodiscard]] std::vector<Path> paths(NodeId peer) const override { return links_.paths(peer); }
-  [[nodiscard]] std::optional<Path> main_path(NodeId peer) const override {
-    return links_.main_path(peer);
   }
   [[nodiscard]] std::optional<Address> address_of(Path path) const override {
     return links_.address_of(path);
@@ -54,7 +61,12 @@ class FeedView final : public FeedLinks {
   }
 
   [[nodiscard]] FeedTag tag() const { return tag_; }
+  /// Rights aside, which come and go while a link lasts.
   [[nodiscard]] bool is_member(const Peer& peer) const;
+  /// Whether the feed may hear from the peer, or send it anything.
+  [[nodiscard]] bool admits(LocalTime now, const Peer& peer) const {
+    return peer.role() == Role::kEdge ? has_right_(now, peer.id) : is_member(peer);
+  }
   void introduce(LocalTime now, NodeId to);
   /// When the feed last sent the peer anything.
   [[nodiscard]] LocalTime sent_at(NodeId peer) const;
@@ -64,6 +76,7 @@ class FeedView final : public FeedLinks {
 
  private:
   struct Contact {
+    bool is_edge = false;
     LocalTime sent_at = kLongAgo;
   };
 
@@ -77,6 +90,7 @@ class FeedView final : public FeedLinks {
 
   Links& links_;
   const PeerFeeds& peer_feeds_;
+  RightCheck has_right_;
   std::string feed_;
   FeedTag tag_;
   Credentials credentials_;

@@ -4,8 +4,10 @@
 
 #include "core/base/codec.h"
 #include "core/control/reception.h"
-#include "core/host/bulletins.h"
+#include "core/host/feed_dates.h"
+#include "core/host/hellos.h"
 #include "core/host/shares.h"
+#include "core/tree/messages.h"
 
 namespace lockstep {
 namespace {
@@ -17,6 +19,9 @@ constexpr Duration kShareEvery = 20ms;
 constexpr Duration kKeptUnwanted = 60s;
 /// Feeds whose source a relay has no link to. Anyone can make up their names, so they are few.
 constexpr size_t kMostUnproved = 8;
+/// An edge lets go of a feed before its suppliers fall silent, which it would take for a fault.
+constexpr Duration kLeavesEarly = kTick + 50ms;
+constexpr Duration kAskDatesEvery = 1s;
 
 }  // namespace
 
@@ -36,7 +41,13 @@ class Host::State final : LinkListener, EventSink {
 
   void handle_host_message(LocalTime now, const Peer& from, ByteView message);
   void handle_introduction(LocalTime now, const Peer& from, const Introduction& introduction);
-  void handle_bulletin(LocalTime now, const Peer& from, const Bulletin& bulletin);
+  void handle_hello(LocalTime now, const Peer& from, const Hello& hello);
+
+  bool may_answer(LocalTime now, const Peer& peer) {
+    return answers_.try_emplace(peer.id, 10ms, 2 * kMaxFeeds).first->second.allow(now);
+  }
+  void tell_dates(LocalTime now, const Peer& edge);
+  void hear_dates(LocalTime now, const std::vector<FeedDate>& dates);
 
   [[nodiscard]] OpenFeed* find(std::string_view name) const;
   [[nodiscard]] OpenFeed* foremost() const;
@@ -50,6 +61,13 @@ class Host::State final : LinkListener, EventSink {
   void tick(LocalTime now);
   void share_rates(LocalTime now);
   void obey_controls();
+  /// Opens and closes an edge's feeds as its rights begin and end.
+  void follow_rights(LocalTime now);
+  void ask_dates(LocalTime now);
+  [[nodiscard]] UtcTime best_date(LocalTime now, const std::string& feed) const {
+    return dates_.of(now, feed_id(feed)).value_or(host_date_.first + (now - host_date_.second));
+  }
+  [[nodiscard]] bool may_play(const std::string& feed, UtcTime date) const;
   [[nodiscard]] NodeStatus status(LocalTime now, std::string_view name) const;
   [[nodiscard]] Role role() const { return links_.credentials().certificate.role; }
 
@@ -61,15 +79,22 @@ class Host::State final : LinkListener, EventSink {
   Control control_;
   Reception reception_;
   OpenFeeds feeds_;
-  Bulletins bulletins_;
+  Hellos hellos_;
+  FeedDates dates_;
+  std::pair<UtcTime, LocalTime> host_date_;
 
   std::vector<FeedSettings> listed_;
+  /// Those of an edge's feeds that are closed.
+  std::set<std::string> without_right_;
   std::vector<std::string> priority_;
   unsigned feeds_opened_ = 0;
   bool draining_ = false;
   LocalTime next_tick_;
   LocalTime next_sharing_;
-  RateLimit introductions_{1ms, 4 * kMaxFeeds};
+  RateLimit date_questions_{kAskDatesEvery};
+  /// For each peer's questions.
+  std::unordered_map<NodeId, RateLimit> answers_;
+  std::uint64_t stray_bytes_ = 0;
 };
 
 Host::State::State(NodeSettings settings, const Credentials& credentials, const SecretSeed& seed,
@@ -87,7 +112,7 @@ Host::State::State(NodeSettings settings, const Credentials& credentials, const 
             return feed != nullptr ? std::span(feed->node.router().servers())
                                    : std::span<const Router::Server>();
           }),
-      bulletins_(links_, peer_feeds_, feeds_, secrets_.next_number()),
+      hellos_(links_, peer_feeds_, feeds_, secrets_.next_number()),
       next_tick_(now),
       next_sharing_(now) {}
 
@@ -110,7 +135,8 @@ void Host::State::peer_down(LocalTime now, NodeId peer) {
     feed->view.forget(peer);
   }
   peer_feeds_.forget(peer);
-  bulletins_.forget(peer);
+  hellos_.forget(peer);
+  answers_.erase(peer);
 }
 
 void Host::State::handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
@@ -122,15 +148,23 @@ void Host::State::handle_message(LocalTime now, LocalTime arrived, const Peer& f
 
   const FeedTag tag = take_tag(message);
   const std::string* name = message.empty() ? nullptr : peer_feeds_.name_of(now, from.id, tag);
-  if (name == nullptr) return;
+  OpenFeed* feed = name != nullptr ? find(*name) : nullptr;
   const bool is_from_edge = from.role() == Role::kEdge;
-  OpenFeed* feed = is_from_edge ? find_or_open(now, *name) : find(*name);
-  if (feed == nullptr || !feed->view.is_member(from)) return;
+  if (feed == nullptr && name != nullptr && is_from_edge &&
+      control_.rights().allows(from.id, *name, dates_.of(now, feed_id(*name), kKeptUnwanted))) {
+    feed = find_or_open(now, *name);
+  }
+  if (feed == nullptr) stray_bytes_ += message.size();
+  if (feed == nullptr || !feed->view.admits(now, from)) return;
   // A relay that lacks some revocation or right is not even told where the feed stands.
   if (from.role() == Role::kRelay && channel_of(message[0]) == Channel::kTree &&
       role() != Role::kEdge && !control_.may_feed(now, from)) {
     return;
   }
+  // Nor does it take that from an edge, which cannot tell whether it has caught up.
+  const auto type = static_cast<TreeMessage>(message[0]);
+  feed->has_been_answered |= type == TreeMessage::kOffer && !is_from_edge;
+  if (type == TreeMessage::kShow && role() == Role::kRelay && !feed->has_been_answered) return;
   if (is_from_edge) feed->wanted_at = now;
   feed->has_news = true;
   feed->node.handle_message(now, arrived, from, path, message);
@@ -144,11 +178,18 @@ void Host::State::handle_host_message(LocalTime now, const Peer& from, ByteView 
       return;
     case HostMessage::kAskTag:
       for (const auto tag = decode<FeedTag>(body); const auto& [name, feed] : feeds_) {
-        if (feed->view.tag() == tag) feed->view.introduce(now, from.id);
+        if (feed->view.tag() == tag && may_answer(now, from)) feed->view.introduce(now, from.id);
       }
       return;
-    case HostMessage::kBulletin:
-      if (const auto read = decode<Bulletin>(body)) handle_bulletin(now, from, *read);
+    case HostMessage::kHello:
+      if (const auto read = decode<Hello>(body)) handle_hello(now, from, *read);
+      return;
+    case HostMessage::kAskDates:
+      if (role() != Role::kEdge && may_answer(now, from)) tell_dates(now, from);
+      return;
+    case HostMessage::kDates:
+      if (role() != Role::kEdge || from.role() == Role::kEdge) return;
+      if (const auto read = decode<std::vector<FeedDate>>(body)) hear_dates(now, *read);
       return;
   }
 }
@@ -159,14 +200,14 @@ void Host::State::handle_introduction(LocalTime now, const Peer& from,
   OpenFeed* feed = find(introduction.feed);
   if (feed == nullptr) return;
   if (is_new_source) feed->node.peer_up(now, from);
-  if (role() == Role::kSource && !introduction.publisher && introductions_.allow(now)) {
+  if (role() == Role::kSource && !introduction.publisher && may_answer(now, from)) {
     feed->view.introduce(now, from.id);
   }
 }
 
-void Host::State::handle_bulletin(LocalTime now, const Peer& from, const Bulletin& bulletin) {
-  if (!bulletins_.receive(now, from, bulletin)) return;
-  for (const Bulletin::Feed& listed : bulletin.feeds) {
+void Host::State::handle_hello(LocalTime now, const Peer& from, const Hello& hello) {
+  if (!hellos_.receive(now, from, hello)) return;
+  for (const Hello::Feed& listed : hello.feeds) {
     const std::string* name = peer_feeds_.name_of(now, from.id, listed.tag);
     if (name == nullptr || from.role() != Role::kRelay || listed.unwanted_for >= kKeptUnwanted) {
       continue;
@@ -177,7 +218,72 @@ void Host::State::handle_bulletin(LocalTime now, const Peer& from, const Bulleti
   }
   if (role() != Role::kSource || from.role() != Role::kRelay) return;
   for (const auto& [name, feed] : feeds_) {
-    feed->node.list_relay(now, from, bulletin.public_address.value_or(from.address));
+    feed->node.list_relay(now, from, hello.public_address.value_or(from.address));
+  }
+}
+
+void Host::State::tell_dates(LocalTime now, const Peer& edge) {
+  std::vector<FeedDate> dates;
+  for (const std::string& name :
+       role() == Role::kSource ? links_.credentials().published_feeds() : peer_feeds_.published()) {
+    if (!control_.rights().depends_on_date(edge.id, name) || dates.size() == kMaxFeeds) continue;
+    if (const std::optional<UtcTime> date = dates_.of(now, feed_id(name))) {
+      dates.push_back({feed_id(name), *date});
+    } else {
+      find_or_open(now, name);
+    }
+  }
+  links_.send(now, edge.id, encode(HostMessage::kDates, dates));
+}
+
+void Host::State::hear_dates(LocalTime now, const std::vector<FeedDate>& dates) {
+  for (const FeedSettings& listed : listed_) {
+    const FeedId id = feed_id(listed.name);
+    const auto told = std::ranges::find(dates, id, &FeedDate::feed);
+    // While any server says that the right holds, no other can say that it does not.
+    const std::optional<UtcTime> recent = dates_.of(now, id, 3 * kAskDatesEvery);
+    const OpenFeed* feed = find(listed.name);
+    const bool knows_better = feed != nullptr && feed->node.has_fresh_beacon(now);
+    if (told != dates.end() && !knows_better && (!recent || may_play(listed.name, told->date))) {
+      dates_.note(now, id, told->date);
+    }
+  }
+}
+
+bool Host::State::may_play(const std::string& feed, UtcTime date) const {
+  const NodeId self = links_.credentials().certificate.id();
+  return control_.rights().allows(self, feed, date) &&
+         control_.rights().allows(self, feed, date + kLeavesEarly);
+}
+
+void Host::State::follow_rights(LocalTime now) {
+  for (const FeedSettings& listed : listed_) {
+    const OpenFeed* open_feed = find(listed.name);
+    const bool has_right = may_play(listed.name, best_date(now, listed.name));
+    if (has_right && open_feed == nullptr) open(now, listed);
+    if (!has_right) close_if(now, [&](const OpenFeed& feed) { return &feed == open_feed; });
+    const bool is_news = has_right ? without_right_.erase(listed.name) > 0
+                                   : without_right_.insert(listed.name).second;
+    if (!is_news) continue;
+    platform_.report({.name = has_right ? "right" : "no_right",
+                      .message = has_right ? "this site now has a right to the feed"
+                                           : "this site has no right to the feed now",
+                      .fields = {{"feed", listed.name}}});
+  }
+}
+
+void Host::State::ask_dates(LocalTime now) {
+  const NodeId self = links_.credentials().certificate.id();
+  const bool needs_date = std::ranges::any_of(listed_, [&](const FeedSettings& listed) {
+    return control_.rights().depends_on_date(self, listed.name) &&
+           !dates_.of(now, feed_id(listed.name), kAskDatesEvery);
+  });
+  // With no feed open, this also keeps up the links by which a new right will come.
+  if ((!needs_date && !feeds_.empty()) || !date_questions_.allow(now)) return;
+  for (const Peer* peer : links_.peers()) {
+    if (peer->role() == Role::kEdge) continue;
+    if (feeds_.empty()) links_.dial(now, peer->address, Urgency::kBackground);
+    links_.send(now, peer->id, encode(HostMessage::kAskDates));
   }
 }
 
@@ -187,7 +293,9 @@ OpenFeed* Host::State::find(std::string_view name) const {
 }
 
 OpenFeed* Host::State::foremost() const {
-  if (!listed_.empty()) return find(listed_.front().name);
+  for (const FeedSettings& listed : listed_) {
+    if (OpenFeed* feed = find(listed.name)) return feed;
+  }
   return feeds_.empty() ? nullptr : feeds_.begin()->second.get();
 }
 
@@ -235,6 +343,8 @@ void Host::State::close_if(LocalTime now, auto is_done) {
 
 void Host::State::obey_controls() {
   for (const auto& [name, feed] : feeds_) feed->node.set_policy(control_.policy_for(name));
+  // Feeds are closed there, since this may be called from within one.
+  next_tick_ = kLongAgo;
 }
 
 void Host::State::advance(LocalTime now) {
@@ -254,13 +364,22 @@ void Host::State::tick(LocalTime now) {
   // A source whose date is early must not keep expired keys alive for the others' feeds.
   std::optional<UtcTime> latest;
   for (const auto& [name, feed] : feeds_) {
-    if (feed->node.has_fresh_beacon(now)) latest = std::max(latest, feed->node.signed_date(now));
+    if (feed->node.has_fresh_beacon(now)) {
+      latest = std::max(latest, feed->node.signed_date(now));
+      dates_.note(now, feed_id(name), *feed->node.signed_date(now));
+    }
     if (is_listed(name)) feed->wanted_at = now;
   }
   if (latest) links_.set_date(now, *latest);
   close_if(now, [&](const OpenFeed& feed) { return now >= feed.wanted_at + kKeptUnwanted; });
 
-  if (role() != Role::kEdge) bulletins_.send(now, settings_.public_address);
+  dates_.forget_old(now);
+  if (role() == Role::kEdge) {
+    follow_rights(now);
+    ask_dates(now);
+  } else {
+    hellos_.send(now, settings_.public_address);
+  }
   // Each open feed does this for itself.
   if (!feeds_.empty()) return;
   for (const Address& address : settings_.join) links_.dial(now, address, Urgency::kBackground);
@@ -290,8 +409,11 @@ NodeStatus Host::State::status(LocalTime now, std::string_view name) const {
   return {.feed = std::string(name),
           .name = own.name,
           .region = settings_.region,
+          .site = own.role == Role::kEdge ? settings_.site.value_or(own.name) : "",
           .role = own.role,
-          .state = draining_ ? NodeState::kDraining : NodeState::kIdle,
+          .state = draining_                ? NodeState::kDraining
+                   : without_right_.empty() ? NodeState::kIdle
+                                            : NodeState::kNoRight,
           .key_expires = own.expires};
 }
 
@@ -317,6 +439,9 @@ void Host::set_feeds(LocalTime now, std::vector<FeedSettings> feeds) {
   state.close_if(now, [&](const OpenFeed& feed) {
     return state.role() != Role::kRelay && !state.is_listed(feed.view.feed());
   });
+  std::erase_if(state.without_right_,
+                [&](const std::string& name) { return !state.is_listed(name); });
+  if (state.role() == Role::kEdge) return state.follow_rights(now);
   for (const FeedSettings& feed : state.listed_) {
     if (state.find(feed.name) == nullptr) state.open(now, feed);
   }
@@ -331,6 +456,7 @@ void Host::handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, con
 
 void Host::handle_date(LocalTime now, UtcTime date) {
   state_->links_.set_host_date(now, date);
+  state_->host_date_ = {date, now};
   for (const auto& [name, feed] : state_->feeds_) feed->node.handle_date(now, date);
 }
 
@@ -390,6 +516,18 @@ std::vector<Node*> Host::feeds() const {
 NodeStatus Host::status(LocalTime now, std::string_view feed) const {
   return state_->status(now, feed);
 }
+
+std::vector<std::string> Host::listed_feeds() const {
+  std::vector<std::string> names;
+  for (const FeedSettings& feed : state_->listed_) names.push_back(feed.name);
+  return names;
+}
+
+bool Host::has_right(LocalTime now, NodeId edge, const std::string& feed) const {
+  return state_->control_.rights().allows(edge, feed, state_->best_date(now, feed));
+}
+
+std::uint64_t Host::stray_bytes() const { return state_->stray_bytes_; }
 
 Links& Host::links() { return state_->links_; }
 

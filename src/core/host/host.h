@@ -4,8 +4,9 @@
 //
 // The host owns what its feeds share: the links, the operator's controls and the stated rates of
 // its lines. Each feed is a Node, with a clock, suppliers and a latency of its own, so that trouble
-// in one cannot reach another. Sources and edges are told their feeds. A relay opens a feed when it
-// is asked for it, and closes it a minute after the last edge has asked anyone below it.
+// in one cannot reach another. Sources and edges are told their feeds, and an edge has one open
+// only while it has a right to it. A relay opens a feed when it is asked for it, and closes it a
+// minute after the last edge has asked anyone below it.
 
 #include <memory>
 
@@ -74,6 +75,12 @@ class Host {
   /// Of one feed, or with no name of the one that best stands for the host. If the feed is not
   /// open, it says why.
   [[nodiscard]] NodeStatus status(LocalTime now, std::string_view feed = {}) const;
+
+  /// The names given to set_feeds(), open or not.
+  [[nodiscard]] std::vector<std::string> listed_feeds() const;
+  [[nodiscard]] bool has_right(LocalTime now, NodeId edge, const std::string& feed) const;
+  /// What has arrived of feeds that are not open here.
+  [[nodiscard]] std::uint64_t stray_bytes() const;
 
   Links& links();
   Control& control();

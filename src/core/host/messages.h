@@ -38,7 +38,23 @@ enum class HostMessage : std::uint8_t {
   kIntroduction = static_cast<std::uint8_t>(Channel::kHost),
   /// A FeedTag: introduce it.
   kAskTag,
-  kBulletin,
+  kHello,
+  /// From an edge that waits for a right to begin.
+  kAskDates,
+  /// A FeedDate for each feed that the asker has a right to at some times only.
+  kDates,
+};
+
+/// A feed's name in eight bytes.
+enum class FeedId : std::uint64_t {};
+
+constexpr FeedId feed_id(std::string_view name) { return FeedId{stable_hash(name)}; }
+
+struct FeedDate {
+  FeedId feed{};
+  UtcTime date{};
+
+  static auto fields(auto& self) { return std::tie(self.feed, self.date); }
 };
 
 struct Introduction {
@@ -51,7 +67,7 @@ struct Introduction {
 };
 
 /// What a relay or source tells each other one that it is linked to, every second.
-struct Bulletin {
+struct Hello {
   struct Feed {
     FeedTag tag{};
     /// Since an edge last asked for it. It only grows on its way from relay to relay, so relays

@@ -21,7 +21,8 @@ class OpenFeed final : NodeHost {
 
   OpenFeed(const Shared& shared, const FeedSettings& feed, FeedTag tag, const SecretSeed& seed,
            FrameOutput* output, LocalTime now)
-      : view(shared.links, shared.peer_feeds, feed.name, tag),
+      : view(shared.links, shared.peer_feeds, std::bind_front(&OpenFeed::has_right, this),
+             feed.name, tag),
         node(shared.settings, feed, view, seed, *this, output, now),
         control_(shared.control),
         events_(shared.events) {}
@@ -30,10 +31,16 @@ class OpenFeed final : NodeHost {
   Node node;
   /// When an edge last asked for it, here or at a relay that looks to this one.
   LocalTime wanted_at = kLongAgo;
+  /// By a server, which answers a relay only once that holds all revocations and rights.
+  bool has_been_answered = false;
   /// Something has arrived for it since it last advanced.
   bool has_news = true;
 
  private:
+  [[nodiscard]] bool has_right(LocalTime now, NodeId edge) const {
+    // Until it has a date, this node has nothing of the feed to give away.
+    return control_.rights().allows(edge, view.feed(), node.signed_date(now));
+  }
   void report(Event event) override {
     event.fields.emplace_back("feed", view.feed());
     events_.report(std::move(event));

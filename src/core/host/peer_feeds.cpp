@@ -49,6 +49,12 @@ bool PeerFeeds::publishes(const Peer& peer, const std::string& feed) const {
 
 bool PeerFeeds::has_publisher(const std::string& feed) const { return publishers_.contains(feed); }
 
+std::vector<std::string> PeerFeeds::published() const {
+  std::vector<std::string> feeds;
+  for (const auto& [feed, sources] : publishers_) feeds.push_back(feed);
+  return feeds;
+}
+
 bool PeerFeeds::share_a_feed(const Peer& one, const Peer& other) const {
   return std::ranges::any_of(publishers_, [&](const auto& entry) {
     return entry.second.contains(one.id) && entry.second.contains(other.id);

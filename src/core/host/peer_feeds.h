@@ -25,6 +25,8 @@ class PeerFeeds {
   [[nodiscard]] bool publishes(const Peer& peer, const std::string& feed) const;
   /// Whether any peer does.
   [[nodiscard]] bool has_publisher(const std::string& feed) const;
+  /// Those that any peer does.
+  [[nodiscard]] std::vector<std::string> published() const;
   /// Whether two sources publish a feed in common.
   [[nodiscard]] bool share_a_feed(const Peer& one, const Peer& other) const;
 

@@ -8,6 +8,7 @@ namespace {
 NodeState state_of(LocalTime now, const NodeParts& parts) {
   const Beacon* beacon = parts.context.feed.beacon();
   if (parts.fanout.draining()) return NodeState::kDraining;
+  if (parts.context.duty == Duty::kIdle) return NodeState::kIdle;
   if (beacon == nullptr || (!parts.context.leading && parts.puller.main() == nullptr)) {
     return NodeState::kStarting;
   }

@@ -11,6 +11,8 @@ namespace {
 /// Orders, probes and plans all run on this one timer.
 constexpr Duration kTick = 10ms;
 constexpr Duration kSlowTick = 100ms;
+/// Nodes change their backups now and then, and often back again.
+constexpr Duration kDutyLingers = 5s;
 constexpr Duration kLongestDrain = 10s;
 
 SecretSeed part_of(const SecretSeed& seed, std::string_view part) {
@@ -68,6 +70,7 @@ class Node::State final : FrameListener, RoutedListener, EventSink, FrameOutput 
   void handle_offer(LocalTime now, LocalTime arrived, Path path, Offer offer);
   void advance(LocalTime now);
   void tick(LocalTime now);
+  void review_duty(LocalTime now);
   void slow_tick(LocalTime now);
   [[nodiscard]] NodeParts parts() const;
   [[nodiscard]] bool may_feed(LocalTime now, const Peer& peer) const;
@@ -75,6 +78,10 @@ class Node::State final : FrameListener, RoutedListener, EventSink, FrameOutput 
 
   NodeHost& host_;
   FrameOutput* output_;
+  bool on_demand_;
+  /// When the node last had reason to be serving, and to be backing.
+  LocalTime serving_at_ = kLongAgo;
+  LocalTime backing_at_ = kLongAgo;
   std::string site_;
   std::map<Channel, NodeService*> services_;
   FreezeWatch freezes_;
@@ -104,6 +111,7 @@ Node::State::State(const NodeSettings& settings, const FeedSettings& feed, FeedL
                    const SecretSeed& seed, NodeHost& host, FrameOutput* output, LocalTime now)
     : host_(host),
       output_(output),
+      on_demand_(feed.on_demand),
       site_(links.credentials().certificate.role == Role::kEdge
                 ? settings.site.value_or(links.credentials().certificate.name)
                 : ""),
@@ -121,8 +129,7 @@ Node::State::State(const NodeSettings& settings, const FeedSettings& feed, FeedL
                .site = settings.site,
                .uplink_bps = settings.uplink_bps,
                .uplink_ceiling_bps = settings.uplink_bps,
-               .downlink_bps = settings.downlink_bps,
-               .on_demand = feed.on_demand},
+               .downlink_bps = settings.downlink_bps},
       directory_(context_, settings.public_address),
       scout_(context_, directory_, settings.join, now),
       puller_(context_, scout_, directory_),
@@ -288,9 +295,18 @@ void Node::State::advance(LocalTime now) {
 
 void Node::State::tick(LocalTime now) {
   next_tick_ = next_on_grid(now, kTick);
+  if (on_demand_) review_duty(now);
   puller_.tick(now, fanout_.demand());
   if (context_.is_server()) fanout_.tick(now, puller_.supply(now));
   if (now >= next_slow_tick_) slow_tick(now);
+}
+
+void Node::State::review_duty(LocalTime now) {
+  if (fanout_.is_wanted()) serving_at_ = now;
+  if (fanout_.backs_a_server()) backing_at_ = now;
+  context_.duty = now < serving_at_ + kDutyLingers   ? Duty::kServing
+                  : now < backing_at_ + kDutyLingers ? Duty::kBacking
+                                                     : Duty::kIdle;
 }
 
 void Node::State::slow_tick(LocalTime now) {
@@ -395,17 +411,19 @@ bool Node::drained() const { return state_->drained_; }
 
 const std::string& Node::feed() const { return state_->links_.feed(); }
 
-bool Node::is_wanted() const { return state_->fanout_.is_wanted(); }
+bool Node::is_wanted() const { return state_->context_.duty != Duty::kIdle; }
 
 std::optional<UtcTime> Node::signed_date(LocalTime now) const {
   const Beacon* beacon = state_->feed_.beacon();
   if (beacon == nullptr) return std::nullopt;
-  return UtcTime{beacon->time.time_since_epoch() + beacon->utc_offset} +
-         (now - state_->feed_.beacon_rose_at());
+  // The clock makes up for the beacon's time on the way.
+  FeedTime time = beacon->time + (now - state_->feed_.beacon_rose_at());
+  if (state_->clock_.has_mapping()) time = std::clamp(state_->clock_.to_feed(now), time, time + 1s);
+  return UtcTime{time.time_since_epoch() + beacon->utc_offset};
 }
 
 bool Node::has_fresh_beacon(LocalTime now) const {
-  return now < state_->feed_.beacon_rose_at() + kSlowTick;
+  return now < state_->feed_.beacon_rose_at() + 2 * kSlowTick;
 }
 
 NodeStatus Node::status(LocalTime now) const {

@@ -95,7 +95,7 @@ class Node final : public LinkListener {
   [[nodiscard]] bool drained() const;
 
   [[nodiscard]] const std::string& feed() const;
-  /// Whether it has a child, or is an edge's standby.
+  /// Whether it draws the feed.
   [[nodiscard]] bool is_wanted() const;
   /// The date in the source's newest beacon, run on to `now`.
   [[nodiscard]] std::optional<UtcTime> signed_date(LocalTime now) const;

@@ -82,6 +82,7 @@ void find_upstream_troubles(LocalTime now, const NodeParts& parts,
 
 std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
   std::vector<std::string> found = link_troubles(now, parts.context.links);
+  if (parts.context.duty == Duty::kIdle) return found;
   if (!parts.context.leading) find_upstream_troubles(now, parts, found);
   const Beacon* beacon = parts.context.feed.beacon();
   if (beacon == nullptr) return found;

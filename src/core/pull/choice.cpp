@@ -77,7 +77,8 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
   }
   if (current.runs_through(context_.self)) return "its path runs through this node";
   if (current.meter.drops_large()) return "the path drops large packets";
-  if (!brings_too_little(now)) return {};
+  const bool would_bring_nothing = context_.duty == Duty::kIdle && is_left_behind && is_starved;
+  if (!brings_too_little(now) && !would_bring_nothing) return {};
   if (is_starved) return "it has lost the feed";
   return is_silent ? "it does not hear this node" : "it brings too little of the feed";
 }

@@ -57,7 +57,8 @@ void Puller::tick(LocalTime now, const Demand& children) {
     receiver_.measure_lines(now);
     if (has_explored || searching || now >= next_plan_) replan(now);
     if (const auto feed_now = main() != nullptr ? feed_time(now) : std::nullopt) {
-      place_orders(now, *feed_now);
+      stand_by(now, *feed_now);
+      if (context_.duty != Duty::kIdle) place_orders(now, *feed_now);
     }
   }
   for (auto& [path, supplier] : scout_.suppliers()) {
@@ -82,10 +83,27 @@ void Puller::replan(LocalTime now) {
   if (main() != nullptr) plan_ = make_plan(present, choice_.ladder());
 }
 
+void Puller::stand_by(LocalTime now, FeedTime feed_now) {
+  Supplier& supplier = *choice_.ladder().carriers.front();
+  if (context_.duty == Duty::kIdle) {
+    idle_at_ = now;
+    starts_at_ = FeedTime{kForever};
+    supplier.delivered = supplier.offer.frontier.capture;
+  }
+  if (now > idle_at_ + supplier.round_trip(now) + kReportDelay || supplier.meter.has_missed(now, 2))
+    return;
+  context_.feed.claim_capture(feed_now - supplier.offer.age - supplier.transit(now) -
+                              supplier.starved_for(context_));
+}
+
 bool Puller::is_quiet(LocalTime now) const {
   if (plan_.empty()) return true;
+  if (context_.duty == Duty::kIdle) {
+    return main()->meter.has_missed(now, 2) || main()->starved_for(context_) > 200ms;
+  }
   const double frames_per_second = std::max(context_.feed.beacon()->frames_per_second, 10.0F);
-  const LocalTime expected_from = choice_.main_since() + main()->round_trip(now);
+  const LocalTime expected_from =
+      std::max(choice_.main_since(), idle_at_) + main()->round_trip(now);
   return now > std::max(main()->arrivals.last_at(), expected_from) + plan_.front().terms.gathering +
                    from_seconds(2 / frames_per_second) + kQuietMargin;
 }
@@ -188,6 +206,7 @@ Duration Puller::probe_interval(LocalTime now, const Supplier& supplier, bool se
       !supplier.meter.has_missed(now, supplier.meter.answers() == 0 ? 32 : 12);
   if (is_open_question) return supplier.use == Use::kMain ? 18ms : is_in_use ? 48ms : 78ms;
   if (supplier.use == Use::kMain) return supplier.last_terms.gathering > 20ms ? 200ms : 100ms;
+  if (context_.duty == Duty::kIdle) return 1s;
   // Two sources that both lead must find that out soon.
   const bool is_rival = supplier.role == Role::kSource && context_.role == Role::kSource;
   // The source's uplink is spared.
@@ -198,7 +217,9 @@ Duration Puller::probe_interval(LocalTime now, const Supplier& supplier, bool se
 void Puller::send_probe(LocalTime now, Supplier& supplier) {
   if (context_.links.find(supplier.id()) == nullptr) return;
   const Frontier frontier = context_.feed.frontier();
-  Probe probe{.use = supplier.use,
+  const bool depends_on_it =
+      context_.duty >= (supplier.use == Use::kMain ? Duty::kBacking : Duty::kServing);
+  Probe probe{.use = depends_on_it ? supplier.use : Use::kCandidate,
               .epoch = frontier.epoch,
               .beacon = frontier.beacon,
               .main = context_.parent.value_or(NodeId{}),

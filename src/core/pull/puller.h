@@ -39,6 +39,8 @@ class Puller {
 
  private:
   void replan(LocalTime now);
+  /// In place of orders, while the node is idle and until the first symbols have had time to come.
+  void stand_by(LocalTime now, FeedTime feed_now);
   [[nodiscard]] bool is_quiet(LocalTime now) const;
   [[nodiscard]] bool is_searching(LocalTime now) const;
   /// Every frame that is due by this is whole or past help.
@@ -62,6 +64,7 @@ class Puller {
   LocalTime next_plan_ = kLongAgo;
   /// Since when the main supplier has been quiet, or there has been none.
   std::optional<LocalTime> quiet_since_;
+  LocalTime idle_at_ = kLongAgo;
   /// A node that has just joined wants no frame that is due before this.
   FeedTime starts_at_{kForever};
 };

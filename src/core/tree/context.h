@@ -5,6 +5,16 @@
 
 namespace lockstep {
 
+/// How much of the feed a node is there for. Only a relay that was merely asked for it is ever less
+/// than serving.
+enum class Duty : std::uint8_t {
+  /// It follows the beacons, keeps its clock and chooses suppliers, but orders nothing.
+  kIdle,
+  /// It draws the feed as another server's backup, and wakes no backup of its own.
+  kBacking,
+  kServing,
+};
+
 /// What the parts of a node's place in the tree share.
 struct TreeContext {
   FeedLinks& links;
@@ -23,8 +33,7 @@ struct TreeContext {
   /// What the uplink's share would grow to if it were needed. Children are admitted by this.
   std::optional<double> uplink_ceiling_bps;
   std::optional<double> downlink_bps;
-  /// A relay that is to draw the feed only while it is wanted below.
-  bool on_demand = false;
+  Duty duty = Duty::kServing;
   Policy policy;
   /// This node is the source that makes the feed.
   bool leading = false;

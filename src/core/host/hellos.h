@@ -12,16 +12,16 @@
 
 namespace lockstep {
 
-class Bulletins {
+class Hellos {
  public:
-  Bulletins(Links& links, const PeerFeeds& peer_feeds, const OpenFeeds& feeds, std::uint64_t seed)
+  Hellos(Links& links, const PeerFeeds& peer_feeds, const OpenFeeds& feeds, std::uint64_t seed)
       : links_(links), peer_feeds_(peer_feeds), feeds_(feeds), random_(seed) {}
 
-  /// Sends each server its bulletin, if that is due or says something new.
+  /// Sends each server its hello, if that is due or says something new.
   void send(LocalTime now, const std::optional<Address>& public_address);
-  /// Whether to act on a bulletin from `from`, who could send any number. At a source, dials the
+  /// Whether to act on a hello from `from`, who could send any number. At a source, dials the
   /// servers that it names.
-  bool receive(LocalTime now, const Peer& from, const Bulletin& bulletin);
+  bool receive(LocalTime now, const Peer& from, const Hello& hello);
   void forget(NodeId peer) { servers_.erase(peer); }
 
  private:
@@ -32,8 +32,8 @@ class Bulletins {
     RateLimit received{100ms, 10};
   };
 
-  [[nodiscard]] std::vector<Bulletin::Feed> feeds_for(LocalTime now, const Peer& peer) const;
-  std::vector<Bulletin::Contact> contacts_for(const Peer& source, std::span<const Peer*> servers);
+  [[nodiscard]] std::vector<Hello::Feed> feeds_for(LocalTime now, const Peer& peer) const;
+  std::vector<Hello::Contact> contacts_for(const Peer& source, std::span<const Peer*> servers);
   [[nodiscard]] Role role() const { return links_.credentials().certificate.role; }
 
   Links& links_;

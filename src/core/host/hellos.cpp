@@ -1,13 +1,13 @@
-#include "core/host/bulletins.h"
+#include "core/host/hellos.h"
 
 #include "core/base/codec.h"
 
 namespace lockstep {
 namespace {
 
-constexpr Duration kEvery = 1s;
+constexpr Duration kInterval = 1s;
 /// The first may be lost, and feeds wait for it.
-constexpr Duration kEveryAtFirst = 200ms;
+constexpr Duration kFirstInterval = 200ms;
 /// A relay probes each server that it might turn to more often than this.
 constexpr Duration kInTouch = 3s;
 constexpr size_t kContactsSent = 8;
@@ -15,25 +15,25 @@ constexpr size_t kContactsDialled = 4;
 
 }  // namespace
 
-void Bulletins::send(LocalTime now, const std::optional<Address>& public_address) {
+void Hellos::send(LocalTime now, const std::optional<Address>& public_address) {
   std::vector<const Peer*> servers = links_.peers();
   std::erase_if(servers, [](const Peer* peer) { return peer->role() == Role::kEdge; });
   for (const Peer* peer : servers) {
     Server& server = servers_[peer->id];
     server.first_sent_at = std::min(server.first_sent_at, now);
-    Bulletin bulletin{.feeds = feeds_for(now, *peer), .public_address = public_address};
-    const Duration every = now < server.first_sent_at + kEvery ? kEveryAtFirst : kEvery;
-    const bool has_news = bulletin.feeds.size() > server.feeds_sent;
-    server.feeds_sent = bulletin.feeds.size();
+    Hello hello{.feeds = feeds_for(now, *peer), .public_address = public_address};
+    const Duration every = now < server.first_sent_at + kInterval ? kFirstInterval : kInterval;
+    const bool has_news = hello.feeds.size() > server.feeds_sent;
+    server.feeds_sent = hello.feeds.size();
     if (now < server.sent_at + every && !has_news) continue;
     server.sent_at = now;
-    if (peer->role() == Role::kSource) bulletin.contacts = contacts_for(*peer, servers);
-    links_.send(now, peer->id, encode(HostMessage::kBulletin, bulletin));
+    if (peer->role() == Role::kSource) hello.contacts = contacts_for(*peer, servers);
+    links_.send(now, peer->id, encode(HostMessage::kHello, hello));
   }
 }
 
-std::vector<Bulletin::Feed> Bulletins::feeds_for(LocalTime now, const Peer& peer) const {
-  std::vector<Bulletin::Feed> listed;
+std::vector<Hello::Feed> Hellos::feeds_for(LocalTime now, const Peer& peer) const {
+  std::vector<Hello::Feed> listed;
   for (const auto& [name, feed] : feeds_) {
     if (role() == Role::kSource) {
       listed.push_back({feed->view.tag()});
@@ -46,9 +46,9 @@ std::vector<Bulletin::Feed> Bulletins::feeds_for(LocalTime now, const Peer& peer
   return listed;
 }
 
-std::vector<Bulletin::Contact> Bulletins::contacts_for(const Peer& source,
-                                                       std::span<const Peer*> servers) {
-  std::vector<Bulletin::Contact> contacts;
+std::vector<Hello::Contact> Hellos::contacts_for(const Peer& source,
+                                                 std::span<const Peer*> servers) {
+  std::vector<Hello::Contact> contacts;
   const size_t first = random_.below(servers.size());
   for (size_t step = 0; step < servers.size() && contacts.size() < kContactsSent; ++step) {
     const Peer& other = *servers[(first + step) % servers.size()];
@@ -60,14 +60,14 @@ std::vector<Bulletin::Contact> Bulletins::contacts_for(const Peer& source,
   return contacts;
 }
 
-bool Bulletins::receive(LocalTime now, const Peer& from, const Bulletin& bulletin) {
-  if (role() == Role::kEdge || from.role() == Role::kEdge || bulletin.feeds.size() > kMaxFeeds ||
+bool Hellos::receive(LocalTime now, const Peer& from, const Hello& hello) {
+  if (role() == Role::kEdge || from.role() == Role::kEdge || hello.feeds.size() > kMaxFeeds ||
       !servers_[from.id].received.allow(now)) {
     return false;
   }
   if (role() != Role::kSource) return true;
   size_t dialled = 0;
-  for (const Bulletin::Contact& contact : bulletin.contacts) {
+  for (const Hello::Contact& contact : hello.contacts) {
     if (links_.find(contact.id) == nullptr && ++dialled <= kContactsDialled) {
       links_.dial(now, contact.address, Urgency::kBackground);
     }

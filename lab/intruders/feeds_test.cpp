@@ -1,0 +1,316 @@
+// Several feeds on one set of hosts, and the rights to them, in virtual time.
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "core/ts/test_stream.h"
+#include "lab/virtual/test_node.h"
+
+namespace lockstep::test {
+namespace {
+
+using ::testing::IsEmpty;
+using Names = std::vector<std::string>;
+
+std::vector<FeedSettings> feeds_named(const Names& names) {
+  std::vector<FeedSettings> feeds;
+  for (const std::string& name : names) feeds.push_back({.name = name});
+  return feeds;
+}
+
+Credentials key_of(const std::string& name, Role role, const Names& feeds) {
+  if (role != Role::kSource) return test_credentials(name, role);
+  return test_authority().admit_source(name, feeds, seed_of(name), kTestDate,
+                                       kTestDate + (24h * 365));
+}
+
+/// A source has an encoder for each open feed.
+class Station final : public TestNode {
+ public:
+  Station(TestNetwork& test_network, const Address& own_address, const Credentials& key,
+          NodeSettings settings, const Names& feeds)
+      : TestNode(test_network, own_address,
+                 {std::move(settings), key, digest_of(encode(test_network.random.next())),
+                  feeds_named(feeds)}) {}
+
+  void play(const std::string& feed, const FramePtr& frame) override {
+    played[feed].push_back(frame);
+  }
+
+  [[nodiscard]] NodeStatus of(const std::string& feed) const {
+    return node.status(network.now, feed);
+  }
+  [[nodiscard]] Names warnings() const {
+    Names found;
+    for (const Event& event : events) {
+      if (event.severity != Severity::kInfo) found.push_back(event.message);
+    }
+    return found;
+  }
+  std::uint64_t bytes_received() { return node.links().counters().bytes_received; }
+
+  std::map<std::string, std::vector<FramePtr>> played;
+
+ private:
+  struct Encoder {
+    ts::TestStream stream;
+    LocalTime started;
+  };
+
+  LocalTime read_input(LocalTime now) override {
+    LocalTime next = kNever;
+    if (node.links().credentials().certificate.role != Role::kSource) return next;
+    for (Node* feed : node.feeds()) {
+      if (!encoders_.contains(feed->feed())) {
+        encoders_.emplace(feed->feed(), Encoder{ts::TestStream({.picture_bytes = 2000,
+                                                                .keyframe_bytes = 6000,
+                                                                .seed = stable_hash(feed->feed())}),
+                                                now});
+      }
+      Encoder& encoder = encoders_.at(feed->feed());
+      while (now >= encoder.started + encoder.stream.time())
+        feed->input().handle_bytes(now, now, encoder.stream.next_frame());
+      next = std::min(next, encoder.started + encoder.stream.time());
+    }
+    return next;
+  }
+
+  std::map<std::string, Encoder> encoders_;
+};
+
+/// Two stadiums, each of which knows one relay, and two sites that know only the other.
+class FeedsTest : public ::testing::Test {
+ protected:
+  Station& add(const std::string& name, Role role, NodeSettings settings, const Names& feeds = {}) {
+    settings.region = "region";
+    return stations.emplace_back(network, network.new_address(), key_of(name, role, feeds),
+                                 std::move(settings), feeds);
+  }
+
+  void restart_with_empty_disk(Station& relay, NodeSettings settings) {
+    const Address address = relay.address;
+    const Credentials key = relay.node.links().credentials();
+    std::destroy_at(&relay);
+    std::construct_at(&relay, network, address, key, std::move(settings), Names{});
+  }
+
+  void state_rights(const Rights& rights) {
+    for (const ControlRecord& page : rights.sign(test_authority(), date()))
+      north.node.control().issue(network.now, date(), page);
+  }
+
+  [[nodiscard]] UtcTime date() const { return kTestDate + network.now.time_since_epoch(); }
+
+  /// Runs for a second.
+  bool plays(Station& edge, const std::string& feed) {
+    const size_t before = edge.played[feed].size();
+    network.run_for(1s);
+    return edge.played[feed].size() > before + 20;
+  }
+
+  void settle() {
+    network.run_for(10s);
+    for (Station& station : stations) station.events.clear();
+  }
+
+  TestNetwork network;
+  std::deque<Station> stations;
+  Station& north = add("north", Role::kRelay, {});
+  Station& south = add("south", Role::kRelay, {.join = {north.address}});
+  Station& lyon = add("lyon", Role::kSource, {.join = {north.address}}, {"a", "a-low"});
+  Station& nice = add("nice", Role::kSource, {.join = {north.address}}, {"b"});
+  Station& oslo = add("oslo", Role::kEdge, {.join = {south.address}}, {"a", "b"});
+  Station& rome = add("rome", Role::kEdge, {.join = {south.address}}, {"a"});
+};
+
+TEST_F(FeedsTest, EachEdgePlaysItsOwnFeedsAndNobodyCarriesOneThatIsUnwanted) {
+  settle();
+  EXPECT_TRUE(plays(oslo, "a") && plays(oslo, "b") && plays(rome, "a")) << oslo.log();
+  EXPECT_NE(oslo.played["a"].back()->digest, oslo.played["b"].back()->digest);
+  EXPECT_EQ(oslo.played["a"].back()->digest, rome.played["a"].back()->digest);
+  EXPECT_EQ(rome.node.stray_bytes(), 0);
+  EXPECT_EQ(north.node.feed("a-low"), nullptr);
+  EXPECT_EQ(south.node.feed("a-low"), nullptr);
+  for (const Station& station : stations) EXPECT_THAT(station.warnings(), IsEmpty());
+}
+
+TEST_F(FeedsTest, ARelayThatIsOnlyAStandbyHoldsTheFeed) {
+  settle();
+  Station& main = oslo.of("b").parent.value().name == "north" ? north : south;
+  main.frozen_until = kNever;
+  EXPECT_TRUE(plays(oslo, "b") && plays(oslo, "b") && plays(oslo, "b"));
+  EXPECT_EQ(oslo.of("b").frames_missed + oslo.of("a").frames_missed, 0) << oslo.log();
+}
+
+TEST_F(FeedsTest, AFeedComesAndGoesWithoutCostingAnotherAFrame) {
+  settle();
+  oslo.node.set_feeds(network.now, feeds_named({"a", "a-low"}));
+  network.run_for(16s);
+  EXPECT_TRUE(plays(oslo, "a-low")) << oslo.log();
+  EXPECT_EQ(north.of("b").state, NodeState::kIdle);
+  const std::uint64_t sent = nice.node.links().counters().bytes_sent;
+  network.run_for(1s);
+  EXPECT_LT(nice.node.links().counters().bytes_sent - sent, 15'000) << "the feed is 60 KB or more";
+
+  network.run_for(48s);
+  EXPECT_EQ(north.node.feed("b"), nullptr);
+  EXPECT_EQ(south.node.feed("b"), nullptr);
+  EXPECT_EQ(oslo.of("a").frames_missed, 0);
+}
+
+TEST_F(FeedsTest, OneSourceCannotSpeakForAnothersFeed) {
+  const Credentials& key = nice.node.links().credentials();
+  EXPECT_THROW(nice.node.set_feeds(network.now, feeds_named({"a"})), std::invalid_argument);
+  EXPECT_THROW(nice.node.set_feeds(network.now, feeds_named({"cup"})), std::invalid_argument);
+  const ControlRecord slower{.kind = RecordKind::kLatency, .latency = 2s};
+  EXPECT_THROW(nice.node.control().issue(network.now, date(), slower, "a"), std::runtime_error);
+
+  // A program that skips those checks, with the keys that this source really has.
+  Credentials stretched = key;
+  stretched.feeds.push_back(key.feeds.front());
+  stretched.feeds.back().feed = "a";
+  const Address address = nice.address;
+  std::destroy_at(&nice);
+  std::construct_at(&nice, network, address, stretched, NodeSettings{.join = {north.address}},
+                    Names{"a", "b"});
+  nice.node.control().issue(network.now, date(), slower, "b");
+  settle();
+  EXPECT_TRUE(plays(oslo, "a") && plays(oslo, "b"));
+  EXPECT_EQ(oslo.of("a").epoch, lyon.of("a").epoch);
+  EXPECT_NE(nice.of("a").epoch, lyon.of("a").epoch) << "it is not even told of the feed";
+  EXPECT_EQ(oslo.of("a").latency, 1200ms);
+  EXPECT_EQ(oslo.of("b").latency, 2s);
+}
+
+TEST_F(FeedsTest, TheAdmittingKeyControlsAllFeedsAndASourceItsOwn) {
+  ControlRecord slower{.kind = RecordKind::kLatency, .version = date(), .latency = 2s};
+  slower.sign_as(test_authority());
+  south.node.control().issue(network.now, date(), slower);
+  settle();
+  lyon.node.control().issue(network.now, date(), {.kind = RecordKind::kLatency, .latency = 1500ms});
+  network.run_for(3s);
+  EXPECT_EQ(oslo.of("a").latency, 1500ms);
+  EXPECT_EQ(lyon.of("a-low").latency, 1500ms);
+  EXPECT_EQ(oslo.of("b").latency, 2s);
+}
+
+TEST_F(FeedsTest, TwoSourcesOfAFeedFindEachOtherWhileNobodyWantsIt) {
+  network.run_for(3s);
+  Station& spare = add("spare", Role::kSource, {.join = {south.address}}, {"a-low"});
+  network.run_for(10s);
+  EXPECT_EQ(spare.of("a-low").epoch, lyon.of("a-low").epoch) << spare.log();
+  EXPECT_EQ(spare.node.links().find(node_id("nice")), nullptr);
+}
+
+TEST_F(FeedsTest, OnAShortUplinkTheLesserFeedGivesWay) {
+  Station& paris = add("paris", Role::kSource, {.uplink_bps = 2.2e6}, {"low", "high"});
+  paris.node.set_priority({"high"});
+  Station& west = add("west", Role::kRelay, {.join = {paris.address}});
+  Station& bern = add("bern", Role::kEdge, {.join = {west.address}}, {"low", "high"});
+  settle();
+  const std::uint64_t sent = paris.node.links().wire_bytes_sent();
+  const size_t high = bern.played["high"].size();
+  const size_t low = bern.played["low"].size();
+  network.run_for(5s);
+  EXPECT_LT(8 * (paris.node.links().wire_bytes_sent() - sent), 5 * 2.2e6);
+  EXPECT_EQ(bern.of("high").frames_missed, 0);
+  EXPECT_LT(bern.played["low"].size() - low, (bern.played["high"].size() - high) * 9 / 10);
+}
+
+TEST_F(FeedsTest, AWithdrawnRightEndsTheFeedAtOnceAndIsNoFault) {
+  Rights rights{.sites = {{"norway", {"oslo"}}},
+                .grants = {{"a", {"norway", "rome"}}, {"b", {"norway"}}}};
+  state_rights(rights);
+  settle();
+  rights.withdraw("a", "norway");
+  rights.withdraw("a", "rome");
+  state_rights(rights);
+  network.run_for(200ms);
+  const size_t played = oslo.played["a"].size();
+  const std::uint64_t stray = oslo.node.stray_bytes();
+  network.run_for(40s);
+  EXPECT_EQ(oslo.played["a"].size(), played);
+  EXPECT_EQ(oslo.node.stray_bytes(), stray);
+  EXPECT_EQ(oslo.of("a").state, NodeState::kNoRight);
+  EXPECT_EQ(rome.status().state, NodeState::kNoRight);
+  EXPECT_EQ(oslo.of("b").frames_missed, 0);
+  EXPECT_THAT(oslo.warnings(), IsEmpty());
+  EXPECT_THAT(rome.warnings(), IsEmpty());
+
+  rights.grant("a", "rome", {});
+  state_rights(rights);
+  network.run_for(5s);
+  EXPECT_TRUE(plays(rome, "a")) << rome.log();
+}
+
+TEST_F(FeedsTest, ARightHoldsBetweenItsTimes) {
+  const Period match{date() + 15s, date() + 25s};
+  state_rights({.grants = {{"a", {"rome"}, match}}});
+  network.run_for(30s);
+  const std::vector<FramePtr>& played = rome.played["a"];
+  ASSERT_FALSE(played.empty()) << rome.log();
+  EXPECT_GT(played.front()->capture_utc + 1200ms, match.from);
+  EXPECT_LT(played.front()->capture_utc, match.from + 4s);
+  EXPECT_GT(played.back()->capture_utc + 1200ms, match.until - 200ms);
+  EXPECT_LT(played.back()->capture_utc + 1200ms, match.until);
+  EXPECT_EQ(rome.status().state, NodeState::kNoRight);
+}
+
+/// An edge that disregards the rights, and sends every type of message for a feed.
+class Gatecrasher final : public LinkHost {
+ public:
+  using LinkHost::LinkHost;
+
+  void handle_message(LocalTime /*now*/, LocalTime /*arrived*/, const Peer& /*from*/, Path /*path*/,
+                      ByteView message) override {
+    if ((message[0] & kTaggedBit) != 0) feed_bytes += message.size();
+    has_seen = has_seen || !std::ranges::search(message, watch_for).empty();
+  }
+
+  void try_everything(const std::string& feed) {
+    for (const Peer* peer : links.peers()) {
+      links.send(network.now, peer->id,
+                 encode(HostMessage::kIntroduction, Introduction{FeedTag{1}, feed}));
+      for (std::uint8_t type = 0x10; type < 0x70; ++type) {
+        links.send(network.now, peer->id, encode(prefix_of(FeedTag{1}), type), Bytes(100));
+      }
+    }
+  }
+
+  size_t feed_bytes = 0;
+  /// A relay that has nothing yet may say so, but never where the feed stands.
+  Bytes watch_for;
+  bool has_seen = false;
+};
+
+TEST_F(FeedsTest, NoServerGivesAByteWithoutARightEvenAfterARestart) {
+  // Many pages, so that catching up takes a while.
+  Rights rights{
+      .grants = {{"a", {"rome"}}, {"a", {"guest"}, {.until = date() + 12s}}, {"b", {"guest"}}}};
+  for (int site = 0; site < 8000; ++site)
+    rights.grants[0].holders.push_back("site-" + std::to_string(site));
+  state_rights(rights);
+  Gatecrasher guest(network, "guest", Role::kEdge);
+  guest.dialling = {north.address, south.address, lyon.address};
+  const auto bytes_got_in = [&](Duration span) {
+    guest.feed_bytes = 0;
+    for (const LocalTime end = network.now + span; network.now < end; network.run_for(100ms))
+      guest.try_everything("a");
+    return guest.feed_bytes;
+  };
+  network.run_for(10s);
+  EXPECT_GT(bytes_got_in(1s), 0);
+  network.run_for(1100ms);
+  EXPECT_EQ(bytes_got_in(2s), 0);
+
+  restart_with_empty_disk(south, {.join = {north.address}});
+  guest.watch_for = encode(lyon.of("a").epoch);
+  bytes_got_in(5s);
+  EXPECT_FALSE(guest.has_seen);
+  EXPECT_EQ(south.of("a").epoch, lyon.of("a").epoch);
+  EXPECT_EQ(bytes_got_in(1s), 0);
+}
+
+}  // namespace
+}  // namespace lockstep::test

@@ -1,0 +1,92 @@
+#pragma once
+
+// Which sites may have which feeds, and when.
+//
+// The rights are one table, signed whole by the admitting key and replaced whole. So what is left
+// out of a new table is withdrawn, no source's revocation can lift a restriction, and a relay with
+// an empty disk needs a few packets to catch up. It travels as control records, a page in each.
+
+#include <span>
+#include <unordered_map>
+
+#include "core/crypto/record.h"
+
+namespace lockstep {
+
+/// In place of a feed's name or a holder's: all of them.
+inline constexpr std::string_view kEvery = "*";
+
+/// From `from` until just before `until`, by the date that the feed's source signs.
+struct Period {
+  UtcTime from{};
+  UtcTime until{kForever};
+
+  [[nodiscard]] bool contains(UtcTime date) const { return from <= date && date < until; }
+  bool operator==(const Period&) const = default;
+  static auto fields(auto& self) { return std::tie(self.from, self.until); }
+};
+
+/// The table as the operator states it.
+struct Rights {
+  /// A node's own file may name any site, so only this says which nodes share a site's rights.
+  struct Site {
+    std::string name;
+    std::vector<std::string> nodes;
+
+    bool operator==(const Site&) const = default;
+    static auto fields(auto& self) { return std::tie(self.name, self.nodes); }
+  };
+  struct Grant {
+    std::string feed;
+    /// Names of sites or edges.
+    std::vector<std::string> holders;
+    Period period;
+
+    bool operator==(const Grant&) const = default;
+    static auto fields(auto& self) { return std::tie(self.feed, self.holders, self.period); }
+  };
+
+  std::vector<Site> sites;
+  std::vector<Grant> grants;
+
+  /// What holds while no table has been signed.
+  static Rights open_to_all();
+  /// Reads the newest table of which `records` has every page. It checks no signature.
+  static std::optional<Rights> from_pages(std::span<const ControlRecord> records);
+  /// The table with the highest `version` stands. Throws std::runtime_error if it is too large.
+  [[nodiscard]] std::vector<ControlRecord> sign(const Authority& authority, UtcTime version) const;
+
+  void grant(const std::string& feed, const std::string& holder, Period period);
+  /// Takes `holder` out of the grants of `feed`, or of all grants. Returns whether it was in any.
+  bool withdraw(const std::string& feed, const std::string& holder);
+
+  /// A line for each site and each grant.
+  [[nodiscard]] std::string listing() const;
+
+  bool operator==(const Rights&) const = default;
+  static auto fields(auto& self) { return std::tie(self.sites, self.grants); }
+};
+
+/// The table as it is consulted for each packet.
+class RightsIndex {
+ public:
+  explicit RightsIndex(const Rights& rights = Rights::open_to_all());
+
+  /// Without a date, whether it may at any time.
+  [[nodiscard]] bool allows(NodeId edge, std::string_view feed, std::optional<UtcTime> date) const;
+  /// Whether the answer to allows() needs a date.
+  [[nodiscard]] bool depends_on_date(NodeId edge, std::string_view feed) const;
+
+ private:
+  struct Right {
+    std::string feed;
+    Period period;
+  };
+
+  [[nodiscard]] bool has_any(NodeId edge, std::string_view feed, auto suits) const;
+
+  std::vector<Right> of_all_;
+  std::unordered_map<NodeId, std::vector<Right>> by_edge_;
+};
+
+}  // namespace lockstep
