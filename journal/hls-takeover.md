@@ -31,11 +31,11 @@ playlist begins with a gap of 1 ms before the discontinuity, which also lets it 
 
 | what is killed | f25bca8 | now |
 | --- | --- | --- |
-| the source, then each edge (`source edge-1 edge-2`) | waited in 2 of 2 runs, 2.4 and 2.5 s | never waited in 13 of 17 runs |
+| the source, then each edge (`source edge-1 edge-2`) | waited in 2 of 2 runs, 2.4 and 2.5 s | never waited in 25 of 29 runs; the last 12, at 92ca0a3, were all clean |
 | the source, with another encoder at the standby (`--two-encoders source`) | 0.6, 0.8, 1.2, 2.2 s | 0.8, 1.2, 1.3, 1.4 s |
 
 Three of the four runs that waited ran side by side, and their logs show that the whole machine stood still for 0.4 s and the encoder
-for about 2 s, after the last restart. The fourth waited 0.2 s and met a discontinuity; it kept no log, and we do not know why. Three of the 17
+for about 2 s, after the last restart. The fourth waited 0.2 s and met a discontinuity; it kept no log, and we do not know why. Seven of the 29
 had two-second groups.
 
 When every process was stopped for 0.4 s and the encoder for 2.7 s, hls.js waited 3.7, 3.9 and 4.8 s, against 2.6, 3.5 and 3.9 s before.
