@@ -142,7 +142,42 @@ TEST(Takeover, TheStandbySuppliesWhatTheLeadersInputLost) {
     site.source.arrivals =
         losing([=](int frame) { return frame >= kTrouble && frame < kTrouble + lost; });
     EXPECT_EQ(site.finish(), Site::every_frame()) << lost;
+    EXPECT_EQ(site.standby.count("epoch"), 0) << lost;
+  }
+}
+
+TEST(Takeover, ALeaderWhoseInputDiesGivesWayAtNoCost) {
+  Site site;
+  site.source.arrivals = losing([](int frame) { return frame >= kTrouble; });
+  EXPECT_EQ(site.finish(), Site::every_frame());
+  EXPECT_EQ(site.standby.count("epoch"), 1);
+  EXPECT_EQ(site.source.count("epoch"), 1);
+}
+
+TEST(Takeover, AStandbyThatCannotLendItsInputTakesOverForALoss) {
+  for (const int lost : {1, 2, 5, 11, 12, 13, 14, 20}) {
+    Site site;
+    site.source.arrivals =
+        losing([=](int frame) { return frame >= kTrouble && frame < kTrouble + lost; });
+    site.run_until(kTrouble - 100);
+    site.cuts.emplace_back(&site.source, &site.standby);
+    EXPECT_EQ(site.finish(), Site::every_frame()) << lost;
     EXPECT_EQ(site.standby.count("epoch"), 1) << lost;
+  }
+}
+
+TEST(Takeover, LossAtTheStandbysInputIsAnAlarmAndThreatensNoFrame) {
+  for (const bool can_borrow : {true, false}) {
+    Site site;
+    site.standby.arrivals = losing([](int frame) { return frame == kTrouble; });
+    site.run_until(kTrouble - 100);
+    if (!can_borrow) site.cuts.emplace_back(&site.source, &site.standby);
+    site.run_until(kFrames);
+    EXPECT_THAT(site.standby.node.status(site.network.now).troubles,
+                testing::Contains(testing::HasSubstr("input loses packets")));
+    for (const Event& event : site.standby.events) {
+      EXPECT_THAT(event.message, testing::Not(testing::HasSubstr("will skip")));
+    }
   }
 }
 
@@ -159,23 +194,15 @@ TEST(Takeover, ASingleLossAtEachInputCostsNoFrame) {
   site.source.arrivals = losing([](int frame) { return frame == kTrouble; });
   site.standby.arrivals = losing([](int frame) { return frame == kTrouble + 90; });
   EXPECT_EQ(site.finish(), Site::every_frame());
-  EXPECT_EQ(site.source.count("epoch"), 2);
+  EXPECT_EQ(site.source.count("epoch") + site.standby.count("epoch"), 1);
 }
 
-TEST(Takeover, TwoInputsThatKeepLosingDoNoWorseThanOneAlone) {
+TEST(Takeover, TwoInputsThatKeepLosingCostNoFrameAndNoTakeover) {
   Site site;
   site.source.arrivals = losing([](int frame) { return frame >= kTrouble && frame % 30 == 10; });
   site.standby.arrivals = losing([](int frame) { return frame >= kTrouble && frame % 30 == 25; });
-  const std::vector<int> played = site.finish();
-  EXPECT_EQ(std::ranges::adjacent_find(played, std::greater_equal{}), played.end());
-  Site alone;
-  alone.source.arrivals = site.source.arrivals;
-  alone.isolate(alone.standby);
-  EXPECT_GE(played.size(), alone.finish().size());
-  // Either input has five losses, and each costs the frame before it too.
-  EXPECT_GE(played.size(), Site::every_frame().size() - 10);
-  // The first epoch, and at most one takeover for each second of trouble.
-  EXPECT_LE(site.source.count("epoch") + site.standby.count("epoch"), 1 + 3);
+  EXPECT_EQ(site.finish(), Site::every_frame());
+  EXPECT_EQ(site.source.count("epoch") + site.standby.count("epoch"), 1);
 }
 
 TEST(Takeover, ASourceThatHasJustGivenWayCanCarryOnFromItsOwnFrames) {

@@ -22,8 +22,10 @@ std::vector<TakeoverOutcome> without_partitions(const std::string& name) {
 }
 
 TEST(Takeovers, NoFailureOfTheLeaderCostsAFrame) {
-  for (const TakeoverOutcome& outcome : without_partitions("takeover")) {
-    EXPECT_EQ(outcome.takeovers, 1);
+  const std::vector<TakeoverOutcome> outcomes = without_partitions("takeover");
+  for (const TakeoverOutcome& outcome : outcomes) {
+    // The last is a dropout of the input, which the standby fills without taking over.
+    EXPECT_EQ(outcome.takeovers, &outcome == &outcomes.back() ? 0 : 1);
     EXPECT_EQ(outcome.lost, 0);
     EXPECT_THAT(outcome.breaches, testing::IsEmpty());
   }
@@ -38,12 +40,11 @@ TEST(Takeovers, ASecondEncoderCostsLittleBesidesTheWaitForItsKeyframe) {
   EXPECT_THAT(outcomes, testing::Contains(testing::Field(&TakeoverOutcome::lost, testing::Gt(0))));
 }
 
-TEST(Takeovers, TwoLossyInputsMendMostOfEachOthersLosses) {
+TEST(Takeovers, TwoLossyInputsMendEachOthersLosses) {
   const TakeoverOutcome outcome = simulate_takeover(small("lossy-inputs"));
   // The inputs drop out 59 times, for two or three frames. The better one alone loses about 70.
-  EXPECT_LE(outcome.lost, 35);
-  // Taking over at every loss, with no wait, makes 51.
-  EXPECT_LE(outcome.takeovers, 45);
+  EXPECT_EQ(outcome.lost, 0);
+  EXPECT_EQ(outcome.takeovers, 0);
   EXPECT_THAT(outcome.breaches, testing::IsEmpty());
 }
 

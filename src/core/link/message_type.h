@@ -13,6 +13,7 @@ enum class Channel : std::uint8_t {
   kClock = 0x30,
   kTelemetry = 0x40,
   kControl = 0x50,
+  kSources = 0x60,
   /// The last: a higher first byte begins a feed's tag.
   kHost = 0x70,
 };

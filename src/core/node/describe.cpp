@@ -101,7 +101,7 @@ NodeStatus describe(LocalTime now, const NodeParts& parts) {
     status.stalls = parts.playout->counters().stalls;
     status.time_to_spare = parts.playout->time_to_spare();
   }
-  if (parts.source != nullptr) status.input = parts.source->input().status(now);
+  if (parts.source != nullptr) status.input = parts.source->input_status(now);
   return status;
 }
 

@@ -205,6 +205,8 @@ void Node::State::handle_message(LocalTime now, LocalTime arrived, const Peer& f
     handle_tree_message(now, arrived, from, path, message);
   } else if (channel == Channel::kClock) {
     clock_.handle_message(now, arrived, from, path, message);
+  } else if (channel == Channel::kSources) {
+    if (source_) source_->handle_message(now, from, message);
   } else if (NodeService* service = service_for(message)) {
     service->handle_message(now, from, message);
   }
@@ -352,7 +354,7 @@ void Node::handle_date(LocalTime now, UtcTime date) {
   if (state_->source_) state_->source_->handle_date(now, date);
 }
 
-Framer& Node::input() { return state_->source_.value().input(); }
+InputSink& Node::input() { return state_->source_.value().input(); }
 
 void Node::advance(LocalTime now) { state_->advance(now); }
 

@@ -72,7 +72,7 @@ class Node final : public LinkListener {
   /// The host's date at `now`. Call it at the start and a few times a second.
   void handle_date(LocalTime now, UtcTime date);
   /// Where a source's input goes.
-  Framer& input();
+  InputSink& input();
 
   void advance(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const;

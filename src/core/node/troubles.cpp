@@ -91,8 +91,12 @@ std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
     found.emplace_back("the stated uplink leaves too little room for keyframes and repairs");
   }
   if (parts.source != nullptr && beacon->input != InputState::kOffAir) {
-    const InputStatus input = parts.source->input().status(now);
+    const InputStatus input = parts.source->input_status(now);
     if (!input.receiving) found.emplace_back("no input at this source");
+    if (parts.source->has_hidden_input_loss(now)) {
+      found.emplace_back(
+          "this source's input loses packets, so only the other's protects the feed");
+    }
     if (parts.context.leading && beacon->age > beacon->latency / 3) {
       found.emplace_back("the encoder's own timing eats over a third of the latency");
     }

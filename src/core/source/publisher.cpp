@@ -47,7 +47,7 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Hand
   encoder_ = name_encoder(epoch);
   shadow_.forget_from(next_.first_number);
   open_.reset();
-  history_.clear();
+  recent_.clear();
   marker_ = {};
   newest_ = next_.previous.value_or(Frame{});
   opened_at_ = now;
@@ -190,8 +190,8 @@ void Publisher::close_frame(Intake::Piece& piece) {
   }
 
   const size_t headers = (stream().end_seq() - open_->first_seq) * SymbolHeader::kBytes;
-  history_.add({frame.number, open_->first_seq, frame.capture, frame.deadline(),
-                open_->bytes_sent + tail.size() + headers});
+  recent_.add({frame.number, open_->first_seq, frame.capture, frame.deadline(),
+               open_->bytes_sent + tail.size() + headers});
   beacon_.note_newest(frame);
   piece.bytes = std::exchange(frame.bytes, {});
   newest_ = frame;
@@ -216,7 +216,7 @@ void Publisher::sign_beacon(LocalTime now) {
   beacon_.input = input.receiving           ? InputState::kReceiving
                   : context_.policy.off_air ? InputState::kOffAir
                                             : InputState::kNoInput;
-  history_.describe(open_ ? open_->first_seq : beacon_.next_seq, beacon_);
+  recent_.describe(open_ ? open_->first_seq : beacon_.next_seq, beacon_);
   context_.feed.offer(now, Signed<Beacon>::by(*key_, beacon_));
 }
 

@@ -2,7 +2,7 @@
 
 #include "core/marks/marker.h"
 #include "core/source/handover.h"
-#include "core/source/history.h"
+#include "core/source/recent_frames.h"
 #include "core/tree/context.h"
 
 namespace lockstep {
@@ -68,7 +68,7 @@ class Publisher {
   /// The last frame signed, or else the one that the epoch goes on from, without its bytes.
   Frame newest_;
   Marker marker_;
-  History history_;
+  RecentFrames recent_;
   Beacon beacon_;
   /// The host's date at LocalTime{}.
   UtcTime date_at_zero_{};

@@ -7,6 +7,8 @@ namespace {
 
 /// A source whose own input has lost something more lately is no better than the leader.
 constexpr Duration kCleanFor = 1s;
+/// An input that has lost something is likely to do so again.
+constexpr Duration kLossyFor = 10s;
 /// Allows for the error of two clocks.
 constexpr Duration kMostAhead = 200ms;
 /// Just short of where microseconds wrap on the wire, so that every run crosses it.
@@ -20,7 +22,9 @@ Source::Source(SourceSettings settings, TreeContext& context, FeedClock& clock,
       context_(context),
       clock_(clock),
       freezes_(freezes),
-      framer_(intake_, context.events),
+      framer_(intake_, *this),
+      splicer_(framer_),
+      loans_(context.links, splicer_),
       shadow_(intake_),
       publisher_(settings_, context, intake_, shadow_, framer_),
       watch_(now, settings.standby) {}
@@ -28,6 +32,29 @@ Source::Source(SourceSettings settings, TreeContext& context, FeedClock& clock,
 void Source::handle_frame(const FramePtr& frame) {
   const Charter& charter = context_.feed.record()->charter.body;
   if (frame->epoch == charter.epoch || frame->number < charter.first_frame) shadow_.add(frame);
+}
+
+void Source::handle_message(LocalTime now, const Peer& from, ByteView message) {
+  if (from.role() == Role::kSource) loans_.handle_message(now, from.id, message);
+}
+
+InputStatus Source::input_status(LocalTime now) const {
+  InputStatus status = framer_.status(now);
+  status.receiving &= !loans_.has_lost_input();
+  return status;
+}
+
+bool Source::has_hidden_input_loss(LocalTime now) const {
+  const LocalTime lost_at =
+      std::max(splicer_.mended_at(), context_.leading ? kLongAgo : intake_.damaged_at());
+  return now < lost_at + kLossyFor;
+}
+
+void Source::report(Event event) {
+  if (event.name == "input_damaged" && !context_.leading) {
+    event.message = "the input is damaged; edges lack nothing for it while the other source leads";
+  }
+  context_.events.report(std::move(event));
 }
 
 void Source::hear(LocalTime now, const Word& word) {
@@ -69,6 +96,7 @@ void Source::handle_conflict(LocalTime now, const FeedRecord& other) {
 }
 
 bool Source::advance(LocalTime now, bool may_lead) {
+  loans_.advance(now, publisher_.latency(), context_.leading);
   framer_.advance(now);
   if (!context_.leading) {
     const std::string_view reason = watch_leader(now);
@@ -115,6 +143,7 @@ bool Source::could_mend_leaders_loss(LocalTime now) const {
   const Beacon* beacon = context_.feed.beacon();
   if (beacon == nullptr || !clock_.has_mapping() || now < intake_.damaged_at() + kCleanFor)
     return false;
+  if (loans_.has_lost_its_input(context_.feed.record()->charter.body.source.id())) return true;
   const FeedTime due_after = worth_going_back_after(clock_.to_feed(now), *beacon);
   return shadow_.before_loss(beacon->epoch, due_after) != shadow_.entries().end();
 }

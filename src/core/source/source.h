@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/base/freeze_watch.h"
+#include "core/source/input_loans.h"
 #include "core/source/leader_watch.h"
 #include "core/source/publisher.h"
 
@@ -12,17 +13,22 @@ namespace lockstep {
 /// (LeaderWatch), which covers a first start, a restart and a standby's takeover alike, and it
 /// follows again as soon as it sees a higher epoch. Names never clash, because each spell in the
 /// lead has an epoch of its own.
-class Source {
+class Source : EventSink {
  public:
   Source(SourceSettings settings, TreeContext& context, FeedClock& clock,
          const FreezeWatch& freezes, LocalTime now);
 
-  Framer& input() { return framer_; }
-  [[nodiscard]] const Framer& input() const { return framer_; }
+  InputSink& input() { return splicer_; }
+  /// Of this source's own input, whatever the other source lends it.
+  [[nodiscard]] InputStatus input_status(LocalTime now) const;
+  /// Whether that input has lately lost packets that edges need not lack.
+  [[nodiscard]] bool has_hidden_input_loss(LocalTime now) const;
 
   void handle_date(LocalTime now, UtcTime date) { publisher_.handle_date(now, date); }
   /// A verified frame that came from upstream.
   void handle_frame(const FramePtr& frame);
+  /// Of Channel::kSources.
+  void handle_message(LocalTime now, const Peer& from, ByteView message);
   void hear(LocalTime now, const Word& word);
   void peer_down(NodeId peer) { watch_.forget(peer); }
   /// The node has moved to another source's epoch.
@@ -35,6 +41,8 @@ class Source {
   [[nodiscard]] LocalTime next_wake() const { return framer_.next_wake(); }
 
  private:
+  /// Takes the framer's events, which speak as if this source led.
+  void report(Event event) override;
   /// Returns the reason to lead, if there is one.
   std::string_view watch_leader(LocalTime now);
   [[nodiscard]] bool is_own_record() const;
@@ -48,6 +56,8 @@ class Source {
   const FreezeWatch& freezes_;
   Intake intake_;
   Framer framer_;
+  Splicer splicer_;
+  InputLoans loans_;
   Shadow shadow_;
   Publisher publisher_;
   LeaderWatch watch_;

@@ -7,7 +7,7 @@
 namespace lockstep {
 
 /// The frames that a source has lately published, from which its beacons are drawn.
-class History {
+class RecentFrames {
  public:
   struct Entry {
     FrameNumber number = 0;

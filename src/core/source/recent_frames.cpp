@@ -1,4 +1,4 @@
-#include "core/source/history.h"
+#include "core/source/recent_frames.h"
 
 namespace lockstep {
 namespace {
@@ -10,7 +10,7 @@ constexpr Duration kSurgeWindow = 300ms;
 
 }  // namespace
 
-void History::describe(Seq open_seq, Beacon& beacon) {
+void RecentFrames::describe(Seq open_seq, Beacon& beacon) {
   while (!entries_.empty() && entries_.front().deadline < beacon.time &&
          entries_.front().capture < beacon.time - kRateWindow) {
     entries_.pop_front();

@@ -1,0 +1,157 @@
+#include "core/source/input_loans.h"
+
+#include <ranges>
+
+#include "core/base/codec.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kLookEvery = 200ms;
+constexpr Duration kAskEvery = 10ms;
+/// A loan outlasts its need by this much at each end, so that losses in a row cost one round trip.
+constexpr Duration kLinger = 150ms;
+constexpr Duration kLenderGoneAfter = 4 * kLookEvery;
+/// Legs may be 150 ms apart. After 250 ms the framer would take the wait for the input's end.
+constexpr Duration kLongestWait = 230ms;
+/// An outage of the input that lasts longer is no mere loss.
+constexpr Duration kInputLostAfter = 1s;
+constexpr size_t kPacketsInMessage = 6;
+constexpr size_t kMaxMissingRanges = 32;
+constexpr size_t kMaxEarlyMessages = 10'000;
+static_assert((kPacketsInMessage * ts::kPacketBytes) + 40 <= kSafeMessageBytes);
+
+}  // namespace
+
+void InputLoans::handle_message(LocalTime now, NodeId from, ByteView message) {
+  switch (static_cast<SourceMessage>(message[0])) {
+    case SourceMessage::kAskForInput:
+      if (const auto body = decode<Request>(message.subspan(1))) handle_request(now, from, *body);
+      return;
+    case SourceMessage::kInput:
+      if (auto body = decode<Packets>(message.subspan(1)))
+        handle_packets(now, from, *std::move(body));
+      return;
+  }
+}
+
+void InputLoans::handle_request(LocalTime now, NodeId from, const Request& request) {
+  if (const auto known = lending_.find(from);
+      known == lending_.end() || known->second.id != request.loan) {
+    std::optional<Serial> place;
+    for (const Fingerprint landmark : request.landmarks) {
+      place = std::max(place, splicer_.own().find(landmark));
+    }
+    if (!place) return;
+    if (!request.loan) {
+      links_.send(now, from, encode(SourceMessage::kInput, Packets{}));
+      return;
+    }
+    lending_[from] = {.id = *request.loan, .start = *place, .next = *place};
+  }
+  Lending& loan = lending_[from];
+  loan.asked_at = now;
+  loan.has_lost_input = request.has_lost_input;
+  for (const Range& range : request.missing | std::views::take(kMaxMissingRanges)) {
+    lend(now, from, loan, {range.first, std::min(range.end, loan.next)});
+  }
+  links_.send(now, from, encode(SourceMessage::kInput, Packets{}));
+}
+
+void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range) {
+  const PacketLog& own = splicer_.own();
+  for (Serial next = std::max(range.first, own.begin()); next < range.end;) {
+    Packets packets{loan.id, loan.start, next, own[next].arrived};
+    if (const auto& gap = own[next].break_before) {
+      packets.lost_bytes_before =
+          static_cast<std::uint32_t>(gap->new_sender ? InputSink::kUnknownLoss : gap->lost_bytes);
+    }
+    do {
+      Writer(packets.bytes).raw(own[next].bytes);
+    } while (!own[next++].ends_datagram && next < range.end &&
+             packets.bytes.size() < kPacketsInMessage * ts::kPacketBytes);
+    links_.send(now, to, encode(SourceMessage::kInput, packets));
+  }
+}
+
+void InputLoans::handle_packets(LocalTime now, NodeId from, Packets packets) {
+  if (!lender_) lender_ = Lender{from};
+  if (lender_->id != from || !is_whole_packets(packets.bytes)) return;
+  lender_->answered_at = now;
+  if (!lender_->borrowing || lender_->borrowing->id != packets.loan) return;
+
+  Borrowing& loan = *lender_->borrowing;
+  // A loan that lapsed in a blackout begins again further on.
+  if (packets.start > loan.next) {
+    loan.next = packets.start;
+    splicer_.borrowed().clear();
+  }
+  if (loan.early.size() < kMaxEarlyMessages)
+    loan.early.try_emplace(packets.first, std::move(packets));
+  for (; !loan.early.empty() && loan.early.begin()->first <= loan.next;
+       loan.early.erase(loan.early.begin())) {
+    const Packets& next = loan.early.begin()->second;
+    if (next.first < loan.next) continue;
+    std::optional<PacketLog::Break> gap;
+    if (next.lost_bytes_before) gap = {.lost_bytes = *next.lost_bytes_before};
+    splicer_.borrowed().add_datagram(next.bytes, next.arrived, {}, gap);
+    loan.next += next.bytes.size() / ts::kPacketBytes;
+  }
+}
+
+void InputLoans::advance(LocalTime now, Duration latency, bool leads) {
+  std::erase_if(lending_, [&](const auto& entry) { return now > entry.second.asked_at + kLinger; });
+  for (auto& [borrower, loan] : lending_) {
+    lend(now, borrower, loan, {loan.next, splicer_.own().end()});
+    loan.next = splicer_.own().end();
+  }
+  if (lender_ && now > lender_->answered_at + kLenderGoneAfter) lender_.reset();
+  if (now >= next_look_) look_for_lenders(now);
+
+  const Duration patience = lender_ ? std::min(latency / 4, kLongestWait) : 0ms;
+  splicer_.set_patience(now, has_other_source_ ? std::optional(patience) : std::nullopt);
+  splicer_.advance(now);
+  if (lender_) borrow(now, leads);
+  if (!lender_ || !lender_->borrowing) splicer_.borrowed().clear();
+}
+
+void InputLoans::look_for_lenders(LocalTime now) {
+  next_look_ = now + kLookEvery;
+  has_other_source_ = false;
+  for (const Peer* peer : links_.peers()) {
+    if (peer->role() != Role::kSource) continue;
+    has_other_source_ = true;
+    links_.send(now, peer->id,
+                encode(SourceMessage::kAskForInput, Request{.landmarks = splicer_.landmarks()}));
+  }
+}
+
+void InputLoans::borrow(LocalTime now, bool leads) {
+  std::optional<Borrowing>& loan = lender_->borrowing;
+  if (splicer_.can_use_loan(now) && (leads || !has_lost_input())) {
+    // The time makes a name that no earlier loan has had, even before a restart.
+    if (!loan) loan = Borrowing{static_cast<LoanId>(now.time_since_epoch() / 1us)};
+    loan->needed_at = now;
+  }
+  if (loan && now > loan->needed_at + kLinger) loan.reset();
+  if (!loan || now < next_request_) return;
+  next_request_ = now + kAskEvery;
+
+  Request request{loan->id, splicer_.landmarks(), {}, has_lost_input()};
+  Serial held_until = loan->next;
+  for (const auto& [first, packets] : loan->early) {
+    if (request.missing.size() == kMaxMissingRanges) break;
+    if (first > held_until) request.missing.push_back({held_until, first});
+    held_until = first + (packets.bytes.size() / ts::kPacketBytes);
+  }
+  links_.send(now, lender_->id, encode(SourceMessage::kAskForInput, request));
+}
+
+bool InputLoans::has_lost_input() const { return splicer_.borrowed_for() > kInputLostAfter; }
+
+bool InputLoans::has_lost_its_input(NodeId source) const {
+  const auto loan = lending_.find(source);
+  return loan != lending_.end() && loan->second.has_lost_input;
+}
+
+}  // namespace lockstep

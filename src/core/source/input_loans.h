@@ -1,0 +1,115 @@
+#pragma once
+
+// How two sources lend each other their encoder's packets.
+//
+// Nothing is lent while both inputs are whole: each source only asks now and then whether the other
+// has the same stream. When its own input breaks, it names the last packets that it has, and the
+// other sends its input from there on for as long as the asking goes on. A source lends only what
+// came from its own encoder.
+
+#include <map>
+
+#include "core/link/links.h"
+#include "core/link/message_type.h"
+#include "core/source/splicer.h"
+
+namespace lockstep {
+
+enum class SourceMessage : std::uint8_t {
+  kAskForInput = static_cast<std::uint8_t>(Channel::kSources),
+  kInput,
+};
+
+class InputLoans {
+ public:
+  InputLoans(FeedLinks& links, Splicer& splicer) : links_(links), splicer_(splicer) {}
+
+  /// From another source, type byte included.
+  void handle_message(LocalTime now, NodeId from, ByteView message);
+  /// A source that does not lead borrows only across a short outage.
+  void advance(LocalTime now, Duration latency, bool leads);
+
+  /// Whether this source has lived on the other's input for so long that its own counts as dead.
+  [[nodiscard]] bool has_lost_input() const;
+  /// Whether `source` has, on this one's.
+  [[nodiscard]] bool has_lost_its_input(NodeId source) const;
+
+ private:
+  using Serial = PacketLog::Serial;
+  enum class LoanId : std::uint32_t {};
+
+  struct Range {
+    Serial first = 0;
+    Serial end = 0;
+
+    static auto fields(auto& self) { return std::tie(self.first, self.end); }
+  };
+
+  struct Request {
+    /// Without one, this only asks whether any of the landmarks is known.
+    std::optional<LoanId> loan;
+    std::vector<Fingerprint> landmarks;
+    std::vector<Range> missing;
+    bool has_lost_input = false;
+
+    static auto fields(auto& self) {
+      return std::tie(self.loan, self.landmarks, self.missing, self.has_lost_input);
+    }
+  };
+
+  /// Every request whose landmarks are known is answered with one that has no packets.
+  struct Packets {
+    std::optional<LoanId> loan;
+    /// In the lender's log: where the loan begins, and where these packets do.
+    Serial start = 0;
+    Serial first = 0;
+    /// By the lender's clock.
+    LocalTime arrived{};
+    std::optional<std::uint32_t> lost_bytes_before;
+    Bytes bytes;
+
+    static auto fields(auto& self) {
+      return std::tie(self.loan, self.start, self.first, self.arrived, self.lost_bytes_before,
+                      self.bytes);
+    }
+  };
+
+  struct Lending {
+    LoanId id{};
+    Serial start = 0;
+    Serial next = 0;
+    LocalTime asked_at{};
+    bool has_lost_input = false;
+  };
+
+  struct Borrowing {
+    LoanId id{};
+    LocalTime needed_at{};
+    Serial next = 0;
+    /// Those that came out of order.
+    std::map<Serial, Packets> early;
+  };
+
+  /// A source that has shown that it has the same stream.
+  struct Lender {
+    NodeId id{};
+    LocalTime answered_at{};
+    std::optional<Borrowing> borrowing;
+  };
+
+  void handle_request(LocalTime now, NodeId from, const Request& request);
+  void handle_packets(LocalTime now, NodeId from, Packets packets);
+  void lend(LocalTime now, NodeId to, const Lending& loan, Range range);
+  void borrow(LocalTime now, bool leads);
+  void look_for_lenders(LocalTime now);
+
+  FeedLinks& links_;
+  Splicer& splicer_;
+  std::map<NodeId, Lending> lending_;
+  std::optional<Lender> lender_;
+  bool has_other_source_ = false;
+  LocalTime next_request_ = kLongAgo;
+  LocalTime next_look_ = kLongAgo;
+};
+
+}  // namespace lockstep

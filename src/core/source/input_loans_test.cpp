@@ -1,0 +1,170 @@
+// Two sources, each with one lossy leg from the same encoder, joined by a lossy path.
+
+#include "core/source/input_loans.h"
+
+#include <gtest/gtest.h>
+
+#include "core/base/codec.h"
+#include "core/link/test_network.h"
+#include "core/ts/test_stream.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kDatagramTime = 2ms;
+constexpr size_t kDatagrams = 4000;
+/// By then the sources have found each other; and the last datagrams have time to be mended.
+constexpr size_t kFirstLossy = 500;
+constexpr size_t kEndLossy = kDatagrams - 200;
+
+Bytes encode_stream(const ts::TestStreamShape& shape) {
+  ts::TestStream encoder(shape);
+  Bytes stream;
+  while (stream.size() < kDatagrams * kRtpPayloadBytes) Writer(stream).raw(encoder.next_frame());
+  stream.resize(kDatagrams * kRtpPayloadBytes);
+  return stream;
+}
+
+class SourceHost final : public test::LinkHost, InputSink {
+ public:
+  SourceHost(test::TestNetwork& test_network, const std::string& name)
+      : LinkHost(test_network, name, Role::kSource), starts_at(network.now) {}
+
+  Bytes input = encode_stream({});
+  std::function<bool(size_t)> is_lost = [](size_t /*datagram*/) { return false; };
+  /// As RTP does.
+  bool tells_of_loss = false;
+  LocalTime starts_at;
+
+  Bytes output;
+  size_t told_lost = 0;
+  Duration longest_wait{};
+  Splicer splicer{*this};
+  InputLoans loans{links, splicer};
+
+ private:
+  void handle_message(LocalTime now, LocalTime /*arrived*/, const Peer& from, Path /*path*/,
+                      ByteView message) override {
+    loans.handle_message(now, from.id, message);
+  }
+
+  LocalTime advance(LocalTime now) override {
+    for (; next_ < kDatagrams && starts_at + (next_ * kDatagramTime) <= now; ++next_) {
+      if (next_ == 0) splicer.handle_restart(now, {.may_hide_loss = !tells_of_loss});
+      if (next_ >= kFirstLossy && next_ < kEndLossy && is_lost(next_)) {
+        ++lost_;
+        continue;
+      }
+      if (tells_of_loss && lost_ > 0) splicer.handle_loss(now, lost_ * kRtpPayloadBytes);
+      lost_ = 0;
+      splicer.handle_bytes(now, now,
+                           ByteView(input).subspan(next_ * kRtpPayloadBytes, kRtpPayloadBytes));
+    }
+    loans.advance(now, 1200ms, true);
+    LinkHost::advance(now);
+    return now + 1ms;
+  }
+
+  void handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration /*doubt*/) override {
+    Writer(output).raw(bytes);
+    longest_wait = std::max(longest_wait, now - arrived);
+  }
+  void handle_loss(LocalTime /*now*/, size_t most_bytes) override { told_lost += most_bytes; }
+  void handle_restart(LocalTime /*now*/, InputSender /*sender*/) override {}
+  void handle_legs(std::vector<LegStatus> /*legs*/) override {}
+
+  size_t next_ = 0;
+  size_t lost_ = 0;
+};
+
+class InputLoansTest : public testing::TestWithParam<bool> {
+ protected:
+  InputLoansTest() {
+    one.dialling = {other.address};
+    one.tells_of_loss = other.tells_of_loss = GetParam();
+    network.loss = 0.03;
+  }
+  void run() { network.run_for((kDatagrams * kDatagramTime) + 1s); }
+  static int draw(size_t datagram) { return static_cast<int>(mix(datagram) % 100); }
+  void lose_three_percent_on_each_leg() {
+    one.is_lost = [](size_t datagram) { return draw(datagram) < 3; };
+    other.is_lost = [](size_t datagram) { return draw(datagram) >= 97; };
+  }
+  void expect_both_whole() {
+    run();
+    for (const SourceHost* source : {&one, &other}) {
+      EXPECT_TRUE(source->output == source->input)
+          << "from datagram "
+          << (std::ranges::mismatch(source->output, source->input).in1 - source->output.begin()) /
+                 kRtpPayloadBytes;
+      EXPECT_EQ(source->told_lost, 0);
+    }
+  }
+
+  test::TestNetwork network;
+  SourceHost one{network, "one"};
+  SourceHost other{network, "other"};
+};
+
+INSTANTIATE_TEST_SUITE_P(RawAndRtp, InputLoansTest, testing::Bool());
+
+TEST_P(InputLoansTest, WholeInputsWaitForNothingAndLendNothing) {
+  size_t bytes = 0;
+  network.tamper = [&](test::Datagram& datagram) { return (bytes += datagram.bytes.size()) > 0; };
+  expect_both_whole();
+  EXPECT_EQ(one.longest_wait, 0ms);
+  EXPECT_EQ(one.splicer.mended_at(), kLongAgo);
+  EXPECT_LT(bytes, one.input.size() / 20);
+}
+
+TEST_P(InputLoansTest, LossesOfDifferentPacketsCostNothing) {
+  lose_three_percent_on_each_leg();
+  expect_both_whole();
+  EXPECT_GT(one.splicer.mended_at(), one.starts_at);
+}
+
+TEST_P(InputLoansTest, TheLegsMayBeFarApart) {
+  lose_three_percent_on_each_leg();
+  other.starts_at += 150ms;
+  expect_both_whole();
+}
+
+TEST_P(InputLoansTest, OutagesOfEveryLengthAreBridged) {
+  // Among them are those of 16 and 32 datagrams, which no continuity counter shows.
+  one.is_lost = [](size_t datagram) { return datagram % 100 < datagram / 100 && datagram < 3300; };
+  other.is_lost = [](size_t datagram) { return datagram >= 3400; };
+  expect_both_whole();
+}
+
+TEST_P(InputLoansTest, OnlyWhatBothLegsLackIsMissing) {
+  one.is_lost = [](size_t datagram) { return datagram >= 1000 && datagram < 1005; };
+  other.is_lost = [](size_t datagram) { return datagram >= 1003 && datagram < 1009; };
+  run();
+  Bytes expected = one.input;
+  expected.erase(expected.begin() + (1003 * kRtpPayloadBytes),
+                 expected.begin() + (1005 * kRtpPayloadBytes));
+  for (const SourceHost* source : {&one, &other}) {
+    EXPECT_TRUE(source->output == expected);
+    EXPECT_EQ(source->told_lost, GetParam() ? 2 * kRtpPayloadBytes : 0);
+  }
+}
+
+TEST_P(InputLoansTest, AnotherEncodersPacketsAreNeverTakenNorWaitedFor) {
+  other.input = encode_stream({.first_dts = 77 * ts::kTicksPerSecond, .seed = 2});
+  one.is_lost = [](size_t datagram) { return datagram % 500 == 0; };
+  run();
+  EXPECT_EQ(one.output.size(), one.input.size() - (7 * kRtpPayloadBytes));
+  EXPECT_EQ(one.longest_wait, 0ms);
+}
+
+TEST_P(InputLoansTest, NullPacketsKeepTheirPlaces) {
+  one.input = other.input = encode_stream({.mux_bps = 5e6});
+  // Nothing shows a raw input's loss of null packets alone.
+  one.tells_of_loss = other.tells_of_loss = true;
+  other.starts_at += GetParam() ? 40ms : 0ms;
+  lose_three_percent_on_each_leg();
+  expect_both_whole();
+}
+
+}  // namespace
+}  // namespace lockstep
