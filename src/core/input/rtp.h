@@ -21,6 +21,6 @@ std::optional<RtpPacket> parse_rtp(ByteView datagram);
 
 using RtpHeader = std::array<std::uint8_t, 12>;
 /// For a transport stream that is sent at `time`.
-RtpHeader rtp_header(std::uint16_t sequence, LocalTime time, std::uint32_t source);
+RtpHeader rtp_header(std::uint16_t sequence, FeedTime time, std::uint32_t source);
 
 }  // namespace lockstep::io

@@ -14,7 +14,7 @@ class Rtp : public testing::Test {
  protected:
   void send(std::initializer_list<int> sequences, std::uint32_t source = 7) {
     for (const int sequence : sequences) {
-      const RtpHeader header = rtp_header(sequence, now_, source);
+      const RtpHeader header = rtp_header(sequence, {}, source);
       Bytes datagram(header.size() + ts::kPacketBytes, ts::kSyncByte);
       std::ranges::copy(header, datagram.begin());
       datagram.back() = sequence;
@@ -100,7 +100,7 @@ TEST_F(Rtp, RtcpOnTheSamePortDoesNotPassTheSenderOffAsRaw) {
 }
 
 TEST_F(Rtp, AScrapOfARawStreamIsNotTakenForIt) {
-  const RtpHeader header = rtp_header(1, now_, 7);
+  const RtpHeader header = rtp_header(1, {}, 7);
   Bytes scrap(header.begin(), header.end());
   scrap.resize(100, ts::kSyncByte);
   unwrapper_.add({.arrived = now_, .bytes = scrap});
@@ -110,7 +110,7 @@ TEST_F(Rtp, AScrapOfARawStreamIsNotTakenForIt) {
 
 TEST(RtpHeaders, TheTimeStampWraps) {
   const auto stamp = [](Duration time) {
-    const RtpHeader header = rtp_header(0, LocalTime{time}, 0);
+    const RtpHeader header = rtp_header(0, FeedTime{time}, 0);
     return ts::big_endian(ByteView(header).subspan(4, 4));
   };
   EXPECT_EQ(stamp(47'721s), 47'721ULL * 90'000);

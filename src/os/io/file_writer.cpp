@@ -35,7 +35,8 @@ class FileWriter : public OutputWriter {
   FileWriter(const FileWriter&) = delete;
   FileWriter& operator=(const FileWriter&) = delete;
 
-  size_t send(ByteView bytes) override {
+  size_t send(const Piece& piece) override {
+    const ByteView bytes = piece.bytes();
     const ssize_t written = write(file_.get(), bytes.data(), bytes.size());
     if (written < 0 && errno == EAGAIN) return 0;
     checked(written, "cannot write");

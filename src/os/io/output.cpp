@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 
-#include "os/io/pacing.h"
+#include "core/egress/pacing.h"
 #include "os/net/os_clock.h"
 #include "os/net/scheduling.h"
 
@@ -41,7 +41,7 @@ void Output::write(const FramePtr& frame, LocalTime due) {
   if (frame->bytes.empty()) return;
   {
     const std::lock_guard lock(mutex_);
-    const size_t sent = send_directly(frame->bytes);
+    const size_t sent = send_directly({frame.get(), 0, frame->bytes.size(), due});
     if (sent == frame->bytes.size()) {
       count_sent(*frame);
       return;
@@ -53,10 +53,10 @@ void Output::write(const FramePtr& frame, LocalTime due) {
   worker_.wake();
 }
 
-size_t Output::send_directly(ByteView bytes) {
+size_t Output::send_directly(const Piece& piece) {
   if (idle_writer_ == nullptr || !queue_.empty()) return 0;
   try {
-    return idle_writer_->send(bytes);
+    return idle_writer_->send(piece);
   } catch (const std::system_error&) {
     return 0;  // The worker meets the same error, and deals with it.
   }
@@ -172,15 +172,15 @@ std::optional<Output::Queued> Output::take_next(OutputWriter& writer) {
 
 bool Output::send_frame(OutputWriter& writer, const Queued& queued) {
   const Frame& frame = *queued.frame;
+  const Cuts cuts = url_.transport == Transport::kRtp ? Cuts::kEven : Cuts::kBeforeEachPcr;
   for (size_t offset = queued.sent; offset < frame.bytes.size();) {
-    const Slice slice = url_.paced ? paced_slice(frame, offset, url_.datagram_bytes)
+    const Slice slice = url_.paced ? paced_slice(frame, offset, url_.datagram_bytes, cuts)
                                    : Slice{.bytes = frame.bytes.size() - offset};
     const LocalTime due = queued.due + slice.delay;
     // Once the next frame is due, the rest of this one must make way.
     while (url_.paced && local_now() < due && !frame_waiting()) worker_.wait(due);
-    writer.set_due(due);
     for (const size_t end = offset + slice.bytes; offset < end;) {
-      offset += writer.send(ByteView(frame.bytes).first(end).subspan(offset));
+      offset += writer.send({&frame, offset, end - offset, due});
       if (offset == end) break;
       wait_for_room(writer);
       if (offset == 0 && local_now() > queued.due + patience_) return false;

@@ -38,7 +38,7 @@ class Output {
   };
 
   // These need the lock.
-  size_t send_directly(ByteView bytes);
+  size_t send_directly(const Piece& piece);
   void drop_stale(LocalTime now);
   void count_dropped(const Frame& frame);
   void count_sent(const Frame& frame);

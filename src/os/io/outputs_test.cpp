@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 
 #include "core/input/rtp.h"
-#include "os/io/pacing.h"
 #include "os/io/test_tools.h"
 #include "os/io/writer.h"
 #include "os/net/test_network.h"
@@ -41,7 +40,8 @@ TEST(Outputs, UdpGoesOneByOneWhenTheKernelRefusesToSegment) {
   // Segmentation needs checksums.
   const int on = 1;
   ASSERT_EQ(setsockopt(writer->descriptor(), SOL_SOCKET, SO_NO_CHECK, &on, sizeof on), 0);
-  EXPECT_EQ(writer->send(kFrames[0]), kFrames[0].size());
+  const Frame frame{.bytes = kFrames[0]};
+  EXPECT_EQ(writer->send({&frame, 0, frame.bytes.size()}), frame.bytes.size());
   EXPECT_TRUE(gets(decoder, kFrames[0]));
   EXPECT_EQ(decoder.received().front().size(), 1316);
 }
@@ -186,29 +186,6 @@ TEST(Outputs, ABlockedPipeIsNamedMissesWholeFramesAndDelaysNoOther) {
   reader = {};
   test.play({frame});
   EXPECT_TRUE(test.logs("Broken pipe"));
-}
-
-TEST(Pacing, PutsEachPcrOfAConstantRateFeedOnTime) {
-  for (const double bps : {1e6, 8e6}) {
-    ts::TestStream stream({.picture_bytes = 1000, .keyframe_bytes = 9000, .mux_bps = bps});
-    std::vector<double> offsets_ms;
-    for (int i = 0; i < 300; ++i) {
-      const Duration due = stream.time();
-      Frame frame{.bytes = stream.next_frame()};
-      frame.traits.span = stream.time() - due;
-      for (size_t at = 0; at < frame.bytes.size();) {
-        const Slice slice = paced_slice(frame, at, 1316);
-        ts::for_each_packet(
-            ByteView(frame.bytes).subspan(at, slice.bytes), [&](const auto& packet) {
-              if (packet.pcr())
-                offsets_ms.push_back(to_ms(due + slice.delay - ts::to_duration(*packet.pcr())));
-            });
-        at += slice.bytes;
-      }
-    }
-    ASSERT_GT(offsets_ms.size(), 100);
-    EXPECT_LT(std::ranges::max(offsets_ms) - std::ranges::min(offsets_ms), 0.001);
-  }
 }
 
 TEST(Pacing, AFrameThatCannotStartInItsWindowIsSkippedAndNamed) {

@@ -161,8 +161,9 @@ TEST(SrtOutput, DoesNotCountAFrameAsSentToAListenerThatHasGone) {
   const auto writer = open_srt_writer(parse_output_url(url).value(), worker);
   ASSERT_TRUE(listener->logs("connected to"));
   listener.reset();
-  const Bytes frame = ts::TestStream().next_frame();
-  EXPECT_THROW(eventually([&] { return writer->send(frame) == 0; }), std::runtime_error);
+  const Frame frame{.bytes = ts::TestStream().next_frame()};
+  const Piece whole{&frame, 0, frame.bytes.size(), local_now()};
+  EXPECT_THROW(eventually([&] { return writer->send(whole) == 0; }), std::runtime_error);
 }
 
 TEST(SrtOutput, NamesAReceiverForWhichLibsrtDropsPackets) {

@@ -24,12 +24,10 @@ class SrtWriter : public OutputWriter {
     }
   }
 
-  void set_due(LocalTime due) override {
-    const Duration late = std::max(local_now() - due, Duration{});
+  size_t send(const Piece& piece) override {
+    const Duration late = std::max(local_now() - piece.due, Duration{});
     source_time_ = std::max(source_time_, srt_time_now() - (late / 1us));
-  }
-
-  size_t send(ByteView bytes) override {
+    const ByteView bytes = piece.bytes();
     std::erase_if(receivers_, [&](const SrtSocket& receiver) { return !send_to(receiver, bytes); });
     require_connection();
     return bytes.size();

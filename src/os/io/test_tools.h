@@ -143,14 +143,26 @@ class TestOutputs {
   void play(const std::vector<Bytes>& frames, Duration span = 4ms, Duration slack = 1min) {
     for (const Bytes& bytes : frames) {
       const LocalTime now = local_now();
-      outputs.write(std::make_shared<Frame>(Frame{.traits{.span = span}, .bytes = bytes}),
-                    now + slack);
+      outputs.write(next_frame(bytes, span), now + slack);
       sleep_until(now + span);
     }
   }
 
+  /// Numbered and timed as a source would.
+  FramePtr next_frame(const Bytes& bytes, Duration span) {
+    last_ = {.number = last_.number + 1,
+             .first_datagram = last_.first_datagram + datagrams_for(last_.bytes.size()),
+             .capture = last_.capture + last_.traits.span,
+             .traits{.span = span},
+             .bytes = bytes};
+    return std::make_shared<Frame>(last_);
+  }
+
   ts::EventRecord events;
   Outputs outputs{events};
+
+ private:
+  Frame last_;
 };
 
 }  // namespace lockstep::io

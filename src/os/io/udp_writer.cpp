@@ -2,13 +2,11 @@
 
 #include <algorithm>
 #include <array>
-#include <random>
 #include <vector>
 
-#include "core/input/rtp.h"
+#include "core/egress/rtp_numbering.h"
 #include "os/io/multicast.h"
 #include "os/io/writer.h"
-#include "os/net/os_clock.h"
 #include "os/net/segmentation.h"
 #include "os/net/socket_address.h"
 
@@ -28,7 +26,8 @@ class UdpWriter : public OutputWriter {
         name_(to_),
         socket_(sending_address(to_, url.interface, url.local_port)),
         datagram_bytes_(url.datagram_bytes),
-        header_bytes_(url.transport == Transport::kRtp ? sizeof(RtpHeader) : 0) {
+        header_bytes_(url.transport == Transport::kRtp ? sizeof(RtpHeader) : 0),
+        numbering_(url.datagram_bytes) {
     const bool v4 = to_.is_v4();
     const int level = v4 ? IPPROTO_IP : IPPROTO_IPV6;
     socket_.set_option(level, v4 ? IP_MULTICAST_TTL : IPV6_MULTICAST_HOPS,
@@ -46,21 +45,19 @@ class UdpWriter : public OutputWriter {
     }
   }
 
-  size_t send(ByteView bytes) override {
-    lay_out(bytes);
+  size_t send(const Piece& piece) override {
+    lay_out(piece);
     const size_t datagrams = send_messages() * datagrams_per_message_;
     if (datagrams == 0 && datagrams_per_message_ > 1 && refuses_to_segment(error_)) {
       socket_.set_option(SOL_UDP, UDP_SEGMENT, 0);
       datagrams_per_message_ = 1;
-      return send(bytes);
+      return send(piece);
     }
     // An error after the first message is met again by the next call.
     if (datagrams == 0 && error_ != EAGAIN && error_ != ENOBUFS) {
       throw std::system_error(error_, std::generic_category(), "cannot send");
     }
-    const size_t taken = std::min(bytes.size(), datagrams * datagram_bytes_);
-    sequence_ += datagrams_in(taken);
-    return taken;
+    return std::min(piece.size, datagrams * datagram_bytes_);
   }
 
   /// The kernel does not say when the card's queue has room again.
@@ -70,10 +67,6 @@ class UdpWriter : public OutputWriter {
   [[nodiscard]] std::string describe() const override { return "sending to " + to_.to_string(); }
 
  private:
-  [[nodiscard]] size_t datagrams_in(size_t bytes) const {
-    return (bytes + datagram_bytes_ - 1) / datagram_bytes_;
-  }
-
   /// Returns how many went. One call takes 1,024 at most, and stops silently at an error.
   size_t send_messages() {
     error_ = 0;
@@ -102,32 +95,31 @@ class UdpWriter : public OutputWriter {
                     MSG_ERRQUEUE | MSG_DONTWAIT, nullptr) > 0;
   }
 
-  void lay_out(ByteView bytes) {
-    const size_t datagrams = datagrams_in(bytes.size());
-    const LocalTime now = header_bytes_ > 0 ? local_now() : LocalTime{};
+  void lay_out(const Piece& piece) {
+    const size_t datagrams = (piece.size + datagram_bytes_ - 1) / datagram_bytes_;
     // Reserved, since the messages point into them.
     headers_.resize(datagrams);
-    pieces_.clear();
-    pieces_.reserve(2 * datagrams);
+    buffers_.clear();
+    buffers_.reserve(2 * datagrams);
     messages_.clear();
     for (size_t i = 0; i < datagrams; ++i) {
       if (i % datagrams_per_message_ == 0) {
         messages_.push_back({.msg_hdr{.msg_name = name_.get(),
                                       .msg_namelen = name_.size(),
-                                      .msg_iov = pieces_.data() + pieces_.size()}});
+                                      .msg_iov = buffers_.data() + buffers_.size()}});
       }
       if (header_bytes_ > 0) {
-        headers_[i] = rtp_header(sequence_ + i, now, source_);
-        add_piece(headers_[i]);
+        headers_[i] = numbering_.header(*piece.frame, piece.offset + (i * datagram_bytes_));
+        add_buffer(headers_[i]);
       }
-      const ByteView rest = bytes.subspan(i * datagram_bytes_);
-      add_piece(rest.first(std::min(rest.size(), datagram_bytes_)));
+      const ByteView rest = piece.bytes().subspan(i * datagram_bytes_);
+      add_buffer(rest.first(std::min(rest.size(), datagram_bytes_)));
     }
   }
 
-  void add_piece(ByteView piece) {
+  void add_buffer(ByteView bytes) {
     // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): iovec has no const form.
-    pieces_.push_back({const_cast<std::uint8_t*>(piece.data()), piece.size()});
+    buffers_.push_back({const_cast<std::uint8_t*>(bytes.data()), bytes.size()});
     ++messages_.back().msg_hdr.msg_iovlen;
   }
 
@@ -136,13 +128,12 @@ class UdpWriter : public OutputWriter {
   UdpSocket socket_;
   size_t datagram_bytes_;
   size_t header_bytes_;
+  RtpNumbering numbering_;
   size_t datagrams_per_message_ = 1;
   /// The errno that ended the last send, if one did.
   int error_ = 0;
-  std::uint32_t source_ = std::random_device{}();
-  std::uint16_t sequence_ = std::random_device{}();
   std::vector<RtpHeader> headers_;
-  std::vector<iovec> pieces_;
+  std::vector<iovec> buffers_;
   std::vector<mmsghdr> messages_;
 };
 

@@ -2,21 +2,30 @@
 
 #include <memory>
 
-#include "core/base/bytes.h"
+#include "core/base/frame.h"
 #include "os/io/stream_url.h"
 #include "os/io/worker.h"
 
 namespace lockstep::io {
+
+/// The part of a frame that is to leave next.
+struct Piece {
+  const Frame* frame;
+  size_t offset;
+  size_t size;
+  /// When it should leave.
+  LocalTime due;
+
+  [[nodiscard]] ByteView bytes() const { return ByteView(frame->bytes).subspan(offset, size); }
+};
 
 /// An open output. Its calls throw when it has failed, and it is then opened anew.
 class OutputWriter {
  public:
   virtual ~OutputWriter() = default;
 
-  /// When the bytes that follow should have left.
-  virtual void set_due(LocalTime /*due*/) {}
   /// Returns how many of the bytes it took. Only a recording may block.
-  virtual size_t send(ByteView bytes) = 0;
+  virtual size_t send(const Piece& piece) = 0;
   /// Becomes writable when send() can take more. Without one, send() is tried again in a moment.
   [[nodiscard]] virtual int descriptor() const { return -1; }
   /// Called between frames, and a few times a second when there are none.

@@ -1,0 +1,1 @@
+lockstep_module(egress lockstep_input)
