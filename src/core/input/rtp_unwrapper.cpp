@@ -34,7 +34,7 @@ void RtpUnwrapper::add(Chunk datagram) {
     last_arrival_ = datagram.arrived;
     if (was_rtp) datagram.join = Join::kNewSender;
     deliver_(std::move(datagram));
-  } else if (packet && packet->carries_transport_stream()) {
+  } else if (packet && packet->payload_type == payload_type_) {
     add_numbered({packet->source,
                   packet->sequence,
                   {.arrived = datagram.arrived,
@@ -56,6 +56,7 @@ void RtpUnwrapper::recognize(const Chunk& datagram, const std::optional<RtpPacke
   // RTCP and junk show nothing.
   undecided_ = !is_rtp && !is_raw;
   if (!undecided_ || is_first) is_rtp_ = is_rtp;
+  if (is_rtp) payload_type_ = packet->payload_type;
 }
 
 void RtpUnwrapper::add_numbered(Numbered packet) {

@@ -14,7 +14,7 @@ namespace lockstep::io {
 /// sender opens with RTP, this strips the headers, restores the order and counts losses; otherwise
 /// the datagrams pass as they are.
 ///
-/// RTP packets that hold no transport stream, such as RTCP and FEC, are ignored. Numbers that make
+/// Packets of another payload type, such as RTCP and FEC, are ignored. Numbers that make
 /// no sense are taken for a new count and not for a new stream, since gateways renumber in
 /// mid-picture and the stream itself shows when it restarts.
 class RtpUnwrapper {
@@ -51,6 +51,7 @@ class RtpUnwrapper {
 
   ChunkHandler deliver_;
   bool is_rtp_ = false;
+  std::uint8_t payload_type_ = 0;
   /// Since the sender's start or its last pause, nothing has shown whether it sends RTP.
   bool undecided_ = true;
   /// Of the last datagram that was of use.

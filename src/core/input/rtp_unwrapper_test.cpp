@@ -76,7 +76,8 @@ TEST_F(Rtp, ACountThatJumpsOrGoesBackIsFollowedAtOnce) {
 }
 
 TEST_F(Rtp, RepairPacketsOnTheSamePortAreIgnored) {
-  Bytes repair(1344);
+  // The sum of an odd number of payloads looks like one.
+  Bytes repair(1328, ts::kSyncByte);
   repair[0] = 0x80;
   repair[1] = 96;
   send({1});

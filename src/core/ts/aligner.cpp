@@ -55,6 +55,7 @@ Aligner::Aligner(PacketHandler on_packets, JunkHandler on_junk)
     : on_packets_(std::move(on_packets)), on_junk_(std::move(on_junk)) {}
 
 void Aligner::add(ByteView bytes) {
+  piece_bytes_ = bytes.size();
   if (!held_.empty()) {
     held_.insert(held_.end(), bytes.begin(), bytes.end());
     bytes = held_;
@@ -65,7 +66,8 @@ void Aligner::add(ByteView bytes) {
 
 void Aligner::reset() {
   held_.clear();
-  stride_ = 0;
+  last_packet_.clear();
+  stride_ = last_stride_ = 0;
   to_skip_ = 0;
 }
 
@@ -91,6 +93,8 @@ ByteView Aligner::search(ByteView bytes) {
     if (undecided || stride_ != 0) break;
   }
   if (at > 0) on_junk_(bytes.first(at));
+  // A datagram that holds no packet at all is other traffic, and no trace of lost packets.
+  if (at != bytes.size() || at != piece_bytes_) gap_.bytes += at;
   return bytes.subspan(at);
 }
 
@@ -108,15 +112,26 @@ ByteView Aligner::take_packets(ByteView bytes) {
       run += kPacketBytes;
     }
     if (run == 0) break;
-    bytes_from_run_ = bytes.size();
-    on_packets_(bytes.first(run));
-    last_packet_.assign(&bytes[run - kPacketBytes], &bytes[run - 1] + 1);
+    hand_over(bytes.first(run), bytes.size());
     bytes = bytes.subspan(run);
     to_skip_ = stride_ - kPacketBytes;
   }
   last_stride_ = stride_;
   if (bytes.size() >= kPacketBytes || (!bytes.empty() && bytes[0] != kSyncByte)) stride_ = 0;
   return bytes;
+}
+
+void Aligner::hand_over(ByteView run, size_t bytes_from_run) {
+  if (gap_.bytes > 0) {
+    gap_.follows_split_packet = last_packet_split_;
+    gap_.follows_short_packet = gap_.bytes < last_packet_.size() &&
+                                is_known_header(ByteView(last_packet_).subspan(gap_.bytes));
+  }
+  bytes_from_run_ = bytes_from_run;
+  on_packets_(run);
+  gap_ = {};
+  last_packet_.assign(run.end() - kPacketBytes, run.end());
+  last_packet_split_ = bytes_from_run - run.size() + kPacketBytes > piece_bytes_;
 }
 
 bool Aligner::is_known_header(ByteView bytes) const {
@@ -133,10 +148,6 @@ bool Aligner::starts_new_pid(ByteView bytes) const {
     if (is_known_header(bytes.subspan(at)) && in_line(at)) return false;
   }
   return in_line(0);
-}
-
-bool Aligner::hides_packet_at(size_t offset) const {
-  return offset < last_packet_.size() && is_known_header(ByteView(last_packet_).subspan(offset));
 }
 
 bool could_be_transport_stream(ByteView bytes) {

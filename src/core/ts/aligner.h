@@ -20,6 +20,15 @@ class Aligner {
   /// Gets bytes that belong to no packet.
   using JunkHandler = std::function<void(ByteView junk)>;
 
+  struct Gap {
+    /// Junk, which may be all that is left of some packets.
+    size_t bytes = 0;
+    /// The packet before it came in two pieces, so something may be missing from its middle.
+    bool follows_split_packet = false;
+    /// That packet was cut short, and the start of the next filled it up.
+    bool follows_short_packet = false;
+  };
+
   Aligner(PacketHandler on_packets, JunkHandler on_junk);
 
   void add(ByteView bytes);
@@ -30,9 +39,8 @@ class Aligner {
   [[nodiscard]] size_t held_bytes() const { return held_.size(); }
   /// While the packet handler runs: how many bytes were added after the start of its run.
   [[nodiscard]] size_t bytes_from_run() const { return bytes_from_run_; }
-  /// Whether the last packet was only the start of one, since another begins inside it that many
-  /// bytes in. That is what a truncated packet followed by that much junk really was.
-  [[nodiscard]] bool hides_packet_at(size_t offset) const;
+  /// While the packet handler runs: what lay between its run and the packet before.
+  [[nodiscard]] const Gap& gap() const { return gap_; }
   /// How far apart packets are; 0 while searching.
   [[nodiscard]] size_t stride() const { return stride_; }
 
@@ -41,6 +49,7 @@ class Aligner {
   ByteView consume(ByteView bytes);
   ByteView search(ByteView bytes);
   ByteView take_packets(ByteView bytes);
+  void hand_over(ByteView run, size_t bytes_from_run);
   [[nodiscard]] bool is_known_header(ByteView bytes) const;
   [[nodiscard]] bool starts_new_pid(ByteView bytes) const;
 
@@ -52,6 +61,10 @@ class Aligner {
   size_t last_stride_ = 0;
   std::bitset<kNullPid + 1> known_pids_;
   Bytes last_packet_;
+  bool last_packet_split_ = false;
+  Gap gap_;
+  /// The size of the last piece that was added.
+  size_t piece_bytes_ = 0;
   size_t to_skip_ = 0;
   size_t bytes_from_run_ = 0;
 };

@@ -90,6 +90,16 @@ TEST_F(Damage, ALossThatSplitsPacketsMarksItsFrameAlone) {
   EXPECT_THAT(damaged(), ElementsAre(50));
 }
 
+TEST_F(Damage, SoDoesOneThatSplicesAPicturesLastPacketToAudio) {
+  const std::vector<Bytes> sent = frames_;
+  const size_t last_of_picture = frames_[50].size() - (4 * kPacketBytes);
+  test_.play({frames_.begin(), frames_.begin() + 50});
+  test_.send(ByteView(frames_[50]).first(last_of_picture + 150), 9000);
+  test_.play({Bytes(frames_[50].end() - kPacketBytes - 100, frames_[50].end())});
+  frames_.erase(frames_.begin(), frames_.begin() + 51);
+  EXPECT_THAT(missed(sent), ElementsAre(50));
+}
+
 TEST_F(Damage, TheErrorBitAndABadSyncByteCount) {
   frames_[20][(3 * kPacketBytes) + 1] |= 0x80U;
   frames_[40][3 * kPacketBytes] = 0;
@@ -241,6 +251,7 @@ TEST_F(Damage, OtherDatagramsCostNothing) {
   }
   const std::vector<Bytes> sent = std::exchange(frames_, {});
   EXPECT_THAT(missed(sent), IsEmpty());
+  EXPECT_EQ(test_.events.count("not MPEG-TS"), 0);
 }
 
 TEST_F(Damage, APacketThatIsCutShortIsNotCompletedByTheNext) {

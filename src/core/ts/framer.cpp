@@ -79,7 +79,7 @@ class Framer::State {
     const double earned = to_seconds(arrivals_.newest().arrived - before) * kMaxFeedBps / 8;
     allowance_ = std::clamp(allowance_ + earned - static_cast<double>(bytes.size()),
                             -double{kMaxFrameBytes}, kBurstBytes);
-    align(bytes);
+    aligner_.add(bytes);
     arrivals_.forget_all_but(aligner_.held_bytes());
     idle_at_ = now + patience();
     graced_ = false;
@@ -88,8 +88,10 @@ class Framer::State {
 
   void handle_loss(size_t most_bytes) {
     // The packets on both sides of the hole may be cut too.
-    if (aligner_.held_bytes() > 0) most_bytes += 2 * ts::kPacketBytes;
-    if (aligner_.held_bytes() > 0) aligner_.reset();
+    if (aligner_.held_bytes() > 0) {
+      most_bytes += 2 * ts::kPacketBytes;
+      aligner_.reset();
+    }
     cutter_.pictures().note_hole(most_bytes);
   }
 
@@ -130,31 +132,11 @@ class Framer::State {
     return cutter_.lacks_video() ? kLongIdle : kIdle;
   }
 
-  void align(ByteView bytes) {
-    const size_t junk_before = junk_bytes_;
-    const bool between_packets = aligner_.held_bytes() == 0;
-    aligner_.add(bytes);
-    // A datagram that holds no packet at all is other traffic, and no trace of lost packets.
-    if (between_packets && junk_bytes_ == junk_before + bytes.size()) junk_bytes_ = junk_before;
-  }
-
-  void take_junk(ByteView junk) {
-    junk_bytes_ += junk.size();
-    monitor_.note_junk(now_, junk);
-  }
-
-  // Junk may be all that is left of some packets. It may also show that the packet before it was
-  // spliced together: across a lost datagram, or from one that was cut short and the next.
-  void judge_junk() {
-    const size_t junk = std::exchange(junk_bytes_, 0);
-    if (junk == 0) return;
-    const bool spliced = (may_hide_loss_ && last_packet_split_) || aligner_.hides_packet_at(junk);
-    if (spliced && last_packet_video_) cutter_.pictures().note_loss();
-    cutter_.pictures().note_hole(spliced ? kUnknownLoss : junk);
-  }
-
   void take_packets(ByteView packets) {
-    judge_junk();
+    const ts::Aligner::Gap& gap = aligner_.gap();
+    const bool spliced = gap.follows_short_packet || (gap.follows_split_packet && may_hide_loss_);
+    if (spliced && last_packet_video_) cutter_.pictures().note_loss();
+    cutter_.pictures().note_hole(spliced ? kUnknownLoss : gap.bytes);
     monitor_.note_packets(now_, packets.size());
     std::uint64_t end = arrivals_.newest().end - aligner_.bytes_from_run();
     ts::for_each_packet(packets, [&](const ts::Packet& packet) {
@@ -163,8 +145,6 @@ class Framer::State {
       take_packet(packet, piece, (piece.end - end) / aligner_.stride());
       last_arrival_ = piece.arrived;
     });
-    last_packet_split_ =
-        &arrivals_.reaching(end - ts::kPacketBytes + 1) != &arrivals_.reaching(end);
     pass_on();
   }
 
@@ -181,8 +161,9 @@ class Framer::State {
     }
     OpenFrame& frame = *frame_;
     if (in_tail) frame.damage = kJoinedLate;
-    if (verdict.video && cutter_.pictures().is_broken() && frame.damage.empty())
+    if (verdict.video && cutter_.pictures().is_broken() && frame.damage.empty()) {
       frame.damage = kLost;
+    }
     frame.has_video |= verdict.video;
     if (frame.finder && verdict.video) frame.finder->add(packet);
 
@@ -243,7 +224,8 @@ class Framer::State {
     if (frame_ && !afresh && !fell_silent && !stale) {
       frame_->whole_after = piece.arrived - frame_->capture;
     }
-    end_frame(is_picture ? Ending::kNextPicture : fell_silent ? Ending::kSilence : Ending::kTime);
+    const Ending early = fell_silent ? Ending::kSilence : Ending::kTime;
+    end_frame(is_picture ? Ending::kNextPicture : early);
 
     frame_ = OpenFrame{.arrived = piece.arrived, .capture = capture, .discontinuity = afresh};
     if (stale) frame_->refused_for = kStale;
@@ -301,7 +283,7 @@ class Framer::State {
   FrameSink& sink_;
   ts::InputMonitor monitor_;
   ts::Aligner aligner_{[this](ByteView packets) { take_packets(packets); },
-                       [this](ByteView junk) { take_junk(junk); }};
+                       [this](ByteView junk) { monitor_.note_junk(now_, junk); }};
   ts::Arrivals arrivals_;
   ts::Cutter cutter_{true};
   ts::CaptureClock clock_;
@@ -323,10 +305,6 @@ class Framer::State {
   ByteView unsent_;
   Duration span_ = 16ms;
   bool started_ = false;
-  /// Since the last packet.
-  size_t junk_bytes_ = 0;
-  /// The last packet came in two datagrams.
-  bool last_packet_split_ = false;
   bool last_packet_video_ = false;
   /// The next cut is a discontinuity.
   bool seam_ = false;

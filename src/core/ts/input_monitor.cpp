@@ -10,6 +10,7 @@ namespace lockstep::ts {
 namespace {
 
 constexpr Duration kStoppedAfter = 1s;
+constexpr Duration kBesideStream = 250ms;
 constexpr Duration kReportEvery = 1s;
 constexpr Duration kJunkReportEvery = 30s;
 constexpr Duration kOmissionReportEvery = 10min;
@@ -29,6 +30,8 @@ void InputMonitor::note_packets(LocalTime now, size_t bytes) {
 }
 
 void InputMonitor::note_junk(LocalTime now, ByteView junk) {
+  // Beside a stream that is flowing, it is other traffic.
+  if (now < last_packet_ + kBesideStream) return;
   if (junk_bytes_ == 0) junk_since_ = now;
   junk_bytes_ += junk.size();
   const ByteView kept = junk.first(std::min(junk.size(), kJunkToKeep - junk_start_.size()));
