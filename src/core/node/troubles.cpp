@@ -93,6 +93,10 @@ std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
   if (parts.source != nullptr && beacon->input != InputState::kOffAir) {
     const InputStatus input = parts.source->input_status(now);
     if (!input.receiving) found.emplace_back("no input at this source");
+    for (const LegStatus& leg : input.legs) {
+      if (input.legs.size() == 1 || leg.trouble().empty()) continue;
+      found.push_back("the leg " + leg.name + " " + std::string(leg.trouble()));
+    }
     if (parts.source->has_hidden_input_loss(now)) {
       found.emplace_back(
           "this source's input loses packets, so only the other's protects the feed");
