@@ -50,9 +50,18 @@ void SimulatedMachine::start_program(TrueTime now) {
                                       .seed = world_.secret("start", index_, starts_++),
                                       .feeds = world_.feed_settings(index_)},
                    disk_, *this);
+  if (world_.nodes()[index_].role != Role::kSource) return;
+  for (const ControlRecord& page : world_.rights(world_.authority(), kSimulatedDate)) {
+    program_->host().control().issue(this->now(), date(), page);
+  }
 }
 
 void SimulatedMachine::stop_program() {
+  const std::uint64_t stray = program_ ? program_->host().stray_bytes() : 0;
+  if (stray > 0 && index_ >= world_.first_edge()) {
+    checker_.breach(index_, {"no_right", world_.nodes()[index_].name, stray, now_,
+                             "bytes of feeds that are not its own had reached it by then"});
+  }
   earlier_clock_bytes_ = clock_bytes();
   program_.reset();
   replies_ = {};

@@ -34,6 +34,8 @@ class SimulatedMachine final : public VirtualMachine {
   void end_fault(TrueTime now, const Fault& fault);
   /// As an operator's command does; like that, it fails unless the program is running.
   void issue(TrueTime now, const ControlRecord& record);
+  /// Also tells the checker what only the program could count.
+  void stop_program();
   /// As when the names in the node's file are looked up again.
   void look_up_contacts();
   void add_drift(TrueTime now, double ppm);
@@ -58,7 +60,6 @@ class SimulatedMachine final : public VirtualMachine {
   void play(const std::string& feed, const FramePtr& frame) override;
 
   void start_program(TrueTime now);
-  void stop_program();
   [[nodiscard]] NodeSettings settings() const;
   [[nodiscard]] TrueTime next_turn() const;
   /// Returns whether one had work to do before `end`.

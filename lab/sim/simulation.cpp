@@ -180,6 +180,7 @@ class Simulation {
   Report judge() {
     double dropped = 0;
     for (NodeIndex node = 0; node < world_.size(); ++node) {
+      machines_[node].stop_program();
       const PortCounters& counters = machines_[node].port().counters();
       checker_.used(node, {.clock_bytes = clock_bytes_[node]});
       checker_.carried(node, counters);

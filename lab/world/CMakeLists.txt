@@ -1,2 +1,2 @@
 find_package(tomlplusplus REQUIRED)
-lockstep_module(world lockstep_crypto lockstep_base tomlplusplus::tomlplusplus)
+lockstep_module(world lockstep_control lockstep_base tomlplusplus::tomlplusplus)

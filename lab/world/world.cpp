@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "core/base/codec.h"
+#include "core/control/rights.h"
 
 namespace lockstep::lab {
 namespace {
@@ -348,6 +349,18 @@ Credentials World::admit(const Authority& by, NodeIndex node, const SecretSeed& 
   std::vector<std::string> names{by.feed};
   for (const ExtraFeedSpec& feed : scenario_.extra_feeds) names.push_back(feed.name);
   return by.admit_source(spec.name, names, node_secret, issued, expires);
+}
+
+std::vector<ControlRecord> World::rights(const Authority& by, UtcTime date) const {
+  if (feeds() == 1) return {};
+  Rights rights{.grants = {{by.feed, {std::string(kEvery)}}}};
+  // A region's edges have the same rights, so the table treats them as one site.
+  for (const RegionSpec& region : scenario_.regions) rights.sites.push_back({region.name});
+  for (NodeIndex edge = first_edge_; edge < size(); ++edge) {
+    rights.sites[nodes_[edge].region].nodes.push_back(nodes_[edge].name);
+  }
+  for (const ExtraFeedSpec& feed : scenario_.extra_feeds) rights.grants.push_back({feed.name, feed.regions});
+  return rights.sign(by, date);
 }
 
 ControlRecord World::order(const Fault& control, bool begins, UtcTime date) const {

@@ -140,12 +140,17 @@ class World {
                                       const std::function<Address(NodeLine)>& address_of) const;
   /// The main feed, and the others that `node` publishes or has a right to play.
   [[nodiscard]] std::vector<FeedSettings> feed_settings(NodeIndex node) const;
+  [[nodiscard]] Authority authority() const {
+    return {std::string(kMainFeed), secret("authority", 0)};
+  }
   /// Keys that follow from the seed, and so are no secret: for the lab alone. Valid for a year
   /// either side of `date`.
   [[nodiscard]] Credentials credentials(NodeIndex node, UtcTime date) const;
   [[nodiscard]] Credentials admit(const Authority& by, NodeIndex node,
                                   const SecretSeed& node_secret, UtcTime issued,
                                   UtcTime expires) const;
+  /// The table of rights, signed; nothing if there is only one feed, which every edge may have.
+  [[nodiscard]] std::vector<ControlRecord> rights(const Authority& by, UtcTime date) const;
   /// What the operator gives as a control begins or ends, with keys that were made for `date`.
   [[nodiscard]] ControlRecord order(const Fault& control, bool begins, UtcTime date) const;
   [[nodiscard]] SecretSeed secret(std::string_view purpose, std::uint64_t first,
@@ -157,9 +162,6 @@ class World {
 
  private:
   void add_nodes();
-  [[nodiscard]] Authority authority() const {
-    return {std::string(kMainFeed), secret("authority", 0)};
-  }
   void add_faults(const FaultSpec& spec, Random draws);
   void check_target(const Fault& fault) const;
   [[nodiscard]] Fault look_up(const FaultSpec& spec) const;

@@ -154,7 +154,7 @@ void Host::State::handle_message(LocalTime now, LocalTime arrived, const Peer& f
       control_.rights().allows(from.id, *name, dates_.of(now, feed_id(*name), kKeptUnwanted))) {
     feed = find_or_open(now, *name);
   }
-  if (feed == nullptr) stray_bytes_ += message.size();
+  if (feed == nullptr && name != nullptr) stray_bytes_ += message.size();
   if (feed == nullptr || !feed->view.admits(now, from)) return;
   // A relay that lacks some revocation or right is not even told where the feed stands.
   if (from.role() == Role::kRelay && channel_of(message[0]) == Channel::kTree &&

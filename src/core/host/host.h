@@ -79,7 +79,7 @@ class Host {
   /// The names given to set_feeds(), open or not.
   [[nodiscard]] std::vector<std::string> listed_feeds() const;
   [[nodiscard]] bool has_right(LocalTime now, NodeId edge, const std::string& feed) const;
-  /// What has arrived of feeds that are not open here.
+  /// What has arrived of feeds that the sender has named, and that are not open here.
   [[nodiscard]] std::uint64_t stray_bytes() const;
 
   Links& links();
