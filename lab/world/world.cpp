@@ -359,7 +359,8 @@ std::vector<ControlRecord> World::rights(const Authority& by, UtcTime date) cons
   for (NodeIndex edge = first_edge_; edge < size(); ++edge) {
     rights.sites[nodes_[edge].region].nodes.push_back(nodes_[edge].name);
   }
-  for (const ExtraFeedSpec& feed : scenario_.extra_feeds) rights.grants.push_back({feed.name, feed.regions});
+  for (const ExtraFeedSpec& feed : scenario_.extra_feeds)
+    rights.grants.push_back({feed.name, feed.regions});
   return rights.sign(by, date);
 }
 
