@@ -43,14 +43,14 @@ TEST_F(DeployTest, WritesFilesThatTheProgramReads) {
 
   const Config source = read_config(folder.path() / "source.toml");
   EXPECT_EQ(source.role(), Role::kSource);
-  EXPECT_EQ(source.feed.latency, 900ms);
+  EXPECT_EQ(source.feeds.at(0).settings.latency, 900ms);
   EXPECT_EQ(source.node.uplink_bps, 100e6);
   EXPECT_EQ(read_config(folder.path() / "na-relay-0.toml").listen.to_string(), "[::]:7100");
 
   const Config edge = read_config(folder.path() / "na-edge-1.toml");
   EXPECT_EQ(edge.name(), "na-edge-1");
   EXPECT_EQ(edge.listen.to_string(), "127.0.0.9:7000");
-  EXPECT_EQ(edge.outputs.size(), 1);
+  EXPECT_EQ(edge.feeds.at(0).outputs.size(), 1);
   EXPECT_THAT(edge.join,
               ElementsAre(HostPort{"192.0.2.1", 7000}, HostPort{"relay.example.net", 7100}));
   EXPECT_EQ(edge.credentials.authority, source.credentials.authority);

@@ -6,6 +6,8 @@
 
 #include "app/config/values.h"
 #include "app/keys/key_file.h"
+#include "core/host/messages.h"
+#include "core/input/leg_merge.h"
 
 namespace lockstep {
 namespace {
@@ -31,8 +33,9 @@ class ConfigReader {
     read_key();
     read_host();
     read_network();
-    read_feed();
-    read_outputs();
+    read_feeds();
+    read_priority();
+    read_rights();
     const auto viewers = find_for({Role::kEdge}, "viewers", R"({ listen = ":8080" })");
     const auto status = top_.find("status", R"({ listen = "127.0.0.1:7080" })");
     if (viewers) read_viewers(*viewers);
@@ -46,7 +49,12 @@ class ConfigReader {
   /// A key that only some roles take.
   std::optional<Setting> find_for(std::initializer_list<Role> roles, std::string_view key,
                                   std::string_view example) {
-    const auto setting = top_.find(key, example);
+    return find_for(top_, roles, key, example);
+  }
+
+  std::optional<Setting> find_for(Section& section, std::initializer_list<Role> roles,
+                                  std::string_view key, std::string_view example) {
+    const auto setting = section.find(key, example);
     if (!setting || !role_ || std::ranges::count(roles, *role_) > 0) return setting;
     setting->complain(fmt::format("not for the role \"{}\", which {} gives this node; remove it",
                                   to_string(*role_), config_.key_file.filename().string()));
@@ -136,40 +144,122 @@ class ConfigReader {
     }
   }
 
-  void read_feed() {
+  /// Keys at the top of the file are for the feed that bears the set's name.
+  void read_feeds() {
+    const auto tables =
+        top_.find("feeds", R"({ match-a = { outputs = ["udp://127.0.0.1:6001"] } })");
+    const toml::table& top = document_.root();
+    const bool has_own = !tables || top.contains("input") || top.contains("outputs");
+    FeedConfig own = read_feed(top_, config_.credentials.certificate.feed, has_own, {});
+    // Without an input of their own, they are the defaults of the named feeds.
+    const FeedSettings defaults = has_own ? FeedSettings{} : own.settings;
+    if (has_own) add_feed(std::move(own), top_.find("key", ""));
+    if (!tables) return;
+    for (const auto& [name, table] : tables->entries()) {
+      if (!is_valid_name(name)) {
+        table.complain(fmt::format("a feed's name has {}", kNameRule));
+        continue;
+      }
+      Section section(table);
+      add_feed(read_feed(section, name, true, defaults), table);
+      section.reject_unknown_keys(&top_);
+    }
+    if (config_.feeds.size() > kMaxFeeds)
+      tables->reject(fmt::format("at most {} feeds", kMaxFeeds));
+  }
+
+  void add_feed(FeedConfig feed, const std::optional<Setting>& place) {
+    const std::string& name = feed.settings.name;
+    if (!place) return;
+    if (config_.find_feed(name) != nullptr) {
+      place->complain(fmt::format(
+          "the keys at the top of the file are for {} already; keep one of the two", name));
+    } else if (role_ && !config_.credentials.for_feed(name)) {
+      place->complain(fmt::format(
+          "{} may not publish the feed {}; run `lockstep keys admit` with --replace and --feed {}",
+          config_.key_file.filename().string(), name, name));
+    }
+    config_.feeds.push_back(std::move(feed));
+  }
+
+  FeedConfig read_feed(Section& section, const std::string& name, bool needs_input,
+                       const FeedSettings& defaults) {
+    FeedConfig feed{defaults};
+    FeedSettings& settings = feed.settings;
+    settings.name = name;
+    const auto of_source = [&](std::string_view key, std::string_view example) {
+      return find_for(section, {Role::kSource}, key, example);
+    };
     constexpr std::string_view kInput = R"("udp://127.0.0.1:5000")";
-    if (const auto setting = role_ == Role::kSource ? top_.require("input", kInput)
-                                                    : find_for({}, "input", kInput)) {
-      config_.input = read_url(*setting, parse_input_url);
+    if (const auto setting = role_ == Role::kSource && needs_input
+                                 ? section.require("input", kInput)
+                                 : of_source("input", kInput)) {
+      feed.inputs = read_urls(*setting, parse_input_url, &FeedConfig::inputs);
+      if (setting->items().empty() || feed.inputs.size() > io::LegMerge::kMostLegs) {
+        setting->reject(fmt::format("a URL, or a list of up to {} legs of one stream",
+                                    io::LegMerge::kMostLegs));
+      }
     }
-    FeedSettings& node = config_.feed;
-    if (const auto setting = find_for({Role::kSource}, "latency", R"("1200 ms")")) {
-      assign(node.latency, read_duration(*setting, kLeastLatency, kMostLatency));
+    if (const auto setting = of_source("latency", R"("1200 ms")")) {
+      assign(settings.latency, read_duration(*setting, kLeastLatency, kMostLatency));
+      if (!section.find("encoder_delay", "") &&
+          settings.encoder_delay > settings.latency - kLeastLatency) {
+        setting->complain("the encoder_delay at the top of the file leaves too little of it");
+      }
     }
-    if (const auto setting = find_for({Role::kSource}, "encoder_delay", R"("100 ms")")) {
-      assign(node.encoder_delay, read_duration(*setting, 0ms, node.latency - kLeastLatency));
+    if (const auto setting = of_source("encoder_delay", R"("100 ms")")) {
+      assign(settings.encoder_delay,
+             read_duration(*setting, 0ms, settings.latency - kLeastLatency));
     }
-    if (const auto setting = find_for({Role::kSource}, "packet_size", "1500")) {
-      assign(node.packet_bytes, setting->integer(kDefaultPacketBytes, kMaxPacketBytes));
+    if (const auto setting = of_source("packet_size", "1500")) {
+      assign(settings.packet_bytes, setting->integer(kDefaultPacketBytes, kMaxPacketBytes));
     }
-    if (const auto setting = find_for({Role::kSource}, "standby", "true")) {
-      assign(node.standby, setting->flag());
+    if (const auto setting = of_source("standby", "true"))
+      assign(settings.standby, setting->flag());
+    if (const auto setting =
+            find_for(section, {Role::kEdge}, "outputs", R"(["udp://127.0.0.1:6000"])")) {
+      feed.outputs = read_urls(*setting, parse_output_url, &FeedConfig::outputs);
+      if (feed.outputs.size() > kMostOutputs)
+        setting->reject(fmt::format("a list of at most {}", kMostOutputs));
+    }
+    return feed;
+  }
+
+  /// `of_feed` is where other feeds keep theirs: two feeds must not be mixed on one address.
+  std::vector<StreamUrl> read_urls(const Setting& setting, decltype(parse_input_url)& parse,
+                                   std::vector<StreamUrl> FeedConfig::* of_feed) {
+    std::vector<StreamUrl> urls;
+    for (const Setting& item : setting.items()) {
+      const auto url = read_url(item, parse);
+      if (!url) continue;
+      const auto has_it = [&](const std::vector<StreamUrl>& list) {
+        return std::ranges::count(list, *url) > 0;
+      };
+      if (has_it(urls) || std::ranges::any_of(config_.feeds, has_it, of_feed)) {
+        item.complain(url->name + " is listed twice; remove one");
+      }
+      urls.push_back(*url);
+    }
+    return urls;
+  }
+
+  void read_priority() {
+    const auto setting = top_.find("priority", R"(["match-a", "match-b"])");
+    for (const Setting& item : setting ? setting->items() : std::vector<Setting>{}) {
+      const auto name = item.text();
+      if (name && !is_valid_name(*name)) item.reject("a list of feeds' names");
+      if (name) config_.priority.push_back(*name);
     }
   }
 
-  void read_outputs() {
-    const auto setting = find_for({Role::kEdge}, "outputs", R"(["udp://127.0.0.1:6000"])");
-    if (!setting) return;
-    for (const Setting& item : setting->items()) {
-      const auto output = read_url(item, parse_output_url);
-      if (!output) continue;
-      if (std::ranges::count(config_.outputs, *output) > 0) {
-        item.complain(output->name + " is listed twice; remove one");
-      }
-      config_.outputs.push_back(*output);
-    }
-    if (config_.outputs.size() > kMostOutputs) {
-      setting->reject(fmt::format("a list of at most {}", kMostOutputs));
+  void read_rights() {
+    const auto setting = top_.find("rights", R"("cup.rights")");
+    const auto path = setting ? setting->path() : std::nullopt;
+    if (!path || !role_) return;
+    try {
+      config_.rights = load_rights(*path, config_.credentials);
+    } catch (const std::runtime_error& error) {
+      setting->complain(error.what());
     }
   }
 
@@ -243,12 +333,18 @@ class ConfigReader {
 
 }  // namespace
 
+const FeedConfig* Config::find_feed(std::string_view feed) const {
+  const auto found = std::ranges::find(
+      feeds, feed, [](const FeedConfig& one) { return std::string_view(one.settings.name); });
+  return found != feeds.end() ? &*found : nullptr;
+}
+
 Config read_config(const std::filesystem::path& file) { return ConfigReader(file).read(); }
 
-std::vector<std::string_view> keys_needing_restart(const Config& running, const Config& fresh) {
-  std::vector<std::string_view> keys;
+std::vector<std::string> keys_needing_restart(const Config& running, const Config& fresh) {
+  std::vector<std::string> keys;
   const auto compare = [&](std::string_view key, const auto& one, const auto& other) {
-    if (one != other) keys.push_back(key);
+    if (one != other) keys.emplace_back(key);
   };
   const auto server = [](const std::optional<ViewerSettings>& viewers) {
     const ViewerSettings held = viewers.value_or(ViewerSettings{});
@@ -269,11 +365,18 @@ std::vector<std::string_view> keys_needing_restart(const Config& running, const 
   compare("trusted_clock", running.node.trusted_clock, fresh.node.trusted_clock);
   compare("realtime", running.realtime, fresh.realtime);
   compare("state_dir", running.state_dir, fresh.state_dir);
-  compare("input", running.input, fresh.input);
-  compare("latency", running.feed.latency, fresh.feed.latency);
-  compare("encoder_delay", running.feed.encoder_delay, fresh.feed.encoder_delay);
-  compare("packet_size", running.feed.packet_bytes, fresh.feed.packet_bytes);
-  compare("standby", running.feed.standby, fresh.feed.standby);
+  for (const FeedConfig& feed : fresh.feeds) {
+    const std::string& name = feed.settings.name;
+    const FeedConfig* held = running.find_feed(name);
+    if (held == nullptr) continue;
+    const std::string table =
+        name == fresh.credentials.certificate.feed ? "" : "feeds." + name + ".";
+    compare(table + "input", held->inputs, feed.inputs);
+    compare(table + "latency", held->settings.latency, feed.settings.latency);
+    compare(table + "encoder_delay", held->settings.encoder_delay, feed.settings.encoder_delay);
+    compare(table + "packet_size", held->settings.packet_bytes, feed.settings.packet_bytes);
+    compare(table + "standby", held->settings.standby, feed.settings.standby);
+  }
   compare("[viewers], but for tokens and open", server(running.viewers), server(fresh.viewers));
   compare("[status]", page(running.status), page(fresh.status));
   return keys;

@@ -7,6 +7,7 @@
 #include "app/config/lines.h"
 #include "app/ops/settings.h"
 #include "app/viewers/settings.h"
+#include "core/crypto/record.h"
 #include "core/feed/symbol.h"
 #include "core/node/settings.h"
 #include "os/io/stream_url.h"
@@ -18,6 +19,15 @@ inline constexpr std::uint16_t kDefaultPort = 7000;
 inline constexpr Duration kLeastLatency = kMinLatency;
 inline constexpr Duration kMostLatency = kMaxLatency;
 
+/// What a node's file says of one feed.
+struct FeedConfig {
+  /// Its name is never empty.
+  FeedSettings settings;
+  /// A source's legs of one stream.
+  std::vector<StreamUrl> inputs;
+  std::vector<StreamUrl> outputs;
+};
+
 /// A node's file, and the key file that it names.
 struct Config {
   /// Absolute, as are the other paths.
@@ -28,7 +38,6 @@ struct Config {
 
   /// Its `join` is left empty, since names are looked up while the node runs.
   NodeSettings node;
-  FeedSettings feed;
   std::vector<HostPort> join;
   /// What `node.public_address` was looked up from.
   std::optional<HostPort> public_name;
@@ -37,13 +46,17 @@ struct Config {
   std::vector<LineConfig> lines;
   bool realtime = true;
 
-  /// A source has one.
-  std::optional<StreamUrl> input;
-  std::vector<StreamUrl> outputs;
+  std::vector<FeedConfig> feeds;
+  /// Names of feeds, the most important first.
+  std::vector<std::string> priority;
+  /// The pages of the rights file that it names, if any.
+  std::vector<ControlRecord> rights;
   std::optional<ViewerSettings> viewers;
   StatusSettings status;
 
   [[nodiscard]] const std::string& name() const { return credentials.certificate.name; }
+  /// Null if the file does not list it.
+  [[nodiscard]] const FeedConfig* find_feed(std::string_view feed) const;
   [[nodiscard]] Role role() const { return credentials.certificate.role; }
 };
 
@@ -51,6 +64,6 @@ struct Config {
 Config read_config(const std::filesystem::path& file);
 
 /// The keys whose values differ, of those that a running node cannot take up.
-std::vector<std::string_view> keys_needing_restart(const Config& running, const Config& fresh);
+std::vector<std::string> keys_needing_restart(const Config& running, const Config& fresh);
 
 }  // namespace lockstep

@@ -64,8 +64,8 @@ TEST_F(ConfigTest, ReadsUnitsAndPathsFromTheFilesFolder) {
     uplink = "1.5 Gbit/s"
     state_dir = "state"
     join = ["[2001:db8::1]:7000", "relay.example.net:7001"])");
-  EXPECT_EQ(config.feed.latency, 700ms);
-  EXPECT_EQ(config.feed.encoder_delay, 40ms);
+  EXPECT_EQ(config.feeds.at(0).settings.latency, 700ms);
+  EXPECT_EQ(config.feeds.at(0).settings.encoder_delay, 40ms);
   EXPECT_EQ(config.node.uplink_bps, 1.5e9);
   EXPECT_EQ(config.state_dir, folder / "state");
   EXPECT_EQ(config.listen, Address{.port = kDefaultPort});

@@ -6,43 +6,31 @@
 
 #include "app/config/config.h"
 #include "app/config/units.h"
-#include "app/console/local_socket.h"
+#include "app/console/issue.h"
+#include "app/console/rights_commands.h"
 #include "app/keys/key_file.h"
-#include "core/base/codec.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
 namespace {
-
-constexpr Duration kWaitForPeers = 5s;
 
 struct Arguments {
   std::string node_file;
   std::string subject;
   std::string relay;
   std::string value;
+  std::string feed;
+  std::string admitting_key;
 
   [[nodiscard]] std::filesystem::path state_dir() const { return read_config(node_file).state_dir; }
 };
 
-void issue(const Arguments& arguments, const ControlRecord& record) {
-  const std::filesystem::path state_dir = arguments.state_dir();
-  const std::string remark = ask_node(state_dir, {.verb = Verb::kIssue, .record = record});
-  fmt::print("Done: {}.\n{}", describe(record), remark);
-  size_t behind = 1;
-  size_t peers = 0;
-  for (const LocalTime end = local_now() + kWaitForPeers; behind > 0 && local_now() < end;) {
-    const std::string answer = ask_node(state_dir, {.verb = Verb::kCountPeersBehind});
-    Reader reader(bytes_of(answer));
-    reader.get(behind);
-    reader.get(peers);
+void issue_control(const Arguments& given, ControlRecord control) {
+  if (!given.admitting_key.empty()) {
+    control.version = utc_now();
+    control.sign_as(load_authority(given.admitting_key));
   }
-  if (peers == 0) {
-    fmt::print("This node is linked to no other yet, and will pass it on when it is.\n");
-  } else {
-    fmt::print("{} of this node's {} neighbours have confirmed it, and pass it on.\n",
-               peers - behind, peers);
-  }
+  issue(given.state_dir(), {control}, given.feed);
 }
 
 ControlRecord latency_record(const std::string& text) {
@@ -72,11 +60,22 @@ class CommandSet {
   CLI::App* add_control(const char* name, const char* description, RecordKind kind, bool in_force,
                         const char* subject = nullptr) {
     CLI::App* command = add(name, description, "SOURCE.toml", [=](const Arguments& given) {
-      issue(
+      issue_control(
           given,
           {.kind = kind, .subject = given.subject, .in_force = in_force, .argument = given.relay});
     });
     if (subject != nullptr) add_name(command, subject, arguments_->subject);
+    return add_scope(command);
+  }
+
+  CLI::App* add_scope(CLI::App* command) {
+    command
+        ->add_option("--feed", arguments_->feed,
+                     "For this feed alone, and not for each of the source's")
+        ->excludes(command
+                       ->add_option("--all-feeds", arguments_->admitting_key,
+                                    "For every feed of the set, beside any node")
+                       ->type_name("ADMITTING-KEY"));
     return command;
   }
 
@@ -110,17 +109,19 @@ void add_control_commands(CLI::App& app) {
   set.add_control("unpin", "Let an edge choose its relay again", RecordKind::kPin, false, "EDGE");
   set.add_control("ban", "Move every node off a relay", RecordKind::kBan, true, "RELAY");
   set.add_control("unban", "Let nodes use a relay again", RecordKind::kBan, false, "RELAY");
-  set.add("latency", "Change the latency at all sites, at one frame", "SOURCE.toml",
-          [](const Arguments& given) { issue(given, latency_record(given.value)); })
+  set.add_scope(
+         set.add("latency", "Change the latency at all sites, at one frame", "SOURCE.toml",
+                 [](const Arguments& given) { issue_control(given, latency_record(given.value)); }))
       ->add_option("LATENCY", set.arguments().value, "Such as 1500ms, or `default`")
       ->required();
   set.add_control("off-air", "Quiet the alarms between matches", RecordKind::kOffAir, true);
   set.add_control("on-air", "Arm the alarms again", RecordKind::kOffAir, false);
   set.add("revoke", "Shut a node out of the running cluster", "NODE.toml",
-          [](const Arguments& given) { issue(given, load_revocation(given.value)); })
+          [](const Arguments& given) { issue(given.state_dir(), {load_revocation(given.value)}); })
       ->add_option("REVOCATION", set.arguments().value, "A file from `keys revoke`")
       ->required();
-  set.add_request("controls", "List the controls and revocations in force", Verb::kList,
+  add_rights_commands(app);
+  set.add_request("controls", "List the controls, revocations and rights in force", Verb::kList,
                   "No control or revocation is in force.");
   set.add_request("reload", "Read a node's file and key again", Verb::kReload, "Reloaded.");
   set.add_request("drain", "Hand a relay's children over to others", Verb::kDrain, "Draining.");

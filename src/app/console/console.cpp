@@ -61,8 +61,12 @@ void Console::serve(LocalTime now, UtcTime date) {
 void Console::handle(LocalTime now, UtcTime date, const NodeCommand& request, const Reply& reply) {
   switch (request.verb) {
     case Verb::kIssue:
-      control_.issue(now, date, request.record);
-      reply(true, remark_on(request.record));
+      for (const ControlRecord& record : request.records)
+        control_.issue(now, date, record, request.feed);
+      reply(true, request.records.empty() ? "" : remark_on(request.records.front()));
+      return;
+    case Verb::kGetRights:
+      reply(true, text_of(encode(control_.rights_pages())));
       return;
     case Verb::kList:
       reply(true, control_.listing());
@@ -95,6 +99,11 @@ std::string Console::remark_on(const ControlRecord& record) const {
     if (peer->certificate.issued <= record.version) return "Its link to this node has ended.\n";
     return fmt::format("The key that {} uses now was issued later, {}, and stays valid.\n",
                        record.subject, date_text(peer->certificate.issued));
+  }
+  if (record.kind == RecordKind::kRights &&
+      std::ranges::count(control_.rights_pages(), record) == 0) {
+    throw std::runtime_error(
+        "nothing was changed, since this node holds rights that were signed later");
   }
   const bool is_pin = record.kind == RecordKind::kPin;
   if (!record.in_force || (!is_pin && record.kind != RecordKind::kBan)) return {};

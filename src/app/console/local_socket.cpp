@@ -76,7 +76,7 @@ void LocalListener::serve(const std::function<void(const NodeCommand&, Reply)>& 
   for (size_t left = callers_.size(); left > 0; --left) {
     FileDescriptor caller = std::move(callers_.front());
     callers_.pop_front();
-    std::array<std::uint8_t, 2048> packet{};
+    Bytes packet(kLongestAnswer);
     const ssize_t size = recv(caller.get(), packet.data(), packet.size(), 0);
     if (size < 0 && errno == EAGAIN) {
       callers_.push_back(std::move(caller));

@@ -11,15 +11,27 @@
 
 namespace lockstep {
 
-enum class Verb : std::uint8_t { kIssue, kList, kCountPeersBehind, kDescribe, kReload, kDrain };
+enum class Verb : std::uint8_t {
+  kIssue,
+  kList,
+  kCountPeersBehind,
+  kDescribe,
+  kReload,
+  kDrain,
+  kGetRights
+};
 
 struct NodeCommand {
-  std::uint8_t version = 1;
+  std::uint8_t version = 2;
   Verb verb = Verb::kList;
-  /// For kIssue.
-  ControlRecord record;
+  /// For kIssue: one control, or the pages of the rights.
+  std::vector<ControlRecord> records;
+  /// If empty, kIssue is for each of the source's feeds.
+  std::string feed;
 
-  static auto fields(auto& self) { return std::tie(self.version, self.verb, self.record); }
+  static auto fields(auto& self) {
+    return std::tie(self.version, self.verb, self.records, self.feed);
+  }
 };
 
 /// To be called once, at any time. `answer` is the reason if it failed.

@@ -130,7 +130,7 @@ Facts gather(const Config& config) {
   std::future<TimerDelay> timer = std::async(std::launch::async, measure_timer, config.realtime);
   Facts facts{.certificate = config.credentials.certificate,
               .settings = config.node,
-              .feed = config.feed,
+              .feed = config.feeds.empty() ? FeedSettings{} : config.feeds.front().settings,
               .host_date = utc_now()};
   facts.host_date_offset = facts.host_date.time_since_epoch() - local_now().time_since_epoch();
   attempt(facts, [&] { look_at_node(config, facts); });

@@ -1,1 +1,1 @@
-lockstep_module(keys lockstep_crypto lockstep_net)
+lockstep_module(keys lockstep_control lockstep_net)

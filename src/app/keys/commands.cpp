@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <set>
 
 #include "app/keys/key_file.h"
+#include "core/control/rights.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -20,6 +22,7 @@ struct Arguments {
   std::string keep;
   double days = 365;
   bool replace = false;
+  std::vector<std::string> feeds;
   std::vector<std::string> files;
 
   [[nodiscard]] std::string out_or(std::string_view suffix) const {
@@ -59,6 +62,12 @@ void admit(const Arguments& arguments) {
   const Authority authority = load_authority(arguments.admitting_key);
   const std::string file = arguments.out_or(".key");
   const UtcTime now = utc_now();
+  const Role role = role_named(arguments.role);
+  if (role != Role::kSource && !arguments.feeds.empty()) {
+    throw std::runtime_error(
+        "only a source takes --feed; `lockstep grant` gives an edge its feeds");
+  }
+  std::set<std::string> feeds(arguments.feeds.begin(), arguments.feeds.end());
   UtcTime issued = now;
   if (fs::exists(file)) {
     const Credentials old = load_key_of(file, authority, arguments.name);
@@ -66,12 +75,19 @@ void admit(const Arguments& arguments) {
       throw std::runtime_error(file + " exists already; add --replace to renew it");
     }
     issued = std::max(now, old.certificate.issued + 1ns);
+    if (feeds.empty() && old.certificate.role == Role::kSource) {
+      std::ranges::copy(old.published_feeds(), std::inserter(feeds, feeds.end()));
+    }
   }
+  if (feeds.empty()) feeds.insert(authority.feed);
+  const UtcTime expires = now + from_seconds(arguments.days * 86400);
   const Credentials credentials =
-      authority.admit(arguments.name, role_named(arguments.role), random_seed(), issued,
-                      now + from_seconds(arguments.days * 86400));
+      role == Role::kSource
+          ? authority.admit_source(arguments.name, std::vector(feeds.begin(), feeds.end()),
+                                   random_seed(), issued, expires)
+          : authority.admit(arguments.name, role, random_seed(), issued, expires);
   save_credentials(file, credentials, arguments.replace ? IfExists::kReplace : IfExists::kRefuse);
-  fmt::print("Wrote {}: {}\n", file, describe(credentials.certificate));
+  fmt::print("Wrote {}: {}\n", file, describe(credentials));
 }
 
 void revoke(const Arguments& arguments) {
@@ -92,13 +108,19 @@ void revoke(const Arguments& arguments) {
 std::string summary_of(const fs::path& file) {
   const FileKind kind = kind_of(file);
   if (kind == FileKind::kRevocation) return describe(load_revocation(file));
+  if (kind == FileKind::kRights) {
+    const std::vector<ControlRecord> pages = load_rights(file);
+    std::string listing = Rights::from_pages(pages).value().listing();
+    listing.pop_back();
+    return describe(pages.front()) + ":\n" + listing;
+  }
   if (kind == FileKind::kAdmittingKey) {
     const Authority authority = load_authority(file);
     return fmt::format("admitting key {} of the feed {}",
                        fingerprint(SigningKey(authority.secret).public_key()), authority.feed);
   }
   const Credentials credentials = load_credentials(file);
-  return fmt::format("{}{}; admitting key {}", describe(credentials.certificate),
+  return fmt::format("{}{}; admitting key {}", describe(credentials),
                      credentials.certificate.expires < utc_now() ? " (EXPIRED)" : "",
                      fingerprint(credentials.authority));
 }
@@ -143,6 +165,14 @@ void add_key_commands(CLI::App& app) {
       ->check([](const std::string& text) {
         const double days = std::strtod(text.c_str(), nullptr);
         return days > 0 && days <= 3660 ? "" : "give a number above 0 and at most 3660";
+      });
+  admitting
+      ->add_option("--feed", arguments->feeds,
+                   "A feed that this source may publish; repeat it for more. By default those of "
+                   "the key that it replaces, or the set's own")
+      ->allow_extra_args(false)
+      ->check([](const std::string& name) {
+        return is_valid_name(name) ? "" : fmt::format("a name has {}", kNameRule);
       });
   admitting->add_flag("--replace", arguments->replace, "Overwrite the node's present key file");
 

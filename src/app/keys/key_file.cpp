@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 #include <sodium/randombytes.h>
 
+#include <algorithm>
+
 #include "core/base/codec.h"
+#include "core/control/rights.h"
 
 namespace lockstep {
 namespace {
@@ -24,10 +27,19 @@ SecretSeed random_seed() {
 }
 
 Credentials load_credentials(const std::filesystem::path& file) {
-  auto credentials = load<Credentials>(file, FileKind::kNodeKey);
-  const Certificate& certificate = credentials.certificate;
-  if (!certificate.is_signed_by(credentials.authority) ||
-      certificate.key != credentials.signing_key().public_key()) {
+  const Bytes content = read_wrapped(file, FileKind::kNodeKey);
+  Reader reader(content);
+  auto credentials = reader.take<Credentials>();
+  if (!reader.rest().empty()) reader.get(credentials.feeds);
+  if (!reader.ok()) throw std::runtime_error(file.string() + " is damaged");
+  const auto is_whole = [&](const std::string& feed) {
+    const Credentials own = credentials.for_feed(feed).value_or(Credentials{});
+    return own.certificate.is_signed_by(credentials.authority) &&
+           own.certificate.key == own.signing_key().public_key();
+  };
+  if (!credentials.certificate.is_signed_by(credentials.authority) ||
+      credentials.certificate.link_key != credentials.link_key().public_key() ||
+      !std::ranges::all_of(credentials.published_feeds(), is_whole)) {
     throw std::runtime_error(file.string() + " has been altered; admit the node again");
   }
   return credentials;
@@ -36,7 +48,7 @@ Credentials load_credentials(const std::filesystem::path& file) {
 void save_credentials(const std::filesystem::path& file, const Credentials& credentials,
                       IfExists if_exists) {
   write_wrapped(file, FileKind::kNodeKey, "Secret: " + describe(credentials.certificate),
-                encode(credentials), if_exists);
+                encode(credentials, credentials.feeds), if_exists);
 }
 
 Authority load_authority(const std::filesystem::path& file) {
@@ -61,10 +73,39 @@ void save_revocation(const std::filesystem::path& file, const ControlRecord& rev
                 IfExists::kReplace);
 }
 
+std::vector<ControlRecord> load_rights(const std::filesystem::path& file) {
+  auto pages = load<std::vector<ControlRecord>>(file, FileKind::kRights);
+  if (!Rights::from_pages(pages)) throw std::runtime_error(file.string() + " is damaged");
+  return pages;
+}
+
+std::vector<ControlRecord> load_rights(const std::filesystem::path& file, const Credentials& node) {
+  std::vector<ControlRecord> pages = load_rights(file);
+  if (!std::ranges::all_of(pages, [&](const ControlRecord& page) {
+        return page.kind == RecordKind::kRights && page.is_genuine(node);
+      })) {
+    throw std::runtime_error(fmt::format("{} was not signed with the admitting key of {}",
+                                         file.string(), node.certificate.feed));
+  }
+  return pages;
+}
+
+void save_rights(const std::filesystem::path& file, const std::vector<ControlRecord>& pages) {
+  if (std::filesystem::exists(file)) load_rights(file);  // Replaces nothing of another kind.
+  write_wrapped(file, FileKind::kRights, "`lockstep keys show` lists them.", encode(pages),
+                IfExists::kReplace);
+}
+
 std::string describe(const Certificate& certificate) {
   return fmt::format("{} {} of the feed {}, issued {}, expires {}", to_string(certificate.role),
                      certificate.name, certificate.feed, date_text(certificate.issued),
                      date_text(certificate.expires));
+}
+
+std::string describe(const Credentials& credentials) {
+  if (credentials.feeds.empty()) return describe(credentials.certificate);
+  return fmt::format("{}, publishes {}", describe(credentials.certificate),
+                     fmt::join(credentials.published_feeds(), ", "));
 }
 
 }  // namespace lockstep

@@ -23,7 +23,14 @@ void save_authority(const std::filesystem::path& file, const Authority& authorit
 ControlRecord load_revocation(const std::filesystem::path& file);
 void save_revocation(const std::filesystem::path& file, const ControlRecord& revocation);
 
+/// The pages of a whole table, which the admitting key of `node` has signed.
+std::vector<ControlRecord> load_rights(const std::filesystem::path& file, const Credentials& node);
+/// Their signatures are not checked here.
+std::vector<ControlRecord> load_rights(const std::filesystem::path& file);
+void save_rights(const std::filesystem::path& file, const std::vector<ControlRecord>& pages);
+
 /// One line for people, with nothing secret in it.
 std::string describe(const Certificate& certificate);
+std::string describe(const Credentials& credentials);
 
 }  // namespace lockstep

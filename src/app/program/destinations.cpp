@@ -42,10 +42,36 @@ void add_viewers(HostStatus& status, const ViewerCounters& viewers, const Viewer
 
 }  // namespace
 
-Destinations::Destinations(const Config& config, EventSink& events)
-    : events_(events), outputs_(events) {
-  if (config.viewers) viewers_feed_.emplace(viewers_.emplace(*config.viewers), "", true);
-  outputs_.set(config.outputs);
+Destinations::Destinations(EventSink& events, Understudy* understudy)
+    : events_(events), outputs_(events), understudy_(understudy) {}
+
+void Destinations::set_outputs(const std::vector<StreamUrl>& outputs) {
+  const std::scoped_lock lock(writing_);
+  outputs_.set(outputs);
+}
+
+void Destinations::set_viewers(ViewerServer& server, const std::string& feed, bool is_default) {
+  serving_ = {&server, feed, is_default};
+}
+
+void Destinations::open() {
+  if (serving_) viewers_feed_.emplace(*serving_->server, serving_->feed, serving_->is_default);
+  if (understudy_ == nullptr) return;
+  lane_.emplace(*understudy_,
+                [this](const Cue& cue) { return output(cue.frame, cue.due, cue.latest); });
+}
+
+void Destinations::close() {
+  lane_.reset();
+  viewers_feed_.reset();
+}
+
+void Destinations::lend_cues(std::vector<Cue> cues) {
+  if (lane_) lane_->lend(std::move(cues));
+}
+
+std::vector<Cue> Destinations::recall_cues() {
+  return lane_ ? lane_->recall() : std::vector<Cue>{};
 }
 
 bool Destinations::output(const FramePtr& frame, LocalTime due, LocalTime latest) {
@@ -67,13 +93,6 @@ bool Destinations::output(const FramePtr& frame, LocalTime due, LocalTime latest
   return true;
 }
 
-void Destinations::reload(const Config& config) {
-  const std::scoped_lock lock(writing_);
-  outputs_.set(config.outputs);
-  // Taking [viewers] out of the file shuts everyone out at once, though the port stays open.
-  if (viewers_) viewers_->set_access(config.viewers.value_or(ViewerSettings{}).access);
-}
-
 std::vector<OutputDeliveries> Destinations::take_deliveries() {
   const std::scoped_lock lock(writing_);
   std::vector<OutputDeliveries> all = outputs_.take_deliveries();
@@ -84,7 +103,7 @@ std::vector<OutputDeliveries> Destinations::take_deliveries() {
 HostStatus Destinations::status() const {
   HostStatus status;
   add_outputs(status, outputs_.status());
-  if (viewers_) add_viewers(status, viewers_->counters(), viewers_feed_->status());
+  if (viewers_feed_) add_viewers(status, serving_->server->counters(), viewers_feed_->status());
   return status;
 }
 

@@ -13,6 +13,14 @@ bool is_about_playout(const Event& event) {
   return event.name == "gap" || event.name == "stall" || event.name == "resume";
 }
 
+/// One feed's warnings must not hide another's.
+bool is_alike(const Event& one, const Event& other) {
+  const auto* feed = one.field<std::string>("feed");
+  const auto* other_feed = other.field<std::string>("feed");
+  return one.name == other.name &&
+         (feed != nullptr && other_feed != nullptr ? *feed == *other_feed : feed == other_feed);
+}
+
 }  // namespace
 
 bool LogQueue::push(LocalTime now, LogEntry entry) {
@@ -47,7 +55,7 @@ LocalTime LogQueue::next_wake() const {
 bool LogQueue::absorb(LocalTime now, LogEntry& entry) {
   size_t wordings = 0;
   for (Recent& recent : recent_) {
-    if (recent.latest.event.name != entry.event.name) continue;
+    if (!is_alike(recent.latest.event, entry.event)) continue;
     if (recent.latest.event.message == entry.event.message || ++wordings == kMaxWordings) {
       recent.latest = std::move(entry);
       ++recent.repeats;

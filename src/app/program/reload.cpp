@@ -40,7 +40,9 @@ void Runtime::apply(const Config& fresh, const Reply& reply) {
     refuse_reload(fmt::format("{}: {}", fresh.key_file.string(), error.what()), reply);
     return;
   }
-  destinations_.reload(fresh);
+  ends_.add(fresh);
+  instruct_host(fresh);
+  ends_.remove_all_but(fresh);
   address_book_.set_join(fresh.join);
   report({.name = "reloaded", .message = "read " + config_.file.string() + " again"});
   std::string remark;
@@ -49,6 +51,12 @@ void Runtime::apply(const Config& fresh, const Reply& reply) {
     report({.severity = Severity::kWarning, .name = "restart_needed", .message = remark});
     remark = "Reloaded, but " + remark + ".\n";
   }
+  // A feed that stays keeps the settings that it was opened with.
+  std::vector<FeedConfig> running = fresh.feeds;
+  for (FeedConfig& feed : running) {
+    if (const FeedConfig* kept = config_.find_feed(feed.settings.name)) feed = *kept;
+  }
+  config_.feeds = std::move(running);
   reply(true, remark);
   finish_reload();
 }

@@ -27,7 +27,7 @@ Runtime::Runtime(Config config, const Signals& signals, EventSink& log)
       signals_(signals),
       log_(log),
       port_(config_.listen, places_of(config_.lines), config_.realtime, log),
-      destinations_(config_, log),
+      ends_(config_, log),
       host_(config_.node, config_.credentials, random_seed(), *this, local_now()),
       address_book_(mailbox_, log, host_, config_),
       line_watch_(mailbox_, log, port_, host_.links(), config_.lines),
@@ -35,14 +35,34 @@ Runtime::Runtime(Config config, const Signals& signals, EventSink& log)
       console_(config_.state_dir, host_, log,
                {.reload = std::bind_front(&Runtime::reload, this),
                 .drain = std::bind_front(&Runtime::drain, this)}) {
-  if (config_.input) input_.emplace(*config_.input, log);
-  host_.set_feeds(local_now(), {config_.feed});
+  host_.handle_date(local_now(), utc_now());
+  instruct_host(config_);
+}
+
+void Runtime::instruct_host(const Config& config) {
+  for (const ControlRecord& page : config.rights)
+    host_.control().issue(local_now(), utc_now(), page);
+  std::vector<FeedSettings> feeds;
+  feeds.reserve(config.feeds.size());
+  for (const FeedConfig& feed : config.feeds) feeds.push_back(feed.settings);
+  host_.set_feeds(local_now(), std::move(feeds));
+  host_.set_priority(config.priority);
 }
 
 void Runtime::feed_opened(LocalTime now, Node& node) {
-  operations_.feed_opened(now, node,
-                          {.status = [this] { return destinations_.status(); },
-                           .take_deliveries = [this] { return destinations_.take_deliveries(); }});
+  DestinationReaders readers;
+  if (config_.role() == Role::kEdge) {
+    Destinations& destinations = ends_.destinations(node.feed());
+    destinations.open();
+    readers = {.status = std::bind_front(&Destinations::status, &destinations),
+               .take_deliveries = std::bind_front(&Destinations::take_deliveries, &destinations)};
+  }
+  operations_.feed_opened(now, node, std::move(readers));
+}
+
+void Runtime::feed_closing(LocalTime now, Node& node) {
+  operations_.feed_closing(now, node);
+  if (config_.role() == Role::kEdge) ends_.destinations(node.feed()).close();
 }
 
 void Runtime::run() {
@@ -51,11 +71,8 @@ void Runtime::run() {
     take_turn();
     wait();
   }
-  if (understudy_) {
-    understudy_->dismiss();
-    // The as-run record must have what it played last.
-    take_turn();
-  }
+  // The as-run record must have what it played last.
+  if (ends_.dismiss_understudy()) take_turn();
   operations_.stop(local_now());
   port_.flush();
   report({.name = "stopped", .message = config_.name() + " has stopped"});
@@ -64,11 +81,6 @@ void Runtime::run() {
 void Runtime::start() {
   tighten_timers();
   keep_freed_memory();
-  if (config_.role() == Role::kEdge && usable_cores() > 1) {
-    understudy_.emplace(config_.realtime, [this](const Cue& cue) {
-      return destinations_.output(cue.frame, cue.due, cue.latest);
-    });
-  }
   const Priority priority =
       config_.role() == Role::kEdge ? Priority::kPlayout : Priority::kForwarding;
   const bool realtime = config_.realtime && raise_priority(priority);
@@ -93,11 +105,8 @@ void Runtime::take_turn() {
     line_watch_.tick(start);
     console_.serve(local_now(), date);
   }
-  bool busy = port_.receive(host_, end_of_receiving(start));
-  if (input_) {
-    input_->drain(local_now(), host_.feed()->input());
-    busy = busy || input_ready_;
-  }
+  const bool busy = port_.receive(host_, end_of_receiving(start)) || input_ready_;
+  ends_.drain_inputs(local_now(), host_);
   const LocalTime received = local_now();
   host_.advance(received);
   port_.flush();
@@ -124,15 +133,15 @@ void Runtime::wait() {
   const bool listening = now >= listen_at_ && wake > now + patience();
   const timespec timeout =
       to_timespec(port_.behind() ? 0ns : safe_sleep(std::max(wake, now) - now));
-  std::array<pollfd, 4> watched{
-      port_.interest(listening),
-      pollfd{.fd = input_ && listening ? input_->fd() : -1, .events = POLLIN},
-      pollfd{.fd = signals_.descriptor(), .events = POLLIN},
-      pollfd{.fd = mailbox_.descriptor(), .events = POLLIN},
-  };
-  ppoll(watched.data(), watched.size(), &timeout, nullptr);
-  const auto& [port, input, signals, mailbox] = watched;
-  input_ready_ = input.revents != 0;
+  watched_ = {port_.interest(listening),
+              {.fd = signals_.descriptor(), .events = POLLIN},
+              {.fd = mailbox_.descriptor(), .events = POLLIN}};
+  const size_t first_input = watched_.size();
+  if (listening) ends_.watch_inputs(watched_);
+  ppoll(watched_.data(), watched_.size(), &timeout, nullptr);
+  const pollfd signals = watched_[1];
+  const pollfd mailbox = watched_[2];
+  input_ready_ = std::ranges::any_of(std::span(watched_).subspan(first_input), &pollfd::revents);
   if (mailbox.revents != 0) mailbox_.run_finished();
   if (signals.revents == 0) return;
   while (const auto number = signals_.next()) handle_signal(*number);
@@ -167,17 +176,5 @@ MutableBytes Runtime::add_datagram(LineIndex line, const Address& to, size_t siz
 }
 
 void Runtime::report(Event event) { log_.report(std::move(event)); }
-
-bool Runtime::output(const FramePtr& frame, LocalTime due, LocalTime latest) {
-  return destinations_.output(frame, due, latest);
-}
-
-void Runtime::lend_cues(std::vector<Cue> cues) {
-  if (understudy_) understudy_->lend(std::move(cues));
-}
-
-std::vector<Cue> Runtime::recall_cues() {
-  return understudy_ ? understudy_->recall() : std::vector<Cue>{};
-}
 
 }  // namespace lockstep

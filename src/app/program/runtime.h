@@ -6,18 +6,16 @@
 #include "app/console/console.h"
 #include "app/ops/operations.h"
 #include "app/program/address_book.h"
-#include "app/program/destinations.h"
+#include "app/program/feed_ends.h"
 #include "app/program/line_watch.h"
 #include "app/program/mailbox.h"
 #include "app/program/port.h"
 #include "app/program/signals.h"
-#include "app/program/understudy.h"
-#include "os/io/input.h"
 
 namespace lockstep {
 
-/// Gives a Host its port, its clock, its input or outputs, and a thread to run on.
-class Runtime final : private Platform, private FrameOutput {
+/// Gives a Host its port, its clock, its inputs or outputs, and a thread to run on.
+class Runtime final : private Platform {
  public:
   /// Throws std::runtime_error if a port is taken.
   Runtime(Config config, const Signals& signals, EventSink& log);
@@ -28,12 +26,9 @@ class Runtime final : private Platform, private FrameOutput {
  private:
   MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override;
   void report(Event event) override;
-  FrameOutput& output_for(const std::string& /*feed*/) override { return *this; }
+  FrameOutput& output_for(const std::string& feed) override { return ends_.destinations(feed); }
   void feed_opened(LocalTime now, Node& node) override;
-  void feed_closing(LocalTime now, Node& node) override { operations_.feed_closing(now, node); }
-  bool output(const FramePtr& frame, LocalTime due, LocalTime latest) override;
-  void lend_cues(std::vector<Cue> cues) override;
-  std::vector<Cue> recall_cues() override;
+  void feed_closing(LocalTime now, Node& node) override;
 
   void start();
   /// Hands the node what has arrived, and sends what it has to say.
@@ -49,6 +44,8 @@ class Runtime final : private Platform, private FrameOutput {
   /// Reads the node's files again, off this thread.
   void reload(const Reply& reply);
   void apply(const Config& fresh, const Reply& reply);
+  /// Gives the host its feeds, their priority and the rights.
+  void instruct_host(const Config& config);
   void refuse_reload(const std::string& why, const Reply& reply);
   void finish_reload();
 
@@ -57,8 +54,7 @@ class Runtime final : private Platform, private FrameOutput {
   EventSink& log_;
   Mailbox mailbox_;
   Port port_;
-  Destinations destinations_;
-  std::optional<Input> input_;
+  FeedEnds ends_;
   Host host_;
   AddressBook address_book_;
   LineWatch line_watch_;
@@ -75,8 +71,7 @@ class Runtime final : private Platform, private FrameOutput {
   bool reloading_ = false;
   /// Who waits for the reload after this one.
   Reply next_reload_;
-
-  std::optional<Understudy> understudy_;
+  std::vector<pollfd> watched_;
 };
 
 }  // namespace lockstep

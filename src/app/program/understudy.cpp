@@ -23,31 +23,44 @@ void keep_off(int core, cpu_set_t allowed) {
 
 }  // namespace
 
-Understudy::Understudy(bool realtime, std::function<bool(const Cue&)> output)
-    : output_(std::move(output)),
-      thread_([this, realtime](const std::stop_token& stop) { work(stop, realtime); }) {}
+Understudy::Understudy(bool realtime)
+    : thread_([this, realtime](const std::stop_token& stop) { work(stop, realtime); }) {}
 
-void Understudy::lend(std::vector<Cue> cues) {
-  busy_core_ = sched_getcpu();
-  const std::scoped_lock lock(mutex_);
+Understudy::Lane::Lane(Understudy& understudy, std::function<bool(const Cue&)> output)
+    : understudy_(understudy), output_(std::move(output)) {
+  const std::scoped_lock lock(understudy_.mutex_);
+  understudy_.lanes_.push_back(this);
+}
+
+Understudy::Lane::~Lane() {
+  const std::scoped_lock lock(understudy_.mutex_);
+  std::erase(understudy_.lanes_, this);
+}
+
+void Understudy::Lane::lend(std::vector<Cue> cues) {
+  understudy_.busy_core_ = sched_getcpu();
+  const std::scoped_lock lock(understudy_.mutex_);
   cues_.swap(cues);
   lent_ = true;
 }
 
-std::vector<Cue> Understudy::recall() {
-  const std::scoped_lock lock(mutex_);
+std::vector<Cue> Understudy::Lane::recall() {
+  const std::scoped_lock lock(understudy_.mutex_);
   lent_ = false;
   return std::exchange(played_, {});
 }
 
 LocalTime Understudy::output_overdue() {
   const std::scoped_lock lock(mutex_);
-  for (; !cues_.empty(); cues_.erase(cues_.begin())) {
-    const Cue& cue = cues_.front();
-    if (local_now() < cue.due + kGrace) return cue.due + kGrace;
-    if (lent_ && output_(cue)) played_.push_back(cue);
+  LocalTime next = kNever;
+  for (Lane* lane : lanes_) {
+    std::vector<Cue>& cues = lane->cues_;
+    for (; !cues.empty() && local_now() >= cues.front().due + kGrace; cues.erase(cues.begin())) {
+      if (lane->lent_ && lane->output_(cues.front())) lane->played_.push_back(cues.front());
+    }
+    if (!cues.empty()) next = std::min(next, cues.front().due + kGrace);
   }
-  return local_now() + kLookForCuesEvery;
+  return next != kNever ? next : local_now() + kLookForCuesEvery;
 }
 
 void Understudy::work(const std::stop_token& stop, bool realtime) {

@@ -17,13 +17,32 @@ namespace lockstep {
 /// taken while it is at work.
 class Understudy {
  public:
-  /// `output` runs on the new thread, only between lend() and recall(), and returns whether the
-  /// frame was still in time.
-  Understudy(bool realtime, std::function<bool(const Cue&)> output);
+  /// One feed's cues. One thread serves all feeds.
+  class Lane {
+   public:
+    /// `output` runs on the understudy's thread, only between lend() and recall(), and returns
+    /// whether the frame was still in time.
+    Lane(Understudy& understudy, std::function<bool(const Cue&)> output);
+    ~Lane();
+    Lane(const Lane&) = delete;
+    Lane& operator=(const Lane&) = delete;
 
-  // As in FrameOutput, on the edge's own thread.
-  void lend(std::vector<Cue> cues);
-  std::vector<Cue> recall();
+    // As in FrameOutput, on the edge's own thread.
+    void lend(std::vector<Cue> cues);
+    std::vector<Cue> recall();
+
+   private:
+    friend class Understudy;
+
+    Understudy& understudy_;
+    std::function<bool(const Cue&)> output_;
+    /// They stay after a recall, to show when the next frame is due.
+    std::vector<Cue> cues_;
+    bool lent_ = false;
+    std::vector<Cue> played_;
+  };
+
+  explicit Understudy(bool realtime);
 
   /// It outputs nothing after this.
   void dismiss() { thread_ = {}; }
@@ -33,14 +52,10 @@ class Understudy {
   /// Returns when to look again.
   LocalTime output_overdue();
 
-  std::function<bool(const Cue&)> output_;
   std::atomic<int> busy_core_ = -1;
-
+  /// Guards all that the lanes hold.
   std::mutex mutex_;
-  /// They stay after a recall, to show when the next frame is due.
-  std::vector<Cue> cues_;
-  bool lent_ = false;
-  std::vector<Cue> played_;
+  std::vector<Lane*> lanes_;
 
   std::jthread thread_;
 };

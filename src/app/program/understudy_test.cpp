@@ -25,16 +25,17 @@ std::vector<FrameNumber> numbers_of(const std::vector<Cue>& cues) {
 
 TEST(Understudy, OutputsOverdueFramesInOrderAndNamesThoseThatWereInTime) {
   std::atomic<int> tried = 0;
-  Understudy understudy(false, [&](const Cue& cue) {
+  Understudy understudy(false);
+  Understudy::Lane lane(understudy, [&](const Cue& cue) {
     EXPECT_GT(local_now(), cue.due);
     ++tried;
     return cue.frame->number != 2;
   });
   const LocalTime now = local_now();
-  understudy.lend({cue_of(1, now + 20ms), cue_of(2, now + 40ms), cue_of(3, now + 60ms)});
+  lane.lend({cue_of(1, now + 20ms), cue_of(2, now + 40ms), cue_of(3, now + 60ms)});
   ASSERT_TRUE(eventually([&] { return tried == 3; }));
-  EXPECT_THAT(numbers_of(understudy.recall()), ElementsAre(1, 3));
-  EXPECT_THAT(understudy.recall(), testing::IsEmpty());
+  EXPECT_THAT(numbers_of(lane.recall()), ElementsAre(1, 3));
+  EXPECT_THAT(lane.recall(), testing::IsEmpty());
 }
 
 TEST(Understudy, EachFrameLeavesOnceHoweverTheTwoThreadsRace) {
@@ -42,7 +43,8 @@ TEST(Understudy, EachFrameLeavesOnceHoweverTheTwoThreadsRace) {
   constexpr Duration kSpan = 200us;
   // Unguarded, since the two threads must never be in here at once.
   std::vector<FrameNumber> left;
-  Understudy understudy(false, [&](const Cue& cue) {
+  Understudy understudy(false);
+  Understudy::Lane lane(understudy, [&](const Cue& cue) {
     left.push_back(cue.frame->number);
     return true;
   });
@@ -51,7 +53,7 @@ TEST(Understudy, EachFrameLeavesOnceHoweverTheTwoThreadsRace) {
   FrameNumber next = 0;
   size_t stood_in = 0;
   for (int turn = 0; next < kFrames; ++turn) {
-    const size_t played = understudy.recall().size();
+    const size_t played = lane.recall().size();
     stood_in += played;
     next += played;
     while (next < kFrames && start + kSpan * next <= local_now()) left.push_back(next++);
@@ -59,7 +61,7 @@ TEST(Understudy, EachFrameLeavesOnceHoweverTheTwoThreadsRace) {
     for (FrameNumber number = next; number < std::min(kFrames, next + 100); ++number) {
       cues.push_back(cue_of(number, start + kSpan * number));
     }
-    understudy.lend(std::move(cues));
+    lane.lend(std::move(cues));
     sleep_until(local_now() + 100us * (turn % 17));
   }
   understudy.dismiss();

@@ -15,7 +15,6 @@ class Input {
  public:
   /// `events` is called from those threads.
   Input(const std::vector<StreamUrl>& legs, EventSink& events);
-  Input(const StreamUrl& url, EventSink& events) : Input(std::vector{url}, events) {}
   ~Input();
   Input(const Input&) = delete;
   Input& operator=(const Input&) = delete;

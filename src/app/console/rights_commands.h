@@ -1,0 +1,10 @@
+#pragma once
+
+#include "app/console/commands.h"
+
+namespace lockstep {
+
+/// `grant`, `withdraw`, `site` and `rights`.
+void add_rights_commands(CLI::App& app);
+
+}  // namespace lockstep

@@ -1,0 +1,61 @@
+#include "app/program/feed_ends.h"
+
+#include "os/net/scheduling.h"
+
+namespace lockstep {
+
+FeedEnds::FeedEnds(const Config& config, EventSink& log) : log_(log) {
+  if (config.viewers) viewers_.emplace(*config.viewers);
+  if (config.role() == Role::kEdge && usable_cores() > 1) understudy_.emplace(config.realtime);
+  add(config);
+}
+
+void FeedEnds::add(const Config& config) {
+  // Taking [viewers] out of the file shuts everyone out at once, though the port stays open.
+  if (viewers_) viewers_->set_access(config.viewers.value_or(ViewerSettings{}).access);
+  const std::string& set = config.credentials.certificate.feed;
+  for (const FeedConfig& feed : config.feeds) {
+    const std::string& name = feed.settings.name;
+    std::unique_ptr<Ends>& ends = feeds_[name];
+    if (!ends) {
+      ends = std::make_unique<Ends>(FeedEvents(log_, name));
+      if (config.role() == Role::kSource) ends->input.emplace(feed.inputs, ends->events);
+      if (config.role() == Role::kEdge) {
+        ends->destinations.emplace(ends->events, understudy_ ? &*understudy_ : nullptr);
+      }
+    }
+    if (!ends->destinations) continue;
+    ends->destinations->set_outputs(feed.outputs);
+    if (viewers_) ends->destinations->set_viewers(*viewers_, name, name == set);
+  }
+}
+
+void FeedEnds::remove_all_but(const Config& config) {
+  closing_.remove_if(
+      [](const auto& done) { return done.wait_for(0s) == std::future_status::ready; });
+  for (auto& [name, ends] : feeds_) {
+    if (config.find_feed(name) != nullptr) continue;
+    closing_.push_back(
+        std::async(std::launch::async, [gone = std::move(ends)]() mutable { gone.reset(); }));
+  }
+  std::erase_if(feeds_, [](const auto& entry) { return entry.second == nullptr; });
+}
+
+void FeedEnds::drain_inputs(LocalTime now, Host& host) {
+  for (const auto& [name, ends] : feeds_) {
+    if (ends->input) ends->input->drain(now, host.feed(name)->input());
+  }
+}
+
+void FeedEnds::watch_inputs(std::vector<pollfd>& watched) const {
+  for (const auto& [name, ends] : feeds_) {
+    if (ends->input) watched.push_back({.fd = ends->input->fd(), .events = POLLIN});
+  }
+}
+
+bool FeedEnds::dismiss_understudy() {
+  if (understudy_) understudy_->dismiss();
+  return understudy_.has_value();
+}
+
+}  // namespace lockstep

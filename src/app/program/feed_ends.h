@@ -1,0 +1,52 @@
+#pragma once
+
+// Where a host's feeds enter and leave it: a source's inputs, and an edge's outputs and viewers.
+// One feed's are set up and taken down without holding up another's.
+
+#include <poll.h>
+
+#include <future>
+#include <list>
+#include <map>
+
+#include "app/program/destinations.h"
+#include "app/program/feed_events.h"
+#include "core/host/host.h"
+#include "os/io/input.h"
+
+namespace lockstep {
+
+class FeedEnds {
+ public:
+  /// Throws std::runtime_error if the viewers' port is taken.
+  FeedEnds(const Config& config, EventSink& log);
+
+  /// Sets up what is new in `config`, and gives an edge's feeds their new outputs and tokens.
+  void add(const Config& config);
+  /// Takes down the feeds that `config` lacks. The host must have closed them.
+  void remove_all_but(const Config& config);
+
+  /// Only of an edge's feed.
+  Destinations& destinations(const std::string& feed) { return *feeds_.at(feed)->destinations; }
+  void drain_inputs(LocalTime now, Host& host);
+  /// Appends a descriptor for each input.
+  void watch_inputs(std::vector<pollfd>& watched) const;
+  /// From then on only the host's own thread outputs frames. Returns whether another did until now.
+  bool dismiss_understudy();
+
+ private:
+  struct Ends {
+    FeedEvents events;
+    std::optional<Input> input;
+    std::optional<Destinations> destinations;
+  };
+
+  EventSink& log_;
+  std::optional<ViewerServer> viewers_;
+  std::optional<Understudy> understudy_;
+  std::map<std::string, std::unique_ptr<Ends>> feeds_;
+  /// An input or output may take a while to close.
+  std::list<std::future<void>> closing_;
+};
+
+}  // namespace lockstep
