@@ -53,6 +53,27 @@ groups:
         annotations:
           summary: "Frames of {{ $labels.feed }} are lost between the encoder and {{ $labels.node }}"
 
+      - alert: LockstepInputLeg
+        expr: >-
+          max by (feed, node, leg) (
+            (lockstep_leg_trouble{feed!=""} == 1) * on (instance) group_left (node) lockstep_info
+            or (lockstep_leg_trouble{feed=""} == 1)
+              * on (instance) group_left (feed, node) lockstep_info)
+          unless on (feed) feed:lockstep:off_air
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "The leg {{ $labels.leg }} into {{ $labels.node }} is down or losing packets"
+
+      - alert: LockstepLineDead
+        expr: >-
+          max by (feed, site, line) (lockstep_site_line_dead) == 1
+          unless on (feed) feed:lockstep:off_air
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "The line {{ $labels.line }} of {{ $labels.site }} is dead"
+
       - alert: LockstepNodeSilent
         expr: >-
           max by (feed, site) (lockstep_site_up{host_of=""}) == 0

@@ -111,3 +111,22 @@ tests:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 7m
         exp_samples: [{labels: '{alertname="LockstepSiteDark",site="oslo"}', value: 1}]
+
+  - name: a spare line, an input leg and a shared key each have an alert of their own
+    interval: 1m
+    input_series:
+      - series: 'lockstep_info{instance="a",feed="final",node="main"}'
+        values: 1x3
+      - series: 'lockstep_leg_trouble{instance="a",leg="rtp://:5002"}'
+        values: 1x3
+      - series: 'lockstep_site_line_dead{instance="a",feed="final",site="lima",line="lte"}'
+        values: 1x3
+      - series: 'lockstep_site_key_shared{instance="a",feed="final",site="oslo"}'
+        values: 1x3
+    promql_expr_test:
+      - expr: count by (alertname, feed) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="LockstepInputLeg",feed="final"}', value: 1}
+          - {labels: '{alertname="LockstepLineDead",feed="final"}', value: 1}
+          - {labels: '{alertname="LockstepKeyShared",feed="final"}', value: 1}

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <unordered_set>
 
 #include "app/ops/assessment.h"
 #include "app/ops/json.h"
@@ -36,7 +37,10 @@ class Exposition {
       family = fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", full_name, help,
                            name.ends_with("_total") ? "counter" : "gauge");
     }
+    const bool is_named = !labels.empty();
     if (!labels_.empty()) labels = labels_ + (labels.empty() ? "" : ",") + labels;
+    // A scrape fails as a whole on a repeated series, and a node may give two lines one name.
+    if (is_named && !named_.insert(full_name + labels).second) return;
     fmt::format_to(std::back_inserter(family), "{}{} {}\n", full_name,
                    labels.empty() ? "" : '{' + labels + '}', +value);
   }
@@ -58,7 +62,33 @@ class Exposition {
   std::string_view prefix_;
   std::string labels_;
   std::map<std::string, std::string> families_;
+  std::unordered_set<std::string> named_;
 };
+
+void add_lines(Exposition& out, const std::vector<LineStatus>& lines) {
+  for (const LineStatus& line : lines) {
+    const std::string which = label("line", line.name);
+    out.add("line_dead", "1 while peers answer by another line and not by this one.",
+            line.state == LineState::kDead, which);
+    out.add("line_sent_bytes_total", "UDP payload bytes sent by the line.", line.bytes_sent, which);
+    out.add("line_received_bytes_total", "UDP payload bytes received by the line.",
+            line.bytes_received, which);
+  }
+}
+
+void add_legs(Exposition& out, const std::vector<LegStatus>& legs) {
+  for (const LegStatus& leg : legs) {
+    const std::string which = label("leg", leg.name);
+    out.add("leg_trouble", "1 while the leg is down, losing packets, or carries another stream.",
+            !leg.trouble().empty(), which);
+    out.add("leg_datagrams_total", "Datagrams that the leg brought.", leg.datagrams, which);
+    out.add("leg_lost_datagrams_total", "Datagrams that the leg lost.", leg.lost_datagrams, which);
+    for (size_t index = 0; index < leg.errors.size(); ++index) {
+      out.add("leg_stream_errors_total", "ETSI TR 101 290 errors in the leg's stream.",
+              leg.errors[index], which + ',' + label("error", kStreamErrorNames[index]));
+    }
+  }
+}
 
 void add_summary(Exposition& out, const NodeSummary& node) {
   out.add("stalled", "1 while the feed is not reaching the node.",
@@ -79,6 +109,7 @@ void add_summary(Exposition& out, const NodeSummary& node) {
   }
   out.add("suppliers_sending", "Suppliers that send a share of the feed unasked.",
           std::ranges::count_if(node.suppliers, [](const auto& one) { return one.share > 0; }));
+  add_lines(out, node.lines);
   out.add("failovers_total", "Moves to the standby parent.", node.failovers);
   if (node.role != Role::kEdge) {
     out.add("children", "Nodes that take the feed from this one.", node.children);
@@ -138,6 +169,7 @@ void add_own(Exposition& out, const Snapshot& snapshot) {
             own.input->damaged_frames);
     out.add("input_budget_eaten_seconds", "How much of the latency the encoder's timing takes.",
             own.input->budget_eaten);
+    add_legs(out, own.input->legs);
   }
   for (const Figure& figure : snapshot.figures) out.add(figure.name, figure.help, figure.value);
 }

@@ -39,6 +39,37 @@ Json suppliers_json(const std::vector<SupplierStatus>& suppliers) {
   return list;
 }
 
+Json lines_json(const std::vector<LineStatus>& lines) {
+  Json list = Json::array();
+  for (const LineStatus& line : lines) {
+    list.push_back({{"name", line.name},
+                    {"state", line.state == LineState::kAlive  ? "alive"
+                              : line.state == LineState::kDead ? "dead"
+                                                               : "unknown"},
+                    {"costly", line.costly},
+                    {"bytes_sent", line.bytes_sent},
+                    {"bytes_received", line.bytes_received}});
+  }
+  return list;
+}
+
+Json legs_json(const std::vector<LegStatus>& legs) {
+  Json list = Json::array();
+  for (const LegStatus& leg : legs) {
+    Json errors;
+    for (size_t index = 0; index < leg.errors.size(); ++index) {
+      errors[std::string(kStreamErrorNames[index])] = leg.errors[index];
+    }
+    list.push_back({{"name", leg.name},
+                    {"receiving", leg.receiving},
+                    {"trouble", leg.trouble().empty() ? Json() : Json(leg.trouble())},
+                    {"datagrams", leg.datagrams},
+                    {"lost_datagrams", leg.lost_datagrams},
+                    {"errors", std::move(errors)}});
+  }
+  return list;
+}
+
 Json node_json(const NodeView& node, Severity severity) {
   const NodeSummary& summary = *node.summary;
   return {{"name", summary.name},
@@ -51,6 +82,8 @@ Json node_json(const NodeView& node, Severity severity) {
           {"parent", path_json(summary.parent)},
           {"standby", path_json(summary.standby)},
           {"suppliers", suppliers_json(summary.suppliers)},
+          {"lines", lines_json(summary.lines)},
+          {"legs", legs_json(summary.legs)},
           {"survives_parent_death", summary.survives_parent_death},
           {"failovers", summary.failovers},
           {"children", summary.children},
@@ -162,7 +195,8 @@ Json input_json(const std::optional<InputStatus>& input) {
           {"format", input->format},
           {"frames", input->frames},
           {"damaged_frames", input->damaged_frames},
-          {"budget_eaten_ms", ms(input->budget_eaten)}};
+          {"budget_eaten_ms", ms(input->budget_eaten)},
+{"legs", legs_json(input->legs)}};
 }
 
 /// What the page of one feed and the page of all feeds have in common.

@@ -38,6 +38,7 @@ inline Snapshot healthy_cluster(size_t relays, size_t edges) {
                     .default_feed = "final",
                     .charts = std::make_shared<Charts>()};
   snapshot.own.input = InputStatus{.receiving = true, .format = "H.264 on PID 256"};
+  snapshot.own.input->legs = {{.name = "rtp://:5000", .receiving = true}};
   Random random(1);
   const auto add = [&](std::string name, Role role, size_t place, const std::string& parent) {
     NodeSummary node{.name = std::move(name),
@@ -102,6 +103,7 @@ inline Snapshot troubled_cluster(size_t relays, size_t edges) {
   change(snapshot, "edge-2", [](NodeSummary& edge) {
     edge.region = kAwkwardWords;
     edge.troubles = {std::string(kAwkwardWords)};
+    edge.lines.assign(2, {.name = std::string(kAwkwardWords), .state = LineState::kDead});
     edge.frames_missed = 2;
   }).recently_missed = 2;
 

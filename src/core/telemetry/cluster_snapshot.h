@@ -32,7 +32,7 @@ struct NodeView {
   Duration last_heard_ago{};
   /// In about the last minute.
   std::uint64_t recently_missed = 0;
-  /// Two processes have lately reported under this name at once.
+  /// The node says that another host has its key, or two have lately reported under its name.
   bool key_shared = false;
   History history;
 

@@ -311,7 +311,7 @@ ClusterSnapshot ClusterView::snapshot(LocalTime now) const {
   for (const auto& [id, known] : nodes_) {
     ids.push_back(id);
     snapshot.nodes.push_back({known.summary, known.standing, now - known.heard_at,
-                              sum_of(known.missed), now < known.key_shared_until, known.history});
+                              sum_of(known.missed), known.summary->key_shared || now < known.key_shared_until, known.history});
   }
   snapshot.sites.reserve(sites_.size());
   for (const auto& [name, site] : sites_) {

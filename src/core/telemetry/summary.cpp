@@ -9,6 +9,7 @@ namespace {
 /// The rest of a routed message is for the report's own fields.
 constexpr size_t kSummaryBytes = kRoutedMessageBytes - 64;
 constexpr size_t kTroubleBytes = 240;
+constexpr size_t kLegNameBytes = 80;
 
 }  // namespace
 
@@ -26,9 +27,9 @@ NodeSummary summarize(const NodeStatus& status) {
                       .given_site = status.site == status.name ? "" : status.site,
                       .role = status.role,
                       .state = status.state,
-                      .key_issued = status.key_issued,
+                      .key_shared = status.duplicate.has_value(),
+.key_issued = status.key_issued,
                       .key_expires = status.key_expires,
-                      .suppliers = status.suppliers,
                       .parent = status.parent,
                       .standby = status.standby,
                       .survives_parent_death = status.survives_parent_death,
@@ -41,16 +42,23 @@ NodeSummary summarize(const NodeStatus& status) {
                       .time_to_spare = status.time_to_spare,
                       .lowest_latency = status.lowest_latency,
                       .clock = status.clock};
+  // What does not fit is left out, the least urgent first.
   size_t bytes = encode(summary).size();
-  for (; bytes > kSummaryBytes && !summary.suppliers.empty(); summary.suppliers.pop_back()) {
-    bytes -= encode(summary.suppliers.back()).size();
-  }
+  const auto add = [&bytes](auto& list, auto item) {
+    const size_t more = encode(item).size();
+    if (bytes + more > kSummaryBytes) return;
+    bytes += more;
+    list.push_back(std::move(item));
+  };
+  for (const LineStatus& line : status.lines) add(summary.lines, line);
   for (const std::string& trouble : status.troubles) {
-    std::string text = shorten(trouble, kTroubleBytes);
-    bytes += text.size() + sizeof(std::uint16_t);
-    if (bytes > kSummaryBytes) break;
-    summary.troubles.push_back(std::move(text));
+    add(summary.troubles, shorten(trouble, kTroubleBytes));
   }
+  for (LegStatus leg : status.input ? status.input->legs : std::vector<LegStatus>{}) {
+    leg.name = shorten(leg.name, kLegNameBytes);
+    add(summary.legs, std::move(leg));
+  }
+  for (const SupplierStatus& supplier : status.suppliers) add(summary.suppliers, supplier);
   return summary;
 }
 

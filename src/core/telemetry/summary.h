@@ -20,6 +20,8 @@ struct NodeSummary {
   bool stopped = false;
   /// An edge that plays, with no output that takes the frames.
   bool delivers_nothing = false;
+  /// Its links have found another host with its key.
+  bool key_shared = false;
   UtcTime key_issued{};
   UtcTime key_expires{};
 
@@ -38,6 +40,10 @@ struct NodeSummary {
   std::optional<Duration> time_to_spare;
   std::optional<Duration> lowest_latency;
   ClockStatus clock;
+  /// Empty for a node with one line.
+  std::vector<LineStatus> lines;
+  /// Of a source's input.
+  std::vector<LegStatus> legs;
   std::vector<std::string> troubles;
 
   /// Empty unless it is an edge.
@@ -47,11 +53,11 @@ struct NodeSummary {
 
   static auto fields(auto& self) {
     return std::tie(self.name, self.region, self.given_site, self.role, self.state, self.stopped,
-                    self.delivers_nothing, self.key_issued, self.key_expires, self.suppliers,
+                    self.delivers_nothing, self.key_shared, self.key_issued, self.key_expires, self.suppliers,
                     self.parent, self.standby, self.survives_parent_death, self.failovers,
                     self.children, self.spare_children, self.viewers, self.frames_output,
                     self.frames_missed, self.stalls, self.time_to_spare, self.lowest_latency,
-                    self.clock, self.troubles);
+                    self.clock, self.lines, self.legs, self.troubles);
   }
 };
 
