@@ -8,6 +8,7 @@
 #include "lab/check/summary.h"
 #include "lab/sim/crew.h"
 #include "lab/sim/trace.h"
+#include "lab/sim/wall.h"
 #include "lab/world/random_world.h"
 
 namespace lockstep::lab {
@@ -19,6 +20,9 @@ struct SimOptions {
   /// The first and the last.
   std::vector<std::uint64_t> seeds;
   size_t jobs = 1;
+  /// Where to serve the wall, if anywhere.
+  std::string wall;
+  std::optional<double> hold_at_s;
   /// Makes the scenario for a seed, or for its own seed if given none.
   std::function<Scenario(std::optional<std::uint64_t>)> make;
 };
@@ -27,6 +31,14 @@ void run_once(const SimOptions& options) {
   const World world(options.make(options.scenario.seed));
   SimulationOptions simulation = tracing(world, options.trace);
   simulation.threads = options.jobs;
+  std::optional<SimulatedWall> wall;
+  if (!options.wall.empty()) {
+    const std::optional<Address> listen = Address::parse(options.wall);
+    if (!listen) throw std::runtime_error("--wall takes ADDRESS:PORT, as in 127.0.0.1:7080");
+    const TrueTime hold_at = options.hold_at_s ? at_second(*options.hold_at_s) : kEndOfTime;
+    wall.emplace(*listen, options.hold_at_s ? hold_at : at_second(options.trace.from_s), hold_at);
+    simulation.on_views = std::bind_front(&SimulatedWall::show, &*wall);
+  }
   options.scenario.finish(simulate(world, simulation));
 }
 
@@ -70,6 +82,12 @@ void add_sim_flags(CLI::App& command, SimOptions& options) {
       ->check(CLI::Range(0.001, 1e6));
   command.add_option("--from", options.trace.from_s, "Prints nothing before this second")
       ->check(CLI::Range(-11.0, 1e7));
+  CLI::Option* wall =
+      command.add_option("--wall", options.wall, "Serves the wall here, in real time after --from")
+          ->type_name("ADDRESS:PORT")
+          ->excludes(seeds);
+  command.add_option("--hold-at", options.hold_at_s, "Hurries to this second, and shows it until stopped")
+      ->needs(wall);
 }
 
 void run(const SimOptions& options) {

@@ -44,6 +44,8 @@ class SimulatedMachine final : public VirtualMachine {
   Port& port() { return port_; }
   /// Of the main feed. Nothing while the program is not running.
   [[nodiscard]] std::optional<NodeStatus> status(TrueTime now) const;
+  /// Null while it is not running.
+  [[nodiscard]] const VirtualHost* program() const { return program_ ? &*program_ : nullptr; }
   /// Of all its feeds and runs of the program.
   [[nodiscard]] std::uint64_t clock_bytes() const;
   /// Events since the last call.

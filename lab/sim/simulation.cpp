@@ -35,6 +35,7 @@ class Simulation {
     plan_clock_readings();
     if (world.scenario().clocks.wander_ppm > 0) wander();
     if (options.on_status) at(now_ + options.status_every, [this] { show_status(); });
+    if (options.on_views) at(now_ + kViewsEvery, [this] { show_views(); });
   }
 
   Report run() {
@@ -163,6 +164,25 @@ class Simulation {
       }
     }
     at(now_ + options_.status_every, [this] { show_status(); });
+  }
+
+  void show_views() {
+    std::map<std::string, FeedView> best;
+    for (NodeIndex node = 0; world_.nodes()[node].role == Role::kSource; ++node) {
+      const VirtualHost* program = machines_[node].program();
+      if (program == nullptr) continue;
+      for (const Node* feed : program->host().feeds()) {
+        const Telemetry& telemetry = program->telemetry(*feed);
+        const auto [held, is_first] = best.try_emplace(feed->feed());
+        if (is_first || telemetry.status().state == NodeState::kLive) {
+          held->second = {telemetry.status(), telemetry.snapshot(program->now())};
+        }
+      }
+    }
+    std::vector<FeedView> views;
+    for (auto& [name, view] : best) views.push_back(std::move(view));
+    options_.on_views(now_, std::move(views));
+    at(now_ + kViewsEvery, [this] { show_views(); });
   }
 
   void plan_clock_readings() {

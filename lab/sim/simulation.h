@@ -3,10 +3,19 @@
 #include <functional>
 
 #include "core/node/status.h"
+#include "core/telemetry/cluster_snapshot.h"
 #include "lab/check/report.h"
 #include "lab/world/world.h"
 
 namespace lockstep::lab {
+
+/// One feed, as its status port would show it.
+struct FeedView {
+  NodeStatus status;
+  ClusterSnapshot cluster;
+};
+
+inline constexpr Duration kViewsEvery = 100ms;
 
 /// Ways to watch a simulation. None of them, nor the number of threads, changes its course.
 struct SimulationOptions {
@@ -17,6 +26,8 @@ struct SimulationOptions {
   /// Each running node's status, and the true delay of an edge's latest frame.
   std::function<void(TrueTime, NodeIndex, const NodeStatus&, std::optional<Duration>)> on_status;
   Duration status_every = 1s;
+  /// Every feed in order of name, from the source that leads it or else from any that runs.
+  std::function<void(TrueTime, std::vector<FeedView>)> on_views;
 };
 
 /// Runs the product's protocol core through `world` in virtual time, and judges it.

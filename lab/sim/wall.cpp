@@ -27,7 +27,6 @@ void SimulatedWall::show(TrueTime now, std::vector<FeedView> views) {
         charts_.try_emplace(view.status.feed, std::make_shared<Charts>()).first->second;
     feeds.push_back(std::make_shared<const Snapshot>(Snapshot{.taken_at = LocalTime{now - kNodesStart},
                                                               .own = std::move(view.status),
-                                                              .default_feed = view.default_feed,
                                                               .cluster = std::move(view.cluster),
                                                               .charts = charts}));
     charts->add(*feeds.back());

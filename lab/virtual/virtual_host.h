@@ -49,6 +49,9 @@ class VirtualHost final : public Platform {
 
   [[nodiscard]] Host& host() { return host_; }
   [[nodiscard]] const Host& host() const { return host_; }
+  [[nodiscard]] LocalTime now() const { return machine_.now(); }
+  /// Of one of the host's open feeds.
+  [[nodiscard]] const Telemetry& telemetry(const Node& node) const { return *telemetry_.at(&node); }
 
  private:
   class Output final : public FrameOutput {

@@ -54,9 +54,9 @@ class Writer {
   void put(std::chrono::time_point<Clock, Unit> value) {
     put(value.time_since_epoch());
   }
-  template <size_t N>
-  void put(const std::array<std::uint8_t, N>& value) {
-    raw(value);
+  template <Scalar T, size_t N>
+  void put(const std::array<T, N>& values) {
+    raw({reinterpret_cast<const std::uint8_t*>(values.data()), sizeof values});
   }
   void put(const std::string& value) {
     put(static_cast<std::uint16_t>(value.size()));
@@ -129,9 +129,11 @@ class Reader {
   void get(std::chrono::time_point<Clock, Unit>& value) {
     value = std::chrono::time_point<Clock, Unit>{take<Unit>()};
   }
-  template <size_t N>
-  void get(std::array<std::uint8_t, N>& value) {
-    if (const ByteView bytes = raw(N); ok_) std::memcpy(value.data(), bytes.data(), N);
+  template <Scalar T, size_t N>
+  void get(std::array<T, N>& values) {
+    if (const ByteView bytes = raw(sizeof values); ok_) {
+      std::memcpy(values.data(), bytes.data(), sizeof values);
+    }
   }
   void get(std::string& value) { value = text_of(raw(take<std::uint16_t>())); }
   template <class T>
