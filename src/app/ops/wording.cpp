@@ -89,6 +89,7 @@ std::string describe(const Incident& incident, UtcTime date) {
   static const std::map<std::string_view, std::string_view> kVerbs{
       {kSilentEpisode, "stopped answering"},
       {kStallEpisode, "stalled"},
+      {"line", "changed line"},
       {"restarted", "restarted"},
       {"stopped", "shut down"},
       {"revoked", "lost admission: the key is revoked"},

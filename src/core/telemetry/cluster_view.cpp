@@ -10,8 +10,8 @@ constexpr Duration kOverdueAfter = kReportPeriod + 500ms;
 constexpr Duration kAskEvery = 180ms;
 /// Keeps a tick short when a whole region goes quiet; the rest are asked at the next.
 constexpr size_t kMaxAsksAtOnce = 150;
-/// Time for four requests, on top of the round trip.
-constexpr Duration kTimeToAnswer = 700ms;
+/// Time for three requests, on top of the round trip.
+constexpr Duration kTimeToAnswer = 500ms;
 /// About how long ago a child fell quiet when its parent's word of it arrives.
 constexpr Duration kAgeOfSuspicion = 500ms;
 constexpr Duration kOwnFreeze = 500ms;
@@ -107,7 +107,7 @@ void ClusterView::take_summary(LocalTime now, UtcTime date, Known& known, NodeSu
   }
   known.summary = std::make_shared<const NodeSummary>(std::move(summary));
   known.heard_at = now;
-  known.ask_at = now + kOverdueAfter;
+  known.ask_at = now + (known.owes_entries ? kTimeToAnswer : kOverdueAfter);
   known.suspicion.reset();
   if (!is_excluded(known.standing)) {
     set_standing(date, known, known.summary->stopped ? Standing::kStopped : Standing::kAnswering);
@@ -148,6 +148,7 @@ void ClusterView::take_entry(UtcTime date, Known& known, std::uint32_t boot, Ent
   entry.from = std::min(entry.from, date);
   entry.to = std::min(entry.to, date);
   known.history.add(entry, history_limit());
+  if (entry.kind == kGapEntry && site != sites_.end()) site->second.newest_gap = entry.to;
 }
 
 void ClusterView::mark(Known& known, UtcTime date, std::string_view kind, Severity severity) {
@@ -175,8 +176,11 @@ void ClusterView::review_site(UtcTime date, const std::string& name) {
   bool delivers = false;
   bool is_expected = false;
   for (const NodeId id : site.hosts) {
-    const Known& host = nodes_.at(id);
+    Known& host = nodes_.at(id);
     const NodeView view{.summary = host.summary, .standing = host.standing};
+    const bool owed = std::exchange(host.owes_entries, site.hosts.size() > 1 && view.delivers() &&
+                                                           host.complete_until < site.newest_gap);
+    if (host.owes_entries != owed) host.ask_at = owed ? host.heard_at + kOverdueAfter : kLongAgo;
     delivers = delivers || view.delivers();
     is_expected =
         is_expected || (!is_excluded(host.standing) && host.summary->state != NodeState::kOffAir);
@@ -297,7 +301,7 @@ std::vector<Receipt> ClusterView::chase(LocalTime now, UtcTime date, NodeId self
       known.ask_at = now + kAskEvery;
       if (known.suspicion && !known.suspicion->first_asked_at)
         known.suspicion->first_asked_at = now;
-      requests.push_back({id, known.run.boot, known.run.next_entry, true});
+      requests.push_back({id, known.run.boot, known.run.next_entry, known.owes_entries ? Request::kEntries : Request::kReport});
     }
     if (known.standing != before) review_site(date, known.summary->site());
   }

@@ -65,6 +65,8 @@ class ClusterView {
     LocalTime ask_at{};
     std::optional<Suspicion> suspicion;
     UtcTime complete_until{};
+    /// Its site has a gap that this host has yet to account for.
+    bool owes_entries = false;
     RecentMisses missed{};
     History history;
     /// Several times what the worst flood of gaps needs. The node repeats what is refused.
@@ -75,6 +77,7 @@ class ClusterView {
     SiteTally tally;
     RecentMisses missed{};
     History history;
+    UtcTime newest_gap{};
     bool has_delivered = false;
   };
 

@@ -26,6 +26,8 @@ class Ledger {
 
   void add_played(LocalTime now, const FrameLabel& frame, Duration clock_error);
   void add_gap(LocalTime now, Entry gap);
+  /// Ends the run of played frames early.
+  void finish_played();
   /// Moves the entries that have stopped growing by `now` to `finished`.
   void take(LocalTime now, std::vector<Entry>& finished);
 
@@ -37,8 +39,6 @@ class Ledger {
     Entry entry;
     LocalTime closes_at;
   };
-
-  void finish_played();
 
   std::string output_;
   std::optional<Growing> played_;

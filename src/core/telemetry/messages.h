@@ -40,16 +40,24 @@ struct NodeReport {
   }
 };
 
+enum class Request : std::uint8_t {
+  kNone,
+  /// The node is overdue. Asking tells a lost report from a dead node without frequent reports.
+  kReport,
+  /// Another host of its site has missed frames. If this one played them it should say so now, and
+  /// not when its entry ends, since it may die before then.
+  kEntries,
+};
+
 struct Receipt {
   NodeId node{};
   std::uint32_t boot = 0;
   /// Every entry below this number has arrived.
   std::uint64_t next_entry = 0;
-  /// The node is overdue. Asking tells a lost report from a dead node without frequent reports.
-  bool wants_report = false;
+  Request request = Request::kNone;
 
   static auto fields(auto& self) {
-    return std::tie(self.node, self.boot, self.next_entry, self.wants_report);
+    return std::tie(self.node, self.boot, self.next_entry, self.request);
   }
 };
 

@@ -47,13 +47,14 @@ Entry gap_of(const Event& event) {
 
 Entry note_of(const Event& event, UtcTime at) {
   const bool is_move = event.name == "parent";
-  return {.kind = std::string(event.name),
+  const bool is_same_parent = is_move && text_of(event, "previous") == text_of(event, "name");
+  return {.kind = std::string(is_same_parent ? "line" : event.name),
           .from = at,
           .to = at,
           .severity = event.severity,
-          .subject = text_of(event, is_move ? "previous" : "cause"),
+          .subject = text_of(event, is_same_parent ? "line" : is_move ? "previous" : "cause"),
           .message = shorten(event.message, kMessageBytes),
-          .moved_to = is_move ? text_of(event, "name") : ""};
+          .moved_to = is_move && !is_same_parent ? text_of(event, "name") : ""};
 }
 
 }  // namespace

@@ -26,6 +26,8 @@ class Recorder {
   /// judged by its playout alone.
   void tick(LocalTime now, const NodeStatus& status,
             std::span<const OutputDeliveries> outputs = {});
+  /// Ends the edge's run of played frames early.
+  void finish_played() { edge_.finish_played(); }
   /// Ends the entries that are still growing.
   void close();
 

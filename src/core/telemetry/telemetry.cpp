@@ -232,9 +232,11 @@ void Telemetry::send_receipt(LocalTime now, const Receipt& receipt) {
 }
 
 void Telemetry::take_receipt(const Receipt& receipt) {
-  if (receipt.wants_report) urgent_reports_ = std::max(urgent_reports_, 1);
+  const bool is_request = receipt.request != Request::kNone;
+  if (receipt.request == Request::kEntries) recorder_.finish_played();
+  if (is_request) urgent_reports_ = std::max(urgent_reports_, 1);
   // The leader's request may be ahead of what the standby holds, so it frees nothing.
-  if (receipt.boot != boot_ || receipt.wants_report || receipt.next_entry <= first_unsent_) return;
+  if (receipt.boot != boot_ || is_request || receipt.next_entry <= first_unsent_) return;
   for (; !unsent_.empty() && first_unsent_ < receipt.next_entry; ++first_unsent_) {
     unsent_.pop_front();
   }
