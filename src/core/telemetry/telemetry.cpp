@@ -14,8 +14,8 @@ constexpr int kUrgentCopies = 4;
 constexpr int kMaxLastReports = 8;
 /// A child that is being fed answers several times in this.
 constexpr Duration kQuietAfter = 400ms;
-/// The source is told at each tick, for this long.
-constexpr Duration kTellFor = 400ms;
+/// The source is told at each tick, for longer than a burst of loss lasts.
+constexpr Duration kTellFor = 1s;
 constexpr size_t kMaxQuietChildren = 100;
 
 template <class Message>
