@@ -86,7 +86,9 @@ void add_sim_flags(CLI::App& command, SimOptions& options) {
       command.add_option("--wall", options.wall, "Serves the wall here, in real time after --from")
           ->type_name("ADDRESS:PORT")
           ->excludes(seeds);
-  command.add_option("--hold-at", options.hold_at_s, "Hurries to this second, and shows it until stopped")
+  command
+      .add_option("--hold-at", options.hold_at_s,
+                  "Hurries to this second, and shows it until stopped")
       ->needs(wall);
 }
 

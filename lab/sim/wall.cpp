@@ -25,10 +25,11 @@ void SimulatedWall::show(TrueTime now, std::vector<FeedView> views) {
   for (FeedView& view : views) {
     const auto charts =
         charts_.try_emplace(view.status.feed, std::make_shared<Charts>()).first->second;
-    feeds.push_back(std::make_shared<const Snapshot>(Snapshot{.taken_at = LocalTime{now - kNodesStart},
-                                                              .own = std::move(view.status),
-                                                              .cluster = std::move(view.cluster),
-                                                              .charts = charts}));
+    feeds.push_back(
+        std::make_shared<const Snapshot>(Snapshot{.taken_at = LocalTime{now - kNodesStart},
+                                                  .own = std::move(view.status),
+                                                  .cluster = std::move(view.cluster),
+                                                  .charts = charts}));
     charts->add(*feeds.back());
   }
   {

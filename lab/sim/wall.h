@@ -12,8 +12,9 @@ namespace lockstep::lab {
 
 class SimulatedWall {
  public:
-  /// Prints its URL. The simulation runs at full speed until `live_from`, and from then on no faster
-  /// than real time. At `hold_at` it stops for good, and the wall goes on showing that moment.
+  /// Prints its URL. The simulation runs at full speed until `live_from`, and from then on no
+  /// faster than real time. At `hold_at` it stops for good, and the wall goes on showing that
+  /// moment.
   SimulatedWall(const Address& listen, TrueTime live_from, TrueTime hold_at);
 
   /// For SimulationOptions::on_views.

@@ -59,5 +59,15 @@ TEST(Wall, ASiteWhoseHostsAreFrozenInTurnMissesNothing) {
   EXPECT_GT(missed_by_hosts, 400U);
 }
 
+TEST(Wall, ShowsAnEdgeThatIsRevokedAsThatAndNeverAsAFault) {
+  std::string headline;
+  watch({"seconds=12", R"(fault=[{at_s=2,do="revoke",node="af-edge-1"}])"},
+        [&](double second, const Snapshot& snapshot) {
+          headline = assess(snapshot).headline;
+          EXPECT_LT(assess(snapshot).severity, Severity::kError) << second;
+        });
+  EXPECT_EQ(headline, "Both edges are playing");
+}
+
 }  // namespace
 }  // namespace lockstep::lab

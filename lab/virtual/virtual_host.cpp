@@ -54,11 +54,13 @@ void VirtualHost::feed_opened(LocalTime /*now*/, Node& node) {
   std::unique_ptr<Telemetry>& telemetry = telemetry_[&node];
   telemetry = std::make_unique<Telemetry>(
       node.router(), [&node](LocalTime local) { return node.status(local); }, random_.next(),
-      Telemetry::EntryListener{}, lookups_in(host_.links()));
+      Telemetry::EntryListener{}, lookups_in(host_, node.feed()));
   node.attach(Channel::kTelemetry, *telemetry);
 }
 
-void VirtualHost::feed_closing(LocalTime /*now*/, Node& node) { telemetry_.erase(&node); }
+void VirtualHost::feed_closing(LocalTime now, Node& node) {
+  telemetry_.extract(&node).mapped()->stop(now, Farewell::kLeft);
+}
 
 bool VirtualHost::Output::output(const FramePtr& frame, LocalTime /*due*/, LocalTime latest) {
   if (machine_.now() > latest) return false;

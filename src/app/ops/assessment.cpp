@@ -37,6 +37,8 @@ std::optional<Finding> judge_standing(const NodeView& node) {
     case Standing::kStopped:
       return Finding{node.summary->role == Role::kEdge ? kWarning : kInfo, " was shut down",
                      " were shut down"};
+    case Standing::kLeft:
+      return Finding{kInfo, " no longer takes this feed", " no longer take this feed"};
     case Standing::kRevoked:
       return Finding{kInfo, " is revoked", " are revoked"};
     case Standing::kNoRight:
@@ -240,6 +242,7 @@ std::optional<Alignment> alignment_of(const ClusterSnapshot& cluster) {
 std::string headline(const Snapshot& snapshot) {
   const NodeStatus& own = snapshot.own;
   if (own.state == NodeState::kOffAir) return "Off air";
+  if (own.state == NodeState::kNoRight) return "This edge has no right to this feed now";
   if (is_cut_off_source(own)) return "This source is cut off, and cannot see the sites";
   if (!has_input(snapshot)) return "No input at the source";
   if (own.role == Role::kSource) return sites_headline(snapshot.cluster);
@@ -263,7 +266,7 @@ bool has_input(const Snapshot& snapshot) {
 HostCount count_hosts(const SiteView& site, const ClusterSnapshot& cluster) {
   HostCount count;
   for (const size_t host : site.hosts) {
-    count.expected += is_excluded(cluster.nodes[host].standing) ? 0 : 1;
+    count.expected += is_expected_to_play(cluster.nodes[host].standing) ? 1 : 0;
     count.delivering += cluster.nodes[host].delivers() ? 1 : 0;
   }
   return count;

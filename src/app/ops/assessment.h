@@ -48,7 +48,7 @@ bool has_input(const Snapshot& snapshot);
 
 /// How a site's hosts stand.
 struct HostCount {
-  /// Those that are not revoked, and have a right to the feed.
+  /// Those that take the feed, and may.
   size_t expected = 0;
   size_t delivering = 0;
 

@@ -29,7 +29,7 @@ class FeedWatch {
     node.attach(Channel::kTelemetry, telemetry_);
   }
 
-  void stop(LocalTime now) { telemetry_.stop(now); }
+  void stop(LocalTime now, Farewell farewell) { telemetry_.stop(now, farewell); }
   [[nodiscard]] bool has_ticked() const { return !telemetry_.status().name.empty(); }
 
   Snapshot snapshot(LocalTime now) {
@@ -95,9 +95,13 @@ class Operations::State {
     for (const Node* node : host_.feeds()) {
       if (FeedWatch& feed = *feeds_.at(node); feed.has_ticked()) add(feed.snapshot(now));
     }
-    if (fresh.empty()) {
-      add({.taken_at = now, .own = host_.status(now), .charts = std::make_shared<Charts>()});
+    const auto add_closed = [&](std::string_view feed) {
+      add({.taken_at = now, .own = host_.status(now, feed), .charts = std::make_shared<Charts>()});
+    };
+    for (const std::string& feed : host_.listed_feeds()) {
+      if (host_.feed(feed) == nullptr) add_closed(feed);
     }
+    if (fresh.empty()) add_closed({});
     const std::lock_guard lock(mutex_);
     latest_.swap(fresh);
   }
@@ -132,14 +136,14 @@ Operations::Operations(const StatusSettings& settings, const std::filesystem::pa
 Operations::~Operations() = default;
 
 void Operations::feed_opened(LocalTime /*now*/, Node& node, DestinationReaders destinations) {
-  Lookups lookups = lookups_in(state_->host_.links());
+  Lookups lookups = lookups_in(state_->host_, node.feed());
   lookups.take_deliveries = std::move(destinations.take_deliveries);
   state_->feeds_[&node] = std::make_unique<FeedWatch>(
       node, std::move(lookups), std::move(destinations.status), state_->record_);
 }
 
 void Operations::feed_closing(LocalTime now, Node& node) {
-  state_->feeds_.extract(&node).mapped()->stop(now);
+  state_->feeds_.extract(&node).mapped()->stop(now, Farewell::kLeft);
 }
 
 void Operations::advance(LocalTime now) {
@@ -149,7 +153,7 @@ void Operations::advance(LocalTime now) {
 }
 
 void Operations::stop(LocalTime now) {
-  for (const auto& [node, feed] : state_->feeds_) feed->stop(now);
+  for (const auto& [node, feed] : state_->feeds_) feed->stop(now, Farewell::kStopped);
 }
 
 }  // namespace lockstep

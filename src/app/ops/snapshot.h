@@ -47,7 +47,7 @@ struct Snapshot {
   }
 };
 
-/// One for each feed that is open at the node, in order of name. Never empty.
+/// One for each of the node's feeds, the open ones first. Never empty.
 using Snapshots = std::vector<std::shared_ptr<const Snapshot>>;
 
 }  // namespace lockstep

@@ -196,7 +196,7 @@ Json input_json(const std::optional<InputStatus>& input) {
           {"frames", input->frames},
           {"damaged_frames", input->damaged_frames},
           {"budget_eaten_ms", ms(input->budget_eaten)},
-{"legs", legs_json(input->legs)}};
+          {"legs", legs_json(input->legs)}};
 }
 
 /// What the page of one feed and the page of all feeds have in common.

@@ -49,10 +49,16 @@ HttpResponse not_found(const std::string& what) {
 HttpResponse health(const HttpRequest& request, const Snapshots& feeds, LocalTime now) {
   const Snapshot* feed = feed_for(request, feeds);
   if (feed == nullptr) return {.status = 503, .body = "no such feed\n"};
-  for (const auto& other : feeds) {
-    if (!request.parameter("feed") && unhealthy(*feed, now) && !unhealthy(*other, now)) {
-      feed = other.get();
-    }
+  const auto is_resting = [](const Snapshot& one) {
+    return one.own.state == NodeState::kNoRight || one.own.state == NodeState::kIdle;
+  };
+  const auto worth = [&](const Snapshot& one) {
+    return std::pair(!is_resting(one), !unhealthy(one, now));
+  };
+  if (!request.parameter("feed")) {
+    for (const auto& other : feeds) feed = worth(*other) > worth(*feed) ? other.get() : feed;
+  } else if (feed->own.state == NodeState::kNoRight) {
+    return {.status = 503, .body = "no_right\n"};
   }
   if (const auto reason = unhealthy(*feed, now)) return {.status = 503, .body = *reason + '\n'};
   return {.body = std::string(state_name(feed->own.state)) + '\n'};

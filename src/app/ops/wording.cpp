@@ -53,9 +53,7 @@ std::string_view state_name(NodeState state) {
 }
 
 std::string_view state_name(const NodeView& node) {
-  constexpr std::array<std::string_view, 5> kStandings{"", "silent", "stopped", "revoked",
-                                                       "no_right"};
-  if (!node.answers()) return kStandings.at(static_cast<size_t>(node.standing));
+  if (!node.answers()) return standing_name(node.standing);
   const NodeSummary& summary = *node.summary;
   return summary.state == NodeState::kLive && summary.delivers_nothing ? "no_output"
                                                                        : state_name(summary.state);
@@ -92,6 +90,8 @@ std::string describe(const Incident& incident, UtcTime date) {
       {"line", "changed line"},
       {"restarted", "restarted"},
       {"stopped", "shut down"},
+      {"rejoined", "took up this feed again"},
+      {"left", "stopped taking this feed"},
       {"revoked", "lost admission: the key is revoked"},
       {"no_right", "lost the right to this feed"},
       {"playing", "began to play"},

@@ -10,7 +10,7 @@ namespace lockstep {
 
 /// "live", "no_input" and so on, as in JSON and metrics.
 std::string_view state_name(NodeState state);
-/// The same, or "no_output", "silent", "stopped", "revoked" or "no_right".
+/// The same, or "no_output", or the standing of a node that does not answer.
 std::string_view state_name(const NodeView& node);
 /// "live" if any host delivers; otherwise the state of the host that is nearest to it.
 std::string_view state_name(const SiteView& site, const ClusterSnapshot& cluster);

@@ -1,1 +1,1 @@
-lockstep_module(telemetry lockstep_node)
+lockstep_module(telemetry lockstep_host)

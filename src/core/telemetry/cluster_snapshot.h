@@ -2,6 +2,7 @@
 // the node's loop hands it to the threads that make pages of it.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <vector>
 
@@ -16,6 +17,8 @@ enum class Standing : std::uint8_t {
   /// Dead, or cut off.
   kSilent,
   kStopped,
+  /// It runs on without this feed.
+  kLeft,
   kRevoked,
   /// It has no right to this feed now.
   kNoRight,
@@ -24,6 +27,17 @@ enum class Standing : std::uint8_t {
 /// The operator has sent the node away, so its silence is no fault.
 constexpr bool is_excluded(Standing standing) {
   return standing == Standing::kRevoked || standing == Standing::kNoRight;
+}
+
+constexpr bool is_expected_to_play(Standing standing) {
+  return !is_excluded(standing) && standing != Standing::kLeft;
+}
+
+/// As a state in JSON, and as the kind of the episode that begins it.
+constexpr std::string_view standing_name(Standing standing) {
+  constexpr std::array<std::string_view, 6> kNames{"answering", kSilentEpisode, "stopped",
+                                                   "left",      "revoked",      "no_right"};
+  return kNames.at(static_cast<size_t>(standing));
 }
 
 struct NodeView {

@@ -34,6 +34,11 @@ bool is_plausible(const Entry& entry, UtcTime date) {
          entry.spoiled <= kWeek && entry.severity <= Severity::kError;
 }
 
+Standing standing_by_own_word(const NodeSummary& summary) {
+  if (!summary.farewell) return Standing::kAnswering;
+  return summary.farewell == Farewell::kLeft ? Standing::kLeft : Standing::kStopped;
+}
+
 std::uint64_t sum_of(const auto& counts) { return std::reduce(counts.begin(), counts.end()); }
 
 void shift(auto& counts) {
@@ -96,7 +101,9 @@ ClusterView::Run& ClusterView::run_of(LocalTime now, UtcTime date, Known& known,
   known.earlier_run = std::exchange(known.run, {.boot = boot, .first_heard_at = now});
   known.complete_until = {};
   known.history.end(kStallEpisode, date);
-  mark(known, date, "restarted", Severity::kInfo);
+  const bool had_left = known.standing == Standing::kLeft || known.was_excluded;
+  known.was_excluded = false;
+  mark(known, date, had_left ? "rejoined" : "restarted", Severity::kInfo);
   return known.run;
 }
 
@@ -110,13 +117,14 @@ void ClusterView::take_summary(LocalTime now, UtcTime date, Known& known, NodeSu
   known.ask_at = now + (known.owes_entries ? kTimeToAnswer : kOverdueAfter);
   known.suspicion.reset();
   if (!is_excluded(known.standing)) {
-    set_standing(date, known, known.summary->stopped ? Standing::kStopped : Standing::kAnswering);
+    set_standing(date, known, standing_by_own_word(*known.summary));
   }
 }
 
 void ClusterView::set_standing(UtcTime date, Known& known, Standing standing) {
   const Standing before = std::exchange(known.standing, standing);
   if (before == standing) return;
+  known.was_excluded = known.was_excluded || is_excluded(standing);
   if (is_excluded(before) != is_excluded(standing)) {
     exclusions_.push_back(
         {.kind = std::string(is_excluded(before) ? kReadmittedEntry : kExcludedEntry),
@@ -129,12 +137,17 @@ void ClusterView::set_standing(UtcTime date, Known& known, Standing standing) {
     mark(known, date, kSilentEpisode, Severity::kError);
   } else if (standing != Standing::kAnswering) {
     known.history.end(kStallEpisode, date);
-    mark(known, date,
-         standing == Standing::kStopped   ? "stopped"
-         : standing == Standing::kRevoked ? "revoked"
-                                          : "no_right",
-         Severity::kInfo);
+    mark(known, date, standing_name(standing), Severity::kInfo);
   }
+}
+
+// What it last said is from before it was sent away, so it counts as starting until it says more.
+void ClusterView::expect_again(LocalTime now, UtcTime date, Known& known) {
+  NodeSummary summary = *known.summary;
+  summary.state = NodeState::kStarting;
+  summary.farewell.reset();
+  set_standing(date, known, Standing::kAnswering);
+  take_summary(now, date, known, std::move(summary));
 }
 
 void ClusterView::take_entry(UtcTime date, Known& known, std::uint32_t boot, Entry entry) {
@@ -182,8 +195,8 @@ void ClusterView::review_site(UtcTime date, const std::string& name) {
                                                            host.complete_until < site.newest_gap);
     if (host.owes_entries != owed) host.ask_at = owed ? host.heard_at + kOverdueAfter : kLongAgo;
     delivers = delivers || view.delivers();
-    is_expected =
-        is_expected || (!is_excluded(host.standing) && host.summary->state != NodeState::kOffAir);
+    is_expected = is_expected ||
+                  (is_expected_to_play(host.standing) && host.summary->state != NodeState::kOffAir);
     furthest = std::max(furthest, host.complete_until);
     if (view.answers() && host.complete_until > UtcTime{}) {
       slowest = std::min(slowest, host.complete_until);
@@ -288,20 +301,24 @@ std::vector<Receipt> ClusterView::chase(LocalTime now, UtcTime date, NodeId self
     const auto excluded = exclusion ? exclusion(now, *known.summary) : std::nullopt;
     if (excluded) {
       set_standing(date, known, *excluded);
-    } else if (is_excluded(before) || (was_frozen && before == Standing::kAnswering)) {
-      set_standing(date, known, known.summary->stopped ? Standing::kStopped : Standing::kAnswering);
+    } else if (is_excluded(before)) {
+      expect_again(now, date, known);
+    } else if (was_frozen && before == Standing::kAnswering) {
       known.heard_at = now;
       known.suspicion.reset();
     } else if (before != Standing::kAnswering) {
       continue;
     } else if (const auto silence = silent_for(now, known, self)) {
-      set_standing(date - *silence, known, Standing::kSilent);
+      // A relay that draws nothing may have had no way left to say goodbye.
+      const bool was_idle = known.summary->state == NodeState::kIdle;
+      set_standing(date - *silence, known, was_idle ? Standing::kLeft : Standing::kSilent);
       review_site(date - *silence, known.summary->site());
     } else if (now >= known.ask_at && requests.size() < kMaxAsksAtOnce) {
       known.ask_at = now + kAskEvery;
       if (known.suspicion && !known.suspicion->first_asked_at)
         known.suspicion->first_asked_at = now;
-      requests.push_back({id, known.run.boot, known.run.next_entry, known.owes_entries ? Request::kEntries : Request::kReport});
+      requests.push_back({id, known.run.boot, known.run.next_entry,
+                          known.owes_entries ? Request::kEntries : Request::kReport});
     }
     if (known.standing != before) review_site(date, known.summary->site());
   }
@@ -314,8 +331,9 @@ ClusterSnapshot ClusterView::snapshot(LocalTime now) const {
   snapshot.nodes.reserve(nodes_.size());
   for (const auto& [id, known] : nodes_) {
     ids.push_back(id);
-    snapshot.nodes.push_back({known.summary, known.standing, now - known.heard_at,
-                              sum_of(known.missed), known.summary->key_shared || now < known.key_shared_until, known.history});
+    snapshot.nodes.push_back(
+        {known.summary, known.standing, now - known.heard_at, sum_of(known.missed),
+         known.summary->key_shared || now < known.key_shared_until, known.history});
   }
   snapshot.sites.reserve(sites_.size());
   for (const auto& [name, site] : sites_) {

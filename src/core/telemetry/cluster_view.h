@@ -58,6 +58,8 @@ class ClusterView {
   struct Known {
     std::shared_ptr<const NodeSummary> summary;
     Standing standing = Standing::kAnswering;
+    /// At some time during `run`.
+    bool was_excluded = false;
     Run run;
     std::optional<Run> earlier_run;
     LocalTime key_shared_until = kLongAgo;
@@ -85,6 +87,7 @@ class ClusterView {
   void take_summary(LocalTime now, UtcTime date, Known& known, NodeSummary summary);
   void take_entry(UtcTime date, Known& known, std::uint32_t boot, Entry entry);
   void set_standing(UtcTime date, Known& known, Standing standing);
+  void expect_again(LocalTime now, UtcTime date, Known& known);
   void mark(Known& known, UtcTime date, std::string_view kind, Severity severity);
   void leave_site(const NodeSummary& summary);
   void review_site(UtcTime date, const std::string& name);

@@ -52,7 +52,9 @@ Entry note_of(const Event& event, UtcTime at) {
           .from = at,
           .to = at,
           .severity = event.severity,
-          .subject = text_of(event, is_same_parent ? "line" : is_move ? "previous" : "cause"),
+          .subject = text_of(event, is_same_parent ? "line"
+                                    : is_move      ? "previous"
+                                                   : "cause"),
           .message = shorten(event.message, kMessageBytes),
           .moved_to = is_move && !is_same_parent ? text_of(event, "name") : ""};
 }

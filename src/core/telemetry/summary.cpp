@@ -28,7 +28,7 @@ NodeSummary summarize(const NodeStatus& status) {
                       .role = status.role,
                       .state = status.state,
                       .key_shared = status.duplicate.has_value(),
-.key_issued = status.key_issued,
+                      .key_issued = status.key_issued,
                       .key_expires = status.key_expires,
                       .parent = status.parent,
                       .standby = status.standby,

@@ -8,6 +8,13 @@
 
 namespace lockstep {
 
+enum class Farewell : std::uint8_t {
+  /// The process was told to stop.
+  kStopped,
+  /// It runs on without this feed, as a relay does when nobody wants it.
+  kLeft,
+};
+
 /// The part of a node's status that it tells the sources.
 struct NodeSummary {
   std::string name;
@@ -16,8 +23,8 @@ struct NodeSummary {
   std::string given_site;
   Role role = Role::kEdge;
   NodeState state = NodeState::kStarting;
-  /// This is the node's last word: it was told to stop.
-  bool stopped = false;
+  /// Set in the node's last word on this feed.
+  std::optional<Farewell> farewell;
   /// An edge that plays, with no output that takes the frames.
   bool delivers_nothing = false;
   /// Its links have found another host with its key.
@@ -52,12 +59,12 @@ struct NodeSummary {
   }
 
   static auto fields(auto& self) {
-    return std::tie(self.name, self.region, self.given_site, self.role, self.state, self.stopped,
-                    self.delivers_nothing, self.key_shared, self.key_issued, self.key_expires, self.suppliers,
-                    self.parent, self.standby, self.survives_parent_death, self.failovers,
-                    self.children, self.spare_children, self.viewers, self.frames_output,
-                    self.frames_missed, self.stalls, self.time_to_spare, self.lowest_latency,
-                    self.clock, self.lines, self.legs, self.troubles);
+    return std::tie(self.name, self.region, self.given_site, self.role, self.state, self.farewell,
+                    self.delivers_nothing, self.key_shared, self.key_issued, self.key_expires,
+                    self.suppliers, self.parent, self.standby, self.survives_parent_death,
+                    self.failovers, self.children, self.spare_children, self.viewers,
+                    self.frames_output, self.frames_missed, self.stalls, self.time_to_spare,
+                    self.lowest_latency, self.clock, self.lines, self.legs, self.troubles);
   }
 };
 

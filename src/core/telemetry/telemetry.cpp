@@ -37,15 +37,20 @@ std::string_view name_of(const std::optional<PathStatus>& path) {
 
 }  // namespace
 
-Lookups lookups_in(const FeedLinks& links) {
-  return {.last_heard = [&links](NodeId node) -> std::optional<LocalTime> {
-            const Peer* peer = links.find(node);
-            return peer != nullptr ? std::optional(peer->last_heard) : std::nullopt;
-          },
-          .exclusion = [&links](LocalTime, const NodeSummary& node) -> std::optional<Standing> {
-            const Certificate key{.name = node.name, .issued = node.key_issued};
-            return links.is_revoked(key) ? std::optional(Standing::kRevoked) : std::nullopt;
-          }};
+Lookups lookups_in(Host& host, const std::string& feed) {
+  const auto last_heard = [&host](NodeId node) -> std::optional<LocalTime> {
+    const Peer* peer = host.links().find(node);
+    return peer != nullptr ? std::optional(peer->last_heard) : std::nullopt;
+  };
+  const auto exclusion = [&host, feed](LocalTime now,
+                                       const NodeSummary& node) -> std::optional<Standing> {
+    if (host.links().is_revoked({.name = node.name, .issued = node.key_issued})) {
+      return Standing::kRevoked;
+    }
+    if (node.role != Role::kEdge || host.has_right(now, node_id(node.name), feed)) return {};
+    return Standing::kNoRight;
+  };
+  return {last_heard, exclusion};
 }
 
 Telemetry::Telemetry(Router& router, StatusReader read_status, std::uint64_t seed,
@@ -84,8 +89,8 @@ void Telemetry::record(LocalTime now) {
   }
 }
 
-void Telemetry::stop(LocalTime now) {
-  stopped_ = true;
+void Telemetry::stop(LocalTime now, Farewell farewell) {
+  farewell_ = farewell;
   record(now);
   recorder_.close();
   update_own_view(now);
@@ -100,7 +105,7 @@ void Telemetry::stop(LocalTime now) {
 NodeReport Telemetry::blank_report() {
   NodeReport report{.boot = boot_, .sequence = ++sequence_, .summary = summarize(status_)};
   report.summary.viewers = viewers_;
-  report.summary.stopped = stopped_;
+  report.summary.farewell = farewell_;
   report.summary.delivers_nothing = recorder_.delivers_nothing();
   return report;
 }
@@ -192,7 +197,7 @@ void Telemetry::handle_from_node(LocalTime now, const Sender& sender, ByteView m
     if (!is_from(sender, *report)) return;
     if (sender.role == Role::kSource && sender.id != self()) {
       standby_ = sender.id;
-      standby_heard_at_ = report->summary.stopped ? kLongAgo : now;
+      standby_heard_at_ = report->summary.farewell ? kLongAgo : now;
     }
     const bool is_passed_on = pass_to_standby(now, sender.id, message);
     if (sender.id != self()) {

@@ -5,7 +5,7 @@
 #include <deque>
 #include <functional>
 
-#include "core/node/node.h"
+#include "core/host/host.h"
 #include "core/telemetry/cluster_view.h"
 #include "core/telemetry/recorder.h"
 
@@ -23,8 +23,8 @@ struct Lookups {
   std::function<std::vector<OutputDeliveries>()> take_deliveries;
 };
 
-/// The lookups that the node's links can answer.
-Lookups lookups_in(const FeedLinks& links);
+/// The lookups that the host can answer, for one of its feeds.
+Lookups lookups_in(Host& host, const std::string& feed);
 
 /// Attach it to Channel::kTelemetry.
 class Telemetry : public NodeService {
@@ -44,8 +44,8 @@ class Telemetry : public NodeService {
   void tick(LocalTime now) override;
 
   void set_viewers(std::uint32_t viewers) { viewers_ = viewers; }
-  /// Closes the record and says goodbye, as the process is about to end.
-  void stop(LocalTime now);
+  /// Closes the record and says goodbye, as the feed is about to close.
+  void stop(LocalTime now, Farewell farewell = Farewell::kStopped);
 
   /// As of the last tick.
   [[nodiscard]] const NodeStatus& status() const { return status_; }
@@ -82,7 +82,7 @@ class Telemetry : public NodeService {
   NodeStatus status_;
   LocalTime status_at_{};
   std::optional<std::uint32_t> viewers_;
-  bool stopped_ = false;
+  std::optional<Farewell> farewell_;
   Recorder recorder_;
   ClusterView view_;
 
