@@ -77,7 +77,7 @@ std::vector<Cue> Destinations::recall_cues() {
 bool Destinations::output(const FramePtr& frame, LocalTime due, LocalTime latest) {
   const std::scoped_lock lock(writing_);
   if (local_now() > latest) return false;
-  outputs_.write(frame, due);
+  outputs_.write({frame, due});
   if (viewers_feed_) {
     viewers_feed_->publish(frame);
     note_delivery(given_to_viewers_, *frame, true);

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <poll.h>
 
+#include <algorithm>
+
 #include "core/egress/pacing.h"
 #include "os/net/os_clock.h"
 #include "os/net/scheduling.h"
@@ -11,46 +13,82 @@ namespace lockstep::io {
 namespace {
 
 constexpr size_t kMostQueuedBytes = 4 * kMaxFrameBytes;
-constexpr Duration kTendEvery = 100ms;
+constexpr Duration kTendEvery = 20ms;
 constexpr Duration kBlockedAfter = 500ms;
 /// The shortest usual queue, of 100 packets, lasts a gigabit card four times as long.
 constexpr Duration kTryAgainAfter = 250us;
+/// From handing a frame to libsrt or librist until its packets have left.
+constexpr Duration kLibraryTakes = 3ms;
+
+bool is_udp(const StreamUrl& url) {
+  return url.transport == Transport::kUdp || url.transport == Transport::kRtp;
+}
+
+bool has_connection(const StreamUrl& url) {
+  return url.transport == Transport::kSrt || url.transport == Transport::kRist;
+}
+
+bool is_timed_by_write(const StreamUrl& url) {
+  return is_udp(url) || url.transport == Transport::kStandardStream;
+}
 
 Duration patience_of(const StreamUrl& url) {
   // A recording is wanted whole and a pipe's reader may pause, but a decoder wants it on time.
   if (url.transport == Transport::kFile) return 5s;
-  if (url.transport == Transport::kStandardStream) return 1s;
-  // SRT's receiver counts its latency from the deadline, however late the frame was handed over.
-  return url.transport == Transport::kSrt
-             ? std::clamp<Duration>(url.latency / 2, kLatestWriteStart, 100ms)
-             : kLatestWriteStart;
+  return url.transport == Transport::kStandardStream ? 1s : kLatestWriteStart;
 }
 
 }  // namespace
 
 Output::Output(StreamUrl url, EventSink& events)
     : url_(std::move(url)),
-      is_udp_(url_.transport == Transport::kUdp || url_.transport == Transport::kRtp),
-      patience_(patience_of(url_)),
       events_(events),
+      patience_(patience_of(url_)),
       worker_(Worker::Kind::kOutput, url_.name, events) {
   worker_.start([this] { run(); });
 }
 
-void Output::write(const FramePtr& frame, LocalTime due) {
-  if (frame->bytes.empty()) return;
-  {
-    const std::lock_guard lock(mutex_);
-    const size_t sent = send_directly({frame.get(), 0, frame->bytes.size(), due});
-    if (sent == frame->bytes.size()) {
-      count_sent(*frame);
-      return;
-    }
-    queue_.push_back({frame, due, sent});
-    queued_bytes_ += frame->bytes.size();
-    drop_stale(due);
+void Output::write(const Release& release) {
+  if (release.frame->bytes.empty()) return;
+  std::unique_lock lock(mutex_);
+  const bool has_work =
+      release.shift == url_.shift() ? take(release) : check_was_taken_early(release);
+  lock.unlock();
+  if (has_work) worker_.wake();
+}
+
+bool Output::take(const Release& release) {
+  const auto& [frame, due, shift, is_late] = release;
+  if (shift < 0s) {
+    taken_early_.push_back(frame->number);
+    if (taken_early_.size() > kMaxUnreadDeliveries) taken_early_.pop_front();
   }
-  worker_.wake();
+  if (is_late && is_timed_by_write(url_)) {
+    // Without a shift, the edge's own gap says it.
+    if (shift != 0s) count_dropped(*frame);
+    return shift != 0s;
+  }
+  const size_t sent = send_directly({frame.get(), 0, frame->bytes.size(), due});
+  if (sent == frame->bytes.size()) {
+    count_sent(*frame);
+    return false;
+  }
+  queue_.push_back({frame, due, sent});
+  queued_bytes_ += frame->bytes.size();
+  drop_stale(due);
+  return true;
+}
+
+// A frame can come in time for its deadline and yet too late for an output that leaves before it.
+bool Output::check_was_taken_early(const Release& at_deadline) {
+  if (at_deadline.shift != 0s || url_.shift() > 0s) return false;
+  const FrameNumber number = at_deadline.frame->number;
+  const bool was_taken = std::ranges::find(taken_early_, number) != taken_early_.end();
+  std::erase_if(taken_early_, [number](FrameNumber taken) { return taken <= number; });
+  first_deadline_ = first_deadline_.value_or(at_deadline.due);
+  if (was_taken || at_deadline.due + url_.shift() <= *first_deadline_) return false;
+  count_dropped(*at_deadline.frame);
+  return true;
 }
 
 size_t Output::send_directly(const Piece& piece) {
@@ -115,25 +153,38 @@ OutputStatus Output::status() const {
   return status;
 }
 
+std::unique_ptr<OutputWriter> Output::open() {
+  if (url_.transport == Transport::kSrt) return open_srt_writer(url_, worker_);
+  if (url_.transport == Transport::kRist) return open_rist_writer(url_, worker_);
+  return is_udp(url_) ? open_udp_writer(url_) : open_file_writer(url_);
+}
+
 void Output::run() {
   if (url_.transport != Transport::kFile) raise_priority(Priority::kPlayout);
-  const std::unique_ptr<OutputWriter> writer = is_udp_ ? open_udp_writer(url_)
-                                               : url_.transport == Transport::kSrt
-                                                   ? open_srt_writer(url_, worker_)
-                                                   : open_file_writer(url_);
-  // After a failure only a frame that goes out shows that it works.
-  if (worker_.health().detail == Worker::Health{}.detail || url_.transport == Transport::kSrt) {
-    worker_.report_working(writer->describe());
-  }
+  const bool is_first_try = worker_.health().detail == Worker::Health{}.detail;
+  if (is_first_try && !url_.caution.empty()) worker_.warn(url_.caution);
+  const std::unique_ptr<OutputWriter> writer = open();
+  // After a failure, only a connection or a frame that goes out shows that it works.
+  if (is_first_try && !has_connection(url_)) worker_.report_working(writer->describe());
   serve(*writer);
+}
+
+void Output::tend(OutputWriter& writer) {
+  // Not for each frame: an encoder can send hundreds at once, and they are all due together.
+  if (!has_connection(url_) || local_now() < next_tending_) return;
+  next_tending_ = local_now() + kTendEvery;
+  writer.tend();
+  const std::lock_guard lock(mutex_);
+  patience_ = std::max(writer.stamp_holds_for() - kLibraryTakes, kLatestWriteStart);
 }
 
 void Output::serve(OutputWriter& writer) {
   blocked_since_ = kNever;
+  next_tending_ = kLongAgo;
   while (const std::optional<Queued> queued = take_next(writer)) {
     bool sent = false;
     try {
-      sent = send_frame(writer, *queued);
+      sent = writer.can_deliver() && send_frame(writer, *queued);
     } catch (const std::exception&) {
       const std::lock_guard lock(mutex_);
       count_dropped(*queued->frame);
@@ -147,7 +198,7 @@ void Output::serve(OutputWriter& writer) {
 
 std::optional<Output::Queued> Output::take_next(OutputWriter& writer) {
   while (true) {
-    writer.tend();
+    tend(writer);
     const bool stopping = worker_.stopping();
     const bool working = worker_.health().working;
     std::unique_lock lock(mutex_);
@@ -160,13 +211,13 @@ std::optional<Output::Queued> Output::take_next(OutputWriter& writer) {
       next = std::move(queue_.front());
       queue_.pop_front();
       queued_bytes_ -= next->frame->bytes.size();
-    } else if (is_udp_ && !url_.paced && working && !stopping) {
+    } else if (is_udp(url_) && !url_.paced && working && !stopping) {
       idle_writer_ = &writer;
     }
     lock.unlock();
     report_skipped(skipped);
     if (next || stopping) return next;
-    worker_.wait(url_.transport == Transport::kSrt ? local_now() + kTendEvery : kNever);
+    worker_.wait(has_connection(url_) ? next_tending_ : kNever);
   }
 }
 
@@ -203,7 +254,7 @@ void Output::wait_for_room(const OutputWriter& writer) {
     worker_.report_failure("it is blocked, as its reader or its link does not keep up");
   }
   const int descriptor = writer.descriptor();
-  worker_.wait(now + (descriptor < 0 ? kTryAgainAfter : kTendEvery), descriptor, POLLOUT);
+  worker_.wait(now + (descriptor < 0 ? kTryAgainAfter : kBlockedAfter / 5), descriptor, POLLOUT);
 }
 
 }  // namespace lockstep::io

@@ -1,5 +1,11 @@
 #pragma once
 
+// One output: a bounded queue of frames, and the thread that opens the output and empties it.
+//
+// What a delay costs depends on how the output is timed. A decoder on UDP or RTP shows a frame when
+// it comes, so one that is late is skipped. An SRT or RIST receiver shows it by its stamp, and a
+// recording keeps it, so those take a frame for as long as it is still of use.
+
 #include <deque>
 #include <optional>
 
@@ -8,14 +14,13 @@
 
 namespace lockstep::io {
 
-/// One output: a bounded queue of frames, and the thread that opens the output and empties it.
 class Output {
  public:
   Output(StreamUrl url, EventSink& events);
 
   [[nodiscard]] const StreamUrl& url() const { return url_; }
-  /// Never blocks.
-  void write(const FramePtr& frame, LocalTime due);
+  /// Takes the frame if it is released at this output's shift. Never blocks.
+  void write(const Release& release);
   /// Sends what is queued, if that can be done in a moment, and then ends the thread.
   void close() { worker_.request_stop(); }
   [[nodiscard]] bool closed() const { return worker_.finished(); }
@@ -37,7 +42,9 @@ class Output {
     std::uint64_t frames = 0;
   };
 
-  // These need the lock.
+  // These need the lock. The first two return whether the worker has something to do.
+  bool take(const Release& release);
+  bool check_was_taken_early(const Release& at_deadline);
   size_t send_directly(const Piece& piece);
   void drop_stale(LocalTime now);
   void count_dropped(const Frame& frame);
@@ -45,8 +52,10 @@ class Output {
 
   // These run on the worker.
   void run();
+  std::unique_ptr<OutputWriter> open();
   void serve(OutputWriter& writer);
   std::optional<Queued> take_next(OutputWriter& writer);
+  void tend(OutputWriter& writer);
   void report_skipped(const Skipped& skipped);
   /// Returns false if it found no room to begin in time.
   bool send_frame(OutputWriter& writer, const Queued& queued);
@@ -54,14 +63,14 @@ class Output {
   [[nodiscard]] bool frame_waiting() const;
 
   StreamUrl url_;
-  bool is_udp_;
-  /// A frame that could not start within this of its deadline is dropped.
-  Duration patience_;
   EventSink& events_;
-  /// The worker's own.
+  // The worker's own.
   LocalTime blocked_since_ = kNever;
+  LocalTime next_tending_ = kLongAgo;
 
   mutable std::mutex mutex_;
+  /// A frame that could not start within this of its time is dropped. Only the worker changes it.
+  Duration patience_;
   std::deque<Queued> queue_;
   size_t queued_bytes_ = 0;
   /// Lent by the worker while it has nothing to send.
@@ -69,6 +78,10 @@ class Output {
   OutputStatus counts_;
   std::vector<FrameFate> deliveries_;
   Skipped skipped_;
+  /// For an output that is shifted earlier: the frames that it has had, until their deadlines.
+  std::deque<FrameNumber> taken_early_;
+  /// The first deadline that it saw pass. It cannot have had what was to leave before that.
+  std::optional<LocalTime> first_deadline_;
 
   /// Last, so that its thread ends before the rest goes.
   Worker worker_;

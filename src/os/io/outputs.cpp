@@ -29,8 +29,8 @@ class Outputs::State {
     }
   }
 
-  void write(const FramePtr& frame, LocalTime due) {
-    for (const auto& output : outputs_) output->write(frame, due);
+  void write(const Release& release) {
+    for (const auto& output : outputs_) output->write(release);
   }
 
   [[nodiscard]] std::vector<OutputStatus> status() const {
@@ -62,7 +62,7 @@ Outputs::Outputs(EventSink& events) : state_(std::make_unique<State>(events)) {}
 Outputs::~Outputs() { state_->set({}); }
 
 void Outputs::set(const std::vector<StreamUrl>& urls) { state_->set(urls); }
-void Outputs::write(const FramePtr& frame, LocalTime due) { state_->write(frame, due); }
+void Outputs::write(const Release& release) { state_->write(release); }
 std::vector<OutputStatus> Outputs::status() const { return state_->status(); }
 
 std::vector<OutputDeliveries> Outputs::take_deliveries() { return state_->take_deliveries(); }

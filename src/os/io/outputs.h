@@ -23,6 +23,15 @@ struct OutputStatus {
   std::uint64_t dropped_frames = 0;
 };
 
+/// A frame whose time has come, for the outputs that have this shift.
+struct Release {
+  FramePtr frame;
+  LocalTime due{};
+  Duration shift{};
+  /// The host woke after the frame's window, so outputs that are timed by the write skip it.
+  bool is_late = false;
+};
+
 /// An edge's outputs. No call but the destructor blocks, and no output can delay another. Make all
 /// calls from one thread.
 class Outputs {
@@ -38,7 +47,7 @@ class Outputs {
   void set(const std::vector<StreamUrl>& urls);
   /// Sends the frame to unpaced UDP and RTP outputs, in one system call each, and queues it for the
   /// rest.
-  void write(const FramePtr& frame, LocalTime due);
+  void write(const Release& release);
 
   [[nodiscard]] std::vector<OutputStatus> status() const;
   /// For the as-run record: every output, with what it has taken and dropped since the last call.

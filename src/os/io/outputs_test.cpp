@@ -192,8 +192,8 @@ TEST(Pacing, AFrameThatCannotStartInItsWindowIsSkippedAndNamed) {
   TestSocket decoder;
   TestOutputs test({"udp://" + decoder.address() + "?pace=1"});
   ASSERT_TRUE(test.logs("output_open"));
-  test.outputs.write(std::make_shared<Frame>(Frame{.number = 7, .bytes = kFrames[0]}),
-                     local_now() - 8ms);
+  test.outputs.write(
+      {std::make_shared<Frame>(Frame{.number = 7, .bytes = kFrames[0]}), local_now() - 8ms});
   EXPECT_TRUE(test.logs("skipped frames 7 to 7"));
   EXPECT_TRUE(decoder.received().empty());
 }
@@ -202,8 +202,8 @@ TEST(Pacing, SpreadsAFrameOverItsSpan) {
   TestSocket decoder;
   TestOutputs test({"udp://" + decoder.address() + "?pace=1"});
   const LocalTime due = local_now() + 100ms;
-  test.outputs.write(std::make_shared<Frame>(Frame{.traits{.span = 300ms}, .bytes = kFrames[0]}),
-                     due);
+  test.outputs.write(
+      {std::make_shared<Frame>(Frame{.traits{.span = 300ms}, .bytes = kFrames[0]}), due});
   EXPECT_TRUE(gets(decoder, kFrames[0]));
   EXPECT_GT(local_now(), due + 280ms);
 }

@@ -1,3 +1,6 @@
+// Writes SRT, as a caller or to a listener's receivers. Each packet bears the time at which it was
+// due, so a receiver releases it its latency after that, however late it left.
+
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -16,7 +19,9 @@ constexpr size_t kMostReceivers = 16;
 class SrtWriter : public OutputWriter {
  public:
   SrtWriter(const StreamUrl& url, Worker& worker)
-      : worker_(worker), datagram_bytes_(url.datagram_bytes) {
+      : worker_(worker),
+        datagram_bytes_(url.datagram_bytes),
+        sent_ahead_by_(url.ahead ? std::optional(url.latency) : std::nullopt) {
     if (url.listener) {
       listener_.emplace(url, worker);
     } else {
@@ -44,11 +49,12 @@ class SrtWriter : public OutputWriter {
                                  caller->peer().to_string(), kMostReceivers));
       }
     }
-    for (const SrtSocket& receiver : receivers_) warn_of_drops(receiver);
-    if (std::exchange(described_receivers_, receivers_.size()) != receivers_.size()) {
-      worker_.report_working(describe());
-    }
+    stamp_holds_for_ = kForever;
+    for (const SrtSocket& receiver : receivers_) review(receiver);
+    worker_.report_working(describe());
   }
+
+  [[nodiscard]] Duration stamp_holds_for() const override { return stamp_holds_for_; }
 
   [[nodiscard]] std::string describe() const override {
     if (receivers_.empty()) return listener_ ? listener_->describe() : "not connected";
@@ -64,10 +70,14 @@ class SrtWriter : public OutputWriter {
     if (!listener_ && receivers_.empty()) throw std::runtime_error("the connection has ended");
   }
 
-  /// Only those at this end: a receiver tells nobody of the late packets that it skips.
-  void warn_of_drops(const SrtSocket& receiver) {
+  void review(const SrtSocket& receiver) {
     SRT_TRACEBSTATS since_last{};
-    if (srt_bstats(receiver.id(), &since_last, 1) != 0 || since_last.pktSndDrop == 0) return;
+    if (srt_bstats(receiver.id(), &since_last, 1) != 0) return;
+    // A receiver's clock is set by the handshake, so the trip itself is on top of its latency.
+    stamp_holds_for_ =
+        std::min(stamp_holds_for_, sent_ahead_by_.value_or(receiver.latency(SRTO_PEERLATENCY)));
+    // Only those at this end: a receiver tells nobody of the late packets that it skips.
+    if (since_last.pktSndDrop == 0) return;
     worker_.warn(
         fmt::format("gave up on packets that {} did not confirm in time, so it may get "
                     "parts of frames",
@@ -79,11 +89,17 @@ class SrtWriter : public OutputWriter {
     // Live mode promises its receivers one packet for each message.
     const size_t fitting = receiver.payload_bytes() / ts::kPacketBytes * ts::kPacketBytes;
     const size_t message_bytes = std::clamp(fitting, ts::kPacketBytes, datagram_bytes_);
+    // A receiver may ask for more latency than the frame was sent ahead by. Its stamps make up for
+    // it.
+    const Duration extra =
+        sent_ahead_by_ ? receiver.latency(SRTO_PEERLATENCY) - *sent_ahead_by_ : 0s;
+    // libsrt refuses a time from before the connection.
+    const std::int64_t stamp =
+        std::max(source_time_ - (extra / 1us), srt_connection_time(receiver.id()));
     while (!bytes.empty()) {
       const std::string_view message = text_of(bytes).substr(0, message_bytes);
       SRT_MSGCTRL control = srt_msgctrl_default;
-      // libsrt refuses a time from before the connection.
-      control.srctime = std::max(source_time_, srt_connection_time(receiver.id()));
+      control.srctime = stamp;
       const int size = static_cast<int>(message.size());
       // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): it is given the size.
       if (srt_sendmsg2(receiver.id(), message.data(), size, &control) < 0) {
@@ -99,11 +115,12 @@ class SrtWriter : public OutputWriter {
 
   Worker& worker_;
   size_t datagram_bytes_;
+  std::optional<Duration> sent_ahead_by_;
   std::optional<SrtListener> listener_;
   std::vector<SrtSocket> receivers_;
   /// On libsrt's clock. A receiver releases a packet its latency after this.
   std::int64_t source_time_ = 0;
-  size_t described_receivers_ = 0;
+  Duration stamp_holds_for_ = kForever;
 };
 
 }  // namespace

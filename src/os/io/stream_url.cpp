@@ -131,6 +131,19 @@ struct Option {
     if (!(ms >= 0 && ms < 20'000)) fail("{0} must be from 0 to under 20 s, as in {0}=120ms", key);
     return from_ms(ms);
   }
+
+  /// An edge counts as dark when no output has taken a frame a second after its deadline.
+  [[nodiscard]] Duration offset() const {
+    const std::string_view text = std::string_view(value).substr(value.starts_with('+') ? 1 : 0);
+    double count = 0;
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
+    const std::string_view unit(end, text.end());
+    const double ms = unit == "s" ? count * 1000 : count;
+    if (error != std::errc{} || !is_one_of(unit, {"", "ms", "s"}) || !(ms >= -5000 && ms <= 800)) {
+      fail("offset must be a time from -5s (earlier) to 800ms (later), as in offset=-40ms");
+    }
+    return from_ms(ms);
+  }
 };
 
 class Parser {
@@ -229,6 +242,11 @@ class Parser {
     const std::string_view key = option.key;
     if (!input_ && key == "pace") {
       url_.paced = option.flag();
+    } else if (!input_ && key == "offset") {
+      url_.offset = option.offset();
+    } else if (!input_ && key == "ahead") {
+      if (is_udp()) fail("UDP and RTP do not know their receiver's buffer; write offset=-50ms");
+      url_.ahead = option.flag();
     } else if (key == "open") {
       open_ = option.flag();
     } else if (is_one_of(key, {"pkt_size", "payloadsize", "payload_size"})) {
@@ -274,7 +292,7 @@ class Parser {
                                 "rtcp_port", "localrtcpport", "local_rtcpport"})) {
       // Those are other programs' tuning, which is not needed here.
       fail_unknown(key, input_ ? "interface, source or open"
-                               : "pace, pkt_size, ttl, tos, interface or localport");
+                               : "pace, offset, pkt_size, ttl, tos, interface or localport");
     }
   }
 
@@ -363,7 +381,6 @@ class Parser {
   }
 
   void check_rist() const {
-    if (!input_) fail("RIST is not an output yet");
     if (url_.key_bytes && url_.passphrase.empty()) fail("aes-type needs a secret");
     if (!url_.rist_simple) return;
     if (!url_.passphrase.empty()) fail("the simple profile cannot encrypt; use the main one");

@@ -26,6 +26,10 @@ struct StreamUrl {
   size_t datagram_bytes = 1316;
   /// An output spreads each frame over its span.
   bool paced = false;
+  /// Moves an output's deadline, later if it is positive.
+  Duration offset{};
+  /// An SRT or RIST output is sent early by its receiver's buffer, to come out at the deadline.
+  bool ahead = false;
 
   /// Something that the operator should hear at the start, or nothing.
   std::string caution;
@@ -58,6 +62,9 @@ struct StreamUrl {
   // Files.
   std::filesystem::path path;
   bool loop = false;
+
+  /// From a frame's deadline to when this output is given it.
+  [[nodiscard]] Duration shift() const { return ahead ? offset - latency : offset; }
 
   bool operator==(const StreamUrl&) const = default;
 };

@@ -93,6 +93,16 @@ TEST(StreamUrl, ReadsRistAsItsToolsSpellIt) {
   EXPECT_TRUE(input("rist://192.0.2.9:9000?profile=simple").rist_simple);
 }
 
+TEST(StreamUrl, AnOutputIsShiftedByItsOffsetAndAheadByItsBuffer) {
+  EXPECT_EQ(output("rtp://:6000?offset=+0.5s").shift(), 500ms);
+  EXPECT_EQ(output("srt://:9000?offset=-40&ahead=1").shift(), -160ms);
+  EXPECT_EQ(output("rist://@:9000?ahead=1&buffer=200").shift(), -200ms);
+  for (const std::string offset : {"", "soon", "nan", "1s", "-6s", "4us"}) {
+    EXPECT_THAT(parse_output_url("udp://:6000?offset=" + offset).error(), HasSubstr("-40ms"));
+  }
+  EXPECT_THAT(parse_output_url("udp://:6000?ahead=1").error(), HasSubstr("offset=-50ms"));
+}
+
 TEST(StreamUrl, ReadsSrtAndKeepsItsSecretsOutOfTheName) {
   const StreamUrl url =
       output("srt://cdn.example:9000?passphrase=open%26sesame&streamid=#!::r=a,m=publish");

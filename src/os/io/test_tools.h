@@ -143,7 +143,7 @@ class TestOutputs {
   void play(const std::vector<Bytes>& frames, Duration span = 4ms, Duration slack = 1min) {
     for (const Bytes& bytes : frames) {
       const LocalTime now = local_now();
-      outputs.write(next_frame(bytes, span), now + slack);
+      outputs.write({next_frame(bytes, span), now + slack});
       sleep_until(now + span);
     }
   }

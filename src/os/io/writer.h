@@ -28,8 +28,12 @@ class OutputWriter {
   virtual size_t send(const Piece& piece) = 0;
   /// Becomes writable when send() can take more. Without one, send() is tried again in a moment.
   [[nodiscard]] virtual int descriptor() const { return -1; }
-  /// Called between frames, and a few times a second when there are none.
+  /// For a writer with a connection: keeps it up and reports on it. Called many times a second.
   virtual void tend() {}
+  /// Otherwise it is still calling, and frames are dropped.
+  [[nodiscard]] virtual bool can_deliver() const { return true; }
+  /// If it stamps its packets: how late one may leave, and still reach its receivers in time.
+  [[nodiscard]] virtual Duration stamp_holds_for() const { return {}; }
   /// Such as "sending to 192.0.2.1:6000".
   [[nodiscard]] virtual std::string describe() const = 0;
 };
@@ -38,6 +42,7 @@ class OutputWriter {
 
 std::unique_ptr<OutputWriter> open_udp_writer(const StreamUrl& url);
 std::unique_ptr<OutputWriter> open_srt_writer(const StreamUrl& url, Worker& worker);
+std::unique_ptr<OutputWriter> open_rist_writer(const StreamUrl& url, Worker& worker);
 /// A recording, a named pipe or standard output.
 std::unique_ptr<OutputWriter> open_file_writer(const StreamUrl& url);
 
