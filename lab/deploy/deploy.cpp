@@ -150,6 +150,7 @@ void deploy(const World& world, const std::vector<Places>& places,
     for (const HostPort& place : places[node]) {
       if (places[node].size() > 1) file.lines.emplace_back(place.host, "");
     }
+    if (role == Role::kSource) file.rights = world.rights(authority, now);
     write_node(folder, file, world.admit(authority, node, random_seed(), now, now + kKeyLife));
   }
 }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <sstream>
 
 #include "app/config/config.h"
@@ -80,6 +81,27 @@ TEST_F(DeployTest, ASecondAddressIsASecondLine) {
   EXPECT_THAT(read_config(folder.path() / "na-edge-0.toml").join,
               ElementsAre(HostPort{"192.0.2.1", 7100}, HostPort{"198.51.100.1", 7100},
                           HostPort{"a", 7000}));
+}
+
+TEST_F(DeployTest, GivesEachEdgeItsOwnFeedsAndEachTwinItsSite) {
+  const World feeds(parse_scenario(R"(
+    latency_ms = 900
+    source = { region = "a" }
+    region = [{ name = "a", relays = 0, edges = 1, twins = true }, { name = "b", relays = 0, edges = 1 }]
+    extra_feed = [{ name = "one", regions = ["b"] }, { name = "two", regions = ["a"] }])",
+                                   "feeds", {}, Needs::kNodesOnly));
+  std::istringstream lines("source s\na-edge-0 e\na-twin-0 t\nb-edge-0 b\n");
+  deploy(feeds, read_hosts(feeds, lines, "hosts"), folder.path());
+
+  const Config source = read_config(folder.path() / "source.toml");
+  EXPECT_EQ(source.feeds.size(), 3);
+  EXPECT_FALSE(source.rights.empty());
+  const Config twin = read_config(folder.path() / "a-twin-0.toml");
+  EXPECT_EQ(twin.node.site, "a-edge-0");
+  EXPECT_EQ(twin.feeds.size(), 2);
+  std::ostringstream text;
+  text << std::ifstream(folder.path() / "a-twin-0.toml").rdbuf();
+  EXPECT_THAT(text.str(), HasSubstr("udp://127.0.0.1:6002"));
 }
 
 TEST_F(DeployTest, NamesEachMistake) {

@@ -45,6 +45,7 @@ toml::table to_table(const NodeFile& file) {
   if (settings.public_address) table.insert("public_address", settings.public_address->to_string());
   if (settings.site) table.insert("site", *settings.site);
   if (settings.trusted_clock) table.insert("trusted_clock", true);
+  if (!file.rights.empty()) table.insert("rights", file.name + ".rights");
   toml::table extra_feeds;
   for (const auto& [name, url] : file.feeds) {
     toml::table& feed = name == kMainFeed
@@ -90,6 +91,7 @@ NodeFile describe_node(const World& world, NodeIndex node,
 void write_node(const std::filesystem::path& folder, const NodeFile& file,
                 const Credentials& credentials) {
   save_credentials(folder / (file.name + ".key"), credentials);
+  if (!file.rights.empty()) save_rights(folder / (file.name + ".rights"), file.rights);
 
   const std::filesystem::path path = folder / (file.name + ".toml");
   std::ofstream out(path);

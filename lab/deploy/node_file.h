@@ -21,6 +21,8 @@ struct NodeFile {
   std::vector<std::pair<std::string, std::string>> lines;
   /// A source's inputs, or an edge's outputs, by the feed's name. The main feed comes first.
   std::vector<std::pair<std::string, std::string>> feeds;
+  /// For a source: the table of rights, if there is one.
+  std::vector<ControlRecord> rights;
   StatusSettings status;
   /// Serves viewers without a token, if given.
   std::optional<Address> viewers_listen;
@@ -32,7 +34,7 @@ NodeFile describe_node(const World& world, NodeIndex node,
                        const std::function<std::string(size_t feed)>& url_of,
                        const std::function<std::vector<std::string>(NodeIndex)>& places_of);
 
-/// Writes NAME.toml and NAME.key, over any that are there.
+/// Writes NAME.toml, NAME.key and any NAME.rights, over any that are there.
 void write_node(const std::filesystem::path& folder, const NodeFile& file,
                 const Credentials& credentials);
 

@@ -80,7 +80,7 @@ void add_deploy(CLI::App& app) {
     std::ifstream hosts(options->hosts);
     deploy(world, read_hosts(world, hosts, options->hosts), options->out);
     fmt::print(
-        "Wrote {} nodes to {}. Copy NAME.toml and NAME.key to each machine, and there run\n"
+        "Wrote {} nodes to {}. Copy the files NAME.* to each machine, and there run\n"
         "`lockstep run NAME.toml`. Keep feed.admitting-key, which admits nodes, off them.\n",
         world.size(), options->out);
   });

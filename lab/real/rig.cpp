@@ -109,6 +109,8 @@ Command Rig::prepare_node(const Placement& place) {
   // The usual port would do for only one node of this machine.
   file.status.listen = place.feed;
   if (world_.nodes()[place.node].viewers > 0) file.viewers_listen = place.listen;
+  if (spec.role == Role::kSource)
+    file.rights = world_.rights(world_.authority(), clock_.date_at_zero);
   if (options_.adjust_file) options_.adjust_file(places_, place.node, file);
   write_node(folder_.path(), file, world_.credentials(place.node, clock_.date_at_zero));
   Command command = node_command(folder_.path(), file.name);

@@ -96,6 +96,17 @@ TEST(RigTest, FfmpegDecodesWhatFfmpegEncodedAcrossTwoLossyHops) {
   EXPECT_GE(frames, 60);
 }
 
+TEST(RigTest, ASiteOfTwoHostsOnTwoLinesPlaysTwoFeedsThroughTheLossOfEach) {
+  const World world(parse_scenario(
+      kChain, "site",
+      {"region.a.twins=true", "region.a.edge_lines=2", "extra_feed=[{name='b', regions=['a']}]",
+       "fault=[{at_s=1, do='kill', node='a-edge-0'},"
+       "{at_s=2, do='line_down', node='a-twin-0', line=0}]"}));
+  const Report report = run_and_demand_every_frame(world, {});
+  EXPECT_EQ(report.due, 2 * 4 * 30);
+  EXPECT_GT(report.edges.at(0).excused, 0);
+}
+
 TEST(RigTest, ANodeThatCannotStartIsNamedWithItsLastWords) {
   const World world(parse_scenario(kChain, "chain"));
   RigOptions options;

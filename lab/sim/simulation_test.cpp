@@ -34,6 +34,17 @@ TEST(Simulation, ReplaysFromItsSeedOnAnyNumberOfThreads) {
   EXPECT_NE(simulate(World(other)).wire, simulate(world).wire);
 }
 
+TEST(Simulation, ReplaysDownloadsSecondLinesAndExtraFeedsOnAnyNumberOfThreads) {
+  const World world = small(
+      "two-lines", {"region.*.edges=1", "seconds=3", "extra_feed=[{name='b', regions=['eu']}]",
+                    "fault=[{at_s=0, do='throttle', node='*-edge-0', mbps=[5, 10]},"
+                    "{at_s=0, for_s=2, do='download', node='eu-edge-0', peer='na-edge-0'}]"});
+  const Report report = simulate(world);
+  EXPECT_GT(report.download_mbps, 0);
+  EXPECT_GT(report.feeds.at(1).edges.at(0).output, 0);
+  EXPECT_EQ(to_json(simulate(world, {.threads = 3})), to_json(report));
+}
+
 TEST(Simulation, IsNotChangedByBeingWatched) {
   const World world = small("one-path", {"seconds=5"});
   int seen = 0;
