@@ -176,6 +176,14 @@ TEST_F(DishonestClock, AnEdgeThatLiesInItsReportsMovesNobodyFar) {
   EXPECT_LT(cluster->run(30s), 3);
 }
 
+TEST(ClockReport, TheLargestCanBeRouted) {
+  const ClockReport report{.region = std::string(kMaxNameBytes, 'r'),
+                           .region_correction = 0ns,
+                           .date = DateReport{},
+                           .links = std::vector<LinkReport>(ClockReport::kMostLinks)};
+  EXPECT_LE(encode(ClockMessage::kReport, report).size(), kRoutedMessageBytes);
+}
+
 TEST_F(DishonestClock, DamagedReportsAreHarmless) {
   start({}, "edge-2-1");
   Random& random = cluster->network.random;

@@ -128,15 +128,20 @@ PeerClock::Clear PeerClock::guess_clear_direction(const Delays& heights,
     if (std::abs(heights.back + error) < kNearFloor) return Clear::kBack;
     if (expected->locked) return Clear::kNeither;
   }
-  if (batch_.size() < kSmallBatch) return Clear::kNeither;
 
   // Many packets in a clear direction come close to the quickest, while a queue wanders.
   std::vector<double> outward;
   std::vector<double> back;
+  const Duration span = last_exchange_ - batch_.front().arrived;
+  LocalTime taken = kLongAgo;
   for (const Exchange& one : batch_) {
+    // Evenly in time, or a burst of probes would make one moment pass for a long calm.
+    if (one.arrived - taken < span / kLargeBatch) continue;
+    taken = one.arrived;
     outward.push_back(least_of({&one, 1}).outward);
     back.push_back(least_of({&one, 1}).back);
   }
+  if (outward.size() < kSmallBatch) return Clear::kNeither;
   std::ranges::sort(outward);
   std::ranges::sort(back);
   // How far above the quickest the quickest part reaches, against what jitter would explain.
@@ -151,7 +156,7 @@ PeerClock::Clear PeerClock::guess_clear_direction(const Delays& heights,
   }
   // A queue can rest for seconds, so it takes a long calm to show that one has gone.
   const Duration calm = path_.outward_queued && path_.back_queued ? kFreshFor - 1s : kShortestCalm;
-  if (last_exchange_ - batch_.front().arrived < calm) return Clear::kNeither;
+  if (span < calm) return Clear::kNeither;
   if (spread(outward, 2) < 1 && spread(back, 2) > 3) return Clear::kOutward;
   if (spread(back, 2) < 1 && spread(outward, 2) > 3) return Clear::kBack;
   return Clear::kNeither;
