@@ -30,16 +30,6 @@ constexpr Duration kFreshFor = 12s;
 constexpr Duration kShortestCalm = 750ms;
 constexpr Duration kBoundStandsFor = 3s;
 
-/// Designs under comparison. The last two never ask which direction has the queue.
-enum class Design : std::uint8_t {
-  kFloors,
-  /// Every batch gives its midpoint, with half of its excess round trip as the uncertainty.
-  kWeighByUncertainty,
-  /// A batch with any excess round trip is dropped.
-  kDropQueued,
-};
-constexpr Design kDesign = Design::kFloors;
-
 using Clear = PeerClock::Clear;
 
 /// What the line's offset lacks, if the `clear` directions are `noise` above their floors.
@@ -132,8 +122,6 @@ void PeerClock::search(std::optional<Expected> expected) {
 
 PeerClock::Clear PeerClock::guess_clear_direction(const Delays& heights,
                                                   std::optional<Expected> expected) const {
-  if (kDesign == Design::kWeighByUncertainty) return Clear::kBoth;
-  if (kDesign == Design::kDropQueued) return Clear::kNeither;
   if (expected) {
     const double error = to_seconds(expected->offset - line().offset);
     if (std::abs(heights.outward - error) < kNearFloor) return Clear::kOutward;
@@ -207,8 +195,6 @@ void PeerClock::track() {
   // A direction that has been rising gently is followed a little further.
   if (std::min(heights.outward, heights.back) > near_floor() * (trend_ ? 2 : 1))
     clear = Clear::kNeither;
-  if (kDesign == Design::kDropQueued) clear = Clear::kNeither;
-  if (kDesign == Design::kWeighByUncertainty) clear = Clear::kBoth;
   if (heights.sum() <= tolerance(batch_size())) clear = Clear::kBoth;
   if (clear == Clear::kNeither) {
     trend_.reset();
