@@ -151,12 +151,12 @@ TEST_F(DishonestClock, AClaimedCorrectionOrDateDoesNotMoveAnotherRegionsOnlyEdge
 }
 
 TEST_F(DishonestClock, ASecondTrustedClockCannotMoveARegionThatHasOne) {
-  start({.shared_unevenness = 0.2, .trusted_clocks = true}, "edge-2-0");
+  start({.shared_unevenness = 0.2, .trusted_clocks = true}, "edge-2-1");
   for (const Duration by : {-15ms, 15ms}) {
-    forge([by](ClockReport& report) {
+    forge([&](ClockReport& report) {
+      const Duration date = kTestDate.time_since_epoch() + (cluster->network.now - liar->local());
       report.region = "region-1";
-      report.date.value().date.offset += by;
-      report.date.value().suspect = false;
+      report.date = {.date = {liar->local(), date + by}};
       for (LinkReport& link : report.links) link.bound = 0;
     });
     EXPECT_LT(cluster->run(20s), 4) << to_ms(by);

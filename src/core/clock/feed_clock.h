@@ -1,15 +1,15 @@
 #pragma once
 
-#include <memory>
-#include <optional>
+// One node's mapping from its oscillator to feed time, and the protocol that keeps it. Neighbours
+// measures the peers that PeerChoice names, the leading source's Solver turns all nodes' links into
+// mappings, and Steering decides whether the result is good enough to play by.
 
-#include "core/link/router.h"
+#include "core/clock/date_watch.h"
+#include "core/clock/peer_choice.h"
+#include "core/clock/solver.h"
+#include "core/clock/steering.h"
 
 namespace lockstep {
-
-/// Names one run of feed time. It lasts through a source's restart or a takeover, and changes only
-/// when a source starts with nobody to ask. Readings of different timelines never mix.
-enum class TimelineId : std::uint64_t {};
 
 struct ClockSettings {
   std::string region;
@@ -17,36 +17,10 @@ struct ClockSettings {
   bool trusted = false;
 };
 
-struct ClockStatus {
-  bool locked = false;
-  /// Running on its last solution, with no fresh one.
-  bool holdover = false;
-  /// Other edges cannot be reached, so only relays and sources are measured.
-  bool servers_only = false;
-  bool using_trusted_clock = false;
-  std::uint16_t links = 0;
-  /// Assumes that paths are uneven independently of each other.
-  Duration estimated_error{};
-  /// Holds however uneven the paths are.
-  Duration guaranteed_error{};
-  /// How fast the oscillator runs against feed time.
-  float rate_ppm = 0;
-  /// This node's own clock messages, sent and received, with their IP headers.
-  std::uint64_t traffic_bytes = 0;
-
-  static auto fields(auto& self) {
-    return std::tie(self.locked, self.holdover, self.servers_only, self.using_trusted_clock,
-                    self.links, self.estimated_error, self.guaranteed_error, self.rate_ppm,
-                    self.traffic_bytes);
-  }
-};
-
-/// One node's mapping from its oscillator to feed time, and the protocol that keeps it.
 class FeedClock {
  public:
   FeedClock(ClockSettings settings, std::uint64_t seed, FeedLinks& links, Router& router,
             EventSink& events);
-  ~FeedClock();
   FeedClock(const FeedClock&) = delete;
   FeedClock& operator=(const FeedClock&) = delete;
 
@@ -59,14 +33,14 @@ class FeedClock {
   void set_leading(LocalTime now, bool leading);
 
   /// Whether to_feed and to_local are roughly right: good for repair deadlines, not for playout.
-  [[nodiscard]] bool has_mapping() const;
+  [[nodiscard]] bool has_mapping() const { return steering_.has_mapping(); }
   /// Whether the skew promise holds.
-  [[nodiscard]] bool locked(LocalTime now) const;
+  [[nodiscard]] bool locked(LocalTime now) const { return steering_.locked(now); }
   // Cheap enough for every packet. They need a mapping.
-  [[nodiscard]] FeedTime to_feed(LocalTime time) const;
-  [[nodiscard]] LocalTime to_local(FeedTime time) const;
+  [[nodiscard]] FeedTime to_feed(LocalTime time) const { return steering_.output().to_feed(time); }
+  [[nodiscard]] LocalTime to_local(FeedTime time) const { return steering_.output().to_local(time); }
   /// Three standard deviations, as in ClockStatus; zero unless locked.
-  [[nodiscard]] Duration estimated_error(LocalTime now) const;
+  [[nodiscard]] Duration estimated_error(LocalTime now) const { return steering_.status(now).estimated_error; }
 
   [[nodiscard]] ClockStatus status(LocalTime now) const;
 
@@ -83,8 +57,42 @@ class FeedClock {
   [[nodiscard]] LocalTime next_wake() const;
 
  private:
-  class State;
-  std::unique_ptr<State> state_;
+  void handle_report(LocalTime now, const Sender& sender, ClockReport report);
+  void handle_solution(LocalTime now, const Solution& solution);
+  void handle_verdict(DateVerdict verdict);
+  void change_timeline(LocalTime now, TimelineId timeline);
+  void begin_era(LocalTime now);
+  void review(LocalTime now);
+  void publish(LocalTime now);
+  void choose_peers(LocalTime now);
+  void send_report(LocalTime now);
+  void deliver(LocalTime now, NodeId to, const Solution& solution);
+  void report_route_change(LocalTime now, const Peer& peer);
+  ByteView counted(ByteView message);
+
+  ClockSettings settings_;
+  Random random_;
+  NodeId id_;
+  Router& router_;
+  EventSink& events_;
+
+  OwnClock own_;
+  Neighbours neighbours_;
+  PeerChoice choice_;
+  Steering steering_;
+  DateWatch date_;
+  std::optional<Solver> solver_;
+
+  Duration report_every_ = 1s;
+  std::optional<Duration> region_correction_;
+  DateVerdict verdict_ = DateVerdict::kUnused;
+  LocalTime last_route_event_ = kLongAgo;
+  LocalTime last_date_step_ = kLongAgo;
+  std::uint64_t traffic_bytes_ = 0;
+
+  LocalTime next_review_ = kNever;
+  LocalTime next_choice_ = kLongAgo;
+  LocalTime next_report_ = kLongAgo;
 };
 
 }  // namespace lockstep

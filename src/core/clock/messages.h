@@ -9,8 +9,9 @@
 
 #include "core/base/address.h"
 #include "core/base/identity.h"
-#include "core/clock/feed_clock.h"
+#include "core/clock/clock_status.h"
 #include "core/clock/line.h"
+#include "core/link/router.h"
 
 namespace lockstep {
 

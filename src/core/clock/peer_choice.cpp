@@ -13,11 +13,6 @@ constexpr size_t kRelaysOfServer = 8;
 constexpr Duration kRecently = 2s;
 constexpr Duration kWaitForEdges = 6s;
 
-/// Each node ranks the servers in an order of its own, which spreads the load.
-std::uint64_t rank(NodeId chooser, NodeId server) {
-  return mix(mix(static_cast<std::uint64_t>(chooser)) + static_cast<std::uint64_t>(server));
-}
-
 }  // namespace
 
 PeerChoice::PeerChoice(std::string region, FeedLinks& links, const Router& router,

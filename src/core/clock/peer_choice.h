@@ -4,6 +4,11 @@
 
 namespace lockstep {
 
+/// Each node ranks its possible peers in an order of its own, which spreads the load.
+inline std::uint64_t rank(NodeId chooser, NodeId peer) {
+  return mix(mix(static_cast<std::uint64_t>(chooser)) + static_cast<std::uint64_t>(peer));
+}
+
 /// Decides whom a node measures, and keeps links to them open: some relays near and far, and the
 /// edges on the roster that the source gave it.
 class PeerChoice {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/clock/peer_choice.h"
 #include "core/clock/statistics.h"
 
 namespace lockstep {
@@ -10,7 +11,8 @@ namespace {
 constexpr size_t kMostMembers = 16384;
 constexpr Duration kSlice = 200us;
 constexpr Duration kBetweenSlices = 1ms;
-constexpr Duration kCostOfSigning = 40us;
+constexpr Duration kCostOfSealing = 40us;
+constexpr size_t kPeersOfEachKind = 4;
 
 /// A mapping further than this from the source's is of no use even as a first guess.
 constexpr Duration kFarthestMapping = 60s;
@@ -28,8 +30,8 @@ constexpr size_t kLeastToOutvoteSource = 3;
 
 }  // namespace
 
-Solver::Solver(NodeId self, const Line& own_mapping, std::uint64_t seed, Deliver deliver)
-    : self_(self), own_mapping_(own_mapping), random_(seed), deliver_(std::move(deliver)) {}
+Solver::Solver(NodeId self, const Line& own_mapping, Deliver deliver)
+    : self_(self), own_mapping_(own_mapping), deliver_(std::move(deliver)) {}
 
 Duration Solver::report_every() const { return std::max<Duration>(1s, 2ms * std::ssize(members_)); }
 
@@ -87,26 +89,16 @@ Work Solver::take_in_reports() {
       const bool new_era = member.waiting->report.era != member.report().era;
       if (new_era || member.waiting->at - member.latest.at > kFadeFor / 4) {
         member.era_seen = member.waiting->at;
-        for (Member::Match& match : member.matches) match.confirmed = now_;
       }
       member.latest = *std::exchange(member.waiting, std::nullopt);
       member.answered = false;
     }
     member.index.reset();
-    member.measured_by = 0;
     if (now_ - member.latest.at <= kFadeFor) {
       member.index = solved_.size();
       solved_.push_back(&member);
     }
     co_yield 400ns;
-  }
-  for (const Member* member : solved_) {
-    for (const Member::Match& match : member->matches) {
-      if (const auto peer = members_.find(match.peer); peer != members_.end()) {
-        ++peer->second.measured_by;
-      }
-    }
-    co_yield 1us;
   }
 }
 
@@ -228,7 +220,38 @@ Solver::Shift Solver::anchor() const {
           std::clamp(own.rate, rate - kMostRateDrag, rate + kMostRateDrag)};
 }
 
-bool Solver::is_ready(const Member& member) const {
+// A few edges in its own region, which pool the region's long paths, and a few outside it. The choice
+// follows from the names alone, so any leader sends a node back to the peers that know its floors.
+Roster Solver::roster_of(std::uint32_t index) const {
+  const Sender& chooser = solved_[index]->sender;
+  std::vector<std::pair<std::uint64_t, const Sender*>> near;
+  std::vector<std::pair<std::uint64_t, const Sender*>> far;
+  for (size_t other = 0; other < solved_.size(); ++other) {
+    const Sender& peer = solved_[other]->sender;
+    const std::uint64_t place = rank(chooser.id, peer.id);
+    // Of two edges only one may choose the other, so that no choice is wasted.
+    if (peer.role != Role::kEdge || chooser.role == Role::kRelay ||
+        (chooser.role == Role::kEdge && place >= rank(peer.id, chooser.id))) {
+      continue;
+    }
+    (mesh_.nodes[other].region == mesh_.nodes[index].region ? near : far).emplace_back(place, &peer);
+  }
+  Roster roster;
+  const auto take = [&](auto& ranked, size_t most) {
+    const auto end = ranked.begin() + std::min<std::ptrdiff_t>(most, std::ssize(ranked));
+    std::ranges::partial_sort(ranked, end);
+    for (const auto& [place, peer] : std::span(ranked.begin(), end)) {
+      roster.push_back({peer->id, peer->address});
+    }
+  };
+  // A source is tied to the mesh best by short paths that the feed does not load.
+  const bool near_only = chooser.role == Role::kSource && near.size() >= 2 * kPeersOfEachKind;
+  take(near, near_only ? 2 * kPeersOfEachKind : kPeersOfEachKind);
+  take(far, near_only ? 0 : kPeersOfEachKind);
+  return roster;
+}
+
+bool Solver::is_ready(const Member& member, const Roster& roster) const {
   // One that nothing measures is better off going by its own oscillator, and knowing that it does.
   const bool alone = member.sender.id == self_ && member.report().links.empty();
   if (!alone && !mesh_.nodes[member.index.value_or(0)].measured) return false;
@@ -246,33 +269,26 @@ bool Solver::is_ready(const Member& member) const {
   // While two sources lead, each sees a part of the mesh, and a locked node is better left alone.
   if (member.report().locked && 3 * known < 2 * live) return false;
   return now_ - member.era_seen >= kPatience ||
-         (now_ - last_newcomer_ >= kQuiet && 3 * to_edges >= 2 * member.matches.size());
+         (now_ - last_newcomer_ >= kQuiet && 3 * to_edges >= 2 * roster.size());
 }
 
 Work Solver::answer_all() {
   const Shift shift = anchor();
   const Duration own_correction = correction_for(members_.at(self_));
-  std::vector<Member*> present;
-  std::ranges::copy_if(solved_, std::back_inserter(present),
-                       [&](const Member* member) { return is_present(*member); });
-  Rosters rosters(members_, present, random_);
   co_yield 300ns * std::ssize(solved_);
 
-  for (size_t index = 0; index < solved_.size(); ++index) {
+  for (std::uint32_t index = 0; index < solved_.size(); ++index) {
     Member& member = *solved_[index];
     if (std::exchange(member.answered, true)) continue;
     Solution solution{member.report().timeline, member.report().era, report_every()};
 
-    // A node keeps an earlier leader's matches until this one has had time to hear from them.
-    const bool may_rematch = member.report().roster == name_of({}) || !member.report().locked ||
-                             now_ - member.era_seen >= 2 * kPatience;
-    rosters.review(now_, member, may_rematch);
-    if (Roster roster = rosters.roster_of(member);
-        may_rematch && name_of(roster) != member.report().roster) {
-      solution.roster = std::move(roster);
-    }
+    // A node keeps an earlier leader's roster until this one has had time to hear from everyone.
+    const bool may_change = member.report().roster == name_of({}) || !member.report().locked ||
+                            now_ - member.era_seen >= 2 * kPatience;
+    const Roster roster = roster_of(index);
+    if (may_change && name_of(roster) != member.report().roster) solution.roster = roster;
 
-    if (is_connected(member) && is_ready(member)) {
+    if (is_connected(member) && is_ready(member, roster)) {
       const Mesh::Node& node = mesh_.nodes[index];
       const Duration correction = correction_for(member);
       Line mapping = corrected(member);
@@ -286,7 +302,7 @@ Work Solver::answer_all() {
                           verdicts_[index]};
     }
     if (solution.plausible()) deliver_(now_, member.sender.id, solution);
-    co_yield kCostOfSigning;
+    co_yield kCostOfSealing + (10ns * std::ssize(solved_));
   }
 }
 

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "core/clock/mesh.h"
-#include "core/clock/rosters.h"
 #include "core/clock/trusted_clocks.h"
 
 namespace lockstep {
@@ -15,13 +15,29 @@ class Solver {
   using Deliver = std::function<void(LocalTime, NodeId, const Solution&)>;
 
   /// `own_mapping` is the source's, and is read at each round.
-  Solver(NodeId self, const Line& own_mapping, std::uint64_t seed, Deliver deliver);
+  Solver(NodeId self, const Line& own_mapping, Deliver deliver);
 
   void handle_report(LocalTime now, const Sender& sender, ClockReport report);
   void advance(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const { return next_wake_; }
 
  private:
+  struct Arrival {
+    ClockReport report;
+    LocalTime at = kLongAgo;
+  };
+  struct Member {
+    Sender sender;
+    Arrival latest;
+    /// Waits for the next round, so that a round sees one report throughout.
+    std::optional<Arrival> waiting;
+    bool answered = true;
+    LocalTime era_seen{};
+    /// Its place in this round's mesh, if its report is recent enough to have one.
+    std::optional<std::uint32_t> index;
+
+    [[nodiscard]] const ClockReport& report() const { return latest.report; }
+  };
   /// Moves every mapping alike.
   struct Shift {
     Duration offset{};
@@ -35,7 +51,8 @@ class Solver {
   void consult_dates();
   [[nodiscard]] Shift anchor() const;
   Work answer_all();
-  [[nodiscard]] bool is_ready(const Member& member) const;
+  [[nodiscard]] Roster roster_of(std::uint32_t index) const;
+  [[nodiscard]] bool is_ready(const Member& member, const Roster& roster) const;
   [[nodiscard]] Duration correction_for(const Member& member) const;
   [[nodiscard]] bool is_present(const Member& member) const;
   [[nodiscard]] Line corrected(const Member& member) const;
@@ -45,10 +62,9 @@ class Solver {
 
   NodeId self_;
   const Line& own_mapping_;
-  Random random_;
   Deliver deliver_;
 
-  Members members_;
+  std::map<NodeId, Member> members_;
   /// What trusted clocks have shown this source, and what nodes say that they showed an earlier
   /// one.
   RegionCorrections corrections_;
