@@ -43,6 +43,7 @@ double error_from(Clear clear, const Delays& heights, double noise) {
 PeerClock::Finding PeerClock::add(const Exchange& exchange, std::optional<Expected> expected) {
   if (exchange.arrived - last_exchange_ > kUncheckedFor) forget_clock();
   last_exchange_ = exchange.arrived;
+  unsettled_ = settled() ? 0 : unsettled_ + 1;
   if (!filter_ || last_exchange_ - quickest_.arrived > kBoundStandsFor ||
       exchange.outward + exchange.back < quickest_.outward + quickest_.back) {
     quickest_ = exchange;
@@ -54,7 +55,6 @@ PeerClock::Finding PeerClock::add(const Exchange& exchange, std::optional<Expect
            (!batch_.empty() && last_exchange_ - batch_.front().arrived > kFreshFor)) {
       batch_.erase(batch_.begin());
     }
-    ++searched_;
     batch_.push_back(exchange);
     if (expected) expected->offset -= path_.bias.value_or(0ns);
     search(expected);
@@ -116,7 +116,6 @@ void PeerClock::search(std::optional<Expected> expected) {
   if (count < 2 * batch_size()) return;
   state_ = State::kTracking;
   has_floors_ = true;
-  searched_ = 0;
   batch_.clear();
 }
 
@@ -284,7 +283,7 @@ void PeerClock::forget_clock() {
   batch_.clear();
   filter_.reset();
   trend_.reset();
-  searched_ = 0;
+  unsettled_ = 0;
   level_ = 0;
 }
 
@@ -305,13 +304,13 @@ void PeerClock::confirm_floors(std::optional<Expected> expected) {
 }
 
 void PeerClock::learn_bias(Duration bias) {
-  if (!sure() || state_ != State::kTracking) return;
+  if (!settled()) return;
   if (to_seconds(abs(bias)) > path_.floors.sum() + kNearFloor) return;
   const Duration known = path_.bias.value_or(bias);
   path_.bias = known + ((bias - known) / 4);
 }
 
-bool PeerClock::hungry() const { return state_ != State::kTracking && searched_ < kMostSearched; }
+bool PeerClock::hungry() const { return !settled() && unsettled_ < kMostSearched; }
 
 bool PeerClock::is_impossible(LocalTime sent_by_peer, LocalTime arrived) const {
   if (!sure() || state_ == State::kFound || arrived - last_exchange_ > kFreshFor) return false;

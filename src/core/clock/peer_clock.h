@@ -113,6 +113,7 @@ class PeerClock {
   void correct(Clear clear, const Delays& heights);
   Finding watch_round_trip(const Delays& least);
 
+  [[nodiscard]] bool settled() const { return floors_confirmed_ && state_ == State::kTracking; }
   /// The least delay each way, by the line.
   [[nodiscard]] Delays least_of(std::span<const Exchange> exchanges) const;
   [[nodiscard]] double jitter_of(std::span<const Exchange> exchanges) const;
@@ -126,8 +127,8 @@ class PeerClock {
 
   State state_ = State::kSearching;
   std::vector<Exchange> batch_;
-  /// Exchanges since the search began.
-  size_t searched_ = 0;
+  /// Exchanges since it was last settled.
+  size_t unsettled_ = 0;
   std::optional<DriftFilter> filter_;
   /// Of the last few seconds. It bounds the error.
   Exchange quickest_{.arrived = kLongAgo};

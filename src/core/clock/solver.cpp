@@ -21,6 +21,9 @@ constexpr Duration kFarthestMapping = 60s;
 constexpr Duration kQuiet = 800ms;
 /// After this long a member is settled on whatever links it has.
 constexpr Duration kPatience = 3500ms;
+/// One that joins a running feed costs frames as it waits, and makes do with a few links sooner.
+constexpr Duration kPatienceOnAir = 800ms;
+constexpr size_t kFewLinks = 3;
 
 // Feed time follows the source's oscillator, unless that would drag the locked nodes further than
 // this in one round. Then it is the source that is wrong: it has restarted, or its rate has moved.
@@ -268,7 +271,8 @@ bool Solver::is_ready(const Member& member, const Roster& roster) const {
   }
   // While two sources lead, each sees a part of the mesh, and a locked node is better left alone.
   if (member.report().locked && 3 * known < 2 * live) return false;
-  return now_ - member.era_seen >= kPatience ||
+  const bool on_air = member.era_seen - members_.at(self_).era_seen > 2 * kPatience;
+  return now_ - member.era_seen >= (on_air && known >= kFewLinks ? kPatienceOnAir : kPatience) ||
          (now_ - last_newcomer_ >= kQuiet && 3 * to_edges >= 2 * roster.size());
 }
 
