@@ -25,16 +25,17 @@ std::optional<Message> parse(ClockMessage type, ByteView bytes) {
 
 }  // namespace
 
-FeedClock::FeedClock(ClockSettings settings, std::uint64_t seed, FeedLinks& links, Router& router, EventSink& events)
-      : settings_(std::move(settings)),
-        random_(seed),
-        id_(links.credentials().certificate.id()),
-        router_(router),
-        events_(events),
-        own_{.era = static_cast<Era>(random_.next()), .era_began = kLongAgo},
-        neighbours_(own_, links, random_.next()),
-        choice_(settings_.region, links, router, neighbours_, events),
-        steering_(events) {}
+FeedClock::FeedClock(ClockSettings settings, std::uint64_t seed, FeedLinks& links, Router& router,
+                     EventSink& events)
+    : settings_(std::move(settings)),
+      random_(seed),
+      id_(links.credentials().certificate.id()),
+      router_(router),
+      events_(events),
+      own_{.era = static_cast<Era>(random_.next()), .era_began = kLongAgo},
+      neighbours_(own_, links, random_.next()),
+      choice_(settings_.region, links, router, neighbours_, events),
+      steering_(events) {}
 
 void FeedClock::handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                                ByteView message) {
@@ -130,8 +131,7 @@ void FeedClock::advance(LocalTime now) {
 }
 
 LocalTime FeedClock::next_wake() const {
-  return std::min(
-      {neighbours_.next_wake(), next_review_, solver_ ? solver_->next_wake() : kNever});
+  return std::min({neighbours_.next_wake(), next_review_, solver_ ? solver_->next_wake() : kNever});
 }
 
 ClockStatus FeedClock::status(LocalTime now) const {
@@ -148,7 +148,6 @@ ByteView FeedClock::counted(ByteView message) {
   traffic_bytes_ += wire_bytes(message);
   return message;
 }
-
 
 void FeedClock::change_timeline(LocalTime now, TimelineId timeline) {
   own_.timeline = timeline;

@@ -38,9 +38,13 @@ class FeedClock {
   [[nodiscard]] bool locked(LocalTime now) const { return steering_.locked(now); }
   // Cheap enough for every packet. They need a mapping.
   [[nodiscard]] FeedTime to_feed(LocalTime time) const { return steering_.output().to_feed(time); }
-  [[nodiscard]] LocalTime to_local(FeedTime time) const { return steering_.output().to_local(time); }
+  [[nodiscard]] LocalTime to_local(FeedTime time) const {
+    return steering_.output().to_local(time);
+  }
   /// Three standard deviations, as in ClockStatus; zero unless locked.
-  [[nodiscard]] Duration estimated_error(LocalTime now) const { return steering_.status(now).estimated_error; }
+  [[nodiscard]] Duration estimated_error(LocalTime now) const {
+    return steering_.status(now).estimated_error;
+  }
 
   [[nodiscard]] ClockStatus status(LocalTime now) const;
 

@@ -223,8 +223,9 @@ Solver::Shift Solver::anchor() const {
           std::clamp(own.rate, rate - kMostRateDrag, rate + kMostRateDrag)};
 }
 
-// A few edges in its own region, which pool the region's long paths, and a few outside it. The choice
-// follows from the names alone, so any leader sends a node back to the peers that know its floors.
+// A few edges in its own region, which pool the region's long paths, and a few outside it. The
+// choice follows from the names alone, so any leader sends a node back to the peers that know its
+// floors.
 Roster Solver::roster_of(std::uint32_t index) const {
   const Sender& chooser = solved_[index]->sender;
   std::vector<std::pair<std::uint64_t, const Sender*>> near;
@@ -237,7 +238,8 @@ Roster Solver::roster_of(std::uint32_t index) const {
         (chooser.role == Role::kEdge && place >= rank(peer.id, chooser.id))) {
       continue;
     }
-    (mesh_.nodes[other].region == mesh_.nodes[index].region ? near : far).emplace_back(place, &peer);
+    (mesh_.nodes[other].region == mesh_.nodes[index].region ? near : far)
+        .emplace_back(place, &peer);
   }
   Roster roster;
   const auto take = [&](auto& ranked, size_t most) {
