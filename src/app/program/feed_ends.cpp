@@ -26,7 +26,8 @@ void FeedEnds::add(const Config& config) {
     }
     if (!ends->destinations) continue;
     ends->destinations->set_outputs(feed.outputs);
-    if (viewers_) ends->destinations->set_viewers(*viewers_, name, name == set);
+    if (viewers_)
+      ends->destinations->set_viewers(*viewers_, name, name == set || config.feeds.size() == 1);
   }
 }
 
