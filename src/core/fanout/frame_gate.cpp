@@ -3,32 +3,36 @@
 namespace lockstep {
 namespace {
 
-/// With this much headroom a link can guard every symbol and still gain.
-constexpr double kWide = 2.4;
 /// Repairs take this much.
 constexpr double kThin = 1.1;
 /// With less time left than this, groups are too short for the parity that a narrow link has.
 constexpr Duration kTooClose = 100ms;
+/// A wide link has pulled clear by then.
+constexpr Duration kTimeToPullClear = 120ms;
+/// Leaving frames out gains nothing unless newer ones are waiting.
+constexpr Duration kBacklog = 250ms;
 /// Leaves an edge that was cut off 1.2 s to reach its supplier, of the 2 s in which it must play.
 constexpr Duration kWellClear = 800ms;
 constexpr Duration kLongestGroup = 10s;
 
 }  // namespace
 
-bool FrameGate::admits(Seq seq, const Stream::Slot& slot, const Service& service, FeedTime now,
-                       Duration age) {
+bool FrameGate::admits(const Stream& stream, Seq seq, const Service& service,
+                       const SendTurn& turn) {
+  const Stream::Slot& slot = *stream.find(seq);
   if (std::exchange(frame_start_, seq - slot.index) == seq - slot.index) return open_;
+  const FeedTime now = turn.feed_now;
   const Duration time_left = slot.deadline() - service.terms.last_lead - now;
-  const Duration time_when_fresh = slot.latency - service.terms.last_lead - age;
-  const bool is_clear = time_left >= std::min(kWellClear, time_when_fresh * 2 / 3);
-  const bool is_too_close = time_left < std::min(kTooClose, time_when_fresh / 4);
+  const Duration time_when_fresh = slot.latency - service.terms.last_lead - turn.age;
+  const bool has_backlog = stream.newest_capture() > slot.capture + kBacklog;
+  const bool is_clear = !has_backlog || time_left >= std::min(kWellClear, time_when_fresh * 2 / 3);
+  const bool is_too_close = has_backlog && time_left < kTooClose;
+  close_since_ = is_too_close ? std::optional(close_since_.value_or(now)) : std::nullopt;
   const Duration group = slot.capture - keyframe_at_;
   if (slot.keyframe) keyframe_at_ = slot.capture;
 
-  if (service.headroom >= kWide) {
-    open_ = true;
-  } else if (service.headroom >= kThin || (!slot.keyframe && group > kLongestGroup)) {
-    open_ = open_ ? !is_too_close : is_clear;
+  if (service.headroom >= kThin || (!slot.keyframe && group > kLongestGroup)) {
+    open_ = open_ ? now < close_since_.value_or(now) + kTimeToPullClear : is_clear;
   } else if (slot.keyframe) {
     // The last group's length stands for this one's.
     const double lost_seconds =

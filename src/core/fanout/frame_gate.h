@@ -2,13 +2,13 @@
 
 // Decides which frames to start on a link that has little to spare.
 //
-// A wide link sends everything that can still arrive in time. A narrow one that did so would stay
-// at the deadline, where each frame needs more parity than the link can carry, and would spoil
-// them all. So it leaves frames out until it is well clear. A link that is too thin for the feed
-// leaves out whole groups of pictures, since the rest of a spoiled group cannot be decoded.
+// A link sends everything that can still arrive in time, oldest first. If that leaves it working at
+// the deadline, each frame needs more parity than it can carry, and it spoils them all while newer
+// ones wait. So a link that does not soon pull clear leaves frames out until it is. One that is too
+// thin for the feed leaves out whole groups of pictures, since the rest of a spoiled group cannot
+// be decoded.
 
-#include "core/feed/messages.h"
-#include "core/feed/stream.h"
+#include "core/fanout/outlet.h"
 
 namespace lockstep {
 
@@ -24,14 +24,15 @@ struct Service {
 
 class FrameGate {
  public:
-  /// Call it for the stripe's symbols in order. `age` is that of a symbol that has just come.
-  bool admits(Seq seq, const Stream::Slot& slot, const Service& service, FeedTime now,
-              Duration age);
+  /// Call it for the stream's symbols in order.
+  bool admits(const Stream& stream, Seq seq, const Service& service, const SendTurn& turn);
 
  private:
   Seq frame_start_ = 0;
   bool open_ = true;
   FeedTime keyframe_at_{};
+  /// Since when frames have been started too close to their deadline.
+  std::optional<FeedTime> close_since_;
 };
 
 }  // namespace lockstep

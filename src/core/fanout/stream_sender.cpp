@@ -16,12 +16,19 @@ constexpr double kLossMargin = 0.02;
 constexpr Duration kLeastGathering = 15ms;
 /// Parity may take this much of a link's headroom. The rest is for catching up.
 constexpr double kHeadroomForParity = 0.7;
-constexpr double kMostRowsSaved = kMaxParityRows;
+/// How much of the feed's time may be saved up as parity, for a link's worst moments.
+constexpr double kSecondsSaved = 0.15;
+constexpr double kLeastRowsSaved = 16;
 /// Stands for a packet that has not left yet.
 constexpr LinkNumber kPending = (LinkNumber{1} << 56U) - 1;
 
 bool is_useless(const Stream::Slot& slot, const Service& service, FeedTime now) {
   return slot.deadline() < now + service.terms.useless_lead;
+}
+
+double most_rows_saved(const Stream& stream) {
+  const double bytes = kSecondsSaved * stream.record().beacon.body.bits_per_second / 8;
+  return std::max(kLeastRowsSaved, bytes / static_cast<double>(stream.symbol_bytes()));
 }
 
 }  // namespace
@@ -31,7 +38,7 @@ StreamSender::StreamSender(const Stream& stream)
       sent_(stream.begin_seq()),
       reported_end_(stream.begin_seq()),
       next_new_(stream.begin_seq()),
-      rows_earned_(kMostRowsSaved) {}
+      rows_earned_(most_rows_saved(stream)) {}
 
 StreamSender::GuardTime StreamSender::guard_time(const Stream::Slot& slot, const Sent& sent,
                                                  const Service& service) {
@@ -89,7 +96,7 @@ void StreamSender::send(const Stream& stream, const Service& service, Outlet& ou
   for (; next_new_ < stream.end_seq() && outlet.has_room(); ++next_new_) {
     const Stream::Slot* slot = stream.find(next_new_);
     if (slot != nullptr && !service.terms.stripe.empty() &&
-        !gate_.admits(next_new_, *slot, service, outlet.now(), outlet.turn().age)) {
+        !gate_.admits(stream, next_new_, service, outlet.turn())) {
       sent_[next_new_].stage = Stage::kLeftOut;
     } else if (!pick(next_new_, stream, service, outlet)) {
       wanted_.push_back(next_new_);
@@ -136,8 +143,8 @@ void StreamSender::send_picked(const Stream& stream, const Service& service, Out
     }
   }
   const double rows_each = kHeadroomForParity * std::max(service.headroom - 1.05, 0.05);
-  rows_earned_ =
-      std::min(rows_earned_ + (rows_each * static_cast<double>(picked_.size())), kMostRowsSaved);
+  rows_earned_ = std::min(rows_earned_ + (rows_each * static_cast<double>(picked_.size())),
+                          most_rows_saved(stream));
   picked_.clear();
 }
 

@@ -73,7 +73,7 @@ inline constexpr double kFullPace = 6;
 /// What the feed takes on the wire with no loss.
 inline double wire_bps(const Beacon& beacon) { return (1.07 * beacon.bits_per_second) + 50e3; }
 inline double full_pace_bps(const Beacon& beacon) {
-  return std::max(10e6, kFullPace * beacon.bits_per_second);
+  return std::max(6e6, kFullPace * beacon.bits_per_second);
 }
 
 /// An evenly spread share of all symbols. Stripes that do not overlap share no symbol.

@@ -1,7 +1,5 @@
 #include "core/pull/arrivals.h"
 
-#include <cmath>
-
 namespace lockstep {
 namespace {
 
@@ -16,14 +14,16 @@ constexpr Duration kLongestDropout = 1s;
 /// How many packets the two loss figures remember.
 constexpr double kRecentPackets = 250;
 constexpr double kSteadyPackets = 2000;
-constexpr Duration kForgetAfter = 2s;
+/// What an old figure is worth after a pause.
+constexpr double kPriorPackets = 10;
+constexpr Duration kForgetAfter = 700ms;
 
 }  // namespace
 
 void Arrivals::add(LocalTime arrived, std::uint32_t link_number, size_t message_bytes,
                    Duration transit) {
   while (!gaps_.empty() && gaps_.front().noticed + kLongestReordering < arrived) gaps_.pop_front();
-  if (arrived > last_at_ + kForgetAfter) recent_loss_ = steady_loss_ = 0;
+  if (arrived > last_at_ + kForgetAfter) packets_measured_ = 0;
 
   const LinkNumber number = unwrap(link_number, highest_);
   if (number > highest_) {
@@ -62,8 +62,16 @@ Arrivals::Step Arrivals::take_step(LocalTime now, Duration probe_transit) {
   usual_transit_.add(now, mean);
   step.queue = mean - *usual_transit_.get(now);
   step.longest_queue = longest - *usual_transit_.get(now);
-  recent_loss_ += (step.loss() - recent_loss_) * -std::expm1(-step.sent / kRecentPackets);
-  steady_loss_ += (step.loss() - steady_loss_) * -std::expm1(-step.sent / kSteadyPackets);
+  // Until a figure's memory is full, it is the plain mean. A slow feed cannot wait for as many.
+  packets_measured_ += step.sent;
+  const double recent = std::clamp(3 * step.sent, kRecentPackets / 3, kRecentPackets);
+  const auto follow = [&](double& figure, double memory) {
+    const double weight =
+        step.sent / std::min(packets_measured_ + kPriorPackets, memory + step.sent);
+    figure += (step.loss() - figure) * weight;
+  };
+  follow(recent_loss_, recent);
+  follow(steady_loss_, kSteadyPackets);
   // Halves in about a minute.
   reordering_ -= reordering_ / 1000;
   return step;

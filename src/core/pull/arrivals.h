@@ -40,6 +40,8 @@ class Arrivals {
 
   /// Over the last few tenths of a second.
   [[nodiscard]] double recent_loss() const { return recent_loss_; }
+  /// Whether that rests on enough packets to compare with another path's.
+  [[nodiscard]] bool knows_loss() const { return packets_measured_ >= kEnoughPackets; }
   /// Over the last few seconds.
   [[nodiscard]] double steady_loss() const { return steady_loss_; }
   /// Of the last second or two.
@@ -50,6 +52,8 @@ class Arrivals {
   [[nodiscard]] const RateMeter& rate() const { return rate_; }
 
  private:
+  static constexpr double kEnoughPackets = 30;
+
   struct Gap {
     LinkNumber first;
     LinkNumber end;
@@ -70,6 +74,7 @@ class Arrivals {
   RecentMost<Duration> longest_transit_{1s};
   /// Of whole steps' means, so that jitter is not taken for a queue.
   RecentLeast<Duration> usual_transit_{20s};
+  double packets_measured_ = 0;
   double recent_loss_ = 0;
   double steady_loss_ = 0;
 };

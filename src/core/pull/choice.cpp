@@ -9,6 +9,9 @@ namespace {
 
 constexpr unsigned kProbesForDoubt = 2;
 constexpr unsigned kProbesForDeath = 4;
+constexpr Duration kCutOff = 600ms;
+/// More than a burst takes.
+constexpr double kHeavyLoss = 0.38;
 constexpr Duration kTimeToAnswer = 150ms;
 constexpr Duration kTallyTime = 700ms;
 constexpr std::uint64_t kLeastToTally = 20;
@@ -59,7 +62,10 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
   const LocalTime now = situation.now;
   const Supplier& current = *main();
   const Supplier* next = is_quiet ? best_replacement(situation) : nullptr;
-  if (is_quiet && next == nullptr) cut_off_at_ = now;
+  if (std::ranges::all_of(
+          suppliers_, [&](const auto& entry) { return now > entry.second.heard_at() + kCutOff; })) {
+    cut_off_at_ = now;
+  }
   // When this node's own line returns, the main supplier gets time to answer like the rest.
   const bool is_left_behind = next != nullptr && is_further_on(*next) &&
                               now > cut_off_at_ + current.meter.round_trip() + kTimeToAnswer;
@@ -77,6 +83,14 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
   }
   if (current.runs_through(context_.self)) return "its path runs through this node";
   if (current.meter.drops_large()) return "the path drops large packets";
+  const auto loses_far_less = [&](const Supplier* backup) {
+    return now < backup->arrivals.last_at() + 100ms && backup->arrivals.knows_loss() &&
+           backup->arrivals.recent_loss() < current.arrivals.recent_loss() / 2;
+  };
+  if (!is_quiet && current.arrivals.knows_loss() && current.arrivals.recent_loss() > kHeavyLoss &&
+      std::ranges::any_of(ladder_.backups, loses_far_less)) {
+    return "the path loses too much";
+  }
   const bool would_bring_nothing = context_.duty == Duty::kIdle && is_left_behind && is_starved;
   if (!brings_too_little(now) && !would_bring_nothing) return {};
   if (is_starved) return "it has lost the feed";
@@ -106,13 +120,13 @@ bool Choice::is_further_on(const Supplier& other) const {
 Supplier* Choice::best_replacement(const Situation& situation) const {
   const LocalTime now = situation.now;
   return cheapest(suppliers_, [&](const Supplier& supplier) -> std::optional<Duration> {
-    if (&supplier == main() || supplier.fitness(now, context_) < Fitness::kDistrusted ||
-        supplier.meter.has_missed(now, kProbesForDoubt)) {
+    if (&supplier == main() || supplier.fitness(now, context_) < Fitness::kDistrusted) {
       return std::nullopt;
     }
     // The first backups of a relay's children are spread over the survivors.
     return cost_as_main(context_, situation, supplier) + cost_of_starving(context_, supplier) -
            (supplier.use == Use::kFirstBackup ? 1s : 0s) + (supplier.rest.holds(now) ? 1s : 0s) +
+           (supplier.meter.has_missed(now, kProbesForDoubt) ? 10s : 0s) +
            (100 * supplier.distrust.left(now));
   });
 }

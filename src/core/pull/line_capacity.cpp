@@ -13,10 +13,10 @@ constexpr int kRisingSteps = 4;
 /// More than a burst, and for longer.
 constexpr double kHeavyLoss = 0.37;
 constexpr int kHeavySteps = 3;
-/// A line that has less than this many feeds is pushed, and one that has more is kept unqueued.
-constexpr double kEnough = 1.25;
+/// A line is pushed as far as this many feeds need, and beyond that is kept clear of its brim.
+constexpr double kEnough = 1.4;
 constexpr double kPush = 1.04;
-constexpr double kEase = 0.98;
+constexpr double kEase = 0.9;
 /// In a shared queue each flow gets a part in proportion to what it sends, and TCP then yields.
 constexpr double kPushInCrowd = 3;
 constexpr double kMostLossAllowedFor = 0.1;
@@ -75,17 +75,19 @@ void LineCapacity::grow(LocalTime now, const Step& step, double bps, bool has_sw
   if (now > queued_at_ + kQueueShowsLimitFor) {
     found_->bps *= 1 + (kGrowthASecond * to_seconds(step.length));
   }
-  const bool took_all = bps > 0.85 * found_->bps && !has_swelled;
-  if (took_all && now >= found_->in_force_at) bps *= 1 + kGrowthWhenUsed;
+  const bool took_all = bps > 0.72 * found_->bps && !has_swelled;
+  if (took_all && now >= found_->in_force_at + step.length) {
+    found_->bps *= 1 + kGrowthWhenUsed;
+    found_->in_force_at = now + step.round_trip - step.length;
+  }
   found_->bps = std::max(found_->bps, bps);
 }
 
 std::optional<double> LineCapacity::limit(double feed_bps) const {
   if (!found_) return std::nullopt;
-  const double push = crowded_ > 0.25                    ? kPushInCrowd
-                      : found_->bps < kEnough * feed_bps ? kPush
-                                                         : kEase;
-  return found_->bps * push / (1 - std::min(usual_loss_, kMostLossAllowedFor));
+  const double brim = found_->bps / (1 - std::min(usual_loss_, kMostLossAllowedFor));
+  if (crowded_ > 0.25) return kPushInCrowd * brim;
+  return std::clamp(kEnough * feed_bps, kEase * brim, kPush * brim);
 }
 
 }  // namespace lockstep

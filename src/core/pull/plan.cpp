@@ -12,6 +12,7 @@ constexpr Duration kTransitMargin = 8ms;
 constexpr Duration kDropout = 650ms;
 /// Groups of parity cost far more for each member if there is less time than this to gather them.
 constexpr Duration kGroupTime = 60ms;
+constexpr double kLeastGroupBytes = 25'000;
 /// A backup's groups may be shorter, since it seldom has to send many.
 constexpr Duration kBackupGroupTime = 25ms;
 /// Orders leave on a tick, and one may be lost.
@@ -21,6 +22,10 @@ constexpr double kLargestSendBytes = 56'000;
 constexpr Duration kLongestGathering = 80ms;
 /// A line with less than this many feeds has no room for bursts.
 constexpr double kWideLine = 4;
+constexpr double kRoomForParity = 2.8;
+/// A line that carries the feed keeps this much of it for a backup, which shows whose fault a loss
+/// is.
+constexpr double kLeastForBackup = 0.15;
 
 Duration round_of(const Situation& situation, const Supplier& supplier) {
   return supplier.round_trip(situation.now) + kReportDelay;
@@ -57,14 +62,17 @@ void spend_slack(const Situation& situation, const Supplier& carrier, bool is_al
   const Duration round = round_of(situation, carrier);
   const Duration after_dropout = kDropout + last_chance(situation, carrier);
   const Duration wanted = transit + (situation.is_edge ? after_dropout : situation.demand.reserve);
-  const Duration most = latency - carrier.offer.age - kGuardTime - kGroupTime;
-  terms.reserve_is_firm = situation.demand.reserve_is_firm;
-  // A lone path is as cheap as it can be, unless it has shown that it drops out.
-  if (wanted <= most || terms.reserve_is_firm || !is_alone) {
+  const double bps = wire_bps(situation.beacon);
+  const Duration group_time = std::max(kGroupTime, from_seconds(8 * kLeastGroupBytes / bps));
+  const Duration most = latency - carrier.offer.age - kGuardTime - group_time;
+  const bool is_firm = situation.demand.reserve_is_firm;
+  // A narrow line needs its room for repairs. A lone path is kept as cheap as it can be, unless it
+  // has shown that it drops out.
+  if (terms.kbps * 1e3 > kRoomForParity * bps && (wanted <= most || is_firm || !is_alone)) {
     terms.reserve_lead = to_millis16(std::min(wanted, most));
+    terms.reserve_is_firm = is_firm;
   }
 
-  const double bps = wire_bps(situation.beacon);
   if (!situation.is_edge || terms.kbps * 1e3 < kWideLine * bps) return;
   // A symbol waits once to be sent, and each of two rounds of repair waits at both ends.
   const Duration repaired =
@@ -170,7 +178,10 @@ std::vector<Rung> make_plan(const Situation& situation, const Ladder& ladder) {
     const Duration latest = last_chance(situation, *backup);
     const Cover cover = cover_of(situation, *backup, main);
     double& left = left_on_line[backup->path.line];
-    const double bps = left * (is_first && ladder.main_state != MainState::kSending ? 1 : 2.0 / 3);
+    double bps = left * (is_first && ladder.main_state != MainState::kSending ? 1 : 2.0 / 3);
+    if (is_first && situation.line_bps[backup->path.line] > 1.3 * feed_bps) {
+      bps = std::max(bps, kLeastForBackup * feed_bps);
+    }
     // A flow that goes on with no fault is worth it only once, and only where it has room.
     const bool is_worth_it = is_first ? cover == Cover::kOnRequest ||
                                             (cover == Cover::kAlways &&

@@ -5,6 +5,7 @@ namespace {
 
 /// Even in a burst, so many probes in a row are seldom lost.
 constexpr unsigned kProbesForSilence = 8;
+constexpr double kBusyBps = 200e3;
 
 }  // namespace
 
@@ -29,9 +30,15 @@ double Supplier::loss() const {
 }
 
 Duration Supplier::transit(LocalTime now) const {
+  // Of a thousand packets, some meet far more jitter than any of a dozen probes.
+  const Duration spread = meter.slow_transit() - meter.fast_transit();
+  const Duration by_probes =
+      meter.slow_transit() + std::clamp<Duration>((3 * spread) - 10ms, 0ms, 100ms);
   // Beyond a round trip and a long queue, it is a clock or a stamp that is wrong.
-  return std::clamp(arrivals.longest_transit(now).value_or(0ms), meter.slow_transit(),
-                    meter.slow_transit() + meter.round_trip() + 300ms);
+  const Duration by_packets = std::min(arrivals.longest_transit(now).value_or(0ms),
+                                       meter.slow_transit() + meter.round_trip() + 300ms);
+  return arrivals.rate().bps(now) > kBusyBps ? std::max(by_packets, meter.slow_transit())
+                                             : std::max(by_packets, by_probes);
 }
 
 }  // namespace lockstep
