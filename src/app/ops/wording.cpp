@@ -87,6 +87,7 @@ std::string describe(const Incident& incident, UtcTime date) {
   static const std::map<std::string_view, std::string_view> kVerbs{
       {kSilentEpisode, "stopped answering"},
       {kStallEpisode, "stalled"},
+      {kDarkEpisode, "went dark"},
       {"line", "changed line"},
       {"restarted", "restarted"},
       {"stopped", "shut down"},
@@ -107,7 +108,7 @@ std::string describe(const Incident& incident, UtcTime date) {
     return fmt::format("{} missed {}{}{}", who, counted(incident.frames(), "frame"),
                        alone ? "" : " in all", cause);
   }
-  if (entry.kind == kSilentEpisode || entry.kind == kStallEpisode) {
+  if (is_outage(entry)) {
     cause = fmt::format(" for {}{}{}{}", alone ? "" : "up to ",
                         length_text(incident.end(date) - entry.from),
                         incident.ongoing() ? " so far" : "", cause);

@@ -67,7 +67,7 @@ struct SiteView {
   std::uint64_t frames_missed = 0;
   /// In about the last minute.
   std::uint64_t recently_missed = 0;
-  /// The site's own gaps, and as stalls the times when no host delivered.
+  /// The site's own gaps, and the times when it was dark.
   History history;
 };
 

@@ -209,9 +209,9 @@ void ClusterView::review_site(UtcTime date, const std::string& name) {
   }
   site.has_delivered = delivers || (site.has_delivered && is_expected);
   if (delivers || !site.has_delivered) {
-    site.history.end(kStallEpisode, date);
+    site.history.end(kDarkEpisode, date);
   } else {
-    site.history.add({std::string(kStallEpisode), date, date, Severity::kError}, history_limit());
+    site.history.add({std::string(kDarkEpisode), date, date, Severity::kError}, history_limit());
   }
 }
 

@@ -40,20 +40,19 @@ void History::add(const Entry& entry, size_t limit) {
   if (entry.from <= UtcTime{}) return;
   if (entry.kind == "resume") return end(kStallEpisode, entry.from);
 
-  const bool is_outage = entry.kind == kStallEpisode || entry.kind == kSilentEpisode;
-  const Episode* last = is_outage || entry.kind == kGapEntry ? find(entry.kind) : nullptr;
+  const Episode* last = is_outage(entry) || entry.kind == kGapEntry ? find(entry.kind) : nullptr;
   if (last != nullptr && last->ongoing) {
     // A stall whose cause is renamed is the same outage, unless the feed goes off air or back on.
     if (last->entry.severity == entry.severity) return;
     end(entry.kind, entry.from);
-  } else if (last != nullptr && !is_outage && last->entry.subject == entry.subject &&
+  } else if (last != nullptr && !is_outage(entry) && last->entry.subject == entry.subject &&
              entry.from >= last->entry.from && entry.from < last->entry.to + kOneGap) {
     Episode longer = *last;
     longer.entry.to = std::max(longer.entry.to, entry.to);
     longer.entry.frames += entry.frames;
     return replace(last, std::move(longer));
   }
-  if (is_outage && entry.severity != Severity::kInfo) {
+  if (is_outage(entry) && entry.severity != Severity::kInfo) {
     const Episode* other = find(entry.kind == kStallEpisode ? kSilentEpisode : kStallEpisode);
     const bool counted =
         other != nullptr && other->entry.severity != Severity::kInfo &&
@@ -63,7 +62,7 @@ void History::add(const Entry& entry, size_t limit) {
   }
   const size_t kept = std::min(episodes_->size(), limit - 1);
   List list(episodes_->end() - static_cast<std::ptrdiff_t>(kept), episodes_->end());
-  list.push_back(std::make_shared<const Episode>(Episode{entry, is_outage}));
+  list.push_back(std::make_shared<const Episode>(Episode{entry, is_outage(entry)}));
   episodes_ = std::make_shared<const List>(std::move(list));
 }
 

@@ -13,6 +13,12 @@ namespace lockstep {
 /// The node has stopped answering the source.
 inline constexpr std::string_view kSilentEpisode = "silent";
 inline constexpr std::string_view kStallEpisode = "stall";
+/// None of a site's hosts delivers.
+inline constexpr std::string_view kDarkEpisode = "dark";
+
+inline bool is_outage(const Entry& entry) {
+  return entry.kind == kSilentEpisode || entry.kind == kStallEpisode || entry.kind == kDarkEpisode;
+}
 
 struct Episode {
   Entry entry;
