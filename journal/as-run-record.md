@@ -1,27 +1,55 @@
 # What the as-run record stores
 
-**Problem.** A rights holder asks what each site played between two times. The answer must survive
-restarts and cut-offs, and must never show a dead site as a perfect one.
+**Problem.** A rights holder asks what each site played between two times. The answer must survive restarts and cut-offs, and
+must never show a dead site as a perfect one.
 
-**Options.** Only the last was built; the others fail on paper.
-- *Sample each edge's counters at the source.* Cheap, but a sample is taken when it arrives, so a
-  cut-off smears frames over the wrong minutes, and a restart resets the count.
+## Runs of frames, dated at the edge
+Only the last of these was built; the others fail on paper.
+- *Sample each edge's counters at the source.* A cut-off smears frames over the wrong minutes, and a restart resets the count.
 - *A line for each frame.* Exact, but 620 million lines for a match at 950 edges.
-- *Runs of played frames, and gaps, dated by capture time at the edge.* Runs end at each whole 10 s of
-  UTC, so ordinary spans are exact. A match at 950 edges is 200 MB, and its report took 3.7 s.
+- *Runs of played frames, and gaps, dated by capture time.* Runs end at each whole 10 s of UTC. Entries are named by node, start
+  and number, so the records of both sources and of the edges merge. They are JSON lines, which need no library and no lock.
 
-Entries are named by site, start and number, so the records of both sources and of the edges merge.
-On real processes, through an 8 s freeze, a takeover and a change of latency, each edge's played and
-missed frames added up to the encoder's 3,121.
+## Gaps are measured in time (507d725)
+The first design (f25bca8) believed playout: a gap was its frame numbers, and a frame was played once playout let go of it. Three
+runs on real processes, each with one source, relay and edge, showed what that misses.
 
-**Wrong guesses**, all found by running real nodes and none by the unit tests.
-- We assumed that a gap is reported before the frame that ends it. It comes after. The counts were
-  right, but an 8 s freeze showed as a gap of no length and 8 s unrecorded (4b9915b). Frames and gaps
-  now wait for the next tick and are put in order, which also gives a gap an exact end (abfd921).
-- A report made during a match showed 10 s unrecorded at every healthy site: the source's own "on air"
-  entry had arrived, and the edges' had not. The last 20 s no longer count against a site.
-- "Missed recently" was first a sum that a quiet minute reset, so one frame every 50 s would have grown
-  into a red alarm. It is now a sliding minute.
+| run | truth | f25bca8 | now |
+| --- | --- | --- | --- |
+| the source frozen for 15 s, 60 fps | 901 or 902 frames lost | 370, dated 14 s late, 1.3 s spoiled | FREEZE |
+| no input for 5 s | 5 s of nothing | nothing | 5.0 s spoiled |
+| an edge whose only output never connects | 0 frames | all credited, and healthy | 0, and `/health` 503 |
 
-**JSON lines, not a database.** Appending needs no library and no lock between the node and `report`,
-half a line after a power cut costs only itself, and old days are removed with `rm`.
+All three have one cause: numbers exist only for frames that got somewhere. A frozen source numbers what its socket held and no
+more. So a gap now runs from the end of one played frame to the capture of the next, and time that the numbers do not fill is
+counted at the frame rate. The options, of which only the last was built:
+- *Have the source number the frames that it lost*, from the stream's time stamps. It is exact for a freeze, but says nothing of a
+  source that is killed, and changes frame names for the sake of a report.
+- *Work it out in the report*, from the holes between entries. Old records would then give new figures, and the wall could not
+  use it.
+- *Count at the edge, a second behind.* A cut-off edge counts by time, and the numbers that arrive later replace that count. The
+  lag keeps the estimate below the truth, so a gap that has numbers still comes out exact. The source's own entries say when there
+  was no input, no air time or no right, and the report takes those off.
+
+A time with no input is a gap of 0 frames. Nobody knows that the encoder made any.
+
+**Outputs.** Each output notes every frame as taken or dropped, and has entries of its own. The edge's entry waits for the first
+output to take the frame. Recording only where an output differs from its edge would be smaller, but an output that dies with its
+process would then look perfect.
+
+## A seal beside each file
+A chain of signed lines inside the file was the obvious design. It cannot show that the end was cut off, and the end is where the
+gap that someone wants gone may be. The seal is a second file with the signed length and digest. It is renewed before each write
+and after, naming both ends in between, so that a power cut is not called an edit. Each run of the process starts a file of its
+own, since it cannot vouch for what happened to the last, and the files are numbered, so a missing one shows. Removing a day's
+newest file together with its seal does not show as an edit; its time shows as unrecorded. Whoever holds the source's key can seal
+anything, and the edges' own records are the check on that.
+
+## Wrong guesses
+- We assumed that a gap is reported before the frame that ends it. It comes after, and an 8 s freeze showed as a gap of no length
+  (4b9915b). Frames and gaps wait for the next tick and are put in order.
+- A report made during a match showed 10 s unrecorded at every healthy site, because the source's "on air" had arrived and the
+  edges' entries had not. The last 20 s do not count against a site.
+- Any edge's played frames were taken as proof that the feed was on air, so one edge could make all others look absent. Now only a
+  source's entries count, or an edge's own record that the operator names.
+- After a freeze, the source dated the reports that had piled up by its last tick, 15 s before, and split one gap in two on the wall.
