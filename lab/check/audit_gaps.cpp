@@ -118,6 +118,13 @@ class GapAudit {
     });
   }
 
+  [[nodiscard]] bool source_was_revoked(TrueTime by) const {
+    return std::ranges::any_of(record_.faults, [&](const Fault& fault) {
+      return fault.kind == FaultKind::kRevoke && fault.begin < by &&
+             record_.world->nodes()[fault.target].role == Role::kSource;
+    });
+  }
+
   [[nodiscard]] bool in_one_run(TrueTime one, TrueTime other) const {
     return !restarted(std::min(one, other), std::max(one, other));
   }
@@ -181,7 +188,9 @@ class GapAudit {
       return gap.when >= from && gap.when <= to;
     };
 
-    if (playing.epoch < last_.first || playing.first + (anchor.sure ? 0 : 2) <= last_.second) {
+    // No source moves above a revoked one's epoch, so an edge has to come down from it.
+    const bool epoch_fell = playing.epoch < last_.first && !source_was_revoked(time_of(place));
+    if (epoch_fell || playing.first + (anchor.sure ? 0 : 2) <= last_.second) {
       add("out_of_order", 1, time_of(place),
           fmt::format("number {} of epoch {} followed number {} of epoch {}", playing.first,
                       playing.epoch, last_.second, last_.first));

@@ -24,6 +24,11 @@ TEST(Restart, ASourceWithOnlyFarEdgesToAskTheTimeIsBackInTime) {
   EXPECT_TRUE(report.promises_kept()) << to_text(report);
 }
 
+TEST(Restart, AnEdgeThatHasPlayedARevokedSourcePlaysTheTrueOneAgain) {
+  const Report report = run("found/revoked-only.toml", {"feed.mbps=1"});
+  EXPECT_TRUE(report.promises_kept()) << to_text(report);
+}
+
 TEST(Restart, ASourceThatHasComparedNoFrameCutsInAtAKeyframe) {
   const Report report =
       run("two-encoders.toml", {"feed.mbps=1", "region.*.edges=2", "seconds=9",

@@ -46,11 +46,11 @@ bool is_large(const test::Datagram& datagram) { return datagram.bytes.size() > 9
 
 class Machine final : public test::TestNode {
  public:
-  Machine(test::TestNetwork& test_network, const std::string& name, Role role)
-      : TestNode(test_network, test_network.new_address(),
+  Machine(test::TestNetwork& test_network, const std::string& name, Role role, std::optional<Address> own_address = {})
+      : TestNode(test_network, own_address ? *own_address : test_network.new_address(),
                  {.settings = {.region = "here"},
                   .credentials = test::test_credentials(name, role),
-                  .seed = test::seed_of(name),
+                  .seed = test::seed_of(own_address ? name + " again" : name),
                   .feeds = {{.standby = name == "standby"}}}) {}
 
   void join(std::vector<Address> addresses) { node.set_join(std::move(addresses)); }
@@ -178,6 +178,69 @@ TEST(Takeover, LossAtTheStandbysInputIsAnAlarmAndThreatensNoFrame) {
     for (const Event& event : site.standby.events) {
       EXPECT_THAT(event.message, testing::Not(testing::HasSubstr("will skip")));
     }
+  }
+}
+
+TEST(Takeover, OfTwoSourcesThatStartAtOneInstantOneGivesWay) {
+  test::TestNetwork network;
+  Machine one{network, "one", Role::kSource};
+  Machine other{network, "other", Role::kSource};
+  one.join({other.address});
+  other.join({one.address});
+  network.run_for(10s);
+  EXPECT_LE(one.count("epoch") + other.count("epoch"), 4);
+  EXPECT_EQ(one.status().epoch, other.status().epoch);
+}
+
+/// Stands for `before` after a restart that kept its disk.
+std::unique_ptr<Machine> restart(std::unique_ptr<Machine> before, const std::string& name) {
+  test::TestNetwork& network = before->network;
+  const Role role = before->status().role;
+  const Address address = before->address;
+  const Bytes memory = before->node.take_unsaved_memory().value();
+  before.reset();
+  auto after = std::make_unique<Machine>(network, name, role, address);
+  after->node.restore_memory(memory);
+  return after;
+}
+
+TEST(Memory, AnEdgeWhoseOnlyJoinRelayIsDeadFindsTheServersThatItKnew) {
+  Site site;
+  auto edge = std::make_unique<Machine>(site.network, "other-edge", Role::kEdge);
+  edge->join({site.relay.address});
+  site.run_until(kTrouble - 200);
+  site.isolate(site.relay);
+  edge = restart(std::move(edge), "other-edge");
+  edge->join({site.relay.address});
+  site.run_until(kFrames);
+  EXPECT_FALSE(edge->played.empty());
+}
+
+TEST(Memory, ASourceThatRestartsCutOffResumesItsTimeline) {
+  for (const bool edge_restarts_too : {false, true}) {
+    test::TestNetwork network;
+    auto source = std::make_unique<Machine>(network, "source", Role::kSource);
+    auto edge = std::make_unique<Machine>(network, "edge", Role::kEdge);
+    source->input = encode_frames(1);
+    edge->join({source->address});
+    network.run_for(6s);
+    const Frame last = *edge->played.back();
+
+    network.loss = 1;
+    source = restart(std::move(source), "source");
+    source->input = encode_frames(2);
+    if (edge_restarts_too) edge = restart(std::move(edge), "edge");
+    network.run_for(4s);
+    EXPECT_EQ(source->count("epoch"), 0);
+    network.loss = 0;
+    network.run_for(7s);
+
+    const Frame& next = *edge->played.back();
+    EXPECT_EQ(source->count("epoch"), 1);
+    EXPECT_GT(next.epoch, last.epoch);
+    EXPECT_GT(next.number, last.number + 400);
+    EXPECT_GT(next.first_datagram, last.first_datagram);
+    EXPECT_NEAR(to_seconds(next.capture - last.capture), 10, 2);
   }
 }
 

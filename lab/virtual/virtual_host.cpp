@@ -19,11 +19,13 @@ VirtualHost::VirtualHost(Setup setup, Disk& disk, VirtualMachine& machine)
       random_(stable_hash(text_of(setup.seed))),
       host_(std::move(setup.settings), setup.credentials, setup.seed, *this, machine.now()) {
   host_.control().restore(machine.now(), disk.records);
+  host_.restore_memory(disk.memory);
   host_.set_feeds(machine.now(), std::move(setup.feeds));
 }
 
 VirtualHost::~VirtualHost() {
   disk_.records = host_.control().take_unsaved().value_or(disk_.records);
+  disk_.memory = host_.take_unsaved_memory().value_or(disk_.memory);
 }
 
 LocalTime VirtualHost::take_turn(const std::function<void(Host&)>& read) {

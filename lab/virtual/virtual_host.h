@@ -31,6 +31,7 @@ class VirtualHost final : public Platform {
   /// What one run of the program leaves for the next.
   struct Disk {
     Bytes records;
+    Bytes memory;
   };
 
   /// `disk` must outlive it.

@@ -9,19 +9,10 @@
 #include "os/net/os_clock.h"
 
 namespace lockstep {
-namespace {
-
-constexpr Duration kSaveRetry = 30s;
-
-void write_controls(const std::filesystem::path& file, const Bytes& records) {
-  write_wrapped(file, FileKind::kControls, "`lockstep controls` lists them.", records,
-                IfExists::kReplace);
-}
-
-}  // namespace
 
 Console::Console(const std::filesystem::path& state_dir, Host& host, EventSink& events, Hooks hooks)
-    : file_(state_dir / "controls"),
+    : controls_file_(state_dir / "controls", FileKind::kControls, "`lockstep controls` lists them."),
+      memory_file_(state_dir / "memory", FileKind::kMemory, "The servers and feeds that this node knew. It runs without."),
       host_(host),
       events_(events),
       hooks_(std::move(hooks)),
@@ -32,17 +23,20 @@ Console::Console(const std::filesystem::path& state_dir, Host& host, EventSink& 
     warn(error, "commands cannot reach this node, and it stores no revocations; set state_dir");
   }
   try {
-    if (std::filesystem::exists(file_)) {
-      control_.restore(local_now(), read_wrapped(file_, FileKind::kControls));
-    }
+    if (const Bytes saved = controls_file_.read(); !saved.empty()) control_.restore(local_now(), saved);
   } catch (const std::runtime_error& error) {
     warn(error, "revocations and controls will be learned again from other nodes");
+  }
+  try {
+    host.restore_memory(memory_file_.read());
+  } catch (const std::runtime_error& error) {
+    warn(error, "the node starts from its `join` addresses alone");
   }
 }
 
 Console::~Console() {
-  if (saving_.valid()) saving_.wait();
-  save_at_ = kLongAgo;
+  controls_file_.wait();
+  memory_file_.wait();
   save(local_now());
 }
 
@@ -116,18 +110,12 @@ std::string Console::remark_on(const ControlRecord& record) const {
 }
 
 void Console::save(LocalTime now) {
-  if (!listener_ || now < save_at_) return;
-  if (saving_.valid() && saving_.wait_for(0s) != std::future_status::ready) return;
+  if (!listener_) return;
   try {
-    if (saving_.valid()) {
-      saving_.get();
-      unsaved_.reset();
-    }
-    if (std::optional<Bytes> fresh = control_.take_unsaved()) unsaved_ = std::move(fresh);
-    if (unsaved_) saving_ = std::async(std::launch::async, write_controls, file_, *unsaved_);
+    controls_file_.save(now, control_.take_unsaved());
+    memory_file_.save(now, host_.take_unsaved_memory());
   } catch (const std::runtime_error& error) {
-    warn(error, "revocations and controls hold, but are not stored yet");
-    save_at_ = now + kSaveRetry;
+    warn(error, "all that the node has learned holds, but is not stored yet");
   }
 }
 

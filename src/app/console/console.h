@@ -1,14 +1,13 @@
 #pragma once
 
-#include <future>
-
 #include "app/console/local_socket.h"
+#include "app/console/state_file.h"
 #include "core/control/reception.h"
 #include "core/host/host.h"
 
 namespace lockstep {
 
-/// A running node's side of the operator's commands. It keeps the controls
+/// A running node's side of the operator's commands. It keeps the controls and the host's memory
 /// in the state folder. Without a usable folder it warns, and the node
 /// still obeys what it hears from others.
 class Console {
@@ -33,16 +32,13 @@ class Console {
   void save(LocalTime now);
   void warn(const std::exception& error, std::string_view consequence);
 
-  std::filesystem::path file_;
+  StateFile controls_file_;
+  StateFile memory_file_;
   Host& host_;
   EventSink& events_;
   Hooks hooks_;
   Control& control_;
   std::optional<LocalListener> listener_;
-  /// Kept until it is on disk.
-  std::optional<Bytes> unsaved_;
-  std::future<void> saving_;
-  LocalTime save_at_ = kLongAgo;
 };
 
 }  // namespace lockstep

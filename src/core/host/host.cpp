@@ -6,6 +6,7 @@
 #include "core/control/reception.h"
 #include "core/host/feed_dates.h"
 #include "core/host/hellos.h"
+#include "core/host/memory.h"
 #include "core/host/shares.h"
 #include "core/tree/messages.h"
 
@@ -61,6 +62,10 @@ class Host::State final : LinkListener, EventSink {
   void tick(LocalTime now);
   void share_rates(LocalTime now);
   void obey_controls();
+  /// The addresses in its file, and those that it remembers.
+  [[nodiscard]] std::vector<Address> contacts() const;
+  /// Gives a feed what the host remembers.
+  void remind(Node& node) const;
   /// Opens and closes an edge's feeds as its rights begin and end.
   void follow_rights(LocalTime now);
   void ask_dates(LocalTime now);
@@ -79,6 +84,7 @@ class Host::State final : LinkListener, EventSink {
   Control control_;
   Reception reception_;
   OpenFeeds feeds_;
+  Memory memory_;
   Hellos hellos_;
   FeedDates dates_;
   std::pair<UtcTime, LocalTime> host_date_;
@@ -328,6 +334,7 @@ OpenFeed& Host::State::open(LocalTime now, const FeedSettings& settings) {
   OpenFeed& feed = *(feeds_[settings.name] = std::move(opened));
   feed.wanted_at = next_sharing_ = now;
   feed.node.set_policy(control_.policy_for(settings.name));
+  remind(feed.node);
   platform_.feed_opened(now, feed.node);
   for (const Peer* peer : feed.view.peers()) feed.node.peer_up(now, *peer);
   return feed;
@@ -345,6 +352,19 @@ void Host::State::obey_controls() {
   for (const auto& [name, feed] : feeds_) feed->node.set_policy(control_.policy_for(name));
   // Feeds are closed there, since this may be called from within one.
   next_tick_ = kLongAgo;
+}
+
+std::vector<Address> Host::State::contacts() const {
+  std::vector<Address> addresses = settings_.join;
+  for (const Address& address : memory_.servers()) {
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+  }
+  return addresses;
+}
+
+void Host::State::remind(Node& node) const {
+  node.set_join(contacts());
+  if (const FeedRecord* record = memory_.record_of(node.feed())) node.recall(*record);
 }
 
 void Host::State::advance(LocalTime now) {
@@ -380,9 +400,12 @@ void Host::State::tick(LocalTime now) {
   } else {
     hellos_.send(now, settings_.public_address);
   }
+  if (memory_.review(now, links_.credentials().certificate, feeds_)) {
+    for (const auto& [name, feed] : feeds_) feed->node.set_join(contacts());
+  }
   // Each open feed does this for itself.
   if (!feeds_.empty()) return;
-  for (const Address& address : settings_.join) links_.dial(now, address, Urgency::kBackground);
+  for (const Address& address : contacts()) links_.dial(now, address, Urgency::kBackground);
 }
 
 void Host::State::share_rates(LocalTime now) {
@@ -479,8 +502,16 @@ Duration Host::patience() const {
 }
 
 void Host::set_join(std::vector<Address> addresses) {
-  for (const auto& [name, feed] : state_->feeds_) feed->node.set_join(addresses);
   state_->settings_.join = std::move(addresses);
+  for (const auto& [name, feed] : state_->feeds_) feed->node.set_join(state_->contacts());
+}
+
+void Host::restore_memory(ByteView saved) {
+  state_->memory_.restore(saved);
+  for (const auto& [name, feed] : state_->feeds_) state_->remind(feed->node);
+}
+
+std::optional<Bytes> Host::take_unsaved_memory() { return state_->memory_.take_unsaved();
 }
 
 void Host::set_public_address(const Address& address) {

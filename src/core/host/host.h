@@ -44,6 +44,9 @@ class Host {
   /// stay are not disturbed, and keep their first settings. Throws std::invalid_argument, and
   /// changes nothing, if there are too many or a source's key does not cover one.
   void set_feeds(LocalTime now, std::vector<FeedSettings> feeds);
+  /// Takes up what take_unsaved_memory() gave before a restart; see memory.h.
+  void restore_memory(ByteView saved);
+  std::optional<Bytes> take_unsaved_memory();
   /// Which feeds get a short line first. Those not listed come last, and equally.
   void set_priority(std::vector<std::string> feeds);
 

@@ -23,13 +23,13 @@ std::uint64_t number_from(const SecretSeed& seed, std::string_view part) {
   return SecretSource(part_of(seed, part)).next_number();
 }
 
-Word word_of(LocalTime arrived, const Peer& from, const Probe& probe) {
+PeerNews news_of(LocalTime arrived, const Peer& from, const Probe& probe) {
   return {
       from.id, from.role(), {probe.epoch, probe.beacon, probe.capture}, arrived - probe.heard_ago};
 }
 
 /// Of the offer that has just come from `server`.
-Word word_of(LocalTime arrived, const Supplier& server) {
+PeerNews news_of(LocalTime arrived, const Supplier& server) {
   const std::optional<Offer::Echo>& echo = server.offer.echo;
   return {server.id(), server.role, server.offer.frontier,
           echo ? arrived - echo->held - server.meter.round_trip() : kLongAgo};
@@ -219,7 +219,7 @@ void Node::State::handle_tree_message(LocalTime now, LocalTime arrived, const Pe
       if (!context_.is_server()) return;
       return with_body<Probe>(message, [&](const Probe& probe) {
         fanout_.handle_probe(now, arrived, from, path, probe, may_feed(now, from));
-        if (source_) source_->hear(now, word_of(arrived, from, probe));
+        if (source_) source_->hear(now, news_of(arrived, from, probe));
       });
     case TreeMessage::kOffer:
       if (from.role() == Role::kEdge) return;
@@ -246,7 +246,7 @@ void Node::State::handle_tree_message(LocalTime now, LocalTime arrived, const Pe
 void Node::State::handle_offer(LocalTime now, LocalTime arrived, Path path, Offer offer) {
   succession_.handle_offer(now, path.peer, offer);
   if (const Supplier* supplier = scout_.handle_offer(now, arrived, path, std::move(offer))) {
-    if (source_) source_->hear(now, word_of(arrived, *supplier));
+    if (source_) source_->hear(now, news_of(arrived, *supplier));
   }
 }
 
@@ -352,6 +352,12 @@ void Node::observe(const Event& event) {
 void Node::handle_date(LocalTime now, UtcTime date) {
   state_->clock_.handle_date(now, date);
   if (state_->source_) state_->source_->handle_date(now, date);
+}
+
+const FeedRecord* Node::record() const { return state_->feed_.record(); }
+
+void Node::recall(const FeedRecord& record) {
+  if (state_->source_) state_->source_->recall(record);
 }
 
 InputSink& Node::input() { return state_->source_.value().input(); }

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "core/feed/frame_output.h"
+#include "core/feed/records.h"
 #include "core/link/message_type.h"
 #include "core/link/router.h"
 #include "core/node/settings.h"
@@ -95,6 +96,10 @@ class Node final : public LinkListener {
   [[nodiscard]] bool drained() const;
 
   [[nodiscard]] const std::string& feed() const;
+  /// Null until the first.
+  [[nodiscard]] const FeedRecord* record() const;
+  /// Tells a source of the newest record that it held before a restart.
+  void recall(const FeedRecord& record);
   /// Whether it draws the feed.
   [[nodiscard]] bool is_wanted() const;
   /// The date in the source's newest beacon, run on to `now`.

@@ -70,6 +70,7 @@ void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range
       Writer(packets.bytes).raw(own[next].bytes);
     } while (!own[next++].ends_datagram && next < range.end &&
              packets.bytes.size() < kPacketsInMessage * ts::kPacketBytes);
+    packets.ends_datagram = own[next - 1].ends_datagram;
     links_.send(now, to, encode(SourceMessage::kInput, packets));
   }
 }
@@ -88,15 +89,25 @@ void InputLoans::handle_packets(LocalTime now, NodeId from, Packets packets) {
   }
   if (loan.early.size() < kMaxEarlyMessages)
     loan.early.try_emplace(packets.first, std::move(packets));
-  for (; !loan.early.empty() && loan.early.begin()->first <= loan.next;
-       loan.early.erase(loan.early.begin())) {
-    const Packets& next = loan.early.begin()->second;
-    if (next.first < loan.next) continue;
-    std::optional<PacketLog::Break> gap;
-    if (next.lost_bytes_before) gap = {.lost_bytes = *next.lost_bytes_before};
-    splicer_.borrowed().add_datagram(next.bytes, next.arrived, {}, gap);
-    loan.next += next.bytes.size() / ts::kPacketBytes;
+  while (take_datagram(loan)) {
   }
+}
+
+bool InputLoans::take_datagram(Borrowing& loan) {
+  loan.early.erase(loan.early.begin(), loan.early.lower_bound(loan.next));
+  Bytes datagram;
+  for (const auto& [first, part] : loan.early) {
+    if (first != loan.next + (datagram.size() / ts::kPacketBytes) || part.bytes.empty()) break;
+    Writer(datagram).raw(part.bytes);
+    if (!part.ends_datagram) continue;
+    const Packets& head = loan.early.begin()->second;
+    std::optional<PacketLog::Break> gap;
+    if (head.lost_bytes_before) gap = {.lost_bytes = *head.lost_bytes_before};
+    splicer_.borrowed().add_datagram(datagram, head.arrived, {}, gap);
+    loan.next += datagram.size() / ts::kPacketBytes;
+    return true;
+  }
+  return false;
 }
 
 void InputLoans::advance(LocalTime now, Duration latency, bool leads) {

@@ -66,10 +66,11 @@ class InputLoans {
     /// By the lender's clock.
     LocalTime arrived{};
     std::optional<std::uint32_t> lost_bytes_before;
+    bool ends_datagram = true;
     Bytes bytes;
 
     static auto fields(auto& self) {
-      return std::tie(self.loan, self.start, self.first, self.arrived, self.lost_bytes_before,
+      return std::tie(self.loan, self.start, self.first, self.arrived, self.lost_bytes_before, self.ends_datagram,
                       self.bytes);
     }
   };
@@ -86,7 +87,7 @@ class InputLoans {
     LoanId id{};
     LocalTime needed_at{};
     Serial next = 0;
-    /// Those that came out of order.
+    /// Those that came out of order, or before the rest of their datagram.
     std::map<Serial, Packets> early;
   };
 
@@ -100,6 +101,8 @@ class InputLoans {
   void handle_request(LocalTime now, NodeId from, const Request& request);
   void handle_packets(LocalTime now, NodeId from, Packets packets);
   void lend(LocalTime now, NodeId to, const Lending& loan, Range range);
+  /// Moves the next of the encoder's datagrams to the splicer, if all of it is here.
+  bool take_datagram(Borrowing& loan);
   void borrow(LocalTime now, bool leads);
   void look_for_lenders(LocalTime now);
 

@@ -1,18 +1,23 @@
 #pragma once
 
-#include "core/source/witnesses.h"
+// Decides when a source that follows should lead.
+//
+// There is one rule. The feed has lacked, for long enough, something that this source could supply:
+// a record, a frame, or beacons. And a node that lacks it too has heard this source since, or the
+// failure may be this source's own.
+
+#include <variant>
+
+#include "core/source/starved_peers.h"
 
 namespace lockstep {
 
-/// Decides when a source that follows should lead.
-///
-/// There is one rule. The leader must have failed: its input lost frames, its frames stopped, or
-/// its beacons did. And a witness must have heard this source since, or the failure may be its own.
 class LeaderWatch {
  public:
   /// What the source knows of itself.
   struct Situation {
-    bool has_record = false;
+    /// Its disk says that the feed has run before.
+    bool remembers_feed = false;
     /// The record is this source's own, from before a restart.
     bool is_own_record = false;
     bool is_locked = false;
@@ -35,24 +40,34 @@ class LeaderWatch {
   void follow(LocalTime now, const Frontier& frontier, bool gave_way);
   /// How far the feed has come at this node.
   void observe(LocalTime now, const Frontier& frontier);
-  void hear(LocalTime now, const Word& word);
-  void forget(NodeId node) { witnesses_.forget(node); }
+  void hear(LocalTime now, const PeerNews& news);
+  void forget(NodeId node) { peers_.forget(node); }
   /// The newest frame of this source's own input began at `at`.
   void note_input(LocalTime at);
 
-  /// Empty if the source should go on following.
-  [[nodiscard]] std::string_view reason_to_lead(LocalTime now, const Situation& situation) const;
+  /// Nothing if the source should go on following.
+  [[nodiscard]] std::optional<std::string_view> reason_to_lead(LocalTime now,
+                                                               const Situation& situation) const;
 
  private:
-  struct Failure {
-    std::string_view reason;
-    /// A witness must have heard this source later than this.
-    LocalTime since = kNever;
+  /// No node has shown a record of the feed.
+  struct NoLeader {};
+  /// No frame of the leader's epoch has been heard of.
+  struct NewLeader {};
+  struct Sending {
+    LocalTime frames_rose_at;
   };
 
-  [[nodiscard]] static Failure lost_frames(LocalTime now, const Situation& situation);
-  [[nodiscard]] Failure stopped_frames(LocalTime now, const Situation& situation) const;
-  [[nodiscard]] Failure stopped_beacons(LocalTime now, const Situation& situation) const;
+  /// What the feed lacks.
+  struct Lack {
+    std::string_view reason;
+    /// A starved node must have heard this source later than this.
+    LocalTime since;
+  };
+
+  [[nodiscard]] bool is_first(LocalTime now, const Situation& situation) const;
+  [[nodiscard]] std::optional<Lack> lack_of_frames(LocalTime now, const Situation& situation) const;
+  [[nodiscard]] std::optional<Lack> lack_of_beacons(LocalTime now, const Situation& situation) const;
   /// Whether its clock is as good as waiting can make it.
   [[nodiscard]] bool knows_time(LocalTime now, const Situation& situation) const;
   [[nodiscard]] LocalTime awake_since(const Situation& situation) const;
@@ -60,21 +75,17 @@ class LeaderWatch {
   bool note_progress(LocalTime now, const Frontier& frontier);
 
   int deference_;
-  Witnesses witnesses_;
+  StarvedPeers peers_;
   LocalTime started_at_;
   LocalTime following_since_;
+  std::variant<NoLeader, NewLeader, Sending> leader_;
 
   /// In the epoch that the node follows, here or at any node whose word counts.
   Frontier furthest_;
-  LocalTime frames_rose_at_ = kLongAgo;
   LocalTime beacons_rose_at_ = kLongAgo;
-
-  /// The first and the newest frame of the latest unbroken run of this source's input.
-  LocalTime input_since_ = kNever;
   LocalTime input_at_ = kLongAgo;
-  /// The first frame of that run since the leader's frames last rose.
-  LocalTime unmatched_since_ = kNever;
-
+  /// The first frame of the input's unbroken run since the leader's frames last rose.
+  std::optional<LocalTime> unmatched_since_;
   /// It gave way to the leader, and has had no frame from it since.
   bool takes_edges_word_ = false;
 };

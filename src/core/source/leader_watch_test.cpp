@@ -19,7 +19,7 @@ class LeaderWatchTest : public testing::Test {
     for (const LocalTime start = now; now < start + limit; now += kStep) {
       watch.note_input(now);
       each_step();
-      if (!watch.reason_to_lead(now, situation).empty()) return now - start;
+      if (watch.reason_to_lead(now, situation)) return now - start;
     }
     return std::nullopt;
   }
@@ -42,25 +42,32 @@ class LeaderWatchTest : public testing::Test {
 
   LocalTime now{1h};
   LeaderWatch watch{now, false};
-  LeaderWatch::Situation situation{.has_record = true, .is_locked = true, .leader_has_input = true};
+  LeaderWatch::Situation situation{.is_locked = true, .leader_has_input = true};
 };
 
 TEST_F(LeaderWatchTest, ARestartedSourceTakesTheTimeFromItsOnlyEdge) {
-  situation = {.has_record = true, .is_own_record = true, .has_time = true};
+  situation = {.is_own_record = true, .has_time = true};
   EXPECT_EQ(run(4s, [&] { says(kEdge, {kEpoch}); }), 1200ms);
 }
 
 TEST_F(LeaderWatchTest, ARestartedSourceThatHearsOthersWaitsForALock) {
-  situation = {.has_record = true, .is_own_record = true, .has_time = true};
+  situation = {.is_own_record = true, .has_time = true};
   EXPECT_FALSE(run(2900ms, [&] {
     says(kEdge, {kEpoch});
     says(kRelay, {kEpoch});
   }));
 }
 
-TEST_F(LeaderWatchTest, LeadsSoonAfterTheFramesStopAtAWitnessToo) {
+TEST_F(LeaderWatchTest, LeadsSoonAfterTheFramesStopAtAnotherNodeToo) {
   const Frontier last = play_for_a_second();
   EXPECT_EQ(run(1s, [&] { says(kRelay, last); }), 260ms);
+}
+
+TEST_F(LeaderWatchTest, ASourceThatRemembersTheFeedDoesNotStartAfreshWhileCutOff) {
+  watch = LeaderWatch(now, false);
+  situation = {.remembers_feed = true};
+  EXPECT_FALSE(run(1min, [] {}));
+  EXPECT_EQ(run(2s, [&] { says(kEdge, {}); }), 1s);
 }
 
 TEST_F(LeaderWatchTest, NeverLeadsWhileNobodyHearsIt) {
@@ -69,7 +76,7 @@ TEST_F(LeaderWatchTest, NeverLeadsWhileNobodyHearsIt) {
   EXPECT_FALSE(run(10s, [&] { watch.hear(now, {kRelay, Role::kRelay, last, muted_at}); }));
 }
 
-TEST_F(LeaderWatchTest, AServerThatHasTheFeedOutweighsAnyWitness) {
+TEST_F(LeaderWatchTest, AServerThatHasTheFeedOutweighsAnyStarvedNode) {
   const Frontier last = play_for_a_second();
   EXPECT_FALSE(run(10s, [&] {
     says(kEdge, last);

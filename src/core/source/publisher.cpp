@@ -22,7 +22,7 @@ FeedTime Publisher::input_zero(LocalTime now) const {
 }
 
 Duration Publisher::utc_offset(LocalTime now) const {
-  return (date_at_zero_ + now.time_since_epoch()).time_since_epoch() -
+  return date(now).time_since_epoch() -
          context_.clock.to_feed(now).time_since_epoch();
 }
 

@@ -30,6 +30,7 @@ class Publisher {
   /// Publishes whatever has come in, and a beacon if one is due.
   void advance(LocalTime now);
 
+  [[nodiscard]] UtcTime date(LocalTime now) const { return date_at_zero_ + now.time_since_epoch(); }
   /// The feed time of a frame captured at LocalTime{}.
   [[nodiscard]] FeedTime input_zero(LocalTime now) const;
   [[nodiscard]] Duration latency() const;

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kCleanFor = 1s;
 /// An input that has lost something is likely to do so again.
 constexpr Duration kLossyFor = 10s;
+/// More than a beacon takes to cross the world.
+constexpr Duration kLevelWithin = 1s;
 /// Allows for the error of two clocks.
 constexpr Duration kMostAhead = 200ms;
 /// Just short of where microseconds wrap on the wire, so that every run crosses it.
@@ -57,11 +59,11 @@ void Source::report(Event event) {
   context_.events.report(std::move(event));
 }
 
-void Source::hear(LocalTime now, const Word& word) {
+void Source::hear(LocalTime now, const PeerNews& news) {
   // A claim from the future would otherwise hide all real progress until then.
-  const FeedTime claimed = std::max(word.frontier.capture, word.frontier.beacon);
+  const FeedTime claimed = std::max(news.frontier.capture, news.frontier.beacon);
   if (clock_.has_mapping() && claimed > clock_.to_feed(now) + kMostAhead) return;
-  watch_.hear(now, word);
+  watch_.hear(now, news);
 }
 
 void Source::yield(LocalTime now) {
@@ -86,7 +88,11 @@ void Source::handle_conflict(LocalTime now, const FeedRecord& other) {
     datagram_floor_ = std::max(datagram_floor_, datagram_beyond(beacon, number_floor_));
   }
   // Feed time may only rise at any edge, so the timeline that has run longest is the one to keep.
-  if (other.timeline() != own.timeline() && other.beacon.body.time > own.beacon.body.time) {
+  // Each source sees the other's reading late, so of two that are level, chance picks one for both.
+  const Duration ahead = other.beacon.body.time - own.beacon.body.time;
+  const bool is_level = context_.leading && std::chrono::abs(ahead) < kLevelWithin;
+  if (other.timeline() != own.timeline() &&
+      (is_level ? other.timeline() > own.timeline() : ahead > 0ns)) {
     context_.feed.open(now, other);
     yield(now);
     changed_epoch_ = true;
@@ -99,8 +105,7 @@ bool Source::advance(LocalTime now, bool may_lead) {
   loans_.advance(now, publisher_.latency(), context_.leading);
   framer_.advance(now);
   if (!context_.leading) {
-    const std::string_view reason = watch_leader(now);
-    if (may_lead && !reason.empty()) take_lead(now, reason);
+    if (const auto reason = watch_leader(now); reason && may_lead) take_lead(now, *reason);
   } else if (const Charter& charter = context_.feed.record()->charter.body; must_move_above_) {
     open_epoch(now, charter.timeline, publisher_.position(), "a node holds a newer record");
   } else if (charter.source.key != context_.links.credentials().certificate.key) {
@@ -113,7 +118,7 @@ bool Source::advance(LocalTime now, bool may_lead) {
   return std::exchange(changed_epoch_, false);
 }
 
-std::string_view Source::watch_leader(LocalTime now) {
+std::optional<std::string_view> Source::watch_leader(LocalTime now) {
   shadow_.catch_up();
   if (clock_.has_mapping() && is_another_encoders(intake_, shadow_, publisher_.input_zero(now)))
     shadow_.note_another_encoder();
@@ -123,7 +128,7 @@ std::string_view Source::watch_leader(LocalTime now) {
   const FeedRecord* record = context_.feed.record();
   return watch_.reason_to_lead(
       now,
-      {.has_record = record != nullptr,
+      {.remembers_feed = recalled_.has_value(),
        .is_own_record = is_own_record(),
        .is_locked = clock_.locked(now),
        .has_time = clock_.has_mapping(),
@@ -148,15 +153,27 @@ bool Source::could_mend_leaders_loss(LocalTime now) const {
   return shadow_.before_loss(beacon->epoch, due_after) != shadow_.entries().end();
 }
 
+FeedTime Source::first_reading(LocalTime now) const {
+  // A day on is beyond anything that an edge can have seen of the lost timeline.
+  if (const Beacon* heard = context_.feed.beacon()) return heard->time + 24h;
+  if (!recalled_) return kFirstReading;
+  // A little behind where the date puts it, so that the old timeline wins if it runs on somewhere.
+  const Beacon& last = recalled_->beacon.body;
+  const FeedTime by_date{publisher_.date(now).time_since_epoch() - last.utc_offset};
+  return std::max(last.time, by_date - (2 * kLevelWithin));
+}
+
 void Source::take_lead(LocalTime now, std::string_view reason) {
+  if (recalled_ && !recalled_->is_genuine(context_.links)) recalled_.reset();
+  if (recalled_) epoch_floor_ = std::max(epoch_floor_, recalled_->epoch());
   const FeedRecord* record = context_.feed.record();
   const bool keeps_timeline = record != nullptr && clock_.has_mapping();
   const auto timeline = keeps_timeline ? record->timeline() : TimelineId{context_.random.next()};
   if (!keeps_timeline) {
     shadow_.forget_from(0);
-    // A day on is beyond anything that an edge can have seen of the lost timeline.
-    clock_.found(now, timeline, record != nullptr ? record->beacon.body.time + 24h : kFirstReading);
+    clock_.found(now, timeline, first_reading(now));
   }
+  if (record == nullptr && recalled_) record = &*recalled_;
   clock_.set_leading(now, true);
   context_.leading = true;
 

@@ -25,11 +25,13 @@ class Source : EventSink {
   [[nodiscard]] bool has_hidden_input_loss(LocalTime now) const;
 
   void handle_date(LocalTime now, UtcTime date) { publisher_.handle_date(now, date); }
+  /// The newest record that this source held before it restarted.
+  void recall(const FeedRecord& record) { recalled_ = record; }
   /// A verified frame that came from upstream.
   void handle_frame(const FramePtr& frame);
   /// Of Channel::kSources.
   void handle_message(LocalTime now, const Peer& from, ByteView message);
-  void hear(LocalTime now, const Word& word);
+  void hear(LocalTime now, const PeerNews& news);
   void peer_down(NodeId peer) { watch_.forget(peer); }
   /// The node has moved to another source's epoch.
   void yield(LocalTime now);
@@ -44,9 +46,11 @@ class Source : EventSink {
   /// Takes the framer's events, which speak as if this source led.
   void report(Event event) override;
   /// Returns the reason to lead, if there is one.
-  std::string_view watch_leader(LocalTime now);
+  std::optional<std::string_view> watch_leader(LocalTime now);
   [[nodiscard]] bool is_own_record() const;
   [[nodiscard]] bool could_mend_leaders_loss(LocalTime now) const;
+  /// Where feed time starts, when no running node can tell it.
+  [[nodiscard]] FeedTime first_reading(LocalTime now) const;
   void take_lead(LocalTime now, std::string_view reason);
   void open_epoch(LocalTime now, TimelineId timeline, Handover handover, std::string_view reason);
 
@@ -62,6 +66,7 @@ class Source : EventSink {
   Publisher publisher_;
   LeaderWatch watch_;
 
+  std::optional<FeedRecord> recalled_;
   /// The next epoch of ours must be above these.
   Epoch epoch_floor_ = 0;
   FrameNumber number_floor_ = 0;

@@ -1,0 +1,41 @@
+#include "app/console/state_file.h"
+
+#include <utility>
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kSaveRetry = 30s;
+
+}  // namespace
+
+Bytes StateFile::read() const {
+  return std::filesystem::exists(path_) ? read_wrapped(path_, kind_) : Bytes{};
+}
+
+void StateFile::save(LocalTime now, std::optional<Bytes> content) {
+  if (content) unsaved_ = std::move(content);
+  if (now < save_at_) return;
+  if (saving_.valid()) {
+    if (saving_.wait_for(0s) != std::future_status::ready) return;
+    try {
+      saving_.get();
+    } catch (const std::runtime_error&) {
+      if (!unsaved_) unsaved_ = std::move(saving_content_);
+      save_at_ = now + kSaveRetry;
+      throw;
+    }
+  }
+  if (!unsaved_) return;
+  saving_content_ = *std::exchange(unsaved_, std::nullopt);
+  saving_ = std::async(std::launch::async, [this] {
+    write_wrapped(path_, kind_, remark_, saving_content_, IfExists::kReplace);
+  });
+}
+
+void StateFile::wait() {
+  if (saving_.valid()) saving_.wait();
+  save_at_ = kLongAgo;
+}
+
+}  // namespace lockstep

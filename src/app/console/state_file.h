@@ -1,0 +1,38 @@
+#pragma once
+
+#include <future>
+#include <optional>
+
+#include "app/keys/files.h"
+#include "core/base/time.h"
+
+namespace lockstep {
+
+/// A file in the state folder that a running node keeps up to date, off its own thread.
+class StateFile {
+ public:
+  /// `remark` is for people who open the file.
+  StateFile(std::filesystem::path path, FileKind kind, std::string remark)
+      : path_(std::move(path)), kind_(kind), remark_(std::move(remark)) {}
+
+  /// Empty if there is no such file. Throws std::runtime_error if it is unusable.
+  [[nodiscard]] Bytes read() const;
+  /// Takes the new content, if there is any, and starts a write when none is under way. It never
+  /// blocks. Throws std::runtime_error if the last write failed, and tries again later.
+  void save(LocalTime now, std::optional<Bytes> content);
+  /// Waits for the write that is under way, so that the next save() starts one at once.
+  void wait();
+
+ private:
+  std::filesystem::path path_;
+  FileKind kind_;
+  std::string remark_;
+  /// The newest content, until a write of it has begun.
+  std::optional<Bytes> unsaved_;
+  /// Of the write that is under way.
+  Bytes saving_content_;
+  std::future<void> saving_;
+  LocalTime save_at_ = kLongAgo;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,77 @@
+#include "core/host/memory.h"
+
+#include <map>
+
+#include "core/base/codec.h"
+#include "core/host/messages.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kReviewEvery = 1s;
+/// The date tells how far an epoch has come since its record, so that need not be fresh.
+constexpr Duration kOldestRecord = 60s;
+/// With a `join` address, as many as a node dials in two rounds.
+constexpr size_t kMaxServers = 11;
+
+}  // namespace
+
+void Memory::restore(ByteView saved) {
+  // The servers come first, so that they outlive a change in the form of records.
+  Reader reader(saved);
+  servers_ = reader.take<std::vector<Address>>();
+  if (!reader.ok()) servers_.clear();
+  feeds_ = decode<std::vector<Feed>>(reader.rest()).value_or(std::vector<Feed>{});
+}
+
+std::optional<Bytes> Memory::take_unsaved() {
+  if (!std::exchange(is_unsaved_, false)) return std::nullopt;
+  return encode(servers_, feeds_);
+}
+
+bool Memory::review(LocalTime now, const Certificate& own, const OpenFeeds& feeds) {
+  if (now < next_review_) return false;
+  next_review_ = now + kReviewEvery;
+
+  // Relays come before sources, and in an order of each host's own, to spread a mass restart.
+  std::map<std::pair<bool, std::uint64_t>, Address> ranked;
+  for (const auto& [name, feed] : feeds) {
+    Node& node = feed->node;
+    if (own.role == Role::kSource) review_record(node);
+    if (node.record() == nullptr) continue;
+    for (const Router::Server& server : node.router().servers()) {
+      if (server.id == own.id()) continue;
+      const auto rank = mix(static_cast<std::uint64_t>(server.id) ^ stable_hash(own.name));
+      ranked[{server.role == Role::kSource, rank}] = server.address;
+    }
+  }
+  std::vector<Address> servers;
+  for (const auto& [rank, address] : ranked) {
+    if (servers.size() < kMaxServers) servers.push_back(address);
+  }
+  if (servers.empty() || servers == servers_) return false;
+  servers_ = std::move(servers);
+  is_unsaved_ = true;
+  return true;
+}
+
+void Memory::review_record(const Node& node) {
+  const FeedRecord* record = node.record();
+  if (record == nullptr) return;
+  if (const FeedRecord* kept = record_of(node.feed());
+      kept != nullptr && kept->epoch() == record->epoch() &&
+      record->beacon.body.time < kept->beacon.body.time + kOldestRecord) {
+    return;
+  }
+  std::erase_if(feeds_, [&](const Feed& feed) { return feed.name == node.feed(); });
+  if (feeds_.size() >= kMaxFeeds) feeds_.erase(feeds_.begin());
+  feeds_.push_back({node.feed(), *record});
+  is_unsaved_ = true;
+}
+
+const FeedRecord* Memory::record_of(std::string_view feed) const {
+  const auto found = std::ranges::find(feeds_, feed, &Feed::name);
+  return found == feeds_.end() ? nullptr : &found->record;
+}
+
+}  // namespace lockstep

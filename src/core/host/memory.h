@@ -1,0 +1,43 @@
+#pragma once
+
+// What a host keeps on its disk besides the operator's controls, so that a restart does not leave
+// it a stranger. It needs none of it: a host with an empty disk only depends more on others.
+//
+// The servers that it knew let it join although every address in its file is dead. A source also
+// keeps each feed's newest record, so that it does not take being cut off for being the first.
+
+#include "core/host/open_feed.h"
+
+namespace lockstep {
+
+class Memory {
+ public:
+  /// Takes up what take_unsaved() gave before a restart. What it cannot read, it leaves.
+  void restore(ByteView saved);
+  /// What to store, if enough has changed since the last call.
+  std::optional<Bytes> take_unsaved();
+
+  /// Returns whether the servers changed.
+  bool review(LocalTime now, const Certificate& own, const OpenFeeds& feeds);
+
+  [[nodiscard]] const std::vector<Address>& servers() const { return servers_; }
+  /// Null if there is none.
+  [[nodiscard]] const FeedRecord* record_of(std::string_view feed) const;
+
+ private:
+  struct Feed {
+    std::string name;
+    FeedRecord record;
+
+    static auto fields(auto& self) { return std::tie(self.name, self.record); }
+  };
+
+  void review_record(const Node& node);
+
+  std::vector<Address> servers_;
+  std::vector<Feed> feeds_;
+  bool is_unsaved_ = false;
+  LocalTime next_review_ = kLongAgo;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,37 @@
+#include "core/source/starved_peers.h"
+
+namespace lockstep {
+
+void StarvedPeers::hear(LocalTime now, const PeerNews& news, FeedTime known) {
+  if (!first_heard_at_) first_heard_at_ = now;
+  const bool goes_on = contact_ && now <= contact_->until + kSilence;
+  contact_ = {goes_on ? contact_->since : now, now};
+
+  const bool is_ahead = news.frontier.capture > known;
+  Progress& progress = progress_[news.from];
+  if (progress.capture != news.frontier.capture) {
+    progress = {news.frontier.capture, now, news.role == Role::kEdge && is_ahead};
+  }
+  progress.is_edge = news.role == Role::kEdge;
+  const bool is_stuck = now >= progress.rose_at + kNewsInterval;
+  if (is_stuck) progress.is_fed_edge = false;
+  if (is_stuck || !is_ahead) heard_us_at_ = std::max(heard_us_at_, news.heard_us_at);
+}
+
+bool StarvedPeers::have_heard_us(LocalTime now, LocalTime moment) const {
+  // After a break the starved are heard first, as they ask most often. The rest must have a turn.
+  return heard_us_at_ > moment && contact_ && now > contact_->since + kNewsInterval &&
+         now <= contact_->until + kSilence;
+}
+
+bool StarvedPeers::is_one_edge() const {
+  return progress_.size() == 1 && progress_.begin()->second.is_edge;
+}
+
+bool StarvedPeers::is_any_edge_fed(LocalTime now) const {
+  return std::ranges::any_of(progress_, [&](const auto& entry) {
+    return entry.second.is_fed_edge && now < entry.second.rose_at + kIdleNewsInterval;
+  });
+}
+
+}  // namespace lockstep
