@@ -29,6 +29,18 @@ TEST(Restart, AnEdgeThatHasPlayedARevokedSourcePlaysTheTrueOneAgain) {
   EXPECT_TRUE(report.promises_kept()) << to_text(report);
 }
 
+TEST(Restart, ASourceThatHasSeenNoFrameAtAllCutsInAtAKeyframe) {
+  for (const char* seed : {"seed=1", "seed=2"}) {
+    const Report report =
+        run("two-encoders.toml", {seed, "feed.mbps=1", "region.*.edges=1", "seconds=7",
+                                  "fault=[{at_s=1, do='isolate', node='source', for_s=9}, "
+                                  "{at_s=1.05, do='kill', node='standby', for_s=1.5}]"});
+    EXPECT_THAT(report.breaches,
+                testing::Each(testing::Field(&Breach::kind, testing::Ne("no_keyframe"))))
+        << to_text(report);
+  }
+}
+
 TEST(Restart, ASourceThatHasComparedNoFrameCutsInAtAKeyframe) {
   const Report report =
       run("two-encoders.toml", {"feed.mbps=1", "region.*.edges=2", "seconds=9",

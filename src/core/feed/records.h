@@ -66,6 +66,9 @@ struct Beacon {
   FeedTime newest_capture{};
   EncoderId newest_encoder = EncoderId::kFirst;
   Bytes newest_marks;
+  /// The encoder's time stamps run back to feed time 0, in 27 MHz ticks. By this a successor that has
+  /// seen no frame can tell that its encoder is another.
+  std::optional<std::int64_t> stamp_at_zero;
 
   /// All that this tells of the newest frame.
   [[nodiscard]] Frame newest_frame() const {
@@ -81,7 +84,7 @@ struct Beacon {
     return std::tie(self.epoch, self.time, self.utc_offset, self.oldest_frame, self.oldest_seq,
                     self.next_frame, self.next_seq, self.next_datagram, self.latency, self.age,
                     self.input, self.bits_per_second, self.frames_per_second, self.newest_capture,
-                    self.newest_encoder, self.newest_marks);
+                    self.newest_encoder, self.newest_marks, self.stamp_at_zero);
   }
 };
 

@@ -1,7 +1,5 @@
 #include "core/source/handover.h"
 
-#include "core/ts/packet.h"
-
 namespace lockstep {
 namespace {
 
@@ -17,12 +15,6 @@ using Place = Shadow::Entries::const_iterator;
 
 FeedTime capture_of(const Intake::Piece& piece, FeedTime input_zero) {
   return input_zero + piece.capture.time_since_epoch();
-}
-
-std::optional<ts::Ticks> dts_of(ByteView frame) {
-  if (frame.size() < ts::kPacketBytes) return std::nullopt;
-  const std::optional<ts::PesStart> start = ts::pes_start(ts::Packet(frame));
-  return start && start->is_video() ? start->dts : std::nullopt;
 }
 
 /// Whether both have twins, as many frames apart as their numbers are.
@@ -181,16 +173,19 @@ bool lacks_keyframe(const Intake& intake, const Shadow& shadow, FeedTime input_z
   return true;
 }
 
-bool has_other_stamps(const Intake& intake, const Shadow& shadow, FeedTime input_zero) {
-  if (shadow.entries().empty()) return false;
-  const Frame& theirs = *shadow.entries().rbegin()->second.frame;
-  const std::optional<ts::Ticks> their_dts = dts_of(theirs.bytes);
-  for (Intake::Serial serial = intake.begin_serial(); their_dts && intake.holds(serial); ++serial) {
-    const std::optional<ts::Ticks> our_dts = dts_of(intake[serial].bytes);
-    if (!our_dts) continue;
-    const Duration by_stamps = ts::to_duration(ts::ticks_between(*their_dts, *our_dts));
-    const Duration by_captures = capture_of(intake[serial], input_zero) - theirs.capture;
-    return std::chrono::abs(by_stamps - by_captures) > kMostStray;
+std::optional<ts::Ticks> stamp_at_zero(ByteView frame, FeedTime capture) {
+  if (frame.size() < ts::kPacketBytes) return std::nullopt;
+  const std::optional<ts::PesStart> start = ts::pes_start(ts::Packet(frame));
+  if (!start || !start->is_video() || !start->dts) return std::nullopt;
+  return *start->dts - ((capture.time_since_epoch() / 1us) * (ts::kTicksPerSecond / 1'000'000));
+}
+
+bool has_other_stamps(const Intake& intake, const Beacon& last, FeedTime input_zero) {
+  for (Intake::Serial serial = intake.end_serial() - 1; last.stamp_at_zero && intake.holds(serial); --serial) {
+    const auto ours = stamp_at_zero(intake[serial].bytes, capture_of(intake[serial], input_zero));
+    if (!ours) continue;
+    const ts::Ticks apart = ts::ticks_between(*last.stamp_at_zero % ts::kTickWrap, *ours);
+    return std::chrono::abs(ts::to_duration(apart)) > kMostStray;
   }
   return false;
 }

@@ -4,6 +4,7 @@
 
 #include "core/feed/records.h"
 #include "core/source/shadow.h"
+#include "core/ts/packet.h"
 
 namespace lockstep {
 
@@ -36,9 +37,12 @@ bool is_another_encoders(const Intake& intake, const Shadow& shadow, FeedTime in
 /// frame.
 bool lacks_keyframe(const Intake& intake, const Shadow& shadow, FeedTime input_zero);
 
-/// Whether the time stamps of our input are too far from those of the last source's frames for both
-/// to be one encoder's. It needs no frames of the same moments, which a restarted source may lack.
-bool has_other_stamps(const Intake& intake, const Shadow& shadow, FeedTime input_zero);
+/// For Beacon::stamp_at_zero; nothing unless the frame starts with a picture.
+std::optional<ts::Ticks> stamp_at_zero(ByteView frame, FeedTime capture);
+
+/// Whether the time stamps of our input are too far from the last source's for both to be one
+/// encoder's. It needs none of that source's frames, which a restarted source may lack.
+bool has_other_stamps(const Intake& intake, const Beacon& last, FeedTime input_zero);
 
 /// `input_zero` is the feed time of a frame captured at LocalTime{}. If the shadow's frames are
 /// found in the intake, both sources have the same encoder and the numbers simply continue.

@@ -61,10 +61,8 @@ TEST(Handover, StampsTellTwoEncodersApartWithoutFramesOfTheSameMoments) {
     intake.begin_frame(now, now);
     intake.add_bytes(now, ts::TestStream({.first_dts = first_dts}).next_frame(), false);
     intake.end_frame(now, {});
-    Shadow shadow{intake};
     ts::TestStream leader({.first_dts = ts::kTickWrap - ts::kTicksPerSecond});
-    shadow.add(std::make_shared<Frame>(Frame{.capture = kZero, .bytes = leader.next_frame()}));
-    return has_other_stamps(intake, shadow, kZero);
+    return has_other_stamps(intake, {.stamp_at_zero = stamp_at_zero(leader.next_frame(), kZero)}, kZero);
   };
   EXPECT_FALSE(differs_if_ours_begins_at(ts::kTicksPerSecond));
   EXPECT_FALSE(differs_if_ours_begins_at(ts::kTicksPerSecond * 13 / 10));

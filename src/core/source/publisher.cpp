@@ -62,7 +62,8 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Hand
              .latency = to_millis16(latency()),
              .input = framer_.status(now).receiving ? InputState::kReceiving : InputState::kNoInput,
              .bits_per_second = rates != nullptr ? rates->bits_per_second : kAssumedBps,
-             .frames_per_second = rates != nullptr ? rates->frames_per_second : 0};
+             .frames_per_second = rates != nullptr ? rates->frames_per_second : 0,
+ .stamp_at_zero = rates != nullptr ? rates->stamp_at_zero : std::nullopt};
   if (next_.previous) {
     marker_.resume(*next_.previous);
     beacon_.note_newest(*next_.previous);
@@ -193,6 +194,7 @@ void Publisher::close_frame(Intake::Piece& piece) {
   recent_.add({frame.number, open_->first_seq, frame.capture, frame.deadline(),
                open_->bytes_sent + tail.size() + headers});
   beacon_.note_newest(frame);
+  if (const auto stamp = stamp_at_zero(frame.bytes, frame.capture)) beacon_.stamp_at_zero = stamp;
   piece.bytes = std::exchange(frame.bytes, {});
   newest_ = frame;
   shadow_.add_own(frame, next_.first_serial);

@@ -186,7 +186,7 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
     handover.needs_keyframe |= handover.discontinuity && !shadow_.shares_encoder() &&
                                !is_own_record() &&
                                (handover.previous->encoder != EncoderId::kFirst ||
-                                has_other_stamps(intake_, shadow_, publisher_.input_zero(now)));
+                                has_other_stamps(intake_, record->beacon.body, publisher_.input_zero(now)));
   }
   open_epoch(now, timeline, std::move(handover), reason);
 }
