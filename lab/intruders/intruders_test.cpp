@@ -130,8 +130,8 @@ TEST_P(IntrudersTest, ARecordByAnExpiredSourceKeyMovesNothing) {
   const Epoch epoch = cluster.source.status().epoch;
   const Credentials old = test_credentials("old-source", Role::kSource, kTestDate - (24h * 730));
   const FeedRecord record{
-      Signed<Charter>::by(old.signing_key(),
-                          {2 * epoch + 1, TimelineId{9}, 100'000, 1000, old.certificate}),
+      Signed<EpochStart>::by(old.signing_key(),
+                             {2 * epoch + 1, TimelineId{9}, 100'000, 1000, old.certificate}),
       Signed<Beacon>::by(old.signing_key(),
                          {.epoch = 2 * epoch + 1, .time = FeedTime{100h}, .next_frame = 100'000})};
   tap.as_lower.say(encode(TreeMessage::kShow, record));

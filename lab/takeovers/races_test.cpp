@@ -46,7 +46,8 @@ bool is_large(const test::Datagram& datagram) { return datagram.bytes.size() > 9
 
 class Machine final : public test::TestNode {
  public:
-  Machine(test::TestNetwork& test_network, const std::string& name, Role role, std::optional<Address> own_address = {})
+  Machine(test::TestNetwork& test_network, const std::string& name, Role role,
+          std::optional<Address> own_address = {})
       : TestNode(test_network, own_address ? *own_address : test_network.new_address(),
                  {.settings = {.region = "here"},
                   .credentials = test::test_credentials(name, role),

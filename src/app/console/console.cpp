@@ -11,8 +11,10 @@
 namespace lockstep {
 
 Console::Console(const std::filesystem::path& state_dir, Host& host, EventSink& events, Hooks hooks)
-    : controls_file_(state_dir / "controls", FileKind::kControls, "`lockstep controls` lists them."),
-      memory_file_(state_dir / "memory", FileKind::kMemory, "The servers and feeds that this node knew. It runs without."),
+    : controls_file_(state_dir / "controls", FileKind::kControls,
+                     "`lockstep controls` lists them."),
+      memory_file_(state_dir / "memory", FileKind::kMemory,
+                   "The servers and feeds that this node knew. It runs without."),
       host_(host),
       events_(events),
       hooks_(std::move(hooks)),
@@ -23,7 +25,8 @@ Console::Console(const std::filesystem::path& state_dir, Host& host, EventSink& 
     warn(error, "commands cannot reach this node, and it stores no revocations; set state_dir");
   }
   try {
-    if (const Bytes saved = controls_file_.read(); !saved.empty()) control_.restore(local_now(), saved);
+    if (const Bytes saved = controls_file_.read(); !saved.empty())
+      control_.restore(local_now(), saved);
   } catch (const std::runtime_error& error) {
     warn(error, "revocations and controls will be learned again from other nodes");
   }

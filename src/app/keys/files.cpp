@@ -17,8 +17,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array<std::string_view, 6> kTitles{"admitting key", "node key", "revocation",
-                                                  "list of controls", "table of rights", "node's memory"};
+constexpr std::array<std::string_view, 6> kTitles{"admitting key",   "node key",
+                                                  "revocation",      "list of controls",
+                                                  "table of rights", "node's memory"};
 constexpr std::string_view kFormat = "1";
 constexpr size_t kLargestFile = size_t{8} << 20U;
 constexpr size_t kLineBytes = 54;

@@ -8,7 +8,14 @@
 namespace lockstep {
 
 /// What a file holds. It is named on the file's first line, with the version of its format.
-enum class FileKind : std::uint8_t { kAdmittingKey, kNodeKey, kRevocation, kControls, kRights, kMemory };
+enum class FileKind : std::uint8_t {
+  kAdmittingKey,
+  kNodeKey,
+  kRevocation,
+  kControls,
+  kRights,
+  kMemory
+};
 
 enum class IfExists : std::uint8_t { kRefuse, kReplace };
 

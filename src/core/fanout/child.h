@@ -34,7 +34,7 @@ class Child {
   [[nodiscard]] bool is_subscribed() const { return has_order() && !terms().stripe.empty(); }
   [[nodiscard]] LocalTime ordered_at() const { return ordered_at_; }
   [[nodiscard]] LocalTime subscribed_at() const { return subscribed_at_; }
-  /// Whether its orders show that it has the charter of `epoch`.
+  /// Whether its orders show that it has the start of `epoch`.
   [[nodiscard]] bool knows(Epoch epoch) const { return newest_reported_ >= epoch; }
 
  private:

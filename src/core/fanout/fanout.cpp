@@ -53,15 +53,16 @@ void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watch
 
   const Probe& probe = watcher.probe;
   const FeedRecord* record = context_.feed.record();
-  if (record != nullptr && probe.epoch != record->epoch()) offer.charter = record->charter;
+  if (record != nullptr && probe.epoch != record->epoch()) offer.epoch_start = record->epoch_start;
   const Duration lead = probe.use == Use::kMain ? 0ms : kBeaconFromOthersAfter;
-  if (offer.charter || (record != nullptr && offer.frontier.beacon > probe.beacon + lead)) {
+  if (offer.epoch_start || (record != nullptr && offer.frontier.beacon > probe.beacon + lead)) {
     offer.beacon = record->beacon;
   }
 
   Bytes message = encode(TreeMessage::kOffer, offer);
   if (echo && probe.full_size && record != nullptr) {
-    message.resize(std::max(message.size(), kParityHeadBytes + record->charter.body.symbol_bytes));
+    message.resize(
+        std::max(message.size(), kParityHeadBytes + record->epoch_start.body.symbol_bytes));
   }
   const bool is_owed = watcher.role != Role::kEdge || (child != nullptr && child->is_subscribed());
   if (is_owed || can_afford_offer(now, path, wire_bytes(message.size()))) {
@@ -109,7 +110,8 @@ void Fanout::tick(LocalTime now, Supply supply) {
     watchers_.take_stock(now);
     gather_demand();
   }
-  // The announcement of a new epoch can be lost, and its symbols are no use without the charter.
+  // The announcement of a new epoch can be lost, and its symbols are no use without the epoch
+  // start.
   for (const auto& [path, child] : children_) {
     if (!child.is_subscribed() || child.knows(context_.feed.record()->epoch())) continue;
     if (const auto watcher = watchers_.all().find(path); watcher != watchers_.all().end()) {

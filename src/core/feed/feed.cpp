@@ -11,7 +11,7 @@ Feed::Verdict Feed::offer(LocalTime now, const FeedRecord& offered) {
   const FeedRecord* own = record();
   if (own != nullptr && offered.epoch() == own->epoch()) return offer(now, offered.beacon);
   // A node with an empty disk may have met a revoked source first. No other will move above that.
-  const bool is_bound = own != nullptr && (!is_former(own->charter.body.source) ||
+  const bool is_bound = own != nullptr && (!is_former(own->epoch_start.body.source) ||
                                            (offered.timeline() == own->timeline() &&
                                             offered.beacon.body.time <= own->beacon.body.time));
   if (is_bound && own->supersedes(offered)) return Verdict::kStale;
@@ -26,7 +26,7 @@ Feed::Verdict Feed::offer(LocalTime now, const Signed<Beacon>& offered) {
   if (own == nullptr || offered.body.epoch != own->epoch || offered.body.time <= own->time) {
     return Verdict::kStale;
   }
-  if (!offered.is_by(record()->charter.body.source.key)) return Verdict::kForged;
+  if (!offered.is_by(record()->epoch_start.body.source.key)) return Verdict::kForged;
   streams_.back().follow(offered);
   beacon_rose_at_ = now;
   return Verdict::kFresher;

@@ -36,7 +36,7 @@ class Feed {
   Feed(const FeedLinks& links, FrameListener& listener) : links_(links), listener_(listener) {}
 
   Verdict offer(LocalTime now, const FeedRecord& offered);
-  /// For an epoch whose charter is here.
+  /// For an epoch whose start is here.
   Verdict offer(LocalTime now, const Signed<Beacon>& offered);
   /// Follows a genuine record, whatever came before.
   void open(LocalTime now, const FeedRecord& opened);

@@ -42,7 +42,7 @@ Bytes seal_frame(const Frame& frame, const std::string& feed, const SigningKey& 
   return trailer;
 }
 
-FramePtr open_frame(Bytes sealed, const Charter& charter) {
+FramePtr open_frame(Bytes sealed, const EpochStart& epoch_start) {
   if (sealed.size() < sizeof(TrailerSize)) return nullptr;
   const size_t trailer =
       sizeof(TrailerSize) + Reader(ByteView(sealed).last(sizeof(TrailerSize))).take<TrailerSize>();
@@ -55,9 +55,9 @@ FramePtr open_frame(Bytes sealed, const Charter& charter) {
 
   sealed.resize(size);
   const Digest digest = digest_of(sealed);
-  const Bytes text = signed_text(charter.source.feed, charter.epoch, seal, digest);
-  if (!verify(charter.source.key, kPurpose, text, signature)) return nullptr;
-  return std::make_shared<const Frame>(Frame{.epoch = charter.epoch,
+  const Bytes text = signed_text(epoch_start.source.feed, epoch_start.epoch, seal, digest);
+  if (!verify(epoch_start.source.key, kPurpose, text, signature)) return nullptr;
+  return std::make_shared<const Frame>(Frame{.epoch = epoch_start.epoch,
                                              .number = seal.number,
                                              .first_datagram = seal.first_datagram,
                                              .capture = seal.capture,

@@ -9,7 +9,7 @@ namespace lockstep {
 /// What follows `frame.bytes` on the wire. The latency is in whole milliseconds.
 Bytes seal_frame(const Frame& frame, const std::string& feed, const SigningKey& key);
 
-/// The frame in `sealed`, or null unless the charter's source signed exactly that.
-FramePtr open_frame(Bytes sealed, const Charter& charter);
+/// The frame in `sealed`, or null unless the epoch's source signed exactly that.
+FramePtr open_frame(Bytes sealed, const EpochStart& epoch_start);
 
 }  // namespace lockstep

@@ -49,18 +49,18 @@ Playout::Playout(const Feed& feed, const FeedClock& clock, const FreezeWatch& fr
       gaps_(events) {}
 
 void Playout::follow_epoch() {
-  const Charter& charter = feed_.record()->charter.body;
-  if (epoch_ == charter.epoch) return;
-  if (!epoch_ || charter.timeline != timeline_) {
-    timeline_ = charter.timeline;
+  const EpochStart& epoch_start = feed_.record()->epoch_start.body;
+  if (epoch_ == epoch_start.epoch) return;
+  if (!epoch_ || epoch_start.timeline != timeline_) {
+    timeline_ = epoch_start.timeline;
     ready_.clear();
     if (!has_played()) gaps_.start_from(feed_.beacon()->oldest_frame);
   }
   // A node only moves down from an epoch whose source is revoked.
-  std::erase_if(ready_, [&](const auto& entry) { return entry.second->epoch > charter.epoch; });
-  epoch_ = charter.epoch;
-  previous_source_ = std::exchange(source_, charter.source);
-  gaps_.begin_epoch(charter.epoch, charter.first_frame);
+  std::erase_if(ready_, [&](const auto& entry) { return entry.second->epoch > epoch_start.epoch; });
+  epoch_ = epoch_start.epoch;
+  previous_source_ = std::exchange(source_, epoch_start.source);
+  gaps_.begin_epoch(epoch_start.epoch, epoch_start.first_frame);
 }
 
 bool Playout::follows_former_source() const {
@@ -130,7 +130,7 @@ void Playout::advance(LocalTime now, bool in_contact) {
 
   // The beacon vouches that these frames are past, unless an earlier epoch's are still to play.
   const Beacon& beacon = *feed_.beacon();
-  if (beacon.oldest_frame > feed_.record()->charter.body.first_frame && ready_.empty()) {
+  if (beacon.oldest_frame > feed_.record()->epoch_start.body.first_frame && ready_.empty()) {
     gaps_.skip_to(now, beacon.oldest_frame, why_missing(now), beacon.epoch);
   } else if (!clock_.locked(now)) {
     ready_.erase(ready_.begin(), ready_.lower_bound(beacon.oldest_frame));

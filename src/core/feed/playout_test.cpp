@@ -261,7 +261,7 @@ TEST_F(PlayoutTest, PicturesThatANewEpochPassesOverGoByTheOldOnesNames) {
   for (FrameNumber number = 0; number < 6; ++number) add(number);
   run_for(225ms);
   FeedRecord record = test::TestFeed(8).record;
-  record.charter.body.first_frame = 2;
+  record.epoch_start.body.first_frame = 2;
   feed.open(now, record);
   for (FrameNumber number = 2; number < 6; ++number) add(number, 8, 200ms, false, number + 3, 3);
   run_for(80ms);
@@ -346,7 +346,7 @@ TEST_F(PlayoutTest, NoEpochOrNumberOfARevokedSourceKeepsAnEdgeDark) {
   }
   host.links.revoke(now, host.id(), test::kTestDate);
   FeedRecord record = test::TestFeed(6).record;
-  record.charter.body.source = test::test_credentials("standby", Role::kSource).certificate;
+  record.epoch_start.body.source = test::test_credentials("standby", Role::kSource).certificate;
   feed.open(now, record);
   run_for(1ms);
   add(1, 6);

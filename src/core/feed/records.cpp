@@ -13,10 +13,10 @@ bool is_source_of_feed(const Certificate& certificate, const FeedLinks& links) {
 }
 
 bool FeedRecord::is_genuine(const FeedLinks& links) const {
-  const Charter& terms = charter.body;
+  const EpochStart& terms = epoch_start.body;
   return terms.epoch == beacon.body.epoch && terms.symbol_bytes > SymbolHeader::kBytes &&
          terms.symbol_bytes <= symbol_bytes_for(kMaxPacketBytes) &&
-         is_source_of_feed(terms.source, links) && charter.is_by(terms.source.key) &&
+         is_source_of_feed(terms.source, links) && epoch_start.is_by(terms.source.key) &&
          beacon.is_by(terms.source.key);
 }
 

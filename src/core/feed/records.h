@@ -25,8 +25,8 @@ struct Signed {
 };
 
 /// Opens an epoch.
-struct Charter {
-  static constexpr std::string_view kPurpose = "lockstep charter";
+struct EpochStart {
+  static constexpr std::string_view kPurpose = "lockstep epoch start";
 
   Epoch epoch = 0;
   TimelineId timeline{};
@@ -66,8 +66,8 @@ struct Beacon {
   FeedTime newest_capture{};
   EncoderId newest_encoder = EncoderId::kFirst;
   Bytes newest_marks;
-  /// The encoder's time stamps run back to feed time 0, in 27 MHz ticks. By this a successor that has
-  /// seen no frame can tell that its encoder is another.
+  /// The encoder's time stamps run back to feed time 0, in 27 MHz ticks. By this a successor that
+  /// has seen no frame can tell that its encoder is another.
   std::optional<std::int64_t> stamp_at_zero;
 
   /// All that this tells of the newest frame.
@@ -88,13 +88,13 @@ struct Beacon {
   }
 };
 
-/// An epoch's charter and its newest beacon: all that a node needs to follow it.
+/// An epoch's start and its newest beacon: all that a node needs to follow it.
 struct FeedRecord {
-  Signed<Charter> charter;
+  Signed<EpochStart> epoch_start;
   Signed<Beacon> beacon;
 
-  [[nodiscard]] Epoch epoch() const { return charter.body.epoch; }
-  [[nodiscard]] TimelineId timeline() const { return charter.body.timeline; }
+  [[nodiscard]] Epoch epoch() const { return epoch_start.body.epoch; }
+  [[nodiscard]] TimelineId timeline() const { return epoch_start.body.timeline; }
 
   /// Whether a source of this feed signed both.
   [[nodiscard]] bool is_genuine(const FeedLinks& links) const;
@@ -103,7 +103,7 @@ struct FeedRecord {
   /// Whether this has used frame numbers that `other` has yet to reach.
   [[nodiscard]] bool numbers_ahead_of(const FeedRecord& other) const;
 
-  static auto fields(auto& self) { return std::tie(self.charter, self.beacon); }
+  static auto fields(auto& self) { return std::tie(self.epoch_start, self.beacon); }
 };
 
 inline FrameNumber frames_in(Duration span, float frames_per_second) {

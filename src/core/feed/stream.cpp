@@ -164,7 +164,7 @@ void Stream::assemble(const Delivery& delivery, Seq first) {
   for (Seq seq = first; seq < end; ++seq) {
     if (find(seq) != nullptr) Writer(sealed).raw(symbol(seq).subspan(SymbolHeader::kBytes));
   }
-  const FramePtr frame = open_frame(std::move(sealed), record_.charter.body);
+  const FramePtr frame = open_frame(std::move(sealed), record_.epoch_start.body);
   if (!frame || !agrees_with(*frame, first, end)) {
     reject(delivery.now, first, end);
     return;

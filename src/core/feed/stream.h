@@ -53,7 +53,7 @@ class Stream {
   [[nodiscard]] const FeedRecord& record() const { return record_; }
   [[nodiscard]] Epoch epoch() const { return record_.epoch(); }
   [[nodiscard]] StreamTag tag() const { return tag_; }
-  [[nodiscard]] size_t symbol_bytes() const { return record_.charter.body.symbol_bytes; }
+  [[nodiscard]] size_t symbol_bytes() const { return record_.epoch_start.body.symbol_bytes; }
   [[nodiscard]] Seq begin_seq() const { return slots_.begin_seq(); }
   [[nodiscard]] Seq end_seq() const { return slots_.end_seq(); }
   /// The newest capture time that any symbol has shown.

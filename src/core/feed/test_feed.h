@@ -40,8 +40,8 @@ class TestFeed {
   static constexpr FeedTime kStart{1h};
 
   explicit TestFeed(Epoch epoch = 7) {
-    record.charter =
-        Signed<Charter>::by(key, {epoch, TimelineId{1}, 0, kSymbolBytes, source.certificate});
+    record.epoch_start =
+        Signed<EpochStart>::by(key, {epoch, TimelineId{1}, 0, kSymbolBytes, source.certificate});
     record.beacon = Signed<Beacon>::by(key, {.epoch = epoch,
                                              .time = kStart,
                                              .oldest_seq = kFirstCount,

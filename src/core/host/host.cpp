@@ -511,8 +511,7 @@ void Host::restore_memory(ByteView saved) {
   for (const auto& [name, feed] : state_->feeds_) state_->remind(feed->node);
 }
 
-std::optional<Bytes> Host::take_unsaved_memory() { return state_->memory_.take_unsaved();
-}
+std::optional<Bytes> Host::take_unsaved_memory() { return state_->memory_.take_unsaved(); }
 
 void Host::set_public_address(const Address& address) {
   for (const auto& [name, feed] : state_->feeds_) feed->node.set_public_address(address);

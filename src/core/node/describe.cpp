@@ -87,7 +87,7 @@ NodeStatus describe(LocalTime now, const NodeParts& parts) {
     status.epoch = beacon->epoch;
     status.latency = beacon->latency;
     status.packet_bytes =
-        wire_bytes(kParityHeadBytes + context.feed.record()->charter.body.symbol_bytes);
+        wire_bytes(kParityHeadBytes + context.feed.record()->epoch_start.body.symbol_bytes);
     status.feed_bps = beacon->input == InputState::kReceiving ? beacon->bits_per_second : 0;
     if (context.clock.has_mapping()) {
       status.date = UtcTime{context.clock.to_feed(now).time_since_epoch() + beacon->utc_offset};

@@ -14,8 +14,8 @@ Succession::Succession(TreeContext& context, FeedClock& clock, Directory& direct
       source_(source) {}
 
 void Succession::handle_offer(LocalTime now, NodeId from, const Offer& offer) {
-  if (offer.beacon && offer.charter) {
-    handle_record(now, {*offer.charter, *offer.beacon});
+  if (offer.beacon && offer.epoch_start) {
+    handle_record(now, {*offer.epoch_start, *offer.beacon});
   } else if (offer.beacon && !context_.leading) {
     context_.feed.offer(now, *offer.beacon);
   }

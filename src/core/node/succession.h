@@ -14,7 +14,7 @@ class Succession {
   Succession(TreeContext& context, FeedClock& clock, Directory& directory, const Puller& puller,
              Fanout& fanout, Routes& routes, std::optional<Source>& source);
 
-  /// Takes the offer's beacon and charter, and shows ours to a server in another epoch.
+  /// Takes the offer's beacon and epoch start, and shows ours to a server in another epoch.
   void handle_offer(LocalTime now, NodeId from, const Offer& offer);
   void handle_record(LocalTime now, const FeedRecord& record);
   /// The feed's current epoch has changed.

@@ -181,7 +181,8 @@ std::optional<ts::Ticks> stamp_at_zero(ByteView frame, FeedTime capture) {
 }
 
 bool has_other_stamps(const Intake& intake, const Beacon& last, FeedTime input_zero) {
-  for (Intake::Serial serial = intake.end_serial() - 1; last.stamp_at_zero && intake.holds(serial); --serial) {
+  for (Intake::Serial serial = intake.end_serial() - 1; last.stamp_at_zero && intake.holds(serial);
+       --serial) {
     const auto ours = stamp_at_zero(intake[serial].bytes, capture_of(intake[serial], input_zero));
     if (!ours) continue;
     const ts::Ticks apart = ts::ticks_between(*last.stamp_at_zero % ts::kTickWrap, *ours);

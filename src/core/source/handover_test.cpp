@@ -62,7 +62,8 @@ TEST(Handover, StampsTellTwoEncodersApartWithoutFramesOfTheSameMoments) {
     intake.add_bytes(now, ts::TestStream({.first_dts = first_dts}).next_frame(), false);
     intake.end_frame(now, {});
     ts::TestStream leader({.first_dts = ts::kTickWrap - ts::kTicksPerSecond});
-    return has_other_stamps(intake, {.stamp_at_zero = stamp_at_zero(leader.next_frame(), kZero)}, kZero);
+    return has_other_stamps(intake, {.stamp_at_zero = stamp_at_zero(leader.next_frame(), kZero)},
+                            kZero);
   };
   EXPECT_FALSE(differs_if_ours_begins_at(ts::kTicksPerSecond));
   EXPECT_FALSE(differs_if_ours_begins_at(ts::kTicksPerSecond * 13 / 10));

@@ -70,8 +70,8 @@ class InputLoans {
     Bytes bytes;
 
     static auto fields(auto& self) {
-      return std::tie(self.loan, self.start, self.first, self.arrived, self.lost_bytes_before, self.ends_datagram,
-                      self.bytes);
+      return std::tie(self.loan, self.start, self.first, self.arrived, self.lost_bytes_before,
+                      self.ends_datagram, self.bytes);
     }
   };
 

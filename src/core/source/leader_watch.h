@@ -67,7 +67,8 @@ class LeaderWatch {
 
   [[nodiscard]] bool is_first(LocalTime now, const Situation& situation) const;
   [[nodiscard]] std::optional<Lack> lack_of_frames(LocalTime now, const Situation& situation) const;
-  [[nodiscard]] std::optional<Lack> lack_of_beacons(LocalTime now, const Situation& situation) const;
+  [[nodiscard]] std::optional<Lack> lack_of_beacons(LocalTime now,
+                                                    const Situation& situation) const;
   /// Whether its clock is as good as waiting can make it.
   [[nodiscard]] bool knows_time(LocalTime now, const Situation& situation) const;
   [[nodiscard]] LocalTime awake_since(const Situation& situation) const;

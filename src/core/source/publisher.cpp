@@ -22,8 +22,7 @@ FeedTime Publisher::input_zero(LocalTime now) const {
 }
 
 Duration Publisher::utc_offset(LocalTime now) const {
-  return date(now).time_since_epoch() -
-         context_.clock.to_feed(now).time_since_epoch();
+  return date(now).time_since_epoch() - context_.clock.to_feed(now).time_since_epoch();
 }
 
 Duration Publisher::latency() const {
@@ -63,17 +62,17 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Hand
              .input = framer_.status(now).receiving ? InputState::kReceiving : InputState::kNoInput,
              .bits_per_second = rates != nullptr ? rates->bits_per_second : kAssumedBps,
              .frames_per_second = rates != nullptr ? rates->frames_per_second : 0,
- .stamp_at_zero = rates != nullptr ? rates->stamp_at_zero : std::nullopt};
+             .stamp_at_zero = rates != nullptr ? rates->stamp_at_zero : std::nullopt};
   if (next_.previous) {
     marker_.resume(*next_.previous);
     beacon_.note_newest(*next_.previous);
   }
 
-  const Charter charter{epoch, timeline, next_.first_number,
-                        static_cast<std::uint16_t>(symbol_bytes_for(settings_.packet_bytes)),
-                        credentials.certificate};
-  context_.feed.open(now,
-                     {Signed<Charter>::by(*key_, charter), Signed<Beacon>::by(*key_, beacon_)});
+  const EpochStart epoch_start{epoch, timeline, next_.first_number,
+                               static_cast<std::uint16_t>(symbol_bytes_for(settings_.packet_bytes)),
+                               credentials.certificate};
+  context_.feed.open(
+      now, {Signed<EpochStart>::by(*key_, epoch_start), Signed<Beacon>::by(*key_, beacon_)});
   // Nodes that saw only this beacon, from before the backlog, would find our numbers behind.
   next_beacon_ = now;
 }

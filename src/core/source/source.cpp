@@ -32,8 +32,9 @@ Source::Source(SourceSettings settings, TreeContext& context, FeedClock& clock,
       watch_(now, settings.standby) {}
 
 void Source::handle_frame(const FramePtr& frame) {
-  const Charter& charter = context_.feed.record()->charter.body;
-  if (frame->epoch == charter.epoch || frame->number < charter.first_frame) shadow_.add(frame);
+  const EpochStart& epoch_start = context_.feed.record()->epoch_start.body;
+  if (frame->epoch == epoch_start.epoch || frame->number < epoch_start.first_frame)
+    shadow_.add(frame);
 }
 
 void Source::handle_message(LocalTime now, const Peer& from, ByteView message) {
@@ -69,13 +70,13 @@ void Source::hear(LocalTime now, const PeerNews& news) {
 void Source::yield(LocalTime now) {
   // An epoch that carries on from the last leaves its frames standing, but no other timeline's.
   const bool same_timeline = context_.feed.streams().size() > 1;
-  shadow_.forget_from(same_timeline ? context_.feed.record()->charter.body.first_frame : 0);
+  shadow_.forget_from(same_timeline ? context_.feed.record()->epoch_start.body.first_frame : 0);
   watch_.follow(now, context_.feed.frontier(), context_.leading);
   if (!std::exchange(context_.leading, false)) return;
   clock_.set_leading(now, false);
   context_.events.report({Severity::kWarning, "standby",
                           fmt::format("no longer leading: there is a newer record from {}",
-                                      context_.feed.record()->charter.body.source.name)});
+                                      context_.feed.record()->epoch_start.body.source.name)});
 }
 
 void Source::handle_conflict(LocalTime now, const FeedRecord& other) {
@@ -106,10 +107,11 @@ bool Source::advance(LocalTime now, bool may_lead) {
   framer_.advance(now);
   if (!context_.leading) {
     if (const auto reason = watch_leader(now); reason && may_lead) take_lead(now, *reason);
-  } else if (const Charter& charter = context_.feed.record()->charter.body; must_move_above_) {
-    open_epoch(now, charter.timeline, publisher_.position(), "a node holds a newer record");
-  } else if (charter.source.key != context_.links.credentials().certificate.key) {
-    open_epoch(now, charter.timeline, publisher_.position(), "this source has a new key");
+  } else if (const EpochStart& epoch_start = context_.feed.record()->epoch_start.body;
+             must_move_above_) {
+    open_epoch(now, epoch_start.timeline, publisher_.position(), "a node holds a newer record");
+  } else if (epoch_start.source.key != context_.links.credentials().certificate.key) {
+    open_epoch(now, epoch_start.timeline, publisher_.position(), "this source has a new key");
   }
 
   if (context_.leading) publisher_.advance(now);
@@ -141,14 +143,14 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
 
 bool Source::is_own_record() const {
   const FeedRecord* record = context_.feed.record();
-  return record != nullptr && record->charter.body.source.id() == context_.self;
+  return record != nullptr && record->epoch_start.body.source.id() == context_.self;
 }
 
 bool Source::could_mend_leaders_loss(LocalTime now) const {
   const Beacon* beacon = context_.feed.beacon();
   if (beacon == nullptr || !clock_.has_mapping() || now < intake_.damaged_at() + kCleanFor)
     return false;
-  if (loans_.has_lost_its_input(context_.feed.record()->charter.body.source.id())) return true;
+  if (loans_.has_lost_its_input(context_.feed.record()->epoch_start.body.source.id())) return true;
   const FeedTime due_after = worth_going_back_after(clock_.to_feed(now), *beacon);
   return shadow_.before_loss(beacon->epoch, due_after) != shadow_.entries().end();
 }
@@ -183,10 +185,10 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
                              publisher_.input_zero(now));
     // Just after a restart there may be no bytes to compare. A mark or the stamps show two
     // encoders.
-    handover.needs_keyframe |= handover.discontinuity && !shadow_.shares_encoder() &&
-                               !is_own_record() &&
-                               (handover.previous->encoder != EncoderId::kFirst ||
-                                has_other_stamps(intake_, record->beacon.body, publisher_.input_zero(now)));
+    handover.needs_keyframe |=
+        handover.discontinuity && !shadow_.shares_encoder() && !is_own_record() &&
+        (handover.previous->encoder != EncoderId::kFirst ||
+         has_other_stamps(intake_, record->beacon.body, publisher_.input_zero(now)));
   }
   open_epoch(now, timeline, std::move(handover), reason);
 }

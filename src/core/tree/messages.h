@@ -105,13 +105,13 @@ struct Offer {
   std::vector<NodeId> path;
   FeedTime directory_version{};
   /// Whichever of the two the asker lacks.
-  std::optional<Signed<Charter>> charter;
+  std::optional<Signed<EpochStart>> epoch_start;
   std::optional<Signed<Beacon>> beacon;
 
   static auto fields(auto& self) {
     return std::tie(self.echo, self.sent, self.frontier, self.ready, self.draining, self.room,
-                    self.age, self.repaired_age, self.path, self.directory_version, self.charter,
-                    self.beacon);
+                    self.age, self.repaired_age, self.path, self.directory_version,
+                    self.epoch_start, self.beacon);
   }
 };
 

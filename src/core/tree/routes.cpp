@@ -24,7 +24,7 @@ std::optional<NodeId> Routes::parent() const { return context_.parent; }
 
 const Certificate* Routes::leader() const {
   const FeedRecord* record = context_.feed.record();
-  return record != nullptr ? &record->charter.body.source : nullptr;
+  return record != nullptr ? &record->epoch_start.body.source : nullptr;
 }
 
 const std::vector<Router::Server>& Routes::servers() const { return directory_.servers(); }
