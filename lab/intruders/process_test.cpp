@@ -113,6 +113,45 @@ TEST_F(ProcessTest, AReloadAddsAnOutputAndSwapsATokenWithoutLosingAFrame) {
   EXPECT_GT(file_size(cluster.path("copy.ts")), kTwoSeconds);
 }
 
+TEST_F(ProcessTest, AFeedIsAddedGrantedWithdrawnAndRemovedWhileAnotherRuns) {
+  ts::TestStream encoder({.picture_bytes = 1000, .keyframe_bytes = 3000});
+  std::ofstream clip(cluster.path("clip.ts"));
+  while (encoder.time() < 4s) clip << text_of(encoder.next_frame());
+  clip.close();
+  const std::string source_file = text_in(cluster.path("source.toml"));
+  const std::string oslo_file = text_in(cluster.path("oslo.toml"));
+  std::ofstream(cluster.path("source.toml"))
+      << source_file << "[feeds.studio]\ninput = 'file:clip.ts?loop=1'\n";
+  EXPECT_THAT(cluster.command("reload source.toml", 1),
+              HasSubstr("may not publish the feed studio"));
+  cluster.command("keys admit cup.admitting-key source source --replace --feed cup --feed studio");
+  cluster.command("reload source.toml");
+
+  EXPECT_THAT(cluster.command("grant cup.admitting-key north.toml cup '*'"),
+              HasSubstr("Every site still has every feed"));
+  cluster.command("withdraw cup.admitting-key north.toml '*' '*'");
+  std::ofstream(cluster.path("oslo.toml"))
+      << oslo_file << "[feeds.studio]\noutputs = 'file:studio.ts'\n";
+  cluster.command("reload oslo.toml");
+  EXPECT_TRUE(cluster.logs("oslo", "no_right"));
+
+  const auto recorded = [&] { return text_in(cluster.path("studio.ts")).size(); };
+  cluster.command("site cup.admitting-key south.toml norway oslo");
+  cluster.command("grant cup.admitting-key south.toml studio norway --until 2099-01-01");
+  EXPECT_TRUE(cluster.eventually([&] { return recorded() > 0; })) << cluster.log("oslo");
+  EXPECT_THAT(cluster.command("withdraw cup.admitting-key south.toml studio oslo", 1),
+              HasSubstr("would still have studio"));
+  cluster.clear_log("oslo");
+  cluster.command("withdraw cup.admitting-key south.toml studio norway");
+  EXPECT_TRUE(cluster.logs("oslo", "no_right"));
+
+  std::ofstream(cluster.path("source.toml")) << source_file;
+  std::ofstream(cluster.path("oslo.toml")) << oslo_file;
+  cluster.command("reload source.toml");
+  cluster.command("reload oslo.toml");
+  expect_no_frame_lost();
+}
+
 TEST_F(ProcessTest, RevocationBitesWithinSecondsAndSurvivesRestarts) {
   cluster.command("keys revoke cup.admitting-key oslo");
   cluster.command("revoke south.toml oslo.revocation");

@@ -131,6 +131,27 @@ TEST_F(ConfigTest, NoComplaintQuotesASecret) {
   }
 }
 
+TEST_F(ConfigTest, ReadsATableForEachFeed) {
+  save_credentials(folder / "lyon.key",
+                   Authority{.feed = "cup"}.admit_source("lyon", std::vector<std::string>{"a", "b"},
+                                                         random_seed(), {}, UtcTime{1h}));
+  const std::string source =
+      "key = 'lyon.key'\nlatency = '900 ms'\n[feeds.a]\ninput = 'udp://127.0.0.1:1'\n";
+  const Config config = read(source + "[feeds.b]\ninput = 'udp://127.0.0.1:2'\nlatency = '2 s'");
+  ASSERT_EQ(config.feeds.size(), 2);
+  EXPECT_EQ(config.find_feed("a")->settings.latency, 900ms);
+  EXPECT_EQ(config.find_feed("b")->settings.latency, 2s);
+  EXPECT_THAT(complaint(source + "[feeds.b]\ninput = 'udp://127.0.0.1:1'"),
+              HasSubstr("listed twice"));
+  EXPECT_THAT(complaint(source + "[feeds.b]"), HasSubstr("input"));
+  EXPECT_THAT(complaint(source + "[feeds.c]\ninput = 'udp://127.0.0.1:2'"),
+              HasSubstr("may not publish the feed c"));
+  EXPECT_THAT(complaint(edge_file + "[feeds.'a b']"), HasSubstr("a feed's name has"));
+  EXPECT_THAT(complaint(edge_file + "outputs = []\n[feeds.cup]"), HasSubstr("keep one of the two"));
+  EXPECT_EQ(read(edge_file).feeds.at(0).settings.name, "cup");
+  EXPECT_THAT(read(edge_file + "[feeds]").feeds, testing::IsEmpty());
+}
+
 TEST_F(ConfigTest, KnowsWhichChangesNeedARestart) {
   const Config running = read(edge_file);
   EXPECT_THAT(keys_needing_restart(running, read(edge_file + "outputs = 'udp://a:1'\nlisten = 9")),

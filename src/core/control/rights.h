@@ -19,7 +19,8 @@ inline constexpr std::string_view kEvery = "*";
 /// From `from` until just before `until`, by the date that the feed's source signs.
 struct Period {
   UtcTime from{};
-  UtcTime until{kForever};
+  /// The last date that a message can hold, in 2067.
+  UtcTime until{Duration::max() / 3};
 
   [[nodiscard]] bool contains(UtcTime date) const { return from <= date && date < until; }
   bool operator==(const Period&) const = default;

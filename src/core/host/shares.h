@@ -2,9 +2,9 @@
 
 // Divides a line's stated rate among feeds.
 //
-// First every feed gets its bare need, the most important first, and then in the same order what it
-// needs for comfort. Feeds of one rank are filled evenly, so one that claims too much takes nothing
-// from a modest one. What remains is spread by size. The shares never add up to more than the line.
+// Feeds get what they need in the operator's order. Those of one rank are filled evenly, so one
+// that claims too much takes nothing from a modest one. What remains is spread by size. The shares
+// never add up to more than the line.
 
 #include <span>
 #include <vector>
@@ -16,7 +16,7 @@ namespace lockstep {
 struct Claim {
   /// Lower goes first.
   size_t rank = 0;
-  RateNeed need;
+  double need_bps = 0;
 };
 
 /// In the order of `claims`.

@@ -392,15 +392,11 @@ void Node::list_relay(LocalTime now, const Peer& relay, const Address& address) 
   state_->directory_.list(now, {relay.id, relay.role(), relay.region, address});
 }
 
-RateNeed Node::uplink_need() const {
-  const double comfortable = state_->fanout_.comfortable_bps();
-  return {0.9 * comfortable, comfortable};
-}
+double Node::uplink_need() const { return state_->fanout_.comfortable_bps(); }
 
-RateNeed Node::downlink_need() const {
+double Node::downlink_need() const {
   const Beacon* beacon = state_->feed_.beacon();
-  const double bps = beacon != nullptr ? beacon->bits_per_second : 0;
-  return {1.15 * bps, 1.5 * bps};
+  return beacon != nullptr && is_wanted() ? comfortable_bps(*beacon) : 0;
 }
 
 void Node::set_uplink(RateShare share) {

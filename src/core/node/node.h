@@ -21,14 +21,6 @@ class NodeHost : public EventSink {
   [[nodiscard]] virtual bool may_lead() const = 0;
 };
 
-/// What a feed takes of a line, in bits a second.
-struct RateNeed {
-  /// With room for nothing but the steady loss.
-  double bare_bps = 0;
-  /// With room for keyframes, bursts and catching up.
-  double comfortable_bps = 0;
-};
-
 /// What a feed may have of a line.
 struct RateShare {
   /// To keep within now.
@@ -87,8 +79,9 @@ class Node final : public LinkListener {
   void set_policy(const Policy& policy);
   /// Tells a source of a relay, which may not have the feed open.
   void list_relay(LocalTime now, const Peer& relay, const Address& address);
-  [[nodiscard]] RateNeed uplink_need() const;
-  [[nodiscard]] RateNeed downlink_need() const;
+  // In bits a second, with room for keyframes, bursts and catching up.
+  [[nodiscard]] double uplink_need() const;
+  [[nodiscard]] double downlink_need() const;
   void set_uplink(RateShare share);
   void set_downlink(RateShare share);
   /// Hands a relay's children over to others.
