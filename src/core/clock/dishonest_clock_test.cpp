@@ -164,6 +164,19 @@ TEST_F(DishonestClock, ASecondTrustedClockCannotMoveARegionThatHasOne) {
   expect_undisturbed();
 }
 
+TEST_F(DishonestClock, ADateIsNotBelievedBecauseItsHostClaimsToBeFarAway) {
+  start({.unevenness = 0, .trusted_clocks = true}, "edge-2-1");
+  cluster->kill("edge-1-0");
+  forge([&](ClockReport& report) {
+    const Duration date = kTestDate.time_since_epoch() + (cluster->network.now - liar->local());
+    report.region = "region-1";
+    report.date = {.date = {liar->local(), date + 200ms}};
+    for (LinkReport& link : report.links) link.bound = 5;
+  });
+  EXPECT_LT(cluster->run(20s), 1.5);
+  expect_undisturbed();
+}
+
 TEST_F(DishonestClock, AnEdgeThatLiesInItsReportsMovesNobodyFar) {
   start({.unevenness = 0}, "edge-2-1");
   forge([](ClockReport& report) {

@@ -77,7 +77,7 @@ Work Solver::round() {
   co_yield 100ns * std::ssize(solved_);
   co_yield build_mesh();
   co_yield mesh_.solve(own_mapping_.feed_time(now_), root);
-  consult_dates();
+  co_yield consult_dates();
   co_yield 100ns * std::ssize(solved_);
   co_yield answer_all();
 }
@@ -169,7 +169,20 @@ bool Solver::is_connected(const Member& member) const {
   return node.guaranteed_error < kForever && node.mapping.plausible();
 }
 
-void Solver::consult_dates() {
+// It bounds what the node's date may do to its region, so the others there must vouch for it.
+Duration Solver::distance_of_region(size_t index) const {
+  const Mesh::Node& node = mesh_.nodes[index];
+  std::vector<Duration> distances;
+  for (const Mesh::Node& other : mesh_.nodes) {
+    if (other.region == node.region && &other != &node && other.guaranteed_error < kForever) {
+      distances.push_back(other.guaranteed_error);
+    }
+  }
+  return distances.empty() || node.role == Role::kSource ? node.guaranteed_error
+                                                         : median_of(distances);
+}
+
+Work Solver::consult_dates() {
   std::vector<TrustedDate> dates;
   std::vector<size_t> places;
   for (size_t index = 0; index < solved_.size(); ++index) {
@@ -185,8 +198,9 @@ void Solver::consult_dates() {
                                       ? std::optional(node.mapping.rate - date->date.rate)
                                       : std::nullopt,
                      .rate_noise = node.rate_noise,
-                     .guaranteed_error = node.guaranteed_error,
+                     .guaranteed_error = distance_of_region(index),
                      .suspect = date->suspect});
+    co_yield 5ns * std::ssize(solved_);
   }
   correct_regions(dates, recalled_, corrections_);
   verdicts_.assign(solved_.size(), DateVerdict::kUnused);

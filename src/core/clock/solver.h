@@ -48,7 +48,8 @@ class Solver {
   Work take_in_reports();
   void recall_corrections();
   Work build_mesh();
-  void consult_dates();
+  Work consult_dates();
+  [[nodiscard]] Duration distance_of_region(size_t index) const;
   [[nodiscard]] Shift anchor() const;
   Work answer_all();
   [[nodiscard]] Roster roster_of(std::uint32_t index) const;

@@ -31,16 +31,21 @@ const TrustedDate& middle_of(Dates dates) {
 Dates drop_the_implausible(std::span<TrustedDate> all) {
   Dates dates;
   std::vector<double> rates;
+  std::vector<Duration> distances;
   for (TrustedDate& date : all) {
     dates.push_back(&date);
+    distances.push_back(date.guaranteed_error);
     if (date.lead_rate) rates.push_back(*date.lead_rate);
   }
   const TrustedDate middle = middle_of(dates);
+  // The middle date must not refute the rest by claiming to be next to the source.
+  std::ranges::sort(distances);
+  const Duration distance = std::max(middle.guaranteed_error, distances[(all.size() - 1) / 2]);
   // Of two rates, neither is the median.
   const auto usual_rate = rates.size() >= 3 ? std::optional(median_of(rates)) : middle.lead_rate;
   std::erase_if(dates, [&](TrustedDate* one) {
     one->lead = middle.lead + without_leap_second(one->lead - middle.lead);
-    const double reach = to_seconds(one->guaranteed_error + middle.guaranteed_error);
+    const double reach = to_seconds(one->guaranteed_error + distance);
     const bool off =
         abs(one->lead - middle.lead) > kAgreement + from_seconds(kMostUnevenness * reach);
     const bool drifts = one->lead_rate && usual_rate &&
