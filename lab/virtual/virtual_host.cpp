@@ -64,9 +64,9 @@ void VirtualHost::feed_closing(LocalTime now, Node& node) {
   telemetry_.extract(&node).mapped()->stop(now, Farewell::kLeft);
 }
 
-bool VirtualHost::Output::output(const FramePtr& frame, LocalTime /*due*/, LocalTime latest) {
-  if (machine_.now() > latest) return false;
-  machine_.play(feed_, frame);
+bool VirtualHost::Output::output(const Cue& cue) {
+  if (machine_.now() > cue.latest) return false;
+  machine_.play(feed_, cue.frame);
   return true;
 }
 

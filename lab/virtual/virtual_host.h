@@ -58,7 +58,7 @@ class VirtualHost final : public Platform {
   class Output final : public FrameOutput {
    public:
     Output(VirtualMachine& machine, std::string feed) : machine_(machine), feed_(std::move(feed)) {}
-    bool output(const FramePtr& frame, LocalTime due, LocalTime latest) override;
+    bool output(const Cue& cue) override;
 
    private:
     VirtualMachine& machine_;

@@ -1,5 +1,7 @@
 #include "app/program/destinations.h"
 
+#include <algorithm>
+
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -46,6 +48,14 @@ Destinations::Destinations(EventSink& events, Understudy* understudy)
     : events_(events), outputs_(events), understudy_(understudy) {}
 
 void Destinations::set_outputs(const std::vector<StreamUrl>& outputs) {
+  shifts_.clear();
+  const auto is_listed = [this](Duration shift) {
+    return shift == 0s || std::ranges::count(shifts_, shift) > 0;
+  };
+  for (const StreamUrl& url : outputs) {
+    if (!is_listed(url.shift())) shifts_.push_back(url.shift());
+  }
+  std::erase_if(lanes_, [&](const auto& lane) { return !is_listed(lane.first); });
   const std::scoped_lock lock(writing_);
   outputs_.set(outputs);
 }
@@ -56,32 +66,34 @@ void Destinations::set_viewers(ViewerServer& server, const std::string& feed, bo
 
 void Destinations::open() {
   if (serving_) viewers_feed_.emplace(*serving_->server, serving_->feed, serving_->is_default);
-  if (understudy_ == nullptr) return;
-  lane_.emplace(*understudy_,
-                [this](const Cue& cue) { return output(cue.frame, cue.due, cue.latest); });
 }
 
 void Destinations::close() {
-  lane_.reset();
+  lanes_.clear();
   viewers_feed_.reset();
 }
 
-void Destinations::lend_cues(std::vector<Cue> cues) {
-  if (lane_) lane_->lend(std::move(cues));
+void Destinations::lend_cues(Duration shift, std::vector<Cue> cues) {
+  if (understudy_ == nullptr) return;
+  const auto output_cue = [this](const Cue& cue) { return output(cue); };
+  lanes_.try_emplace(shift, *understudy_, output_cue).first->second.lend(std::move(cues));
 }
 
-std::vector<Cue> Destinations::recall_cues() {
-  return lane_ ? lane_->recall() : std::vector<Cue>{};
+std::vector<TakenCue> Destinations::recall_cues(Duration shift) {
+  const auto lane = lanes_.find(shift);
+  return lane != lanes_.end() ? lane->second.recall() : std::vector<TakenCue>{};
 }
 
-bool Destinations::output(const FramePtr& frame, LocalTime due, LocalTime latest) {
+bool Destinations::output(const Cue& cue) {
+  const auto& [frame, due, latest, shift] = cue;
   const std::scoped_lock lock(writing_);
-  if (local_now() > latest) return false;
-  outputs_.write({frame, due});
-  if (viewers_feed_) {
+  const bool is_late = local_now() > latest;
+  outputs_.write({frame, due, shift, is_late});
+  if (viewers_feed_ && shift == 0s) {
     viewers_feed_->publish(frame);
     note_delivery(given_to_viewers_, *frame, true);
   }
+  if (is_late) return false;
   // The host can stop between the reading above and the write, and nothing can prevent that.
   if (const Duration late = local_now() - due; late > kOutputWindow) {
     events_.report(

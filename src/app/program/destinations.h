@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <optional>
 
@@ -28,9 +29,10 @@ class Destinations final : public FrameOutput {
   void close();
 
   /// Any thread may call it.
-  bool output(const FramePtr& frame, LocalTime due, LocalTime latest) override;
-  void lend_cues(std::vector<Cue> cues) override;
-  std::vector<Cue> recall_cues() override;
+  bool output(const Cue& cue) override;
+  [[nodiscard]] std::span<const Duration> shifts() const override { return shifts_; }
+  void lend_cues(Duration shift, std::vector<Cue> cues) override;
+  std::vector<TakenCue> recall_cues(Duration shift) override;
 
   [[nodiscard]] HostStatus status() const;
   /// As Outputs::take_deliveries, with the viewers' server as one more output.
@@ -40,6 +42,7 @@ class Destinations final : public FrameOutput {
   EventSink& events_;
   std::mutex writing_;
   Outputs outputs_;
+  std::vector<Duration> shifts_;
   struct Serving {
     ViewerServer* server;
     std::string feed;
@@ -49,8 +52,8 @@ class Destinations final : public FrameOutput {
   std::optional<ViewerFeed> viewers_feed_;
   std::vector<FrameFate> given_to_viewers_;
   Understudy* understudy_;
-  /// Last, so that it ends before what it writes to.
-  std::optional<Understudy::Lane> lane_;
+  /// By shift. Last, so that they end before what they write to.
+  std::map<Duration, Understudy::Lane> lanes_;
 };
 
 }  // namespace lockstep

@@ -44,10 +44,10 @@ void Understudy::Lane::lend(std::vector<Cue> cues) {
   lent_ = true;
 }
 
-std::vector<Cue> Understudy::Lane::recall() {
+std::vector<TakenCue> Understudy::Lane::recall() {
   const std::scoped_lock lock(understudy_.mutex_);
   lent_ = false;
-  return std::exchange(played_, {});
+  return std::exchange(taken_, {});
 }
 
 LocalTime Understudy::output_overdue() {
@@ -56,7 +56,7 @@ LocalTime Understudy::output_overdue() {
   for (Lane* lane : lanes_) {
     std::vector<Cue>& cues = lane->cues_;
     for (; !cues.empty() && local_now() >= cues.front().due + kGrace; cues.erase(cues.begin())) {
-      if (lane->lent_ && lane->output_(cues.front())) lane->played_.push_back(cues.front());
+      if (lane->lent_) lane->taken_.push_back({cues.front(), lane->output_(cues.front())});
     }
     if (!cues.empty()) next = std::min(next, cues.front().due + kGrace);
   }

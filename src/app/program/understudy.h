@@ -29,7 +29,7 @@ class Understudy {
 
     // As in FrameOutput, on the edge's own thread.
     void lend(std::vector<Cue> cues);
-    std::vector<Cue> recall();
+    std::vector<TakenCue> recall();
 
    private:
     friend class Understudy;
@@ -39,7 +39,7 @@ class Understudy {
     /// They stay after a recall, to show when the next frame is due.
     std::vector<Cue> cues_;
     bool lent_ = false;
-    std::vector<Cue> played_;
+    std::vector<TakenCue> taken_;
   };
 
   explicit Understudy(bool realtime);

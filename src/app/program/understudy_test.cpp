@@ -16,11 +16,10 @@ Cue cue_of(FrameNumber number, LocalTime due) {
   return {std::make_shared<Frame>(Frame{.number = number}), due, kNever};
 }
 
-std::vector<FrameNumber> numbers_of(const std::vector<Cue>& cues) {
-  std::vector<FrameNumber> numbers;
-  numbers.reserve(cues.size());
-  for (const Cue& cue : cues) numbers.push_back(cue.frame->number);
-  return numbers;
+auto is_taken(FrameNumber number, bool in_time) {
+  return testing::Truly([=](const TakenCue& taken) {
+    return taken.cue.frame->number == number && taken.in_time == in_time;
+  });
 }
 
 TEST(Understudy, OutputsOverdueFramesInOrderAndNamesThoseThatWereInTime) {
@@ -34,7 +33,7 @@ TEST(Understudy, OutputsOverdueFramesInOrderAndNamesThoseThatWereInTime) {
   const LocalTime now = local_now();
   lane.lend({cue_of(1, now + 20ms), cue_of(2, now + 40ms), cue_of(3, now + 60ms)});
   ASSERT_TRUE(eventually([&] { return tried == 3; }));
-  EXPECT_THAT(numbers_of(lane.recall()), ElementsAre(1, 3));
+  EXPECT_THAT(lane.recall(), ElementsAre(is_taken(1, true), is_taken(2, false), is_taken(3, true)));
   EXPECT_THAT(lane.recall(), testing::IsEmpty());
 }
 

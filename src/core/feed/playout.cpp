@@ -40,12 +40,13 @@ bool awaits_keyframe(const Frame& frame, const Frame& last) {
 }  // namespace
 
 Playout::Playout(const Feed& feed, const FeedClock& clock, const FreezeWatch& freezes,
-                 EventSink& events, FrameOutput& output)
+                 EventSink& events, FrameOutput& output, Duration shift)
     : feed_(feed),
       clock_(clock),
       freezes_(freezes),
       events_(events),
       output_(output),
+      shift_(shift),
       gaps_(events) {}
 
 void Playout::follow_epoch() {
@@ -64,7 +65,7 @@ void Playout::follow_epoch() {
 }
 
 bool Playout::follows_former_source() const {
-  const bool has_played_this_epoch = has_played() && last_output_->epoch == epoch_;
+  const bool has_played_this_epoch = has_played() && last_released_->epoch == epoch_;
   return !has_played_this_epoch && previous_source_ && feed_.is_former(*previous_source_);
 }
 
@@ -73,11 +74,11 @@ void Playout::forget_revoked_source(LocalTime now) {
   if (!follows_former_source()) return;
   const bool is_ahead =
       gaps_.next() > beacon.next_frame + frames_in(1s, beacon.frames_per_second) ||
-      (has_played() && last_output_->capture > beacon.time + 1s);
+      (has_played() && last_released_->capture > beacon.time + 1s);
   if (!is_ahead) return;
   gaps_.forget();
-  played_.clear();
-  last_output_.reset();
+  released_.clear();
+  last_released_.reset();
   epoch_.reset();
   source_.reset();
   if (!stalled()) state_ = Starting{now};
@@ -87,7 +88,7 @@ void Playout::forget_revoked_source(LocalTime now) {
 void Playout::add(LocalTime now, const FramePtr& frame) {
   follow_epoch();
   if (frame->number < gaps_.next()) return;
-  if (clock_.has_mapping() && frame->deadline() + most_lateness(now, *frame) < clock_.to_feed(now))
+  if (clock_.has_mapping() && cue_of(now, frame).latest < now)
     return;
   newest_held_[frame->epoch] = std::max(newest_held_[frame->epoch], frame->number);
   FramePtr& held = ready_[frame->number];
@@ -123,10 +124,13 @@ void Playout::advance(LocalTime now, bool in_contact) {
   if (std::holds_alternative<Waiting>(state_)) state_ = Starting{now};
   follow_epoch();
 
-  for (const Cue& cue : output_.recall_cues()) note_played_on_cue(now, cue);
+  for (const TakenCue& taken : output_.recall_cues(shift_)) {
+    note_released(now, taken);
+    ready_.erase(ready_.begin(), ready_.upper_bound(taken.cue.frame->number));
+  }
   forget_revoked_source(now);
   release_due(now);
-  output_.lend_cues(next_cues(now));
+  output_.lend_cues(shift_, next_cues(now));
 
   // The beacon vouches that these frames are past, unless an earlier epoch's are still to play.
   const Beacon& beacon = *feed_.beacon();
@@ -139,29 +143,32 @@ void Playout::advance(LocalTime now, bool in_contact) {
   watch_for_stall(now);
 }
 
+Cue Playout::cue_of(LocalTime now, const FramePtr& frame) const {
+  const LocalTime due = clock_.to_local(frame->deadline() + shift_);
+  return {frame, due, due + most_lateness(now, *frame), shift_};
+}
+
 void Playout::release_due(LocalTime now) {
   for (; !ready_.empty() && clock_.has_mapping(); ready_.erase(ready_.begin())) {
     const FramePtr& frame = ready_.begin()->second;
     if (is_superseded(*frame)) continue;
-    const LocalTime due = clock_.to_local(frame->deadline());
-    if (now < due) {
-      next_wake_ = due;
+    const Cue cue = cue_of(now, frame);
+    if (now < cue.due) {
+      next_wake_ = cue.due;
       return;
     }
     gaps_.skip_to(now, frame->number, why_missing(now), frame->epoch);
-    if (const auto cause = why_barred(now, *frame, due)) {
+    if (const auto cause = why_barred(now, *frame, cue.due)) {
       gaps_.skip_to(now, frame->number + 1, *cause, frame->epoch);
-    } else if (output_.output(frame, due, due + most_lateness(now, *frame))) {
-      note_played(now, frame);
     } else {
-      gaps_.skip_to(now, frame->number + 1, kTooLate, frame->epoch);
+      note_released(now, {cue, output_.output(cue)});
     }
   }
 }
 
 bool Playout::is_superseded(const Frame& frame) const {
   if (frame.epoch == epoch_ && follows_former_source()) return false;
-  if (last_output_ && frame.epoch < last_output_->epoch) return true;
+  if (last_released_ && frame.epoch < last_released_->epoch) return true;
   if (frame.epoch == epoch_) return false;
   // Only the frame that would follow counts: a later one may be due sooner by a shortened latency.
   const auto successor = std::ranges::find_if(
@@ -173,7 +180,7 @@ bool Playout::is_superseded(const Frame& frame) const {
 }
 
 bool Playout::is_repeat(const Frame& frame) const {
-  for (const Played& earlier : played_) {
+  for (const Released& earlier : released_) {
     if (earlier.epoch == frame.epoch) break;
     if (earlier.digest == frame.digest && frame.deadline() < earlier.deadline + kRepeatsWithin)
       return true;
@@ -184,35 +191,44 @@ bool Playout::is_repeat(const Frame& frame) const {
 std::optional<Cause> Playout::why_barred(LocalTime now, const Frame& frame, LocalTime due) const {
   if (frame.traits.damaged) return kDamaged;
   if (is_repeat(frame)) return kSourceChanged;
-  if (last_output_ && frame.epoch != last_output_->epoch) {
-    if (!is_later_picture(frame, *last_output_) || awaits_keyframe(frame, *last_output_))
+  if (last_released_ && frame.epoch != last_released_->epoch) {
+    if (!is_later_picture(frame, *last_released_) || awaits_keyframe(frame, *last_released_))
       return kSourceChanged;
-  } else if (last_output_ && frame.deadline() <= last_output_->deadline()) {
+  } else if (last_released_ && frame.deadline() <= last_released_->deadline()) {
     return kShortened;
   }
   // Locking, or a step, can leave a frame overdue.
   return clock_.locked(due) && clock_.locked(now) ? std::nullopt : std::optional(kUnlocked);
 }
 
-void Playout::note_played(LocalTime now, const FramePtr& frame) {
-  if (last_output_ && frame->epoch != last_output_->epoch) {
-    gaps_.note_change_of_epoch(now, *last_output_, *frame, newest_held_[last_output_->epoch]);
+void Playout::note_released(LocalTime now, const TakenCue& taken) {
+  const FramePtr& frame = taken.cue.frame;
+  if (last_released_ && frame->epoch != last_released_->epoch) {
+    gaps_.note_change_of_epoch(now, *last_released_, *frame, newest_held_[last_released_->epoch]);
     std::erase_if(newest_held_, [&](const auto& entry) {
       return entry.first < frame->epoch || entry.first > epoch_;
     });
   }
-  gaps_.note_played(frame->number);
-  if (!last_output_ || frame->epoch != last_output_->epoch) {
+  if (taken.in_time) {
+    note_played(taken.cue.due, *frame);
+  } else {
+    gaps_.skip_to(now, frame->number + 1, kTooLate, frame->epoch);
+  }
+  released_.push_back({frame->epoch, frame->deadline(), frame->digest});
+  while (released_.front().deadline + kRepeatsWithin < frame->deadline()) released_.pop_front();
+  last_released_ = frame;
+}
+
+void Playout::note_played(LocalTime at, const Frame& frame) {
+  gaps_.note_played(frame.number);
+  if (std::exchange(playing_epoch_, frame.epoch) != frame.epoch) {
     events_.report({Severity::kInfo,
                     "playing",
-                    fmt::format("playing from frame {}", frame->number),
-                    {{"epoch", frame->epoch}, {"number", frame->number}}});
+                    fmt::format("playing from frame {}", frame.number),
+                    {{"epoch", frame.epoch}, {"number", frame.number}}});
   }
   if (stalled()) events_.report({Severity::kInfo, "resume", "playing again"});
-  state_ = Playing{now};
-  played_.push_back({frame->epoch, frame->deadline(), frame->digest});
-  while (played_.front().deadline + kRepeatsWithin < frame->deadline()) played_.pop_front();
-  last_output_ = frame;
+  state_ = Playing{at};
   ++frames_output_;
 }
 
@@ -220,22 +236,15 @@ std::vector<Cue> Playout::next_cues(LocalTime now) const {
   std::vector<Cue> cues;
   if (!has_played() || !clock_.has_mapping()) return cues;
   for (const auto& [number, frame] : ready_) {
-    const Frame& previous = cues.empty() ? *last_output_ : *cues.back().frame;
-    const LocalTime due = clock_.to_local(frame->deadline());
+    const Frame& previous = cues.empty() ? *last_released_ : *cues.back().frame;
+    Cue cue = cue_of(now, frame);
     const bool follows_on = number == gaps_.next() + cues.size() &&
                             frame->epoch == previous.epoch &&
                             frame->deadline() > previous.deadline();
-    if (!follows_on || due > now + kCueAhead || why_barred(now, *frame, due)) break;
-    cues.push_back({frame, due, due + most_lateness(now, *frame)});
+    if (!follows_on || cue.due > now + kCueAhead || why_barred(now, *frame, cue.due)) break;
+    cues.push_back(std::move(cue));
   }
   return cues;
-}
-
-void Playout::note_played_on_cue(LocalTime now, const Cue& cue) {
-  const FrameNumber number = cue.frame->number;
-  gaps_.skip_to(now, number, kTooLate, cue.frame->epoch);
-  note_played(cue.due, cue.frame);
-  ready_.erase(ready_.begin(), ready_.upper_bound(number));
 }
 
 bool Playout::is_stalled_by(Cause cause) const {
@@ -246,7 +255,7 @@ Cause Playout::why_missing(LocalTime now) const {
   if (has_played() && now < freezes_.last(now).ended + kSourceUnheard) return kTooLate;
   if (!in_contact_) return kCutOff;
   if (now > feed_.beacon_rose_at() + kSourceUnheard) return kSourceSilent;
-  if (has_played() && last_output_->epoch != feed_.beacon()->epoch) return kSourceChanged;
+  if (has_played() && last_released_->epoch != feed_.beacon()->epoch) return kSourceChanged;
   // What went missing in an outage is only accounted for once it is over.
   if (is_stalled_by(kCutOff) || is_stalled_by(kSourceSilent))
     return std::get<Stalled>(state_).cause;
@@ -261,8 +270,8 @@ std::optional<Cause> Playout::why_stalled(LocalTime now) const {
     // If all that the source has made is here, the network is not why there is nothing to play.
     const bool lacks_nothing = ready_.contains(gaps_.next()) || beacon.next_frame <= gaps_.next();
     const bool beacon_would_know =
-        has_played() && last_output_->epoch == beacon.epoch &&
-        beacon.time > last_output_->capture + last_output_->traits.span + kDryAfter;
+        has_played() && last_released_->epoch == beacon.epoch &&
+        beacon.time > last_released_->capture + last_released_->traits.span + kDryAfter;
     if (lacks_nothing && beacon_would_know) return gaps_.open_cause().value_or(kNoInput);
   }
   return has_played() ? std::optional(why_missing(now)) : std::nullopt;
@@ -270,22 +279,22 @@ std::optional<Cause> Playout::why_stalled(LocalTime now) const {
 
 bool Playout::is_dry(LocalTime now) {
   if (const auto* starting = std::get_if<Starting>(&state_)) return now > starting->since + 1s;
-  if (stalled()) return !has_played() || !ready_.contains(last_output_->number + 1);
+  if (stalled()) return !has_played() || !ready_.contains(last_released_->number + 1);
   const LocalTime output_at = std::get<Playing>(state_).output_at;
   const LocalTime dry_at =
-      output_at + std::min<Duration>(last_output_->traits.span, 500ms) + kDryAfter;
+      output_at + std::min<Duration>(last_released_->traits.span, 500ms) + kDryAfter;
   // An edge reads its port only when it wakes, and the next frame's last packet may be waiting.
   const LocalTime expected_at =
-      output_at + last_output_->traits.span + most_lateness(now, *last_output_) / 2;
+      output_at + last_released_->traits.span + most_lateness(now, *last_released_) / 2;
   if (now < expected_at) next_wake_ = std::min(next_wake_, expected_at);
   if (now < dry_at) {
     next_wake_ = std::min(next_wake_, dry_at);
     return false;
   }
   // Uneven frames, or a latency that has just been lengthened, are pauses and not stalls.
-  const auto next = ready_.find(last_output_->number + 1);
+  const auto next = ready_.find(last_released_->number + 1);
   return next == ready_.end() ||
-         (next_wake_ > now + 100ms && next->second->latency == last_output_->latency);
+         (next_wake_ > now + 100ms && next->second->latency == last_released_->latency);
 }
 
 void Playout::watch_for_stall(LocalTime now) {

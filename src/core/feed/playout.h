@@ -1,5 +1,11 @@
 #pragma once
 
+// Releases an edge's verified frames at their deadlines, and says why when there is none.
+//
+// A frame that the host wakes too late for is a gap, since a decoder must not get it late. It is
+// released all the same, for recordings, viewers and receivers that go by its stamp. So the rules
+// against repeats and disorder go by what was released, and the gaps and counts by what was in time.
+
 #include <deque>
 #include <map>
 #include <variant>
@@ -11,7 +17,6 @@
 
 namespace lockstep {
 
-/// Releases an edge's verified frames at their deadlines, and says why when there is none.
 class Playout {
  public:
   struct Counters {
@@ -20,21 +25,23 @@ class Playout {
     std::uint64_t stalls = 0;
   };
 
+  /// With a `shift`, frames are released so long after their deadlines.
   Playout(const Feed& feed, const FeedClock& clock, const FreezeWatch& freezes, EventSink& events,
-          FrameOutput& output);
+          FrameOutput& output, Duration shift = {});
 
   void add(LocalTime now, const FramePtr& frame);
   /// `in_contact`: some relay or source is being heard.
   void advance(LocalTime now, bool in_contact);
   [[nodiscard]] LocalTime next_wake() const { return next_wake_; }
 
-  [[nodiscard]] bool has_played() const { return last_output_ != nullptr; }
+  [[nodiscard]] const std::map<FrameNumber, FramePtr>& waiting() const { return ready_; }
+  [[nodiscard]] bool has_played() const { return last_released_ != nullptr; }
   [[nodiscard]] bool stalled() const { return std::holds_alternative<Stalled>(state_); }
   [[nodiscard]] Counters counters() const { return {frames_output_, gaps_.missed(), stalls_}; }
   [[nodiscard]] std::optional<Duration> time_to_spare() const;
 
  private:
-  struct Played {
+  struct Released {
     Epoch epoch;
     FeedTime deadline;
     Digest digest;
@@ -64,14 +71,15 @@ class Playout {
   [[nodiscard]] bool is_superseded(const Frame& frame) const;
   /// Whether an earlier epoch has just played the same bytes under another name.
   [[nodiscard]] bool is_repeat(const Frame& frame) const;
+  [[nodiscard]] Cue cue_of(LocalTime now, const FramePtr& frame) const;
   void release_due(LocalTime now);
   /// Why `frame` may not be output next, if it may not.
   [[nodiscard]] std::optional<Cause> why_barred(LocalTime now, const Frame& frame,
                                                 LocalTime due) const;
-  void note_played(LocalTime now, const FramePtr& frame);
+  void note_released(LocalTime now, const TakenCue& taken);
+  void note_played(LocalTime at, const Frame& frame);
   /// The next frames, as far as they need no decision.
   [[nodiscard]] std::vector<Cue> next_cues(LocalTime now) const;
-  void note_played_on_cue(LocalTime now, const Cue& cue);
 
   [[nodiscard]] Cause why_missing(LocalTime now) const;
   /// Nothing if the edge is merely starting.
@@ -85,6 +93,7 @@ class Playout {
   const FreezeWatch& freezes_;
   EventSink& events_;
   FrameOutput& output_;
+  Duration shift_;
 
   std::map<FrameNumber, FramePtr> ready_;
   /// The highest number that has arrived, of the epoch that is playing and of later ones.
@@ -92,8 +101,10 @@ class Playout {
   GapLog gaps_;
   std::optional<Epoch> epoch_;
   TimelineId timeline_{};
-  std::deque<Played> played_;
-  FramePtr last_output_;
+  std::deque<Released> released_;
+  FramePtr last_released_;
+  /// Of the last frame that was in time.
+  std::optional<Epoch> playing_epoch_;
   /// Who signs the epoch that the node follows, and who signed the one before.
   std::optional<Certificate> source_;
   std::optional<Certificate> previous_source_;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/feed/playouts.h"
 #include "core/feed/test_feed.h"
 
 namespace lockstep {
@@ -20,26 +21,29 @@ class PlayoutTest : public testing::Test, public FrameOutput {
     feed.open(now, test::TestFeed(7).record);
   }
 
-  bool output(const FramePtr& frame, LocalTime due, LocalTime latest) override {
+  bool output(const Cue& cue) override {
+    const auto& [frame, due, latest, shift] = cue;
+    released[shift].push_back(frame->number);
     if (now > latest) return false;
-    EXPECT_EQ(due, clock.to_local(frame->deadline()));
+    EXPECT_EQ(due, clock.to_local(frame->deadline() + shift));
     EXPECT_LT(latest, due + 8ms);
     EXPECT_GE(now, due);
     window = latest - due;
-    played.emplace_back(frame->epoch, frame->number);
+    if (shift == 0s) played.emplace_back(frame->epoch, frame->number);
     return true;
   }
 
-  void lend_cues(std::vector<Cue> next) override { cues = std::move(next); }
-  std::vector<Cue> recall_cues() override { return std::exchange(played_on_cue, {}); }
+  [[nodiscard]] std::span<const Duration> shifts() const override { return output_shifts; }
+  void lend_cues(Duration /*shift*/, std::vector<Cue> next) override { cues = std::move(next); }
+  std::vector<TakenCue> recall_cues(Duration /*shift*/) override { return std::exchange(played_on_cue, {}); }
   void play_on_cue(size_t index) {
-    played_on_cue.push_back(cues.at(index));
+    played_on_cue.push_back({cues.at(index), true});
     played.emplace_back(cues.at(index).frame->epoch, cues.at(index).frame->number);
   }
 
   void add(FrameNumber number, Epoch epoch = 7, Duration latency = 200ms, bool damaged = false,
            std::optional<FrameNumber> picture = {}, FrameNumber behind = 0) {
-    playout.add(
+    playouts.add(
         now, std::make_shared<Frame>(Frame{.epoch = epoch,
                                            .number = number,
                                            .capture = kStart + kFrameTime * (number + behind),
@@ -50,7 +54,7 @@ class PlayoutTest : public testing::Test, public FrameOutput {
   void run_for(Duration span, bool in_contact = true) {
     for (const LocalTime end = now + span; now < end; now += 1ms) {
       freezes.note_awake(now);
-      playout.advance(now, in_contact);
+      playouts.advance(now, in_contact);
     }
   }
   [[nodiscard]] std::vector<std::string> told(std::string_view name) const {
@@ -70,10 +74,14 @@ class PlayoutTest : public testing::Test, public FrameOutput {
   test::FrameLog log;
   Feed feed{host.links, log};
   FreezeWatch freezes{now};
-  Playout playout{feed, clock, freezes, host, *this};
+  Playouts playouts{feed, clock, freezes, host, *this};
+  const Playout& playout = playouts.at_deadline();
   std::vector<Name> played;
   std::vector<Cue> cues;
-  std::vector<Cue> played_on_cue;
+  std::vector<TakenCue> played_on_cue;
+  std::vector<Duration> output_shifts;
+  /// By shift, in time or not.
+  std::map<Duration, std::vector<FrameNumber>> released;
   /// Of the last frame.
   Duration window{};
 };
@@ -98,12 +106,39 @@ TEST_F(PlayoutTest, AFreezeSkipsFramesRatherThanPlayingThemLate) {
   run_for(40ms);
   EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 6}, Name{7, 7}));
   EXPECT_THAT(told("gap"), ElementsAre("skipped frames 1 to 5: this host woke too late"));
+  EXPECT_THAT(released[0s], ElementsAre(0, 1, 2, 3, 4, 5, 6, 7));
+}
+
+TEST_F(PlayoutTest, AFrameThatWasReleasedLateIsNotReleasedAgainUnderANewEpochsNumber) {
+  for (FrameNumber number = 0; number < 2; ++number) add(number);
+  run_for(205ms);
+  now += 30ms;
+  run_for(1ms);
+  add(2, 8, 200ms, false, /*picture=*/1);
+  add(3, 8);
+  run_for(40ms);
+  EXPECT_THAT(released[0s], ElementsAre(0, 1, 3));
+}
+
+TEST_F(PlayoutTest, AnEarlyOutputCostsTheOthersNoFrameAndALaterOneKeepsItsOwn) {
+  for (const FrameNumber number : {0, 1, 3}) add(number);
+  output_shifts = {-100ms, 50ms};
+  run_for(170ms);
+  EXPECT_THAT(released[-100ms], ElementsAre(0, 1, 3));
+  add(2);
+  run_for(150ms);
+  EXPECT_THAT(released[-100ms], ElementsAre(0, 1, 3));
+  EXPECT_THAT(released[0s], ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(released[50ms], ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(told("gap"), testing::IsEmpty());
+  EXPECT_EQ(playout.counters().output, 4);
 }
 
 TEST_F(PlayoutTest, FramesThatTheHostPlayedOnCueAreNeitherRepeatedNorLoggedAsGaps) {
   for (FrameNumber number = 0; number < 6; ++number) add(number);
   run_for(205ms);
   play_on_cue(0);
+  played_on_cue.push_back({cues.at(1), false});
   play_on_cue(2);
   now += 56ms;
   run_for(45ms);
@@ -153,7 +188,7 @@ TEST_F(PlayoutTest, AFrameMakesWayForAnotherEncodersKeyframeOfTheSameMoment) {
                  .traits = {.keyframe = true, .span = kFrameTime},
                  .encoder = EncoderId{8}};
   feed.open(now, test::TestFeed(8).record);
-  playout.add(now, std::make_shared<Frame>(keyframe));
+  playouts.add(now, std::make_shared<Frame>(keyframe));
   run_for(260ms);
   EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{8, 3}));
   EXPECT_THAT(told("gap"), ElementsAre(testing::StartsWith("skipped frames 2 to 2:")));
@@ -161,7 +196,7 @@ TEST_F(PlayoutTest, AFrameMakesWayForAnotherEncodersKeyframeOfTheSameMoment) {
 
 TEST_F(PlayoutTest, ATakeoverInsideAnEncodersBurstIsNoGap) {
   const auto add_in_burst = [&](Epoch epoch, FrameNumber number, Duration offset) {
-    playout.add(now, std::make_shared<Frame>(Frame{.epoch = epoch,
+    playouts.add(now, std::make_shared<Frame>(Frame{.epoch = epoch,
                                                    .number = number,
                                                    .capture = kStart + 1ms * number + offset,
                                                    .latency = 200ms,
@@ -339,7 +374,7 @@ TEST_F(PlayoutTest, AStallForDamageBeforeTheSourceIsNotBlamedOnTheNetwork) {
 
 TEST_F(PlayoutTest, NoEpochOrNumberOfARevokedSourceKeepsAnEdgeDark) {
   for (const FrameNumber number : {0, 5000}) {
-    playout.add(now,
+    playouts.add(now,
                 std::make_shared<Frame>(Frame{
                     .epoch = 7, .number = number, .capture = clock.to_feed(now), .latency = 10ms}));
     run_for(20ms);

@@ -1,5 +1,6 @@
 #include "core/node/node.h"
 
+#include "core/feed/playouts.h"
 #include "core/node/describe.h"
 #include "core/node/message_budget.h"
 #include "core/node/succession.h"
@@ -61,9 +62,11 @@ class Node::State final : FrameListener, RoutedListener, EventSink, FrameOutput 
   void handle_from_node(LocalTime now, const Sender& sender, ByteView message) override;
   void handle_from_source(LocalTime now, ByteView message) override;
   void report(Event event) override;
-  bool output(const FramePtr& frame, LocalTime due, LocalTime latest) override;
-  void lend_cues(std::vector<Cue> cues) override { output_->lend_cues(std::move(cues)); }
-  std::vector<Cue> recall_cues() override;
+  bool output(const Cue& cue) override;
+  [[nodiscard]] std::span<const Duration> shifts() const override { return output_->shifts(); }
+  void lend_cues(Duration shift, std::vector<Cue> cues) override { output_->lend_cues(shift, std::move(cues)); }
+  std::vector<TakenCue> recall_cues(Duration shift) override;
+  void observe_output(const TakenCue& taken);
 
   void handle_tree_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                            ByteView message);
@@ -94,7 +97,7 @@ class Node::State final : FrameListener, RoutedListener, EventSink, FrameOutput 
   Fanout fanout_;
   Routes routes_;
   FeedClock clock_;
-  std::optional<Playout> playout_;
+  std::optional<Playouts> playouts_;
   std::optional<Source> source_;
   Succession succession_;
   MessageBudget budget_;
@@ -141,7 +144,7 @@ Node::State::State(const NodeSettings& settings, const FeedSettings& feed, FeedL
       next_tick_(now),
       next_slow_tick_(now) {
   if (context_.role == Role::kEdge) {
-    playout_.emplace(feed_, clock_, freezes_, context_.events, static_cast<FrameOutput&>(*this));
+    playouts_.emplace(feed_, clock_, freezes_, context_.events, static_cast<FrameOutput&>(*this));
   } else if (context_.role == Role::kSource) {
     source_.emplace(
         SourceSettings{feed.latency, feed.encoder_delay, feed.packet_bytes, feed.standby}, context_,
@@ -154,18 +157,21 @@ void Node::State::report(Event event) {
   host_.report(std::move(event));
 }
 
-bool Node::State::output(const FramePtr& frame, LocalTime due, LocalTime latest) {
-  if (!output_->output(frame, due, latest)) return false;
-  for (const auto& [channel, service] : services_) service->observe_frame(*frame);
-  return true;
+bool Node::State::output(const Cue& cue) {
+  const bool in_time = output_->output(cue);
+  observe_output({cue, in_time});
+  return in_time;
 }
 
-std::vector<Cue> Node::State::recall_cues() {
-  std::vector<Cue> played = output_->recall_cues();
-  for (const Cue& cue : played) {
-    for (const auto& [channel, service] : services_) service->observe_frame(*cue.frame);
-  }
-  return played;
+std::vector<TakenCue> Node::State::recall_cues(Duration shift) {
+  std::vector<TakenCue> all = output_->recall_cues(shift);
+  for (const TakenCue& taken : all) observe_output(taken);
+  return all;
+}
+
+void Node::State::observe_output(const TakenCue& taken) {
+  if (!taken.in_time || taken.cue.shift != 0s) return;
+  for (const auto& [channel, service] : services_) service->observe_frame(*taken.cue.frame);
 }
 
 void Node::State::peer_up(LocalTime now, const Peer& peer) {
@@ -275,7 +281,7 @@ void Node::State::handle_from_source(LocalTime now, ByteView message) {
 }
 
 void Node::State::frame_verified(LocalTime now, const FramePtr& frame) {
-  if (playout_) playout_->add(now, frame);
+  if (playouts_) playouts_->add(now, frame);
   if (source_) source_->handle_frame(frame);
 }
 
@@ -286,7 +292,7 @@ void Node::State::frame_rejected(LocalTime now, NodeId supplier) {
 
 void Node::State::advance(LocalTime now) {
   freezes_.note_awake(now);
-  if (playout_) playout_->advance(now, puller_.in_contact());
+  if (playouts_) playouts_->advance(now, puller_.in_contact());
   if (source_ && source_->advance(now, host_.may_lead())) {
     succession_.enter_epoch(now);
   }
@@ -326,7 +332,7 @@ NodeParts Node::State::parts() const {
           scout_,
           puller_,
           fanout_,
-          playout_ ? &*playout_ : nullptr,
+          playouts_ ? &playouts_->at_deadline() : nullptr,
           source_ ? &*source_ : nullptr};
 }
 
@@ -368,13 +374,13 @@ LocalTime Node::next_wake() const {
   const State& state = *state_;
   // Probes wait for the tick: a wake-up costs more than all their work.
   return std::min({state.next_tick_, state.fanout_.next_wake(),
-                   state.playout_ ? state.playout_->next_wake() : kNever,
+                   state.playouts_ ? state.playouts_->next_wake() : kNever,
                    state.source_ ? state.source_->next_wake() : kNever});
 }
 
 Duration Node::patience() const {
   // Batches pay most where each packet goes to many children. An edge's own tick bounds its wait.
-  if (state_->playout_) return 2 * kTick;
+  if (state_->playouts_) return 2 * kTick;
   return std::max<Duration>(state_->fanout_.patience(), 1ms);
 }
 

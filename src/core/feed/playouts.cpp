@@ -1,0 +1,48 @@
+#include "core/feed/playouts.h"
+
+#include <algorithm>
+
+namespace lockstep {
+
+Playouts::Playouts(const Feed& feed, const FeedClock& clock, const FreezeWatch& freezes,
+                   EventSink& events, FrameOutput& output)
+    : feed_(feed),
+      clock_(clock),
+      freezes_(freezes),
+      output_(output),
+      at_deadline_(feed, clock, freezes, events, output) {}
+
+void Playouts::add(LocalTime now, const FramePtr& frame) {
+  at_deadline_.add(now, frame);
+  for (auto& [shift, playout] : shifted_) playout.add(now, frame);
+}
+
+void Playouts::advance(LocalTime now, bool in_contact) {
+  follow_shifts(now);
+  // After a late waking too, an early output must have had a frame before its deadline is told.
+  const auto later = shifted_.lower_bound(0s);
+  const auto advance_one = [&](auto& entry) { entry.second.advance(now, in_contact); };
+  std::for_each(shifted_.begin(), later, advance_one);
+  at_deadline_.advance(now, in_contact);
+  std::for_each(later, shifted_.end(), advance_one);
+}
+
+void Playouts::follow_shifts(LocalTime now) {
+  const std::span<const Duration> shifts = output_.shifts();
+  std::erase_if(shifted_,
+                [&](const auto& entry) { return std::ranges::count(shifts, entry.first) == 0; });
+  for (const Duration shift : shifts) {
+    const auto [entry, is_new] =
+        shifted_.try_emplace(shift, feed_, clock_, freezes_, unheard_, output_, shift);
+    if (!is_new) continue;
+    for (const auto& [number, frame] : at_deadline_.waiting()) entry->second.add(now, frame);
+  }
+}
+
+LocalTime Playouts::next_wake() const {
+  LocalTime next = at_deadline_.next_wake();
+  for (const auto& [shift, playout] : shifted_) next = std::min(next, playout.next_wake());
+  return next;
+}
+
+}  // namespace lockstep
