@@ -35,7 +35,7 @@ def playout_threads(lab: int) -> list[int]:
         for child in children.split()
         if "-edge-" in Path(f"/proc/{child}/cmdline").read_text()
         for task in Path(f"/proc/{child}/task").iterdir()
-        if task.name == child or (task / "comm").read_text().strip() == "understudy"
+        if task.name == child or (task / "comm").read_text().strip() == "backup playout"
     ]
 
 

@@ -44,8 +44,8 @@ void add_viewers(HostStatus& status, const ViewerCounters& viewers, const Viewer
 
 }  // namespace
 
-Destinations::Destinations(EventSink& events, Understudy* understudy)
-    : events_(events), outputs_(events), understudy_(understudy) {}
+Destinations::Destinations(EventSink& events, BackupPlayout* backup)
+    : events_(events), outputs_(events), backup_(backup) {}
 
 void Destinations::set_outputs(const std::vector<StreamUrl>& outputs) {
   shifts_.clear();
@@ -74,9 +74,9 @@ void Destinations::close() {
 }
 
 void Destinations::lend_cues(Duration shift, std::vector<Cue> cues) {
-  if (understudy_ == nullptr) return;
+  if (backup_ == nullptr) return;
   const auto output_cue = [this](const Cue& cue) { return output(cue); };
-  lanes_.try_emplace(shift, *understudy_, output_cue).first->second.lend(std::move(cues));
+  lanes_.try_emplace(shift, *backup_, output_cue).first->second.lend(std::move(cues));
 }
 
 std::vector<TakenCue> Destinations::recall_cues(Duration shift) {

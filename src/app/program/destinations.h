@@ -6,7 +6,7 @@
 
 #include "app/config/config.h"
 #include "app/ops/snapshot.h"
-#include "app/program/understudy.h"
+#include "app/program/backup_playout.h"
 #include "app/viewers/viewer_server.h"
 #include "os/io/outputs.h"
 
@@ -15,8 +15,8 @@ namespace lockstep {
 /// Where an edge's frames of one feed go: its outputs and its viewers.
 class Destinations final : public FrameOutput {
  public:
-  /// `understudy` may be null.
-  Destinations(EventSink& events, Understudy* understudy);
+  /// `backup` may be null.
+  Destinations(EventSink& events, BackupPlayout* backup);
 
   /// Leaves the outputs that have not changed undisturbed.
   void set_outputs(const std::vector<StreamUrl>& outputs);
@@ -51,9 +51,9 @@ class Destinations final : public FrameOutput {
   std::optional<Serving> serving_;
   std::optional<ViewerFeed> viewers_feed_;
   std::vector<FrameFate> given_to_viewers_;
-  Understudy* understudy_;
+  BackupPlayout* backup_;
   /// By shift. Last, so that they end before what they write to.
-  std::map<Duration, Understudy::Lane> lanes_;
+  std::map<Duration, BackupPlayout::Lane> lanes_;
 };
 
 }  // namespace lockstep

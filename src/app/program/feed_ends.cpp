@@ -6,7 +6,7 @@ namespace lockstep {
 
 FeedEnds::FeedEnds(const Config& config, EventSink& log) : log_(log) {
   if (config.viewers) viewers_.emplace(*config.viewers);
-  if (config.role() == Role::kEdge && usable_cores() > 1) understudy_.emplace(config.realtime);
+  if (config.role() == Role::kEdge && usable_cores() > 1) backup_.emplace(config.realtime);
   add(config);
 }
 
@@ -21,7 +21,7 @@ void FeedEnds::add(const Config& config) {
       ends = std::make_unique<Ends>(FeedEvents(log_, name));
       if (config.role() == Role::kSource) ends->input.emplace(feed.inputs, ends->events);
       if (config.role() == Role::kEdge) {
-        ends->destinations.emplace(ends->events, understudy_ ? &*understudy_ : nullptr);
+        ends->destinations.emplace(ends->events, backup_ ? &*backup_ : nullptr);
       }
     }
     if (!ends->destinations) continue;
@@ -54,9 +54,9 @@ void FeedEnds::watch_inputs(std::vector<pollfd>& watched) const {
   }
 }
 
-bool FeedEnds::dismiss_understudy() {
-  if (understudy_) understudy_->dismiss();
-  return understudy_.has_value();
+bool FeedEnds::dismiss_backup() {
+  if (backup_) backup_->dismiss();
+  return backup_.has_value();
 }
 
 }  // namespace lockstep

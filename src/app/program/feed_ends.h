@@ -32,7 +32,7 @@ class FeedEnds {
   /// Appends a descriptor for each input.
   void watch_inputs(std::vector<pollfd>& watched) const;
   /// From then on only the host's own thread outputs frames. Returns whether another did until now.
-  bool dismiss_understudy();
+  bool dismiss_backup();
 
  private:
   struct Ends {
@@ -43,7 +43,7 @@ class FeedEnds {
 
   EventSink& log_;
   std::optional<ViewerServer> viewers_;
-  std::optional<Understudy> understudy_;
+  std::optional<BackupPlayout> backup_;
   std::map<std::string, std::unique_ptr<Ends>> feeds_;
   /// An input or output may take a while to close.
   std::list<std::future<void>> closing_;

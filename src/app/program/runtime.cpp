@@ -72,7 +72,7 @@ void Runtime::run() {
     wait();
   }
   // The as-run record must have what it played last.
-  if (ends_.dismiss_understudy()) take_turn();
+  if (ends_.dismiss_backup()) take_turn();
   operations_.stop(local_now());
   port_.flush();
   report({.name = "stopped", .message = config_.name() + " has stopped"});

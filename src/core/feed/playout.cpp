@@ -88,8 +88,7 @@ void Playout::forget_revoked_source(LocalTime now) {
 void Playout::add(LocalTime now, const FramePtr& frame) {
   follow_epoch();
   if (frame->number < gaps_.next()) return;
-  if (clock_.has_mapping() && cue_of(now, frame).latest < now)
-    return;
+  if (clock_.has_mapping() && cue_of(now, frame).latest < now) return;
   newest_held_[frame->epoch] = std::max(newest_held_[frame->epoch], frame->number);
   FramePtr& held = ready_[frame->number];
   if (!held || held->epoch < frame->epoch) held = frame;

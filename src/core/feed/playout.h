@@ -4,7 +4,8 @@
 //
 // A frame that the host wakes too late for is a gap, since a decoder must not get it late. It is
 // released all the same, for recordings, viewers and receivers that go by its stamp. So the rules
-// against repeats and disorder go by what was released, and the gaps and counts by what was in time.
+// against repeats and disorder go by what was released, and the gaps and counts by what was in
+// time.
 
 #include <deque>
 #include <map>

@@ -35,7 +35,9 @@ class PlayoutTest : public testing::Test, public FrameOutput {
 
   [[nodiscard]] std::span<const Duration> shifts() const override { return output_shifts; }
   void lend_cues(Duration /*shift*/, std::vector<Cue> next) override { cues = std::move(next); }
-  std::vector<TakenCue> recall_cues(Duration /*shift*/) override { return std::exchange(played_on_cue, {}); }
+  std::vector<TakenCue> recall_cues(Duration /*shift*/) override {
+    return std::exchange(played_on_cue, {});
+  }
   void play_on_cue(size_t index) {
     played_on_cue.push_back({cues.at(index), true});
     played.emplace_back(cues.at(index).frame->epoch, cues.at(index).frame->number);
@@ -197,11 +199,11 @@ TEST_F(PlayoutTest, AFrameMakesWayForAnotherEncodersKeyframeOfTheSameMoment) {
 TEST_F(PlayoutTest, ATakeoverInsideAnEncodersBurstIsNoGap) {
   const auto add_in_burst = [&](Epoch epoch, FrameNumber number, Duration offset) {
     playouts.add(now, std::make_shared<Frame>(Frame{.epoch = epoch,
-                                                   .number = number,
-                                                   .capture = kStart + 1ms * number + offset,
-                                                   .latency = 200ms,
-                                                   .traits = {.span = 1ms},
-                                                   .digest = digest_of(encode(number))}));
+                                                    .number = number,
+                                                    .capture = kStart + 1ms * number + offset,
+                                                    .latency = 200ms,
+                                                    .traits = {.span = 1ms},
+                                                    .digest = digest_of(encode(number))}));
   };
   for (FrameNumber number = 0; number < 5; ++number) add_in_burst(7, number, 0ms);
   feed.open(now, test::TestFeed(8).record);
@@ -374,9 +376,9 @@ TEST_F(PlayoutTest, AStallForDamageBeforeTheSourceIsNotBlamedOnTheNetwork) {
 
 TEST_F(PlayoutTest, NoEpochOrNumberOfARevokedSourceKeepsAnEdgeDark) {
   for (const FrameNumber number : {0, 5000}) {
-    playouts.add(now,
-                std::make_shared<Frame>(Frame{
-                    .epoch = 7, .number = number, .capture = clock.to_feed(now), .latency = 10ms}));
+    playouts.add(
+        now, std::make_shared<Frame>(Frame{
+                 .epoch = 7, .number = number, .capture = clock.to_feed(now), .latency = 10ms}));
     run_for(20ms);
   }
   host.links.revoke(now, host.id(), test::kTestDate);

@@ -3,8 +3,8 @@
 // An edge's playout at the deadline, and one more for each shift that its outputs have.
 //
 // An output that leaves early must decide about a frame before the others need to. If all waited in
-// one line, its haste would cost them the frames that come in between. So each shift has a Playout of
-// its own, by the same rules. Only the one at the deadline speaks for the edge; a shifted output
+// one line, its haste would cost them the frames that come in between. So each shift has a Playout
+// of its own, by the same rules. Only the one at the deadline speaks for the edge; a shifted output
 // names its own gaps.
 
 #include "core/feed/playout.h"

@@ -64,7 +64,9 @@ class Node::State final : FrameListener, RoutedListener, EventSink, FrameOutput 
   void report(Event event) override;
   bool output(const Cue& cue) override;
   [[nodiscard]] std::span<const Duration> shifts() const override { return output_->shifts(); }
-  void lend_cues(Duration shift, std::vector<Cue> cues) override { output_->lend_cues(shift, std::move(cues)); }
+  void lend_cues(Duration shift, std::vector<Cue> cues) override {
+    output_->lend_cues(shift, std::move(cues));
+  }
   std::vector<TakenCue> recall_cues(Duration shift) override;
   void observe_output(const TakenCue& taken);
 

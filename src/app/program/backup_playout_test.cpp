@@ -1,4 +1,4 @@
-#include "app/program/understudy.h"
+#include "app/program/backup_playout.h"
 
 #include <gmock/gmock.h>
 
@@ -22,10 +22,10 @@ auto is_taken(FrameNumber number, bool in_time) {
   });
 }
 
-TEST(Understudy, OutputsOverdueFramesInOrderAndNamesThoseThatWereInTime) {
+TEST(BackupPlayout, OutputsOverdueFramesInOrderAndNamesThoseThatWereInTime) {
   std::atomic<int> tried = 0;
-  Understudy understudy(false);
-  Understudy::Lane lane(understudy, [&](const Cue& cue) {
+  BackupPlayout backup(false);
+  BackupPlayout::Lane lane(backup, [&](const Cue& cue) {
     EXPECT_GT(local_now(), cue.due);
     ++tried;
     return cue.frame->number != 2;
@@ -37,13 +37,13 @@ TEST(Understudy, OutputsOverdueFramesInOrderAndNamesThoseThatWereInTime) {
   EXPECT_THAT(lane.recall(), testing::IsEmpty());
 }
 
-TEST(Understudy, EachFrameLeavesOnceHoweverTheTwoThreadsRace) {
+TEST(BackupPlayout, EachFrameLeavesOnceHoweverTheTwoThreadsRace) {
   constexpr FrameNumber kFrames = 2000;
   constexpr Duration kSpan = 200us;
   // Unguarded, since the two threads must never be in here at once.
   std::vector<FrameNumber> left;
-  Understudy understudy(false);
-  Understudy::Lane lane(understudy, [&](const Cue& cue) {
+  BackupPlayout backup(false);
+  BackupPlayout::Lane lane(backup, [&](const Cue& cue) {
     left.push_back(cue.frame->number);
     return true;
   });
@@ -63,7 +63,7 @@ TEST(Understudy, EachFrameLeavesOnceHoweverTheTwoThreadsRace) {
     lane.lend(std::move(cues));
     sleep_until(local_now() + 100us * (turn % 17));
   }
-  understudy.dismiss();
+  backup.dismiss();
 
   std::vector<FrameNumber> all(kFrames);
   std::iota(all.begin(), all.end(), 0);

@@ -1,5 +1,12 @@
 #pragma once
 
+// A thread on another core that outputs the frames which an edge's own thread is late for. A
+// hypervisor or a driver often takes one core away for longer than a frame may be late, and no
+// priority helps against that; it takes two at once far less often.
+//
+// It is given its frames beforehand and touches nothing of the node's, since a core is most often
+// taken while it is at work.
+
 #include <atomic>
 #include <functional>
 #include <mutex>
@@ -9,20 +16,14 @@
 
 namespace lockstep {
 
-/// A thread on another core that outputs the frames which an edge's own thread is late for. A
-/// hypervisor or a driver often takes one core away for longer than a frame may be late, and no
-/// priority helps against that; it takes two at once far less often.
-///
-/// It is given its frames beforehand and touches nothing of the node's, since a core is most often
-/// taken while it is at work.
-class Understudy {
+class BackupPlayout {
  public:
-  /// One feed's cues. One thread serves all feeds.
+  /// The cues of one feed and one shift. One thread serves all feeds.
   class Lane {
    public:
-    /// `output` runs on the understudy's thread, only between lend() and recall(), and returns
+    /// `output` runs on the backup thread, only between lend() and recall(), and returns
     /// whether the frame was still in time.
-    Lane(Understudy& understudy, std::function<bool(const Cue&)> output);
+    Lane(BackupPlayout& backup, std::function<bool(const Cue&)> output);
     ~Lane();
     Lane(const Lane&) = delete;
     Lane& operator=(const Lane&) = delete;
@@ -32,9 +33,9 @@ class Understudy {
     std::vector<TakenCue> recall();
 
    private:
-    friend class Understudy;
+    friend class BackupPlayout;
 
-    Understudy& understudy_;
+    BackupPlayout& backup_;
     std::function<bool(const Cue&)> output_;
     /// They stay after a recall, to show when the next frame is due.
     std::vector<Cue> cues_;
@@ -42,7 +43,7 @@ class Understudy {
     std::vector<TakenCue> taken_;
   };
 
-  explicit Understudy(bool realtime);
+  explicit BackupPlayout(bool realtime);
 
   /// It outputs nothing after this.
   void dismiss() { thread_ = {}; }
