@@ -82,10 +82,22 @@ they now play late by the stall less 50 ms, where the guess had put them right.
 A first frame was also stamped with the datagram that completed five packets, and not with its own. At 0.5 Mbps,
 `scenarios/input-outages.toml` had a late frame in 170 of 200 simulated runs; with `Arrivals`, in none.
 
-## Frames at the stream's ends
+## A pipe, again
 
-"Frames joined are the input" and "no partial frame" disagree about a stream that starts or stops in
-mid-picture. At first such pieces passed, and the simulator caught edges playing them after a source
-restarted (fixed in 6a101fb) and after an input was cut (f9953ca). Marking them all as damaged would
-drop the ends of any off-air recording. The bytes are the same in both cases, so `BrokenEnds` goes by
-the circumstances: a sender that was seen to start in mid-picture is playing a cut recording.
+Nothing tells a backlog from a late writer: the same bytes are in the pipe, and its date is that of the last write. So either
+answer is wrong in one case. Real processes, 30 fps; the least and the most delay from write to output, in ms, and frames missed:
+
+| what stops | by the DTS (f25bca8) | when read (233bba3) |
+| --- | --- | --- |
+| the source and the writer for 0.3 s; the writer goes on first | 899 to 1200, 0 | 1155 to 1200, 0 |
+| the source alone, 0.3 s | 1199 to 1200, 0 | 1200 to 1450, 0 |
+| the source alone, 3 s | 28 to 1200, 56 | 1200, 90 |
+
+We take the time of reading, and skip what waited through a freeze of over a second. A pipe's writer is on the same host, so a
+stall usually hits both. Skipping every frame in doubt would never be wrong, but would lose frames to each short stall. A second
+process that stamps the bytes would be right in every row, and we kept to one process a node.
+
+## Seven frames 33 ms early
+
+In `mixed` 3752 a restarted encoder's random stamps happened to carry on from the old ones, less one frame. That was no seam, so
+the old fit smoothed them 33 ms early until 250 ms of steady arrivals moved it. The fit now starts afresh after any stop (233bba3).

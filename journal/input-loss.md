@@ -1,5 +1,7 @@
 # Loss on a raw UDP input
 
+What counts as harm has since been narrowed; see [harm-to-the-picture.md](harm-to-the-picture.md).
+
 ## The problem
 
 In 8 of 4,000 simulated worlds a cut or spliced frame left the edges after the source had lost input. We blamed the

@@ -30,7 +30,7 @@ class LegMerge {
   explicit LegMerge(size_t legs);
 
   /// Takes each leg's chunks in that leg's order.
-  void add(LocalTime now, size_t leg, Chunk chunk);
+  void add(LocalTime now, size_t index, Chunk chunk);
   /// The next chunk of the merged stream, if it is ready.
   std::optional<Chunk> take(LocalTime now);
 
@@ -70,10 +70,10 @@ class LegMerge {
   /// Returns false if its number belongs to something else.
   bool place(LocalTime now, size_t leg, Datagram& datagram);
   void keep_waiting(LocalTime now, Leg& leg, Datagram datagram);
-  void line_up(LocalTime now, size_t leg, std::int64_t offset);
+  void line_up(LocalTime now, size_t index, std::int64_t offset);
   void line_up_others_at(LocalTime now, size_t hash, std::int64_t number);
   void choose_leader(LocalTime now);
-  void lead_with(LocalTime now, size_t leg);
+  void lead_with(LocalTime now, size_t index);
   [[nodiscard]] bool may_yet_fill(LocalTime now, std::int64_t before) const;
   void release_first();
   void forget(LocalTime now);

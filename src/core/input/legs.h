@@ -18,7 +18,7 @@ class Legs {
   /// One name for each leg, and LegMerge::kMostLegs at most.
   Legs(const std::vector<std::string>& names, EventSink& events);
 
-  void add(LocalTime now, size_t leg, Chunk chunk);
+  void add(LocalTime now, size_t index, Chunk chunk);
   /// Hands over what is ready. Call it after adding, and every 10 ms or so.
   void advance(LocalTime now, InputSink& sink);
 
