@@ -190,7 +190,7 @@ class ConfigReader {
     const auto of_source = [&](std::string_view key, std::string_view example) {
       return find_for(section, {Role::kSource}, key, example);
     };
-    constexpr std::string_view kInput = R"("udp://127.0.0.1:5000")";
+    constexpr std::string_view kInput = R"("rtp://127.0.0.1:5000")";
     if (const auto setting = role_ == Role::kSource && needs_input
                                  ? section.require("input", kInput)
                                  : of_source("input", kInput)) {

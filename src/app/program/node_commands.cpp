@@ -28,7 +28,15 @@ void run_node(const std::string& file) {
 }
 
 void check_node(const std::string& file) {
-  fmt::print("{} is valid: {}\n", file, describe(read_config(file).credentials.certificate));
+  const Config config = read_config(file);
+  fmt::print("{} is valid: {}\n", file, describe(config.credentials.certificate));
+  for (const FeedConfig& feed : config.feeds) {
+    for (const auto* urls : {&feed.inputs, &feed.outputs}) {
+      for (const StreamUrl& url : *urls) {
+        if (!url.caution.empty()) fmt::print("{}: {}\n", url.name, url.caution);
+      }
+    }
+  }
 }
 
 void add_command(CLI::App& app, const std::string& name, const std::string& description,

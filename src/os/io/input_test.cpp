@@ -52,12 +52,14 @@ TEST(UdpInput, TakesIpv6) {
       bytes_in_file("/proc/net/if_inet6").empty()) {
     GTEST_SKIP() << "this machine has no IPv6";
   }
-  const std::string url = "rtp://[::1]:" + free_port();
-  TestInput input(url);
-  TestOutputs sender({url});
-  ASSERT_TRUE(input.logs("input_open") && sender.logs("output_open"));
-  sender.play(small_frames(10));
-  EXPECT_TRUE(input.receives(joined(small_frames(10))));
+  for (const std::string scheme : {"rtp", "srt"}) {
+    const std::string url = scheme + "://[::1]:" + free_port();
+    TestInput input(scheme == "srt" ? url + "?mode=listener&latency=500" : url);
+    TestOutputs sender({url});
+    ASSERT_TRUE(input.logs("input_open") && sender.logs("sending to"));
+    sender.play(small_frames(10));
+    EXPECT_TRUE(input.receives(joined(small_frames(10))));
+  }
 }
 
 TEST(UdpInput, CarriesOneLegAndNamesTheOther) {

@@ -317,9 +317,9 @@ class Parser {
     } else if (is_one_of(key, {"port", "localport"})) {
       url_.local_port = option.number<std::uint16_t>(1, 65535);
     } else if (key == "bind") {
-      const std::optional<HostPort> place = HostPort::parse(value);
-      url_.interface = place ? place->host : unbracketed(value);
-      if (place) url_.local_port = place->port;
+      const HostPort place = HostPort::parse(value).value_or(HostPort{unbracketed(value)});
+      url_.interface = place.host;
+      url_.local_port = place.port;
     } else {
       read_srt_tuning(option);
     }
