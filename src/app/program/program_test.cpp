@@ -11,7 +11,9 @@
 #include "lab/deploy/work_folder.h"
 #include "lab/real/child_process.h"
 #include "lab/real/line_pipe.h"
+#include "lab/real/loopback.h"
 #include "lab/world/encoder.h"
+#include "os/http/test_client.h"
 #include "os/net/os_clock.h"
 #include "os/net/test_helpers.h"
 #include "os/net/udp_receiver.h"
@@ -126,6 +128,22 @@ TEST_F(ProgramTest, PlaysReloadsAndStops) {
     program->signal(SIGTERM);
     EXPECT_EQ(program->exit_code(), 0);
   }
+}
+
+TEST_F(ProgramTest, AnEdgesOnlyFeedAlsoAnswersUrlsThatNameNone) {
+  lab::Loopback loopback;
+  const Address site = loopback.next_host();
+  Program edge(configure(
+      "edge", Role::kEdge,
+      joining(loopback.next_host().to_string()) +
+          fmt::format("feeds.final = {{}}\nviewers = {{listen = '{}', open = true, threads = 1}}",
+                      site.to_string())));
+  edge.await("started");
+  // A feed that is served, but has yet to play, has no playlist.
+  const auto status_of = [&](const char* path) { return TestClient(site).get(path).status; };
+  EXPECT_TRUE(eventually([&] { return status_of("/feeds/final/live.m3u8") == 503; }));
+  EXPECT_EQ(status_of("/live.m3u8"), 503);
+  EXPECT_EQ(status_of("/feeds/cup/live.m3u8"), 404);
 }
 
 TEST_F(ProgramTest, RefusesAnotherNodesKeyOnReload) {
