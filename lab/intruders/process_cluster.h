@@ -4,10 +4,10 @@
 #include <nlohmann/json.hpp>
 
 #include "lab/deploy/work_folder.h"
+#include "lab/excuses/gap_judge.h"
 #include "lab/intruders/cluster.h"
 #include "lab/real/child_process.h"
 #include "lab/real/loopback.h"
-#include "lab/witness/witness.h"
 #include "os/net/udp_sender.h"
 
 namespace lockstep::test {
@@ -102,7 +102,7 @@ class ProcessCluster {
 
   lab::WorkFolder folder_;
   Bytes encoded_;
-  lab::Witness witness_;
+  lab::GapJudge gap_judge_;
   lab::Loopback loopback_;
   std::map<std::string, Site> sites_;
   Address input_;

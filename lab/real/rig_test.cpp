@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "lab/witness/witness.h"
+#include "lab/excuses/gap_judge.h"
 
 namespace lockstep::lab {
 namespace {
@@ -53,13 +53,13 @@ class UnbrokenRun {
 Report run_and_demand_every_frame(const World& world, RigOptions options) {
   std::vector<std::string> logs(world.size());
   options.on_log = [&](NodeIndex node, std::string_view line) { (logs[node] += line) += '\n'; };
-  Witness stalls;
+  GapJudge judge;
   Report report = Rig(world, options).run();
 
   std::uint64_t excused = 0;
   for (NodeIndex edge = world.first_edge(); edge < world.size(); ++edge) {
     const MissedFrames missed =
-        stalls.judge(logs[edge], from_seconds(1 / world.scenario().feed.fps));
+        judge.judge(logs[edge], from_seconds(1 / world.scenario().feed.fps));
     EXPECT_THAT(missed.unexcused, testing::IsEmpty());
     excused += missed.excused;
   }

@@ -140,6 +140,15 @@ TEST_F(StreamSenderTest, ALinkWithLittleHeadroomRationsItsParity) {
   EXPECT_LT(rows, (symbols / 4) + kMaxParityRows);
 }
 
+TEST_F(StreamSenderTest, FramesDueBeforeTheChildStartsAreLeftOut) {
+  service.terms.useless_lead = Millis16{800};
+  add_frame(2000);
+  EXPECT_THAT(send_at(410ms).symbols, ElementsAre(10, 11));
+  add_frame(2000);
+  service.terms.useless_lead = Millis16{710};
+  EXPECT_THAT(send_at(500ms).symbols, ElementsAre(12, 13));
+}
+
 TEST_F(StreamSenderTest, NothingIsSentThatCannotArriveInTime) {
   send_at(0ms);
   report({3}, 10);

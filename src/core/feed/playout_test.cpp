@@ -334,10 +334,14 @@ TEST_F(PlayoutTest, APoorClockLeavesLessRoomForLateness) {
   add(0);
   run_for(205ms);
   EXPECT_EQ(window, 7500us);
-  // Near the end of a holdover, the clock's estimated error is almost 5 ms.
+  // In a holdover the clock's estimated error grows.
   clock.set_leading(now, false);
-  now += 40min;
-  add(40min / kFrameTime + 1);
+  FrameNumber number = 1;
+  for (; clock.estimated_error(now) < 4800us; now += kFrameTime) ++number;
+  // Leading for an instant counts as a check, without which the clock would not be locked.
+  clock.set_leading(now, true);
+  clock.set_leading(now, false);
+  add(number);
   run_for(20ms);
   EXPECT_EQ(played.size(), 2);
   EXPECT_NEAR(to_ms(window), 8.35 - (4.8 / 3), 0.01);

@@ -167,8 +167,9 @@ TEST_F(LinksTest, AnUnprovedAddressGetsOneAnswerNoLargerThanItsRequest) {
   for (const size_t size : {wire::kEchoBytes - 1, wire::kEchoBytes, size_t{500}}) {
     edge.links.send(network.now, relay->id(), Bytes(size, 0x10));
     network.run_for(50ms);
+    const size_t expected = size < wire::kEchoBytes ? 0 : 1;
+    EXPECT_EQ(std::exchange(answers, {}), std::vector(expected, wire::kEchoBytes + kSealBytes));
   }
-  EXPECT_THAT(answers, ElementsAre(wire::kEchoBytes + kSealBytes, wire::kEchoBytes + kSealBytes));
 }
 
 TEST_F(LinksTest, HostMayAnswerFromAnAddressThatDoesNotReceive) {
@@ -192,6 +193,8 @@ TEST_F(LinksTest, KeysAreRenewedWithinFiveMinutesWithoutLoss) {
   };
   EXPECT_EQ(lost_in(2min), 0);
   EXPECT_THAT(finishes, ::testing::AllOf(::testing::Gt(0), ::testing::Lt(10)));
+  // The old keys are dropped, and the new ones renewed in their turn.
+  EXPECT_EQ(lost_in(10min), 0);
   EXPECT_EQ(edge.ups + relay->ups, 2);
 }
 

@@ -1,5 +1,5 @@
 lockstep_module(io lockstep_egress lockstep_net OpenSSL::Crypto PkgConfig::rist PkgConfig::srt Threads::Threads)
 if(BUILD_TESTING)
-  target_link_libraries(io_test PRIVATE lockstep_witness)
+  target_link_libraries(io_test PRIVATE lockstep_excuses)
   add_dependencies(io_test lockstep)
 endif()

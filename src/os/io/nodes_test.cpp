@@ -6,7 +6,7 @@
 
 #include <deque>
 
-#include "lab/witness/witness.h"
+#include "lab/excuses/gap_judge.h"
 #include "os/io/test_tools.h"
 
 namespace lockstep::io {
@@ -67,7 +67,7 @@ class Nodes : public testing::Test {
       }
     }
     return 2 * absent < frames.size() &&
-           absent <= witness_.judge(text_in(folder_ / "edge.log"), Duration{1s} / 60).excused;
+           absent <= gap_judge_.judge(text_in(folder_ / "edge.log"), Duration{1s} / 60).excused;
   }
 
   bool records(const std::vector<Bytes>& frames) {
@@ -87,7 +87,7 @@ class Nodes : public testing::Test {
                        folder_ / name);
   }
 
-  lab::Witness witness_;
+  lab::GapJudge gap_judge_;
   std::string port_ = free_port();
   std::optional<Command> source_;
   std::optional<Command> edge_;

@@ -1,20 +1,11 @@
-#include "lab/witness/witness.h"
+#include "lab/excuses/gap_judge.h"
 
 #include "os/net/os_clock.h"
+#include "os/net/scheduling.h"
 
 namespace lockstep::lab {
-namespace {
 
-#ifdef __SANITIZE_ADDRESS__
-/// The sanitizers' own pauses are no processor's stall, so only the optimised build is timed.
-constexpr bool kSanitized = true;
-#else
-constexpr bool kSanitized = false;
-#endif
-
-}  // namespace
-
-Witness::Witness()
+GapJudge::GapJudge()
     : meter_([this](LocalTime ended, Duration length) {
         const UtcTime to = utc_now() - (local_now() - ended);
         // It began at some moment of the timer's sleep.
@@ -27,11 +18,10 @@ Witness::Witness()
         }
       }) {}
 
-MissedFrames Witness::judge(std::string_view log, Duration frame_span) {
-  if (kSanitized) return judge_gaps(log, frame_span, {{UtcTime{}, utc_now()}});
+MissedFrames GapJudge::judge(std::string_view log, Duration frame_span) {
   const std::scoped_lock lock(mutex_);
   meter_.pipe().drain();
-  return judge_gaps(log, frame_span, stalls_);
+  return judge_gaps(log, frame_span, stalls_, usable_cores());
 }
 
 }  // namespace lockstep::lab

@@ -1,4 +1,4 @@
-#include "lab/witness/gaps.h"
+#include "lab/excuses/gaps.h"
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -14,14 +14,27 @@ constexpr Duration kOutputWindow = 8ms;
 /// The output window, and room for the error in the times of the log and of the stalls.
 constexpr Duration kAroundDeadline = kOutputWindow + 4ms;
 
-Duration stalled_between(UtcTime from, UtcTime to, const std::vector<HostStall>& sorted) {
+/// The times in which at least so many processors stood still. None of them overlap.
+std::vector<HostStall> shared_by(size_t processors, const std::vector<HostStall>& stalls) {
+  std::vector<std::pair<UtcTime, bool>> changes;
+  for (const HostStall& stall : stalls) {
+    changes.emplace_back(stall.from, true);
+    changes.emplace_back(stall.to, false);
+  }
+  std::ranges::sort(changes);
+  std::vector<HostStall> shared;
+  size_t stalled = 0;
+  for (const auto& [at, begins] : changes) {
+    if (begins && ++stalled == processors) shared.push_back({at, at});
+    if (!begins && stalled-- == processors) shared.back().to = at;
+  }
+  return shared;
+}
+
+Duration stalled_between(UtcTime from, UtcTime to, const std::vector<HostStall>& stalls) {
   Duration total{};
-  for (const HostStall& stall : sorted) {
-    const UtcTime begin = std::max(stall.from, from);
-    const UtcTime end = std::min(stall.to, to);
-    if (end <= begin) continue;
-    total += end - begin;
-    from = end;
+  for (const HostStall& stall : stalls) {
+    total += std::max(std::min(stall.to, to) - std::max(stall.from, from), Duration{});
   }
   return total;
 }
@@ -29,11 +42,11 @@ Duration stalled_between(UtcTime from, UtcTime to, const std::vector<HostStall>&
 /// A gap is logged by the time that the frame after it plays, so every moment at which its last
 /// frame can have been due is tried.
 bool stalled_at_each_deadline(UtcTime logged, int frames, Duration frame_span,
-                              const std::vector<HostStall>& sorted) {
+                              const std::vector<HostStall>& stalls) {
   for (UtcTime last = logged; last >= logged - frame_span - kOutputWindow; last -= 1ms) {
     int covered = 0;
     for (UtcTime end = last; covered < frames; end -= frame_span, ++covered) {
-      if (stalled_between(end - kAroundDeadline, end, sorted) < kStallThatCostsAFrame) break;
+      if (stalled_between(end - kAroundDeadline, end, stalls) < kStallThatCostsAFrame) break;
     }
     if (covered == frames) return true;
   }
@@ -42,8 +55,10 @@ bool stalled_at_each_deadline(UtcTime logged, int frames, Duration frame_span,
 
 }  // namespace
 
-MissedFrames judge_gaps(std::string_view log, Duration frame_span, std::vector<HostStall> stalls) {
-  std::ranges::sort(stalls);
+MissedFrames judge_gaps(std::string_view log, Duration frame_span,
+                        const std::vector<HostStall>& stalls, size_t processors) {
+  const std::vector<HostStall> of_one = shared_by(1, stalls);
+  const std::vector<HostStall> of_two = shared_by(std::min<size_t>(processors, 2), stalls);
   MissedFrames missed;
   std::istringstream lines{std::string(log)};
   for (std::string line; std::getline(lines, line);) {
@@ -56,7 +71,7 @@ MissedFrames judge_gaps(std::string_view log, Duration frame_span, std::vector<H
         static_cast<int>(gap["last"].get<std::uint64_t>() - gap["first"].get<std::uint64_t>() + 1);
     const UtcTime logged = parse_utc(gap["time"].get<std::string>()).value();
     if ((is_of_one_output || gap["cause"] == "this host woke too late") &&
-        stalled_at_each_deadline(logged, frames, frame_span, stalls)) {
+        stalled_at_each_deadline(logged, frames, frame_span, is_of_one_output ? of_one : of_two)) {
       // An output may have sent some of the frames between its first and last.
       missed.excused += gap.value("frames", frames);
     } else {

@@ -1,4 +1,4 @@
-// judge-gaps FPS LOG...: the Witness, for tests that are scripts. It watches the machine until its
+// judge-gaps FPS LOG...: the GapJudge, for tests that are scripts. It watches the machine until its
 // standard input ends, and then fails if the edges' logs hold a gap that no stall excuses.
 
 #include <fmt/core.h>
@@ -6,19 +6,19 @@
 #include <iostream>
 #include <span>
 
-#include "lab/witness/witness.h"
+#include "lab/excuses/gap_judge.h"
 #include "os/net/test_helpers.h"
 
 int main(int argc, char** argv) try {
   const std::vector<std::string> words(argv + 1, argv + argc);
   const lockstep::Duration frame_span = lockstep::from_seconds(1 / std::stod(words.at(0)));
-  lockstep::lab::Witness witness;
+  lockstep::lab::GapJudge judge;
   std::cin.ignore(std::numeric_limits<std::streamsize>::max());
 
   bool clean = true;
   for (const std::string& path : std::span(words).subspan(1)) {
     if (!std::filesystem::exists(path)) throw std::runtime_error("there is no " + path);
-    const auto missed = witness.judge(lockstep::text_in(path), frame_span);
+    const auto missed = judge.judge(lockstep::text_in(path), frame_span);
     fmt::print("{}: the machine's own stalls cost {} frames\n", path, missed.excused);
     for (const std::string& line : missed.unexcused) fmt::print("no excuse for {}\n", line);
     clean = clean && missed.unexcused.empty();

@@ -1,4 +1,4 @@
-#include "lab/witness/gaps.h"
+#include "lab/excuses/gaps.h"
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>
@@ -9,12 +9,12 @@ namespace {
 constexpr UtcTime kLogged{10s};
 
 bool is_excused(int frames, const std::vector<HostStall>& stalls,
-                std::string_view cause = "this host woke too late") {
+                std::string_view cause = "this host woke too late", size_t processors = 1) {
   const std::string line =
       fmt::format(R"({{"event": "gap", "first": 1, "last": {}, "cause": "{}", )"
                   R"("time": "1970-01-01T00:00:10.000Z", "level": "warning"}})",
                   frames, cause);
-  const MissedFrames missed = judge_gaps(line, 20ms, stalls);
+  const MissedFrames missed = judge_gaps(line, 20ms, stalls, processors);
   EXPECT_EQ(missed.excused, missed.unexcused.empty() ? frames : 0);
   return missed.unexcused.empty();
 }
@@ -26,6 +26,16 @@ TEST(JudgeGaps, ExcusesOnlyALateWakingInAStallOfTheMachine) {
   EXPECT_FALSE(is_excused(1, {stall}, "not received in time"));
   EXPECT_FALSE(is_excused(2, {stall}));
   EXPECT_FALSE(is_excused(1, {{kLogged - 100ms, kLogged - 50ms}, {kLogged, kLogged + 1s}}));
+}
+
+TEST(JudgeGaps, WhereThereAreTwoProcessorsBothMustStandStillTogether) {
+  const auto on_two = [](const std::vector<HostStall>& stalls) {
+    return is_excused(1, stalls, "this host woke too late", 2);
+  };
+  const HostStall stall{kLogged - 20ms, kLogged - 12ms};
+  EXPECT_FALSE(on_two({{kLogged - 1s, kLogged}}));
+  EXPECT_FALSE(on_two({stall, {kLogged - 14ms, kLogged}}));
+  EXPECT_TRUE(on_two({stall, {kLogged - 1s, kLogged}}));
 }
 
 TEST(JudgeGaps, WantsAStallAtEveryDeadline) {

@@ -3,16 +3,16 @@
 #include <mutex>
 #include <thread>
 
+#include "lab/excuses/gaps.h"
 #include "lab/real/stall_meter.h"
-#include "lab/witness/gaps.h"
 
 namespace lockstep::lab {
 
 /// Lets a test of real processes demand that no frame is missed, on a machine that may stall. For
 /// as long as it lives, an idle timer on each processor, in a process of its own, notes the stalls.
-class Witness {
+class GapJudge {
  public:
-  Witness();
+  GapJudge();
 
   /// See judge_gaps().
   [[nodiscard]] MissedFrames judge(std::string_view log, Duration frame_span);

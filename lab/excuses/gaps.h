@@ -1,0 +1,35 @@
+#pragma once
+
+// Which missed frames a test of real processes may put down to the machine that it runs on.
+//
+// An edge plays from two threads on two processors, so the loss of one processor is no excuse: two
+// must have stood still together. One is enough only on a machine that has no other, and for an
+// output_gap, since a paced output has a single thread.
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/base/time.h"
+
+namespace lockstep::lab {
+
+/// A time in which one of the machine's processors ran nothing.
+struct HostStall {
+  UtcTime from;
+  UtcTime to;
+};
+
+struct MissedFrames {
+  /// The machine itself stood still as these were due.
+  std::uint64_t excused = 0;
+  /// The log lines of all other gaps.
+  std::vector<std::string> unexcused;
+};
+
+/// Sorts the gaps in an edge's JSON log. One is excused only if the edge or one output woke too
+/// late, and enough processors stood still for 7 ms of the 12 around each frame's deadline.
+MissedFrames judge_gaps(std::string_view log, Duration frame_span,
+                        const std::vector<HostStall>& stalls, size_t processors);
+
+}  // namespace lockstep::lab
