@@ -353,6 +353,13 @@ TEST_F(Damage, TablesThatAreHeardFirstInMidStreamAreTheTailOfAFrame) {
   }
 }
 
+TEST_F(Damage, TablesPassAtARestartWhoseStampsSeemToGoOn) {
+  test_.play(frames_);
+  test_.wait_until(test_.now + 1s);
+  frames_ = led_by_tables(TestStream({.first_dts = 13 * kTicksPerSecond, .seed = 2}).frames(9), 0);
+  EXPECT_THAT(damaged(), IsEmpty());
+}
+
 TEST_F(Damage, ASenderThatIsSeenToStartMayOpenWithAnyTables) {
   test_.framer.handle_restart(test_.now);
   frames_ = led_by_tables(frames_, 18);

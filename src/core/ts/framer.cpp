@@ -253,8 +253,9 @@ class Framer::State {
     const Harm harm = cutter_.pictures().take_harm();
     if (!frame_) return;
     pass_on();
-    if (harm == Harm::kCutShort && frame_->has_video) frame_->damage = kBrokeOff;
-    if (harm == Harm::kLoss && frame_->damage.empty()) frame_->damage = kLost;
+    if (harm != Harm::kNone && frame_->has_video && frame_->damage.empty()) {
+      frame_->damage = harm == Harm::kLoss ? kLost : kBrokeOff;
+    }
     if (!frame_->refused_for.empty()) frame_->damage = frame_->refused_for;
     const FrameTraits traits{.keyframe = keyframe(),
                              .damaged = !frame_->damage.empty(),
