@@ -31,6 +31,8 @@ class Exposition {
 
   template <Scalar Number>
   void add(std::string_view name, std::string_view help, Number value, std::string labels = {}) {
+    // Prometheus refuses a whole scrape over one "-nan", and these numbers come from other nodes.
+    if (!std::isfinite(static_cast<double>(value))) return;
     const std::string full_name = fmt::format("{}{}", prefix_, name);
     std::string& family = families_[full_name];
     if (family.empty()) {

@@ -52,6 +52,23 @@ std::string state_cell(const Json& item) {
   return item.at("state").get<std::string>() + (is_troubled(&item) ? " !" : "");
 }
 
+/// Who sends what by which line, and the lines that are dead. Empty for one supplier over one line.
+std::string supply_cell(const Json& node) {
+  const bool has_lines = !node.at("lines").empty();
+  std::vector<std::string> parts;
+  for (const Json& supplier : node.at("suppliers")) {
+    if (supplier.at("share") == 0) continue;
+    parts.push_back(fmt::format("{} from {}{}", number(supplier.at("share"), 0, "%", 100),
+                                supplier.at("name").get<std::string>(),
+                                has_lines ? " on " + supplier.at("line").get<std::string>() : ""));
+  }
+  if (parts.size() == 1 && !has_lines) return "";
+  for (const Json& line : node.at("lines")) {
+    if (line.at("state") == "dead") parts.push_back(line.at("name").get<std::string>() + " is dead");
+  }
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
 class Tree {
  public:
   Tree(const Json& nodes, size_t edges_per_parent) : edges_per_parent_(edges_per_parent) {
@@ -100,14 +117,15 @@ class Tree {
             number(node.at("time_to_spare_ms"), 0, " ms"),
             number(node.at("lowest_latency_ms"), 0, " ms"),
             node.at("clock_locked") ? number(node.at("clock_error_ms"), 1, " ms") : "unlocked",
-            standby.is_null() ? "-" : standby.at("name")};
+            standby.is_null() ? "-" : standby.at("name"),
+supply_cell(node)};
   }
 
   size_t edges_per_parent_;
   std::map<std::string, const Json*> unlisted_;
   std::map<std::string, std::vector<const Json*>> children_;
   std::vector<Row> rows_{
-      {"NODE", "STATE", "RTT", "LOSS", "MISSED", "SPARE", "LOWEST", "CLOCK", "STANDBY"}};
+      {"NODE", "STATE", "RTT", "LOSS", "MISSED", "SPARE", "LOWEST", "CLOCK", "STANDBY", "SUPPLY"}};
 };
 
 std::string alarm_line(const Json& alarm) {
@@ -149,6 +167,26 @@ std::string twins_table(const Json& sites, bool all) {
   }
   if (calm > kShownEdgesPerParent) {
     rows.push_back({fmt::format("and {} more (--all)", calm - kShownEdgesPerParent)});
+  }
+  return rows.size() == 1 ? "" : table(rows) + '\n';
+}
+
+std::string legs_table(const Json& nodes) {
+  std::vector<Row> rows{{"SOURCE", "INPUT", "STATE", "LOST", "TR 101 290 ERRORS"}};
+  for (const Json& node : nodes) {
+    for (const Json& leg : node.at("legs")) {
+      std::vector<std::string> errors;
+      for (const auto& [name, count] : leg.at("errors").items()) {
+        if (count != 0) errors.push_back(name + ' ' + count.dump());
+      }
+      const Json& trouble = leg.at("trouble");
+      rows.push_back({node.at("name"), leg.at("name"),
+                      !trouble.is_null()  ? trouble.get<std::string>() + " !"
+                      : leg.at("receiving") ? "receiving"
+                                            : "silent",
+                      leg.at("lost_datagrams").dump(),
+                      errors.empty() ? "none" : fmt::format("{}", fmt::join(errors, ", "))});
+    }
   }
   return rows.size() == 1 ? "" : table(rows) + '\n';
 }
@@ -196,7 +234,7 @@ std::string status_text(const Json& status, bool all) {
   const std::string alignment = alignment_text(status.at("alignment"));
   return printable(title) + '\n' + (alignment.empty() ? "" : "Edges are " + alignment + '\n') +
          section(status.at("alarms"), all ? SIZE_MAX : kShownAlarms, alarm_line) + '\n' +
-         twins_table(status.at("sites"), all) + Tree(nodes, all ? SIZE_MAX : edges).text() +
+         legs_table(nodes) + twins_table(status.at("sites"), all) + Tree(nodes, all ? SIZE_MAX : edges).text() +
          section(status.at("timeline"), all ? SIZE_MAX : kShownIncidents, incident_line);
 }
 

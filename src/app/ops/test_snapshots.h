@@ -104,6 +104,7 @@ inline Snapshot troubled_cluster(size_t relays, size_t edges) {
     edge.region = kAwkwardWords;
     edge.troubles = {std::string(kAwkwardWords)};
     edge.lines.assign(2, {.name = std::string(kAwkwardWords), .state = LineState::kDead});
+    edge.parent->loss = -NAN;
     edge.frames_missed = 2;
   }).recently_missed = 2;
 

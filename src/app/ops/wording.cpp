@@ -13,6 +13,13 @@ std::string length_text(Duration length) {
   return fmt::format("{} min", (length + 30s) / 1min);
 }
 
+/// So that no one node chooses the words that are shown for all.
+std::string_view commonest_message(const Incident& incident) {
+  std::map<std::string_view, size_t> counts;
+  for (const Incident::Member& member : incident.members) ++counts[member.episode->entry.message];
+  return std::ranges::max_element(counts, {}, [](const auto& one) { return one.second; })->first;
+}
+
 std::string moves_text(const Incident& incident) {
   constexpr size_t kNamedParents = 4;
   const std::map<std::string, size_t> moves = moves_of(incident);
@@ -116,7 +123,7 @@ std::string describe(const Incident& incident, UtcTime date) {
   if (const auto verb = kVerbs.find(entry.kind); verb != kVerbs.end()) {
     return fmt::format("{} {}{}", who, verb->second, cause);
   }
-  if (entry.kind != "parent" || alone) return fmt::format("{}: {}", who, entry.message);
+  if (entry.kind != "parent" || alone) return fmt::format("{}: {}", who, commonest_message(incident));
   if (entry.subject.empty()) return who + " joined the tree";
   return fmt::format("{} moved away from {}{}", who, entry.subject, moves_text(incident));
 }

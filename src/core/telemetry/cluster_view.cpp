@@ -83,7 +83,7 @@ std::vector<NodeEntry> ClusterView::accept(LocalTime now, UtcTime date, NodeRepo
     known.complete_until = std::min(*report.complete_until, date);
     if (summary.state == NodeState::kLive) known.history.end(kStallEpisode, date);
   }
-  review_site(date, summary.site());
+  review_site(now, date, summary.site());
   return fresh;
 }
 
@@ -180,7 +180,7 @@ void ClusterView::leave_site(const NodeSummary& summary) {
   if (site->second.hosts.empty()) sites_.erase(site);
 }
 
-void ClusterView::review_site(UtcTime date, const std::string& name) {
+void ClusterView::review_site(LocalTime now, UtcTime date, const std::string& name) {
   const auto found = sites_.find(name);
   if (found == sites_.end()) return;
   Site& site = found->second;
@@ -203,9 +203,12 @@ void ClusterView::review_site(UtcTime date, const std::string& name) {
     }
   }
   const UtcTime until = std::clamp(slowest, furthest - kLongestLag, furthest);
-  for (const Entry& gap : site.tally.settle(until, until == furthest)) {
-    site.missed.front() += gap.frames;
-    site.history.add(gap, history_limit());
+  if (until != site.settled_until && site.settlings.allow(now)) {
+    site.settled_until = until;
+    for (const Entry& gap : site.tally.settle(until, until == furthest)) {
+      site.missed.front() += gap.frames;
+      site.history.add(gap, history_limit());
+    }
   }
   site.has_delivered = delivers || (site.has_delivered && is_expected);
   if (delivers || !site.has_delivered) {
@@ -312,7 +315,7 @@ std::vector<Receipt> ClusterView::chase(LocalTime now, UtcTime date, NodeId self
       // A relay that draws nothing may have had no way left to say goodbye.
       const bool was_idle = known.summary->state == NodeState::kIdle;
       set_standing(date - *silence, known, was_idle ? Standing::kLeft : Standing::kSilent);
-      review_site(date - *silence, known.summary->site());
+      review_site(now, date - *silence, known.summary->site());
     } else if (now >= known.ask_at && requests.size() < kMaxAsksAtOnce) {
       known.ask_at = now + kAskEvery;
       if (known.suspicion && !known.suspicion->first_asked_at)
@@ -320,7 +323,7 @@ std::vector<Receipt> ClusterView::chase(LocalTime now, UtcTime date, NodeId self
       requests.push_back({id, known.run.boot, known.run.next_entry,
                           known.owes_entries ? Request::kEntries : Request::kReport});
     }
-    if (known.standing != before) review_site(date, known.summary->site());
+    if (known.standing != before) review_site(now, date, known.summary->site());
   }
   return requests;
 }

@@ -80,6 +80,8 @@ class ClusterView {
     RecentMisses missed{};
     History history;
     UtcTime newest_gap{};
+    UtcTime settled_until{};
+    RateLimit settlings{100ms, 8};
     bool has_delivered = false;
   };
 
@@ -90,7 +92,7 @@ class ClusterView {
   void expect_again(LocalTime now, UtcTime date, Known& known);
   void mark(Known& known, UtcTime date, std::string_view kind, Severity severity);
   void leave_site(const NodeSummary& summary);
-  void review_site(UtcTime date, const std::string& name);
+  void review_site(LocalTime now, UtcTime date, const std::string& name);
   void suspect_below(LocalTime now, std::set<std::string> parents);
   [[nodiscard]] std::optional<Duration> silent_for(LocalTime now, const Known& known,
                                                    NodeId self) const;

@@ -12,6 +12,7 @@ constexpr Duration kLag = 1s;
 /// A stall's cause is about now, and the missing frames are a latency older. A cause that shows
 /// only as a gap ends, like a source's first word after a freeze, is not the gap's.
 constexpr Duration kCauseSettles = 3s;
+constexpr Duration kShortestFrame = 1ms;
 constexpr std::int64_t kMaxSampledFrames = 8192;
 /// With this cause there were no frames to miss, so only the time counts.
 constexpr std::string_view kNoInput = "no input at the source";
@@ -28,7 +29,7 @@ Duration GapTimer::frame_time() const {
   const Duration mean = sampled_frames_ > 0 ? sampled_time_ / sampled_frames_
                         : last_             ? length_of(last_->frame)
                                             : 20ms;
-  return std::max<Duration>(mean, 1ms);
+  return std::max<Duration>(mean, kShortestFrame);
 }
 
 std::vector<Entry> GapTimer::end_with(LocalTime not_before, LocalTime now,
@@ -38,7 +39,8 @@ std::vector<Entry> GapTimer::end_with(LocalTime not_before, LocalTime now,
     // Feed time can leap when a source starts afresh, and no gap is longer than the wait was.
     const Duration step =
         std::min(frame.capture - last_->frame.capture, now - last_->not_before + kLag);
-    if (!stall_ && undated_.empty() && step > 0s) {
+    // The tables that open a stream may be a frame of no length.
+    if (!stall_ && undated_.empty() && length_of(last_->frame) >= kShortestFrame) {
       sampled_time_ += length_of(last_->frame);
       if (++sampled_frames_ == kMaxSampledFrames) {
         sampled_time_ /= 2;

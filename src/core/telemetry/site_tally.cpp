@@ -5,19 +5,26 @@
 namespace lockstep {
 namespace {
 
-/// Minutes of the worst flood of gaps.
-constexpr size_t kMaxWaitingPerHost = 1024;
+/// This runs on the source's loop, so no host may make it slow. It is 40 minutes of being cut off.
+constexpr size_t kMaxWaitingPerHost = 512;
 /// No host's entries are this late. The date has gone back, as when another source takes over.
 constexpr Duration kDateWentBack = 10min;
 /// Two hosts may date a frame inside an entry this differently. So each settling goes back over the
 /// end of the last, and tells by their numbers which frames it has already counted.
 constexpr Duration kDoubt = 200ms;
 
+size_t size_of(const Coverage& frames) { return frames.played.size() + frames.gaps.size(); }
+
 }  // namespace
 
 void SiteTally::add(NodeId host, std::uint32_t boot, const Entry& entry) {
-  std::vector<Waiting>& waiting = waiting_[host];
-  if (waiting.size() < kMaxWaitingPerHost) waiting.push_back({boot, entry});
+  Host& waiting = waiting_[host];
+  if (std::exchange(waiting.boot, boot) != boot) {
+    Coverage last = std::exchange(waiting.frames, {});
+    std::ranges::move(last.played, std::back_inserter(waiting.earlier.played));
+    std::ranges::move(last.gaps, std::back_inserter(waiting.earlier.gaps));
+  }
+  if (size_of(waiting.frames) + size_of(waiting.earlier) < kMaxWaitingPerHost) waiting.frames.add(entry);
 }
 
 std::vector<Entry> SiteTally::settle(UtcTime until, bool is_all) {
@@ -28,11 +35,9 @@ std::vector<Entry> SiteTally::settle(UtcTime until, bool is_all) {
   if (!is_all) until -= kDoubt;
   if (until <= settled_until_) return {};
   std::vector<Coverage> parts;
-  for (auto& [host, waiting] : waiting_) {
-    for (size_t index = 0; index < waiting.size(); ++index) {
-      if (index == 0 || waiting[index].boot != waiting[index - 1].boot) parts.emplace_back();
-      parts.back().add(waiting[index].entry);
-    }
+  for (const auto& [host, waiting] : waiting_) {
+    parts.push_back(waiting.earlier);
+    parts.push_back(waiting.frames);
   }
   const Coverage site = overlay(std::move(parts));
   const auto uncounted = [&](const std::vector<Entry>& entries) {
@@ -53,9 +58,14 @@ std::vector<Entry> SiteTally::settle(UtcTime until, bool is_all) {
   std::erase_if(counted_, is_past);
   std::ranges::sort(counted_, {}, &Entry::from);
   for (auto& [host, waiting] : waiting_) {
-    std::erase_if(waiting, [&](const Waiting& one) { return is_past(one.entry); });
+    for (Coverage* frames : {&waiting.earlier, &waiting.frames}) {
+      std::erase_if(frames->played, is_past);
+      std::erase_if(frames->gaps, is_past);
+    }
   }
-  std::erase_if(waiting_, [](const auto& host) { return host.second.empty(); });
+  std::erase_if(waiting_, [](const auto& host) {
+    return size_of(host.second.frames) + size_of(host.second.earlier) == 0;
+  });
   return gaps;
 }
 

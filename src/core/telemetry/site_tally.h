@@ -20,12 +20,14 @@ class SiteTally {
   [[nodiscard]] std::uint64_t missed() const { return missed_; }
 
  private:
-  struct Waiting {
+  struct Host {
     std::uint32_t boot = 0;
-    Entry entry;
+    Coverage frames;
+    /// Of its earlier runs, which overlap the newest if two hosts share a key.
+    Coverage earlier;
   };
 
-  std::map<NodeId, std::vector<Waiting>> waiting_;
+  std::map<NodeId, Host> waiting_;
   UtcTime settled_until_{};
   /// The newest frames that have been counted, in order of time.
   std::vector<Entry> counted_;
