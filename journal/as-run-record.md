@@ -16,7 +16,7 @@ runs on real processes, each with one source, relay and edge, showed what that m
 
 | run | truth | f25bca8 | now |
 | --- | --- | --- | --- |
-| the source frozen for 15 s, 60 fps | 901 or 902 frames lost | 370, dated 14 s late, 1.3 s spoiled | FREEZE |
+| the source frozen for 15 s, 60 fps | 901 or 902 frames lost | 370, dated 14 s late, 1.3 s spoiled | 902 of 902, dated within a frame |
 | no input for 5 s | 5 s of nothing | nothing | 5.0 s spoiled |
 | an edge whose only output never connects | 0 frames | all credited, and healthy | 0, and `/health` 503 |
 
@@ -53,3 +53,5 @@ anything, and the edges' own records are the check on that.
 - Any edge's played frames were taken as proof that the feed was on air, so one edge could make all others look absent. Now only a
   source's entries count, or an edge's own record that the operator names.
 - After a freeze, the source dated the reports that had piled up by its last tick, 15 s before, and split one gap in two on the wall.
+- The freeze first came out as 904 frames for 902. The tables that open a stream were a frame of no length, and one such frame in
+  480 made the mean frame 0.2% short.
