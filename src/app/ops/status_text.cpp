@@ -64,7 +64,8 @@ std::string supply_cell(const Json& node) {
   }
   if (parts.size() == 1 && !has_lines) return "";
   for (const Json& line : node.at("lines")) {
-    if (line.at("state") == "dead") parts.push_back(line.at("name").get<std::string>() + " is dead");
+    if (line.at("state") == "dead")
+      parts.push_back(line.at("name").get<std::string>() + " is dead");
   }
   return fmt::format("{}", fmt::join(parts, ", "));
 }
@@ -118,7 +119,7 @@ class Tree {
             number(node.at("lowest_latency_ms"), 0, " ms"),
             node.at("clock_locked") ? number(node.at("clock_error_ms"), 1, " ms") : "unlocked",
             standby.is_null() ? "-" : standby.at("name"),
-supply_cell(node)};
+            supply_cell(node)};
   }
 
   size_t edges_per_parent_;
@@ -181,7 +182,7 @@ std::string legs_table(const Json& nodes) {
       }
       const Json& trouble = leg.at("trouble");
       rows.push_back({node.at("name"), leg.at("name"),
-                      !trouble.is_null()  ? trouble.get<std::string>() + " !"
+                      !trouble.is_null()    ? trouble.get<std::string>() + " !"
                       : leg.at("receiving") ? "receiving"
                                             : "silent",
                       leg.at("lost_datagrams").dump(),
@@ -234,7 +235,8 @@ std::string status_text(const Json& status, bool all) {
   const std::string alignment = alignment_text(status.at("alignment"));
   return printable(title) + '\n' + (alignment.empty() ? "" : "Edges are " + alignment + '\n') +
          section(status.at("alarms"), all ? SIZE_MAX : kShownAlarms, alarm_line) + '\n' +
-         legs_table(nodes) + twins_table(status.at("sites"), all) + Tree(nodes, all ? SIZE_MAX : edges).text() +
+         legs_table(nodes) + twins_table(status.at("sites"), all) +
+         Tree(nodes, all ? SIZE_MAX : edges).text() +
          section(status.at("timeline"), all ? SIZE_MAX : kShownIncidents, incident_line);
 }
 

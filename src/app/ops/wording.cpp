@@ -123,7 +123,8 @@ std::string describe(const Incident& incident, UtcTime date) {
   if (const auto verb = kVerbs.find(entry.kind); verb != kVerbs.end()) {
     return fmt::format("{} {}{}", who, verb->second, cause);
   }
-  if (entry.kind != "parent" || alone) return fmt::format("{}: {}", who, commonest_message(incident));
+  if (entry.kind != "parent" || alone)
+    return fmt::format("{}: {}", who, commonest_message(incident));
   if (entry.subject.empty()) return who + " joined the tree";
   return fmt::format("{} moved away from {}{}", who, entry.subject, moves_text(incident));
 }

@@ -101,6 +101,26 @@ class ProgramTest : public testing::Test {
   Authority authority{.feed = "cup", .secret = random_seed()};
 };
 
+TEST_F(ProgramTest, AnEdgeWhoseOnlyOutputFailsIsUnhealthyAndIsCreditedNothing) {
+  Program source(configure_source());
+  const fs::path file = configure(
+      "edge", Role::kEdge,
+      joining(source.await("started", "listen")) + "outputs = 'file:no-such-folder/match.ts'");
+  Program edge(file);
+  const std::string url = edge.await("status_port", "url");
+  const auto succeeds = [](const std::string& command) {
+    return std::system(command.c_str()) == 0;
+  };
+  EXPECT_TRUE(eventually([&] {
+    return succeeds(fmt::format(
+        "curl -s -w '%{{http_code}}' {}health | tr -d '\\n' | grep -q no_output503", url));
+  }));
+  edge.signal(SIGTERM);
+  EXPECT_EQ(edge.exit_code(), 0);
+  EXPECT_TRUE(succeeds(fmt::format("'{}/lockstep' report '{}' | grep '^edge,0,.*,cup,sealed$'",
+                                   LOCKSTEP_BINARY_DIR, file.string())));
+}
+
 TEST_F(ProgramTest, PlaysReloadsAndStops) {
   Program source(configure_source());
   Program relay(configure("relay", Role::kRelay, joining(source.await("started", "listen"))));

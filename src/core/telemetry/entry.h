@@ -70,7 +70,8 @@ struct Entry {
   }
   /// Whether it says exactly which frames it holds.
   [[nodiscard]] bool is_numbered() const {
-    return !timed && frames > 0 && last >= first && last < UINT64_MAX && last - first + 1 == frames + holes.size();
+    return !timed && frames > 0 && last >= first && last < UINT64_MAX &&
+           last - first + 1 == frames + holes.size();
   }
 
   static auto fields(auto& self) {

@@ -15,9 +15,10 @@ auto period_of(UtcTime time) { return time.time_since_epoch() / kEntryPeriod; }
 
 /// Readers share an entry's time out evenly among its numbers, so only a short entry takes holes.
 bool can_reach(const Entry& entry, Epoch epoch, FrameNumber number, UtcTime capture) {
-  if (epoch != entry.epoch || number <= entry.last || capture < entry.from || !entry.is_numbered()) {
-return false;
-}
+  if (epoch != entry.epoch || number <= entry.last || capture < entry.from ||
+      !entry.is_numbered()) {
+    return false;
+  }
   const FrameNumber skipped = number - entry.last - 1;
   if (skipped == 0) return std::chrono::abs(capture - entry.to) < kLinger / 2;
   return skipped <= kMaxHoles - entry.holes.size() && number - entry.first <= UINT16_MAX &&

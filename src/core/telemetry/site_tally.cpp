@@ -24,7 +24,8 @@ void SiteTally::add(NodeId host, std::uint32_t boot, const Entry& entry) {
     std::ranges::move(last.played, std::back_inserter(waiting.earlier.played));
     std::ranges::move(last.gaps, std::back_inserter(waiting.earlier.gaps));
   }
-  if (size_of(waiting.frames) + size_of(waiting.earlier) < kMaxWaitingPerHost) waiting.frames.add(entry);
+  if (size_of(waiting.frames) + size_of(waiting.earlier) < kMaxWaitingPerHost)
+    waiting.frames.add(entry);
 }
 
 std::vector<Entry> SiteTally::settle(UtcTime until, bool is_all) {
