@@ -470,6 +470,21 @@ TEST(Takeover, WithOneEncoderTheLosingSideOfASplitWaitsForNothing) {
   EXPECT_EQ(site.finish(), Site::every_frame());
 }
 
+TEST(Takeover, AnotherEncoderThatIsCutOffAsItLeadsUnseatsNobodyOnItsReturn) {
+  Site site;
+  site.standby.input = encode_frames(2);
+  site.run_until(kTrouble + 16);
+  site.source.frozen_until = site.network.now + 400ms;
+  site.drops = [&](const test::Datagram& sent) {
+    const bool concerns_it = sent.from == site.standby.address || sent.to == site.standby.address;
+    return concerns_it && site.standby.count("epoch") > 0;
+  };
+  site.run_until(kTrouble + 100);
+  site.drops = {};
+  EXPECT_EQ(site.finish(), Site::every_frame());
+  EXPECT_EQ(site.standby.count("epoch"), 1);
+}
+
 TEST(Takeover, AnotherEncoderLetsABriefFailurePassWhileItHasNoKeyframe) {
   Site site;
   site.standby.input = encode_frames(2);

@@ -3,8 +3,6 @@
 namespace lockstep {
 namespace {
 
-/// For an answer from the far side of the world, handshake included.
-constexpr Duration kLongestAnswer = 1s;
 /// The first frames of an epoch, or after a pause, may have to come by way of distant relays.
 constexpr Duration kLongSilence = 680ms;
 constexpr Duration kBeaconsStopped = 1500ms;

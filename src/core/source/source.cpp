@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kCleanFor = 1s;
 /// An input that has lost something is likely to do so again.
 constexpr Duration kLossyFor = 10s;
-/// More than a beacon takes to cross the world.
-constexpr Duration kLevelWithin = 1s;
 /// Allows for the error of two clocks.
 constexpr Duration kMostAhead = 200ms;
 /// Just short of where microseconds wrap on the wire, so that every run crosses it.
@@ -64,10 +62,23 @@ void Source::hear(LocalTime now, const PeerNews& news) {
   // A claim from the future would otherwise hide all real progress until then.
   const FeedTime claimed = std::max(news.frontier.capture, news.frontier.beacon);
   if (clock_.has_mapping() && claimed > clock_.to_feed(now) + kMostAhead) return;
+  if (news.frontier.epoch == context_.feed.frontier().epoch) claim_.reset();
   watch_.hear(now, news);
 }
 
 void Source::yield(LocalTime now) {
+  follow(now, "there is a newer record from " + context_.feed.record()->epoch_start.body.source.name);
+}
+
+void Source::withdraw_claim(LocalTime now) {
+  epoch_floor_ = std::max(epoch_floor_, context_.feed.record()->epoch());
+  context_.feed.open(now, claim_.value().before);
+  follow(now, "no node has followed this source");
+  changed_epoch_ = true;
+}
+
+void Source::follow(LocalTime now, std::string_view reason) {
+  claim_.reset();
   // An epoch that carries on from the last leaves its frames standing, but no other timeline's.
   const bool same_timeline = context_.feed.streams().size() > 1;
   shadow_.forget_from(same_timeline ? context_.feed.record()->epoch_start.body.first_frame : 0);
@@ -75,8 +86,7 @@ void Source::yield(LocalTime now) {
   if (!std::exchange(context_.leading, false)) return;
   clock_.set_leading(now, false);
   context_.events.report({Severity::kWarning, "standby",
-                          fmt::format("no longer leading: there is a newer record from {}",
-                                      context_.feed.record()->epoch_start.body.source.name)});
+                          fmt::format("no longer leading: {}", reason)});
 }
 
 void Source::handle_conflict(LocalTime now, const FeedRecord& other) {
@@ -91,7 +101,7 @@ void Source::handle_conflict(LocalTime now, const FeedRecord& other) {
   // Feed time may only rise at any edge, so the timeline that has run longest is the one to keep.
   // Each source sees the other's reading late, so of two that are level, chance picks one for both.
   const Duration ahead = other.beacon.body.time - own.beacon.body.time;
-  const bool is_level = context_.leading && std::chrono::abs(ahead) < kLevelWithin;
+  const bool is_level = context_.leading && std::chrono::abs(ahead) < kLongestAnswer;
   if (other.timeline() != own.timeline() &&
       (is_level ? other.timeline() > own.timeline() : ahead > 0ns)) {
     context_.feed.open(now, other);
@@ -105,6 +115,7 @@ void Source::handle_conflict(LocalTime now, const FeedRecord& other) {
 bool Source::advance(LocalTime now, bool may_lead) {
   loans_.advance(now, publisher_.latency(), context_.leading);
   framer_.advance(now);
+  if (claim_ && now > claim_->since + kLongestAnswer) withdraw_claim(now);
   if (!context_.leading) {
     if (const auto reason = watch_leader(now); reason && may_lead) take_lead(now, *reason);
   } else if (const EpochStart& epoch_start = context_.feed.record()->epoch_start.body;
@@ -162,7 +173,7 @@ FeedTime Source::first_reading(LocalTime now) const {
   // A little behind where the date puts it, so that the old timeline wins if it runs on somewhere.
   const Beacon& last = recalled_->beacon.body;
   const FeedTime by_date{publisher_.date(now).time_since_epoch() - last.utc_offset};
-  return std::max(last.time, by_date - (2 * kLevelWithin));
+  return std::max(last.time, by_date - (2 * kLongestAnswer));
 }
 
 void Source::take_lead(LocalTime now, std::string_view reason) {
@@ -190,6 +201,7 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
         (handover.previous->encoder != EncoderId::kFirst ||
          has_other_stamps(intake_, record->beacon.body, publisher_.input_zero(now)));
   }
+  if (keeps_timeline && handover.needs_keyframe) claim_ = {*record, now};
   open_epoch(now, timeline, std::move(handover), reason);
 }
 

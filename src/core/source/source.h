@@ -43,6 +43,12 @@ class Source : EventSink {
   [[nodiscard]] LocalTime next_wake() const { return framer_.next_wake(); }
 
  private:
+  /// An epoch that brings in another encoder, until some node is heard to follow it.
+  struct Claim {
+    FeedRecord before;
+    LocalTime since;
+  };
+
   /// Takes the framer's events, which speak as if this source led.
   void report(Event event) override;
   /// Returns the reason to lead, if there is one.
@@ -52,6 +58,10 @@ class Source : EventSink {
   /// Where feed time starts, when no running node can tell it.
   [[nodiscard]] FeedTime first_reading(LocalTime now) const;
   void take_lead(LocalTime now, std::string_view reason);
+  /// A source that was cut off just as it took the lead would come back with the highest epoch, and
+  /// make every edge wait for a keyframe. If some node did see the epoch, it is as if this source had died.
+  void withdraw_claim(LocalTime now);
+  void follow(LocalTime now, std::string_view reason);
   void open_epoch(LocalTime now, TimelineId timeline, Handover handover, std::string_view reason);
 
   SourceSettings settings_;
@@ -67,6 +77,7 @@ class Source : EventSink {
   LeaderWatch watch_;
 
   std::optional<FeedRecord> recalled_;
+  std::optional<Claim> claim_;
   /// The next epoch of ours must be above these.
   Epoch epoch_floor_ = 0;
   FrameNumber number_floor_ = 0;
