@@ -43,6 +43,8 @@ source itself did not know that its encoder was another:
 If they bear none, always waiting would cost a feed with one encoder up to a group of pictures, so at first that source started
 between keyframes: in 3 of 2,000 fresh takeover worlds (10682, 10719, 11633). But one encoder's time stamps advance with its
 capture times, so two frames of different moments are enough to tell. Only two encoders with one time code still pass for one.
+That still took one of the leader's frames, and in world 900279 a restarted standby had none: they had all expired. The beacon now
+carries the stamps' offset from feed time (`5d707f6`), and the encoder's name is a field of the seal, as the wire was free to change.
 
 The wait also made one old rule dear. An edge passed over a new epoch's frame that was due within 4 ms of the last,
 as a copy. When that was the keyframe, it now lost the whole group, and `takeovers_test` failed with a gap of 850 ms.

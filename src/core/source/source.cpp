@@ -67,7 +67,8 @@ void Source::hear(LocalTime now, const PeerNews& news) {
 }
 
 void Source::yield(LocalTime now) {
-  follow(now, "there is a newer record from " + context_.feed.record()->epoch_start.body.source.name);
+  follow(now,
+         "there is a newer record from " + context_.feed.record()->epoch_start.body.source.name);
 }
 
 void Source::withdraw_claim(LocalTime now) {
@@ -85,8 +86,8 @@ void Source::follow(LocalTime now, std::string_view reason) {
   watch_.follow(now, context_.feed.frontier(), context_.leading);
   if (!std::exchange(context_.leading, false)) return;
   clock_.set_leading(now, false);
-  context_.events.report({Severity::kWarning, "standby",
-                          fmt::format("no longer leading: {}", reason)});
+  context_.events.report(
+      {Severity::kWarning, "standby", fmt::format("no longer leading: {}", reason)});
 }
 
 void Source::handle_conflict(LocalTime now, const FeedRecord& other) {

@@ -59,7 +59,8 @@ class Source : EventSink {
   [[nodiscard]] FeedTime first_reading(LocalTime now) const;
   void take_lead(LocalTime now, std::string_view reason);
   /// A source that was cut off just as it took the lead would come back with the highest epoch, and
-  /// make every edge wait for a keyframe. If some node did see the epoch, it is as if this source had died.
+  /// make every edge wait for a keyframe. If some node did see the epoch, it is as if this source
+  /// had died.
   void withdraw_claim(LocalTime now);
   void follow(LocalTime now, std::string_view reason);
   void open_epoch(LocalTime now, TimelineId timeline, Handover handover, std::string_view reason);

@@ -128,6 +128,16 @@ TEST(CaptureClock, FramesOfNearlyEqualSizeAreNotTakenForAConstantRate) {
     ASSERT_LT(sent[i] - test.cuts[i].capture, 2100us) << i;
 }
 
+TEST(CaptureClock, AHoleThatTheSourcesOwnFreezeLeftIsNotTheEncodersDoing) {
+  TestStream stream;
+  TestFramer test;
+  test.play(stream.frames(60));
+  stream.frames(540);
+  test.now += 9s;
+  test.play(stream.frames(60));
+  EXPECT_LT(test.framer.status(test.now).budget_eaten, 100ms);
+}
+
 TEST(CaptureClock, TheFramerReportsHowMuchOfTheBudgetTheEncoderEats) {
   TestStream stream;
   TestFramer test;

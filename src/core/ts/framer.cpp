@@ -219,9 +219,10 @@ class Framer::State {
     const LocalTime capture = clock_.capture(piece.arrived, stamps);
     if (frame_ && !afresh) span_ = capture - frame_->capture;
     // A silence in a backlog passed while no timer could end the frame.
-    const bool fell_silent = !verdict.starts_frame && piece.earliest() - last_arrival_ > kLongIdle;
+    const bool was_silent = piece.earliest() - last_arrival_ > kLongIdle;
+    const bool fell_silent = was_silent && !verdict.starts_frame;
     const bool is_picture = verdict.starts_frame && verdict.video;
-    if (frame_ && !afresh && !fell_silent && !stale) {
+    if (frame_ && !afresh && !was_silent && !stale) {
       frame_->whole_after = piece.arrived - frame_->capture;
     }
     const Ending early = fell_silent ? Ending::kSilence : Ending::kTime;

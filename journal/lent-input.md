@@ -1,0 +1,43 @@
+# Two sources lend each other packets
+
+All figures are simulated.
+
+## The problem
+
+With one encoder and a lossy leg to each source, the standby took over whenever the leader's signed frames lacked bytes that it
+had. That needs the standby's own input to be whole for a second, and sends everything after the loss again. In `lossy-inputs` the two
+legs never lose the same packet, and every edge still missed 30 frames a minute.
+
+## Options
+
+| option | `lossy-inputs`, one edge a region | why not |
+| --- | --- | --- |
+| take over at each loss (`61cd287`) | 30 missed, 37 takeovers, wire 3.06 | |
+| the standby always sends its input to the leader | not built | a whole feed more on both uplinks, all match long, to mend a rare loss |
+| the leader asks for whole frames after its framer finds damage | not built | the damaged frame's first bytes have gone out under its number. With 3% loss on each leg, about 9% of frames are damaged on both |
+| merge by RTP sequence number | not built | raw UDP and SRT have none, and two sources may be fed by different transports |
+| **borrow packets before the framer, found by content** (`5f3190d`) | 0 missed, no takeover, wire 2.42 | |
+
+The two wire figures are also a new way of fetching apart. On the same one, a draft of the last row gave 2.39.
+
+The framer never learns of a loss that was filled, and still judges what was not, so there is one judge of whether a frame is whole.
+Both sources run the same code: the standby's input is mended too, so it can always carry on from the leader's last frame.
+A leader whose input dies lives on the standby's for a second, and then hands over with nothing in a hurry.
+
+The takeover for a loss stays, for sources that can reach each other only through relays. Routing loans through the tree would
+have replaced it, with smaller messages and a longer wait.
+
+`source_test` runs two legs with 3% loss each, never of the same datagram, over a path with 3% loss, raw and with RTP's counts, up to 150 ms
+apart. The output is the encoder's, byte for byte.
+
+## What we guessed wrong
+
+- That a packet which occurs once in a log marks one place. A PAT comes again every 1.6 s, later than a log of 0.7 s can show. A stale
+  loan matched one, and edges played frames from 1.6 s before. Tables and stuffed packets now mark nothing, the newest match in the *output* counts,
+  and a loan's packets go when it ends.
+- That a place could be found afresh at each step. A run of null packets after a hole has no landmark, so the same run was passed on for ever.
+  Each leg now has a cursor that only moves forward, and RTP's count of lost datagrams carries it across such runs.
+- That a datagram could be used in halves, since seven packets do not fit in one message. A loan that was cut off after six ended a frame
+  without its last table, and it played as whole (`takeover` world 105). Only whole datagrams are taken now.
+- That the continuity counter would do to start a loan. It misses one loss in 16, so a pause half again as long as the input's
+  usual longest starts one too. A false alarm costs only a wait for the other source's next packet.
