@@ -1,6 +1,7 @@
 #include "core/host/hellos.h"
 
 #include "core/base/codec.h"
+#include "core/tree/directory.h"
 
 namespace lockstep {
 namespace {
@@ -15,19 +16,23 @@ constexpr size_t kContactsDialled = 4;
 
 }  // namespace
 
-void Hellos::send(LocalTime now, const std::optional<Address>& public_address) {
+void Hellos::send(LocalTime now, const NodeSettings& settings) {
   std::vector<const Peer*> servers = links_.peers();
   std::erase_if(servers, [](const Peer* peer) { return peer->role() == Role::kEdge; });
   for (const Peer* peer : servers) {
     Server& server = servers_[peer->id];
     server.first_sent_at = std::min(server.first_sent_at, now);
-    Hello hello{.feeds = feeds_for(now, *peer), .public_address = public_address};
+    Hello hello{.feeds = feeds_for(now, *peer)};
     const Duration every = now < server.first_sent_at + kInterval ? kFirstInterval : kInterval;
     const bool has_news = hello.feeds.size() > server.feeds_sent;
     server.feeds_sent = hello.feeds.size();
     if (now < server.sent_at + every && !has_news) continue;
     server.sent_at = now;
-    if (peer->role() == Role::kSource) hello.contacts = contacts_for(*peer, servers);
+    if (peer->role() == Role::kSource) {
+      hello.contacts = contacts_for(*peer, servers);
+      hello.announcement = {.region = settings.region, .public_address = settings.public_address,
+         .source_address = peer->address, .line_addresses = addresses_of(links_.lines())};
+    }
     links_.send(now, peer->id, encode(HostMessage::kHello, hello));
   }
 }

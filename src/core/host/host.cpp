@@ -224,7 +224,7 @@ void Host::State::handle_hello(LocalTime now, const Peer& from, const Hello& hel
   }
   if (role() != Role::kSource || from.role() != Role::kRelay) return;
   for (const auto& [name, feed] : feeds_) {
-    feed->node.list_relay(now, from, hello.public_address.value_or(from.address));
+    feed->node.list_relay(now, from, hello.announcement);
   }
 }
 
@@ -398,7 +398,7 @@ void Host::State::tick(LocalTime now) {
     follow_rights(now);
     ask_dates(now);
   } else {
-    hellos_.send(now, settings_.public_address);
+    hellos_.send(now, settings_);
   }
   if (memory_.review(now, links_.credentials().certificate, feeds_)) {
     for (const auto& [name, feed] : feeds_) feed->node.set_join(contacts());

@@ -6,9 +6,7 @@
 // two bytes before it: a tag that the sender chose, with the top bit set, which no message type
 // has. The sender says what a tag means before it first uses it, and again whenever it is asked.
 
-#include "core/feed/symbol.h"
-#include "core/link/links.h"
-#include "core/link/message_type.h"
+#include "core/tree/messages.h"
 
 namespace lockstep {
 
@@ -87,10 +85,11 @@ struct Hello {
   std::vector<Feed> feeds;
   /// For a source: servers that it should know. Only a handshake shows whether this is true.
   std::vector<Contact> contacts;
-  std::optional<Address> public_address;
+  /// For a source: how to list the sender among each feed's servers.
+  Announcement announcement;
 
   static auto fields(auto& self) {
-    return std::tie(self.feeds, self.contacts, self.public_address);
+    return std::tie(self.feeds, self.contacts, self.announcement);
   }
 };
 

@@ -8,6 +8,7 @@
 #include "core/link/router.h"
 #include "core/node/settings.h"
 #include "core/node/status.h"
+#include "core/tree/messages.h"
 #include "core/tree/policy.h"
 
 namespace lockstep {
@@ -78,7 +79,7 @@ class Node final : public LinkListener {
   void set_public_address(const Address& address);
   void set_policy(const Policy& policy);
   /// Tells a source of a relay, which may not have the feed open.
-  void list_relay(LocalTime now, const Peer& relay, const Address& address);
+  void list_relay(LocalTime now, const Peer& relay, const Announcement& announcement);
   // In bits a second, with room for keyframes, bursts and catching up.
   [[nodiscard]] double uplink_need() const;
   [[nodiscard]] double downlink_need() const;

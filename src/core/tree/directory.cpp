@@ -10,14 +10,6 @@ constexpr Duration kForgetAfter = 10min;
 /// Longer than a link with several paths is ever silent while it works.
 constexpr Duration kSilence = 3s;
 
-std::vector<Address> addresses_of(const std::vector<LineSettings>& lines) {
-  std::vector<Address> addresses;
-  for (const LineSettings& line : lines) {
-    if (line.address) addresses.push_back(*line.address);
-  }
-  return addresses;
-}
-
 /// Lists a server at its lines' addresses, and first at the one where it was seen if that is none
 /// of them, as behind a NAT. So the list stays the same when its messages move to another line.
 Router::Server with_lines(Router::Server server, std::vector<Address> lines) {
@@ -31,6 +23,14 @@ Router::Server with_lines(Router::Server server, std::vector<Address> lines) {
 }
 
 }  // namespace
+
+std::vector<Address> addresses_of(const std::vector<LineSettings>& lines) {
+  std::vector<Address> addresses;
+  for (const LineSettings& line : lines) {
+    if (line.address) addresses.push_back(*line.address);
+  }
+  return addresses;
+}
 
 Directory::Directory(TreeContext& context, std::optional<Address> public_address)
     : context_(context), public_address_(public_address) {}
@@ -80,9 +80,12 @@ void Directory::note(LocalTime now, const Peer& peer) {
 }
 
 void Directory::handle_version(LocalTime now, NodeId from, FeedTime version) {
-  if (version <= version_ || now < next_request_ || context_.leading) return;
+  // Any server can claim a newer list, so each leaves the others a turn.
+  const Duration pause = (pages_.empty() ? 50ms : 500ms) * (from == asked_ ? 2 : 1);
+  if (version <= version_ || now < asked_at_ + pause || context_.leading) return;
   context_.send(now, from, TreeMessage::kAskDirectory, version_);
-  next_request_ = now + (pages_.empty() ? 50ms : 500ms);
+  asked_ = from;
+  asked_at_ = now;
 }
 
 void Directory::handle_request(LocalTime now, NodeId from, FeedTime their_version) {
@@ -116,18 +119,28 @@ void Directory::handle_page(const Signed<DirectoryPage>& page) {
 void Directory::handle_announcement(LocalTime now, const Sender& sender,
                                     const Announcement& announcement) {
   if (sender.role == Role::kEdge) return;
-  list(now, with_lines({sender.id, sender.role, announcement.region,
-                        announcement.public_address.value_or(sender.address)},
+  // A link is better evidence than another relay's word.
+  const Peer* peer = context_.links.find(sender.id);
+  const Address seen_at = peer != nullptr ? peer->address : sender.address;
+  list(now, with_lines({sender.id, sender.role, announcement.region, announcement.public_address.value_or(seen_at)},
                        announcement.line_addresses));
 
-  // Relays may reach us at different addresses: keep to one for as long as it is confirmed.
-  const auto address = public_address_ ? public_address_ : announcement.source_address;
-  const Router::Server* listed = find(context_.self);
-  if (address && (listed == nullptr || listed->address == *address ||
-                  now > confirmed_at_.try_emplace(context_.self, kLongAgo).first->second + 5s)) {
-    list(now, with_lines({context_.self, context_.role, context_.region, *address},
-                         addresses_of(context_.links.lines())));
+  if (announcement.source_address && find(sender.id) != nullptr) {
+    reached_at_[sender.id] = {*announcement.source_address, now};
   }
+  if (const std::optional<Address> own = public_address_ ? public_address_ : most_reached_at(now)) {
+    list(now, with_lines({context_.self, context_.role, context_.region, *own}, addresses_of(context_.links.lines())));
+  }
+}
+
+std::optional<Address> Directory::most_reached_at(LocalTime now) {
+  std::erase_if(reached_at_, [now](const auto& entry) { return now > entry.second.second + 5s; });
+  std::map<Address, double> votes;
+  for (const auto& [relay, word] : reached_at_) ++votes[word.first];
+  if (votes.empty()) return std::nullopt;
+  // A tie changes nothing.
+  if (const Router::Server* listed = find(context_.self)) votes[listed->address] += 0.5;
+  return std::ranges::max_element(votes, {}, [](const auto& entry) { return entry.second; })->first;
 }
 
 void Directory::forget_version() {

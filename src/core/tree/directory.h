@@ -7,6 +7,8 @@
 
 namespace lockstep {
 
+std::vector<Address> addresses_of(const std::vector<LineSettings>& lines);
+
 /// The list of a feed's relays and sources. They announce themselves to the leading source, which
 /// signs the list; every node fetches it from any server that has a newer one.
 class Directory {
@@ -26,7 +28,6 @@ class Directory {
 
   /// A server is linked to us, so it exists whatever the list says.
   void note(LocalTime now, const Peer& peer);
-  void list(LocalTime now, Router::Server server);
   void handle_version(LocalTime now, NodeId from, FeedTime version);
   void handle_request(LocalTime now, NodeId from, FeedTime their_version);
   void handle_page(const Signed<DirectoryPage>& page);
@@ -38,18 +39,23 @@ class Directory {
   void tick(LocalTime now, Router& router);
 
  private:
+  void list(LocalTime now, Router::Server server);
+  /// Where most relays say that they reach this source, which cannot see its own address.
+  std::optional<Address> most_reached_at(LocalTime now);
   void publish(LocalTime now);
 
   TreeContext& context_;
   std::optional<Address> public_address_;
   std::vector<Router::Server> servers_;
   std::map<NodeId, LocalTime> confirmed_at_;
+  std::map<NodeId, std::pair<Address, LocalTime>> reached_at_;
   bool changed_ = false;
 
   FeedTime version_{};
   std::vector<Signed<DirectoryPage>> pages_;
   std::map<std::uint8_t, Signed<DirectoryPage>> incoming_;
-  LocalTime next_request_ = kLongAgo;
+  NodeId asked_{};
+  LocalTime asked_at_ = kLongAgo;
   LocalTime next_announcement_ = kLongAgo;
   LocalTime next_publication_ = kLongAgo;
 };
