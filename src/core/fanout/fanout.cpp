@@ -43,7 +43,6 @@ void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watch
               .frontier = context_.feed.frontier(),
               .ready = supply_.ready && watcher.may_feed,
               .draining = draining_,
-.idle = context_.duty == Duty::kIdle,
               .room = uplinks_.at(path.line).room_for(watcher.role, child),
               .age = to_millis16(supply_.age),
               .repaired_age = to_millis16(supply_.repaired_age),

@@ -30,8 +30,10 @@ void Hellos::send(LocalTime now, const NodeSettings& settings) {
     server.sent_at = now;
     if (peer->role() == Role::kSource) {
       hello.contacts = contacts_for(*peer, servers);
-      hello.announcement = {.region = settings.region, .public_address = settings.public_address,
-         .source_address = peer->address, .line_addresses = addresses_of(links_.lines())};
+      hello.announcement = {.region = settings.region,
+                            .public_address = settings.public_address,
+                            .source_address = peer->address,
+                            .line_addresses = addresses_of(links_.lines())};
     }
     links_.send(now, peer->id, encode(HostMessage::kHello, hello));
   }

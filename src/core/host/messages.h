@@ -88,9 +88,7 @@ struct Hello {
   /// For a source: how to list the sender among each feed's servers.
   Announcement announcement;
 
-  static auto fields(auto& self) {
-    return std::tie(self.feeds, self.contacts, self.announcement);
-  }
+  static auto fields(auto& self) { return std::tie(self.feeds, self.contacts, self.announcement); }
 };
 
 }  // namespace lockstep

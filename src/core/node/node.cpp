@@ -397,7 +397,8 @@ void Node::set_public_address(const Address& address) {
 void Node::set_policy(const Policy& policy) { state_->context_.policy = policy; }
 
 void Node::list_relay(LocalTime now, const Peer& relay, const Announcement& announcement) {
-  state_->directory_.handle_announcement(now, {relay.id, relay.role(), relay.address}, announcement);
+  state_->directory_.handle_announcement(now, {relay.id, relay.role(), relay.address},
+                                         announcement);
 }
 
 double Node::uplink_need() const { return state_->fanout_.comfortable_bps(); }

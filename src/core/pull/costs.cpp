@@ -40,8 +40,6 @@ Duration cost_in_any_use(const TreeContext& context, const Situation& situation,
   Duration cost = (Duration(offer.age) / 2) + (supplier.meter.distance() * 3 / 2) +
                   penalty(loss, 400ms, 0.2, 8s) +
                   penalty(offer.room.load_percent / 100.0, 80ms, 0.8, 200ms);
-  // Waking a relay costs one more copy of the feed on a long path.
-  if (offer.idle) cost += situation.is_edge ? kOtherRegion : 2 * kRelayTier;
   if (supplier.region != context.region) cost += kOtherRegion;
   cost += (static_cast<int>(offer.path.size()) - 1) * (situation.is_edge ? kEdgeTier : kRelayTier);
   if (supplier.role == Role::kSource && situation.is_edge) cost += kEdgeAtSource;

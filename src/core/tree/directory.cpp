@@ -122,14 +122,16 @@ void Directory::handle_announcement(LocalTime now, const Sender& sender,
   // A link is better evidence than another relay's word.
   const Peer* peer = context_.links.find(sender.id);
   const Address seen_at = peer != nullptr ? peer->address : sender.address;
-  list(now, with_lines({sender.id, sender.role, announcement.region, announcement.public_address.value_or(seen_at)},
+  list(now, with_lines({sender.id, sender.role, announcement.region,
+                        announcement.public_address.value_or(seen_at)},
                        announcement.line_addresses));
 
   if (announcement.source_address && find(sender.id) != nullptr) {
     reached_at_[sender.id] = {*announcement.source_address, now};
   }
   if (const std::optional<Address> own = public_address_ ? public_address_ : most_reached_at(now)) {
-    list(now, with_lines({context_.self, context_.role, context_.region, *own}, addresses_of(context_.links.lines())));
+    list(now, with_lines({context_.self, context_.role, context_.region, *own},
+                         addresses_of(context_.links.lines())));
   }
 }
 

@@ -98,8 +98,6 @@ struct Offer {
   bool ready = false;
   /// It is about to stop.
   bool draining = false;
-  /// It would start to draw the feed only for the asker.
-  bool idle = false;
   Room room;
   /// As in Supply.
   Millis16 age{};
@@ -111,7 +109,7 @@ struct Offer {
   std::optional<Signed<Beacon>> beacon;
 
   static auto fields(auto& self) {
-    return std::tie(self.echo, self.sent, self.frontier, self.ready, self.draining, self.idle, self.room,
+    return std::tie(self.echo, self.sent, self.frontier, self.ready, self.draining, self.room,
                     self.age, self.repaired_age, self.path, self.directory_version,
                     self.epoch_start, self.beacon);
   }
