@@ -25,8 +25,10 @@ void assign(Field& field, std::optional<Value> value) {
 
 class ConfigReader {
  public:
-  explicit ConfigReader(const std::filesystem::path& file) : document_(file), top_(document_) {
-    config_.file = std::filesystem::absolute(file);
+  /// `remote_key` is null for a file of this host's.
+  ConfigReader(Document& document, std::filesystem::path file, const Credentials* remote_key)
+      : document_(document), top_(document_), remote_key_(remote_key) {
+    config_.file = std::move(file);
   }
 
   Config read() {
@@ -35,13 +37,13 @@ class ConfigReader {
     read_network();
     read_feeds();
     read_priority();
-    read_rights();
+    config_.rights = read_records("rights", R"("cup.rights")", load_rights);
+    config_.revocations = read_records("revocations", R"("cup.revocations")", load_revocations);
     const auto viewers = find_for({Role::kEdge}, "viewers", R"({ listen = ":8080" })");
     const auto status = top_.find("status", R"({ listen = "127.0.0.1:7080" })");
     if (viewers) read_viewers(*viewers);
     if (status) read_status(*status);
     top_.reject_unknown_keys();
-    document_.throw_complaints();
     return std::move(config_);
   }
 
@@ -67,7 +69,7 @@ class ConfigReader {
     if (!path) return;
     try {
       config_.key_file = *path;
-      config_.credentials = load_credentials(*path);
+      config_.credentials = remote_key_ != nullptr ? *remote_key_ : load_credentials(*path);
       role_ = config_.role();
     } catch (const std::runtime_error& error) {
       setting->complain(error.what());
@@ -105,7 +107,7 @@ class ConfigReader {
     if (const auto setting =
             find_for({Role::kSource, Role::kRelay}, "public_address", R"("203.0.113.7:7000")")) {
       config_.public_name = read_peer(*setting);
-      if (config_.public_name)
+      if (config_.public_name && remote_key_ == nullptr)
         config_.node.public_address = look_up(*setting, *config_.public_name);
     }
     if (const auto setting = top_.find("uplink", R"("1 Gbps")")) {
@@ -252,14 +254,17 @@ class ConfigReader {
     }
   }
 
-  void read_rights() {
-    const auto setting = top_.find("rights", R"("cup.rights")");
+  std::vector<ControlRecord> read_records(
+      std::string_view key, std::string_view example,
+      std::vector<ControlRecord> (*load)(const std::filesystem::path&, const Credentials&)) {
+    const auto setting = top_.find(key, example);
     const auto path = setting ? setting->path() : std::nullopt;
-    if (!path || !role_) return;
+    if (!path || !role_ || remote_key_ != nullptr) return {};
     try {
-      config_.rights = load_rights(*path, config_.credentials);
+      return load(*path, config_.credentials);
     } catch (const std::runtime_error& error) {
       setting->complain(error.what());
+      return {};
     }
   }
 
@@ -324,8 +329,9 @@ class ConfigReader {
     section.reject_unknown_keys(&top_);
   }
 
-  Document document_;
+  Document& document_;
   Section top_;
+  const Credentials* remote_key_;
   Config config_;
   /// Unknown if the key file cannot be read; then nothing is judged by it.
   std::optional<Role> role_;
@@ -339,7 +345,16 @@ const FeedConfig* Config::find_feed(std::string_view feed) const {
   return found != feeds.end() ? &*found : nullptr;
 }
 
-Config read_config(const std::filesystem::path& file) { return ConfigReader(file).read(); }
+Config read_config(const std::filesystem::path& file) {
+  Document document(file);
+  Config config = ConfigReader(document, std::filesystem::absolute(file), nullptr).read();
+  document.throw_complaints();
+  return config;
+}
+
+Config read_config_for(const Credentials& key, Document& document) {
+  return ConfigReader(document, {}, &key).read();
+}
 
 std::vector<std::string> keys_needing_restart(const Config& running, const Config& fresh) {
   std::vector<std::string> keys;

@@ -51,6 +51,7 @@ struct Config {
   std::vector<std::string> priority;
   /// The pages of the rights file that it names, if any.
   std::vector<ControlRecord> rights;
+  std::vector<ControlRecord> revocations;
   std::optional<ViewerSettings> viewers;
   StatusSettings status;
 
@@ -62,6 +63,10 @@ struct Config {
 
 /// Throws std::runtime_error, with a line for each mistake that gives its place and its cure.
 Config read_config(const std::filesystem::path& file);
+
+/// Reads a file that is meant for another host, which will have `key`. It opens no file that this
+/// one names, and leaves its complaints in `document`.
+Config read_config_for(const Credentials& key, Document& document);
 
 /// The keys whose values differ, of those that a running node cannot take up.
 std::vector<std::string> keys_needing_restart(const Config& running, const Config& fresh);

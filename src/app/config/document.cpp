@@ -22,7 +22,8 @@ std::string read_text(const std::filesystem::path& path) {
   }
   bytes.resize(file.gcount());
   if (bytes.size() > kMaxFileBytes) {
-    throw std::runtime_error(path.string() + ": over 1 MiB, so it is not a node's configuration");
+    throw std::runtime_error(path.string() +
+                             ": over 1 MiB, which is more than a node's file or a plan may be");
   }
   if (!bytes.starts_with("\xff\xfe")) return bytes;
   // What Windows PowerShell writes, and Notepad calls Unicode.
@@ -57,10 +58,22 @@ size_t edit_distance(std::string_view from, std::string_view to) {
 
 }  // namespace
 
-Document::Document(const std::filesystem::path& path)
+std::optional<std::string_view> nearest_word(std::string_view word,
+                                             const std::set<std::string_view>& known) {
+  const auto distance = [&](std::string_view other) {
+    return word.starts_with(other) ? 1 : edit_distance(word, other);
+  };
+  const auto nearest = std::ranges::min_element(known, {}, distance);
+  if (nearest == known.end() || distance(*nearest) > 2) return std::nullopt;
+  return *nearest;
+}
+
+Document::Document(const std::filesystem::path& path) : Document(path, read_text(path)) {}
+
+Document::Document(const std::filesystem::path& path, std::string_view text)
     : name_(path.string()), folder_(std::filesystem::absolute(path).parent_path()) {
   try {
-    root_ = toml::parse(read_text(path));
+    root_ = toml::parse(text);
   } catch (const toml::parse_error& error) {
     complain(error.source().begin.line,
              fmt::format("{}. {}.", error.description(), syntax_cure(error.description())));
@@ -69,6 +82,8 @@ Document::Document(const std::filesystem::path& path)
 }
 
 void Document::complain(size_t line, std::string message) {
+  const auto [first, last] = complaints_.equal_range(line);
+  if (std::any_of(first, last, [&](const auto& made) { return made.second == message; })) return;
   complaints_.emplace(line, std::move(message));
 }
 
@@ -176,11 +191,8 @@ std::string Section::cure_for(std::string_view key, const Section* outer) const 
   if (outer != nullptr && outer->known_.contains(key)) {
     return "move it to the top of the file, above the first [section]";
   }
-  const auto distance = [&](std::string_view known) {
-    return key.starts_with(known) ? 1 : edit_distance(key, known);
-  };
-  const std::string_view nearest = std::ranges::min(known_, {}, distance);
-  if (distance(nearest) <= 2) return fmt::format("did you mean {}?", nearest);
+  if (const auto nearest = nearest_word(key, known_))
+    return fmt::format("did you mean {}?", *nearest);
   return fmt::format("the keys here are {}", fmt::join(known_, ", "));
 }
 

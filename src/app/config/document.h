@@ -11,18 +11,25 @@
 
 namespace lockstep {
 
+/// The one of `known` that `word` may be a slip for.
+std::optional<std::string_view> nearest_word(std::string_view word,
+                                             const std::set<std::string_view>& known);
+
 /// A TOML file, and the mistakes found in it so far.
 class Document {
  public:
   /// Throws std::runtime_error if the file cannot be read or is not TOML.
   explicit Document(const std::filesystem::path& path);
+  /// As if the file at `path` held `text`.
+  Document(const std::filesystem::path& path, std::string_view text);
 
   [[nodiscard]] const toml::table& root() const { return root_; }
   /// Where the file's relative paths start.
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
 
-  /// Line 0 stands for the file as a whole.
+  /// Line 0 stands for the file as a whole. A complaint that was made before is left out.
   void complain(size_t line, std::string message);
+  [[nodiscard]] const std::multimap<size_t, std::string>& complaints() const { return complaints_; }
   /// Throws std::runtime_error with a "FILE:LINE: message" line for each complaint, if any.
   void throw_complaints() const;
 

@@ -108,6 +108,11 @@ void revoke(const Arguments& arguments) {
 std::string summary_of(const fs::path& file) {
   const FileKind kind = kind_of(file);
   if (kind == FileKind::kRevocation) return describe(load_revocation(file));
+  if (kind == FileKind::kRevocations) {
+    std::string listing = "revocations:";
+    for (const ControlRecord& record : load_revocations(file)) listing += "\n" + describe(record);
+    return listing;
+  }
   if (kind == FileKind::kRights) {
     const std::vector<ControlRecord> pages = load_rights(file);
     std::string listing = Rights::from_pages(pages).value().listing();

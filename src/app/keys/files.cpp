@@ -17,9 +17,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array<std::string_view, 6> kTitles{"admitting key",   "node key",
-                                                  "revocation",      "list of controls",
-                                                  "table of rights", "node's memory"};
+constexpr std::array<std::string_view, 8> kTitles{
+    "admitting key",   "node key",      "revocation",          "list of controls",
+    "table of rights", "node's memory", "list of revocations", "list of admitted hosts"};
 constexpr std::string_view kFormat = "1";
 constexpr size_t kLargestFile = size_t{8} << 20U;
 constexpr size_t kLineBytes = 54;
@@ -90,6 +90,8 @@ Bytes from_base64_lines(std::string_view text) {
   return bytes;
 }
 
+}  // namespace
+
 void write_whole(const fs::path& file, std::string_view text, IfExists if_exists) {
   const std::string what = "cannot write " + file.string();
   std::string draft = file.string() + ".XXXXXX";
@@ -110,8 +112,6 @@ void write_whole(const fs::path& file, std::string_view text, IfExists if_exists
   const fs::path folder = fs::absolute(file).parent_path();
   fsync(FileDescriptor(open(folder.c_str(), O_RDONLY | O_CLOEXEC)).get());
 }
-
-}  // namespace
 
 void write_wrapped(const fs::path& file, FileKind kind, std::string_view remark, ByteView content,
                    IfExists if_exists) {

@@ -14,13 +14,18 @@ enum class FileKind : std::uint8_t {
   kRevocation,
   kControls,
   kRights,
-  kMemory
+  kMemory,
+  kRevocations,
+  kAdmissions
 };
 
 enum class IfExists : std::uint8_t { kRefuse, kReplace };
 
-/// Writes `content` as text that only its owner may read: all of it or, even in a power cut, none.
-/// `remark` is for people. Throws std::runtime_error.
+/// Writes a file that only its owner may read: all of it or, even in a power cut, none. Throws
+/// std::runtime_error.
+void write_whole(const std::filesystem::path& file, std::string_view text, IfExists if_exists);
+
+/// The same, with `content` as text under a heading. `remark` is for people.
 void write_wrapped(const std::filesystem::path& file, FileKind kind, std::string_view remark,
                    ByteView content, IfExists if_exists);
 

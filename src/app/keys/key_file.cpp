@@ -18,6 +18,17 @@ T load(const std::filesystem::path& file, FileKind kind) {
   return *value;
 }
 
+std::vector<ControlRecord> genuine(std::vector<ControlRecord> records, RecordKind kind,
+                                   const std::filesystem::path& file, const Credentials& node) {
+  if (!std::ranges::all_of(records, [&](const ControlRecord& record) {
+        return record.kind == kind && record.is_genuine(node);
+      })) {
+    throw std::runtime_error(fmt::format("{} was not signed with the admitting key of {}",
+                                         file.string(), node.certificate.feed));
+  }
+  return records;
+}
+
 }  // namespace
 
 SecretSeed random_seed() {
@@ -73,6 +84,22 @@ void save_revocation(const std::filesystem::path& file, const ControlRecord& rev
                 IfExists::kReplace);
 }
 
+std::vector<ControlRecord> load_revocations(const std::filesystem::path& file) {
+  return load<std::vector<ControlRecord>>(file, FileKind::kRevocations);
+}
+
+std::vector<ControlRecord> load_revocations(const std::filesystem::path& file,
+                                            const Credentials& node) {
+  return genuine(load_revocations(file), RecordKind::kRevocation, file, node);
+}
+
+void save_revocations(const std::filesystem::path& file,
+                      const std::vector<ControlRecord>& revocations) {
+  if (std::filesystem::exists(file)) load_revocations(file);  // Replaces nothing of another kind.
+  write_wrapped(file, FileKind::kRevocations, "`lockstep keys show` lists them.",
+                encode(revocations), IfExists::kReplace);
+}
+
 std::vector<ControlRecord> load_rights(const std::filesystem::path& file) {
   auto pages = load<std::vector<ControlRecord>>(file, FileKind::kRights);
   if (!Rights::from_pages(pages)) throw std::runtime_error(file.string() + " is damaged");
@@ -80,14 +107,7 @@ std::vector<ControlRecord> load_rights(const std::filesystem::path& file) {
 }
 
 std::vector<ControlRecord> load_rights(const std::filesystem::path& file, const Credentials& node) {
-  std::vector<ControlRecord> pages = load_rights(file);
-  if (!std::ranges::all_of(pages, [&](const ControlRecord& page) {
-        return page.kind == RecordKind::kRights && page.is_genuine(node);
-      })) {
-    throw std::runtime_error(fmt::format("{} was not signed with the admitting key of {}",
-                                         file.string(), node.certificate.feed));
-  }
-  return pages;
+  return genuine(load_rights(file), RecordKind::kRights, file, node);
 }
 
 void save_rights(const std::filesystem::path& file, const std::vector<ControlRecord>& pages) {

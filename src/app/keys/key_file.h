@@ -23,6 +23,14 @@ void save_authority(const std::filesystem::path& file, const Authority& authorit
 ControlRecord load_revocation(const std::filesystem::path& file);
 void save_revocation(const std::filesystem::path& file, const ControlRecord& revocation);
 
+/// Any number of them, which the admitting key of `node` has signed.
+std::vector<ControlRecord> load_revocations(const std::filesystem::path& file,
+                                            const Credentials& node);
+/// Their signatures are not checked here.
+std::vector<ControlRecord> load_revocations(const std::filesystem::path& file);
+void save_revocations(const std::filesystem::path& file,
+                      const std::vector<ControlRecord>& revocations);
+
 /// The pages of a whole table, which the admitting key of `node` has signed.
 std::vector<ControlRecord> load_rights(const std::filesystem::path& file, const Credentials& node);
 /// Their signatures are not checked here.

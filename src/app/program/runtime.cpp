@@ -40,8 +40,10 @@ Runtime::Runtime(Config config, const Signals& signals, EventSink& log)
 }
 
 void Runtime::instruct_host(const Config& config) {
-  for (const ControlRecord& page : config.rights)
-    host_.control().issue(local_now(), utc_now(), page);
+  for (const auto* records : {&config.revocations, &config.rights}) {
+    for (const ControlRecord& record : *records)
+      host_.control().issue(local_now(), utc_now(), record);
+  }
   std::vector<FeedSettings> feeds;
   feeds.reserve(config.feeds.size());
   for (const FeedConfig& feed : config.feeds) feeds.push_back(feed.settings);
