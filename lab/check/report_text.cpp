@@ -177,7 +177,7 @@ std::string to_text(const Report& report) {
   text += listing("lines", report.lines, describe_line);
   text += listing("download", report.downloads, describe_download);
   if (report.download_mbps)
-    text += fmt::format("         {:.1f} Mbps in all\n", *report.download_mbps);
+    text += fmt::format("         their rates add up to {:.1f} Mbps\n", *report.download_mbps);
 
   std::vector<EdgeReport> losers;
   std::ranges::copy_if(report.sites.empty() ? report.edges : report.sites,
