@@ -31,10 +31,11 @@ TEST(Restart, AnEdgeThatHasPlayedARevokedSourcePlaysTheTrueOneAgain) {
 
 TEST(Restart, ASourceThatHasSeenNoFrameAtAllCutsInAtAKeyframe) {
   for (const char* seed : {"seed=1", "seed=2"}) {
+    const std::string faults =
+        "fault=[{at_s=1, do='isolate', node='source', for_s=9}, "
+        "{at_s=1.05, do='kill', node='standby', for_s=1.5}]";
     const Report report =
-        run("two-encoders.toml", {seed, "feed.mbps=1", "region.*.edges=1", "seconds=7",
-                                  "fault=[{at_s=1, do='isolate', node='source', for_s=9}, "
-                                  "{at_s=1.05, do='kill', node='standby', for_s=1.5}]"});
+        run("two-encoders.toml", {seed, "feed.mbps=1", "region.*.edges=1", "seconds=7", faults});
     EXPECT_THAT(report.breaches,
                 testing::Each(testing::Field(&Breach::kind, testing::Ne("no_keyframe"))))
         << to_text(report);
