@@ -67,8 +67,8 @@ void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range
           static_cast<std::uint32_t>(gap->new_sender ? InputSink::kUnknownLoss : gap->lost_bytes);
     }
     do {
-      Writer(packets.bytes).raw(own[next].bytes);
-    } while (!own[next++].ends_datagram && next < range.end &&
+      Writer(packets.bytes).raw(own[next++].bytes);
+    } while (!own[next - 1].ends_datagram && next < range.end &&
              packets.bytes.size() < kPacketsInMessage * ts::kPacketBytes);
     packets.ends_datagram = own[next - 1].ends_datagram;
     links_.send(now, to, encode(SourceMessage::kInput, packets));

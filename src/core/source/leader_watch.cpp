@@ -25,7 +25,7 @@ bool LeaderWatch::note_progress(LocalTime now, const Frontier& frontier) {
   }
   if (frontier.capture <= furthest_.capture) return false;
   furthest_.capture = frontier.capture;
-  frames_rose_at_ = now;
+  leader_ = Sending{now};
   unmatched_since_.reset();
   return true;
 }
@@ -36,10 +36,6 @@ void LeaderWatch::observe(LocalTime now, const Frontier& frontier) {
 
 void LeaderWatch::hear(LocalTime now, const PeerNews& news) {
   peers_.hear(now, news, furthest_.capture);
-  if (std::holds_alternative<NewLeader>(leader_) && news.role != Role::kSource &&
-      news.frontier.epoch == furthest_.epoch && news.frontier.capture != FeedTime{}) {
-    leader_ = Sending{};
-  }
   // One faulty edge must not be able to hold off a takeover. But two sources that only edges join
   // would unseat each other for ever, so the one that gave way believes them.
   if (news.role != Role::kEdge || takes_edges_word_) note_progress(now, news.frontier);
@@ -84,8 +80,8 @@ std::optional<LeaderWatch::Lack> LeaderWatch::lack_of_frames(LocalTime now,
 
   LocalTime since = *unmatched_since_;
   bool is_urgent = situation.is_own_record;
-  if (std::holds_alternative<Sending>(leader_)) {
-    is_urgent |= since < frames_rose_at_ + kSilence;
+  if (const auto* sending = std::get_if<Sending>(&leader_)) {
+    is_urgent |= since < sending->frames_rose_at + kSilence;
   } else if (!situation.leader_has_input) {
     is_urgent = true;
   } else if (now < following_since_ + kLongestWaitForKeyframe + kLongestAnswer) {

@@ -55,10 +55,11 @@ class LeaderWatch {
  private:
   /// No node has shown a record of the feed.
   struct NoLeader {};
-  /// Its frames have not been heard to reach a relay or an edge. Those are starved, but only because
-  /// they have yet to come over to it.
+  /// No frame of the leader's epoch has been heard of.
   struct NewLeader {};
-  struct Sending {};
+  struct Sending {
+    LocalTime frames_rose_at;
+  };
 
   /// What the feed lacks.
   struct Lack {
@@ -85,7 +86,6 @@ class LeaderWatch {
 
   /// In the epoch that the node follows, here or at any node whose word counts.
   Frontier furthest_;
-  LocalTime frames_rose_at_ = kLongAgo;
   LocalTime beacons_rose_at_ = kLongAgo;
   LocalTime input_at_ = kLongAgo;
   /// The first frame of the input's unbroken run since the leader's frames last rose.

@@ -70,6 +70,16 @@ TEST_F(LeaderWatchTest, ASourceThatRemembersTheFeedDoesNotStartAfreshWhileCutOff
   EXPECT_EQ(run(2s, [&] { says(kEdge, {}); }), 1s);
 }
 
+TEST_F(LeaderWatchTest, ANodeThatIsBehindAndStillGainingIsNotStarved) {
+  Frontier behind = play_for_a_second();
+  behind.capture -= 1s;
+  EXPECT_FALSE(run(900ms, [&] {
+    behind.capture += kStep;
+    says(kRelay, behind);
+  }));
+  EXPECT_TRUE(run(120ms, [&] { says(kRelay, behind); }));
+}
+
 TEST_F(LeaderWatchTest, NeverLeadsWhileNobodyHearsIt) {
   const Frontier last = play_for_a_second();
   const LocalTime muted_at = now;

@@ -33,14 +33,14 @@ void Splicer::handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Dur
     own_counters_.note(packet);
   });
   if (!jumps && !break_) note_pause(arrived, pause);
-  if ((jumps || is_late) && may_hide_loss_ && !break_) break_.emplace();
+  if ((jumps || is_late) && may_hide_loss_ && !break_) break_ = PacketLog::Break{};
   if (!bytes.empty()) own_.add_datagram(bytes, arrived, doubt, std::exchange(break_, {}));
   // Behind a break there is nothing to do for each datagram that advance() cannot do for all.
   if (own_place_.next + (bytes.size() / ts::kPacketBytes) == own_.end()) advance(now);
 }
 
 void Splicer::handle_loss(LocalTime now, size_t most_bytes) {
-  if (!break_) break_.emplace();
+  if (!break_) break_ = PacketLog::Break{};
   break_->lost_bytes = std::min(break_->lost_bytes + most_bytes, kUnknownLoss);
   if (!patience_) stand_aside(now);
 }
@@ -67,7 +67,7 @@ void Splicer::stand_aside(LocalTime now) {
 
 void Splicer::note_pause(LocalTime arrived, Duration pause) {
   if (arrived >= period_end_) {
-    std::shift_right(pauses_.begin(), pauses_.end(), 1);
+    std::ranges::rotate(pauses_, pauses_.end() - 1);
     pauses_.front() = {};
     period_end_ = arrived + kPausePeriod;
   }
@@ -191,7 +191,8 @@ void Splicer::pass_borrowed_run(LocalTime now) {
     has_met_own = own_.find(entry.fingerprint) >= own_place_.next;
     pass(now, entry);
     ++own_place_.lacked;
-  } while (++next < borrowed_.end() && !borrowed_[next].break_before && !has_met_own);
+    ++next;
+  } while (next < borrowed_.end() && !borrowed_[next].break_before && !has_met_own);
   flush(now);
 }
 

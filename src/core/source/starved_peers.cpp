@@ -15,7 +15,9 @@ void StarvedPeers::hear(LocalTime now, const PeerNews& news, FeedTime known) {
   progress.is_edge = news.role == Role::kEdge;
   const bool is_stuck = now >= progress.rose_at + kNewsInterval;
   if (is_stuck) progress.is_fed_edge = false;
-  if (is_stuck || !is_ahead) heard_us_at_ = std::max(heard_us_at_, news.heard_us_at);
+  // One that is behind and still gaining only lags.
+  if (is_stuck || news.frontier.capture == known)
+    heard_us_at_ = std::max(heard_us_at_, news.heard_us_at);
 }
 
 bool StarvedPeers::have_heard_us(LocalTime now, LocalTime moment) const {
