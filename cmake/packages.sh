@@ -8,7 +8,8 @@ build_packages=(
   libtomlplusplus-dev libxxhash-dev nlohmann-json3-dev zlib1g-dev
 )
 [[ $(uname -m) != x86_64 ]] || build_packages+=(libipsec-mb-dev)
-test_packages=(curl ffmpeg python3 qemu-user rist-tools srt-tools)
+test_packages=(curl ffmpeg gstreamer1.0-plugins-good gstreamer1.0-tools
+  python3 qemu-user rist-tools srt-tools)
 packaging_packages=(dpkg-dev file)
 # Tests that need one of these are skipped without it. ./run test leaves them out, since they are
 # large, and Debian starts nginx and Prometheus as services when it installs them.

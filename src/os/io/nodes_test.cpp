@@ -7,44 +7,21 @@
 #include <deque>
 
 #include "lab/excuses/gap_judge.h"
-#include "os/io/test_tools.h"
+#include "os/io/test_nodes.h"
 
 namespace lockstep::io {
 namespace {
 
 using ts::joined;
 
-const std::string kProgram = LOCKSTEP_BINARY_DIR "/lockstep";
 const std::string kSecret = "latency=300&passphrase=correct-horse";
 
 class Nodes : public testing::Test {
  protected:
-  Nodes() {
-    EXPECT_TRUE(Command(fmt::format("cd {0} && ({1} keys new cup && "
-                                    "{1} keys admit cup.admitting-key source source && "
-                                    "{1} keys admit cup.admitting-key edge edge) > keys.log 2>&1",
-                                    folder_ / "", kProgram))
-                    .succeeds());
-  }
-
   void start_source(const std::string& input, const std::string& before = "exec") {
-    source_.emplace(node("source", before,
-                         fmt::format("listen = '127.0.0.1:{}'\ninput = '{}'\n", port_, input)));
+    nodes_.start("source", fmt::format("input = '{}'", input), before);
   }
-
-  void start_edge(const std::vector<std::string>& outputs) {
-    edge_.emplace(
-        node("edge", "exec",
-             fmt::format("listen = '127.0.0.1:{}'\njoin = ['127.0.0.1:{}']\noutputs = ['{}']\n",
-                         free_port(), port_, fmt::join(outputs, "', '"))));
-  }
-
-  [[nodiscard]] size_t count_in_log(const std::string& name, std::string_view text) const {
-    const std::string log = text_in(folder_ / (name + ".log"));
-    size_t count = 0;
-    for (size_t at = 0; (at = log.find(text, at)) != std::string_view::npos; ++at) ++count;
-    return count;
-  }
+  void start_edge(const std::vector<std::string>& outputs) { nodes_.start_edge("edge", outputs); }
 
   /// Plays a feed until the edge has locked and records it.
   bool warm_up(TestOutputs& encoder) {
@@ -67,30 +44,21 @@ class Nodes : public testing::Test {
       }
     }
     return 2 * absent < frames.size() &&
-           absent <= gap_judge_.judge(text_in(folder_ / "edge.log"), Duration{1s} / 60).excused;
+           absent <= gap_judge_.judge(nodes_.log("edge"), Duration{1s} / 60).excused;
   }
 
+  /// No stall costs a recording a frame.
   bool records(const std::vector<Bytes>& frames) {
-    return eventually([&] { return ends_with(bytes_in_file(recording_), frames); });
+    return eventually([&] { return text_in(recording_).ends_with(text_of(joined(frames))); });
   }
 
-  TestFolder folder_;
+  TestNodes nodes_{{"source", "edge"}};
+  const TestFolder& folder_ = nodes_.folder;
   std::string recording_ = folder_ / "match.ts";
   std::vector<Bytes> frames_ = ts::TestStream({.first_dts = 900 * ts::kTicksPerSecond}).frames(30);
 
  private:
-  std::string node(const std::string& name, const std::string& before,
-                   const std::string& settings) {
-    save_file(folder_ / (name + ".toml"),
-              bytes_of(fmt::format("key = '{}.key'\n{}", name, settings)));
-    return fmt::format("{0} {1} run {2}.toml > {2}.out 2> {2}.log", before, kProgram,
-                       folder_ / name);
-  }
-
   lab::GapJudge gap_judge_;
-  std::string port_ = free_port();
-  std::optional<Command> source_;
-  std::optional<Command> edge_;
 };
 
 TEST_F(Nodes, EveryOutputAtOnceCarriesTheFeedBesideOneThatIsBroken) {
@@ -118,8 +86,77 @@ TEST_F(Nodes, EveryOutputAtOnceCarriesTheFeedBesideOneThatIsBroken) {
   for (TestInput& decoder : decoders) {
     EXPECT_TRUE(decoder.run_until([&] { return ends_with(joined(decoder.bytes()), frames_); }));
   }
-  EXPECT_EQ(count_in_log("edge", "missing/x.ts: cannot open it"), 1);
-  EXPECT_EQ(count_in_log("edge", "horse"), 0);
+  EXPECT_EQ(nodes_.count_in_log("edge", "missing/x.ts: cannot open it"), 1);
+  EXPECT_EQ(nodes_.count_in_log("edge", "horse"), 0);
+}
+
+TEST_F(Nodes, StallsCostOnlyTheOutputsThatTheWriteTimes) {
+  const std::string in = "udp://127.0.0.1:" + free_port();
+  const std::string srt = "srt://127.0.0.1:" + free_port() + "?latency=500";
+  const std::string rist = "127.0.0.1:" + free_port() + "?buffer=500";
+  TestInput srt_decoder(srt + "&mode=listener");
+  TestInput rist_decoder("rist://@" + rist);
+  TestSocket udp_decoder;
+  start_source(in);
+  start_edge({recording_, srt, "rist://" + rist, "udp://" + udp_decoder.address()});
+  TestOutputs encoder({in});
+  ASSERT_TRUE(srt_decoder.logs("connected") && rist_decoder.logs("connected") && warm_up(encoder));
+  const std::vector<Bytes> frames = ts::TestStream({.picture_bytes = 2000, .seed = 2}).frames(180);
+  std::jthread stalls([&] {
+    eventually([&] { return text_in(recording_).find(text_of(frames[0])) != std::string::npos; });
+    for (const Duration stall : {8ms, 20ms, 40ms, 70ms, 100ms}) {
+      nodes_.freeze("edge", stall);
+      sleep_until(local_now() + 200ms);
+    }
+  });
+  encoder.play(frames, 16ms);
+  stalls.join();
+
+  EXPECT_TRUE(records(frames));
+  const Bytes all = joined(frames);
+  for (TestInput* decoder : {&srt_decoder, &rist_decoder}) {
+    EXPECT_TRUE(decoder->run_until(
+        [&] { return text_of(joined(decoder->bytes())).ends_with(text_of(all)); }));
+  }
+  EXPECT_GE(nodes_.count_in_log("edge", "this host woke too late"), 3);
+  const Bytes by_udp = joined(udp_decoder.received());
+  EXPECT_GE(std::ranges::count_if(frames,
+                                  [&](const Bytes& frame) {
+                                    return text_of(by_udp).find(text_of(frame)) ==
+                                           std::string::npos;
+                                  }),
+            9);
+}
+
+TEST_F(Nodes, AnOffsetMovesOnlyItsOwnOutput) {
+  const std::string in = "udp://127.0.0.1:" + free_port();
+  TestSocket decoder;
+  const std::string url = "udp://" + decoder.address();
+  start_source(in);
+  start_edge({recording_, url + "?offset=-400ms&pkt_size=188", url + "?pkt_size=376",
+              url + "?offset=400ms&pkt_size=564"});
+  TestOutputs encoder({in});
+  ASSERT_TRUE(warm_up(encoder));
+  encoder.play(frames_, 16ms);
+  // One socket keeps the order, and a datagram's size tells which output sent it.
+  const auto place_of = [&](size_t frame, size_t size) {
+    const Bytes start(frames_[frame].begin(), frames_[frame].begin() + static_cast<int>(size));
+    const std::vector<Bytes>& all = decoder.received();
+    const auto found = std::ranges::find(all, start);
+    return found == all.end() ? std::nullopt : std::optional(found - all.begin());
+  };
+  ASSERT_TRUE(eventually([&] { return place_of(28, 564) || place_of(29, 564); }));
+  size_t in_order = 0;
+  for (size_t frame = 0; frame < 20; ++frame) {
+    // Ten frames are well under the offset. A stall of the machine may have cost some.
+    const std::array places{place_of(frame + 10, 188), place_of(frame, 376),
+                            place_of(frame + 10, 376), place_of(frame, 564)};
+    if (std::ranges::count(places, false, &std::optional<std::ptrdiff_t>::has_value) > 0) continue;
+    EXPECT_TRUE(std::ranges::is_sorted(places)) << frame;
+    ++in_order;
+  }
+  EXPECT_GT(in_order, 0);
+  EXPECT_TRUE(records(frames_));
 }
 
 class NodesWithInput : public Nodes, public testing::WithParamInterface<std::string> {};
@@ -131,15 +168,16 @@ TEST_P(NodesWithInput, TheEncoderStartsLateStopsAndRestarts) {
   const std::string port = free_port();
   start_source(fmt::format("{}://:{}", GetParam(), port));
   start_edge({recording_});
-  ASSERT_TRUE(eventually([&] { return count_in_log("edge", "no input at the source") > 0; }));
+  ASSERT_TRUE(
+      eventually([&] { return nodes_.count_in_log("edge", "no input at the source") > 0; }));
   const std::string url = fmt::format("{}://127.0.0.1:{}", GetParam(), port);
   TestOutputs first({url});
   ASSERT_TRUE(warm_up(first));
-  const size_t silences = count_in_log("edge", "no input at the source");
+  const size_t silences = nodes_.count_in_log("edge", "no input at the source");
   first.play(frames_, 16ms);
   ASSERT_TRUE(records(frames_));
   ASSERT_TRUE(
-      eventually([&] { return count_in_log("edge", "no input at the source") > silences; }));
+      eventually([&] { return nodes_.count_in_log("edge", "no input at the source") > silences; }));
 
   // The first is still connected.
   TestOutputs second({url});
@@ -183,8 +221,8 @@ TEST_F(Nodes, ADamagedFrameIsReportedAtTheSourceAndSkippedAtTheEdge) {
   encoder.play(frames_, 16ms);
   frames_[10].clear();
   EXPECT_TRUE(records(frames_));
-  EXPECT_EQ(count_in_log("source", "edges will skip 1 frame"), 1);
-  EXPECT_TRUE(eventually([&] { return count_in_log("edge", "damaged") > 0; }));
+  EXPECT_EQ(nodes_.count_in_log("source", "edges will skip 1 frame"), 1);
+  EXPECT_TRUE(eventually([&] { return nodes_.count_in_log("edge", "damaged") > 0; }));
 }
 
 }  // namespace

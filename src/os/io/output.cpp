@@ -75,7 +75,7 @@ bool Output::take(const Release& release) {
   }
   queue_.push_back({frame, due, sent});
   queued_bytes_ += frame->bytes.size();
-  drop_stale(due);
+  drop_stale(local_now());
   return true;
 }
 

@@ -45,18 +45,4 @@ class LossyPath {
   std::jthread thread_{[this](const std::stop_token& stop) { run(stop); }};
 };
 
-/// The simple profile takes an even port and the next.
-inline std::uint16_t free_pair() {
-  while (true) {
-    const auto port = static_cast<std::uint16_t>(std::stoi(free_port()) & ~1U);
-    try {
-      const TestSocket even(Address::v4(INADDR_LOOPBACK, port));
-      const TestSocket odd(Address::v4(INADDR_LOOPBACK, port + 1));
-      return port;
-    } catch (const std::system_error&) {
-      continue;
-    }
-  }
-}
-
 }  // namespace lockstep::io

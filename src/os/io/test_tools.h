@@ -56,6 +56,20 @@ class TestSocket {
 
 inline std::string free_port() { return TestSocket().port(); }
 
+/// RIST's simple profile and ffmpeg's RTP take an even port and the next.
+inline std::uint16_t free_pair() {
+  while (true) {
+    const auto port = static_cast<std::uint16_t>(std::stoi(free_port()) & ~1U);
+    try {
+      const TestSocket even(Address::v4(INADDR_LOOPBACK, port));
+      const TestSocket odd(Address::v4(INADDR_LOOPBACK, port + 1));
+      return port;
+    } catch (const std::system_error&) {
+      continue;
+    }
+  }
+}
+
 class TestFolder {
  public:
   std::string operator/(const std::string& name) const { return folder_.path() / name; }
@@ -79,6 +93,7 @@ class Command {
   explicit Command(const std::string& line)
       : shell_({.words = {"sh", "-c", line}, .output = STDOUT_FILENO, .errors = STDERR_FILENO}) {}
 
+  void signal(int number) const { shell_.signal(number); }
   bool ended() { return shell_.exit_code().has_value(); }
   bool succeeds() {
     return eventually([this] { return ended(); }) && shell_.exit_code() == 0;

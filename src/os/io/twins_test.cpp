@@ -1,0 +1,166 @@
+// Two real edges as the legs of an SMPTE ST 2022-7 pair. Real receivers are lenient, and merge legs
+// whose headers differ, so the legs are also compared byte for byte.
+
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "core/input/rtp.h"
+#include "os/io/test_nodes.h"
+
+namespace lockstep::io {
+namespace {
+
+/// By sequence number, which does not wrap in so short a feed.
+using Leg = std::map<std::uint16_t, Bytes>;
+
+/// Pictures from one keyframe to the next. A restart leaves a far longer hole.
+constexpr int kGroup = 10;
+
+class Twins : public testing::Test {
+ protected:
+  /// Sends one clip to both sources, as one encoder.
+  void start_encoder(const std::vector<std::string>& inputs) {
+    const std::string clip = nodes.folder / "clip.ts";
+    ASSERT_TRUE(Command("ffmpeg -nostdin -v fatal -f lavfi -i testsrc2=s=320x180:r=50:d=60 -c:v "
+                        "libx264 -preset ultrafast -b:v 1M -g " +
+                        std::to_string(kGroup) + " " + clip)
+                    .succeeds());
+    ts::TestFramer framer;
+    framer.send(bytes_in_file(clip));
+    encoder_ = std::jthread([inputs, frames = framer.bytes()](const std::stop_token& stop) {
+      TestOutputs outputs(inputs);
+      const LocalTime start = local_now();
+      for (size_t i = 0; i < frames.size() && !stop.stop_requested(); ++i) {
+        sleep_until(start + (20ms * i));
+        outputs.play({frames[i]}, 0s);
+      }
+    });
+  }
+
+  void start_twin(size_t index) {
+    const std::string options = index == 0 ? "" : "?pace=1";
+    // ffmpeg drops a second copy only once a later datagram has come, so one leg must trail.
+    const std::string trailing = index == 0 ? "" : "?offset=60ms";
+    nodes.start_edge(kEdges[index], {"rtp://" + taps_[index].address() + options,
+                                     "rtp://127.0.0.1:" + gstreamer_ports[index] + options,
+                                     "rtp://127.0.0.1:" + ffmpeg_port + trailing});
+  }
+
+  Leg leg(size_t index) {
+    Leg numbered;
+    for (const Bytes& datagram : taps_[index].received()) {
+      EXPECT_TRUE(numbered.emplace(parse_rtp(datagram).value().sequence, datagram).second);
+    }
+    return numbered;
+  }
+
+  /// Waits until each of these twins has sent a hundred more datagrams.
+  bool play(const std::vector<size_t>& twins) {
+    const std::array before{taps_[0].received().size(), taps_[1].received().size()};
+    return eventually([&] {
+      const std::array now{taps_[0].received().size(), taps_[1].received().size()};
+      return std::ranges::all_of(twins, [&](size_t at) { return now[at] > before[at] + 100; });
+    });
+  }
+
+  /// The MD5 of each picture that ffmpeg has decoded into this file.
+  [[nodiscard]] std::vector<std::string> pictures(const std::string& file) const {
+    std::vector<std::string> sums;
+    std::istringstream lines(text_in(nodes.folder / file));
+    for (std::string line; std::getline(lines, line) && !lines.eof();) {
+      if (!line.starts_with('#')) sums.push_back(line.substr(line.rfind(' ')));
+    }
+    return sums;
+  }
+
+  static constexpr std::array kEdges{"first", "second"};
+  TestNodes nodes{{"source", "standby-source", kEdges[0], kEdges[1]}};
+  std::array<std::string, 2> gstreamer_ports{free_port(), free_port()};
+  std::string ffmpeg_port = std::to_string(free_pair());
+
+ private:
+  std::array<TestSocket, 2> taps_;
+  std::jthread encoder_;
+};
+
+TEST_F(Twins, SendTheSameDatagramsAfterALateJoinAGapATakeoverAndARestart) {
+  const auto leg_from = [](const std::string& port) {
+    return "udpsrc address=127.0.0.1 buffer-size=2000000 port=" + port +
+           " caps=application/x-rtp,media=video,clock-rate=90000,encoding-name=MP2T,payload=33 ! "
+           "f.";
+  };
+  const Command gstreamer(fmt::format(
+      "exec gst-launch-1.0 -q funnel name=f ! rtpjitterbuffer latency=500 ! rtpmp2tdepay ! "
+      "filesink buffer-mode=unbuffered location={} {} {}",
+      nodes.folder / "merged.ts", leg_from(gstreamer_ports[0]), leg_from(gstreamer_ports[1])));
+  const std::string decode =
+      "exec ffmpeg -nostdin -v fatal -threads 1 {} -fps_mode passthrough -flush_packets 1 -f "
+      "framemd5 {}";
+  const Command ffmpeg(
+      fmt::format(fmt::runtime(decode),
+                  "-analyzeduration 200000 -max_delay 500000 -i 'rtp://127.0.0.1:" + ffmpeg_port +
+                      "?localaddr=127.0.0.1'",
+                  nodes.folder / "merged.md5"));
+
+  const std::vector inputs{"rtp://127.0.0.1:" + free_port(), "rtp://127.0.0.1:" + free_port()};
+  nodes.start("source", fmt::format("input = '{}'", inputs[0]));
+  nodes.start("standby-source", fmt::format("input = '{}'\nstandby = true", inputs[1]));
+  ASSERT_NO_FATAL_FAILURE(start_encoder(inputs));
+  start_twin(0);
+  ASSERT_TRUE(play({0}));
+  start_twin(1);
+  ASSERT_TRUE(play({0, 1}));
+  nodes.freeze(kEdges[1], 100ms);
+  ASSERT_TRUE(play({0, 1}));
+  nodes.kill("source");
+  ASSERT_TRUE(eventually([&] { return nodes.count_in_log(kEdges[1], "playing from frame") == 2; }));
+  ASSERT_TRUE(play({0, 1}));
+  nodes.kill(kEdges[0]);
+  ASSERT_TRUE(play({1}));
+  start_twin(0);
+  ASSERT_TRUE(play({0, 1}));
+
+  const std::array legs{leg(0), leg(1)};
+  Leg merged = legs[0];
+  for (const auto& [sequence, datagram] : legs[1]) {
+    ASSERT_EQ(merged.emplace(sequence, datagram).first->second, datagram) << sequence;
+  }
+  EXPECT_GT(legs[0].size() + legs[1].size() - merged.size(), 300) << "were compared";
+  EXPECT_GT(merged.size(), std::max(legs[0].size(), legs[1].size()));
+  // The last frame may be under way.
+  merged.erase(std::prev(merged.end(), 50), merged.end());
+  Bytes stream;
+  for (const auto& [sequence, datagram] : merged) {
+    stream.insert(stream.end(), datagram.begin() + sizeof(RtpHeader), datagram.end());
+  }
+
+  // A receiver may have been slower to start than the first twin.
+  const std::string_view most = text_of(stream).substr(stream.size() / 8);
+  EXPECT_TRUE(eventually(
+      [&] { return text_in(nodes.folder / "merged.ts").find(most) != std::string::npos; }));
+
+  save_file(nodes.folder / "legs.ts", stream);
+  ASSERT_TRUE(Command(fmt::format(fmt::runtime(decode), "-i " + nodes.folder / "legs.ts",
+                                  nodes.folder / "legs.md5"))
+                  .succeeds());
+  std::vector<std::string> expected = pictures("legs.md5");
+  ASSERT_GT(expected.size(), 200);
+  expected = {expected.begin() + 50, expected.end() - 1};
+  // At each end of a hole in the leading leg ffmpeg takes a datagram twice, which can spoil a
+  // group.
+  const auto holes =
+      std::ranges::count_if(legs[0],
+                            [&](const auto& entry) { return !legs[0].contains(entry.first + 1); }) -
+      1;
+  EXPECT_TRUE(eventually([&] {
+    const std::vector<std::string> decoded = pictures("merged.md5");
+    const auto is_absent = [&](const std::string& sum) {
+      return std::ranges::count(decoded, sum) == 0;
+    };
+    return std::ranges::count_if(expected, is_absent) <= 2 * kGroup * holes;
+  }));
+}
+
+}  // namespace
+}  // namespace lockstep::io
