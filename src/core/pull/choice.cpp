@@ -61,13 +61,13 @@ void Choice::review(const Situation& situation, bool is_quiet) {
 std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
   const LocalTime now = situation.now;
   const Supplier& current = *main();
-  const Supplier* next = is_quiet ? best_replacement(situation) : nullptr;
+  const Supplier* next = is_quiet || current.runs_through(context_.self) ? best_replacement(situation) : nullptr;
   if (std::ranges::all_of(
           suppliers_, [&](const auto& entry) { return now > entry.second.heard_at() + kCutOff; })) {
     cut_off_at_ = now;
   }
   // When this node's own line returns, the main supplier gets time to answer like the rest.
-  const bool is_left_behind = next != nullptr && is_further_on(*next) &&
+  const bool is_left_behind = is_quiet && next != nullptr && is_further_on(*next) &&
                               now > cut_off_at_ + current.meter.round_trip() + kTimeToAnswer;
   const bool is_starved = cost_of_starving(context_, current) > 0ms;
   ladder_.main_state = !is_quiet                                        ? MainState::kSending
@@ -81,7 +81,10 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
   if (current.distrust.left(now) > (next != nullptr ? next->distrust.left(now) : 0ms)) {
     return "its frames do not verify";
   }
-  if (current.runs_through(context_.self)) return "its path runs through this node";
+  // While nobody has the feed, any move would only close another loop.
+  if (current.runs_through(context_.self) && next != nullptr && cost_of_starving(context_, *next) == 0ms) {
+    return "its path runs through this node";
+  }
   if (current.meter.drops_large()) return "the path drops large packets";
   const auto loses_far_less = [&](const Supplier* backup) {
     return now < backup->arrivals.last_at() + 100ms && backup->arrivals.knows_loss() &&
@@ -113,6 +116,8 @@ bool Choice::is_further_on(const Supplier& other) const {
   // For frames, the main supplier gets credit only for what it has sent.
   Frontier reached = main()->offer.frontier;
   reached.capture = main()->delivered;
+  // A revoked source may have been in a higher epoch than the one that this node now follows.
+  if (reached.epoch > context_.feed.frontier().epoch) reached = {};
   return other.answered_at > main()->arrivals.last_at() + kReportDelay &&
          other.offer.frontier.is_ahead_of(reached);
 }

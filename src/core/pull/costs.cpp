@@ -58,8 +58,9 @@ Duration cost_of_sharing(const Supplier& supplier, const Supplier& above) {
   Duration cost{};
   // Nothing outlives the source that leads, but the other source and its other lines.
   if (!above.leads() && supplier.runs_through(above.id())) cost += kFailsTogether;
-  if (supplier.id() == above.id() && supplier.path.peer_line == above.path.peer_line) {
-    cost += kFailsTogether;
+  if (supplier.id() == above.id()) {
+    if (supplier.path.peer_line == above.path.peer_line) cost += kFailsTogether;
+    if (above.role == Role::kRelay) cost += kEdgeAtSource;
   }
   if (above.leads() && supplier.role != Role::kSource) cost += kFailsTogether;
   return cost;

@@ -55,18 +55,20 @@ void LineCapacity::observe(LocalTime now, const Step& step, double feed_bps) {
     usual_loss_ = traffic.loss();
     found_.reset();
   } else if ((is_lossy && is_queued) || rising_steps_ >= kRisingSteps || is_heavy) {
-    note_full(now, step);
+    note_full(now, step, is_queued);
   } else {
     if (!has_swelled) usual_loss_ += (traffic.loss() - usual_loss_) / 20;
     if (found_) grow(now, step, bps, has_swelled);
-    if (found_ && has_swelled && !step.only_path) found_->only_path.reset();
+    if (found_ && has_swelled && step.blame == Blame::kLine) found_->only_path.reset();
   }
   if (found_ && found_->bps > kFullPace * feed_bps) found_.reset();
 }
 
-void LineCapacity::note_full(LocalTime now, const Step& step) {
-  const bool is_same_path = !found_ || found_->only_path == step.only_path;
-  found_ = {std::ranges::max(delivered_), is_same_path ? step.only_path : std::nullopt,
+void LineCapacity::note_full(LocalTime now, const Step& step, bool is_queued) {
+  const bool was_lines = found_ && found_->only_path != step.path;
+  // A probe that met no queue proves nothing if there was none to meet.
+  const bool is_lines = step.blame == Blame::kLine || (was_lines && !(is_queued && step.blame == Blame::kPath));
+  found_ = {std::ranges::max(delivered_), is_lines ? std::nullopt : std::optional(step.path),
             now + step.round_trip + step.length};
   heavy_steps_ = 0;
 }

@@ -18,14 +18,18 @@ namespace lockstep {
 
 class LineCapacity {
  public:
+  /// Where a step's trouble lay, as other servers' packets and probes showed.
+  enum class Blame : std::uint8_t { kUnknown, kLine, kPath };
+
   /// A tenth of a second or so on the line. Its loss and queue are the least of any busy path's,
   /// since trouble that one path has and another lacks is not the line's.
   struct Step {
     Arrivals::Step traffic;
     Duration length{};
     Duration round_trip{};
-    /// Set if only one path was busy, and probes over the others did not meet its queue.
-    std::optional<Path> only_path;
+    /// One that was busy.
+    Path path;
+    Blame blame = Blame::kUnknown;
   };
 
   void observe(LocalTime now, const Step& step, double feed_bps);
@@ -45,7 +49,7 @@ class LineCapacity {
     LocalTime in_force_at{};
   };
 
-  void note_full(LocalTime now, const Step& step);
+  void note_full(LocalTime now, const Step& step, bool is_queued);
   void grow(LocalTime now, const Step& step, double bps, bool has_swelled);
 
   std::optional<Found> found_;

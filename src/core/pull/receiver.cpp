@@ -63,14 +63,16 @@ void Receiver::measure_lines(LocalTime now) {
   }
 }
 
-bool Receiver::is_queue_shared(Path path, LocalTime since) const {
+LineCapacity::Blame Receiver::blame_for_queue(Path path, LocalTime since) const {
   bool has_others = false;
+  int queued_less_clear = 0;
   for (const auto& [other, supplier] : suppliers_) {
     if (other.line != path.line || other.peer == path.peer) continue;
-    if (supplier.answered_at >= since && supplier.meter.met_queue()) return true;
     has_others = true;
+    if (supplier.answered_at >= since) queued_less_clear += supplier.meter.met_queue() ? 1 : -1;
   }
-  return !has_others;
+  if (!has_others || queued_less_clear > 0) return LineCapacity::Blame::kLine;
+  return queued_less_clear < 0 ? LineCapacity::Blame::kPath : LineCapacity::Blame::kUnknown;
 }
 
 void Receiver::take_step(LocalTime now, LineIndex index) {
@@ -94,9 +96,10 @@ void Receiver::take_step(LocalTime now, LineIndex index) {
     all.queue = std::min(all.queue, one.queue);
     all.longest_queue = std::min(all.longest_queue, one.longest_queue);
     step.round_trip = std::max(step.round_trip, supplier.round_trip(now));
-    step.only_path = ++busy_paths == 1 ? std::optional(path) : std::nullopt;
+    step.path = path;
+    ++busy_paths;
   }
-  if (step.only_path && is_queue_shared(*step.only_path, now - step.length)) step.only_path.reset();
+  step.blame = busy_paths > 1 ? LineCapacity::Blame::kLine : blame_for_queue(step.path, now - step.length);
   if (busy_paths > 0 && sent >= kLeastPackets && step.length < 2 * kLongestStep) {
     line.capacity.observe(now, step, wire_bps(*context_.feed.beacon()));
   }

@@ -33,9 +33,8 @@ class Receiver {
     LocalTime step_began = kLongAgo;
   };
 
-  /// Whether the line, and not only `path`, is known to hold a queue, or has no other path to tell
-  /// by.
-  [[nodiscard]] bool is_queue_shared(Path path, LocalTime since) const;
+  /// By the probes that other servers have answered over the same line since then.
+  [[nodiscard]] LineCapacity::Blame blame_for_queue(Path path, LocalTime since) const;
   void take_step(LocalTime now, LineIndex index);
 
   TreeContext& context_;

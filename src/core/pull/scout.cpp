@@ -62,7 +62,7 @@ void Scout::peer_up(LocalTime now, const Peer& peer) {
 void Scout::peer_down(NodeId peer) {
   // If it comes back, it has none of what it offered.
   for (Supplier& supplier : paths_to(suppliers_, peer)) {
-    supplier.offer = {};
+    supplier.offer = {.frontier = supplier.offer.frontier};
     supplier.meter = {};
     supplier.answered_at = supplier.probed_at = kLongAgo;
   }
