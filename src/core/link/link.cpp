@@ -26,6 +26,7 @@ Session::Session(LocalTime now, Link& owner, LinkAgreement& agreement)
       opener(agreement.keys.receiving),
       their_index(agreement.hello.index & wire::kIndexMask),
       created(now),
+      heard_at(now),
       their_issue(agreement.hello.certificate.issued),
       our_issue(agreement.our_issue),
       lease(std::move(agreement.lease)),
@@ -140,8 +141,10 @@ void Link::hear(LocalTime now, Session& session) {
     session.confirmed = true;
     if (session.created >= sending_->created) sending_ = &session;
   }
-  // The peer may have refused our newest session, or never have had its finish.
-  if (!sending_->confirmed) sending_ = &session;
+  session.heard_at = now;
+  // The peer may have refused our newest session, or never have had its finish. And it drops a
+  // session that it does not use, so both ends must come to use the same one.
+  if (!sending_->confirmed || now > sending_->heard_at + kSupersededLife / 4) sending_ = &session;
   if (sending_ == &session) doubted = false;
 }
 

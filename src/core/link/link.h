@@ -31,6 +31,7 @@ struct Session {
   /// The peer is known to hold these keys.
   bool confirmed = true;
   LocalTime created;
+  LocalTime heard_at;
   UtcTime their_issue;
   UtcTime our_issue;
   IndexLease lease;

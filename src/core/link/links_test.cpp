@@ -74,6 +74,27 @@ TEST_F(LinksTest, BothEndsMayDialAtOnce) {
   EXPECT_EQ(edge.downs + relay->downs, 0);
 }
 
+TEST(Links, EndsThatBeganOnDifferentSessionsGoOnHearingEachOther) {
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    // Two handshakes at once, and so few messages that pings and their answers fill the pauses.
+    test::TestNetwork network(seed);
+    network.loss = 0.2;
+    network.one_way = 130ms;
+    test::LinkHost relay(network, test::test_credentials("relay", Role::kRelay), {},
+                         Presence::kMember, {{"one"}, {"two"}});
+    test::LinkHost edge(network, "edge", Role::kEdge);
+    edge.dialling = relay.line_addresses;
+    for (int second = 0; second < 20; ++second) {
+      if (second == 15) network.loss = 0;
+      if (second == 18) edge.messages.clear();
+      edge.links.send(network.now, relay.id(), Bytes{0x10});
+      relay.links.send(network.now, edge.id(), Bytes{0x10});
+      network.run_for(1s);
+    }
+    ASSERT_EQ(edge.messages.size(), 2) << "seed " << seed;
+  }
+}
+
 TEST_F(LinksTest, OwnAddressIsIgnored) {
   relay->dialling = {relay->address};
   network.run_for(20s);
