@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kSubscriptionLasts = 1s;
 /// A backup must not go on for long by a stale list of what is lacking.
 constexpr Duration kFillLasts = 60ms;
+constexpr Duration kUnheard = 250ms;
 /// An ordinary frame leaves in one piece.
 constexpr Duration kBurst = 8ms;
 /// Sends are gathered for this long while a link is at its pace.
@@ -34,6 +35,7 @@ void Child::handle_order(LocalTime now, FeedTime arrived, Feed& feed, const Orde
       unwrap(order.settled, last_number_),
       order.quiet ? arrived - order.terms.round_trip - kLateness : FeedTime{-kForever}};
   last_number_ = std::max(last_number_, settled.up_to);
+  if (std::exchange(settled_, settled.up_to) != settled.up_to || settled_ == last_number_ || subscribed_at_ == now) reached_at_ = now;
   for (const LossReport& report : order.reports) {
     if (const Stream* stream = feed.find(report.stream)) {
       sender_for(*stream).handle_report(*stream, report, settled);
@@ -43,6 +45,11 @@ void Child::handle_order(LocalTime now, FeedTime arrived, Feed& feed, const Orde
   // A new epoch starts flowing unasked, which saves a round trip in a takeover.
   sender_for(feed.streams().back());
   next_wake_ = std::min(next_wake_, std::max(now, rests_until_));
+}
+
+bool Child::is_out_of_reach(LocalTime now) const {
+  const Duration patience = kUnheard + terms().gathering;
+  return now > std::min(ordered_at_, reached_at_ + terms().round_trip) + patience;
 }
 
 void Child::lapse(LocalTime now) {

@@ -33,6 +33,8 @@ class Child {
   /// Whether it takes a part of the feed all the time, and not only what others fail to bring.
   [[nodiscard]] bool is_subscribed() const { return has_order() && !terms().stripe.empty(); }
   [[nodiscard]] LocalTime ordered_at() const { return ordered_at_; }
+  /// Whether its orders have stopped, or show that nothing has reached it for a while.
+  [[nodiscard]] bool is_out_of_reach(LocalTime now) const;
   [[nodiscard]] LocalTime subscribed_at() const { return subscribed_at_; }
   /// Whether its orders show that it has the start of `epoch`.
   [[nodiscard]] bool knows(Epoch epoch) const { return newest_reported_ >= epoch; }
@@ -45,6 +47,9 @@ class Child {
   LinkNumber last_number_;
   std::uint16_t order_count_ = 0;
   LocalTime ordered_at_ = kLongAgo;
+  LinkNumber settled_ = 0;
+  /// When an order last showed progress, or nothing on its way.
+  LocalTime reached_at_ = kLongAgo;
   LocalTime subscribed_at_ = kLongAgo;
   Service service_;
   Epoch newest_reported_ = 0;

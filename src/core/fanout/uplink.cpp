@@ -10,8 +10,6 @@ constexpr int kSharingRounds = 4;
 constexpr double kNoLimit = 1e12;
 /// So that load still spreads over relays whose uplink nobody stated.
 constexpr double kChildrenWithoutLimit = 1000;
-/// A subscriber that has been silent for this long may be dead, and must not hold a member's share.
-constexpr Duration kUnheard = 250ms;
 /// An edge that only just fitted stays a member when the feed's rate wavers.
 constexpr double kMostLoad = 1.1;
 
@@ -45,11 +43,9 @@ bool Uplink::is_overloaded() const {
 }
 
 void Uplink::seat(LocalTime now, std::vector<Child*> children) {
-  const auto is_unheard = [now](const Child* child) {
-    return now > child->ordered_at() + kUnheard + child->terms().gathering;
-  };
+  // One that is out of reach may be dead, and must not hold a member's share.
   std::ranges::sort(children, {}, [&](const Child* child) {
-    return std::tuple(is_unheard(child), child->role() == Role::kEdge, !child->is_subscribed(),
+    return std::tuple(child->is_out_of_reach(now), child->role() == Role::kEdge, !child->is_subscribed(),
                       child->subscribed_at(), child->path());
   });
   members_.clear();
@@ -58,7 +54,7 @@ void Uplink::seat(LocalTime now, std::vector<Child*> children) {
   relay_bps_ = edge_bps_ = 0;
   double shares = 0;
   for (Child* child : children) {
-    const bool counts = child->is_subscribed() && !is_unheard(child);
+    const bool counts = child->is_subscribed() && !child->is_out_of_reach(now);
     if (counts) {
       ++subscribers_;
       (child->role() == Role::kEdge ? edge_bps_ : relay_bps_) +=

@@ -15,7 +15,7 @@ class MessageBudget {
   bool allow(LocalTime arrived, const Peer& from, std::uint8_t type) {
     const int cost = cost_of(from.role(), type);
     if (cost == 0) return true;
-    RateLimit& limit = limits_.try_emplace(from.id, 1ms, 500).first->second;
+    RateLimit& limit = limits_.try_emplace(from.id, 500us / from.lines.count, 1000).first->second;
     if (!limit.allow(arrived)) return false;
     limit.charge(cost - 1);
     return true;

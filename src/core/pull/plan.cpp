@@ -23,9 +23,10 @@ constexpr Duration kLongestGathering = 80ms;
 /// A line with less than this many feeds has no room for bursts.
 constexpr double kWideLine = 4;
 constexpr double kRoomForParity = 2.8;
-/// A line that carries the feed keeps this much of it for a backup, which shows whose fault a loss
-/// is.
-constexpr double kLeastForBackup = 0.15;
+/// Under such a loss, even a narrow line spares a backup this much of the feed, which shows whose
+/// fault the loss is.
+constexpr double kSuspectLoss = 0.3;
+constexpr double kLeastForBackup = 0.25;
 
 Duration round_of(const Situation& situation, const Supplier& supplier) {
   return supplier.round_trip(situation.now) + kReportDelay;
@@ -179,7 +180,7 @@ std::vector<Rung> make_plan(const Situation& situation, const Ladder& ladder) {
     const Cover cover = cover_of(situation, *backup, main);
     double& left = left_on_line[backup->path.line];
     double bps = left * (is_first && ladder.main_state != MainState::kSending ? 1 : 2.0 / 3);
-    if (is_first && situation.line_bps[backup->path.line] > 1.3 * feed_bps) {
+    if (is_first && main.arrivals.recent_loss() > kSuspectLoss && situation.line_bps[backup->path.line] > 1.3 * feed_bps) {
       bps = std::max(bps, kLeastForBackup * feed_bps);
     }
     // A flow that goes on with no fault is worth it only once, and only where it has room.
