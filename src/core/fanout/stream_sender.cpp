@@ -103,7 +103,6 @@ void StreamSender::send(const Stream& stream, const Service& service, Outlet& ou
     }
   }
   send_picked(stream, service, outlet);
-  if (service.terms.coded_percent > 0) next_guard_ = std::min(next_guard_, outlet.now());
   guard_what_is_due(stream, service, outlet);
 }
 
@@ -139,7 +138,7 @@ void StreamSender::send_picked(const Stream& stream, const Service& service, Out
       if ((slot.size == stream.symbol_bytes()) != full) continue;
       SendCounters& counters = outlet.turn().counters;
       ++(sent_[seq].stage == Stage::kUnsent ? counters.symbols : counters.repairs);
-      sent_[seq] = {outlet.send_symbol(stream, seq), Stage::kSent, outlet.now(), sent_[seq].coded};
+      sent_[seq] = {outlet.send_symbol(stream, seq), Stage::kSent, outlet.now()};
       next_guard_ = std::min(next_guard_, guard_time(slot, sent_[seq], service).at);
     }
   }
@@ -152,35 +151,9 @@ void StreamSender::send_picked(const Stream& stream, const Service& service, Out
 void StreamSender::guard_what_is_due(const Stream& stream, const Service& service, Outlet& outlet) {
   send_guard(stream, service, outlet);
   while (outlet.has_room() && outlet.now() >= next_guard_) {
-    service.terms.coded_percent > 0 ? plan_coded_group(stream, service, outlet.now()) : plan_guard(stream, service, outlet.now());
+    plan_guard(stream, service, outlet.now());
     send_guard(stream, service, outlet);
   }
-}
-
-void StreamSender::plan_coded_group(const Stream& stream, const Service& service, FeedTime now) {
-  constexpr Duration kGrid = 100ms;
-  std::vector<Seq>& members = guard_.members;
-  members.clear();
-  next_guard_ = now + 5ms;
-  std::optional<Duration> group;
-  for (Seq seq = lacking_.empty() ? reported_end_ : lacking_.front(); seq < next_new_; ++seq) {
-    const Stream::Slot* slot = stream.find(seq);
-    if (slot == nullptr || !sent_.contains(seq) || sent_[seq].coded || is_useless(*slot, service, now)) continue;
-    if (seq < reported_end_ && !std::ranges::binary_search(lacking_, seq)) continue;
-    const Duration start = slot->capture.time_since_epoch() / kGrid * kGrid;
-    if (now < FeedTime{start} + slot->latency - service.terms.last_lead - kGuardTime - 5ms) break;
-    if (group.value_or(start) != start || members.size() == kMaxGroupMembers || (!members.empty() && seq - members.front() >= kMaxGroupSpan)) {
-      next_guard_ = now;
-      break;
-    }
-    group = start;
-    members.push_back(seq);
-    sent_[seq].coded = true;
-  }
-  if (members.empty()) return;
-  // What is still lacking is mostly what no stripe has brought, or could have been reported.
-  const size_t alone = parity_rows_needed(members.size(), kBurstLoss, kRiskAfterFailure);
-  guard_.rows_left = members.size() < 24 ? (members.size() + alone + 1) / 2 : (members.size() * service.terms.coded_percent / 100) + 4;
 }
 
 void StreamSender::plan_guard(const Stream& stream, const Service& service, FeedTime now) {

@@ -45,7 +45,6 @@ class StreamSender {
     LinkNumber link_number : 56 = 0;
     Stage stage : 8 = Stage::kUnsent;
     FeedTime at{};
-    bool coded = false;
   };
   /// Parity that is being sent.
   struct Guard {
@@ -64,7 +63,6 @@ class StreamSender {
   bool pick(Seq seq, const Stream& stream, const Service& service, Outlet& outlet);
   void send_picked(const Stream& stream, const Service& service, Outlet& outlet);
   void guard_what_is_due(const Stream& stream, const Service& service, Outlet& outlet);
-  void plan_coded_group(const Stream& stream, const Service& service, FeedTime now);
   void plan_guard(const Stream& stream, const Service& service, FeedTime now);
   void send_guard(const Stream& stream, const Service& service, Outlet& outlet);
 

@@ -118,13 +118,11 @@ struct Terms {
   Millis16 gathering{};
   std::uint8_t loss_percent = 0;
   std::uint32_t kbps = 0;
-  /// Trial: rows of parity for each hundred symbols, over groups that all suppliers cut alike.
-  std::uint8_t coded_percent = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.stripe, self.fill_lead, self.reserve_lead, self.reserve_is_firm,
                     self.last_lead, self.useless_lead, self.round_trip, self.gathering,
-                    self.loss_percent, self.kbps, self.coded_percent);
+                    self.loss_percent, self.kbps);
   }
 };
 

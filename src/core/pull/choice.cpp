@@ -109,7 +109,7 @@ bool Choice::brings_too_little(LocalTime now) {
   const Tally before = std::exchange(tally_, tally_until(now + kTallyTime));
   const std::uint64_t gained = tally_.gained - std::min(tally_.gained, before.gained);
   return gained >= kLeastToTally &&
-         (std::getenv("LOCKSTEP_TRIAL") != nullptr ? 3 : 2) * ladder_.carriers.size() * (tally_.brought - before.brought) < gained;
+         2 * ladder_.carriers.size() * (tally_.brought - before.brought) < gained;
 }
 
 bool Choice::is_further_on(const Supplier& other) const {

@@ -6,9 +6,6 @@
 namespace lockstep {
 namespace {
 
-/// Two other ways to survive without slack, for comparison: "two_copies" and "parity".
-const std::string_view kTrial = std::getenv("LOCKSTEP_TRIAL") != nullptr ? std::getenv("LOCKSTEP_TRIAL") : "";
-
 /// For jitter beyond what was measured, and a late wake-up at either end.
 constexpr Duration kTransitMargin = 8ms;
 /// The longest dropout of an edge's only line that a reserve is kept for.
@@ -125,7 +122,6 @@ bool is_in_time(const Situation& situation, const Supplier& supplier) {
 
 Cover cover_of(const Situation& situation, const Supplier& backup, const Supplier& main) {
   if (!is_in_time(situation, backup)) return Cover::kNone;
-  if (kTrial == "two_copies" && situation.is_edge && last_chance(situation, backup) + 100ms > lead_on_arrival(situation, main)) return Cover::kAlways;
   // Most symbols are here a frame sooner than the age says, which is that of a frame's last.
   return last_chance(situation, backup) < lead_on_arrival(situation, main) + kGuardTime
              ? Cover::kOnRequest
@@ -177,18 +173,6 @@ std::vector<Rung> make_plan(const Situation& situation, const Ladder& ladder) {
       lead_on_arrival(situation, main) - (3 * Duration(plan.front().terms.gathering)) -
       kOrderMargin -
       std::max<Duration>(main.offer.repaired_age - main.offer.age, round_of(situation, main));
-  const auto in_time = [&](const Supplier* one) { return one->role == Role::kRelay && lead_on_arrival(situation, *one) > 150ms; };
-  if (kTrial == "parity" && situation.is_edge && plan.size() == 1 && ladder.backups.size() >= 2 &&
-      cover_of(situation, *ladder.backups[0], main) == Cover::kAlways && in_time(ladder.backups[0]) && in_time(ladder.backups[1])) {
-    for (Supplier* backup : {ladder.backups[0], ladder.backups[1]}) plan.push_back({backup, terms_for(situation, *backup, kNoLimit)});
-    for (size_t place = 0; place < 3; ++place) {
-      Terms& terms = plan[place].terms;
-      terms.stripe = {static_cast<std::uint8_t>(place * Stripe::kWhole / 3), static_cast<std::uint8_t>((place + 1) * Stripe::kWhole / 3)};
-      terms.fill_lead = terms.reserve_lead = {};
-      terms.coded_percent = std::getenv("LOCKSTEP_ROWS") != nullptr ? std::atoi(std::getenv("LOCKSTEP_ROWS")) : 40;
-    }
-    return plan;
-  }
   Duration above_is_done = ladder.main_state == MainState::kSending ? main_is_done : kMaxLatency;
   for (Supplier* backup : ladder.backups) {
     const bool is_first = plan.size() == ladder.carriers.size();
