@@ -25,15 +25,15 @@ class StreamSenderTest : public testing::Test {
     add_frame(11'000);
   }
 
-  void add_frame(size_t size) {
+  void add_frame(size_t size, bool keyframe = false) {
     size_t at = feed.symbols.size();
-    feed.add_frame(size);
+    feed.add_frame(size, keyframe);
     for (; at < feed.symbols.size(); ++at) stream.append(feed.symbols[at]);
   }
 
   Sent send_at(Duration age) {
     const SendTurn turn{parent.links, counters, network.now, test::TestFeed::kStart + age};
-    Outlet outlet(turn, Path{child.id()}, last_number, 1e9);
+    Outlet outlet(turn, Path{child.id()}, last_number, allowance);
     sender.send(stream, service, outlet);
     network.run_for(50ms);
 
@@ -70,6 +70,7 @@ class StreamSenderTest : public testing::Test {
                             .last_lead = Millis16{210},
                             .useless_lead = Millis16{185},
                             .round_trip = Millis16{380}}};
+  double allowance = 1e9;
   SendCounters counters;
   LinkNumber last_number = 0;
 };
@@ -115,6 +116,7 @@ TEST_F(StreamSenderTest, WhatWasSentIntoADropoutIsResentAtTheFirstWordAfterIt) {
 
 TEST_F(StreamSenderTest, AReserveAddsALittleParityEarlyAndKeepsTheLastRound) {
   service.terms.reserve_lead = Millis16{700};
+  service.terms.loss_percent = 10;
   send_at(0ms);
   report({2}, 10);
   send_at(390ms);
@@ -178,15 +180,37 @@ TEST_F(StreamSenderTest, TwoStripesSplitTheFeedAndCoverForEachOther) {
   }
 }
 
-TEST_F(StreamSenderTest, ANarrowLinkAtTheDeadlineLeavesOutWholeFramesUntilItIsClear) {
-  service.headroom = 1.5;
-  for (int frame = 1; frame < 40; ++frame) add_frame(2000);
-  const std::vector<Seq> symbols = send_at(950ms).symbols;
-  // Frame 31 is the first with two thirds of the time that a new one has.
-  ASSERT_EQ(symbols.size(), 2 * (40 - 31));
-  EXPECT_EQ(std::ranges::min(symbols), 10 + (2 * 30));
-  report({0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, last_number, 88);
-  EXPECT_THAT(send_at(960ms).symbols, IsEmpty());
+TEST_F(StreamSenderTest, ALinkThatStaysAtTheDeadlineLeavesOutWholeFramesUntilItIsClear) {
+  for (int frame = 1; frame < 70; ++frame) add_frame(2000);
+  // One frame in each 20 ms, so it gains nothing.
+  allowance = 11'500;
+  EXPECT_EQ(send_at(950ms).symbols.size(), 10);
+  allowance = 2000;
+  service.terms.last_lead = Millis16{190};
+  std::vector<Seq> symbols;
+  for (Duration age = 960ms; symbols.size() < 16; age += 20ms) {
+    std::ranges::copy(send_at(age).symbols, std::back_inserter(symbols));
+  }
+  const auto jump = std::ranges::adjacent_find(symbols, [](Seq one, Seq next) { return next > one + 2; });
+  ASSERT_NE(jump, symbols.end());
+  // It goes on from the start of a frame, over half a second of frames later.
+  EXPECT_EQ(jump[1] % 2, 0);
+  EXPECT_GT(jump[1] - jump[0], 2 * 25);
+}
+
+TEST_F(StreamSenderTest, ALinkTooThinForTheFeedLeavesOutAGroupThatItCouldNotFinish) {
+  service.headroom = 0.7;
+  send_at(0ms);
+  for (int frame = 1; frame < 150; ++frame) add_frame(500, frame % 50 == 1);
+  // The first group starts fresh. By the second's start the link is 600 ms behind.
+  report({}, 10);
+  allowance = 50 * 700;
+  const std::vector<Seq> first = send_at(30ms).symbols;
+  ASSERT_THAT(first, testing::Contains(10));
+  allowance = 1e9;
+  const std::vector<Seq> later = send_at(1620ms).symbols;
+  EXPECT_THAT(later, testing::Each(testing::Not(testing::AllOf(testing::Ge(60), testing::Lt(110)))));
+  EXPECT_THAT(later, testing::Contains(110));
 }
 
 }  // namespace

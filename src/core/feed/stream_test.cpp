@@ -132,6 +132,24 @@ TEST_F(StreamTest, HolesPastTheirDeadlineAreGivenUp) {
   EXPECT_THAT(missing(), ElementsAre(kFirstCount + 4));
 }
 
+TEST_F(StreamTest, AnUnsignedHeaderMakesItGiveUpNothing) {
+  for (int frame = 0; frame < 4; ++frame) feed.add_frame(2000);
+  deliver(0);
+  stream.add_symbol(kRogue, kFirstCount + 6, feed.symbols[0]);
+  stream.expire(feed.frames[1].deadline());
+  EXPECT_EQ(missing().size(), 5);
+}
+
+TEST_F(StreamTest, HeadersThatDisagreeWithTheSignatureAreBlamed) {
+  feed.add_frame(500);
+  Bytes altered = feed.symbols[0];
+  altered[8] = altered[9] = 0;
+  stream.add_symbol(kRogue, kFirstCount, altered);
+  EXPECT_THAT(log.blamed, ElementsAre(kRogue.from));
+  deliver(0);
+  expect_every_frame();
+}
+
 TEST_F(StreamTest, ANumberFarAheadOfTheBeaconTakesNoRoom) {
   feed.add_frame(500);
   stream.add_symbol(kRogue, kFirstCount + 1'000'000, feed.symbols[0]);

@@ -51,7 +51,7 @@ class TestFeed {
   }
 
   /// Appends a frame of `size` bytes, captured 20 ms after the last.
-  void add_frame(size_t size) {
+  void add_frame(size_t size, bool keyframe = false) {
     const Frame& frame = frames.emplace_back(Frame{.epoch = record.epoch(),
                                                    .number = frames.size(),
                                                    .capture = kStart + 20ms * frames.size(),
@@ -65,7 +65,7 @@ class TestFeed {
       Writer writer(symbols.emplace_back());
       SymbolHeader{static_cast<std::uint16_t>(taken),
                    taken == rest.size(),
-                   false,
+                   keyframe,
                    index,
                    frame.capture,
                    Millis16{1200}}

@@ -1,0 +1,68 @@
+// The ladder of suppliers on real sites' lines, in small copies of the scenarios that results are
+// quoted on.
+
+#include <gmock/gmock.h>
+
+#include "lab/sim/simulation.h"
+
+namespace lockstep::lab {
+namespace {
+
+Report kept(const std::string& name, const std::vector<std::string>& overrides) {
+  Report report = simulate(
+      World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/" + name + ".toml", overrides)));
+  EXPECT_TRUE(report.promises_kept()) << to_text(report);
+  return report;
+}
+
+const std::string kFewEdges = "region.*.edges=2";
+
+TEST(Suppliers, EveryRelayDiesUnseenAtAThirdOfTheLatency) {
+  const Report report =
+      kept("tight", {kFewEdges, "seconds=18", "fault.*.for_s=1", "fault.0.at_s=1", "fault.1.at_s=6",
+                     "fault.2.at_s=11", "fault.3.at_s=16"});
+  EXPECT_EQ(report.missed, 0);
+}
+
+TEST(Suppliers, WithNoFaultNobodyMovesAtAnyLatency) {
+  EXPECT_EQ(kept("found/low-latency-400-ten", {"feed.mbps=2"}).most_parent_changes_a_minute, 0);
+}
+
+TEST(Suppliers, DarkPathsAndTwoDeathsCostNothing) {
+  EXPECT_EQ(kept("blackouts", {kFewEdges, "seconds=15", "fault.*.at_s=8"}).missed, 0);
+}
+
+TEST(Suppliers, DropoutsOfAnOnlyLineCostNothing) {
+  EXPECT_EQ(kept("dropouts", {kFewEdges, "seconds=27"}).missed, 0);
+}
+
+TEST(Suppliers, TwoLinesCoverForEachOtherAndAddUp) {
+  EXPECT_EQ(kept("two-lines", {kFewEdges, "seconds=22", "fault.0.at_s=1", "fault.0.for_s=3",
+                               "fault.2.at_s=5", "fault.4.at_s=18"}).missed, 0);
+}
+
+TEST(Suppliers, TheSourceFeedsEveryoneWhenAllRelaysDie) { kept("found/all-relays", {"seconds=20"}); }
+
+TEST(Suppliers, ANarrowLineThatNobodyStatedIsBackInTime) { kept("found/line-12-blip-small", {}); }
+
+TEST(Suppliers, ALineThatIsTooThinIsNotFlooded) {
+  const Report report = kept("found/flood-6", {});
+  EXPECT_LE(report.most_offered, 1.2);
+  EXPECT_GE(report.lines.at(0).decodable, 0.4);
+}
+
+TEST(Suppliers, TwinsTakeTheFeedFromDifferentRelays) {
+  std::map<std::string, std::string> parents;
+  const SimulationOptions watching{.on_status = [&](TrueTime, NodeIndex, const NodeStatus& status, auto) {
+    if (status.parent) parents[status.name] = status.parent->name;
+  }};
+  simulate(World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/twins.toml",
+                               {"region.*.edges=1", "feed.mbps=1", "seconds=10", "fault="})),
+           watching);
+  for (const std::string region : {"na", "sa", "eu", "as", "af"}) {
+    EXPECT_NE(parents.at(region + "-edge-0"), parents.at(region + "-twin-0"));
+  }
+}
+
+}  // namespace
+}  // namespace lockstep::lab
