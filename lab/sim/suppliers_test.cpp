@@ -9,8 +9,8 @@ namespace lockstep::lab {
 namespace {
 
 Report kept(const std::string& name, const std::vector<std::string>& overrides) {
-  Report report = simulate(
-      World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/" + name + ".toml", overrides)));
+  Report report =
+      simulate(World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/" + name + ".toml", overrides)));
   EXPECT_TRUE(report.promises_kept()) << to_text(report);
   return report;
 }
@@ -18,9 +18,8 @@ Report kept(const std::string& name, const std::vector<std::string>& overrides) 
 const std::string kFewEdges = "region.*.edges=2";
 
 TEST(Suppliers, EveryRelayDiesUnseenAtAThirdOfTheLatency) {
-  const Report report =
-      kept("tight", {kFewEdges, "seconds=18", "fault.*.for_s=1", "fault.0.at_s=1", "fault.1.at_s=6",
-                     "fault.2.at_s=11", "fault.3.at_s=16"});
+  const Report report = kept("tight", {kFewEdges, "seconds=18", "fault.*.for_s=1", "fault.0.at_s=1",
+                                       "fault.1.at_s=6", "fault.2.at_s=11", "fault.3.at_s=16"});
   EXPECT_EQ(report.missed, 0);
 }
 
@@ -38,10 +37,14 @@ TEST(Suppliers, DropoutsOfAnOnlyLineCostNothing) {
 
 TEST(Suppliers, TwoLinesCoverForEachOtherAndAddUp) {
   EXPECT_EQ(kept("two-lines", {kFewEdges, "seconds=22", "fault.0.at_s=1", "fault.0.for_s=3",
-                               "fault.2.at_s=5", "fault.4.at_s=18"}).missed, 0);
+                               "fault.2.at_s=5", "fault.4.at_s=18"})
+                .missed,
+            0);
 }
 
-TEST(Suppliers, TheSourceFeedsEveryoneWhenAllRelaysDie) { kept("found/all-relays", {"seconds=20"}); }
+TEST(Suppliers, TheSourceFeedsEveryoneWhenAllRelaysDie) {
+  kept("found/all-relays", {"seconds=20"});
+}
 
 TEST(Suppliers, ANarrowLineThatNobodyStatedIsBackInTime) { kept("found/line-12-blip-small", {}); }
 
@@ -53,9 +56,10 @@ TEST(Suppliers, ALineThatIsTooThinIsNotFlooded) {
 
 TEST(Suppliers, TwinsTakeTheFeedFromDifferentRelays) {
   std::map<std::string, std::string> parents;
-  const SimulationOptions watching{.on_status = [&](TrueTime, NodeIndex, const NodeStatus& status, auto) {
-    if (status.parent) parents[status.name] = status.parent->name;
-  }};
+  const SimulationOptions watching{
+      .on_status = [&](TrueTime, NodeIndex, const NodeStatus& status, auto) {
+        if (status.parent) parents[status.name] = status.parent->name;
+      }};
   simulate(World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/twins.toml",
                                {"region.*.edges=1", "feed.mbps=1", "seconds=10", "fault="})),
            watching);

@@ -35,7 +35,9 @@ void Child::handle_order(LocalTime now, FeedTime arrived, Feed& feed, const Orde
       unwrap(order.settled, last_number_),
       order.quiet ? arrived - order.terms.round_trip - kLateness : FeedTime{-kForever}};
   last_number_ = std::max(last_number_, settled.up_to);
-  if (std::exchange(settled_, settled.up_to) != settled.up_to || settled_ == last_number_ || subscribed_at_ == now) reached_at_ = now;
+  if (std::exchange(settled_, settled.up_to) != settled.up_to || settled_ == last_number_ ||
+      subscribed_at_ == now)
+    reached_at_ = now;
   for (const LossReport& report : order.reports) {
     if (const Stream* stream = feed.find(report.stream)) {
       sender_for(*stream).handle_report(*stream, report, settled);

@@ -191,7 +191,8 @@ TEST_F(StreamSenderTest, ALinkThatStaysAtTheDeadlineLeavesOutWholeFramesUntilItI
   for (Duration age = 960ms; symbols.size() < 16; age += 20ms) {
     std::ranges::copy(send_at(age).symbols, std::back_inserter(symbols));
   }
-  const auto jump = std::ranges::adjacent_find(symbols, [](Seq one, Seq next) { return next > one + 2; });
+  const auto jump =
+      std::ranges::adjacent_find(symbols, [](Seq one, Seq next) { return next > one + 2; });
   ASSERT_NE(jump, symbols.end());
   // It goes on from the start of a frame, over half a second of frames later.
   EXPECT_EQ(jump[1] % 2, 0);
@@ -209,7 +210,8 @@ TEST_F(StreamSenderTest, ALinkTooThinForTheFeedLeavesOutAGroupThatItCouldNotFini
   ASSERT_THAT(first, testing::Contains(10));
   allowance = 1e9;
   const std::vector<Seq> later = send_at(1620ms).symbols;
-  EXPECT_THAT(later, testing::Each(testing::Not(testing::AllOf(testing::Ge(60), testing::Lt(110)))));
+  EXPECT_THAT(later,
+              testing::Each(testing::Not(testing::AllOf(testing::Ge(60), testing::Lt(110)))));
   EXPECT_THAT(later, testing::Contains(110));
 }
 

@@ -45,8 +45,8 @@ bool Uplink::is_overloaded() const {
 void Uplink::seat(LocalTime now, std::vector<Child*> children) {
   // One that is out of reach may be dead, and must not hold a member's share.
   std::ranges::sort(children, {}, [&](const Child* child) {
-    return std::tuple(child->is_out_of_reach(now), child->role() == Role::kEdge, !child->is_subscribed(),
-                      child->subscribed_at(), child->path());
+    return std::tuple(child->is_out_of_reach(now), child->role() == Role::kEdge,
+                      !child->is_subscribed(), child->subscribed_at(), child->path());
   });
   members_.clear();
   guests_.clear();

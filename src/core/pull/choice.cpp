@@ -61,7 +61,8 @@ void Choice::review(const Situation& situation, bool is_quiet) {
 std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
   const LocalTime now = situation.now;
   const Supplier& current = *main();
-  const Supplier* next = is_quiet || current.runs_through(context_.self) ? best_replacement(situation) : nullptr;
+  const Supplier* next =
+      is_quiet || current.runs_through(context_.self) ? best_replacement(situation) : nullptr;
   if (std::ranges::all_of(
           suppliers_, [&](const auto& entry) { return now > entry.second.heard_at() + kCutOff; })) {
     cut_off_at_ = now;
@@ -82,7 +83,8 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
     return "its frames do not verify";
   }
   // While nobody has the feed, any move would only close another loop.
-  if (current.runs_through(context_.self) && next != nullptr && cost_of_starving(context_, *next) == 0ms) {
+  if (current.runs_through(context_.self) && next != nullptr &&
+      cost_of_starving(context_, *next) == 0ms) {
     return "its path runs through this node";
   }
   if (current.meter.drops_large()) return "the path drops large packets";

@@ -67,7 +67,8 @@ void LineCapacity::observe(LocalTime now, const Step& step, double feed_bps) {
 void LineCapacity::note_full(LocalTime now, const Step& step, bool is_queued) {
   const bool was_lines = found_ && found_->only_path != step.path;
   // A probe that met no queue proves nothing if there was none to meet.
-  const bool is_lines = step.blame == Blame::kLine || (was_lines && !(is_queued && step.blame == Blame::kPath));
+  const bool is_lines =
+      step.blame == Blame::kLine || (was_lines && !(is_queued && step.blame == Blame::kPath));
   found_ = {std::ranges::max(delivered_), is_lines ? std::nullopt : std::optional(step.path),
             now + step.round_trip + step.length};
   heavy_steps_ = 0;

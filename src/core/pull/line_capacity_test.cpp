@@ -21,7 +21,10 @@ class LineCapacityTest : public testing::Test {
       now += 100ms;
       capacity.observe(now,
                        {{received / (1 - loss), received, mbps * 12'500, queue, queue + 5ms},
-                        100ms, 50ms, kPath, blame},
+                        100ms,
+                        50ms,
+                        kPath,
+                        blame},
                        kFeedBps);
     }
   }

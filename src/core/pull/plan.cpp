@@ -180,7 +180,8 @@ std::vector<Rung> make_plan(const Situation& situation, const Ladder& ladder) {
     const Cover cover = cover_of(situation, *backup, main);
     double& left = left_on_line[backup->path.line];
     double bps = left * (is_first && ladder.main_state != MainState::kSending ? 1 : 2.0 / 3);
-    if (is_first && main.arrivals.recent_loss() > kSuspectLoss && situation.line_bps[backup->path.line] > 1.3 * feed_bps) {
+    if (is_first && main.arrivals.recent_loss() > kSuspectLoss &&
+        situation.line_bps[backup->path.line] > 1.3 * feed_bps) {
       bps = std::max(bps, kLeastForBackup * feed_bps);
     }
     // A flow that goes on with no fault is worth it only once, and only where it has room.

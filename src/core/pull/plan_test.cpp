@@ -25,7 +25,8 @@ class PlanTest : public testing::Test {
 
   std::vector<Rung> plan_at(Duration latency) {
     beacon.latency = to_millis16(latency);
-    return make_plan({LocalTime{1s}, beacon, {kHandlingTime, kHandlingTime}, true, line_bps}, ladder);
+    return make_plan({LocalTime{1s}, beacon, {kHandlingTime, kHandlingTime}, true, line_bps},
+                     ladder);
   }
   /// Whether a backup would send a symbol that the main supplier brings at the first try.
   static bool flows_always(const Rung& rung) { return rung.terms.fill_lead > 2s; }

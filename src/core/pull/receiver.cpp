@@ -15,6 +15,20 @@ constexpr double kBusyShare = 0.15;
 /// What probes, offers and the clock take of a stated rate.
 constexpr double kOtherTrafficBps = 120e3;
 
+/// Whether a backup has sent a symbol long before it was to. If that were taken, a relay that was
+/// once asked for one symbol could get in first with every frame, and spoil it.
+bool is_unasked(const Supplier& from, const Stream& stream, Seq seq, FeedTime now) {
+  constexpr Seq kLookBack = 32;
+  constexpr Duration kMargin = 150ms;
+  if (!from.last_terms.stripe.empty()) return false;
+  for (Seq before = seq - 1; before >= seq - kLookBack; --before) {
+    if (const Stream::Slot* slot = stream.find(before)) {
+      return slot->deadline() > now + from.last_terms.fill_lead + kMargin;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 Receiver::Receiver(TreeContext& context, Suppliers& suppliers)
@@ -36,6 +50,8 @@ void Receiver::handle_packet(LocalTime now, LocalTime arrived, Supplier& from, B
       from.id() == context_.parent || (!from.distrust.holds(now) && !is_in_doubt(now));
   if (stream == nullptr || !is_heeded) return;
   const Seq seq = unwrap(head.seq, stream->end_seq());
+  if (context_.clock.has_mapping() && is_unasked(from, *stream, seq, context_.clock.to_feed(now)))
+    return;
   if (type == FeedMessage::kParity) {
     const auto row = reader.take<std::uint8_t>();
     const std::vector<Seq> members = read_members(reader, seq);
@@ -99,7 +115,8 @@ void Receiver::take_step(LocalTime now, LineIndex index) {
     step.path = path;
     ++busy_paths;
   }
-  step.blame = busy_paths > 1 ? LineCapacity::Blame::kLine : blame_for_queue(step.path, now - step.length);
+  step.blame =
+      busy_paths > 1 ? LineCapacity::Blame::kLine : blame_for_queue(step.path, now - step.length);
   if (busy_paths > 0 && sent >= kLeastPackets && step.length < 2 * kLongestStep) {
     line.capacity.observe(now, step, wire_bps(*context_.feed.beacon()));
   }
