@@ -13,7 +13,7 @@ The first `grant` starts from "everything for everyone". Starting from nothing w
 ## Catching up before serving
 Refusing symbols to a relay that lacks the table was not enough. A test edge that sends every type of message got a beacon from a
 restarted relay, twice. First the relay had it from its supplier's offers, so those now wait too. Then it had it from an honest
-edge, which shows its record to any server that is behind. A relay now takes a record from others only after a server has answered it.
+edge, which shows its record to any server that is behind. A relay now takes a record from others only after a server has given it one, or a source has answered it.
 
 Relays wait only for what the admitting key signed. Waiting for all records would let one feed's source hold up every feed by
 signing controls without end.

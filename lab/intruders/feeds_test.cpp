@@ -244,7 +244,9 @@ TEST_F(FeedsTest, AWithdrawnRightEndsTheFeedAtOnceAndIsNoFault) {
   EXPECT_TRUE(plays(rome, "a")) << rome.log();
 }
 
-TEST_F(FeedsTest, ARightHoldsBetweenItsTimes) {
+TEST_F(FeedsTest, ARightHoldsBetweenItsTimesWhateverTheHostsDatesSay) {
+  rome.date_error = -24h;
+  north.date_error = south.date_error = 24h;
   const Period match{date() + 15s, date() + 25s};
   state_rights({.grants = {{"a", {"rome"}, match}}});
   network.run_for(30s);

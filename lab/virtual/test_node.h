@@ -21,6 +21,7 @@ class TestNode : public TestHost, public lab::VirtualMachine {
   const LocalTime started = network.now;
   /// It stands still until then, while its socket fills.
   LocalTime frozen_until = kLongAgo;
+  Duration date_error{};
   /// Each message opens with its time.
   std::vector<Event> events;
   lab::VirtualHost::Disk disk;
@@ -39,7 +40,9 @@ class TestNode : public TestHost, public lab::VirtualMachine {
   virtual LocalTime read_input(LocalTime now) = 0;
 
   [[nodiscard]] LocalTime now() const final { return network.now; }
-  [[nodiscard]] UtcTime date() const final { return kTestDate + network.now.time_since_epoch(); }
+  [[nodiscard]] UtcTime date() const final {
+    return kTestDate + network.now.time_since_epoch() + date_error;
+  }
   MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) final {
     return post(line, to, size);
   }

@@ -32,7 +32,7 @@ class Member final : public LinkHost {
     }
     return std::min(tick_at_, LinkHost::advance(now));
   }
-  void issue(ControlRecord record, UtcTime date = kTestDate) {
+  void issue(const ControlRecord& record, UtcTime date = kTestDate) {
     control.issue(network.now, date, record);
   }
 

@@ -24,6 +24,12 @@ class FeedDates {
     return found->second.date + (now - found->second.noted_at);
   }
 
+  /// With the host's own date as the last resort.
+  [[nodiscard]] UtcTime best(LocalTime now, FeedId feed) const {
+    return of(now, feed).value_or(host_.date + (now - host_.noted_at));
+  }
+  void note_host_date(LocalTime now, UtcTime date) { host_ = {date, now}; }
+
   void forget_old(LocalTime now) {
     std::erase_if(dates_,
                   [now](const auto& entry) { return now > entry.second.noted_at + kKeptFor; });
@@ -39,6 +45,7 @@ class FeedDates {
   };
 
   std::map<FeedId, Noted> dates_;
+  Noted host_;
 };
 
 }  // namespace lockstep

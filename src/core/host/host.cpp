@@ -4,9 +4,9 @@
 
 #include "core/base/codec.h"
 #include "core/control/reception.h"
-#include "core/host/feed_dates.h"
 #include "core/host/hellos.h"
 #include "core/host/memory.h"
+#include "core/host/own_rights.h"
 #include "core/host/shares.h"
 #include "core/tree/messages.h"
 
@@ -20,9 +20,6 @@ constexpr Duration kShareEvery = 20ms;
 constexpr Duration kKeptUnwanted = 60s;
 /// Feeds whose source a relay has no link to. Anyone can make up their names, so they are few.
 constexpr size_t kMostUnproved = 8;
-/// An edge lets go of a feed before its suppliers fall silent, which it would take for a fault.
-constexpr Duration kLeavesEarly = kTick + 50ms;
-constexpr Duration kAskDatesEvery = 1s;
 
 }  // namespace
 
@@ -68,11 +65,6 @@ class Host::State final : LinkListener, EventSink {
   void remind(Node& node) const;
   /// Opens and closes an edge's feeds as its rights begin and end.
   void follow_rights(LocalTime now);
-  void ask_dates(LocalTime now);
-  [[nodiscard]] UtcTime best_date(LocalTime now, const std::string& feed) const {
-    return dates_.of(now, feed_id(feed)).value_or(host_date_.first + (now - host_date_.second));
-  }
-  [[nodiscard]] bool may_play(const std::string& feed, UtcTime date) const;
   [[nodiscard]] NodeStatus status(LocalTime now, std::string_view name) const;
   [[nodiscard]] Role role() const { return links_.credentials().certificate.role; }
 
@@ -87,17 +79,14 @@ class Host::State final : LinkListener, EventSink {
   Memory memory_;
   Hellos hellos_;
   FeedDates dates_;
-  std::pair<UtcTime, LocalTime> host_date_;
+  OwnRights own_rights_{links_, control_, dates_, platform_};
 
   std::vector<FeedSettings> listed_;
-  /// Those of an edge's feeds that are closed.
-  std::set<std::string> without_right_;
   std::vector<std::string> priority_;
   unsigned feeds_opened_ = 0;
   bool draining_ = false;
   LocalTime next_tick_;
   LocalTime next_sharing_;
-  RateLimit date_questions_{kAskDatesEvery};
   /// For each peer's questions.
   std::unordered_map<NodeId, RateLimit> answers_;
   std::uint64_t stray_bytes_ = 0;
@@ -169,8 +158,10 @@ void Host::State::handle_message(LocalTime now, LocalTime arrived, const Peer& f
   }
   // Nor does it take that from an edge, which cannot tell whether it has caught up.
   const auto type = static_cast<TreeMessage>(message[0]);
-  feed->has_been_answered |= type == TreeMessage::kOffer && !is_from_edge;
-  if (type == TreeMessage::kShow && role() == Role::kRelay && !feed->has_been_answered) return;
+  feed->has_been_answered |= type == TreeMessage::kOffer && from.role() == Role::kSource;
+  if (type == TreeMessage::kShow && role() == Role::kRelay && !feed->has_been_answered &&
+      !feed->node.signed_date(now))
+    return;
   if (is_from_edge) feed->wanted_at = now;
   feed->has_news = true;
   feed->node.handle_message(now, arrived, from, path, message);
@@ -244,52 +235,21 @@ void Host::State::tell_dates(LocalTime now, const Peer& edge) {
 
 void Host::State::hear_dates(LocalTime now, const std::vector<FeedDate>& dates) {
   for (const FeedSettings& listed : listed_) {
-    const FeedId id = feed_id(listed.name);
-    const auto told = std::ranges::find(dates, id, &FeedDate::feed);
-    // While any server says that the right holds, no other can say that it does not.
-    const std::optional<UtcTime> recent = dates_.of(now, id, 3 * kAskDatesEvery);
+    const auto told = std::ranges::find(dates, feed_id(listed.name), &FeedDate::feed);
     const OpenFeed* feed = find(listed.name);
     const bool knows_better = feed != nullptr && feed->node.has_fresh_beacon(now);
-    if (told != dates.end() && !knows_better && (!recent || may_play(listed.name, told->date))) {
-      dates_.note(now, id, told->date);
-    }
+    if (told != dates.end() && !knows_better) own_rights_.hear_date(now, listed.name, told->date);
   }
-}
-
-bool Host::State::may_play(const std::string& feed, UtcTime date) const {
-  const NodeId self = links_.credentials().certificate.id();
-  return control_.rights().allows(self, feed, date) &&
-         control_.rights().allows(self, feed, date + kLeavesEarly);
 }
 
 void Host::State::follow_rights(LocalTime now) {
   for (const FeedSettings& listed : listed_) {
     const OpenFeed* open_feed = find(listed.name);
-    const bool has_right = may_play(listed.name, best_date(now, listed.name));
-    if (has_right && open_feed == nullptr) open(now, listed);
-    if (!has_right) close_if(now, [&](const OpenFeed& feed) { return &feed == open_feed; });
-    const bool is_news = has_right ? without_right_.erase(listed.name) > 0
-                                   : without_right_.insert(listed.name).second;
-    if (!is_news) continue;
-    platform_.report({.name = has_right ? "right" : "no_right",
-                      .message = has_right ? "this site now has a right to the feed"
-                                           : "this site has no right to the feed now",
-                      .fields = {{"feed", listed.name}}});
-  }
-}
-
-void Host::State::ask_dates(LocalTime now) {
-  const NodeId self = links_.credentials().certificate.id();
-  const bool needs_date = std::ranges::any_of(listed_, [&](const FeedSettings& listed) {
-    return control_.rights().depends_on_date(self, listed.name) &&
-           !dates_.of(now, feed_id(listed.name), kAskDatesEvery);
-  });
-  // With no feed open, this also keeps up the links by which a new right will come.
-  if ((!needs_date && !feeds_.empty()) || !date_questions_.allow(now)) return;
-  for (const Peer* peer : links_.peers()) {
-    if (peer->role() == Role::kEdge) continue;
-    if (feeds_.empty()) links_.dial(now, peer->address, Urgency::kBackground);
-    links_.send(now, peer->id, encode(HostMessage::kAskDates));
+    if (!own_rights_.review(now, listed.name)) {
+      close_if(now, [&](const OpenFeed& feed) { return &feed == open_feed; });
+    } else if (open_feed == nullptr) {
+      open(now, listed);
+    }
   }
 }
 
@@ -396,7 +356,7 @@ void Host::State::tick(LocalTime now) {
   dates_.forget_old(now);
   if (role() == Role::kEdge) {
     follow_rights(now);
-    ask_dates(now);
+    own_rights_.ask_dates(now, listed_, !feeds_.empty());
   } else {
     hellos_.send(now, settings_);
   }
@@ -434,9 +394,9 @@ NodeStatus Host::State::status(LocalTime now, std::string_view name) const {
           .region = settings_.region,
           .site = own.role == Role::kEdge ? settings_.site.value_or(own.name) : "",
           .role = own.role,
-          .state = draining_                ? NodeState::kDraining
-                   : without_right_.empty() ? NodeState::kIdle
-                                            : NodeState::kNoRight,
+          .state = draining_                 ? NodeState::kDraining
+                   : own_rights_.lacks_any() ? NodeState::kNoRight
+                                             : NodeState::kIdle,
           .key_expires = own.expires};
 }
 
@@ -457,13 +417,13 @@ void Host::set_feeds(LocalTime now, std::vector<FeedSettings> feeds) {
       throw std::invalid_argument("this source's key is not for the feed " + feed.name);
     }
   }
-  state.listed_ = std::move(feeds);
+  for (const FeedSettings& old : std::exchange(state.listed_, std::move(feeds))) {
+    if (!state.is_listed(old.name)) state.own_rights_.forget(old.name);
+  }
   // A relay's children may still want what is no longer listed.
   state.close_if(now, [&](const OpenFeed& feed) {
     return state.role() != Role::kRelay && !state.is_listed(feed.view.feed());
   });
-  std::erase_if(state.without_right_,
-                [&](const std::string& name) { return !state.is_listed(name); });
   if (state.role() == Role::kEdge) return state.follow_rights(now);
   for (const FeedSettings& feed : state.listed_) {
     if (state.find(feed.name) == nullptr) state.open(now, feed);
@@ -479,7 +439,7 @@ void Host::handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, con
 
 void Host::handle_date(LocalTime now, UtcTime date) {
   state_->links_.set_host_date(now, date);
-  state_->host_date_ = {date, now};
+  state_->dates_.note_host_date(now, date);
   for (const auto& [name, feed] : state_->feeds_) feed->node.handle_date(now, date);
 }
 
@@ -554,7 +514,7 @@ std::vector<std::string> Host::listed_feeds() const {
 }
 
 bool Host::has_right(LocalTime now, NodeId edge, const std::string& feed) const {
-  return state_->control_.rights().allows(edge, feed, state_->best_date(now, feed));
+  return state_->control_.rights().allows(edge, feed, state_->dates_.best(now, feed_id(feed)));
 }
 
 std::uint64_t Host::stray_bytes() const { return state_->stray_bytes_; }

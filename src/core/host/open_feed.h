@@ -31,7 +31,7 @@ class OpenFeed final : NodeHost {
   Node node;
   /// When an edge last asked for it, here or at a relay that looks to this one.
   LocalTime wanted_at = kLongAgo;
-  /// By a server, which answers a relay only once that holds all revocations and rights.
+  /// By a source, which answers a relay only once that holds all revocations and rights.
   bool has_been_answered = false;
   /// Something has arrived for it since it last advanced.
   bool has_news = true;
