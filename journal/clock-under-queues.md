@@ -1,71 +1,73 @@
-# A clock behind its own queue
+# Clocks on busy lines
 
-All figures are simulated.
+Figures are simulated unless they say otherwise.
 
 ## The problem
 
-An edge that restarted on a thin downlink played 10 to 25 ms off for some seconds (`mixed` seed 2239). We took
-it that the catch-up queue spoiled its first samples, and slowed the first 700 ms of a catch-up (`6616afe`).
-That cured a downlink of three feeds, made returns three times slower, and did little on a thinner one.
-
-The guess was wrong. Printing every exchange showed that the first lock was right to 0.2 ms: an edge needs a
-rough clock to ask for the feed, so its first links are measured before there is a queue. Three other things
-did the harm.
-
-| what | how it showed |
-| --- | --- |
-| Links to other edges open half a second later, behind 50 ms of queue. They agree with each other, they are short and many, and they outvote the good ones in the solve. | a step of 23 ms two seconds after a good lock, and a step back four seconds later |
-| A floor that rises looks like a drift. | a rate of 1,485 ppm, which put an edge 17 ms off by itself |
-| A queue that stands for most of the window counts as jitter, and so widens every tolerance that should have caught it. | a step 11 s after the restart, when the clean exchanges were dropped |
+With one TCP download on an edge's line, `f25bca8` put sites up to 187 ms apart (`shared-lines`, seed 1), and said
+nothing. It booked every lasting change of a round trip as a change of route, and those corrections added up; and it
+took a 300 ms queue for a jump of the oscillator. Three earlier cures for an edge's own catch-up queue had each added a case.
 
 ## Options
 
-```sh
-lockstep-lab sim scenarios/thin-restart.toml --seeds 1-20
-```
+All three keep the least round trip of each path, judge exchanges in batches, and feed one Kalman filter. They are in
+`5948279` (`kDesign` in `peer_clock.cpp`), and differ in what they do with a batch that met a queue.
 
-A 2 Mbps feed, on downlinks of 3.6 Mbps with a 50 ms queue. "New" is `--set fault.0.at_s=-9.9 --set
-fault.0.for_s=12`: an edge whose paths nobody remembers. Each cell is the worst skew of any frame in ms, median
-/ worst of the seeds, and the number of seeds past the gate. The three middle rows ran with the catch-up at 99% of
-the downlink, which keeps the queue full for 4 to 10 s.
+"Download" is `found/sawtooth-9.7`'s world at 0.2 Mbps for 600 s, with its faults replaced by one CUBIC download through
+a 4 Mbps line with a 200 ms queue, and that edge's oscillator changing to +50 ppm at 60 s. Cells are median / worst of seeds 1 to 6.
 
-| | restart | new | new edge plays after, s |
-| --- | --- | --- | --- |
-| slow catch-up (`15f8ef8`) | 19.8 / 25.4; 14 | 21.4 / 30.2; 15 | 2.3 |
-| nothing | 21.2 / 30.9; 13 | 23.2 / 30.5; 17 | 2.1 |
-| take no exchange on a new link while the two oldest show a queue | 6.4 / 19.2; 3 | 3.4 / 17.1; 1 | 4.1 |
-| **measure, but use a link only once it is seen clear** (`2e6e6d3`, as tidied in `d4a11d6`) | 3.5 / 7.5; 0 | 4.5 / 7.6; 0 | 4.1 |
-| the same, with a catch-up that leaves room (`cb308a2`) | 1.6 / 3.2; 0 | 1.7 / 3.4; 0 | 1.2 |
+| | download: worst skew, ms | frames missed | `sawtooth-9.7`: worst skew, ms | frames missed |
+| --- | --- | --- | --- | --- |
+| weigh its midpoint by its own uncertainty, half of the excess | 78 / 82 | 0 | 20.6 / 21.6 | 0 |
+| drop it, and go by the oscillator | 0.9 / 1.4 | 31,937 / 32,724 | 0.8 / 1.2 | 10,427 / 11,122 |
+| **floors: use the direction that is clear** | 1.5 / 2.3 | 0 | 0.8 / 0.9 | 0 |
 
-The third row was never committed. It decided at each arrival, on witnesses that were up to 250 ms old, while
-the queue fills in 100 ms; and it did not yet have the cure for the rate, so the rows do not compare the two
-ideas alone. Judging afterwards needs no such luck, and the quickest exchanges win by themselves once the queue
-has emptied.
+A filter takes errors to be independent, and a queue's are not: a thousand batches that are each 80 ms wrong, and say so,
+still convince it. Dropping them is safe, but soon leaves the edge unsure, and dark. It gave up after about a minute here,
+because the download began before the rate was well known. Only the floors (`be5b4bd`) have something true to measure by.
 
-What is in place:
+| floors, against `f25bca8` | before | after |
+| --- | --- | --- |
+| `shared-lines`, real processes, 40 s, three runs: skew p99, ms (before is `f7c1031`; 32 EPYC cores) | 9.9 to 15.0 | 1.9 to 2.0 |
+| the same: worst frame, ms | 10.1 to 15.2 | 2.3, 4.3 and 7.8, the last in a run with a late waking |
+| `shared-lines`, seeds 1 to 9: skew p99, median / worst, ms | 55 on seed 1 | 1.7 / 2.6 |
+| the same: worst frame, ms | 187 on seed 1 | 2.0 / 8.2 |
+| three hours of a download and an upload on two edges, 2 ppm of wander: worst frame, and trend, ms | not run | 1.1, and 0.2 |
+| `firewalled` at 0.2 Mbps, 8 seeds: steady skew, ms | 7.6 / 10.2 | 7.5 / 10.3 |
+| `tournament` at 0.3 Mbps, 12 seeds: steady skew, ms; all playing after, s | 1.27 / 1.58; 4.1 / 4.7 | 1.15 / 1.95; 4.2 / 4.5 |
+| `lopsided` at 0.2 Mbps, 12 seeds: the same | 1.19 / 1.54; 4.5 / 5.0 | 1.26 / 1.92; 4.1 / 4.9 |
+| `clocks` at 0.2 Mbps, 8 seeds: the same | 2.55 / 3.55; 4.4 / 4.6 | 2.69 / 4.00; 4.0 / 4.7 |
 
-- A link is *seen clear* if its round trip is within 5 ms of the remembered one, or if a link that is already
-  clear met no queue between two of its exchanges. Until then neither end uses it; a flag in the probe tells
-  the other end, which may be the one that reports it.
-- A remembered link that stays slow for 6 s takes its carry from the two locked clocks. That also covers a route
-  that changed while the edge was down, which used to move it by 14 ms.
-- Clocks tilt the two directions' floors by equal and opposite amounts, and a queue tilts one. The sum of the
-  slopes is now the least noise that a rate can claim.
+The worst seeds of the last three are 0.4 ms worse, and we have not found why. The 8.2 ms came in a run in which an edge lost two frames to a relay's death.
 
-A restart waits for none of this: it locks on its first links as before. On the five clock scenarios (8 seeds
-each) skew and the time to start did not change beyond the spread between seeds.
+## Decisions within it
 
-We did not take the offset from the outward direction alone. It is right under a queue on the downlink, and twice
-as wrong under one on the uplink, and a full queue is too calm to tell which it is.
+- **A fall in the round trip** is a queue that has drained, or a shorter route. After 20 s of calm it is taken for a route,
+  and the line stays; otherwise the line moves to the new middle. A queue that is calm from a node's start is misjudged.
+- **Which direction is clear after a restart** cannot be read from one exchange. The node goes by its mapping if it has one, then
+  by what its peer remembers, then by which direction's delay wanders. The last needs 0.75 s, or 11 s if both were full. At 3 s,
+  2 of 80 restarts behind real queues took 3.5 s to play; now the slowest takes 1.8 s. Two queues that both begin while an edge is down,
+  one of them at rest, can still fool it.
+- **Heavy jitter gets more probes.** With eight to a batch, 7 of 120 `mixed` worlds had edges that unlocked or locked very late. With up to 32, and no limit on a fresh link's noise, none unlocked.
+- **After 20 s without a check an edge stops playing, but keeps its vote**, so a restarted source can still take the time from it.
+- **Peers follow from the names** (`29f59be`). That removed the source's lists, at the price that an unreachable peer is no longer replaced.
 
-## What went wrong on the way
+## What went wrong
 
-- The only witness was often the source, which an edge stops measuring once it knows its relays. New edges then
-  waited 5 s. Giving up on witnesses after 1.5 s let spoiled links in (23.7 ms); keeping a witness measured
-  while the queue stands cured both.
-- We meant to hold a link back for as long as the witnesses stay above their first round trip. Behind a source
-  that has been rerouted for good, a new edge would never lock. So a queue that outlasts a new edge's first ten
-  seconds is taken for the path.
+- We let one surprising batch after another bend the rate. It bent 62 times in 50 s in a calm cluster, until the test allowed for the rate's own doubt.
+- A prior of 60 ppm on a link's rate pulled all of a node's young links towards zero together, and trusted clocks were dropped as drifting.
+- The batch in which a queue began counted as jitter, which widened every tolerance, and a line full both ways locked 72 ms wrong.
+- Limiting each node's weight freed 30,000 map entries at once, and held a source of 1,000 nodes up for as much as 42 ms. In an arena it is under 3 ms.
+- A search's first burst of probes outnumbered the later ones, so one quiet second passed for twelve.
+- A new path was trusted if its line had been clear at any time since its last exchange. We think that is what put `mixed` 55 out by 80 ms; it could not be replayed after other changes.
+
+## One node's word
+
+One edge could move another region by 5 s, by echoing a false correction. A node's echo now counts only for itself. Links were
+guarded by a least round trip between regions, which a liar escapes by naming a region of its own. Instead no node may supply
+more than a third of the weight that holds a node, or a fifth for a region; at a third, a liar moved regions 3.5 ms apart.
+A false trusted date moved a region by 30 ms in a test, by claiming to be next to the source, so a date is now judged by the distance of its region's other nodes.
+A region with no trusted clock can still be moved within that distance's limit. Only a list of trusted hosts, signed by the operator, would stop that.
 
 ## Lateness counts towards skew
 

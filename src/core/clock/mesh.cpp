@@ -1,6 +1,7 @@
 #include "core/clock/mesh.h"
 
 #include <algorithm>
+#include <memory_resource>
 #include <queue>
 #include <unordered_map>
 
@@ -98,7 +99,9 @@ Work Mesh::limit_influence(LeastSquares& system) const {
     double fresh = 0;
   };
   std::vector<double> totals(groups);
-  std::unordered_map<size_t, Share> shares(4 * links.size());
+  // In an arena, since freeing so many entries one by one would hold up the feed.
+  std::pmr::monotonic_buffer_resource arena;
+  std::pmr::unordered_map<size_t, Share> shares(4 * links.size(), &arena);
   for (size_t index = 0; index < links.size(); ++index) {
     const double weight = 1 / squared(system.links[index].sigma);
     const double fresh = links[index].report.fresh ? weight : 0;
@@ -108,7 +111,7 @@ Work Mesh::limit_influence(LeastSquares& system) const {
       // A link that crosses is counted for both of its ends.
       totals[group] += group < nodes.size() ? fresh : fresh / 2;
     });
-    co_yield 300ns;
+    co_yield 1us;
   }
   for (size_t index = 0; index < links.size(); ++index) {
     double scale = 1;
@@ -121,7 +124,7 @@ Work Mesh::limit_influence(LeastSquares& system) const {
       scale = std::min(scale, most * others / share.all);
     });
     system.links[index].sigma /= std::sqrt(scale);
-    co_yield 200ns;
+    co_yield 600ns;
   }
 }
 
