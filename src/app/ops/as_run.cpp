@@ -92,7 +92,11 @@ class AsRun::Accountant {
         settled_until_(now - kStillOnItsWay),
         no_input_(joined(feed.no_input, 0s)),
         on_air_(feed.on_air) {
-    append(on_air_, no_input_);
+    // An edge that is shut down after the last frame is not absent from anything.
+    const UtcTime last_frame =
+        on_air_.empty() ? UtcTime{} : std::ranges::max(on_air_, {}, &Span::to).to;
+    std::ranges::copy_if(no_input_, std::back_inserter(on_air_),
+                         [&](const Span& span) { return span.to <= last_frame; });
     on_air_ = joined(std::move(on_air_), kSeam);
   }
 

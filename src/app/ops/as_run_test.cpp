@@ -26,7 +26,7 @@ class AsRunTest : public testing::Test {
  protected:
   ~AsRunTest() override { fs::remove_all(root_); }
 
-  NodeEntry entry(std::string site, std::string_view kind, Duration from, Duration to) {
+  NodeEntry entry(const std::string& site, std::string_view kind, Duration from, Duration to) {
     const auto first = static_cast<FrameNumber>(from / kSpan);
     const auto frames = static_cast<std::uint64_t>((to - from) / kSpan);
     const bool gap = kind == kGapEntry;
@@ -197,6 +197,21 @@ TEST_F(AsRunTest, ARecordOfTheFirstReleaseGivesTheFiguresThatItGaveThen) {
     }
     EXPECT_EQ(text, expected);
   }
+}
+
+TEST_F(AsRunTest, ASourceOfNamedFeedsSealsToo) {
+  key_ = authority_.admit_source("main", std::vector<std::string>{"semi"}, key_.secret, {}, kStart);
+  write("one", match());
+  EXPECT_EQ(proof(), Proof::kSealed);
+}
+
+TEST_F(AsRunTest, ADeadSiteIsAbsentFromAPauseInTheInputButNotFromTheSilenceAtTheEnd) {
+  std::vector entries{entry("main", kOnAirEntry, 0s, 5s), entry("main", kOnAirEntry, 5s, 8s),
+                      entry("main", kOnAirEntry, 8s, 10s), entry("main", kOnAirEntry, 10s, 19s),
+                      entry("lima", kPlayedEntry, 0s, 5s)};
+  entries[1].entry.kind = entries[3].entry.kind = kNoInputEntry;
+  write("one", entries);
+  EXPECT_EQ(total(0s, 1h).unrecorded, 5s);
 }
 
 TEST_F(AsRunTest, KeepsTwoFeedsApart) {

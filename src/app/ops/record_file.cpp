@@ -146,7 +146,12 @@ class FolderReader {
 fs::path record_folder(const fs::path& state_dir) { return state_dir / "as-run"; }
 
 RecordFiles::RecordFiles(fs::path folder, Credentials signer)
-    : folder_(std::move(folder)), signer_(std::move(signer)) {}
+    : folder_(std::move(folder)), signer_(std::move(signer)) {
+  // A source of named feeds has a signing key for each, and none of its own.
+  if (!signer_.certificate.can_sign() && !signer_.feeds.empty()) {
+    signer_ = signer_.for_feed(signer_.feeds.front().feed).value();
+  }
+}
 
 RecordFiles::File& RecordFiles::file_for(const std::string& day) {
   // A file that has been moved away or cut short is not ours to go on with.
