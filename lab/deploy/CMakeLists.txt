@@ -1,2 +1,2 @@
 find_package(tomlplusplus REQUIRED)
-lockstep_module(deploy lockstep_world lockstep_config lockstep_keys tomlplusplus::tomlplusplus)
+lockstep_module(deploy lockstep_world lockstep_plan tomlplusplus::tomlplusplus)

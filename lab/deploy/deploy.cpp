@@ -7,14 +7,11 @@
 #include <sstream>
 
 #include "app/config/config.h"
-#include "app/keys/key_file.h"
 #include "lab/deploy/node_file.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep::lab {
 namespace {
-
-constexpr Duration kKeyLife = 24h * 365;
 
 /// Port 0 if `text` has none.
 std::optional<HostPort> parse_place(const std::string& text) {
@@ -85,11 +82,68 @@ Places parse_places(const std::vector<std::string>& words) {
   return places;
 }
 
-Authority authority_in(const std::filesystem::path& folder) {
-  const std::filesystem::path path = folder / "feed.admitting-key";
-  if (!exists(path))
-    save_authority(path, {.feed = std::string(kMainFeed), .secret = random_seed()});
-  return load_authority(path);
+std::string url_of(std::string_view first_place, size_t feed) {
+  Address address = *Address::parse(first_place);
+  address.port += feed;
+  return "udp://" + address.to_string();
+}
+
+toml::table host_in_plan(const World& world, NodeIndex node, const Places& places) {
+  NodeFile file;
+  file.settings = world.settings(node, [](NodeLine) { return Address{}; });
+  file.listen = listen_for(places);
+  // The scenario's own addresses mean nothing on other machines.
+  file.settings.public_address.reset();
+  toml::array addresses;
+  for (const HostPort& place : places) {
+    addresses.push_back(place.to_string());
+    if (places.size() > 1) file.lines.emplace_back(place.host, "");
+  }
+  toml::table host = host_table(file);
+  host.insert("address", addresses);
+  if (world.nodes()[node].role != Role::kEdge) return host;
+  toml::array takes;
+  for (size_t feed = 0; feed < world.feeds(); ++feed) {
+    if (world.may_have(node, feed)) takes.push_back(world.feed_name(feed));
+  }
+  host.insert("takes", takes);
+  return host;
+}
+
+/// The plan that an operator would write for `world`.
+toml::table plan_of(const World& world, const std::vector<Places>& places) {
+  std::map<Role, toml::table> hosts;
+  toml::array sources;
+  for (NodeIndex node = 0; node < world.size(); ++node) {
+    const NodeSpec& spec = world.nodes()[node];
+    hosts[spec.role].insert(spec.name, host_in_plan(world, node, places[node]));
+    if (spec.role == Role::kSource) sources.push_back(spec.name);
+  }
+  toml::table feeds;
+  toml::array rights;
+  for (size_t feed = 0; feed < world.feeds(); ++feed) {
+    feeds.insert(world.feed_name(feed),
+                 toml::table{{"sources", sources},
+                             {"input", url_of(kDeployedInput, feed)},
+                             {"outputs", toml::array{url_of(kDeployedOutput, feed)}}});
+    std::set<std::string> regions;
+    for (NodeIndex node = 0; node < world.size(); ++node) {
+      const NodeSpec& spec = world.nodes()[node];
+      if (spec.role != Role::kEdge || !world.may_have(node, feed)) continue;
+      regions.emplace(feed == 0 ? kEvery : world.scenario().regions[spec.region].name);
+    }
+    toml::array to;
+    for (const std::string& region : regions) to.push_back(region);
+    if (!to.empty()) rights.push_back(toml::table{{"feeds", world.feed_name(feed)}, {"to", to}});
+  }
+  toml::table plan{{"name", kMainFeed},
+                   {"latency", fmt::format("{} ms", to_ms(world.scenario().latency))},
+                   {"feeds", feeds},
+                   {"sources", hosts[Role::kSource]},
+                   {"relays", hosts[Role::kRelay]},
+                   {"edges", hosts[Role::kEdge]}};
+  if (world.feeds() > 1) plan.insert("rights", rights);
+  return plan;
 }
 
 }  // namespace
@@ -129,30 +183,17 @@ std::vector<Places> read_hosts(const World& world, std::istream& lines,
   return places;
 }
 
-void deploy(const World& world, const std::vector<Places>& places,
-            const std::filesystem::path& folder) {
+Rollout deploy(const World& world, const std::vector<Places>& places,
+               const std::filesystem::path& folder) {
+  std::ostringstream text;
+  text << plan_of(world, places);
+  Document document("the scenario's plan", text.str());
+  const Plan plan = read_plan(document);
   create_directories(folder);
-  const Authority authority = authority_in(folder);
-  const UtcTime now = utc_now();
-  for (NodeIndex node = 0; node < world.size(); ++node) {
-    const Role role = world.nodes()[node].role;
-    const auto url_of = [role](size_t feed) {
-      Address address = *Address::parse(role == Role::kSource ? kDeployedInput : kDeployedOutput);
-      address.port += feed;
-      return "udp://" + address.to_string();
-    };
-    NodeFile file = describe_node(world, node, url_of, [&](NodeIndex other) {
-      std::vector<std::string> texts;
-      for (const HostPort& place : places[other]) texts.push_back(place.to_string());
-      return texts;
-    });
-    file.listen = listen_for(places[node]);
-    for (const HostPort& place : places[node]) {
-      if (places[node].size() > 1) file.lines.emplace_back(place.host, "");
-    }
-    if (role == Role::kSource) file.rights = world.rights(authority, now);
-    write_node(folder, file, world.admit(authority, node, random_seed(), now, now + kKeyLife));
-  }
+  return roll_out(plan,
+                  {.admitting_key = folder / "feed.admitting-key",
+                   .stem_of = [&](const std::string& host) { return folder / host; }},
+                  utc_now(), Writing::kFiles);
 }
 
 }  // namespace lockstep::lab

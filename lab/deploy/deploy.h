@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <istream>
 
+#include "app/plan/rollout.h"
 #include "lab/world/world.h"
 #include "os/net/socket_address.h"
 
@@ -22,9 +23,9 @@ using Places = std::vector<HostPort>;
 std::vector<Places> read_hosts(const World& world, std::istream& lines,
                                const std::string& file_name);
 
-/// Writes each node's file and key into `folder`, with the feed's admitting key. An admitting key
-/// that is there already is kept and used, so nodes deployed earlier stay part of the feed.
-void deploy(const World& world, const std::vector<Places>& places,
-            const std::filesystem::path& folder);
+/// Turns `world` into a plan, and writes each node's files into `folder`, with the admitting key.
+/// Keys that are there already are kept, and nodes that `world` no longer has are revoked.
+Rollout deploy(const World& world, const std::vector<Places>& places,
+               const std::filesystem::path& folder);
 
 }  // namespace lockstep::lab

@@ -26,25 +26,11 @@ void add_rates(const auto& settings, toml::table& table) {
 }
 
 toml::table to_table(const NodeFile& file) {
-  const NodeSettings& settings = file.settings;
-  toml::table table{
-      {"key", file.name + ".key"}, {"region", settings.region}, {"listen", file.listen}};
+  toml::table table = host_table(file);
+  table.insert("key", file.name + ".key");
   toml::array join;
   for (const std::string& place : file.join) join.push_back(place);
   if (!join.empty()) table.insert("join", join);
-
-  add_rates(settings, table);
-  toml::array lines;
-  for (const auto& [address, public_address] : file.lines) {
-    toml::table line{{"name", fmt::format("line-{}", lines.size())}, {"address", address}};
-    if (!public_address.empty()) line.insert("public_address", public_address);
-    if (lines.size() < settings.lines.size()) add_rates(settings.lines[lines.size()], line);
-    lines.push_back(std::move(line));
-  }
-  if (!lines.empty()) table.insert("lines", lines);
-  if (settings.public_address) table.insert("public_address", settings.public_address->to_string());
-  if (settings.site) table.insert("site", *settings.site);
-  if (settings.trusted_clock) table.insert("trusted_clock", true);
   if (!file.rights.empty()) table.insert("rights", file.name + ".rights");
   toml::table extra_feeds;
   for (const auto& [name, url] : file.feeds) {
@@ -70,6 +56,24 @@ toml::table to_table(const NodeFile& file) {
 }
 
 }  // namespace
+
+toml::table host_table(const NodeFile& file) {
+  const NodeSettings& settings = file.settings;
+  toml::table table{{"region", settings.region}, {"listen", file.listen}};
+  add_rates(settings, table);
+  toml::array lines;
+  for (const auto& [address, public_address] : file.lines) {
+    toml::table line{{"name", fmt::format("line-{}", lines.size())}, {"address", address}};
+    if (!public_address.empty()) line.insert("public_address", public_address);
+    if (lines.size() < settings.lines.size()) add_rates(settings.lines[lines.size()], line);
+    lines.push_back(std::move(line));
+  }
+  if (!lines.empty()) table.insert("lines", lines);
+  if (settings.public_address) table.insert("public_address", settings.public_address->to_string());
+  if (settings.site) table.insert("site", *settings.site);
+  if (settings.trusted_clock) table.insert("trusted_clock", true);
+  return table;
+}
 
 NodeFile describe_node(const World& world, NodeIndex node,
                        const std::function<std::string(size_t feed)>& url_of,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <toml++/toml.h>
+
 #include <filesystem>
 
 #include "app/ops/settings.h"
@@ -33,6 +35,9 @@ struct NodeFile {
 NodeFile describe_node(const World& world, NodeIndex node,
                        const std::function<std::string(size_t feed)>& url_of,
                        const std::function<std::vector<std::string>(NodeIndex)>& places_of);
+
+/// The keys that concern the host alone, and no other node or feed.
+toml::table host_table(const NodeFile& file);
 
 /// Writes NAME.toml, NAME.key and any NAME.rights, over any that are there.
 void write_node(const std::filesystem::path& folder, const NodeFile& file,

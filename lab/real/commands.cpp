@@ -78,11 +78,11 @@ void add_deploy(CLI::App& app) {
   command->callback([options] {
     const World world(load_scenario(options->scenario, {}, Needs::kNodesOnly));
     std::ifstream hosts(options->hosts);
-    deploy(world, read_hosts(world, hosts, options->hosts), options->out);
+    const Rollout rollout = deploy(world, read_hosts(world, hosts, options->hosts), options->out);
     fmt::print(
         "Wrote {} nodes to {}. Copy the files NAME.* to each machine, and there run\n"
-        "`lockstep run NAME.toml`. Keep feed.admitting-key, which admits nodes, off them.\n",
-        world.size(), options->out);
+        "`lockstep run NAME.toml`. Keep feed.admitting-key, which admits nodes, off them.\n{}",
+        world.size(), options->out, rollout.text());
   });
 }
 

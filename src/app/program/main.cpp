@@ -6,6 +6,7 @@
 #include "app/doctor/commands.h"
 #include "app/keys/commands.h"
 #include "app/ops/commands.h"
+#include "app/plan/commands.h"
 #include "app/program/node_commands.h"
 
 int main(int argc, char** argv) {
@@ -14,6 +15,7 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", "lockstep " LOCKSTEP_VERSION);
   app.require_subcommand(1);
   app.failure_message(CLI::FailureMessage::help);
+  lockstep::add_plan_command(app);
   lockstep::add_node_commands(app);
   lockstep::add_key_commands(app);
   lockstep::add_ops_commands(app);

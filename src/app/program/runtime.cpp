@@ -41,8 +41,16 @@ Runtime::Runtime(Config config, const Signals& signals, EventSink& log)
 
 void Runtime::instruct_host(const Config& config) {
   for (const auto* records : {&config.revocations, &config.rights}) {
-    for (const ControlRecord& record : *records)
-      host_.control().issue(local_now(), utc_now(), record);
+    try {
+      for (const ControlRecord& record : *records) {
+        host_.control().issue(local_now(), utc_now(), record);
+      }
+    } catch (const std::runtime_error& error) {
+      report({.severity = Severity::kError,
+              .name = "record_refused",
+              .message = std::string("one of the file's rights or revocations was refused: ") +
+                         error.what()});
+    }
   }
   std::vector<FeedSettings> feeds;
   feeds.reserve(config.feeds.size());

@@ -1,0 +1,5 @@
+find_package(CLI11 REQUIRED)
+lockstep_module(plan lockstep_config lockstep_keys CLI11::CLI11)
+if(BUILD_TESTING)
+  target_link_libraries(plan_test PRIVATE lockstep_deploy)
+endif()

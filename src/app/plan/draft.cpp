@@ -1,0 +1,83 @@
+#include "app/plan/draft.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <sstream>
+
+namespace lockstep {
+namespace {
+
+std::string scalar_text(const toml::node& value) {
+  std::ostringstream text;
+  // With no flags, a string takes one line, in the double quotes that the manual uses.
+  text << toml::toml_formatter(value, toml::format_flags::none);
+  return text.str();
+}
+
+std::string key_text(std::string_view key) {
+  const bool is_bare = !key.empty() && std::ranges::all_of(key, [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '-' || c == '_';
+  });
+  return is_bare ? std::string(key) : scalar_text(toml::value<std::string>(key));
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): the parser limits the depth.
+std::string one_line(const toml::node& value) {
+  std::vector<std::string> items;
+  if (const toml::array* array = value.as_array()) {
+    for (const toml::node& item : *array) items.push_back(one_line(item));
+    return fmt::format("[{}]", fmt::join(items, ", "));
+  }
+  if (const toml::table* table = value.as_table()) {
+    for (const auto& [key, item] : *table) items.push_back(key_text(key) + " = " + one_line(item));
+    return fmt::format("{{{}}}", fmt::join(items, ", "));
+  }
+  return scalar_text(value);
+}
+
+bool starts_with(const Draft::Key& key, const Draft::Key& start) {
+  return std::ranges::mismatch(key, start).in2 == start.end();
+}
+
+}  // namespace
+
+// NOLINTNEXTLINE(misc-no-recursion): the parser limits the depth.
+void Draft::set(const Key& key, const toml::node& value, size_t plan_line) {
+  const toml::table* table = value.as_table();
+  if (table != nullptr && !table->empty()) {
+    for (const auto& [name, item] : *table) {
+      Key inner = key;
+      inner.emplace_back(name.str());
+      set(inner, item);
+    }
+    return;
+  }
+  const auto is_within = [&](const auto& held) { return starts_with(held.first, key); };
+  if (table != nullptr && std::ranges::any_of(values_, is_within)) return;
+  std::erase_if(values_,
+                [&](const auto& held) { return is_within(held) || starts_with(key, held.first); });
+  values_[key] = {one_line(value), plan_line};
+}
+
+std::string Draft::text() const {
+  std::string text;
+  for (const auto& [key, value] : values_) {
+    Key parts(key.size());
+    std::ranges::transform(key, parts.begin(), key_text);
+    text += fmt::format("{} = {}\n", fmt::join(parts, "."), value.text);
+  }
+  return text;
+}
+
+Config Draft::check(const Credentials& key, Document& plan, size_t host_line) const {
+  Document file("node.toml", text() + "key = \"its key\"\n");
+  Config config = read_config_for(key, file);
+  std::vector<size_t> plan_lines{host_line};
+  for (const auto& [name, value] : values_) plan_lines.push_back(value.plan_line);
+  plan_lines.push_back(host_line);
+  for (const auto& [line, message] : file.complaints()) plan.complain(plan_lines.at(line), message);
+  return config;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,365 @@
+#include "app/plan/plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "app/config/values.h"
+#include "app/plan/draft.h"
+#include "app/plan/joins.h"
+#include "app/plan/names.h"
+#include "app/plan/plan_rights.h"
+#include "core/host/messages.h"
+
+namespace lockstep {
+namespace {
+
+struct RoleKeys {
+  Role role;
+  std::string_view table;
+  std::string_view example;
+};
+
+constexpr std::array kRoles{
+    RoleKeys{Role::kSource, "sources", R"({ stadium = { address = "stadium.example.net" } })"},
+    RoleKeys{Role::kRelay, "relays", R"({ relay-1 = { address = "relay-1.example.net" } })"},
+    RoleKeys{Role::kEdge, "edges", R"({ oslo = { region = "europe" } })"}};
+
+/// Why a key of a node's file cannot be given in a host's table, or nothing.
+std::string_view objection_to(std::string_view key) {
+  if (key == "key" || key == "rights" || key == "revocations") {
+    return "the plan writes this itself; remove it";
+  }
+  if (key == "standby") return "a feed's first source leads, and the others stand by; remove it";
+  if (key == "latency" || key == "packet_size") {
+    return "all of a feed's sources must agree on it; move it to the feed's table";
+  }
+  return {};
+}
+
+/// A host's own line to its encoder or decoders may differ from the rest.
+bool is_set_for_each_feed(std::string_view key) {
+  return key == "input" || key == "outputs" || key == "encoder_delay";
+}
+
+size_t line_of(const Setting& setting) { return setting.node().source().begin.line; }
+
+/// Entries under their own names, which are what a complaint about one should quote.
+std::vector<Setting> named_entries(const Setting& table, std::string_view example = "{}") {
+  std::vector<Setting> entries;
+  for (const auto& [name, entry] : table.entries()) {
+    const std::string_view key = table.node().as_table()->find(name)->first.str();
+    entries.emplace_back(table.document(), entry.node(), key, example);
+  }
+  return entries;
+}
+
+toml::array to_array(const std::vector<std::string>& texts) {
+  toml::array array;
+  for (const std::string& text : texts) array.push_back(text);
+  return array;
+}
+
+/// "HOST" or "HOST:PORT". An IPv6 address alone needs no brackets.
+std::optional<HostPort> read_address(const Setting& setting) {
+  const std::string text = setting.node().value_or(std::string{});
+  const std::string port = fmt::format(":{}", kDefaultPort);
+  const bool is_v6 = Address::parse("[" + text + "]" + port).has_value();
+  auto place = HostPort::parse(is_v6 ? "[" + text + "]" + port : text);
+  if (!place) place = HostPort::parse(text + port);
+  if (place && place->port != 0 && !place->host.empty() && place->host != "::" &&
+      place->host != "0.0.0.0") {
+    return place;
+  }
+  setting.reject(R"("HOST" or "HOST:PORT" as others reach it, or a list with one for each line)");
+  return std::nullopt;
+}
+
+class PlanReader {
+ public:
+  explicit PlanReader(Document& document) : document_(document), top_(document) {}
+
+  Plan read() && {
+    if (const auto setting = top_.require("name", R"("cup")")) {
+      const std::optional<std::string> name = setting->text();
+      if (name && !is_valid_name(*name)) setting->reject(kNameRule);
+      plan_.name = name.value_or("");
+    }
+    latency_ = top_.find("latency", R"("1200 ms")");
+    read_hosts();
+    read_feeds();
+    priority_ = top_.find("priority", R"(["match-a", "match-b"])");
+    if (priority_) read_names(*priority_, "feed", plan_.feeds);
+    for (size_t host = 0; host < plan_.hosts.size(); ++host) choose_feeds(host);
+    if (const auto setting = top_.find("rights", R"([{ feeds = "match-a", to = "oslo" }])")) {
+      plan_.rights = read_rights(*setting, plan_);
+      plan_.warnings = warn_of_unused(*plan_.rights, plan_);
+    }
+    top_.reject_unknown_keys();
+    for (size_t host = 0; host < plan_.hosts.size(); ++host) write_file(host);
+    document_.throw_complaints();
+    return std::move(plan_);
+  }
+
+ private:
+  /// Where a host's settings stand.
+  struct HostTables {
+    Setting own;
+    /// [every.ROLE], which `own` overrides.
+    std::optional<Setting> shared;
+
+    [[nodiscard]] std::optional<Setting> find(std::string_view key,
+                                              std::string_view example) const {
+      auto setting = Section(own).find(key, example);
+      return setting || !shared ? setting : Section(*shared).find(key, example);
+    }
+  };
+
+  struct FeedTable {
+    size_t line = 0;
+    /// The first leads.
+    std::vector<std::string> sources;
+    std::vector<Setting> for_sources;
+    std::optional<Setting> outputs;
+  };
+
+  void read_hosts() {
+    const auto every = top_.find("every", R"({ relay = { uplink = "1 Gbps" } })");
+    std::optional<Section> shared;
+    if (every) shared.emplace(*every);
+    for (const auto& [role, key, example] : kRoles) {
+      const auto defaults = shared ? shared->find(to_string(role), "{}") : std::nullopt;
+      const auto table =
+          role == Role::kSource ? top_.require(key, example) : top_.find(key, example);
+      if (!table) continue;
+      for (const Setting& own : named_entries(*table, R"({ address = "host.example.net" })")) {
+        if (own.node().is_table()) {
+          add_host(role, {own, defaults});
+        } else {
+          own.reject("a table");
+        }
+      }
+    }
+    if (shared) shared->reject_unknown_keys();
+    for (size_t host = 0; host < plan_.hosts.size(); ++host) check_site(host);
+  }
+
+  void add_host(Role role, const HostTables& tables) {
+    PlannedHost host{.name = std::string(tables.own.key()), .role = role};
+    if (!is_valid_name(host.name)) {
+      return tables.own.complain(fmt::format("a host's name has {}", kNameRule));
+    }
+    if (std::ranges::count(plan_.hosts, host.name, &PlannedHost::name) > 0) {
+      return tables.own.complain("another host has this name; rename one of them");
+    }
+    const auto text_of = [&](std::string_view key, const std::string& fallback) {
+      const auto setting = tables.find(key, "");
+      return setting ? setting->node().value_or(fallback) : fallback;
+    };
+    host.region = text_of("region", "");
+    host.site = text_of("site", host.name);
+    constexpr std::string_view kExample = R"("host.example.net")";
+    Section own(tables.own);
+    if (const auto setting = role == Role::kEdge ? own.find("address", kExample)
+                                                 : own.require("address", kExample)) {
+      read_addresses(*setting, host);
+    }
+    // So that the mistake is not reported again in the `join` of every other host.
+    if (host.addresses.empty() && role != Role::kEdge) host.addresses = {{"unknown", kDefaultPort}};
+    plan_.hosts.push_back(std::move(host));
+    tables_.push_back(tables);
+  }
+
+  void read_addresses(const Setting& setting, PlannedHost& host) {
+    if (setting.items().empty() || setting.items().size() > kMaxLines) {
+      return setting.reject(fmt::format("a list of 1 to {}", kMaxLines));
+    }
+    for (const Setting& item : setting.items()) {
+      const std::optional<HostPort> place = read_address(item);
+      if (!place) continue;
+      host.addresses.push_back(*place);
+      // Edges may share an address, behind one NAT.
+      if (host.role == Role::kEdge) continue;
+      if (const auto [other, is_new] = servers_.emplace(*place, host.name); !is_new) {
+        item.complain(other->second + " has this address and port too; give each its own");
+      }
+    }
+  }
+
+  /// A right that names a site must not be taken for one of an edge elsewhere.
+  void check_site(size_t index) {
+    const PlannedHost& host = plan_.hosts[index];
+    const auto namesake = std::ranges::find(plan_.hosts, host.site, &PlannedHost::name);
+    if (namesake == plan_.hosts.end() || namesake->site == host.site) return;
+    tables_[index].own.complain(fmt::format(
+        "its site {} is also the name of an edge at another site; rename one of them", host.site));
+  }
+
+  void read_feeds() {
+    constexpr std::string_view kExample =
+        R"({ match-a = { sources = "stadium", input = "rtp://127.0.0.1:5000" } })";
+    const auto tables = top_.require("feeds", kExample);
+    if (!tables) return;
+    std::vector<std::string> sources;
+    for (const PlannedHost& host : plan_.hosts) {
+      if (host.role == Role::kSource) sources.push_back(host.name);
+    }
+    for (const Setting& table : named_entries(*tables, R"({ sources = "stadium" })")) {
+      if (is_valid_name(table.key())) {
+        plan_.feeds.emplace_back(table.key());
+        feeds_[plan_.feeds.back()] = read_feed(table, sources);
+      } else {
+        table.complain(fmt::format("a feed's name has {}", kNameRule));
+      }
+    }
+    if (plan_.feeds.empty() || plan_.feeds.size() > kMaxFeeds) {
+      tables->reject(fmt::format("a table of 1 to {} feeds", kMaxFeeds));
+    }
+  }
+
+  FeedTable read_feed(const Setting& table, const std::vector<std::string>& sources) {
+    Section section(table);
+    FeedTable feed{.line = line_of(table), .outputs = section.find("outputs", "")};
+    if (const auto setting = section.require("sources", R"(["stadium", "stadium-spare"])")) {
+      feed.sources = read_names(*setting, "source", sources);
+      sources_are_known_ = sources_are_known_ && feed.sources.size() == setting->items().size();
+    } else {
+      sources_are_known_ = false;
+    }
+    if (latency_) feed.for_sources.push_back(*latency_);
+    for (const std::string_view key : {"input", "latency", "encoder_delay", "packet_size"}) {
+      if (const auto setting = section.find(key, "")) feed.for_sources.push_back(*setting);
+    }
+    section.reject_unknown_keys(&top_);
+    return feed;
+  }
+
+  /// An edge lists even the feeds that it has no right to, so that a new right needs no reload.
+  void choose_feeds(size_t index) {
+    PlannedHost& host = plan_.hosts[index];
+    const auto takes = tables_[index].find("takes", R"(["match-a"])");
+    if (host.role == Role::kEdge) {
+      host.feeds = takes ? read_names(*takes, "feed", plan_.feeds) : plan_.feeds;
+      return;
+    }
+    if (takes) takes->complain("only an edge has this; remove it");
+    std::ranges::copy_if(plan_.feeds, std::back_inserter(host.feeds), [&](const std::string& feed) {
+      return contains(feeds_.at(feed).sources, host.name);
+    });
+    if (host.role == Role::kSource && host.feeds.empty() && !feeds_.empty() && sources_are_known_) {
+      tables_[index].own.complain("no feed has it among its sources; add it to one, or remove it");
+    }
+  }
+
+  /// A node's file has the keys of the feed that bears the plan's name at its top.
+  [[nodiscard]] Draft::Key key_in(const std::string& feed, std::string_view key) const {
+    if (feed == plan_.name) return {std::string(key)};
+    return {"feeds", feed, std::string(key)};
+  }
+
+  void add_feeds(const PlannedHost& host, Draft& draft) const {
+    const bool has_own = contains(host.role == Role::kRelay ? plan_.feeds : host.feeds, plan_.name);
+    if (!has_own) draft.set({"feeds"}, toml::table{}, 0);
+    for (const std::string& name : host.feeds) {
+      const FeedTable& feed = feeds_.at(name);
+      if (host.role == Role::kEdge) {
+        draft.set(key_in(name, "outputs"), toml::array{}, feed.line);
+        if (feed.outputs) draft.set(key_in(name, "outputs"), feed.outputs->node());
+        continue;
+      }
+      if (name != plan_.name) draft.set({"feeds", name}, toml::table{}, feed.line);
+      for (const Setting& setting : feed.for_sources) {
+        draft.set(key_in(name, setting.key()), setting.node());
+      }
+      if (feed.sources.front() != host.name) {
+        draft.set(key_in(name, "standby"), toml::value(true), feed.line);
+      }
+    }
+  }
+
+  void add_table(const PlannedHost& host, const Setting& table, bool is_own, Draft& draft) const {
+    for (const Setting& setting : named_entries(table)) {
+      const std::string key(setting.key());
+      if (key == "takes" || (key == "address" && is_own)) continue;
+      if (key == "feeds") {
+        for (const Setting& feed : named_entries(setting)) add_to_feed(host, feed, is_own, draft);
+      } else if (is_set_for_each_feed(key)) {
+        setting.complain(fmt::format("say which feed it is for, as in feeds.NAME.{}", key));
+      } else if (!objection_to(key).empty()) {
+        setting.complain(objection_to(key));
+      } else {
+        draft.set({key}, setting.node());
+      }
+    }
+  }
+
+  void add_to_feed(const PlannedHost& host, const Setting& table, bool is_own, Draft& draft) const {
+    const std::string feed(table.key());
+    if (!check_known(table, feed, "feed", plan_.feeds)) return;
+    if (!contains(host.feeds, feed)) {
+      if (is_own) table.complain(host.name + " neither publishes nor takes this feed");
+      return;
+    }
+    for (const Setting& setting : named_entries(table)) {
+      if (objection_to(setting.key()).empty()) {
+        draft.set(key_in(feed, setting.key()), setting.node());
+      } else {
+        setting.complain(objection_to(setting.key()));
+      }
+    }
+  }
+
+  void write_file(size_t index) {
+    PlannedHost& host = plan_.hosts[index];
+    const HostTables& tables = tables_[index];
+    const size_t line = line_of(tables.own);
+    Draft draft;
+    std::vector<std::string> joins;
+    for (const HostPort& place : choose_joins(host, plan_.hosts))
+      joins.push_back(place.to_string());
+    if (!joins.empty()) draft.set({"join"}, to_array(joins), line);
+    if (host.role != Role::kEdge) {
+      draft.set({"listen"}, toml::value(fmt::format(":{}", host.addresses.front().port)), line);
+    }
+    if (priority_) draft.set({"priority"}, priority_->node());
+    add_feeds(host, draft);
+    if (tables.shared) add_table(host, *tables.shared, false, draft);
+    add_table(host, tables.own, true, draft);
+    host.text = draft.text();
+
+    const Authority stand_in{.feed = plan_.name};
+    const bool publishes = host.role == Role::kSource && !host.feeds.empty();
+    const Config config =
+        draft.check(publishes ? stand_in.admit_source(host.name, host.feeds, {}, {}, {})
+                              : stand_in.admit(host.name, host.role, {}, {}, {}),
+                    document_, line);
+    for (const FeedConfig& feed : config.feeds) {
+      for (const auto* urls : {&feed.inputs, &feed.outputs}) {
+        for (const StreamUrl& url : *urls) {
+          const std::string warning = url.name + ": " + url.caution;
+          if (!url.caution.empty() && !contains(plan_.warnings, warning)) {
+            plan_.warnings.push_back(warning);
+          }
+        }
+      }
+    }
+  }
+
+  Document& document_;
+  Section top_;
+  Plan plan_;
+  /// One for each of the plan's hosts.
+  std::vector<HostTables> tables_;
+  std::map<std::string, FeedTable> feeds_;
+  std::map<HostPort, std::string> servers_;
+  std::optional<Setting> latency_;
+  std::optional<Setting> priority_;
+  /// False if a feed's list of sources has a mistake, which may be why a source seems idle.
+  bool sources_are_known_ = true;
+};
+
+}  // namespace
+
+Plan read_plan(Document& document) { return PlanReader(document).read(); }
+
+}  // namespace lockstep

@@ -1,0 +1,42 @@
+#pragma once
+
+// A plan is one file for a whole tournament: its hosts, feeds and rights.
+//
+// It knows only what lies between hosts: who publishes what, who calls whom, and who may watch. All
+// else in a host's table is passed on to that host's file, and the node's own reader checks it
+// there. So the two cannot disagree, and a new setting needs nothing here.
+
+#include "app/config/config.h"
+#include "core/control/rights.h"
+
+namespace lockstep {
+
+struct PlannedHost {
+  std::string name;
+  Role role = Role::kEdge;
+  std::string region;
+  /// An edge's. It is the edge's own name unless the plan gives another.
+  std::string site;
+  /// Where it is reached on each of its lines. An edge needs none.
+  std::vector<HostPort> addresses;
+  /// Those that a source publishes, or that an edge takes whenever it has the right.
+  std::vector<std::string> feeds;
+  /// Its node file, but for the lines that name other files.
+  std::string text;
+};
+
+struct Plan {
+  std::string name;
+  std::vector<std::string> feeds;
+  /// Sources, then relays, then edges.
+  std::vector<PlannedHost> hosts;
+  /// Without a table, every edge has every feed.
+  std::optional<Rights> rights;
+  /// What is allowed, but probably not meant.
+  std::vector<std::string> warnings;
+};
+
+/// Throws std::runtime_error, with a line for each mistake that gives its place and its cure.
+Plan read_plan(Document& document);
+
+}  // namespace lockstep

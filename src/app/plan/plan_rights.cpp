@@ -1,0 +1,143 @@
+#include "app/plan/plan_rights.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "app/plan/names.h"
+#include "core/base/utc_text.h"
+
+namespace lockstep {
+namespace {
+
+/// The edges in each site, or in each region.
+using Groups = std::map<std::string, std::vector<std::string>>;
+
+Groups group_edges(const Plan& plan, std::string PlannedHost::* by) {
+  Groups groups;
+  for (const PlannedHost& host : plan.hosts) {
+    if (host.role == Role::kEdge && !(host.*by).empty()) groups[host.*by].push_back(host.name);
+  }
+  for (auto& [name, edges] : groups) std::ranges::sort(edges);
+  return groups;
+}
+
+/// A time without its zone is refused: a right that ends hours early takes a site off air.
+UtcTime read_date(const Setting& setting, UtcTime fallback) {
+  std::optional<UtcTime> date;
+  if (const auto text = setting.node().value_exact<std::string>(); text && text->ends_with('Z')) {
+    date = parse_utc(*text);
+  } else if (const auto given = setting.node().value_exact<toml::date_time>();
+             given && given->offset) {
+    date = parse_utc(fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}", given->date.year,
+                                 given->date.month, given->date.day, given->time.hour,
+                                 given->time.minute, given->time.second));
+    if (date) *date -= 1min * given->offset->minutes;
+  }
+  if (date && Period{}.contains(*date)) return *date;
+  setting.reject("a date before 2067 and a time, with Z for UTC or an offset such as +02:00");
+  return fallback;
+}
+
+class RightsReader {
+ public:
+  explicit RightsReader(const Plan& plan)
+      : sites_(group_edges(plan, &PlannedHost::site)),
+        regions_(group_edges(plan, &PlannedHost::region)),
+        edges_(group_edges(plan, &PlannedHost::name)),
+        feeds_(plan.feeds) {
+    feeds_.emplace_back(kEvery);
+    for (const Groups* groups : {&sites_, &regions_, &edges_}) {
+      for (const auto& [name, edges] : *groups) holders_.push_back(name);
+    }
+    // Every site is in the table, so that `lockstep grant` can name it too.
+    for (const auto& [name, edges] : sites_) define(name, edges);
+  }
+
+  Rights read(const Setting& setting) && {
+    for (const Setting& item : setting.items()) read_grant(item);
+    for (const auto& [name, edges] : groups_) rights_.sites.push_back({name, edges});
+    return std::move(rights_);
+  }
+
+ private:
+  void read_grant(const Setting& item) {
+    Section section(item);
+    const auto feeds = section.require("feeds", R"(["match-a"])");
+    const auto to = section.require("to", R"(["oslo", "europe"])");
+    const auto from = section.find("from", "2027-06-14T18:30:00Z");
+    const auto until = section.find("until", "2027-06-14T22:00:00Z");
+    section.reject_unknown_keys();
+
+    Period period;
+    if (from) period.from = read_date(*from, period.from);
+    if (until) period.until = read_date(*until, period.until);
+    if (until && period.until <= period.from) until->complain("it must be later than from");
+    const std::vector<std::string> holders =
+        to ? read_names(*to, "site, edge or region of edges", holders_)
+           : std::vector<std::string>{};
+    for (const std::string& holder : holders) resolve(*to, holder);
+    if (!feeds) return;
+    for (const std::string& feed : read_names(*feeds, "feed", feeds_)) {
+      rights_.grants.push_back({feed, holders, period});
+    }
+  }
+
+  /// The signed table knows only sites and edges, so a region goes into it as a site.
+  void resolve(const Setting& place, const std::string& holder) {
+    const auto region = regions_.find(holder);
+    if (region == regions_.end()) return;
+    const Groups& namesakes = sites_.contains(holder) ? sites_ : edges_;
+    if (namesakes.contains(holder) && namesakes.at(holder) != region->second) {
+      place.complain(holder + " is both a region and a site or edge; rename one of them");
+    } else if (!is_valid_name(holder)) {
+      place.complain(fmt::format("a region that has rights needs a name of {}", kNameRule));
+    }
+    define(holder, region->second);
+  }
+
+  void define(const std::string& name, const std::vector<std::string>& edges) {
+    if (edges != std::vector{name}) groups_[name] = edges;
+  }
+
+  Groups sites_;
+  Groups regions_;
+  Groups edges_;
+  std::vector<std::string> feeds_;
+  std::vector<std::string> holders_{std::string(kEvery)};
+  Groups groups_;
+  Rights rights_;
+};
+
+}  // namespace
+
+Rights read_rights(const Setting& setting, const Plan& plan) {
+  return RightsReader(plan).read(setting);
+}
+
+std::vector<std::string> warn_of_unused(const Rights& rights, const Plan& plan) {
+  const RightsIndex index(rights);
+  std::vector<std::string> idle_edges;
+  std::set<std::string> idle_feeds(plan.feeds.begin(), plan.feeds.end());
+  for (const PlannedHost& host : plan.hosts) {
+    bool gets_any = host.role != Role::kEdge;
+    for (const std::string& feed : host.feeds) {
+      if (host.role != Role::kEdge || !index.allows(node_id(host.name), feed, std::nullopt))
+        continue;
+      gets_any = true;
+      idle_feeds.erase(feed);
+    }
+    if (!gets_any) idle_edges.push_back(host.name);
+  }
+  std::vector<std::string> warnings;
+  if (!idle_edges.empty()) {
+    warnings.push_back(fmt::format("no [[rights]] give a feed to {}", fmt::join(idle_edges, ", ")));
+  }
+  if (!idle_feeds.empty()) {
+    warnings.push_back(
+        fmt::format("no [[rights]] give {} to an edge", fmt::join(idle_feeds, ", ")));
+  }
+  return warnings;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,15 @@
+#pragma once
+
+// A plan's [[rights]], as the table that the admitting key signs.
+
+#include "app/plan/plan.h"
+
+namespace lockstep {
+
+/// Complains of what is wrong. `plan` has its feeds and hosts.
+Rights read_rights(const Setting& setting, const Plan& plan);
+
+/// Names the edges that would never get a feed, and the feeds that nobody would get.
+std::vector<std::string> warn_of_unused(const Rights& rights, const Plan& plan);
+
+}  // namespace lockstep

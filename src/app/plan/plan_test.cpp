@@ -1,0 +1,240 @@
+#include "app/plan/plan.h"
+
+#include <gmock/gmock.h>
+
+#include "app/keys/key_file.h"
+#include "app/plan/rollout.h"
+#include "core/base/utc_text.h"
+#include "lab/deploy/work_folder.h"
+
+namespace lockstep {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr std::string_view kPlan = R"(name = "cup"
+[feeds.match-a]
+sources = ["north", "south"]
+input = "rtp://127.0.0.1:5000"
+outputs = ["udp://127.0.0.1:6000"]
+[feeds.match-b]
+sources = "south"
+input = "rtp://127.0.0.1:5010"
+latency = "2 s"
+[sources]
+north = { address = "192.0.2.1" }
+south = { address = ["192.0.2.2:7100", "[2001:db8::2]:7100"] }
+[every.relay]
+uplink = "1 Gbps"
+[relays]
+relay-1 = { address = "relay-1.example.net" }
+relay-2 = { address = "relay-2.example.net", uplink = "2 Gbps" }
+[edges]
+oslo = { region = "europe" }
+oslo-b = { region = "europe", site = "oslo" }
+lima = { region = "america", feeds.match-a.outputs = "udp://127.0.0.1:6100" }
+[[rights]]
+feeds = "match-a"
+to = "*"
+[[rights]]
+feeds = "match-b"
+to = "europe"
+until = 2027-06-14T22:00:00+02:00
+)";
+
+class PlanTest : public testing::Test {
+ protected:
+  void edit(std::string_view from, std::string_view to) {
+    text.replace(text.find(from), from.size(), to);
+  }
+  std::string run(Writing writing = Writing::kFiles) {
+    Document document("cup.toml", text);
+    now += 1s;
+    return roll_out(read_plan(document),
+                    {admitting_key, [&](const std::string& host) { return hosts / host / "node"; }},
+                    now, writing)
+        .text();
+  }
+  [[nodiscard]] Config node(const std::string& host) const {
+    return read_config(hosts / host / "node.toml");
+  }
+  [[nodiscard]] bool is_revoked(const Certificate& key) const {
+    return std::ranges::any_of(node("north").revocations, [&](const ControlRecord& record) {
+      return record.subject == key.name && key.issued <= record.version;
+    });
+  }
+  [[nodiscard]] bool may_have(std::string_view edge, std::string_view feed,
+                              std::string_view date = "2027-06-14T19:59") const {
+    return RightsIndex(Rights::from_pages(node("relay-1").rights).value())
+        .allows(node_id(edge), feed, parse_utc(date));
+  }
+  static auto refuses(const std::string& words) {
+    return ThrowsMessage<std::runtime_error>(HasSubstr(words));
+  }
+
+  std::string text{kPlan};
+  lab::WorkFolder folder;
+  fs::path hosts = folder.path() / "hosts";
+  fs::path admitting_key = folder.path() / "cup.admitting-key";
+  UtcTime now = parse_utc("2027-06-01").value();
+};
+
+TEST_F(PlanTest, WritesFilesThatNodesRead) {
+  EXPECT_THAT(run(), HasSubstr("Start: north south relay-1 relay-2 oslo oslo-b lima\n"));
+  const Config south = node("south");
+  EXPECT_EQ(south.listen.port, 7100);
+  EXPECT_TRUE(south.find_feed("match-a")->settings.standby);
+  EXPECT_FALSE(south.find_feed("match-b")->settings.standby);
+  EXPECT_EQ(south.find_feed("match-b")->settings.latency, 2s);
+  EXPECT_THAT(node("north").credentials.published_feeds(), ElementsAre("match-a"));
+  EXPECT_EQ(node("relay-1").node.uplink_bps, 1e9);
+  EXPECT_EQ(node("relay-2").node.uplink_bps, 2e9);
+  EXPECT_TRUE(node("relay-2").feeds.empty());
+  EXPECT_EQ(node("relay-2").join.size(), 4);
+  EXPECT_EQ(node("oslo").find_feed("match-a")->outputs.at(0).port, 6000);
+  EXPECT_EQ(node("lima").find_feed("match-a")->outputs.at(0).port, 6100);
+  EXPECT_TRUE(may_have("lima", "match-a"));
+  EXPECT_FALSE(may_have("lima", "match-b"));
+  EXPECT_TRUE(may_have("oslo-b", "match-b"));
+  EXPECT_FALSE(may_have("oslo-b", "match-b", "2027-06-14T20:00"));
+}
+
+TEST_F(PlanTest, KeepsKeysAndNamesOnlyTheHostsThatAnEditConcerns) {
+  run();
+  const Certificate key = node("lima").credentials.certificate;
+  EXPECT_EQ(run(), "No host's files change.\n");
+  edit("6100", "6200");
+  edit("2 Gbps", "3 Gbps");
+  const std::string steps = "Reload (its file): lima\nRestart (uplink): relay-2\n";
+  EXPECT_EQ(run(Writing::kNothing), steps);
+  EXPECT_EQ(run(), steps);
+  edit(R"(to = "europe")", R"(to = ["oslo", "lima"])");
+  EXPECT_EQ(run(), "Reload (rights): north south relay-1 relay-2\n");
+  EXPECT_TRUE(may_have("lima", "match-b"));
+  EXPECT_EQ(node("lima").credentials.certificate, key);
+}
+
+TEST_F(PlanTest, RevokesARemovedHostEvenIfItsFilesAreGoneAndAdmitsItAfresh) {
+  run();
+  const Certificate key = node("lima").credentials.certificate;
+  fs::remove_all(hosts / "lima");
+  edit("lima =", "# lima =");
+  EXPECT_THAT(run(), testing::ContainsRegex("Reload .revocations.: north .*Stop .*: lima\n"));
+  EXPECT_TRUE(is_revoked(key));
+  edit("# lima =", "lima =");
+  now -= 1h;
+  EXPECT_EQ(run(), "Start: lima\n");
+  EXPECT_TRUE(is_revoked(key));
+  EXPECT_FALSE(is_revoked(node("lima").credentials.certificate));
+}
+
+TEST_F(PlanTest, ARelayThatBecomesAnEdgeLosesItsOldKey) {
+  run();
+  const Certificate key = node("relay-2").credentials.certificate;
+  edit("[edges]\n", "");
+  edit("relay-2 =", "[edges]\nrelay-2 =");
+  EXPECT_THAT(run(), HasSubstr("Restart (new role): relay-2\n"));
+  EXPECT_TRUE(is_revoked(key));
+  EXPECT_FALSE(is_revoked(node("relay-2").credentials.certificate));
+}
+
+TEST_F(PlanTest, MovingAFeedRenewsBothSourcesKeysWithoutARestart) {
+  run();
+  edit(R"(sources = "south")", R"(sources = "north")");
+  EXPECT_THAT(run(), testing::AllOf(HasSubstr("Reload (new key, its file): north south\n"),
+                                    HasSubstr("south's old key could still publish match-b")));
+  EXPECT_THAT(node("south").credentials.published_feeds(), ElementsAre("match-a"));
+}
+
+TEST_F(PlanTest, RenewsKeysBeforeTheyExpire) {
+  run();
+  now += 24h * 330;
+  EXPECT_THAT(run(), HasSubstr("Reload (new key): north south relay-1"));
+}
+
+TEST_F(PlanTest, TakingAllRightsOutReplacesTheTableThatNodesHold) {
+  run();
+  text.erase(text.find("[[rights]]"));
+  EXPECT_THAT(run(), HasSubstr("every edge has every feed"));
+  EXPECT_TRUE(may_have("lima", "match-b"));
+}
+
+TEST_F(PlanTest, NeverReplacesAnAdmittingKeyOrTheKeysThatItMade) {
+  run(Writing::kNothing);
+  EXPECT_TRUE(fs::is_empty(folder.path()));
+  run();
+  const Certificate key = node("lima").credentials.certificate;
+  fs::remove(admitting_key);
+  EXPECT_THAT([&] { run(); }, refuses("cup.admitting-key is missing"));
+  fs::remove(folder.path() / "cup.admitted");
+  EXPECT_THAT([&] { run(); }, refuses("cup.admitting-key is missing"));
+  EXPECT_FALSE(fs::exists(admitting_key));
+
+  const Authority other{"cup", random_seed()};
+  save_authority(admitting_key, other);
+  EXPECT_THAT([&] { run(); }, refuses("another admitting key"));
+  EXPECT_EQ(node("lima").credentials.certificate, key);
+  fs::remove_all(hosts);
+  EXPECT_THAT(run(), HasSubstr("keeps its access"));
+  EXPECT_EQ(load_authority(admitting_key).secret, other.secret);
+}
+
+TEST_F(PlanTest, NamesEachMistakeOnceAtItsLine) {
+  const std::vector<std::array<std::string, 3>> cases{
+      {"name = \"cup\"", "name = \"../cup\"", "1: name must be 1 to 48"},
+      {"[\"north\", \"south\"]", "[\"nort\", \"south\"]", "3: sources: .*did you mean north"},
+      {"[\"north\", \"south\"]", "\"south\"", "11: north: no feed has it"},
+      {"rtp://127.0.0.1:5000", "rtq://127.0.0.1:5000", "4: input: "},
+      {"udp://127.0.0.1:6000", "udp://127.0.0.1", "5: outputs: "},
+      {"5010", "5000", "8: input: .* is listed twice"},
+      {"input = \"rtp://127.0.0.1:5010\"\nlatency = \"2 s\"", "", "6: input is missing"},
+      {"\"2 s\"", "2", "9: latency must be a time"},
+      {"address = \"192.0.2.1\"", "", "11: address is missing"},
+      {"\"192.0.2.1\"", "\"192.0.2.1:70000\"", "11: address must be"},
+      {"\"192.0.2.1\"", "\"192.0.2.1\", latency = \"1 s\"", "11: latency: all of a feed's"},
+      {"every.relay", "every.relays", "13: .*did you mean relay"},
+      {"uplink = \"1", "uplnk = \"1", "14: .*did you mean uplink"},
+      {"relay-2.example", "relay-1.example", "17: address: relay-1 has this address"},
+      {"lima =", "north =", "21: north: another host has this name"},
+      {"lima =", "\"li/ma\" =", "21: .*a host's name has"},
+      {"feeds.match-a.outputs", "outputs", "21: outputs: say which feed"},
+      {"feeds.match-a.outputs", "feeds.final.outputs", "21: .*no feed named \"final\""},
+      {"to = \"*\"", "to = \"olso\"", "24: to: .*did you mean oslo"},
+      {"lima =", "europe =", "27: to: europe is both a region and a site"},
+      {"+02:00", "", "28: until must be a date"},
+      {"until", "from = 2027-06-15T00:00:00Z\nuntil", "29: until: it must be later"}};
+  for (const auto& [from, to, complaint] : cases) {
+    text = kPlan;
+    edit(from, to);
+    EXPECT_THAT([&] { run(); }, ThrowsMessage<std::runtime_error>(
+                                    testing::MatchesRegex("cup.toml:" + complaint + "[^\n]*")));
+  }
+  EXPECT_TRUE(fs::is_empty(folder.path()));
+}
+
+TEST_F(PlanTest, TheExampleHasSixtySitesThatEachCallRelaysNearAndFar) {
+  Document document(LOCKSTEP_SOURCE_DIR "/examples/tournament.toml");
+  const Plan plan = read_plan(document);
+  roll_out(plan, {admitting_key, [&](const std::string& host) { return hosts / host / "node"; }},
+           now, Writing::kFiles);
+  std::set<std::string> sites;
+  for (const PlannedHost& host : plan.hosts) {
+    std::set<bool> near_and_far;
+    for (const HostPort& place : node(host.name).join) {
+      for (const PlannedHost& other : plan.hosts) {
+        if (other.addresses == std::vector{place}) near_and_far.insert(other.region == host.region);
+      }
+    }
+    EXPECT_EQ(near_and_far.size(), 2) << host.name;
+    if (host.role == Role::kEdge) sites.insert(host.site);
+  }
+  EXPECT_EQ(sites.size(), 60);
+  EXPECT_EQ(plan.feeds.size(), 4);
+  EXPECT_THAT(plan.warnings, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace lockstep
