@@ -22,7 +22,8 @@ The two wire figures are also a new way of fetching apart. On the same one, a dr
 
 The framer never learns of a loss that was filled, and still judges what was not, so there is one judge of whether a frame is whole.
 Both sources run the same code: the standby's input is mended too, so it can always carry on from the leader's last frame.
-A leader whose input dies lives on the standby's for a second, and then hands over with nothing in a hurry.
+A leader whose input dies lives on the standby's for half a second, and then hands over with nothing in a hurry. A whole second
+was worse where the path between the sources had a queue (`takeover` world 20026).
 
 The takeover for a loss stays, for sources that can reach each other only through relays. Routing loans through the tree would
 have replaced it, with smaller messages and a longer wait.

@@ -14,8 +14,8 @@ constexpr Duration kLinger = 150ms;
 constexpr Duration kLenderGoneAfter = 4 * kLookEvery;
 /// Legs may be 150 ms apart. After 250 ms the framer would take the wait for the input's end.
 constexpr Duration kLongestWait = 230ms;
-/// An outage of the input that lasts longer is no mere loss.
-constexpr Duration kInputLostAfter = 1s;
+/// A longer outage is no mere loss, and a whole feed should not cross between the sources for long.
+constexpr Duration kInputLostAfter = 500ms;
 constexpr size_t kPacketsInMessage = 6;
 constexpr size_t kMaxMissingRanges = 32;
 constexpr size_t kMaxEarlyMessages = 10'000;

@@ -54,6 +54,10 @@ std::optional<std::string_view> LeaderWatch::reason_to_lead(LocalTime now,
     return "nobody has an earlier record";
   }
   if (takes_edges_word_ && peers_.is_any_edge_fed(now)) return std::nullopt;
+  // The leader itself has given the proof of this lack, so no other node need share it.
+  if (situation.is_locked && situation.could_mend_loss && peers_.is_heard(now)) {
+    return "the last source's input lost frames that this one has";
+  }
   for (const auto& lack : {lack_of_frames(now, situation), lack_of_beacons(now, situation)}) {
     if (lack && peers_.have_heard_us(now, std::max(lack->since, awake_since(situation)))) {
       return lack->reason;
@@ -72,10 +76,6 @@ bool LeaderWatch::is_first(LocalTime now, const Situation& situation) const {
 
 std::optional<LeaderWatch::Lack> LeaderWatch::lack_of_frames(LocalTime now,
                                                              const Situation& situation) const {
-  if (situation.is_locked && situation.could_mend_loss) {
-    // The leader itself has given the proof, so there is nothing to wait for.
-    return Lack{"the last source's input lost frames that this one has", now - kSilence};
-  }
   if (!unmatched_since_ || !knows_time(now, situation)) return std::nullopt;
 
   LocalTime since = *unmatched_since_;

@@ -80,6 +80,15 @@ TEST_F(LeaderWatchTest, ANodeThatIsBehindAndStillGainingIsNotStarved) {
   EXPECT_TRUE(run(120ms, [&] { says(kRelay, behind); }));
 }
 
+TEST_F(LeaderWatchTest, TheLeadersOwnProofOfALossNeedsOnlyANodeThatHears) {
+  Frontier behind = play_for_a_second();
+  EXPECT_FALSE(run(300ms, [&] { watch.observe(now, live()); }));
+  situation.could_mend_loss = true;
+  EXPECT_FALSE(run(300ms, [&] { watch.observe(now, live()); }));
+  behind.capture += kStep;
+  EXPECT_EQ(run(1s, [&] { says(kRelay, behind); }), 0ms);
+}
+
 TEST_F(LeaderWatchTest, NeverLeadsWhileNobodyHearsIt) {
   const Frontier last = play_for_a_second();
   const LocalTime muted_at = now;

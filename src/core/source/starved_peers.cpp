@@ -7,6 +7,8 @@ void StarvedPeers::hear(LocalTime now, const PeerNews& news, FeedTime known) {
   const bool goes_on = contact_ && now <= contact_->until + kSilence;
   contact_ = {goes_on ? contact_->since : now, now};
 
+  anyone_heard_us_at_ = std::max(anyone_heard_us_at_, news.heard_us_at);
+
   const bool is_ahead = news.frontier.capture > known;
   Progress& progress = progress_[news.from];
   if (progress.capture != news.frontier.capture) {

@@ -36,6 +36,8 @@ class StarvedPeers {
 
   /// Whether this source is in touch now, and a starved node has heard it since `moment`.
   [[nodiscard]] bool have_heard_us(LocalTime now, LocalTime moment) const;
+  /// Whether any node has heard it just now, starved or not.
+  [[nodiscard]] bool is_heard(LocalTime now) const { return now < anyone_heard_us_at_ + kSilence; }
   /// Whether some edge's latest news shows it getting frames beyond those known.
   [[nodiscard]] bool is_any_edge_fed(LocalTime now) const;
   /// Whether one edge is all that this source hears of.
@@ -60,6 +62,7 @@ class StarvedPeers {
   std::optional<LocalTime> first_heard_at_;
   std::optional<Contact> contact_;
   LocalTime heard_us_at_ = kLongAgo;
+  LocalTime anyone_heard_us_at_ = kLongAgo;
 };
 
 }  // namespace lockstep
