@@ -111,7 +111,7 @@ TEST_F(DoctorTest, NamesARelayBehindAFirewall) {
   EXPECT_THAT(said, HasSubstr("no other relay to go to"));
 }
 
-TEST_F(DoctorTest, NamesAStandbyThatIsTooFar) {
+TEST_F(DoctorTest, FindsTimeToAskAFarBackupUnlessTheFeedIsAlreadyOld) {
   cluster.tamper = [this](Datagram& datagram) {
     if (datagram.to == here || datagram.from == here) {
       const Address& other = datagram.to == here ? datagram.from : datagram.to;
@@ -119,7 +119,27 @@ TEST_F(DoctorTest, NamesAStandbyThatIsTooFar) {
     }
     return true;
   };
+  EXPECT_THAT(examine(kFine), HasSubstr("south is near enough to be asked in time"));
+  cluster.restart(cluster.source, {}, {.encoder_delay = 500ms});
+  cluster.network.run_for(15s);
+  EXPECT_THAT(examine(kFine), HasSubstr("south has to send the feed all the time"));
+  facts.settings.downlink_bps = 100e3;
+  EXPECT_THAT(examine(kRisk), HasSubstr("which this host lacks"));
+  cluster.restart(cluster.source, {}, {.encoder_delay = 900ms});
+  cluster.network.run_for(15s);
   EXPECT_THAT(examine(kRisk), HasSubstr("south, is too far"));
+}
+
+TEST_F(DoctorTest, ARelayHasRoomOnlyForEdgesThatWouldEachGetTheirShare) {
+  const double feed_bps = cluster.north.status().feed_bps;
+  for (const auto& [feeds, edges] : {std::pair{14.0, 9U}, std::pair{15.0, 10U}}) {
+    cluster.restart(cluster.north,
+                    {.join = {cluster.source.address}, .uplink_bps = feeds * feed_bps});
+    cluster.network.run_for(10s);
+    const NodeStatus status = cluster.north.status();
+    EXPECT_EQ(status.children.size() + status.spare_children.value(), edges);
+  }
+  EXPECT_THAT(examine(kFine), HasSubstr("needs an uplink of 1.45 feeds"));
 }
 
 TEST_F(DoctorTest, CountsTheEncodersDelayAgainstTheLatency) {

@@ -1,1 +1,1 @@
-lockstep_module(doctor lockstep_console)
+lockstep_module(doctor lockstep_console lockstep_fanout lockstep_pull)

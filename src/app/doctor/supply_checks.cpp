@@ -1,12 +1,15 @@
 // Whether the feed gets here in time, also after a relay's death.
 
 #include "app/doctor/examination.h"
+#include "core/fanout/uplink.h"
+#include "core/pull/plan.h"
 
 namespace lockstep {
 namespace {
 
-/// From a parent's last packet to the first request at the standby.
-constexpr Duration kFailoverDelay = 110ms;
+constexpr Duration kLatencyStep = 10ms;
+/// The downlink at which make_plan() lets a backup send all the time, packet headers included.
+constexpr double kFeedsForTwoFlows = 3.7;
 
 bool carries_feed(const Visit* visit) {
   const NodeState state = visit->description->state;
@@ -81,21 +84,37 @@ void Examination::check_standby(const std::vector<const Visit*>& parents) {
   if (parents.size() < 2) {
     return say(kRisk, "standby", "If {} dies, there is no other relay to go to.", parent.name());
   }
-  // Notice the silence, ask the standby for what was cut off, and have one more try.
-  const auto needed = [&](const Visit* standby) {
-    return std::max(travel_time(parent) + kFailoverDelay + *standby->round_trip,
-                    travel_time(*standby)) +
-           *standby->round_trip;
+  const auto cover_by = [&](const Visit* backup, Duration latency) {
+    return cover_of({.main_lead = latency - travel_time(parent),
+                     .backup_lead = latency - travel_time(*backup),
+                     .backup_round_trip = *backup->round_trip});
   };
-  const Visit* standby = *std::ranges::min_element(std::span(parents).subspan(1), {}, needed);
-  if (needed(standby) - (*standby->round_trip / 2) <= latency_) {
-    return say(kFine, "standby", "If {} dies, {} is near enough to take over in time.",
-               parent.name(), standby->name());
+  const Visit* backup = *std::ranges::min_element(
+      std::span(parents).subspan(1), {},
+      [&](const Visit* other) { return std::pair(cover_by(other, latency_), other->round_trip); });
+  Duration enough = latency_;
+  while (cover_by(backup, enough) != Cover::kOnRequest) enough += kLatencyStep;
+  const std::string cure =
+      fmt::format("Add a relay near here, or raise the latency to {} ms.", whole_ms(enough));
+  switch (cover_by(backup, latency_)) {
+    case Cover::kOnRequest:
+      return say(kFine, "standby", "If {} dies, {} is near enough to be asked in time.",
+                 parent.name(), backup->name());
+    case Cover::kAlways: {
+      const bool has_room =
+          facts_.settings.downlink_bps.value_or(INFINITY) >= kFeedsForTwoFlows * feed_bps_;
+      return say(has_room ? kFine : kRisk, "standby",
+                 "If {} dies there is no time to ask, so {} has to send the feed all the time as "
+                 "well. That needs a downlink of {:.0f} Mbps{}",
+                 parent.name(), backup->name(), std::ceil(kFeedsForTwoFlows * feed_bps_ / 1e6),
+                 has_room ? "." : ", which this host lacks. " + cure);
+    }
+    case Cover::kNone:
+      return say(kRisk, "standby",
+                 "If {} dies, the nearest other relay, {}, is too far for its frames to be here in "
+                 "time. {}",
+                 parent.name(), backup->name(), cure);
   }
-  say(kRisk, "standby",
-      "If {} dies, the nearest other relay, {}, is too far to take over without losing frames. "
-      "Add a relay near here, or raise the latency to {} ms.",
-      parent.name(), standby->name(), whole_ms(needed(standby)));
 }
 
 void Examination::check_downlink() {
@@ -132,16 +151,18 @@ void Examination::check_capacity() {
   const std::uint32_t orphans = dead.description->children;
   const std::string premise =
       fmt::format("If {} dies, other relays must take {} more", dead.name(), orphans);
+  const std::string need = fmt::format(
+      "Each relay needs an uplink of {} feeds, or {:.1f} Mbps, for each edge that it would then "
+      "have.",
+      kFeedsForEachEdge, kFeedsForEachEdge * feed_bps_ / 1e6);
   if (relays.empty()) {
     say(kRisk, "capacity", "{}, and no other relay with the feed answers.", premise);
   } else if (room >= orphans || all_stated) {
-    say(room >= orphans ? kFine : kRisk, "capacity", "{}, and they have room for {}.{}", premise,
-        room, room >= orphans ? "" : " Add a relay, or more uplink.");
+    say(room >= orphans ? kFine : kRisk, "capacity", "{}, and they have room for {}. {}{}", premise,
+        room, need, room >= orphans ? "" : " Add a relay, or more uplink.");
   } else {
-    say(kUnknown, "capacity",
-        "{}, at about {:.0f} Mbps in all. Set `uplink` on every relay, so that this can be "
-        "checked.",
-        premise, orphans * feed_bps_ * 1.2 / 1e6);
+    say(kUnknown, "capacity", "{}. {} Set `uplink` on every relay, so that this can be checked.",
+        premise, need);
   }
 }
 

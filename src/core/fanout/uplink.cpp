@@ -87,6 +87,16 @@ Room Uplink::room_for(Role asker, const Child* child) const {
           .children = static_cast<std::uint16_t>(subscribers_)};
 }
 
+std::optional<std::uint32_t> Uplink::room_for_orphans() const {
+  if (!bits_per_second()) return std::nullopt;
+  const Beacon* beacon = context_.feed.beacon();
+  const double each = std::max(
+      kFeedsForEachEdge * (beacon != nullptr ? beacon->bits_per_second : 0), bps_for(Role::kEdge));
+  const double edges = edge_bps_ / bps_for(Role::kEdge);
+  return static_cast<std::uint32_t>(
+      std::clamp(((*bits_per_second() - relay_bps_) / each) - edges, 0.0, 9999.0));
+}
+
 double Uplink::send(const SendTurn& turn, double allowance) {
   const LineCounters& sent = context_.links.counters().lines.at(line_);
   allowance =

@@ -14,6 +14,11 @@
 
 namespace lockstep {
 
+/// The uplink, in feeds, that a relay needs for each edge that it would have after another relay's
+/// death, when the newcomers all catch up at once. It is the least that holds in
+/// scenarios/found/tight-42.toml.
+inline constexpr double kFeedsForEachEdge = 1.45;
+
 /// Keeps all that a node sends, and not only the feed, within a stated rate.
 class RateCap {
  public:
@@ -36,6 +41,8 @@ class Uplink {
 
   /// `child` is the asker's, if it has one.
   [[nodiscard]] Room room_for(Role asker, const Child* child) const;
+  /// How many edges of a dead relay it could take over without loss, if the line has a limit.
+  [[nodiscard]] std::optional<std::uint32_t> room_for_orphans() const;
   /// Whether some subscriber is only a guest.
   [[nodiscard]] bool is_overloaded() const;
   /// What its subscribers would take in comfort.

@@ -54,9 +54,10 @@ void describe_children(const NodeParts& parts, NodeStatus& status) {
   }
   std::ranges::sort(status.children, {}, &PathStatus::name);
   for (const Uplink& uplink : parts.fanout.uplinks()) {
-    if (!parts.context.is_server() || !uplink.bits_per_second()) continue;
-    status.spare_children =
-        status.spare_children.value_or(0) + uplink.room_for(Role::kEdge, nullptr).spare;
+    const std::optional<std::uint32_t> room = uplink.room_for_orphans();
+    if (parts.context.is_server() && room) {
+      status.spare_children = status.spare_children.value_or(0) + *room;
+    }
   }
 }
 

@@ -37,10 +37,17 @@ Duration lead_on_arrival(const Situation& situation, const Supplier& supplier) {
   return situation.beacon.latency - supplier.offer.age - supplier.transit(situation.now);
 }
 
+bool is_enough(Duration lead, Duration needed_lead) {
+  return lead > needed_lead + (2 * kGuardTime);
+}
+
 /// How long before its deadline a symbol must be asked for at the latest.
+Duration last_chance(Duration needed_lead, Duration round_trip) {
+  return needed_lead + round_trip + kTransitMargin + kGuardTime + kBackupGroupTime;
+}
+
 Duration last_chance(const Situation& situation, const Supplier& backup) {
-  return situation.demand.last + backup.round_trip(situation.now) + kTransitMargin + kGuardTime +
-         kBackupGroupTime;
+  return last_chance(situation.demand.last, backup.round_trip(situation.now));
 }
 
 Terms terms_for(const Situation& situation, const Supplier& supplier, double bps) {
@@ -116,16 +123,23 @@ std::optional<double> Situation::capacity_of(Path path) const {
   return own == path_bps.end() ? line : std::min(own->second, line.value_or(own->second));
 }
 
+Cover cover_of(const CoverTimes& times) {
+  if (!is_enough(times.backup_lead, times.needed_lead)) return Cover::kNone;
+  // Most symbols are here a frame sooner than the age says, which is that of a frame's last.
+  return last_chance(times.needed_lead, times.backup_round_trip) < times.main_lead + kGuardTime
+             ? Cover::kOnRequest
+             : Cover::kAlways;
+}
+
 bool is_in_time(const Situation& situation, const Supplier& supplier) {
-  return lead_on_arrival(situation, supplier) > situation.demand.last + (2 * kGuardTime);
+  return is_enough(lead_on_arrival(situation, supplier), situation.demand.last);
 }
 
 Cover cover_of(const Situation& situation, const Supplier& backup, const Supplier& main) {
-  if (!is_in_time(situation, backup)) return Cover::kNone;
-  // Most symbols are here a frame sooner than the age says, which is that of a frame's last.
-  return last_chance(situation, backup) < lead_on_arrival(situation, main) + kGuardTime
-             ? Cover::kOnRequest
-             : Cover::kAlways;
+  return cover_of({.main_lead = lead_on_arrival(situation, main),
+                   .backup_lead = lead_on_arrival(situation, backup),
+                   .backup_round_trip = backup.round_trip(situation.now),
+                   .needed_lead = situation.demand.last});
 }
 
 Duration shortfall_of(const Situation& situation, const Supplier& backup, const Supplier& main) {

@@ -70,6 +70,17 @@ enum class Cover : std::uint8_t {
   kNone,
 };
 
+/// All that decides it, so that the doctor can ask about suppliers that it has only visited.
+struct CoverTimes {
+  /// How long before its deadline a symbol is here from each, when it is sent at once.
+  Duration main_lead{};
+  Duration backup_lead{};
+  Duration backup_round_trip{};
+  /// How long before its deadline it has to be here.
+  Duration needed_lead = kHandlingTime;
+};
+
+[[nodiscard]] Cover cover_of(const CoverTimes& times);
 [[nodiscard]] bool is_in_time(const Situation& situation, const Supplier& supplier);
 [[nodiscard]] Cover cover_of(const Situation& situation, const Supplier& backup,
                              const Supplier& main);
