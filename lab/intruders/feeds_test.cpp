@@ -79,6 +79,42 @@ class Station final : public TestNode {
   std::map<std::string, Encoder> encoders_;
 };
 
+/// An edge that disregards the rights, and sends what it likes.
+class Gatecrasher final : public LinkHost {
+ public:
+  using LinkHost::LinkHost;
+
+  void handle_message(LocalTime /*now*/, LocalTime /*arrived*/, const Peer& /*from*/, Path /*path*/,
+                      ByteView message) override {
+    if ((message[0] & kTaggedBit) != 0) feed_bytes += message.size();
+    has_seen = has_seen || !std::ranges::search(message, watch_for).empty();
+    if (take_tag(message) != FeedTag::kSetsOwn &&
+        static_cast<TreeMessage>(message[0]) == TreeMessage::kOffer) {
+      newest_capture =
+          std::max(newest_capture, decode<Offer>(message.subspan(1)).value().frontier.capture);
+    }
+  }
+
+  void send_to_all(const std::string& feed, ByteView message) {
+    for (const Peer* peer : links.peers()) {
+      links.send(network.now, peer->id,
+                 encode(HostMessage::kIntroduction, Introduction{FeedTag{1}, feed}));
+      links.send(network.now, peer->id, prefix_of(FeedTag{1}), message);
+    }
+  }
+
+  void try_everything(const std::string& feed) {
+    Bytes message(100);
+    for (message[0] = 0x10; message[0] < 0x70; ++message[0]) send_to_all(feed, message);
+  }
+
+  FeedTime newest_capture{};
+  size_t feed_bytes = 0;
+  /// A relay that has nothing yet may say so, but never where the feed stands.
+  Bytes watch_for;
+  bool has_seen = false;
+};
+
 /// Two stadiums, each of which knows one relay, and two sites that know only the other.
 class FeedsTest : public ::testing::Test {
  protected:
@@ -203,6 +239,25 @@ TEST_F(FeedsTest, TwoSourcesOfAFeedFindEachOtherWhileNobodyWantsIt) {
   EXPECT_EQ(spare.node.links().find(node_id("nice")), nullptr);
 }
 
+TEST_F(FeedsTest, AnIdleRelayClaimsNoFrameThatTheSourceHasNotMade) {
+  for (const char* name : {"east", "west", "far"})
+    add(name, Role::kRelay, {.join = {north.address}});
+  settle();
+  Gatecrasher guest(network, "guest", Role::kEdge);
+  for (const Station& station : stations) {
+    if (station.of("b").state == NodeState::kIdle) guest.dialling.push_back(station.address);
+  }
+  ASSERT_FALSE(guest.dialling.empty());
+  network.run_for(500ms);
+  nice.frozen_until = kNever;
+  for (int probe = 0; probe < 100; ++probe) {
+    guest.send_to_all("b", encode(TreeMessage::kProbe, Probe{}));
+    network.run_for(20ms);
+  }
+  EXPECT_LE(guest.newest_capture, oslo.played["b"].back()->capture + 20ms);
+  EXPECT_GT(guest.newest_capture, oslo.played["b"].back()->capture - 300ms);
+}
+
 TEST_F(FeedsTest, OnAShortUplinkTheLesserFeedGivesWay) {
   Station& paris = add("paris", Role::kSource, {.uplink_bps = 2.2e6}, {"low", "high"});
   paris.node.set_priority({"high"});
@@ -258,33 +313,6 @@ TEST_F(FeedsTest, ARightHoldsBetweenItsTimesWhateverTheHostsDatesSay) {
   EXPECT_LT(played.back()->capture_utc + 1200ms, match.until);
   EXPECT_EQ(rome.status().state, NodeState::kNoRight);
 }
-
-/// An edge that disregards the rights, and sends every type of message for a feed.
-class Gatecrasher final : public LinkHost {
- public:
-  using LinkHost::LinkHost;
-
-  void handle_message(LocalTime /*now*/, LocalTime /*arrived*/, const Peer& /*from*/, Path /*path*/,
-                      ByteView message) override {
-    if ((message[0] & kTaggedBit) != 0) feed_bytes += message.size();
-    has_seen = has_seen || !std::ranges::search(message, watch_for).empty();
-  }
-
-  void try_everything(const std::string& feed) {
-    for (const Peer* peer : links.peers()) {
-      links.send(network.now, peer->id,
-                 encode(HostMessage::kIntroduction, Introduction{FeedTag{1}, feed}));
-      for (std::uint8_t type = 0x10; type < 0x70; ++type) {
-        links.send(network.now, peer->id, encode(prefix_of(FeedTag{1}), type), Bytes(100));
-      }
-    }
-  }
-
-  size_t feed_bytes = 0;
-  /// A relay that has nothing yet may say so, but never where the feed stands.
-  Bytes watch_for;
-  bool has_seen = false;
-};
 
 TEST_F(FeedsTest, NoServerGivesAByteWithoutARightEvenAfterARestart) {
   // Many pages, so that catching up takes a while.

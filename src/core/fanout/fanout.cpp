@@ -46,6 +46,7 @@ void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watch
               .room = uplinks_.at(path.line).room_for(watcher.role, child),
               .age = to_millis16(supply_.age),
               .repaired_age = to_millis16(supply_.repaired_age),
+              .capture_lag = to_millis16(supply_.capture_lag),
               .path = supply_.path,
               .directory_version = directory_.version()};
   watchers_.describe_rivals(path, watcher, offer.room);

@@ -90,10 +90,16 @@ void Puller::stand_by(LocalTime now, FeedTime feed_now) {
     starts_at_ = FeedTime{kForever};
     supplier.delivered = supplier.offer.frontier.capture;
   }
-  if (now > idle_at_ + supplier.round_trip(now) + kReportDelay || supplier.meter.has_missed(now, 2))
+  claim_lag_ = {};
+  if (now > idle_at_ + supplier.round_trip(now) + kReportDelay ||
+      supplier.meter.has_missed(now, 2) ||
+      supplier.offer.frontier.epoch != context_.feed.frontier().epoch) {
     return;
-  context_.feed.claim_capture(feed_now - supplier.offer.age - supplier.transit(now) -
-                              supplier.starved_for(context_));
+  }
+  // Only a frame that exists is claimed. Relays that guessed would pass their guesses round, and a
+  // standby source would take that for a living leader.
+  context_.feed.claim_capture(std::min(supplier.offer.frontier.capture, feed_now));
+  claim_lag_ = now - supplier.answered_at + supplier.offer.capture_lag;
 }
 
 bool Puller::is_quiet(LocalTime now) const {
@@ -256,6 +262,7 @@ Supply Puller::supply(LocalTime now) const {
                 .repaired_age = std::max<Duration>(repaired, offer.age) + transit};
   supply.path.resize(std::min(supply.path.size(), kMaxDepth - 1));
   supply.path.push_back(context_.self);
+  supply.capture_lag = claim_lag_;
   return supply;
 }
 

@@ -64,6 +64,7 @@ class Puller {
   LocalTime next_plan_ = kLongAgo;
   /// Since when the main supplier has been quiet, or there has been none.
   std::optional<LocalTime> quiet_since_;
+  Duration claim_lag_{};
   LocalTime idle_at_ = kLongAgo;
   /// A node that has just joined wants no frame that is due before this.
   FeedTime starts_at_{kForever};

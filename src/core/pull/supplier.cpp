@@ -6,6 +6,8 @@ namespace {
 /// Even in a burst, so many probes in a row are seldom lost.
 constexpr unsigned kProbesForSilence = 8;
 constexpr double kBusyBps = 200e3;
+/// A probe's interval at each of a few idle relays in a row.
+constexpr Duration kLongestCaptureLag = 500ms;
 
 }  // namespace
 
@@ -22,7 +24,9 @@ Fitness Supplier::fitness(LocalTime now, const TreeContext& context) const {
 
 Duration Supplier::starved_for(const TreeContext& context) const {
   if (!offer.sent || offer.frontier.epoch != context.feed.frontier().epoch) return kMaxLatency;
-  return std::clamp<Duration>(*offer.sent - offer.frontier.capture - offer.age, 0ms, kMaxLatency);
+  const Duration lag = std::min<Duration>(offer.capture_lag, kLongestCaptureLag);
+  return std::clamp<Duration>(*offer.sent - offer.frontier.capture - offer.age - lag, 0ms,
+                              kMaxLatency);
 }
 
 double Supplier::loss() const {

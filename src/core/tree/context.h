@@ -63,6 +63,8 @@ struct Supply {
   Duration age{};
   /// How old it is when nearly all its losses on the way have been repaired.
   Duration repaired_age{};
+  /// An idle relay knows of new frames only by its probes. This is how old that word is.
+  Duration capture_lag{};
 };
 
 /// How long before its deadline a symbol should be at a node, for all the edges that depend on it.

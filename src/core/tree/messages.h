@@ -102,6 +102,7 @@ struct Offer {
   /// As in Supply.
   Millis16 age{};
   Millis16 repaired_age{};
+  Millis16 capture_lag{};
   std::vector<NodeId> path;
   FeedTime directory_version{};
   /// Whichever of the two the asker lacks.
@@ -110,8 +111,8 @@ struct Offer {
 
   static auto fields(auto& self) {
     return std::tie(self.echo, self.sent, self.frontier, self.ready, self.draining, self.room,
-                    self.age, self.repaired_age, self.path, self.directory_version,
-                    self.epoch_start, self.beacon);
+                    self.age, self.repaired_age, self.capture_lag, self.path,
+                    self.directory_version, self.epoch_start, self.beacon);
   }
 };
 
