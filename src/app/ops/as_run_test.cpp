@@ -1,11 +1,14 @@
 #include "app/ops/as_run.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <CLI/CLI.hpp>
 #include <fstream>
 
 #include "app/ops/as_run_text.h"
+#include "app/ops/commands.h"
 #include "app/ops/json.h"
 #include "app/ops/record_file.h"
 #include "app/ops/record_line.h"
@@ -197,6 +200,24 @@ TEST_F(AsRunTest, ARecordOfTheFirstReleaseGivesTheFiguresThatItGaveThen) {
     }
     EXPECT_EQ(text, expected);
   }
+}
+
+TEST_F(AsRunTest, OldRecordsOfTwoFeedsAreRefusedAndThoseOfOneAreMerged) {
+  const auto merges = [&](Epoch other_epoch) {
+    for (const auto& [folder, epoch] : {std::pair{"one", Epoch{7}}, {"two", other_epoch}}) {
+      NodeEntry named = entry("lima", kPlayedEntry, 0s, 10s);
+      named.feed = "";
+      named.entry.epoch = epoch;
+      fs::create_directories(root_ / folder);
+      std::ofstream(root_ / folder / "2027-06-14.v1.jsonl") << record_line(named) << '\n';
+    }
+    CLI::App app;
+    add_ops_commands(app);
+    app.parse(fmt::format("report {0}/one {0}/two", root_.string()));
+  };
+  EXPECT_NO_THROW(merges(7));
+  EXPECT_THAT([&] { merges(8); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("different feeds")));
 }
 
 TEST_F(AsRunTest, ASourceOfNamedFeedsSealsToo) {

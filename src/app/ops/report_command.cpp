@@ -41,6 +41,8 @@ struct Record {
   /// For the entries of a release that did not name their feed.
   std::optional<std::string> feed;
   std::optional<PublicKey> authority;
+  /// Otherwise `feed` is taken from the records named beside it.
+  bool names_feed = false;
 };
 
 Record find_record(const fs::path& path) {
@@ -56,7 +58,42 @@ Record find_record(const fs::path& path) {
     throw std::runtime_error("no record yet in " + record.folder.string());
   }
   if (!record.feed) record.feed = feed_of_folder(record.folder);
+  record.names_feed = record.feed.has_value();
   return record;
+}
+
+/// What an unsealed record played, by which its feed can be told from another.
+struct Trace {
+  std::set<Epoch> epochs;
+  std::set<std::int64_t> periods;
+};
+
+bool intersect(const auto& one, const auto& other) {
+  return std::ranges::any_of(one, [&](const auto& item) { return other.contains(item); });
+}
+
+/// The first release wrote no feed's name. But epochs are random, so records that played at the same
+/// time and never in the same epoch are of two feeds.
+void refuse_mixed_feeds(const std::vector<Record>& records, UtcTime from, UtcTime to) {
+  if (records.size() < 2 || std::ranges::all_of(records, &Record::names_feed)) return;
+  std::vector<Trace> traces(records.size());
+  for (size_t index = 0; index < records.size(); ++index) {
+    const Record& record = records[index];
+    Trace& trace = traces[index];
+    read_entries(record.folder, from, to, {}, [&](const NodeEntry& named, bool /*first_hand*/) {
+      if (!named.feed.empty() || named.entry.kind != kPlayedEntry) return;
+      trace.epochs.insert(named.entry.epoch);
+      trace.periods.insert(named.entry.from.time_since_epoch() / kEntryPeriod);
+    });
+    for (size_t other = 0; other < index; ++other) {
+      if (records[other].feed == record.feed && intersect(trace.periods, traces[other].periods) &&
+          !intersect(trace.epochs, traces[other].epochs)) {
+        throw std::runtime_error(fmt::format(
+            "{} and {} are old records of different feeds; report each alone, or name the nodes' files",
+            records[other].folder.string(), record.folder.string()));
+      }
+    }
+  }
 }
 
 /// A bare folder is taken to belong with the nodes whose files are named beside it, if they agree.
@@ -102,7 +139,9 @@ void show_report(const ReportOptions& options) {
   if (from >= to) throw std::runtime_error("--from must be before --to");
   AsRun as_run(from, to);
   Report report;
-  for (const Record& record : find_records(options)) {
+  const std::vector<Record> records = find_records(options);
+  refuse_mixed_feeds(records, from, to);
+  for (const Record& record : records) {
     RecordReading reading = read_entries(record.folder, from, to, record.authority,
                                          [&](NodeEntry entry, bool first_hand) {
                                            if (entry.feed.empty())
