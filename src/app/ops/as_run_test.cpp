@@ -207,6 +207,7 @@ TEST_F(AsRunTest, OldRecordsOfTwoFeedsAreRefusedAndThoseOfOneAreMerged) {
     for (const auto& [folder, epoch] : {std::pair{"one", Epoch{7}}, {"two", other_epoch}}) {
       NodeEntry named = entry("lima", kPlayedEntry, 0s, 10s);
       named.feed = "";
+      named.number = 0;
       named.entry.epoch = epoch;
       fs::create_directories(root_ / folder);
       std::ofstream(root_ / folder / "2027-06-14.v1.jsonl") << record_line(named) << '\n';

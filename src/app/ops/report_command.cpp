@@ -72,8 +72,8 @@ bool intersect(const auto& one, const auto& other) {
   return std::ranges::any_of(one, [&](const auto& item) { return other.contains(item); });
 }
 
-/// The first release wrote no feed's name. But epochs are random, so records that played at the same
-/// time and never in the same epoch are of two feeds.
+/// The first release wrote no feed's name. But epochs are random, so records that played at the
+/// same time and never in the same epoch are of two feeds.
 void refuse_mixed_feeds(const std::vector<Record>& records, UtcTime from, UtcTime to) {
   if (records.size() < 2 || std::ranges::all_of(records, &Record::names_feed)) return;
   std::vector<Trace> traces(records.size());
@@ -88,9 +88,10 @@ void refuse_mixed_feeds(const std::vector<Record>& records, UtcTime from, UtcTim
     for (size_t other = 0; other < index; ++other) {
       if (records[other].feed == record.feed && intersect(trace.periods, traces[other].periods) &&
           !intersect(trace.epochs, traces[other].epochs)) {
-        throw std::runtime_error(fmt::format(
-            "{} and {} are old records of different feeds; report each alone, or name the nodes' files",
-            records[other].folder.string(), record.folder.string()));
+        throw std::runtime_error(
+            fmt::format("{} and {} are old records of different feeds; report each alone, or name "
+                        "the nodes' files",
+                        records[other].folder.string(), record.folder.string()));
       }
     }
   }

@@ -112,8 +112,8 @@ struct Severities {
     }
   }
 
-  std::unordered_map<std::string_view, Severity> nodes;
-  std::unordered_map<std::string_view, Severity> sites;
+  std::unordered_map<std::string, Severity> nodes;
+  std::unordered_map<std::string, Severity> sites;
 };
 
 Json nodes_json(std::vector<NodeView> nodes, Severities& worst) {
