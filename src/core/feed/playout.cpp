@@ -79,6 +79,7 @@ void Playout::forget_revoked_source(LocalTime now) {
   gaps_.forget();
   released_.clear();
   last_released_.reset();
+  last_played_.reset();
   epoch_.reset();
   source_.reset();
   if (!stalled()) state_ = Starting{now};
@@ -147,11 +148,15 @@ Cue Playout::cue_of(LocalTime now, const FramePtr& frame) const {
   return {frame, due, due + most_lateness(now, *frame), shift_};
 }
 
+bool Playout::follows_late_keyframe(const Frame& frame) const {
+  return last_played_ && awaits_keyframe(frame, *last_played_);
+}
+
 void Playout::release_due(LocalTime now) {
   for (; !ready_.empty() && clock_.has_mapping(); ready_.erase(ready_.begin())) {
     const FramePtr& frame = ready_.begin()->second;
     if (is_superseded(*frame)) continue;
-    const Cue cue = cue_of(now, frame);
+    Cue cue = cue_of(now, frame);
     if (now < cue.due) {
       next_wake_ = cue.due;
       return;
@@ -160,6 +165,7 @@ void Playout::release_due(LocalTime now) {
     if (const auto cause = why_barred(now, *frame, cue.due)) {
       gaps_.skip_to(now, frame->number + 1, *cause, frame->epoch);
     } else {
+      if (follows_late_keyframe(*frame)) cue.latest = kLongAgo;
       note_released(now, {cue, output_.output(cue)});
     }
   }
@@ -209,25 +215,27 @@ void Playout::note_released(LocalTime now, const TakenCue& taken) {
     });
   }
   if (taken.in_time) {
-    note_played(taken.cue.due, *frame);
+    note_played(taken.cue.due, frame);
   } else {
-    gaps_.skip_to(now, frame->number + 1, kTooLate, frame->epoch);
+    const Cause cause = follows_late_keyframe(*frame) ? kSourceChanged : kTooLate;
+    gaps_.skip_to(now, frame->number + 1, cause, frame->epoch);
   }
   released_.push_back({frame->epoch, frame->deadline(), frame->digest});
   while (released_.front().deadline + kRepeatsWithin < frame->deadline()) released_.pop_front();
   last_released_ = frame;
 }
 
-void Playout::note_played(LocalTime at, const Frame& frame) {
-  gaps_.note_played(frame.number);
-  if (std::exchange(playing_epoch_, frame.epoch) != frame.epoch) {
+void Playout::note_played(LocalTime at, const FramePtr& frame) {
+  gaps_.note_played(frame->number);
+  if (!last_played_ || last_played_->epoch != frame->epoch) {
     events_.report({Severity::kInfo,
                     "playing",
-                    fmt::format("playing from frame {}", frame.number),
-                    {{"epoch", frame.epoch}, {"number", frame.number}}});
+                    fmt::format("playing from frame {}", frame->number),
+                    {{"epoch", frame->epoch}, {"number", frame->number}}});
   }
   if (stalled()) events_.report({Severity::kInfo, "resume", "playing again"});
   state_ = Playing{at};
+  last_played_ = frame;
   ++frames_output_;
 }
 
@@ -237,9 +245,9 @@ std::vector<Cue> Playout::next_cues(LocalTime now) const {
   for (const auto& [number, frame] : ready_) {
     const Frame& previous = cues.empty() ? *last_released_ : *cues.back().frame;
     Cue cue = cue_of(now, frame);
-    const bool follows_on = number == gaps_.next() + cues.size() &&
-                            frame->epoch == previous.epoch &&
-                            frame->deadline() > previous.deadline();
+    const bool follows_on =
+        number == gaps_.next() + cues.size() && frame->epoch == previous.epoch &&
+        frame->deadline() > previous.deadline() && !follows_late_keyframe(*frame);
     if (!follows_on || cue.due > now + kCueAhead || why_barred(now, *frame, cue.due)) break;
     cues.push_back(std::move(cue));
   }

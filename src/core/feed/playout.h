@@ -73,12 +73,14 @@ class Playout {
   /// Whether an earlier epoch has just played the same bytes under another name.
   [[nodiscard]] bool is_repeat(const Frame& frame) const;
   [[nodiscard]] Cue cue_of(LocalTime now, const FramePtr& frame) const;
+  /// Whether decoders lack its encoder's first keyframe, which was released too late for them.
+  [[nodiscard]] bool follows_late_keyframe(const Frame& frame) const;
   void release_due(LocalTime now);
   /// Why `frame` may not be output next, if it may not.
   [[nodiscard]] std::optional<Cause> why_barred(LocalTime now, const Frame& frame,
                                                 LocalTime due) const;
   void note_released(LocalTime now, const TakenCue& taken);
-  void note_played(LocalTime at, const Frame& frame);
+  void note_played(LocalTime at, const FramePtr& frame);
   /// The next frames, as far as they need no decision.
   [[nodiscard]] std::vector<Cue> next_cues(LocalTime now) const;
 
@@ -104,8 +106,8 @@ class Playout {
   TimelineId timeline_{};
   std::deque<Released> released_;
   FramePtr last_released_;
-  /// Of the last frame that was in time.
-  std::optional<Epoch> playing_epoch_;
+  /// The last of them that was in time.
+  FramePtr last_played_;
   /// Who signs the epoch that the node follows, and who signed the one before.
   std::optional<Certificate> source_;
   std::optional<Certificate> previous_source_;

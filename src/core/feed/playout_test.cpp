@@ -122,6 +122,25 @@ TEST_F(PlayoutTest, AFrameThatWasReleasedLateIsNotReleasedAgainUnderANewEpochsNu
   EXPECT_THAT(released[0s], ElementsAre(0, 1, 3));
 }
 
+TEST_F(PlayoutTest, AfterAnotherEncodersKeyframeWasLateDecodersWaitForTheNext) {
+  add(0);
+  for (FrameNumber number = 1; number < 5; ++number) {
+    playouts.add(now, std::make_shared<Frame>(
+                          Frame{.epoch = 8,
+                                .number = number,
+                                .capture = kStart + kFrameTime * number,
+                                .latency = 200ms,
+                                .traits = {.keyframe = number % 3 == 1, .span = kFrameTime},
+                                .encoder = EncoderId{8},
+                                .digest = digest_of(encode(number))}));
+  }
+  run_for(205ms);
+  now += 30ms;
+  run_for(60ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{8, 4}));
+  EXPECT_THAT(released[0s], ElementsAre(0, 1, 2, 3, 4));
+}
+
 TEST_F(PlayoutTest, AnEarlyOutputCostsTheOthersNoFrameAndALaterOneKeepsItsOwn) {
   for (const FrameNumber number : {0, 1, 3}) add(number);
   output_shifts = {-100ms, 50ms};

@@ -160,7 +160,12 @@ std::unique_ptr<OutputWriter> Output::open() {
 }
 
 void Output::run() {
-  if (url_.transport != Transport::kFile) raise_priority(Priority::kPlayout);
+  if (has_connection(url_)) {
+    // The library's own threads do the sending, and hold locks that this one needs.
+    raise_priority(Priority::kForwarding, Inherited::kYes);
+  } else if (url_.transport != Transport::kFile) {
+    raise_priority(Priority::kPlayout);
+  }
   const bool is_first_try = worker_.health().detail == Worker::Health{}.detail;
   if (is_first_try && !url_.caution.empty()) worker_.warn(url_.caution);
   const std::unique_ptr<OutputWriter> writer = open();

@@ -138,6 +138,20 @@ TEST_P(StampedOutput, SkipsAFrameWhoseStampIsPast) {
   EXPECT_TRUE(test.logs("skipped frames"));
 }
 
+TEST(SrtOutput, LibsrtSendsAtTheOutputsOwnPriority) {
+  const TestOutputs test({"srt://:" + free_port()});
+  ASSERT_TRUE(test.logs("listening on"));
+  std::map<std::string, int> policies;
+  ASSERT_TRUE(eventually([&] {
+    for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+      policies[text_in(task.path() / "comm").substr(0, 6)] =
+          sched_getscheduler(std::stoi(task.path().filename()));
+    }
+    return policies.contains("SRT:Sn");
+  }));
+  EXPECT_EQ(policies["SRT:Sn"], policies["output"]);
+}
+
 using SrtAhead = StampedOutput;
 INSTANTIATE_TEST_SUITE_P(Peers, SrtAhead, testing::Values("srt"));
 

@@ -10,9 +10,12 @@ enum class Priority : int { kForwarding = 10, kPlayout = 20 };
 /// From then on raise_priority() gives no thread of this process real-time priority.
 void forgo_realtime();
 
-/// Makes the calling thread, and none that it starts, wake on time on a busy host. Returns whether
+/// Whether the threads that a thread starts, or that a library starts for it, have its priority.
+enum class Inherited : bool { kNo, kYes };
+
+/// Makes the calling thread wake on time on a busy host. Returns whether
 /// it got real-time priority; if not it asks for short time slices, which helps from Linux 6.12 on.
-bool raise_priority(Priority priority);
+bool raise_priority(Priority priority, Inherited inherited = Inherited::kNo);
 
 /// Has malloc reuse memory instead of returning it to the kernel. Mapping and unmapping take a lock
 /// that a preempted background thread can hold for many milliseconds.
