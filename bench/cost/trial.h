@@ -1,22 +1,19 @@
 #pragma once
 
-#include "bench/cost/transit.h"
+// Runs a world of one source, one relay and its edges on real processes.
+
 #include "lab/real/rig.h"
 
 namespace lockstep::lab {
 
 struct Outcome {
   Report report;
-  std::optional<TransitMeter::Result> transit;
+  std::uint64_t missed_at_worst_stand_in = 0;
 };
 
-/// From the relay to its edges. The emulator carries about 300,000 packets a second.
-enum class LastHop : std::uint8_t { kEmulated, kDirect };
-
-// Each runs a world of one source, one relay and its edges on real processes.
-
-Outcome try_lockstep(const World& world, RigOptions options, LastHop last_hop);
+/// The relay also serves a Crowd of `stand_ins`, which lose `loss` of their packets.
+Outcome try_lockstep(const World& world, const RigOptions& options, size_t stand_ins, double loss);
 /// srt-live-transmit as source and edges, and srt-gateway between them, all unencrypted.
-Outcome try_srt(const World& world, RigOptions options, LastHop last_hop);
+Outcome try_srt(const World& world, RigOptions options);
 
 }  // namespace lockstep::lab
