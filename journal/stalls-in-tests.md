@@ -22,3 +22,15 @@ of 4 ms that lay 25 ms apart excused one. Now each frame needs 7 ms of stall in 
 
 Under the sanitizers every late waking is excused, since their own pauses are no processor's stall. The
 optimised build runs the same tests under the full rule.
+
+## One processor is no excuse
+
+An edge plays from two threads on two processors so that it survives the loss of one, and the rule above excused
+exactly that loss. Since 9825c98 (`lab/excuses`) two processors must stand still together for the 7 ms, unless the
+machine has only one. An `output_gap` still needs only one, as a paced output has a single thread.
+
+The sanitizers' blanket excuse went too. It rested on a guess that their pauses would cost frames. The tests that use
+the rule passed without it under ASan, in one run at a load of about 35 on 32 cores.
+
+The judge still cannot tell which two processors were the edge's. And a stall that catches the first thread in the
+microseconds for which it has recalled the cues costs a frame that the rule does not excuse; it has not been seen.
