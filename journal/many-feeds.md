@@ -34,7 +34,7 @@ An edge measures seven relays, and a relay twelve. If a probe made a relay draw 
 idle (beacons and clock, no symbols), a server's backup, or serving, and only the last wakes a backup of its own. An idle
 relay advertises the frames that it could have, so the puller's choice needed no new case. At first it guessed them from the time. When a
 source died, idle relays passed their guesses round, and the standby waited 1.16 s and cost an edge 11 frames (simulated). Now a relay repeats
-only its supplier's word, and says how old that is. Relays pass on how long ago an edge last
+only its supplier's word, and says how old that is (097bfa5). With 11 feeds and a source's death, four seeds went from 11 to 23 missed at the worst edge to none. Relays pass on how long ago an edge last
 asked, which only grows, so they cannot keep each other open.
 
 Simulated, one seed each, with a relay's death:
