@@ -52,8 +52,9 @@ void Choice::review(const Situation& situation, bool is_quiet) {
     consider_better(situation);
   } else if (Supplier* next = best_replacement(situation)) {
     main()->rest.start(situation.now, kRest);
-    ++failovers_;
-    change_main(situation.now, *next, fault, Severity::kWarning);
+    const bool was_drawing = context_.duty != Duty::kIdle;
+    if (was_drawing) ++failovers_;
+    change_main(situation.now, *next, fault, was_drawing ? Severity::kWarning : Severity::kInfo);
   }
   if (main() != nullptr) choose_rest_of_ladder(situation);
 }

@@ -105,7 +105,9 @@ void Puller::stand_by(LocalTime now, FeedTime feed_now) {
 bool Puller::is_quiet(LocalTime now) const {
   if (plan_.empty()) return true;
   if (context_.duty == Duty::kIdle) {
-    return main()->meter.has_missed(now, 2) || main()->starved_for(context_) > 200ms;
+    // With no symbols to go by, a few lost probes are no evidence, and there is no hurry.
+    return main()->fitness(now, context_) == Fitness::kSilent ||
+           main()->starved_for(context_) > 500ms;
   }
   const double frames_per_second = std::max(context_.feed.beacon()->frames_per_second, 10.0F);
   const LocalTime expected_from =
