@@ -48,3 +48,6 @@ under the old epoch's names, as far as the edge had received those; of others it
 The checker still finds one `unlogged` frame in 2 of 250 worlds with a second encoder (`takeover` 51 and 198, `--set
 source.second_encoder=true`). There the edge's frames left at their usual spacing across the cut-over, so nothing
 was skipped. We take it for the way in which the checker pairs two encoders' frames, and left it strict.
+
+Neither verdict comes back at `f25bca8`, on those seeds or in `takeover` 1 to 300 with a second encoder. Nor does the one `name_reused` verdict (case seed 777144955
+of `takeovers`, tried with each of the seven sets of faults that the seed can have had). So their cause was never shown.

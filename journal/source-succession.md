@@ -123,11 +123,52 @@ It cures those four, but when both sources have been out, edges reach the new le
 The last gains on the whole, but adds a slow recovery and was not tried with hundreds of edges at one source. These
 seeds guided the change, so they are no longer unseen.
 
+## Starved nodes, and what is left
+
+The nodes that this page calls witnesses are now "starved peers" in the code. The leader's state is a type (none, new, sending), and the
+15 named waits are 5 (`e24beab`); some of the old values survive as multiples of those. The rule was not changed much, because
+the worlds that still lose frames gave no better one.
+
+| tried | 20 worlds that had lost frames in a takeover: sum at the worst edges | kept |
+| --- | --- | --- |
+| before | 146 | |
+| a leader is new until its frames reach a third node (`d69f3d7`) | 141 | no |
+| a node that is behind and still gaining is not starved (`48470d7`) | 123; the same with both | yes |
+
+All of that gain is world 170, which lost 18 frames again after later changes to fetching, so it may be chance. The rule stays because it is
+true. It also kept a standby from acting on the leader's own proof of a loss, as no node is starved then (`6ae17d4`).
+
+A standby with another encoder that is cut off just as it leads now steps back after 1 s (`e2452db`), which took world 310 from 43 frames to none.
+
+Takeover worlds 1 to 400 with plain lines, simulated. The way of fetching was replaced and then changed between these rows, so they do not measure succession alone.
+
+| commit | every promise kept | over 12 frames at the worst edge |
+| --- | --- | --- |
+| `f25bca8` | 377 | 9 |
+| `4309fbe` | 387 | 8 |
+| `6ae17d4` | 381 | 11 |
+
+The aim of 99.5% is missed. By their logs, in the last row:
+
+| cause | worlds |
+| --- | --- |
+| the new leader is cut off within 0.7 s, and news of that takes a round trip to distant nodes | 18, 355, 229, 287 |
+| the follower is cut from the leader, so it hears of the feed only by distant relays. It leads late, or needlessly, and the feed then crosses two long paths | 100, 352, 170, 87, 341 |
+| the takeover is prompt, and the edges are slow to get its frames | 289, 233 |
+| two encoders, and the edges that only the follower can reach must wait for its keyframe | 257 |
+
+Waiting for every distant relay to show that it has stopped would end the needless takeovers, and delay every true one by up to 200 ms. It was not built.
+
+With a dropout of the source's line of 250, 450 or 650 ms, `takeover.toml` (2 Mbps, two edges a region) lost no frame in 12 dropouts of each length: with no standby, with
+one, and with both sources behind that line. In world 94, a source that was mute for 169 ms cost a distant edge 5 frames.
+
 ## Two timelines
 
 A source that restarts while cut off must start afresh. When the two timelines meet, the one with the
 greater reading wins, which is the one that has run longer, so feed time only rises at any edge. A node
 refuses a record that is not above its own in epoch, time and number, and shows its own to the source.
+Each source sees the other's reading late, so two that started together each took itself for the older, and moved above the other every 10 ms
+for ever. Readings within a second are now level, and the timelines' random names decide.
 
 ## What we guessed wrong
 
