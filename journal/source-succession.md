@@ -126,7 +126,7 @@ seeds guided the change, so they are no longer unseen.
 ## Starved nodes, and what is left
 
 The nodes that this page calls witnesses are now "starved peers" in the code. The leader's state is a type (none, new, sending), and the
-15 named waits are 5 (`e24beab`); some of the old values survive as multiples of those. The rule was not changed much, because
+15 named waits are 6 (`e24beab`); some of the old values survive as multiples of those. The rule was not changed much, because
 the worlds that still lose frames gave no better one.
 
 | tried | 20 worlds that had lost frames in a takeover: sum at the worst edges | kept |
