@@ -36,7 +36,8 @@ class ViewerServerTest : public testing::Test {
   /// Two whole segments, and the first frame of the third.
   void start_feed() {
     play(1 + 120 + 1);
-    ASSERT_TRUE(eventually([&] { return client.get(kPath + "live.m3u8").status == 200; }));
+    ASSERT_TRUE(eventually([&] { return status_of(kPath + "live.m3u8") != 503; }));
+    ASSERT_EQ(client.get(kPath + "live.m3u8").status, 200);
     ASSERT_EQ(client.get(kPath + "live.m3u8?_HLS_msn=1&_HLS_part=4").status, 200);
   }
 

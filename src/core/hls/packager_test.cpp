@@ -216,6 +216,21 @@ TEST(Packager, AnEdgeThatMissedTheTablesServesWhatOthersDo) {
   EXPECT_EQ(ts::Packet(late.parts.at(source.name(2, 0))).pid(), ts::kPatPid);
 }
 
+TEST(Packager, AnEdgeThatMissedAChangeOfTablesDoesNotServeTheStaleOnes) {
+  TestSource source;
+  Edge whole;
+  Edge lacking;
+  for (int i = 0; i < 250; ++i) {
+    if (i == 115) source.stream_type = 0x24;
+    const Frame frame = source.next();
+    whole.add(frame);
+    // The only frame before the next keyframe with the new PMT.
+    if (i != 120) lacking.add(frame);
+  }
+  EXPECT_TRUE(lacking.parts.at(source.name(2, 0)) == whole.parts.at(source.name(2, 0)));
+  expect_agree(whole, lacking);
+}
+
 TEST(Packager, SlowAndStillPicturesAllReachViewersInPartsThatAddUp) {
   for (const std::uint64_t pause : {13, 29, 59, 80, 300}) {
     SCOPED_TRACE(pause);
@@ -338,6 +353,7 @@ TEST(Packager, AfterAnyOtherTakeoverThePlaylistGoesOnWithTheFirstPart) {
   const Frame known_to_standby = source.next();
   edge.add(known_to_standby);
   edge.play(source, 30);
+  const std::uint64_t last_number = edge.listed->segments.back().number;
   source.take_over(known_to_standby, 300ms);
   edge.play(source, 22 + 13);
   ASSERT_EQ(edge.listed->segments.size(), 2);
@@ -345,6 +361,25 @@ TEST(Packager, AfterAnyOtherTakeoverThePlaylistGoesOnWithTheFirstPart) {
   EXPECT_EQ(edge.listed->segments[0].discontinuities, 0);
   EXPECT_EQ(edge.listed->segments[1].discontinuities, 1);
   EXPECT_TRUE(edge.listed->segments[1].parts.at(0).independent);
+  EXPECT_GT(edge.listed->segments[0].number, last_number);
+  edge.play(source, 200);
+  EXPECT_EQ(edge.listed->segments.back().discontinuities, 1);
+}
+
+TEST(Packager, TwoSourcesAtOnceNeverShareAName) {
+  for (const bool has_own_encoder : {false, true}) {
+    TestSource source;
+    Edge edge;
+    edge.play(source, 130);
+    TestSource rival = source;
+    rival.take_over(source.next(), 100ms);
+    if (has_own_encoder) rival.restart_encoder(0s);
+    Edge other;
+    edge.play(source, 600);
+    other.play(rival, 600);
+    ASSERT_GT(other.parts.size(), 40);
+    for (const auto& [name, bytes] : other.parts) EXPECT_FALSE(edge.parts.contains(name)) << name;
+  }
 }
 
 TEST(Packager, TwoLeadersWithTwoEncodersShareNoSequenceNumber) {
