@@ -54,6 +54,15 @@ std::vector<Setting> named_entries(const Setting& table, std::string_view exampl
   return entries;
 }
 
+/// In lower case, without blanks or punctuation.
+std::string letters_of(std::string_view name) {
+  std::string letters;
+  for (const unsigned char c : name) {
+    if (std::ispunct(c) == 0 && std::isspace(c) == 0) letters += static_cast<char>(std::tolower(c));
+  }
+  return letters;
+}
+
 toml::array to_array(const std::vector<std::string>& texts) {
   toml::array array;
   for (const std::string& text : texts) array.push_back(text);
@@ -142,6 +151,8 @@ class PlanReader {
     }
     if (shared) shared->reject_unknown_keys();
     for (size_t host = 0; host < plan_.hosts.size(); ++host) check_site(host);
+    check_spelling("region", &PlannedHost::region);
+    check_spelling("site", &PlannedHost::site);
   }
 
   void add_host(Role role, const HostTables& tables) {
@@ -183,6 +194,18 @@ class PlanReader {
       if (const auto [other, is_new] = servers_.emplace(*place, host.name); !is_new) {
         item.complain(other->second + " has this address and port too; give each its own");
       }
+    }
+  }
+
+  /// "Europe" beside "europe" would be a group of its own, and lack the other's rights.
+  void check_spelling(std::string_view key, std::string PlannedHost::* group) {
+    std::map<std::string, const PlannedHost*> first_in;
+    for (size_t index = 0; index < plan_.hosts.size(); ++index) {
+      const PlannedHost& host = plan_.hosts[index];
+      const PlannedHost& first = *first_in.emplace(letters_of(host.*group), &host).first->second;
+      const auto setting = tables_[index].find(key, "");
+      if (!setting || first.*group == host.*group) continue;
+      setting->complain(fmt::format("{} has it as {:?}; spell both alike", first.name, first.*group));
     }
   }
 

@@ -198,6 +198,8 @@ TEST_F(PlanTest, NamesEachMistakeOnceAtItsLine) {
       {"every.relay", "every.relays", "13: .*did you mean relay"},
       {"uplink = \"1", "uplnk = \"1", "14: .*did you mean uplink"},
       {"relay-2.example", "relay-1.example", "17: address: relay-1 has this address"},
+      {"\"america\"", "\"Europe\"", "21: region: oslo has it as \"europe\""},
+      {"site = \"oslo\"", "site = \"Oslo\"", "20: site: oslo has it as \"oslo\""},
       {"lima =", "north =", "21: north: another host has this name"},
       {"lima =", "\"li/ma\" =", "21: .*a host's name has"},
       {"feeds.match-a.outputs", "outputs", "21: outputs: say which feed"},
