@@ -185,8 +185,8 @@ TEST_F(PlanTest, NeverReplacesAnAdmittingKeyOrTheKeysThatItMade) {
 TEST_F(PlanTest, NamesEachMistakeOnceAtItsLine) {
   const std::vector<std::array<std::string, 3>> cases{
       {"name = \"cup\"", "name = \"../cup\"", "1: name must be 1 to 48"},
-      {"[\"north\", \"south\"]", "[\"nort\", \"south\"]", "3: sources: .*did you mean north"},
-      {"[\"north\", \"south\"]", "\"south\"", "11: north: no feed has it"},
+      {R"(["north", "south"])", R"(["nort", "south"])", "3: sources: .*did you mean north"},
+      {R"(["north", "south"])", R"("south")", "11: north: no feed has it"},
       {"rtp://127.0.0.1:5000", "rtq://127.0.0.1:5000", "4: input: "},
       {"udp://127.0.0.1:6000", "udp://127.0.0.1", "5: outputs: "},
       {"5010", "5000", "8: input: .* is listed twice"},
@@ -194,7 +194,7 @@ TEST_F(PlanTest, NamesEachMistakeOnceAtItsLine) {
       {"\"2 s\"", "2", "9: latency must be a time"},
       {"address = \"192.0.2.1\"", "", "11: address is missing"},
       {"\"192.0.2.1\"", "\"192.0.2.1:70000\"", "11: address must be"},
-      {"\"192.0.2.1\"", "\"192.0.2.1\", latency = \"1 s\"", "11: latency: all of a feed's"},
+      {"\"192.0.2.1\"", R"("192.0.2.1", latency = "1 s")", "11: latency: all of a feed's"},
       {"every.relay", "every.relays", "13: .*did you mean relay"},
       {"uplink = \"1", "uplnk = \"1", "14: .*did you mean uplink"},
       {"relay-2.example", "relay-1.example", "17: address: relay-1 has this address"},
