@@ -205,7 +205,8 @@ class PlanReader {
       const PlannedHost& first = *first_in.emplace(letters_of(host.*group), &host).first->second;
       const auto setting = tables_[index].find(key, "");
       if (!setting || first.*group == host.*group) continue;
-      setting->complain(fmt::format("{} has it as {:?}; spell both alike", first.name, first.*group));
+      setting->complain(
+          fmt::format("{} has it as {:?}; spell both alike", first.name, first.*group));
     }
   }
 

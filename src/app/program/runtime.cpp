@@ -47,7 +47,7 @@ void Runtime::instruct_host(const Config& config) {
       }
     } catch (const std::runtime_error& error) {
       report({.severity = Severity::kError,
-              .name = "record_refused",
+              .name = "control_refused",
               .message = std::string("one of the file's rights or revocations was refused: ") +
                          error.what()});
     }
