@@ -8,6 +8,15 @@
 #include "os/io/test_tools.h"
 #include "os/io/writer.h"
 
+#ifdef __SANITIZE_THREAD__
+// Debian's libsrt and librist are not built for ThreadSanitizer. It cannot see their atomics, and
+// takes what their threads hand over for a race. libsrt also takes a listener's locks in both
+// orders.
+extern "C" const char* __tsan_default_suppressions() {
+  return "race:libsrt.so\nrace:librist.so\ndeadlock:libsrt.so\n";
+}
+#endif
+
 namespace lockstep::io {
 namespace {
 

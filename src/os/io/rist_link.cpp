@@ -10,6 +10,7 @@
 
 #include "os/io/multicast.h"
 #include "os/net/socket_address.h"
+#include "os/net/udp_socket.h"
 
 namespace lockstep::io {
 namespace {
@@ -101,6 +102,10 @@ RistLink::RistLink(const StreamUrl& url, Role role)
   check(rist_connection_status_callback_set(context, note_connection, this),
         "cannot start librist");
 
+  // librist leaks a little each time that it cannot bind, and this is tried again every second.
+  if (url.listener) {
+    const UdpSocket trial(address);
+  }
   const rist_peer_config config = peer_config(url, address);
   rist_peer* peer = nullptr;
   check(rist_peer_create(context, &peer, &config),
