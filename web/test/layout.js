@@ -2,7 +2,7 @@
 // Each URL serves troubled_cluster() of src/app/ops/test_snapshots.h, at some size.
 
 import assert from "node:assert/strict";
-import { withWall } from "./browser.js";
+import { countInSight, withWall } from "./browser.js";
 
 const [folder, ...urls] = process.argv.slice(2);
 
@@ -15,11 +15,7 @@ for (const url of urls) {
     assert.match(await page.textContent("#alarms"), /<img src=x>/);
     assert.equal(await page.locator("img").count(), 0);
 
-    const inSight = await page.$$eval("#tree [data-node]", (all) => {
-      const frame = document.getElementById("tree").getBoundingClientRect();
-      const fits = (box) => box.bottom <= frame.bottom && box.right <= frame.right && box.width > 0;
-      return all.filter((one) => fits(one.getBoundingClientRect())).length;
-    });
+    const inSight = await countInSight(page, "#tree [data-node]");
     assert.equal(inSight, nodes.length, "every node is on the screen without scrolling");
 
     await page.click('#tree [data-node="edge-0"]');

@@ -5,13 +5,20 @@ import { element, linkTo } from "./dom.js";
 
 const STEER_EVERY_MS = 100;
 const RESTART_AFTER_MS = 5000;
+const RELOAD_AFTER_MS = 2000;
 
 const scripts = new Map();
+
+/** Keeps trying until it has loaded. */
 function loadScript(src) {
-  if (!scripts.has(src)) {
-    scripts.set(src, new Promise((onload, onerror) =>
-      document.head.append(Object.assign(element("script"), { src, onload, onerror }))));
-  }
+  const attempt = (onload) => {
+    const onerror = ({ target }) => {
+      target.remove();
+      setTimeout(attempt, RELOAD_AFTER_MS, onload);
+    };
+    document.head.append(Object.assign(element("script"), { src, onload, onerror }));
+  };
+  if (!scripts.has(src)) scripts.set(src, new Promise(attempt));
   return scripts.get(src);
 }
 
@@ -33,6 +40,8 @@ const players = {
       mpegts.LoggingControl.enableAll = false;
       const player = mpegts.createPlayer({ type: "mpegts", isLive: true, url },
         { enableStashBuffer: false, autoCleanupSourceBuffer: true });
+      // Whatever the error, the picture stands still, and the player is then opened again.
+      player.on(mpegts.Events.ERROR, () => {});
       player.attachMediaElement(video);
       player.load();
       return player;

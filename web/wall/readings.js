@@ -1,49 +1,85 @@
-// How each figure of a node is written, and when it is worth a colour.
+// How each figure and state is written, and when it is worth a colour.
 
 export const count = (value) => value?.toLocaleString("en") ?? "–";
+export const counted = (value, noun) => `${count(value)} ${noun}${value === 1 ? "" : "s"}`;
 export const percent = (ratio) => (ratio == null ? "–" : `${(ratio * 100).toFixed(1)}%`);
 export const ms = (value, decimals = 0) => (value == null ? "–" : `${value.toFixed(decimals)} ms`);
 export const timeOfDay = (utc) => utc.slice(11, 19);
+export const sum = (items, key) => items.reduce((total, item) => total + (item[key] ?? 0), 0);
+
+/** Puts edge-2 before edge-10. */
+const { compare } = new Intl.Collator("en", { numeric: true });
+export const inOrder = (items) => [...items].sort((a, b) => compare(a.region, b.region) || compare(a.name, b.name));
+
+export function groupBy(items, keyOf) {
+  const groups = new Map();
+  for (const item of items) {
+    const key = keyOf(item);
+    groups.set(key, [...(groups.get(key) ?? []), item]);
+  }
+  return groups;
+}
+
+/** A site or node that the operator has sent away is no fault, and counts in no total. */
+export const isExpected = ({ state }) => !["left", "revoked", "no_right"].includes(state);
 
 /** Whether the node's figures are current. */
-export const answers = (node) => node.state !== "silent" && node.state !== "stopped";
+export const answers = (node) => isExpected(node) && node.state !== "silent" && node.state !== "stopped";
 
-export function stateOf(node) {
+/** Of a node or a site. */
+export function stateOf({ state, role = "edge" }) {
   const live = { source: "leading", relay: "carrying", edge: "playing" };
-  return node.state === "live" ? live[node.role] : node.state.replace("_", " ");
+  return state === "live" ? live[role] : state.replace("_", " ");
 }
 
-/** "good", "idle", "warning" or "error". */
-export function levelOf(node) {
-  if (node.severity !== "info") return node.severity;
-  return node.state === "live" || node.state === "standby" ? "good" : "idle";
+/** "good", "idle", "warning" or "error", for a node or a site. */
+export function levelOf({ state, severity }) {
+  if (severity !== "info") return severity;
+  return state === "live" || state === "standby" ? "good" : "idle";
 }
 
-/** `limits` are where a warning and an error begin; a `falling` reading is worse when lower. */
+/** Red is for what viewers can see, so a dead relay whose edges have moved on is only amber. */
+export function levelOfFeed({ severity, seen_by_viewers, sites }) {
+  if (severity === "info") return sites.some((site) => site.state === "live") ? "good" : "idle";
+  return seen_by_viewers ? "error" : "warning";
+}
+
+/** Empty while no site plays. */
+export function alignmentOf({ alignment }) {
+  if (alignment?.within_ms == null) return "";
+  const within = ms(Math.max(1, Math.ceil(alignment.within_ms)));
+  return alignment.in_step ? `In step, within ${within}` : `May be ${within} apart`;
+}
+
+/**
+ * `key` is the reading's name in the JSON. `limits` are where a warning and then an error begin; where the source has an
+ * alarm, they are its limit. A `falling` reading is worse when lower.
+ */
 export const readings = {
   roundTrip: {
     label: "Round trip", short: "RTT", text: ms, of: (node) => node.parent?.round_trip_ms,
     limits: (status) => [status.latency_ms / 3, status.latency_ms / 2],
   },
   loss: {
-    label: "Loss before repair", short: "Loss", text: percent, of: (node) => node.parent?.loss,
+    label: "Loss before repair", short: "Loss", key: "loss", text: percent, of: (node) => node.parent?.loss,
     limits: () => [0.1, 0.3],
   },
   spare: {
-    label: "Time to spare", short: "Spare", text: ms, of: (node) => node.time_to_spare_ms,
+    label: "Time to spare", short: "Spare", key: "time_to_spare_ms", text: ms, of: (node) => node.time_to_spare_ms,
     limits: () => [50, 10], falling: true,
   },
   lowest: {
-    label: "Lowest latency", short: "Lowest", text: ms, of: (node) => node.lowest_latency_ms,
-    limits: (status) => [status.latency_ms * 0.95, status.latency_ms],
+    label: "Lowest latency", short: "Lowest", key: "lowest_latency_ms", text: ms, of: (node) => node.lowest_latency_ms,
+    limits: (status) => [status.latency_ms],
   },
   clock: {
-    label: "Clock error", short: "Clock", text: (value) => ms(value, 1),
-    of: (node) => (node.clock_locked ? node.clock_error_ms : null), limits: () => [5, 8],
+    label: "Clock error", short: "Clock", key: "clock_error_ms", text: (value) => ms(value, 1),
+    of: (node) => (node.clock_locked ? node.clock_error_ms : null),
+    limits: (status) => [status.alignment.clock_error_limit_ms],
   },
   missed: {
-    label: "Frames missed", short: "Missed", text: count, of: (node) => node.frames_missed,
-    limits: () => [1, 100],
+    label: "Frames missed", short: "Missed", key: "frames_missed", text: count, of: (node) => node.frames_missed,
+    limits: () => [0],
   },
 };
 
@@ -51,7 +87,7 @@ export const valueOf = (reading, node) => (answers(node) ? reading.of(node) ?? n
 
 export function grade(reading, value, status) {
   if (value === null) return "idle";
-  const passed = reading.limits(status).filter((at) => (reading.falling ? value <= at : value >= at));
+  const passed = reading.limits(status).filter((at) => (reading.falling ? value < at : value > at));
   return ["good", "warning", "error"][passed.length];
 }
 

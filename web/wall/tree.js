@@ -1,18 +1,13 @@
-// Who feeds whom: the sources, then each region's relays, each with its edges.
+// Who feeds whom: the sources, then each region's relays, each with the edges whose main supplier it is.
 
-import { element, linkTo } from "./dom.js";
-import { answers, grade, levelOf, ms, percent, readings, stateOf, valueOf } from "./readings.js";
+import { element, lamp, linkTo, titled } from "./dom.js";
+import {
+  answers, count, counted, grade, groupBy, levelOf, ms, percent, readings, stateOf, valueOf,
+} from "./readings.js";
+import { lineBars } from "./sites.js";
 
-function groupBy(items, keyOf) {
-  const groups = new Map();
-  for (const item of items) {
-    const key = keyOf(item);
-    groups.set(key, [...(groups.get(key) ?? []), item]);
-  }
-  return groups;
-}
+const COLUMNS = [readings.roundTrip, readings.loss, readings.spare, readings.lowest, readings.clock];
 
-const lamp = (level) => element(`i.lamp.${level}`);
 const pathText = (path) => `${ms(path.round_trip_ms)} · ${percent(path.loss)}`;
 
 function readingCell(reading, node, status) {
@@ -21,27 +16,32 @@ function readingCell(reading, node, status) {
 }
 
 export function edgeTable(edges, status, { withParent = false } = {}) {
-  const columns = Object.values(readings);
-  const heading = (reading) => element("th", reading.short);
   const cells = (edge) =>
     edge.state === "live"
-      ? columns.map((reading) => readingCell(reading, edge, status))
-      : [Object.assign(element(`td.state.${levelOf(edge)}`, stateOf(edge)), { colSpan: columns.length })];
+      ? COLUMNS.map((reading) => readingCell(reading, edge, status))
+      : [Object.assign(element(`td.state.${levelOf(edge)}`, stateOf(edge)), { colSpan: COLUMNS.length })];
+  const missed = (edge) => {
+    // A host cannot count what it missed while it was dead, but the source counts that for its site.
+    const { frames_missed, recently_missed } =
+      status.sites.find((site) => site.name === edge.site && site.hosts.length === 1) ?? edge;
+    return element(`td.${recently_missed > 0 ? "warning" : ""}`, count(frames_missed));
+  };
   const row = (edge) =>
     linkTo(edge.name, element("tr",
-      element("td.name", lamp(levelOf(edge)), edge.name),
+      element("td.name", lamp(levelOf(edge)), edge.name, " ", lineBars(edge)),
       withParent && element("td.name", edge.parent?.name ?? "–"),
-      cells(edge)));
+      cells(edge), missed(edge)));
   return element("table",
-    element("tr", element("th.name", "Times in ms"), withParent && element("th.name", "Parent"),
-      columns.map(heading)),
+    element("tr", element("th.name", "Times in ms"), withParent && element("th.name", "Main supplier"),
+      [...COLUMNS.map(({ short }) => short), "Missed"].map((words) => element("th", words))),
     edges.map(row));
 }
 
 function edgeTiles(edges, status, view) {
   const tile = (edge) => {
     const level = view.shade ? grade(view.shade, valueOf(view.shade, edge), status) : levelOf(edge);
-    return linkTo(edge.name, element(`i.tile.${level}.${view.matches(edge) ? "" : "faded"}`));
+    const made = element(`i.tile.${level}.${view.matches(edge) ? "" : "faded"}`);
+    return linkTo(edge.name, titled(`${edge.name}: ${stateOf(edge)}`, made));
   };
   return element("div.tiles", edges.map(tile));
 }
@@ -49,6 +49,16 @@ function edgeTiles(edges, status, view) {
 function edgeList(edges, status, view) {
   const shown = view.dense ? edges : edges.filter(view.matches);
   return shown.length > 0 && (view.dense ? edgeTiles : edgeTable)(shown, status, view);
+}
+
+export const levelOfLeg = (leg, source) =>
+  (answers(source) && (leg.trouble ? "warning" : leg.receiving && "good")) || "idle";
+
+function legRow(leg, source) {
+  const errors = Object.values(leg.errors).reduce((total, more) => total + more, 0);
+  const level = levelOfLeg(leg, source);
+  return linkTo(source.name, element("div.head.leg", lamp(level), element("div", leg.name),
+    element(`span.${level}`, leg.trouble ?? counted(errors, "stream error"))));
 }
 
 function serverCard(server, edges, status, view) {
@@ -59,8 +69,9 @@ function serverCard(server, edges, status, view) {
   const fedFromAfar = view.dense && feeder?.role === "relay" && feeder.region !== server.region;
   const room = !view.dense && answers(server) && server.spare_children !== null;
   return element(`div.card.${level}`,
-    linkTo(server.name, element("div.head", lamp(level), element("strong", server.name),
+    linkTo(server.name, element("div.head", lamp(level), element("strong", server.name), lineBars(server),
       element(`span.${carrying ? "" : level}`, link || stateOf(server)))),
+    server.legs.map((leg) => legRow(leg, server)),
     edgeList(edges, status, view),
     fedFromAfar && element("div.foot", `from ${feeder.name}`),
     room && element("div.foot", `${server.children} fed, room for ${server.spare_children} more`));
@@ -98,7 +109,7 @@ export function tree(status, view) {
   };
   const columns = regions.size > 1 ? regions : groupBy(relays, topOf);
   const strays = edgesOf.has(null) && element("div.region.strays",
-    element("h3", status.role === "source" ? "without a parent" : "this node"),
+    element("h3", status.role === "source" ? "without a supplier" : "this node"),
     element("div.card.idle", edgeList(edgesOf.get(null), status, view)));
 
   return [

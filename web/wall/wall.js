@@ -1,110 +1,225 @@
-// Asks the node for its view once a second, and draws it.
+// Asks the node for its view, and draws it. The address says what is shown, so a reload keeps it: ?feed=NAME picks one
+// feed of several, and #NAME opens a site or a node.
 
+import { detail, wholeHistory } from "./detail.js";
 import { byId, element, show } from "./dom.js";
+import { alarmItemOfAll, alarmsOfAll, feedCards, levelOfAll, sitesByFeed } from "./feeds.js";
 import { monitor } from "./monitors.js";
-import { alarms, detail, figures, lanes, timeline } from "./panels.js";
-import { levelOf, ranked, readings, timeOfDay } from "./readings.js";
+import { alarmItem, alarmList, figures } from "./panels.js";
+import { alignmentOf, levelOf, levelOfFeed, ranked, readings, timeOfDay } from "./readings.js";
+import { siteTables } from "./sites.js";
+import { lanes, Timeline } from "./timeline.js";
 import { edgeTable, tree } from "./tree.js";
-import { remember, trends } from "./trends.js";
+import { trends } from "./trends.js";
 
-const REFRESH_MS = 1000;
-const PATIENCE_MS = 3000;
-/** With more edges than this, each is a tile instead of a row. */
+/** The source learns of a dark site in 1 to 2 s, and the page must add little to that. */
+const STATUS_EVERY_MS = 250;
+const HISTORY_EVERY_MS = 2000;
+/** The page is out of date when an answer is this late, though a slow link may still bring it. */
+const LATE_MS = 1500;
+const GIVE_UP_MS = 10_000;
+/** With more edges than this, each is a tile instead of a row. With more sites, only those in trouble are listed. */
 const ROOMY_EDGES = 80;
 const WATCHED_EDGES = 12;
 
-let status = null;
-let answeredAt = 0;
-let selected = null;
+const chosenFeed = new URLSearchParams(location.search).get("feed");
+const timeline = new Timeline("timeline");
+const detailTimeline = new Timeline("detail-timeline");
 
-/** Red is for what viewers can see, so a dead relay whose edges have moved on is only amber. */
-function bannerLevel(edges) {
-  if (status.severity === "info") return edges.some((edge) => edge.state === "live") ? "good" : "idle";
-  const seen = edges.some((edge) => edge.severity === "error" || edge.state === "no_input");
-  return seen ? "error" : "warning";
+let status = null;
+/** Null while there is only one feed. */
+let allFeeds = null;
+let answeredAt = null;
+/** Why the page is out of date, or null while it is not. */
+let failure = null;
+
+const showsAllFeeds = () => allFeeds !== null && chosenFeed === null;
+const opened = () => new URLSearchParams(`name=${location.hash.slice(1)}`).get("name");
+const sought = () => byId("find").value.trim().toLowerCase();
+const isSought = (words) => words?.toLowerCase().includes(sought());
+const matches = ({ name, site, hosts = [] }) => [name, site, ...hosts].some(isSought);
+
+async function ask(page, parameters = {}) {
+  const query = new URLSearchParams({ ...parameters, ...(chosenFeed && { feed: chosenFeed }) });
+  const response = await fetch(query.size > 0 ? `${page}?${query}` : page, { signal: AbortSignal.timeout(GIVE_UP_MS) });
+  const answer = await response.json();
+  if (!response.ok) throw new Error(answer.error, { cause: "refused" });
+  return answer;
 }
 
-function drawBanner(level, headline, subhead) {
+function banner() {
+  if (failure) {
+    const silence = answeredAt ? ` for ${Math.round((Date.now() - answeredAt) / 1000)} s` : "";
+    return ["error", `No answer from ${status?.node ?? "the node"}${silence}`, failure];
+  }
+  const causeIn = (alarms) => alarms.find((alarm) => alarm.severity !== "info")?.text;
+  if (showsAllFeeds()) return [levelOfAll(allFeeds), allFeeds.headline, causeIn(alarmsOfAll(allFeeds)) ?? ""];
+  return [levelOfFeed(status), status.headline, causeIn(status.alarms) ?? alignmentOf(status)];
+}
+
+function drawBanner() {
+  const [level, headline, subhead] = banner();
   byId("banner").className = level;
-  byId("headline").textContent = headline;
-  byId("subhead").textContent = subhead;
+  show(byId("headline"), new Text(headline));
+  show(byId("subhead"), new Text(subhead));
   document.title = `${headline} · Lockstep`;
+  document.body.classList.toggle("stale", failure !== null);
 }
 
 function legend(shade) {
-  const limits = shade?.limits(status).map((at) => `${shade.text(at)} or ${shade.falling ? "less" : "more"}`);
+  const limits = shade?.limits(status).map((at) => `${shade.falling ? "under" : "over"} ${shade.text(at)}`);
   const [warning, error] = limits ?? ["at risk", "in trouble"];
-  return Object.entries({ good: "fine", warning, error }).map(([level, words]) =>
-    element("span", element(`i.tile.${level}`), words));
+  return Object.entries({ good: "fine", warning, error, idle: shade ? "unknown" : "not due to play" })
+    .map(([level, words]) => words && element("span", element(`i.tile.${level}`), words));
 }
 
 /** Where edges are only tiles, the figures of those that matter most. */
 function drawWatchList(edges, view) {
   const reading = view.shade ?? readings.spare;
   const troubled = view.shade ? [] : edges.filter((edge) => levelOf(edge) === "error");
-  const listed = [...new Set([...troubled, ...ranked(reading, edges), ...edges])]
-    .filter(view.matches).slice(0, WATCHED_EDGES);
+  const listed = [...new Set([...troubled, ...ranked(reading, edges), ...edges])].filter(matches).slice(0, WATCHED_EDGES);
   const halves = [listed.slice(0, WATCHED_EDGES / 2), listed.slice(WATCHED_EDGES / 2)];
   byId("watch-title").textContent = `Worst edges by ${reading.label.toLowerCase()}`;
-  show(byId("watch-list"),
-    halves.map((half) => half.length > 0 && edgeTable(half, status, { withParent: true })));
+  show(byId("watch-list"), halves.map((half) => half.length > 0 && edgeTable(half, status, { withParent: true })));
+}
+
+/** Those that Find leaves, with the nodes that it names first in each. */
+function foundIncidents() {
+  if (!sought()) return status.timeline;
+  const found = new Set(status.nodes.filter(matches).map((node) => node.name));
+  return status.timeline
+    .map((incident) => ({ ...incident, nodes: incident.nodes.toSorted((a, b) => found.has(b) - found.has(a)) }))
+    .filter((incident) => found.has(incident.nodes[0]) || isSought(incident.text));
+}
+
+function drawFeed() {
+  const edges = status.nodes.filter((node) => node.role === "edge");
+  const view = { dense: edges.length > ROOMY_EDGES, shade: readings[byId("shade").value], matches };
+  // Where each site is one edge of its own name, the tree says all there is.
+  const hasSites = edges.some((edge) => edge.site !== edge.name);
+  const isListed = (site) => matches(site) && (status.sites.length <= ROOMY_EDGES || sought() || levelOf(site) !== "good");
+  const incidents = foundIncidents();
+  document.body.classList.toggle("dense", view.dense);
+  show(byId("figures"), figures(status));
+  show(byId("alarms"), alarmList(status.alarms, alarmItem));
+  show(byId("lanes"), lanes(incidents, status.date));
+  timeline.update(incidents);
+  show(byId("sites"), hasSites && siteTables(status.sites.filter(isListed), status));
+  show(byId("tree"), tree(status, view));
+  if (view.dense) drawWatchList(edges, view);
+
+  const details = detail(opened(), status);
+  show(byId("detail-body"), details);
+  if (details.length === 0) byId("detail").close();
+  else if (!byId("detail").open) byId("detail").showModal();
+}
+
+function drawAllFeeds() {
+  show(byId("alarms"), alarmList(alarmsOfAll(allFeeds), alarmItemOfAll));
+  show(byId("sites"), sitesByFeed(allFeeds, matches));
 }
 
 function draw() {
+  if (status || failure) drawBanner();
   if (!status) return;
-  const edges = status.nodes.filter((node) => node.role === "edge");
-  const sought = byId("find").value.trim().toLowerCase();
-  const view = {
-    dense: edges.length > ROOMY_EDGES,
-    shade: readings[byId("shade").value],
-    matches: (node) => node.name.toLowerCase().includes(sought),
-  };
-  drawBanner(bannerLevel(edges), status.headline, status.severity === "info" ? "" : status.alarms[0].text);
-  document.body.classList.toggle("dense", view.dense);
-  byId("feed").textContent = status.feed;
+  document.body.classList.toggle("all-feeds", showsAllFeeds());
+  byId("feed").textContent = showsAllFeeds() ? "All feeds" : status.feed;
   byId("clock").textContent = status.date ? timeOfDay(status.date) : "–";
-  byId("seen-from").textContent =
-    `UTC at ${status.node}${status.role === "source" ? "" : " · a source shows every node"}`;
-
-  show(byId("figures"), figures(status));
-  show(byId("alarms"), alarms(status));
-  show(byId("lanes"), lanes(status));
-  show(byId("timeline"), timeline(status));
-  show(byId("tree"), tree(status, view));
-  show(byId("charts"), trends(status));
-  show(byId("legend"), legend(view.shade));
-  if (view.dense) drawWatchList(edges, view);
+  byId("seen-from").textContent = `UTC at ${status.node}${status.role === "source" ? "" : " · a source shows every node"}`;
+  byId("withheld").hidden = !status.monitors_withheld;
+  show(byId("feeds"), allFeeds && feedCards(allFeeds, chosenFeed));
+  show(byId("legend"), legend(readings[byId("shade").value]));
   if (!byId("monitors").hasChildNodes()) show(byId("monitors"), status.monitors.map(monitor));
-  const node = status.nodes.find(({ name }) => name === selected);
-  if (node) show(byId("detail-body"), detail(node, status));
+  (showsAllFeeds() ? drawAllFeeds : drawFeed)();
 }
 
-async function refresh() {
+function fail(error) {
+  failure = error?.cause === "refused" ? error.message : "This page is out of date";
+  drawBanner();
+}
+
+async function refreshStatus() {
+  const lateness = setInterval(fail, LATE_MS);
   try {
-    const response = await fetch("status.json", { signal: AbortSignal.timeout(PATIENCE_MS) });
-    status = await response.json();
-    answeredAt = Date.now();
-    remember(status);
+    const fresh = await ask("status.json");
+    allFeeds = fresh.has_other_feeds ? await ask("feeds.json") : null;
+    [status, answeredAt, failure] = [fresh, Date.now(), null];
     draw();
-    document.body.classList.remove("stale");
-  } catch {
-    const silence = answeredAt ? ` for ${Math.round((Date.now() - answeredAt) / 1000)} s` : "";
-    drawBanner("error", `No answer from ${status?.node ?? "the node"}${silence}`, "This page is out of date");
-    document.body.classList.add("stale");
+  } catch (error) {
+    fail(error);
   }
-  setTimeout(refresh, REFRESH_MS);
+  clearInterval(lateness);
+}
+
+async function refreshCharts() {
+  if (showsAllFeeds()) return;
+  const { worst, median } = await ask("charts.json");
+  show(byId("charts"), trends([{ name: "worst", points: worst.recent }, { name: "median", points: median.recent }], status));
+}
+
+async function refreshDetail() {
+  const name = opened();
+  if (!name) return;
+  const past = await ask("history.json", { name });
+  if (name !== opened()) return;
+  const lines = past.nodes.map((node) => ({ name: node.name, points: node.charts[byId("span").value] }));
+  show(byId("detail-charts"), trends(lines, status));
+  detailTimeline.update(wholeHistory(past));
+}
+
+/** The banner already says when the node does not answer. */
+const refreshPast = () => Promise.allSettled([refreshCharts(), refreshDetail()]);
+
+async function repeat(refresh, pauseMs) {
+  while (true) {
+    await refresh();
+    await new Promise((resolve) => setTimeout(resolve, pauseMs));
+  }
+}
+
+/** An empty name closes the details. */
+function open(name) {
+  if (name === opened()) return;
+  history.replaceState(null, "", name ? `#${encodeURIComponent(name)}` : location.pathname + location.search);
+  detailTimeline.restart([]);
+  show(byId("detail-charts"));
+  draw();
+  refreshPast();
+}
+
+function openFound() {
+  const all = status ? [...status.sites, ...status.nodes] : [];
+  const found = all.find(({ name }) => name.toLowerCase() === sought()) ?? all.find(matches);
+  if (showsAllFeeds()) byId("sites").querySelector("a")?.focus();
+  else if (sought() && found) open(found.name);
 }
 
 byId("shade").append(new Option("Colour by state", ""),
   ...Object.entries(readings).map(([key, { label }]) => new Option(`Colour by ${label.toLowerCase()}`, key)));
 byId("shade").addEventListener("change", draw);
-byId("find").addEventListener("input", draw);
-document.addEventListener("click", ({ target }) => {
-  const name = target.closest("[data-node]")?.dataset.node;
-  if (target === byId("detail")) byId("detail").close();
-  if (!status?.nodes.some((node) => node.name === name)) return;
-  selected = name;
+byId("span").addEventListener("change", refreshPast);
+byId("detail").addEventListener("close", () => open(""));
+byId("find").addEventListener("input", () => {
+  timeline.restart([]);
   draw();
-  if (!byId("detail").open) byId("detail").showModal();
 });
-refresh();
+document.addEventListener("click", ({ target, clientX, clientY }) => {
+  const box = byId("detail").getBoundingClientRect();
+  const isOutside = clientX < box.left || clientX > box.right || clientY < box.top || clientY > box.bottom;
+  if (target === byId("detail") && isOutside) return open("");
+  const name = target.closest("[data-node]")?.dataset.node;
+  if (!name || target.closest("a, dialog")) return;
+  if (showsAllFeeds()) location.assign(`${target.closest("[data-wall]").dataset.wall}#${encodeURIComponent(name)}`);
+  else open(name);
+});
+document.addEventListener("keydown", (event) => {
+  if (event.key === "Enter" && event.target === byId("find")) openFound();
+  else if (["Enter", " "].includes(event.key) && event.target.dataset.node) event.target.click();
+  else return;
+  // Or the same stroke would press the dialog's first button, which closes it.
+  event.preventDefault();
+});
+
+await refreshStatus();
+repeat(refreshStatus, STATUS_EVERY_MS);
+repeat(refreshPast, HISTORY_EVERY_MS);

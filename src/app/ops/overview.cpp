@@ -27,21 +27,22 @@ void mark_unseen(Json& feed) {
   feed.update({{"state", "silent"},
                {"severity", was_off_air ? "info" : "error"},
                {"headline", was_off_air ? "Off air" : "No source of this feed answers"},
+               {"seen_by_viewers", !was_off_air},
                {"alignment", nullptr},
                {"alarms", Json::array()},
                {"sites", Json::array()}});
 }
 
 std::string headline_of(const Json& feeds) {
-  const auto count = [&](const char* key, const char* value) {
-    return std::ranges::count_if(feeds, [&](const Json& feed) { return feed.at(key) == value; });
+  const auto count = [&](const char* key, const Json& value) {
+    return std::ranges::count_if(feeds, [&](const Json& feed) { return feed.value(key, Json()) == value; });
   };
   if (feeds.size() == 1) return feeds.front().at("headline");
   const std::string all = counted(feeds.size(), "feed");
-  for (const auto& [severity, words] : {std::pair{"error", "in trouble"}, {"warning", "at risk"}}) {
-    if (const auto some = count("severity", severity); some > 0) {
-      return fmt::format("{} of {} {} {}", some, all, some == 1 ? "is" : "are", words);
-    }
+  const auto with_alarms = count("severity", "error") + count("severity", "warning");
+  for (const auto& [some, words] :
+       {std::pair{count("seen_by_viewers", true), "in trouble"}, {with_alarms, "at risk"}}) {
+    if (some > 0) return fmt::format("{} of {} {} {}", some, all, some == 1 ? "is" : "are", words);
   }
   const auto off_air = count("state", "off_air");
   return fmt::format("{}: nothing needs attention{}", all,

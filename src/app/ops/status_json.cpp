@@ -159,10 +159,14 @@ Json timeline_json(const std::vector<Incident>& incidents, UtcTime date) {
     const Entry& entry = incident.first();
     Json names = Json::array();
     Json frames = Json::object();
+    Json lengths = Json::object();
     for (const auto& [name, episode] : incident.members) {
       if (names.size() == kNamedNodes) break;
       names.push_back(*name);
       if (entry.kind == kGapEntry) frames[*name] = episode->entry.frames;
+      if (is_outage(entry)) {
+        lengths[*name] = ((episode->ongoing ? date : episode->entry.to) - episode->entry.from) / 1ms;
+      }
     }
     const UtcTime end = incident.end(date);
     list.push_back({{"from", utc_text(entry.from)},
@@ -176,6 +180,7 @@ Json timeline_json(const std::vector<Incident>& incidents, UtcTime date) {
                     {"node_count", incident.members.size()},
                     {"nodes", std::move(names)},
                     {"frames_missed", std::move(frames)},
+                    {"out_for_ms", std::move(lengths)},
                     {"moved_to", moves_of(incident)}});
   }
   return list;
@@ -209,6 +214,12 @@ Json feed_json(const Snapshot& snapshot, const Assessment& assessment, Severitie
                       {"nodes", alarm.nodes},
                       {"sites", alarm.sites}});
   }
+  Json sites = sites_json(snapshot.cluster, worst);
+  const bool seen_by_viewers =
+      own.state == NodeState::kNoInput || own.state == NodeState::kStalled ||
+      std::ranges::any_of(sites, [](const Json& site) {
+        return site.at("severity") == "error" || site.at("state") == "no_input";
+      });
   return {{"version", 1},
           {"feed", own.feed},
           {"node", own.name},
@@ -221,9 +232,10 @@ Json feed_json(const Snapshot& snapshot, const Assessment& assessment, Severitie
           {"input", input_json(own.input)},
           {"severity", severity_name(assessment.severity)},
           {"headline", assessment.headline},
+          {"seen_by_viewers", seen_by_viewers},
           {"alignment", alignment_json(assessment.alignment)},
           {"alarms", std::move(alarms)},
-          {"sites", sites_json(snapshot.cluster, worst)}};
+          {"sites", std::move(sites)}};
 }
 
 }  // namespace

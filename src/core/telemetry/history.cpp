@@ -8,7 +8,8 @@ namespace {
 
 /// Gaps of one cause that are closer than this look like one to a viewer.
 constexpr Duration kOneGap = 500ms;
-/// An edge runs dry a latency after it is cut off, and may play again before it is next heard.
+/// An edge runs dry a latency after it is cut off, and may play again before it is next heard. One
+/// that was frozen dates its stall by its last frame, just before the source missed it.
 constexpr Duration kOneOutage = 2s;
 
 }  // namespace
@@ -56,7 +57,7 @@ void History::add(const Entry& entry, size_t limit) {
     const Episode* other = find(entry.kind == kStallEpisode ? kSilentEpisode : kStallEpisode);
     const bool counted =
         other != nullptr && other->entry.severity != Severity::kInfo &&
-        (other->ongoing || (entry.kind == kStallEpisode && entry.from >= other->entry.from &&
+        (other->ongoing || (entry.kind == kStallEpisode && entry.from > other->entry.from - kOneOutage &&
                             entry.from < other->entry.to + kOneOutage));
     outages_ += counted ? 0 : 1;
   }
