@@ -37,6 +37,7 @@ path = [
 )";
 
 constexpr size_t kMonitors = 4;
+constexpr Duration kDarkAfter = 500ms;
 
 Scenario demo_scenario(double seconds) {
   Scenario scenario = parse_scenario(kWorld, "demo");
@@ -65,10 +66,15 @@ class Display {
   void say(const std::string& text) { show(text + "\n", false); }
 
   void look(Rig& rig) {
+    const TrueTime now = rig.clock().now();
     Duration earliest = kForever;
     for (size_t i = 0; i < edges_.size(); ++i) {
-      edges_[i].progress = rig.progress(world_.first_edge() + i);
-      earliest = std::min(earliest, edges_[i].progress.delay.value_or(kForever));
+      Edge& edge = edges_[i];
+      const EdgeProgress progress = rig.progress(world_.first_edge() + i);
+      if (progress.output != edge.progress.output) edge.played_at = now;
+      edge.progress = progress;
+      if (now - edge.played_at > kDarkAfter) edge.progress.delay.reset();
+      earliest = std::min(earliest, edge.progress.delay.value_or(kForever));
     }
     for (Edge& edge : edges_) {
       std::ranges::rotate(edge.skews, edge.skews.begin() + 1);
@@ -83,15 +89,14 @@ class Display {
     table += fmt::format(kRow, fmt::format("{:.0f} s", elapsed), "parent", "frames", "gaps",
                          "true delay", "skew", "");
     NodeIndex node = world_.first_edge();
-    for (auto [edge, skews] : edges_) {
+    for (auto [edge, played_at, skews] : edges_) {
       std::ranges::sort(skews);
       const auto in_ms = [known = edge.delay.has_value()](Duration span) {
         return known ? fmt::format("{:.1f} ms", to_ms(span)) : "-";
       };
-      const std::string_view state = edge.output == 0 ? "starting" : "playing";
       table += fmt::format(kRow, world_.nodes()[node++].name, edge.parent, edge.output,
                            edge.skipped, in_ms(edge.delay.value_or(0s)),
-                           in_ms(skews[skews.size() / 2]), edge.stalled ? "stalled" : state);
+                           in_ms(skews[skews.size() / 2]), edge_state(edge, now - played_at));
     }
     show(table, true);
   }
@@ -99,6 +104,7 @@ class Display {
  private:
   struct Edge {
     EdgeProgress progress;
+    TrueTime played_at;
     /// Behind the earliest edge. One look may catch two edges on different frames, so the table
     /// shows the median of the last few.
     std::array<Duration, 5> skews{};
@@ -148,6 +154,13 @@ std::string introduction(const World& world, const std::vector<Placement>& place
 }
 
 }  // namespace
+
+std::string_view edge_state(const EdgeProgress& progress, Duration quiet_for) {
+  if (progress.output == 0) return "starting";
+  if (progress.stalled) return "stalled";
+  // An edge that is dead or frozen logs no stall, so only its output tells.
+  return quiet_for > kDarkAfter ? "dark" : "playing";
+}
 
 Report run_demo(const DemoOptions& options) {
   const World world(demo_scenario(options.seconds));

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "lab/check/checker.h"
 #include "lab/check/report.h"
 
 namespace lockstep::lab {
@@ -13,6 +14,9 @@ struct DemoOptions {
   /// The node_modules folder with the wall's players. Without it the wall shows no pictures.
   std::filesystem::path players;
 };
+
+/// The last column of the demo's table. `quiet_for` is the time since the edge's newest frame.
+std::string_view edge_state(const EdgeProgress& progress, Duration quiet_for);
 
 /// A source, two relays and five edges with real video, shown live on standard output.
 Report run_demo(const DemoOptions& options);

@@ -35,7 +35,8 @@ void mark_unseen(Json& feed) {
 
 std::string headline_of(const Json& feeds) {
   const auto count = [&](const char* key, const Json& value) {
-    return std::ranges::count_if(feeds, [&](const Json& feed) { return feed.value(key, Json()) == value; });
+    return std::ranges::count_if(
+        feeds, [&](const Json& feed) { return feed.value(key, Json()) == value; });
   };
   if (feeds.size() == 1) return feeds.front().at("headline");
   const std::string all = counted(feeds.size(), "feed");

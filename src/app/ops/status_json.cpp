@@ -165,7 +165,8 @@ Json timeline_json(const std::vector<Incident>& incidents, UtcTime date) {
       names.push_back(*name);
       if (entry.kind == kGapEntry) frames[*name] = episode->entry.frames;
       if (is_outage(entry)) {
-        lengths[*name] = ((episode->ongoing ? date : episode->entry.to) - episode->entry.from) / 1ms;
+        lengths[*name] =
+            ((episode->ongoing ? date : episode->entry.to) - episode->entry.from) / 1ms;
       }
     }
     const UtcTime end = incident.end(date);

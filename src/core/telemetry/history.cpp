@@ -55,10 +55,10 @@ void History::add(const Entry& entry, size_t limit) {
   }
   if (is_outage(entry) && entry.severity != Severity::kInfo) {
     const Episode* other = find(entry.kind == kStallEpisode ? kSilentEpisode : kStallEpisode);
-    const bool counted =
-        other != nullptr && other->entry.severity != Severity::kInfo &&
-        (other->ongoing || (entry.kind == kStallEpisode && entry.from > other->entry.from - kOneOutage &&
-                            entry.from < other->entry.to + kOneOutage));
+    const bool counted = other != nullptr && other->entry.severity != Severity::kInfo &&
+                         (other->ongoing || (entry.kind == kStallEpisode &&
+                                             entry.from > other->entry.from - kOneOutage &&
+                                             entry.from < other->entry.to + kOneOutage));
     outages_ += counted ? 0 : 1;
   }
   const size_t kept = std::min(episodes_->size(), limit - 1);
