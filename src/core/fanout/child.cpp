@@ -69,7 +69,8 @@ StreamSender& Child::sender_for(const Stream& stream) {
 }
 
 double Child::urgent_bytes(LocalTime now, double steady_bps) {
-  steady_.refill(now, steady_bps * terms().stripe.share(), kLongestGathering);
+  steady_.refill(now, steady_bps * (is_subscribed() ? terms().stripe.share() : 1),
+                 kLongestGathering);
   return pressed_ ? HUGE_VAL : steady_.bytes();
 }
 

@@ -103,13 +103,25 @@ double Uplink::send(const SendTurn& turn, double allowance) {
       std::min(allowance, cap_.allowance(turn.now, context_.links.lines()[line_].uplink_bps,
                                          sent.bytes_sent + (sent.packets_sent * kIpUdpBytes)));
   double left = allowance;
+  if (allowance >= kNoLimit / 2) {
+    for (const auto* children : {&members_, &guests_}) {
+      for (Child* child : *children) left -= child->send(turn, context_.feed, left);
+    }
+    return allowance - left;
+  }
   if (!members_.empty()) {
     const size_t first = std::exchange(reached_, 0) % members_.size();
     std::ranges::rotate(members_, members_.begin() + static_cast<std::ptrdiff_t>(first));
   }
   left -= share_evenly(turn, left, true);
-  for (Child* child : guests_) left -= child->send(turn, context_.feed, left);
+  for (Child* child : guests_) {
+    const double urgent = child->urgent_bytes(turn.now, bps_for(child->role()));
+    left -= child->send(turn, context_.feed, std::min(left, urgent));
+  }
   if (left > 0) left -= share_evenly(turn, left, false);
+  for (Child* child : guests_) {
+    if (left > 0 && child->wants_more()) left -= child->send(turn, context_.feed, left);
+  }
   return allowance - left;
 }
 
@@ -127,9 +139,7 @@ double Uplink::share_evenly(const SendTurn& turn, double allowance, bool is_urge
     std::erase_if(wanting, [&](Child* child) {
       if (is_urgent && round == 0 && left > 0) ++reached_;
       const double share = std::min(each * shares_of(*child), left);
-      const double most = is_urgent && allowance < kNoLimit / 2
-                              ? child->urgent_bytes(turn.now, bps_for(child->role()))
-                              : share;
+      const double most = is_urgent ? child->urgent_bytes(turn.now, bps_for(child->role())) : share;
       left -= child->send(turn, context_.feed, std::min(share, most));
       return !child->wants_more() || most < share;
     });

@@ -151,7 +151,7 @@ void Puller::place_orders(LocalTime now, FeedTime feed_now) {
     if (planned == plan_.end()) rung.terms.stripe = {}, rung.terms.fill_lead = {};
     if (choice_.is_handing_over(now, path)) rung.terms = supplier.last_terms;
     const bool may_fill = planned != plan_.end() && whole_for < rung.asked_from &&
-                          supplier.starved_for(context_) < latency && !receiver_.is_in_doubt(now);
+                          supplier.starved_for(context_) < latency;
     if (may_fill || !rung.terms.stripe.empty()) supplier.needed_until = now + kFarewell;
     const Duration interval = order_interval(now, rung);
     if (now < supplier.needed_until && now >= supplier.ordered_at + interval) {

@@ -15,8 +15,8 @@ constexpr double kBusyShare = 0.15;
 /// What probes, offers and the clock take of a stated rate.
 constexpr double kOtherTrafficBps = 120e3;
 
-/// Whether a backup has sent a symbol long before it was to. If that were taken, a relay that was
-/// once asked for one symbol could get in first with every frame, and spoil it.
+/// Whether a backup has sent a symbol long before it was to. That is mostly a plan that has just
+/// changed, but a relay that was once asked for one symbol could so spoil every frame.
 bool is_unasked(const Supplier& from, const Stream& stream, Seq seq, FeedTime now) {
   constexpr Seq kLookBack = 32;
   constexpr Duration kMargin = 150ms;
@@ -46,12 +46,12 @@ void Receiver::handle_packet(LocalTime now, LocalTime arrived, Supplier& from, B
   from.arrivals.add(arrived, head.link_number, message.size(), transit);
 
   Stream* stream = context_.feed.find(head.stream);
-  const bool is_heeded =
-      from.id() == context_.parent || (!from.distrust.holds(now) && !is_in_doubt(now));
-  if (stream == nullptr || !is_heeded) return;
+  if (stream == nullptr || (from.distrust.holds(now) && from.id() != context_.parent)) return;
   const Seq seq = unwrap(head.seq, stream->end_seq());
-  if (context_.clock.has_mapping() && is_unasked(from, *stream, seq, context_.clock.to_feed(now)))
+  if (now < in_doubt_until_ && context_.clock.has_mapping() &&
+      is_unasked(from, *stream, seq, context_.clock.to_feed(now))) {
     return;
+  }
   if (type == FeedMessage::kParity) {
     const auto row = reader.take<std::uint8_t>();
     const std::vector<Seq> members = read_members(reader, seq);

@@ -16,9 +16,6 @@ class Receiver {
   void handle_packet(LocalTime now, LocalTime arrived, Supplier& from, ByteView message);
   void frame_rejected(LocalTime now, NodeId supplier);
   void frame_spoiled(LocalTime now);
-  /// While a forgery has several suspects, only the main supplier is heeded, so that the next one
-  /// has just one.
-  [[nodiscard]] bool is_in_doubt(LocalTime now) const { return now < in_doubt_until_; }
 
   /// Called about every 10 ms.
   void measure_lines(LocalTime now);
@@ -40,6 +37,8 @@ class Receiver {
   TreeContext& context_;
   Suppliers& suppliers_;
   std::vector<Line> lines_;
+  /// After a forgery with several suspects, new frames are taken from the main supplier alone, so
+  /// that the next forgery has just one.
   LocalTime in_doubt_until_ = kLongAgo;
 };
 
