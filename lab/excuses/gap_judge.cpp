@@ -1,5 +1,7 @@
 #include "lab/excuses/gap_judge.h"
 
+#include <algorithm>
+
 #include "os/net/os_clock.h"
 #include "os/net/scheduling.h"
 
@@ -22,6 +24,13 @@ MissedFrames GapJudge::judge(std::string_view log, Duration frame_span) {
   const std::scoped_lock lock(mutex_);
   meter_.pipe().drain();
   return judge_gaps(log, frame_span, stalls_, usable_cores());
+}
+
+size_t GapJudge::stalls_of(Duration length) {
+  const std::scoped_lock lock(mutex_);
+  meter_.pipe().drain();
+  return std::ranges::count_if(
+      stalls_, [length](const HostStall& stall) { return stall.to - stall.from >= length; });
 }
 
 }  // namespace lockstep::lab

@@ -16,6 +16,8 @@ class GapJudge {
 
   /// See judge_gaps().
   [[nodiscard]] MissedFrames judge(std::string_view log, Duration frame_span);
+  /// How many times a processor may have stood still for that long.
+  [[nodiscard]] size_t stalls_of(Duration length);
 
  private:
   std::mutex mutex_;

@@ -66,10 +66,7 @@ Report run_and_demand_every_frame(const World& world, RigOptions options) {
   EXPECT_LE(report.missed, excused) << to_text(report);
   for (const Breach& breach : report.breaches) {
     // A stall between an edge's last look at its clock and its write makes that one frame late.
-    const bool stalled =
-        breach.kind == "late" &&
-        report.extras["machine_worst_stall_ms"] >= to_ms(8ms - kIdleTimerPeriod) &&
-        static_cast<double>(breach.count) <= report.extras["machine_stalls_over_2ms"];
+    const bool stalled = breach.kind == "late" && breach.count <= judge.stalls_of(8ms);
     EXPECT_TRUE(breach.kind == "missed" || stalled) << to_text(report);
   }
   return report;

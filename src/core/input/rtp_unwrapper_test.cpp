@@ -58,6 +58,13 @@ TEST_F(Rtp, TakesANewSourceOrAFreshCountForTheSameStream) {
   EXPECT_EQ(got_, "!10 11 #3 4 #0 1 ");
 }
 
+TEST_F(Rtp, AnOutageOfOverHalfTheNumbersIsNoFreshStart) {
+  send({10});
+  now_ += 1min;
+  send({40'010, 40'011});
+  EXPECT_EQ(got_, "!10 #74 75 ");
+}
+
 TEST_F(Rtp, ASecondStreamFromTheSameSocketIsIgnored) {
   for (int sequence = 0; sequence < 5; ++sequence) {
     send({sequence});

@@ -437,6 +437,43 @@ TEST_F(Damage, ALoopPassesOnlyWholePicturesWhereverTheFileWasCut) {
   }
 }
 
+/// Whether the video runs from the end of `file` into a picture's middle with no jump of the
+/// counter.
+bool counter_hides_seam(ByteView file) {
+  std::vector<Packet> video;
+  for_each_packet(file, [&video](const Packet& packet) {
+    if (packet.pid() == TestStreamShape{}.video_pid) video.push_back(packet);
+  });
+  return !video.front().starts_unit() &&
+         video.front().counter() == (video.back().counter() + 1) % 16;
+}
+
+TEST_F(Damage, ALoopThatTheSenderMakesUnannouncedIsASeamToo) {
+  std::set<std::string> pictures;
+  for (const Bytes& frame : frames_) pictures.insert(picture_of(frame));
+  const Bytes stream = joined(frames_);
+  Random random(5);
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    const size_t packets = stream.size() / kPacketBytes / 3;
+    const ByteView file = ByteView(stream).subspan(
+        random.below(packets) * kPacketBytes, (packets + random.below(packets)) * kPacketBytes);
+    TestFramer test;
+    test.framer.handle_restart(test.now);
+    for (int loop = 0; loop < 3; ++loop) test.send(file);
+    test.finish();
+    EXPECT_EQ(test.having(kDiscontinuity).size(), 2) << attempt;
+    size_t bytes = 0;
+    for (const FrameRecord::Cut& cut : test.cuts) {
+      // A picture whose start is lost gets a frame that opens with a null packet.
+      bytes += cut.bytes.size() - (Packet(cut.bytes).pid() == kNullPid ? kPacketBytes : 0);
+      const std::string picture = picture_of(cut.bytes);
+      if (picture.empty() || (!cut.traits.damaged && counter_hides_seam(file))) continue;
+      EXPECT_NE(cut.traits.damaged, pictures.contains(picture)) << attempt;
+    }
+    EXPECT_EQ(bytes, 3 * file.size()) << attempt;
+  }
+}
+
 TEST_F(Damage, ARestartIsASeamWithOrWithoutWarning) {
   for (const Duration pause : {0ms, 50ms, 3000ms}) {
     for (const Ticks first_dts : {kTicksPerSecond, 5000 * kTicksPerSecond}) {

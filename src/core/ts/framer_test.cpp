@@ -72,11 +72,13 @@ TEST(FrozenSource, ABacklogOfSecondsIsSkippedAndNotPlayedLate) {
     test.finish();
     ASSERT_EQ(test.cuts.size(), 300);
     for (size_t at = 0; at < test.cuts.size(); ++at) {
-      if (at < 59 || at > 238) {
-        EXPECT_FALSE(test.cuts[at].traits.damaged) << at;
-      }
-      if (test.cuts[at].traits.damaged) continue;
-      EXPECT_NEAR(to_ms(test.cuts[at].capture - start), at * 1000.0 / 60, 51) << at;
+      const bool waited = at >= 59 && at <= 238;
+      if (waited && test.cuts[at].traits.damaged) continue;
+      EXPECT_FALSE(test.cuts[at].traits.damaged) << at;
+      // The newest of the backlog pass for new, which smoothing allows.
+      const double late_ms = to_ms(test.cuts[at].capture - start) - (at * 1000.0 / 60);
+      EXPECT_GE(late_ms, -1) << at;
+      EXPECT_LE(late_ms, waited ? 51 : 1) << at;
     }
   }
 }
