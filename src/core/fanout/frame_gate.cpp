@@ -7,8 +7,10 @@ namespace {
 constexpr double kThin = 1.1;
 /// With less time left than this, groups are too short for the parity that a narrow link has.
 constexpr Duration kTooClose = 100ms;
-/// A wide link has pulled clear by then.
-constexpr Duration kTimeToPullClear = 120ms;
+/// Once the picture is spoiled, little is lost by leaving more out, so a link aims further off.
+constexpr Duration kSpoiledFor = 2s;
+/// A link that has not gained half of this time after it is not pulling clear.
+constexpr Duration kTimeToJudge = 120ms;
 /// Leaving frames out gains nothing unless newer ones are waiting.
 constexpr Duration kBacklog = 250ms;
 /// Leaves an edge that was cut off 1.2 s to reach its supplier, of the 2 s in which it must play.
@@ -26,13 +28,20 @@ bool FrameGate::admits(const Stream& stream, Seq seq, const Service& service,
   const Duration time_when_fresh = slot.latency - service.terms.last_lead - turn.age;
   const bool has_backlog = stream.newest_capture() > slot.capture + kBacklog;
   const bool is_clear = !has_backlog || time_left >= std::min(kWellClear, time_when_fresh * 2 / 3);
-  const bool is_too_close = has_backlog && time_left < kTooClose;
-  close_since_ = is_too_close ? std::optional(close_since_.value_or(now)) : std::nullopt;
+  if (slot.deadline() < now + service.terms.useless_lead) spoiled_at_ = now;
+  const Duration aim =
+      kTooClose +
+      (now < spoiled_at_ + kSpoiledFor ? std::min(service.round(), time_when_fresh / 3) : 0ms);
+  const bool is_too_close = has_backlog && time_left < aim;
+  close_ = is_too_close ? std::optional(close_.value_or(Mark{now, time_left})) : std::nullopt;
+  const bool is_stuck =
+      close_ && now >= close_->at + kTimeToJudge &&
+      time_left - std::max(close_->time_left, Duration{}) < (now - close_->at) / 2;
   const Duration group = slot.capture - keyframe_at_;
   if (slot.keyframe) keyframe_at_ = slot.capture;
 
   if (service.headroom >= kThin || (!slot.keyframe && group > kLongestGroup)) {
-    open_ = open_ ? now < close_since_.value_or(now) + kTimeToPullClear : is_clear;
+    open_ = open_ ? !is_stuck : is_clear;
   } else if (slot.keyframe) {
     // The last group's length stands for this one's.
     const double lost_seconds =

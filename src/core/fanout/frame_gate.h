@@ -31,8 +31,14 @@ class FrameGate {
   Seq frame_start_ = 0;
   bool open_ = true;
   FeedTime keyframe_at_{};
-  /// Since when frames have been started too close to their deadline.
-  std::optional<FeedTime> close_since_;
+  /// A frame that was too close to its deadline, to judge by whether the link is pulling clear.
+  struct Mark {
+    FeedTime at;
+    Duration time_left;
+  };
+  std::optional<Mark> close_;
+  /// When a frame last came too late to be sent at all.
+  FeedTime spoiled_at_{-kForever};
 };
 
 }  // namespace lockstep

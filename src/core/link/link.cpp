@@ -142,9 +142,8 @@ void Link::hear(LocalTime now, Session& session) {
     if (session.created >= sending_->created) sending_ = &session;
   }
   session.heard_at = now;
-  // The peer may have refused our newest session, or never have had its finish. And it drops a
-  // session that it does not use, so both ends must come to use the same one.
-  if (!sending_->confirmed || now > sending_->heard_at + kSupersededLife / 4) sending_ = &session;
+  // The peer may have refused our newest session, never have had its finish, or have dropped it.
+  if (!sending_->confirmed || doubted) sending_ = &session;
   if (sending_ == &session) doubted = false;
 }
 
@@ -159,7 +158,9 @@ void Link::challenge(LocalTime now, Session& session, PathState& path, const Add
 bool Link::prune(LocalTime now) {
   const LocalTime newest = sessions_.back()->created;
   std::erase_if(sessions_, [&](const std::unique_ptr<Session>& session) {
-    const bool in_use = session.get() == sending_ || session.get() == last_heard_on_;
+    // After two handshakes at once, each end may go on sending on a different session.
+    const bool in_use = session.get() == sending_ || session.get() == last_heard_on_ ||
+                        now < session->heard_at + kSupersededLife;
     const bool outdated = session->their_issue != peer.certificate.issued;
     const bool drop = ((!in_use || outdated) && now > newest + kSupersededLife) ||
                       endpoint_.admission.is_revoked(peer.certificate.id(), session->their_issue);

@@ -95,6 +95,14 @@ TEST(Links, EndsThatBeganOnDifferentSessionsGoOnHearingEachOther) {
   }
 }
 
+TEST_F(LinksTest, EndsThatDialledAtOnceOverALongPathLoseNothing) {
+  network.one_way = 130ms;
+  relay->dialling = {edge.address};
+  connect();
+  network.run_for(1s);
+  EXPECT_EQ(lost_in(30s), 0);
+}
+
 TEST_F(LinksTest, OwnAddressIsIgnored) {
   relay->dialling = {relay->address};
   network.run_for(20s);

@@ -93,7 +93,8 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
     return now < backup->arrivals.last_at() + 100ms && backup->arrivals.knows_loss() &&
            backup->arrivals.recent_loss() < current.arrivals.recent_loss() / 2;
   };
-  if (!is_quiet && current.arrivals.knows_loss() && current.arrivals.recent_loss() > kHeavyLoss &&
+  if (!is_quiet && !situation.has_flooded && current.arrivals.knows_loss() &&
+      current.arrivals.recent_loss() > kHeavyLoss &&
       std::ranges::any_of(ladder_.backups, loses_far_less)) {
     return "the path loses too much";
   }

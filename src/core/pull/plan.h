@@ -27,6 +27,8 @@ struct Situation {
   bool is_edge = true;
   /// What each of this node's lines carries, where that is stated or found out.
   std::vector<std::optional<double>> line_bps;
+  /// Some line's limit is so new that the losses which showed it are still in the figures.
+  bool has_flooded = false;
   /// Limits that have been seen on one path alone.
   std::map<Path, double> path_bps;
 
