@@ -18,3 +18,7 @@ foreach(source IN LISTS targets)
     add_test(NAME fuzz.${name} COMMAND ${name})
   endif()
 endforeach()
+
+add_executable(tell_lies tell_lies.cpp)
+set_target_properties(tell_lies PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/fuzz)
+target_link_libraries(tell_lies PRIVATE lockstep_intruders)

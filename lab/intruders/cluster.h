@@ -25,6 +25,9 @@ class VirtualNode final : public TestNode {
     Digest digest{};
   };
   std::vector<Played> played;
+  /// The furthest that a frame has left from where the first one put it. Every oscillator here is
+  /// true, so this is how far the node's clock has been moved.
+  Duration most_moved{};
   bool encoding = true;
   /// Of each frame that the encoder made.
   std::set<Digest> encoded;
@@ -34,6 +37,7 @@ class VirtualNode final : public TestNode {
   LocalTime read_input(LocalTime now) override;
   void play(const std::string& feed, const FramePtr& frame) override;
 
+  Duration first_offset_{};
   ts::TestStream encoder_{{.picture_bytes = 3000, .keyframe_bytes = 12'000}};
 };
 

@@ -34,7 +34,7 @@ class InputLoans {
   /// Whether `source` has, on this one's.
   [[nodiscard]] bool has_lost_its_input(NodeId source) const;
 
- private:
+  // The messages.
   using Serial = PacketLog::Serial;
   enum class LoanId : std::uint32_t {};
 
@@ -75,6 +75,7 @@ class InputLoans {
     }
   };
 
+ private:
   struct Lending {
     LoanId id{};
     Serial start = 0;
