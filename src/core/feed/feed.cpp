@@ -27,7 +27,7 @@ Feed::Verdict Feed::offer(LocalTime now, const Signed<Beacon>& offered) {
     return Verdict::kStale;
   }
   if (!offered.is_by(record()->epoch_start.body.source.key)) return Verdict::kForged;
-  streams_.back().follow(offered);
+  streams_.back().follow(now, offered);
   beacon_rose_at_ = now;
   return Verdict::kFresher;
 }

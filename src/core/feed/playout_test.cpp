@@ -392,7 +392,7 @@ TEST_F(PlayoutTest, AStallForDamageBeforeTheSourceIsNotBlamedOnTheNetwork) {
   Signed<Beacon> beacon = feed.record()->beacon;
   beacon.body.time = kStart + 200ms;
   beacon.body.next_frame = 3;
-  feed.streams().back().follow(beacon);
+  feed.streams().back().follow({}, beacon);
   run_for(350ms);
   EXPECT_THAT(told("stall"), ElementsAre("nothing to play: damaged before the source"));
 }

@@ -17,19 +17,22 @@ Stream::Stream(FeedRecord record, FrameListener& listener)
       tag_(tag_of(record_.epoch())),
       listener_(listener),
       slots_(record_.beacon.body.oldest_seq),
-      assemblies_(slots_.begin_seq()),
+      held_(slots_.begin_seq()),
       bytes_(slots_.begin_seq()),
       whole_before_(slots_.begin_seq()) {}
 
-void Stream::follow(const Signed<Beacon>& beacon) {
-  record_.beacon = beacon;
+void Stream::follow(LocalTime now, const Signed<Beacon>& beacon) {
+  const Beacon before = std::exchange(record_.beacon, beacon).body;
   const Seq oldest = beacon.body.oldest_seq;
   slots_.drop_before(oldest);
-  assemblies_.drop_before(oldest);
+  held_.drop_before(oldest);
   bytes_.drop_before(oldest);
   holes_.erase(holes_.begin(), std::ranges::lower_bound(holes_, oldest));
   decoder_.drop_before(oldest);
   suspects_.erase(suspects_.begin(), suspects_.lower_bound(oldest));
+  if (beacon.body.next_frame > before.next_frame) {
+    reject_unending(now, before.next_seq, beacon.body.next_seq);
+  }
 }
 
 bool Stream::in_window(Seq seq) const {
@@ -43,7 +46,7 @@ bool Stream::in_window(Seq seq) const {
 void Stream::extend_to(Seq end) {
   for (Seq seq = end_seq(); seq < end; ++seq) holes_.push_back(seq);
   slots_.extend_to(end);
-  assemblies_.extend_to(end);
+  held_.extend_to(end);
   bytes_.make_room_to(end);
 }
 
@@ -51,7 +54,10 @@ bool Stream::store(NodeId supplier, Seq seq, ByteView symbol) {
   Reader reader(symbol);
   const auto header = SymbolHeader::read(reader, record_.beacon.body.time);
   const size_t size = SymbolHeader::kBytes + header.payload_bytes;
-  if (!reader.ok() || size > symbol.size() || size > symbol_bytes()) return false;
+  // A frame can be cut in only one way, so its signed start settles the place of every symbol.
+  const bool is_cut_right =
+      header.last ? header.payload_bytes > 0 && size <= symbol_bytes() : size == symbol_bytes();
+  if (!reader.ok() || size > symbol.size() || !is_cut_right) return false;
 
   if (seq >= end_seq()) {
     extend_to(seq + 1);
@@ -130,23 +136,19 @@ void Stream::accept(const Delivery& delivery, Seq seq, ByteView symbol) {
     if (delivery.from == kNobody) {
       listener_.frame_spoiled(delivery.now);
     } else {
-      listener_.frame_rejected(delivery.now, delivery.from);
+      blame(delivery.now, delivery.from);
     }
     return;
   }
   decoder_.substitute(seq, this->symbol(seq));
 
-  const Slot slot = slots_[seq];
-  const Seq first = seq - slot.index;
-  if (assemblies_.contains(first)) {
-    ++assemblies_[first].held;
-    if (slot.last) assemblies_[first].total = static_cast<std::uint16_t>(slot.index + 1);
-  }
+  const Seq first = seq - slots_[seq].index;
+  const Seq end = held_.contains(first) ? first + ++held_[first] : first;
   // Symbols that do not fit together would leave a frame unfinished with no hole to ask for.
   if (!follows(seq) || !follows(seq + 1)) {
     reject(delivery.now, seq - 1, seq + 2);
-  } else if (assemblies_.contains(first) && assemblies_[first].held == assemblies_[first].total) {
-    assemble(delivery, first);
+  } else if (const Slot* last = find(end - 1); end > first && last != nullptr && last->last) {
+    assemble(delivery, first, end);
   }
 }
 
@@ -157,14 +159,13 @@ bool Stream::follows(Seq seq) const {
          slot->index == (before->last ? 0 : before->index + 1);
 }
 
-void Stream::assemble(const Delivery& delivery, Seq first) {
-  const Seq end = first + assemblies_[first].total;
+void Stream::assemble(const Delivery& delivery, Seq first, Seq end) {
   Bytes sealed;
   sealed.reserve((end - first) * symbol_bytes());
   for (Seq seq = first; seq < end; ++seq) {
     if (find(seq) != nullptr) Writer(sealed).raw(symbol(seq).subspan(SymbolHeader::kBytes));
   }
-  const FramePtr frame = open_frame(std::move(sealed), record_.epoch_start.body);
+  const FramePtr frame = open_frame(std::move(sealed), first, record_.epoch_start.body);
   if (!frame || !agrees_with(*frame, first, end)) {
     reject(delivery.now, first, end);
     return;
@@ -190,9 +191,18 @@ void Stream::judge_suspects(LocalTime now, Seq first, Seq end) {
   for (auto suspect = suspects_.lower_bound(first);
        suspect != suspects_.end() && suspect->first < end; suspect = suspects_.erase(suspect)) {
     if (suspect->second.digest != digest_of(symbol(suspect->first))) {
-      listener_.frame_rejected(now, suspect->second.supplier);
+      blame(now, suspect->second.supplier);
     }
   }
+}
+
+// Symbols that fit together but never make a frame would leave nothing to ask for, and no blame.
+void Stream::reject_unending(LocalTime now, Seq begun, Seq end) {
+  Seq first = std::max(whole_before_, begin_seq());
+  while (find(first) != nullptr && slots_[first].verified) ++first;
+  Seq seq = first;
+  while (seq < end && find(seq) != nullptr && !slots_[seq].verified) ++seq;
+  if (first < begun && (seq == end || find(seq) != nullptr)) reject(now, first, seq);
 }
 
 void Stream::reject(LocalTime now, Seq first, Seq end) {
@@ -203,21 +213,33 @@ void Stream::reject(LocalTime now, Seq first, Seq end) {
     suppliers.insert(slot->supplier);
     if (slot->supplier != kNobody)
       suspects_.try_emplace(seq, Suspect{slot->supplier, digest_of(symbol(seq))});
-    if (const Seq start = seq - slot->index; assemblies_.contains(start)) {
-      --assemblies_[start].held;
-      if (slot->last) assemblies_[start].total = 0;
-    }
-    slots_[seq] = {};
-    holes_.insert(std::ranges::lower_bound(holes_, seq), seq);
+    discard(seq);
   }
   decoder_.clear();
   newest_capture_ = newest_verified_;
   if (suppliers.size() == 1 && !suppliers.contains(kNobody)) {
     suspects_.erase(suspects_.lower_bound(first), suspects_.lower_bound(end));
-    listener_.frame_rejected(now, *suppliers.begin());
+    blame(now, *suppliers.begin());
   } else {
     listener_.frame_spoiled(now);
   }
+}
+
+// Whatever else it has sent would spoil later frames, one round trip at a time.
+void Stream::blame(LocalTime now, NodeId supplier) {
+  for (Seq seq = std::max(whole_before_, begin_seq()); seq < end_seq(); ++seq) {
+    if (find(seq) != nullptr && !slots_[seq].verified && slots_[seq].supplier == supplier) {
+      discard(seq);
+    }
+  }
+  decoder_.clear();
+  listener_.frame_rejected(now, supplier);
+}
+
+void Stream::discard(Seq seq) {
+  if (const Seq first = seq - slots_[seq].index; held_.contains(first)) --held_[first];
+  slots_[seq] = {};
+  holes_.insert(std::ranges::lower_bound(holes_, seq), seq);
 }
 
 void Stream::expire(FeedTime now) {

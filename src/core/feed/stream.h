@@ -70,7 +70,7 @@ class Stream {
   [[nodiscard]] ByteView symbol(Seq seq) const { return bytes_[seq]; }
 
   /// `beacon` is genuine and newer.
-  void follow(const Signed<Beacon>& beacon);
+  void follow(LocalTime now, const Signed<Beacon>& beacon);
   /// The source's own next symbol.
   void append(ByteView symbol);
   void add_symbol(const Delivery& delivery, Seq seq, ByteView symbol);
@@ -83,13 +83,6 @@ class Stream {
   [[nodiscard]] std::vector<Seq> missing() const;
 
  private:
-  /// Kept at the place of a frame's first symbol.
-  struct Assembly {
-    std::uint16_t held = 0;
-    /// 0 until the last symbol is here.
-    std::uint16_t total = 0;
-  };
-
   /// A symbol of a rejected frame that had several suppliers. The true one will show who lied.
   struct Suspect {
     NodeId supplier;
@@ -103,16 +96,21 @@ class Stream {
   void note_supplier(NodeId supplier);
   void accept_solved(const Delivery& delivery);
   [[nodiscard]] bool follows(Seq seq) const;
-  void assemble(const Delivery& delivery, Seq first);
+  void assemble(const Delivery& delivery, Seq first, Seq end);
   [[nodiscard]] bool agrees_with(const Frame& frame, Seq first, Seq end) const;
   void judge_suspects(LocalTime now, Seq first, Seq end);
+  /// The source had ended every frame that began before `begun` by the time that it reached `end`.
+  void reject_unending(LocalTime now, Seq begun, Seq end);
   void reject(LocalTime now, Seq first, Seq end);
+  void blame(LocalTime now, NodeId supplier);
+  void discard(Seq seq);
 
   FeedRecord record_;
   StreamTag tag_;
   FrameListener& listener_;
   SeqRing<Slot> slots_;
-  SeqRing<Assembly> assemblies_;
+  /// At the place of a frame's first symbol: how many of its symbols are here.
+  SeqRing<std::uint16_t> held_;
   /// A buffer each: one large one would have to be copied as it grew, and hold up playout.
   SeqRing<Bytes> bytes_;
   /// In rising order.
