@@ -1,5 +1,8 @@
 // A running cluster whose nodes are told anything at all by an admitted source, relay or edge.
 //
+// Each input is used twice: as bytes to mangle messages with, and as a choice of fields for one
+// relay or edge to lie about, which must cost the honest nodes nothing.
+//
 // Starting a cluster takes long, so one serves many inputs, and a failure may need the inputs
 // before it too. The seeded build replays exactly.
 
@@ -7,7 +10,7 @@
 
 #include "core/tree/messages.h"
 #include "fuzz/target.h"
-#include "lab/intruders/cluster.h"
+#include "lab/intruders/liar.h"
 
 namespace lockstep::fuzz {
 namespace {
@@ -94,16 +97,35 @@ class Arena {
   std::map<std::uint8_t, Bytes> samples_;
 };
 
+void tell_lies(LiarsCluster& world, ByteView input) {
+  Reader script(input);
+  const size_t first = script.take<std::uint16_t>() % every_lie().size();
+  const size_t others = script.take<std::uint8_t>() % 4;
+  const auto habit = static_cast<Habit>(script.take<std::uint8_t>() % kHabitNames.size());
+  const Duration span = script.take<std::uint8_t>() == 0 ? 2s : 20ms;
+  Random random(script.take<std::uint64_t>());
+  world.liar->tell_for(span, lie_with_others(first, others, random), habit);
+  if (const std::string harm = world.harm(); !harm.empty()) {
+    fmt::print(stderr, "{}{}\n", world.logs(), harm);
+    require(false, "one node's lies cost the others nothing");
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::fuzz
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, size_t size) {
-  static std::optional<lockstep::fuzz::Arena> arena;
+  using namespace lockstep::fuzz;
+  static std::optional<Arena> arena;
+  static std::optional<LiarsCluster> world;
   static int inputs = 0;
-  if (inputs % lockstep::fuzz::kInputsPerCluster == 0) {
-    arena.emplace(inputs, inputs / lockstep::fuzz::kInputsPerCluster % 3 == 1);
+  if (inputs % kInputsPerCluster == 0) {
+    const size_t round = inputs / kInputsPerCluster;
+    arena.emplace(inputs, round % 3 == 1);
+    world.emplace(static_cast<Place>(round % kPlaceNames.size()), inputs);
   }
   arena->play({data, size});
+  tell_lies(*world, {data, size});
   if (++inputs % 10 == 0) arena->check();
   return 0;
 }

@@ -1,12 +1,13 @@
 // Tries each lie by itself on a running cluster, and lists those that cost an honest node anything.
 //
-//   tell_lies PLACE [PATTERN [STRIDE [SEED]]]
+//   tell_lies PLACE [PATTERN [STRIDE [SEED [OTHERS]]]]
 //
-// PLACE is the liar's: edge, main, backup or measured. Of the lies whose names match PATTERN, every
-// STRIDEth is tried: once, and for a while. Each try runs in a copy of one process, so it starts
-// from the same state, replays alone, and may crash. If one lie is tried, its logs are shown.
+// PLACE is the liar's: edge, main, backup, measured or successor. Of the lies whose names match
+// PATTERN, every STRIDEth is tried with each habit, along with OTHERS more about the same message.
+// Each try runs in a copy of one process, so it starts from the same state, replays alone, and may
+// crash. If only one lie matches, the logs of a harmful try are shown.
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -20,17 +21,19 @@ namespace {
 using namespace lockstep;
 using namespace lockstep::test;
 
-bool is_harmless(LiarsCluster& world, const Lie& lie, bool only_once, bool shows_logs) {
-  const std::string name = lie.name() + (only_once ? " once" : "");
+bool is_harmless(LiarsCluster& world, const std::vector<Lie>& lies, Habit habit, bool shows_logs) {
+  std::string name;
+  for (const Lie& lie : lies) name += lie.name() + ' ';
+  name += kHabitNames.at(static_cast<size_t>(habit));
   std::fflush(stdout);
   if (fork() == 0) {
     // A clock is moved slowly.
-    const Duration span = channel_of(lie.type) == Channel::kClock ? 8s : 2s;
-    world.liar->tell_for(only_once ? 500ms : span, lie, only_once);
+    const Duration span = channel_of(lies[0].type) == Channel::kClock ? 8s : 2s;
+    world.liar->tell_for(habit == Habit::kOnce ? 500ms : span, lies, habit);
     world.settle();
     const std::string harm = world.harm();
     if (!harm.empty()) fmt::print("{}: {}\n", name, harm);
-    if (shows_logs) fmt::print("{}", world.logs());
+    if (shows_logs && !harm.empty()) fmt::print("{}", world.logs());
     std::fflush(stdout);
     _exit(harm.empty() ? 0 : 2);
   }
@@ -49,24 +52,29 @@ int main(int argc, char** argv) {
   };
   const auto* const place = std::ranges::find(kPlaceNames, argument(0, ""));
   if (place == kPlaceNames.end()) {
-    fmt::print(stderr, "Usage: tell_lies edge|main|backup|measured [PATTERN [STRIDE [SEED]]]\n");
+    fmt::print(stderr, "Usage: tell_lies {} [PATTERN [STRIDE [SEED [OTHERS]]]]\n",
+               fmt::join(kPlaceNames, "|"));
     return 2;
   }
   const std::regex pattern(argument(1, ""));
-  std::vector<Lie> lies = every_lie();
-  std::erase_if(lies, [&](const Lie& lie) { return !std::regex_search(lie.name(), pattern); });
+  std::vector<size_t> matches;
+  for (size_t index = 0; index < every_lie().size(); ++index) {
+    if (std::regex_search(every_lie()[index].name(), pattern)) matches.push_back(index);
+  }
   const size_t stride = std::max(1UL, std::stoul(argument(2, "1")));
+  const std::uint64_t seed = std::stoul(argument(3, "1"));
 
-  LiarsCluster world(static_cast<Place>(place - kPlaceNames.begin()), std::stoul(argument(3, "1")));
+  LiarsCluster world(static_cast<Place>(place - kPlaceNames.begin()), seed);
   int tries = 0;
   int harmful = 0;
-  for (size_t index = 0; index < lies.size(); index += stride) {
-    for (const bool only_once : {false, true}) {
-      if (only_once && lies[index].twist == Twist::kStale) continue;
+  for (size_t at = seed % stride; at < matches.size(); at += stride) {
+    Random random(mix(seed) + matches[at]);
+    const auto lies = lie_with_others(matches[at], std::stoul(argument(4, "0")), random);
+    for (const Habit habit : {Habit::kAlways, Habit::kNowAndThen, Habit::kOnce}) {
       ++tries;
-      harmful += is_harmless(world, lies[index], only_once, lies.size() == 1) ? 0 : 1;
+      harmful += is_harmless(world, lies, habit, matches.size() == 1) ? 0 : 1;
     }
   }
-  fmt::print("{} of {} tries did harm, from {} lies\n", harmful, tries, lies.size());
+  fmt::print("{} of {} tries did harm\n", harmful, tries);
   return harmful == 0 && tries > 0 ? 0 : 1;
 }

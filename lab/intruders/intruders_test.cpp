@@ -70,6 +70,29 @@ TEST_P(IntrudersTest, ARelayThatGarblesEverythingCostsAtMostAMoment) {
   for (size_t i = 1; i < cluster.edges.size(); ++i) expect_unharmed(*cluster.edges[i]);
 }
 
+TEST_P(IntrudersTest, ARelayWhoseSymbolsFitTogetherButNeverEndAFrameIsLeft) {
+  start();
+  std::optional<Seq> first;
+  tap.as_upper.rewrite = [&](Bytes& message) {
+    if (static_cast<FeedMessage>(message[0]) == FeedMessage::kParity) message.clear();
+    if (message.empty() || static_cast<FeedMessage>(message[0]) != FeedMessage::kData) return;
+    Reader reader(ByteView(message).subspan(1));
+    const auto head = reader.take<DataHead>();
+    SymbolHeader header = SymbolHeader::read(reader, {});
+    first = first.value_or(head.seq - header.index);
+    header.payload_bytes = symbol_bytes_for(kDefaultPacketBytes) - SymbolHeader::kBytes;
+    header.last = false;
+    header.index = head.seq - *first;
+    message = encode(FeedMessage::kData, head);
+    Writer writer(message);
+    header.write(writer);
+    message.resize(message.size() + header.payload_bytes);
+  };
+  cluster.network.run_for(5s);
+  EXPECT_EQ(edge.parent(), "south");
+  expect_unharmed(edge);
+}
+
 /// The same symbol, altered, as the parity of a group with one member.
 Bytes as_altered_parity(ByteView data) {
   Bytes parity(data.begin(), data.begin() + kDataHeadBytes);

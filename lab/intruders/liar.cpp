@@ -36,9 +36,9 @@ Liar::Liar(Cluster& cluster, VirtualNode& self, NodeId victim)
   }
 }
 
-void Liar::tell_for(Duration span, const Lie& lie, bool only_once) {
-  lie_ = &lie;
-  only_once_ = only_once;
+void Liar::tell_for(Duration span, std::vector<Lie> lies, Habit habit) {
+  lies_ = std::move(lies);
+  habit_ = habit;
   for (Listener& listener : listeners_) listener = {listener.face, {}, cluster_.network.now};
   for (const LocalTime end = cluster_.network.now + span; cluster_.network.now < end;) {
     cluster_.network.run_for(std::min(span, kStep));
@@ -46,7 +46,7 @@ void Liar::tell_for(Duration span, const Lie& lie, bool only_once) {
       if (cluster_.network.now >= listener.told_at + std::min(span, 3 * kStep)) make_up(listener);
     }
   }
-  lie_ = nullptr;
+  lies_.clear();
 }
 
 void Liar::rewrite(Listener& listener, Bytes& message) {
@@ -55,28 +55,30 @@ void Liar::rewrite(Listener& listener, Bytes& message) {
     auto& [head, inner] = *routed;
     overheard_[inner[0]] = inner;
     stamp_ = head.seal.stamp;
-    if (lie_ != nullptr && lie_->is_routed) alter(listener, inner);
+    if (!lies_.empty() && lies_[0].is_routed) alter(listener, inner);
     head.seal = sealer_.seal(Direction::kToSource, stamp_, inner);
     message = encode(TreeMessage::kUp, head);
     Writer(message).raw(inner);
   }
-  if (lie_ != nullptr && !lie_->is_routed) alter(listener, message);
+  if (!lies_.empty() && !lies_[0].is_routed) alter(listener, message);
 }
 
-void Liar::alter(Listener& listener, Bytes& message) {
-  if (message[0] != lie_->type || (only_once_ && !listener.first.empty())) return;
+bool Liar::alter(Listener& listener, Bytes& message) {
+  if (message[0] != lies_[0].type) return false;
+  const double chance = habit_ == Habit::kAlways ? 1 : habit_ == Habit::kNowAndThen ? 0.1 : 0;
+  if (!listener.first.empty() && !cluster_.network.random.chance(chance)) return false;
   if (listener.first.empty()) listener.first = message;
   listener.told_at = cluster_.network.now;
   const size_t room = std::max(message.size(), kSafeMessageBytes);
-  tell(*lie_, message, listener.first, victim_);
-  message.resize(std::min(message.size(), lie_->is_routed ? kRoutedMessageBytes : room));
+  for (const Lie& lie : lies_) tell(lie, message, listener.first, victim_);
+  message.resize(std::min(message.size(), lies_[0].is_routed ? kRoutedMessageBytes : room));
+  return true;
 }
 
 void Liar::make_up(Listener& listener) {
-  if (only_once_ && !listener.first.empty()) return;
-  Bytes message = overheard_.try_emplace(lie_->type, Bytes{lie_->type}).first->second;
-  alter(listener, message);
-  if (lie_->is_routed) {
+  Bytes message = overheard_.try_emplace(lies_[0].type, Bytes{lies_[0].type}).first->second;
+  if (!alter(listener, message)) return;
+  if (lies_[0].is_routed) {
     const UpHead head{.certificate = self_.certificate(),
                       .seal = sealer_.seal(Direction::kToSource, stamp_, message)};
     const Bytes before = encode(TreeMessage::kUp, head);
@@ -110,7 +112,7 @@ LiarsCluster::LiarsCluster(Place place, std::uint64_t seed) : cluster(0, seed) {
     return true;
   };
 
-  VirtualNode& self = *std::array{cluster.edges[0], relays[0], relays[1], relays[3]}.at(
+  VirtualNode& self = *std::array{cluster.edges[0], relays[0], relays[1], relays[3], relays[1]}.at(
       static_cast<size_t>(place));
   dishonest_ = &self;
   liar.emplace(cluster, self, node_id("near-1"));
@@ -121,6 +123,7 @@ LiarsCluster::LiarsCluster(Place place, std::uint64_t seed) : cluster(0, seed) {
              harm().empty(),
          "each edge plays from its nearest relay before the lies begin");
   for (VirtualNode& node : cluster.nodes) node.events.clear();
+  if (place == Place::kSuccessor) cluster.north.frozen_until = cluster.network.now + 1h;
 }
 
 void LiarsCluster::settle() { cluster.network.run_for(1500ms); }

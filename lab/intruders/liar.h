@@ -8,15 +8,19 @@
 
 namespace lockstep::test {
 
+/// Which messages to each peer are altered. A lie that is told now and then is harder to pin down.
+enum class Habit : std::uint8_t { kAlways, kNowAndThen, kOnce };
+inline constexpr std::array kHabitNames{"always", "now and then", "once"};
+
 /// Makes one node of a cluster tell a lie to every other.
 class Liar {
  public:
   /// Before the cluster runs. It names `victim` where it names a node falsely.
   Liar(Cluster& cluster, VirtualNode& self, NodeId victim);
 
-  /// Runs the cluster. Each message of the lie's type is altered, or each peer's first one only. A
-  /// peer that would get none is sent one that the liar has overheard or made up.
-  void tell_for(Duration span, const Lie& lie, bool only_once = false);
+  /// Runs the cluster. The lies are all about one type of message. A peer that would get none of
+  /// that type is sent one that the liar has overheard or made up.
+  void tell_for(Duration span, std::vector<Lie> lies, Habit habit = Habit::kAlways);
 
  private:
   struct Listener {
@@ -27,7 +31,8 @@ class Liar {
   };
 
   void rewrite(Listener& listener, Bytes& message);
-  void alter(Listener& listener, Bytes& message);
+  /// Returns whether it did.
+  bool alter(Listener& listener, Bytes& message);
   void make_up(Listener& listener);
 
   Cluster& cluster_;
@@ -38,13 +43,20 @@ class Liar {
   std::deque<Listener> listeners_;
   /// The latest genuine message of each type.
   std::map<std::uint8_t, Bytes> overheard_;
-  const Lie* lie_ = nullptr;
-  bool only_once_ = false;
+  std::vector<Lie> lies_;
+  Habit habit_ = Habit::kAlways;
 };
 
 /// What the liar is to the near edges. To the far one, the order of the relays is the reverse.
-enum class Place : std::uint8_t { kEdge, kMain, kFirstBackup, kOnlyMeasured };
-inline constexpr std::array kPlaceNames{"edge", "main", "backup", "measured"};
+enum class Place : std::uint8_t {
+  kEdge,
+  kMain,
+  kFirstBackup,
+  kOnlyMeasured,
+  /// The first backup, when the main supplier has just stopped.
+  kSuccessor
+};
+inline constexpr std::array kPlaceNames{"edge", "main", "backup", "measured", "successor"};
 
 /// A source, four relays in a row, three edges near the first and one near the last, with 2% loss.
 class LiarsCluster {

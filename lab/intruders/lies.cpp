@@ -230,6 +230,15 @@ std::string Lie::name() const {
 
 const std::vector<Lie>& every_lie() { return catalogue().lies; }
 
+std::vector<Lie> lie_with_others(size_t index, size_t others, Random& random) {
+  std::vector lies{every_lie().at(index)};
+  std::vector<Lie> alike;
+  std::ranges::copy_if(every_lie(), std::back_inserter(alike),
+                       [&](const Lie& lie) { return lie.type == lies[0].type; });
+  while (lies.size() <= others) lies.push_back(alike[random.below(alike.size())]);
+  return lies;
+}
+
 void tell(const Lie& lie, Bytes& message, ByteView first, NodeId victim) {
   catalogue().tellers.at(lie.type)(lie, message, first, victim);
 }

@@ -7,8 +7,9 @@
 
 #include <string>
 
-#include "core/base/identity.h"
 #include "core/base/bytes.h"
+#include "core/base/identity.h"
+#include "core/base/random.h"
 
 namespace lockstep::test {
 
@@ -41,7 +42,10 @@ struct Lie {
   [[nodiscard]] std::string name() const;
 };
 
+/// Those about one type of message are next to each other.
 const std::vector<Lie>& every_lie();
+/// The lie at `index`, and more about the same message, drawn at random.
+std::vector<Lie> lie_with_others(size_t index, size_t others, Random& random);
 
 /// Alters `message`, which begins with its type. What it lacks, the field included, is made up.
 /// `first` is the message as it was when the lie began, and `victim` a node to name falsely.

@@ -25,7 +25,8 @@ struct Seal {
   }
 };
 
-Bytes signed_text(const std::string& feed, Epoch epoch, Seq first, const Seal& seal, const Digest& digest) {
+Bytes signed_text(const std::string& feed, Epoch epoch, Seq first, const Seal& seal,
+                  const Digest& digest) {
   return encode(feed, epoch, first, seal, digest);
 }
 
@@ -36,8 +37,8 @@ Bytes seal_frame(const Frame& frame, Seq first, const std::string& feed, const S
       frame.number,      frame.first_datagram, frame.capture, to_millis16(frame.latency),
       frame.capture_utc, frame.traits,         frame.encoder, frame.marks,
       frame.opening};
-  Bytes trailer = encode(
-      seal, key.sign(kPurpose, signed_text(feed, frame.epoch, first, seal, digest_of(frame.bytes))));
+  Bytes trailer = encode(seal, key.sign(kPurpose, signed_text(feed, frame.epoch, first, seal,
+                                                              digest_of(frame.bytes))));
   Writer(trailer).put(static_cast<TrailerSize>(trailer.size()));
   return trailer;
 }

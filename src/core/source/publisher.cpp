@@ -182,7 +182,8 @@ void Publisher::close_frame(Intake::Piece& piece) {
 
   Bytes tail(frame.bytes.begin() + static_cast<std::ptrdiff_t>(open_->bytes_sent),
              frame.bytes.end());
-  Writer(tail).raw(seal_frame(frame, open_->first_seq, context_.links.credentials().certificate.feed, *key_));
+  Writer(tail).raw(
+      seal_frame(frame, open_->first_seq, context_.links.credentials().certificate.feed, *key_));
   for (ByteView rest = tail; !rest.empty();) {
     const size_t size = std::min(rest.size(), stream().symbol_bytes() - SymbolHeader::kBytes);
     publish_symbol(rest.first(size), frame.traits.keyframe, size == rest.size());
