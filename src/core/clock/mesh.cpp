@@ -133,6 +133,8 @@ std::vector<double> Mesh::deviations(const LeastSquares& solved) const {
   // as the links that leave it. That is close to inverting the matrix, and costs one pass.
   std::vector<double> own(nodes.size());
   std::vector<double> of_region(nodes.size());
+  std::vector<size_t> members(nodes.size());
+  for (const Node& node : nodes) ++members[node.region];
   double misfit = 0;
   for (const LeastSquares::Link& link : solved.links) {
     own[link.from] += link.weight;
@@ -149,7 +151,10 @@ std::vector<double> Mesh::deviations(const LeastSquares& solved) const {
   const double scale = (misfit + kGuesses) / (loops + kGuesses);
   const auto inverse = [](double weight) { return weight > 0 ? 1 / weight : 0; };
   for (size_t index = 0; index < nodes.size(); ++index) {
-    own[index] = std::sqrt(scale * (inverse(own[index]) + inverse(of_region[nodes[index].region])));
+    const size_t region = nodes[index].region;
+    // A node that is alone in its region has the region's links, which must not count twice.
+    const double shared = members[region] > 1 ? inverse(of_region[region]) : 0;
+    own[index] = std::sqrt(scale * (inverse(own[index]) + shared));
   }
   return own;
 }
