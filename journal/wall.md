@@ -22,3 +22,6 @@ and 1.2 s after an edge was frozen.
 - An outage of 3 s was listed under "4 nodes stopped answering for up to 10.9 s". Each node now has its own length.
 - A dead relay made the headline "6 of 6 feeds are in trouble" above four red cards. The page and the node each had a rule
   for red; the node's is now the only one.
+- The healthy demo said "May be 17 ms apart", with a true skew of 0.3 ms. An edge alone in its region had its links counted
+  twice in its estimate, as its own and as its region's. Counted once, the worst estimate there fell from 8.1 to 5.7 ms, and
+  to 7.5 ms from 11.7 just after a relay's restart. The limit of 8 ms was left alone.

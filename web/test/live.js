@@ -36,6 +36,7 @@ const [oslo, rome, lima] = await Promise.all(["oslo", "rome", "lima"].map((name,
 join = ["${host}:7100"]
 [status]
 listen = "${host}:${7181 + index}"
+others = [${name === "oslo" ? `"${host}:7180"` : ""}]
 [viewers]
 listen = "${host}:${8100 + index}"
 open = true
@@ -88,6 +89,19 @@ async function showsALostRightAsNoFault(page) {
   await waitForText(page, ".figure.good", "Sites playing2 / 2");
 }
 
+async function worksAtAnEdgeToo(page) {
+  await page.goto(`http://${host}:7183/`);
+  await waitForText(page, "#banner.idle", "This edge has no right to this feed now");
+  await page.goto(`${url}?feed=nonesuch`);
+  await waitForText(page, "#subhead", "no feed named nonesuch");
+  // This edge names the source among its others, and so leads to the source's wall.
+  await page.goto(`http://${host}:7181/`);
+  await page.click('#sites a.tile.idle[title="lima, cup: no right"]');
+  await waitForText(page, "dialog[open] h2", "lima");
+  assert.equal(page.url(), `${url}?feed=cup#lima`);
+  await page.keyboard.press("Escape");
+}
+
 async function showsAFreezeAndKeepsStill(page) {
   await page.hover("#timeline li");
   await page.waitForSelector("#timeline-paused:visible");
@@ -135,6 +149,7 @@ try {
     await retriesAPlayerAndCountsNoViewer(page);
     await showsEachLeg(page);
     await showsALostRightAsNoFault(page);
+    await worksAtAnEdgeToo(page);
     await showsAFreezeAndKeepsStill(page);
     await page.screenshot({ path: `${build}/wall-frozen.png` });
     await staysRedWithoutItsSource(page, "SIGSTOP");
