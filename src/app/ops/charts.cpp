@@ -97,6 +97,10 @@ void Charts::add_edges(UtcTime date, const std::vector<Point>& edges, std::uint3
     worst.readings[index] = index == kSpare ? values.front() : values.back();
     median.readings[index] = values[values.size() / 2];
   }
+  std::vector<std::uint32_t> misses(edges.size());
+  std::ranges::transform(edges, misses.begin(), &Point::missed);
+  std::ranges::sort(misses);
+  if (!misses.empty()) median.missed = misses[misses.size() / 2];
   worst_.add(worst);
   median_.add(median);
 }

@@ -158,14 +158,17 @@ TEST(Charts, KeepTheWorstOfEachPeriodWithinABound) {
   for (int second = 0; second < 1000; ++second) {
     snapshot.taken_at = LocalTime{second * 1s};
     snapshot.own.date = kTestDate + second * 1s;
-    change(snapshot, "edge-0",
-           [&](NodeSummary& edge) { edge.time_to_spare = second == 997 ? 30ms : 500ms; });
+    change(snapshot, "edge-0", [&](NodeSummary& edge) {
+      edge.time_to_spare = second == 997 ? 30ms : 500ms;
+      edge.frames_missed += second == 997 ? 4 : 0;
+    });
     charts.add(snapshot);
   }
   const Json recent = charts.of_node("edge-0")["recent"];
   EXPECT_EQ(recent.size(), 180U);
   EXPECT_EQ(recent.back()["time_to_spare_ms"], 30);
   EXPECT_EQ(charts.of_feed()["worst"]["day"].back()["time_to_spare_ms"], 30);
+  EXPECT_EQ(charts.of_feed()["median"]["day"].back()["frames_missed"], 4);
 }
 
 TEST(StatusSite, GivesMonitorsTokensOnlyUnderANameOfTheOperators) {
