@@ -1,6 +1,10 @@
 """Checks Lockstep's promises from outside; see docs/promises.md."""
 
 import argparse
+import contextlib
+import math
+import os
+import socket
 import sys
 from pathlib import Path
 
@@ -12,6 +16,8 @@ from .network import lay_out
 from .one_host import run_on_one_host
 from .plan import Plan, load_plan, node_names
 from .record import read_records
+from .reports import record_reports
+from .site_lines import inner_addresses_unreachable
 from .tamper import every_forgery_is_caught
 
 
@@ -29,9 +35,8 @@ def _parser() -> argparse.ArgumentParser:
     tamper = verbs.add_parser("tamper", help="show that each check fails on a falsified record")
     for verb in (run, prepare, machine, check, tamper):
         verb.add_argument("folder", type=_path, metavar="FOLDER")
-    for verb in (run, prepare, machine):
-        verb.add_argument("--lockstep", type=_path, default="build/lockstep")
     for verb in (run, prepare):
+        verb.add_argument("--lockstep", type=_path, default="build/lockstep")
         verb.add_argument("--seed", type=int, default=1)
         verb.add_argument("--relays", type=int, default=3)
         verb.add_argument("--edges", type=int, default=12)
@@ -43,6 +48,10 @@ def _parser() -> argparse.ArgumentParser:
             "--input", choices=["udp", "rtp", "srt"], help="default: rtp, or udp with --video"
         )
         verb.add_argument("--no-srt", action="store_true", help="do without srt-live-transmit")
+        verb.add_argument("--no-lines", action="store_true", help="do without tbf and NAT")
+        verb.add_argument(
+            "--seconds", type=float, default=math.inf, help="leave out faults that would take longer"
+        )
         verb.add_argument("--only", nargs="*", default=[], metavar="FAULT", help="draw only these")
         verb.add_argument(
             "--quiet-end", type=float, default=0, metavar="SECONDS", help="add time with no faults"
@@ -70,18 +79,20 @@ def _draw_plan(given: argparse.Namespace) -> Plan:
     plan = Plan(given.seed, given.mbps, given.video, not given.no_srt, relays, edges)
     plan.input = given.input or ("udp" if given.video else "rtp")
     plan.two_encoders = given.two_encoders
+    plan.cast(not given.no_lines)
     if given.verb == "run":
         lay_out(plan, given.ipv6)
     if given.verb == "run" and given.chaos:
         draw_chaos(plan)
     else:
-        draw_faults(plan, given.only, network=given.verb == "run", quiet_end_s=given.quiet_end)
+        draw_faults(plan, given.only, given.verb == "run", given.quiet_end, given.seconds)
     return plan
 
 
 def _prepare(given: argparse.Namespace) -> None:
     plan = _draw_plan(given)
-    plan.hosts = dict(zip(plan.machines, given.hosts.read_text().split(), strict=True))
+    addresses = map(socket.gethostbyname, given.hosts.read_text().split())
+    plan.hosts = dict(zip(plan.machines, addresses, strict=True))
     deploy(plan, given.lockstep, given.folder)
     for index, (name, host) in enumerate(plan.hosts.items()):
         print(index, name, host)
@@ -89,25 +100,28 @@ def _prepare(given: argparse.Namespace) -> None:
     print(f"The run takes {plan.seconds + 7:.0f} s; the quiet ends at {quiet_ends_s:.0f} s.")
 
 
+def _use_tools(folder: Path) -> None:
+    os.environ["PATH"] = f"{folder / 'tools'}:{os.environ['PATH']}"
+    os.environ["LD_LIBRARY_PATH"] = str(folder / "tools")
+
+
 def main() -> int:
     given = _parser().parse_args()
     if given.verb == "prepare":
         _prepare(given)
         return 0
+    if given.verb == "run":
+        deploy(_draw_plan(given), given.lockstep, given.folder)
+    _use_tools(given.folder)
     if given.verb == "machine":
-        name = load_plan(given.folder).machines[given.index]
-        run_machine(
-            given.folder,
-            name,
-            given.lockstep,
-            given.start,
-            given.out,
-            given.home,
-            not given.shared_host,
-        )
+        own_host = not given.shared_host
+        has_lines = own_host and load_plan(given.folder).queues_ms
+        with inner_addresses_unreachable() if has_lines else contextlib.nullcontext():
+            run_machine(given.folder, given.index, given.start, given.out, given.home, own_host)
         return 0
     if given.verb == "run":
-        run_on_one_host(_draw_plan(given), given.lockstep, given.folder)
+        run_on_one_host(load_plan(given.folder), given.folder)
+    record_reports(given.folder)
     if given.verb == "tamper":
         return 0 if every_forgery_is_caught(given.folder) else 1
     verdict = judge(load_plan(given.folder), read_records(given.folder))

@@ -1,58 +1,102 @@
-"""Writes a folder that every machine can run from: keys and files as a user makes them."""
+"""Writes a folder that every machine can run from, by `lockstep plan` as a user does."""
 
 import json
+import re
+import shutil
 import subprocess
 from pathlib import Path
 
-from .plan import LATENCY_MS, NODE_PORT, SOURCES, SRT_INPUT_LATENCY_MS, Plan, region_of, with_port
+from .plan import (
+    FEEDS,
+    LATENCY_MS,
+    MAIN,
+    NODE_PORT,
+    SECOND,
+    SOURCES,
+    SRT_INPUT_LATENCY_MS,
+    Plan,
+    region_of,
+    with_port,
+)
 
-INPUT_PORT = 5000
-DECODER_PORT = 6000
+DECODER_PORTS = {MAIN: 6000, SECOND: 6010}
 RTP_PORT = 6002
 SRT_PORT = 9000
 STATUS_PORT = 7080
 VIEWER_PORT = 8080
 TOKEN = "audit0123456789abcdef"
 SOURCE_UPLINK_MBPS = 100
+ADMITTING_KEY = "audit.admitting-key"
+_C_LIBRARY = re.compile(r"/(libc|libm|libdl|libpthread|librt|ld-linux.*)\.so")
+Table = dict[str, object]
 
 
-def _node_file(plan: Plan, node: str) -> str:
-    values: dict[str, object] = {
-        "key": "node.key",
-        "state_dir": "state",
-        "region": region_of(node),
-        "listen": f":{NODE_PORT}",
-    }
-    first_contacts = plan.relays
-    if node in SOURCES:
-        address = with_port(plan.hosts[node], INPUT_PORT)
-        values["input"] = f"{plan.input_of(node)}://{address}"
-        if plan.input_of(node) == "srt":
-            values["input"] = f"srt://{address}?mode=listener&latency={SRT_INPUT_LATENCY_MS}"
-            values["encoder_delay"] = f"{SRT_INPUT_LATENCY_MS} ms"
-        values["latency"] = f"{LATENCY_MS} ms"
-        values["uplink"] = f"{SOURCE_UPLINK_MBPS} Mbps"
-        values["standby"] = node != SOURCES[0]
-    elif node in plan.relays:
-        values["uplink"] = "1 Gbps"
-        first_contacts = SOURCES
-    else:
-        first_contacts = plan.first_relays(node)
-        has_srt = plan.srt and node in plan.watched_edges
-        values["outputs"] = [f"udp://127.0.0.1:{DECODER_PORT}"] + [f"srt://:{SRT_PORT}"] * has_srt
-    values["join"] = [plan.contact(server) for server in first_contacts]
-    if node in plan.downlinks_mbps:
-        values["downlink"] = f"{plan.downlinks_mbps[node]} Mbps"
+def _toml(value: object) -> str:
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{key} = {_toml(item)}" for key, item in value.items()) + "}"
+    if isinstance(value, list):
+        return "[" + ", ".join(map(_toml, value)) + "]"
+    return json.dumps(value)
+
+
+def _input(plan: Plan, source: str) -> Table:
+    addresses = [with_port(plan.hosts[source], port) for port in plan.input_ports(source)]
+    if plan.input_of(source) == "srt":
+        return {
+            "input": f"srt://{addresses[0]}?mode=listener&latency={SRT_INPUT_LATENCY_MS}",
+            "encoder_delay": f"{SRT_INPUT_LATENCY_MS} ms",
+        }
+    return {"input": [f"{plan.input_of(source)}://{address}" for address in addresses]}
+
+
+def _edge(plan: Plan, edge: str) -> Table:
+    outputs = {feed: [f"udp://127.0.0.1:{port}"] for feed, port in DECODER_PORTS.items()}
+    table: Table = {"takes": FEEDS}
+    if edge in plan.sites:
+        table["site"] = plan.sites[edge]
+        outputs[MAIN].append(f"rtp://127.0.0.1:{RTP_PORT}")
+    if edge in plan.watched_edges:
+        table["viewers"] = {"listen": f"127.0.0.1:{VIEWER_PORT}", "tokens": [TOKEN]}
+        outputs[MAIN] += [f"srt://:{SRT_PORT}"] * plan.srt
+    if edge in plan.two_line_edges:
+        table["lines"] = ["line0", {"interface": "line1", "costly": True}]
+    # The other thin line has to be found out.
+    if edge in list(plan.downlinks_mbps)[:1]:
+        table["downlink"] = f"{plan.downlinks_mbps[edge]} Mbps"
+    return table | {"feeds": {feed: {"outputs": urls} for feed, urls in outputs.items()}}
+
+
+def _host(plan: Plan, node: str) -> Table:
+    table: Table = {"region": region_of(node), "listen": f":{NODE_PORT}", "state_dir": "state"}
+    if node in plan.edges:
+        return table | _edge(plan, node)
+    table["address"] = plan.contact(node)
     if node in plan.forwarded_from | plan.second_addresses:
-        values["public_address"] = plan.contact(node)
-    text = "".join(f"{key} = {json.dumps(value)}\n" for key, value in values.items())
-    if node in plan.watched_edges:
-        text += f'[viewers]\nlisten = "127.0.0.1:{VIEWER_PORT}"\ntokens = ["{TOKEN}"]\n'
-    return text
+        table["public_address"] = plan.contact(node)
+    if node in plan.relays:
+        return table | {"uplink": "1 Gbps"}
+    feeds = {feed: _input(plan.of_feed(feed), node) for feed in FEEDS}
+    return table | {"uplink": f"{SOURCE_UPLINK_MBPS} Mbps", "feeds": feeds}
+
+
+def _tournament(plan: Plan) -> str:
+    """Each source leads one feed at first. The guest has a right to the second feed alone."""
+    entitled = sorted({plan.site_of(edge) for edge in plan.edges} - {plan.guest})
+    top: Table = {
+        "name": "audit",
+        "latency": f"{LATENCY_MS} ms",
+        "feeds": {MAIN: {"sources": SOURCES}, SECOND: {"sources": SOURCES[::-1]}},
+        "rights": [{"feeds": FEEDS, "to": entitled}, {"feeds": SECOND, "to": [plan.guest]}],
+    }
+    lines = [f"{key} = {_toml(value)}" for key, value in top.items()]
+    for role, nodes in (("sources", SOURCES), ("relays", plan.relays), ("edges", plan.edges)):
+        lines += [f"[{role}]", *(f"{node} = {_toml(_host(plan, node))}" for node in nodes)]
+    return "\n".join(lines) + "\n"
 
 
 def with_rtp_output(node_file: str) -> str:
-    return node_file.replace("outputs = [", f'outputs = ["rtp://127.0.0.1:{RTP_PORT}", ')
+    udp = f'"udp://127.0.0.1:{DECODER_PORTS[MAIN]}"'
+    return node_file.replace(udp, f'"rtp://127.0.0.1:{RTP_PORT}", {udp}')
 
 
 def _build_helpers(folder: Path) -> None:
@@ -62,21 +106,32 @@ def _build_helpers(folder: Path) -> None:
         subprocess.run([*command, *flags], check=True)
 
 
+def _copy_tools(plan: Plan, lockstep: Path, tools: Path) -> None:
+    """With their libraries, so that a machine needs no package and a rebuild changes no run."""
+    tools.mkdir()
+    programs = {name: name for name in ["ip", "tc", "nft"]} | {"lockstep": str(lockstep)}
+    if plan.srt or plan.input == "srt":
+        programs["srt-live-transmit"] = "srt-live-transmit"
+    for name, program in programs.items():
+        if not (path := shutil.which(program)):
+            raise SystemExit(f"The audit needs {program}.")
+        shutil.copy(path, tools / name)
+        needs = subprocess.check_output(["ldd", path], text=True)
+        for library in re.findall(r"=> (/\S+)", needs):
+            if not _C_LIBRARY.search(library):
+                shutil.copy(library, tools)
+
+
 def deploy(plan: Plan, lockstep: Path, folder: Path) -> None:
-    def keys(*words: str) -> None:
-        subprocess.run(
-            [lockstep, "keys", *words], cwd=folder, check=True, stdout=subprocess.DEVNULL
-        )
+    def run(*words: str) -> None:
+        subprocess.run([lockstep, *words], cwd=folder, check=True, stdout=subprocess.DEVNULL)
 
     folder.mkdir(parents=True)
     plan.save(folder)
     _build_helpers(folder)
-    keys("new", "audit")
-    for node in plan.nodes:
-        role = "source" if node in SOURCES else node.split("-")[1]
-        keys("admit", "audit.admitting-key", role, node)
-        (folder / f"{node}.toml").write_text(_node_file(plan, node))
+    _copy_tools(plan, lockstep, folder / "tools")
+    (folder / "tournament.toml").write_text(_tournament(plan))
+    run("plan", "tournament.toml")
     for fault in plan.faults:
         if fault.do == "revoke":
-            keys("revoke", "audit.admitting-key", fault.words[0])
-    (folder / "audit.admitting-key").unlink()
+            run("keys", "revoke", ADMITTING_KEY, fault.words[0])

@@ -3,7 +3,7 @@
 import random
 from collections.abc import Callable
 
-from .plan import NETWORK_FAULTS, REGIONS, SOURCES, STUDIO, WARM_UP_S, Fault, Plan
+from .plan import NETWORK_FAULTS, REGIONS, SECOND, SOURCES, STUDIO, WARM_UP_S, Fault, Plan
 
 ENDING_S = 19
 _CHAOS_ENDS_S = 150
@@ -55,14 +55,8 @@ def _split(plan: Plan, draw: random.Random, at_s: float, for_s: float) -> Fault:
     return Fault(at_s, "split", "", for_s, side)
 
 
-def _keep_with_first_relay(plan: Plan, edge: str, split: Fault) -> None:
-    """An edge that restarts knows only the relays in its file."""
-    is_listed = plan.first_relays(edge)[0] in split.words
-    split.words = [node for node in split.words if node != edge] + [edge] * is_listed
-
-
 def _path_episodes(plan: Plan, draw: random.Random) -> list[Episode]:
-    narrow = draw.choice(plan.edges)
+    narrow = draw.choice(plan.entitled_edges)
     return [
         [_split(plan, draw, 0, draw.uniform(5, 7))],
         [Fault(0, "sever", for_s=3)],
@@ -91,7 +85,8 @@ def _server_episodes(plan: Plan, draw: random.Random) -> list[Episode]:
     def control(at_s: float, *words: str) -> Fault:
         return Fault(at_s, "command", draw.choice(SOURCES), words=list(words))
 
-    banned, pinned, drained = relay(), draw.choice(plan.edges), relay()
+    banned, pinned, drained = relay(), draw.choice(plan.entitled_edges), relay()
+    single_edges = [edge for edge in plan.entitled_edges if edge not in plan.sites]
     episodes = [[Fault(0, "kill", relay(), length(), [disk])] for disk in ("empty", "old")]
     episodes += [[Fault(0, do, relay(), length())] for do in ("freeze", "isolate", "mute")]
     episodes += [[Fault(0, "kill", s, length(), [draw.choice(["empty", "old"])])] for s in SOURCES]
@@ -105,7 +100,7 @@ def _server_episodes(plan: Plan, draw: random.Random) -> list[Episode]:
         [Fault(0, "kill", s, length(), [draw.choice(["empty", "old"])]) for s in SOURCES],
         [Fault(0, "partition", draw.choice(REGIONS[1:]), length())],
         [
-            Fault(0, "add_output", draw.choice(plan.edges)),
+            Fault(0, "add_output", draw.choice(single_edges)),
             Fault(0, "doctor", draw.choice(plan.edges), 4),
         ],
         [control(0, "ban", banned), control(6, "unban", banned)],
@@ -127,6 +122,47 @@ def _server_episodes(plan: Plan, draw: random.Random) -> list[Episode]:
     return episodes
 
 
+def _spares_episode(plan: Plan) -> Episode:
+    """One of each pair fails, and then the other: lines, twins, legs and feeds. Rights come and go.
+
+    No server fails until the end, so any frame that is lost meanwhile has been lost to these.
+    """
+    episode = [
+        Fault(at_s, "line_down", edge, 9, [line])
+        for edge in plan.two_line_edges
+        for at_s, line in ((0, "0"), (13, "1"))
+    ]
+    for first, second in (hosts for hosts in plan.hosts_by_site().values() if len(hosts) > 1):
+        episode += [Fault(0, "kill", first, 5, ["kept"]), Fault(10, "terminate", second, 1, ["kept"])]
+        episode += [Fault(at_s, "freeze", first, 0.04) for at_s in (16, 18.3, 20.6, 22.9)]
+    episode += [
+        Fault(0, "lossy_legs", STUDIO, 4),
+        Fault(5, "cut_leg", STUDIO, 3, ["0"]),
+        Fault(10, "cut_leg", STUDIO, 3, ["1"]),
+        Fault(17, "stop_encoder", STUDIO, 5, feed=SECOND),
+        Fault(0, "withdraw", plan.relays[0], words=[plan.guest]),
+        Fault(3, "grant_between", SOURCES[0], words=[plan.guest, "3", "10"]),
+        # This relay's file still holds the right that was withdrawn.
+        Fault(24, "kill", plan.relays[-1], 0.2, ["empty"]),
+        Fault(24, "kill", plan.guest, 0.2, ["empty"]),
+        Fault(28, "grant", plan.relays[0], 2, [plan.guest]),
+    ]
+    return episode + [Fault(14, "lose_audio", STUDIO, 3)] * (not plan.video)
+
+
+def _keep_lines_busy(plan: Plan) -> None:
+    """Nearly all the time. Both ways at once only where the edge does not have to lock anew."""
+    draw = random.Random(plan.seed)
+    for edge in (edge for edge in plan.queues_ms if edge not in plan.two_line_edges):
+        own = [f for f in plan.faults if f.node == edge and f.do in ("kill", "terminate")]
+        now_s = WARM_UP_S + draw.uniform(1, 3)
+        while (for_s := min(draw.uniform(10, 40), plan.seconds - now_s - 3)) > 5:
+            ways = draw.choice([["download"], ["download"], ["upload"], ["download", "upload"]])
+            restarts = any(now_s - f.for_s - 5 < f.at_s < now_s + for_s + 2 for f in own)
+            plan.faults += [Fault(now_s, way, edge, for_s) for way in ways[: 2 - restarts]]
+            now_s += for_s + draw.uniform(2, 4)
+
+
 def _edge_fault(edge: str, draw: random.Random) -> Fault:
     kinds: list[Callable[[], Fault]] = [
         lambda: Fault(
@@ -142,7 +178,9 @@ def _edge_fault(edge: str, draw: random.Random) -> Fault:
     return draw.choices(kinds, [3, 2, 3, 1, 2, 1, 1])[0]()
 
 
-def draw_faults(plan: Plan, only: list[str], network: bool, quiet_end_s: float) -> None:
+def draw_faults(
+    plan: Plan, only: list[str], network: bool, quiet_end_s: float, most_s: float
+) -> None:
     """One failure of a server at a time, in a random order, with an edge's failure beside each.
 
     The run ends with a spell of no faults, in which a real network's can be brought about by hand.
@@ -154,15 +192,17 @@ def draw_faults(plan: Plan, only: list[str], network: bool, quiet_end_s: float) 
         is_possible = network or kinds.isdisjoint(NETWORK_FAULTS)
         return is_possible and bool(kinds.intersection(only or kinds))
 
-    episodes = [episode for episode in _server_episodes(plan, draw) if wanted(episode)]
+    episodes = _server_episodes(plan, draw)
     draw.shuffle(episodes)
+    episodes = [episode for episode in [_spares_episode(plan), *episodes] if wanted(episode)]
     now_s = WARM_UP_S + 3
     for episode in episodes:
         others = [edge for edge in plan.edges if all(fault.node != edge for fault in episode)]
         beside = _edge_fault(draw.choice(others), draw)
         beside.at_s = draw.uniform(0, 1)
-        if episode[0].do == "split" and beside.do == "kill":
-            _keep_with_first_relay(plan, beside.node, episode[0])
+        end_s = max(fault.at_s + fault.for_s for fault in [*episode, beside])
+        if now_s + end_s + 5 + quiet_end_s + ENDING_S > most_s:
+            continue
         for fault in [*episode, beside] if wanted([beside]) else episode:
             fault.at_s += now_s
             plan.faults.append(fault)
@@ -175,8 +215,9 @@ def _chaotic_fault(plan: Plan, node: str, draw: random.Random) -> Fault:
     kinds += ["cut_input", "lose_input"] * (node in SOURCES) + ["rebind"] * (
         node in plan.behind_nat
     )
-    do = draw.choice(kinds)
+    do = draw.choice(kinds + ["line_down"] * 3 * (node in plan.two_line_edges))
     words = {
+        "line_down": draw.choice("01"),
         "lose_input": draw.choice(["hidden", str(int(300 ** draw.random()))]),
         "rebind": draw.choice(["port", "address"]),
         "kill": draw.choice(["empty", "old", "kept"]),
@@ -211,10 +252,11 @@ def draw_chaos(plan: Plan) -> None:
 
 
 def _finish(plan: Plan, now_s: float) -> None:
-    """Revokes the last edge, which then restarts empty along with each relay that it calls first."""
+    """Revokes the last edge, which then restarts empty along with two relays."""
     edge = plan.edges[-1]
     plan.faults.append(Fault(now_s, "revoke", plan.relays[0], words=[edge]))
-    for after_s, relay in zip((5, 11), plan.first_relays(edge)):
+    for after_s, relay in zip((5, 11), plan.relays):
         plan.faults += [Fault(now_s + after_s, "kill", n, 0.2, ["empty"]) for n in (edge, relay)]
-    plan.faults.sort(key=lambda fault: fault.at_s)
     plan.seconds = now_s + ENDING_S
+    _keep_lines_busy(plan)
+    plan.faults.sort(key=lambda fault: fault.at_s)

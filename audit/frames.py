@@ -26,11 +26,16 @@ def _without_tables(frame: bytearray) -> bytes:
     return b"".join(packet for packet in packets_of(frame) if pid_of(packet) not in (0, PMT_PID))
 
 
+def video_of(frame: bytes | bytearray) -> bytes:
+    return b"".join(packet for packet in packets_of(frame) if pid_of(packet) == VIDEO_PID)
+
+
 class FrameCutter:
     """Records [stream, first byte's time, microseconds to the last, hash, hash without tables].
 
     Viewers are sent extra tables so that they can start, hence the second hash. Bytes before the
-    first PES start count as a frame, so that nothing escapes the checker.
+    first PES start count as a frame, so that nothing escapes the checker. Around a loss on the input a
+    frame may rightly lack audio or tables, so then the hash of its video is recorded too.
     """
 
     def __init__(self, recorder: Recorder, stream: str, ignore_tables: bool = False) -> None:
@@ -60,5 +65,7 @@ class FrameCutter:
         hashes = [digest(frame)]
         if self._ignore_tables:
             hashes.append(digest(_without_tables(frame)))
+        if self._recorder.is_near_input_loss(self._first_us):
+            self._recorder.add("video", digest(video_of(frame)), *hashes)
         span_us = self._last_us - self._first_us
         self._recorder.add(self._stream, span_us, *hashes, at_us=self._first_us)

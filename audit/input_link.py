@@ -2,29 +2,30 @@
 
 import contextlib
 import itertools
+import random
 import socket
 import struct
 import subprocess
 
-from .deploy import INPUT_PORT
 from .frames import FRAME_START, PACKET, VIDEO_PID, packets_of, pid_of
 from .plan import SRT_INPUT_LATENCY_MS, Plan, with_port
 from .record import Recorder
 
 _DATAGRAM = 7 * PACKET
+_LEG_LOSS = 0.03
 
 
 def datagrams_of(burst: bytes) -> list[bytes]:
     return [burst[at : at + _DATAGRAM] for at in range(0, len(burst), _DATAGRAM)]
 
 
-def _start_srt_caller(host: str) -> None:
+def _start_srt_caller(host: str, port: int) -> None:
     """It takes UDP on loopback, and calls again when its peer has been silent for 5 s."""
     options = f"latency={SRT_INPUT_LATENCY_MS}&conntimeo=500"
     subprocess.Popen(
         "setpriv --pdeathsig KILL srt-live-transmit -q".split()
-        + [f"udp://127.0.0.1:{INPUT_PORT}?rcvbuf=4000000"]
-        + [f"srt://{with_port(host, INPUT_PORT)}?{options}"],
+        + [f"udp://127.0.0.1:{port}?rcvbuf=4000000"]
+        + [f"srt://{with_port(host, port)}?{options}"],
         stderr=subprocess.DEVNULL,
     )
 
@@ -47,11 +48,15 @@ class InputLink:
         self._cuts = [f for f in plan.faults if f.do == "cut_input" and f.node == source]
         self._losses = [f for f in plan.faults if f.do == "lose_input" and f.node == source]
         self._lost: list[bytes] = []
-        host = plan.hosts[source]
+        self._leg_faults = [f for f in plan.faults if f.do in ("lossy_legs", "cut_leg")]
+        # Both sources lose the same datagrams, or one could lend the other what its legs lack.
+        self._draw = random.Random(plan.seed)
+        host, self._ports = plan.hosts[source], plan.input_ports(source)
         if plan.input_of(source) == "srt":
-            _start_srt_caller(host)
+            _start_srt_caller(host, self._ports[0])
             host = "127.0.0.1"
-        family, *_, self._address = socket.getaddrinfo(host, INPUT_PORT, type=socket.SOCK_DGRAM)[0]
+        family, *_, address = socket.getaddrinfo(host, 0, type=socket.SOCK_DGRAM)[0]
+        self._host = address[0]
         self._socket = socket.socket(family, socket.SOCK_DGRAM)
 
     def send(self, datagram: bytes, at_s: float) -> None:
@@ -59,8 +64,20 @@ class InputLink:
             ">BBHII", 0x80, 33, next(self._sequence) % 2**16, int(at_s * 90000) % 2**32, 1
         )
         if not self._loses(datagram, at_s) and not any(c.is_in_force(at_s) for c in self._cuts):
-            with contextlib.suppress(OSError):
-                self._socket.sendto(rtp * self._is_rtp + datagram, self._address)
+            for port in self._working_legs(at_s):
+                with contextlib.suppress(OSError):
+                    self._socket.sendto(rtp * self._is_rtp + datagram, (self._host, port))
+
+    def lose_one(self) -> None:
+        next(self._sequence)
+
+    def _working_legs(self, at_s: float) -> list[int]:
+        """Never none."""
+        for fault in self._leg_faults:
+            if fault.is_in_force(at_s) and len(self._ports) > 1:
+                leg = int(fault.words[0]) if fault.words else int(self._draw.random() / _LEG_LOSS)
+                return self._ports[:leg] + self._ports[leg + 1 :]
+        return self._ports
 
     def _loses(self, datagram: bytes, at_s: float) -> bool:
         """A loss begins in the middle of a frame."""

@@ -1,22 +1,36 @@
 """All that one machine does in a run, be it a network namespace or a real host."""
 
+import multiprocessing
 import os
+import shutil
 import signal
 import socket
 import subprocess
-import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
 
-from . import receivers, true_time
+from . import receivers, status_port, true_time
 from .node import Node
-from .plan import NETWORK_FAULTS, STUDIO, WARM_UP_S, Plan, load_plan
-from .record import Recorder, in_background, sleep_until
+from .plan import (
+    FEEDS,
+    LINE_FAULTS,
+    MAIN,
+    NETWORK_FAULTS,
+    SECOND,
+    SOURCES,
+    STUDIO,
+    WARM_UP_S,
+    Plan,
+    load_plan,
+)
+from .record import Recorder, compress_records, in_background, sleep_until
+from .site_lines import SiteLines
 from .studio import run_studio
 
 
 def record_host_stalls(recorder: Recorder, files: Path) -> None:
+    recorder.add("processors", len(os.sched_getaffinity(0)))
     with subprocess.Popen([files / "idle"], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as idle:
         assert idle.stdout
         for line in idle.stdout:
@@ -59,7 +73,8 @@ def _run_node(plan: Plan, name: str, node: Node, start_s: float) -> None:
     sleep_until(start_s + max(WARM_UP_S, joined_s + 2))
     node.keep_disk_for_later()
     for fault in plan.faults:
-        if fault.node == name and fault.at_s > joined_s and fault.do not in NETWORK_FAULTS:
+        is_the_nodes = fault.node == name and fault.do not in NETWORK_FAULTS + LINE_FAULTS
+        if is_the_nodes and fault.at_s > joined_s:
             sleep_until(start_s + fault.at_s)
             node.suffer(fault)
     # Edges stop first, so that their last entries can reach the sources.
@@ -69,11 +84,36 @@ def _run_node(plan: Plan, name: str, node: Node, start_s: float) -> None:
         node.command("report", "--json")
 
 
+def _run_studio(plan: Plan, recorder: Recorder, start_s: float) -> None:
+    """A process for each feed, since one thread would keep the other waiting."""
+    os.nice(-10)
+    arguments = plan.of_feed(SECOND), recorder, start_s
+    second = multiprocessing.get_context("fork").Process(target=run_studio, args=arguments)
+    second.start()
+    run_studio(plan.of_feed(MAIN), recorder, start_s)
+    second.join()
+    time.sleep(6)
+
+
+def _start_receivers(plan: Plan, name: str, recorder: Recorder) -> None:
+    if name in plan.edges:
+        for feed in FEEDS:
+            _behind_the_node(receivers.record_decoder, recorder, feed)
+        _behind_the_node(receivers.record_rtp, recorder)
+        _behind_the_node(status_port.record_health, recorder, name in plan.watched_edges)
+    if name in plan.watched_edges:
+        _start_viewers(plan, recorder)
+    if name in SOURCES:
+        _behind_the_node(status_port.record_wall, recorder)
+
+
 def run_machine(
-    files: Path, name: str, lockstep: Path, start_s: float, out: Path, home: Path, own_host: bool
+    files: Path, index: int, start_s: float, out: Path, home: Path, own_host: bool
 ) -> None:
     plan = load_plan(files)
-    recorder = Recorder(out, name)
+    name = plan.machines[index]
+    losses = [fault for fault in plan.faults if fault.do in ("lose_input", "cut_input")]
+    recorder = Recorder(out, name, [start_s + loss.at_s for loss in losses])
     if own_host:
         address = socket.gethostbyname(plan.hosts[name])
         in_background(record_host_stalls, recorder, files)
@@ -81,22 +121,21 @@ def run_machine(
             in_background(true_time.answer_probes, address)
         else:
             in_background(true_time.probe, recorder, address, plan.hosts[STUDIO])
-    is_drained = threading.Event()
-    if name in plan.edges:
-        _behind_the_node(receivers.record_decoder, recorder, is_drained)
-        _behind_the_node(receivers.record_rtp, recorder)
-        _behind_the_node(receivers.record_health, recorder)
-    if name in plan.watched_edges:
-        _start_viewers(plan, recorder)
+    lines = SiteLines(plan, name, recorder) if name in plan.queues_ms else None
+    if lines:
+        lines.start(start_s)
+    _start_receivers(plan, name, recorder)
     sleep_until(start_s)
     if name == STUDIO:
-        os.nice(-10)
-        run_studio(plan, recorder, start_s)
-        time.sleep(6)
+        _run_studio(plan, recorder, start_s)
     else:
         in_background(_record_traffic, recorder)
-        _run_node(plan, name, Node(name, lockstep, files, home, recorder, plan.seed), start_s)
-    if name in plan.edges:
-        is_drained.clear()
-        is_drained.wait()
+        _run_node(plan, name, Node(name, files, home, recorder, plan.seed), start_s)
+        time.sleep(4 * receivers.SILENCE_S)
+    if name in plan.edges + SOURCES:
+        shutil.copytree(home / "state" / "as-run", out / f"{name}.as-run")
+    if lines:
+        lines.remove()
     recorder.add("end")
+    if own_host:
+        compress_records(out, name)

@@ -30,7 +30,8 @@ def lay_out(plan: Plan, ipv6: bool) -> None:
     plan.hosts = {machine: address(machine, 0) for machine in plan.machines}
     plan.behind_nat = plan.edges[1::3]
     plan.downlinks_mbps = {
-        edge: round(feeds * plan.mbps, 1) for edge, feeds in zip(plan.edges[2::3], (1.7, 2.5))
+        edge: round(feeds * plan.total_mbps, 1)
+        for edge, feeds in zip(plan.edges[2::3], (1.7, 2.5))
     }
     first, last = plan.relays[0], plan.relays[-1]
     plan.second_addresses[first] = address(first, _SECOND_SUBNET)

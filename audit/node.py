@@ -1,33 +1,31 @@
 """One lockstep process: starts it, records its log, and does to it what the plan says."""
 
 import json
+import math
 import os
 import random
 import shutil
 import signal
 import subprocess
 import time
-from datetime import datetime
+from datetime import UTC, datetime
 from pathlib import Path
 
-from .deploy import with_rtp_output
-from .plan import Fault
+from .deploy import ADMITTING_KEY, with_rtp_output
+from .plan import SECOND, Fault
 from .record import Recorder, in_background, now_us
+from .status_port import status_of
 from .wrong_clock import WrongClock
 
 
 class Node:
-    def __init__(
-        self, name: str, lockstep: Path, files: Path, home: Path, recorder: Recorder, seed: int
-    ) -> None:
-        self._lockstep = lockstep
+    def __init__(self, name: str, files: Path, home: Path, recorder: Recorder, seed: int) -> None:
         self._files = files
         self._home = home
         self._recorder = recorder
         home.mkdir(parents=True, exist_ok=True)
-        shutil.copy(files / f"{name}.toml", home / "node.toml")
-        shutil.copy(files / f"{name}.key", home / "node.key")
-        (home / "node.key").chmod(0o600)
+        for file in (files / "hosts" / name).iterdir():
+            Path(shutil.copy(file, home)).chmod(0o600)
         self._clock = WrongClock(home / "clock", random.Random(f"{seed} {name}"))
         self._start()
 
@@ -60,9 +58,25 @@ class Node:
             self.command(*fault.words)
         elif fault.do == "revoke":
             self.command("revoke", str(self._files / f"{fault.words[0]}.revocation"))
+        elif fault.do in ("grant", "withdraw"):
+            self._recorder.add("right", fault.do == "grant", 0)
+            self.command(fault.do, SECOND, fault.words[0])
+        elif fault.do == "grant_between":
+            self._grant_between(fault.words[0], *map(float, fault.words[1:]))
+
+    def _grant_between(self, edge: str, *after_s: float) -> None:
+        """A right's times go by the feed's date, which is as wrong as its source's."""
+        date_s = datetime.fromisoformat(status_of(SECOND)["date"]).timestamp()
+        words = []
+        for option, by_s in zip(("--from", "--until"), after_s, strict=True):
+            at_s = math.ceil(date_s + by_s)
+            self._recorder.add("right", option == "--from", at_s - date_s)
+            words += [option, datetime.fromtimestamp(at_s, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")]
+        self.command("grant", SECOND, edge, *words)
 
     def command(self, verb: str, *words: str) -> None:
-        command = [str(self._lockstep), verb, str(self._home / "node.toml"), *words]
+        key = [str(self._files / ADMITTING_KEY)] * (verb in ("grant", "withdraw"))
+        command = ["lockstep", verb, *key, str(self._home / "node.toml"), *words]
         began_us = now_us()
         result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
         self._recorder.add(
@@ -107,7 +121,7 @@ class Node:
     def _start(self) -> None:
         preload = {"LD_PRELOAD": str(self._files / "clock"), "AUDIT_CLOCK": str(self._clock.path)}
         command = "chrt --other 0 setpriv --pdeathsig KILL".split()
-        command += [str(self._lockstep), "run", str(self._home / "node.toml")]
+        command += ["lockstep", "run", str(self._home / "node.toml")]
         self._process = subprocess.Popen(command, env=os.environ | preload, stderr=subprocess.PIPE)
         self._recorder.add("up", "process")
         self._log_reader = in_background(self._record_log)

@@ -5,27 +5,25 @@ import sys
 import time
 from pathlib import Path
 
-from .deploy import deploy
 from .machine import record_host_stalls
 from .network import Network
-from .plan import HOST, SOURCES, Plan
+from .plan import HOST, Plan
 from .record import Recorder, in_background
 
 # Other work on the host must not starve the encoder and the receivers. Nodes do not inherit this.
 _PROMPTLY = ["chrt", "--rr", "1"]
 
 
-def run_on_one_host(plan: Plan, lockstep: Path, folder: Path) -> None:
-    deploy(plan, lockstep, folder)
+def run_on_one_host(plan: Plan, folder: Path) -> None:
     recorder = Recorder(folder / "records", HOST)
     in_background(record_host_stalls, recorder, folder)
     network = Network(plan, folder, recorder)
-    start_s = time.time() + 3
+    start_s = time.time() + 5
     machines = [
         subprocess.Popen(
             ["nsenter", f"--net={namespace}", *_PROMPTLY, "setpriv", "--pdeathsig", "KILL"]
             + [sys.executable, "-m", "audit", "machine", str(folder), "--index", str(index)]
-            + ["--lockstep", str(lockstep), "--start", str(start_s), "--shared-host"]
+            + ["--start", str(start_s), "--shared-host"]
             + ["--out", str(folder / "records"), "--home", str(folder / name)],
             cwd=Path(__file__).parent.parent,
         )
@@ -35,6 +33,3 @@ def run_on_one_host(plan: Plan, lockstep: Path, folder: Path) -> None:
     for machine in machines:
         machine.wait()
     network.close()
-    homes = [folder / node / "node.toml" for node in [*SOURCES, *plan.edges]]
-    report = subprocess.run([lockstep, "report", "--json", *homes], capture_output=True, text=True)
-    recorder.add("command", ["report"], report.returncode, report.stdout + report.stderr)

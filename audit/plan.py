@@ -1,13 +1,16 @@
 """What a run consists of: its machines and its faults."""
 
+import itertools
 import json
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 
 STUDIO = "studio"  # The encoder's machine, whose clock is true time.
 HOST = "host"  # The name of the record of the network and of the shared processors.
 SOURCES = ["source-a", "source-b"]
 REGIONS = ["na", "eu", "as", "af", "sa"]
+MAIN, SECOND = FEEDS = ["main", "second"]
+SECOND_MBPS = 2
 LATENCY_MS = 1200
 WARM_UP_S = 10.0
 NODE_PORT = 7000
@@ -22,6 +25,18 @@ NETWORK_FAULTS = (
     "drop_large",
     "rebind",
 )
+LINE_FAULTS = ("download", "upload", "line_down")
+FAULTS_OF_ONE_FEED = (
+    "cut_input",
+    "lose_input",
+    "lose_audio",
+    "lossy_legs",
+    "cut_leg",
+    "stop_encoder",
+    "stutter",
+    "falter",
+    "add_output",
+)
 
 
 @dataclass
@@ -31,6 +46,7 @@ class Fault:
     node: str = ""
     for_s: float = 0.0
     words: list[str] = field(default_factory=list)
+    feed: str = MAIN  # Of those that bear on one feed.
 
     def is_in_force(self, at_s: float) -> bool:
         return 0 <= at_s - self.at_s < self.for_s
@@ -50,6 +66,12 @@ class Plan:
     owed_from_s: float = WARM_UP_S
     hosts: dict[str, str] = field(default_factory=dict)
     faults: list[Fault] = field(default_factory=list)
+    feed: str = MAIN
+    watched_edges: list[str] = field(default_factory=list)  # With viewers and an SRT receiver.
+    sites: dict[str, str] = field(default_factory=dict)  # Of the edges that have a twin.
+    queues_ms: dict[str, int] = field(default_factory=dict)  # Of those on the kernel's lines.
+    two_line_edges: list[str] = field(default_factory=list)
+    guest: str = ""  # The edge whose rights come and go.
     # The audit's own network alone has these.
     behind_nat: list[str] = field(default_factory=list)
     downlinks_mbps: dict[str, float] = field(default_factory=dict)
@@ -65,18 +87,49 @@ class Plan:
         return [STUDIO, *self.nodes]
 
     @property
-    def watched_edges(self) -> list[str]:
-        """Those with viewers and an SRT receiver."""
-        return self.edges[::4]
+    def total_mbps(self) -> float:
+        return self.mbps + SECOND_MBPS
+
+    @property
+    def entitled_edges(self) -> list[str]:
+        return [edge for edge in self.edges if edge != self.guest]
+
+    def cast(self, with_lines: bool) -> None:
+        """Gives the edges their parts. The last one is revoked at the end."""
+        *edges, self.guest, _ = self.edges
+        self.watched_edges = edges[::4]
+        for pair in zip(edges[::6], edges[1::6]):
+            self.sites |= dict.fromkeys(pair, pair[0].replace("edge", "site"))
+        if with_lines:
+            self.queues_ms = dict(zip(edges[3::3], itertools.cycle((300, 50, 100))))
+            self.two_line_edges = edges[9::9]
+
+    def of_feed(self, feed: str) -> "Plan":
+        """The run as one feed meets it. The second is generated, and has one RTP leg."""
+        faults = [f for f in self.faults if f.do not in FAULTS_OF_ONE_FEED or f.feed == feed]
+        if feed == MAIN:
+            return replace(self, faults=faults, edges=self.entitled_edges)
+        plain = replace(self, video=False, input="rtp", two_encoders=False, watched_edges=[])
+        return replace(plain, faults=faults, feed=feed)
+
+    def site_of(self, edge: str) -> str:
+        return self.sites.get(edge, edge)
+
+    def hosts_by_site(self) -> dict[str, list[str]]:
+        hosts: dict[str, list[str]] = {}
+        for edge in self.edges:
+            hosts.setdefault(self.site_of(edge), []).append(edge)
+        return hosts
+
+    def input_ports(self, source: str) -> list[int]:
+        """One for each leg."""
+        if self.feed == SECOND:
+            return [5010]
+        return [5000, 5002] if self.input_of(source) == "rtp" else [5000]
 
     def input_of(self, source: str) -> str:
         """With SRT at one source, the two hear the same frame at different times."""
         return "rtp" if self.input == "srt" and source != SOURCES[0] else self.input
-
-    def first_relays(self, edge: str) -> list[str]:
-        """Two, in case one is down, and far apart, in case a region is."""
-        first, count = self.edges.index(edge), len(self.relays)
-        return [self.relays[(first + step) % count] for step in (0, count // 2)]
 
     def contact(self, server: str) -> str:
         host = self.second_addresses.get(server, self.hosts[server])

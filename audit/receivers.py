@@ -7,54 +7,62 @@ import selectors
 import socket
 import struct
 import subprocess
-import threading
 import time
 from collections.abc import Callable, Iterator
 from urllib.parse import urljoin
 
-from .deploy import DECODER_PORT, RTP_PORT, SRT_PORT, STATUS_PORT, TOKEN, VIEWER_PORT
-from .frames import FrameCutter, digest
-from .record import Recorder, now_us
+from .deploy import DECODER_PORTS, RTP_PORT, SRT_PORT, TOKEN, VIEWER_PORT
+from .frames import FRAME_START, FrameCutter, digest
+from .plan import MAIN
+from .record import Recorder, now_us, of_feed
 from .stamped import receive, stamped_socket
 
+SILENCE_S = 0.25  # After this a decoder takes the frame in hand to be whole.
+_FEED_PATH = f"/{TOKEN}/feeds/{MAIN}/"
 _CROWD = 25
 _STUCK_VIEWERS = 5
 
 
-def record_decoder(recorder: Recorder, is_drained: threading.Event) -> None:
-    sock = stamped_socket("127.0.0.1", DECODER_PORT)
-    sock.settimeout(0.25)
-    cutter = FrameCutter(recorder, "udp")
+def record_decoder(recorder: Recorder, feed: str) -> None:
+    sock = stamped_socket("127.0.0.1", DECODER_PORTS[feed])
+    sock.settimeout(SILENCE_S)
+    cutter = FrameCutter(recorder, of_feed("udp", feed))
     while True:
         try:
             data, at_us, _ = receive(sock)
             cutter.take(data, at_us)
         except TimeoutError:
             cutter.end_frame()
-            is_drained.set()
+
+
+def _record_rtp_frame(recorder: Recorder, datagrams: list[bytes], at_us: int) -> None:
+    """[hash of the payload, hash of all bytes, first sequence number, datagrams, is well formed]"""
+    heads = [struct.unpack_from(">BBH", datagram) for datagram in datagrams]
+    first = heads[0][2]
+    is_sound = all(
+        (version, kind & 0x7F, sequence) == (0x80, 33, (first + at) % 2**16)
+        for at, (version, kind, sequence) in enumerate(heads)
+    )
+    hashes = digest(b"".join(d[12:] for d in datagrams)), digest(b"".join(datagrams))
+    recorder.add("rtp", *hashes, first, len(datagrams), is_sound, at_us=at_us)
 
 
 def record_rtp(recorder: Recorder) -> None:
     sock = stamped_socket("127.0.0.1", RTP_PORT)
-    cutter = FrameCutter(recorder, "rtp")
-    last_sequence = None
+    sock.settimeout(SILENCE_S)
+    datagrams: list[bytes] = []
+    first_us = 0
     while True:
-        data, at_us, _ = receive(sock)
-        version, kind, sequence = struct.unpack_from(">BBH", data)
-        if (version, kind & 0x7F) != (0x80, 33) or (sequence - 1) % 2**16 != last_sequence:
-            recorder.add("rtp_break", at_us=at_us)
-        last_sequence = sequence
-        cutter.take(data[12:], at_us)
-
-
-def record_health(recorder: Recorder) -> None:
-    """As a load balancer would ask."""
-    while True:
-        with contextlib.suppress(OSError, http.client.HTTPException), _connect(STATUS_PORT) as port:
-            port.request("GET", "/health")
-            response = port.getresponse()
-            recorder.add("health", response.status, response.read().decode().strip())
-        time.sleep(0.5)
+        try:
+            data, at_us, _ = receive(sock)
+        except TimeoutError:
+            data = b""
+        if datagrams and (not data or data.startswith(FRAME_START, 12)):
+            _record_rtp_frame(recorder, datagrams, first_us)
+            datagrams = []
+        if data:
+            first_us = first_us if datagrams else at_us
+            datagrams.append(data)
 
 
 def record_connections(
@@ -85,15 +93,15 @@ def srt_stream() -> Iterator[bytes]:
 
 
 def _get(connection: http.client.HTTPConnection, path: str) -> http.client.HTTPResponse:
-    connection.request("GET", urljoin(f"/{TOKEN}/", path))
+    connection.request("GET", urljoin(_FEED_PATH, path))
     response = connection.getresponse()
     if response.status != 200:
         raise http.client.HTTPException(response.status)
     return response
 
 
-def _connect(port: int = VIEWER_PORT) -> contextlib.closing[http.client.HTTPConnection]:
-    return contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, timeout=20))
+def _connect() -> contextlib.closing[http.client.HTTPConnection]:
+    return contextlib.closing(http.client.HTTPConnection("127.0.0.1", VIEWER_PORT, timeout=20))
 
 
 def http_ts_stream() -> Iterator[bytes]:
@@ -148,7 +156,7 @@ def be_a_crowd() -> None:
             selector = stack.enter_context(selectors.DefaultSelector())
             for index in range(_CROWD + _STUCK_VIEWERS):
                 viewer = stack.enter_context(socket.create_connection(("127.0.0.1", VIEWER_PORT)))
-                viewer.sendall(f"GET /{TOKEN}/live.ts HTTP/1.1\r\nHost: edge\r\n\r\n".encode())
+                viewer.sendall(f"GET {_FEED_PATH}live.ts HTTP/1.1\r\nHost: edge\r\n\r\n".encode())
                 if index < _CROWD:
                     selector.register(viewer, selectors.EVENT_READ, viewer)
             while all(key.data.recv_into(scratch) for key, _ in selector.select()):

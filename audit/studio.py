@@ -6,11 +6,11 @@ import subprocess
 import time
 from collections.abc import Iterator
 
-from .frames import FrameCutter
+from .frames import FrameCutter, video_of
 from .generated import FPS, GeneratedStream
 from .input_link import InputLink, datagrams_of
-from .plan import SOURCES, Plan
-from .record import Recorder, now_us, sleep_until
+from .plan import MAIN, SECOND_MBPS, SOURCES, Plan
+from .record import Recorder, now_us, of_feed, sleep_until
 from .stamped import receive, stamped_socket
 
 SENT = ["sent", "sent by the second encoder"]
@@ -29,6 +29,8 @@ def generated_numbers(plan: Plan) -> list[int]:
 
 
 def generated_streams(plan: Plan) -> list[GeneratedStream]:
+    if plan.feed != MAIN:
+        return [GeneratedStream(-1 - plan.seed, SECOND_MBPS, 0)]
     return [GeneratedStream(plan.seed, plan.mbps, i) for i in range(1 + plan.two_encoders)]
 
 
@@ -64,10 +66,14 @@ def _ffmpeg_bursts(plan: Plan, start_s: float) -> Bursts:
 
 
 def run_studio(plan: Plan, recorder: Recorder, start_s: float) -> None:
+    """Sends the plan's one feed. Audio that is lost on every input counts as never sent."""
     links = [InputLink(plan, source, recorder, start_s) for source in SOURCES]
-    cutters = [FrameCutter(recorder, kind, ignore_tables=True) for kind in SENT]
+    cutters = [FrameCutter(recorder, of_feed(kind, plan.feed), ignore_tables=True) for kind in SENT]
     recorder.add("start", at_us=int(start_s * 1e6))
-    for bursts in (_ffmpeg_bursts if plan.video else _generated_bursts)(plan, start_s):
+    all_bursts = (_ffmpeg_bursts if plan.video else _generated_bursts)(plan, start_s)
+    for count, bursts in enumerate(all_bursts):
+        loses_audio = count % 7 == 0 and _is_in_force(plan, "lose_audio", time.time() - start_s)
+        bursts = [video_of(burst) for burst in bursts] if loses_audio else bursts
         queues = [datagrams_of(burst) for burst in (bursts[0], bursts[-1])]
         sent_us, first_left_us = now_us(), 0
         for datagrams in itertools.zip_longest(*queues):
@@ -75,8 +81,10 @@ def run_studio(plan: Plan, recorder: Recorder, start_s: float) -> None:
                 if datagram:
                     link.send(datagram, sent_us / 1e6 - start_s)
             first_left_us = first_left_us or now_us()
+        for link in links if loses_audio else []:
+            link.lose_one()
         if first_left_us - sent_us > 1000:
-            recorder.add("held_up", first_left_us - sent_us, at_us=sent_us)
+            recorder.add(of_feed("held_up", plan.feed), first_left_us - sent_us, at_us=sent_us)
         for cutter, burst in zip(cutters, bursts):
             cutter.take(burst, sent_us)
     for cutter in cutters:

@@ -11,8 +11,9 @@ from pathlib import Path
 from .checks import judge
 from .checks.health import NAMES_THE_SIZE
 from .checks.names import NUMBER_SPENT
-from .plan import HOST, SOURCES, STUDIO, WARM_UP_S, load_plan
-from .record import Entry, read_records
+from .plan import HOST, SECOND, SOURCES, STUDIO, WARM_UP_S, Fault, load_plan
+from .record import Entry, of_feed, read_records
+from .reports import REPORTS
 from .studio import SENT
 
 _MOST_WORKERS = 4  # Each holds all the records.
@@ -41,10 +42,14 @@ class Forger:
         ]
 
     def events(self, name: str, machines: list[str]) -> list[Entry]:
-        return [entry for entry in self.entries("log", machines) if entry[2]["event"] == name]
+        return [entry for entry in self.entries("log", machines) if _is_about_main(entry, name)]
 
     def add(self, kind: str, *fields: object) -> None:
         self.records[self.edge].append([kind, self.frame[1] + 1, *fields])
+
+
+def _is_about_main(entry: Entry, event: str) -> bool:
+    return bool(entry[2]["event"] == event and entry[2].get("feed") != SECOND)
 
 
 def _needs(condition: object) -> None:
@@ -99,7 +104,8 @@ def _return_slowly(forger: Forger) -> None:
 def _flatter(forger: Forger) -> None:
     entry = forger.entries("command", [forger.edge])[-1]
     report = json.loads(entry[4])
-    report["sites"][0]["frames_played"] = len(forger.frames) + 1
+    for output in (o for site in report["sites"] for h in site["hosts"] for o in h["outputs"]):
+        output["frames_played"] = len(forger.frames) + 1
     entry[4] = json.dumps(report)
 
 
@@ -127,10 +133,9 @@ def _rename_part(forger: Forger) -> None:
     forger.entries("hls_part", [forger.edge])[20][2] = "0-0.0.ts"
 
 
-def _spoil_rtp(forger: Forger) -> None:
-    frames = forger.entries("rtp", forger.plan.edges)
-    _needs(any(fault.do == "add_output" for fault in forger.plan.faults))
-    _scramble(frames[99])
+def _spoil_rtp(forger: Forger, position: int, value: object) -> None:
+    frames = forger.entries("rtp", list(forger.plan.sites))
+    frames[99][position] = value
 
 
 def _mislead_doctor(forger: Forger, line: str) -> None:
@@ -141,7 +146,7 @@ def _mislead_doctor(forger: Forger, line: str) -> None:
 
 
 def _hush_controls(forger: Forger) -> None:
-    controls = forger.events("control", forger.plan.edges)
+    controls = [e for e in forger.entries("log", forger.plan.edges) if e[2]["event"] == "control"]
     _needs(controls)
     _erase(controls)
 
@@ -174,13 +179,78 @@ def _delay_cut_overs(forger: Forger, frames: int) -> None:
 
 def _answer_health(forger: Forger, status: int) -> None:
     for entry in forger.entries("health", forger.plan.edges):
-        entry[2] = status
+        entry[2] = entry[4] = status
 
 
 def _hush_large_packets(forger: Forger) -> None:
     _needs(any(fault.do == "drop_large" for fault in forger.plan.faults))
     log = forger.entries("log", forger.plan.edges)
     _erase([entry for entry in log if NAMES_THE_SIZE.search(entry[2].get("message", ""))])
+
+
+def _planned(forger: Forger, do: str) -> Fault:
+    faults = [fault for fault in forger.plan.faults if fault.do == do]
+    _needs(faults and forger.plan.owed_from_s == WARM_UP_S)
+    return faults[0]
+
+
+def _darken_twins(forger: Forger) -> None:
+    copies = forger.entries("rtp", list(forger.plan.sites))
+    at_us = forger.start_us + (forger.plan.owed_from_s + 1) * 1e6
+    payload = next(copy[2] for copy in copies if copy[1] > at_us)
+    _erase([copy for copy in copies if copy[2] == payload])
+
+
+def _lose_one_during(forger: Forger, do: str) -> None:
+    fault = _planned(forger, do)
+    _needs(forger.plan.two_line_edges)
+    frames = forger.entries("udp", forger.plan.two_line_edges[:1])
+    _erase([frame for frame in frames if frame[1] > forger.start_us + (fault.at_s + 2) * 1e6][:1])
+
+
+def _use_costly_line(forger: Forger) -> None:
+    _planned(forger, "line_down")
+    for second, entry in enumerate(forger.entries("costly_bytes", forger.plan.edges)):
+        entry[2] += second * 125_000
+
+
+def _lose_late_frames(forger: Forger) -> None:
+    _planned(forger, "lossy_legs")
+    edge = forger.plan.watched_edges[0]
+    played = {entry[3] for entry in forger.entries("udp", [edge])}
+    _erase([entry for entry in forger.entries("hls", [edge]) if entry[3] not in played])
+
+
+def _spoil_second_feed(forger: Forger) -> None:
+    _scramble(forger.entries(of_feed("udp", SECOND), [forger.edge])[99])
+
+
+def _play_without_right(forger: Forger) -> None:
+    forger.records[forger.plan.guest].append(list(forger.frame))
+
+
+def _feed_without_right(forger: Forger) -> None:
+    at_us = forger.start_us + (_planned(forger, "withdraw").at_s + 20) * 1e6
+    counts = forger.entries("bytes_received", [forger.plan.guest])
+    _raise([count for count in counts if count[1] > at_us], 2, 50_000)
+
+
+def _show(forger: Forger, what: str, value: object) -> None:
+    _planned(forger, "line_down")
+    for _, _, changes in forger.entries("wall", SOURCES):
+        changes.update({key: value for key in changes if key.startswith(what)})
+
+
+def _restate(forger: Forger, column: str, by: int) -> None:
+    (entry,) = forger.entries("command", [REPORTS])
+    report = json.loads(entry[4])
+    for row in report["sites"]:
+        row[column] += by
+    entry[4] = json.dumps(report)
+
+
+def _pass_edits(forger: Forger) -> None:
+    forger.entries("edited", [REPORTS])[0][3] = 0
 
 
 _FORGERIES: list[tuple[str, str, Callable[[Forger], None]]] = [
@@ -232,7 +302,25 @@ _FORGERIES: list[tuple[str, str, Callable[[Forger], None]]] = [
     ("large packets", "the path is not named", _hush_large_packets),
     ("doctor", "it finds nothing on a broken path", lambda f: _mislead_doctor(f, "")),
     ("doctor", "it condemns a sound path", lambda f: _mislead_doctor(f, "BROKEN size")),
-    ("rtp", "an RTP frame's bytes differ", _spoil_rtp),
+    ("rtp", "an RTP frame's bytes differ", lambda f: _spoil_rtp(f, 2, "0" * 12)),
+    ("rtp", "the sequence jumps", lambda f: _spoil_rtp(f, 4, -1)),
+    ("twins", "one host's RTP headers differ", lambda f: _spoil_rtp(f, 3, "0" * 12)),
+    ("site", "both hosts of a site lack a frame", _darken_twins),
+    ("spares", "a dead line costs a frame", lambda f: _lose_one_during(f, "line_down")),
+    ("spares", "a dead leg costs a frame", lambda f: _lose_one_during(f, "cut_leg")),
+    ("costly line", "it always carries 1 Mbps", _use_costly_line),
+    ("late waking", "a stall of 40 ms costs HLS a frame", _lose_late_frames),
+    ("content", "a frame of the second feed differs", _spoil_second_feed),
+    ("rights", "an edge plays a feed that is not its own", _play_without_right),
+    ("rights", "an edge with no right is sent the feed", _feed_without_right),
+    ("missed alarm", "every site is always live", lambda f: _show(f, "site", ["live", "info", 2, 0])),
+    ("missed alarm", "no line is ever dead", lambda f: _show(f, "lines", [False, False])),
+    ("missed alarm", "no leg is ever down", lambda f: _show(f, "legs", [False, False])),
+    ("false alarm", "every site is dark", lambda f: _show(f, "site", ["stalled", "error", 0, 0])),
+    ("false alarm", "every node is silent", lambda f: _show(f, "node", "silent")),
+    ("report", "a site's frames are called missed", lambda f: _restate(f, "frames_missed", 10**6)),
+    ("report", "ten seconds are left out", lambda f: _restate(f, "unrecorded_seconds", -10)),
+    ("seal", "an edited record passes", _pass_edits),
     ("report", "the report claims a frame too many", _flatter),
     ("crash", "a node ends by itself", lambda f: f.add("crashed", "forged")),
     ("record", "a record breaks off", lambda f: _erase(f.entries("end", [f.edge]))),

@@ -6,13 +6,14 @@ import itertools
 from statistics import median
 
 from .evidence import Evidence, Output
-from .names import name_frames
+from .names import gap_causes, name_frames
+from .owed import HOST_CAUSE
 from .verdict import Verdict
 
 _ONLY_TABLES = hashlib.sha256().hexdigest()[:12]
 # Around a frame that the edge lacks, viewers lose a part before it and the rest until a keyframe.
 _SPOILED_BEFORE, _SPOILED_AFTER = 18, 78
-_SPLIT_LINGERS_S = 2.5
+_SHORT_STALL_FRAMES = 4  # Well inside an SRT receiver's buffer of 120 ms.
 # A part of 200 ms, or SRT's latency of 120 ms, and 50 ms for our receivers.
 _USUAL_LAG_S = {"http-ts": 0.05, "hls": 0.25, "srt": 0.17}
 
@@ -35,27 +36,6 @@ def check_decoders(evidence: Evidence, verdict: Verdict) -> None:
     verdict.figures["frames at decoders"] = str(
         sum(len(life.played) for life in evidence.edge_lives())
     )
-
-
-def check_added_outputs(evidence: Evidence, verdict: Verdict) -> None:
-    """From a second after the reload, the RTP output has just what the first one has."""
-    for fault in (fault for fault in evidence.plan.faults if fault.do == "add_output"):
-        udp, rtp = (
-            [(entry[1], entry[3]) for entry in evidence.entries(fault.node, kind)]
-            for kind in ("udp", "rtp")
-        )
-        known, got = ({digest for _, digest in frames} for frames in (udp, rtp))
-        stops_s = [o.start_s for o in evidence.outages[fault.node] if o.kind == "process"]
-        # The last frame has no successor to end it.
-        odd_s = [at_s for at_s, digest in udp[:-1] if at_s > fault.at_s + 1 and digest not in got]
-        odd_s += [at_s for at_s, digest in rtp if digest not in known]
-        # A kill can fall between the two writes.
-        if odd_s := [at_s for at_s in odd_s if all(abs(at_s - s) > 0.02 for s in stops_s)]:
-            verdict.breach("rtp", fault.node, odd_s[0], f"differs from UDP in {len(odd_s)} frames")
-        for life in evidence.lives[fault.node]:
-            breaks = evidence.entries(fault.node, "rtp_break")
-            for _, at_s in [entry for entry in breaks if life.start_s < entry[1] < life.end_s][1:]:
-                verdict.breach("rtp", fault.node, at_s, "a bad header, or a jump in the sequence")
 
 
 def _connections(evidence: Evidence, edge: str, stream: str) -> list[list[Output]]:
@@ -100,9 +80,7 @@ def _check_hls_names(evidence: Evidence, verdict: Verdict) -> None:
     seen: dict[str, list[object]] = {}
     fetches = [(e, p) for e in evidence.plan.edges for p in evidence.entries(e, "hls_part")]
     for edge, (_, at_s, *part) in fetches:
-        # The two sides of a split cannot agree on names, but they must not share one.
-        is_split = any(split.overlaps(at_s - _SPLIT_LINGERS_S, at_s) for split in evidence.splits)
-        for key in part[:1] if is_split else part:
+        for key in part:
             if (other := seen.setdefault(str(key), part)) != part:
                 verdict.breach("hls names", edge, at_s, f"{part} is {other} elsewhere")
                 break
@@ -149,9 +127,32 @@ def _check_stream(evidence: Evidence, edge: str, stream: str, verdict: Verdict) 
     return received, len(played)
 
 
+def _check_late_wakings(evidence: Evidence, edge: str, stream: str, verdict: Verdict) -> None:
+    """A stall of the host costs only the outputs that are timed by the write."""
+    got = {o.index for connection in _connections(evidence, edge, stream) for o in connection}
+    for life in evidence.lives[edge]:
+        causes = gap_causes(evidence, life)
+        for before, after in itertools.pairwise(life.played):
+            skipped = range(before.index + 1, after.index)
+            is_short = len(skipped) <= _SHORT_STALL_FRAMES
+            if not is_short or any(causes.get(index) != HOST_CAUSE for index in skipped):
+                continue
+            # A part ends with frames that come after the stall, and one of those may be lost.
+            last = after.index + _SPOILED_BEFORE
+            is_whole = all(causes.get(i, HOST_CAUSE) == HOST_CAUSE for i in range(after.index, last))
+            was_watching = before.index - _SPOILED_BEFORE in got and after.first_s < life.end_s - 1
+            if skipped and is_whole and was_watching and not got.issuperset(skipped):
+                what = f"{stream}: lacks frames that only a late waking kept from UDP"
+                verdict.breach("late waking", edge, before.first_s, what)
+
+
 def check_viewers(evidence: Evidence, verdict: Verdict) -> None:
+    if not evidence.plan.watched_edges:
+        return
     _check_hls_names(evidence, verdict)
     for stream in ["http-ts", "hls"] + ["srt"] * evidence.plan.srt:
+        for edge in evidence.plan.watched_edges:
+            _check_late_wakings(evidence, edge, stream, verdict)
         counts = [
             _check_stream(evidence, edge, stream, verdict) for edge in evidence.plan.watched_edges
         ]

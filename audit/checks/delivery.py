@@ -4,29 +4,28 @@ import bisect
 import itertools
 import math
 
-from .evidence import Evidence, Life, Outage
-from .owed import HOST_CAUSE, RECOVERY_S, Account, is_excused
+from .evidence import RECOVERY_S, Evidence, Life, Outage
+from .owed import HOST_CAUSE, Account, is_excused
 from .verdict import Verdict
 
 _STALL_S = 0.5
 
 
-def _nearby_faults(evidence: Evidence, at_s: float) -> str:
+def _nearby_faults(evidence: Evidence, edge: str, at_s: float) -> str:
     faults = [f for f in evidence.plan.faults if f.at_s < at_s < f.at_s + f.for_s + 4]
+    faults = [f for f in faults if f.node == edge or f.node not in evidence.plan.edges]
     return (
-        ", ".join(" ".join([f.do, f.node, *f.words, f"at {f.at_s:.1f}"]) for f in faults)
+        ", ".join(" ".join([f.do, f.node, *f.words[:2], f"at {f.at_s:.1f}"]) for f in faults)
         or "no planned fault"
     )
 
 
 def _check_edge(
     evidence: Evidence, edge: str, account: Account, verdict: Verdict
-) -> tuple[int, int, int, int]:
-    """Frames owed, missed, put down to the host, and of those seen by the idle timer."""
+) -> tuple[int, int, int]:
+    """Frames owed, missed, and put down to the host."""
     owed, missed = account.owed, account.missed
     by_host = [index for index, cause in missed.items() if cause == HOST_CAUSE]
-    stalls = evidence.host_stalls[edge] if by_host else []
-    seen = sum(any(s.start_s - 0.01 < owed[i] < s.end_s + 0.06 for s in stalls) for i in by_host)
     runs = itertools.groupby(enumerate(missed), lambda p: (p[1] - p[0], missed[p[1]]))
     for (_, cause), run in runs:
         at_s = [owed[index] for _, index in run]
@@ -35,7 +34,7 @@ def _check_edge(
                 "frames missed",
                 edge,
                 at_s[0],
-                f"{len(at_s)}, {cause} ({_nearby_faults(evidence, at_s[0])})",
+                f"{len(at_s)}, {cause} ({_nearby_faults(evidence, edge, at_s[0])})",
             )
     if len(missed) > len(owed) / 1000 or not owed:
         check = (
@@ -46,19 +45,17 @@ def _check_edge(
         verdict.breach(
             check, edge, 0, f"missed {len(missed)} of {len(owed)}, {len(by_host)} through its host"
         )
-    return len(owed), len(missed), len(by_host), seen
+    return len(owed), len(missed), len(by_host)
 
 
 def check_delivery(evidence: Evidence, accounts: dict[str, Account], verdict: Verdict) -> None:
     rows = [_check_edge(evidence, edge, account, verdict) for edge, account in accounts.items()]
-    owed, missed, by_host, seen = map(sum, zip(*rows))
+    owed, missed, by_host = map(sum, zip(*rows))
     worst, worst_other = max(rows, key=lambda r: r[1]), max(rows, key=lambda r: r[1] - r[2])
     verdict.figures[
         "frames missed"
     ] = f"{missed} of {owed} owed; worst edge {worst[1]} of {worst[0]}"
-    verdict.figures[
-        "  as its host woke too late"
-    ] = f"{by_host}, of which the idle timer saw {seen}"
+    verdict.figures["  as its host stalled"] = str(by_host)
     verdict.figures[
         "  for other causes"
     ] = f"{missed - by_host}; worst edge {worst_other[1] - worst_other[2]}"
@@ -75,7 +72,7 @@ def _check_stall(
     life: Life, outages: list[Outage], dry_s: float, back_s: float, verdict: Verdict
 ) -> None:
     during = {o.kind for o in outages if o.start_s < dry_s + _STALL_S and dry_s < o.end_s}
-    if during & {"freeze", "process"} or min(back_s, life.end_s) - dry_s < _STALL_S + 0.1:
+    if during & {"freeze", "process", "no right"} or min(back_s, life.end_s) - dry_s < _STALL_S + 0.1:
         return
     if not any(dry_s - 1 < at_s < dry_s + _STALL_S + 0.1 for at_s, _ in life.events("stall")):
         verdict.breach(

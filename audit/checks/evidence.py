@@ -7,12 +7,17 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from .. import true_time
-from ..plan import HOST, LATENCY_MS, SOURCES, STUDIO, Plan
+from ..plan import HOST, LATENCY_MS, MAIN, SOURCES, STUDIO, Plan
 from ..record import Entry
 from ..studio import SENT
 
 Event = dict[str, Any]
 DEAF = ("cut_input", "lose_input", "unreachable", "freeze")  # A source in these may miss input.
+_OF_ONE_FEED = {*SENT, "held_up", "input_lost", "udp", "rtp", "health", "wall"}
+_OF_HOSTS = ("control", "not_json")
+_RIGHT_STARTS_S = 5.0  # A second to spread, and the 4 s that an edge may need.
+STATUS_AGE_S = 0.5  # A right's times are reckoned from the date in a source's status.
+RECOVERY_S = 2.0
 _SILENT_PROBES_S = 1.0
 _SRT_GIVES_UP_S, _SRT_CALLS_S = 5.0, 1.0
 
@@ -59,12 +64,26 @@ class Command:
     text: str
 
 
-class Evidence:
-    """Times are seconds of true time from the start of the run."""
+def _of_feed(entries: list[Entry], feed: str) -> list[Entry]:
+    """Copies of the entries that are about this feed, or about the whole machine."""
+    chosen = []
+    for tag, *fields in entries:
+        kind, _, about = tag.partition("@")
+        if kind == "log" and fields[1]["event"] not in _OF_HOSTS:
+            about = fields[1].get("feed", feed)
+        if (about or (MAIN if kind in _OF_ONE_FEED else feed)) == feed:
+            chosen.append([kind, *fields])
+    return chosen
 
-    def __init__(self, plan: Plan, records: dict[str, list[Entry]]) -> None:
+
+class Evidence:
+    """About the plan's one feed. Times are seconds of true time from the start of the run."""
+
+    def __init__(self, plan: Plan, all_records: dict[str, list[Entry]]) -> None:
         self.plan = plan
+        records = {name: _of_feed(entries, plan.feed) for name, entries in all_records.items()}
         self._records = records
+        self._by_kinds: dict[tuple[str, ...], list[Entry]] = {}
         self.true_time_bounds_ms = [true_time.correct(entries) for entries in records.values()]
         start_us = self.entries(STUDIO, "start")[0][1]
         for entries in records.values():
@@ -80,6 +99,17 @@ class Evidence:
             for digest in entry[3:]
         }
         self._whole = {entry[3] for entry in self.entries(STUDIO, *SENT)}
+        self._videos = {
+            digest: entry[2]
+            for machine in records
+            for entry in self.entries(machine, "video")
+            for digest in entry[3:]
+        }
+        self._sent_videos = {
+            self._videos[digest]: frame
+            for digest, frame in self._sent.items()
+            if digest in self._videos and self._met_input_loss(frame[0])
+        }
         self.splits = self._cuts("split")
         self.lives = {node: self._lives(node) for node in plan.nodes}
         self.commands = sorted(
@@ -97,12 +127,41 @@ class Evidence:
         ]
 
     def entries(self, machine: str, *kinds: str) -> list[Entry]:
-        return [entry for entry in self._records.get(machine, []) if entry[0] in kinds]
+        if (key := (machine, *kinds)) not in self._by_kinds:
+            self._by_kinds[key] = [e for e in self._records.get(machine, []) if e[0] in kinds]
+        return self._by_kinds[key]
 
     def identify(self, digest: str, first_s: float, last_s: float, with_tables: bool) -> Output:
         is_known = digest in (self._whole if with_tables else self._sent)
-        index, encoder = self._sent[digest] if is_known else (-1, 0)
+        by_video = self._sent_videos.get(self._videos.get(digest), (-1, 0))
+        index, encoder = self._sent[digest] if is_known else by_video
         return Output(index, first_s, last_s, encoder)
+
+    def played(self, edge: str) -> list[Output]:
+        return [output for life in self.lives[edge] for output in life.played]
+
+    def host_had_stalled(self, machine: str, start_s: float, end_s: float) -> bool:
+        """An edge watches a deadline from two processors, so one's stall explains nothing."""
+        counts = [int(e[2]) for name in (HOST, machine) for e in self.entries(name, "processors")]
+        stalls = sum(stall.overlaps(start_s, end_s) for stall in self.host_stalls[machine])
+        return stalls >= min([2, *counts])
+
+    def spells_without_right(self) -> list[Outage]:
+        """The guest's, to the second feed."""
+        changes = [e for node in self.plan.nodes for e in self.entries(node, "right")]
+        spells: list[Outage] = []
+        for at_s, has_right in sorted((e[1] + e[3], e[2]) for e in changes):
+            if has_right:
+                spells[-1].end_s = at_s
+            else:
+                spells.append(Outage("no right", at_s))
+        return spells
+
+    def _met_input_loss(self, index: int) -> bool:
+        """Only such a frame may lack audio or tables."""
+        losses = [(e[1], e[1] + e[3]) for e in self.entries(STUDIO, "input_lost")]
+        losses += [(f.at_s, f.at_s + f.for_s) for f in self.plan.faults if f.do == "cut_input"]
+        return any(start_s - 0.05 < self.captured_s[index] < end_s for start_s, end_s in losses)
 
     def parent(self, node: str, at_s: float) -> str:
         """A source that has begun an epoch has none."""
@@ -182,6 +241,11 @@ class Evidence:
                 outages[-1].end_s = at_s
         for what in ("isolate", "mute", "partition", "drop_large"):
             outages += self._cuts(what, node)
+        if node == self.plan.guest:
+            outages += [
+                Outage(o.kind, o.start_s - STATUS_AGE_S, o.end_s + _RIGHT_STARTS_S - RECOVERY_S)
+                for o in self.spells_without_right()
+            ]
         if node in self.plan.edges:
             # A split may take an edge's parent, its standby and the leader at once.
             outages += [

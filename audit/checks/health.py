@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import math
 import re
 
 from .evidence import Evidence
@@ -12,17 +13,28 @@ NAMES_THE_SIZE = re.compile(r"(large|small) packets")
 
 
 def check_health(evidence: Evidence, verdict: Verdict) -> None:
+    """Both the feed's own answer and the whole host's."""
     for edge in evidence.plan.edges:
-        times = [output.first_s for life in evidence.lives[edge] for output in life.played]
+        times = [output.first_s for output in evidence.played(edge)]
         cuts = [o for o in evidence.outages[edge] if o.kind in ("isolate", "drop_large", "revoked")]
-        for _, at_s, status, state in evidence.entries(edge, "health"):
+        rightless = [o for o in evidence.outages[edge] if o.kind == "no right"]
+        no_playlist_s = -math.inf
+        for _, at_s, status, state, whole, playlists in evidence.entries(edge, "health"):
+            no_playlist_s = no_playlist_s if set(playlists) <= {200} else at_s
             first, last = (bisect.bisect(times, at_s + by_s) for by_s in (-_NOTICE_S, _NOTICE_S))
             is_dark = first == last and any(o.start_s + _NOTICE_S < at_s < o.end_s for o in cuts)
-            if is_dark and status == 200:
-                verdict.breach("health", edge, at_s, f"is cut off, and answers 200 {state}")
+            has_right = not any(o.overlaps(at_s, at_s) for o in rightless)
+            if is_dark and has_right and 200 in (status, whole):
+                what = f"is cut off, and answers {status} {state}; for all feeds, {whole}"
+                verdict.breach("health", edge, at_s, what)
             steps = itertools.pairwise([at_s - _NOTICE_S, *times[first:last], at_s + _NOTICE_S])
-            if status != 200 and all(after - before < 0.03 for before, after in steps):
-                verdict.breach("health", edge, at_s, f"plays, and answers {status} {state}")
+            if any(after - before > 0.03 for before, after in steps):
+                continue
+            if at_s > no_playlist_s + _NOTICE_S and (status, whole) != (200, 200):
+                what = f"plays, and answers {status} {state}; for all feeds, {whole}"
+                verdict.breach("health", edge, at_s, what)
+            if status == 200 and playlists and 200 not in playlists:
+                verdict.breach("health", edge, at_s, "has no playlist, and answers 200")
 
 
 def check_large_packets(evidence: Evidence, verdict: Verdict) -> None:

@@ -107,6 +107,10 @@ def _check_gaps(evidence: Evidence, life: Life, names: list[Name], verdict: Verd
         skipped = after.index - before.index - 1
         if skipped <= 0 or after.first_s > life.end_s - _LOG_DELAY_S:
             continue
+        # A feed that the edge had no right to is no concern of its log.
+        outages = (o for o in evidence.outages[life.node] if o.kind == "no right")
+        if any(outage.overlaps(before.first_s, after.first_s) for outage in outages):
+            continue
         are_logged = [number in logged for number in range(low[1] + 1, high[1])]
         # Between two epochs, numbers need not count the encoder's frames.
         is_counted = low[0] == high[0] or len(are_logged) == skipped

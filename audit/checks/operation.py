@@ -1,7 +1,6 @@
 """Processes keep running, controls take effect, and the report and the wire are as documented."""
 
 import itertools
-import json
 
 from ..deploy import SOURCE_UPLINK_MBPS
 from ..plan import HOST, SOURCES
@@ -50,7 +49,7 @@ def _check_effect(evidence: Evidence, command: Command, verdict: Verdict) -> Non
             verdict.breach(
                 "controls", node, at_s, f"is on {parent} after `{' '.join(command.words)}`"
             )
-        is_signed = verb not in ("drain", "reload", "report", "revoke")
+        is_signed = verb not in ("drain", "reload", "report", "revoke", "grant", "withdraw")
         logged = [when for life in lives for when, _ in life.events("control")]
         if is_signed and not any(command.at_s < when < at_s for when in logged):
             verdict.breach("controls", node, at_s, f"has not logged `{' '.join(command.words)}`")
@@ -64,25 +63,6 @@ def check_controls(evidence: Evidence, verdict: Verdict) -> None:
             )
         else:
             _check_effect(evidence, command, verdict)
-
-
-def check_reports(evidence: Evidence, verdict: Verdict) -> None:
-    """No report claims more than a decoder got, nor less if it has the edge's one whole record."""
-    merged = [Command(HOST, *entry[1:]) for entry in evidence.entries(HOST, "command")]
-    for command in evidence.commands + merged:
-        if command.words[0] != "report":
-            continue
-        sites = json.loads(command.text)["sites"] if command.status == 0 else []
-        claims = {row["site"]: row["frames_played"] for row in sites}
-        for edge in evidence.plan.edges:
-            lives = evidence.lives[edge]
-            claimed, seen = claims.get(edge, 0), sum(
-                len(life.played + life.strange) for life in lives
-            )
-            is_whole = len(lives) == 1 and command.node in (edge, HOST)
-            if claimed > seen or (is_whole and claimed < seen):
-                what = f"says {edge} played {claimed}; it played {seen}"
-                verdict.breach("report", command.node, command.at_s, what)
 
 
 def check_wire(evidence: Evidence, verdict: Verdict) -> None:

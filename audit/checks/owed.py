@@ -4,17 +4,17 @@ import bisect
 import itertools
 from dataclasses import dataclass
 
-from .evidence import Evidence, Outage, Output
+from .evidence import RECOVERY_S, Evidence, Outage, Output
 from .names import gap_causes
 
-RECOVERY_S = 2.0
 HOST_CAUSE = "this host woke too late"
+_UNSEEN_STALL = "said that its host woke too late, which our timer did not see"
 
 
 @dataclass
 class Account:
     owed: dict[int, float]  # The deadline of each frame.
-    missed: dict[int, str]  # The logged cause of each.
+    missed: dict[int, str]  # The logged cause of each; HOST_CAUSE only if our timer agrees.
     cut_overs: list[tuple[Output, Output]]  # The last frame of one encoder, the first of the other.
 
 
@@ -79,5 +79,8 @@ def accounts(evidence: Evidence) -> dict[str, Account]:
         played = {output.index for life in lives for output in life.played}
         causes = {i: cause for life in lives for i, cause in gap_causes(evidence, life).items()}
         missed = {i: causes.get(i, "no gap logged") for i in owed if i not in played}
+        for index in (index for index, cause in missed.items() if cause == HOST_CAUSE):
+            if not evidence.host_had_stalled(edge, owed[index] - 0.06, owed[index] + 0.01):
+                missed[index] = _UNSEEN_STALL
         result[edge] = Account(owed, missed, cut_overs)
     return result

@@ -39,6 +39,7 @@ def _spread(values: list[float]) -> str:
 
 
 def _host_note(evidence: Evidence, node: str, at_s: float) -> str:
+    # One processor is enough here: it can stop a thread in the middle of its write.
     stalled = any(s.start_s - 0.002 < at_s < s.end_s + 0.005 for s in evidence.host_stalls[node])
     return " (the host had stalled)" if stalled else ""
 
