@@ -50,7 +50,7 @@ def _parser() -> argparse.ArgumentParser:
         verb.add_argument("--no-srt", action="store_true", help="do without srt-live-transmit")
         verb.add_argument("--no-lines", action="store_true", help="do without tbf and NAT")
         verb.add_argument(
-            "--seconds", type=float, default=math.inf, help="leave out faults that would take longer"
+            "--seconds", type=float, default=math.inf, help="leave out the faults that do not fit"
         )
         verb.add_argument("--only", nargs="*", default=[], metavar="FAULT", help="draw only these")
         verb.add_argument(

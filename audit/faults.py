@@ -133,7 +133,8 @@ def _spares_episode(plan: Plan) -> Episode:
         for at_s, line in ((0, "0"), (13, "1"))
     ]
     for first, second in (hosts for hosts in plan.hosts_by_site().values() if len(hosts) > 1):
-        episode += [Fault(0, "kill", first, 5, ["kept"]), Fault(10, "terminate", second, 1, ["kept"])]
+        episode += [Fault(0, "kill", first, 5, ["kept"])]
+        episode += [Fault(10, "terminate", second, 1, ["kept"])]
         episode += [Fault(at_s, "freeze", first, 0.04) for at_s in (16, 18.3, 20.6, 22.9)]
     episode += [
         Fault(0, "lossy_legs", STUDIO, 4),

@@ -34,8 +34,8 @@ class FrameCutter:
     """Records [stream, first byte's time, microseconds to the last, hash, hash without tables].
 
     Viewers are sent extra tables so that they can start, hence the second hash. Bytes before the
-    first PES start count as a frame, so that nothing escapes the checker. Around a loss on the input a
-    frame may rightly lack audio or tables, so then the hash of its video is recorded too.
+    first PES start count as a frame, so that nothing escapes the checker. Around a loss on the
+    input a frame may rightly lack audio or tables, so then its video's hash is recorded too.
     """
 
     def __init__(self, recorder: Recorder, stream: str, ignore_tables: bool = False) -> None:

@@ -56,7 +56,7 @@ def _drain(connection: socket.socket, counts: list[int]) -> None:
 
 @contextlib.contextmanager
 def inner_addresses_unreachable() -> Iterator[None]:
-    """An edge may tell others its lines' own addresses, and nothing for those must leave a machine."""
+    """An edge may tell others its lines' own addresses. Nothing for those may leave a machine."""
     route = ["unreachable", "198.19.0.0/20"]
     subprocess.run(["ip", "route", "replace", *route], check=True)
     outside = _this_namespace()
@@ -125,8 +125,8 @@ class SiteLines:
         )
 
     def _shape(self, line: int) -> None:
-        kbps, queue_ms = _LINE_FEEDS * self._plan.total_mbps * 1000, self._plan.queues_ms[self._edge]
-        tbf = f"root tbf rate {kbps:.0f}kbit burst 8k latency {queue_ms}ms"
+        kbps = _LINE_FEEDS * self._plan.total_mbps * 1000
+        tbf = f"root tbf rate {kbps:.0f}kbit burst 8k latency {self._plan.queues_ms[self._edge]}ms"
         _run(self._router, f"tc qdisc add dev audit{line} {tbf}")
         _run(self._inside, f"tc qdisc add dev line{line} {tbf}")
 
@@ -185,5 +185,6 @@ class SiteLines:
     def _record_bytes(self) -> None:
         while len(self._lines) > 1:
             rows = [row.split() for row in Path("/proc/net/dev").read_text().splitlines()]
-            self._recorder.add("costly_bytes", *(int(r[1]) for r in rows if r[0] == "line1:"))
+            for row in (row for row in rows if row[0] == "line1:"):
+                self._recorder.add("costly_bytes", int(row[1]))
             time.sleep(1)

@@ -27,7 +27,7 @@ def status_of(feed: str) -> Any:
 
 
 def record_health(recorder: Recorder, has_viewers: bool) -> None:
-    """Records [the feed's status, its text, the whole host's status, the playlist's around them]."""
+    """Records [the feed's status, its text, the host's status, the playlist's around them]."""
 
     def playlist(feed: str) -> list[int]:
         return [_ask(VIEWER_PORT, f"/{TOKEN}/feeds/{feed}/live.m3u8")[0]] if has_viewers else []

@@ -313,7 +313,7 @@ _FORGERIES: list[tuple[str, str, Callable[[Forger], None]]] = [
     ("content", "a frame of the second feed differs", _spoil_second_feed),
     ("rights", "an edge plays a feed that is not its own", _play_without_right),
     ("rights", "an edge with no right is sent the feed", _feed_without_right),
-    ("missed alarm", "every site is always live", lambda f: _show(f, "site", ["live", "info", 2, 0])),
+    ("missed alarm", "no site is ever dark", lambda f: _show(f, "site", ["live", "info", 2, 0])),
     ("missed alarm", "no line is ever dead", lambda f: _show(f, "lines", [False, False])),
     ("missed alarm", "no leg is ever down", lambda f: _show(f, "legs", [False, False])),
     ("false alarm", "every site is dark", lambda f: _show(f, "site", ["stalled", "error", 0, 0])),

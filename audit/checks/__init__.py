@@ -19,7 +19,7 @@ from .verdict import Verdict
 
 
 def judge(plan: Plan, records: dict[str, list[Entry]]) -> Verdict:
-    """Each feed is held to every promise by itself, so one's trouble excuses nothing in the other."""
+    """Each feed is held to every promise by itself, so the other's trouble excuses nothing."""
     verdict = Verdict()
     for feed in FEEDS:
         evidence, verdict.feed = Evidence(plan.of_feed(feed), records), feed

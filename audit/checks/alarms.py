@@ -90,7 +90,8 @@ def _nodes(evidence: Evidence, truth: _Truth, wall: Wall, at_s: float) -> Findin
         state = wall.get(f"node {node}")
         if state == "silent" and truth.is_unharmed(node, at_s):
             yield "false alarm", node, "is well, and the wall says silent"
-        if state == "live" and truth.is_in(node, ("process", "isolate"), at_s - _DARK_SHOWS_S, at_s):
+        is_gone = truth.is_in(node, ("process", "isolate"), at_s - _DARK_SHOWS_S, at_s)
+        if state == "live" and is_gone:
             yield "missed alarm", node, "is dead or cut off, and the wall says live"
     for edge in (edge for edge in evidence.plan.two_line_edges if truth.is_steady(edge, at_s)):
         for line, is_shown_dead in enumerate(wall.get(f"lines {edge}") or [False, False]):

@@ -56,7 +56,8 @@ def _check_accounts(evidence: Evidence, command: Command, verdict: Verdict) -> N
         row = rows.get(site)
         if not row or site in (plan.guest, plan.edges[-1]):
             continue
-        unplayed = len(evidence.captured_s) - len({o.index for h in hosts for o in evidence.played(h)})
+        played = {output.index for host in hosts for output in evidence.played(host)}
+        unplayed = len(evidence.captured_s) - len(played)
         if row["frames_missed"] > unplayed:
             what = f"says {site} missed {row['frames_missed']}; it lacked {unplayed}"
             verdict.breach("report", command.node, command.at_s, what)

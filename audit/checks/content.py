@@ -138,8 +138,8 @@ def _check_late_wakings(evidence: Evidence, edge: str, stream: str, verdict: Ver
             if not is_short or any(causes.get(index) != HOST_CAUSE for index in skipped):
                 continue
             # A part ends with frames that come after the stall, and one of those may be lost.
-            last = after.index + _SPOILED_BEFORE
-            is_whole = all(causes.get(i, HOST_CAUSE) == HOST_CAUSE for i in range(after.index, last))
+            rest = range(after.index, after.index + _SPOILED_BEFORE)
+            is_whole = all(causes.get(i, HOST_CAUSE) == HOST_CAUSE for i in rest)
             was_watching = before.index - _SPOILED_BEFORE in got and after.first_s < life.end_s - 1
             if skipped and is_whole and was_watching and not got.issuperset(skipped):
                 what = f"{stream}: lacks frames that only a late waking kept from UDP"

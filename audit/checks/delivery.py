@@ -9,6 +9,7 @@ from .owed import HOST_CAUSE, Account, is_excused
 from .verdict import Verdict
 
 _STALL_S = 0.5
+_UNABLE_TO_STALL = {"freeze", "process", "no right"}
 
 
 def _nearby_faults(evidence: Evidence, edge: str, at_s: float) -> str:
@@ -72,7 +73,7 @@ def _check_stall(
     life: Life, outages: list[Outage], dry_s: float, back_s: float, verdict: Verdict
 ) -> None:
     during = {o.kind for o in outages if o.start_s < dry_s + _STALL_S and dry_s < o.end_s}
-    if during & {"freeze", "process", "no right"} or min(back_s, life.end_s) - dry_s < _STALL_S + 0.1:
+    if during & _UNABLE_TO_STALL or min(back_s, life.end_s) - dry_s < _STALL_S + 0.1:
         return
     if not any(dry_s - 1 < at_s < dry_s + _STALL_S + 0.1 for at_s, _ in life.events("stall")):
         verdict.breach(
