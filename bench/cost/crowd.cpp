@@ -37,13 +37,13 @@ class StandIn final : VirtualMachine {
   /// Returns when it wants its next turn.
   LocalTime take_turn_if_due() {
     if (local_now() < wake_) return wake_;
-    wake_ = host_->take_turn([this](Host& host) {
-      while (const ReceivedDatagram* datagram = receiver_.next()) {
-        if (random_.chance(plan_.loss)) continue;
-        host.handle_datagram(now_, std::min(now_, datagram->arrived), 0, plan_.relay.known_as,
-                             datagram->bytes);
-      }
-    });
+    // A turn in virtual time takes no time, so reading, which does, comes before it.
+    while (const ReceivedDatagram* datagram = receiver_.next()) {
+      if (random_.chance(plan_.loss)) continue;
+      host_->host().handle_datagram(local_now(), datagram->arrived, 0, plan_.relay.known_as,
+                                    datagram->bytes);
+    }
+    wake_ = host_->take_turn([](Host& /*host*/) {});
     sender_.flush();
     return wake_;
   }
@@ -52,7 +52,7 @@ class StandIn final : VirtualMachine {
   std::map<std::string, std::vector<FrameNumber>> had;
 
  private:
-  [[nodiscard]] LocalTime now() const override { return now_ = local_now(); }
+  [[nodiscard]] LocalTime now() const override { return local_now(); }
   [[nodiscard]] UtcTime date() const override { return utc_now(); }
   void play(const std::string& feed, const FramePtr& frame) override {
     had[feed].push_back(frame->number);
@@ -82,8 +82,6 @@ class StandIn final : VirtualMachine {
   UdpSender sender_{socket_};
   Random random_;
   Bytes lost_;
-  /// The last time that the host was told.
-  mutable LocalTime now_;
   LocalTime wake_ = kLongAgo;
   VirtualHost::Disk disk_;
   std::optional<VirtualHost> host_;

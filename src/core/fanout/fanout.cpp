@@ -10,9 +10,12 @@ constexpr double kCourtesyShare = 0.1;
 constexpr size_t kMostReports = 6;
 /// Until then a child's link numbers carry on, should it come back.
 constexpr Duration kForgetAfter = 5s;
+/// About ten times what a message takes to handle.
+constexpr Duration kSpacingPerChild = 45us;
 constexpr Duration kPatiencePerChild = 200us;
 constexpr Duration kPatienceWithoutSlack = 2ms;
-constexpr Duration kLongestPatience = 10ms;
+/// Each divides the node's tick.
+constexpr std::array<Duration, 2> kPatiencesWithSlack{5ms, 10ms};
 /// Half of the longest round trip on earth, and margins.
 constexpr Duration kFarthestChild = 260ms;
 
@@ -50,6 +53,7 @@ void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watch
               .path = supply_.path,
               .directory_version = directory_.version()};
   watchers_.describe_rivals(path, watcher, offer.room);
+  offer.room.spacing = to_millis16(std::ssize(children_) * kSpacingPerChild);
   if (context_.clock.has_mapping()) offer.sent = context_.clock.to_feed(now);
 
   const Probe& probe = watcher.probe;
@@ -94,7 +98,7 @@ void Fanout::handle_order(LocalTime now, LocalTime arrived, const Peer& from, Pa
   const auto before = std::pair(child.has_order(), child.is_subscribed());
   child.handle_order(now, context_.clock.to_feed(arrived), context_.feed, order);
   if (before != std::pair(child.has_order(), child.is_subscribed())) next_seating_ = kLongAgo;
-  next_wake_ = std::min(next_wake_, std::max(child.next_wake(), arrived + patience_));
+  next_wake_ = std::min(next_wake_, turn_after(std::max(child.next_wake(), arrived)));
 }
 
 void Fanout::peer_down(LocalTime now, NodeId peer) {
@@ -139,9 +143,10 @@ void Fanout::seat_children(LocalTime now) {
   for (size_t line = 0; line < uplinks_.size(); ++line) {
     uplinks_[line].seat(now, std::move(by_line[line]));
   }
-  patience_ = std::clamp(least_gathering / 4,
-                         std::min<Duration>(count * kPatiencePerChild, kPatienceWithoutSlack),
-                         kLongestPatience);
+  patience_ = std::clamp<Duration>(count * kPatiencePerChild, 1us, kPatienceWithoutSlack);
+  for (const Duration longer : kPatiencesWithSlack) {
+    if (3 * longer <= least_gathering) patience_ = longer;
+  }
 }
 
 void Fanout::send(LocalTime now) {
@@ -155,8 +160,11 @@ void Fanout::send(LocalTime now) {
   double allowance = cap_.allowance(now, context_.uplink_bps, context_.links.wire_bytes_sent());
   for (Uplink& uplink : uplinks_) allowance -= uplink.send(turn, allowance);
   next_wake_ = next_seating_;
-  for (const auto& [path, child] : children_) next_wake_ = std::min(next_wake_, child.next_wake());
-  next_wake_ = std::max(next_wake_, now + patience_);
+  for (const auto& [path, child] : children_) {
+    next_wake_ = std::min(next_wake_, child.next_wake());
+    if (next_wake_ <= turn_after(now)) break;
+  }
+  next_wake_ = turn_after(std::max(next_wake_ - 1ns, now));
 }
 
 std::vector<const Child*> Fanout::subscribers() const {

@@ -131,19 +131,25 @@ bool StreamSender::pick(Seq seq, const Stream& stream, const Service& service, O
 }
 
 void StreamSender::send_picked(const Stream& stream, const Service& service, Outlet& outlet) {
-  // Full symbols go first, since the kernel takes a run of equal sizes in one piece.
-  for (const bool full : {true, false}) {
-    for (const Seq seq : picked_) {
-      const Stream::Slot& slot = *stream.find(seq);
-      if ((slot.size == stream.symbol_bytes()) != full) continue;
-      SendCounters& counters = outlet.turn().counters;
-      ++(sent_[seq].stage == Stage::kUnsent ? counters.symbols : counters.repairs);
-      sent_[seq] = {outlet.send_symbol(stream, seq), Stage::kSent, outlet.now()};
-      next_guard_ = std::min(next_guard_, guard_time(slot, sent_[seq], service).at);
-    }
-  }
+  // The kernel takes a run of equal sizes, and one smaller after them, in one piece. So the full
+  // symbols go first, in order, and the short ones that end frames follow in falling size.
+  const auto size_of = [&](Seq seq) { return stream.find(seq)->size; };
+  const auto send = [&](Seq seq) {
+    SendCounters& counters = outlet.turn().counters;
+    ++(sent_[seq].stage == Stage::kUnsent ? counters.symbols : counters.repairs);
+    sent_[seq] = {outlet.send_symbol(stream, seq), Stage::kSent, outlet.now()};
+    next_guard_ = std::min(next_guard_, guard_time(*stream.find(seq), sent_[seq], service).at);
+  };
+  const auto count = static_cast<double>(picked_.size());
+  std::erase_if(picked_, [&](Seq seq) {
+    const bool is_full = size_of(seq) == stream.symbol_bytes();
+    if (is_full) send(seq);
+    return is_full;
+  });
+  std::ranges::sort(picked_, std::greater{}, [&](Seq seq) { return std::pair(size_of(seq), seq); });
+  std::ranges::for_each(picked_, send);
   const double rows_each = kHeadroomForParity * std::max(service.headroom - 1.05, 0.05);
-  rows_earned_ = std::min(rows_earned_ + (rows_each * static_cast<double>(picked_.size())),
+  rows_earned_ = std::min(rows_earned_ + (rows_each * count),
                           most_rows_saved(stream));
   picked_.clear();
 }

@@ -52,7 +52,7 @@ bool FeedView::prepare_to_send(LocalTime now, NodeId to) {
     if (peer == nullptr || !admits(now, *peer)) return false;
     contact = contacts_.try_emplace(to, Contact{.is_edge = peer->role() == Role::kEdge}).first;
     introduce(now, to);
-  } else if (contact->second.is_edge && !has_right_(now, to)) {
+  } else if (contact->second.is_edge && contact->second.sent_at != now && !has_right_(now, to)) {
     return false;
   }
   contact->second.sent_at = now;

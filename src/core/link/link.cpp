@@ -109,7 +109,8 @@ bool Link::seal(Session& session, const Path& path, const Address& to, ByteView 
       endpoint_.add_datagram({path.line, to}, head.size() + body.size() + kSealBytes);
   std::memcpy(datagram.data(), &header, sizeof header);
   const MutableBytes text = datagram.subspan(sizeof header);
-  std::ranges::copy(body, std::ranges::copy(head, text.begin()).out);
+  // GCC 12 makes a slow loop of std::ranges::copy here, and calls memmove for this.
+  std::copy_n(body.data(), body.size(), std::copy_n(head.data(), head.size(), text.data()));
   session.sealer.seal(header.counter.word, text);
   return true;
 }

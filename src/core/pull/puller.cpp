@@ -62,7 +62,7 @@ void Puller::tick(LocalTime now, const Demand& children) {
     }
   }
   for (auto& [path, supplier] : scout_.suppliers()) {
-    if (now >= supplier.probed_at + probe_interval(now, supplier, searching)) {
+    if (now >= supplier.probed_at + std::max(probe_interval(now, supplier, searching), 2 * supplier.spacing())) {
       send_probe(now, supplier);
     }
   }
@@ -163,13 +163,14 @@ void Puller::place_orders(LocalTime now, FeedTime feed_now) {
 Duration Puller::order_interval(LocalTime now, const Rung& rung) const {
   const Supplier& supplier = *rung.supplier;
   const Terms& terms = rung.terms;
-  if (terms.stripe.empty() || supplier.last_terms.stripe.empty()) return 8ms;
-  if (quiet_since_) return now < *quiet_since_ + 2s ? 18ms : 58ms;
+  const auto spaced = [&](Duration wanted) { return std::max(wanted, supplier.spacing()); };
+  if (terms.stripe.empty() || supplier.last_terms.stripe.empty()) return spaced(8ms);
+  if (quiet_since_) return spaced(now < *quiet_since_ + 2s ? 18ms : 58ms);
   const Duration slack =
       context_.feed.beacon()->latency - supplier.offer.age - Duration(terms.last_lead);
   if (slack < 3 * (terms.round_trip + kReportDelay)) return 8ms;
   if (now < supplier.arrivals.last_loss_at() + terms.gathering + 35ms) {
-    return std::max<Duration>(18ms, terms.gathering - 2ms);
+    return spaced(std::max<Duration>(18ms, terms.gathering - 2ms));
   }
   return 38ms + terms.gathering;
 }

@@ -80,6 +80,8 @@ struct Supplier {
   /// By its own last offer, how much longer it has gone without a new frame than its age explains.
   [[nodiscard]] Duration starved_for(const TreeContext& context) const;
 
+  /// The least time to leave between messages to it.
+  [[nodiscard]] Duration spacing() const { return std::min<Duration>(offer.room.spacing, 48ms); }
   [[nodiscard]] double loss() const;
   /// From there to here, longer than nearly all.
   [[nodiscard]] Duration transit(LocalTime now) const;

@@ -74,10 +74,13 @@ struct Room {
   std::uint16_t claims_ahead = 0;
   /// Another edge of the asker's site came here first.
   bool serves_twin = false;
+  /// The least time between an asker's messages, so that the server can hear all of its children
+  /// even when all are short of the feed at once.
+  Millis16 spacing{};
 
   static auto fields(auto& self) {
     return std::tie(self.spare, self.load_percent, self.children, self.claims_ahead,
-                    self.serves_twin);
+                    self.serves_twin, self.spacing);
   }
 };
 
