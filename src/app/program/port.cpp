@@ -3,13 +3,11 @@
 #include <fmt/core.h>
 
 #include "os/net/os_clock.h"
-#include "os/net/scheduling.h"
 
 namespace lockstep {
 namespace {
 
 constexpr size_t kDatagramsPerClockReading = 8;
-constexpr size_t kMostLanes = 6;
 /// Over the average rate: a keyframe or a catch-up from two parents, with repairs.
 constexpr double kBurstFactor = 12;
 /// Debian's default is a fifth of this, which holds under 200 packets.
@@ -17,11 +15,9 @@ constexpr int kEnoughBufferBytes = 1 << 20;
 
 }  // namespace
 
-Port::Port(const Address& listen, const std::vector<LinePlace>& lines, bool realtime,
-           EventSink& events)
+Port::Port(const Address& listen, const std::vector<LinePlace>& lines, EventSink& events)
     : events_(events),
       socket_(listen),
-      sender_(socket_, std::min(kMostLanes, usable_cores()), realtime),
       lines_(lines) {
   if (socket_.buffer_bytes() >= kEnoughBufferBytes) return;
   events_.report({.severity = Severity::kWarning,
@@ -88,7 +84,6 @@ void Port::flush() {
 }
 
 void Port::review(LocalTime now) {
-  sender_.review(now);
   const double packets_a_second = static_cast<double>(std::exchange(received_since_review_, 0)) /
                                   to_seconds(now - std::exchange(reviewed_at_, now));
   const double room = static_cast<double>(socket_.buffer_bytes()) / kDefaultPacketBytes;

@@ -4,8 +4,8 @@
 
 #include "core/host/host.h"
 #include "os/net/reply_addresses.h"
-#include "os/net/send_pool.h"
 #include "os/net/udp_receiver.h"
+#include "os/net/udp_sender.h"
 
 namespace lockstep {
 
@@ -13,8 +13,7 @@ namespace lockstep {
 class Port {
  public:
   /// Throws std::system_error if it cannot listen.
-  Port(const Address& listen, const std::vector<LinePlace>& lines, bool realtime,
-       EventSink& events);
+  Port(const Address& listen, const std::vector<LinePlace>& lines, EventSink& events);
 
   /// Hands the node what has arrived, and stops early at about `until`, so that a flood cannot keep
   /// it from its deadlines. Returns whether there was anything.
@@ -40,7 +39,7 @@ class Port {
   EventSink& events_;
   UdpSocket socket_;
   UdpReceiver receiver_{socket_};
-  SendPool sender_;
+  UdpSender sender_{socket_};
   LocalLines lines_;
   std::array<ReplyAddresses, kMaxLines> replies_;
   /// Takes a datagram for a line that is missing.

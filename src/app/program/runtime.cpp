@@ -26,7 +26,7 @@ Runtime::Runtime(Config config, const Signals& signals, EventSink& log)
     : config_(std::move(config)),
       signals_(signals),
       log_(log),
-      port_(config_.listen, places_of(config_.lines), config_.realtime, log),
+      port_(config_.listen, places_of(config_.lines), log),
       ends_(config_, log),
       host_(config_.node, config_.credentials, random_seed(), *this, local_now()),
       address_book_(mailbox_, log, host_, config_),

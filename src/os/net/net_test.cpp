@@ -5,7 +5,7 @@
 
 #include "os/net/os_clock.h"
 #include "os/net/reply_addresses.h"
-#include "os/net/send_pool.h"
+#include "os/net/udp_sender.h"
 #include "os/net/test_helpers.h"
 #include "os/net/test_network.h"
 #include "os/net/udp_receiver.h"
@@ -141,23 +141,6 @@ TEST(Udp, ATakenPortIsNamed) {
   EXPECT_THAT(
       [&] { const UdpSocket second(first.address()); },
       testing::ThrowsMessage<std::system_error>(testing::HasSubstr(first.address().to_string())));
-}
-
-TEST(SendPool, KeepsEachPeersOrderAcrossThreads) {
-  Station one;
-  std::deque<Station> peers(12);
-  SendPool pool(one.socket, 3, false);
-  pool.set_spreading(true);
-  for (int turn = 0; turn < 20; ++turn) {
-    for (const Station& peer : peers) {
-      for (const Bytes& bytes : mixed_sizes()) {
-        std::ranges::copy(bytes, pool.add(peer.socket.address(), bytes.size()).begin());
-      }
-    }
-    pool.flush();
-    for (Station& peer : peers) ASSERT_EQ(peer.receive(mixed_sizes().size()), mixed_sizes());
-  }
-  EXPECT_EQ(pool.take_failures().datagrams, 0);
 }
 
 TEST(ReplyAddresses, KeepsAPeerInUseThroughAFloodAndForgetsAQuietOne) {

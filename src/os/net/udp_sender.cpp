@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "os/net/os_clock.h"
 #include "os/net/segmentation.h"
 
 namespace lockstep {
@@ -93,7 +92,6 @@ void UdpSender::make_room(size_t size) {
 void UdpSender::flush() {
   blocked_ = false;
   if (runs_.empty()) return;
-  const LocalTime start = local_now();
   size_t done = 0;
   while (done < runs_.size() && !blocked_) {
     const size_t count = std::min(kBatch, runs_.size() - done);
@@ -112,7 +110,6 @@ void UdpSender::flush() {
   }
   runs_.erase(runs_.begin(), runs_.begin() + static_cast<std::ptrdiff_t>(done));
   if (runs_.empty()) used_ = 0;
-  busy_ += local_now() - start;
 }
 
 msghdr UdpSender::describe(const Run& run, Slot& slot) const {

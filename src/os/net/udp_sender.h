@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "core/base/bytes.h"
-#include "core/base/time.h"
 #include "os/net/local_lines.h"
 #include "os/net/socket_address.h"
 #include "os/net/udp_socket.h"
@@ -27,7 +26,7 @@ struct SendFailures {
 /// address crosses the kernel as one packet, where the kernel and the card can split it.
 class UdpSender {
  public:
-  /// `socket` must outlive this. Senders on several threads may share it.
+  /// `socket` must outlive this.
   explicit UdpSender(const UdpSocket& socket);
 
   /// Room for one datagram, which the caller fills before its next call.
@@ -38,10 +37,7 @@ class UdpSender {
   /// Whether flush() left some behind: call it again when the socket is writable.
   [[nodiscard]] bool blocked() const { return blocked_; }
 
-  [[nodiscard]] size_t queued_bytes() const { return used_; }
-
-  // Each since its last call.
-  Duration take_busy_time() { return std::exchange(busy_, {}); }
+  /// Since its last call.
   SendFailures take_failures() { return std::exchange(failures_, {}); }
 
  private:
@@ -84,7 +80,6 @@ class UdpSender {
   std::array<Slot, kBatch> slots_{};
   std::array<mmsghdr, kBatch> messages_{};
   SendFailures failures_;
-  Duration busy_{};
 };
 
 }  // namespace lockstep
