@@ -16,7 +16,7 @@ constexpr Duration kChoresEvery = 250ms;
 // How long one turn may spend on arrivals.
 constexpr Duration kShortestReceive = 250us;
 constexpr Duration kUsualReceive = 2ms;
-constexpr Duration kLongestReceive = 20ms;
+constexpr Duration kLongestReceive = 100ms;
 /// A relay stops after this even if some child has nowhere else to go.
 constexpr Duration kLongestDrain = 10s;
 
