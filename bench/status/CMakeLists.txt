@@ -1,2 +1,0 @@
-add_executable(bench-status main.cpp)
-target_link_libraries(bench-status PRIVATE lockstep_ops)
