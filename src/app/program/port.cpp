@@ -16,9 +16,7 @@ constexpr int kEnoughBufferBytes = 1 << 20;
 }  // namespace
 
 Port::Port(const Address& listen, const std::vector<LinePlace>& lines, EventSink& events)
-    : events_(events),
-      socket_(listen),
-      lines_(lines) {
+    : events_(events), socket_(listen), lines_(lines) {
   if (socket_.buffer_bytes() >= kEnoughBufferBytes) return;
   events_.report({.severity = Severity::kWarning,
                   .name = "small_buffers",

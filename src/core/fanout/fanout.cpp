@@ -98,7 +98,7 @@ void Fanout::handle_order(LocalTime now, LocalTime arrived, const Peer& from, Pa
   const auto before = std::pair(child.has_order(), child.is_subscribed());
   child.handle_order(now, context_.clock.to_feed(arrived), context_.feed, order);
   if (before != std::pair(child.has_order(), child.is_subscribed())) next_seating_ = kLongAgo;
-  next_wake_ = std::min(next_wake_, turn_after(std::max(child.next_wake(), arrived)));
+  next_wake_ = std::min(next_wake_, turn_for(child.next_wake(), arrived));
 }
 
 void Fanout::peer_down(LocalTime now, NodeId peer) {
@@ -143,10 +143,16 @@ void Fanout::seat_children(LocalTime now) {
   for (size_t line = 0; line < uplinks_.size(); ++line) {
     uplinks_[line].seat(now, std::move(by_line[line]));
   }
-  patience_ = std::clamp<Duration>(count * kPatiencePerChild, 1us, kPatienceWithoutSlack);
+  patience_ = std::min<Duration>(count * kPatiencePerChild, kPatienceWithoutSlack);
   for (const Duration longer : kPatiencesWithSlack) {
     if (3 * longer <= least_gathering) patience_ = longer;
   }
+}
+
+LocalTime Fanout::turn_for(LocalTime due, LocalTime known) const {
+  if (patience_ <= kPatienceWithoutSlack) return std::max(due, known + patience_);
+  // With slack, turns lie on a grid, and so share the tick's wake-up.
+  return next_on_grid(std::max(due - 1ns, known), patience_);
 }
 
 void Fanout::send(LocalTime now) {
@@ -162,9 +168,9 @@ void Fanout::send(LocalTime now) {
   next_wake_ = next_seating_;
   for (const auto& [path, child] : children_) {
     next_wake_ = std::min(next_wake_, child.next_wake());
-    if (next_wake_ <= turn_after(now)) break;
+    if (next_wake_ <= turn_for(now, now)) break;
   }
-  next_wake_ = turn_after(std::max(next_wake_ - 1ns, now));
+  next_wake_ = turn_for(next_wake_, now);
 }
 
 std::vector<const Child*> Fanout::subscribers() const {

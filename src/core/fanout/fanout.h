@@ -25,7 +25,9 @@ class Fanout {
   /// Called about every 10 ms.
   void tick(LocalTime now, Supply supply);
   /// Something that children may want reached this machine at `arrived`.
-  void note_news(LocalTime arrived) { next_wake_ = std::min(next_wake_, turn_after(arrived)); }
+  void note_news(LocalTime arrived) {
+    next_wake_ = std::min(next_wake_, turn_for(arrived, arrived));
+  }
   /// How long news may wait for more, since each turn of sending has a fixed cost.
   [[nodiscard]] Duration patience() const { return patience_; }
   void send(LocalTime now);
@@ -43,8 +45,8 @@ class Fanout {
   [[nodiscard]] const SendCounters& counters() const { return counters_; }
 
  private:
-  /// Turns of sending lie on a grid, so that they share wake-ups with each other and the tick.
-  [[nodiscard]] LocalTime turn_after(LocalTime time) const { return next_on_grid(time, patience_); }
+  /// When to send what is due at `due` and was learnt of at `known`.
+  [[nodiscard]] LocalTime turn_for(LocalTime due, LocalTime known) const;
   void send_offer(LocalTime now, Path path, const Watchers::Watcher& watcher,
                   std::optional<Offer::Echo> echo);
   [[nodiscard]] bool can_afford_offer(LocalTime now, Path path, size_t bytes);
@@ -63,7 +65,7 @@ class Fanout {
   Demand demand_;
   SendCounters counters_;
   bool draining_ = false;
-  Duration patience_ = 1us;
+  Duration patience_{};
   LocalTime next_wake_ = kNever;
   LocalTime next_seating_ = kLongAgo;
   LocalTime next_stocktaking_ = kLongAgo;

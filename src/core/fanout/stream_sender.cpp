@@ -149,8 +149,7 @@ void StreamSender::send_picked(const Stream& stream, const Service& service, Out
   std::ranges::sort(picked_, std::greater{}, [&](Seq seq) { return std::pair(size_of(seq), seq); });
   std::ranges::for_each(picked_, send);
   const double rows_each = kHeadroomForParity * std::max(service.headroom - 1.05, 0.05);
-  rows_earned_ = std::min(rows_earned_ + (rows_each * count),
-                          most_rows_saved(stream));
+  rows_earned_ = std::min(rows_earned_ + (rows_each * count), most_rows_saved(stream));
   picked_.clear();
 }
 

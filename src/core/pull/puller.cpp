@@ -62,7 +62,8 @@ void Puller::tick(LocalTime now, const Demand& children) {
     }
   }
   for (auto& [path, supplier] : scout_.suppliers()) {
-    if (now >= supplier.probed_at + std::max(probe_interval(now, supplier, searching), 2 * supplier.spacing())) {
+    if (now >= supplier.probed_at +
+                   std::max(probe_interval(now, supplier, searching), 2 * supplier.spacing())) {
       send_probe(now, supplier);
     }
   }

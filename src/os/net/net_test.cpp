@@ -5,7 +5,6 @@
 
 #include "os/net/os_clock.h"
 #include "os/net/reply_addresses.h"
-#include "os/net/udp_sender.h"
 #include "os/net/test_helpers.h"
 #include "os/net/test_network.h"
 #include "os/net/udp_receiver.h"
