@@ -103,7 +103,7 @@ def check_spares(evidence: Evidence, accounts: dict[str, Account], verdict: Verd
 def check_lines(evidence: Evidence, verdict: Verdict) -> None:
     plan = evidence.plan
     for edge in plan.two_line_edges:
-        samples = itertools.pairwise(e for e in evidence.entries(edge, "costly_bytes") if len(e) > 2)
+        samples = itertools.pairwise(evidence.entries(edge, "costly_bytes"))
         mbps = [(b[2] - a[2]) * 8e-6 / (b[1] - a[1]) for a, b in samples]
         verdict.figures[f"costly line of {edge}"] = f"{median(mbps):.2f} Mbps as a rule"
         is_calm = plan.owed_from_s < plan.seconds / 2
