@@ -89,6 +89,15 @@ def _invent_spent(forger: Forger) -> None:
     forger.add("log", gap | {"first": 1_000_000, "last": 1_000_599})
 
 
+def _invent_gap(forger: Forger) -> None:
+    """A new epoch whose numbers leap, though the pictures run on."""
+    start = forger.events("playing", [forger.edge])[0][2]
+    first = start["number"] + 200
+    gap = {"event": "gap", "epoch": start["epoch"], "cause": "", "first": first, "last": first + 9}
+    forger.add("log", gap)
+    forger.add("log", {"event": "playing", "epoch": start["epoch"] + 1, "number": first + 10})
+
+
 def _rename(forger: Forger) -> None:
     forger.events("playing", [forger.edge])[0][2]["number"] += 1
 
@@ -272,6 +281,7 @@ _FORGERIES: list[tuple[str, str, Callable[[Forger], None]]] = [
     ("gap log", "a played frame is logged as a gap", lambda f: _claim_gap(f, "")),
     ("gap log", "...or as one whose number was spent", lambda f: _claim_gap(f, NUMBER_SPENT)),
     ("gap log", "spent numbers are logged for no picture", _invent_spent),
+    ("gap log", "a gap is logged between two pictures", _invent_gap),
     ("names", "one edge numbers a frame differently", _rename),
     ("99.9%", "one frame in 500 vanishes", lambda f: _erase(f.frames[::500])),
     ("stall", "no stall is reported", lambda f: _erase(f.events("stall", f.plan.edges))),

@@ -194,10 +194,17 @@ class Evidence:
         stalls = self.entries(HOST, "host_stall") + self.entries(node, "host_stall")
         return [Outage("host", e[1], e[1] + e[2] / 1e6) for e in stalls]
 
+    def _last_sign_of_life(self, node: str, restart_s: float) -> float:
+        """A power cut leaves no entry, but the next boot begins a new record."""
+        boot_s = max(e[1] for e in self.entries(node, "begin") if e[1] <= restart_s)
+        return float(max(e[1] for e in self._records[node] if e[1] < boot_s))
+
     def _lives(self, node: str) -> list[Life]:
         lives: list[Life] = []
         for kind, at_s, *fields in self.entries(node, "up", "down", "udp", "log"):
             if kind == "up" and fields[0] == "process":
+                if lives and lives[-1].end_s == math.inf:
+                    lives[-1].end_s = self._last_sign_of_life(node, at_s)
                 lives.append(Life(node, at_s))
             elif kind == "down" and fields[0] == "process":
                 lives[-1].end_s = at_s

@@ -105,6 +105,13 @@ def _check_gaps(evidence: Evidence, life: Life, names: list[Name], verdict: Verd
             )
     for (before, low), (after, high) in itertools.pairwise(zip(life.played, names)):
         skipped = after.index - before.index - 1
+        if skipped == 0 and before.encoder == after.encoder:
+            claimed = sum(number in logged for number in range(low[1] + 1, high[1]))
+            # With both sources out, nobody can know that the encoder had paused.
+            span_s = evidence.captured_s[before.index], evidence.captured_s[after.index]
+            if claimed and not any(o.overlaps(*span_s) for o in evidence.feed_outages()):
+                what = f"skipped no picture, and logged {claimed}"
+                verdict.breach("gap log", life.node, after.first_s, what)
         if skipped <= 0 or after.first_s > life.end_s - _LOG_DELAY_S:
             continue
         # A feed that the edge had no right to is no concern of its log.

@@ -43,10 +43,13 @@ def check_rtp(evidence: Evidence, verdict: Verdict) -> None:
             for life in evidence.lives[edge]
             for output, (epoch, _) in zip(life.played, name_frames(evidence, life))
         }
+        gaps_s = [at_s for life in evidence.lives[edge] for at_s, _ in life.events("gap")]
         follows = None
         for _, at_s, payload, whole, sequence, count, is_sound in evidence.entries(edge, "rtp"):
             frame = evidence.identify(payload, at_s, at_s, with_tables=True)
             is_next = follows and follows[:2] == (frame.index, frame.encoder)
+            # Whether a logged gap is true is for `gap log` to say.
+            is_next = is_next and not any(abs(gap_s - at_s) < 0.1 for gap_s in gaps_s)
             if not is_sound or (is_next and follows and follows[2] != sequence):
                 verdict.breach("rtp", edge, at_s, "a bad header, or a jump in the sequence")
             follows = frame.index + 1, frame.encoder, (sequence + count) % 2**16
