@@ -52,6 +52,7 @@ void Choice::review(const Situation& situation, bool is_quiet) {
     consider_better(situation);
   } else if (Supplier* next = best_replacement(situation)) {
     main()->rest.start(situation.now, kRest);
+    main()->meter.doubt_large(situation.now);
     const bool was_drawing = context_.duty != Duty::kIdle;
     if (was_drawing) ++failovers_;
     change_main(situation.now, *next, fault, was_drawing ? Severity::kWarning : Severity::kInfo);
@@ -89,19 +90,22 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
     return "its path runs through this node";
   }
   if (current.meter.drops_large()) return "the path drops large packets";
-  const auto loses_far_less = [&](const Supplier* backup) {
-    return now < backup->arrivals.last_at() + 100ms && backup->arrivals.knows_loss() &&
-           backup->arrivals.recent_loss() < current.arrivals.recent_loss() / 2;
-  };
-  if (!is_quiet && !situation.has_flooded && current.arrivals.knows_loss() &&
-      current.arrivals.recent_loss() > kHeavyLoss &&
-      std::ranges::any_of(ladder_.backups, loses_far_less)) {
-    return "the path loses too much";
-  }
+  if (!is_quiet && loses_too_much(situation)) return "the path loses too much";
   const bool would_bring_nothing = context_.duty == Duty::kIdle && is_left_behind && is_starved;
   if (!brings_too_little(now) && !would_bring_nothing) return {};
   if (is_starved) return "it has lost the feed";
   return is_silent ? "it does not hear this node" : "it brings too little of the feed";
+}
+
+bool Choice::loses_too_much(const Situation& situation) const {
+  const Arrivals& from_main = main()->arrivals;
+  // Loss that a backup has too is the line's, and no move would cure it.
+  const auto loses_far_less = [&](const Supplier* backup) {
+    return situation.now < backup->arrivals.last_at() + 100ms && backup->arrivals.knows_loss() &&
+           backup->arrivals.recent_loss() < from_main.recent_loss() / 2;
+  };
+  return !situation.has_flooded && from_main.knows_loss() && from_main.recent_loss() > kHeavyLoss &&
+         std::ranges::any_of(ladder_.backups, loses_far_less);
 }
 
 Choice::Tally Choice::tally_until(LocalTime end) const {

@@ -9,6 +9,7 @@ constexpr double kLossWeight = 1.0 / 48;
 constexpr Duration kSizeTestEvery = 5s;
 /// So many small answers with no large one between them do not happen by chance, even in a burst.
 constexpr unsigned kSmallAnswersForProof = 24;
+constexpr unsigned kSmallAnswersForDoubt = 2;
 constexpr int kOutageProbes = 6;
 constexpr Duration kQueue = 15ms;
 constexpr Duration kLateness = 30ms;
@@ -76,5 +77,14 @@ bool PathMeter::has_missed(LocalTime now, unsigned count) const {
 double PathMeter::loss() const { return 1 - std::sqrt(1 - unanswered_share_); }
 
 bool PathMeter::drops_large() const { return small_answers_in_test_ >= kSmallAnswersForProof; }
+
+bool PathMeter::doubts_large() const {
+  return small_answers_in_test_ >= kSmallAnswersForDoubt && !drops_large();
+}
+
+void PathMeter::doubt_large(LocalTime now) {
+  next_size_test_ = std::min(next_size_test_, now);
+  small_answers_in_test_ = std::max(small_answers_in_test_, kSmallAnswersForDoubt);
+}
 
 }  // namespace lockstep

@@ -33,6 +33,10 @@ class PathMeter {
   [[nodiscard]] double loss() const;
   /// Small packets cross, and those of the feed's size do not.
   [[nodiscard]] bool drops_large() const;
+  /// It may be so, and more probes would tell.
+  [[nodiscard]] bool doubts_large() const;
+  /// For a path that has failed to bring the feed, so that the cause can be named.
+  void doubt_large(LocalTime now);
 
  private:
   struct Outstanding {

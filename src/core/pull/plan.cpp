@@ -27,6 +27,13 @@ constexpr double kRoomForParity = 2.8;
 /// fault the loss is.
 constexpr double kSuspectLoss = 0.3;
 constexpr double kLeastForBackup = 0.25;
+/// In feeds: what a carrier needs for the feed and ordinary repair, and the least that a backup is
+/// worth asking for.
+constexpr double kLeastToCarry = 1.15;
+constexpr double kLeastWorthAsking = 0.05;
+/// Each backup leaves some of the line for the rungs below it.
+constexpr double kBackupsShare = 2.0 / 3;
+constexpr double kNoLimit = 1e12;
 
 Duration round_of(const Situation& situation, const Supplier& supplier) {
   return supplier.round_trip(situation.now) + kReportDelay;
@@ -115,6 +122,90 @@ void ask_from(const Situation& situation, Rung& rung, Duration lead) {
   rung.asked_from = lead + kOrderMargin;
 }
 
+/// The rungs so far, and the rate that they leave on each line.
+struct Draft {
+  std::vector<Rung> rungs;
+  std::vector<double> left_on_line;
+};
+
+/// The rate that has to be kept free for a carrier. It is none once the carrier has stopped.
+double claim_on_line(const Situation& situation, const Rung& rung, MainState main_state) {
+  const Arrivals& arrivals = rung.supplier->arrivals;
+  const double least = kLeastToCarry * wire_bps(situation.beacon) * rung.terms.stripe.share();
+  // On a line that is too thin, a carrier pauses because it leaves out groups of pictures.
+  const bool may_be_skipping = rung.terms.kbps * 1e3 < least;
+  if (main_state >= (may_be_skipping ? MainState::kSilent : MainState::kLeftBehind) &&
+      situation.now > arrivals.last_at() + kReportDelay) {
+    return 0;
+  }
+  const double sent =
+      arrivals.rate().bps(situation.now) / (1 - std::min(arrivals.recent_loss(), 0.5));
+  return std::max(sent, least);
+}
+
+void add_carriers(const Situation& situation, const Ladder& ladder, Draft& draft) {
+  const std::vector<Stripe> stripes = split_feed(situation, ladder.carriers);
+  for (Supplier* carrier : ladder.carriers) {
+    Rung rung{carrier, terms_for(situation, *carrier,
+                                 situation.capacity_of(carrier->path).value_or(kNoLimit))};
+    rung.terms.stripe = stripes[draft.rungs.size()];
+    spend_slack(situation, *carrier, situation.is_edge && ladder.backups.empty(), rung.terms);
+    ask_from(situation, rung, last_chance(situation, *carrier) + round_of(situation, *carrier));
+    draft.left_on_line[carrier->path.line] -= claim_on_line(situation, rung, ladder.main_state);
+    draft.rungs.push_back(rung);
+  }
+}
+
+/// The rate that the first backup may use, out of what is `left` on its line.
+double rate_of_first_backup(const Situation& situation, const Ladder& ladder,
+                            const Supplier& backup, double left) {
+  const double feed_bps = wire_bps(situation.beacon);
+  const double bps = ladder.main_state == MainState::kSending ? left * kBackupsShare : left;
+  const bool is_suspect = ladder.carriers.front()->arrivals.recent_loss() > kSuspectLoss &&
+                          situation.line_bps[backup.path.line] > 1.3 * feed_bps;
+  return is_suspect ? std::max(bps, kLeastForBackup * feed_bps) : bps;
+}
+
+/// A flow that goes on with no fault is worth it only where it has room.
+bool is_worth_it_as_first(const Situation& situation, const Supplier& backup, Cover cover,
+                          double bps) {
+  return cover == Cover::kOnRequest || (cover == Cover::kAlways && has_room_as_backup(backup) &&
+                                        bps > 1.5 * wire_bps(situation.beacon));
+}
+
+void add_backups(const Situation& situation, const Ladder& ladder, Draft& draft) {
+  const Supplier& main = *ladder.carriers.front();
+  // Both are leads: how long before a symbol's deadline those above have had their chance.
+  const Duration main_is_done =
+      lead_on_arrival(situation, main) - (3 * Duration(draft.rungs.front().terms.gathering)) -
+      kOrderMargin -
+      std::max<Duration>(main.offer.repaired_age - main.offer.age, round_of(situation, main));
+  Duration above_is_done = ladder.main_state == MainState::kSending ? main_is_done : kMaxLatency;
+  for (Supplier* backup : ladder.backups) {
+    const bool is_first = draft.rungs.size() == ladder.carriers.size();
+    const Duration latest = last_chance(situation, *backup);
+    const Cover cover = cover_of(situation, *backup, main);
+    double& left = draft.left_on_line[backup->path.line];
+    const double bps =
+        is_first ? rate_of_first_backup(situation, ladder, *backup, left) : left * kBackupsShare;
+    const bool is_worth_it = is_first ? is_worth_it_as_first(situation, *backup, cover, bps)
+                                      : latest < std::max(main_is_done, above_is_done);
+    if (!is_worth_it || bps < kLeastWorthAsking * wire_bps(situation.beacon)) continue;
+
+    left -= std::min(bps, full_pace_bps(situation.beacon));
+    Rung rung{backup, terms_for(situation, *backup, bps)};
+    const Duration round = round_of(situation, *backup);
+    const Duration lead =
+        std::max(latest, std::min(above_is_done, latest + ((is_first ? 2 : 1) * round)));
+    ask_from(situation, rung, cover == Cover::kAlways ? kMaxLatency : lead);
+    // Nobody waits for a rung that may be dead.
+    if (ladder.main_state != MainState::kSilent || backup->has_answered_since(main.heard_at())) {
+      above_is_done = lead - round;
+    }
+    draft.rungs.push_back(rung);
+  }
+}
+
 }  // namespace
 
 std::optional<double> Situation::capacity_of(Path path) const {
@@ -154,70 +245,11 @@ bool has_room_as_backup(const Supplier& backup) {
 double comfortable_bps(const Beacon& beacon) { return 1.35 * wire_bps(beacon); }
 
 std::vector<Rung> make_plan(const Situation& situation, const Ladder& ladder) {
-  constexpr double kNoLimit = 1e12;
-  const double feed_bps = wire_bps(situation.beacon);
-  std::vector<double> left_on_line;
-  for (const auto& bps : situation.line_bps) left_on_line.push_back(bps.value_or(kNoLimit));
-
-  std::vector<Rung> plan;
-  const std::vector<Stripe> stripes = split_feed(situation, ladder.carriers);
-  for (Supplier* carrier : ladder.carriers) {
-    Rung rung{carrier, terms_for(situation, *carrier,
-                                 situation.capacity_of(carrier->path).value_or(kNoLimit))};
-    rung.terms.stripe = stripes[plan.size()];
-    spend_slack(situation, *carrier, situation.is_edge && ladder.backups.empty(), rung.terms);
-    ask_from(situation, rung, last_chance(situation, *carrier) + round_of(situation, *carrier));
-    // On a line that is too thin, a carrier pauses because it leaves out groups of pictures.
-    const bool may_be_skipping =
-        rung.terms.kbps * 1e3 < 1.15 * feed_bps * rung.terms.stripe.share();
-    const bool has_stopped =
-        ladder.main_state >= (may_be_skipping ? MainState::kSilent : MainState::kLeftBehind) &&
-        situation.now > carrier->arrivals.last_at() + kReportDelay;
-    if (!has_stopped) {
-      const Arrivals& arrivals = carrier->arrivals;
-      left_on_line[carrier->path.line] -=
-          std::max(arrivals.rate().bps(situation.now) / (1 - std::min(arrivals.recent_loss(), 0.5)),
-                   1.15 * feed_bps * rung.terms.stripe.share());
-    }
-    plan.push_back(rung);
-  }
-
-  const Supplier& main = *ladder.carriers.front();
-  const Duration main_is_done =
-      lead_on_arrival(situation, main) - (3 * Duration(plan.front().terms.gathering)) -
-      kOrderMargin -
-      std::max<Duration>(main.offer.repaired_age - main.offer.age, round_of(situation, main));
-  Duration above_is_done = ladder.main_state == MainState::kSending ? main_is_done : kMaxLatency;
-  for (Supplier* backup : ladder.backups) {
-    const bool is_first = plan.size() == ladder.carriers.size();
-    const Duration latest = last_chance(situation, *backup);
-    const Cover cover = cover_of(situation, *backup, main);
-    double& left = left_on_line[backup->path.line];
-    double bps = left * (is_first && ladder.main_state != MainState::kSending ? 1 : 2.0 / 3);
-    if (is_first && main.arrivals.recent_loss() > kSuspectLoss &&
-        situation.line_bps[backup->path.line] > 1.3 * feed_bps) {
-      bps = std::max(bps, kLeastForBackup * feed_bps);
-    }
-    // A flow that goes on with no fault is worth it only once, and only where it has room.
-    const bool is_worth_it = is_first ? cover == Cover::kOnRequest ||
-                                            (cover == Cover::kAlways &&
-                                             has_room_as_backup(*backup) && bps > 1.5 * feed_bps)
-                                      : latest < std::max(main_is_done, above_is_done);
-    if (!is_worth_it || bps < 0.05 * feed_bps) continue;
-
-    left -= std::min(bps, full_pace_bps(situation.beacon));
-    Rung rung{backup, terms_for(situation, *backup, bps)};
-    const Duration round = round_of(situation, *backup);
-    const Duration lead =
-        std::max(latest, std::min(above_is_done, latest + ((is_first ? 2 : 1) * round)));
-    ask_from(situation, rung, cover == Cover::kAlways ? kMaxLatency : lead);
-    // Nobody waits for a rung that may be dead.
-    if (ladder.main_state != MainState::kSilent || backup->has_answered_since(main.heard_at())) {
-      above_is_done = lead - round;
-    }
-    plan.push_back(rung);
-  }
-  return plan;
+  Draft draft;
+  for (const auto& bps : situation.line_bps) draft.left_on_line.push_back(bps.value_or(kNoLimit));
+  add_carriers(situation, ladder, draft);
+  add_backups(situation, ladder, draft);
+  return draft.rungs;
 }
 
 }  // namespace lockstep

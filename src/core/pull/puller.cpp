@@ -149,7 +149,10 @@ void Puller::place_orders(LocalTime now, FeedTime feed_now) {
     const auto planned = std::ranges::find(plan_, &supplier, &Rung::supplier);
     if (planned == plan_.end() && now >= supplier.needed_until) continue;
     Rung rung = planned != plan_.end() ? *planned : Rung{&supplier, supplier.last_terms};
-    if (planned == plan_.end()) rung.terms.stripe = {}, rung.terms.fill_lead = {};
+    if (planned == plan_.end()) {
+      rung.terms.stripe = {};
+      rung.terms.fill_lead = {};
+    }
     if (choice_.is_handing_over(now, path)) rung.terms = supplier.last_terms;
     const bool may_fill = planned != plan_.end() && whole_for < rung.asked_from &&
                           supplier.starved_for(context_) < latency;
@@ -210,9 +213,10 @@ void Puller::send_order(LocalTime now, FeedTime feed_now, Supplier& supplier, Te
 Duration Puller::probe_interval(LocalTime now, const Supplier& supplier, bool searching) const {
   const bool is_in_use = supplier.use != Use::kCandidate;
   if (searching) return now > *quiet_since_ + 2s ? 100ms : is_in_use ? 18ms : 48ms;
-  // A new supplier is measured quickly, and a silence is confirmed quickly.
+  // A new supplier is measured quickly, and a doubt about an old one is settled quickly.
   const bool is_open_question =
-      (supplier.meter.answers() < 4 || supplier.meter.has_missed(now, is_in_use ? 1 : 2)) &&
+      (supplier.meter.answers() < 4 || supplier.meter.doubts_large() ||
+       supplier.meter.has_missed(now, is_in_use ? 1 : 2)) &&
       !supplier.meter.has_missed(now, supplier.meter.answers() == 0 ? 32 : 12);
   if (is_open_question) return supplier.use == Use::kMain ? 18ms : is_in_use ? 48ms : 78ms;
   if (supplier.use == Use::kMain) return supplier.last_terms.gathering > 20ms ? 200ms : 100ms;
