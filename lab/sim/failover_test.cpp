@@ -51,6 +51,16 @@ TEST(Failover, EdgesWaitForARelayThatFindsTheFeedElsewhere) {
   EXPECT_THAT(report.faults[0].orphans_taken, testing::IsEmpty());
 }
 
+TEST(Failover, APathThatDropsLargePacketsIsNamedThoughItIsLeftAtOnce) {
+  const Report report = far_edges(
+      {"seconds=9", "feed.mbps=2", "region.af.relays=2", "path.1.rtt_ms=60", "path.1.loss=0.03",
+       R"(fault=[{at_s=1,do="drop_large",node="busiest-relay",peer="af-edge-0",bytes=1000,for_s=6}])"});
+  EXPECT_EQ(report.missed, 0) << to_text(report);
+  EXPECT_THAT(report.troubles,
+              testing::Contains(testing::Pair(
+                  "af-edge-0", testing::Contains(testing::HasSubstr("drops large packets")))));
+}
+
 void expect_mixed_worlds_kept(std::initializer_list<std::uint64_t> seeds) {
   for (const std::uint64_t seed : seeds) {
     const Report report = simulate(World(parse_scenario(random_world("mixed", seed), "mixed", {})));

@@ -18,6 +18,9 @@ class TokenBucket {
   }
 
   void spend(double bytes) { bytes_ -= bytes; }
+  void forgive_debt_beyond(Duration most) {
+    bytes_ = std::max(bytes_, -bytes_per_second_ * to_seconds(most));
+  }
   [[nodiscard]] double bytes() const { return bytes_; }
 
   [[nodiscard]] Duration time_for(double bytes) const {

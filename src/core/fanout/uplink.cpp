@@ -6,6 +6,8 @@ namespace {
 /// The rest is for clock error and the last packet of a turn.
 constexpr double kShareOfUplink = 0.97;
 constexpr Duration kBurst = 10ms;
+/// What was sent beyond the rate longer ago than this has left the line, one way or the other.
+constexpr Duration kLongestQueue = 50ms;
 constexpr int kSharingRounds = 4;
 constexpr double kNoLimit = 1e12;
 /// So that load still spreads over relays whose uplink nobody stated.
@@ -23,6 +25,7 @@ double RateCap::allowance(LocalTime now, std::optional<double> bps, std::uint64_
   if (!bps) return kNoLimit;
   bucket_.spend(static_cast<double>(bytes_sent - charged));
   bucket_.refill(now, kShareOfUplink * *bps, kBurst);
+  bucket_.forgive_debt_beyond(kLongestQueue);
   return bucket_.bytes();
 }
 

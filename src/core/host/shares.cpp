@@ -35,7 +35,9 @@ std::vector<RateShare> divide(double line_bps, std::span<const Claim> claims) {
       shares[*first].ceiling_bps = std::max(even_part, shares[*first].bps + left);
   }
   const double given = line_bps - left;
-  for (RateShare& share : shares) share.bps += left * share.bps / given;
+  for (RateShare& share : shares) {
+    share.bps += left / 2 * ((share.bps / given) + (1 / static_cast<double>(shares.size())));
+  }
   return shares;
 }
 

@@ -3,8 +3,9 @@
 // Divides a line's stated rate among feeds.
 //
 // Feeds get what they need in the operator's order. Those of one rank are filled evenly, so one
-// that claims too much takes nothing from a modest one. What remains is spread by size. The shares
-// never add up to more than the line.
+// that claims too much takes nothing from a modest one. Half of what remains is spread by size,
+// and half evenly, since a feed that needs nothing now may be asked to back another server up. The
+// shares never add up to more than the line.
 
 #include <span>
 #include <vector>

@@ -28,6 +28,10 @@ TEST(Shares, AGreedyFeedTakesNothingThatAModestEqualNeeds) {
   EXPECT_GE(shares[1].ceiling_bps, 49e6);
 }
 
+TEST(Shares, AnIdleFeedHasRoomToFillIn) {
+  EXPECT_GT(divide(100e6, std::vector{claim(0, 0), claim(0, 12)}).at(0).bps, 20e6);
+}
+
 TEST(Shares, TheyAddUpToTheLine) {
   Random random(1);
   for (int round = 0; round < 200; ++round) {

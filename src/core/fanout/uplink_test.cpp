@@ -1,0 +1,26 @@
+#include "core/fanout/uplink.h"
+
+#include <gtest/gtest.h>
+
+namespace lockstep {
+namespace {
+
+TEST(RateCap, AnOverdraftDelaysWhatFollows) {
+  RateCap cap;
+  const LocalTime start{1h};
+  EXPECT_GT(cap.allowance(start, 8e6, 0), 0);
+  EXPECT_LT(cap.allowance(start + 1ms, 8e6, 30'000), 0);
+  EXPECT_GT(cap.allowance(start + 30ms, 8e6, 30'000), 0);
+}
+
+/// A standby has had a small share for minutes, and has sent more than that in small messages.
+TEST(RateCap, OldExcessDoesNotHoldUpATakeover) {
+  RateCap cap;
+  const LocalTime start{1h};
+  cap.allowance(start, 0.3e6, 0);
+  cap.allowance(start + 2min, 0.3e6, 15'000'000);
+  EXPECT_GT(cap.allowance(start + 2min + 5ms, 80e6, 15'000'000), 0);
+}
+
+}  // namespace
+}  // namespace lockstep
