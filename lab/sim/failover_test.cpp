@@ -57,8 +57,8 @@ TEST(Failover, APathThatDropsLargePacketsIsNamedThoughItIsLeftAtOnce) {
        R"(fault=[{at_s=1,do="drop_large",node="busiest-relay",peer="af-edge-0",bytes=1000,for_s=6}])"});
   EXPECT_EQ(report.missed, 0) << to_text(report);
   EXPECT_THAT(report.troubles,
-              testing::Contains(testing::Pair(
-                  "af-edge-0", testing::Contains(testing::HasSubstr("drops large packets")))));
+              testing::Contains(testing::Pair(testing::HasSubstr("drops large packets"),
+                                              testing::ElementsAre("af-edge-0"))));
 }
 
 void expect_mixed_worlds_kept(std::initializer_list<std::uint64_t> seeds) {
