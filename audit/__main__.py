@@ -4,7 +4,6 @@ import argparse
 import contextlib
 import math
 import os
-import socket
 import sys
 from pathlib import Path
 
@@ -91,13 +90,13 @@ def _draw_plan(given: argparse.Namespace) -> Plan:
 
 def _prepare(given: argparse.Namespace) -> None:
     plan = _draw_plan(given)
-    addresses = map(socket.gethostbyname, given.hosts.read_text().split())
-    plan.hosts = dict(zip(plan.machines, addresses, strict=True))
+    plan.hosts = dict(zip(plan.machines, given.hosts.read_text().split(), strict=True))
     deploy(plan, given.lockstep, given.folder)
     for index, (name, host) in enumerate(plan.hosts.items()):
         print(index, name, host)
-    quiet_ends_s = plan.seconds - ENDING_S
-    print(f"The run takes {plan.seconds + 7:.0f} s; the quiet ends at {quiet_ends_s:.0f} s.")
+    ends_s = plan.seconds - ENDING_S
+    quiet = f"from {ends_s - given.quiet_end:.0f} to {ends_s:.0f} s"
+    print(f"The run takes {plan.seconds + 7:.0f} s, and plans no faults {quiet}.")
 
 
 def _use_tools(folder: Path) -> None:

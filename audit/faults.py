@@ -1,5 +1,6 @@
 """Draws a run's faults from its seed."""
 
+import math
 import random
 from collections.abc import Callable
 
@@ -151,8 +152,11 @@ def _spares_episode(plan: Plan) -> Episode:
     return episode + [Fault(14, "lose_audio", STUDIO, 3)] * (not plan.video)
 
 
-def _keep_lines_busy(plan: Plan) -> None:
-    """Nearly all the time. Both ways at once only where the edge does not have to lock anew."""
+def _keep_lines_busy(plan: Plan, quiet_s: float) -> None:
+    """Nearly all the time. Both ways at once only where the edge does not have to lock anew.
+
+    It may have to at any time after `quiet_s`, when faults come from outside.
+    """
     draw = random.Random(plan.seed)
     for edge in (edge for edge in plan.queues_ms if edge not in plan.two_line_edges):
         own = [f for f in plan.faults if f.node == edge and f.do in ("kill", "terminate")]
@@ -160,6 +164,7 @@ def _keep_lines_busy(plan: Plan) -> None:
         while (for_s := min(draw.uniform(10, 40), plan.seconds - now_s - 3)) > 5:
             ways = draw.choice([["download"], ["download"], ["upload"], ["download", "upload"]])
             restarts = any(now_s - f.for_s - 5 < f.at_s < now_s + for_s + 2 for f in own)
+            restarts = restarts or now_s + for_s > quiet_s
             plan.faults += [Fault(now_s, way, edge, for_s) for way in ways[: 2 - restarts]]
             now_s += for_s + draw.uniform(2, 4)
 
@@ -208,7 +213,7 @@ def draw_faults(
             fault.at_s += now_s
             plan.faults.append(fault)
         now_s = max(fault.at_s + fault.for_s for fault in plan.faults) + draw.uniform(4, 5)
-    _finish(plan, now_s + quiet_end_s)
+    _finish(plan, now_s + quiet_end_s, now_s if quiet_end_s else math.inf)
 
 
 def _chaotic_fault(plan: Plan, node: str, draw: random.Random) -> Fault:
@@ -252,12 +257,12 @@ def draw_chaos(plan: Plan) -> None:
     _finish(plan, plan.owed_from_s + 10)
 
 
-def _finish(plan: Plan, now_s: float) -> None:
+def _finish(plan: Plan, now_s: float, quiet_s: float = math.inf) -> None:
     """Revokes the last edge, which then restarts empty along with two relays."""
     edge = plan.edges[-1]
     plan.faults.append(Fault(now_s, "revoke", plan.relays[0], words=[edge]))
     for after_s, relay in zip((5, 11), plan.relays):
         plan.faults += [Fault(now_s + after_s, "kill", n, 0.2, ["empty"]) for n in (edge, relay)]
     plan.seconds = now_s + ENDING_S
-    _keep_lines_busy(plan)
+    _keep_lines_busy(plan, quiet_s)
     plan.faults.sort(key=lambda fault: fault.at_s)

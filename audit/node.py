@@ -26,6 +26,7 @@ class Node:
         home.mkdir(parents=True, exist_ok=True)
         for file in (files / "hosts" / name).iterdir():
             Path(shutil.copy(file, home)).chmod(0o600)
+        (files / ADMITTING_KEY).chmod(0o600)
         self._clock = WrongClock(home / "clock", random.Random(f"{seed} {name}"))
         self._start()
 

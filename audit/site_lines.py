@@ -71,7 +71,7 @@ class SiteLines:
 
     def __init__(self, plan: Plan, edge: str, recorder: Recorder) -> None:
         self._plan, self._edge, self._recorder = plan, edge, recorder
-        self._public = plan.hosts[edge]
+        self._public = str(socket.getaddrinfo(plan.hosts[edge], 0)[0][4][0])
         self._is_ipv6 = ":" in self._public
         self._ip, self._family = ("ip -6", "ip6") if self._is_ipv6 else ("ip", "ip")
         self._lines = range(1 + (edge in plan.two_line_edges))

@@ -9,6 +9,7 @@ from .evidence import Evidence
 from .verdict import Verdict
 
 _NOTICE_S = 1.0
+_CUTS = ("isolate", "drop_large", "revoked", "unreachable")
 NAMES_THE_SIZE = re.compile(r"(large|small) packets")
 
 
@@ -16,7 +17,7 @@ def check_health(evidence: Evidence, verdict: Verdict) -> None:
     """Both the feed's own answer and the whole host's."""
     for edge in evidence.plan.edges:
         times = [output.first_s for output in evidence.played(edge)]
-        cuts = [o for o in evidence.outages[edge] if o.kind in ("isolate", "drop_large", "revoked")]
+        cuts = [o for o in evidence.outages[edge] if o.kind in _CUTS]
         rightless = [o for o in evidence.outages[edge] if o.kind == "no right"]
         no_playlist_s = -math.inf
         for _, at_s, status, state, whole, playlists in evidence.entries(edge, "health"):
