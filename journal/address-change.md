@@ -1,5 +1,8 @@
 # A far edge changes its address
 
+The rescue chosen here went with the one-parent design ([suppliers.md](suppliers.md)), and that has a price. On *far*, 4 of 24 seeds
+now fall below 99.9%, where `f25bca8` has 1 of 24.
+
 ## The problem
 
 A NAT may give an edge a new port at any moment. Nothing larger than the request may go to an address that

@@ -1,5 +1,7 @@
 # Catching up, and whom to blame
 
+This describes the one-parent design. [suppliers.md](suppliers.md), [line-capacity.md](line-capacity.md) and [uplink.md](uplink.md) say what replaced it.
+
 ## The problem
 
 At `15f8ef8`, 46 of the `mixed` worlds 2001 to 3000 broke a promise, and 2,049 frames were missed. Changes of

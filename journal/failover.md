@@ -1,5 +1,7 @@
 # How a relay's death goes unseen
 
+The standby and the hedge chosen here gave way to the ladder of [suppliers.md](suppliers.md). The reserve remains.
+
 ## The problem
 
 When a relay dies, new frames are easy: 80 ms to notice and one round trip to the standby leave most of
