@@ -19,7 +19,7 @@ namespace fs = std::filesystem;
 constexpr std::string_view kSuffix = ".v2.jsonl";
 constexpr std::string_view kUnsealedSuffix = ".v1.jsonl";
 constexpr size_t kDayLetters = std::string_view("2027-06-14").size();
-/// Entries are dated within a week of the source's date.
+/// Nearly all entries are dated within a week of the source's date.
 constexpr size_t kMaxOpenDays = 32;
 
 std::string day_of(UtcTime time) { return utc_text(time).substr(0, kDayLetters); }

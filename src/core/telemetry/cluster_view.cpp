@@ -24,12 +24,14 @@ constexpr Duration kForgetAfter = 12h;
 constexpr Duration kLongestLag = 30s;
 constexpr size_t kMaxEpisodesInAll = 200'000;
 constexpr int kMaxDepth = 16;
+constexpr Duration kWeek = 7 * 24h;
+/// For a source that has lost the lead to find a supplier, by which it can be asked.
+constexpr Duration kTimeToFollow = 1500ms;
 
-/// Keeps one node from filling the record's folder with days, or overflowing a sum.
-bool is_plausible(const Entry& entry, UtcTime date) {
-  constexpr Duration kWeek = 7 * 24h;
+/// Keeps an entry, which starts after 1970, from overflowing a sum.
+bool is_plausible(const Entry& entry) {
   constexpr std::uint64_t kFramesInAWeek = 1000 * (kWeek / 1s);
-  return entry.from <= entry.to && entry.from >= date - kWeek && entry.to <= date + kWeek &&
+  return entry.from <= entry.to && entry.to < UtcTime{3 * kForever} && entry.to - entry.from <= 2 * kWeek &&
          entry.frames <= kFramesInAWeek && entry.holes.size() <= kMaxHoles && entry.spoiled >= 0s &&
          entry.spoiled <= kWeek && entry.severity <= Severity::kError;
 }
@@ -47,6 +49,15 @@ void shift(auto& counts) {
 }
 
 }  // namespace
+
+bool ClusterView::FarDays::admit(LocalTime now, UtcTime date, UtcTime time) {
+  const auto day = time.time_since_epoch() / 24h;
+  if (date <= UtcTime{} || std::chrono::abs(time - date) <= kWeek || std::ranges::count(days_, day) > 0) return true;
+  if (!new_days_.allow(now)) return false;
+  if (days_.size() == kAtOnce) days_.erase(days_.begin());
+  days_.push_back(day);
+  return true;
+}
 
 std::vector<NodeEntry> ClusterView::accept(LocalTime now, UtcTime date, NodeReport report) {
   const NodeId id = node_id(report.summary.name);
@@ -67,8 +78,8 @@ std::vector<NodeEntry> ClusterView::accept(LocalTime now, UtcTime date, NodeRepo
     if (!known.entries.allow(now)) return fresh;
     run.next_entry = number;
     if (entry.from <= UtcTime{}) entry.from = entry.to = date;
-    if (!is_plausible(entry, date > UtcTime{} ? date : entry.from) ||
-        (entry.describes_feed() && summary.role != Role::kSource)) {
+    if (!is_plausible(entry) || (entry.describes_feed() && summary.role != Role::kSource) ||
+        !known.far_days.admit(now, date, entry.from) || !known.far_days.admit(now, date, entry.to)) {
       continue;
     }
     take_entry(date, known, run.boot, entry);
@@ -239,6 +250,13 @@ void ClusterView::suspect(LocalTime now, const QuietChildren& quiet) {
     if (known.summary->role != Role::kEdge) servers.insert(known.summary->name);
   }
   suspect_below(now, std::move(servers));
+}
+
+void ClusterView::suspect_former_leader(LocalTime now, NodeId source) {
+  const auto found = nodes_.find(source);
+  if (found == nodes_.end() || found->second.suspicion) return;
+  found->second.suspicion = Suspicion{now};
+  found->second.ask_at = now + kTimeToFollow;
 }
 
 // Nobody is left to speak for the children of a server that is cut off with them. Those that can

@@ -33,6 +33,8 @@ class ClusterView {
   /// For the entries that have arrived from a run that accept() has seen.
   [[nodiscard]] std::optional<Receipt> receipt(NodeId node, std::uint32_t boot) const;
   void suspect(LocalTime now, const QuietChildren& quiet);
+  /// A leader has no parent to miss it, so losing the lead is the first sign of its death.
+  void suspect_former_leader(LocalTime now, NodeId source);
   /// Notes which nodes have fallen silent, and returns requests to those that are overdue. `self`
   /// is the node that asks.
   std::vector<Receipt> chase(LocalTime now, UtcTime date, NodeId self, const Exclusion& exclusion);
@@ -55,6 +57,18 @@ class ClusterView {
     LocalTime since;
     std::optional<LocalTime> first_asked_at;
   };
+  /// A new leader brings its own date, however wrong, while entries on the old one are still on
+  /// their way. So any date will do, but one node cannot fill the record's folder with days.
+  class FarDays {
+   public:
+    /// Whether an entry may bear `time` while the feed's date is `date`.
+    bool admit(LocalTime now, UtcTime date, UtcTime time);
+
+   private:
+    static constexpr int kAtOnce = 16;
+    std::vector<std::int64_t> days_;
+    RateLimit new_days_{1h, kAtOnce};
+  };
   struct Known {
     std::shared_ptr<const NodeSummary> summary;
     Standing standing = Standing::kAnswering;
@@ -73,6 +87,7 @@ class ClusterView {
     History history;
     /// Several times what the worst flood of gaps needs. The node repeats what is refused.
     RateLimit entries{20ms, 8192};
+    FarDays far_days;
   };
   struct Site {
     std::set<NodeId> hosts;

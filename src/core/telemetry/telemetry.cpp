@@ -66,6 +66,10 @@ void Telemetry::tick(LocalTime now) {
   record(now);
   update_own_view(now);
   tell_of_quiet_children(now);
+  if (const Certificate* leader = router_.leader()) {
+    const std::optional<NodeId> former = std::exchange(leader_, leader->id());
+    if (leading() && former && former != leader_) view_.suspect_former_leader(now, *former);
+  }
   if (now >= report_at_ || (urgent_reports_ > 0 && now - reported_at_ >= kShortestPause)) {
     send_report(now);
   }

@@ -97,6 +97,7 @@ class Telemetry : public NodeService {
   /// At a server: when each recent child was last being fed.
   std::map<NodeId, LocalTime> children_;
   /// At the leader: the other source, and when it was last heard.
+  std::optional<NodeId> leader_;
   NodeId standby_{};
   LocalTime standby_heard_at_ = kLongAgo;
 };

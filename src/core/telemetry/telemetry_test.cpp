@@ -72,7 +72,7 @@ class Cluster {
     for (const LocalTime end = now + span; now < end; now += kTick) {
       for (const auto& deliver : std::exchange(in_flight_, {})) deliver();
       for (auto& [id, member] : members_) {
-        member.status.date = UtcTime{1'800'000'000s + now.time_since_epoch()};
+        member.status.date = UtcTime{1'800'000'000s + now.time_since_epoch() + wrong_by};
         if (!member.cut_off) member.heard_at = now;
         member.telemetry->tick(now);
       }
@@ -81,6 +81,8 @@ class Cluster {
 
   Certificate leader{.name = "main"};
   std::string revoked;
+  /// The leader's date.
+  Duration wrong_by{};
   double hop_loss = 0;
   size_t bytes_a_hop = 0;
   LocalTime now{1h};
@@ -193,6 +195,42 @@ TEST_F(TelemetryTest, TheStandbyLosesNothingWhenItTakesOver) {
   EXPECT_EQ(backup.gaps_of("edge"), missed);
   EXPECT_EQ(view(backup, "main").standing, Standing::kSilent);
   EXPECT_TRUE(view(backup, "edge").answers());
+}
+
+TEST_F(TelemetryTest, EntriesOnTheOldDateOutlastALeaderWhoseDateIsWeeksOff) {
+  const auto& backup = cluster_.add("backup", Role::kSource);
+  cluster_.run(3s);
+  FrameNumber number = 0;
+  for (const Duration wrong_by : {0h, 21 * 24h, -400 * 24h, 0h}) {
+    cluster_.wrong_by = wrong_by;
+    cluster_.run(kTick);
+    for (int frame = 0; frame < 30; ++frame) {
+      edge_.telemetry->observe_frame(
+          {.number = number++, .capture_utc = *edge_.status.date, .traits = {.span = kTick}});
+      cluster_.run(kTick);
+    }
+  }
+  cluster_.run(5s);
+  for (const auto* record : {&std::as_const(edge_).record, &std::as_const(main_).record, &backup.record}) {
+    std::uint64_t played = 0;
+    for (const NodeEntry& named : *record) {
+      if (named.entry.kind == kPlayedEntry) played += named.entry.frames;
+    }
+    EXPECT_EQ(played, number);
+  }
+}
+
+TEST_F(TelemetryTest, ADeadLeaderIsKnownSoonAfterTheTakeoverAndALiveOneIsNotSilenced) {
+  auto& backup = cluster_.add("backup", Role::kSource);
+  cluster_.run(5s);
+  cluster_.leader.name = "backup";
+  cluster_.run(5s);
+  EXPECT_TRUE(incidents(backup).empty());
+  backup.cut_off = true;
+  cluster_.run(300ms);
+  cluster_.leader.name = "main";
+  cluster_.run(2200ms);
+  EXPECT_EQ(view(main_, "backup").standing, Standing::kSilent);
 }
 
 TEST_F(TelemetryTest, ARestartedEdgeIsNumberedAfresh) {
@@ -368,7 +406,12 @@ TEST_F(TelemetryTest, OneNodesFloodIsBoundedAndCannotSpeakForTheFeed) {
   EXPECT_EQ(main_.telemetry->snapshot(cluster_.now).sites.size(), 2U);
   EXPECT_LE(incidents(main_).size(), 2000U);
   EXPECT_LT(main_.record.size(), 8192U);
-  for (const NodeEntry& named : main_.record) ASSERT_EQ(named.entry.to, date);
+  std::set<UtcTime> far_days;
+  for (const NodeEntry& named : main_.record) {
+    ASSERT_NE(named.entry.kind, kOffAirEntry);
+    if (named.entry.to != date) far_days.insert(named.entry.to);
+  }
+  EXPECT_LE(far_days.size(), 16U);
 }
 
 TEST(Shorten, CutsBetweenCharacters) { EXPECT_EQ(shorten("São Paulo", 5), "S..."); }
