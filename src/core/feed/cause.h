@@ -19,6 +19,7 @@ enum class Cause : std::uint8_t {
   kShortened,
   kCutOff,
   kNotReceived,
+  kJoining,
   kUnlocked,
   kTooLate,
 };
@@ -43,6 +44,8 @@ constexpr std::string_view to_string(Cause cause) {
       return "cut off from the feed";
     case Cause::kNotReceived:
       return "not received in time";
+    case Cause::kJoining:
+      return "the edge was still joining";
     case Cause::kUnlocked:
       return "the clock is not locked";
     case Cause::kTooLate:

@@ -13,6 +13,8 @@ constexpr Duration kWriteTimePerByte = 2ns;
 constexpr Duration kCueAhead = 200ms;
 constexpr Duration kDryAfter = 60ms;
 constexpr Duration kSourceUnheard = 700ms;
+/// A new edge first looks for a supplier, and then asks for nothing that is nearly due.
+constexpr Duration kTimeToJoin = 2s;
 /// How far two sources' times for one picture can differ. Further apart, the input itself repeats.
 constexpr Duration kRepeatsWithin = 1s;
 
@@ -266,7 +268,9 @@ Cause Playout::why_missing(LocalTime now) const {
   // What went missing in an outage is only accounted for once it is over.
   if (is_stalled_by(kCutOff) || is_stalled_by(kSourceSilent))
     return std::get<Stalled>(state_).cause;
-  return clock_.locked(now) ? kNotReceived : kUnlocked;
+  if (!clock_.locked(now)) return kUnlocked;
+  const auto* starting = std::get_if<Starting>(&state_);
+  return starting != nullptr && now < starting->since + kTimeToJoin ? kJoining : kNotReceived;
 }
 
 std::optional<Cause> Playout::why_stalled(LocalTime now) const {

@@ -101,6 +101,14 @@ TEST_F(PlayoutTest, FramesLeaveInOrderAndEveryOtherNumberIsLoggedOnce) {
   EXPECT_EQ(playout.counters().missed, 3);
 }
 
+TEST_F(PlayoutTest, FramesThatANewEdgeNeverAskedForAreNotBlamedOnTheNetwork) {
+  for (const FrameNumber number : {10, 12}) add(number);
+  run_for(450ms);
+  EXPECT_THAT(told("gap"), ElementsAre("skipped frames 0 to 9: the edge was still joining",
+                                       "skipped frames 11 to 11: not received in time"));
+  EXPECT_EQ(playout.counters().missed, 1);
+}
+
 TEST_F(PlayoutTest, AFreezeSkipsFramesRatherThanPlayingThemLate) {
   for (FrameNumber number = 0; number < 8; ++number) add(number);
   run_for(205ms);
