@@ -44,6 +44,15 @@ bool Address::is_v4() const {
   return std::equal(kMappedPrefix.begin(), kMappedPrefix.end(), ip.begin());
 }
 
+bool Address::is_private() const {
+  if (!is_v4()) return (ip[0] & 0xfeU) == 0xfc || (ip[0] == 0xfe && (ip[1] & 0xc0U) == 0x80);
+  const unsigned first = ip[12];
+  const unsigned second = ip[13];
+  return first == 10 || first == 127 || (first == 100 && second / 64 == 1) ||
+         (first == 169 && second == 254) || (first == 172 && second / 16 == 1) ||
+         (first == 192 && second == 168);
+}
+
 std::string Address::to_string() const {
   if (is_v4()) return fmt::format("{}.{}.{}.{}:{}", ip[12], ip[13], ip[14], ip[15], port);
   std::array<char, INET6_ADDRSTRLEN> host{};

@@ -21,6 +21,8 @@ struct Address {
   static std::optional<Address> parse(std::string_view text);
 
   [[nodiscard]] bool is_v4() const;
+  /// Whether it means another host, or none, on each network that uses it.
+  [[nodiscard]] bool is_private() const;
   [[nodiscard]] std::string to_string() const;
 
   auto operator<=>(const Address&) const = default;

@@ -31,6 +31,12 @@ struct LineSettings {
   bool operator==(const LineSettings&) const = default;
 };
 
+/// A node behind NAT knows only its lines' private addresses. To a peer that reaches it from
+/// outside, at `reached_at`, those lead nowhere or to strangers.
+inline bool is_worth_trying(const Address& claimed, const Address& reached_at) {
+  return !claimed.is_private() || reached_at.is_private();
+}
+
 /// One of our lines, paired with one of a peer's.
 struct Path {
   NodeId peer{};

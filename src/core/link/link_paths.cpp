@@ -35,9 +35,8 @@ void Link::open_paths(LocalTime now) {
   if (peer.lines.count > 1) reply(*sending_, main_->id, encode(wire::MessageType::kAskAddresses));
   for (PathState& path : paths_) {
     if (works(path)) continue;
-    if (const std::optional<Address>& claimed = claimed_addresses.of_line[path.id.peer_line]) {
-      challenge(now, *sending_, path, *claimed);
-    }
+    const std::optional<Address>& claimed = claimed_addresses.of_line[path.id.peer_line];
+    if (claimed && is_worth_trying(*claimed, peer.address)) challenge(now, *sending_, path, *claimed);
     for (const PathState& other : paths_) {
       const std::optional<Address>& address = other.address.proved();
       if (address && other.id.peer_line == path.id.peer_line) {

@@ -14,6 +14,7 @@ constexpr Duration kSilence = 3s;
 /// of them, as behind a NAT. So the list stays the same when its messages move to another line.
 Router::Server with_lines(Router::Server server, std::vector<Address> lines) {
   if (lines.size() > kMaxLines) return server;
+  std::erase_if(lines, [&](const Address& line) { return !is_worth_trying(line, server.address); });
   if (std::ranges::count(lines, server.address) > 0) {
     server.address = lines.front();
     lines.erase(lines.begin());
