@@ -158,6 +158,10 @@ TEST_F(AsRunTest, EveryKindOfEditShows) {
     const FileMark mark = read_seal(file).value().written;
     write_seal(file, mark, mark, key);
   };
+  const auto remove_newest = [&] {
+    fs::remove(root_ / "one/2027-06-14.2.v2.jsonl");
+    fs::remove(root_ / "one/2027-06-14.2.v2.seal");
+  };
   const std::vector<std::function<void()>> edits{
       [&] { rewrite([](auto& text) { text[text.find("\"frames\":500") + 9] = '6'; }); },
       [&] { rewrite([](auto& text) { text.erase(0, text.find('\n') + 1); }); },
@@ -166,6 +170,11 @@ TEST_F(AsRunTest, EveryKindOfEditShows) {
       [&] { fs::remove(file); },
       [&] { fs::remove(seal_path(file)); },
       [&] { fs::remove(file) && fs::remove(seal_path(file)); },
+      remove_newest,
+      [&] {
+        remove_newest();
+        write("one", match());
+      },
       [&] {
         reseal(Authority{"final", digest_of(bytes_of("9"))}.admit(
             "main", Role::kSource, digest_of(bytes_of("2")), {}, kStart));

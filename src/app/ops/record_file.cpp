@@ -36,6 +36,21 @@ unsigned number_of(std::string_view name) {
   return number;
 }
 
+/// The file of the same day whose number is `step` higher.
+fs::path neighbour(const fs::path& path, int step) {
+  const std::string name = path.filename();
+  return numbered(path.parent_path(), name.substr(0, kDayLetters), number_of(name) + step);
+}
+
+/// Vouches for no more than the old seal did, and only if that was this node's.
+void mark_continued(const fs::path& path, const Credentials& signer) {
+  const std::optional<RecordSeal> seal = read_seal(path);
+  if (seal && seal->authority == signer.authority && seal->signer.name == signer.certificate.name &&
+      seal->signer.role == signer.certificate.role) {
+    write_seal(path, seal->written, seal->intended, signer, true);
+  }
+}
+
 /// A seal counts for its file, even if that is gone.
 std::set<fs::path> files_in(const fs::path& folder) {
   std::set<fs::path> files;
@@ -69,17 +84,18 @@ class FolderReader {
     const std::uintmax_t size = fs::exists(path) ? fs::file_size(path) : 0;
     const std::optional<RecordSeal> seal = read_seal(path);
     const bool agrees = read_lines(path, seal, seal && size <= seal->intended.length);
-    const std::string name = path.filename();
-    const unsigned number = number_of(name);
-    const fs::path before = numbered(path.parent_path(), name.substr(0, kDayLetters), number - 1);
+    const fs::path before = neighbour(path, -1);
+    const fs::path after = neighbour(path, 1);
     if (!seal) {
       edited(path, "its seal is missing or broken");
     } else if (!agrees) {
       edited(path, "it is not as " + seal->signer.name + " wrote it");
     } else if (authority_ && seal->authority != *authority_) {
       edited(path, "it was sealed with a key that your admitting key did not issue");
-    } else if (number > 1 && !fs::exists(seal_path(before))) {
+    } else if (number_of(path.filename().string()) > 1 && !fs::exists(seal_path(before))) {
       edited(before, "it has been removed");
+    } else if (seal->is_continued && !fs::exists(seal_path(after))) {
+      edited(after, "it has been removed");
     } else if (!authority_) {
       reading_.proof = std::max(reading_.proof, Proof::kUnchecked);
     }
@@ -167,6 +183,9 @@ RecordFiles::File& RecordFiles::file_for(const std::string& day) {
     const std::string name = path.filename();
     if (name.starts_with(day)) highest = std::max(highest, number_of(name));
   }
+  // The number of a file that has been removed is not used again.
+  const std::optional<RecordSeal> last = read_seal(numbered(folder_, day, highest));
+  if (last && last->is_continued) ++highest;
   return days_[day] = {numbered(folder_, day, highest + 1)};
 }
 
@@ -184,6 +203,7 @@ void RecordFiles::append(std::span<const NodeEntry> entries) {
     FileMark end = file.end;
     for (const std::string& line : lines) end.add_line(line);
     write_seal(file.path, file.end, end, signer_);
+    if (file.end.length == 0) mark_continued(neighbour(file.path, -1), signer_);
     write_durably(file.path, file.end.length, fmt::format("{}\n", fmt::join(lines, "\n")));
     file.end = end;
     write_seal(file.path, end, end, signer_);

@@ -21,14 +21,15 @@ struct StoredSeal {
   /// Kept as bytes, so that a certificate can gain fields.
   Bytes signer;
   PublicKey authority{};
+  bool is_continued = false;
   Signature signature{};
 
   [[nodiscard]] Bytes signed_part(const fs::path& file) const {
-    return encode(file.filename().string(), written, intended, signer, authority);
+    return encode(file.filename().string(), written, intended, signer, authority, is_continued);
   }
 
   static auto fields(auto& self) {
-    return std::tie(self.written, self.intended, self.signer, self.authority, self.signature);
+    return std::tie(self.written, self.intended, self.signer, self.authority, self.is_continued, self.signature);
   }
 };
 
@@ -56,8 +57,8 @@ void write_durably(const fs::path& path, std::uint64_t offset, std::string_view 
 }
 
 void write_seal(const fs::path& file, const FileMark& written, const FileMark& intended,
-                const Credentials& signer) {
-  StoredSeal seal{written, intended, encode(signer.certificate), signer.authority};
+                const Credentials& signer, bool is_continued) {
+  StoredSeal seal{written, intended, encode(signer.certificate), signer.authority, is_continued};
   seal.signature = signer.signing_key().sign(kPurpose, seal.signed_part(file));
   const fs::path draft = seal_path(file) += ".new";
   write_durably(draft, 0, text_of(encode(seal)));
@@ -77,7 +78,7 @@ std::optional<RecordSeal> read_seal(const fs::path& file) {
       !verify(signer->key, kPurpose, seal->signed_part(file), seal->signature)) {
     return std::nullopt;
   }
-  return RecordSeal{seal->written, seal->intended, *signer, seal->authority};
+  return RecordSeal{seal->written, seal->intended, *signer, seal->authority, seal->is_continued};
 }
 
 }  // namespace lockstep

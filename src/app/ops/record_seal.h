@@ -33,13 +33,15 @@ struct RecordSeal {
   Certificate signer;
   /// The admitting key that vouches for the signer.
   PublicKey authority{};
+  /// The day's next file has been begun, so its absence is an edit.
+  bool is_continued = false;
 };
 
 std::filesystem::path seal_path(const std::filesystem::path& file);
 
 /// Returns once it is on disk; throws std::system_error if it may not be.
 void write_seal(const std::filesystem::path& file, const FileMark& written,
-                const FileMark& intended, const Credentials& signer);
+                const FileMark& intended, const Credentials& signer, bool is_continued = false);
 
 /// Nothing if it is missing, was altered, or was made for a file of another name.
 std::optional<RecordSeal> read_seal(const std::filesystem::path& file);
