@@ -155,6 +155,7 @@ class ConfigReader {
     FeedConfig own = read_feed(top_, config_.credentials.certificate.feed, has_own, {});
     // Without an input of their own, they are the defaults of the named feeds.
     const FeedSettings defaults = has_own ? FeedSettings{} : own.settings;
+    own.settings.presumed = role_ == Role::kRelay;
     if (has_own) add_feed(std::move(own), top_.find("key", ""));
     if (!tables) return;
     for (const auto& [name, table] : tables->entries()) {
@@ -386,8 +387,9 @@ std::vector<std::string> keys_needing_restart(const Config& running, const Confi
     if (held == nullptr) continue;
     const std::string table =
         name == fresh.credentials.certificate.feed ? "" : "feeds." + name + ".";
-    compare(table + "input", held->inputs, feed.inputs);
-    compare(table + "latency", held->settings.latency, feed.settings.latency);
+    if (held->settings.encoder_delay != feed.settings.encoder_delay) {
+      compare(table + "latency", held->settings.latency, feed.settings.latency);
+    }
     compare(table + "encoder_delay", held->settings.encoder_delay, feed.settings.encoder_delay);
     compare(table + "packet_size", held->settings.packet_bytes, feed.settings.packet_bytes);
     compare(table + "standby", held->settings.standby, feed.settings.standby);

@@ -29,7 +29,8 @@ struct StoredSeal {
   }
 
   static auto fields(auto& self) {
-    return std::tie(self.written, self.intended, self.signer, self.authority, self.is_continued, self.signature);
+    return std::tie(self.written, self.intended, self.signer, self.authority, self.is_continued,
+                    self.signature);
   }
 };
 

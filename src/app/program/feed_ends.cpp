@@ -3,6 +3,14 @@
 #include "os/net/scheduling.h"
 
 namespace lockstep {
+namespace {
+
+template <class Result>
+bool is_done(const std::future<Result>& work) {
+  return work.wait_for(0s) == std::future_status::ready;
+}
+
+}  // namespace
 
 FeedEnds::FeedEnds(const Config& config, EventSink& log) : log_(log) {
   if (config.viewers) viewers_.emplace(*config.viewers);
@@ -19,11 +27,11 @@ void FeedEnds::add(const Config& config) {
     std::unique_ptr<Ends>& ends = feeds_[name];
     if (!ends) {
       ends = std::make_unique<Ends>(FeedEvents(log_, name));
-      if (config.role() == Role::kSource) ends->input.emplace(feed.inputs, ends->events);
       if (config.role() == Role::kEdge) {
         ends->destinations.emplace(ends->events, backup_ ? &*backup_ : nullptr);
       }
     }
+    ends->set_input(feed.inputs);
     if (!ends->destinations) continue;
     ends->destinations->set_outputs(feed.outputs);
     if (viewers_)
@@ -31,9 +39,23 @@ void FeedEnds::add(const Config& config) {
   }
 }
 
+void FeedEnds::Ends::set_input(const std::vector<StreamUrl>& fresh) {
+  if (fresh == legs) return;
+  if (std::exchange(legs, fresh).empty()) {
+    input = std::make_unique<Input>(legs, events);
+    return;
+  }
+  // The new legs may need the old ones' ports, and those may take a while to close.
+  next_input = std::async(std::launch::async, [this, fresh, old = std::move(input),
+                                               pending = std::move(next_input)]() mutable {
+    if (pending.valid()) old = pending.get();
+    old.reset();
+    return std::make_unique<Input>(fresh, events);
+  });
+}
+
 void FeedEnds::remove_all_but(const Config& config) {
-  closing_.remove_if(
-      [](const auto& done) { return done.wait_for(0s) == std::future_status::ready; });
+  closing_.remove_if(is_done<void>);
   for (auto& [name, ends] : feeds_) {
     if (config.find_feed(name) != nullptr) continue;
     closing_.push_back(
@@ -44,6 +66,7 @@ void FeedEnds::remove_all_but(const Config& config) {
 
 void FeedEnds::drain_inputs(LocalTime now, Host& host) {
   for (const auto& [name, ends] : feeds_) {
+    if (ends->next_input.valid() && is_done(ends->next_input)) ends->input = ends->next_input.get();
     if (ends->input) ends->input->drain(now, host.feed(name)->input());
   }
 }

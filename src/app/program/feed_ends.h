@@ -21,7 +21,7 @@ class FeedEnds {
   /// Throws std::runtime_error if the viewers' port is taken.
   FeedEnds(const Config& config, EventSink& log);
 
-  /// Sets up what is new in `config`, and gives an edge's feeds their new outputs and tokens.
+  /// Sets up what is new in `config`, and gives running feeds their new inputs, outputs and tokens.
   void add(const Config& config);
   /// Takes down the feeds that `config` lacks. The host must have closed them.
   void remove_all_but(const Config& config);
@@ -37,8 +37,13 @@ class FeedEnds {
  private:
   struct Ends {
     FeedEvents events;
-    std::optional<Input> input;
+    std::vector<StreamUrl> legs;
+    /// Null while another is taking its place.
+    std::unique_ptr<Input> input;
+    std::future<std::unique_ptr<Input>> next_input;
     std::optional<Destinations> destinations;
+
+    void set_input(const std::vector<StreamUrl>& fresh);
   };
 
   EventSink& log_;

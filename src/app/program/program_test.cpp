@@ -150,6 +150,51 @@ TEST_F(ProgramTest, PlaysReloadsAndStops) {
   }
 }
 
+TEST_F(ProgramTest, AReloadChangesARunningFeedsInputAndLatency) {
+  const fs::path file = configure_source();
+  const auto rewrite = [&](std::string_view input, std::string_view latency) {
+    std::ofstream(file) << fmt::format(
+        "key = 'source.key'\nrealtime = false\nlisten = '{}'\ninput = '{}'\nlatency = '{}'\n"
+        "status.listen = 0\n",
+        kLoopback, input, latency);
+  };
+  rewrite("file:no-such-clip.ts", "1200 ms");
+  Program source(file);
+  const std::string url = source.await("status_port", "url");
+  Decoder decoder;
+  Program edge(
+      configure("edge", Role::kEdge,
+                joining(source.await("started", "listen")) + "outputs = '" + decoder.url() + "'"));
+  EXPECT_EQ(edge.await("stall", "cause"), "no input at the source");
+
+  rewrite("file:clip.ts?loop=1", "700 ms");
+  source.signal(SIGHUP);
+  EXPECT_TRUE(decoder.is_fed());
+  EXPECT_EQ(std::system(
+                fmt::format("curl -s {}status.json | grep -q '\"latency_ms\": *700'", url).c_str()),
+            0);
+
+  // An input that is delivering is replaced too.
+  rewrite("file:no-such-clip.ts", "700 ms");
+  source.signal(SIGHUP);
+  EXPECT_EQ(edge.await("stall", "cause"), "no input at the source");
+}
+
+TEST_F(ProgramTest, ARelayThatListsNoFeedsIsHealthyInASetOfNamedFeeds) {
+  const fs::path file = configure(
+      "source", Role::kSource,
+      fmt::format("listen = '{}'\nfeeds.final.input = 'file:no-such-clip.ts'", kLoopback));
+  save_credentials(folder.path() / "source.key",
+                   authority.admit_source("source", std::vector<std::string>{"final"},
+                                          random_seed(), utc_now(), utc_now() + 2400h));
+  Program source(file);
+  Program relay(configure("relay", Role::kRelay, joining(source.await("started", "listen"))));
+  const std::string url = relay.await("status_port", "url");
+  EXPECT_TRUE(eventually([&] {
+    return std::system(fmt::format("curl -sf {}health | grep -q idle", url).c_str()) == 0;
+  }));
+}
+
 TEST_F(ProgramTest, AnEdgesOnlyFeedAlsoAnswersUrlsThatNameNone) {
   lab::Loopback loopback;
   const Address site = loopback.next_host();

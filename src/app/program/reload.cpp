@@ -51,7 +51,7 @@ void Runtime::apply(const Config& fresh, const Reply& reply) {
     report({.severity = Severity::kWarning, .name = "restart_needed", .message = remark});
     remark = "Reloaded, but " + remark + ".\n";
   }
-  // A feed that stays keeps the settings that it was opened with.
+  // What only a restart changes stays as the feed was opened with.
   std::vector<FeedConfig> running = fresh.feeds;
   for (FeedConfig& feed : running) {
     if (const FeedConfig* kept = config_.find_feed(feed.settings.name)) feed = *kept;

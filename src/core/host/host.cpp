@@ -57,6 +57,7 @@ class Host::State final : LinkListener, EventSink {
 
   void advance(LocalTime now);
   void tick(LocalTime now);
+  void drop_presumed_feed(LocalTime now);
   void share_rates(LocalTime now);
   void obey_controls();
   /// The addresses in its file, and those that it remembers.
@@ -351,6 +352,7 @@ void Host::State::tick(LocalTime now) {
     if (is_listed(name)) feed->wanted_at = now;
   }
   if (latest) links_.set_date(now, *latest);
+  if (latest || !peer_feeds_.published().empty()) drop_presumed_feed(now);
   close_if(now, [&](const OpenFeed& feed) { return now >= feed.wanted_at + kKeptUnwanted; });
 
   dates_.forget_old(now);
@@ -366,6 +368,18 @@ void Host::State::tick(LocalTime now) {
   // Each open feed does this for itself.
   if (!feeds_.empty()) return;
   for (const Address& address : contacts()) links_.dial(now, address, Urgency::kBackground);
+}
+
+// Called once some feed is known to have a source. If the presumed one turns up after all, it is
+// drawn on demand like the others.
+void Host::State::drop_presumed_feed(LocalTime now) {
+  const auto presumed = std::ranges::find(listed_, true, &FeedSettings::presumed);
+  const OpenFeed* open_feed = presumed != listed_.end() ? find(presumed->name) : nullptr;
+  if (open_feed == nullptr || open_feed->node.signed_date(now) ||
+      peer_feeds_.has_publisher(presumed->name))
+    return;
+  listed_.erase(presumed);
+  close_if(now, [&](const OpenFeed& feed) { return &feed == open_feed; });
 }
 
 void Host::State::share_rates(LocalTime now) {
@@ -426,7 +440,11 @@ void Host::set_feeds(LocalTime now, std::vector<FeedSettings> feeds) {
   });
   if (state.role() == Role::kEdge) return state.follow_rights(now);
   for (const FeedSettings& feed : state.listed_) {
-    if (state.find(feed.name) == nullptr) state.open(now, feed);
+    if (OpenFeed* running = state.find(feed.name)) {
+      running->node.set_latency(feed);
+    } else {
+      state.open(now, feed);
+    }
   }
 }
 

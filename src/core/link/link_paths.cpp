@@ -36,7 +36,8 @@ void Link::open_paths(LocalTime now) {
   for (PathState& path : paths_) {
     if (works(path)) continue;
     const std::optional<Address>& claimed = claimed_addresses.of_line[path.id.peer_line];
-    if (claimed && is_worth_trying(*claimed, peer.address)) challenge(now, *sending_, path, *claimed);
+    if (claimed && is_worth_trying(*claimed, peer.address))
+      challenge(now, *sending_, path, *claimed);
     for (const PathState& other : paths_) {
       const std::optional<Address>& address = other.address.proved();
       if (address && other.id.peer_line == path.id.peer_line) {

@@ -222,8 +222,9 @@ TEST_F(PathsTest, AnAddressThatIsOnlyClaimedGetsNothingButRareChallenges) {
 }
 
 TEST_F(PathsTest, APeerOutsideANatDoesNotTryThePrivateAddressesBehindIt) {
-  relay.emplace(network, test_credentials("relay", Role::kRelay), Address::parse("203.0.113.7:7000"),
-                Presence::kMember, std::vector<LineSettings>(2));
+  relay.emplace(network, test_credentials("relay", Role::kRelay),
+                Address::parse("203.0.113.7:7000"), Presence::kMember,
+                std::vector<LineSettings>(2));
   edge.emplace(network, test_credentials("edge", Role::kEdge));
   edge->dialling = {relay->address};
   std::set<Address> tried;
@@ -231,7 +232,8 @@ TEST_F(PathsTest, APeerOutsideANatDoesNotTryThePrivateAddressesBehindIt) {
     if (datagram.from == edge->address) tried.insert(datagram.to);
     return true;
   };
-  for (const auto* text : {"10.1.2.3:7000", "100.127.0.1:7000", "172.31.0.1:7000", "192.168.1.2:7000", "[fd00::1]:7000"}) {
+  for (const auto* text : {"10.1.2.3:7000", "100.127.0.1:7000", "172.31.0.1:7000",
+                           "192.168.1.2:7000", "[fd00::1]:7000"}) {
     relay->links.set_line_address(1, Address::parse(text));
     network.run_for(10s);
   }

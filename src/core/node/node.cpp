@@ -368,6 +368,10 @@ void Node::recall(const FeedRecord& record) {
   if (state_->source_) state_->source_->recall(record);
 }
 
+void Node::set_latency(const FeedSettings& feed) {
+  if (state_->source_) state_->source_->set_latency(feed.latency, feed.encoder_delay);
+}
+
 InputSink& Node::input() { return state_->source_.value().input(); }
 
 void Node::advance(LocalTime now) { state_->advance(now); }

@@ -77,6 +77,8 @@ class Node final : public LinkListener {
   void set_join(std::vector<Address> addresses);
   /// Likewise, where others reach this relay or source.
   void set_public_address(const Address& address);
+  /// Takes up a source's changed `latency`.
+  void set_latency(const FeedSettings& feed);
   void set_policy(const Policy& policy);
   /// Tells a source of a relay, which may not have the feed open.
   void list_relay(LocalTime now, const Peer& relay, const Announcement& announcement);

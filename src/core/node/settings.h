@@ -32,6 +32,8 @@ struct FeedSettings {
   std::string name;
   /// A relay has it open only because it was asked for it.
   bool on_demand = false;
+  /// A relay's file lists no feeds, so it takes the set to have one of its own name.
+  bool presumed = false;
 
   // Only a source reads the rest.
   Duration latency = 1200ms;

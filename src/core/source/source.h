@@ -25,6 +25,11 @@ class Source : EventSink {
   [[nodiscard]] bool has_hidden_input_loss(LocalTime now) const;
 
   void handle_date(LocalTime now, UtcTime date) { publisher_.handle_date(now, date); }
+  /// A latency that goes with another `encoder_delay` may be too short for ours, so it waits for a
+  /// restart with that.
+  void set_latency(Duration latency, Duration encoder_delay) {
+    if (encoder_delay == settings_.encoder_delay) settings_.latency = latency;
+  }
   /// The newest record that this source held before it restarted.
   void recall(const FeedRecord& record) { recalled_ = record; }
   /// A verified frame that came from upstream.

@@ -31,9 +31,10 @@ constexpr Duration kTimeToFollow = 1500ms;
 /// Keeps an entry, which starts after 1970, from overflowing a sum.
 bool is_plausible(const Entry& entry) {
   constexpr std::uint64_t kFramesInAWeek = 1000 * (kWeek / 1s);
-  return entry.from <= entry.to && entry.to < UtcTime{3 * kForever} && entry.to - entry.from <= 2 * kWeek &&
-         entry.frames <= kFramesInAWeek && entry.holes.size() <= kMaxHoles && entry.spoiled >= 0s &&
-         entry.spoiled <= kWeek && entry.severity <= Severity::kError;
+  return entry.from <= entry.to && entry.to < UtcTime{3 * kForever} &&
+         entry.to - entry.from <= 2 * kWeek && entry.frames <= kFramesInAWeek &&
+         entry.holes.size() <= kMaxHoles && entry.spoiled >= 0s && entry.spoiled <= kWeek &&
+         entry.severity <= Severity::kError;
 }
 
 Standing standing_by_own_word(const NodeSummary& summary) {
@@ -52,7 +53,9 @@ void shift(auto& counts) {
 
 bool ClusterView::FarDays::admit(LocalTime now, UtcTime date, UtcTime time) {
   const auto day = time.time_since_epoch() / 24h;
-  if (date <= UtcTime{} || std::chrono::abs(time - date) <= kWeek || std::ranges::count(days_, day) > 0) return true;
+  if (date <= UtcTime{} || std::chrono::abs(time - date) <= kWeek ||
+      std::ranges::count(days_, day) > 0)
+    return true;
   if (!new_days_.allow(now)) return false;
   if (days_.size() == kAtOnce) days_.erase(days_.begin());
   days_.push_back(day);
@@ -79,7 +82,8 @@ std::vector<NodeEntry> ClusterView::accept(LocalTime now, UtcTime date, NodeRepo
     run.next_entry = number;
     if (entry.from <= UtcTime{}) entry.from = entry.to = date;
     if (!is_plausible(entry) || (entry.describes_feed() && summary.role != Role::kSource) ||
-        !known.far_days.admit(now, date, entry.from) || !known.far_days.admit(now, date, entry.to)) {
+        !known.far_days.admit(now, date, entry.from) ||
+        !known.far_days.admit(now, date, entry.to)) {
       continue;
     }
     take_entry(date, known, run.boot, entry);

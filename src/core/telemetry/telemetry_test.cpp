@@ -211,7 +211,8 @@ TEST_F(TelemetryTest, EntriesOnTheOldDateOutlastALeaderWhoseDateIsWeeksOff) {
     }
   }
   cluster_.run(5s);
-  for (const auto* record : {&std::as_const(edge_).record, &std::as_const(main_).record, &backup.record}) {
+  for (const auto* record :
+       {&std::as_const(edge_).record, &std::as_const(main_).record, &backup.record}) {
     std::uint64_t played = 0;
     for (const NodeEntry& named : *record) {
       if (named.entry.kind == kPlayedEntry) played += named.entry.frames;
