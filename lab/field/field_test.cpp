@@ -26,7 +26,14 @@ class RecordsTest : public testing::Test {
     double drift_ppm = 0;
     Duration delay = 1200ms;
     TrueTime dies = kEndOfTime;
+    /// It outputs nothing that is sent in the second from then on.
+    TrueTime dark = kEndOfTime;
+    /// The frame that is sent then leaves 20 ms late.
+    TrueTime slow = kEndOfTime;
   };
+
+  explicit RecordsTest(const std::vector<std::string>& changes = {})
+      : world(parse_scenario(kScenario, "test", changes)) {}
 
   void record(NodeIndex node, const Host& host) {
     const TrueClock clock{LocalTime{node * 1h}, UtcTime{1'000'000h / 2}};
@@ -42,15 +49,17 @@ class RecordsTest : public testing::Test {
       // Most exchanges are slow, and lopsided.
       const Duration queue = number % 10 == 0 ? 0ms : 20ms;
       writer.add(TimeSample{clock.local(own(now)), clock.date(now) + (queue / 2), 400us + queue});
-      const TrueTime seen = own(node == 0 ? now : now + host.delay);
+      const TrueTime seen =
+          own(node == 0 ? now : now + host.delay + (now == host.slow ? 20ms : 0ms));
       const Sighting frame{seen, seen, number, number, 1000, true};
       if (node == 0) writer.add(SentFrame{frame});
-      if (node >= world.first_edge()) writer.add(frame);
+      const bool is_dark = now >= host.dark && now - host.dark < 1s;
+      if (node >= world.first_edge() && !is_dark) writer.add(frame);
     }
     writer.flush();
   }
 
-  const World world{parse_scenario(kScenario, "test")};
+  const World world;
   WorkFolder folder;
   std::vector<std::filesystem::path> files;
 };
@@ -83,6 +92,35 @@ TEST_F(RecordsTest, AMissingOrForeignRecordIsRefused) {
               testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("a-edge-1")));
   std::ofstream(files[0]) << "something else";
   EXPECT_THROW(read_record(files[0]), std::runtime_error);
+}
+
+/// Nodes 2 and 4 are one site, and 3 and 5 the other, which is cut off for a second.
+class TwinRecordsTest : public RecordsTest {
+ protected:
+  TwinRecordsTest()
+      : RecordsTest(
+            {"region.a.twins=true", R"(fault=[{at_s=6,do="cut",node="a-*-1",peer="*",for_s=1}])"}) {
+    for (const NodeIndex node : {0, 1}) record(node, {});
+  }
+};
+
+TEST_F(TwinRecordsTest, ASiteMissesOnlyWhatBothHostsOweAndMiss) {
+  record(2, {.dark = at_second(1)});
+  record(4, {.dark = at_second(1.9)});
+  for (const NodeIndex node : {3, 5}) record(node, {.dark = at_second(6)});
+  const Report report = judge_records(world, files);
+  EXPECT_EQ(report.missed, 5);
+  EXPECT_EQ(report.not_played, 55);
+  EXPECT_EQ(report.hosts.value_or(HostFigures{}).missed, 100);
+}
+
+TEST_F(TwinRecordsTest, AFrameIsLateAtASiteOnlyIfBothCopiesAre) {
+  record(2, {.slow = at_second(1)});
+  record(4, {.slow = at_second(2)});
+  for (const NodeIndex node : {3, 5}) record(node, {.slow = at_second(3)});
+  const Report report = judge_records(world, files);
+  EXPECT_EQ(report.extras.at("sites_frames_late"), 1);
+  EXPECT_NEAR(report.extras.at("sites_skew_max_ms"), 20, 0.02);
 }
 
 TEST(TimeProbeTest, ReadsTheReferenceToWithinHalfTheRoundTrip) {

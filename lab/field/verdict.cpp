@@ -9,6 +9,7 @@
 #include "lab/check/checker.h"
 #include "lab/field/agent.h"
 #include "lab/field/field_record.h"
+#include "lab/field/site_timing.h"
 
 namespace lockstep::lab {
 namespace {
@@ -28,6 +29,12 @@ Duration correct_times(FieldRecord& record) {
   for (Sighting& frame : record.output) correct_frame(frame);
   for (LoggedLine& line : record.lines) correct(line.when);
   return map.error_bound();
+}
+
+/// No record shows these, so whoever runs the network is trusted to make them on time.
+bool is_scheduled_cut(const Fault& fault) {
+  return fault.node != kBusiestRelay &&
+         (fault.kind == FaultKind::kCut || fault.kind == FaultKind::kIsolate);
 }
 
 class Judge {
@@ -51,12 +58,13 @@ class Judge {
   Report report() {
     tell_of_sending();
     for (const Fault& fault : world_.faults()) {
-      if (is_agents_fault(fault)) checker_.fault(fault);
+      if (is_agents_fault(fault) || is_scheduled_cut(fault)) checker_.fault(fault);
     }
     for (NodeIndex node = 0; node < world_.size(); ++node) tell_of_node(node);
     Report report = checker_.report();
     std::ranges::copy(crashes_, std::back_inserter(report.breaches));
     for (const Stalls& stalls : stalls_) add_stalls(stalls, report);
+    if (report.hosts) sites_.add_figures(report);
     std::ranges::sort(error_bounds_);
     report.extras["true_time_median_error_bound_ms"] =
         to_ms(error_bounds_[error_bounds_.size() / 2]);
@@ -78,7 +86,9 @@ class Judge {
                              [](const auto& item) { return item.first.frame.first_byte; });
     std::set<std::uint64_t> told;
     for (const auto& [sent, encoder] : frames) {
-      if (told.insert(sent.frame.hash).second) checker_.frame_sent(sent.frame, sent.slack, encoder);
+      if (!told.insert(sent.frame.hash).second) continue;
+      checker_.frame_sent(sent.frame, sent.slack, encoder);
+      sites_.frame_sent(sent.frame);
     }
   }
 
@@ -102,7 +112,11 @@ class Judge {
   }
 
   void tell_of_life(NodeIndex node, const FieldRecord& life) {
-    for (const Sighting& frame : life.output) checker_.frame_output(node, frame);
+    const NodeIndex site = std::min(node, world_.nodes()[node].twin.value_or(node));
+    for (const Sighting& frame : life.output) {
+      checker_.frame_output(node, frame);
+      sites_.frame_output(site, frame);
+    }
     for (const LoggedLine& line : life.lines) {
       if (const auto parsed = LogLine::parse(line.text)) checker_.logged(node, line.when, *parsed);
       if (log_.is_open())
@@ -128,6 +142,7 @@ class Judge {
 
   const World& world_;
   Checker checker_;
+  SiteTiming sites_;
   std::ofstream log_;
   std::optional<UtcTime> zero_;
   std::vector<std::vector<FieldRecord>> lives_;

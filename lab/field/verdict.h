@@ -9,7 +9,8 @@ namespace lockstep::lab {
 
 /// Has the checker judge a run on real machines from their records, which may come in any order.
 /// A record that stops early counts as the death of its machine, until that machine's next record.
-/// Throws if a node has none. `log` gets every node's lines on true time, unless it is empty.
+/// The scenario's `cut` and `isolate` faults are taken to have happened at their times.
+/// Throws if a node has no record. `log` gets every node's lines on true time, unless it is empty.
 Report judge_records(const World& world, const std::vector<std::filesystem::path>& files,
                      const std::filesystem::path& log = {});
 
