@@ -85,7 +85,7 @@ AVX off.
 - A libsrt listener on `0.0.0.0` answers from the address that the route picks, and a caller of any other hears
   nothing. A listener for each address would mend it, at two threads each and a watch for new addresses.
 - Addresses have no IPv6 zone, so a peer cannot be link-local.
-- HLS and HTTP rules that we do not follow are in docs/viewers.md. A signed date can also step back when the source's
+- HLS and HTTP rules that we do not follow are in docs/viewers.md and docs/limits.md. A signed date can also step back when the source's
   host is set right, which makes a playlist's dates overlap.
 
 ## The package

@@ -1,0 +1,28 @@
+# What the manual leaves out
+
+At `f25bca8` the pages in docs/ ran to 27,000 words by `wc -w`, and a buyer found them hard going. Each page was then rewritten by itself,
+as its subject changed. That left 27,400 words: new features filled what was saved, and many facts were on three pages.
+
+So the pages are now ordered by the reader's task, and a fact has one home. A page keeps what a user must decide, type or interpret.
+Timers inside the protocol stay in the headers that use them, where they cannot go stale: the old architecture and protocol pages
+still described messages that no longer existed. The lab's keys, about 1,500 words, were moved to `lab/README.md` and not cut.
+The log's table lists the events that scripts use; the others explain themselves in their `message`.
+
+These finer limits still hold, and were too rare to spend a reader's time on.
+
+| part | limit |
+| --- | --- |
+| input | One whole picture in 184 ends without stuffing by chance. With no PES length it is skipped if the stream stops right after it |
+| | A pipe that runs 2 s ahead of its time stamps is held to their pace. After a freeze of over a second, frames that waited in a pipe or RIST are skipped |
+| | After an encoder pauses for over 250 ms, the tables that follow go out as a frame of their own |
+| | Without `burst_bits`, ffmpeg's paced UDP falls further and further behind |
+| two sources | Raw UDP can hide a loss of audio or null packets until it is too late for the other source to fill it |
+| | If the source changes inside an encoder's burst, pictures captured within 8 ms may be skipped with no gap |
+| | A standby drifts from the leader's capture times to its own by 1 ms a second |
+| | If every node restarts with an empty disk while one edge is cut off, two timelines meet, and the newer one's edges have a gap of about 4 s |
+| outputs | In paced RTP a PCR may be early by up to one datagram. Continuity counters are not rewritten across a gap |
+| viewers | A client is closed after 5 s without a whole request, 20 s without taking a response, or 75 s idle. A request may have 16 KiB |
+| controls | A relay with an empty disk learns about 200 records a second, and gets no feed until it has them all |
+| | Of two controls that bear on one feed, the later holds |
+| status | A cut-off edge keeps 4,096 entries for the sources. A source keeps 2,000 episodes for a node (200 at 1,000 nodes), and a silent node for 12 hours |
+| clocks | No node has over a third of the say in another's clock, or a fifth in a region's, except the source, a relay of its own region, and its only link |
