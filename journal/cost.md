@@ -1,5 +1,7 @@
 # What a relay and an edge cost
 
+What followed is in [cost-of-a-crowd.md](cost-of-a-crowd.md).
+
 **Problem.** With encryption on, a relay with 60 edges should take a quarter of libsrt's CPU (a third with
 a paced encoder) and hold a packet for under 5 ms, and one core should feed 400 edges. The baseline
 (0d1e3af) already had `sendmmsg` and segmentation offload, and took 0.36 of libsrt's.

@@ -1,0 +1,72 @@
+# What a relay costs when it gathers by slack
+
+**Problem.** [cost.md](cost.md) left a relay with 60 edges at 0.29 of libsrt's CPU, held there by a limit of
+5 ms in the relay. That limit is gone, and a child now says how long it can wait. The targets were a sixth of
+libsrt, 1,000 edges on one core at 3% loss, and four feeds at an edge for half of four `srt-live-transmit`s.
+Only the last is met.
+
+Figures are from `bench-cost --input bursty --seconds 6` on an idle 32-vCPU EPYC virtual machine, over
+loopback, in percent of a core: the range of three runs. Profiles are from a busy shared machine.
+
+## Result
+f25bca8 and da76824, alternately.
+
+| | source | relay | edge | MB at source, relay, edge |
+| --- | --- | --- | --- | --- |
+| 8 Mbps, 60 edges, before | 5.1 to 5.7 | 18.1 to 20.1 | 3.1 to 3.5 | 23, 21, 20 |
+| after | 6.3 to 6.9 | 11.6 to 12.2 | 3.1 to 3.2 | 25, 23, 22 |
+| libsrt, beside those | 2.3 to 2.5 | 63.5 to 66.0 | 5.1 to 5.3 | 10, 86, 10 |
+| 1 Mbps, 60 edges, before | 4.4 to 4.8 | 10.2 to 11.3 | 2.5 to 2.9 | 17, 17, 16 |
+| after | 5.6 to 5.9 | 6.3 to 6.9 | 2.8 to 2.9 | 19, 18, 18 |
+| 120 Mbps, 4 edges, before | 7.4 to 7.7 | 13.5 to 14.3 | 5.0 to 5.4 | 108, 62, 79 |
+| after | 9.9 to 10.1 | 16.3 to 16.8 | 5.9 to 6.1 | 110, 62, 79 |
+| four feeds of 8 Mbps, 4 edges, after | 10.0 to 10.5 | 7.9 to 8.0 | 6.6 to 6.9 | 42, 29, 34 |
+
+The relay takes 0.18 of libsrt's CPU. An edge with four feeds takes 0.33 of four times libsrt's with one.
+The source costs a fifth more, and at 120 Mbps every role costs a sixth to a third more. Neither has been
+explained.
+
+## Sixty edges
+Gathering alone gave 12.5 to 14.5 (0d520dd), and a flat profile: half in the kernel, a twelfth in AES. 57ff976
+made four changes, which were timed only together. They gave 12.6 to 15.0 in a noisier batch, so the gain is
+within the noise between batches.
+
+- Turns of sending had drifted against the 10 ms tick, and the relay woke 266 times a second. Turns for
+  children with slack now share its grid. We first put all children on a grid. One simulated world then lost
+  five frames, perhaps by chance, and those without slack got their exact timers back (da76824).
+- A frame's short last symbol ends a run of segments, so these made as many sends as the feed itself. In
+  falling size they leave in pairs. Padding them would save those sends too, but by our estimate costs 2% more
+  bandwidth for 1% of a core. It was not built.
+- An edge's right was checked for every packet.
+- `std::ranges::copy` had become a loop of 16 bytes a step.
+
+In 80 simulated `mixed` worlds, 46 frames were missed with these changes and those below, and 96 without.
+
+## A thousand edges
+Stand-ins run the real core in the benchmark's own process, with 3% loss each way and no delay. Eight real
+edges behind the emulator check the frames.
+
+| edges | | relay | missed of 360, at the worst real edge |
+| --- | --- | --- | --- |
+| 1,000 | 0d520dd | 56 to 95 | 360 |
+| 1,000 | spaced messages, sending threads | 135 at first, then 95 | 343 to 352 |
+| 1,000 | spaced messages, one thread | 95 | 334 to 350 |
+| 800 | da76824 | 95 | 175 to 177 |
+| 600 | da76824 | 89 to 94 | 0, 47 and 87 |
+
+We expected walks over all children to be the trouble. They are about 3% of the profile. A child costs about
+0.13% of a core: 45% in the kernel, 12% in AES, and most of the rest in cache misses on its own state.
+
+What breaks a relay is that falling behind makes more work:
+
+- Every child that is short of the feed asked every 8 to 18 ms, and hearing them took most of the core. A
+  server now spaces each child's messages by 45 us for every child that it has (57ff976), and reads for up to
+  100 ms between turns (1fd325b). With 450 children it came through a stop of 300 ms (one run, on the busy
+  machine).
+- Symbols that are not acknowledged in time get parity, which is computed for each child. In overload,
+  repairs were a sixth of the packets, and computing parity a fifth of the profile. **This is not mended**, so
+  a relay that is past its core fails all of its children together. It should count its core as it counts its
+  uplink, and keep the members that fit.
+
+The sending threads bought nothing here, since the loop's own work is the limit, and were removed (45db462).
+They were not tried again with a fast feed and 60 edges.
