@@ -26,6 +26,16 @@ bool is_useless(const Stream::Slot& slot, const Service& service, FeedTime now) 
   return slot.deadline() < now + service.terms.useless_lead;
 }
 
+size_t rows_for(size_t members, bool is_last, const Service& service) {
+  const double measured = (service.terms.loss_percent / 100.0) + kLossMargin;
+  const bool is_for_burst = is_last || service.terms.reserve_is_firm;
+  const double loss = std::clamp(measured, is_for_burst ? kBurstLoss : 0, kWorstLoss);
+  const double risk = !is_for_burst                              ? kRiskInFirstDropout
+                      : is_last && !service.terms.stripe.empty() ? kRiskInBurst
+                                                                 : kRiskAfterFailure;
+  return parity_rows_needed(members, loss, risk);
+}
+
 double most_rows_saved(const Stream& stream) {
   const double bytes = kSecondsSaved * stream.record().beacon.body.bits_per_second / 8;
   return std::max(kLeastRowsSaved, bytes / static_cast<double>(stream.symbol_bytes()));
@@ -189,15 +199,8 @@ void StreamSender::plan_guard(const Stream& stream, const Service& service, Feed
     members.push_back(seq);
   }
 
-  const bool is_last = first.stage == Stage::kGuarded;
-  const double measured = (service.terms.loss_percent / 100.0) + kLossMargin;
-  const bool is_for_burst = is_last || service.terms.reserve_is_firm;
-  const double loss = std::clamp(measured, is_for_burst ? kBurstLoss : 0, kWorstLoss);
-  const double risk = !is_for_burst                              ? kRiskInFirstDropout
-                      : is_last && !service.terms.stripe.empty() ? kRiskInBurst
-                                                                 : kRiskAfterFailure;
-  guard_.rows_left =
-      std::min(parity_rows_needed(members.size(), loss, risk), static_cast<size_t>(rows_earned_));
+  guard_.rows_left = std::min(rows_for(members.size(), first.stage == Stage::kGuarded, service),
+                              static_cast<size_t>(rows_earned_));
   rows_earned_ -= static_cast<double>(guard_.rows_left);
   for (const Seq seq : members) {
     sent_[seq].stage = first.stage;
