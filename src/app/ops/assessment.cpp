@@ -117,7 +117,15 @@ std::vector<Finding> judge(const NodeView& node, const NodeStatus& own) {
   return findings;
 }
 
-/// Only for a site of several hosts. A lone host's alarms are its site's.
+/// Starting is no fault in a host, but its site's viewers see it if they had a picture before.
+bool is_starting_again(const SiteView& site, const ClusterSnapshot& cluster) {
+  return site.history.is_ongoing(kDarkEpisode) && std::ranges::any_of(site.hosts, [&](size_t host) {
+    const NodeView& node = cluster.nodes[host];
+    return node.answers() && node.summary->state == NodeState::kStarting;
+  });
+}
+
+/// Mostly for a site of several hosts, since a lone host's alarms are its site's.
 std::vector<Finding> judge(const SiteView& site, HostCount hosts) {
   std::vector<Finding> findings;
   if (hosts.delivering == 0) {
@@ -184,7 +192,7 @@ std::vector<Alarm> gather_alarms(const Snapshot& snapshot) {
   std::vector<bool> is_covered(cluster.nodes.size());
   for (const SiteView& site : cluster.sites) {
     const HostCount hosts = count_hosts(site, cluster);
-    if (hosts.expected < 2 || !is_on_air || is_cut_off) continue;
+    if (!is_on_air || is_cut_off || (hosts.expected < 2 && !is_starting_again(site, cluster))) continue;
     for (const Finding& finding : judge(site, hosts)) alarms.add(site, cluster, finding);
     for (const size_t host : site.hosts) is_covered[host] = hosts.delivering > 0;
   }

@@ -106,6 +106,15 @@ TEST(Assessment, AHostsFaultIsAWarningUntilItsSiteIsDark) {
               HasSubstr(R"(lockstep_delivery_hosts_delivering{feed="final",site="oslo"} 0)"));
 }
 
+TEST(Assessment, ASiteIsDarkWhileItsOnlyEdgeStartsAgainButNotTheFirstTime) {
+  Snapshot snapshot = healthy_cluster(1, 2);
+  change(snapshot, "edge-0", [](NodeSummary& edge) { edge.state = NodeState::kStarting; });
+  EXPECT_LT(assess(snapshot).severity, Severity::kError);
+  snapshot.cluster.sites.at(0).history.add({std::string(kDarkEpisode), kTestDate, kTestDate}, 10);
+  EXPECT_EQ(assess(snapshot).severity, Severity::kError);
+  EXPECT_EQ(alarms_of(snapshot).at(0), "edge-0 is dark: none of its hosts delivers");
+}
+
 TEST(Assessment, ANodeThatWasSentAwayIsNoFault) {
   Snapshot snapshot = healthy_cluster(1, 4);
   change(snapshot, "edge-0").standing = Standing::kRevoked;

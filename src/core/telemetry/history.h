@@ -37,6 +37,11 @@ class History {
   void end(std::string_view kind, UtcTime date);
 
   [[nodiscard]] const Episodes& episodes() const { return episodes_; }
+  /// Whether an outage of this kind has begun and not ended.
+  [[nodiscard]] bool is_ongoing(std::string_view kind) const {
+    const Episode* newest = find(kind);
+    return newest != nullptr && newest->ongoing;
+  }
   /// Stalls and silences, including those that the list has forgotten. One cause may bring both,
   /// and they then count as one.
   [[nodiscard]] std::uint32_t outages() const { return outages_; }
