@@ -39,6 +39,8 @@ class SourceHost final : public test::LinkHost, InputSink {
   Bytes output;
   size_t told_lost = 0;
   Duration longest_wait{};
+  /// By how much a datagram was dated before its time on this source's own input.
+  Duration most_early{};
   Splicer splicer{*this};
   InputLoans loans{links, splicer};
 
@@ -66,6 +68,8 @@ class SourceHost final : public test::LinkHost, InputSink {
   }
 
   void handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration /*doubt*/) override {
+    const LocalTime due = starts_at + (output.size() / kRtpPayloadBytes * kDatagramTime);
+    most_early = std::max(most_early, due - arrived);
     Writer(output).raw(bytes);
     longest_wait = std::max(longest_wait, now - arrived);
   }
@@ -127,6 +131,14 @@ TEST_P(InputLoansTest, TheLegsMayBeFarApart) {
   lose_three_percent_on_each_leg();
   other.starts_at += 150ms;
   expect_both_whole();
+}
+
+TEST_P(InputLoansTest, ALenderThatIsAheadMakesNoPacketEarly) {
+  network.one_way = 2ms;
+  one.starts_at += 120ms;
+  one.is_lost = [](size_t datagram) { return datagram % 500 < 100; };
+  expect_both_whole();
+  EXPECT_LT(one.most_early, kDatagramTime);
 }
 
 TEST_P(InputLoansTest, OutagesOfEveryLengthAreBridged) {

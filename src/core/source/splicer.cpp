@@ -90,7 +90,7 @@ void Splicer::advance(LocalTime now) {
     if (!is_held_up(now)) break;
     find_borrowed_place();
     const std::optional<Leg> leg = next_leg(now);
-    if (!leg) break;
+    if (!leg || (leg == Leg::kBorrowed && is_borrowed_early(now))) break;
     if (leg == Leg::kOwn) {
       pass_own_run(now);
     } else {
@@ -177,22 +177,26 @@ void Splicer::pass_own_run(LocalTime now) {
   } while (next < own_.end() && !own_[next].break_before);
 }
 
+LocalTime Splicer::borrowed_arrival() const {
+  const Serial next = borrowed_place_.value().next;
+  const Duration step = borrowed_[next].arrived - borrowed_[next - 1].arrived;
+  return std::min(passed_arrival_ + step, has_own() ? own_[own_place_.next].arrived : kNever);
+}
+
 void Splicer::pass_borrowed_run(LocalTime now) {
   Place& theirs = borrowed_place_.value();
   if (const auto& gap = borrowed_[theirs.next].break_before) pass_break(now, *gap, theirs.lacked);
-  const LocalTime latest = has_own() ? own_[own_place_.next].arrived : now;
   Serial& next = theirs.next;
   theirs.lacked = 0;
   bool has_met_own = false;
   do {
     PacketLog::Entry entry = borrowed_[next];
-    const Duration step = entry.arrived - borrowed_[next - 1].arrived;
-    entry.arrived = std::min(passed_arrival_ + step, latest);
+    entry.arrived = borrowed_arrival();
     has_met_own = own_.find(entry.fingerprint) >= own_place_.next;
     pass(now, entry);
     ++own_place_.lacked;
     ++next;
-  } while (next < borrowed_.end() && !borrowed_[next].break_before && !has_met_own);
+  } while (next < borrowed_.end() && !borrowed_[next].break_before && !has_met_own && !is_borrowed_early(now));
   flush(now);
 }
 

@@ -77,6 +77,12 @@ class Splicer final : public InputSink {
   [[nodiscard]] std::optional<Leg> next_leg(LocalTime now) const;
   /// `rival` is the other input's next packet.
   [[nodiscard]] Evidence weigh(const PacketLog& input, Place place, Fingerprint rival) const;
+  /// When the next borrowed packet would have come on our own input.
+  [[nodiscard]] LocalTime borrowed_arrival() const;
+  /// The other's input may be ahead of ours. Passed on at once, its frames would be captured early.
+  [[nodiscard]] bool is_borrowed_early(LocalTime now) const {
+    return !has_own() && borrowed_arrival() > now;
+  }
   void pass_own_run(LocalTime now);
   void pass_borrowed_run(LocalTime now);
   void pass_break(LocalTime now, const PacketLog::Break& gap, size_t filled_packets);
