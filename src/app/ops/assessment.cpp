@@ -120,9 +120,9 @@ std::vector<Finding> judge(const NodeView& node, const NodeStatus& own) {
 /// Starting is no fault in a host, but its site's viewers see it if they had a picture before.
 bool is_starting_again(const SiteView& site, const ClusterSnapshot& cluster) {
   return site.history.is_ongoing(kDarkEpisode) && std::ranges::any_of(site.hosts, [&](size_t host) {
-    const NodeView& node = cluster.nodes[host];
-    return node.answers() && node.summary->state == NodeState::kStarting;
-  });
+           const NodeView& node = cluster.nodes[host];
+           return node.answers() && node.summary->state == NodeState::kStarting;
+         });
 }
 
 /// Mostly for a site of several hosts, since a lone host's alarms are its site's.
@@ -192,7 +192,8 @@ std::vector<Alarm> gather_alarms(const Snapshot& snapshot) {
   std::vector<bool> is_covered(cluster.nodes.size());
   for (const SiteView& site : cluster.sites) {
     const HostCount hosts = count_hosts(site, cluster);
-    if (!is_on_air || is_cut_off || (hosts.expected < 2 && !is_starting_again(site, cluster))) continue;
+    if (!is_on_air || is_cut_off || (hosts.expected < 2 && !is_starting_again(site, cluster)))
+      continue;
     for (const Finding& finding : judge(site, hosts)) alarms.add(site, cluster, finding);
     for (const size_t host : site.hosts) is_covered[host] = hosts.delivering > 0;
   }

@@ -64,10 +64,10 @@ void FeedEnds::remove_all_but(const Config& config) {
   std::erase_if(feeds_, [](const auto& entry) { return entry.second == nullptr; });
 }
 
-void FeedEnds::drain_inputs(LocalTime now, Host& host) {
+void FeedEnds::drain_inputs(Host& host) {
   for (const auto& [name, ends] : feeds_) {
     if (ends->next_input.valid() && is_done(ends->next_input)) ends->input = ends->next_input.get();
-    if (ends->input) ends->input->drain(now, host.feed(name)->input());
+    if (ends->input) ends->input->drain(host.feed(name)->input());
   }
 }
 

@@ -28,7 +28,7 @@ class FeedEnds {
 
   /// Only of an edge's feed.
   Destinations& destinations(const std::string& feed) { return *feeds_.at(feed)->destinations; }
-  void drain_inputs(LocalTime now, Host& host);
+  void drain_inputs(Host& host);
   /// Appends a descriptor for each input.
   void watch_inputs(std::vector<pollfd>& watched) const;
   /// From then on only the host's own thread outputs frames. Returns whether another did until now.

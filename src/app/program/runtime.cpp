@@ -116,7 +116,7 @@ void Runtime::take_turn() {
     console_.serve(local_now(), date);
   }
   const bool busy = port_.receive(host_, end_of_receiving(start)) || input_ready_;
-  ends_.drain_inputs(local_now(), host_);
+  ends_.drain_inputs(host_);
   const LocalTime received = local_now();
   host_.advance(received);
   port_.flush();

@@ -196,7 +196,8 @@ void Splicer::pass_borrowed_run(LocalTime now) {
     pass(now, entry);
     ++own_place_.lacked;
     ++next;
-  } while (next < borrowed_.end() && !borrowed_[next].break_before && !has_met_own && !is_borrowed_early(now));
+  } while (next < borrowed_.end() && !borrowed_[next].break_before && !has_met_own &&
+           !is_borrowed_early(now));
   flush(now);
 }
 

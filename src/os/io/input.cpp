@@ -7,6 +7,7 @@
 #include "core/base/frame.h"
 #include "core/input/legs.h"
 #include "os/io/readers.h"
+#include "os/net/os_clock.h"
 
 namespace lockstep {
 namespace {
@@ -52,13 +53,15 @@ class Input::State {
 
   [[nodiscard]] int fd() const { return doorbell_.fd(); }
 
-  void drain(LocalTime now, InputSink& sink) {
+  void drain(InputSink& sink) {
     {
       const std::lock_guard lock(mutex_);
       if (!queue_.empty()) doorbell_.clear();
       draining_.swap(queue_);
       queued_bytes_ = 0;
     }
+    // Read only now, since the sink takes no chunk to have arrived after it.
+    const LocalTime now = local_now();
     for (auto& [leg, chunk] : draining_) legs_.add(now, leg, std::move(chunk));
     draining_.clear();
     legs_.advance(now, sink);
@@ -101,6 +104,6 @@ Input::Input(const std::vector<StreamUrl>& legs, EventSink& events)
 Input::~Input() = default;
 
 int Input::fd() const { return state_->fd(); }
-void Input::drain(LocalTime now, InputSink& sink) { state_->drain(now, sink); }
+void Input::drain(InputSink& sink) { state_->drain(sink); }
 
 }  // namespace lockstep

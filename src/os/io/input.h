@@ -23,7 +23,7 @@ class Input {
   [[nodiscard]] int fd() const;
   /// Hands over what has arrived, with its arrival times. Never blocks. Call it every 10 ms or so
   /// even if nothing has, to end the wait for what one leg lost.
-  void drain(LocalTime now, InputSink& sink);
+  void drain(InputSink& sink);
 
  private:
   class State;

@@ -34,6 +34,33 @@ TEST(UdpInput, TakesAnyDatagramSizeFromAnEncoderThatKeepsRestarting) {
   EXPECT_EQ(input.having(&FrameTraits::discontinuity).size(), 4);
 }
 
+// A sink would take such bytes to have come at the time that it is given, and so too early.
+TEST(UdpInput, HandsOverNothingThatArrivedAfterTheTimeThatItGives) {
+  struct Sink : InputSink {
+    void handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes,
+                      Duration /*doubt*/) override {
+      EXPECT_LE(arrived, now);
+      received += bytes.size();
+    }
+    void handle_loss(LocalTime /*now*/, size_t /*most_bytes*/) override {}
+    void handle_restart(LocalTime /*now*/, InputSender /*sender*/) override {}
+    void handle_legs(std::vector<LegStatus> /*legs*/) override {}
+    size_t received = 0;
+  } sink;
+  const std::string address = "127.0.0.1:" + free_port();
+  ts::EventRecord events;
+  Input input({parse_input_url("udp://" + address).value()}, events);
+  const std::jthread encoder([&](const std::stop_token& stop) {
+    const TestSocket socket;
+    const Bytes stream = joined(small_frames(5));
+    while (!stop.stop_requested()) socket.send(address, stream);
+  });
+  EXPECT_TRUE(eventually([&] {
+    for (int turn = 0; turn < 1000; ++turn) input.drain(sink);
+    return sink.received > 200'000;
+  }));
+}
+
 TEST(UdpInput, WaitsForItsPortAndTakesAHostName) {
   auto squatter = std::make_unique<TestSocket>();
   const std::string port = squatter->port();

@@ -114,7 +114,7 @@ class TestInput : public ts::FrameRecord {
 
   bool run_until(const std::function<bool()>& done) {
     return eventually([&] {
-      input_.drain(local_now(), framer_);
+      input_.drain(framer_);
       framer_.advance(local_now());
       return done();
     });
