@@ -55,3 +55,13 @@ anything, and the edges' own records are the check on that.
 - After a freeze, the source dated the reports that had piled up by its last tick, 15 s before, and split one gap in two on the wall.
 - The freeze first came out as 904 frames for 902. The tables that open a stream were a frame of no length, and one such frame in
   480 made the mean frame 0.2% short.
+
+## Dates that jump
+The independent audit found reports short by up to 10 s of played frames at some takeovers, with nothing unrecorded (18,990 of
+20,427 at one edge). The loss looked like a fault in closing an entry at a change of epoch. It was the guard against a node that
+fills the folder with days: it dropped entries over a week from the feed's date, and the new leader's date was 21 days off.
+Remembering the dates that a view had gone by would not help a source that had just started, or the far side of a split. So any
+date is taken, and a node may bring 16 far-off days at once and one an hour after that (13b6543).
+
+A day's newest file could be removed with its seal unseen. A seal now says whether another file follows it (6631102). Whoever has
+kept an older seal can still put it back, and a whole day that is gone looks like one that was cleared away.

@@ -42,3 +42,6 @@ apart. The output is the encoder's, byte for byte.
   without its last table, and it played as whole (`takeover` world 105). Only whole datagrams are taken now.
 - That the continuity counter would do to start a loan. It misses one loss in 16, so a pause half again as long as the input's
   usual longest starts one too. A false alarm costs only a wait for the other source's next packet.
+- That a borrowed packet could be passed on as soon as it came. With SRT at the leader and RTP, 120 ms ahead, at the lender, the audit
+  saw a frame leave 103 ms early, and then 45 ms early for 2.3 s, since smoothing follows the earliest arrival. It looked like a fault
+  of SRT's connection. A borrowed packet now waits until it would have come on the source's own input (d9feeed).

@@ -341,6 +341,22 @@ TEST(Framer, EndsTheLastFrameSoonAfterTheInputStops) {
   EXPECT_EQ(test.framer.next_wake(), kNever);
 }
 
+TEST(Framer, ItsOwnFreezeIsNoStopOfTheInputUnlessNothingHasWaited) {
+  TestFramer test;
+  TestStream stream;
+  const auto freeze = [&] {
+    test.play(stream.frames(10));
+    test.now += 6s;
+    test.framer.advance(test.now);
+    EXPECT_TRUE(test.framer.status(test.now).receiving);
+  };
+  freeze();
+  freeze();
+  EXPECT_EQ(test.events.count("input_stopped"), 0);
+  test.wait_until(test.now + 250ms);
+  EXPECT_EQ(test.events.count("input_stopped"), 1);
+}
+
 TEST(Framer, AnEncodersHiccupAfterAPictureDoesNotSplitOffItsAudio) {
   const std::vector<Bytes> frames = TestStream().frames(12);
   TestFramer test;

@@ -4,12 +4,15 @@
 
 #include <algorithm>
 
+#include "core/base/freeze_watch.h"
 #include "core/ts/aligner.h"
 
 namespace lockstep::ts {
 namespace {
 
 constexpr Duration kStoppedAfter = 1s;
+/// After a freeze of this process, what came meanwhile has yet to be read.
+constexpr Duration kTimeToRead = 200ms;
 constexpr Duration kBesideStream = 250ms;
 constexpr Duration kReportEvery = 1s;
 constexpr Duration kJunkReportEvery = 30s;
@@ -25,6 +28,7 @@ void InputMonitor::note_packets(LocalTime now, size_t bytes) {
   status_.bytes += bytes;
   status_.receiving = true;
   last_packet_ = now;
+  stops_at_ = now + kStoppedAfter;
   junk_start_.clear();
   junk_bytes_ = 0;
 }
@@ -85,7 +89,9 @@ void InputMonitor::advance(LocalTime now) {
     junk_reported_ = now;
     junk_bytes_ = 0;
   }
-  if (status_.receiving && now >= last_packet_ + kStoppedAfter) {
+  if (status_.receiving && now > stops_at_ + FreezeWatch::kLongestRest)
+    stops_at_ = now + kTimeToRead;
+  if (status_.receiving && now >= stops_at_) {
     status_.receiving = false;
     reported_format_.clear();
     events_.report({Severity::kWarning, "input_stopped", "the input has stopped"});
@@ -100,12 +106,12 @@ LocalTime InputMonitor::junk_report_due() const {
 
 LocalTime InputMonitor::next_wake() const {
   return std::min({unreported_damage_ > 0 ? damage_reported_ + kReportEvery : kNever,
-                   status_.receiving ? last_packet_ + kStoppedAfter : kNever, junk_report_due()});
+                   status_.receiving ? stops_at_ : kNever, junk_report_due()});
 }
 
 InputStatus InputMonitor::status(LocalTime now) const {
   InputStatus status = status_;
-  status.receiving = now < last_packet_ + kStoppedAfter;
+  status.receiving = now < stops_at_;
   status.budget_eaten = std::max(eaten_[0], eaten_[1]);
   return status;
 }

@@ -31,6 +31,8 @@ class InputMonitor {
   EventSink& events_;
   InputStatus status_;
   LocalTime last_packet_ = kLongAgo;
+  /// When the input counts as stopped, unless more comes.
+  LocalTime stops_at_ = kLongAgo;
 
   /// The start of the junk since the last packet.
   Bytes junk_start_;
