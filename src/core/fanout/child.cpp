@@ -85,9 +85,9 @@ double Child::send(const SendTurn& turn, const Feed& feed, double allowance) {
   // Parity for what was sent goes on, but nothing new is started from a stale list.
   if (turn.now > ordered_at_ + kFillLasts) service.terms.fill_lead = {};
 
-  const double pace_bps = std::clamp(terms().kbps * 1e3, 1e3, full_pace_bps(*feed.beacon()));
+  const double pace_bps = std::clamp(terms().kbps * 1e3, 1e3, full_pace_bps(feed.beacon()));
   const double stripe_share = is_subscribed() ? terms().stripe.share() : 1;
-  service.headroom = std::min(pace_bps, share_bps_) / (stripe_share * wire_bps(*feed.beacon()));
+  service.headroom = std::min(pace_bps, share_bps_) / (stripe_share * wire_bps(feed.beacon()));
   const Duration gathering = std::min<Duration>(terms().gathering, kLongestGathering);
   pace_.refill(turn.now, pace_bps, std::max(kBurst, gathering / 3));
 

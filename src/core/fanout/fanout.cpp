@@ -57,7 +57,7 @@ void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watch
   if (context_.clock.has_mapping()) offer.sent = context_.clock.to_feed(now);
 
   const Probe& probe = watcher.probe;
-  const FeedRecord* record = context_.feed.record();
+  const FeedRecord* record = context_.feed.has_record() ? &context_.feed.record() : nullptr;
   if (record != nullptr && probe.epoch != record->epoch()) offer.epoch_start = record->epoch_start;
   const Duration lead = probe.use == Use::kMain ? 0ms : kBeaconFromOthersAfter;
   if (offer.epoch_start || (record != nullptr && offer.frontier.beacon > probe.beacon + lead)) {
@@ -92,7 +92,7 @@ void Fanout::announce(LocalTime now) {
 
 void Fanout::handle_order(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                           const Order& order) {
-  if (context_.feed.record() == nullptr || !context_.clock.has_mapping()) return;
+  if (!context_.feed.has_record() || !context_.clock.has_mapping()) return;
   if (order.reports.size() > kMostReports) return;
   Child& child = children_.try_emplace(path, path, from.role(), order).first->second;
   const auto before = std::pair(child.has_order(), child.is_subscribed());
@@ -109,7 +109,7 @@ void Fanout::peer_down(LocalTime now, NodeId peer) {
 
 void Fanout::tick(LocalTime now, Supply supply) {
   supply_ = std::move(supply);
-  if (context_.feed.record() == nullptr) return;
+  if (!context_.feed.has_record()) return;
   if (now >= next_stocktaking_) {
     next_stocktaking_ = now + 250ms;
     watchers_.take_stock(now);
@@ -118,7 +118,7 @@ void Fanout::tick(LocalTime now, Supply supply) {
   // The announcement of a new epoch can be lost, and its symbols are no use without the epoch
   // start.
   for (const auto& [path, child] : children_) {
-    if (!child.is_subscribed() || child.knows(context_.feed.record()->epoch())) continue;
+    if (!child.is_subscribed() || child.knows(context_.feed.record().epoch())) continue;
     if (const auto watcher = watchers_.all().find(path); watcher != watchers_.all().end()) {
       send_offer(now, path, watcher->second, std::nullopt);
     }
@@ -202,7 +202,7 @@ bool Fanout::backs_a_server() const {
 }
 
 void Fanout::gather_demand() {
-  const Duration latency = context_.feed.beacon()->latency;
+  const Duration latency = context_.feed.beacon().latency;
   // A child's word is unsigned, and the hop above pays for it in parity. So it counts only as far
   // as distance can explain it.
   const Duration most = std::max(kFarthestChild, latency * 2 / 5);

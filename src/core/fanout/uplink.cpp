@@ -38,7 +38,7 @@ std::optional<double> Uplink::bits_per_second() const {
 double Uplink::bps_for(Role child) const {
   // Long hops carry more parity, and a source must also catch up after a takeover.
   const double feeds = child == Role::kEdge ? 1.22 : context_.role == Role::kSource ? 1.5 : 1.35;
-  return feeds * wire_bps(context_.feed.beacon() != nullptr ? *context_.feed.beacon() : Beacon{});
+  return feeds * wire_bps(context_.feed.has_record() ? context_.feed.beacon() : Beacon{});
 }
 
 bool Uplink::is_overloaded() const {
@@ -92,9 +92,9 @@ Room Uplink::room_for(Role asker, const Child* child) const {
 
 std::optional<std::uint32_t> Uplink::room_for_orphans() const {
   if (!bits_per_second()) return std::nullopt;
-  const Beacon* beacon = context_.feed.beacon();
+  const double feed_bps = context_.feed.has_record() ? context_.feed.beacon().bits_per_second : 0;
   const double each = std::max(
-      kFeedsForEachEdge * (beacon != nullptr ? beacon->bits_per_second : 0), bps_for(Role::kEdge));
+      kFeedsForEachEdge * feed_bps, bps_for(Role::kEdge));
   const double edges = edge_bps_ / bps_for(Role::kEdge);
   return static_cast<std::uint32_t>(
       std::clamp(((*bits_per_second() - relay_bps_) / each) - edges, 0.0, 9999.0));

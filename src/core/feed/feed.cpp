@@ -8,7 +8,7 @@ constexpr size_t kMaxStreams = 3;
 }  // namespace
 
 Feed::Verdict Feed::offer(LocalTime now, const FeedRecord& offered) {
-  const FeedRecord* own = record();
+  const FeedRecord* own = has_record() ? &record() : nullptr;
   if (own != nullptr && offered.epoch() == own->epoch()) return offer(now, offered.beacon);
   // A node with an empty disk may have met a revoked source first. No other will move above that.
   const bool is_bound = own != nullptr && (!is_former(own->epoch_start.body.source) ||
@@ -22,11 +22,10 @@ Feed::Verdict Feed::offer(LocalTime now, const FeedRecord& offered) {
 }
 
 Feed::Verdict Feed::offer(LocalTime now, const Signed<Beacon>& offered) {
-  const Beacon* own = beacon();
-  if (own == nullptr || offered.body.epoch != own->epoch || offered.body.time <= own->time) {
+  if (!has_record() || offered.body.epoch != beacon().epoch || offered.body.time <= beacon().time) {
     return Verdict::kStale;
   }
-  if (!offered.is_by(record()->epoch_start.body.source.key)) return Verdict::kForged;
+  if (!offered.is_by(record().epoch_start.body.source.key)) return Verdict::kForged;
   streams_.back().follow(now, offered);
   beacon_rose_at_ = now;
   return Verdict::kFresher;
@@ -52,7 +51,7 @@ void Feed::retire(LocalTime now) {
 
 Frontier Feed::frontier() const {
   if (streams_.empty()) return {};
-  return {beacon()->epoch, beacon()->time,
+  return {beacon().epoch, beacon().time,
           std::max(streams_.back().newest_capture(), claimed_capture_)};
 }
 

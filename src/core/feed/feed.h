@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "core/base/ensure.h"
 #include "core/feed/stream.h"
 
 namespace lockstep {
@@ -45,13 +46,13 @@ class Feed {
   /// Drops earlier epochs once their last frame is past.
   void retire(LocalTime now);
 
-  /// Null until the first record.
-  [[nodiscard]] const FeedRecord* record() const {
-    return streams_.empty() ? nullptr : &streams_.back().record();
+  /// False until the first record, and true from then on.
+  [[nodiscard]] bool has_record() const { return !streams_.empty(); }
+  [[nodiscard]] const FeedRecord& record() const {
+    ensure(has_record(), "the feed's record is read only after one has come");
+    return streams_.back().record();
   }
-  [[nodiscard]] const Beacon* beacon() const {
-    return streams_.empty() ? nullptr : &record()->beacon.body;
-  }
+  [[nodiscard]] const Beacon& beacon() const { return record().beacon.body; }
   [[nodiscard]] Frontier frontier() const;
   [[nodiscard]] bool is_former(const Certificate& source) const {
     return is_former_source(source, links_);

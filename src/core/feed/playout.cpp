@@ -52,12 +52,12 @@ Playout::Playout(const Feed& feed, const FeedClock& clock, const FreezeWatch& fr
       gaps_(events) {}
 
 void Playout::follow_epoch() {
-  const EpochStart& epoch_start = feed_.record()->epoch_start.body;
+  const EpochStart& epoch_start = feed_.record().epoch_start.body;
   if (epoch_ == epoch_start.epoch) return;
   if (!epoch_ || epoch_start.timeline != timeline_) {
     timeline_ = epoch_start.timeline;
     ready_.clear();
-    if (!has_played()) gaps_.start_from(feed_.beacon()->oldest_frame);
+    if (!has_played()) gaps_.start_from(feed_.beacon().oldest_frame);
   }
   // A node only moves down from an epoch whose source is revoked.
   std::erase_if(ready_, [&](const auto& entry) { return entry.second->epoch > epoch_start.epoch; });
@@ -72,7 +72,7 @@ bool Playout::follows_former_source() const {
 }
 
 void Playout::forget_revoked_source(LocalTime now) {
-  const Beacon& beacon = *feed_.beacon();
+  const Beacon& beacon = feed_.beacon();
   if (!follows_former_source()) return;
   const bool is_ahead =
       gaps_.next() > beacon.next_frame + frames_in(1s, beacon.frames_per_second) ||
@@ -122,7 +122,7 @@ std::optional<Duration> Playout::time_to_spare() const {
 void Playout::advance(LocalTime now, bool in_contact) {
   in_contact_ = in_contact;
   next_wake_ = kNever;
-  if (feed_.record() == nullptr) return;
+  if (!feed_.has_record()) return;
   if (std::holds_alternative<Waiting>(state_)) state_ = Starting{now};
   follow_epoch();
 
@@ -135,8 +135,8 @@ void Playout::advance(LocalTime now, bool in_contact) {
   output_.lend_cues(shift_, next_cues(now));
 
   // The beacon vouches that these frames are past, unless an earlier epoch's are still to play.
-  const Beacon& beacon = *feed_.beacon();
-  if (beacon.oldest_frame > feed_.record()->epoch_start.body.first_frame && ready_.empty()) {
+  const Beacon& beacon = feed_.beacon();
+  if (beacon.oldest_frame > feed_.record().epoch_start.body.first_frame && ready_.empty()) {
     gaps_.skip_to(now, beacon.oldest_frame, why_missing(now), beacon.epoch);
   } else if (!clock_.locked(now)) {
     ready_.erase(ready_.begin(), ready_.lower_bound(beacon.oldest_frame));
@@ -264,7 +264,7 @@ Cause Playout::why_missing(LocalTime now) const {
   if (has_played() && now < freezes_.last(now).ended + kSourceUnheard) return kTooLate;
   if (!in_contact_) return kCutOff;
   if (now > feed_.beacon_rose_at() + kSourceUnheard) return kSourceSilent;
-  if (has_played() && last_released_->epoch != feed_.beacon()->epoch) return kSourceChanged;
+  if (has_played() && last_released_->epoch != feed_.beacon().epoch) return kSourceChanged;
   // What went missing in an outage is only accounted for once it is over.
   if (is_stalled_by(kCutOff) || is_stalled_by(kSourceSilent))
     return std::get<Stalled>(state_).cause;
@@ -274,7 +274,7 @@ Cause Playout::why_missing(LocalTime now) const {
 }
 
 std::optional<Cause> Playout::why_stalled(LocalTime now) const {
-  const Beacon& beacon = *feed_.beacon();
+  const Beacon& beacon = feed_.beacon();
   if (in_contact_ && now <= feed_.beacon_rose_at() + kSourceUnheard) {
     if (beacon.input == InputState::kOffAir) return kOffAir;
     if (beacon.input == InputState::kNoInput) return kNoInput;

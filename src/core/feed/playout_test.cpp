@@ -397,7 +397,7 @@ TEST_F(PlayoutTest, AStallForDamageBeforeTheSourceIsNotBlamedOnTheNetwork) {
   add(0);
   add(1, 7, 200ms, true);
   add(2, 7, 200ms, false, {}, 5);
-  Signed<Beacon> beacon = feed.record()->beacon;
+  Signed<Beacon> beacon = feed.record().beacon;
   beacon.body.time = kStart + 200ms;
   beacon.body.next_frame = 3;
   feed.streams().back().follow({}, beacon);

@@ -6,10 +6,10 @@ namespace lockstep {
 namespace {
 
 NodeState state_of(LocalTime now, const NodeParts& parts) {
-  const Beacon* beacon = parts.context.feed.beacon();
+  const Feed& feed = parts.context.feed;
   if (parts.fanout.draining()) return NodeState::kDraining;
   if (parts.context.duty == Duty::kIdle) return NodeState::kIdle;
-  if (beacon == nullptr || (!parts.context.leading && parts.puller.main() == nullptr)) {
+  if (!feed.has_record() || (!parts.context.leading && parts.puller.main() == nullptr)) {
     return NodeState::kStarting;
   }
   const bool is_heard = now < parts.context.feed.beacon_rose_at() + 1s;
@@ -17,9 +17,9 @@ NodeState state_of(LocalTime now, const NodeParts& parts) {
       parts.playout != nullptr && parts.playout->has_played() && !parts.playout->stalled();
   if (is_playing) return NodeState::kLive;
   if (!is_heard) return NodeState::kStalled;
-  if (beacon->input == InputState::kOffAir) return NodeState::kOffAir;
+  if (feed.beacon().input == InputState::kOffAir) return NodeState::kOffAir;
   if (parts.source != nullptr && !parts.context.leading) return NodeState::kStandby;
-  if (beacon->input == InputState::kNoInput) return NodeState::kNoInput;
+  if (feed.beacon().input == InputState::kNoInput) return NodeState::kNoInput;
   if (parts.playout == nullptr) return NodeState::kLive;
   return parts.playout->has_played() ? NodeState::kStalled : NodeState::kStarting;
 }
@@ -84,14 +84,15 @@ NodeStatus describe(LocalTime now, const NodeParts& parts) {
                     .duplicate = context.links.duplicate(now),
                     .clock = context.clock.status(now)};
 
-  if (const Beacon* beacon = context.feed.beacon()) {
-    status.epoch = beacon->epoch;
-    status.latency = beacon->latency;
+  if (context.feed.has_record()) {
+    const Beacon& beacon = context.feed.beacon();
+    status.epoch = beacon.epoch;
+    status.latency = beacon.latency;
     status.packet_bytes =
-        wire_bytes(kParityHeadBytes + context.feed.record()->epoch_start.body.symbol_bytes);
-    status.feed_bps = beacon->input == InputState::kReceiving ? beacon->bits_per_second : 0;
+        wire_bytes(kParityHeadBytes + context.feed.record().epoch_start.body.symbol_bytes);
+    status.feed_bps = beacon.input == InputState::kReceiving ? beacon.bits_per_second : 0;
     if (context.clock.has_mapping()) {
-      status.date = UtcTime{context.clock.to_feed(now).time_since_epoch() + beacon->utc_offset};
+      status.date = UtcTime{context.clock.to_feed(now).time_since_epoch() + beacon.utc_offset};
     }
   }
   describe_suppliers(now, parts, status);

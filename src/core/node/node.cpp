@@ -362,7 +362,7 @@ void Node::handle_date(LocalTime now, UtcTime date) {
   if (state_->source_) state_->source_->handle_date(now, date);
 }
 
-const FeedRecord* Node::record() const { return state_->feed_.record(); }
+const FeedRecord* Node::record() const { return state_->feed_.has_record() ? &state_->feed_.record() : nullptr; }
 
 void Node::recall(const FeedRecord& record) {
   if (state_->source_) state_->source_->recall(record);
@@ -408,8 +408,8 @@ void Node::list_relay(LocalTime now, const Peer& relay, const Announcement& anno
 double Node::uplink_need() const { return state_->fanout_.comfortable_bps(); }
 
 double Node::downlink_need() const {
-  const Beacon* beacon = state_->feed_.beacon();
-  return beacon != nullptr && is_wanted() ? comfortable_bps(*beacon) : 0;
+  const Feed& feed = state_->feed_;
+  return feed.has_record() && is_wanted() ? comfortable_bps(feed.beacon()) : 0;
 }
 
 void Node::set_uplink(RateShare share) {
@@ -431,12 +431,12 @@ const std::string& Node::feed() const { return state_->links_.feed(); }
 bool Node::is_wanted() const { return state_->context_.duty != Duty::kIdle; }
 
 std::optional<UtcTime> Node::signed_date(LocalTime now) const {
-  const Beacon* beacon = state_->feed_.beacon();
-  if (beacon == nullptr) return std::nullopt;
+  if (!state_->feed_.has_record()) return std::nullopt;
+  const Beacon& beacon = state_->feed_.beacon();
   // The clock makes up for the beacon's time on the way.
-  FeedTime time = beacon->time + (now - state_->feed_.beacon_rose_at());
+  FeedTime time = beacon.time + (now - state_->feed_.beacon_rose_at());
   if (state_->clock_.has_mapping()) time = std::clamp(state_->clock_.to_feed(now), time, time + 1s);
-  return UtcTime{time.time_since_epoch() + beacon->utc_offset};
+  return UtcTime{time.time_since_epoch() + beacon.utc_offset};
 }
 
 bool Node::has_fresh_beacon(LocalTime now) const {

@@ -19,9 +19,8 @@ void Succession::handle_offer(LocalTime now, NodeId from, const Offer& offer) {
   } else if (offer.beacon && !context_.leading) {
     context_.feed.offer(now, *offer.beacon);
   }
-  const FeedRecord* own = context_.feed.record();
-  if (own != nullptr && offer.frontier.epoch != own->epoch()) {
-    context_.send(now, from, TreeMessage::kShow, *own);
+  if (context_.feed.has_record() && offer.frontier.epoch != context_.feed.record().epoch()) {
+    context_.send(now, from, TreeMessage::kShow, context_.feed.record());
   } else {
     directory_.handle_version(now, from, offer.directory_version);
   }
@@ -34,9 +33,8 @@ void Succession::handle_record(LocalTime now, const FeedRecord& record) {
     enter_epoch(now);
     return;
   }
-  const FeedRecord* own = context_.feed.record();
-  const bool outnumbers_ours = context_.leading && record.epoch() < own->epoch() &&
-                               record.numbers_ahead_of(*own) && record.is_genuine(context_.links);
+  const bool outnumbers_ours = context_.leading && record.epoch() < context_.feed.record().epoch() &&
+                               record.numbers_ahead_of(context_.feed.record()) && record.is_genuine(context_.links);
   if (verdict != Feed::Verdict::kConflict && !outnumbers_ours) return;
   if (source_) source_->handle_conflict(now, record);
   if (!context_.leading) object(now, record);
@@ -49,7 +47,7 @@ void Succession::object(LocalTime now, const FeedRecord& record) {
 }
 
 void Succession::enter_epoch(LocalTime now) {
-  const TimelineId timeline = context_.feed.record()->timeline();
+  const TimelineId timeline = context_.feed.record().timeline();
   if (std::exchange(timeline_, timeline) != timeline) {
     if (!context_.leading) clock_.follow(now, timeline);
     directory_.forget_version();

@@ -84,13 +84,13 @@ std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
   std::vector<std::string> found = link_troubles(now, parts.context.links);
   if (parts.context.duty == Duty::kIdle) return found;
   if (!parts.context.leading) find_upstream_troubles(now, parts, found);
-  const Beacon* beacon = parts.context.feed.beacon();
-  if (beacon == nullptr) return found;
+  if (!parts.context.feed.has_record()) return found;
+  const Beacon& beacon = parts.context.feed.beacon();
 
   if (std::ranges::any_of(parts.fanout.uplinks(), &Uplink::is_overloaded)) {
     found.emplace_back("the stated uplink leaves too little room for keyframes and repairs");
   }
-  if (parts.source != nullptr && beacon->input != InputState::kOffAir) {
+  if (parts.source != nullptr && beacon.input != InputState::kOffAir) {
     const InputStatus input = parts.source->input_status(now);
     if (!input.receiving) found.emplace_back("no input at this source");
     for (const LegStatus& leg : input.legs) {
@@ -101,7 +101,7 @@ std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
       found.emplace_back(
           "this source's input loses packets, so only the other's protects the feed");
     }
-    if (parts.context.leading && beacon->age > beacon->latency / 3) {
+    if (parts.context.leading && beacon.age > beacon.latency / 3) {
       found.emplace_back("the encoder's own timing eats over a third of the latency");
     }
   }

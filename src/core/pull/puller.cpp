@@ -50,7 +50,7 @@ void Puller::tick(LocalTime now, const Demand& children) {
 
   // Exploring may drop a supplier that the plan points to.
   const bool has_explored = scout_.explore(now, searching);
-  if (context_.leading || context_.feed.record() == nullptr) {
+  if (context_.leading || !context_.feed.has_record()) {
     choice_.clear();
     plan_.clear();
   } else {
@@ -71,8 +71,7 @@ void Puller::tick(LocalTime now, const Demand& children) {
 }
 
 Situation Puller::situation(LocalTime now) const {
-  ensure(context_.feed.beacon() != nullptr, "a plan is made only for a known feed");
-  Situation situation{now, *context_.feed.beacon(), demand_, !context_.is_server()};
+  Situation situation{now, context_.feed.beacon(), demand_, !context_.is_server()};
   receiver_.describe_lines(situation);
   return situation;
 }
@@ -110,7 +109,7 @@ bool Puller::is_quiet(LocalTime now) const {
     return main()->fitness(now, context_) == Fitness::kSilent ||
            main()->starved_for(context_) > 500ms;
   }
-  const double frames_per_second = std::max(context_.feed.beacon()->frames_per_second, 10.0F);
+  const double frames_per_second = std::max(context_.feed.beacon().frames_per_second, 10.0F);
   const LocalTime expected_from =
       std::max(choice_.main_since(), idle_at_) + main()->round_trip(now);
   return now > std::max(main()->arrivals.last_at(), expected_from) + plan_.front().terms.gathering +
@@ -121,7 +120,7 @@ bool Puller::is_searching(LocalTime now) const {
   if (!quiet_since_) return false;
   if (main() == nullptr || main()->meter.has_missed(now, 2)) return true;
   // A supplier that has new frames and answers is leaving some out for a thin line's sake.
-  return context_.feed.beacon()->input == InputState::kReceiving &&
+  return context_.feed.beacon().input == InputState::kReceiving &&
          (now < *quiet_since_ + 300ms || main()->starved_for(context_) > 100ms);
 }
 
@@ -132,7 +131,7 @@ std::optional<FeedTime> Puller::feed_time(LocalTime now) const {
 }
 
 FeedTime Puller::whole_until(FeedTime now) {
-  const Duration latency = context_.feed.beacon()->latency;
+  const Duration latency = context_.feed.beacon().latency;
   starts_at_ = std::min(starts_at_, now + std::min(kHeadStart, latency * 2 / 3));
   FeedTime whole{kForever};
   for (Stream& stream : context_.feed.streams()) {
@@ -144,7 +143,7 @@ FeedTime Puller::whole_until(FeedTime now) {
 
 void Puller::place_orders(LocalTime now, FeedTime feed_now) {
   const Duration whole_for = whole_until(feed_now) - feed_now;
-  const Duration latency = context_.feed.beacon()->latency;
+  const Duration latency = context_.feed.beacon().latency;
   for (auto& [path, supplier] : scout_.suppliers()) {
     const auto planned = std::ranges::find(plan_, &supplier, &Rung::supplier);
     if (planned == plan_.end() && now >= supplier.needed_until) continue;
@@ -171,7 +170,7 @@ Duration Puller::order_interval(LocalTime now, const Rung& rung) const {
   if (terms.stripe.empty() || supplier.last_terms.stripe.empty()) return spaced(8ms);
   if (quiet_since_) return spaced(now < *quiet_since_ + 2s ? 18ms : 58ms);
   const Duration slack =
-      context_.feed.beacon()->latency - supplier.offer.age - Duration(terms.last_lead);
+      context_.feed.beacon().latency - supplier.offer.age - Duration(terms.last_lead);
   if (slack < 3 * (terms.round_trip + kReportDelay)) return 8ms;
   if (now < supplier.arrivals.last_loss_at() + terms.gathering + 35ms) {
     return spaced(std::max<Duration>(18ms, terms.gathering - 2ms));
@@ -255,15 +254,17 @@ const Supplier* Puller::backup() const {
 }
 
 Supply Puller::supply(LocalTime now) const {
-  const Beacon* beacon = context_.feed.beacon();
-  if (context_.leading) return {true, {context_.self}, beacon->age, beacon->age};
+  if (context_.leading) {
+    const Duration age = context_.feed.beacon().age;
+    return {true, {context_.self}, age, age};
+  }
   if (plan_.empty()) return {};
   const Offer& offer = main()->offer;
   const Terms& terms = plan_.front().terms;
   const Duration transit = main()->transit(now) + kHandlingTime;
   const Duration repaired =
       std::min(std::max<Duration>(offer.repaired_age, offer.age + terms.round_trip + kReportDelay),
-               Duration(beacon->latency) - std::max(terms.reserve_lead, terms.last_lead));
+               Duration(context_.feed.beacon().latency) - std::max(terms.reserve_lead, terms.last_lead));
   Supply supply{.ready = context_.clock.has_mapping() && now < context_.feed.beacon_rose_at() + 2s,
                 .path = offer.path,
                 .age = offer.age + transit,

@@ -118,7 +118,7 @@ void Receiver::take_step(LocalTime now, LineIndex index) {
   step.blame =
       busy_paths > 1 ? LineCapacity::Blame::kLine : blame_for_queue(step.path, now - step.length);
   if (busy_paths > 0 && sent >= kLeastPackets && step.length < 2 * kLongestStep) {
-    line.capacity.observe(now, step, wire_bps(*context_.feed.beacon()));
+    line.capacity.observe(now, step, wire_bps(context_.feed.beacon()));
   }
 }
 

@@ -21,7 +21,7 @@ class Receiver {
   void measure_lines(LocalTime now);
   void describe_lines(Situation& situation) const;
   [[nodiscard]] std::optional<double> found_bps(LineIndex line) const {
-    return lines_.at(line).capacity.limit(wire_bps(*context_.feed.beacon()));
+    return lines_.at(line).capacity.limit(wire_bps(context_.feed.beacon()));
   }
 
  private:

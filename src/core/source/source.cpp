@@ -30,7 +30,7 @@ Source::Source(SourceSettings settings, TreeContext& context, FeedClock& clock,
       watch_(now, settings.standby) {}
 
 void Source::handle_frame(const FramePtr& frame) {
-  const EpochStart& epoch_start = context_.feed.record()->epoch_start.body;
+  const EpochStart& epoch_start = context_.feed.record().epoch_start.body;
   if (frame->epoch == epoch_start.epoch || frame->number < epoch_start.first_frame)
     shadow_.add(frame);
 }
@@ -68,11 +68,11 @@ void Source::hear(LocalTime now, const PeerNews& news) {
 
 void Source::yield(LocalTime now) {
   follow(now,
-         "there is a newer record from " + context_.feed.record()->epoch_start.body.source.name);
+         "there is a newer record from " + context_.feed.record().epoch_start.body.source.name);
 }
 
 void Source::withdraw_claim(LocalTime now) {
-  epoch_floor_ = std::max(epoch_floor_, context_.feed.record()->epoch());
+  epoch_floor_ = std::max(epoch_floor_, context_.feed.record().epoch());
   context_.feed.open(now, claim_.value().before);
   follow(now, "no node has followed this source");
   changed_epoch_ = true;
@@ -82,7 +82,7 @@ void Source::follow(LocalTime now, std::string_view reason) {
   claim_.reset();
   // An epoch that carries on from the last leaves its frames standing, but no other timeline's.
   const bool same_timeline = context_.feed.streams().size() > 1;
-  shadow_.forget_from(same_timeline ? context_.feed.record()->epoch_start.body.first_frame : 0);
+  shadow_.forget_from(same_timeline ? context_.feed.record().epoch_start.body.first_frame : 0);
   watch_.follow(now, context_.feed.frontier(), context_.leading);
   if (!std::exchange(context_.leading, false)) return;
   clock_.set_leading(now, false);
@@ -91,7 +91,7 @@ void Source::follow(LocalTime now, std::string_view reason) {
 }
 
 void Source::handle_conflict(LocalTime now, const FeedRecord& other) {
-  const FeedRecord own = *context_.feed.record();
+  const FeedRecord own = context_.feed.record();
   epoch_floor_ = std::max({epoch_floor_, other.epoch(), own.epoch()});
   for (const Beacon& beacon : {own.beacon.body, other.beacon.body}) {
     // Its source may still be running, and numbering as it goes.
@@ -119,7 +119,7 @@ bool Source::advance(LocalTime now, bool may_lead) {
   if (claim_ && now > claim_->since + kLongestAnswer) withdraw_claim(now);
   if (!context_.leading) {
     if (const auto reason = watch_leader(now); reason && may_lead) take_lead(now, *reason);
-  } else if (const EpochStart& epoch_start = context_.feed.record()->epoch_start.body;
+  } else if (const EpochStart& epoch_start = context_.feed.record().epoch_start.body;
              must_move_above_) {
     open_epoch(now, epoch_start.timeline, publisher_.position(), "a node holds a newer record");
   } else if (epoch_start.source.key != context_.links.credentials().certificate.key) {
@@ -139,14 +139,14 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
   watch_.note_input(intake_.newest_at());
   watch_.observe(now, context_.feed.frontier());
 
-  const FeedRecord* record = context_.feed.record();
+  const Feed& feed = context_.feed;
   return watch_.reason_to_lead(
       now,
       {.remembers_feed = recalled_.has_value(),
        .is_own_record = is_own_record(),
        .is_locked = clock_.locked(now),
        .has_time = clock_.has_mapping(),
-       .leader_has_input = record != nullptr && record->beacon.body.input == InputState::kReceiving,
+       .leader_has_input = feed.has_record() && feed.beacon().input == InputState::kReceiving,
        .lacks_keyframe =
            clock_.has_mapping() && lacks_keyframe(intake_, shadow_, publisher_.input_zero(now)),
        .could_mend_loss = could_mend_leaders_loss(now),
@@ -154,22 +154,21 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
 }
 
 bool Source::is_own_record() const {
-  const FeedRecord* record = context_.feed.record();
-  return record != nullptr && record->epoch_start.body.source.id() == context_.self;
+  return context_.feed.has_record() && context_.feed.record().epoch_start.body.source.id() == context_.self;
 }
 
 bool Source::could_mend_leaders_loss(LocalTime now) const {
-  const Beacon* beacon = context_.feed.beacon();
-  if (beacon == nullptr || !clock_.has_mapping() || now < intake_.damaged_at() + kCleanFor)
+  if (!context_.feed.has_record() || !clock_.has_mapping() || now < intake_.damaged_at() + kCleanFor)
     return false;
-  if (loans_.has_lost_its_input(context_.feed.record()->epoch_start.body.source.id())) return true;
-  const FeedTime due_after = worth_going_back_after(clock_.to_feed(now), *beacon);
-  return shadow_.before_loss(beacon->epoch, due_after) != shadow_.entries().end();
+  if (loans_.has_lost_its_input(context_.feed.record().epoch_start.body.source.id())) return true;
+  const Beacon& beacon = context_.feed.beacon();
+  const FeedTime due_after = worth_going_back_after(clock_.to_feed(now), beacon);
+  return shadow_.before_loss(beacon.epoch, due_after) != shadow_.entries().end();
 }
 
 FeedTime Source::first_reading(LocalTime now) const {
   // A day on is beyond anything that an edge can have seen of the lost timeline.
-  if (const Beacon* heard = context_.feed.beacon()) return heard->time + 24h;
+  if (context_.feed.has_record()) return context_.feed.beacon().time + 24h;
   if (!recalled_) return kFirstReading;
   // A little behind where the date puts it, so that the old timeline wins if it runs on somewhere.
   const Beacon& last = recalled_->beacon.body;
@@ -180,7 +179,7 @@ FeedTime Source::first_reading(LocalTime now) const {
 void Source::take_lead(LocalTime now, std::string_view reason) {
   if (recalled_ && !recalled_->is_genuine(context_.links)) recalled_.reset();
   if (recalled_) epoch_floor_ = std::max(epoch_floor_, recalled_->epoch());
-  const FeedRecord* record = context_.feed.record();
+  const FeedRecord* record = context_.feed.has_record() ? &context_.feed.record() : nullptr;
   const bool keeps_timeline = record != nullptr && clock_.has_mapping();
   const auto timeline = keeps_timeline ? record->timeline() : TimelineId{context_.random.next()};
   if (!keeps_timeline) {
@@ -216,8 +215,7 @@ void Source::open_epoch(LocalTime now, TimelineId timeline, Handover handover,
   const FrameNumber first = handover.first_number;
   const Epoch epoch =
       epoch_after(std::max(epoch_floor_, context_.feed.frontier().epoch), context_.random);
-  const Beacon* last = context_.feed.beacon();
-  const std::optional<Beacon> rates = last != nullptr ? std::optional(*last) : std::nullopt;
+  const std::optional<Beacon> rates = context_.feed.has_record() ? std::optional(context_.feed.beacon()) : std::nullopt;
   publisher_.open_epoch(now, epoch, timeline, std::move(handover), rates ? &*rates : nullptr);
   must_move_above_ = false;
   changed_epoch_ = true;

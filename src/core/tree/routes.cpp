@@ -23,21 +23,20 @@ Routes::Routes(TreeContext& context, const Directory& directory, RoutedListener&
 std::optional<NodeId> Routes::parent() const { return context_.parent; }
 
 const Certificate* Routes::leader() const {
-  const FeedRecord* record = context_.feed.record();
-  return record != nullptr ? &record->epoch_start.body.source : nullptr;
+  return context_.feed.has_record() ? &context_.feed.record().epoch_start.body.source : nullptr;
 }
 
 const std::vector<Router::Server>& Routes::servers() const { return directory_.servers(); }
 
 FeedTime Routes::feed_now(LocalTime now) const {
-  return context_.feed.beacon()->time + (now - context_.feed.beacon_rose_at());
+  return context_.feed.beacon().time + (now - context_.feed.beacon_rose_at());
 }
 
 RouteSealer* Routes::sealer_for_leader() {
   const Certificate* source = leader();
   if (source == nullptr) return nullptr;
   // Stamps of different timelines do not compare.
-  if (const TimelineId timeline = context_.feed.record()->timeline();
+  if (const TimelineId timeline = context_.feed.record().timeline();
       std::exchange(timeline_, timeline) != timeline) {
     to_leader_.reset();
     routes_.clear();
@@ -57,7 +56,7 @@ void Routes::send_to_source(LocalTime now, ByteView message) {
   const std::optional<NodeId> next = parent();
   if (sealer == nullptr || !next) return;
   UpHead head{.seal = sealer->seal(Direction::kToSource, feed_now(now), message)};
-  if (answered_.first != context_.feed.record()->epoch() || now > answered_.second + kSurelyKnown) {
+  if (answered_.first != context_.feed.record().epoch() || now > answered_.second + kSurelyKnown) {
     head.certificate = context_.links.credentials().certificate;
   }
   context_.links.send(now, *next, encode(TreeMessage::kUp, head), message);
@@ -152,7 +151,7 @@ void Routes::handle_down(LocalTime now, const Peer& from, ByteView body) {
   if (sealer == nullptr ||
       !sealer->accept(Direction::kFromSource, feed_now(now), head.seal, message))
     return;
-  answered_ = {context_.feed.record()->epoch(), now};
+  answered_ = {context_.feed.record().epoch(), now};
   listener_.handle_from_source(now, message);
 }
 
