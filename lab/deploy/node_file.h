@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "app/ops/settings.h"
+#include "app/config/status_settings.h"
 #include "lab/world/world.h"
 
 namespace lockstep::lab {

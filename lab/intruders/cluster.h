@@ -3,7 +3,7 @@
 #include <deque>
 #include <set>
 
-#include "core/control/reception.h"
+#include "core/host/reception.h"
 #include "core/ts/test_stream.h"
 #include "lab/virtual/test_node.h"
 

@@ -204,15 +204,14 @@ class ConfigReader {
       }
     }
     if (const auto setting = of_source("latency", R"("1200 ms")")) {
-      assign(settings.latency, read_duration(*setting, kLeastLatency, kMostLatency));
+      assign(settings.latency, read_duration(*setting, kMinLatency, kMaxLatency));
       if (!section.find("encoder_delay", "") &&
-          settings.encoder_delay > settings.latency - kLeastLatency) {
+          settings.encoder_delay > settings.latency - kMinLatency) {
         setting->complain("the encoder_delay at the top of the file leaves too little of it");
       }
     }
     if (const auto setting = of_source("encoder_delay", R"("100 ms")")) {
-      assign(settings.encoder_delay,
-             read_duration(*setting, 0ms, settings.latency - kLeastLatency));
+      assign(settings.encoder_delay, read_duration(*setting, 0ms, settings.latency - kMinLatency));
     }
     if (const auto setting = of_source("packet_size", "1500")) {
       assign(settings.packet_bytes, setting->integer(kDefaultPacketBytes, kMaxPacketBytes));

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "app/config/lines.h"
-#include "app/ops/settings.h"
+#include "app/config/status_settings.h"
 #include "app/viewers/settings.h"
 #include "core/crypto/record.h"
 #include "core/feed/symbol.h"
@@ -16,8 +16,6 @@
 namespace lockstep {
 
 inline constexpr std::uint16_t kDefaultPort = 7000;
-inline constexpr Duration kLeastLatency = kMinLatency;
-inline constexpr Duration kMostLatency = kMaxLatency;
 
 /// What a node's file says of one feed.
 struct FeedConfig {

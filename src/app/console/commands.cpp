@@ -36,11 +36,11 @@ void issue_control(const Arguments& given, ControlRecord control) {
 ControlRecord latency_record(const std::string& text) {
   if (text == "default") return {.kind = RecordKind::kLatency, .in_force = false};
   const std::optional<Duration> latency = parse_duration(text);
-  if (!latency || *latency < kLeastLatency || *latency > kMostLatency) {
+  if (!latency || *latency < kMinLatency || *latency > kMaxLatency) {
     throw std::runtime_error(
         fmt::format("the latency needs a unit, as in 1500ms, and lies between {} ms and {} s; "
                     "`default` returns to the source's file",
-                    to_ms(kLeastLatency), to_seconds(kMostLatency)));
+                    to_ms(kMinLatency), to_seconds(kMaxLatency)));
   }
   return {.kind = RecordKind::kLatency, .latency = *latency};
 }

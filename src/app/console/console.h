@@ -2,8 +2,8 @@
 
 #include "app/console/local_socket.h"
 #include "app/console/state_file.h"
-#include "core/control/reception.h"
 #include "core/host/host.h"
+#include "core/host/reception.h"
 
 namespace lockstep {
 

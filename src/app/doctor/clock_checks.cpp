@@ -6,10 +6,10 @@ namespace lockstep {
 
 void Examination::check_clock() {
   if (facts_.running) check_running_clock(facts_.running->clock);
-  const Visit* witness = date_witness();
-  if (witness == nullptr) return;
-  const Duration ahead = facts_.host_date_offset - *witness->date_offset;
-  if (facts_.settings.trusted_clock && abs(ahead) > kPlayoutWindow + (*witness->round_trip / 2)) {
+  const Visit* reference = date_reference();
+  if (reference == nullptr) return;
+  const Duration ahead = facts_.host_date_offset - *reference->date_offset;
+  if (facts_.settings.trusted_clock && abs(ahead) > kPlayoutWindow + (*reference->round_trip / 2)) {
     say(kRisk, "clock",
         "trusted_clock is set, but this host's date is {} ms from the source's. One of the two "
         "does not follow GNSS or PTP.",
@@ -20,14 +20,14 @@ void Examination::check_clock() {
   Duration spread{};
   for (const Visit* visit : reached_) {
     if (visit->date_offset) {
-      spread = std::max(spread, abs(*visit->date_offset - *witness->date_offset));
+      spread = std::max(spread, abs(*visit->date_offset - *reference->date_offset));
     }
   }
-  const bool uneven = spread > kPlayoutWindow && *witness->round_trip / 2 > kPlayoutWindow;
+  const bool uneven = spread > kPlayoutWindow && *reference->round_trip / 2 > kPlayoutWindow;
   say(uneven ? kRisk : kFine, "clock",
       "The time as told by other nodes differs by up to {:.1f} ms between paths; by {} it can be "
       "off by {:.1f} ms at the very most.{}",
-      to_ms(spread), witness->name(), to_ms(*witness->round_trip / 2),
+      to_ms(spread), reference->name(), to_ms(*reference->round_trip / 2),
       uneven ? " These paths are uneven: start the node and run the doctor again." : "");
 }
 

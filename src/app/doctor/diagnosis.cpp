@@ -38,7 +38,7 @@ std::vector<Finding> Examination::run() && {
   return std::move(findings_);
 }
 
-const Visit* Examination::date_witness() const {
+const Visit* Examination::date_reference() const {
   const auto found = std::ranges::find_if(
       reached_, [](const Visit* visit) { return visit->date_offset.has_value(); });
   return found == reached_.end() ? nullptr : *found;

@@ -51,7 +51,7 @@ class Examination {
     return visit.name() == facts_.certificate.name;
   }
   /// The nearest node that knows the source's date.
-  [[nodiscard]] const Visit* date_witness() const;
+  [[nodiscard]] const Visit* date_reference() const;
 
   const Facts& facts_;
   /// Nearest first. The first includes this node, if it runs as a relay or source.

@@ -6,8 +6,8 @@ namespace lockstep {
 
 void Examination::check_key() {
   UtcTime today = facts_.host_date;
-  if (const Visit* witness = date_witness()) {
-    today += *witness->date_offset - facts_.host_date_offset;
+  if (const Visit* reference = date_reference()) {
+    today += *reference->date_offset - facts_.host_date_offset;
   }
   const Duration left = facts_.certificate.expires - today;
   const std::string date = date_text(facts_.certificate.expires);

@@ -4,7 +4,7 @@
 #include <deque>
 #include <set>
 
-#include "core/control/reception.h"
+#include "core/host/reception.h"
 
 namespace lockstep {
 

@@ -6,7 +6,7 @@
 #include <functional>
 #include <memory>
 
-#include "app/ops/settings.h"
+#include "app/config/status_settings.h"
 #include "app/ops/snapshot.h"
 #include "core/base/delivery.h"
 #include "core/host/host.h"

@@ -4,8 +4,8 @@
 
 #include <map>
 
+#include "app/config/status_settings.h"
 #include "app/ops/overview.h"
-#include "app/ops/settings.h"
 #include "app/ops/snapshot.h"
 #include "os/http/message.h"
 

@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "core/control/policy.h"
 #include "core/crypto/record.h"
-#include "core/tree/policy.h"
 
 namespace lockstep {
 

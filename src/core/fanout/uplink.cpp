@@ -93,8 +93,7 @@ Room Uplink::room_for(Role asker, const Child* child) const {
 std::optional<std::uint32_t> Uplink::room_for_orphans() const {
   if (!bits_per_second()) return std::nullopt;
   const double feed_bps = context_.feed.has_record() ? context_.feed.beacon().bits_per_second : 0;
-  const double each = std::max(
-      kFeedsForEachEdge * feed_bps, bps_for(Role::kEdge));
+  const double each = std::max(kFeedsForEachEdge * feed_bps, bps_for(Role::kEdge));
   const double edges = edge_bps_ / bps_for(Role::kEdge);
   return static_cast<std::uint32_t>(
       std::clamp(((*bits_per_second() - relay_bps_) / each) - edges, 0.0, 9999.0));

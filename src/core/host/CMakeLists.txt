@@ -1,1 +1,1 @@
-lockstep_module(host lockstep_node lockstep_control)
+lockstep_module(host lockstep_node)

@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include "core/base/codec.h"
-#include "core/control/reception.h"
 #include "core/host/hellos.h"
 #include "core/host/memory.h"
 #include "core/host/own_rights.h"
+#include "core/host/reception.h"
 #include "core/host/shares.h"
 #include "core/tree/messages.h"
 

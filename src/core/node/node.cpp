@@ -362,7 +362,9 @@ void Node::handle_date(LocalTime now, UtcTime date) {
   if (state_->source_) state_->source_->handle_date(now, date);
 }
 
-const FeedRecord* Node::record() const { return state_->feed_.has_record() ? &state_->feed_.record() : nullptr; }
+const FeedRecord* Node::record() const {
+  return state_->feed_.has_record() ? &state_->feed_.record() : nullptr;
+}
 
 void Node::recall(const FeedRecord& record) {
   if (state_->source_) state_->source_->recall(record);

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "core/control/policy.h"
 #include "core/feed/frame_output.h"
 #include "core/feed/records.h"
 #include "core/link/message_type.h"
@@ -9,7 +10,6 @@
 #include "core/node/settings.h"
 #include "core/node/status.h"
 #include "core/tree/messages.h"
-#include "core/tree/policy.h"
 
 namespace lockstep {
 

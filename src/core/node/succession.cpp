@@ -33,8 +33,9 @@ void Succession::handle_record(LocalTime now, const FeedRecord& record) {
     enter_epoch(now);
     return;
   }
-  const bool outnumbers_ours = context_.leading && record.epoch() < context_.feed.record().epoch() &&
-                               record.numbers_ahead_of(context_.feed.record()) && record.is_genuine(context_.links);
+  const bool outnumbers_ours =
+      context_.leading && record.epoch() < context_.feed.record().epoch() &&
+      record.numbers_ahead_of(context_.feed.record()) && record.is_genuine(context_.links);
   if (verdict != Feed::Verdict::kConflict && !outnumbers_ours) return;
   if (source_) source_->handle_conflict(now, record);
   if (!context_.leading) object(now, record);

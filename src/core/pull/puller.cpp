@@ -1,7 +1,5 @@
 #include "core/pull/puller.h"
 
-#include "core/base/ensure.h"
-
 namespace lockstep {
 namespace {
 
@@ -262,9 +260,9 @@ Supply Puller::supply(LocalTime now) const {
   const Offer& offer = main()->offer;
   const Terms& terms = plan_.front().terms;
   const Duration transit = main()->transit(now) + kHandlingTime;
-  const Duration repaired =
-      std::min(std::max<Duration>(offer.repaired_age, offer.age + terms.round_trip + kReportDelay),
-               Duration(context_.feed.beacon().latency) - std::max(terms.reserve_lead, terms.last_lead));
+  const Duration repaired = std::min(
+      std::max<Duration>(offer.repaired_age, offer.age + terms.round_trip + kReportDelay),
+      Duration(context_.feed.beacon().latency) - std::max(terms.reserve_lead, terms.last_lead));
   Supply supply{.ready = context_.clock.has_mapping() && now < context_.feed.beacon_rose_at() + 2s,
                 .path = offer.path,
                 .age = offer.age + transit,

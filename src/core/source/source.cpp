@@ -141,24 +141,25 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
 
   const Feed& feed = context_.feed;
   return watch_.reason_to_lead(
-      now,
-      {.remembers_feed = recalled_.has_value(),
-       .is_own_record = is_own_record(),
-       .is_locked = clock_.locked(now),
-       .has_time = clock_.has_mapping(),
-       .leader_has_input = feed.has_record() && feed.beacon().input == InputState::kReceiving,
-       .lacks_keyframe =
-           clock_.has_mapping() && lacks_keyframe(intake_, shadow_, publisher_.input_zero(now)),
-       .could_mend_loss = could_mend_leaders_loss(now),
-       .thawed_at = freezes_.last(now).ended});
+      now, {.remembers_feed = recalled_.has_value(),
+            .is_own_record = is_own_record(),
+            .is_locked = clock_.locked(now),
+            .has_time = clock_.has_mapping(),
+            .leader_has_input = feed.has_record() && feed.beacon().input == InputState::kReceiving,
+            .lacks_keyframe = clock_.has_mapping() &&
+                              lacks_keyframe(intake_, shadow_, publisher_.input_zero(now)),
+            .could_mend_loss = could_mend_leaders_loss(now),
+            .thawed_at = freezes_.last(now).ended});
 }
 
 bool Source::is_own_record() const {
-  return context_.feed.has_record() && context_.feed.record().epoch_start.body.source.id() == context_.self;
+  return context_.feed.has_record() &&
+         context_.feed.record().epoch_start.body.source.id() == context_.self;
 }
 
 bool Source::could_mend_leaders_loss(LocalTime now) const {
-  if (!context_.feed.has_record() || !clock_.has_mapping() || now < intake_.damaged_at() + kCleanFor)
+  if (!context_.feed.has_record() || !clock_.has_mapping() ||
+      now < intake_.damaged_at() + kCleanFor)
     return false;
   if (loans_.has_lost_its_input(context_.feed.record().epoch_start.body.source.id())) return true;
   const Beacon& beacon = context_.feed.beacon();
@@ -215,7 +216,8 @@ void Source::open_epoch(LocalTime now, TimelineId timeline, Handover handover,
   const FrameNumber first = handover.first_number;
   const Epoch epoch =
       epoch_after(std::max(epoch_floor_, context_.feed.frontier().epoch), context_.random);
-  const std::optional<Beacon> rates = context_.feed.has_record() ? std::optional(context_.feed.beacon()) : std::nullopt;
+  const std::optional<Beacon> rates =
+      context_.feed.has_record() ? std::optional(context_.feed.beacon()) : std::nullopt;
   publisher_.open_epoch(now, epoch, timeline, std::move(handover), rates ? &*rates : nullptr);
   must_move_above_ = false;
   changed_epoch_ = true;

@@ -1,1 +1,1 @@
-lockstep_module(tree lockstep_feed)
+lockstep_module(tree lockstep_control lockstep_feed)

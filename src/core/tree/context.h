@@ -1,7 +1,7 @@
 #pragma once
 
+#include "core/control/policy.h"
 #include "core/feed/feed.h"
-#include "core/tree/policy.h"
 
 namespace lockstep {
 

@@ -1,4 +1,4 @@
-#include "core/control/reception.h"
+#include "core/host/reception.h"
 
 #include "core/base/codec.h"
 #include "core/node/troubles.h"
