@@ -11,7 +11,7 @@
 namespace lockstep::lab {
 namespace {
 
-constexpr size_t kLongestOpening = 12 * ts::kPacketBytes;
+constexpr size_t kMostFirstBytes = 12 * ts::kPacketBytes;
 
 /// Where each frame stands among those sent.
 class SentFrames {
@@ -34,7 +34,7 @@ class SentFrames {
     if (found == by_head_.end()) return false;
     const size_t extra = frame.size - sent_[found->second].size;
     const auto after = sent_.subspan(found->second + 1);
-    return extra <= kLongestOpening &&
+    return extra <= kMostFirstBytes &&
            std::ranges::find(after, extra, &Sighting::size) != after.end();
   }
 
@@ -120,16 +120,17 @@ void BodyChecker::finish(const std::string& name) {
 }
 
 void BodyChecker::add_packets(ByteView packets) {
-  const size_t kept = std::min(packets.size(), kLongestOpening - opening_.size());
-  opening_.insert(opening_.end(), packets.begin(), packets.begin() + kept);
+  const size_t kept = std::min(packets.size(), kMostFirstBytes - first_bytes_.size());
+  first_bytes_.insert(first_bytes_.end(), packets.begin(), packets.begin() + kept);
   // Time stands still, since a pause on a connection does not end a frame.
   cutter_.add(TrueTime{}, packets);
 }
 
 void BodyChecker::take(const Sighting& frame) {
   const bool first = std::exchange(hash_, mix(hash_ + frame.hash)) == 0;
-  if (first && !ts::pes_start(ts::Packet(opening_))) {
-    if (frame.size > opening_.size() || !holds_tables(ByteView(opening_).first(frame.size))) {
+  if (first && !ts::pes_start(ts::Packet(first_bytes_))) {
+    if (frame.size > first_bytes_.size() ||
+        !holds_tables(ByteView(first_bytes_).first(frame.size))) {
       evidence_.add_wrong("a response began with something other than a frame or its tables");
     }
     return;

@@ -53,7 +53,7 @@ class BodyChecker {
   FrameCutter cutter_;
   Bytes partial_packet_;
   /// The first few packets.
-  Bytes opening_;
+  Bytes first_bytes_;
   std::optional<std::uint64_t> previous_;
   std::uint64_t hash_ = 0;
   size_t frames_ = 0;

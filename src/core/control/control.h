@@ -1,5 +1,9 @@
 #pragma once
 
+// The operator's decisions are signed records that every host keeps and passes on. So they need no
+// coordinator, reach a host that was down when they were made, and cannot be made up by a relay.
+// RecordSet says which records stand, and Gossip how two hosts come to hold the same ones.
+
 #include "core/control/gossip.h"
 #include "core/control/rights.h"
 

@@ -134,9 +134,9 @@ void LegMerge::lead_with(LocalTime now, size_t index) {
   while (!held_.empty()) release_first();
   Leg& leg = legs_[index];
   const Chunk& first = leg.waiting.front().chunk;
-  opening_ = {first.join, first.under_way};
+  first_join_ = {first.join, first.under_way};
   if (!leg.waits_whole) {
-    opening_ = {Join::kNewSender, true};
+    first_join_ = {Join::kNewSender, true};
     while (leg.waiting.size() > 1 && leg.waiting.front().chunk.arrived < last_arrival_) {
       leg.waiting.pop_front();
     }
@@ -178,9 +178,9 @@ void LegMerge::release_first() {
   Chunk& chunk = node.mapped();
   chunk.join = Join::kFollows;
   chunk.lost = node.key() - next_;
-  if (const std::optional<Opening> opening = std::exchange(opening_, std::nullopt)) {
-    chunk.join = opening->join;
-    chunk.under_way = opening->under_way;
+  if (const std::optional<FirstJoin> first = std::exchange(first_join_, std::nullopt)) {
+    chunk.join = first->join;
+    chunk.under_way = first->under_way;
     chunk.lost = 0;
   }
   next_ = node.key() + 1;

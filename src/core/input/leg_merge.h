@@ -56,7 +56,7 @@ class LegMerge {
     /// Nothing lies between the first that waits and what the leg brought before, or its start.
     bool waits_whole = true;
   };
-  struct Opening {
+  struct FirstJoin {
     Join join;
     bool under_way;
   };
@@ -83,7 +83,7 @@ class LegMerge {
   std::int64_t next_ = 0;
   std::map<std::int64_t, Chunk> held_;
   /// While a new leader's first chunk is held: how that joins the stream before it.
-  std::optional<Opening> opening_;
+  std::optional<FirstJoin> first_join_;
   std::deque<Chunk> ready_;
   LocalTime last_arrival_ = kLongAgo;
   /// What the recent numbers stand for, and the other way round.

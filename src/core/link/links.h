@@ -1,5 +1,9 @@
 #pragma once
 
+// Sealed datagrams between admitted nodes, which are known by name and not by address. A link
+// repeats nothing and keeps no order, since only its user knows whether a lost message is still
+// worth sending. What arrives is from the peer that it names, unchanged, and arrives once.
+
 #include <memory>
 #include <optional>
 #include <string>

@@ -1,5 +1,11 @@
 #pragma once
 
+// Where one feed's parts meet. Every role has the same ones: a Puller draws symbols from servers
+// into the Feed, a Fanout sends them on, and a FeedClock keeps feed time. An edge adds Playouts,
+// and a source a Source. So a source that does not lead is just a relay, and a takeover changes no
+// wiring. The node holds no rule of the protocol: it hands each message to its part, and runs the
+// parts on one timer.
+
 #include <memory>
 
 #include "core/control/policy.h"

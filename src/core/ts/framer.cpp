@@ -9,7 +9,7 @@
 #include "core/ts/cutter.h"
 #include "core/ts/input_monitor.h"
 #include "core/ts/keyframe_finder.h"
-#include "core/ts/opening.h"
+#include "core/ts/lead_in.h"
 
 namespace lockstep {
 namespace {
@@ -21,7 +21,7 @@ constexpr Duration kLongIdle = 400ms;
 /// In mid-picture, where the transport would tell of a loss: a pipe's writer pauses anywhere.
 constexpr Duration kLongestIdle = 1s;
 /// A stream without pictures has opened by then.
-constexpr Duration kLongestOpening = 1s;
+constexpr Duration kLongestLeadIn = 1s;
 constexpr Duration kLongestWithoutTables = 5s;
 /// What may have waited unseen counts as new, since a late writer and a backlog look alike. After a
 /// longer freeze it is skipped, or it could play seconds late.
@@ -101,7 +101,7 @@ class Framer::State {
     aligner_.reset();
     cutter_ = ts::Cutter(sender.may_hide_loss);
     may_hide_loss_ = sender.may_hide_loss;
-    opening_.emplace(sender.under_way);
+    lead_in_.emplace(sender.under_way);
     first_arrival_ = kNever;
     seam_ = started_;
   }
@@ -153,7 +153,7 @@ class Framer::State {
     const ts::Cutter::Verdict verdict = cutter_.add(piece.arrived, packet);
     seam_ |= verdict.seam;
     last_packet_video_ = verdict.video;
-    const bool in_tail = follow_opening(packet, verdict, piece.arrived);
+    const bool in_tail = follow_lead_in(packet, verdict, piece.arrived);
     if (verdict.after_lost_start && frame_) begin_lost_frame(piece.arrived);
     if (!frame_ || verdict.starts_frame ||
         piece.earliest() - frame_->arrived > cutter_.longest_frame(piece.earliest())) {
@@ -177,20 +177,20 @@ class Framer::State {
   }
 
   /// Returns whether the packet belongs to a frame whose head came before the sender was heard.
-  bool follow_opening(const ts::Packet& packet, const ts::Cutter::Verdict& verdict,
+  bool follow_lead_in(const ts::Packet& packet, const ts::Cutter::Verdict& verdict,
                       LocalTime arrived) {
     first_arrival_ = std::min(first_arrival_, arrived);
-    if (arrived - first_arrival_ > kLongestOpening) opening_.reset();
-    if (!opening_) return false;
-    opening_->add(packet);
+    if (arrived - first_arrival_ > kLongestLeadIn) lead_in_.reset();
+    if (!lead_in_) return false;
+    lead_in_->add(packet);
     if (!verdict.starts_frame || !(verdict.video || cutter_.lacks_video())) {
-      return opening_->is_tail();
+      return lead_in_->is_tail();
     }
     ts::KeyframeFinder finder(cutter_.codec().value_or(ts::VideoCodec::kOther), true);
     finder.add(packet);
-    if (!finder.keyframe()) opening_->note_plain_picture();
-    if (frame_ && opening_->is_tail()) frame_->damage = kJoinedLate;
-    opening_.reset();
+    if (!finder.keyframe()) lead_in_->note_plain_picture();
+    if (frame_ && lead_in_->is_tail()) frame_->damage = kJoinedLate;
+    lead_in_.reset();
     return false;
   }
 
@@ -264,7 +264,7 @@ class Framer::State {
                              .span = span_,
                              .intra_refresh = frame_->finder && frame_->finder->is_intra_refresh()};
     monitor_.note_frame(now_, frame_->whole_after, frame_->damage);
-    if (frame_->finder || !cutter_.codec() || !opening_) note_format();
+    if (frame_->finder || !cutter_.codec() || !lead_in_) note_format();
     frame_.reset();
     sink_.end_frame(now_, traits);
   }
@@ -291,7 +291,7 @@ class Framer::State {
   ts::CaptureClock clock_;
   bool may_hide_loss_ = true;
   /// Until the sender's first picture.
-  std::optional<ts::Opening> opening_{true};
+  std::optional<ts::LeadIn> lead_in_{true};
   LocalTime first_arrival_ = kNever;
 
   LocalTime now_{};

@@ -1,5 +1,10 @@
 #pragma once
 
+// The way from an encoder's bytes to frames. The Aligner finds packets, the Cutter says where a
+// picture starts, the PictureCheck whether it is whole, and the CaptureClock when it was taken.
+// A frame's bytes go on as they come, since waiting for its end would spend the latency that
+// repairs need.
+
 #include <memory>
 #include <string>
 

@@ -9,10 +9,10 @@ namespace lockstep::ts {
 
 /// Judges what comes before a sender's first picture: the tables that open a stream, which must
 /// pass, or the tail of a frame whose head we missed, which must not.
-class Opening {
+class LeadIn {
  public:
   /// `under_way`: the sender may have started before we listened.
-  explicit Opening(bool under_way) : under_way_(under_way) {}
+  explicit LeadIn(bool under_way) : under_way_(under_way) {}
 
   /// Takes each packet, up to the one that starts a picture.
   void add(const Packet& packet) {
