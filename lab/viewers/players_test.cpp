@@ -242,8 +242,9 @@ TEST_F(Players, TheExamplePackagerMakesFragmentedMp4ThatPlaysAsDashAndHls) {
   const WorkFolder folder;
   const std::string out = folder.path();
   start_feed();
-  // It writes a finished manifest when it is told to stop.
-  output_of(fmt::format("timeout 9 '{}/examples/package-dash.sh' {} '{}'", LOCKSTEP_SOURCE_DIR,
+  // It writes a finished manifest when it is told to stop, unless it is told twice. Without
+  // --foreground, timeout signals both the program and its group.
+  output_of(fmt::format("timeout --foreground 9 '{}/examples/package-dash.sh' {} '{}'", LOCKSTEP_SOURCE_DIR,
                         url("live.ts"), out));
   for (const char* file : {"/manifest.mpd", "/master.m3u8"}) {
     expect_ffmpeg_decodes(out + file);
