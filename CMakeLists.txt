@@ -11,9 +11,10 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
 
-# The build types Sanitized and ThreadSanitized.
+# The build types Sanitized and ThreadSanitized. The instrumentation makes GCC see uninitialized
+# values where there are none, as in <regex>; the release build still looks for them.
 set(sanitizers "-fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer")
-set(CMAKE_CXX_FLAGS_SANITIZED "-O1 -g1 -D_GLIBCXX_ASSERTIONS ${sanitizers}")
+set(CMAKE_CXX_FLAGS_SANITIZED "-O1 -g1 -Wno-maybe-uninitialized -D_GLIBCXX_ASSERTIONS ${sanitizers}")
 set(CMAKE_CXX_FLAGS_THREADSANITIZED "-O1 -g1 -fsanitize=thread")
 
 include(CTest)

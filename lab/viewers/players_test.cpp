@@ -244,8 +244,8 @@ TEST_F(Players, TheExamplePackagerMakesFragmentedMp4ThatPlaysAsDashAndHls) {
   start_feed();
   // It writes a finished manifest when it is told to stop, unless it is told twice. Without
   // --foreground, timeout signals both the program and its group.
-  output_of(fmt::format("timeout --foreground 9 '{}/examples/package-dash.sh' {} '{}'", LOCKSTEP_SOURCE_DIR,
-                        url("live.ts"), out));
+  output_of(fmt::format("timeout --foreground 9 '{}/examples/package-dash.sh' {} '{}'",
+                        LOCKSTEP_SOURCE_DIR, url("live.ts"), out));
   for (const char* file : {"/manifest.mpd", "/master.m3u8"}) {
     expect_ffmpeg_decodes(out + file);
     EXPECT_THAT(output_of("ffprobe -v error -show_entries stream=codec_tag_string " + out + file),
