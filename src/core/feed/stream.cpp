@@ -90,6 +90,7 @@ void Stream::append(ByteView symbol) {
 
 void Stream::add_symbol(const Delivery& delivery, Seq seq, ByteView symbol) {
   if (!in_window(seq)) return;
+  if (is_contradicted(delivery.from, seq, symbol)) return blame(delivery.now, delivery.from);
   note_supplier(delivery.from);
   accept(delivery, seq, symbol);
   accept_solved(delivery);
@@ -116,6 +117,14 @@ void Stream::add_parity(const Delivery& delivery, std::span<const Seq> members, 
   }
   decoder_.add(std::move(equation));
   accept_solved(delivery);
+}
+
+bool Stream::is_contradicted(NodeId supplier, Seq seq, ByteView offered) const {
+  const Slot* slot = find(seq);
+  if (slot == nullptr || (!slot->verified && slot->supplier != supplier)) return false;
+  const ByteView payload = symbol(seq).subspan(SymbolHeader::kBytes);
+  return offered.size() < slot->size ||
+         !std::ranges::equal(payload, offered.subspan(SymbolHeader::kBytes, payload.size()));
 }
 
 void Stream::note_supplier(NodeId supplier) {

@@ -93,6 +93,8 @@ class Stream {
   void extend_to(Seq end);
   bool store(NodeId supplier, Seq seq, ByteView symbol);
   void accept(const Delivery& delivery, Seq seq, ByteView symbol);
+  /// Whether it differs from a verified symbol, or from what the same supplier sent before.
+  [[nodiscard]] bool is_contradicted(NodeId supplier, Seq seq, ByteView offered) const;
   void note_supplier(NodeId supplier);
   void accept_solved(const Delivery& delivery);
   [[nodiscard]] bool follows(Seq seq) const;
