@@ -169,6 +169,8 @@ class PlanReader {
     };
     host.region = text_of("region", "");
     host.site = text_of("site", host.name);
+    const auto trusted_clock = tables.find("trusted_clock", "");
+    host.has_trusted_clock = trusted_clock && trusted_clock->node().value_or(false);
     constexpr std::string_view kExample = R"("host.example.net")";
     Section own(tables.own);
     if (const auto setting = role == Role::kEdge ? own.find("address", kExample)

@@ -17,6 +17,7 @@ struct PlannedHost {
   std::string region;
   /// An edge's. It is the edge's own name unless the plan gives another.
   std::string site;
+  bool has_trusted_clock = false;
   /// Where it is reached on each of its lines. An edge needs none.
   std::vector<HostPort> addresses;
   /// Those that a source publishes, or that an edge takes whenever it has the right.

@@ -50,12 +50,11 @@ class RightsReader {
     for (const Groups* groups : {&sites_, &regions_, &edges_}) {
       for (const auto& [name, edges] : *groups) holders_.push_back(name);
     }
-    // Every site is in the table, so that `lockstep grant` can name it too.
-    for (const auto& [name, edges] : sites_) define(name, edges);
   }
 
-  Rights read(const Setting& setting) && {
-    for (const Setting& item : setting.items()) read_grant(item);
+  Rights read(const std::vector<Setting>& grants) && {
+    for (const auto& [name, edges] : sites_) define(name, edges);
+    for (const Setting& item : grants) read_grant(item);
     for (const auto& [name, edges] : groups_) rights_.sites.push_back({name, edges});
     return std::move(rights_);
   }
@@ -112,7 +111,17 @@ class RightsReader {
 }  // namespace
 
 Rights read_rights(const Setting& setting, const Plan& plan) {
-  return RightsReader(plan).read(setting);
+  return RightsReader(plan).read(setting.items());
+}
+
+Rights table_to_sign(const Plan& plan) {
+  Rights table = plan.rights.value_or(RightsReader(plan).read({}));
+  if (!plan.rights) table.grants = Rights::open_to_all().grants;
+  for (const PlannedHost& host : plan.hosts) {
+    if (host.has_trusted_clock) table.trusted_clocks.push_back({host.name, host.region});
+  }
+  table.is_complete = true;
+  return table;
 }
 
 std::vector<std::string> warn_of_unused(const Rights& rights, const Plan& plan) {

@@ -1,5 +1,7 @@
 #include "app/plan/rollout.h"
 
+#include "app/plan/plan_rights.h"
+
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -212,12 +214,11 @@ class Roller {
 
   /// Running nodes hold on to a table until a later one replaces it.
   void sign_rights() {
-    if (!plan_.rights && last_.rights.empty()) return;
-    const Rights wanted = plan_.rights.value_or(Rights::open_to_all());
+    const Rights wanted = table_to_sign(plan_);
     if (Rights::from_pages(last_.rights) == wanted) return;
     next_.rights = wanted.sign(
         authority_, last_.rights.empty() ? now_ : std::max(now_, last_.rights[0].version + 1ns));
-    if (!plan_.rights) rollout.notes.emplace_back("With no [[rights]], every edge has every feed.");
+    if (!plan_.rights && !last_.rights.empty()) rollout.notes.emplace_back("With no [[rights]], every edge has every feed.");
   }
 
   /// Sources and relays get the signed records, and pass them on. Returns the line that names them.

@@ -4,6 +4,7 @@
 // measures the peers that PeerChoice names, the leading source's Solver turns all nodes' links into
 // mappings, and Steering decides whether the result is good enough to play by.
 
+#include "core/base/membership.h"
 #include "core/clock/date_watch.h"
 #include "core/clock/peer_choice.h"
 #include "core/clock/solver.h"
@@ -31,6 +32,9 @@ class FeedClock {
   /// Whether this source leads the feed, and so solves the clocks of all nodes. Leading
   /// needs a mapping, which carries on without a step.
   void set_leading(LocalTime now, bool leading);
+
+  /// Which hosts' dates this source may believe.
+  void set_membership(std::shared_ptr<const Membership> known) { membership_ = std::move(known); }
 
   /// Whether to_feed and to_local are roughly right: good for repair deadlines, not for playout.
   [[nodiscard]] bool has_mapping() const { return steering_.has_mapping(); }
@@ -75,6 +79,7 @@ class FeedClock {
   ByteView counted(ByteView message);
 
   ClockSettings settings_;
+  std::shared_ptr<const Membership> membership_ = std::make_shared<Membership>();
   Random random_;
   NodeId id_;
   Router& router_;

@@ -138,6 +138,7 @@ void Control::review_rights() {
   awaits_pages_ = !table;
   if (!table) return;
   rights_ = RightsIndex(*table);
+  membership_ = std::make_shared<Membership>(table->membership());
   rights_pages_ = std::move(pages);
   events_.report({.name = "rights",
                   .message = describe(rights_pages_.front()) + " are in force",

@@ -28,10 +28,13 @@ class Control {
              const std::string& feed = {});
 
   [[nodiscard]] Policy policy_for(const std::string& feed) const {
-    return records_.policy_for(links_.credentials().certificate.name, feed);
+    Policy policy = records_.policy_for(links_.credentials().certificate.name, feed);
+    policy.membership = membership_;
+    return policy;
   }
 
   [[nodiscard]] const RightsIndex& rights() const { return rights_; }
+  [[nodiscard]] const Membership& membership() const { return *membership_; }
   /// The pages of the table in force; none if no rights were ever stated.
   [[nodiscard]] const std::vector<ControlRecord>& rights_pages() const { return rights_pages_; }
 
@@ -64,6 +67,7 @@ class Control {
   RecordSet records_;
   Gossip gossip_;
   RightsIndex rights_;
+  std::shared_ptr<const Membership> membership_ = std::make_shared<Membership>();
   std::vector<ControlRecord> rights_pages_;
   /// Some pages of a newer table have come. Saved so, the records would hold no whole table.
   bool awaits_pages_ = false;

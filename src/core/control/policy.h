@@ -1,10 +1,12 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "core/base/identity.h"
+#include "core/base/membership.h"
 #include "core/base/time.h"
 
 namespace lockstep {
@@ -18,6 +20,8 @@ struct Policy {
   /// Replaces the latency in the source's settings.
   std::optional<Duration> latency;
   bool off_air = false;
+  /// Never null. All of a host's feeds share it.
+  std::shared_ptr<const Membership> membership = std::make_shared<Membership>();
 
   [[nodiscard]] bool bans(NodeId relay) const { return std::ranges::count(banned, relay) > 0; }
 };

@@ -94,10 +94,24 @@ bool Rights::withdraw(const std::string& feed, const std::string& holder) {
   return removed > 0;
 }
 
+Membership Rights::membership() const {
+  Membership known{.is_complete = is_complete};
+  for (const Site& site : sites) {
+    std::ranges::transform(site.nodes, std::back_inserter(known.sites[site_id(site.name)]), node_id);
+  }
+  for (const TrustedClock& clock : trusted_clocks) {
+    known.trusted_clocks[node_id(clock.node)] = clock.region;
+  }
+  return known;
+}
+
 std::string Rights::listing() const {
   std::string lines;
   for (const Site& site : sites) {
     lines += fmt::format("the site {} is {}\n", site.name, fmt::join(site.nodes, ", "));
+  }
+  for (const TrustedClock& clock : trusted_clocks) {
+    lines += fmt::format("the clock of {} is trusted\n", clock.node);
   }
   for (const Grant& held : grants) {
     lines += fmt::format("the feed {} is granted to {}{}\n", held.feed,

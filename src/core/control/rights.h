@@ -9,6 +9,7 @@
 #include <span>
 #include <unordered_map>
 
+#include "core/base/membership.h"
 #include "core/crypto/record.h"
 
 namespace lockstep {
@@ -29,7 +30,7 @@ struct Period {
 
 /// The table as the operator states it.
 struct Rights {
-  /// A node's own file may name any site, so only this says which nodes share a site's rights.
+  /// A node's own file may name any site, so only this says which nodes belong to one.
   struct Site {
     std::string name;
     std::vector<std::string> nodes;
@@ -47,8 +48,19 @@ struct Rights {
     static auto fields(auto& self) { return std::tie(self.feed, self.holders, self.period); }
   };
 
+  struct TrustedClock {
+    std::string node;
+    std::string region;
+
+    bool operator==(const TrustedClock&) const = default;
+    static auto fields(auto& self) { return std::tie(self.node, self.region); }
+  };
+
   std::vector<Site> sites;
   std::vector<Grant> grants;
+  std::vector<TrustedClock> trusted_clocks;
+  /// It was made from a plan of every host, so there are no other twins or trusted clocks.
+  bool is_complete = false;
 
   /// What holds while no table has been signed.
   static Rights open_to_all();
@@ -61,11 +73,12 @@ struct Rights {
   /// Takes `holder` out of the grants of `feed`, or of all grants. Returns whether it was in any.
   bool withdraw(const std::string& feed, const std::string& holder);
 
-  /// A line for each site and each grant.
+  [[nodiscard]] Membership membership() const;
+  /// A line for each site, trusted clock and grant.
   [[nodiscard]] std::string listing() const;
 
   bool operator==(const Rights&) const = default;
-  static auto fields(auto& self) { return std::tie(self.sites, self.grants); }
+  static auto fields(auto& self) { return std::tie(self.sites, self.grants, self.trusted_clocks, self.is_complete); }
 };
 
 /// The table as it is consulted for each packet.

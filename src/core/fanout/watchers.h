@@ -38,7 +38,7 @@ class Watchers {
   /// By main supplier, how many would turn to this server first.
   std::map<NodeId, std::uint16_t> claims_;
   /// By site, the edge that first made this server its main supplier.
-  std::map<std::uint32_t, NodeId> first_of_site_;
+  std::map<SiteId, NodeId> first_of_site_;
 };
 
 }  // namespace lockstep

@@ -225,7 +225,8 @@ void Node::State::handle_tree_message(LocalTime now, LocalTime arrived, const Pe
   switch (static_cast<TreeMessage>(message[0])) {
     case TreeMessage::kProbe:
       if (!context_.is_server()) return;
-      return with_body<Probe>(message, [&](const Probe& probe) {
+      return with_body<Probe>(message, [&](Probe probe) {
+        if (!context_.policy.membership->allows_site(from.id, probe.site)) probe.site = {};
         fanout_.handle_probe(now, arrived, from, path, probe, may_feed(now, from));
         if (source_) source_->hear(now, news_of(arrived, from, probe));
       });
@@ -400,7 +401,10 @@ void Node::set_public_address(const Address& address) {
   state_->directory_.set_public_address(address);
 }
 
-void Node::set_policy(const Policy& policy) { state_->context_.policy = policy; }
+void Node::set_policy(const Policy& policy) {
+  state_->context_.policy = policy;
+  state_->clock_.set_membership(policy.membership);
+}
 
 void Node::list_relay(LocalTime now, const Peer& relay, const Announcement& announcement) {
   state_->directory_.handle_announcement(now, {relay.id, relay.role(), relay.address},

@@ -234,7 +234,7 @@ void Puller::send_probe(LocalTime now, Supplier& supplier) {
               .epoch = frontier.epoch,
               .beacon = frontier.beacon,
               .main = context_.parent.value_or(NodeId{}),
-              .site = context_.site ? static_cast<std::uint32_t>(stable_hash(*context_.site)) : 0,
+              .site = context_.site ? site_id(*context_.site) : SiteId::kNone,
               .heard_ago = to_millis16(now - supplier.heard_at() + supplier.meter.round_trip()),
               .capture = frontier.capture};
   if (const auto rung = std::ranges::find(plan_, &supplier, &Rung::supplier); rung != plan_.end()) {

@@ -50,7 +50,10 @@ Lookups lookups_in(Host& host, const std::string& feed) {
     if (node.role != Role::kEdge || host.has_right(now, node_id(node.name), feed)) return {};
     return Standing::kNoRight;
   };
-  return {last_heard, exclusion};
+  const auto allows_site = [&host](NodeId node, std::string_view site) {
+    return host.control().membership().allows_site(node, site_id(site));
+  };
+  return {last_heard, exclusion, allows_site};
 }
 
 Telemetry::Telemetry(Router& router, StatusReader read_status, std::uint64_t seed,
@@ -180,6 +183,8 @@ std::uint64_t Telemetry::send_report(LocalTime now) {
 void Telemetry::accept(LocalTime now, NodeReport report, bool writes_receipt) {
   const NodeId node = node_id(report.summary.name);
   const std::uint32_t boot = report.boot;
+  std::string& site = report.summary.given_site;
+  if (lookups_.allows_site && !lookups_.allows_site(node, site)) site.clear();
   writes_receipt = writes_receipt && !report.entries.empty();
   for (NodeEntry& entry : view_.accept(now, date(now), std::move(report))) {
     entry.feed = status_.feed;

@@ -2,6 +2,7 @@
 
 // The messages by which nodes find relays, compare them, and reach the source.
 
+#include "core/base/membership.h"
 #include "core/feed/feed.h"
 #include "core/feed/messages.h"
 
@@ -49,8 +50,8 @@ struct Probe {
   Millis16 last_lead{};
   /// The asker's main supplier.
   NodeId main{};
-  /// A hash of the asker's site, or 0 if it has no twin.
-  std::uint32_t site = 0;
+  /// None if the asker has no twin.
+  SiteId site = SiteId::kNone;
   /// At most how long before this probe arrives the server sent what the asker last heard from it.
   Millis16 heard_ago{UINT16_MAX};
   /// Of the asker's newest symbol.

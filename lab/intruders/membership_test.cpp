@@ -1,0 +1,72 @@
+// An edge's file may name any site and claim a trusted clock. The operator's table decides.
+
+#include <gmock/gmock.h>
+
+#include "lab/intruders/cluster.h"
+
+namespace lockstep::test {
+namespace {
+
+/// With the parameter false no table is signed, which shows that each lie would work.
+class MembershipTest : public testing::TestWithParam<bool> {
+ protected:
+  VirtualNode& add_edge(const std::string& name, NodeSettings settings) {
+    settings.join = {cluster.north.address, cluster.south.address};
+    return cluster.add(name, Role::kEdge, std::move(settings));
+  }
+  void sign(Rights table) {
+    cluster.network.run_for(1s);
+    if (!GetParam()) return;
+    table.grants = Rights::open_to_all().grants;
+    table.is_complete = true;
+    for (const ControlRecord& page : table.sign(test_authority(), kTestDate)) cluster.order(page);
+  }
+
+  Cluster cluster{1};
+};
+
+INSTANTIATE_TEST_SUITE_P(Signed, MembershipTest, testing::Bool());
+
+TEST_P(MembershipTest, AnEdgeCannotMakeAnotherSiteLookCovered) {
+  sign({.sites = {{"oslo", {"oslo-1", "oslo-2"}}}});
+  for (const char* name : {"oslo-1", "oslo-2", "liar-1"}) add_edge(name, {.site = "oslo"});
+  add_edge("liar-2", {.site = "edge-0"});
+  cluster.network.run_for(8s);
+  std::map<std::string, size_t> hosts;
+  const Telemetry& telemetry = cluster.source.program.telemetry(*cluster.source.node.feed());
+  for (const SiteView& site : telemetry.snapshot(cluster.network.now).sites) {
+    hosts[site.name] = site.hosts.size();
+  }
+  EXPECT_EQ(hosts["oslo"], GetParam() ? 2 : 3);
+  EXPECT_EQ(hosts["edge-0"], GetParam() ? 1 : 2);
+}
+
+TEST_P(MembershipTest, AnEdgeCannotPushATwinOffItsRelay) {
+  cluster.tamper = [this](Datagram& datagram) {
+    if (datagram.from == cluster.south.address) datagram.delay = 80ms;
+    return true;
+  };
+  sign({.sites = {{"oslo", {"oslo-1", "oslo-2"}}}});
+  const VirtualNode& liar = add_edge("liar", {.site = "oslo"});
+  cluster.network.run_for(8s);
+  ASSERT_EQ(liar.parent(), "north");
+  const VirtualNode& twin = add_edge("oslo-1", {.site = "oslo"});
+  cluster.network.run_for(8s);
+  EXPECT_EQ(twin.parent(), GetParam() ? "north" : "south");
+}
+
+TEST_P(MembershipTest, AClaimedClockCannotMoveARegionThatHasNone) {
+  sign({.trusted_clocks = {{"trusted", "region"}}});
+  const VirtualNode& trusted = add_edge("trusted", {.region = "region", .trusted_clock = true});
+  const VirtualNode& victim = add_edge("victim", {.region = "far"});
+  VirtualNode& liar = add_edge("liar", {.region = "far", .trusted_clock = true});
+  liar.date_error = 8ms;
+  cluster.network.run_for(25s);
+  const Duration skew = abs(victim.status().date.value() - trusted.status().date.value());
+  EXPECT_EQ(skew < 1ms, GetParam()) << to_ms(skew);
+  EXPECT_EQ(liar.status().clock.using_trusted_clock, !GetParam());
+  EXPECT_TRUE(trusted.status().clock.using_trusted_clock);
+}
+
+}  // namespace
+}  // namespace lockstep::test
