@@ -59,6 +59,15 @@ TEST(Lies, ACorrectionForAnotherRegion) {
                   Habit::kAlways, 10s);
 }
 
+TEST(Lies, SolutionsSpoiledOnTheWayLeaveEdgesToTheirOscillators) {
+  expect_harmless(Place::kMain, {"down.0.1.0=one-more"}, Habit::kAlways, 30s);
+}
+
+TEST(Lies, EverySymbolUnderOneNumber) {
+  expect_harmless(Place::kMain, {"data.0.3=zero"}, Habit::kAlways);
+  expect_harmless(Place::kSuccessor, {"data.0.3=most"}, Habit::kAlways);
+}
+
 void overstate_need(Bytes& message, Millis16 need) {
   const ByteView body = ByteView(message).subspan(1);
   if (static_cast<TreeMessage>(message[0]) == TreeMessage::kProbe) {

@@ -245,6 +245,14 @@ TEST_F(AsRunTest, ADeadSiteIsAbsentFromAPauseInTheInputButNotFromTheSilenceAtThe
   EXPECT_EQ(total(0s, 1h).unrecorded, 5s);
 }
 
+TEST_F(AsRunTest, HalfALineInARecordOfTheFirstReleaseCostsOnlyItself) {
+  fs::create_directories(root_ / "one");
+  std::ofstream(root_ / "one/2027-06-14.v1.jsonl")
+      << record_line(entry("lima", kPlayedEntry, 0s, 5s)) << "\n{\"site\":\"li\n"
+      << record_line(entry("lima", kPlayedEntry, 5s, 10s)) << '\n';
+  EXPECT_EQ(total(0s, 10s).frames_played, 500U);
+}
+
 TEST_F(AsRunTest, KeepsTwoFeedsApart) {
   std::vector entries{entry("lima", kPlayedEntry, 0s, 10s), entry("lima", kPlayedEntry, 0s, 4s)};
   entries[1].feed = "semi";

@@ -151,6 +151,18 @@ TEST(Timeline, TwoOutagesAreTwoLinesAndEachHasItsLength) {
   EXPECT_EQ(status["nodes"].back()["outages"], 2);
 }
 
+TEST(Timeline, ARegionThatDiesIsOneIncident) {
+  Snapshot snapshot = healthy_cluster(49, 950);
+  for (int index = 0; index < 280; ++index) {
+    const UtcTime at = kTestDate - 1min + (index * 10ms);
+    change(snapshot, fmt::format("edge-{}", index))
+        .history.add({std::string(kSilentEpisode), at, at}, 100);
+  }
+  const Json timeline = status_json(snapshot)["timeline"];
+  ASSERT_EQ(timeline.size(), 1U);
+  EXPECT_THAT(timeline[0]["text"].get<std::string>(), StartsWith("280 nodes stopped answering"));
+}
+
 TEST(Timeline, AFloodFromOneNodeHidesNoOtherAndASiteKeepsItsWholeHistory) {
   Snapshot snapshot = troubled_cluster(2, 3);
   for (int count = 0; count < 1000; ++count) {

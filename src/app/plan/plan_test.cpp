@@ -162,6 +162,18 @@ TEST_F(PlanTest, TakingAllRightsOutReplacesTheTableThatNodesHold) {
   EXPECT_TRUE(may_have("lima", "match-b"));
 }
 
+TEST_F(PlanTest, SignsItsSitesAndTrustedClocksEvenWithNoRights) {
+  text.replace(text.find("[[rights]]"), std::string::npos,
+               R"(quito = { region = "america", trusted_clock = true })");
+  run();
+  const Membership known = Rights::from_pages(node("north").rights).value().membership();
+  EXPECT_TRUE(known.allows_site(node_id("oslo-b"), site_id("oslo")));
+  EXPECT_FALSE(known.allows_site(node_id("quito"), site_id("lima")));
+  EXPECT_TRUE(known.allows_trusted_clock(node_id("quito"), "america"));
+  EXPECT_FALSE(known.allows_trusted_clock(node_id("quito"), "europe"));
+  EXPECT_FALSE(known.allows_trusted_clock(node_id("lima"), "america"));
+}
+
 TEST_F(PlanTest, NeverReplacesAnAdmittingKeyOrTheKeysThatItMade) {
   run(Writing::kNothing);
   EXPECT_TRUE(fs::is_empty(folder.path()));

@@ -197,6 +197,12 @@ TEST_F(StreamSenderTest, ALinkThatStaysAtTheDeadlineLeavesOutWholeFramesUntilItI
   // It goes on from the start of a frame, over half a second of frames later.
   EXPECT_EQ(jump[1] % 2, 0);
   EXPECT_GT(jump[1] - jump[0], 2 * 25);
+  // It stops at the end of a frame, leaves out no more than it must, and does not go back.
+  EXPECT_EQ(jump[0] % 2, 1);
+  EXPECT_LT(jump[1] - jump[0], 2 * 35);
+  allowance = 1e9;
+  report({jump[1] - 2, jump[1] - 1}, last_number, feed.symbols.size());
+  EXPECT_THAT(send_at(1300ms).symbols, IsEmpty());
 }
 
 TEST_F(StreamSenderTest, ALinkTooThinForTheFeedLeavesOutAGroupThatItCouldNotFinish) {
