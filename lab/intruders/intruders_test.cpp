@@ -93,6 +93,30 @@ TEST_P(IntrudersTest, ARelayWhoseSymbolsFitTogetherButNeverEndAFrameIsLeft) {
   expect_unharmed(edge);
 }
 
+TEST_P(IntrudersTest, ARelayCannotHideItsForgeriesAmongABackupsSymbols) {
+  start();
+  // In one frame in twenty it withholds a symbol, which the backup brings, and alters another.
+  // It keeps sending that one, so as to get in first whenever the frame is thrown away.
+  std::vector<Bytes> forgeries;
+  tap.as_upper.rewrite = [&](Bytes& message) {
+    for (const Bytes& forgery : forgeries) tap.as_upper.say(forgery);
+    if (static_cast<FeedMessage>(message[0]) == FeedMessage::kParity) message.clear();
+    if (message.empty() || static_cast<FeedMessage>(message[0]) != FeedMessage::kData) return;
+    Reader reader(ByteView(message).subspan(1));
+    const auto head = reader.take<DataHead>();
+    const SymbolHeader header = SymbolHeader::read(reader, {});
+    if (mix(head.seq - header.index) % 20 != 0) return;
+    if (header.index == 0) {
+      alter_frames(message);
+      if (forgeries.size() < 8) forgeries.push_back(message);
+    }
+    if (header.index == 1) message.clear();
+  };
+  cluster.network.run_for(8s);
+  EXPECT_EQ(edge.parent(), "south");
+  expect_unharmed(edge);
+}
+
 /// The same symbol, altered, as the parity of a group with one member.
 Bytes as_altered_parity(ByteView data) {
   Bytes parity(data.begin(), data.begin() + kDataHeadBytes);

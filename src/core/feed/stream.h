@@ -67,6 +67,8 @@ class Stream {
   [[nodiscard]] const Slot* find(Seq seq) const {
     return slots_.contains(seq) && slots_[seq].size != 0 ? &slots_[seq] : nullptr;
   }
+  /// Whether it was in a forged frame for which nobody has been blamed yet.
+  [[nodiscard]] bool is_suspect(Seq seq) const { return suspects_.contains(seq); }
   [[nodiscard]] ByteView symbol(Seq seq) const { return bytes_[seq]; }
 
   /// `beacon` is genuine and newer.

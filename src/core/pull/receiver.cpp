@@ -52,6 +52,10 @@ void Receiver::handle_packet(LocalTime now, LocalTime arrived, Supplier& from, B
       is_unasked(from, *stream, seq, context_.clock.to_feed(now))) {
     return;
   }
+  if (now < in_doubt_until_ && from.id() == context_.parent && is_asking_a_backup(now) &&
+      (type == FeedMessage::kParity || stream->is_suspect(seq))) {
+    return;
+  }
   if (type == FeedMessage::kParity) {
     const auto row = reader.take<std::uint8_t>();
     const std::vector<Seq> members = read_members(reader, seq);
@@ -62,6 +66,13 @@ void Receiver::handle_packet(LocalTime now, LocalTime arrived, Supplier& from, B
       from.delivered = std::min(std::max(from.delivered, slot->capture), stream->newest_capture());
     }
   }
+}
+
+bool Receiver::is_asking_a_backup(LocalTime now) const {
+  return std::ranges::any_of(suppliers_, [&](const auto& entry) {
+    const Supplier& one = entry.second;
+    return one.id() != context_.parent && now < one.needed_until && !one.distrust.holds(now);
+  });
 }
 
 void Receiver::frame_rejected(LocalTime now, NodeId supplier) {

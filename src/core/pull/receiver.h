@@ -30,6 +30,7 @@ class Receiver {
     LocalTime step_began = kLongAgo;
   };
 
+  [[nodiscard]] bool is_asking_a_backup(LocalTime now) const;
   /// By the probes that other servers have answered over the same line since then.
   [[nodiscard]] LineCapacity::Blame blame_for_queue(Path path, LocalTime since) const;
   void take_step(LocalTime now, LineIndex index);
@@ -37,8 +38,8 @@ class Receiver {
   TreeContext& context_;
   Suppliers& suppliers_;
   std::vector<Line> lines_;
-  /// After a forgery with several suspects, new frames are taken from the main supplier alone, so
-  /// that the next forgery has just one.
+  /// After a forgery with several suspects, the suppliers take turns, so that the frame either
+  /// verifies or has just one: the main supplier while there is time, and then the backups.
   LocalTime in_doubt_until_ = kLongAgo;
 };
 
