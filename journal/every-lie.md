@@ -1,0 +1,58 @@
+# Every lie about every field
+
+## The problem
+Seven ways in which one admitted node harmed others had been found by hand, and the old `node` fuzzer had missed all of them.
+It changed random bytes for 20 ms, could not reseal a routed message, and asked only that a lying *edge* cost no frame.
+The code that pulls the feed had since been rewritten, so the seven cases alone would have proved little.
+
+## How lies are told
+`lab/intruders/lies.cpp` walks each message's `fields()` and bends one field in up to ten ways: about 3,200 lies. A liar
+with its own key tells one to every peer, and sends the message unasked where it has no reason to.
+
+| option | cost | finds |
+| --- | --- | --- |
+| a fresh cluster for each lie | 0.3 s to start each | everything |
+| each lie in turn on one cluster, for 12 ms | 2 s for each place of the liar | crashes, and harm that one packet does. A liar that has been caught is no longer heard |
+| each lie in a `fork` of one running cluster | 0.09 s a try | everything, and each try replays alone |
+
+The tests use the second, and `fuzz/tell_lies` the third. All figures here are simulated: 1.8 Mbps, 2% loss.
+
+## The seven cases
+| case | at `f25bca8` | now |
+| --- | --- | --- |
+| an edge's correction for another region | moved by 5 s | 0.00 ms |
+| a relay's invented senders | a region off air | 0.00 ms |
+| one stray sequence number | 177 frames | 0, on three seeds |
+| headers with a latency of 0 | 324 of 2,400 frames | 0 |
+| sums that never settle | the source never leads | 7,200 of 7,200 frames |
+| an overstated need | the source sends 2.9 times as much | 1.25 times |
+| an expired source key | 3 s without a leader | 0 frames |
+
+## What the sweep found
+Of 11,456 tries, 13 did harm. All were in the head of a data packet, from the main supplier. I had expected the offer and
+the order, with their thirty unsigned numbers, but a false offer only changes who is asked first.
+
+| lie | cost | rule |
+| --- | --- | --- |
+| a constant added to every sequence number | up to 65 frames in 2 s: genuine frames verified in the wrong places | The signature covers the frame's first number, and a frame can be cut in only one way. It adds no byte. |
+| one false "last symbol" bit | 1 frame: throwing it away also forgot the true last symbol | Count symbols only, and look at the one where the count ends. |
+| every symbol under one number | 1 to 5 frames: the liar spoiled the same frame after each repair | A supplier that contradicts itself or a verified symbol is blamed, and all that it has sent unverified is dropped. |
+
+Two more take several fields at once, and came from reading the code with those in mind.
+
+| lie | cost | rule |
+| --- | --- | --- |
+| symbols that fit together and never end a frame | not measured; nothing would be left to ask for, and nobody blamed | Beacons show where a frame must have ended. |
+| one symbol withheld, and a forgery of another repeated | 2 frames on two seeds of three | While a backup is being asked, it alone supplies a spoiled frame. |
+
+My first test of the last one passed with no change to the product. Its liar sent the forgery only when asked, and so lost the race.
+Assembling each supplier's symbols apart would need no turns, but would double the memory and forbid sharing parity.
+
+## Sites and trusted clocks
+No rule can tell a true trusted clock from a claimed one, since the clock's job is to show what the network cannot see. The same
+holds for twins. So the operator says. A field in the certificate would change the format of key files, and need a new
+key for each move. The signed table of rights already listed sites and reaches every node, so it lists trusted clocks too, and
+`lockstep plan` always signs one. Files written by hand, with no table, go by each node's word as before.
+
+## Left
+A symbol's keyframe bit is unsigned. A relay that flips it can mislead its own children's choice of frames on a thin line.
