@@ -118,7 +118,8 @@ void walk(T& value, const std::string& place, const std::string& goal, const aut
     if (goal.empty() || place == goal) visit(value, place);
     if (place == goal) return;
     if constexpr (requires { value.has_value(); }) {
-      walk(value ? *value : value.emplace(), place + ".in", goal, visit);
+      if (!value) value = typename T::value_type{};
+      walk(*value, place + ".in", goal, visit);
     } else if constexpr (requires { value.emplace_back(); }) {
       if (value.empty()) value.emplace_back();
       for (auto& element : value) walk(element, place + ".each", goal, visit);

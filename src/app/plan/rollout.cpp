@@ -1,7 +1,5 @@
 #include "app/plan/rollout.h"
 
-#include "app/plan/plan_rights.h"
-
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -10,6 +8,7 @@
 
 #include "app/keys/key_file.h"
 #include "app/plan/names.h"
+#include "app/plan/plan_rights.h"
 #include "core/base/codec.h"
 
 namespace lockstep {
@@ -218,7 +217,8 @@ class Roller {
     if (Rights::from_pages(last_.rights) == wanted) return;
     next_.rights = wanted.sign(
         authority_, last_.rights.empty() ? now_ : std::max(now_, last_.rights[0].version + 1ns));
-    if (!plan_.rights && !last_.rights.empty()) rollout.notes.emplace_back("With no [[rights]], every edge has every feed.");
+    if (!plan_.rights && !last_.rights.empty())
+      rollout.notes.emplace_back("With no [[rights]], every edge has every feed.");
   }
 
   /// Sources and relays get the signed records, and pass them on. Returns the line that names them.

@@ -97,7 +97,8 @@ bool Rights::withdraw(const std::string& feed, const std::string& holder) {
 Membership Rights::membership() const {
   Membership known{.is_complete = is_complete};
   for (const Site& site : sites) {
-    std::ranges::transform(site.nodes, std::back_inserter(known.sites[site_id(site.name)]), node_id);
+    std::ranges::transform(site.nodes, std::back_inserter(known.sites[site_id(site.name)]),
+                           node_id);
   }
   for (const TrustedClock& clock : trusted_clocks) {
     known.trusted_clocks[node_id(clock.node)] = clock.region;

@@ -78,7 +78,9 @@ struct Rights {
   [[nodiscard]] std::string listing() const;
 
   bool operator==(const Rights&) const = default;
-  static auto fields(auto& self) { return std::tie(self.sites, self.grants, self.trusted_clocks, self.is_complete); }
+  static auto fields(auto& self) {
+    return std::tie(self.sites, self.grants, self.trusted_clocks, self.is_complete);
+  }
 };
 
 /// The table as it is consulted for each packet.

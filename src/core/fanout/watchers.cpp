@@ -25,7 +25,8 @@ Watchers::Watcher* Watchers::handle_probe(LocalTime arrived, Path path, Role rol
 void Watchers::rank(NodeId id, Watcher& watcher) {
   const Probe& probe = watcher.probe;
   if (probe.use == Use::kFirstBackup) watcher.claims_ahead = claims_[probe.main]++;
-  if (probe.use == Use::kMain && probe.site != SiteId::kNone) first_of_site_.try_emplace(probe.site, id);
+  if (probe.use == Use::kMain && probe.site != SiteId::kNone)
+    first_of_site_.try_emplace(probe.site, id);
 }
 
 void Watchers::forget(NodeId peer) {
