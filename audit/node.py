@@ -1,5 +1,6 @@
 """One lockstep process: starts it, records its log, and does to it what the plan says."""
 
+import contextlib
 import json
 import math
 import os
@@ -104,12 +105,14 @@ class Node:
         self._log_reader.join()
 
     def keep_disk_for_later(self) -> None:
-        shutil.copytree(
-            self._home / "state",
-            self._home / "old",
-            ignore=shutil.ignore_patterns("*.sock"),
-            dirs_exist_ok=True,
-        )
+        # A temporary file may be renamed while the rest are copied.
+        with contextlib.suppress(shutil.Error):
+            shutil.copytree(
+                self._home / "state",
+                self._home / "old",
+                ignore=shutil.ignore_patterns("*.sock"),
+                dirs_exist_ok=True,
+            )
 
     def _reboot(self, disk: str) -> None:
         if disk != "kept":
