@@ -5,7 +5,7 @@ from typing import Any
 
 from ..deploy import DECODER_PORTS
 from ..generated import FPS
-from ..plan import MAIN
+from ..plan import MAIN, SOURCES
 from ..reports import REPORTS
 from .evidence import Command, Evidence
 from .verdict import Verdict
@@ -45,6 +45,11 @@ def _check_played(evidence: Evidence, command: Command, verdict: Verdict) -> Non
                 compare(host, own if len(hosts) > 1 else row, [host])
 
 
+def _loses_disk(evidence: Evidence, node: str, after_s: float) -> bool:
+    kills = (f for f in evidence.plan.faults if f.do == "kill" and f.node == node)
+    return any(kill.at_s > after_s and kill.words != ["kept"] for kill in kills)
+
+
 def _check_accounts(evidence: Evidence, command: Command, verdict: Verdict) -> None:
     """Every second on air is played, missed or unrecorded, and no played frame is called missed."""
     plan, rows = evidence.plan, _rows(evidence, command)
@@ -66,7 +71,11 @@ def _check_accounts(evidence: Evidence, command: Command, verdict: Verdict) -> N
             what = f"accounts for {told_s:.1f} s at {site}, of {plan.seconds:.1f} s"
             verdict.breach("report", command.node, command.at_s, what)
         for stop in (stop for stop in stops if stop.feed != MAIN):
-            if not any("no input" in gap["cause"] for gap in row["gaps"]):
+            # If its hosts and the sources have lost their disks since, nobody can know.
+            is_lost = row["unrecorded_seconds"] > stop.for_s and all(
+                _loses_disk(evidence, node, stop.at_s) for node in hosts + SOURCES
+            )
+            if not is_lost and not any("no input" in gap["cause"] for gap in row["gaps"]):
                 what = f"shows nothing at {site} for the time with no input"
                 verdict.breach("report", command.node, stop.at_s, what)
 
