@@ -9,10 +9,12 @@ import subprocess
 
 from .frames import FRAME_START, PACKET, VIDEO_PID, packets_of, pid_of
 from .plan import SRT_INPUT_LATENCY_MS, Plan, with_port
-from .record import Recorder
+from .record import Recorder, of_feed
+from .stamped import receive, stamped_socket
 
 _DATAGRAM = 7 * PACKET
 _LEG_LOSS = 0.03
+_MARK_PORT = 5020
 
 
 def datagrams_of(burst: bytes) -> list[bytes]:
@@ -38,6 +40,14 @@ def _is_enough(lost: list[bytes], amount: str) -> bool:
     return len(video) % 16 == 0 and any(packet.startswith(FRAME_START) for packet in video)
 
 
+def record_arrivals(recorder: Recorder, host: str) -> None:
+    sock = stamped_socket(host, _MARK_PORT)
+    while True:
+        mark, at_us, _ = receive(sock)
+        feed, sent_us = mark.decode().split()
+        recorder.add(of_feed("arrived", feed), int(sent_us), at_us=at_us)
+
+
 class InputLink:
     def __init__(self, plan: Plan, source: str, recorder: Recorder, start_s: float) -> None:
         self._source = source
@@ -52,6 +62,7 @@ class InputLink:
         # Both sources lose the same datagrams, or one could lend the other what its legs lack.
         self._draw = random.Random(plan.seed)
         host, self._ports = plan.hosts[source], plan.input_ports(source)
+        self._source_host = socket.getaddrinfo(host, 0)[0][4][0]
         if plan.input_of(source) == "srt":
             _start_srt_caller(host, self._ports[0])
             host = "127.0.0.1"
@@ -67,6 +78,11 @@ class InputLink:
             for port in self._working_legs(at_s):
                 with contextlib.suppress(OSError):
                     self._socket.sendto(rtp * self._is_rtp + datagram, (self._host, port))
+
+    def mark(self, feed: str, sent_us: int) -> None:
+        """Follows a frame's first datagram, to show when that reached the source's machine."""
+        with contextlib.suppress(OSError):
+            self._socket.sendto(f"{feed} {sent_us}".encode(), (self._source_host, _MARK_PORT))
 
     def lose_one(self) -> None:
         next(self._sequence)

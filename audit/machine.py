@@ -11,6 +11,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from . import receivers, status_port, true_time
+from .input_link import record_arrivals
 from .node import Node
 from .plan import (
     FEEDS,
@@ -105,6 +106,7 @@ def _start_receivers(plan: Plan, name: str, recorder: Recorder) -> None:
         _start_viewers(plan, recorder)
     if name in SOURCES:
         _behind_the_node(status_port.record_wall, recorder)
+        _behind_the_node(record_arrivals, recorder, plan.hosts[name])
 
 
 def run_machine(

@@ -6,7 +6,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 
-from .frames import FrameCutter, video_of
+from .frames import FRAME_START, FrameCutter, packets_of, video_of
 from .generated import FPS, GeneratedStream
 from .input_link import InputLink, datagrams_of
 from .plan import MAIN, SECOND_MBPS, SOURCES, Plan
@@ -80,6 +80,8 @@ def run_studio(plan: Plan, recorder: Recorder, start_s: float) -> None:
             for link, datagram in zip(links, datagrams):
                 if datagram:
                     link.send(datagram, sent_us / 1e6 - start_s)
+                    if any(packet.startswith(FRAME_START) for packet in packets_of(datagram)):
+                        link.mark(plan.feed, sent_us)
             first_left_us = first_left_us or now_us()
         for link in links if loses_audio else []:
             link.lose_one()

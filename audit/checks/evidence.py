@@ -13,7 +13,7 @@ from ..studio import SENT
 
 Event = dict[str, Any]
 DEAF = ("cut_input", "lose_input", "unreachable", "freeze")  # A source in these may miss input.
-_OF_ONE_FEED = {*SENT, "held_up", "input_lost", "udp", "rtp", "health", "wall"}
+_OF_ONE_FEED = {*SENT, "held_up", "arrived", "input_lost", "udp", "rtp", "health", "wall"}
 _OF_HOSTS = ("control", "not_json")
 _RIGHT_STARTS_S = 5.0  # A second to spread, and the 4 s that an edge may need.
 STATUS_AGE_S = 0.5  # A right's times are reckoned from the date in a source's status.
@@ -85,7 +85,7 @@ class Evidence:
         self._records = records
         self._by_kinds: dict[tuple[str, ...], list[Entry]] = {}
         self.true_time_bounds_ms = [true_time.correct(entries) for entries in records.values()]
-        start_us = self.entries(STUDIO, "start")[0][1]
+        self.start_us = start_us = self.entries(STUDIO, "start")[0][1]
         for entries in records.values():
             for entry in entries:
                 entry[1] = (entry[1] - start_us) / 1e6

@@ -9,7 +9,7 @@ from collections import defaultdict
 from statistics import median
 
 from ..generated import FPS
-from ..plan import STUDIO
+from ..plan import SOURCES, STUDIO
 from ..studio import generated_numbers
 from .evidence import Evidence, Life, Output
 from .names import name_frames
@@ -68,6 +68,10 @@ def _check_delay(evidence: Evidence, middle_s: dict[Version, float], verdict: Ve
     errors = []
     # If the encoder was held up while it sent a frame, the frame left at some time within that.
     held_up_s = {entry[1]: entry[2] / 1e6 for entry in evidence.entries(STUDIO, "held_up")}
+    # Capture time is when the frame reached the source, and the way there can be busy.
+    for _, arrived_s, sent_us in (e for s in SOURCES for e in evidence.entries(s, "arrived")):
+        sent_s = (sent_us - evidence.start_us) / 1e6
+        held_up_s[sent_s] = max(held_up_s.get(sent_s, 0), arrived_s - sent_s)
     numbers = generated_numbers(evidence.plan)
     for (index, _), at_s in middle_s.items():
         delay_s = at_s - evidence.captured_s[index]
