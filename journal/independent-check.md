@@ -219,3 +219,57 @@ Each of these first looked like a broken promise.
 
 The first eight attempts at a short recipe for the stale frames all passed, because their source happened
 to drift little. The length of the freeze and the kind of stream were wrong guesses.
+
+## The third round: feeds, rights, twins, lines, alarms and reports
+
+Again written from the requirements and the docs, without the code. The old audit, run once on adcc380, already showed a
+report that lost played frames, and a costly end to a split.
+
+| question | choice | why |
+| --- | --- | --- |
+| a second feed | each feed's view of the record goes through every old check | One feed's trouble then excuses nothing in the other, with no new rule. |
+| busy lines | the machine's own network becomes a router, with `tbf` each way, NAT, and the far end of CUBIC in a third namespace | The same code runs on real machines, and loads no other. A queue on the sender's own device would be kept short by TCP itself. |
+| two lines | two ports of one public address, and a dead line drops silently at the router | A real machine has one address. It also showed that edges gave out their private addresses. |
+| a host's stall | told apart only if our own timers saw two processors stop | The old audit took the edge's word. |
+| alarms | the sources' walls twice a second, against what the decoders got | Prometheus is not run, so the alert rules are not checked. |
+
+All runs were on one shared machine of 32 cores at a load of 60 to 120, each made once. Misses are of the 8 Mbps feed.
+
+| run | commit | missed of owed | through host stalls | worst edge | skew p99, worst | breaches |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--seed 1` | 4fd08a6 | 596 of 228,641 | 2 | 68 | 3.8, 9.3 ms | a, b, c, d, e, f |
+| `--seed 43 --chaos --input srt` | 6c3612f | 10 of 17,397 | 10 | 3 | 5.4, 13.2 ms | a, g, h; 99.9% through host stalls |
+| `--seed 42 --video --ipv6` | 6c3612f | 95 of 212,805 | 16 | 49 | 2.9, 8.3 ms | a, c, d, f, i |
+| `--seed 1` | 89a7b1d | 69 of 228,631 | 20 | 47 | 4.2, 10.4 ms | c at one edge, d, e, j, k; one frame 8.4 ms late in a stall |
+| `--seed 44 --two-encoders --seconds 300` | d4999e9 | 24 of 167,596 | 12 | 10 | 3.2, 8.8 ms | c at one edge, d, i, l; the smaller feed missed 84 at one edge |
+
+| | what | how it showed |
+| --- | --- | --- |
+| a | The report lost up to 10 s of played frames when a new leader's date differed | 1,437 of 20,427 frames, sealed, with no unrecorded time. Gone on 89a7b1d |
+| b | A leader's death cost every edge 37 to 67 frames | The new leader sent almost nothing for a second. Gone on 89a7b1d |
+| c | A path that drops large packets was not named | Later only at the edge with two lines |
+| d | Frames left 14 to 35 ms early after a sole leader's thaw | Only in the smaller feed |
+| e | Frames left up to 37 ms late while the encoder faltered and sources froze | The audit's own wire may have delayed the input, so it now stamps arrival at the sources |
+| f | A dead leader stayed `live` on the wall for over 3 s | Gone on 89a7b1d |
+| g | With an SRT input, frames left 45 ms early after each call, and a few up to 157 ms | |
+| h | A gap of 95 frames was logged between consecutive pictures | Two leaders; RTP and HLS numbers jumped too |
+| i | The end of a split cost 20 to 46 frames | At edges with thin or busy lines |
+| j | A twin site's report counted 25 pictures twice | Its hosts changed epoch at different frames |
+| k | A source's short freeze cost 38 frames | At the edge behind 300 ms of queue |
+| l | `pin` was not obeyed in 5.5 s | The relay had dropped large packets until 4 s before |
+
+A rehearsal of the many-machine run, in 18 namespaces with two processors each, found two more. A dark site was not red while its
+edge restarted. And a stall of one processor that begins at a deadline still loses the frame, 3 or 4 times in two minutes.
+
+No frame was wrong, repeated or out of order in any run. Skew stayed inside its gate behind full queues. No dead line, dead leg or
+withdrawn right cost or leaked a frame. On the rehearsal's record all 56 forgeries that apply were caught; six need other faults.
+
+### Where the audit was wrong
+
+- It asked for 200 from `/health?feed=` without a right, and at the very instant that a playlist appeared.
+- It asked for gaps while the edge had no right, and took the date in a source's status to be fresh. That ended a right 0.24 s late.
+- It asked for a time with no input in a report whose every copy had been wiped.
+- It assumed that no edge plays the frames that a shorter latency skips. One that lacks the frames before them does.
+- It forbade any jump in RTP numbers between consecutive pictures, also after a logged gap. `gap log` now judges such a gap.
+- It paired two transfers' sockets wrongly, so both directions were never full at once in the first run; and it crashed on a file
+  that was renamed as it copied a disk, which voided one run.

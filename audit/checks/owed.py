@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+from collections import Counter
 from dataclasses import dataclass
 
 from .evidence import RECOVERY_S, Evidence, Outage, Output
@@ -19,8 +20,12 @@ class Account:
 
 
 def _skipped_for_latency(evidence: Evidence) -> set[int]:
-    """A shorter latency skips as many frames as it must, the same ones at every edge."""
-    played = {output.index for life in evidence.edge_lives() for output in life.played}
+    """A shorter latency skips as many frames as it must, the same ones at most edges.
+
+    An edge that lacked the frames before the change has room to play some of them.
+    """
+    copies = Counter(output.index for life in evidence.edge_lives() for output in life.played)
+    played = {index for index, count in copies.items() if count > len(evidence.plan.edges) / 2}
     skipped: set[int] = set()
     for index in range(len(evidence.captured_s)):
         latencies = evidence.latencies(index)
