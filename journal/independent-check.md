@@ -242,6 +242,8 @@ All runs were on one shared machine of 32 cores at a load of 60 to 120, each mad
 | `--seed 42 --video --ipv6` | 6c3612f | 95 of 212,805 | 16 | 49 | 2.9, 8.3 ms | a, c, d, f, i |
 | `--seed 1` | 89a7b1d | 69 of 228,631 | 20 | 47 | 4.2, 10.4 ms | c at one edge, d, e, j, k; one frame 8.4 ms late in a stall |
 | `--seed 44 --two-encoders --seconds 300` | d4999e9 | 24 of 167,596 | 12 | 10 | 3.2, 8.8 ms | c at one edge, d, i, l; the smaller feed missed 84 at one edge |
+| `--seed 1 --only falter freeze --seconds 115` | d3968e7 | 47 of 57,385 | 0 | 45 | 3.0, 6.7 ms | k; a relay's death cost that edge 12 more |
+| `--seed 2 --only falter --input srt` | d3968e7 | 0 of 22,214 | 0 | 0 | 2.5, 3.0 ms | none |
 
 | | what | how it showed |
 | --- | --- | --- |
@@ -249,9 +251,9 @@ All runs were on one shared machine of 32 cores at a load of 60 to 120, each mad
 | b | A leader's death cost every edge 37 to 67 frames | The new leader sent almost nothing for a second. Gone on 89a7b1d |
 | c | A path that drops large packets was not named | Later only at the edge with two lines |
 | d | Frames left 14 to 35 ms early after a sole leader's thaw | Only in the smaller feed |
-| e | Frames left up to 37 ms late while the encoder faltered and sources froze | The audit's own wire may have delayed the input, so it now stamps arrival at the sources |
+| e | Frames left up to 37 ms late while the encoder faltered and sources froze | The audit's own wire delayed the input. It now stamps arrival at the sources, which accounted for every late frame in the two runs since |
 | f | A dead leader stayed `live` on the wall for over 3 s | Gone on 89a7b1d |
-| g | With an SRT input, frames left 45 ms early after each call, and a few up to 157 ms | |
+| g | With an SRT input, frames left 45 ms early after each call, and a few up to 157 ms | The start of the one SRT run on d3968e7 was on time
 | h | A gap of 95 frames was logged between consecutive pictures | Two leaders; RTP and HLS numbers jumped too |
 | i | The end of a split cost 20 to 46 frames | At edges with thin or busy lines |
 | j | A twin site's report counted 25 pictures twice | Its hosts changed epoch at different frames |
