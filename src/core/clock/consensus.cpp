@@ -40,6 +40,7 @@ std::optional<Agreement> sure_consensus(std::vector<Vote> votes) {
   for (const Vote& vote : votes) {
     agreement.mapping.offset += (offset_of(vote) - middle.offset) / std::ssize(votes);
     agreement.includes_parent = agreement.includes_parent || vote.from_parent;
+    agreement.includes_guess = agreement.includes_guess || vote.guessed;
     rates.push_back(vote.mapping.rate);
     noises.push_back(vote.noise);
   }

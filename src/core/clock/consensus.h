@@ -18,6 +18,8 @@ struct Vote {
   Duration guaranteed_error{};
   /// No queue can be hiding in it, and the path's unevenness is known or too small to matter.
   bool sure = false;
+  /// It rests on a judgement of which direction has a queue.
+  bool guessed = false;
   bool from_server = false;
   bool from_parent = false;
 
@@ -35,6 +37,7 @@ struct Agreement {
   Line mapping;
   size_t voters = 0;
   bool includes_parent = false;
+  bool includes_guess = false;
   Duration noise{};
   Duration guaranteed_error{};
 };

@@ -260,6 +260,26 @@ TEST_P(FeedClockTest, AnEdgeThatRestartsBehindAQueueLocksByTheClearDirection) {
   }
 }
 
+TEST_P(FeedClockTest, AFirstPathThatBothEndsForgotIsNotTrustedBehindAQueue) {
+  start({.edges_per_region = 1, .unevenness = 0});
+  fill_line("edge-2-0", 0ms, 30ms);
+  cluster->run(10s);
+  restart("relay-2");
+  cluster->kill("edge-2-0");
+  cluster->run(5s);
+  // The relay answers well before the peers that remember their floors.
+  const auto queues = cluster->fault;
+  cluster->fault = [&](const Site& from, const Site& to) {
+    return to.id() == node_id("edge-2-0") && from.id() != node_id("relay-2") ? std::nullopt
+                                                                         : queues(from, to);
+  };
+  cluster->start("edge-2-0");
+  cluster->run(400ms);
+  cluster->fault = queues;
+  EXPECT_LT(cluster->run(30s), 3);
+  EXPECT_TRUE(host("edge-2-0").locked());
+}
+
 TEST_P(FeedClockTest, AQueueThatBeganWhileAnEdgeWasDownIsToldByItsWandering) {
   start({.unevenness = 0});
   fill_line("edge-1-3", 0ms, 100ms);
@@ -423,6 +443,24 @@ TEST_P(FeedClockTest, ARestartedSourceResumesTheTimelineWithoutMovingTheEdges) {
   EXPECT_NEAR(ms_between("edge-0-0", "source"), 0, 2.5);
   EXPECT_FALSE(host("edge-2-0").status().holdover);
   expect_undisturbed();
+}
+
+TEST_P(FeedClockTest, ARestartedSourceSolvesLockedEdgesSoonThoughTheyReachNoOtherEdge) {
+  cluster = std::make_unique<ClockCluster>(Layout{.loss = 0, .seed = GetParam()});
+  cluster->fault = [](const Site& from, const Site& to) -> std::optional<Duration> {
+    return from.role() == Role::kEdge && to.role() == Role::kEdge ? std::nullopt
+                                                                  : std::optional(0ns);
+  };
+  cluster->run(20s);
+  cluster->kill("source");
+  cluster->run(12s);
+  ASSERT_TRUE(host("edge-1-0").status().holdover);
+  cluster->start("source");
+  host("source").clock.follow(host("source").local(), ClockCluster::kTimeline);
+  ASSERT_TRUE(locks_within("source", 2s));
+  cluster->lead("source");
+  EXPECT_LT(cluster->run(3500ms), 8);
+  EXPECT_FALSE(host("edge-1-0").status().holdover);
 }
 
 TEST_P(FeedClockTest, AStandbyTakesOverWithTheRegionsCorrections) {

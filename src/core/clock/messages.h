@@ -138,6 +138,12 @@ struct LinkReport {
   /// A direction has been clear of late, so this is a measurement and not a prediction.
   bool fresh = false;
 
+  /// A queue on a node's own line misleads all of its links alike, so they cannot average it.
+  void doubt() {
+    offset_noise = std::min(8 * (offset_noise + bound), 10.0F);
+    fresh = false;
+  }
+
   static auto fields(auto& self) {
     return std::tie(self.peer, self.peer_era, self.offset, self.rate, self.offset_noise,
                     self.rate_noise, self.round_trip, self.bound, self.fresh);

@@ -109,7 +109,10 @@ Finding Neighbours::handle_probe(LocalTime now, LocalTime arrived, const Peer& f
   neighbour->unanswered = {probe.sent, arrived};
   neighbour->reading = probe.reading;
   neighbour->reading_at = probe.sent;
-  if (probe.memory) clock.inherit(probe.memory->seen_from_peer());
+  // What a peer has only just measured may hold this line's queue too.
+  if (probe.memory && (probe.memory->bias || !lines_.at(path.line).queued_from_start())) {
+    clock.inherit(probe.memory->seen_from_peer());
+  }
 
   if ((probe.flags & ClockProbe::kAnswerAtOnce) != 0) send(now, path, *neighbour, false);
   // By `now`, since the kernel's stamps are dates, which someone may just have set.
@@ -139,7 +142,9 @@ Finding Neighbours::measure(LocalTime arrived, Path path, Neighbour& neighbour,
   const Exchange exchange{sent, arrived, probe.sent - held - sent, arrived - probe.sent};
   const Finding finding = clock.add(exchange, expected);
   if (finding == Finding::kJump) return finding;
-  if (expected && std::min(own_.standing, probe.reading->standing) == ClockStanding::kSolved) {
+  const bool peer_seen_clear = (probe.flags & ClockProbe::kMayBeQueued) == 0;
+  if (expected && peer_seen_clear &&
+      std::min(own_.standing, probe.reading->standing) == ClockStanding::kSolved) {
     clock.learn_bias(expected->offset - clock.line().offset_at(arrived));
   }
   if (locked) {
@@ -149,8 +154,9 @@ Finding Neighbours::measure(LocalTime arrived, Path path, Neighbour& neighbour,
     if (hint_) hint_->offset += *bias;
   }
 
-  // A node's first path is measured before it asks for the feed. Any other has met a clear line if
-  // one of those has only just found it so.
+  // A node's first path is measured before it asks for the feed, and is presumed clear. Any other
+  // has met a clear line if one of those has only just found it so.
+  if (clock.bias()) judge_own_line(path, clock.met_queue(exchange));
   OwnLine& line = lines_.at(path.line);
   const LocalTime before = std::exchange(neighbour.last_exchange, arrived);
   neighbour.seen_clear = neighbour.seen_clear || clock.floors_confirmed() ||
@@ -160,11 +166,25 @@ Finding Neighbours::measure(LocalTime arrived, Path path, Neighbour& neighbour,
     line.measured = arrived;
     if (!clock.met_queue(exchange)) line.clear = arrived;
   }
-  if (neighbour.seen_clear && (probe.flags & ClockProbe::kMayBeQueued) == 0) {
-    clock.confirm_floors(expected);
-  }
+  if (neighbour.seen_clear && peer_seen_clear) clock.confirm_floors(expected);
   neighbour.quick_probes = 0;
   return finding;
+}
+
+// Someone else's traffic can fill the line before the first path is measured. Paths remembered from
+// before a restart show that. One alone may have its queue at the far end, or be a lie.
+void Neighbours::judge_own_line(Path known, bool met_queue) {
+  OwnLine& line = lines_.at(known.line);
+  if (!met_queue) line.queued_to.reset();
+  if (!line.queued_to || line.queued_from_start()) return;
+  line.queued_to->insert(known.peer);
+  if (!line.queued_from_start()) return;
+  line.clear = kLongAgo;
+  for (auto& [path, neighbour] : neighbours_) {
+    if (path.line != known.line || neighbour.clock.bias()) continue;
+    neighbour.seen_clear = false;
+    neighbour.clock.doubt_floors();
+  }
 }
 
 Finding Neighbours::weigh_jump(LocalTime now, const Peer& peer, Finding finding) {
@@ -293,6 +313,7 @@ std::vector<Vote> Neighbours::votes(LocalTime now, std::optional<NodeId> parent)
                      .guaranteed_error = from_ms(neighbour.reading->guaranteed_error_ms) +
                                          abs(bias.value_or(0ns)) + from_seconds(link.bound),
                      .sure = neighbour.clock.sure() && (bias || link.round_trip <= kShortPath),
+                     .guessed = neighbour.clock.guessed(),
                      .from_server = neighbour.role != Role::kEdge,
                      .from_parent = entry->first.peer == parent});
   }
@@ -304,7 +325,11 @@ std::vector<LinkReport> Neighbours::reports(LocalTime now) const {
   for (const Entry* entry : best_paths(now, kFadeFor)) {
     const auto& [path, neighbour] = *entry;
     if (std::ranges::count(chosen_peers_, path.peer) == 0) continue;
+    // Until both ends are locked nothing has borne a guess out, and one link could sway a solution.
+    const bool both_locked = own_.standing != ClockStanding::kRough && neighbour.reading &&
+                             neighbour.reading->standing != ClockStanding::kRough;
     LinkReport& report = reports.emplace_back(neighbour.clock.report(now));
+    if (report.fresh && neighbour.clock.guessed() && !both_locked) report.doubt();
     report.peer = path.peer;
     report.peer_era = neighbour.era;
     if (reports.size() == ClockReport::kMostLinks) break;

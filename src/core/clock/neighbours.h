@@ -85,6 +85,11 @@ class Neighbours {
   struct OwnLine {
     LocalTime measured = kLongAgo;
     LocalTime clear = kLongAgo;
+    /// Until a path that the mesh already knows has found the line clear, the first few peers whose
+    /// known paths have met a queue.
+    std::optional<std::set<NodeId>> queued_to{std::in_place};
+
+    [[nodiscard]] bool queued_from_start() const { return queued_to && queued_to->size() > 1; }
   };
   using Entry = std::pair<const Path, Neighbour>;
 
@@ -92,6 +97,7 @@ class Neighbours {
   Neighbour* admit(LocalTime now, const Peer& peer, Path path);
   PeerClock::Finding measure(LocalTime arrived, Path path, Neighbour& neighbour,
                              const ClockProbe& probe);
+  void judge_own_line(Path known, bool met_queue);
   PeerClock::Finding weigh_jump(LocalTime now, const Peer& peer, PeerClock::Finding finding);
   void probe_if_due(LocalTime now, Path path, Neighbour& neighbour);
   void send(LocalTime now, Path path, Neighbour& neighbour, bool answer_at_once);

@@ -18,6 +18,8 @@ constexpr double kLeastNoise = 50e-6;
 constexpr double kWantedNoise = 500e-6;
 /// A direction this close to its floor is taken to be clear.
 constexpr double kNearFloor = 2e-3;
+/// A node may lock on one path, so a path is not found while it could be further off than this.
+constexpr double kMostError = 6e-3;
 constexpr double kSmallestJump = 4e-3;
 constexpr double kShortestQueue = 6e-3;
 /// Queues fill and drain faster than this many seconds a second.
@@ -111,7 +113,10 @@ void PeerClock::search(std::optional<Expected> expected) {
   }
   filter_->replace_offset(error_from(clear, heights, noise),
                           noise + (clear == Clear::kBoth ? queue / 2 : noise));
-  state_ = State::kFound;
+  // The truth lies between the two floors. One direction alone has a long tail of jitter.
+  const double worst = clear == Clear::kBoth ? std::max(noise, queue / 2) : 3 * noise;
+  state_ = worst <= kMostError ? State::kFound : State::kSearching;
+  found_by_ = clear;
   last_clear_ = last_exchange_;
   if (count < 2 * batch_size()) return;
   state_ = State::kTracking;
@@ -125,7 +130,9 @@ PeerClock::Clear PeerClock::guess_clear_direction(const Delays& heights,
     const double error = to_seconds(expected->offset - line().offset);
     if (std::abs(heights.outward - error) < kNearFloor) return Clear::kOutward;
     if (std::abs(heights.back + error) < kNearFloor) return Clear::kBack;
-    if (expected->locked) return Clear::kNeither;
+    // A mapping that would put packets below a floor is wrong, and must not hide the proof of that.
+    const bool possible = std::min(heights.outward - error, heights.back + error) > -kShortestQueue;
+    if (expected->locked && possible) return Clear::kNeither;
   }
 
   // Many packets in a clear direction come close to the quickest, while a queue wanders.
@@ -194,7 +201,7 @@ void PeerClock::track() {
   // A direction that has been rising gently is followed a little further.
   if (std::min(heights.outward, heights.back) > near_floor() * (trend_ ? 2 : 1))
     clear = Clear::kNeither;
-  if (heights.sum() <= tolerance(batch_size())) clear = Clear::kBoth;
+  if (heights.sum() <= tolerance(batch_size())) clear = found_by_ = Clear::kBoth;
   if (clear == Clear::kNeither) {
     trend_.reset();
     // By now a queue could pass for a floor.
@@ -262,7 +269,9 @@ void PeerClock::correct(Clear clear, const Delays& heights) {
 }
 
 PeerClock::Finding PeerClock::watch_round_trip(const Delays& least) {
-  if (std::abs(least.sum() - level_) > tolerance(batch_size()) / 2) {
+  // Jitter only adds, so a batch strays further above a calm level than below it.
+  const double rise = least.sum() - level_;
+  if (rise > tolerance(batch_size()) || rise < -tolerance(batch_size()) / 2) {
     level_ = least.sum();
     level_since_ = last_exchange_;
   }
@@ -296,11 +305,15 @@ void PeerClock::inherit(const PathMemory& memory) {
 
 void PeerClock::confirm_floors(std::optional<Expected> expected) {
   if (state_ >= State::kChecking) return;
-  // No route is taken to be more than twice as slow one way.
   const bool queued = expected && expected->locked &&
                       to_seconds(abs(expected->offset - line().offset_at(last_exchange_))) >
-                          (path_.floors.sum() / 6) + (2 * near_floor());
+                          (path_.floors.sum() * most_unevenness_) + (2 * near_floor());
   floors_confirmed_ = floors_confirmed_ || !queued;
+}
+
+void PeerClock::doubt_floors() {
+  floors_confirmed_ = false;
+  most_unevenness_ = 0;
 }
 
 void PeerClock::learn_bias(Duration bias) {
@@ -337,15 +350,15 @@ LinkReport PeerClock::report(LocalTime now) const {
   const auto seconds = [](double value) {
     return static_cast<float>(std::clamp(value, 0.0, 10.0));
   };
-  return {
-      .offset = filter.line().offset,
-      .rate = static_cast<float>(filter.line().rate),
-      // A queue on a node's own line misleads all of its links alike, so they cannot average it.
-      .offset_noise = seconds(sure() ? noise : 8 * (noise + bound)),
-      .rate_noise = seconds(filter.rate_noise()),
-      .round_trip = seconds(path_.floors.sum()),
-      .bound = seconds(bound),
-      .fresh = sure() && now - last_clear_ < kFreshFor};
+  LinkReport report{.offset = filter.line().offset,
+                    .rate = static_cast<float>(filter.line().rate),
+                    .offset_noise = seconds(noise),
+                    .rate_noise = seconds(filter.rate_noise()),
+                    .round_trip = seconds(path_.floors.sum()),
+                    .bound = seconds(bound),
+                    .fresh = now - last_clear_ < kFreshFor};
+  if (!sure()) report.doubt();
+  return report;
 }
 
 Delays PeerClock::least_of(std::span<const Exchange> exchanges) const {

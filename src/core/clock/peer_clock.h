@@ -63,12 +63,17 @@ class PeerClock {
   /// Says that some exchange so far has met no queue on either end's own line. Until then the
   /// floors may hold such a queue, so they are neither relied on nor remembered.
   void confirm_floors(std::optional<Expected> expected);
+  /// Says that this end's line was queued when the floors were measured, after all.
+  void doubt_floors();
   void learn_bias(Duration bias);
 
   [[nodiscard]] bool measured() const { return filter_.has_value(); }
   [[nodiscard]] bool floors_confirmed() const { return floors_confirmed_; }
   /// Whether no queue can be hiding in line().
   [[nodiscard]] bool sure() const { return floors_confirmed_ && state_ != State::kSearching; }
+  /// Whether line() was found behind a queue, by judging which direction is clear. A second queue
+  /// that is at rest can fool that.
+  [[nodiscard]] bool guessed() const { return found_by_ != Clear::kBoth; }
   /// Whether exchanges are needed as quickly as they can be had.
   [[nodiscard]] bool hungry() const;
   /// When it is not.
@@ -96,6 +101,9 @@ class PeerClock {
     kChecking,
     kSuspectsJump,
   };
+
+  /// No route is taken to be more than twice as slow one way.
+  static constexpr double kMostUnevenness = 1.0 / 6;
 
   /// A run of batches that all miss the line on one side.
   struct Trend {
@@ -126,6 +134,7 @@ class PeerClock {
   [[nodiscard]] double tolerance(size_t count) const;
 
   State state_ = State::kSearching;
+  Clear found_by_ = Clear::kNeither;
   std::vector<Exchange> batch_;
   /// Exchanges since it was last settled.
   size_t unsettled_ = 0;
@@ -139,6 +148,8 @@ class PeerClock {
   PathMemory path_;
   bool has_floors_ = false;
   bool floors_confirmed_ = false;
+  /// How uneven the path may seem, as a share of its round trip, before a queue is the likelier cause.
+  double most_unevenness_ = kMostUnevenness;
   /// The round trip has stayed at this level since then.
   double level_ = 0;
   LocalTime level_since_ = kNever;

@@ -288,8 +288,10 @@ bool Solver::is_ready(const Member& member, const Roster& roster) const {
   // While two sources lead, each sees a part of the mesh, and a locked node is better left alone.
   if (member.report().locked && 3 * known < 2 * live) return false;
   const bool on_air = member.era_seen - members_.at(self_).era_seen > 2 * kPatience;
+  // One that was locked before this source led has all the links that it will get.
+  const bool complete = member.report().locked ? known == live : 3 * to_edges >= 2 * roster.size();
   return now_ - member.era_seen >= (on_air && known >= kFewLinks ? kPatienceOnAir : kPatience) ||
-         (now_ - last_newcomer_ >= kQuiet && 3 * to_edges >= 2 * roster.size());
+         (now_ - std::max(last_newcomer_, member.era_seen) >= kQuiet && complete);
 }
 
 Work Solver::answer_all() {

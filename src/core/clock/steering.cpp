@@ -16,6 +16,7 @@ constexpr double kUnsolvedDrift = 100e-6;
 /// Without a master, following smaller differences would only add noise.
 constexpr Duration kDeadBand = 1ms;
 constexpr Duration kWaitForSecondVote = 300ms;
+constexpr Duration kWaitForFarVote = 800ms;
 constexpr Duration kHoldoverAfter = 6s;
 /// After a step back, playout waits for feed time to catch up, but no longer than this.
 constexpr Duration kLongestCatchUp = 250ms;
@@ -86,9 +87,12 @@ void Steering::consult(LocalTime now, const std::vector<Vote>& votes) {
     return;
   }
 
-  // Nor can one lock it, unless the node has its whole feed from that one.
+  // Nor can one lock it, unless the node has its whole feed from that one. Even then a guess must
+  // be borne out, if there is anyone else to ask.
   if (!voting_since_) voting_since_ = now;
-  const bool waited = now - *voting_since_ >= kWaitForSecondVote;
+  const bool waited = agreement && agreement->includes_guess
+                          ? votes.size() == 1 && now - *voting_since_ >= kWaitForFarVote
+                          : now - *voting_since_ >= kWaitForSecondVote;
   if (agreement && (agreement->voters > 1 || (agreement->includes_parent && waited))) {
     steer(now, agreement->mapping, "its neighbours");
     confirm(now, {3 * (kDeadBand + agreement->noise), agreement->guaranteed_error, kUnsolvedDrift});
