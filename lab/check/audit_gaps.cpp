@@ -118,10 +118,10 @@ class GapAudit {
     });
   }
 
-  [[nodiscard]] bool source_was_revoked(TrueTime by) const {
+  [[nodiscard]] bool was_revoked(std::uint64_t epoch, TrueTime by) const {
     return std::ranges::any_of(record_.faults, [&](const Fault& fault) {
       return fault.kind == FaultKind::kRevoke && fault.begin < by &&
-             record_.world->nodes()[fault.target].role == Role::kSource;
+             std::ranges::count(record_.nodes[fault.target].epochs, epoch) > 0;
     });
   }
 
@@ -189,7 +189,7 @@ class GapAudit {
     };
 
     // No source moves above a revoked one's epoch, so an edge has to come down from it.
-    const bool epoch_fell = playing.epoch < last_.first && !source_was_revoked(time_of(place));
+    const bool epoch_fell = playing.epoch < last_.first && !was_revoked(last_.first, time_of(place));
     if (epoch_fell || playing.first + (anchor.sure ? 0 : 2) <= last_.second) {
       add("out_of_order", 1, time_of(place),
           fmt::format("number {} of epoch {} followed number {} of epoch {}", playing.first,

@@ -66,6 +66,8 @@ struct NodeRecord {
   /// Gaps whose numbers another epoch has spent on other frames.
   std::vector<NumberedLine> used_numbers;
   std::vector<NumberedLine> playings;
+  /// Those that a source has led.
+  std::vector<std::uint64_t> epochs;
   std::vector<TrueTime> stalls;
   /// Its "stall" and "trouble" lines.
   std::vector<TrueTime> complaints;
