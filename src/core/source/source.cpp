@@ -53,7 +53,7 @@ bool Source::has_hidden_input_loss(LocalTime now) const {
 
 void Source::report(Event event) {
   if (event.name == "input_damaged" && !context_.leading) {
-    event.message = "the input is damaged; edges lack nothing for it while the other source leads";
+    event.message = "the input is damaged, at a time when this source is not leading";
   }
   context_.events.report(std::move(event));
 }
