@@ -98,3 +98,29 @@ date would cost frames. We did not build it.
 The opposite mistake was left too. When a route gets shorter one way, the old line stands in for a second, and
 against it a keyframe's queue in the other direction has a jump's signature on all links at once. That unlocked
 an edge for 11 frames in `mixed` 2145. Exchanges during a change are now compared with each other.
+
+## Restarts in random worlds
+
+Of `mixed` worlds 1 to 400, three put an edge or the source 15 to 30 ms out (202, 228, 284), and a fourth (97) did after a change of dice.
+We first suspected a recent change, but each was a restarted node that locked on too little.
+
+| cause | rule |
+| --- | --- |
+| With 20 ms of jitter a path was "found" after four exchanges, however wide its doubt | It is not found while it could be over 6 ms out |
+| The parent's path alone guessed the clear direction, and the parent's own line was full the other way | A guess needs a second path to agree, both for a lock and for a solution |
+| Once wrongly locked, a node refused every path that disagreed | A mapping that puts packets below a floor is ignored |
+| Edge and relay had both restarted, so their path was measured afresh, behind an upload | Two remembered paths that meet a queue withdraw the trust in new ones |
+
+Each world was printed and run with other seeds. Cells count runs.
+
+| | before | after |
+| --- | --- | --- |
+| world 284, 60 seeds: early, late or over the gate | 14 | 3, before the last two rules below |
+| world 202: the same | 1 of 60 | 0 of 30 |
+| world 202: over 2 s to play again | 0 of 60 | 0 of 30 |
+
+Limiting the sum of noise and half the queue to 4 ms made 20 of those 60 restarts slow. The floors already bound the error by half the queue, so
+the noise need not be added. And a relay learnt the doubted path's error as unevenness, and handed it back as a memory; it no longer learns from a peer that may be queued.
+
+What is left in 284 is an edge with an upload on one side, its own catch-up on the other, and 13 ms of jitter. All of its paths share those queues, so
+they agree on a wrong guess, or one dip of the upload passes for a clear line. That is not mended.

@@ -179,3 +179,19 @@ Blame for a frame that fails its signature first went to whoever sent most of it
 honest and one lying parent's symbols then got both distrusted, and in 17 of 20 seeds an edge ended up
 stuck with the liar. A supplier is now blamed only when it sent the whole frame, or when the true symbol
 arrives and differs from its own (`981ccba`).
+
+### Eight plain takeover worlds, looked at again
+
+All still cost over 12 frames. The checker finds over a second to spare on the best path in each, so none is shown to be beyond any design.
+Causes are read from the logs, and none was confirmed by a change.
+
+| seed | frames | cause |
+| --- | --- | --- |
+| 100 | 69 | the successor is cut from its region. A relay that can reach it stays 1.1 s with the old leader, which is starved |
+| 335 | 55 | the edges lose their region's relays just before the takeover, and far relays stay 0.6 to 0.8 s with the old leader |
+| 352 | 95 | a follower that is cut from its region leads 0.9 s after the leader goes mute, and the feed must cross 330 ms of round trip twice |
+| 289 | 61 | the successor's region has no relay and is cut off, and some of the 13 edges that turn to it get nothing for 2 s |
+| 257, 287, 341, 355 | 45, 14, 18, 20 | not examined again |
+
+In 100 and 335, and after a source's restart in `mixed` 8 and 44, an edge plays the new epoch's first frames and then loses half a second or more in one run.
+That looks like a sender leaving out a backlog, since parity for frames near their deadline takes most of the room for catching up.

@@ -189,7 +189,8 @@ class GapAudit {
     };
 
     // No source moves above a revoked one's epoch, so an edge has to come down from it.
-    const bool epoch_fell = playing.epoch < last_.first && !was_revoked(last_.first, time_of(place));
+    const bool epoch_fell =
+        playing.epoch < last_.first && !was_revoked(last_.first, time_of(place));
     if (epoch_fell || playing.first + (anchor.sure ? 0 : 2) <= last_.second) {
       add("out_of_order", 1, time_of(place),
           fmt::format("number {} of epoch {} followed number {} of epoch {}", playing.first,

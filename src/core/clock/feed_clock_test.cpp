@@ -271,7 +271,7 @@ TEST_P(FeedClockTest, AFirstPathThatBothEndsForgotIsNotTrustedBehindAQueue) {
   const auto queues = cluster->fault;
   cluster->fault = [&](const Site& from, const Site& to) {
     return to.id() == node_id("edge-2-0") && from.id() != node_id("relay-2") ? std::nullopt
-                                                                         : queues(from, to);
+                                                                             : queues(from, to);
   };
   cluster->start("edge-2-0");
   cluster->run(400ms);

@@ -148,7 +148,8 @@ class PeerClock {
   PathMemory path_;
   bool has_floors_ = false;
   bool floors_confirmed_ = false;
-  /// How uneven the path may seem, as a share of its round trip, before a queue is the likelier cause.
+  /// How uneven the path may seem, as a share of its round trip, before a queue is the likelier
+  /// cause.
   double most_unevenness_ = kMostUnevenness;
   /// The round trip has stayed at this level since then.
   double level_ = 0;

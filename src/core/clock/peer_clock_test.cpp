@@ -37,9 +37,8 @@ TEST(PeerClock, InHeavyJitterItIsNotSureAfterAFewExchanges) {
 
 TEST(PeerClock, AMappingThatTheFloorsRuleOutDoesNotStopTheSearch) {
   PeerClock clock;
-  clock.inherit({.floors = Delays::even(2 * to_seconds(kFloor)),
-                 .back_queued = true,
-                 .longest_queue = 0.1});
+  clock.inherit(
+      {.floors = Delays::even(2 * to_seconds(kFloor)), .back_queued = true, .longest_queue = 0.1});
   for (int step = 0; step < 12; ++step) {
     clock.add(exchange_at(step, 0ms, 80ms), Expected{.offset = 40ms, .locked = true});
   }
