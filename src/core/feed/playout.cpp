@@ -33,6 +33,12 @@ bool is_later_picture(const Frame& frame, const Frame& other) {
   return frame.deadline() > other.deadline() + (cuts_in(frame, other) ? 0ms : one_moment(other));
 }
 
+bool is_copy(const Frame& frame, const Frame& other) {
+  return frame.digest == other.digest && frame.traits.damaged == other.traits.damaged &&
+         frame.encoder == other.encoder &&
+         std::chrono::abs(frame.deadline() - other.deadline()) <= one_moment(other);
+}
+
 /// A decoder cannot follow one encoder's picture with another's, unless that is a keyframe.
 bool awaits_keyframe(const Frame& frame, const Frame& last) {
   return !frame.traits.keyframe && frame.encoder != last.encoder &&
@@ -93,9 +99,27 @@ void Playout::add(LocalTime now, const FramePtr& frame) {
   if (frame->number < gaps_.next()) return;
   if (clock_.has_mapping() && cue_of(now, frame).latest < now) return;
   newest_held_[frame->epoch] = std::max(newest_held_[frame->epoch], frame->number);
+  const bool is_covered = covered_until(*frame).has_value();
   FramePtr& held = ready_[frame->number];
-  if (!held || held->epoch < frame->epoch) held = frame;
+  // Playing a later epoch's frame gives up all of the earlier one's, so a mere copy is not worth
+  // it.
+  if (!held || (held->epoch < frame->epoch && !is_covered)) held = frame;
   if (clock_.has_mapping() && has_played() && !stalled()) note_time_to_spare(now, *frame);
+}
+
+std::optional<FeedTime> Playout::covered_until(const Frame& frame) const {
+  const auto held = ready_.find(frame.number);
+  if (!has_played() || last_released_->epoch >= frame.epoch || held == ready_.end() ||
+      held->second->epoch >= frame.epoch || !is_copy(frame, *held->second)) {
+    return std::nullopt;
+  }
+  std::optional<FeedTime> until;
+  for (FrameNumber next = gaps_.next(); const auto& [number, waiting] : ready_) {
+    if (number != next++ || waiting->traits.damaged || waiting->epoch != last_released_->epoch)
+      break;
+    until = waiting->deadline();
+  }
+  return until >= held->second->deadline() ? until : std::nullopt;
 }
 
 void Playout::note_time_to_spare(LocalTime now, const Frame& frame) {

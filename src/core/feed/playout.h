@@ -36,6 +36,9 @@ class Playout {
   [[nodiscard]] LocalTime next_wake() const { return next_wake_; }
 
   [[nodiscard]] const std::map<FrameNumber, FramePtr>& waiting() const { return ready_; }
+  /// If `frame` is a later epoch's copy of one that is waiting: the last deadline that the epoch
+  /// now playing meets without a break.
+  [[nodiscard]] std::optional<FeedTime> covered_until(const Frame& frame) const;
   [[nodiscard]] bool has_played() const { return last_released_ != nullptr; }
   [[nodiscard]] bool stalled() const { return std::holds_alternative<Stalled>(state_); }
   [[nodiscard]] Counters counters() const { return {frames_output_, gaps_.missed(), stalls_}; }

@@ -186,7 +186,7 @@ TEST_F(PlayoutTest, CuesEndAtAHoleDamageANewEpochOrAShorterLatency) {
   add(4, 7, 150ms);
   run_for(1ms);
   EXPECT_EQ(cues.size(), 3);
-  add(3, 8);
+  add(3, 8, 200ms, false, 103);
   run_for(1ms);
   EXPECT_EQ(cues.size(), 2);
   run_for(60ms);
@@ -253,6 +253,37 @@ TEST_F(PlayoutTest, AnEarlierEpochStandsInButNeverFollowsALaterOne) {
   add(4, 8);
   run_for(290ms);
   EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{8, 2}, Name{8, 4}));
+}
+
+TEST_F(PlayoutTest, AnEarlierEpochIsNotGivenUpForACopyOfOneFrame) {
+  for (FrameNumber number = 0; number < 4; ++number) add(number);
+  run_for(205ms);
+  add(2, 8);
+  add(4, 8);
+  run_for(85ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{7, 2}, Name{7, 3}, Name{8, 4}));
+}
+
+TEST_F(PlayoutTest, ACopyIsKeptIfTheEarlierEpochHasAHoleBeforeIt) {
+  for (const FrameNumber number : {0, 1, 3}) add(number);
+  run_for(205ms);
+  add(3, 8);
+  add(2, 8);
+  run_for(70ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{8, 2}, Name{8, 3}));
+}
+
+TEST_F(PlayoutTest, OnlyAnUnbrokenRunCoversForALaterEpoch) {
+  for (FrameNumber number = 0; number < 6; ++number) add(number, 7, 200ms, number == 4);
+  run_for(205ms);
+  Frame copy = *playout.waiting().at(1);
+  EXPECT_EQ(playout.covered_until(copy), std::nullopt);
+  copy.epoch = 8;
+  EXPECT_EQ(playout.covered_until(copy), playout.waiting().at(3)->deadline());
+  add(3, 8, 200ms, false, 103);
+  EXPECT_EQ(playout.covered_until(copy), playout.waiting().at(2)->deadline());
+  copy.digest = digest_of(encode(101));
+  EXPECT_EQ(playout.covered_until(copy), std::nullopt);
 }
 
 TEST_F(PlayoutTest, AnEarlierEpochsLaterPictureHoldsUpNothing) {

@@ -284,7 +284,11 @@ void Node::State::handle_from_source(LocalTime now, ByteView message) {
 }
 
 void Node::State::frame_verified(LocalTime now, const FramePtr& frame) {
-  if (playouts_) playouts_->add(now, frame);
+  if (playouts_) {
+    playouts_->add(now, frame);
+    // When a split heals, the winner would send again all that the loser has sent.
+    if (const auto until = playouts_->at_deadline().covered_until(*frame)) puller_.skip_to(*until);
+  }
   if (source_) source_->handle_frame(frame);
 }
 

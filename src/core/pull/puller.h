@@ -18,6 +18,8 @@ class Puller {
   /// Data or parity.
   void handle_packet(LocalTime now, LocalTime arrived, Path from, ByteView message);
   void frame_rejected(LocalTime now, NodeId supplier);
+  /// Wants no frame that is due before `deadline`.
+  void skip_to(FeedTime deadline) { starts_at_ = std::max(starts_at_, deadline); }
   void frame_spoiled(LocalTime now) { receiver_.frame_spoiled(now); }
 
   /// Called about every 10 ms. `children`: what those below this node need.
