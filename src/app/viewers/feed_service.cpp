@@ -44,6 +44,8 @@ void FeedService::handle_request(HttpConnection& connection, const HttpRequest& 
       return connection.reply(refusals().bad_reload);
     }
   }
+  // Another thread may have served the first playlist already, before this one was woken for it.
+  if (!known_.catalog->playlist.ready()) known_.catalog = served_->copy().catalog;
   if (const ReadyResponse* response = answer(wanted)) return connection.reply(*response);
   held_.push_back({connection.shared_from_this(), std::string(target.token), wanted,
                    now_ + (kTargetsToHold * known_.catalog->playlist.target)});
