@@ -42,10 +42,10 @@ install_web_packages() {
   [[ web/node_modules -nt web/package-lock.json ]] || npm ci --prefix web --no-audit --no-fund
 }
 
-# One compiler for each core, or for each GiB of memory if that is fewer.
+# One compiler for each core, or for each $1 GiB of memory if that is fewer.
 build_jobs() {
-  awk -v cores="$(nproc)" '/^MemTotal/ { gib = int($2 / 2^20 + 0.5)
-    print (gib < 1 ? 1 : gib < cores ? gib : cores) }' /proc/meminfo
+  awk -v cores="$(nproc)" -v each="$1" '/^MemTotal/ { room = int($2 / 2^20 / each + 0.5)
+    print (room < 1 ? 1 : room < cores ? room : cores) }' /proc/meminfo
 }
 
 # Many tests run several processes in real time, so each gets two cores.
