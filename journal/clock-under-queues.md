@@ -115,7 +115,7 @@ Each world was printed and run with other seeds. Cells count runs.
 
 | | before | after |
 | --- | --- | --- |
-| world 284, 60 seeds: early, late or over the gate | 14 | 3, before the last two rules below |
+| world 284, 60 seeds: early, late or over the gate | 14 | 3 |
 | world 202: the same | 1 of 60 | 0 of 30 |
 | world 202: over 2 s to play again | 0 of 60 | 0 of 30 |
 

@@ -40,6 +40,11 @@ double error_from(Clear clear, const Delays& heights, double noise) {
   return clear == Clear::kOutward ? heights.outward - noise : noise - heights.back;
 }
 
+/// A queue can rest for seconds, so it takes a long calm to show that one has gone.
+Duration calm_needed(const PathMemory& path) {
+  return path.outward_queued && path.back_queued ? kFreshFor - 1s : kShortestCalm;
+}
+
 }  // namespace
 
 PeerClock::Finding PeerClock::add(const Exchange& exchange, std::optional<Expected> expected) {
@@ -160,9 +165,7 @@ PeerClock::Clear PeerClock::guess_clear_direction(const Delays& heights,
       return Clear::kOutward;
     if (path_.outward_queued && !path_.back_queued && spread(back, 3) < 1) return Clear::kBack;
   }
-  // A queue can rest for seconds, so it takes a long calm to show that one has gone.
-  const Duration calm = path_.outward_queued && path_.back_queued ? kFreshFor - 1s : kShortestCalm;
-  if (span < calm) return Clear::kNeither;
+  if (span < calm_needed(path_)) return Clear::kNeither;
   if (spread(outward, 2) < 1 && spread(back, 2) > 3) return Clear::kOutward;
   if (spread(back, 2) < 1 && spread(outward, 2) > 3) return Clear::kBack;
   return Clear::kNeither;
