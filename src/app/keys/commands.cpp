@@ -121,7 +121,7 @@ std::string summary_of(const fs::path& file) {
   }
   if (kind == FileKind::kAdmittingKey) {
     const Authority authority = load_authority(file);
-    return fmt::format("admitting key {} of the feed {}",
+    return fmt::format("admitting key {} of the set {}",
                        fingerprint(SigningKey(authority.secret).public_key()), authority.feed);
   }
   const Credentials credentials = load_credentials(file);

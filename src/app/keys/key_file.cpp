@@ -117,7 +117,7 @@ void save_rights(const std::filesystem::path& file, const std::vector<ControlRec
 }
 
 std::string describe(const Certificate& certificate) {
-  return fmt::format("{} {} of the feed {}, issued {}, expires {}", to_string(certificate.role),
+  return fmt::format("{} {} of the set {}, issued {}, expires {}", to_string(certificate.role),
                      certificate.name, certificate.feed, date_text(certificate.issued),
                      date_text(certificate.expires));
 }

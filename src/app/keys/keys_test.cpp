@@ -56,7 +56,7 @@ TEST_F(KeysTest, AdmitsANodeInAPrivateFile) {
   for (const char* file : {"oslo.key", "cup.admitting-key"}) {
     EXPECT_EQ(fs::status(file).permissions(), fs::perms::owner_read | fs::perms::owner_write);
   }
-  EXPECT_THAT(run("show oslo.key cup.admitting-key"), HasSubstr("edge oslo of the feed cup"));
+  EXPECT_THAT(run("show oslo.key cup.admitting-key"), HasSubstr("edge oslo of the set cup"));
 }
 
 TEST_F(KeysTest, NeverOverwritesAKeyByAccident) {

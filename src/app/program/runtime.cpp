@@ -96,7 +96,7 @@ void Runtime::start() {
   const bool realtime = config_.realtime && raise_priority(priority);
   const bool locked = config_.realtime && lock_memory();
   report({.name = "started",
-          .message = fmt::format("{} {} of the feed {}", to_string(config_.role()), config_.name(),
+          .message = fmt::format("{} {} of the set {}", to_string(config_.role()), config_.name(),
                                  config_.credentials.certificate.feed),
           .fields = {{"listen", port_.address().to_string()},
                      {"version", LOCKSTEP_VERSION},

@@ -62,7 +62,7 @@ void Control::issue_signed(LocalTime now, const ControlRecord& record) {
   const Certificate& own = links_.credentials().certificate;
   const bool is_revocation = record.kind == RecordKind::kRevocation;
   if (!record.is_genuine(links_.credentials())) {
-    throw std::runtime_error("it was not signed with the admitting key of the feed " + own.feed);
+    throw std::runtime_error("it was not signed with the admitting key of the set " + own.feed);
   }
   if (!records_.has_room_for(record)) {
     throw std::runtime_error(fmt::format("a feed holds at most {} {}", RecordSet::kCapacity,
