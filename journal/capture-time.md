@@ -97,6 +97,10 @@ We take the time of reading, and skip what waited through a freeze of over a sec
 stall usually hits both. Skipping every frame in doubt would never be wrong, but would lose frames to each short stall. A second
 process that stamps the bytes would be right in every row, and we kept to one process a node.
 
+Skipping was too much: it cost the last row 90 frames where 56 were overdue. What waited through a freeze of over a second now goes by
+its DTS again, and only the overdue part is skipped. The price is the first row's, for such freezes: a writer that froze too and
+thaws first has its late frames played at their first times, and so sooner after the write than the latency.
+
 ## Seven frames 33 ms early
 
 In `mixed` 3752 a restarted encoder's random stamps happened to carry on from the old ones, less one frame. That was no seam, so

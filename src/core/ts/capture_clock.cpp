@@ -96,8 +96,11 @@ LocalTime CaptureClock::capture(LocalTime arrived, const Stamps& stamps) {
   return last_;
 }
 
-bool CaptureClock::looks_old(LocalTime read, const Stamps& stamps) const {
-  return by_dts_.settled() && (!stamps.dts || by_dts_.predict(*stamps.dts) < read - kMostSmoothing);
+std::optional<LocalTime> CaptureClock::came_earlier(LocalTime read, const Stamps& stamps) const {
+  if (!by_dts_.settled()) return std::nullopt;
+  // Captures only rise, so a frame without a stamp must not get ahead of those that follow it.
+  const LocalTime predicted = stamps.dts ? by_dts_.predict(*stamps.dts) : last_;
+  return predicted < read - kMostSmoothing ? std::optional(predicted) : std::nullopt;
 }
 
 void CaptureClock::choose_timeline(bool constant_rate) {

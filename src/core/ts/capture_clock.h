@@ -61,8 +61,8 @@ class CaptureClock {
 
   /// Later than the last, and otherwise from kMostSmoothing before `arrived` up to it.
   LocalTime capture(LocalTime arrived, const Stamps& stamps);
-  /// Whether its DTS says that a frame which was read then is older than a capture time may be.
-  [[nodiscard]] bool looks_old(LocalTime read, const Stamps& stamps) const;
+  /// When its DTS says that a frame came, if that is longer before `read` than smoothing allows.
+  [[nodiscard]] std::optional<LocalTime> came_earlier(LocalTime read, const Stamps& stamps) const;
   /// The stamps that follow have nothing to do with the earlier ones.
   void restart();
 

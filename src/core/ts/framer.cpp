@@ -24,7 +24,7 @@ constexpr Duration kLongestIdle = 1s;
 constexpr Duration kLongestLeadIn = 1s;
 constexpr Duration kLongestWithoutTables = 5s;
 /// What may have waited unseen counts as new, since a late writer and a backlog look alike. After a
-/// longer freeze it is skipped, or it could play seconds late.
+/// longer freeze it goes by its stamps, or it could play seconds late.
 constexpr Duration kLongestDoubt = 1s;
 /// After a freeze of this process, the rest of the open frame may be waiting to be read.
 constexpr Duration kOverslept = 20ms;
@@ -34,7 +34,6 @@ constexpr double kBurstBytes = 4.0 * kMaxFrameBytes;
 constexpr std::string_view kLost = "packets were lost or corrupted on the way from the encoder";
 constexpr std::string_view kJoinedLate = "the source joined the stream in mid-frame";
 constexpr std::string_view kBrokeOff = "the input stopped in mid-frame";
-constexpr std::string_view kStale = "the input waited while the source was frozen";
 constexpr std::string_view kTooLarge = "a frame is above the limit of 8 MiB";
 constexpr std::string_view kTooFast = "the input is above the limit of 200 Mbps";
 static_assert(kMaxFrameBytes == size_t{8} << 20U && kMaxFeedBps == 200e6, "see the messages");
@@ -154,7 +153,9 @@ class Framer::State {
     seam_ |= verdict.seam;
     last_packet_video_ = verdict.video;
     const bool in_tail = follow_lead_in(packet, verdict, piece.arrived);
-    if (verdict.after_lost_start && frame_) begin_lost_frame(piece.arrived);
+    // While packets wait here for a loan, the frame before their hole may be ended as if by silence.
+    const bool was_flowing = frame_ || piece.arrived < last_arrival_ + kIdle;
+    if (verdict.after_lost_start && was_flowing) begin_lost_frame(piece.arrived);
     if (!frame_ || verdict.starts_frame ||
         piece.earliest() - frame_->arrived > cutter_.longest_frame(piece.earliest())) {
       begin_frame(packet, verdict, piece, packets_after);
@@ -196,8 +197,9 @@ class Framer::State {
 
   // The picture before it is whole and plays. This frame gives edges a gap to log.
   void begin_lost_frame(LocalTime arrived) {
-    if (frame_->has_video) {
-      const LocalTime capture = clock_.capture(std::min(frame_->capture + span_, arrived), {});
+    if (!frame_ || frame_->has_video) {
+      const LocalTime previous = frame_ ? frame_->capture : last_arrival_;
+      const LocalTime capture = clock_.capture(std::min(previous + span_, arrived), {});
       end_frame(Ending::kNextPicture);
       frame_ = OpenFrame{.arrived = arrived, .capture = capture, .bytes = kNullPacket.size()};
       sink_.begin_frame(now_, capture);
@@ -210,26 +212,26 @@ class Framer::State {
                    const ts::Arrivals::Piece& piece, size_t packets_after) {
     // Tables that lead the first picture after a seam are no part of the new timeline yet.
     const bool afresh = seam_ && verdict.starts_frame;
-    auto stamps = verdict.starts_frame ? cutter_.stamps(packets_after) : ts::CaptureClock::Stamps{};
-    const bool stale =
-        piece.doubt > kLongestDoubt && !afresh && clock_.looks_old(piece.arrived, stamps);
-    if (stale) stamps = {};
+    const auto stamps =
+        verdict.starts_frame ? cutter_.stamps(packets_after) : ts::CaptureClock::Stamps{};
+    const std::optional<LocalTime> earlier = piece.doubt > kLongestDoubt && !afresh
+                                                 ? clock_.came_earlier(piece.arrived, stamps)
+                                                 : std::nullopt;
     // After a stop, stamps that seem to carry on may be a restarted encoder's, by chance.
-    if (afresh || (!frame_ && !stale)) clock_.restart();
-    const LocalTime capture = clock_.capture(piece.arrived, stamps);
+    if (afresh || (!frame_ && !earlier)) clock_.restart();
+    const LocalTime capture = clock_.capture(std::max(earlier.value_or(piece.arrived), piece.earliest()), stamps);
     if (frame_ && !afresh) span_ = capture - frame_->capture;
     // A silence in a backlog passed while no timer could end the frame.
     const bool was_silent = piece.earliest() - last_arrival_ > kLongIdle;
     const bool fell_silent = was_silent && !verdict.starts_frame;
     const bool is_picture = verdict.starts_frame && verdict.video;
-    if (frame_ && !afresh && !was_silent && !stale) {
+    if (frame_ && !afresh && !was_silent && !earlier) {
       frame_->whole_after = piece.arrived - frame_->capture;
     }
     const Ending early = fell_silent ? Ending::kSilence : Ending::kTime;
     end_frame(is_picture ? Ending::kNextPicture : early);
 
     frame_ = OpenFrame{.arrived = piece.arrived, .capture = capture, .discontinuity = afresh};
-    if (stale) frame_->refused_for = kStale;
     if (const auto codec = cutter_.codec(); codec && is_picture) {
       frame_->finder.emplace(*codec, packet.random_access());
     }

@@ -83,6 +83,21 @@ TEST(FrozenSource, ABacklogOfSecondsIsSkippedAndNotPlayedLate) {
   }
 }
 
+TEST(FrozenSource, ABacklogOfOverASecondStaysWholeSoThatWhatIsNotOverduePlays) {
+  TestStream stream;
+  TestFramer test;
+  const LocalTime start = test.now;
+  test.play(stream.frames(60));
+  test.now += 1500ms;
+  test.framer.handle_bytes(test.now, test.now, joined(stream.frames(90)), 1500ms);
+  test.play(stream.frames(10));
+  test.finish();
+  EXPECT_THAT(test.having(kDamaged), IsEmpty());
+  for (size_t at = 60; at < 145; ++at) {
+    EXPECT_NEAR(to_ms(test.cuts.at(at).capture - start), at * 1000.0 / 60, 1) << at;
+  }
+}
+
 TEST(FrozenSource, APipesWriterThatStalledWithItAndThawedFirstIsNotPlayedEarly) {
   TestStream stream;
   TestFramer test;
