@@ -299,6 +299,7 @@ void Node::State::frame_rejected(LocalTime now, NodeId supplier) {
 
 void Node::State::advance(LocalTime now) {
   freezes_.note_awake(now);
+  context_.freeze = freezes_.last(now);
   if (playouts_) playouts_->advance(now, puller_.in_contact());
   if (source_ && source_->advance(now, host_.may_lead())) {
     succession_.enter_epoch(now);

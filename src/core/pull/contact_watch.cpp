@@ -22,7 +22,10 @@ bool ContactWatch::has_contact(LocalTime now, LocalTime answered_at, const Suppl
 
 void ContactWatch::watch(LocalTime now, LocalTime answered_at, const Supplier* main) {
   const bool has_it = has_contact(now, answered_at, main);
-  if (state_ == State::kInContact && !has_it) {
+  // A frozen node asks nothing, so it is not answered. After a long freeze it must even dial again.
+  const auto [froze_at, thawed_at] = context_.freeze;
+  const bool is_waking = now < thawed_at + std::min(thawed_at - froze_at, kLostContactWhenIdle);
+  if (state_ == State::kInContact && !has_it && !is_waking) {
     state_ = main != nullptr ? State::kLost : State::kNotYet;
     if (main != nullptr) {
       context_.events.report({Severity::kError, "lost_contact", "no relay or source answers"});

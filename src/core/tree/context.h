@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/control/policy.h"
+#include "core/base/freeze_watch.h"
 #include "core/feed/feed.h"
 
 namespace lockstep {
@@ -41,6 +42,8 @@ struct TreeContext {
   std::optional<NodeId> parent;
   /// When this node last sent something that is known to have arrived.
   LocalTime was_heard_at = kLongAgo;
+  /// This node's own last freeze.
+  Freeze freeze;
 
   void note_heard(LocalTime sent) { was_heard_at = std::max(was_heard_at, sent); }
 
