@@ -162,6 +162,24 @@ Waiting for every distant relay to show that it has stopped would end the needle
 With a dropout of the source's line of 250, 450 or 650 ms, `takeover.toml` (2 Mbps, two edges a region) lost no frame in 12 dropouts of each length: with no standby, with
 one, and with both sources behind that line. In world 94, a source that was mute for 169 ms cost a distant edge 5 frames.
 
+## Counting pictures, not seconds
+
+The audit (seed 43, `--chaos`, real processes) had two leaders with one encoder whose numbers for a picture differed by 95. The standby
+had heard no frame for 2.5 s when it led. By then it had dropped the last frame that both had had, so it could not count on from it, and
+it left numbers for the time that had passed. But the encoder was stuttering, 1.6 s behind, and had made far fewer pictures.
+
+Pictures are now counted by what the encoder made, and never by when they came, wherever that can be known:
+
+- A follower keeps its input from the last common frame, for up to 5 s more, and counts on from it. RTP numbers then go on too.
+- A pause is no hole if the stamps on both sides are one picture apart. Before, any pause of 250 ms was one.
+- Across a real hole the stamps give the count. Time does only for another encoder, or a restarted one.
+
+Trusting any stamps within 5 s was wrong: a restarted source whose encoder had restarted too left 250 numbers for over 400 frames.
+Without common bytes they must agree within 1 s. The test also found that a lost picture left no mark when the wait for a loan had
+ended the frame before it.
+
+A loss of exactly 16 video packets between two pictures still looks like an encoder that dropped them, and shifts the count by those.
+
 ## Two timelines
 
 A source that restarts while cut off must start afresh. When the two timelines meet, the one with the

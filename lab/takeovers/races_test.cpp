@@ -485,6 +485,50 @@ TEST(Takeover, AnotherEncoderThatIsCutOffAsItLeadsUnseatsNobodyOnItsReturn) {
   EXPECT_EQ(site.standby.count("epoch"), 1);
 }
 
+TEST(Takeover, AStandbyThatLeadsLateInAStutterNumbersPicturesAsTheLeaderDoes) {
+  for (const int lost : {0, 1, 3}) {
+    Site site;
+    site.source.arrivals = stuttering(kTrouble + 5, 1800ms);
+    site.standby.arrivals = [&](int frame) {
+      const bool is_lost = frame >= kTrouble + 4 - lost && frame < kTrouble + 4;
+      return is_lost ? std::nullopt : site.source.arrivals(frame);
+    };
+    site.run_until(kTrouble);
+    site.cuts = {{&site.source, &site.standby}, {&site.source, &site.relay}};
+    site.cuts.emplace_back(&site.source, &site.edge);
+    site.finish();
+    ASSERT_EQ(site.standby.count("epoch"), 1);
+    const Frame& first = *site.edge.played.front();
+    const Frame& last = *site.edge.played.back();
+    ASSERT_NE(first.epoch, last.epoch);
+    const auto from = std::ranges::find(site.source.input, first.bytes);
+    const auto to = std::ranges::find(site.source.input, last.bytes);
+    EXPECT_EQ(last.number - first.number, to - from) << site.edge.log();
+    if (lost > 0) continue;
+    DatagramNumber datagram = first.first_datagram;
+    for (const Bytes& frame : std::span(from, to)) datagram += datagrams_for(frame.size());
+    EXPECT_EQ(last.first_datagram, datagram);
+  }
+}
+
+TEST(Contact, AnEdgeThatThawsDoesNotSayThatItLostContact) {
+  for (const Duration freeze : {300ms, 450ms, 1000ms, 4000ms, 15000ms}) {
+    Site site;
+    site.network.one_way = 100ms;
+    site.run_until(kTrouble - 100);
+    site.edge.frozen_until = site.network.now + freeze;
+    // Its socket is full at once, so no answer waits there.
+    site.drops = [&](const test::Datagram& sent) {
+      return sent.to == site.edge.address && site.network.now < site.edge.frozen_until;
+    };
+    site.network.run_for(freeze + 3s);
+    EXPECT_EQ(site.edge.count("lost_contact"), 0) << site.edge.log();
+    site.isolate(site.edge);
+    site.network.run_for(2500ms);
+    EXPECT_EQ(site.edge.count("lost_contact"), 1);
+  }
+}
+
 TEST(Takeover, AnotherEncoderLetsABriefFailurePassWhileItHasNoKeyframe) {
   Site site;
   site.standby.input = encode_frames(2);

@@ -1,5 +1,7 @@
 #include "core/source/handover.h"
 
+#include "core/ts/picture_stamp.h"
+
 namespace lockstep {
 namespace {
 
@@ -51,21 +53,98 @@ Place find_anchor(const Shadow& shadow, Epoch epoch, FeedTime due_after) {
   return anchor;
 }
 
+/// The usual step between our input's time stamps.
+std::optional<ts::Ticks> picture_period(const Intake& intake) {
+  std::vector<ts::Ticks> steps;
+  for (Intake::Serial serial = intake.begin_serial(); intake.holds(serial + 1); ++serial) {
+    const auto step = ts::stamp_step(intake[serial].bytes, intake[serial + 1].bytes);
+    if (step > 0) steps.push_back(*step);
+  }
+  std::ranges::sort(steps);
+  return steps.empty() ? std::nullopt : std::optional(steps[steps.size() / 2]);
+}
+
+ts::Ticks ticks_at(FeedTime capture) {
+  return (capture.time_since_epoch() / 1us) * (ts::kTicksPerSecond / 1'000'000);
+}
+
+/// How far the last source is known to have got.
+struct Numbered {
+  FrameNumber next_number = 0;
+  FeedTime until{};
+  /// Of the picture at `until`.
+  std::optional<ts::Ticks> stamp;
+  Frame newest;
+};
+
+Numbered find_numbered(const Shadow& shadow, const Beacon& last) {
+  Numbered numbered{last.next_frame, last.time, std::nullopt, last.newest_frame()};
+  // Just after a takeover, a source's newest frame is well behind its beacon.
+  if (last.newest_capture > last.time - last.latency) {
+    numbered.until = last.newest_capture;
+    if (last.stamp_at_zero)
+      numbered.stamp = (*last.stamp_at_zero + ticks_at(last.newest_capture)) % ts::kTickWrap;
+  }
+  const auto newest = shadow.entries().rbegin();
+  if (newest == shadow.entries().rend() || newest->first < last.next_frame) return numbered;
+  const Frame& frame = *newest->second.frame;
+  return {frame.number + 1, frame.capture, ts::picture_stamp(frame.bytes), frame};
+}
+
+/// From this capture time on, the last source is not known to have had a frame, and there is time
+/// to send it. That source may have gone on beyond what we heard; edges then drop the second copy.
+FeedTime earliest_to_send(const Numbered& numbered, const Beacon& last, FeedTime now) {
+  return std::max(numbered.until + kSameMoment, now - last.latency + kLeastTimeLeft);
+}
+
+Intake::Serial first_from(const Intake& intake, FeedTime capture, FeedTime input_zero) {
+  Intake::Serial first = intake.begin_serial();
+  while (intake.holds(first) && capture_of(intake[first], input_zero) < capture) ++first;
+  return first;
+}
+
+/// How many frames lie between the last numbered one and our frame `first`, if stamps can tell.
+std::optional<FrameNumber> frames_by_stamps(const Intake& intake, const Shadow& shadow, Intake::Serial first,
+                                            const Numbered& numbered, FeedTime input_zero) {
+  const std::optional<ts::Ticks> period = picture_period(intake);
+  if (!period || !numbered.stamp) return std::nullopt;
+  // With no bytes to show that the encoder is the same, only stamps that keep time can show it.
+  const Duration most_stray = shadow.shares_encoder() ? kLongestHoldUp : kMostStray;
+  for (Intake::Serial serial = first_from(intake, numbered.until, input_zero); intake.holds(serial);
+       ++serial) {
+    if (intake[serial].traits.discontinuity) break;
+    const std::optional<ts::Ticks> stamp = ts::picture_stamp(intake[serial].bytes);
+    if (serial < first || !stamp) continue;
+    const ts::Ticks step = ts::ticks_between(*numbered.stamp, *stamp);
+    const Duration span = capture_of(intake[serial], input_zero) - numbered.until;
+    const std::int64_t frames = ((step + (*period / 2)) / *period) - 1 - std::int64_t(serial - first);
+    if (frames < 0 || std::chrono::abs(ts::to_duration(step) - span) > most_stray) break;
+    return frames;
+  }
+  return std::nullopt;
+}
+
 /// How many frames lie between two whose capture times are `span` apart.
-FrameNumber frames_between(Duration span, float frames_per_second) {
+FrameNumber frames_by_time(Duration span, float frames_per_second) {
   return std::max(std::llround(to_seconds(span) * frames_per_second) - 1, 0LL);
 }
 
-/// Whether frames are missing from our input after `serial`, which the last source may have had.
-bool has_hole_after(const Intake& intake, Intake::Serial serial, float frames_per_second) {
-  for (; serial + 1 < intake.end_serial(); ++serial) {
-    const Duration step = intake[serial + 1].capture - intake[serial].capture;
-    // A short pause may be the encoder's. A long one cannot be told from a loss that left no trace.
-    const FrameTraits& after = intake[serial + 1].traits;
-    const bool is_broken = intake[serial].traits.damaged || after.damaged || after.discontinuity;
-    if ((is_broken || step > 250ms) && to_seconds(step) * frames_per_second > 1.5) return true;
+/// The first frame after `serial` that follows a hole in our input, where the last source may have
+/// had frames.
+std::optional<Intake::Serial> find_hole(const Intake& intake, Intake::Serial serial,
+                                        float frames_per_second) {
+  const std::optional<ts::Ticks> period = picture_period(intake);
+  for (; intake.holds(serial + 1); ++serial) {
+    const Intake::Piece& before = intake[serial];
+    const Intake::Piece& after = intake[serial + 1];
+    const Duration step = after.capture - before.capture;
+    // A short pause may be the encoder's. Of a long one, only the stamps can show that.
+    const bool is_broken =
+        before.traits.damaged || after.traits.damaged || after.traits.discontinuity ||
+        (step > 250ms && !ts::is_one_picture(ts::stamp_step(before.bytes, after.bytes), period));
+    if (is_broken && to_seconds(step) * frames_per_second > 1.5) return serial + 1;
   }
-  return false;
+  return std::nullopt;
 }
 
 /// The median of the twins' differences, since either input may have come in a burst.
@@ -89,9 +168,12 @@ std::optional<Handover> continue_same_input(const Intake& intake, const Shadow& 
   if (frame->epoch != last.epoch && !shadow.shares_encoder() &&
       last.oldest_frame > frame->number + 1)
     return std::nullopt;
+  if (!intake.holds(*twin)) return std::nullopt;
   // Counting on across a hole would give later pictures the numbers that edges have already played.
-  if (!intake.holds(*twin) || has_hole_after(intake, *twin, last.frames_per_second))
-    return std::nullopt;
+  // Starting afresh helps only if it starts beyond the hole.
+  const std::optional<Intake::Serial> hole = find_hole(intake, *twin, last.frames_per_second);
+  const FeedTime earliest = earliest_to_send(find_numbered(shadow, last), last, now);
+  if (hole && *hole <= first_from(intake, earliest, input_zero)) return std::nullopt;
 
   Handover handover{
       .first_serial = *twin + 1,
@@ -111,32 +193,22 @@ std::optional<Handover> continue_same_input(const Intake& intake, const Shadow& 
 
 Handover start_after_gap(const Intake& intake, const Shadow& shadow, const Beacon& last,
                          FeedTime now, FeedTime input_zero) {
-  Handover handover{.first_serial = intake.begin_serial(),
+  const Numbered numbered = find_numbered(shadow, last);
+  const FeedTime earliest = earliest_to_send(numbered, last, now);
+  const Intake::Serial first = first_from(intake, earliest, input_zero);
+  Handover handover{.first_serial = first,
                     .needs_keyframe = is_another_encoders(intake, shadow, input_zero),
                     .discontinuity = true,
-                    .previous = last.newest_frame()};
-  FrameNumber next_number = last.next_frame;
-  // Just after a takeover, a source's newest frame is well behind its beacon.
-  FeedTime numbered_until =
-      last.newest_capture > last.time - last.latency ? last.newest_capture : last.time;
-  if (const auto newest = shadow.entries().rbegin();
-      newest != shadow.entries().rend() && newest->first >= next_number) {
-    handover.previous = *newest->second.frame;
-    next_number = newest->first + 1;
-    numbered_until = handover.previous->capture;
-  }
-
-  // The last source may have gone on beyond what we heard. Edges then drop the second copy.
-  const FeedTime earliest =
-      std::max(numbered_until + kSameMoment, now - last.latency + kLeastTimeLeft);
-  Intake::Serial& first = handover.first_serial;
-  while (intake.holds(first) && capture_of(intake[first], input_zero) < earliest) ++first;
+                    .previous = numbered.newest};
 
   // Numbers are left for the frames that nobody carried, so that edges account for them as a gap.
   const FeedTime start =
       intake.holds(first) ? capture_of(intake[first], input_zero) : std::max(now, earliest);
   const float rate = last.input == InputState::kReceiving ? last.frames_per_second : 0;
-  handover.first_number = next_number + frames_between(start - numbered_until, rate);
+  const std::optional<FrameNumber> counted =
+      handover.needs_keyframe ? std::nullopt : frames_by_stamps(intake, shadow, first, numbered, input_zero);
+  handover.first_number =
+      numbered.next_number + counted.value_or(frames_by_time(start - numbered.until, rate));
   // Another encoder's frames fall between the old ones, and every edge is to log the change.
   if (handover.needs_keyframe) ++handover.first_number;
   handover.first_datagram = datagram_beyond(last, handover.first_number);
@@ -144,6 +216,11 @@ Handover start_after_gap(const Intake& intake, const Shadow& shadow, const Beaco
 }
 
 }  // namespace
+
+Intake::Serial oldest_needed(const Intake& intake, const Shadow& shadow) {
+  const auto twin = newest_twin(shadow);
+  return twin == shadow.entries().end() ? intake.end_serial() : *twin->second.twin;
+}
 
 bool is_another_encoders(const Intake& intake, const Shadow& shadow, FeedTime input_zero) {
   const Shadow::Entries& entries = shadow.entries();
@@ -174,10 +251,8 @@ bool lacks_keyframe(const Intake& intake, const Shadow& shadow, FeedTime input_z
 }
 
 std::optional<ts::Ticks> stamp_at_zero(ByteView frame, FeedTime capture) {
-  if (frame.size() < ts::kPacketBytes) return std::nullopt;
-  const std::optional<ts::PesStart> start = ts::pes_start(ts::Packet(frame));
-  if (!start || !start->is_video() || !start->dts) return std::nullopt;
-  return *start->dts - ((capture.time_since_epoch() / 1us) * (ts::kTicksPerSecond / 1'000'000));
+  const std::optional<ts::Ticks> stamp = ts::picture_stamp(frame);
+  return stamp ? std::optional(*stamp - ticks_at(capture)) : std::nullopt;
 }
 
 bool has_other_stamps(const Intake& intake, const Beacon& last, FeedTime input_zero) {

@@ -8,6 +8,9 @@
 
 namespace lockstep {
 
+/// An encoder that stutters is taken to hold its pictures up for no longer.
+inline constexpr Duration kLongestHoldUp = 5s;
+
 /// Where a source's new epoch starts in its input, and how it joins on to what came before.
 struct Handover {
   Intake::Serial first_serial = 0;
@@ -29,6 +32,10 @@ struct Handover {
 inline FeedTime worth_going_back_after(FeedTime now, const Beacon& last) {
   return now + (Duration(last.latency) / 2);
 }
+
+/// The last frame that both sources are known to have had, from which a takeover would count on.
+/// The end of the intake if there is none.
+Intake::Serial oldest_needed(const Intake& intake, const Shadow& shadow);
 
 /// Whether our input has had whole frames from the moments of the last source's, and matched none.
 bool is_another_encoders(const Intake& intake, const Shadow& shadow, FeedTime input_zero);

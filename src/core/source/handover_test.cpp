@@ -71,6 +71,31 @@ TEST(Handover, StampsTellTwoEncodersApartWithoutFramesOfTheSameMoments) {
   EXPECT_TRUE(differs_if_ours_begins_at(ts::kTicksPerSecond * 40'000));
 }
 
+TEST(Handover, ASourceWithNoFrameInCommonCountsTheGapByStampsThoughTheEncoderIsLate) {
+  const std::vector<Bytes> frames = ts::TestStream({.frame_ticks = ts::kTicksPerSecond / 50}).frames(30);
+  const Beacon last{.time = kZero,
+                    .next_frame = kFirstNumber + 1,
+                    .latency = Millis16{1200},
+                    .input = InputState::kReceiving,
+                    .frames_per_second = 50};
+  const auto first_number = [&](std::optional<ts::Ticks> stamp) {
+    Intake intake;
+    for (int at = 18; at < 30; ++at) {
+      const LocalTime now{1200ms + (at * 1ms)};
+      intake.begin_frame(now, now);
+      intake.add_bytes(now, frames[at], false);
+      intake.end_frame(now, {});
+    }
+    Beacon beacon = last;
+    beacon.newest_capture = kZero;
+    beacon.stamp_at_zero = stamp;
+    return plan_handover(intake, Shadow(intake), beacon, kZero + 1300ms, kZero).first_number;
+  };
+  EXPECT_EQ(first_number(stamp_at_zero(frames[0], kZero)), kFirstNumber + 18);
+  EXPECT_EQ(first_number(stamp_at_zero(frames[0], kZero + 1min)), kFirstNumber + 61)
+      << "another encoder's stamps count nothing";
+}
+
 TEST_F(HandoverTest, OneFrameThatCameLateDoesNotShiftAllLaterTimes) {
   intake[30].capture += 15ms;
   for (const int at : {27, 28, 29, 30}) leader_sent(at, at);

@@ -127,8 +127,13 @@ bool Source::advance(LocalTime now, bool may_lead) {
   }
 
   if (context_.leading) publisher_.advance(now);
-  intake_.drop_before(now - publisher_.latency() - 500ms,
-                      context_.leading ? publisher_.next_serial() : intake_.end_serial());
+  const LocalTime overdue = now - publisher_.latency() - 500ms;
+  if (context_.leading) {
+    intake_.drop_before(overdue, publisher_.next_serial());
+  } else {
+    intake_.drop_before(overdue, oldest_needed(intake_, shadow_));
+    intake_.drop_before(overdue - kLongestHoldUp, intake_.end_serial());
+  }
   return std::exchange(changed_epoch_, false);
 }
 

@@ -1,0 +1,31 @@
+#pragma once
+
+// Pictures come from an encoder in bursts and reach two sources at different moments, but their
+// decoding time stamps rise evenly and are the same everywhere. So those are what counts them.
+
+#include <optional>
+
+#include "core/ts/packet.h"
+
+namespace lockstep::ts {
+
+/// The DTS of the picture that `frame` starts with, if it starts with one.
+inline std::optional<Ticks> picture_stamp(ByteView frame) {
+  if (frame.size() < kPacketBytes) return std::nullopt;
+  const std::optional<PesStart> start = pes_start(Packet(frame));
+  return start && start->is_video() ? start->dts : std::nullopt;
+}
+
+/// From one frame's stamp to the other's, if both have one.
+inline std::optional<Ticks> stamp_step(ByteView earlier, ByteView later) {
+  const std::optional<Ticks> from = picture_stamp(earlier);
+  const std::optional<Ticks> to = picture_stamp(later);
+  return from && to ? std::optional(ticks_between(*from, *to)) : std::nullopt;
+}
+
+/// Whether a step between stamps leaves no room for a picture, where they are `period` apart.
+inline bool is_one_picture(std::optional<Ticks> step, std::optional<Ticks> period) {
+  return step && period && *step > 0 && *step * 2 < *period * 3;
+}
+
+}  // namespace lockstep::ts
