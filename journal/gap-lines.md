@@ -39,6 +39,10 @@ log can set apart.
 | when each one's deadline has passed (`468150f`) | Exactly the 9. But on real processes a healed split skipped 14 pictures with no line, probably since none of them had arrived. |
 | **from the capture times either side of the change** | Needs no arrivals, and is the least code. It takes the frames in the hole to be evenly spaced. |
 
+The opposite case is a later epoch that numbers higher. In the audit an edge played consecutive pictures as 4492 and 4588, and logged
+and counted the 95 numbers between. Numbers are now passed over without a line if the time stamps show the very next picture, or the
+frame is a copy of one that was played. Capture times could not show that: in a burst, 95 pictures fit into one frame's time.
+
 In an encoder's burst, pictures are 1 ms apart, and the 4 ms between two sources' times were logged as three pictures that had in fact been
 played. A hole of under 8 ms now counts as none.
 

@@ -178,6 +178,21 @@ bool Playout::follows_late_keyframe(const Frame& frame) const {
   return last_played_ && awaits_keyframe(frame, *last_played_);
 }
 
+bool Playout::is_next_picture(const Frame& frame) const {
+  return last_released_ && frame.epoch != last_released_->epoch &&
+         frame.encoder == last_released_->encoder &&
+         ts::is_one_picture(ts::stamp_step(last_released_->bytes, frame.bytes), picture_period_);
+}
+
+void Playout::pass_over_other_names(const Frame& frame) {
+  if (is_next_picture(frame)) {
+    gaps_.start_from(frame.number);
+  } else if (is_repeat(frame) && ts::picture_stamp(frame.bytes)) {
+    // Without a stamp, equal bytes may be a stream that idles.
+    gaps_.start_from(frame.number + 1);
+  }
+}
+
 void Playout::release_due(LocalTime now) {
   for (; !ready_.empty() && clock_.has_mapping(); ready_.erase(ready_.begin())) {
     const FramePtr& frame = ready_.begin()->second;
@@ -187,6 +202,7 @@ void Playout::release_due(LocalTime now) {
       next_wake_ = cue.due;
       return;
     }
+    pass_over_other_names(*frame);
     gaps_.skip_to(now, frame->number, why_missing(now), frame->epoch);
     if (const auto cause = why_barred(now, *frame, cue.due)) {
       gaps_.skip_to(now, frame->number + 1, *cause, frame->epoch);
@@ -235,7 +251,8 @@ std::optional<Cause> Playout::why_barred(LocalTime now, const Frame& frame, Loca
 void Playout::note_released(LocalTime now, const TakenCue& taken) {
   const FramePtr& frame = taken.cue.frame;
   if (last_released_ && frame->epoch != last_released_->epoch) {
-    gaps_.note_change_of_epoch(now, *last_released_, *frame, newest_held_[last_released_->epoch]);
+    if (!is_next_picture(*frame))
+      gaps_.note_change_of_epoch(now, *last_released_, *frame, newest_held_[last_released_->epoch]);
     std::erase_if(newest_held_, [&](const auto& entry) {
       return entry.first < frame->epoch || entry.first > epoch_;
     });
@@ -248,6 +265,12 @@ void Playout::note_released(LocalTime now, const TakenCue& taken) {
   }
   released_.push_back({frame->epoch, frame->deadline(), frame->digest});
   while (released_.front().deadline + kRepeatsWithin < frame->deadline()) released_.pop_front();
+  if (frame->traits.discontinuity) {
+    picture_period_.reset();
+  } else if (last_released_) {
+    const std::optional<ts::Ticks> step = ts::stamp_step(last_released_->bytes, frame->bytes);
+    if (step > 0) picture_period_ = std::min(*step, picture_period_.value_or(*step));
+  }
   last_released_ = frame;
 }
 

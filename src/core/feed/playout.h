@@ -15,6 +15,7 @@
 #include "core/feed/feed.h"
 #include "core/feed/frame_output.h"
 #include "core/feed/gap_log.h"
+#include "core/ts/picture_stamp.h"
 
 namespace lockstep {
 
@@ -78,6 +79,10 @@ class Playout {
   [[nodiscard]] Cue cue_of(LocalTime now, const FramePtr& frame) const;
   /// Whether decoders lack its encoder's first keyframe, which was released too late for them.
   [[nodiscard]] bool follows_late_keyframe(const Frame& frame) const;
+  /// Whether `frame` opens another epoch with the very picture that comes after the last one.
+  [[nodiscard]] bool is_next_picture(const Frame& frame) const;
+  /// Passes over numbers that only name, in another epoch, pictures that are accounted for.
+  void pass_over_other_names(const Frame& frame);
   void release_due(LocalTime now);
   /// Why `frame` may not be output next, if it may not.
   [[nodiscard]] std::optional<Cause> why_barred(LocalTime now, const Frame& frame,
@@ -111,6 +116,8 @@ class Playout {
   FramePtr last_released_;
   /// The last of them that was in time.
   FramePtr last_played_;
+  /// The least step between their time stamps.
+  std::optional<ts::Ticks> picture_period_;
   /// Who signs the epoch that the node follows, and who signed the one before.
   std::optional<Certificate> source_;
   std::optional<Certificate> previous_source_;

@@ -4,6 +4,7 @@
 
 #include "core/feed/playouts.h"
 #include "core/feed/test_feed.h"
+#include "core/ts/test_stream.h"
 
 namespace lockstep {
 namespace {
@@ -238,6 +239,36 @@ TEST_F(PlayoutTest, ATakeoverInsideAnEncodersBurstIsNoGap) {
   run_for(220ms);
   EXPECT_EQ(played.size(), 8);
   EXPECT_THAT(told("gap"), testing::IsEmpty());
+}
+
+TEST_F(PlayoutTest, OnlyMissingPicturesAreAGapWhereAnotherEpochNumbersThemHigher) {
+  const std::vector<Bytes> pictures = ts::TestStream().frames(12);
+  const auto add_picture = [&](Epoch epoch, FrameNumber number, size_t picture) {
+    playouts.add(
+        now, std::make_shared<Frame>(Frame{.epoch = epoch,
+                                           .number = number,
+                                           .capture = kStart + kFrameTime * picture + 1ms * epoch,
+                                           .latency = 200ms,
+                                           .traits = {.span = kFrameTime},
+                                           .bytes = pictures[picture],
+                                           .digest = digest_of(pictures[picture])}));
+  };
+  for (const size_t picture : {0, 1, 2}) add_picture(7, picture, picture);
+  run_for(250ms);
+  feed.open(now, test::TestFeed(8).record);
+  for (const size_t picture : {3, 4}) add_picture(8, 95 + picture, picture);
+  run_for(39ms);
+  feed.open(now, test::TestFeed(9).record);
+  for (const size_t picture : {4, 5}) add_picture(9, 200 + picture, picture);
+  run_for(25ms);
+  EXPECT_EQ(played.size(), 6);
+  EXPECT_THAT(told("gap"), testing::IsEmpty());
+  EXPECT_EQ(playout.counters().missed, 0);
+
+  feed.open(now, test::TestFeed(10).record);
+  add_picture(10, 207, 7);
+  run_for(40ms);
+  EXPECT_EQ(playout.counters().missed, 1);
 }
 
 TEST_F(PlayoutTest, AShorterLatencySkipsTheFramesThatItOvertakes) {

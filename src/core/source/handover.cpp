@@ -104,8 +104,9 @@ Intake::Serial first_from(const Intake& intake, FeedTime capture, FeedTime input
 }
 
 /// How many frames lie between the last numbered one and our frame `first`, if stamps can tell.
-std::optional<FrameNumber> frames_by_stamps(const Intake& intake, const Shadow& shadow, Intake::Serial first,
-                                            const Numbered& numbered, FeedTime input_zero) {
+std::optional<FrameNumber> frames_by_stamps(const Intake& intake, const Shadow& shadow,
+                                            Intake::Serial first, const Numbered& numbered,
+                                            FeedTime input_zero) {
   const std::optional<ts::Ticks> period = picture_period(intake);
   if (!period || !numbered.stamp) return std::nullopt;
   // With no bytes to show that the encoder is the same, only stamps that keep time can show it.
@@ -117,7 +118,8 @@ std::optional<FrameNumber> frames_by_stamps(const Intake& intake, const Shadow& 
     if (serial < first || !stamp) continue;
     const ts::Ticks step = ts::ticks_between(*numbered.stamp, *stamp);
     const Duration span = capture_of(intake[serial], input_zero) - numbered.until;
-    const std::int64_t frames = ((step + (*period / 2)) / *period) - 1 - std::int64_t(serial - first);
+    const std::int64_t frames =
+        ((step + (*period / 2)) / *period) - 1 - std::int64_t(serial - first);
     if (frames < 0 || std::chrono::abs(ts::to_duration(step) - span) > most_stray) break;
     return frames;
   }
@@ -206,7 +208,8 @@ Handover start_after_gap(const Intake& intake, const Shadow& shadow, const Beaco
       intake.holds(first) ? capture_of(intake[first], input_zero) : std::max(now, earliest);
   const float rate = last.input == InputState::kReceiving ? last.frames_per_second : 0;
   const std::optional<FrameNumber> counted =
-      handover.needs_keyframe ? std::nullopt : frames_by_stamps(intake, shadow, first, numbered, input_zero);
+      handover.needs_keyframe ? std::nullopt
+                              : frames_by_stamps(intake, shadow, first, numbered, input_zero);
   handover.first_number =
       numbered.next_number + counted.value_or(frames_by_time(start - numbered.until, rate));
   // Another encoder's frames fall between the old ones, and every edge is to log the change.

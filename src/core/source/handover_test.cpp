@@ -72,7 +72,8 @@ TEST(Handover, StampsTellTwoEncodersApartWithoutFramesOfTheSameMoments) {
 }
 
 TEST(Handover, ASourceWithNoFrameInCommonCountsTheGapByStampsThoughTheEncoderIsLate) {
-  const std::vector<Bytes> frames = ts::TestStream({.frame_ticks = ts::kTicksPerSecond / 50}).frames(30);
+  const std::vector<Bytes> frames =
+      ts::TestStream({.frame_ticks = ts::kTicksPerSecond / 50}).frames(30);
   const Beacon last{.time = kZero,
                     .next_frame = kFirstNumber + 1,
                     .latency = Millis16{1200},

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/control/policy.h"
 #include "core/base/freeze_watch.h"
+#include "core/control/policy.h"
 #include "core/feed/feed.h"
 
 namespace lockstep {

@@ -153,7 +153,8 @@ class Framer::State {
     seam_ |= verdict.seam;
     last_packet_video_ = verdict.video;
     const bool in_tail = follow_lead_in(packet, verdict, piece.arrived);
-    // While packets wait here for a loan, the frame before their hole may be ended as if by silence.
+    // While packets wait here for a loan, the frame before their hole may be ended as if by
+    // silence.
     const bool was_flowing = frame_ || piece.arrived < last_arrival_ + kIdle;
     if (verdict.after_lost_start && was_flowing) begin_lost_frame(piece.arrived);
     if (!frame_ || verdict.starts_frame ||
@@ -219,7 +220,8 @@ class Framer::State {
                                                  : std::nullopt;
     // After a stop, stamps that seem to carry on may be a restarted encoder's, by chance.
     if (afresh || (!frame_ && !earlier)) clock_.restart();
-    const LocalTime capture = clock_.capture(std::max(earlier.value_or(piece.arrived), piece.earliest()), stamps);
+    const LocalTime capture =
+        clock_.capture(std::max(earlier.value_or(piece.arrived), piece.earliest()), stamps);
     if (frame_ && !afresh) span_ = capture - frame_->capture;
     // A silence in a backlog passed while no timer could end the frame.
     const bool was_silent = piece.earliest() - last_arrival_ > kLongIdle;
