@@ -38,3 +38,8 @@ so the children of a suspect are asked too, half a second later.
 Each feed's sources know only that feed. Sending every feed's reports to one collector would make a node that all feeds depend on, and
 need routes outside each feed's tree. Instead any node can ask other sources' status ports for their summaries, over the network on
 which Prometheus already scrapes them. The price is a line of configuration, and that a feed's details are on its own source's port.
+
+The audit later found 25 frames counted twice at a site whose hosts changed source at different frames, because the two sources'
+dates were 22 days apart. Numbers alone will not do across epochs, since a new timeline starts again at 0. They are used where one
+host has played both epochs in turn, and the dates are over a second apart. Putting feed time into each entry would be the cleaner rule,
+and was not tried.

@@ -117,7 +117,16 @@ class AsRun::Accountant {
         report.outputs[output] = account(overlay(std::move(parts)), owed);
       }
     }
-    site.account = account(overlay(std::move(whole_hosts)), joined(std::move(owed_by_site), 0s));
+    // A frame that two sources dated differently counts once, but accounts for both times.
+    std::vector<Span> numbered;
+    for (const Coverage& whole : whole_hosts) {
+      for (const auto* list : {&whole.played, &whole.gaps}) {
+        for (const Entry& entry : *list) {
+          if (entry.is_numbered()) numbered.push_back({entry.from, entry.to});
+        }
+      }
+    }
+    site.account = account(overlay(std::move(whole_hosts)), joined(std::move(owed_by_site), 0s), std::move(numbered));
     return site;
   }
 
@@ -162,9 +171,9 @@ class AsRun::Accountant {
     return parts;
   }
 
-  [[nodiscard]] Account account(const Coverage& coverage, const std::vector<Span>& owed) const {
+  /// `recorded` is what is known to be so besides `coverage`.
+  [[nodiscard]] Account account(const Coverage& coverage, const std::vector<Span>& owed, std::vector<Span> recorded = {}) const {
     Account account;
-    std::vector<Span> recorded;
     UtcTime played_until{};
     for (const Entry& run : coverage.played) {
       account.frames_played += run.frames;

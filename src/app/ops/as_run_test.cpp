@@ -277,6 +277,26 @@ TEST_F(AsRunTest, ASiteMissesOnlyWhatBothHostsMissedAndAnOutputWhatItDidNotTake)
                              HasSubstr("\nlima,b,,150,150,1,3.000,4.000,")));
 }
 
+TEST_F(AsRunTest, TwinsThatChangeSourceAtDifferentFramesCountEachOnceWhateverTheDates) {
+  for (const Duration date_step : {Duration{0s}, Duration{500h}, Duration{-500h}}) {
+    std::vector entries{entry("a", kPlayedEntry, 0s, 4s), entry("b", kPlayedEntry, 0s, 5s),
+                        entry("a", kGapEntry, 4s, 4500ms), entry("a", kPlayedEntry, 4500ms, 10s),
+                        entry("b", kPlayedEntry, 5s, 10s)};
+    for (NodeEntry& named : std::span(entries).subspan(2)) {
+      named.entry.epoch = 1;
+      named.entry.from += date_step;
+      named.entry.to += date_step;
+    }
+    for (NodeEntry& named : entries) named.site = "lima";
+    entries.push_back(entry("main", kOnAirEntry, 0s, 5s));
+    fs::remove_all(root_);
+    write("one", entries);
+    EXPECT_EQ(total(-600h, 600h).unrecorded, 0s);
+    EXPECT_EQ(total(-600h, 600h).frames_played, 500U);
+    EXPECT_EQ(total(-600h, 600h).frames_missed, 0U);
+  }
+}
+
 TEST_F(AsRunTest, BlamesNoSiteForTimeOffAirOrWithoutARight) {
   std::vector entries{entry("main", kOnAirEntry, 0s, 10s), entry("main", kOnAirEntry, 10s, 15s),
                       entry("main", kOnAirEntry, 6s, 6s), entry("lima", kGapEntry, 0s, 15s),

@@ -2,6 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "core/feed/cause.h"
 
 namespace lockstep {
 namespace {
@@ -72,6 +77,88 @@ void sort_by_time(std::vector<Entry>& entries) {
 void append(std::vector<Entry>& entries, std::vector<Entry> more) {
   std::ranges::move(more, std::back_inserter(entries));
   sort_by_time(entries);
+}
+
+/// Epochs, the earlier first, that count on from each other, as one host has seen by playing both.
+/// Otherwise a number says nothing across epochs, since the count may have begun again.
+std::set<std::pair<Epoch, Epoch>> successions_in(const std::vector<Coverage>& parts) {
+  constexpr FrameNumber kMostMissedBetween = 1000;
+  std::set<std::pair<Epoch, Epoch>> successions;
+  for (const Coverage& part : parts) {
+    std::map<Epoch, std::pair<FrameNumber, FrameNumber>> numbers;
+    for (const Entry& run : part.played) {
+      auto& [first, last] = numbers.try_emplace(run.epoch, run.first, run.last).first->second;
+      first = std::min(first, run.first);
+      last = std::max(last, run.last);
+    }
+    for (auto later = numbers.begin(); later != numbers.end(); ++later) {
+      if (later == numbers.begin()) continue;
+      const auto& [epoch, before] = *std::prev(later);
+      if (later->second.first - before.second - 1 <= kMostMissedBetween) successions.emplace(epoch, later->first);
+    }
+  }
+  return successions;
+}
+
+/// `cover` as the epoch of `entry` would have named and dated it, if they share numbers and their
+/// dates are too far apart to show it.
+std::optional<Entry> redated_for(const Entry& entry, const Entry& cover) {
+  const FrameNumber first = std::max(entry.first, cover.first);
+  const FrameNumber last = std::min(entry.last, cover.last);
+  const auto is_comparable = [](const Entry& one) {
+    return one.is_numbered() && one.subject != to_string(Cause::kNumberUsed);
+  };
+  if (first > last || !is_comparable(entry) || !is_comparable(cover)) return std::nullopt;
+  const UtcTime from = time_at(entry, first - entry.first, entry.frames);
+  if (std::chrono::abs(from - time_at(cover, first - cover.first, cover.frames)) < kNear) return std::nullopt;
+  return Entry{.from = from, .to = time_at(entry, last + 1 - entry.first, entry.frames),
+               .epoch = entry.epoch, .first = first, .last = last, .frames = last + 1 - first};
+}
+
+/// One of a coverage's two lists, as far as it is of one epoch.
+struct Kind {
+  std::vector<Entry> Coverage::* list;
+  Epoch epoch;
+};
+
+void drop_by_number(std::vector<Coverage>& parts, Kind dropped, Kind kept) {
+  FrameNumber lowest = UINT64_MAX;
+  FrameNumber highest = 0;
+  std::vector<Entry> covers;
+  for (const Coverage& part : parts) {
+    std::ranges::copy_if(part.*kept.list, std::back_inserter(covers),
+                         [&](const Entry& one) { return one.epoch == kept.epoch; });
+    for (const Entry& entry : part.*dropped.list) {
+      if (entry.epoch != dropped.epoch) continue;
+      lowest = std::min(lowest, entry.first);
+      highest = std::max(highest, entry.last);
+    }
+  }
+  std::erase_if(covers, [&](const Entry& one) { return one.first > highest || one.last < lowest; });
+  if (covers.empty()) return;
+  for (Coverage& part : parts) {
+    for (const Entry& entry : std::exchange(part.*dropped.list, {})) {
+      std::vector<Entry> redated;
+      for (const Entry& cover : covers) {
+        if (entry.epoch != dropped.epoch) break;
+        if (const auto same = redated_for(entry, cover)) redated.push_back(*same);
+      }
+      sort_by_time(redated);
+      std::ranges::move(redated.empty() ? std::vector{entry} : without({entry}, redated),
+                        std::back_inserter(part.*dropped.list));
+    }
+  }
+}
+
+/// Two hosts may change source at different frames, and the sources' dates may differ. Then only
+/// numbers show which frames both have. One that is played counts before a gap, and then the newer.
+void drop_frames_under_two_dates(std::vector<Coverage>& parts) {
+  for (const auto& [earlier, later] : successions_in(parts)) {
+    drop_by_number(parts, {&Coverage::gaps, earlier}, {&Coverage::played, later});
+    drop_by_number(parts, {&Coverage::gaps, later}, {&Coverage::played, earlier});
+    drop_by_number(parts, {&Coverage::gaps, earlier}, {&Coverage::gaps, later});
+    drop_by_number(parts, {&Coverage::played, earlier}, {&Coverage::played, later});
+  }
 }
 
 /// A host's picture is spoiled from its own gap to the next keyframe. The site's is spoiled there
@@ -154,6 +241,7 @@ std::vector<Entry> without(const std::vector<Entry>& entries, const std::vector<
 }
 
 Coverage overlay(std::vector<Coverage> parts) {
+  if (parts.size() > 1) drop_frames_under_two_dates(parts);
   Coverage all;
   bool overlapped = false;
   const auto frames_in = [](const Coverage& one) {
