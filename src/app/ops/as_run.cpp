@@ -126,7 +126,8 @@ class AsRun::Accountant {
         }
       }
     }
-    site.account = account(overlay(std::move(whole_hosts)), joined(std::move(owed_by_site), 0s), std::move(numbered));
+    site.account = account(overlay(std::move(whole_hosts)), joined(std::move(owed_by_site), 0s),
+                           std::move(numbered));
     return site;
   }
 
@@ -172,7 +173,8 @@ class AsRun::Accountant {
   }
 
   /// `recorded` is what is known to be so besides `coverage`.
-  [[nodiscard]] Account account(const Coverage& coverage, const std::vector<Span>& owed, std::vector<Span> recorded = {}) const {
+  [[nodiscard]] Account account(const Coverage& coverage, const std::vector<Span>& owed,
+                                std::vector<Span> recorded = {}) const {
     Account account;
     UtcTime played_until{};
     for (const Entry& run : coverage.played) {

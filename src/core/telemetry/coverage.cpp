@@ -94,7 +94,8 @@ std::set<std::pair<Epoch, Epoch>> successions_in(const std::vector<Coverage>& pa
     for (auto later = numbers.begin(); later != numbers.end(); ++later) {
       if (later == numbers.begin()) continue;
       const auto& [epoch, before] = *std::prev(later);
-      if (later->second.first - before.second - 1 <= kMostMissedBetween) successions.emplace(epoch, later->first);
+      if (later->second.first - before.second - 1 <= kMostMissedBetween)
+        successions.emplace(epoch, later->first);
     }
   }
   return successions;
@@ -110,9 +111,14 @@ std::optional<Entry> redated_for(const Entry& entry, const Entry& cover) {
   };
   if (first > last || !is_comparable(entry) || !is_comparable(cover)) return std::nullopt;
   const UtcTime from = time_at(entry, first - entry.first, entry.frames);
-  if (std::chrono::abs(from - time_at(cover, first - cover.first, cover.frames)) < kNear) return std::nullopt;
-  return Entry{.from = from, .to = time_at(entry, last + 1 - entry.first, entry.frames),
-               .epoch = entry.epoch, .first = first, .last = last, .frames = last + 1 - first};
+  if (std::chrono::abs(from - time_at(cover, first - cover.first, cover.frames)) < kNear)
+    return std::nullopt;
+  return Entry{.from = from,
+               .to = time_at(entry, last + 1 - entry.first, entry.frames),
+               .epoch = entry.epoch,
+               .first = first,
+               .last = last,
+               .frames = last + 1 - first};
 }
 
 /// One of a coverage's two lists, as far as it is of one epoch.

@@ -9,11 +9,11 @@
 #include "os/io/writer.h"
 
 #ifdef __SANITIZE_THREAD__
-// Debian's libsrt and librist are not built for ThreadSanitizer. It cannot see their atomics, and
-// takes what their threads hand over for a race. libsrt also takes a listener's locks in both
-// orders.
+// Debian's libsrt and librist are not built for ThreadSanitizer, so their own calls are ignored.
+// Our callbacks on their threads are still checked, but for one: the hand-over of the listener to
+// it happens unseen, inside libsrt.
 extern "C" const char* __tsan_default_suppressions() {
-  return "race:libsrt.so\nrace:librist.so\ndeadlock:libsrt.so\n";
+  return "called_from_lib:libsrt.so\ncalled_from_lib:librist.so\nrace:SrtListener::screen\n";
 }
 #endif
 
