@@ -88,11 +88,9 @@ void LineCapacity::grow(LocalTime now, const Step& step, double bps, bool has_sw
 }
 
 std::optional<double> LineCapacity::limit(double feed_bps) const {
-  static const double K = atof(getenv("K")); static const int U = atoi(getenv("U"));
-  if (U && crowded_ > 0.25) return K * feed_bps;
   if (!found_) return std::nullopt;
   const double brim = found_->bps / (1 - std::min(usual_loss_, kMostLossAllowedFor));
-  if (crowded_ > 0.25) return std::min(K * feed_bps, kPushInCrowd * brim);
+  if (crowded_ > 0.25) return kPushInCrowd * brim;
   return std::clamp(kEnough * feed_bps, kEase * brim, kPush * brim);
 }
 

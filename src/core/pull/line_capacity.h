@@ -36,7 +36,6 @@ class LineCapacity {
 
   /// The most that suppliers should send together, if the line has shown a limit.
   [[nodiscard]] std::optional<double> limit(double feed_bps) const;
-  [[nodiscard]] bool is_crowded() const { return crowded_ > 0.25; }
   /// When the line was first seen to be full. Until the limit takes hold, every path over it loses.
   [[nodiscard]] LocalTime found_at() const { return found_at_; }
   /// Set while the limit has been seen on one path alone, and so may lie anywhere along that.

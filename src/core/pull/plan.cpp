@@ -186,8 +186,6 @@ void add_backups(const Situation& situation, const Ladder& ladder, Draft& draft)
     const Duration latest = last_chance(situation, *backup);
     const Cover cover = cover_of(situation, *backup, main);
     double& left = draft.left_on_line[backup->path.line];
-    static const double B = atof(getenv("B")); static const int M = atoi(getenv("M"));
-    if (situation.is_crowded && backup->path.line == main.path.line && (int)ladder.main_state <= M) left = std::min(left, B * wire_bps(situation.beacon));
     const double bps =
         is_first ? rate_of_first_backup(situation, ladder, *backup, left) : left * kBackupsShare;
     const bool is_worth_it = is_first ? is_worth_it_as_first(situation, *backup, cover, bps)

@@ -29,7 +29,6 @@ struct Situation {
   std::vector<std::optional<double>> line_bps;
   /// Some line's limit is so new that the losses which showed it are still in the figures.
   bool has_flooded = false;
-  bool is_crowded = false;
   /// Limits that have been seen on one path alone.
   std::map<Path, double> path_bps;
 

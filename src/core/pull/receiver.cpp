@@ -147,7 +147,6 @@ void Receiver::describe_lines(Situation& situation) const {
       limit_to(*found);
       situation.has_flooded |= situation.now < lines_[index].capacity.found_at() + 1s;
     }
-    situation.is_crowded |= lines_[index].capacity.is_crowded();
     situation.line_bps.push_back(bps);
   }
 }
