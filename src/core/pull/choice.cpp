@@ -12,6 +12,7 @@ constexpr unsigned kProbesForDeath = 4;
 constexpr Duration kCutOff = 600ms;
 /// More than a burst takes.
 constexpr double kHeavyLoss = 0.38;
+constexpr double kLossWorthLeaving = 0.2;
 constexpr Duration kTimeToAnswer = 150ms;
 constexpr Duration kTallyTime = 700ms;
 constexpr std::uint64_t kLeastToTally = 20;
@@ -35,6 +36,14 @@ Supplier* cheapest(Suppliers& suppliers, auto cost_of) {
     }
   }
   return best;
+}
+
+std::string_view reason_for_move(const Policy& policy, const Supplier& from, const Supplier& to) {
+  if (policy.pinned_to == to.id()) return "the operator's pin";
+  if (policy.bans(from.id())) return "the operator's ban";
+  if (from.offer.draining) return "it asked this node to leave";
+  if (from.offer.room.spare == 0) return "it has no room";
+  return from.loss() > kLossWorthLeaving ? "the path loses too much" : "a better one is on offer";
 }
 
 }  // namespace
@@ -183,16 +192,9 @@ void Choice::consider_better(const Situation& situation) {
   }
   if (now < *move_at_) return;
 
-  const Policy& policy = context_.policy;
-  const std::string_view reason = policy.pinned_to == best->id()  ? "the operator's pin"
-                                  : policy.bans(current.id())     ? "the operator's ban"
-                                  : current.offer.draining        ? "it asked this node to leave"
-                                  : current.offer.room.spare == 0 ? "it has no room"
-                                  : current.loss() > 0.2          ? "the path loses too much"
-                                                                  : "a better one is on offer";
   // Overload ends when the children leave, and must not draw them straight back.
-  if (is_pressing && current.loss() > 0.2) current.rest.start(now, kRest);
-  change_main(now, *best, reason, Severity::kInfo);
+  if (is_pressing && current.loss() > kLossWorthLeaving) current.rest.start(now, kRest);
+  change_main(now, *best, reason_for_move(context_.policy, current, *best), Severity::kInfo);
   handover_ = {current.path, now + best->round_trip(now) + (2 * kReportDelay)};
 }
 
