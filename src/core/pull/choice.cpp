@@ -46,6 +46,12 @@ std::string_view reason_for_move(const Policy& policy, const Supplier& from, con
   return from.loss() > kLossWorthLeaving ? "the path loses too much" : "a better one is on offer";
 }
 
+Duration gain_of_move(const TreeContext& context, const Situation& situation, const Supplier& from,
+                      const Supplier& to) {
+  if (from.offer.draining) return kForever;
+  return cost_as_main(context, situation, from) - cost_as_main(context, situation, to);
+}
+
 }  // namespace
 
 void Choice::clear() {
@@ -176,10 +182,7 @@ void Choice::consider_better(const Situation& situation) {
     }
     return cost_as_main(context_, situation, supplier);
   });
-  const Duration gain = best == nullptr          ? 0ms
-                        : current.offer.draining ? kForever
-                                                 : cost_as_main(context_, situation, current) -
-                                                       cost_as_main(context_, situation, *best);
+  const Duration gain = best != nullptr ? gain_of_move(context_, situation, current, *best) : 0ms;
   if (gain < kWorthMoving + (current.meter.distance() / 5)) {
     move_at_.reset();
     return;
