@@ -15,7 +15,7 @@ add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
 # values where there are none, as in <regex>; the release build still looks for them.
 set(sanitizers "-fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer")
 set(CMAKE_CXX_FLAGS_SANITIZED "-O1 -g1 -Wno-maybe-uninitialized -D_GLIBCXX_ASSERTIONS ${sanitizers}")
-set(CMAKE_CXX_FLAGS_THREADSANITIZED "-O1 -g1 -fsanitize=thread")
+set(CMAKE_CXX_FLAGS_THREADSANITIZED "-O1 -g1 -Wno-tsan -fsanitize=thread")
 
 include(CTest)
 include(cmake/Libraries.cmake)
