@@ -13,7 +13,7 @@ test_packages=(curl ffmpeg gstreamer1.0-plugins-good gstreamer1.0-tools
 packaging_packages=(dpkg-dev file)
 # Tests that need one of these are skipped without it. ./run test leaves them out, since they are
 # large, and Debian starts nginx and Prometheus as services when it installs them.
-integration_packages=(chromium iproute2 man-db nftables nginx-light prometheus)
+integration_packages=(chromium iproute2 man-db nftables nginx-light openssl prometheus)
 # For packaging/test/boot.
 boot_packages=(e2fsprogs ffmpeg mmdebstrap qemu-system-x86)
 lint_packages=(clang-format-19 clang-tidy-19 git libclang-rt-19-dev mypy shellcheck)
