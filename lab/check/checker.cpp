@@ -70,8 +70,6 @@ void add_line(NodeRecord& record, TrueTime when, const LogLine& line) {
     record.gap_causes[line.cause] += line.last - line.first + 1;
   } else if (line.event == "playing") {
     record.playings.push_back({when, line.epoch, line.first, line.first});
-  } else if (line.event == "epoch") {
-    record.epochs.push_back(line.epoch);
   } else if (line.event == "stall") {
     record.stalls.push_back(when);
   } else if (line.event == "resume") {
@@ -82,6 +80,7 @@ void add_line(NodeRecord& record, TrueTime when, const LogLine& line) {
     record.troubles.insert(line.message);
   } else if (line.event == "epoch") {
     record.leads.push_back(when);
+    record.epochs.push_back(line.epoch);
   } else if (line.event == "standby") {
     record.yields.push_back(when);
   } else if (line.event == "control" || line.event == "revocation") {

@@ -61,6 +61,13 @@ TEST(Failover, APathThatDropsLargePacketsIsNamedThoughItIsLeftAtOnce) {
                                               testing::ElementsAre("af-edge-0"))));
 }
 
+/// The checker knows of a change of encoder only from the sources' logs.
+TEST(Failover, TheWaitForASecondEncodersKeyframeIsNotCountedAsMissed) {
+  const Report report =
+      simulate(World(parse_scenario(random_world("takeover", 2), "takeover", {})));
+  EXPECT_EQ(report.missed, 0) << to_text(report);
+}
+
 void expect_mixed_worlds_kept(std::initializer_list<std::uint64_t> seeds) {
   for (const std::uint64_t seed : seeds) {
     const Report report = simulate(World(parse_scenario(random_world("mixed", seed), "mixed", {})));
