@@ -178,6 +178,10 @@ Trusting any stamps within 5 s was wrong: a restarted source whose encoder had r
 Without common bytes they must agree within 1 s. The test also found that a lost picture left no mark when the wait for a loan had
 ended the frame before it.
 
+Run again (with RTP input), the audit's edges logged 2 frames at that change, where the standby's own input had lost 42 ms. It also
+showed a fault that the fresh numbers had hidden: an edge that changed leaders served an HLS part without those two pictures, as their
+numbers ran on. Across epochs the stamps now decide whether a part is whole.
+
 A loss of exactly 16 video packets between two pictures still looks like an encoder that dropped them, and shifts the count by those.
 
 ## Two timelines

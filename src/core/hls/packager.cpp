@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "core/base/random.h"
-#include "core/ts/packet.h"
+#include "core/ts/picture_stamp.h"
 
 namespace lockstep {
 namespace {
@@ -58,6 +58,7 @@ Packager::Step Packager::add(const Frame& frame) {
   const std::optional<Marks> marks = marks_of(frame);
   if (!marks) return {};
 
+  check_for_unnumbered_gap(frame);
   Step step;
   auto& segments = playlist_.segments;
   if (in_last_segment(*marks)) {
@@ -84,6 +85,17 @@ Packager::Step Packager::add(const Frame& frame) {
   open_part(frame, *marks);
   step.playlist_changed = true;
   return step;
+}
+
+/// Two leaders may number one picture differently, so across epochs only the stamps show that no
+/// picture is missing.
+void Packager::check_for_unnumbered_gap(const Frame& frame) {
+  LastFrame next{.epoch = frame.epoch, .stamp = ts::picture_stamp(frame.bytes)};
+  if (next.stamp && last_.stamp) next.step = ts::ticks_between(*last_.stamp, *next.stamp);
+  if (next.epoch != last_.epoch && next.step && last_.step) {
+    part_.whole = part_.whole && ts::is_one_picture(next.step, last_.step);
+  }
+  last_ = next;
 }
 
 bool Packager::in_last_segment(const Marks& marks) const {

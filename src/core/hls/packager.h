@@ -8,6 +8,7 @@
 // playlist starts again. No clock is read: a frame that is handed over late is as good as any.
 
 #include "core/hls/playlist.h"
+#include "core/ts/packet.h"
 
 namespace lockstep {
 
@@ -36,6 +37,14 @@ class Packager {
     bool independent = false;
   };
 
+  struct LastFrame {
+    Epoch epoch = 0;
+    std::optional<ts::Ticks> stamp;
+    /// From the stamp before.
+    std::optional<ts::Ticks> step;
+  };
+
+  void check_for_unnumbered_gap(const Frame& frame);
   [[nodiscard]] bool in_last_segment(const Marks& marks) const;
   [[nodiscard]] bool follows_last_segment(const Marks& marks) const;
   std::vector<WholePart> end_parts(const Frame& frame, const Marks& marks, StreamTime end);
@@ -47,6 +56,7 @@ class Packager {
   Playlist playlist_;
   /// The next part of the last segment, unless that has ended.
   OpenPart part_;
+  LastFrame last_;
   /// Whether players may be waiting for this playlist to go on.
   bool has_been_ready_ = false;
 };

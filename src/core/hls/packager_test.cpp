@@ -327,6 +327,25 @@ TEST(Packager, TheTablesOfARestartedEncoderMakeNoSegmentOfTheirOwn) {
   EXPECT_EQ(edge.segments.at(3).seconds, 1);
 }
 
+TEST(Packager, APartIsNotServedWithoutPicturesThatAnotherLeadersNumbersHide) {
+  for (int change = 121; change <= 145; ++change) {
+    TestSource source;
+    Edge whole;
+    Edge changing;
+    for (int i = 0; i < 260; ++i) {
+      Frame frame = source.next();
+      whole.add(frame);
+      if (i >= change) {
+        ++frame.epoch;
+        frame.number -= 2;
+      }
+      if (i < change || i >= change + 2) changing.add(frame);
+    }
+    expect_agree(whole, changing);
+    EXPECT_GE(changing.parts.size() + 2, whole.parts.size());
+  }
+}
+
 TEST(Packager, ATakeoverWithOneEncoderChangesNothingAtAnyFrame) {
   for (const double fps : {24 / 1.001, 60 / 1.001}) {
     TestSource leader;
