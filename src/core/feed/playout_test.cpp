@@ -196,6 +196,16 @@ TEST_F(PlayoutTest, CuesEndAtAHoleDamageANewEpochOrAShorterLatency) {
   EXPECT_EQ(cues.size(), 2);
 }
 
+TEST_F(PlayoutTest, CuesRunOnPastACopyAndEndWhereTheEpochChanges) {
+  for (FrameNumber number = 0; number < 4; ++number) add(number);
+  run_for(205ms);
+  add(3, 8);
+  add(4, 8);
+  run_for(1ms);
+  ASSERT_EQ(cues.size(), 3);
+  EXPECT_EQ(cues.back().frame->epoch, 7);
+}
+
 TEST_F(PlayoutTest, ANumberThatWasPlayedOnCueIsNotPlayedForANewerEpoch) {
   for (FrameNumber number = 0; number < 2; ++number) add(number);
   run_for(219ms);
