@@ -40,8 +40,8 @@ class Arrivals {
 
   /// Over the last few tenths of a second.
   [[nodiscard]] double recent_loss() const { return recent_loss_; }
-  /// Whether that rests on enough packets to compare with another path's.
-  [[nodiscard]] bool knows_loss() const { return packets_measured_ >= kEnoughPackets; }
+  /// Whether that rests on enough packets, and new enough, to compare with another path's.
+  [[nodiscard]] bool knows_loss(LocalTime now) const;
   /// Over the last few seconds.
   [[nodiscard]] double steady_loss() const { return steady_loss_; }
   /// Of the last second or two.
@@ -52,8 +52,6 @@ class Arrivals {
   [[nodiscard]] const RateMeter& rate() const { return rate_; }
 
  private:
-  static constexpr double kEnoughPackets = 30;
-
   struct Gap {
     LinkNumber first;
     LinkNumber end;

@@ -19,5 +19,24 @@ TEST(Arrivals, AGapIsALossAtOnceUntilThePathHasReordered) {
   EXPECT_EQ(arrivals.settled(now + 20ms), kFirstCount + 4);
 }
 
+TEST(Arrivals, APathIsNotJudgedByWhatItLostWhenItWasLastUsed) {
+  Arrivals arrivals;
+  LocalTime now{1s};
+  auto number = static_cast<std::uint32_t>(kFirstCount);
+  const auto receive = [&](std::uint32_t one_in) {
+    for (int packet = 0; packet < 40; ++packet) arrivals.add(now += 1ms, number += one_in, 100, 0ms);
+    arrivals.take_step(now, 0ms);
+  };
+  receive(10);
+  EXPECT_TRUE(arrivals.knows_loss(now));
+  EXPECT_GT(arrivals.recent_loss(), 0.8);
+
+  now += 5s;
+  EXPECT_FALSE(arrivals.knows_loss(now));
+  receive(1);
+  EXPECT_TRUE(arrivals.knows_loss(now));
+  EXPECT_LT(arrivals.recent_loss(), 0.2);
+}
+
 }  // namespace
 }  // namespace lockstep
