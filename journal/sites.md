@@ -41,5 +41,7 @@ which Prometheus already scrapes them. The price is a line of configuration, and
 
 The audit later found 25 frames counted twice at a site whose hosts changed source at different frames, because the two sources'
 dates were 22 days apart. Numbers alone will not do across epochs, since a new timeline starts again at 0. They are used where one
-host has played both epochs in turn, and the dates are over a second apart. Putting feed time into each entry would be the cleaner rule,
+host has played both epochs in turn. The first mend (194e856) did so only for dates over a second apart, and a unit test showed it
+15 frames out either way at 300 ms, and one at 15 ms. Now a later epoch's frames take the earlier one's names for as far as any host
+played that. Dates within a second still decide if every host passed over numbers at the change. Putting feed time into each entry would be the cleaner rule,
 and was not tried.

@@ -278,7 +278,8 @@ TEST_F(AsRunTest, ASiteMissesOnlyWhatBothHostsMissedAndAnOutputWhatItDidNotTake)
 }
 
 TEST_F(AsRunTest, TwinsThatChangeSourceAtDifferentFramesCountEachOnceWhateverTheDates) {
-  for (const Duration date_step : {Duration{0s}, Duration{500h}, Duration{-500h}}) {
+  for (const Duration date_step :
+       std::vector<Duration>{0s, 15ms, -15ms, 300ms, -300ms, 500h, -500h}) {
     std::vector entries{entry("a", kPlayedEntry, 0s, 4s), entry("b", kPlayedEntry, 0s, 5s),
                         entry("a", kGapEntry, 4s, 4500ms), entry("a", kPlayedEntry, 4500ms, 10s),
                         entry("b", kPlayedEntry, 5s, 10s)};
@@ -295,6 +296,19 @@ TEST_F(AsRunTest, TwinsThatChangeSourceAtDifferentFramesCountEachOnceWhateverThe
     EXPECT_EQ(total(-600h, 600h).frames_played, 500U);
     EXPECT_EQ(total(-600h, 600h).frames_missed, 0U);
   }
+}
+
+TEST_F(AsRunTest, TwinsWhoseNewSourceNumbersAheadAreMatchedByDate) {
+  std::vector entries{entry("a", kPlayedEntry, 0s, 4s), entry("b", kPlayedEntry, 0s, 5s),
+                      entry("a", kPlayedEntry, 4s, 10s), entry("b", kPlayedEntry, 5s, 10s)};
+  for (NodeEntry& named : std::span(entries).subspan(2)) {
+    named.entry.epoch = 1;
+    named.entry.first += 10;
+    named.entry.last += 10;
+  }
+  for (NodeEntry& named : entries) named.site = "lima";
+  write("one", entries);
+  EXPECT_EQ(total(0s, 1h).frames_played, 500U);
 }
 
 TEST_F(AsRunTest, BlamesNoSiteForTimeOffAirOrWithoutARight) {

@@ -24,7 +24,8 @@ TEST(Arrivals, APathIsNotJudgedByWhatItLostWhenItWasLastUsed) {
   LocalTime now{1s};
   auto number = static_cast<std::uint32_t>(kFirstCount);
   const auto receive = [&](std::uint32_t one_in) {
-    for (int packet = 0; packet < 40; ++packet) arrivals.add(now += 1ms, number += one_in, 100, 0ms);
+    for (int packet = 0; packet < 40; ++packet)
+      arrivals.add(now += 1ms, number += one_in, 100, 0ms);
     arrivals.take_step(now, 0ms);
   };
   receive(10);

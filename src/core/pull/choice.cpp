@@ -116,10 +116,12 @@ bool Choice::loses_too_much(const Situation& situation) const {
   const Arrivals& from_main = main()->arrivals;
   // Loss that a backup has too is the line's, and no move would cure it.
   const auto loses_far_less = [&](const Supplier* backup) {
-    return situation.now < backup->arrivals.last_at() + 100ms && backup->arrivals.knows_loss(situation.now) &&
+    return situation.now < backup->arrivals.last_at() + 100ms &&
+           backup->arrivals.knows_loss(situation.now) &&
            backup->arrivals.recent_loss() < from_main.recent_loss() / 2;
   };
-  return !situation.has_flooded && from_main.knows_loss(situation.now) && from_main.recent_loss() > kHeavyLoss &&
+  return !situation.has_flooded && from_main.knows_loss(situation.now) &&
+         from_main.recent_loss() > kHeavyLoss &&
          std::ranges::any_of(ladder_.backups, loses_far_less);
 }
 

@@ -2,9 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
-#include <optional>
-#include <set>
 
 #include "core/feed/cause.h"
 
@@ -52,15 +49,23 @@ UtcTime time_at(const Entry& entry, std::uint64_t index, std::uint64_t count) {
                                    static_cast<double>(count));
 }
 
+/// Its numbers had been played in an earlier epoch, as other pictures.
+bool is_spent(const Entry& gap) { return gap.subject == to_string(Cause::kNumberUsed); }
+
 /// A place in an entry: before the frame with this index, and at this time.
 struct Place {
   std::uint64_t index = 0;
   UtcTime time;
 };
 
-/// Where `cover` begins and ends in `entry`. Numbers are exact, but only within one epoch.
-std::pair<Place, Place> find(const Entry& cover, const Entry& entry) {
-  const bool by_number = entry.is_numbered() && cover.is_numbered() && entry.epoch == cover.epoch;
+/// Where `cover` begins and ends in `entry`. Numbers are exact, within epochs that count alike.
+std::pair<Place, Place> find(const Entry& cover, const Entry& entry,
+                             const Successions& successions) {
+  const auto found = successions.find(std::minmax(entry.epoch, cover.epoch));
+  const bool count_alike =
+      entry.epoch == cover.epoch ||
+      (found != successions.end() && found->second == 0 && !is_spent(entry) && !is_spent(cover));
+  const bool by_number = entry.is_numbered() && cover.is_numbered() && count_alike;
   const auto place = [&](FrameNumber number, UtcTime time) {
     time = std::clamp(time, entry.from, entry.to);
     if (!by_number) return Place{frames_before(entry, time, 0.5), time};
@@ -79,91 +84,54 @@ void append(std::vector<Entry>& entries, std::vector<Entry> more) {
   sort_by_time(entries);
 }
 
-/// Epochs, the earlier first, that count on from each other, as one host has seen by playing both.
-/// Otherwise a number says nothing across epochs, since the count may have begun again.
-std::set<std::pair<Epoch, Epoch>> successions_in(const std::vector<Coverage>& parts) {
-  constexpr FrameNumber kMostMissedBetween = 1000;
-  std::set<std::pair<Epoch, Epoch>> successions;
-  for (const Coverage& part : parts) {
-    std::map<Epoch, std::pair<FrameNumber, FrameNumber>> numbers;
-    for (const Entry& run : part.played) {
-      auto& [first, last] = numbers.try_emplace(run.epoch, run.first, run.last).first->second;
-      first = std::min(first, run.first);
-      last = std::max(last, run.last);
-    }
-    for (auto later = numbers.begin(); later != numbers.end(); ++later) {
-      if (later == numbers.begin()) continue;
-      const auto& [epoch, before] = *std::prev(later);
-      if (later->second.first - before.second - 1 <= kMostMissedBetween)
-        successions.emplace(epoch, later->first);
-    }
-  }
-  return successions;
-}
-
-/// `cover` as the epoch of `entry` would have named and dated it, if they share numbers and their
-/// dates are too far apart to show it.
-std::optional<Entry> redated_for(const Entry& entry, const Entry& cover) {
-  const FrameNumber first = std::max(entry.first, cover.first);
-  const FrameNumber last = std::min(entry.last, cover.last);
-  const auto is_comparable = [](const Entry& one) {
-    return one.is_numbered() && one.subject != to_string(Cause::kNumberUsed);
+/// Gives frames of epoch `later` the epoch and the dates that their numbers have in `runs`, as far
+/// as those go. `runs` are in order of their last numbers. Dates within `trusted` are left alone.
+void rename_as(const std::vector<Entry>& runs, Epoch later, Duration trusted,
+               std::vector<Entry>& entries) {
+  const auto date_of = [&](FrameNumber number) {
+    const Entry& run =
+        *std::ranges::lower_bound(runs, std::min(number, runs.back().last), {}, &Entry::last);
+    const double index = static_cast<double>(static_cast<std::int64_t>(number - run.first));
+    return run.from +
+           from_seconds(to_seconds(run.to - run.from) * index / static_cast<double>(run.frames));
   };
-  if (first > last || !is_comparable(entry) || !is_comparable(cover)) return std::nullopt;
-  const UtcTime from = time_at(entry, first - entry.first, entry.frames);
-  if (std::chrono::abs(from - time_at(cover, first - cover.first, cover.frames)) < kNear)
-    return std::nullopt;
-  return Entry{.from = from,
-               .to = time_at(entry, last + 1 - entry.first, entry.frames),
-               .epoch = entry.epoch,
-               .first = first,
-               .last = last,
-               .frames = last + 1 - first};
-}
-
-/// One of a coverage's two lists, as far as it is of one epoch.
-struct Kind {
-  std::vector<Entry> Coverage::* list;
-  Epoch epoch;
-};
-
-void drop_by_number(std::vector<Coverage>& parts, Kind dropped, Kind kept) {
-  FrameNumber lowest = UINT64_MAX;
-  FrameNumber highest = 0;
-  std::vector<Entry> covers;
-  for (const Coverage& part : parts) {
-    std::ranges::copy_if(part.*kept.list, std::back_inserter(covers),
-                         [&](const Entry& one) { return one.epoch == kept.epoch; });
-    for (const Entry& entry : part.*dropped.list) {
-      if (entry.epoch != dropped.epoch) continue;
-      lowest = std::min(lowest, entry.first);
-      highest = std::max(highest, entry.last);
+  std::vector<Entry> rests;
+  for (Entry& entry : entries) {
+    if (entry.epoch != later || !entry.is_numbered() || entry.first > runs.back().last ||
+        is_spent(entry) || std::chrono::abs(entry.from - date_of(entry.first)) < trusted) {
+      continue;
     }
-  }
-  std::erase_if(covers, [&](const Entry& one) { return one.first > highest || one.last < lowest; });
-  if (covers.empty()) return;
-  for (Coverage& part : parts) {
-    for (const Entry& entry : std::exchange(part.*dropped.list, {})) {
-      std::vector<Entry> redated;
-      for (const Entry& cover : covers) {
-        if (entry.epoch != dropped.epoch) break;
-        if (const auto same = redated_for(entry, cover)) redated.push_back(*same);
-      }
-      sort_by_time(redated);
-      std::ranges::move(redated.empty() ? std::vector{entry} : without({entry}, redated),
-                        std::back_inserter(part.*dropped.list));
+    if (const std::uint64_t count = runs.back().last + 1 - entry.first; count < entry.frames) {
+      const UtcTime time = time_at(entry, count, entry.frames);
+      rests.push_back(slice(entry, count, entry.frames, time, entry.to));
+      entry = slice(entry, 0, count, entry.from, time);
     }
+    entry.epoch = runs.back().epoch;
+    entry.from = date_of(entry.first);
+    entry.to = std::max(entry.from, date_of(entry.last + 1));
   }
+  std::ranges::move(rests, std::back_inserter(entries));
 }
 
 /// Two hosts may change source at different frames, and the sources' dates may differ. Then only
-/// numbers show which frames both have. One that is played counts before a gap, and then the newer.
-void drop_frames_under_two_dates(std::vector<Coverage>& parts) {
-  for (const auto& [earlier, later] : successions_in(parts)) {
-    drop_by_number(parts, {&Coverage::gaps, earlier}, {&Coverage::played, later});
-    drop_by_number(parts, {&Coverage::gaps, later}, {&Coverage::played, earlier});
-    drop_by_number(parts, {&Coverage::gaps, earlier}, {&Coverage::gaps, later});
-    drop_by_number(parts, {&Coverage::played, earlier}, {&Coverage::played, later});
+/// numbers show which frames both have, so all hosts are taken to have changed with the last.
+void change_epochs_together(std::vector<Coverage>& parts, const Successions& successions) {
+  for (const auto& [epochs, passed_over] : successions) {
+    std::vector<Entry> runs;
+    for (const Coverage& part : parts) {
+      std::ranges::copy_if(part.played, std::back_inserter(runs),
+                           [earlier = epochs.first](const Entry& run) {
+                             return run.epoch == earlier && run.is_numbered();
+                           });
+    }
+    if (runs.empty()) continue;
+    std::ranges::sort(runs, {}, &Entry::last);
+    // If every host passed over some numbers, one number may name two pictures.
+    const Duration trusted = passed_over == 0 ? Duration{} : kNear;
+    for (Coverage& part : parts) {
+      rename_as(runs, epochs.second, trusted, part.played);
+      rename_as(runs, epochs.second, trusted, part.gaps);
+    }
   }
 }
 
@@ -220,7 +188,30 @@ void Coverage::add(const Entry& entry) {
   if (list.size() > first_run) list[first_run].spoiled += spoiled;
 }
 
-std::vector<Entry> without(const std::vector<Entry>& entries, const std::vector<Entry>& covers) {
+Successions successions_in(const std::vector<Coverage>& parts) {
+  constexpr FrameNumber kMostMissedBetween = 1000;
+  Successions successions;
+  for (const Coverage& part : parts) {
+    std::map<Epoch, std::pair<FrameNumber, FrameNumber>> numbers;
+    for (const Entry& run : part.played) {
+      auto& [first, last] = numbers.try_emplace(run.epoch, run.first, run.last).first->second;
+      first = std::min(first, run.first);
+      last = std::max(last, run.last);
+    }
+    for (auto later = numbers.begin(); later != numbers.end(); ++later) {
+      if (later == numbers.begin()) continue;
+      const auto& [epoch, before] = *std::prev(later);
+      const FrameNumber between = later->second.first - before.second - 1;
+      if (between > kMostMissedBetween) continue;
+      FrameNumber& fewest = successions.try_emplace({epoch, later->first}, between).first->second;
+      fewest = std::min(fewest, between);
+    }
+  }
+  return successions;
+}
+
+std::vector<Entry> without(const std::vector<Entry>& entries, const std::vector<Entry>& covers,
+                           const Successions& successions) {
   std::vector<Entry> rest;
   auto first_cover = covers.begin();
   for (const Entry& entry : entries) {
@@ -236,7 +227,7 @@ std::vector<Entry> without(const std::vector<Entry>& entries, const std::vector<
     while (first_cover != covers.end() && first_cover->to + kNear < entry.from) ++first_cover;
     for (auto cover = first_cover; cover != covers.end() && cover->from < entry.to + kNear;
          ++cover) {
-      const auto [begin, end] = find(*cover, entry);
+      const auto [begin, end] = find(*cover, entry, successions);
       if (begin.index == end.index && begin.time == end.time) continue;
       keep_until(begin);
       reached = {std::max(reached.index, end.index), std::max(reached.time, end.time)};
@@ -247,7 +238,8 @@ std::vector<Entry> without(const std::vector<Entry>& entries, const std::vector<
 }
 
 Coverage overlay(std::vector<Coverage> parts) {
-  if (parts.size() > 1) drop_frames_under_two_dates(parts);
+  const Successions successions = successions_in(parts);
+  if (parts.size() > 1) change_epochs_together(parts, successions);
   Coverage all;
   bool overlapped = false;
   const auto frames_in = [](const Coverage& one) {
@@ -260,10 +252,10 @@ Coverage overlay(std::vector<Coverage> parts) {
     sort_by_time(part.played);
     sort_by_time(part.gaps);
     const std::uint64_t apart = frames_in(all) + frames_in(part);
-    std::vector<Entry> gaps = without(all.gaps, part.played);
-    append(gaps, without(without(part.gaps, all.played), all.gaps));
+    std::vector<Entry> gaps = without(all.gaps, part.played, successions);
+    append(gaps, without(without(part.gaps, all.played, successions), all.gaps, successions));
     all.gaps = std::move(gaps);
-    append(all.played, without(part.played, all.played));
+    append(all.played, without(part.played, all.played, successions));
     overlapped = overlapped || frames_in(all) < apart;
   }
   if (overlapped) mend_pictures(all);

@@ -3,6 +3,7 @@
 // each other exactly. The report and the wall both use this, and so cannot disagree.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "core/telemetry/entry.h"
@@ -12,9 +13,6 @@ namespace lockstep {
 /// The part of `entry` whose frames were captured in [from, to), taking them as evenly spaced.
 Entry cut(Entry entry, UtcTime from, UtcTime to);
 
-/// The parts of `entries` that `covers` lacks. Both are in order of time.
-std::vector<Entry> without(const std::vector<Entry>& entries, const std::vector<Entry>& covers);
-
 /// What one run of one process played and missed, or several together.
 struct Coverage {
   std::vector<Entry> played;
@@ -23,6 +21,16 @@ struct Coverage {
   /// Takes an entry of either kind, as runs without holes.
   void add(const Entry& entry);
 };
+
+/// Epochs, the earlier first, that count on from each other, as one host has seen by playing both.
+/// Otherwise a number says nothing across epochs, since the count may have begun again. With each
+/// goes the fewest numbers that any host passed over between the two.
+using Successions = std::map<std::pair<Epoch, Epoch>, FrameNumber>;
+Successions successions_in(const std::vector<Coverage>& parts);
+
+/// The parts of `entries` that `covers` lacks. Both are in order of time.
+std::vector<Entry> without(const std::vector<Entry>& entries, const std::vector<Entry>& covers,
+                           const Successions& successions);
 
 /// Each frame once: played if any part played it, and otherwise a gap if any part logged one. Both
 /// lists are in order of time.

@@ -40,6 +40,7 @@ std::vector<Entry> SiteTally::settle(UtcTime until, bool is_all) {
     parts.push_back(waiting.earlier);
     parts.push_back(waiting.frames);
   }
+  const Successions successions = successions_in(parts);
   const Coverage site = overlay(std::move(parts));
   const auto uncounted = [&](const std::vector<Entry>& entries) {
     std::vector<Entry> recent;
@@ -47,7 +48,7 @@ std::vector<Entry> SiteTally::settle(UtcTime until, bool is_all) {
       Entry part = cut(entry, settled_until_ - kDoubt, until);
       if (part.frames > 0) recent.push_back(std::move(part));
     }
-    return without(recent, counted_);
+    return without(recent, counted_, successions);
   };
   const std::vector<Entry> played = uncounted(site.played);
   std::vector<Entry> gaps = uncounted(site.gaps);
