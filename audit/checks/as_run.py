@@ -45,9 +45,9 @@ def _check_played(evidence: Evidence, command: Command, verdict: Verdict) -> Non
                 compare(host, own if len(hosts) > 1 else row, [host])
 
 
-def _loses_disk(evidence: Evidence, node: str, after_s: float) -> bool:
+def _loses_disk(evidence: Evidence, node: str, after_s: float, before_s: float) -> bool:
     kills = (f for f in evidence.plan.faults if f.do == "kill" and f.node == node)
-    return any(kill.at_s > after_s and kill.words != ["kept"] for kill in kills)
+    return any(after_s < kill.at_s < before_s and kill.words != ["kept"] for kill in kills)
 
 
 def _check_accounts(evidence: Evidence, command: Command, verdict: Verdict) -> None:
@@ -73,7 +73,7 @@ def _check_accounts(evidence: Evidence, command: Command, verdict: Verdict) -> N
         for stop in (stop for stop in stops if stop.feed != MAIN):
             # If its hosts and the sources have lost their disks since, nobody can know.
             is_lost = row["unrecorded_seconds"] > stop.for_s and all(
-                _loses_disk(evidence, node, stop.at_s) for node in hosts + SOURCES
+                _loses_disk(evidence, node, stop.at_s, command.at_s) for node in hosts + SOURCES
             )
             if not is_lost and not any("no input" in gap["cause"] for gap in row["gaps"]):
                 what = f"shows nothing at {site} for the time with no input"

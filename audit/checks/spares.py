@@ -38,10 +38,10 @@ def check_rtp(evidence: Evidence, verdict: Verdict) -> None:
     compared = 0
     for edge, since_s in (dict.fromkeys(evidence.plan.sites, 0.0) | added).items():
         _check_like_udp(evidence, edge, since_s, verdict)
-        epochs = {
-            output.index: epoch
+        names = {
+            output.index: name
             for life in evidence.lives[edge]
-            for output, (epoch, _) in zip(life.played, name_frames(evidence, life))
+            for output, name in zip(life.played, name_frames(evidence, life))
         }
         gaps_s = [at_s for life in evidence.lives[edge] for at_s, _ in life.events("gap")]
         follows = None
@@ -49,12 +49,14 @@ def check_rtp(evidence: Evidence, verdict: Verdict) -> None:
             frame = evidence.identify(payload, at_s, at_s, with_tables=True)
             is_next = follows and follows[:2] == (frame.index, frame.encoder)
             # Whether a logged gap is true is for `gap log` to say.
-            is_next = is_next and not any(abs(gap_s - at_s) < 0.1 for gap_s in gaps_s)
+            epoch, number = names.get(frame.index, (0, 0))
+            if names.get(frame.index - 1, (0, 0))[1] + 1 != number:
+                is_next = is_next and not any(abs(gap_s - at_s) < 0.1 for gap_s in gaps_s)
             if not is_sound or (is_next and follows and follows[2] != sequence):
                 verdict.breach("rtp", edge, at_s, "a bad header, or a jump in the sequence")
             follows = frame.index + 1, frame.encoder, (sequence + count) % 2**16
             # Two sources that lead at once each give a picture a deadline of their own.
-            other, theirs = seen.setdefault((payload, epochs.get(frame.index, 0)), (edge, whole))
+            other, theirs = seen.setdefault((payload, epoch), (edge, whole))
             compared += other != edge
             if theirs != whole:
                 verdict.breach("twins", edge, at_s, f"its datagrams are not those of {other}")
