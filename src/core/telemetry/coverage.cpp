@@ -91,7 +91,7 @@ void rename_as(const std::vector<Entry>& runs, Epoch later, Duration trusted,
   const auto date_of = [&](FrameNumber number) {
     const Entry& run =
         *std::ranges::lower_bound(runs, std::min(number, runs.back().last), {}, &Entry::last);
-    const double index = static_cast<double>(static_cast<std::int64_t>(number - run.first));
+    const auto index = static_cast<double>(static_cast<std::int64_t>(number - run.first));
     return run.from +
            from_seconds(to_seconds(run.to - run.from) * index / static_cast<double>(run.frames));
   };
