@@ -516,11 +516,13 @@ TEST(Contact, AnEdgeThatThawsDoesNotSayThatItLostContact) {
     Site site;
     site.network.one_way = 100ms;
     site.run_until(kTrouble - 100);
-    site.edge.frozen_until = site.network.now + freeze;
-    // Its socket is full at once, so no answer waits there.
+    // No answer waits in its socket at the thaw.
+    const LocalTime thaw = site.network.now + 100ms + freeze;
     site.drops = [&](const test::Datagram& sent) {
-      return sent.to == site.edge.address && site.network.now < site.edge.frozen_until;
+      return sent.to == site.edge.address && site.network.now < thaw;
     };
+    site.network.run_for(100ms);
+    site.edge.frozen_until = thaw;
     site.network.run_for(freeze + 3s);
     EXPECT_EQ(site.edge.count("lost_contact"), 0) << site.edge.log();
     site.isolate(site.edge);

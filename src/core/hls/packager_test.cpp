@@ -346,6 +346,23 @@ TEST(Packager, APartIsNotServedWithoutPicturesThatAnotherLeadersNumbersHide) {
   }
 }
 
+TEST(Packager, ALeaderWhoseInputLostTheHeadOfAPartDoesNotServeIt) {
+  for (int damaged = 125; damaged <= 145; ++damaged) {
+    TestSource leader;
+    TestSource lossy;
+    Edge one;
+    Edge other;
+    one.play(leader, 260);
+    other.play(lossy, damaged);
+    other.add(lossy.sign(Bytes(ts::kPacketBytes), {.damaged = true}));
+    lossy.hold_still(3);
+    other.play(lossy, 20);
+    for (const auto& [name, bytes] : other.parts) {
+      EXPECT_EQ(bytes.size(), one.parts.at(name).size()) << damaged << " " << name;
+    }
+  }
+}
+
 TEST(Packager, ATakeoverWithOneEncoderChangesNothingAtAnyFrame) {
   for (const double fps : {24 / 1.001, 60 / 1.001}) {
     TestSource leader;

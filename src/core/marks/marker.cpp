@@ -185,7 +185,9 @@ void Marker::extend_segment(const Frame& frame, StreamTime step) {
   // Time stamps that stand still must not make a part without end.
   const bool part_is_full = marks_.frame_in_part + 1 == std::numeric_limits<std::uint8_t>::max();
   marks_.position += part_is_full ? std::max(step, marks_.part_length) : step;
-  marks_.frame_in_part = marks_.part() == part ? marks_.frame_in_part + 1 : 0;
+  // A loss may have taken the head of the next part too, which another leader would have whole.
+  const int lost_ahead = last_->traits.damaged ? 1 : 0;
+  marks_.frame_in_part = marks_.part() == part ? marks_.frame_in_part + 1 : lost_ahead;
 
   const bool at_keyframe = frame.traits.keyframe && (marks_.position >= kShortestSegment ||
                                                      marks_.start != Marks::Start::kAtKeyframe);
