@@ -37,6 +37,30 @@ These trials changed one constant each, and were not committed.
 - **Parity as usual.** On a line of two feeds, the reserve's parity and the rows saved for bad moments filled the line, and caused the loss that they were for.
   A line of under 2.8 feeds gets no reserve.
 
+## Catching up into a queue that TCP keeps full
+
+This is not solved. The audit puts edges behind the kernel's `tbf`, at three feeds with up to 300 ms of queue, and runs real downloads through it.
+In steady flow they miss nothing. After a takeover they must fetch half a second of the feed at once, with 300 ms less in which to do it, and on
+67 machines they lost up to 84 frames. A trace from the simulator showed 60 to 80% loss, with the main supplier and two backups all sending into the full queue.
+It looked like a plain flood, so we tried holding back (`f3e3080`, removed in `a8d9973`). Frames missed:
+
+| while another flow holds the queue | takeovers, 80 seeds | a relay's death, 40 seeds | the kernel's TCP, 4 runs of the audit |
+| --- | --- | --- | --- |
+| **up to 3 times what was delivered** | 571 | **19** | **39** |
+| up to 6 times | 410 | 55 | 925 |
+| at most 3 feeds | 731 | 26 | 46, with less parity too |
+| at most 2.2 feeds | 501 | 50 | 173 |
+| backups held to 0.2 feeds | 1,096 | 347 | not run |
+| at most 2.2 feeds, and backups held to 0.3 | 355 | 72 | 113 |
+
+The guess was wrong. In a shared queue, what the backups send also wins the feed its share. Nothing beat the rule that we had in more than one column, so it stays.
+The row for 6 times is a warning about the model: it was the best but one in simulated takeovers, and by far the worst against the kernel.
+
+Giving parity 45% of a link's headroom, and not 70%, cut the frames missed in 700 `mixed` worlds from 3,906 to 2,830, and doubled them in `found/all-relays`
+(26 to 52 in 60 seeds). Against the kernel it made no difference (44 and 39). We left it.
+
+What we would try next is to need less: keep such an edge's reserve in the sources' handover too, so that a takeover leaves it less to fetch.
+
 ## What is left
 
 The first half second on an unknown line is still a flood, and a line of about two feeds with a short queue loses frames when a second

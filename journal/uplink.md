@@ -19,9 +19,9 @@ only then does anyone catch up with time in hand (`6f9bd33`, `c37e47a`, `36a14f9
 
 ## How much uplink a relay needs
 
-`found/tight-42` gives each relay 42 Mbps, which is about 1.3 feeds for each edge that it has after another's death. It keeps every promise in 7 of 24 seeds. The orphans
+`found/tight-42` gives each relay 42 Mbps, which is about 1.3 feeds for each edge that it has after another's death. It keeps every promise in 29 of 100 seeds. The orphans
 all catch up at once, over lossy paths, so 1.3 feeds leave almost nothing beyond the feed and its repair. At 46.4 Mbps, or 1.45 feeds an edge, it
-kept them in 24 of 24. That figure is now one constant, which the doctor and the wall both use.
+kept them in 98. That figure is now one constant, which the doctor and the wall both use.
 
 ## A debt that stopped a takeover
 
