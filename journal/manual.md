@@ -1,6 +1,6 @@
 # What the manual leaves out
 
-At `f25bca8` the pages in docs/ ran to 27,000 words by `wc -w`, and a buyer found them hard going. Each page was then rewritten by itself,
+At `f25bca8` the pages in docs/ ran to 27,000 words by `wc -w`, and were hard going. Each page was then rewritten by itself,
 as its subject changed. That left 27,400 words: new features filled what was saved, and many facts were on three pages.
 
 So the pages are now ordered by the reader's task, and a fact has one home. A page keeps what a user must decide, type or interpret.
