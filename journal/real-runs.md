@@ -62,3 +62,67 @@ look at its clock and the write.
 We expected a second processor at each edge, and so the second timer, to settle this. It did not: 65
 machines with one processor an edge missed 22 and 2 frames in all, and a later run with two missed 66, on
 hosts that stalled five to twenty times as often.
+
+## Twins on separate machines
+
+Since no processor count cured the late wakings, each site got a second host. These runs used virtual machines, with
+one core for each edge and three for each relay. Paths had the middle of `tournament`'s round trips and losses, the
+same both ways, with up to 4 ms of jitter and no bursts. That flatters the skew.
+
+| question | choice | why |
+| --- | --- | --- |
+| How the checker learns of a region's cut | It takes the scenario's `cut` as written (bc22424) | It knew of no network fault, and would have counted the cut's frames as missed. Reading the cut from the nodes' logs would let the product excuse itself. |
+| How the cut is made | Each machine drops the other side's packets with nftables, at the set time | The recovery is judged from that time, so all machines must agree. Six that were looked at acted 11 to 23 ms after it, by their own dates. |
+| How a dead relay stays silent | Its machine sends no ICMP errors | Cutting it off first would move its edges before its record ends, and the failovers would go uncounted. |
+| How twins are merged | Afterwards, from the records: the first copy of each frame | A real merge needs a third machine at each site. So these runs do not test the RTP legs, which `run` and the audit do. |
+
+`field` with `sixty-twins.toml`, on 65 machines and a reference, once on each commit. The busiest relay lost its power
+while it sent about 255 Mbps, and a region of 12 hosts was cut off for 15 s. Both runs kept every promise.
+
+| | 6c3612f | 2726b92 |
+| --- | --- | --- |
+| missed by sites, of 263,880 | 0 | 0 |
+| missed by hosts, of 527,760 | 2 | 2 |
+| late, at hosts or sites | 0 | 0 |
+| skew of hosts: steady, p99, worst | 0.45, 1.70, 7.10 ms | 0.59, 2.13, 6.98 ms |
+| failovers that lost nothing | 27 of 27 | 27 of 27 |
+| the region played again after | 369 ms | 385 ms |
+| wire; the source's feeds | 1.237; 3.98 | 1.235; 4.08 |
+| true time good to, at the worst machine | 1.20 ms | 1.16 ms |
+
+All four misses were late wakings, which the twin covered. Runs of this size cannot show one miss in a million.
+The reference machine was loaded by mistake for under a minute of the first.
+
+## What the audit found on 67 machines
+
+`audit prepare --seed 7 --relays 4 --edges 60 --seconds 280 --quiet-end 40`, on the same paths, once on each commit.
+One region was also cut off for 10 s. The 15 edges with viewers had three cores, and the rest had one. After the first
+run the audit dropped 11 uploads from the plan's end, and before the third it changed its rules for reports and RTP.
+
+| | 5dd5f26 | 557619a with the change of 7d839d8 | 7533b5d |
+| --- | --- | --- | --- |
+| 8 Mbps feed: missed of about 866,000; worst edge | 443; 84 | 266; 73 | 370; 79 |
+| 2 Mbps feed: missed of about 875,000; worst edge | 29; 9 | 66; 31 | 86; 20 |
+| of all those, through a host's stall | 22 | 3 | 70 |
+| missed at the worst twin site | 5 | 0 | 0 |
+| breaches of `99.9%` | 6 | 8 | 7, and 1 through stalls |
+| frames lost in takeovers that broke the limit of 12 | 61, 34 | 34, 39, 16 | 18, 32, 42 |
+| slowest return from a restart (limit 2 s) | 2.10 s | 2.12 s | 2.22 s |
+| frames late | 0 | 1, by 9.3 ms | 4, by 8.1 to 12.6 ms |
+| worst skew | 9.9 ms | 10.5 ms | 13.1 ms |
+| other breaches | `report` 247, `delay` 16, `site` 2, `spares`, `rights` | `report` 8, `spares` 2, `rights` | `spares`, `rights` |
+
+No frame was wrong or out of order. The third run's hosts stalled six to twelve times as often as the others'.
+
+**Catching up on a full line is not solved.** The same six edges broke 99.9% in every run. Each has one line of three
+times its feeds, which the kernel's CUBIC keeps full, and five have a queue of 300 ms. Their losses follow a takeover,
+a relay's death or their own restart, and go on for up to 2 s. Some then change relay as if the path were at fault.
+Edges with no queue lost up to 6 frames in the two takeovers that cost these most. The first fix (7d839d8) plays on from an earlier epoch
+while the next only repeats it, and did not cure this. One run of each commit cannot rank them.
+
+**The `rights` breach is probably not the feed.** An edge with no right was sent 26 to 27 kB in one second, where the
+audit allows 25. In the run that was looked into, that was the second in which a new record of rights arrived, and the
+seconds around it had 1 to 6 kB. The audit counts all bytes, and cannot see into them.
+
+**The run on 1,000 machines was not made,** since it was to follow only a clean audit. `thousand-twins.toml` is ready
+for it. Simulated on 5dd5f26 for 36 s, with its faults moved to 5 and 13 s, none of its 920 hosts missed a frame.
