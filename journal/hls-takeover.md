@@ -56,3 +56,17 @@ Holding a request for the first playlist was kind to a viewer of a lone edge, an
 serves the second; the first must ask again. An edge that is cut off still holds a reload for its very next part, because from there
 it cannot tell that from a pause of the whole feed, and hls.js gives up after a few errors. So a twin that is cut off or frozen, and
 not dead, still makes players wait.
+
+## An edge that returns from its own outage
+
+The test of hls.js after a cut-off passed in the release build, and failed twice under ASan. We first took it for a slow machine. It was the phase:
+ASan moved the cut within the group of pictures. The edge came back with a playlist that opened with a gap segment and more gap parts, and
+hls.js 1.7.5 could loop on those for good. We ran the test at each tenth of a group, by a local change that was not committed:
+
+| after its own outage, an edge | runs | stuck for good | under 31 frames in the last 2 s, stuck ones included | stall of the others |
+| --- | --- | --- | --- | --- |
+| lists gaps up to its first part | 30 | 3 | 8 | 3.4 to 4.9 s |
+| does so only if it returns on a keyframe | 10 | 0 | 7 | 3.7 to 4.6 s |
+| **waits for a whole segment, like a new edge** | 30 | 0 | 3, with 27 to 30 frames | 3.7 to 5.8 s |
+
+The choice costs a viewer about a second more at some phases, and a proxy turns to the other twin meanwhile.

@@ -139,15 +139,16 @@ std::vector<Packager::WholePart> Packager::end_segment(const Frame& frame, const
   return end_parts(frame, marks, marks.previous.length);
 }
 
-/// Players that are waiting get a playlist with the very next part, since the segment before is
-/// listed as a gap.
+/// After a break in the feed itself, players that are waiting get a playlist with the very next
+/// part, since the segment before is listed as a gap. After its own outage an edge starts like a
+/// new one, because hls.js can stick for good in a playlist that opens with a run of gaps.
 void Packager::start_again(const Frame& frame, const Marks& marks) {
   playlist_.segments.clear();
-  if (!has_been_ready_ || marks.segment == 0) return;
+  if (!has_been_ready_ || marks.segment == 0 || !marks.previous.ends_at_discontinuity) return;
   Segment before = segment_of(frame, marks);
   before.tag = final_tag(marks.previous);
   --before.number;
-  if (marks.previous.ends_at_discontinuity) --before.discontinuities;
+  --before.discontinuities;
   before.date -= std::chrono::round<Milliseconds>(marks.previous.length);
   before.ended = true;
   add_gaps(before, std::max(marks.previous.length, kStampRounding));
