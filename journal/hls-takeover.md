@@ -69,4 +69,5 @@ hls.js 1.7.5 could loop on those for good. We ran the test at each tenth of a gr
 | does so only if it returns on a keyframe | 10 | 0 | 7 | 3.7 to 4.6 s |
 | **waits for a whole segment, like a new edge** | 30 | 0 | 3, with 27 to 30 frames | 3.7 to 5.8 s |
 
-The choice costs a viewer about a second more at some phases, and a proxy turns to the other twin meanwhile.
+The choice costs a viewer about a second more at some phases, and a proxy turns to the other twin meanwhile. It is not the whole cure:
+one of six further runs under ASan still played nothing in its last 2 s.
