@@ -69,5 +69,16 @@ hls.js 1.7.5 could loop on those for good. We ran the test at each tenth of a gr
 | does so only if it returns on a keyframe | 10 | 0 | 7 | 3.7 to 4.6 s |
 | **waits for a whole segment, like a new edge** | 30 | 0 | 3, with 27 to 30 frames | 3.7 to 5.8 s |
 
-The choice costs a viewer about a second more at some phases, and a proxy turns to the other twin meanwhile. It is not the whole cure:
-one of six further runs under ASan still played nothing in its last 2 s.
+The choice costs a viewer about a second more at some phases, and a proxy turns to the other twin meanwhile. It was not the whole cure:
+at about half the phases hls.js stalled a second time, with "GAP tag found", though the playlist had no gap. Its debug log showed why. It loads
+the new playlist's segments whole, marks the first as a gap itself, seeks, and turns to parts. Its buffer ends with the audio, 45 ms short of the
+segment's end, so it picks that segment again, and rests for 2 s or loads nothing for as long as the segment has parts. So the segments that start
+within a target duration of the edge's return are now listed without parts once they are whole.
+
+| listed without parts | runs | a second stall | fewest frames in the last 2 s | stall |
+| --- | --- | --- | --- | --- |
+| none | 4 | 3 | 17 | 3.9 to 5.0 s |
+| the first segment | 16 | 3 | 8 | 3.6 to 5.0 s |
+| **those of the first target duration** | 24 | 0 | 40 | 3.6 to 6.0 s |
+
+These are release builds on a loaded machine, with phases picked to favour the bad ones. We did not repeat them under ASan.

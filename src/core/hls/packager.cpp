@@ -76,7 +76,11 @@ Packager::Step Packager::add(const Frame& frame) {
     if (!follows) start_again(frame, *marks);
     // A gap would make players skip what another edge has, so a new edge waits for a whole segment.
     if (segments.empty() && !marks->opens_segment()) return step;
+    const bool follows_outage = segments.empty() ? has_been_ready_
+                                                 : segments.back().follows_outage &&
+                                                       playlist_.duration() < playlist_.target;
     segments.push_back(segment_of(frame, *marks));
+    segments.back().follows_outage = follows_outage;
     add_gaps(segments.back(), start_of_part(*marks));
   }
   playlist_.target = std::chrono::seconds{marks->target_seconds};

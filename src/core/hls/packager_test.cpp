@@ -402,6 +402,21 @@ TEST(Packager, AfterAnyOtherTakeoverThePlaylistGoesOnWithTheFirstPart) {
   EXPECT_EQ(edge.listed->segments.back().discontinuities, 1);
 }
 
+TEST(Packager, AfterItsOwnOutageAnEdgeListsItsFirstWholeSegmentsWithoutParts) {
+  TestSource source;
+  Edge edge;
+  edge.play(source, 1 + 150);
+  for (int i = 0; i < 150; ++i) source.next();
+  edge.play(source, 60 + 13);
+  ASSERT_EQ(edge.listed->segments.size(), 2);
+  EXPECT_EQ(edge.listed->segments[0].uri, source.name(5));
+  EXPECT_TRUE(edge.listed->segments[0].parts.empty());
+  EXPECT_EQ(edge.listed->segments[1].parts.size(), 1);
+  edge.play(source, 120);
+  EXPECT_TRUE(edge.listed->segments[1].parts.empty());
+  EXPECT_EQ(edge.listed->segments[2].parts.size(), 5);
+}
+
 TEST(Packager, TwoSourcesAtOnceNeverShareAName) {
   for (const bool has_own_encoder : {false, true}) {
     TestSource source;

@@ -143,9 +143,12 @@ std::string Playlist::render() const {
       text += "#EXT-X-DISCONTINUITY\n";
     }
     append_date(text, segment.date);
-    if (to_end <= kTargetsWithParts * target) append_parts(text, segment);
+    const bool whole = is_listed_whole(segment.number);
+    if (to_end <= kTargetsWithParts * target && !(whole && segment.follows_outage)) {
+      append_parts(text, segment);
+    }
     to_end -= length_of(segment);
-    if (!is_listed_whole(segment.number)) break;
+    if (!whole) break;
     append(text, "{}#EXTINF:{:.3f},\n{}\n", segment.has_gap() ? "#EXT-X-GAP\n" : "",
            listed_seconds(segment.duration()), segment.name().to_string());
   }
