@@ -3,7 +3,7 @@
 ## The problem
 
 Repair sends more when more is lost. On a full line that is a flood: at `f25bca8` a 6 Mbps line was offered 14 Mbps, and 31
-beside a download. The usual cure, slowing down at any loss, is wrong here, since the brief's paths lose 30% in bursts at any rate.
+beside a download. The usual cure, slowing down at any loss, is wrong here, since long paths lose 30% in bursts at any rate.
 
 All figures are simulated. The design came in `6f9bd33`, and was mended in `69c64e4`, `65d1e2e`, `e405feb`, `b83bc05` and `844b296`.
 
@@ -42,7 +42,7 @@ These trials changed one constant each, and were not committed.
 This is not solved. The audit puts edges behind the kernel's `tbf`, at three feeds with up to 300 ms of queue, and runs real downloads through it.
 In steady flow they miss nothing. After a takeover they must fetch half a second of the feed at once, with 300 ms less in which to do it, and on
 67 machines they lost up to 84 frames. A trace from the simulator showed 60 to 80% loss, with the main supplier and two backups all sending into the full queue.
-It looked like a plain flood, so we tried holding back (`f3e3080`, removed in `a8d9973`). Frames missed:
+It looked like a plain flood, so we tried holding back (`f3e3080`, removed in `a8d9973`; the row for 6 times changed one constant, on slightly later code). Frames missed:
 
 | while another flow holds the queue | takeovers, 80 seeds | a relay's death, 40 seeds | the kernel's TCP, 4 runs of the audit |
 | --- | --- | --- | --- |
