@@ -25,25 +25,26 @@ struct Seal {
   }
 };
 
-Bytes signed_text(const std::string& feed, Epoch epoch, Seq first, const Seal& seal,
+Bytes signed_text(const std::string& feed, Epoch epoch, FrameStart start, const Seal& seal,
                   const Digest& digest) {
-  return encode(feed, epoch, first, seal, digest);
+  return encode(feed, epoch, start, seal, digest);
 }
 
 }  // namespace
 
-Bytes seal_frame(const Frame& frame, Seq first, const std::string& feed, const SigningKey& key) {
+Bytes seal_frame(const Frame& frame, FrameStart start, const std::string& feed,
+                 const SigningKey& key) {
   const Seal seal{
       frame.number,      frame.first_datagram, frame.capture, to_millis16(frame.latency),
       frame.capture_utc, frame.traits,         frame.encoder, frame.marks,
       frame.opening};
-  Bytes trailer = encode(seal, key.sign(kPurpose, signed_text(feed, frame.epoch, first, seal,
+  Bytes trailer = encode(seal, key.sign(kPurpose, signed_text(feed, frame.epoch, start, seal,
                                                               digest_of(frame.bytes))));
   Writer(trailer).put(static_cast<TrailerSize>(trailer.size()));
   return trailer;
 }
 
-FramePtr open_frame(Bytes sealed, Seq first, const EpochStart& epoch_start) {
+FramePtr open_frame(Bytes sealed, FrameStart start, const EpochStart& epoch_start) {
   if (sealed.size() < sizeof(TrailerSize)) return nullptr;
   const size_t trailer =
       sizeof(TrailerSize) + Reader(ByteView(sealed).last(sizeof(TrailerSize))).take<TrailerSize>();
@@ -56,7 +57,7 @@ FramePtr open_frame(Bytes sealed, Seq first, const EpochStart& epoch_start) {
 
   sealed.resize(size);
   const Digest digest = digest_of(sealed);
-  const Bytes text = signed_text(epoch_start.source.feed, epoch_start.epoch, first, seal, digest);
+  const Bytes text = signed_text(epoch_start.source.feed, epoch_start.epoch, start, seal, digest);
   if (!verify(epoch_start.source.key, kPurpose, text, signature)) return nullptr;
   return std::make_shared<const Frame>(Frame{.epoch = epoch_start.epoch,
                                              .number = seal.number,

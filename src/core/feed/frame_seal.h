@@ -6,11 +6,21 @@
 
 namespace lockstep {
 
-/// What follows `frame.bytes` on the wire. The latency is in whole milliseconds. The signature
-/// covers the frame's place, or a genuine frame could be passed off in the place of another.
-Bytes seal_frame(const Frame& frame, Seq first, const std::string& feed, const SigningKey& key);
+/// What a frame's symbols say of it that the seal does not repeat. The signature covers this too,
+/// or a genuine frame could be passed off in the place of another, or as the start of a group.
+struct FrameStart {
+  Seq seq = 0;
+  /// As far as the source knew when the first symbol left.
+  bool keyframe = false;
+
+  static auto fields(auto& self) { return std::tie(self.seq, self.keyframe); }
+};
+
+/// What follows `frame.bytes` on the wire. The latency is in whole milliseconds.
+Bytes seal_frame(const Frame& frame, FrameStart start, const std::string& feed,
+                 const SigningKey& key);
 
 /// The frame in `sealed`, or null unless the epoch's source signed exactly that.
-FramePtr open_frame(Bytes sealed, Seq first, const EpochStart& epoch_start);
+FramePtr open_frame(Bytes sealed, FrameStart start, const EpochStart& epoch_start);
 
 }  // namespace lockstep

@@ -174,7 +174,8 @@ void Stream::assemble(const Delivery& delivery, Seq first, Seq end) {
   for (Seq seq = first; seq < end; ++seq) {
     if (find(seq) != nullptr) Writer(sealed).raw(symbol(seq).subspan(SymbolHeader::kBytes));
   }
-  const FramePtr frame = open_frame(std::move(sealed), first, record_.epoch_start.body);
+  const FrameStart start{first, slots_[first].keyframe};
+  const FramePtr frame = open_frame(std::move(sealed), start, record_.epoch_start.body);
   if (!frame || !agrees_with(*frame, first, end)) {
     reject(delivery.now, first, end);
     return;
@@ -189,6 +190,7 @@ bool Stream::agrees_with(const Frame& frame, Seq first, Seq end) const {
   for (Seq seq = first; seq < end; ++seq) {
     const Slot* slot = find(seq);
     if (slot == nullptr || slot->latency != frame.latency ||
+        slot->keyframe != slots_[first].keyframe ||
         std::chrono::abs(slot->capture - frame.capture) >= 1us) {
       return false;
     }

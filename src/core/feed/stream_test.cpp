@@ -150,6 +150,29 @@ TEST_F(StreamTest, HeadersThatDisagreeWithTheSignatureAreBlamed) {
   expect_every_frame();
 }
 
+TEST_F(StreamTest, SoIsAFalseKeyframeBitInOneSymbolOrInAll) {
+  for (const bool keyframe : {false, true}) {
+    for (const size_t first_altered : {0, 1}) {
+      const size_t first = feed.symbols.size();
+      feed.add_frame(2000, keyframe);
+      for (size_t at = first; at < feed.symbols.size(); ++at) {
+        Bytes altered = feed.symbols[at];
+        Reader reader(altered);
+        SymbolHeader header = SymbolHeader::read(reader, feed.frames.back().capture);
+        header.keyframe = at >= first + first_altered ? !keyframe : keyframe;
+        Bytes head;
+        Writer writer(head);
+        header.write(writer);
+        std::ranges::copy(head, altered.begin());
+        stream.add_symbol(kRogue, kFirstCount + at, altered);
+      }
+      EXPECT_THAT(std::exchange(log.blamed, {}), ElementsAre(kRogue.from));
+      for (size_t at = first; at < feed.symbols.size(); ++at) deliver(at);
+    }
+  }
+  expect_every_frame();
+}
+
 TEST_F(StreamTest, ANumberFarAheadOfTheBeaconTakesNoRoom) {
   feed.add_frame(500);
   stream.add_symbol(kRogue, kFirstCount + 1'000'000, feed.symbols[0]);

@@ -1,7 +1,5 @@
 #include "core/source/publisher.h"
 
-#include "core/feed/frame_seal.h"
-
 namespace lockstep {
 namespace {
 
@@ -90,12 +88,12 @@ void Publisher::advance(LocalTime now) {
     if (!open_ && !find_usable_frame(now)) break;
     Intake::Piece& piece = intake_[next_.first_serial];
     if (!open_) open_frame(now, piece);
+    if (open_->bytes_sent == 0) open_->start.keyframe = piece.traits.keyframe;
 
     // A frame's bytes go out as they come in; only a last, partial symbol waits for the seal.
     for (; piece.bytes.size() - open_->bytes_sent >= payload_bytes;
          open_->bytes_sent += payload_bytes) {
-      publish_symbol(ByteView(piece.bytes).subspan(open_->bytes_sent, payload_bytes),
-                     piece.traits.keyframe, false);
+      publish_symbol(ByteView(piece.bytes).subspan(open_->bytes_sent, payload_bytes), false);
     }
     if (!piece.ended) break;
     close_frame(piece);
@@ -153,17 +151,17 @@ void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
                      .capture = capture,
                      .latency = latency(),
                      .capture_utc = UtcTime{capture.time_since_epoch() + beacon_.utc_offset}},
-           .first_seq = stream().end_seq()};
+           .start{stream().end_seq()}};
   if (beacon_.input == InputState::kNoInput) next_beacon_ = std::min(next_beacon_, now);
 }
 
-void Publisher::publish_symbol(ByteView payload, bool keyframe, bool last) {
+void Publisher::publish_symbol(ByteView payload, bool last) {
   symbol_.clear();
   Writer writer(symbol_);
   SymbolHeader{.payload_bytes = static_cast<std::uint16_t>(payload.size()),
                .last = last,
-               .keyframe = keyframe,
-               .index = static_cast<std::uint16_t>(stream().end_seq() - open_->first_seq),
+               .keyframe = open_->start.keyframe,
+               .index = static_cast<std::uint16_t>(stream().end_seq() - open_->start.seq),
                .capture = open_->frame.capture,
                .latency = to_millis16(open_->frame.latency)}
       .write(writer);
@@ -183,15 +181,15 @@ void Publisher::close_frame(Intake::Piece& piece) {
   Bytes tail(frame.bytes.begin() + static_cast<std::ptrdiff_t>(open_->bytes_sent),
              frame.bytes.end());
   Writer(tail).raw(
-      seal_frame(frame, open_->first_seq, context_.links.credentials().certificate.feed, *key_));
+      seal_frame(frame, open_->start, context_.links.credentials().certificate.feed, *key_));
   for (ByteView rest = tail; !rest.empty();) {
     const size_t size = std::min(rest.size(), stream().symbol_bytes() - SymbolHeader::kBytes);
-    publish_symbol(rest.first(size), frame.traits.keyframe, size == rest.size());
+    publish_symbol(rest.first(size), size == rest.size());
     rest = rest.subspan(size);
   }
 
-  const size_t headers = (stream().end_seq() - open_->first_seq) * SymbolHeader::kBytes;
-  recent_.add({frame.number, open_->first_seq, frame.capture, frame.deadline(),
+  const size_t headers = (stream().end_seq() - open_->start.seq) * SymbolHeader::kBytes;
+  recent_.add({frame.number, open_->start.seq, frame.capture, frame.deadline(),
                open_->bytes_sent + tail.size() + headers});
   beacon_.note_newest(frame);
   if (const auto stamp = stamp_at_zero(frame.bytes, frame.capture)) beacon_.stamp_at_zero = stamp;
@@ -218,7 +216,7 @@ void Publisher::sign_beacon(LocalTime now) {
   beacon_.input = input.receiving           ? InputState::kReceiving
                   : context_.policy.off_air ? InputState::kOffAir
                                             : InputState::kNoInput;
-  recent_.describe(open_ ? open_->first_seq : beacon_.next_seq, beacon_);
+  recent_.describe(open_ ? open_->start.seq : beacon_.next_seq, beacon_);
   context_.feed.offer(now, Signed<Beacon>::by(*key_, beacon_));
 }
 

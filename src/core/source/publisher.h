@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/feed/frame_seal.h"
 #include "core/marks/marker.h"
 #include "core/source/handover.h"
 #include "core/source/recent_frames.h"
@@ -40,7 +41,7 @@ class Publisher {
   /// The frame whose symbols are going out.
   struct OpenFrame {
     Frame frame;
-    Seq first_seq = 0;
+    FrameStart start;
     size_t bytes_sent = 0;
   };
 
@@ -51,7 +52,7 @@ class Publisher {
   void mark_unsent(LocalTime now, const Intake::Piece& piece);
   [[nodiscard]] FeedTime own_capture(LocalTime now, const Intake::Piece& piece) const;
   void open_frame(LocalTime now, const Intake::Piece& piece);
-  void publish_symbol(ByteView payload, bool keyframe, bool last);
+  void publish_symbol(ByteView payload, bool last);
   void close_frame(Intake::Piece& piece);
   void sign_beacon(LocalTime now);
 
