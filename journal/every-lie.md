@@ -52,7 +52,21 @@ Assembling each supplier's symbols apart would need no turns, but would double t
 No rule can tell a true trusted clock from a claimed one, since the clock's job is to show what the network cannot see. The same
 holds for twins. So the operator says. A field in the certificate would change the format of key files, and need a new
 key for each move. The signed table of rights already listed sites and reaches every node, so it lists trusted clocks too, and
-`lockstep plan` always signs one. Files written by hand, with no table, go by each node's word as before.
+`lockstep plan` always signs one.
 
-## Left
-A symbol's keyframe bit is unsigned. A relay that flips it can mislead its own children's choice of frames on a thin line.
+At first, files written by hand went by each node's word, which left a liar 8 ms of a region's time and a place among any site's
+hosts. We looked for a bound that needs no signature, and each failed on paper:
+
+| rule | fault |
+| --- | --- |
+| heed claimed clocks only if every region has one | the liar completes the set, or invents a region to void them all |
+| two clocks in a region must agree | one for each region, as the manual says, stops working just the same |
+| an unsigned site has at most two hosts | the liar joins a site of one, and replacing a host splits an honest site |
+
+So nothing unsigned counts. A node's name is signed, so `oslo-2` may claim `oslo` with no table. For clocks there is no such
+sign, and `lockstep trust` is a step of the upgrade. The node whose claim is ignored says which command to run.
+
+## The keyframe bit
+A relay that flipped a symbol's keyframe bit could mislead the choice of frames on a thin line below it. The signed frame has the
+same bit, but could not be compared with it: the first symbol leaves before the first slice has been read, so the two may honestly
+differ. The symbols' bit is now fixed when the first leaves, and signed with the frame's place (6a0757a). It adds no byte.

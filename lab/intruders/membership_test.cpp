@@ -1,4 +1,4 @@
-// An edge's file may name any site and claim a trusted clock. The operator's table decides.
+// An edge's file may name any site and claim a trusted clock. The operator's signature decides.
 
 #include <gmock/gmock.h>
 
@@ -7,7 +7,7 @@
 namespace lockstep::test {
 namespace {
 
-/// With the parameter false no table is signed, which shows that each lie would work.
+/// With the parameter false no site is listed, as when the nodes' files are written by hand.
 class MembershipTest : public testing::TestWithParam<bool> {
  protected:
   VirtualNode& add_edge(const std::string& name, NodeSettings settings) {
@@ -16,9 +16,10 @@ class MembershipTest : public testing::TestWithParam<bool> {
   }
   void sign(Rights table) {
     cluster.network.run_for(1s);
-    if (!GetParam()) return;
+    if (!GetParam()) table.sites.clear();
+    if (table == Rights{}) return;
     table.grants = Rights::open_to_all().grants;
-    table.is_complete = true;
+    table.is_complete = GetParam();
     for (const ControlRecord& page : table.sign(test_authority(), kTestDate)) cluster.order(page);
   }
 
@@ -30,15 +31,16 @@ INSTANTIATE_TEST_SUITE_P(Signed, MembershipTest, testing::Bool());
 TEST_P(MembershipTest, AnEdgeCannotMakeAnotherSiteLookCovered) {
   sign({.sites = {{"oslo", {"oslo-1", "oslo-2"}}}});
   for (const char* name : {"oslo-1", "oslo-2", "liar-1"}) add_edge(name, {.site = "oslo"});
-  add_edge("liar-2", {.site = "edge-0"});
+  const VirtualNode& liar = add_edge("liar-2", {.site = "edge-0"});
   cluster.network.run_for(8s);
   std::map<std::string, size_t> hosts;
   const Telemetry& telemetry = cluster.source.program.telemetry(*cluster.source.node.feed());
   for (const SiteView& site : telemetry.snapshot(cluster.network.now).sites) {
     hosts[site.name] = site.hosts.size();
   }
-  EXPECT_EQ(hosts["oslo"], GetParam() ? 2 : 3);
-  EXPECT_EQ(hosts["edge-0"], GetParam() ? 1 : 2);
+  EXPECT_EQ(hosts["oslo"], 2);
+  EXPECT_EQ(hosts["edge-0"], 1);
+  EXPECT_THAT(liar.log(), testing::HasSubstr("counts as a site by itself"));
 }
 
 TEST_P(MembershipTest, AnEdgeCannotPushATwinOffItsRelay) {
@@ -52,7 +54,10 @@ TEST_P(MembershipTest, AnEdgeCannotPushATwinOffItsRelay) {
   ASSERT_EQ(liar.parent(), "north");
   const VirtualNode& twin = add_edge("oslo-1", {.site = "oslo"});
   cluster.network.run_for(8s);
-  EXPECT_EQ(twin.parent(), GetParam() ? "north" : "south");
+  EXPECT_EQ(twin.parent(), "north");
+  const VirtualNode& other_twin = add_edge("oslo-2", {.site = "oslo"});
+  cluster.network.run_for(8s);
+  EXPECT_EQ(other_twin.parent(), "south");
 }
 
 TEST_P(MembershipTest, AClaimedClockCannotMoveARegionThatHasNone) {
@@ -63,9 +68,19 @@ TEST_P(MembershipTest, AClaimedClockCannotMoveARegionThatHasNone) {
   liar.date_error = 8ms;
   cluster.network.run_for(25s);
   const Duration skew = abs(victim.status().date.value() - trusted.status().date.value());
-  EXPECT_EQ(skew < 1ms, GetParam()) << to_ms(skew);
-  EXPECT_EQ(liar.status().clock.using_trusted_clock, !GetParam());
+  EXPECT_LT(skew, 1ms);
+  EXPECT_FALSE(liar.status().clock.using_trusted_clock);
+  EXPECT_THAT(liar.log(), testing::HasSubstr("lockstep trust"));
+  EXPECT_THAT(trusted.log(), testing::Not(testing::HasSubstr("lockstep trust")));
   EXPECT_TRUE(trusted.status().clock.using_trusted_clock);
+}
+
+TEST_P(MembershipTest, NorCanTwoWhereNothingIsSigned) {
+  const VirtualNode& victim = add_edge("victim", {.region = "far"});
+  add_edge("accomplice", {.region = "region", .trusted_clock = true});
+  add_edge("liar", {.region = "far", .trusted_clock = true}).date_error = 8ms;
+  cluster.network.run_for(25s);
+  EXPECT_LT(abs(victim.status().date.value() - cluster.edges[0]->status().date.value()), 1ms);
 }
 
 }  // namespace

@@ -136,6 +136,8 @@ TEST_F(ProcessTest, AFeedIsAddedGrantedWithdrawnAndRemovedWhileAnotherRuns) {
   EXPECT_TRUE(cluster.logs("oslo", "no_right"));
 
   const auto recorded = [&] { return text_in(cluster.path("studio.ts")).size(); };
+  cluster.command("trust cup.admitting-key south.toml europe oslo");
+  EXPECT_THAT(cluster.command("controls south.toml"), HasSubstr("the clock of oslo is trusted"));
   cluster.command("site cup.admitting-key south.toml norway oslo");
   cluster.command("grant cup.admitting-key south.toml studio norway --until 2099-01-01");
   EXPECT_TRUE(cluster.eventually([&] { return recorded() > 0; })) << cluster.log("oslo");

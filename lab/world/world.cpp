@@ -352,12 +352,20 @@ Credentials World::admit(const Authority& by, NodeIndex node, const SecretSeed& 
 }
 
 std::vector<ControlRecord> World::rights(const Authority& by, UtcTime date) const {
-  if (feeds() == 1) return {};
   Rights rights{.grants = {{by.feed, {std::string(kEvery)}}}};
+  for (NodeIndex node = 0; node < size(); ++node) {
+    const NodeSpec& spec = nodes_[node];
+    if (spec.twin > node) rights.sites.push_back({spec.name, {spec.name, nodes_[*spec.twin].name}});
+    if (spec.trusted_clock && spec.role != Role::kSource) {
+      rights.trusted_clocks.push_back({spec.name, scenario_.regions[spec.region].name});
+    }
+  }
+  if (feeds() == 1 && rights.sites.empty() && rights.trusted_clocks.empty()) return {};
+  const size_t first_region = rights.sites.size();
   // A region's edges have the same rights, so the table treats them as one site.
   for (const RegionSpec& region : scenario_.regions) rights.sites.push_back({region.name});
   for (NodeIndex edge = first_edge_; edge < size(); ++edge) {
-    rights.sites[nodes_[edge].region].nodes.push_back(nodes_[edge].name);
+    rights.sites[first_region + nodes_[edge].region].nodes.push_back(nodes_[edge].name);
   }
   for (const ExtraFeedSpec& feed : scenario_.extra_feeds)
     rights.grants.push_back({feed.name, feed.regions});

@@ -21,7 +21,7 @@ namespace {
 struct RightsArguments {
   std::string admitting_key;
   std::filesystem::path target;
-  /// A feed's, or a site's.
+  /// A feed's, a site's or a region's.
   std::string name;
   std::vector<std::string> members;
   std::string from;
@@ -116,6 +116,16 @@ void define_site(const RightsArguments& given) {
   });
 }
 
+void trust_clocks(const RightsArguments& given) {
+  edit_rights(given, [&](Rights& rights) {
+    std::erase_if(rights.trusted_clocks, [&](const Rights::TrustedClock& clock) {
+      return clock.region == given.name || std::ranges::count(given.members, clock.node) > 0;
+    });
+    for (const std::string& node : given.members)
+      rights.trusted_clocks.push_back({node, given.name});
+  });
+}
+
 void hand_over(const RightsArguments& given) {
   const Config config = read_config(given.target);
   issue(config.state_dir, load_rights(given.file, config.credentials));
@@ -155,8 +165,10 @@ void add_rights_commands(CLI::App& app) {
   granting->add_option("--from", given->from, "In UTC, as 2027-06-14T19:00")->check(check_date);
   granting->add_option("--until", given->until, "Likewise")->check(check_date);
   add_edit(add("withdraw", "Take a feed from sites or edges", withdraw), "FEED", "HOLDER", true);
-  add_edit(add("site", "Say which edges share a site's rights", define_site), "SITE", "EDGE",
+  add_edit(add("site", "Say which edges are the hosts of a site", define_site), "SITE", "EDGE",
            false);
+  add_edit(add("trust", "Say which hosts of a region have a trusted clock", trust_clocks), "REGION",
+           "NODE", false);
   CLI::App* handing = add("rights", "Put a rights file into force", hand_over);
   handing->add_option("NODE.toml", given->target, "A running node's file")->required();
   handing->add_option("RIGHTS", given->file, "From `grant` or `withdraw`")->required();

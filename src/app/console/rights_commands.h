@@ -4,7 +4,7 @@
 
 namespace lockstep {
 
-/// `grant`, `withdraw`, `site` and `rights`.
+/// `grant`, `withdraw`, `site`, `trust` and `rights`.
 void add_rights_commands(CLI::App& app);
 
 }  // namespace lockstep

@@ -167,11 +167,11 @@ TEST_F(PlanTest, SignsItsSitesAndTrustedClocksEvenWithNoRights) {
                R"(quito = { region = "america", trusted_clock = true })");
   run();
   const Membership known = Rights::from_pages(node("north").rights).value().membership();
-  EXPECT_TRUE(known.allows_site(node_id("oslo-b"), site_id("oslo")));
-  EXPECT_FALSE(known.allows_site(node_id("quito"), site_id("lima")));
-  EXPECT_TRUE(known.allows_trusted_clock(node_id("quito"), "america"));
-  EXPECT_FALSE(known.allows_trusted_clock(node_id("quito"), "europe"));
-  EXPECT_FALSE(known.allows_trusted_clock(node_id("lima"), "america"));
+  EXPECT_TRUE(known.allows_site("oslo-b", site_id("oslo")));
+  EXPECT_FALSE(known.allows_site("quito", site_id("lima")));
+  EXPECT_TRUE(known.allows_trusted_clock(node_id("quito"), Role::kEdge, "america"));
+  EXPECT_FALSE(known.allows_trusted_clock(node_id("quito"), Role::kEdge, "europe"));
+  EXPECT_FALSE(known.allows_trusted_clock(node_id("lima"), Role::kEdge, "america"));
 }
 
 TEST_F(PlanTest, NeverReplacesAnAdmittingKeyOrTheKeysThatItMade) {

@@ -3,8 +3,9 @@
 // What the operator has signed about who is where.
 //
 // A node's own file names its site and says whether its clock can be trusted. Others act on both:
-// a twin makes a site look covered, and a trusted clock moves a region. So where the operator's
-// table speaks, a claim that it does not bear out is ignored.
+// a twin makes a site look covered, and a trusted clock moves a region. Nothing on the network can
+// tell a true claim from a false one, so a claim counts only where the operator's signature bears
+// it out: in the table of rights, or for a site in the node's name, which its key fixes.
 
 #include <algorithm>
 #include <map>
@@ -24,18 +25,24 @@ struct Membership {
   std::map<SiteId, std::vector<NodeId>> sites;
   /// The region of each host that has one.
   std::map<NodeId, std::string> trusted_clocks;
-  /// What is not listed does not exist. Otherwise it goes by each node's word.
+  /// The table lists every site that has several hosts, so names count for nothing.
   bool is_complete = false;
 
-  [[nodiscard]] bool allows_site(NodeId node, SiteId site) const {
-    const auto listed = sites.find(site);
-    if (listed != sites.end()) return std::ranges::count(listed->second, node) > 0;
-    // An edge is a site by itself, under its own name.
-    return !is_complete || site == static_cast<SiteId>(node);
+  [[nodiscard]] bool allows_site(std::string_view node, SiteId site) const {
+    if (const auto listed = sites.find(site); listed != sites.end()) {
+      return std::ranges::count(listed->second, node_id(node)) > 0;
+    }
+    // "oslo-2" may be a host of "oslo".
+    for (size_t end = 0; end < node.size() && !is_complete; ++end) {
+      const bool ends_word = node[end] == '-' || node[end] == '_' || node[end] == '.';
+      if (ends_word && site_id(node.substr(0, end)) == site) return true;
+    }
+    return site_id(node) == site;
   }
-  [[nodiscard]] bool allows_trusted_clock(NodeId node, std::string_view region) const {
+  /// A source sets the time, so its own word is enough.
+  [[nodiscard]] bool allows_trusted_clock(NodeId node, Role role, std::string_view region) const {
     const auto listed = trusted_clocks.find(node);
-    return listed != trusted_clocks.end() ? listed->second == region : !is_complete;
+    return role == Role::kSource || (listed != trusted_clocks.end() && listed->second == region);
   }
 };
 

@@ -91,7 +91,8 @@ void FeedClock::peer_up(LocalTime now, const Peer& peer) {
 
 void FeedClock::handle_report(LocalTime now, const Sender& sender, ClockReport report) {
   if (solver_ && report.timeline == own_.timeline) {
-    if (!membership_->allows_trusted_clock(sender.id, report.region)) report.date.reset();
+    if (!membership_->allows_trusted_clock(sender.id, sender.role, report.region))
+      report.date.reset();
     solver_->handle_report(now, sender, std::move(report));
   }
 }

@@ -185,6 +185,8 @@ class ClockCluster {
   std::map<std::string, Site> sites;
   std::vector<Router::Server> servers;
   const Site* leader = nullptr;
+  /// The operator vouches for any clock that calls itself trusted.
+  std::shared_ptr<Membership> membership = std::make_shared<Membership>();
   /// The extra delay from one site to another, or nothing if the packet is lost.
   std::function<std::optional<Duration>(const Site&, const Site&)> fault;
   std::map<std::string, std::unique_ptr<ClockHost>> hosts;
@@ -216,7 +218,10 @@ inline ClockHost::ClockHost(ClockCluster& home, Site& own_site)
       clock({site.region_name(), site.trusted}, network.random.next(), links, *this, *this),
       offset_(from_seconds(network.random.between(-900, to_seconds(home.layout.longest_uptime)))),
       drift_(network.random.between(-50e-6, 50e-6)),
-      since_(network.now) {}
+      since_(network.now) {
+  cluster.membership->trusted_clocks[site.id()] = site.region_name();
+  clock.set_membership(cluster.membership);
+}
 
 inline LocalTime ClockHost::advance(LocalTime now) {
   if (paused) return now + 10ms;

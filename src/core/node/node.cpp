@@ -132,6 +132,7 @@ Node::State::State(const NodeSettings& settings, const FeedSettings& feed, FeedL
                .role = links.credentials().certificate.role,
                .region = settings.region,
                .site = settings.site,
+               .trusted_clock = settings.trusted_clock,
                .uplink_bps = settings.uplink_bps,
                .uplink_ceiling_bps = settings.uplink_bps,
                .downlink_bps = settings.downlink_bps},
@@ -226,7 +227,7 @@ void Node::State::handle_tree_message(LocalTime now, LocalTime arrived, const Pe
     case TreeMessage::kProbe:
       if (!context_.is_server()) return;
       return with_body<Probe>(message, [&](Probe probe) {
-        if (!context_.policy.membership->allows_site(from.id, probe.site)) probe.site = {};
+        if (!context_.policy.membership->allows_site(from.name(), probe.site)) probe.site = {};
         fanout_.handle_probe(now, arrived, from, path, probe, may_feed(now, from));
         if (source_) source_->hear(now, news_of(arrived, from, probe));
       });

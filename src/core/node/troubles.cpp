@@ -80,6 +80,21 @@ void find_upstream_troubles(LocalTime now, const NodeParts& parts,
   }
 }
 
+void find_unsigned_claims(const TreeContext& context, std::vector<std::string>& found) {
+  const Membership& known = *context.policy.membership;
+  const std::string& name = context.links.credentials().certificate.name;
+  if (context.site && !known.allows_site(name, site_id(*context.site))) {
+    found.push_back(fmt::format(
+        "this edge counts as a site by itself until `lockstep site` lists it among the hosts of {}",
+        *context.site));
+  }
+  if (context.trusted_clock &&
+      !known.allows_trusted_clock(context.self, context.role, context.region)) {
+    found.emplace_back(
+        "this host's trusted clock is not used until `lockstep trust` lists it for its region");
+  }
+}
+
 std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
   std::vector<std::string> found = link_troubles(now, parts.context.links);
   if (parts.context.duty == Duty::kIdle) return found;
@@ -87,6 +102,7 @@ std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
   if (!parts.context.feed.has_record()) return found;
   const Beacon& beacon = parts.context.feed.beacon();
 
+  find_unsigned_claims(parts.context, found);
   if (std::ranges::any_of(parts.fanout.uplinks(), &Uplink::is_overloaded)) {
     found.emplace_back("the stated uplink leaves too little room for keyframes and repairs");
   }

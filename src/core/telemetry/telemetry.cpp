@@ -50,7 +50,7 @@ Lookups lookups_in(Host& host, const std::string& feed) {
     if (node.role != Role::kEdge || host.has_right(now, node_id(node.name), feed)) return {};
     return Standing::kNoRight;
   };
-  const auto allows_site = [&host](NodeId node, std::string_view site) {
+  const auto allows_site = [&host](std::string_view node, std::string_view site) {
     return host.control().membership().allows_site(node, site_id(site));
   };
   return {last_heard, exclusion, allows_site};
@@ -184,7 +184,7 @@ void Telemetry::accept(LocalTime now, NodeReport report, bool writes_receipt) {
   const NodeId node = node_id(report.summary.name);
   const std::uint32_t boot = report.boot;
   std::string& site = report.summary.given_site;
-  if (lookups_.allows_site && !lookups_.allows_site(node, site)) site.clear();
+  if (lookups_.allows_site && !lookups_.allows_site(report.summary.name, site)) site.clear();
   writes_receipt = writes_receipt && !report.entries.empty();
   for (NodeEntry& entry : view_.accept(now, date(now), std::move(report))) {
     entry.feed = status_.feed;

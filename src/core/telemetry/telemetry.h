@@ -20,7 +20,7 @@ struct Lookups {
   std::function<std::optional<LocalTime>(NodeId)> last_heard;
   ClusterView::Exclusion exclusion;
   /// Whether an edge may be of the site that it names.
-  std::function<bool(NodeId, std::string_view)> allows_site;
+  std::function<bool(std::string_view edge, std::string_view site)> allows_site;
   /// Every output of an edge, with what it has taken and dropped since the last call.
   std::function<std::vector<OutputDeliveries>()> take_deliveries;
 };

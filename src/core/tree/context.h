@@ -29,6 +29,7 @@ struct TreeContext {
   std::string region;
   /// Only if the operator named one.
   std::optional<std::string> site;
+  bool trusted_clock = false;
   /// This feed's shares of the host's stated rates, which change as other feeds' needs do.
   std::optional<double> uplink_bps;
   /// What the uplink's share would grow to if it were needed. Children are admitted by this.
