@@ -42,8 +42,9 @@ TEST_F(NetworksTest, ARelayBehindAForwardedPortIsFoundAndFollowedByItsName) {
   expect_no_frame_lost();
 
   renumber("south-nat", kSouth, 2, 9);
-  internet->set_names("10.0.3.9 south.example");
   ASSERT_TRUE(cluster->logs("oslo", "from south to north"));
+  // Named any sooner, south may be found again before oslo has had reason to leave it.
+  internet->set_names("10.0.3.9 south.example");
   EXPECT_TRUE(cluster->logs("oslo", "from north to south"));
   expect_no_frame_lost();
 }
