@@ -20,10 +20,12 @@ GapJudge::GapJudge()
         }
       }) {}
 
-MissedFrames GapJudge::judge(std::string_view log, Duration frame_span) {
+MissedFrames GapJudge::judge(std::string_view log, Duration frame_span, Duration date_offset) {
   const std::scoped_lock lock(mutex_);
   meter_.pipe().drain();
-  return judge_gaps(log, frame_span, stalls_, usable_cores());
+  std::vector<HostStall> stalls = stalls_;
+  for (HostStall& stall : stalls) stall = {stall.from + date_offset, stall.to + date_offset};
+  return judge_gaps(log, frame_span, stalls, usable_cores());
 }
 
 size_t GapJudge::stalls_of(Duration length) {

@@ -14,8 +14,9 @@ class GapJudge {
  public:
   GapJudge();
 
-  /// See judge_gaps().
-  [[nodiscard]] MissedFrames judge(std::string_view log, Duration frame_span);
+  /// See judge_gaps(). The dates in the log are ahead of this machine's by `date_offset`.
+  [[nodiscard]] MissedFrames judge(std::string_view log, Duration frame_span,
+                                   Duration date_offset = {});
   /// How many times a processor may have stood still for that long.
   [[nodiscard]] size_t stalls_of(Duration length);
 

@@ -1,5 +1,7 @@
 #include "lab/excuses/gaps.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <sstream>
@@ -53,6 +55,16 @@ bool stalled_at_each_deadline(UtcTime logged, int frames, Duration frame_span,
   return false;
 }
 
+/// So that a failure shows whether the edge or the machine was at fault.
+std::string describe_stalls_before(UtcTime logged, const std::vector<HostStall>& stalls) {
+  std::string text = " stalls of one processor each, in ms from then:";
+  for (const HostStall& stall : stalls) {
+    if (stall.from > logged || stall.to < logged - 200ms) continue;
+    text += fmt::format(" {:.0f}..{:.0f}", to_ms(stall.from - logged), to_ms(stall.to - logged));
+  }
+  return text;
+}
+
 }  // namespace
 
 MissedFrames judge_gaps(std::string_view log, Duration frame_span,
@@ -75,7 +87,7 @@ MissedFrames judge_gaps(std::string_view log, Duration frame_span,
       // An output may have sent some of the frames between its first and last.
       missed.excused += gap.value("frames", frames);
     } else {
-      missed.unexcused.push_back(line);
+      missed.unexcused.push_back(line + describe_stalls_before(logged, stalls));
     }
   }
   return missed;

@@ -23,7 +23,7 @@ struct HostStall {
 struct MissedFrames {
   /// The machine itself stood still as these were due.
   std::uint64_t excused = 0;
-  /// The log lines of all other gaps.
+  /// The log lines of all other gaps, each with the stalls that were seen just before it.
   std::vector<std::string> unexcused;
 };
 

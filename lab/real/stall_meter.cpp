@@ -1,6 +1,7 @@
 #include "lab/real/stall_meter.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <sstream>
 #include <thread>
@@ -17,13 +18,15 @@ void watch_processor(int processor) {
   CPU_SET(processor, &only);
   sched_setaffinity(0, sizeof only, &only);
   raise_priority(kStallMeterPriority);
-  while (true) {
-    const LocalTime due = local_now() + kIdleTimerPeriod;
-    std::this_thread::sleep_for(kIdleTimerPeriod);
-    const LocalTime woke = local_now();
+  // Each period begins where the last ended, so that a stall in the midst of a report counts too.
+  for (LocalTime woke = local_now();;) {
+    const LocalTime due = woke + kIdleTimerPeriod;
+    std::this_thread::sleep_for(due - local_now());
+    woke = local_now();
     if (woke - due <= 1ms) continue;
-    fmt::print("{} {}\n", woke.time_since_epoch().count(), (woke - due).count());
-    std::fflush(stdout);
+    const std::string line =
+        fmt::format("{} {}\n", woke.time_since_epoch().count(), (woke - due).count());
+    checked(write(STDOUT_FILENO, line.data(), line.size()), "cannot report a stall");
   }
 }
 
