@@ -24,7 +24,9 @@ Address Loopback::with_new_port(Address address) {
 }
 
 std::uint16_t Loopback::unclaimed_port() {
-  for (std::uint16_t port = kFirstUnclaimed; port < kFirstUnclaimed + kBlock; ++port) {
+  // Each run starts somewhere else, since a run that has just ended may have processes still dying.
+  for (int step = 0; step < kBlock / 2; ++step) {
+    const auto port = static_cast<std::uint16_t>(kFirstUnclaimed + (2 * (port_ + step) % kBlock));
     try {
       claims_.emplace_back(Address::v4(kClaimHost, port + kBlock));
       return port;
@@ -32,7 +34,7 @@ std::uint16_t Loopback::unclaimed_port() {
       if (error.code() != std::errc::address_in_use) throw;
     }
   }
-  throw std::runtime_error("no port is left for a node with two lines");
+  throw std::runtime_error("other runs have claimed every port");
 }
 
 std::uint16_t Loopback::claim_port() {

@@ -19,7 +19,8 @@ class Loopback {
   /// IPv6 has a single loopback host, so these differ by port.
   Address next_ipv6();
   Address with_new_port(Address address);
-  /// For a node that listens on every address, which a port with a claim on it would refuse.
+  /// For a program that may listen on every address, which a port with a claim on it would refuse.
+  /// It is even, and the next comes with it, as RTP and RIST's simple profile need.
   std::uint16_t unclaimed_port();
 
  private:

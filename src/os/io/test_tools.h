@@ -13,6 +13,7 @@
 #include "core/ts/test_stream.h"
 #include "lab/deploy/work_folder.h"
 #include "lab/real/child_process.h"
+#include "lab/real/loopback.h"
 #include "os/io/input.h"
 #include "os/io/outputs.h"
 #include "os/net/os_clock.h"
@@ -54,21 +55,13 @@ class TestSocket {
   std::vector<Bytes> received_;
 };
 
-inline std::string free_port() { return TestSocket().port(); }
-
-/// RIST's simple profile and ffmpeg's RTP take an even port and the next.
+/// An even port and the next, which nothing else on this machine takes while the test runs.
 inline std::uint16_t free_pair() {
-  while (true) {
-    const auto port = static_cast<std::uint16_t>(std::stoi(free_port()) & ~1U);
-    try {
-      const TestSocket even(Address::v4(INADDR_LOOPBACK, port));
-      const TestSocket odd(Address::v4(INADDR_LOOPBACK, port + 1));
-      return port;
-    } catch (const std::system_error&) {
-      continue;
-    }
-  }
+  static lab::Loopback loopback;
+  return loopback.unclaimed_port();
 }
+
+inline std::string free_port() { return std::to_string(free_pair()); }
 
 class TestFolder {
  public:
