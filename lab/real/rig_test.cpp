@@ -58,8 +58,8 @@ Report run_and_demand_every_frame(const World& world, RigOptions options) {
 
   std::uint64_t excused = 0;
   for (NodeIndex edge = world.first_edge(); edge < world.size(); ++edge) {
-    const MissedFrames missed =
-        judge.judge(logs[edge], from_seconds(1 / world.scenario().feed.fps), world.clock(edge, 0).date_offset);
+    const MissedFrames missed = judge.judge(logs[edge], from_seconds(1 / world.scenario().feed.fps),
+                                            world.clock(edge, 0).date_offset);
     EXPECT_THAT(missed.unexcused, testing::IsEmpty());
     excused += missed.excused;
   }

@@ -156,6 +156,8 @@ TEST_F(HttpLoopTest, TurnsAwayNewClientsWhileItHasNoTimeToSpare) {
 }
 
 TEST_F(HttpLoopTest, LentBytesStayRightForSlowClientsAfterTheyAreFreed) {
+  // Makes both, before the server's time limits begin to run.
+  ASSERT_TRUE(pattern("1") != pattern("2"));
   TestClient one(loop.address());
   TestClient other(loop.address());
   one.ask("/lent?seed=1");
