@@ -54,7 +54,7 @@ TEST_P(ToRistreceiver, EveryBytePassesUnderLoss) {
     EXPECT_TRUE(eventually([&] {
       test.play({sent.emplace_back(stream.next_frame())}, 15ms, 0s);
       return done();
-    }));
+    })) << testing::PrintToString(test.events.lines());
     return sent;
   };
   play_until([&] { return !decoder.received().empty(); });

@@ -27,6 +27,11 @@ class TestNodes {
     EXPECT_TRUE(Command(line).succeeds());
   }
 
+  ~TestNodes() {
+    if (!testing::Test::HasFailure()) return;
+    for (const auto& [name, address] : addresses_) fmt::print("{}:\n{}\n", name, log(name));
+  }
+
   /// `settings` are lines of the node's file. `before` stands before its command in a shell.
   void start(const std::string& name, const std::string& settings,
              const std::string& before = "exec") {
