@@ -136,6 +136,7 @@ void SimulatedMachine::receive(PacketPtr packet) {
 
 void SimulatedMachine::take_turn() {
   timer_ = oscillator_.when(program_->take_turn([this](Host& host) { read_sockets(host); }));
+  listen_at_ = std::min(listen_at_, now_ + program_->host().patience());
   if (program_->has_exited()) stop_program();
 }
 

@@ -64,10 +64,13 @@ void VirtualHost::feed_closing(LocalTime now, Node& node) {
   telemetry_.extract(&node).mapped()->stop(now, Farewell::kLeft);
 }
 
-bool VirtualHost::Output::output(const Cue& cue) {
-  if (machine_.now() > cue.latest) return false;
-  machine_.play(feed_, cue.frame);
-  return true;
+std::vector<TakenCue> VirtualHost::Output::play(LocalTime now, Duration /*shift*/,
+                                                std::vector<Cue> cues) {
+  return play_due(now, cues, [this](const Cue& cue) {
+    if (machine_.now() > cue.latest) return false;
+    machine_.play(feed_, cue.frame);
+    return true;
+  });
 }
 
 }  // namespace lockstep::lab

@@ -58,7 +58,7 @@ class VirtualHost final : public Platform {
   class Output final : public FrameOutput {
    public:
     Output(VirtualMachine& machine, std::string feed) : machine_(machine), feed_(std::move(feed)) {}
-    bool output(const Cue& cue) override;
+    std::vector<TakenCue> play(LocalTime now, Duration shift, std::vector<Cue> cues) override;
 
    private:
     VirtualMachine& machine_;

@@ -1,12 +1,15 @@
 #pragma once
 
-// A thread on another core that outputs the frames which an edge's own thread is late for. A
-// hypervisor or a driver often takes one core away for longer than a frame may be late, and no
+// A thread on another processor that outputs the frames which an edge's own thread is late for. A
+// hypervisor or a driver often takes one processor away for longer than a frame may be late, and no
 // priority helps against that; it takes two at once far less often.
 //
-// It is given its frames beforehand and touches nothing of the node's, since a core is most often
-// taken while it is at work.
+// Either thread can stop at any instant, so neither may hold anything that the other needs. They
+// never share a processor, the backup is given its frames beforehand, and a list of frames is
+// replaced in one atomic step. Only a stop in the middle of a write holds up the other thread, as
+// it must, or frames would leave out of order.
 
+#include <array>
 #include <atomic>
 #include <functional>
 #include <mutex>
@@ -21,30 +24,56 @@ class BackupPlayout {
   /// The cues of one feed and one shift. One thread serves all feeds.
   class Lane {
    public:
-    /// `output` runs on the backup thread, only between lend() and recall(), and returns
-    /// whether the frame was still in time.
+    /// `output` runs on either thread, never on both at once, and returns whether the frame was
+    /// still in time.
     Lane(BackupPlayout& backup, std::function<bool(const Cue&)> output);
     ~Lane();
     Lane(const Lane&) = delete;
     Lane& operator=(const Lane&) = delete;
 
-    // As in FrameOutput, on the edge's own thread.
-    void lend(std::vector<Cue> cues);
-    std::vector<TakenCue> recall();
+    /// As in FrameOutput, on the edge's own thread.
+    std::vector<TakenCue> play(LocalTime now, std::vector<Cue> cues);
 
    private:
     friend class BackupPlayout;
 
+    struct List {
+      std::vector<TakenCue> cues;
+      /// Of the first that is not yet taken. It alone may be read without taking a cue.
+      std::atomic<LocalTime> next_due = kNever;
+    };
+
+    struct Progress {
+      /// How often the list has been replaced.
+      std::uint32_t lists = 0;
+      /// Taking a cue is two steps, so this is odd while a thread writes.
+      std::uint32_t steps = 0;
+
+      [[nodiscard]] size_t taken() const { return steps / 2; }
+      [[nodiscard]] bool is_writing() const { return steps % 2 == 1; }
+    };
+
+    List& list_at(Progress progress) { return lists_[progress.lists % 2]; }
+    [[nodiscard]] Progress progress_between_writes() const;
+    /// Outputs the next cue, unless it is due after `time` or the other thread has taken it.
+    bool take_next(LocalTime time);
+    std::vector<TakenCue> collect_taken();
+    /// When the backup thread should step in.
+    LocalTime overdue_at(LocalTime now);
+
     BackupPlayout& backup_;
     std::function<bool(const Cue&)> output_;
-    /// They stay after a recall, to show when the next frame is due.
-    std::vector<Cue> cues_;
-    bool lent_ = false;
-    std::vector<TakenCue> taken_;
+    /// One is in use while the other is filled.
+    std::array<List, 2> lists_;
+    std::atomic<Progress> progress_;
+    /// How many of this list's cues play() has returned.
+    size_t collected_ = 0;
   };
 
   explicit BackupPlayout(bool realtime);
 
+  /// Keeps the calling thread, and those that it starts, off the backup thread's processor.
+  void keep_apart() const;
   /// It outputs nothing after this.
   void dismiss() { thread_ = {}; }
 
@@ -53,8 +82,8 @@ class BackupPlayout {
   /// Returns when to look again.
   LocalTime output_overdue();
 
-  std::atomic<int> busy_core_ = -1;
-  /// Guards all that the lanes hold.
+  int processor_;
+  /// Guards `lanes_`. The edge's own thread takes it only as a feed or an output comes or goes.
   std::mutex mutex_;
   std::vector<Lane*> lanes_;
 

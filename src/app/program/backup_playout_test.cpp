@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "os/net/os_clock.h"
+#include "os/net/scheduling.h"
 #include "os/net/test_helpers.h"
 
 namespace lockstep {
@@ -31,10 +32,53 @@ TEST(BackupPlayout, OutputsOverdueFramesInOrderAndNamesThoseThatWereInTime) {
     return cue.frame->number != 2;
   });
   const LocalTime now = local_now();
-  lane.lend({cue_of(1, now + 20ms), cue_of(2, now + 40ms), cue_of(3, now + 60ms)});
+  const std::vector cues{cue_of(1, now + 20ms), cue_of(2, now + 40ms), cue_of(3, now + 60ms)};
+  std::vector<TakenCue> taken = lane.play(now, cues);
   ASSERT_TRUE(eventually([&] { return tried == 3; }));
-  EXPECT_THAT(lane.recall(), ElementsAre(is_taken(1, true), is_taken(2, false), is_taken(3, true)));
-  EXPECT_THAT(lane.recall(), testing::IsEmpty());
+  // These cues are out of date, and must not be played again.
+  std::ranges::copy(lane.play(local_now(), cues), std::back_inserter(taken));
+  EXPECT_THAT(taken, ElementsAre(is_taken(1, true), is_taken(2, false), is_taken(3, true)));
+  EXPECT_THAT(lane.play(local_now(), {}), testing::IsEmpty());
+  EXPECT_EQ(tried, 3);
+}
+
+TEST(BackupPlayout, PlaysOnWhileTheEdgeIsStoppedInTheMiddleOfChangingItsCues) {
+  std::atomic<bool> stopped = false;
+  std::atomic<int> played = 0;
+  BackupPlayout backup(false);
+  BackupPlayout::Lane lane(backup, [&](const Cue& /*cue*/) { return ++played > 0; });
+  // The lane lets go of a list's frames when it is given the next list but one.
+  const Frame frame;
+  const auto stop = [&](const Frame* /*frame*/) {
+    stopped = true;
+    EXPECT_TRUE(eventually([&] { return played == 2; }));
+  };
+  const LocalTime now = local_now();
+  lane.play(now, {{FramePtr(&frame, stop), kNever, kNever}});
+  size_t taken = lane.play(now, {cue_of(1, now + 100ms), cue_of(2, now + 120ms)}).size();
+  while (!stopped) taken += lane.play(now, {}).size();
+  EXPECT_EQ(taken, 2);
+}
+
+TEST(BackupPlayout, TheTwoThreadsCannotShareAProcessor) {
+  if (usable_cores() == 1) GTEST_SKIP() << "an edge with one processor has no second thread";
+  // On a thread of its own, so that later tests keep every processor.
+  std::jthread([] {
+    std::atomic<bool> played = false;
+    cpu_set_t of_backup{};
+    BackupPlayout backup(false);
+    BackupPlayout::Lane lane(backup, [&](const Cue& /*cue*/) {
+      sched_getaffinity(0, sizeof of_backup, &of_backup);
+      return played = true;
+    });
+    backup.keep_apart();
+    lane.play(kLongAgo, {cue_of(1, local_now())});
+    ASSERT_TRUE(eventually([&] { return played.load(); }));
+    cpu_set_t shared{};
+    sched_getaffinity(0, sizeof shared, &shared);
+    CPU_AND(&shared, &shared, &of_backup);
+    EXPECT_EQ(CPU_COUNT(&shared), 0);
+  }).join();
 }
 
 TEST(BackupPlayout, EachFrameLeavesOnceHoweverTheTwoThreadsRace) {
@@ -42,33 +86,35 @@ TEST(BackupPlayout, EachFrameLeavesOnceHoweverTheTwoThreadsRace) {
   constexpr Duration kSpan = 200us;
   // Unguarded, since the two threads must never be in here at once.
   std::vector<FrameNumber> left;
+  std::atomic<size_t> stood_in = 0;
+  const std::thread::id edge = std::this_thread::get_id();
   BackupPlayout backup(false);
   BackupPlayout::Lane lane(backup, [&](const Cue& cue) {
     left.push_back(cue.frame->number);
+    if (std::this_thread::get_id() != edge) ++stood_in;
     return true;
   });
 
   const LocalTime start = local_now();
   FrameNumber next = 0;
-  size_t stood_in = 0;
   for (int turn = 0; next < kFrames; ++turn) {
-    const size_t played = lane.recall().size();
-    stood_in += played;
-    next += played;
-    while (next < kFrames && start + kSpan * next <= local_now()) left.push_back(next++);
     std::vector<Cue> cues;
     for (FrameNumber number = next; number < std::min(kFrames, next + 100); ++number) {
       cues.push_back(cue_of(number, start + kSpan * number));
     }
-    lane.lend(std::move(cues));
-    sleep_until(local_now() + 100us * (turn % 17));
+    // The first turn leaves its frames to the backup.
+    for (const TakenCue& taken : lane.play(turn == 0 ? kLongAgo : local_now(), std::move(cues))) {
+      ASSERT_EQ(taken.cue.frame->number, next++);
+    }
+    ASSERT_TRUE(eventually([&] { return stood_in > 0; }));
+    // The backup steps in after 600 us. A second call at once finds it there, or changes its list.
+    if (turn % 2 == 1) sleep_until(local_now() + 100us * (turn % 17));
   }
   backup.dismiss();
 
   std::vector<FrameNumber> all(kFrames);
   std::iota(all.begin(), all.end(), 0);
   EXPECT_EQ(left, all);
-  EXPECT_GT(stood_in, 0);
 }
 
 }  // namespace

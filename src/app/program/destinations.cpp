@@ -73,15 +73,10 @@ void Destinations::close() {
   viewers_feed_.reset();
 }
 
-void Destinations::lend_cues(Duration shift, std::vector<Cue> cues) {
-  if (backup_ == nullptr) return;
+std::vector<TakenCue> Destinations::play(LocalTime now, Duration shift, std::vector<Cue> cues) {
   const auto output_cue = [this](const Cue& cue) { return output(cue); };
-  lanes_.try_emplace(shift, *backup_, output_cue).first->second.lend(std::move(cues));
-}
-
-std::vector<TakenCue> Destinations::recall_cues(Duration shift) {
-  const auto lane = lanes_.find(shift);
-  return lane != lanes_.end() ? lane->second.recall() : std::vector<TakenCue>{};
+  if (backup_ == nullptr) return play_due(now, cues, output_cue);
+  return lanes_.try_emplace(shift, *backup_, output_cue).first->second.play(now, std::move(cues));
 }
 
 bool Destinations::output(const Cue& cue) {

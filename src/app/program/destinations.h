@@ -28,17 +28,17 @@ class Destinations final : public FrameOutput {
   void open();
   void close();
 
-  /// Any thread may call it.
-  bool output(const Cue& cue) override;
+  std::vector<TakenCue> play(LocalTime now, Duration shift, std::vector<Cue> cues) override;
   [[nodiscard]] std::span<const Duration> shifts() const override { return shifts_; }
-  void lend_cues(Duration shift, std::vector<Cue> cues) override;
-  std::vector<TakenCue> recall_cues(Duration shift) override;
 
   [[nodiscard]] HostStatus status() const;
   /// As Outputs::take_deliveries, with the viewers' server as one more output.
   std::vector<OutputDeliveries> take_deliveries();
 
  private:
+  /// Returns whether it was in time. Either playout thread may call it.
+  bool output(const Cue& cue);
+
   EventSink& events_;
   std::mutex writing_;
   Outputs outputs_;

@@ -77,6 +77,10 @@ void FeedEnds::watch_inputs(std::vector<pollfd>& watched) const {
   }
 }
 
+void FeedEnds::keep_apart_from_backup() const {
+  if (backup_) backup_->keep_apart();
+}
+
 bool FeedEnds::dismiss_backup() {
   if (backup_) backup_->dismiss();
   return backup_.has_value();

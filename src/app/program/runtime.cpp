@@ -91,6 +91,7 @@ void Runtime::run() {
 void Runtime::start() {
   tighten_timers();
   keep_freed_memory();
+  ends_.keep_apart_from_backup();
   const Priority priority =
       config_.role() == Role::kEdge ? Priority::kPlayout : Priority::kForwarding;
   const bool realtime = config_.realtime && raise_priority(priority);
@@ -122,7 +123,7 @@ void Runtime::take_turn() {
   port_.flush();
   operations_.advance(received);
   sending_time_ = std::max(sending_time_ * 7 / 8, local_now() - received);
-  if (busy) listen_at_ = start + patience();
+  listen_at_ = std::min(start + patience(), busy ? kNever : listen_at_);
 }
 
 Duration Runtime::patience() const { return std::min(host_.patience(), port_.patience()); }

@@ -1,6 +1,9 @@
 #pragma once
 
 // Where an edge's frames leave the protocol core.
+//
+// The core does not hand over one frame at a time. It says which frames are to leave next, and
+// when, and learns afterwards which did. A host can then go on playing while the core is held up.
 
 #include <span>
 #include <vector>
@@ -20,7 +23,8 @@ struct Cue {
 
 struct TakenCue {
   Cue cue;
-  /// As FrameOutput::output returned.
+  /// By a reading of the clock just before the write. Otherwise only the outputs that are timed by
+  /// a stamp got the frame.
   bool in_time = false;
 };
 
@@ -28,18 +32,23 @@ class FrameOutput {
  public:
   virtual ~FrameOutput() = default;
 
-  /// The frame is due. Reads the clock, and returns whether that is within the cue's window. If it
-  /// is not, only the outputs that are timed by a stamp get the frame.
-  virtual bool output(const Cue& cue) = 0;
+  /// Outputs those of `cues` that are due at `now`, and returns them. The host may keep the rest,
+  /// and output each in order as its time comes. If it has, the next call only returns those: its
+  /// own cues were chosen without knowing of them.
+  virtual std::vector<TakenCue> play(LocalTime now, Duration shift, std::vector<Cue> cues) = 0;
 
   /// Those that its outputs have, but for 0, each once. Every frame is cued for each.
   [[nodiscard]] virtual std::span<const Duration> shifts() const { return {}; }
-
-  /// The next frames of one shift, in order. Should the node be held up, the host may output the
-  /// first so many of them, until recall_cues().
-  // NOLINTNEXTLINE(performance-unnecessary-value-param): a host that uses them keeps them.
-  virtual void lend_cues(Duration /*shift*/, std::vector<Cue> /*cues*/) {}
-  virtual std::vector<TakenCue> recall_cues(Duration /*shift*/) { return {}; }
 };
+
+/// FrameOutput::play for a host that keeps no cues. `output` returns whether it was in time.
+std::vector<TakenCue> play_due(LocalTime now, const std::vector<Cue>& cues, auto output) {
+  std::vector<TakenCue> taken;
+  for (const Cue& cue : cues) {
+    if (cue.due > now) break;
+    taken.push_back({cue, output(cue)});
+  }
+  return taken;
+}
 
 }  // namespace lockstep

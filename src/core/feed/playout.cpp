@@ -7,7 +7,9 @@ namespace {
 
 /// Half of the 16.7 ms by which two edges may differ.
 constexpr Duration kShareOfSkew = 8350us;
-constexpr Duration kNarrowestWindow = 2ms;
+constexpr Duration kLeastSafeLateness = 2ms;
+/// A frame that has just come needs the rest of its window to reach the write.
+constexpr Duration kMostSafeLateness = kLatestWriteStart - 500us;
 constexpr Duration kWriteTimePerByte = 2ns;
 /// Several times the longest that a host has been seen to take one processor away.
 constexpr Duration kCueAhead = 200ms;
@@ -19,6 +21,8 @@ constexpr Duration kTimeToJoin = 2s;
 constexpr Duration kRepeatsWithin = 1s;
 
 using enum Cause;
+
+Duration time_to_write(const Frame& frame) { return kWriteTimePerByte * std::ssize(frame.bytes); }
 
 /// Frames whose deadlines are no further apart show the same moment.
 Duration one_moment(const Frame& frame) { return std::min<Duration>(frame.traits.span / 2, 4ms); }
@@ -79,6 +83,9 @@ bool Playout::follows_former_source() const {
 
 void Playout::forget_revoked_source(LocalTime now) {
   const Beacon& beacon = feed_.beacon();
+  // No frame may leave by the old numbers once they are forgotten.
+  while (follows_former_source() && play(now, {})) {
+  }
   if (!follows_former_source()) return;
   const bool is_ahead =
       gaps_.next() > beacon.next_frame + frames_in(1s, beacon.frames_per_second) ||
@@ -94,17 +101,22 @@ void Playout::forget_revoked_source(LocalTime now) {
   follow_epoch();
 }
 
-void Playout::add(LocalTime now, const FramePtr& frame) {
+std::optional<FeedTime> Playout::add(LocalTime now, LocalTime arrived, const FramePtr& frame) {
   follow_epoch();
-  if (frame->number < gaps_.next()) return;
-  if (clock_.has_mapping() && cue_of(now, frame).latest < now) return;
+  if (frame->number < gaps_.next()) return std::nullopt;
+  // One that came in time is kept however late it is read: the host is then the cause of its gap.
+  if (clock_.has_mapping() && arrived > due_of(*frame) &&
+      now > due_of(*frame) + safe_lateness(now, *frame)) {
+    return std::nullopt;
+  }
   newest_held_[frame->epoch] = std::max(newest_held_[frame->epoch], frame->number);
-  const bool is_covered = covered_until(*frame).has_value();
+  const std::optional<FeedTime> covered = covered_until(*frame);
   FramePtr& held = ready_[frame->number];
   // Playing a later epoch's frame gives up all of the earlier one's, so a mere copy is not worth
   // it.
-  if (!held || (held->epoch < frame->epoch && !is_covered)) held = frame;
+  if (!held || (held->epoch < frame->epoch && !covered)) held = frame;
   if (clock_.has_mapping() && has_played() && !stalled()) note_time_to_spare(now, *frame);
+  return covered;
 }
 
 std::optional<FeedTime> Playout::covered_until(const Frame& frame) const {
@@ -130,12 +142,19 @@ void Playout::note_time_to_spare(LocalTime now, const Frame& frame) {
   least_spare_[0] = std::min(least_spare_[0], frame.deadline() - clock_.to_feed(now));
 }
 
-Duration Playout::most_lateness(LocalTime now, const Frame& frame) const {
-  // Lateness adds to the clock's error, so an edge whose clock is poor has less of it to spend.
+LocalTime Playout::due_of(const Frame& frame) const {
+  return clock_.to_local(frame.deadline() + shift_);
+}
+
+Duration Playout::safe_lateness(LocalTime now, const Frame& frame) const {
   const Duration deviation = clock_.estimated_error(now) / 3;
-  const Duration writing = kWriteTimePerByte * std::ssize(frame.bytes);
-  return std::max(std::min(kLatestWriteStart, kShareOfSkew - deviation) - writing,
-                  kNarrowestWindow);
+  return std::max(std::min(kMostSafeLateness, kShareOfSkew - deviation) - time_to_write(frame),
+                  kLeastSafeLateness);
+}
+
+bool Playout::awaits_next_frame() const {
+  return feed_.has_record() && !ready_.contains(gaps_.next()) &&
+         (std::holds_alternative<Playing>(state_) || gaps_.next() < feed_.beacon().next_frame);
 }
 
 std::optional<Duration> Playout::time_to_spare() const {
@@ -150,13 +169,21 @@ void Playout::advance(LocalTime now, bool in_contact) {
   if (std::holds_alternative<Waiting>(state_)) state_ = Starting{now};
   follow_epoch();
 
-  for (const TakenCue& taken : output_.recall_cues(shift_)) {
-    note_released(now, taken);
-    ready_.erase(ready_.begin(), ready_.upper_bound(taken.cue.frame->number));
-  }
   forget_revoked_source(now);
-  release_due(now);
-  output_.lend_cues(shift_, next_cues(now));
+  for (bool took = true; took;) {
+    std::vector<Cue> cues = next_cues(now);
+    next_wake_ = cues.empty() ? kNever : cues.front().due;
+    took = play(now, std::move(cues));
+  }
+  // Whatever is still here at its time was not to be played.
+  while (!ready_.empty() && clock_.has_mapping()) {
+    const Frame& first = *ready_.begin()->second;
+    if (now < due_of(first) && !is_superseded(first, last_released_.get())) {
+      next_wake_ = std::min(next_wake_, due_of(first));
+      break;
+    }
+    pass_over_first(now);
+  }
 
   // The beacon vouches that these frames are past, unless an earlier epoch's are still to play.
   const Beacon& beacon = feed_.beacon();
@@ -167,11 +194,6 @@ void Playout::advance(LocalTime now, bool in_contact) {
   }
   gaps_.advance(now);
   watch_for_stall(now);
-}
-
-Cue Playout::cue_of(LocalTime now, const FramePtr& frame) const {
-  const LocalTime due = clock_.to_local(frame->deadline() + shift_);
-  return {frame, due, due + most_lateness(now, *frame), shift_};
 }
 
 bool Playout::follows_late_keyframe(const Frame& frame) const {
@@ -193,33 +215,68 @@ void Playout::pass_over_other_names(const Frame& frame) {
   }
 }
 
-void Playout::release_due(LocalTime now) {
-  for (; !ready_.empty() && clock_.has_mapping(); ready_.erase(ready_.begin())) {
-    const FramePtr& frame = ready_.begin()->second;
-    if (is_superseded(*frame)) continue;
-    Cue cue = cue_of(now, frame);
-    if (now < cue.due) {
-      next_wake_ = cue.due;
-      return;
-    }
-    pass_over_other_names(*frame);
-    gaps_.skip_to(now, frame->number, why_missing(now), frame->epoch);
-    if (const auto cause = why_barred(now, *frame, cue.due)) {
-      gaps_.skip_to(now, frame->number + 1, *cause, frame->epoch);
-    } else {
-      if (follows_late_keyframe(*frame)) cue.latest = kLongAgo;
-      note_released(now, {cue, output_.output(cue)});
-    }
+std::vector<Cue> Playout::next_cues(LocalTime now) const {
+  std::vector<Cue> cues;
+  if (!clock_.has_mapping()) return cues;
+  const Frame* previous = last_released_.get();
+  bool is_previous_in_time = last_played_ == last_released_;
+  for (const auto& [number, frame] : ready_) {
+    if (is_superseded(*frame, previous)) continue;
+    const LocalTime due = due_of(*frame);
+    // Whether it is a repeat can only be told once its like has been released.
+    const bool may_repeat = std::ranges::any_of(cues, [&](const Cue& cue) {
+      return cue.frame->epoch != frame->epoch && cue.frame->digest == frame->digest;
+    });
+    if (due > now + kCueAhead || may_repeat) break;
+    if (why_barred(now, *frame, previous)) continue;
+
+    // To skip a frame spoils the picture until the next keyframe, so one that follows on has the
+    // whole window. After a gap the picture is spoiled already, and skew matters more.
+    const bool follows_on =
+        previous != nullptr && number == previous->number + 1 && is_previous_in_time;
+    const Duration window =
+        follows_on ? std::max(kLatestWriteStart - time_to_write(*frame), kLeastSafeLateness)
+                   : safe_lateness(now, *frame);
+    cues.push_back({frame, due, follows_late_keyframe(*frame) ? kLongAgo : due + window, shift_});
+    // What may follow another encoder's frame depends on whether that is in time.
+    if (frame->encoder != (last_played_ ? last_played_ : cues.front().frame)->encoder) break;
+    previous = frame.get();
+    is_previous_in_time = now <= cues.back().latest;
   }
+  return cues;
 }
 
-bool Playout::is_superseded(const Frame& frame) const {
+bool Playout::play(LocalTime now, std::vector<Cue> cues) {
+  const std::vector<TakenCue> all = output_.play(now, shift_, std::move(cues));
+  for (const TakenCue& taken : all) {
+    const Frame& frame = *taken.cue.frame;
+    while (!ready_.empty() && ready_.begin()->first < frame.number) pass_over_first(now);
+    ready_.erase(frame.number);
+    pass_over_other_names(frame);
+    gaps_.skip_to(now, frame.number, why_missing(now), frame.epoch);
+    note_released(now, taken);
+  }
+  return !all.empty();
+}
+
+void Playout::pass_over_first(LocalTime now) {
+  const FramePtr frame = std::move(ready_.extract(ready_.begin()).mapped());
+  if (is_superseded(*frame, last_released_.get())) return;
+  pass_over_other_names(*frame);
+  gaps_.skip_to(now, frame->number, why_missing(now), frame->epoch);
+  // If nothing bars it, the host played a later frame before this one was read.
+  const Cause cause = why_barred(now, *frame, last_released_.get()).value_or(kTooLate);
+  gaps_.skip_to(now, frame->number + 1, cause, frame->epoch);
+}
+
+bool Playout::is_superseded(const Frame& frame, const Frame* previous) const {
   if (frame.epoch == epoch_ && follows_former_source()) return false;
-  if (last_released_ && frame.epoch < last_released_->epoch) return true;
+  if (previous != nullptr && frame.epoch < previous->epoch) return true;
   if (frame.epoch == epoch_) return false;
   // Only the frame that would follow counts: a later one may be due sooner by a shortened latency.
-  const auto successor = std::ranges::find_if(
-      ready_, [&](const auto& entry) { return entry.second->epoch > frame.epoch; });
+  const auto successor =
+      std::find_if(ready_.upper_bound(frame.number), ready_.end(),
+                   [&](const auto& entry) { return entry.second->epoch > frame.epoch; });
   if (successor == ready_.end()) return false;
   const Frame& next = *successor->second;
   // That keyframe will be played however close it comes, so this frame makes way for it.
@@ -235,17 +292,19 @@ bool Playout::is_repeat(const Frame& frame) const {
   return false;
 }
 
-std::optional<Cause> Playout::why_barred(LocalTime now, const Frame& frame, LocalTime due) const {
+std::optional<Cause> Playout::why_barred(LocalTime now, const Frame& frame,
+                                         const Frame* previous) const {
   if (frame.traits.damaged) return kDamaged;
   if (is_repeat(frame)) return kSourceChanged;
-  if (last_released_ && frame.epoch != last_released_->epoch) {
-    if (!is_later_picture(frame, *last_released_) || awaits_keyframe(frame, *last_released_))
+  if (previous != nullptr && frame.epoch != previous->epoch) {
+    if (!is_later_picture(frame, *previous) || awaits_keyframe(frame, *previous))
       return kSourceChanged;
-  } else if (last_released_ && frame.deadline() <= last_released_->deadline()) {
+  } else if (previous != nullptr && frame.deadline() <= previous->deadline()) {
     return kShortened;
   }
   // Locking, or a step, can leave a frame overdue.
-  return clock_.locked(due) && clock_.locked(now) ? std::nullopt : std::optional(kUnlocked);
+  if (!clock_.locked(due_of(frame)) || !clock_.locked(now)) return kUnlocked;
+  return std::nullopt;
 }
 
 void Playout::note_released(LocalTime now, const TakenCue& taken) {
@@ -288,21 +347,6 @@ void Playout::note_played(LocalTime at, const FramePtr& frame) {
   ++frames_output_;
 }
 
-std::vector<Cue> Playout::next_cues(LocalTime now) const {
-  std::vector<Cue> cues;
-  if (!has_played() || !clock_.has_mapping()) return cues;
-  for (const auto& [number, frame] : ready_) {
-    const Frame& previous = cues.empty() ? *last_released_ : *cues.back().frame;
-    Cue cue = cue_of(now, frame);
-    const bool follows_on =
-        number == gaps_.next() + cues.size() && frame->epoch == previous.epoch &&
-        frame->deadline() > previous.deadline() && !follows_late_keyframe(*frame);
-    if (!follows_on || cue.due > now + kCueAhead || why_barred(now, *frame, cue.due)) break;
-    cues.push_back(std::move(cue));
-  }
-  return cues;
-}
-
 bool Playout::is_stalled_by(Cause cause) const {
   return stalled() && std::get<Stalled>(state_).cause == cause;
 }
@@ -341,10 +385,6 @@ bool Playout::is_dry(LocalTime now) {
   const LocalTime output_at = std::get<Playing>(state_).output_at;
   const LocalTime dry_at =
       output_at + std::min<Duration>(last_released_->traits.span, 500ms) + kDryAfter;
-  // An edge reads its port only when it wakes, and the next frame's last packet may be waiting.
-  const LocalTime expected_at =
-      output_at + last_released_->traits.span + most_lateness(now, *last_released_) / 2;
-  if (now < expected_at) next_wake_ = std::min(next_wake_, expected_at);
   if (now < dry_at) {
     next_wake_ = std::min(next_wake_, dry_at);
     return false;

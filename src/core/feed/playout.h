@@ -6,6 +6,10 @@
 // released all the same, for recordings, viewers and receivers that go by its stamp. So the rules
 // against repeats and disorder go by what was released, and the gaps and counts by what was in
 // time.
+//
+// There is one way to decide what leaves: next_cues() lists the coming frames, as if nothing more
+// were to arrive. The host plays that list until it is given another, and whatever the list passed
+// over is logged afterwards.
 
 #include <deque>
 #include <map>
@@ -31,15 +35,16 @@ class Playout {
   Playout(const Feed& feed, const FeedClock& clock, const FreezeWatch& freezes, EventSink& events,
           FrameOutput& output, Duration shift = {});
 
-  void add(LocalTime now, const FramePtr& frame);
+  /// The frame's last packet reached the host at `arrived`. If it is a later epoch's copy of one
+  /// that is waiting, returns the last deadline that the epoch now playing meets without a break.
+  std::optional<FeedTime> add(LocalTime now, LocalTime arrived, const FramePtr& frame);
   /// `in_contact`: some relay or source is being heard.
   void advance(LocalTime now, bool in_contact);
   [[nodiscard]] LocalTime next_wake() const { return next_wake_; }
+  /// Whether the next frame is on its way, and so may need playing as soon as it comes.
+  [[nodiscard]] bool awaits_next_frame() const;
 
   [[nodiscard]] const std::map<FrameNumber, FramePtr>& waiting() const { return ready_; }
-  /// If `frame` is a later epoch's copy of one that is waiting: the last deadline that the epoch
-  /// now playing meets without a break.
-  [[nodiscard]] std::optional<FeedTime> covered_until(const Frame& frame) const;
   [[nodiscard]] bool has_played() const { return last_released_ != nullptr; }
   [[nodiscard]] bool stalled() const { return std::holds_alternative<Stalled>(state_); }
   [[nodiscard]] Counters counters() const { return {frames_output_, gaps_.missed(), stalls_}; }
@@ -69,28 +74,32 @@ class Playout {
   [[nodiscard]] bool follows_former_source() const;
   /// Numbers and times only rise, but not from a revoked source's: no other will move above those.
   void forget_revoked_source(LocalTime now);
+  [[nodiscard]] std::optional<FeedTime> covered_until(const Frame& frame) const;
   void note_time_to_spare(LocalTime now, const Frame& frame);
-  /// How long after its deadline the write of `frame` may begin.
-  [[nodiscard]] Duration most_lateness(LocalTime now, const Frame& frame) const;
+  [[nodiscard]] LocalTime due_of(const Frame& frame) const;
+  /// How late `frame` may be, and yet not add too much to the clock's own error.
+  [[nodiscard]] Duration safe_lateness(LocalTime now, const Frame& frame) const;
   /// An earlier epoch's frames stand in for their successor's, but never follow or hold up one.
-  [[nodiscard]] bool is_superseded(const Frame& frame) const;
+  /// Here and below, `previous` is the frame that is released before it, if any.
+  [[nodiscard]] bool is_superseded(const Frame& frame, const Frame* previous) const;
   /// Whether an earlier epoch has just played the same bytes under another name.
   [[nodiscard]] bool is_repeat(const Frame& frame) const;
-  [[nodiscard]] Cue cue_of(LocalTime now, const FramePtr& frame) const;
   /// Whether decoders lack its encoder's first keyframe, which was released too late for them.
   [[nodiscard]] bool follows_late_keyframe(const Frame& frame) const;
   /// Whether `frame` opens another epoch with the very picture that comes after the last one.
   [[nodiscard]] bool is_next_picture(const Frame& frame) const;
   /// Passes over numbers that only name, in another epoch, pictures that are accounted for.
   void pass_over_other_names(const Frame& frame);
-  void release_due(LocalTime now);
-  /// Why `frame` may not be output next, if it may not.
+  /// Why `frame` may not be output, if it may not.
   [[nodiscard]] std::optional<Cause> why_barred(LocalTime now, const Frame& frame,
-                                                LocalTime due) const;
+                                                const Frame* previous) const;
+  [[nodiscard]] std::vector<Cue> next_cues(LocalTime now) const;
+  /// Returns whether the host took any frame, in which case it needs fresh cues.
+  bool play(LocalTime now, std::vector<Cue> cues);
+  /// Logs the first waiting frame, and those missing before it, as gaps.
+  void pass_over_first(LocalTime now);
   void note_released(LocalTime now, const TakenCue& taken);
   void note_played(LocalTime at, const FramePtr& frame);
-  /// The next frames, as far as they need no decision.
-  [[nodiscard]] std::vector<Cue> next_cues(LocalTime now) const;
 
   [[nodiscard]] Cause why_missing(LocalTime now) const;
   /// Nothing if the edge is merely starting.

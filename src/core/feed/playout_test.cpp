@@ -14,6 +14,8 @@ using testing::ElementsAre;
 constexpr FeedTime kStart = test::TestFeed::kStart;
 constexpr Duration kFrameTime = 20ms;
 
+using Name = std::pair<Epoch, FrameNumber>;
+
 class PlayoutTest : public testing::Test, public FrameOutput {
  protected:
   PlayoutTest() {
@@ -22,7 +24,7 @@ class PlayoutTest : public testing::Test, public FrameOutput {
     feed.open(now, test::TestFeed(7).record);
   }
 
-  bool output(const Cue& cue) override {
+  bool output(const Cue& cue) {
     const auto& [frame, due, latest, shift] = cue;
     released[shift].push_back(frame->number);
     if (now > latest) return false;
@@ -35,24 +37,33 @@ class PlayoutTest : public testing::Test, public FrameOutput {
   }
 
   [[nodiscard]] std::span<const Duration> shifts() const override { return output_shifts; }
-  void lend_cues(Duration /*shift*/, std::vector<Cue> next) override { cues = std::move(next); }
-  std::vector<TakenCue> recall_cues(Duration /*shift*/) override {
-    return std::exchange(played_on_cue, {});
+  std::vector<TakenCue> play(LocalTime time, Duration /*shift*/, std::vector<Cue> next) override {
+    if (!played_on_cue.empty()) return std::exchange(played_on_cue, {});
+    cues = std::move(next);
+    return play_due(time, cues, [this](const Cue& cue) { return output(cue); });
+  }
+  [[nodiscard]] std::vector<Name> cued() const {
+    std::vector<Name> names;
+    names.reserve(cues.size());
+    for (const Cue& cue : cues) names.emplace_back(cue.frame->epoch, cue.frame->number);
+    return names;
   }
   void play_on_cue(size_t index) {
     played_on_cue.push_back({cues.at(index), true});
     played.emplace_back(cues.at(index).frame->epoch, cues.at(index).frame->number);
   }
 
+  std::optional<FeedTime> add(const Frame& frame) {
+    return playouts.add(now, now - unread_for, std::make_shared<Frame>(frame));
+  }
   void add(FrameNumber number, Epoch epoch = 7, Duration latency = 200ms, bool damaged = false,
            std::optional<FrameNumber> picture = {}, FrameNumber behind = 0) {
-    playouts.add(
-        now, std::make_shared<Frame>(Frame{.epoch = epoch,
-                                           .number = number,
-                                           .capture = kStart + kFrameTime * (number + behind),
-                                           .latency = latency,
-                                           .traits = {.damaged = damaged, .span = kFrameTime},
-                                           .digest = digest_of(encode(picture.value_or(number)))}));
+    add({.epoch = epoch,
+         .number = number,
+         .capture = kStart + kFrameTime * (number + behind),
+         .latency = latency,
+         .traits = {.damaged = damaged, .span = kFrameTime},
+         .digest = digest_of(encode(picture.value_or(number)))});
   }
   void run_for(Duration span, bool in_contact = true) {
     for (const LocalTime end = now + span; now < end; now += 1ms) {
@@ -68,7 +79,6 @@ class PlayoutTest : public testing::Test, public FrameOutput {
     return messages;
   }
 
-  using Name = std::pair<Epoch, FrameNumber>;
   test::TestNetwork network;
   test::LinkHost host{network, "source", Role::kSource};
   LocalTime now = network.now;
@@ -85,6 +95,8 @@ class PlayoutTest : public testing::Test, public FrameOutput {
   std::vector<Duration> output_shifts;
   /// By shift, in time or not.
   std::map<Duration, std::vector<FrameNumber>> released;
+  /// How long the next frames have lain in the port.
+  Duration unread_for{};
   /// Of the last frame.
   Duration window{};
 };
@@ -134,14 +146,13 @@ TEST_F(PlayoutTest, AFrameThatWasReleasedLateIsNotReleasedAgainUnderANewEpochsNu
 TEST_F(PlayoutTest, AfterAnotherEncodersKeyframeWasLateDecodersWaitForTheNext) {
   add(0);
   for (FrameNumber number = 1; number < 5; ++number) {
-    playouts.add(now, std::make_shared<Frame>(
-                          Frame{.epoch = 8,
-                                .number = number,
-                                .capture = kStart + kFrameTime * number,
-                                .latency = 200ms,
-                                .traits = {.keyframe = number % 3 == 1, .span = kFrameTime},
-                                .encoder = EncoderId{8},
-                                .digest = digest_of(encode(number))}));
+    add({.epoch = 8,
+         .number = number,
+         .capture = kStart + kFrameTime * number,
+         .latency = 200ms,
+         .traits = {.keyframe = number % 3 == 1, .span = kFrameTime},
+         .encoder = EncoderId{8},
+         .digest = digest_of(encode(number))});
   }
   run_for(205ms);
   now += 30ms;
@@ -177,33 +188,58 @@ TEST_F(PlayoutTest, FramesThatTheHostPlayedOnCueAreNeitherRepeatedNorLoggedAsGap
   EXPECT_EQ(playout.counters().output, 5);
 }
 
-TEST_F(PlayoutTest, CuesEndAtAHoleDamageANewEpochOrAShorterLatency) {
-  for (FrameNumber number = 0; number < 4; ++number) add(number);
-  add(5);
-  run_for(195ms);
-  EXPECT_THAT(cues, testing::IsEmpty());
-  run_for(10ms);
-  EXPECT_EQ(cues.size(), 3);
-  add(4, 7, 150ms);
-  run_for(1ms);
-  EXPECT_EQ(cues.size(), 3);
-  add(3, 8, 200ms, false, 103);
-  run_for(1ms);
-  EXPECT_EQ(cues.size(), 2);
-  run_for(60ms);
-  for (FrameNumber number = 4; number < 8; ++number) add(number, 8, 200ms, number == 6);
-  run_for(1ms);
-  EXPECT_EQ(cues.size(), 2);
+TEST_F(PlayoutTest, CuesPassOverHolesDamageAndOvertakenFramesWhichAreLoggedAfterwards) {
+  for (const FrameNumber number : {0, 1, 3, 4, 6}) add(number, 7, 200ms, number == 4);
+  add(5, 7, 150ms);
+  run_for(205ms);
+  EXPECT_THAT(cued(), ElementsAre(Name{7, 1}, Name{7, 3}, Name{7, 6}));
+  for (const size_t index : {0, 1, 2}) play_on_cue(index);
+  now += 55ms;
+  run_for(100ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{7, 3}, Name{7, 6}));
+  EXPECT_THAT(told("gap"), ElementsAre("skipped frames 2 to 2: not received in time",
+                                       "skipped frames 4 to 4: damaged before the source",
+                                       "skipped frames 5 to 5: the latency was shortened"));
 }
 
-TEST_F(PlayoutTest, CuesRunOnPastACopyAndEndWhereTheEpochChanges) {
-  for (FrameNumber number = 0; number < 4; ++number) add(number);
+TEST_F(PlayoutTest, CuesRunOnPastACopyAndIntoTheNextEpochButNeverBack) {
+  for (const FrameNumber number : {0, 1, 2, 3, 5}) add(number);
   run_for(205ms);
-  add(3, 8);
-  add(4, 8);
+  for (const FrameNumber number : {3, 4, 6}) add(number, 8);
   run_for(1ms);
-  ASSERT_EQ(cues.size(), 3);
-  EXPECT_EQ(cues.back().frame->epoch, 7);
+  EXPECT_THAT(cued(), ElementsAre(Name{7, 1}, Name{7, 2}, Name{7, 3}, Name{8, 4}, Name{8, 6}));
+}
+
+TEST_F(PlayoutTest, CuesEndBeforeAPictureThatIsCuedUnderAnotherName) {
+  for (FrameNumber number = 0; number < 2; ++number) add(number);
+  for (FrameNumber number = 2; number < 4; ++number) add(number, 8, 200ms, false, number - 1);
+  run_for(205ms);
+  EXPECT_THAT(cued(), ElementsAre(Name{7, 1}));
+}
+
+TEST_F(PlayoutTest, AFrameThatIsReadLateIsBlamedOnTheHostOnlyIfItCameInTime) {
+  add(0);
+  run_for(205ms);
+  now += 45ms;
+  unread_for = 31ms;
+  add(1);
+  unread_for = 1ms;
+  add(2);
+  add(3);
+  run_for(20ms);
+  EXPECT_THAT(told("gap"), ElementsAre("skipped frames 1 to 1: this host woke too late",
+                                       "skipped frames 2 to 2: not received in time"));
+  EXPECT_THAT(released[0s], ElementsAre(0, 1, 3));
+}
+
+TEST_F(PlayoutTest, AnEdgeListensWhileItLacksTheNextFrame) {
+  for (const FrameNumber number : {0, 1, 3}) add(number);
+  run_for(205ms);
+  EXPECT_FALSE(playouts.awaits_next_frame());
+  run_for(20ms);
+  EXPECT_TRUE(playouts.awaits_next_frame());
+  add(2);
+  EXPECT_FALSE(playouts.awaits_next_frame());
 }
 
 TEST_F(PlayoutTest, ANumberThatWasPlayedOnCueIsNotPlayedForANewerEpoch) {
@@ -228,7 +264,7 @@ TEST_F(PlayoutTest, AFrameMakesWayForAnotherEncodersKeyframeOfTheSameMoment) {
                  .traits = {.keyframe = true, .span = kFrameTime},
                  .encoder = EncoderId{8}};
   feed.open(now, test::TestFeed(8).record);
-  playouts.add(now, std::make_shared<Frame>(keyframe));
+  add(keyframe);
   run_for(260ms);
   EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{8, 3}));
   EXPECT_THAT(told("gap"), ElementsAre(testing::StartsWith("skipped frames 2 to 2:")));
@@ -236,12 +272,12 @@ TEST_F(PlayoutTest, AFrameMakesWayForAnotherEncodersKeyframeOfTheSameMoment) {
 
 TEST_F(PlayoutTest, ATakeoverInsideAnEncodersBurstIsNoGap) {
   const auto add_in_burst = [&](Epoch epoch, FrameNumber number, Duration offset) {
-    playouts.add(now, std::make_shared<Frame>(Frame{.epoch = epoch,
-                                                    .number = number,
-                                                    .capture = kStart + 1ms * number + offset,
-                                                    .latency = 200ms,
-                                                    .traits = {.span = 1ms},
-                                                    .digest = digest_of(encode(number))}));
+    add({.epoch = epoch,
+         .number = number,
+         .capture = kStart + 1ms * number + offset,
+         .latency = 200ms,
+         .traits = {.span = 1ms},
+         .digest = digest_of(encode(number))});
   };
   for (FrameNumber number = 0; number < 5; ++number) add_in_burst(7, number, 0ms);
   feed.open(now, test::TestFeed(8).record);
@@ -254,14 +290,13 @@ TEST_F(PlayoutTest, ATakeoverInsideAnEncodersBurstIsNoGap) {
 TEST_F(PlayoutTest, OnlyMissingPicturesAreAGapWhereAnotherEpochNumbersThemHigher) {
   const std::vector<Bytes> pictures = ts::TestStream().frames(12);
   const auto add_picture = [&](Epoch epoch, FrameNumber number, size_t picture) {
-    playouts.add(
-        now, std::make_shared<Frame>(Frame{.epoch = epoch,
-                                           .number = number,
-                                           .capture = kStart + kFrameTime * picture + 1ms * epoch,
-                                           .latency = 200ms,
-                                           .traits = {.span = kFrameTime},
-                                           .bytes = pictures[picture],
-                                           .digest = digest_of(pictures[picture])}));
+    add({.epoch = epoch,
+         .number = number,
+         .capture = kStart + kFrameTime * picture + 1ms * epoch,
+         .latency = 200ms,
+         .traits = {.span = kFrameTime},
+         .bytes = pictures[picture],
+         .digest = digest_of(pictures[picture])});
   };
   for (const size_t picture : {0, 1, 2}) add_picture(7, picture, picture);
   run_for(250ms);
@@ -318,13 +353,13 @@ TEST_F(PlayoutTest, OnlyAnUnbrokenRunCoversForALaterEpoch) {
   for (FrameNumber number = 0; number < 6; ++number) add(number, 7, 200ms, number == 4);
   run_for(205ms);
   Frame copy = *playout.waiting().at(1);
-  EXPECT_EQ(playout.covered_until(copy), std::nullopt);
+  EXPECT_EQ(add(copy), std::nullopt);
   copy.epoch = 8;
-  EXPECT_EQ(playout.covered_until(copy), playout.waiting().at(3)->deadline());
+  EXPECT_EQ(add(copy), playout.waiting().at(3)->deadline());
   add(3, 8, 200ms, false, 103);
-  EXPECT_EQ(playout.covered_until(copy), playout.waiting().at(2)->deadline());
+  EXPECT_EQ(add(copy), playout.waiting().at(2)->deadline());
   copy.digest = digest_of(encode(101));
-  EXPECT_EQ(playout.covered_until(copy), std::nullopt);
+  EXPECT_EQ(add(copy), std::nullopt);
 }
 
 TEST_F(PlayoutTest, AnEarlierEpochsLaterPictureHoldsUpNothing) {
@@ -429,21 +464,25 @@ TEST_F(PlayoutTest, ANewEpochsFrameThatComesAfterItsGapIsNotLoggedAgain) {
                                        "skipped frames 3 to 3: damaged before the source"));
 }
 
-TEST_F(PlayoutTest, APoorClockLeavesLessRoomForLateness) {
+TEST_F(PlayoutTest, APoorClockLeavesLessRoomForLatenessUnlessSkippingWouldBreakARun) {
   add(0);
-  run_for(205ms);
+  add(1);
+  run_for(225ms);
   EXPECT_EQ(window, 7500us);
   // In a holdover the clock's estimated error grows.
   clock.set_leading(now, false);
-  FrameNumber number = 1;
+  FrameNumber number = 2;
   for (; clock.estimated_error(now) < 4800us; now += kFrameTime) ++number;
   // Leading for an instant counts as a check, without which the clock would not be locked.
   clock.set_leading(now, true);
   clock.set_leading(now, false);
   add(number);
   run_for(20ms);
-  EXPECT_EQ(played.size(), 2);
+  EXPECT_EQ(played.size(), 3);
   EXPECT_NEAR(to_ms(window), 8.35 - (4.8 / 3), 0.01);
+  add(number + 1);
+  run_for(20ms);
+  EXPECT_EQ(window, 7500us);
 }
 
 TEST_F(PlayoutTest, AFrameThatLockingLeftOverdueIsNotBlamedOnTheHost) {
@@ -479,9 +518,7 @@ TEST_F(PlayoutTest, AStallForDamageBeforeTheSourceIsNotBlamedOnTheNetwork) {
 
 TEST_F(PlayoutTest, NoEpochOrNumberOfARevokedSourceKeepsAnEdgeDark) {
   for (const FrameNumber number : {0, 5000}) {
-    playouts.add(
-        now, std::make_shared<Frame>(Frame{
-                 .epoch = 7, .number = number, .capture = clock.to_feed(now), .latency = 10ms}));
+    add({.epoch = 7, .number = number, .capture = clock.to_feed(now), .latency = 10ms});
     run_for(20ms);
   }
   host.links.revoke(now, host.id(), test::kTestDate);

@@ -12,9 +12,9 @@ Playouts::Playouts(const Feed& feed, const FeedClock& clock, const FreezeWatch& 
       output_(output),
       at_deadline_(feed, clock, freezes, events, output) {}
 
-void Playouts::add(LocalTime now, const FramePtr& frame) {
-  at_deadline_.add(now, frame);
-  for (auto& [shift, playout] : shifted_) playout.add(now, frame);
+std::optional<FeedTime> Playouts::add(LocalTime now, LocalTime arrived, const FramePtr& frame) {
+  for (auto& [shift, playout] : shifted_) playout.add(now, arrived, frame);
+  return at_deadline_.add(now, arrived, frame);
 }
 
 void Playouts::advance(LocalTime now, bool in_contact) {
@@ -35,7 +35,7 @@ void Playouts::follow_shifts(LocalTime now) {
     const auto [entry, is_new] =
         shifted_.try_emplace(shift, feed_, clock_, freezes_, unheard_, output_, shift);
     if (!is_new) continue;
-    for (const auto& [number, frame] : at_deadline_.waiting()) entry->second.add(now, frame);
+    for (const auto& [number, frame] : at_deadline_.waiting()) entry->second.add(now, now, frame);
   }
 }
 
@@ -43,6 +43,12 @@ LocalTime Playouts::next_wake() const {
   LocalTime next = at_deadline_.next_wake();
   for (const auto& [shift, playout] : shifted_) next = std::min(next, playout.next_wake());
   return next;
+}
+
+bool Playouts::awaits_next_frame() const {
+  return at_deadline_.awaits_next_frame() || std::ranges::any_of(shifted_, [](const auto& entry) {
+           return entry.second.awaits_next_frame();
+         });
 }
 
 }  // namespace lockstep

@@ -17,9 +17,10 @@ class Playouts {
            FrameOutput& output);
 
   // As in Playout.
-  void add(LocalTime now, const FramePtr& frame);
+  std::optional<FeedTime> add(LocalTime now, LocalTime arrived, const FramePtr& frame);
   void advance(LocalTime now, bool in_contact);
   [[nodiscard]] LocalTime next_wake() const;
+  [[nodiscard]] bool awaits_next_frame() const;
 
   [[nodiscard]] const Playout& at_deadline() const { return at_deadline_; }
 

@@ -62,13 +62,8 @@ class Node::State final : FrameListener, RoutedListener, EventSink, FrameOutput 
   void handle_from_node(LocalTime now, const Sender& sender, ByteView message) override;
   void handle_from_source(LocalTime now, ByteView message) override;
   void report(Event event) override;
-  bool output(const Cue& cue) override;
+  std::vector<TakenCue> play(LocalTime now, Duration shift, std::vector<Cue> cues) override;
   [[nodiscard]] std::span<const Duration> shifts() const override { return output_->shifts(); }
-  void lend_cues(Duration shift, std::vector<Cue> cues) override {
-    output_->lend_cues(shift, std::move(cues));
-  }
-  std::vector<TakenCue> recall_cues(Duration shift) override;
-  void observe_output(const TakenCue& taken);
 
   void handle_tree_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                            ByteView message);
@@ -105,6 +100,8 @@ class Node::State final : FrameListener, RoutedListener, EventSink, FrameOutput 
   MessageBudget budget_;
   Troubles troubles_;
 
+  /// When the newest message reached the port. A frame was whole by then.
+  LocalTime last_arrival_ = kLongAgo;
   LocalTime next_tick_;
   LocalTime next_slow_tick_;
   LocalTime drained_at_ = kNever;
@@ -160,21 +157,13 @@ void Node::State::report(Event event) {
   host_.report(std::move(event));
 }
 
-bool Node::State::output(const Cue& cue) {
-  const bool in_time = output_->output(cue);
-  observe_output({cue, in_time});
-  return in_time;
-}
-
-std::vector<TakenCue> Node::State::recall_cues(Duration shift) {
-  std::vector<TakenCue> all = output_->recall_cues(shift);
-  for (const TakenCue& taken : all) observe_output(taken);
+std::vector<TakenCue> Node::State::play(LocalTime now, Duration shift, std::vector<Cue> cues) {
+  std::vector<TakenCue> all = output_->play(now, shift, std::move(cues));
+  for (const TakenCue& taken : all) {
+    if (!taken.in_time || shift != 0s) continue;
+    for (const auto& [channel, service] : services_) service->observe_frame(*taken.cue.frame);
+  }
   return all;
-}
-
-void Node::State::observe_output(const TakenCue& taken) {
-  if (!taken.in_time || taken.cue.shift != 0s) return;
-  for (const auto& [channel, service] : services_) service->observe_frame(*taken.cue.frame);
 }
 
 void Node::State::peer_up(LocalTime now, const Peer& peer) {
@@ -202,6 +191,7 @@ bool Node::State::may_feed(LocalTime now, const Peer& peer) const {
 void Node::State::handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                                  ByteView message) {
   if (!budget_.allow(arrived, from, message[0])) return;
+  last_arrival_ = arrived;
   const Channel channel = channel_of(message[0]);
   if (static_cast<FeedMessage>(message[0]) == FeedMessage::kOrder) {
     if (!may_feed(now, from)) return;
@@ -286,9 +276,9 @@ void Node::State::handle_from_source(LocalTime now, ByteView message) {
 
 void Node::State::frame_verified(LocalTime now, const FramePtr& frame) {
   if (playouts_) {
-    playouts_->add(now, frame);
     // When a split heals, the winner would send again all that the loser has sent.
-    if (const auto until = playouts_->at_deadline().covered_until(*frame)) puller_.skip_to(*until);
+    if (const auto covered_until = playouts_->add(now, last_arrival_, frame))
+      puller_.skip_to(*covered_until);
   }
   if (source_) source_->handle_frame(frame);
 }
@@ -394,8 +384,9 @@ LocalTime Node::next_wake() const {
 }
 
 Duration Node::patience() const {
-  // Batches pay most where each packet goes to many children. An edge's own tick bounds its wait.
-  if (state_->playouts_) return 2 * kTick;
+  // Batches pay most where each packet goes to many children. An edge's own tick bounds its wait,
+  // unless the packet may be the last of a frame that is due.
+  if (state_->playouts_) return state_->playouts_->awaits_next_frame() ? 1ms : 2 * kTick;
   return std::max<Duration>(state_->fanout_.patience(), 1ms);
 }
 
