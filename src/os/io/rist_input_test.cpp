@@ -22,6 +22,7 @@ class FromRistsender : public testing::TestWithParam<Pairing> {};
 INSTANTIATE_TEST_SUITE_P(Peers, FromRistsender,
                          testing::Values(Pairing{"WeListen"}, Pairing{"WeCall", false},
                                          Pairing{"Secret", true, "secret=horse", "-s horse -e 256"},
+                                         Pairing{"WeCallWithASecret", false, "secret=horse", "-s horse -e 128"},
                                          Pairing{"Simple", true, "profile=simple", "-p 0"}),
                          [](const auto& pairing) { return pairing.param.name; });
 
@@ -75,6 +76,34 @@ TEST(RistInput, NamesASenderWithAnotherSecretOrNoneAndTakesNothingFromIt) {
     })) << options;
     EXPECT_THAT(input.cuts, testing::IsEmpty());
     EXPECT_EQ(input.events.count("horse"), 0);
+  }
+}
+
+// librist's listener does not answer a caller that it cannot read, so a sender that starts unasked
+// is passed off as the one that we call. With no secret on our side that is enough.
+TEST(RistInput, ACallerWithASecretTakesNothingThatIsNotEncrypted) {
+  for (const std::string secret : {"", "secret=horse"}) {
+    const UdpSocket called(Address::v4(INADDR_LOOPBACK, 0));
+    TestInput input(fmt::format("rist://{}?buffer=50&{}", called.address().to_string(), secret));
+    TestSocket middle;
+    const std::string udp = "udp://127.0.0.1:" + free_port();
+    const Command sender(fmt::format("exec ristsender -v -1 -f 1 -i {} -o rist://{} 2> /dev/null",
+                                     udp, middle.address()));
+    TestOutputs encoder({udp});
+    SocketAddress caller;
+    socklen_t size = sizeof(sockaddr_in6);
+    ASSERT_TRUE(input.run_until(
+        [&] { return recvfrom(called.descriptor(), nullptr, 0, 0, caller.get(), &size) == 0; }));
+    ts::TestStream stream;
+    size_t passed = 0;
+    EXPECT_TRUE(input.run_until([&] {
+      encoder.play({stream.next_frame()}, 15ms);
+      for (const std::vector<Bytes>& all = middle.received(); passed < all.size(); ++passed) {
+        sendto(called.descriptor(), all[passed].data(), all[passed].size(), 0, caller.get(), size);
+      }
+      return !input.cuts.empty() || (input.events.count("no secret") > 0 && passed > 200);
+    }));
+    EXPECT_EQ(input.cuts.empty(), !secret.empty());
   }
 }
 

@@ -1,11 +1,15 @@
 #include "os/io/rist_link.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/filter.h>
 #include <linux/sock_diag.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <filesystem>
+#include <functional>
+#include <map>
 #include <utility>
 
 #include "os/io/multicast.h"
@@ -40,19 +44,32 @@ rist_peer_config peer_config(const StreamUrl& url, const Address& address) {
   return config;
 }
 
-/// librist does not hand out its socket.
-int find_udp_socket(const Address& bound_to) {
+/// The descriptors of this process's blocking UDP sockets, by inode.
+std::map<ino_t, int> blocking_udp_sockets() {
+  std::map<ino_t, int> found;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
     const int descriptor = std::stoi(entry.path().filename());
     int protocol = 0;
     socklen_t size = sizeof protocol;
     getsockopt(descriptor, SOL_SOCKET, SO_PROTOCOL, &protocol, &size);
-    SocketAddress name;
-    size = sizeof(sockaddr_in6);
-    if (protocol != IPPROTO_UDP || getsockname(descriptor, name.get(), &size) != 0) continue;
-    if (name.address() == bound_to) return descriptor;
+    struct stat about{};
+    if (protocol == IPPROTO_UDP && (fcntl(descriptor, F_GETFL) & O_NONBLOCK) == 0 &&
+        fstat(descriptor, &about) == 0) {
+      found[about.st_ino] = descriptor;
+    }
   }
-  throw std::runtime_error("cannot find librist's socket");
+  return found;
+}
+
+/// librist does not hand out its socket, so this finds the one that `open` adds to the process.
+/// Our own do not block.
+int socket_opened_by(const std::function<void()>& open) {
+  const std::map<ino_t, int> before = blocking_udp_sockets();
+  open();
+  std::map<ino_t, int> added = blocking_udp_sockets();
+  std::erase_if(added, [&before](const auto& socket) { return before.contains(socket.first); });
+  if (added.size() != 1) throw std::runtime_error("cannot tell which socket is librist's");
+  return added.begin()->second;
 }
 
 /// librist 0.2.7 takes a feed that is not encrypted although it has a secret, so the kernel must
@@ -107,11 +124,16 @@ RistLink::RistLink(const StreamUrl& url, Role role)
     const UdpSocket trial(address);
   }
   const rist_peer_config config = peer_config(url, address);
-  rist_peer* peer = nullptr;
-  check(rist_peer_create(context, &peer, &config),
-        (url.listener ? "cannot listen on " : "cannot call ") + address.to_string());
-  if (url.listener && !url.passphrase.empty()) {
-    guarded_socket_ = find_udp_socket(address);
+  const auto add_peer = [&] {
+    rist_peer* peer = nullptr;
+    check(rist_peer_create(context, &peer, &config),
+          (url.listener ? "cannot listen on " : "cannot call ") + address.to_string());
+  };
+  static std::mutex one_at_a_time;
+  if (const std::lock_guard lock(one_at_a_time); url.passphrase.empty()) {
+    add_peer();
+  } else {
+    guarded_socket_ = socket_opened_by(add_peer);
     refuse_clear_packets(*guarded_socket_);
   }
   check(rist_start(context), "cannot start librist");
