@@ -35,6 +35,28 @@ The price is in late and repeated datagrams on raw UDP. On `bear-hevc`, sent eve
 pictures rose from 48 to 70 and from 12 to 29. On the other streams they rose from 0 to 3 in 500, to 0 to 11. Frames that lack
 some audio now pass on purpose: after 1 to 36% of single losses, where it was 0 to 14%.
 
+## A splice that the counter hides
+
+A file that is cut anywhere and looped by its sender joins one picture's head to another's tail. One time in 16 the counter fits,
+and the result ends in stuffing like any picture: 4 of 100 generated cuts passed, and all 100 where the sender writes the counters
+anew. The seam shows only in the next picture's stamp.
+
+| rule at a seam | fault |
+| --- | --- |
+| always skip the last picture | every clean restart and loop loses a frame |
+| skip it if the counter runs on, and no keyframe follows | so does a stream whose stamps alone jump, which some remuxers send |
+| wait for the next packet of another PID | holds up to 100 ms of feed back from repair |
+| **the same as the second, given a sign that the bytes broke** | see below |
+
+Only the last was built. The signs are a jump in another PID's counter within the frame, or a picture that has opened the stream
+before: for that one we know whether a tail came first. Now 0 of 100 pass in both tests, no loop of whole pictures loses one in 120
+tries, and `input-bench 200` gives the same figures as before on five samples. It is still blind at the first seam of a stream that
+was joined under way, if the counter fits and no other PID has a packet between the splice and the next picture.
+
+We looked again for signs of 16 packets lost inside one picture on raw UDP. The length, the PCR at a constant rate and the other
+counters are all in use. The stamps are unchanged by such a loss, and a pause in the arrivals looks like any stall of the sender. What
+shows it later, such as the next packet of audio, comes after the frame has been signed.
+
 ## What we gave up
 
 - One whole picture in 184 ends without stuffing. At a stop or a restart it is skipped, on every round if it ends a looped file.

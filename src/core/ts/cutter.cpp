@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/ts/keyframe_finder.h"
+
 namespace lockstep::ts {
 namespace {
 
@@ -52,7 +54,7 @@ Cutter::Verdict Cutter::add(LocalTime arrived, const Packet& packet) {
   }
 
   if (packet.starts_unit()) read_picture_start(arrived, packet, verdict);
-  const PictureCheck::Place place = pictures_.add(packet);
+  const PictureCheck::Place place = pictures_.add(packet, may_start_keyframe(codec_, packet));
   if (place != PictureCheck::Place::kNowhere) {
     verdict.after_lost_start = place == PictureCheck::Place::kAfterLostStart;
     verdict.video = true;
@@ -93,7 +95,7 @@ void Cutter::choose_video(Pid pid, bool has_ended) {
   if (std::exchange(video_pid_, pid) == pid) return;
   dts_series_ = {};
   video_arrived_ = kLongAgo;
-  pictures_.change_video(has_ended);
+  pictures_.change_video(pid, has_ended);
 }
 
 // Until the PMT comes, and for codecs that it does not name, the PES header shows what is video.

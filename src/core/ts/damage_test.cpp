@@ -437,17 +437,6 @@ TEST_F(Damage, ALoopPassesOnlyWholePicturesWhereverTheFileWasCut) {
   }
 }
 
-/// Whether the video runs from the end of `file` into a picture's middle with no jump of the
-/// counter.
-bool counter_hides_seam(ByteView file) {
-  std::vector<Packet> video;
-  for_each_packet(file, [&video](const Packet& packet) {
-    if (packet.pid() == TestStreamShape{}.video_pid) video.push_back(packet);
-  });
-  return !video.front().starts_unit() &&
-         video.front().counter() == (video.back().counter() + 1) % 16;
-}
-
 TEST_F(Damage, ALoopThatTheSenderMakesUnannouncedIsASeamToo) {
   std::set<std::string> pictures;
   for (const Bytes& frame : frames_) pictures.insert(picture_of(frame));
@@ -467,11 +456,91 @@ TEST_F(Damage, ALoopThatTheSenderMakesUnannouncedIsASeamToo) {
       // A picture whose start is lost gets a frame that opens with a null packet.
       bytes += cut.bytes.size() - (Packet(cut.bytes).pid() == kNullPid ? kPacketBytes : 0);
       const std::string picture = picture_of(cut.bytes);
-      if (picture.empty() || (!cut.traits.damaged && counter_hides_seam(file))) continue;
+      if (picture.empty()) continue;
       EXPECT_NE(cut.traits.damaged, pictures.contains(picture)) << attempt;
     }
     EXPECT_EQ(bytes, 3 * file.size()) << attempt;
   }
+}
+
+/// Where each packet of the video lies that starts a picture, or that does not.
+std::vector<size_t> video_packets(ByteView stream, bool starts) {
+  std::vector<size_t> places;
+  for (size_t at = 0; at < stream.size(); at += kPacketBytes) {
+    const Packet packet(stream.subspan(at));
+    if (packet.pid() == TestStreamShape{}.video_pid && packet.starts_unit() == starts)
+      places.push_back(at);
+  }
+  return places;
+}
+
+TEST_F(Damage, ALoopInMidPictureIsFoundEvenIfEveryCounterIsMadeToFit) {
+  std::set<std::string> pictures;
+  for (const Bytes& frame : frames_) pictures.insert(picture_of(frame));
+  const Bytes stream = joined(frames_);
+  const std::vector<size_t> middles = video_packets(stream, false);
+  Random random(6);
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    const size_t third = middles.size() / 3;
+    const size_t from = middles[random.below(third)];
+    const ByteView file =
+        ByteView(stream).subspan(from, middles[(2 * third) + random.below(third)] - from);
+    frames_.assign(3, Bytes(file.begin(), file.end()));
+    std::map<Pid, unsigned> counters;
+    recount([&counters](const Packet& packet) { return counters[packet.pid()]++; });
+    TestFramer test;
+    test.framer.handle_restart(test.now, {.may_hide_loss = attempt % 2 == 0});
+    test.send(joined(frames_));
+    test.finish();
+    for (const FrameRecord::Cut& cut : test.cuts) {
+      const std::string picture = picture_of(cut.bytes);
+      if (picture.empty()) continue;
+      EXPECT_NE(cut.traits.damaged, pictures.contains(picture)) << attempt;
+    }
+  }
+}
+
+TEST_F(Damage, ALoopOfWholePicturesCostsNoneWhateverTheCountersDo) {
+  const std::vector<Bytes> all = frames_;
+  for (std::ptrdiff_t first = 0; first < 60; ++first) {
+    for (const bool made_to_fit : {false, true}) {
+      frames_.clear();
+      for (int loop = 0; loop < 3; ++loop)
+        frames_.insert(frames_.end(), all.begin() + first, all.end());
+      std::map<Pid, unsigned> counters;
+      if (made_to_fit)
+        recount([&counters](const Packet& packet) { return counters[packet.pid()]++; });
+      TestFramer test;
+      test.framer.handle_restart(test.now);
+      test.play(frames_);
+      test.finish();
+      EXPECT_THAT(test.having(kDamaged), IsEmpty()) << first;
+    }
+  }
+}
+
+TEST_F(Damage, ASwitchToAnotherEncoderInMidPictureShowsInTheOtherCounters) {
+  const Bytes other = joined(TestStream({.first_dts = 99 * kTicksPerSecond, .seed = 2}).frames(30));
+  const std::vector<size_t> starts = video_packets(other, true);
+  for (size_t kept = 1; kept <= 16; ++kept) {
+    TestFramer test;
+    test.framer.handle_restart(test.now, {.may_hide_loss = false});
+    test.play({frames_.begin(), frames_.begin() + 50});
+    test.send(ByteView(frames_[50]).first(kept * kPacketBytes));
+    test.send(ByteView(other).subspan(starts[10] + (5 * kPacketBytes)));
+    EXPECT_THAT(test.having(kDamaged), ElementsAre(50)) << kept;
+  }
+}
+
+TEST_F(Damage, StampsThatJumpUnannouncedInMidGroupCostNothing) {
+  TestStream stream;
+  frames_ = stream.frames(50);
+  for (const Ticks first_dts : {5000 * kTicksPerSecond, kTicksPerSecond}) {
+    stream.shape.first_dts = first_dts;
+    std::ranges::move(stream.frames(25), std::back_inserter(frames_));
+  }
+  EXPECT_THAT(damaged(), IsEmpty());
+  EXPECT_THAT(test_.having(kDiscontinuity), ElementsAre(50, 75));
 }
 
 TEST_F(Damage, ARestartIsASeamWithOrWithoutWarning) {

@@ -188,9 +188,8 @@ class Framer::State {
     if (!verdict.starts_frame || !(verdict.video || cutter_.lacks_video())) {
       return lead_in_->is_tail();
     }
-    ts::KeyframeFinder finder(cutter_.codec().value_or(ts::VideoCodec::kOther), true);
-    finder.add(packet);
-    if (!finder.keyframe()) lead_in_->note_plain_picture();
+    const ts::VideoCodec codec = cutter_.codec().value_or(ts::VideoCodec::kOther);
+    if (verdict.video && !may_start_keyframe(codec, packet)) lead_in_->note_plain_picture();
     if (frame_ && lead_in_->is_tail()) frame_->damage = kJoinedLate;
     lead_in_.reset();
     return false;

@@ -71,4 +71,11 @@ void KeyframeFinder::reach_picture(bool resets_decoder, bool is_intra) {
   verdict_ = resets_decoder || (has_sequence_header_ && is_intra) || is_intra_refresh_;
 }
 
+bool may_start_keyframe(VideoCodec codec, const Packet& packet) {
+  if (!packet.starts_unit()) return false;
+  KeyframeFinder finder(codec, true);
+  finder.add(packet);
+  return finder.keyframe();
+}
+
 }  // namespace lockstep::ts

@@ -43,4 +43,7 @@ class KeyframeFinder {
   bool lacks_headers_ = false;
 };
 
+/// As far as that one packet shows.
+bool may_start_keyframe(VideoCodec codec, const Packet& packet);
+
 }  // namespace lockstep::ts

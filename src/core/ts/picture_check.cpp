@@ -20,6 +20,8 @@ constexpr Duration kSkipMemory = 10min;
 /// Three classes to each doubling.
 long size_class(Duration step) { return std::lround(3 * std::log2(to_seconds(step))); }
 
+size_t hash_of(ByteView bytes) { return std::hash<std::string_view>{}(text_of(bytes)); }
+
 }  // namespace
 
 void PictureCheck::note_arrival(LocalTime arrived) {
@@ -27,13 +29,16 @@ void PictureCheck::note_arrival(LocalTime arrived) {
   arrived_ = arrived;
 }
 
-PictureCheck::Place PictureCheck::add(const Packet& packet) {
+PictureCheck::Place PictureCheck::add(const Packet& packet, bool keyframe) {
   const Counter::Step step = counter_.add(packet);
   if (!packet.has_payload() || step == Counter::Step::kDuplicate) return Place::kNowhere;
 
   const Place place = cross(judge_step(step), packet);
   const Duration silence = std::exchange(silence_, {});
   if (packet.starts_unit()) {
+    const bool counts_on = step == Counter::Step::kNext;
+    if (opening_ && open_.ends_at_seam) cross_seam(packet, counts_on, keyframe);
+    if (!opening_) opening_ = {hash_of(packet.payload()), counts_on};
     begin_picture(packet);
   } else if (silence > open_.silence) {
     open_.silence = silence;
@@ -47,12 +52,11 @@ PictureCheck::Place PictureCheck::add(const Packet& packet) {
 // A muxer or a tuner may drop one table. When a piece of audio, or two PIDs' packets, are missing
 // from the middle of a picture, it is datagrams that were lost, and those held video too.
 void PictureCheck::add_other(const Packet& packet, bool is_of_program) {
-  if (!may_hide_loss_) return;
   Counter& counter = other_counters_[packet.pid()];
   if (counter.add(packet) != Counter::Step::kJump || !counter.is_believed()) return;
   const bool is_second = open_.jumped_pid.value_or(packet.pid()) != packet.pid();
   open_.jumped_pid = packet.pid();
-  if (unfinished() && (is_of_program || is_second)) note_loss();
+  if (may_hide_loss_ && unfinished() && (is_of_program || is_second)) note_loss();
 }
 
 PictureCheck::Break PictureCheck::judge_step(Counter::Step step) {
@@ -91,8 +95,23 @@ PictureCheck::Place PictureCheck::cross(Break gap, const Packet& packet) {
 
 void PictureCheck::note_seam() {
   open_.ends_at_seam = true;
-  for (auto& [pid, counter] : other_counters_) counter.expect_new_count();
   for (Picture& picture : recent_) picture.dts.reset();
+}
+
+// A file that was cut anywhere and is looped, or a switch between two running encoders, joins one
+// picture's head to another's tail, and one time in 16 the counter fits. The seam then shows only
+// in the next picture's stamp, just as if the stamps alone had jumped. So it takes a sign that the
+// bytes broke too: another PID's counter, or a picture that has opened the stream before.
+void PictureCheck::cross_seam(const Packet& start, bool counts_on, bool keyframe) {
+  const size_t hash = hash_of(start.payload());
+  const bool is_loop = opening_ && opening_->payload_hash == hash;
+  // A muxer that starts has no tail to send, and opens with a keyframe.
+  if (!is_loop) opening_ = {hash, counts_on && !keyframe};
+  const bool is_spliced = opening_->follows_tail && (is_loop || open_.jumped_pid);
+  const bool is_cut = unfinished() || (is_settled() && runs_on());
+  // A picture that is known to be broken has cost its frame, and must not cost the new tables.
+  if (!open_.is_broken && (is_spliced || is_cut)) blame(Harm::kCutShort);
+  for (auto& [pid, counter] : other_counters_) counter.expect_new_count();
 }
 
 void PictureCheck::note_early_end(bool stopped) {
@@ -100,9 +119,12 @@ void PictureCheck::note_early_end(bool stopped) {
   if (unfinished() && !stopped && hole_bytes_ >= kPacketBytes) blame(Harm::kLoss);
 }
 
-void PictureCheck::change_video(bool has_ended) {
+void PictureCheck::change_video(Pid pid, bool has_ended) {
   const Harm harm = has_ended && is_settled() && unfinished() ? Harm::kCutShort : harm_;
+  // The end of a picture may have come before its PID was known to be the video.
+  const Counter counter = other_counters_[pid];
   *this = PictureCheck(may_hide_loss_);
+  counter_ = counter;
   harm_ = harm;
 }
 
@@ -122,16 +144,12 @@ void PictureCheck::distrust_the_past() {
 PictureCheck::Harm PictureCheck::take_harm() { return std::exchange(harm_, Harm::kNone); }
 
 void PictureCheck::begin_picture(const Packet& packet) {
-  Picture next{.is_begun = true,
-               .first_packet_hash = std::hash<std::string_view>{}(text_of(packet.bytes()))};
+  Picture next{.is_begun = true, .first_packet_hash = hash_of(packet.bytes())};
   if (const std::optional<PesStart> start = pes_start(packet)) {
     next.dts = start->dts;
     next.bytes_due = start->size;
   }
-  if (open_.ends_at_seam) {
-    // A picture that is known to be broken has cost its frame, and must not cost the new tables.
-    if (!open_.is_broken && (unfinished() || (is_settled() && runs_on()))) blame(Harm::kCutShort);
-  } else if (open_.is_begun) {
+  if (open_.is_begun && !open_.ends_at_seam) {
     open_.step = step_to(packet);
     const bool is_short = is_settled() && open_.is_short() && !habits_.falls_short;
     const bool is_hidden = may_hide_loss_ && !open_.is_broken && hides_loss();

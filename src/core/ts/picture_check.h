@@ -5,9 +5,9 @@
 // A picture is whole if no video is missing between its start and the next picture's. The counter
 // shows most losses, and vouches for a hole in the transport that is too small for it to wrap in.
 // Where the stream breaks off or starts afresh no next start follows, so the picture must end as
-// the others do. Raw UDP can lose a multiple of 16 packets unseen; there a break in the DTS
-// together with a second sign counts too. No sign counts if the stream's recent pictures show it by
-// habit.
+// the others do, and must not have been joined to the tail of another. Raw UDP can lose a multiple
+// of 16 packets unseen; there a break in the DTS together with a second sign counts too. No sign
+// counts if the stream's recent pictures show it by habit.
 
 #include <deque>
 #include <map>
@@ -33,8 +33,8 @@ class PictureCheck {
 
   /// Takes every packet's arrival, of any PID.
   void note_arrival(LocalTime arrived);
-  /// Then takes it, if it is of the video's PID.
-  Place add(const Packet& packet);
+  /// Then takes it, if it is of the video's PID. `keyframe`: one starts in it, or may.
+  Place add(const Packet& packet, bool keyframe);
   /// Or this, if it is of another.
   void add_other(const Packet& packet, bool is_of_program);
   /// Up to that many bytes are missing here, of any PID.
@@ -47,7 +47,7 @@ class PictureCheck {
   void note_early_end(bool stopped);
   /// What follows is another video, with habits of its own. `has_ended`: the old one goes no
   /// further.
-  void change_video(bool has_ended);
+  void change_video(Pid pid, bool has_ended);
 
   [[nodiscard]] bool has_harm() const { return harm_ != Harm::kNone; }
   /// What has shown since the last call. A picture's start speaks of the picture before it.
@@ -93,12 +93,22 @@ class PictureCheck {
     [[nodiscard]] bool pads_ends() const { return 2 * padded_ends >= pictures; }
   };
 
+  /// The first picture that was heard, or the first since the stream last started afresh.
+  struct Opening {
+    /// Of its first packet, whose counter and PCR a sender may write anew.
+    size_t payload_hash = 0;
+    /// The end of another came before it.
+    bool follows_tail = false;
+  };
+
   /// What lies between two packets of the video.
   enum class Break : std::uint8_t { kNone, kJump, kHole };
 
   Break judge_step(Counter::Step step);
   Place cross(Break gap, const Packet& packet);
   void begin_picture(const Packet& packet);
+  /// `counts_on`: the counter runs from the open picture into the one that starts in `start`.
+  void cross_seam(const Packet& start, bool counts_on, bool keyframe);
   /// Whether it has seen enough pictures to know their habits.
   [[nodiscard]] bool is_settled() const;
   [[nodiscard]] bool hides_loss() const;
@@ -120,6 +130,7 @@ class PictureCheck {
   size_t hole_bytes_ = 0;
   Harm harm_ = Harm::kNone;
   Picture open_;
+  std::optional<Opening> opening_;
   std::deque<Picture> recent_;
   Habits habits_;
   /// When the DTS last made a step of each size after a picture that was not odd.

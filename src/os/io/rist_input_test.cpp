@@ -22,7 +22,8 @@ class FromRistsender : public testing::TestWithParam<Pairing> {};
 INSTANTIATE_TEST_SUITE_P(Peers, FromRistsender,
                          testing::Values(Pairing{"WeListen"}, Pairing{"WeCall", false},
                                          Pairing{"Secret", true, "secret=horse", "-s horse -e 256"},
-                                         Pairing{"WeCallWithASecret", false, "secret=horse", "-s horse -e 128"},
+                                         Pairing{"WeCallWithASecret", false, "secret=horse",
+                                                 "-s horse -e 128"},
                                          Pairing{"Simple", true, "profile=simple", "-p 0"}),
                          [](const auto& pairing) { return pairing.param.name; });
 
