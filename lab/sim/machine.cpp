@@ -8,6 +8,19 @@ namespace {
 /// About what a socket buffer of 8 MB holds.
 constexpr size_t kSocketPackets = 3500;
 
+/// On real processors, hearing a message takes about as long as sending four packets of the feed.
+std::uint64_t work_in_packets(const LinkCounters& counters) {
+  return counters.packets_sent + (4 * counters.packets_received);
+}
+
+/// The time to send a full packet, or zero where turns take no time.
+Duration packet_cost_of(const World& world, NodeIndex index) {
+  const NodeSpec& node = world.nodes()[index];
+  const std::optional<double> mbps = world.scenario().regions[node.region].relay_core_mbps;
+  if (node.role != Role::kRelay || !mbps) return 0ns;
+  return from_seconds(8 * kDefaultPacketBytes / (*mbps * 1e6));
+}
+
 TrueTime next_in(const std::deque<PacketPtr>& socket) {
   return socket.empty() ? kEndOfTime : socket.front()->passage.arrival;
 }
@@ -32,7 +45,8 @@ SimulatedMachine::SimulatedMachine(const World& world, NodeIndex index, Network&
       port_(world, index),
       cutter_(
           [this](const Sighting& frame) { checker_.frame_output(index_, frame, feed_being_cut_); }),
-      oscillator_(kNodesStart, world.clock(index, 0)) {
+      oscillator_(kNodesStart, world.clock(index, 0)),
+      packet_cost_(packet_cost_of(world, index)) {
   start_program(kNodesStart);
 }
 
@@ -72,7 +86,7 @@ void SimulatedMachine::stop_program() {
 TrueTime SimulatedMachine::next_turn() const {
   if (!program_ || pauses_ > 0) return kEndOfTime;
   const TrueTime readable = std::max(std::min(next_in(socket_), next_in(input_)), listen_at_);
-  return std::max(now_, std::min(timer_, readable));
+  return std::max({now_, busy_until_, std::min(timer_, readable)});
 }
 
 void SimulatedMachine::run_until(TrueTime end) {
@@ -135,8 +149,15 @@ void SimulatedMachine::receive(PacketPtr packet) {
 }
 
 void SimulatedMachine::take_turn() {
+  const LinkCounters& counters = program_->host().links().counters();
+  const std::uint64_t packets_before = work_in_packets(counters);
   timer_ = oscillator_.when(program_->take_turn([this](Host& host) { read_sockets(host); }));
   listen_at_ = std::min(listen_at_, now_ + program_->host().patience());
+  if (packet_cost_ > 0ns) {
+    const Duration busy = packet_cost_ * (work_in_packets(counters) - packets_before);
+    busy_until_ = now_ + busy;
+    program_->host().note_busy(now(), busy);
+  }
   if (program_->has_exited()) stop_program();
 }
 

@@ -81,12 +81,15 @@ class SimulatedMachine final : public VirtualMachine {
   size_t feed_being_cut_ = 0;
   std::uint32_t boots_ = 0;
   Oscillator oscillator_;
+  Duration packet_cost_;
   /// The rate to go back to when a clock_drift ends.
   double sound_drift_ppm_ = 0;
 
   TrueTime now_ = kNodesStart;
   TrueTime timer_{};
   TrueTime listen_at_{};
+  /// If its processor is slow, when that will have done the last turn's work.
+  TrueTime busy_until_ = kNodesStart;
   // How many faults of each kind hold it now.
   int downs_ = 0;
   int pauses_ = 0;

@@ -126,6 +126,7 @@ RegionSpec read_region(Section& section, const Scenario& scenario) {
   region.relays = section.whole("relays", {0, kMostNodes});
   region.edges = section.whole("edges", {0, kMostNodes});
   region.relay_uplink_mbps = section.optional_number("relay_uplink_mbps", kMbps);
+  region.relay_core_mbps = section.optional_number("relay_core_mbps", kMbps);
   region.edge_downlink_mbps = section.optional_number("edge_downlink_mbps", kMbps);
   region.trusted_clocks = section.whole("trusted_clocks", {0, 1.0 * region.edges}, 0);
   region.viewers = section.whole("viewers", {0, 1e10}, 0);

@@ -108,6 +108,8 @@ struct RegionSpec {
   std::uint32_t relays = 0;
   std::uint32_t edges = 0;
   std::optional<double> relay_uplink_mbps;
+  /// What a relay's processor could send if it did nothing else. Only the simulator heeds it.
+  std::optional<double> relay_core_mbps;
   std::optional<double> edge_downlink_mbps;
   std::uint32_t trusted_clocks = 0;
   std::uint64_t viewers = 0;

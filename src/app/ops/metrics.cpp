@@ -115,7 +115,7 @@ void add_summary(Exposition& out, const NodeSummary& node) {
   out.add("failovers_total", "Moves to the standby parent.", node.failovers);
   if (node.role != Role::kEdge) {
     out.add("children", "Nodes that take the feed from this one.", node.children);
-    out.add("spare_children", "How many more children the uplink has room for.",
+    out.add("spare_children", "How many more children the uplink and the processor have room for.",
             node.spare_children);
     return;
   }

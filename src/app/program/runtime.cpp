@@ -17,6 +17,7 @@ constexpr Duration kChoresEvery = 250ms;
 constexpr Duration kShortestReceive = 250us;
 constexpr Duration kUsualReceive = 2ms;
 constexpr Duration kLongestReceive = 100ms;
+constexpr int kReceivingPerSending = 2;
 /// A relay stops after this even if some child has nowhere else to go.
 constexpr Duration kLongestDrain = 10s;
 
@@ -122,7 +123,13 @@ void Runtime::take_turn() {
   host_.advance(received);
   port_.flush();
   operations_.advance(received);
-  sending_time_ = std::max(sending_time_ * 7 / 8, local_now() - received);
+  const LocalTime end = local_now();
+  const Duration sending = end - received;
+  sending_time_ = std::max(sending_time_ * 7 / 8, sending);
+  if (config_.role() != Role::kEdge) {
+    // Reading for longer than its share is a flood's doing, which no shedding of children cures.
+    host_.note_busy(end, sending + std::min(received - start, kReceivingPerSending * sending));
+  }
   listen_at_ = std::min(start + patience(), busy ? kNever : listen_at_);
 }
 
@@ -134,7 +141,7 @@ LocalTime Runtime::end_of_receiving(LocalTime start) const {
   }
   // An overloaded server must not fall behind on arrivals: its children would find it deaf and ask
   // all the more. Sending less often only makes each send cheaper.
-  return start + std::clamp(2 * sending_time_, kUsualReceive, kLongestReceive);
+  return start + std::clamp(kReceivingPerSending * sending_time_, kUsualReceive, kLongestReceive);
 }
 
 void Runtime::wait() {

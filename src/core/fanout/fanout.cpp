@@ -10,8 +10,6 @@ constexpr double kCourtesyShare = 0.1;
 constexpr size_t kMostReports = 6;
 /// Until then a child's link numbers carry on, should it come back.
 constexpr Duration kForgetAfter = 5s;
-/// About ten times what a message takes to handle.
-constexpr Duration kSpacingPerChild = 45us;
 constexpr Duration kPatiencePerChild = 200us;
 constexpr Duration kPatienceWithoutSlack = 2ms;
 /// Each divides the node's tick.
@@ -53,7 +51,6 @@ void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watch
               .path = supply_.path,
               .directory_version = directory_.version()};
   watchers_.describe_rivals(path, watcher, offer.room);
-  offer.room.spacing = to_millis16(std::ssize(children_) * kSpacingPerChild);
   if (context_.clock.has_mapping()) offer.sent = context_.clock.to_feed(now);
 
   const Probe& probe = watcher.probe;
@@ -163,7 +160,8 @@ void Fanout::send(LocalTime now) {
   if (now >= next_seating_) seat_children(now);
 
   const SendTurn turn{context_.links, counters_, now, context_.clock.to_feed(now), supply_.age};
-  double allowance = cap_.allowance(now, context_.uplink_bps, context_.links.wire_bytes_sent());
+  double allowance =
+      cap_.allowance(now, context_.rates.uplink_bps, context_.links.wire_bytes_sent());
   for (Uplink& uplink : uplinks_) allowance -= uplink.send(turn, allowance);
   next_wake_ = next_seating_;
   for (const auto& [path, child] : children_) {

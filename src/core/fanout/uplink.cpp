@@ -8,9 +8,13 @@ constexpr double kShareOfUplink = 0.97;
 constexpr Duration kBurst = 10ms;
 /// What was sent beyond the rate longer ago than this has left the line, one way or the other.
 constexpr Duration kLongestQueue = 50ms;
+/// About ten times what a message takes to handle.
+constexpr Duration kSpacingPerChild = 45us;
+constexpr Duration kLongestSpacingOfMember = 48ms;
 constexpr int kSharingRounds = 4;
 constexpr double kNoLimit = 1e12;
-/// So that load still spreads over relays whose uplink nobody stated.
+/// So that load still spreads over relays that have no stated uplink, and too little to do to
+/// measure their processors.
 constexpr double kChildrenWithoutLimit = 1000;
 /// An edge that only just fitted stays a member when the feed's rate wavers.
 constexpr double kMostLoad = 1.1;
@@ -30,9 +34,7 @@ double RateCap::allowance(LocalTime now, std::optional<double> bps, std::uint64_
 }
 
 std::optional<double> Uplink::bits_per_second() const {
-  const std::optional<double> stated = context_.links.lines()[line_].uplink_bps;
-  if (stated && context_.uplink_ceiling_bps) return std::min(*stated, *context_.uplink_ceiling_bps);
-  return stated ? stated : context_.uplink_ceiling_bps;
+  return tighter(context_.links.lines()[line_].uplink_bps, context_.rates.uplink_ceiling_bps);
 }
 
 double Uplink::bps_for(Role child) const {
@@ -83,11 +85,16 @@ Room Uplink::room_for(Role asker, const Child* child) const {
                         (is_counted ? bps_for(asker) * child->terms().stripe.share() : 0);
   const double whole = bits_per_second().value_or(kChildrenWithoutLimit * bps_for(Role::kEdge));
   const double fits = std::clamp((whole - others) / bps_for(asker), 0.0, 9999.0);
+  // Those that get nothing ask the most, and hearing them would take the members' time.
+  const bool is_left_out = context_.rates.is_bound_by_processor && !is_member && fits < 1;
+  const Duration spacing = (std::ssize(members_) + std::ssize(guests_)) * kSpacingPerChild;
   return {.spare = std::max<std::uint16_t>(static_cast<std::uint16_t>(fits),
                                            is_member || subscribers_ == 0 ? 1 : 0),
           .load_percent = static_cast<std::uint8_t>(
               std::clamp(std::ceil(100 * (others + bps_for(asker)) / whole), 0.0, 255.0)),
-          .children = static_cast<std::uint16_t>(subscribers_)};
+          .children = static_cast<std::uint16_t>(subscribers_),
+          .spacing = to_millis16(is_left_out ? kLongestSpacing
+                                             : std::min(spacing, kLongestSpacingOfMember))};
 }
 
 std::optional<std::uint32_t> Uplink::room_for_orphans() const {

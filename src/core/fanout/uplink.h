@@ -47,7 +47,7 @@ class Uplink {
   [[nodiscard]] bool is_overloaded() const;
   /// What its subscribers would take in comfort.
   [[nodiscard]] double comfortable_bps() const { return relay_bps_ + edge_bps_; }
-  /// What this feed could have of the line, if the operator stated a limit.
+  /// What this feed could have of the line, if the line or the processor has a known limit.
   [[nodiscard]] std::optional<double> bits_per_second() const;
 
  private:

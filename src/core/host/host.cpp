@@ -6,6 +6,7 @@
 #include "core/host/hellos.h"
 #include "core/host/memory.h"
 #include "core/host/own_rights.h"
+#include "core/host/processor_load.h"
 #include "core/host/reception.h"
 #include "core/host/shares.h"
 #include "core/tree/messages.h"
@@ -80,6 +81,7 @@ class Host::State final : LinkListener, EventSink {
   Memory memory_;
   Hellos hellos_;
   FeedDates dates_;
+  ProcessorLoad processor_;
   OwnRights own_rights_{links_, control_, dates_, platform_};
 
   std::vector<FeedSettings> listed_;
@@ -384,20 +386,27 @@ void Host::State::drop_presumed_feed(LocalTime now) {
 
 void Host::State::share_rates(LocalTime now) {
   next_sharing_ = next_on_grid(now, kShareEvery);
-  const auto share = [&](std::optional<double> line_bps, auto need_of, auto give) {
-    if (!line_bps) return;
+  const auto parts_of = [&](std::optional<double> whole_bps, auto need_of, auto part) {
+    std::vector<std::optional<double>> parts(feeds_.size());
+    if (!whole_bps) return parts;
     std::vector<Claim> claims;
     for (const auto& [name, feed] : feeds_) {
       const auto rank = std::ranges::find(priority_, name) - priority_.begin();
       claims.push_back({static_cast<size_t>(rank), std::invoke(need_of, feed->node)});
     }
-    const std::vector<RateShare> shares = divide(*line_bps, claims);
-    for (size_t index = 0; const auto& [name, feed] : feeds_) {
-      std::invoke(give, feed->node, shares[index++]);
-    }
+    std::ranges::transform(divide(*whole_bps, claims), parts.begin(), part);
+    return parts;
   };
-  share(settings_.uplink_bps, &Node::uplink_need, &Node::set_uplink);
-  share(settings_.downlink_bps, &Node::downlink_need, &Node::set_downlink);
+  const std::optional<double> stated = settings_.uplink_bps;
+  const std::optional<double> capacity = tighter(stated, processor_.capacity_bps());
+  const auto up =
+      parts_of(tighter(stated, processor_.limit_bps()), &Node::uplink_need, &RateShare::bps);
+  const auto ceilings = parts_of(capacity, &Node::uplink_need, &RateShare::ceiling_bps);
+  const auto down = parts_of(settings_.downlink_bps, &Node::downlink_need, &RateShare::bps);
+  for (size_t index = 0; const auto& [name, feed] : feeds_) {
+    feed->node.set_rates({up[index], ceilings[index], down[index], capacity != stated});
+    ++index;
+  }
 }
 
 NodeStatus Host::State::status(LocalTime now, std::string_view name) const {
@@ -462,6 +471,10 @@ void Host::handle_date(LocalTime now, UtcTime date) {
 }
 
 void Host::advance(LocalTime now) { state_->advance(now); }
+
+void Host::note_busy(LocalTime now, Duration busy) {
+  state_->processor_.note(now, busy, state_->links_.wire_bytes_sent());
+}
 
 LocalTime Host::next_wake() const {
   // Handshakes wait for a tick: a wake-up costs more than all their work.

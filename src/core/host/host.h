@@ -57,6 +57,8 @@ class Host {
   void handle_date(LocalTime now, UtcTime date);
 
   void advance(LocalTime now);
+  /// How long the turn that has just ended took. A server takes on only what it has time for.
+  void note_busy(LocalTime now, Duration busy);
   [[nodiscard]] LocalTime next_wake() const;
   /// How long arriving datagrams may wait, so that they are handled in batches.
   [[nodiscard]] Duration patience() const;

@@ -1,6 +1,8 @@
 #include "core/host/shares.h"
 
+#include <algorithm>
 #include <numeric>
+#include <tuple>
 
 namespace lockstep {
 namespace {

@@ -7,12 +7,19 @@
 // and half evenly, since a feed that needs nothing now may be asked to back another server up. The
 // shares never add up to more than the line.
 
+#include <cstddef>
 #include <span>
 #include <vector>
 
-#include "core/node/node.h"
-
 namespace lockstep {
+
+/// What a feed may have of a line.
+struct RateShare {
+  /// To keep within now.
+  double bps = 0;
+  /// What it would be given if it needed it, which is what to admit children by.
+  double ceiling_bps = 0;
+};
 
 struct Claim {
   /// Lower goes first.

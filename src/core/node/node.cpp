@@ -129,10 +129,7 @@ Node::State::State(const NodeSettings& settings, const FeedSettings& feed, FeedL
                .role = links.credentials().certificate.role,
                .region = settings.region,
                .site = settings.site,
-               .trusted_clock = settings.trusted_clock,
-               .uplink_bps = settings.uplink_bps,
-               .uplink_ceiling_bps = settings.uplink_bps,
-               .downlink_bps = settings.downlink_bps},
+               .trusted_clock = settings.trusted_clock},
       directory_(context_, settings.public_address),
       scout_(context_, directory_, settings.join, now),
       puller_(context_, scout_, directory_),
@@ -415,12 +412,7 @@ double Node::downlink_need() const {
   return feed.has_record() && is_wanted() ? comfortable_bps(feed.beacon()) : 0;
 }
 
-void Node::set_uplink(RateShare share) {
-  state_->context_.uplink_bps = share.bps;
-  state_->context_.uplink_ceiling_bps = share.ceiling_bps;
-}
-
-void Node::set_downlink(RateShare share) { state_->context_.downlink_bps = share.bps; }
+void Node::set_rates(const FeedRates& rates) { state_->context_.rates = rates; }
 
 void Node::drain(LocalTime now) {
   state_->fanout_.drain();

@@ -16,6 +16,7 @@
 #include "core/node/settings.h"
 #include "core/node/status.h"
 #include "core/tree/messages.h"
+#include "core/tree/rates.h"
 
 namespace lockstep {
 
@@ -26,14 +27,6 @@ class NodeHost : public EventSink {
   virtual bool may_feed(LocalTime now, const Peer& peer) = 0;
   /// While it says no, a source does not take the lead.
   [[nodiscard]] virtual bool may_lead() const = 0;
-};
-
-/// What a feed may have of a line.
-struct RateShare {
-  /// To keep within now.
-  double bps = 0;
-  /// What it would be given if it needed it, which is what to admit children by.
-  double ceiling_bps = 0;
 };
 
 /// A part that rides on a node's links without carrying the feed, such as telemetry.
@@ -91,8 +84,7 @@ class Node final : public LinkListener {
   // In bits a second, with room for keyframes, bursts and catching up.
   [[nodiscard]] double uplink_need() const;
   [[nodiscard]] double downlink_need() const;
-  void set_uplink(RateShare share);
-  void set_downlink(RateShare share);
+  void set_rates(const FeedRates& rates);
   /// Hands a relay's children over to others.
   void drain(LocalTime now);
   [[nodiscard]] bool drained() const;

@@ -78,7 +78,7 @@ struct NodeStatus {
   bool survives_parent_death = false;
   std::uint64_t failovers = 0;
   std::vector<PathStatus> children;
-  /// How many more children the stated uplink has room for, if one is stated.
+  /// How many more children it has room for, if its uplink or its processor has a known limit.
   std::optional<std::uint32_t> spare_children;
 
   std::uint64_t frames_output = 0;

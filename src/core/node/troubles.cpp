@@ -104,7 +104,9 @@ std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
 
   find_unsigned_claims(parts.context, found);
   if (std::ranges::any_of(parts.fanout.uplinks(), &Uplink::is_overloaded)) {
-    found.emplace_back("the stated uplink leaves too little room for keyframes and repairs");
+    found.emplace_back(parts.context.rates.is_bound_by_processor
+                           ? "the processor has no time for the newest children"
+                           : "the stated uplink leaves too little room for keyframes and repairs");
   }
   if (parts.source != nullptr && beacon.input != InputState::kOffAir) {
     const InputStatus input = parts.source->input_status(now);

@@ -137,7 +137,8 @@ void Receiver::describe_lines(Situation& situation) const {
   for (size_t index = 0; index < lines_.size(); ++index) {
     std::optional<double> bps;
     const auto limit_to = [&](double limit) { bps = std::min(bps.value_or(limit), limit); };
-    for (const auto& stated : {context_.links.lines()[index].downlink_bps, context_.downlink_bps}) {
+    for (const auto& stated :
+         {context_.links.lines()[index].downlink_bps, context_.rates.downlink_bps}) {
       if (stated) limit_to(std::max(*stated / 2, (0.99 * *stated) - kOtherTrafficBps));
     }
     const std::optional<double> found = found_bps(static_cast<LineIndex>(index));

@@ -81,7 +81,9 @@ struct Supplier {
   [[nodiscard]] Duration starved_for(const TreeContext& context) const;
 
   /// The least time to leave between messages to it.
-  [[nodiscard]] Duration spacing() const { return std::min<Duration>(offer.room.spacing, 48ms); }
+  [[nodiscard]] Duration spacing() const {
+    return std::min<Duration>(offer.room.spacing, kLongestSpacing);
+  }
   [[nodiscard]] double loss() const;
   /// From there to here, longer than nearly all.
   [[nodiscard]] Duration transit(LocalTime now) const;

@@ -3,6 +3,7 @@
 #include "core/base/freeze_watch.h"
 #include "core/control/policy.h"
 #include "core/feed/feed.h"
+#include "core/tree/rates.h"
 
 namespace lockstep {
 
@@ -30,11 +31,7 @@ struct TreeContext {
   /// Only if the operator named one.
   std::optional<std::string> site;
   bool trusted_clock = false;
-  /// This feed's shares of the host's stated rates, which change as other feeds' needs do.
-  std::optional<double> uplink_bps;
-  /// What the uplink's share would grow to if it were needed. Children are admitted by this.
-  std::optional<double> uplink_ceiling_bps;
-  std::optional<double> downlink_bps;
+  FeedRates rates;
   Duty duty = Duty::kServing;
   Policy policy;
   /// This node is the source that makes the feed.

@@ -63,6 +63,9 @@ struct Probe {
   }
 };
 
+/// No server can make a node wait longer between messages.
+inline constexpr Duration kLongestSpacing = 100ms;
+
 /// How a server's line stands towards one asker.
 struct Room {
   /// How many more nodes like the asker it could serve in comfort, or would if the asker left.

@@ -1,0 +1,25 @@
+#pragma once
+
+// One feed's shares of what its host can send and receive, in bits a second. They change as other
+// feeds' needs do. A rate that is absent has no known limit.
+
+#include <algorithm>
+#include <optional>
+
+namespace lockstep {
+
+struct FeedRates {
+  std::optional<double> uplink_bps;
+  /// What the uplink's share would grow to if it were needed. Children are admitted by this.
+  std::optional<double> uplink_ceiling_bps;
+  std::optional<double> downlink_bps;
+  /// The ceiling comes from the host's processor, and not from a stated rate.
+  bool is_bound_by_processor = false;
+};
+
+inline std::optional<double> tighter(std::optional<double> one, std::optional<double> other) {
+  if (one && other) return std::min(*one, *other);
+  return one ? one : other;
+}
+
+}  // namespace lockstep
