@@ -1,5 +1,9 @@
 #include "app/ops/as_run.h"
 
+#include <ranges>
+
+#include "core/feed/cause.h"
+
 namespace lockstep {
 namespace {
 
@@ -13,7 +17,9 @@ constexpr Duration kLongestRun = 5min;
 bool runs_on(const Entry& run, const Entry& next) {
   return run.is_numbered() && next.is_numbered() && next.epoch == run.epoch &&
          next.first == run.last + 1 && next.spoiled == 0s && run.spoiled == 0s &&
-         std::chrono::abs(next.from - run.to) < kSeam && next.to < run.from + kLongestRun;
+         next.dating.timeline == run.dating.timeline &&
+ std::chrono::abs(next.dating.offset - run.dating.offset) < 2ms &&
+ std::chrono::abs(next.from - run.to) < kSeam && next.to < run.from + kLongestRun;
 }
 
 void add_within(Coverage& coverage, const Entry& entry, UtcTime from, UtcTime to) {
@@ -34,7 +40,7 @@ void add_within(Coverage& coverage, const Entry& entry, UtcTime from, UtcTime to
   }
   for (const Entry& whole : runs.gaps) {
     Entry gap = cut(whole, from, to);
-    if (gap.frames > 0 || whole.frames == 0 || gap.timed) coverage.gaps.push_back(std::move(gap));
+    if (gap.frames > 0) coverage.gaps.push_back(std::move(gap));
   }
 }
 
@@ -43,10 +49,10 @@ bool is_rest_of(const Entry& gap, const Entry& piece) {
   if (gap.is_numbered() && piece.is_numbered()) {
     return piece.epoch == gap.epoch && piece.first == gap.last + 1;
   }
-  return std::chrono::abs(piece.from - gap.to) < 1ms;
+  return gap.timed && piece.timed && std::chrono::abs(piece.from - gap.to) < 1ms;
 }
 
-/// A long gap is recorded in pieces, and its numbers may be in only one of them.
+/// A long gap is recorded in pieces.
 std::vector<Entry> whole_gaps(std::vector<Entry> pieces) {
   std::vector<Entry> gaps;
   for (Entry& piece : pieces) {
@@ -55,10 +61,7 @@ std::vector<Entry> whole_gaps(std::vector<Entry> pieces) {
       continue;
     }
     Entry& gap = gaps.back();
-    if (!piece.timed) {
-      if (std::exchange(gap.timed, false)) gap.first = piece.first;
-      gap.last = piece.last;
-    }
+    gap.last = piece.last;
     gap.to = piece.to;
     gap.frames += piece.frames;
     gap.spoiled += piece.spoiled;
@@ -66,18 +69,26 @@ std::vector<Entry> whole_gaps(std::vector<Entry> pieces) {
   return gaps;
 }
 
-std::vector<Span> excluded_spans(const std::map<UtcTime, bool>& changes) {
+Span span_of(const Entry& entry) { return {entry.from, entry.to}; }
+
+std::vector<Span> spans_of(const Coverage& coverage) {
   std::vector<Span> spans;
-  for (auto change = changes.begin(); change != changes.end(); ++change) {
-    const auto next = std::next(change);
-    // The feed stops a moment before the source notes it, and what is lost is a latency older.
-    constexpr Duration kAhead = 2s;
-    if (change->second) {
-      spans.push_back(
-          {change->first - kAhead, next == changes.end() ? UtcTime{3 * kForever} : next->first});
+  std::ranges::transform(coverage.played, std::back_inserter(spans), span_of);
+  std::ranges::transform(coverage.gaps, std::back_inserter(spans), span_of);
+  return joined(std::move(spans), kSeam);
+}
+
+/// The parts of `entries` that lie outside `spans`.
+std::vector<Entry> outside(const std::vector<Entry>& entries, const std::vector<Span>& spans) {
+  std::vector<Entry> rest;
+  for (const Entry& entry : entries) {
+    // Frames that came in a burst may take no time.
+    if (entry.from == entry.to && entry.frames > 0) rest.push_back(entry);
+    for (const Span& span : uncovered(span_of(entry), spans)) {
+      rest.push_back(cut(entry, span.from, span.to));
     }
   }
-  return spans;
+  return rest;
 }
 
 void append(auto& list, const auto& more) { list.insert(list.end(), more.begin(), more.end()); }
@@ -88,151 +99,209 @@ void append(auto& list, const auto& more) { list.insert(list.end(), more.begin()
 class AsRun::Accountant {
  public:
   Accountant(const Feed& feed, UtcTime now)
-      : feed_(feed),
-        settled_until_(now - kStillOnItsWay),
-        no_input_(joined(feed.no_input, 0s)),
-        on_air_(feed.on_air) {
+      : feed_(feed), unsettled_{{now - kStillOnItsWay, now + kStillOnItsWay}} {
+    std::vector<Spell> spells = feed.on_air;
+    append(spells, feed.played);
+    for (const Spell& spell : spells) datings_.emplace(spell.dating.timeline, spell.dating);
+    no_input_ = joined(steady(feed.no_input, {}), 0s);
+    off_air_ = steady(feed.off_air, {});
+    on_air_ = steady(spells, unsettled_);
+    const std::vector<Span> all_on_air = joined(steady(spells, {}), kSeam);
     // An edge that is shut down after the last frame is not absent from anything.
-    const UtcTime last_frame =
-        on_air_.empty() ? UtcTime{} : std::ranges::max(on_air_, {}, &Span::to).to;
-    std::ranges::copy_if(no_input_, std::back_inserter(on_air_),
-                         [&](const Span& span) { return span.to <= last_frame; });
+    for (const Span& span : steady(feed.no_input, unsettled_)) {
+      if (!all_on_air.empty() && span.to <= all_on_air.back().to) on_air_.push_back(span);
+    }
+    if (!feed.on_air.empty()) {
+      lost_by_sources_ = uncovered(all_on_air, joined(steady(feed.on_air, {}), kSeam));
+    }
     on_air_ = joined(std::move(on_air_), kSeam);
   }
 
   [[nodiscard]] SiteReport site(const std::map<std::string, Host>& hosts) const {
     SiteReport site;
     std::vector<Coverage> whole_hosts;
+    std::vector<Entry> site_stalls;
     std::vector<Span> owed_by_site;
+    std::vector<Span> unknown;
     for (const auto& [name, host] : hosts) {
       const std::vector<Span> excused = excused_for(name);
-      const std::vector<Span> owed = owed_but_for(excused);
-      append(owed_by_site, owed);
-      const Coverage& whole = whole_hosts.emplace_back(overlay(parts_of(host.runs, excused)));
-      HostReport& report = site.hosts.emplace_back(HostReport{name, account(whole, owed)});
+      const std::vector<Span> owed = uncovered(on_air_, excused);
+      std::vector<Entry> stalls;
+      const Coverage& whole =
+          whole_hosts.emplace_back(overlay(parts_of(host.runs, excused, stalls)));
+      HostReport& report = site.hosts.emplace_back(HostReport{name, account(whole, stalls, owed)});
       for (const auto& [output, runs] : host.outputs) {
         // What the edge never had, its output lacks too.
-        std::vector<Coverage> parts = parts_of(runs, excused);
+        std::vector<Coverage> parts = parts_of(runs, excused, stalls);
         parts.push_back({.gaps = whole.gaps});
-        report.outputs[output] = account(overlay(std::move(parts)), owed);
+        report.outputs[output] = account(overlay(std::move(parts)), stalls, owed);
       }
+      append(owed_by_site, owed);
+      append(site_stalls, stalls);
+      append(unknown, uncovered(lost_by_sources_, spans_of(whole)));
     }
-    // A frame that two sources dated differently counts once, but accounts for both times.
-    std::vector<Span> numbered;
-    for (const Coverage& whole : whole_hosts) {
-      for (const auto* list : {&whole.played, &whole.gaps}) {
-        for (const Entry& entry : *list) {
-          if (entry.is_numbered()) numbered.push_back({entry.from, entry.to});
-        }
-      }
+    // A host with no entries was down, unless the sources have lost theirs too. Then it may have
+    // played what its twin missed.
+    unknown = joined(std::move(unknown), 0s);
+    std::erase_if(unknown, [](const Span& span) { return span.to - span.from <= kSeam; });
+    Coverage whole = overlay(std::move(whole_hosts));
+    if (hosts.size() > 1) {
+      whole.gaps = outside(whole.gaps, unknown);
+      site_stalls = outside(site_stalls, unknown);
     }
-    site.account = account(overlay(std::move(whole_hosts)), joined(std::move(owed_by_site), 0s),
-                           std::move(numbered));
+    site.account = account(std::move(whole), std::move(site_stalls), joined(std::move(owed_by_site), 0s));
     return site;
   }
 
  private:
+  /// From one of `dating`'s dates to the date that the sums go by.
+  [[nodiscard]] Duration step_of(const Dating& dating) const {
+    const auto found = datings_.find(dating.timeline);
+    return found != datings_.end() ? dating.step_to(found->second) : 0s;
+  }
+
+  [[nodiscard]] Entry steady(Entry entry) const {
+    entry.shift(step_of(entry.dating));
+    return entry;
+  }
+
+  [[nodiscard]] std::vector<Span> steady(const std::vector<Spell>& spells,
+                                         const std::vector<Span>& left_out) const {
+    std::vector<Span> spans;
+    for (const auto& [whole, dating] : spells) {
+      for (const Span& span : uncovered(whole, left_out)) {
+        spans.push_back(span_of(steady({.from = span.from, .to = span.to, .dating = dating})));
+      }
+    }
+    return spans;
+  }
+
   /// When the node had nothing to deliver, whatever it may have thought.
   [[nodiscard]] std::vector<Span> excused_for(const std::string& node) const {
-    std::vector<Span> spans = feed_.off_air;
+    std::map<UtcTime, bool> is_excluded_from;
     if (const auto found = feed_.exclusions.find(node); found != feed_.exclusions.end()) {
-      append(spans, excluded_spans(found->second));
+      for (const Entry& change : found->second) {
+        is_excluded_from[steady(change).from] = change.kind == kExcludedEntry;
+      }
+    }
+    std::vector<Span> spans = off_air_;
+    UtcTime next_change{3 * kForever};
+    for (const auto& [from, is_excluded] : std::views::reverse(is_excluded_from)) {
+      // The feed stops a moment before the source notes it, and what is lost is a latency older.
+      if (is_excluded) spans.push_back({from - 2s, next_change});
+      next_change = from;
     }
     return joined(std::move(spans), 0s);
   }
 
-  [[nodiscard]] std::vector<Span> owed_but_for(const std::vector<Span>& excused) const {
-    std::vector<Span> owed;
-    for (const Span& span : on_air_) {
-      append(owed, uncovered({span.from, std::min(span.to, settled_until_)}, excused));
-    }
-    return owed;
-  }
-
-  /// An edge that is cut off counts frames by time. The source knows when there were none.
-  [[nodiscard]] std::vector<Coverage> parts_of(const Runs& runs,
-                                               const std::vector<Span>& excused) const {
+  /// Adds to `stalls` the runs' stalls, as gaps of no frames.
+  [[nodiscard]] std::vector<Coverage> parts_of(const Runs& runs, const std::vector<Span>& excused,
+                                               std::vector<Entry>& stalls) const {
     std::vector<Coverage> parts;
     for (const auto& [boot, run] : runs) {
-      Coverage& part = parts.emplace_back(Coverage{run.played});
-      for (const Entry& gap : run.gaps) {
-        if (!gap.timed) {
-          part.gaps.push_back(gap);
-          continue;
-        }
-        for (const Span& span : uncovered({gap.from, gap.to}, excused)) {
-          Entry& piece = part.gaps.emplace_back(cut(gap, span.from, span.to));
-          piece.frames = 0;
-          for (const Span& with_input : uncovered(span, no_input_)) {
-            piece.frames += cut(gap, with_input.from, with_input.to).frames;
-          }
-        }
+      Coverage& part = parts.emplace_back();
+      UtcTime counted_until{};
+      for (const Entry& played : run.frames.played) {
+        counted_until = std::max(counted_until, part.played.emplace_back(steady(played)).to);
+      }
+      for (const Entry& gap : run.frames.gaps) {
+        counted_until = std::max(counted_until, steady(gap).to);
+        add_gap(steady(gap), excused, part.gaps);
+      }
+      for (const Entry& dated : run.stalls) {
+        Entry stall = steady(dated);
+        stall.kind = kGapEntry;
+        stall.spoiled = stall.to - stall.from;
+        // A silence that has only just begun may be the end of the match.
+        const UtcTime end = uncovered(span_of(dated), unsettled_) == std::vector{span_of(dated)}
+                                ? stall.to
+                                : std::min(stall.to, counted_until);
+        add_gap(cut(stall, counted_until, end), excused, part.gaps);
+        stall.frames = 0;
+        append(stalls, outside({cut(stall, stall.from, end)}, excused));
       }
     }
     return parts;
   }
 
-  /// `recorded` is what is known to be so besides `coverage`.
-  [[nodiscard]] Account account(const Coverage& coverage, const std::vector<Span>& owed,
-                                std::vector<Span> recorded = {}) const {
+  /// An edge that counts frames by time may not have heard that there were none.
+  void add_gap(const Entry& gap, const std::vector<Span>& excused, std::vector<Entry>& gaps) const {
+    if (!gap.timed) return gaps.push_back(gap);
+    std::ranges::copy_if(outside(outside({gap}, excused), no_input_), std::back_inserter(gaps),
+                         [](const Entry& piece) { return piece.frames > 0; });
+  }
+
+  [[nodiscard]] Account account(Coverage coverage, std::vector<Entry> stalls,
+                                const std::vector<Span>& owed) const {
     Account account;
-    UtcTime played_until{};
     for (const Entry& run : coverage.played) {
       account.frames_played += run.frames;
       account.spoiled += run.spoiled;
       account.worst_clock_error = std::max(account.worst_clock_error, run.clock_error);
-      recorded.push_back({run.from, run.to});
-      played_until = std::max(played_until, run.to);
     }
-    std::vector<Entry> gaps;
-    for (Entry gap : coverage.gaps) {
-      // A silence that has only just begun may be the end of the match.
-      if (gap.timed && gap.from + kSeam >= played_until) gap = cut(gap, gap.from, settled_until_);
+    const std::vector<Span> counted = spans_of(coverage);
+    std::ranges::sort(stalls, {}, span_of);
+    UtcTime stalled_until{};
+    for (const Entry& stall : stalls) {
+      append(coverage.gaps, outside({cut(stall, stalled_until, stall.to)}, counted));
+      stalled_until = std::max(stalled_until, stall.to);
+    }
+    for (const Span& hole : uncovered(owed, spans_of(coverage))) {
+      if (hole.to - hole.from > kSeam) account.unrecorded += hole.to - hole.from;
+    }
+    std::ranges::stable_sort(coverage.gaps, {}, span_of);
+    account.gaps = whole_gaps(std::move(coverage.gaps));
+    for (Entry& gap : account.gaps) {
       account.frames_missed += gap.frames;
       account.spoiled += gap.spoiled;
-      recorded.push_back({gap.from, gap.to});
-      gaps.push_back(std::move(gap));
-    }
-    account.gaps = whole_gaps(std::move(gaps));
-    recorded = joined(std::move(recorded), kSeam);
-    for (const Span& span : owed) {
-      for (const Span& hole : uncovered(span, recorded)) {
-        if (hole.to - hole.from > kSeam) account.unrecorded += hole.to - hole.from;
-      }
+      gap.shift(-step_of(gap.dating));
     }
     return account;
   }
 
   const Feed& feed_;
-  UtcTime settled_until_;
-  std::vector<Span> no_input_;
+  /// The dates whose entries may be still on their way.
+  std::vector<Span> unsettled_;
+  /// For each timeline. Only those who can vouch for time on air have a say.
+  std::map<std::uint32_t, Dating> datings_;
   std::vector<Span> on_air_;
+  /// On air, and in none of the sources' records that were named.
+  std::vector<Span> lost_by_sources_;
+  std::vector<Span> no_input_;
+  std::vector<Span> off_air_;
 };
 
-void AsRun::add_source_entry(Feed& feed, const Entry& entry) const {
-  if (entry.kind == kExcludedEntry || entry.kind == kReadmittedEntry) {
-    feed.exclusions[entry.subject][entry.from] = entry.kind == kExcludedEntry;
-  } else if (entry.from < to_ && entry.to > from_) {
-    (entry.kind == kOnAirEntry     ? feed.on_air
-     : entry.kind == kNoInputEntry ? feed.no_input
-                                   : feed.off_air)
-        .push_back({std::max(entry.from, from_), std::min(entry.to, to_)});
-  }
+void AsRun::add_spell(std::vector<Spell>& spells, const Entry& entry) const {
+  if (entry.from >= to_ || entry.to <= from_) return;
+  spells.push_back({{std::max(entry.from, from_), std::min(entry.to, to_)}, entry.dating});
 }
 
 void AsRun::add(const NodeEntry& named, bool first_hand) {
   const Entry& entry = named.entry;
   Feed& feed = feeds_[named.feed];
-  if (named.role == Role::kSource && entry.describes_feed()) add_source_entry(feed, entry);
+  if (named.role == Role::kSource) {
+    if (entry.kind == kOnAirEntry) add_spell(feed.on_air, entry);
+    if (entry.kind == kNoInputEntry) add_spell(feed.no_input, entry);
+    if (entry.kind == kOffAirEntry) add_spell(feed.off_air, entry);
+    if (entry.kind == kExcludedEntry || entry.kind == kReadmittedEntry) {
+      feed.exclusions[entry.subject].push_back(entry);
+    }
+  }
   if (named.role != Role::kEdge || entry.from >= to_) return;
   Host& host = feed.sites[named.site][named.node];
-  if (!entry.counts_frames() || entry.to < from_) return;
-  if (first_hand && entry.kind == kPlayedEntry && entry.output.empty()) {
-    feed.on_air.push_back({std::max(entry.from, from_), std::min(entry.to, to_)});
+  const bool is_stall = entry.kind == kStalledEntry;
+  if ((!entry.counts_frames() && !is_stall) || entry.to < from_) return;
+  if (first_hand && entry.output.empty()) {
+    if (entry.kind == kPlayedEntry) add_spell(feed.played, entry);
+    if (is_stall && entry.subject == to_string(Cause::kNoInput)) add_spell(feed.no_input, entry);
   }
   if (!host.seen.insert((std::uint64_t{named.boot} << 32U) ^ named.number).second) return;
-  Runs& runs = entry.output.empty() ? host.runs : host.outputs[entry.output];
-  add_within(runs[named.boot], entry, from_, to_);
+  Run& run = (entry.output.empty() ? host.runs : host.outputs[entry.output])[named.boot];
+  if (is_stall) {
+    run.stalls.push_back(cut(entry, from_, to_));
+  } else {
+    add_within(run.frames, entry, from_, to_);
+  }
 }
 
 std::vector<SiteReport> AsRun::sites(UtcTime now) const {

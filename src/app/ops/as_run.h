@@ -1,11 +1,14 @@
 // Adds the record up. Every second in which a feed was on air is, for each site, each of its hosts
 // and each of their outputs, one of three things: played, a gap with its cause, or unrecorded.
+//
+// Dates only choose the span and label the gaps. A change of leader can move them by weeks, so the
+// sums first put all entries of a timeline on one `Dating`.
 #pragma once
 
 #include <map>
 #include <unordered_set>
 
-#include "app/ops/spans.h"
+#include "core/telemetry/spans.h"
 #include "core/telemetry/coverage.h"
 
 namespace lockstep {
@@ -51,24 +54,34 @@ class AsRun {
   [[nodiscard]] std::vector<SiteReport> sites(UtcTime now) const;
 
  private:
-  /// For each run of the process.
-  using Runs = std::map<std::uint32_t, Coverage>;
+  /// Of one run of a process, or of one of its outputs.
+  struct Run {
+    Coverage frames;
+    std::vector<Entry> stalls;
+  };
+  using Runs = std::map<std::uint32_t, Run>;
   struct Host {
     Runs runs;
     std::map<std::string, Runs> outputs;
     std::unordered_set<std::uint64_t> seen;
   };
+  struct Spell {
+    Span span;
+    Dating dating;
+  };
   struct Feed {
-    std::vector<Span> on_air;
-    std::vector<Span> no_input;
-    std::vector<Span> off_air;
-    /// For each node, whether it was excluded from that moment on.
-    std::map<std::string, std::map<UtcTime, bool>> exclusions;
+    /// By a source's word, and by the frames that edges played.
+    std::vector<Spell> on_air;
+    std::vector<Spell> played;
+    std::vector<Spell> no_input;
+    std::vector<Spell> off_air;
+    /// For each node, the entries that exclude and readmit it.
+    std::map<std::string, std::vector<Entry>> exclusions;
     std::map<std::string, std::map<std::string, Host>> sites;
   };
   class Accountant;
 
-  void add_source_entry(Feed& feed, const Entry& entry) const;
+  void add_spell(std::vector<Spell>& spells, const Entry& entry) const;
 
   UtcTime from_;
   UtcTime to_;

@@ -25,6 +25,12 @@ using testing::HasSubstr;
 const UtcTime kStart = *parse_utc("2027-06-14T23:59:40Z");
 constexpr Duration kSpan = 20ms;
 
+/// As a leader whose date is ahead by `step` would have it.
+void step_date(NodeEntry& named, Duration step) {
+  named.entry.shift(step);
+  named.entry.dating.offset += step;
+}
+
 class AsRunTest : public testing::Test {
  protected:
   ~AsRunTest() override { fs::remove_all(root_); }
@@ -285,8 +291,7 @@ TEST_F(AsRunTest, TwinsThatChangeSourceAtDifferentFramesCountEachOnceWhateverThe
                         entry("b", kPlayedEntry, 5s, 10s)};
     for (NodeEntry& named : std::span(entries).subspan(2)) {
       named.entry.epoch = 1;
-      named.entry.from += date_step;
-      named.entry.to += date_step;
+      step_date(named, date_step);
     }
     for (NodeEntry& named : entries) named.site = "lima";
     entries.push_back(entry("main", kOnAirEntry, 0s, 5s));
@@ -296,6 +301,61 @@ TEST_F(AsRunTest, TwinsThatChangeSourceAtDifferentFramesCountEachOnceWhateverThe
     EXPECT_EQ(total(-600h, 600h).frames_played, 500U);
     EXPECT_EQ(total(-600h, 600h).frames_missed, 0U);
   }
+}
+
+TEST_F(AsRunTest, TimeOnAirCountsOnceWhateverTheLeadersDates) {
+  for (const Duration date_step : std::vector<Duration>{2s, -2s, 500h, -500h}) {
+    // Both lead from 8 to 12 s, and "oslo" dies at 5 s.
+    std::vector entries{entry("main", kOnAirEntry, 0s, 12s),  entry("lima", kPlayedEntry, 0s, 11s),
+                        entry("oslo", kPlayedEntry, 0s, 5s),  entry("backup", kOnAirEntry, 8s, 20s),
+                        entry("lima", kGapEntry, 11s, 12s), entry("lima", kPlayedEntry, 12s, 20s)};
+    for (NodeEntry& named : std::span(entries).subspan(3)) step_date(named, date_step);
+    fs::remove_all(root_);
+    write("one", entries);
+    const std::vector<SiteReport> sites = report(-600h, 600h);
+    EXPECT_EQ(sites.at(0).account.unrecorded, 0s);
+    EXPECT_EQ(sites.at(0).account.gaps.at(0).from, kStart + 11s + date_step);
+    EXPECT_EQ(sites.at(1).account.unrecorded, 15s);
+  }
+}
+
+TEST_F(AsRunTest, TwoMatchesWhoseFeedTimesAreAlikeStayApart) {
+  std::vector entries{entry("main", kOnAirEntry, 0s, 10s), entry("lima", kPlayedEntry, 0s, 10s),
+                      entry("main", kOnAirEntry, 0s, 10s), entry("lima", kPlayedEntry, 0s, 4s)};
+  for (NodeEntry& named : std::span(entries).subspan(2)) {
+    step_date(named, -24h);
+    named.entry.dating.timeline = named.boot = 2;
+  }
+  write("one", entries);
+  EXPECT_EQ(total(-48h, 1h).frames_played, 700U);
+  EXPECT_EQ(total(-48h, 1h).unrecorded, 6s);
+}
+
+TEST_F(AsRunTest, AStallsGuessCountsOnlyUntilItsGapIsKnown) {
+  std::vector entries{entry("lima", kPlayedEntry, 0s, 2s), entry("lima", kStalledEntry, 2s, 12s),
+                      entry("main", kOnAirEntry, 5s, 8s)};
+  entries[1].entry.timed = true;
+  entries[2].entry.kind = kNoInputEntry;
+  write("one", entries);
+  EXPECT_EQ(total(0s, 1h).frames_missed, 350U);
+  EXPECT_EQ(total(0s, 1h).spoiled, 10s);
+  write("one",
+        std::vector{entry("lima", kGapEntry, 10s, 12s), entry("lima", kPlayedEntry, 12s, 19s)});
+  EXPECT_EQ(total(0s, 1h).frames_missed, 100U);
+  EXPECT_EQ(total(0s, 1h).spoiled, 10s);
+}
+
+TEST_F(AsRunTest, ATwinWithNoEntriesWasDownUnlessTheSourcesHaveLostTheirsToo) {
+  std::vector entries{entry("a", kPlayedEntry, 0s, 2s),     entry("a", kGapEntry, 2s, 4s),
+                      entry("a", kPlayedEntry, 4s, 12s),    entry("a", kGapEntry, 12s, 13s),
+                      entry("b", kPlayedEntry, 13s, 15s),   entry("main", kOnAirEntry, 10s, 15s)};
+  for (NodeEntry& named : entries) named.site = "lima";
+  write("one", entries);
+  RecordFiles(root_ / "two", authority_.admit("oslo", Role::kEdge, digest_of(bytes_of("3")), {}, kStart + 24h))
+      .append(std::vector{entry("oslo", kPlayedEntry, 0s, 15s)});
+  const Account site = report(0s, 1h, {"one", "two"}).at(0).account;
+  EXPECT_EQ(site.frames_missed, 50U);
+  EXPECT_EQ(site.unrecorded, 2s);
 }
 
 TEST_F(AsRunTest, TwinsWhoseNewSourceNumbersAheadAreMatchedByDate) {

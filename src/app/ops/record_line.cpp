@@ -35,7 +35,8 @@ NodeEntry entry_of(const Json& line) {
                     .holes = line.value("holes", std::vector<std::uint16_t>{}),
                     .timed = line.value("timed", false),
                     .spoiled = microseconds_at(line, "spoiled_us"),
-                    .clock_error = microseconds_at(line, "clock_us")}};
+                    .clock_error = microseconds_at(line, "clock_us"),
+.dating = {line.value("timeline", std::uint32_t{0}), microseconds_at(line, "offset_us")}}};
 }
 
 }  // namespace
@@ -61,6 +62,8 @@ std::string record_line(const NodeEntry& named) {
   add("timed", entry.timed);
   add("spoiled_us", entry.spoiled / 1us);
   add("clock_us", entry.clock_error / 1us);
+  add("timeline", entry.dating.timeline);
+  add("offset_us", entry.dating.offset / 1us);
   add("subject", entry.subject);
   add("message", entry.message);
   return json_text(line);

@@ -93,6 +93,8 @@ NodeStatus describe(LocalTime now, const NodeParts& parts) {
     status.feed_bps = beacon.input == InputState::kReceiving ? beacon.bits_per_second : 0;
     if (context.clock.has_mapping()) {
       status.date = UtcTime{context.clock.to_feed(now).time_since_epoch() + beacon.utc_offset};
+      status.date_offset = beacon.utc_offset;
+      status.timeline = context.feed.record().timeline();
     }
   }
   describe_suppliers(now, parts, status);

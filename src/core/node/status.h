@@ -61,6 +61,9 @@ struct NodeStatus {
   NodeState state = NodeState::kStarting;
   /// Known only with a clock mapping; on the source's date.
   std::optional<UtcTime> date;
+  /// With the date: how far it is ahead of feed time, and on which timeline.
+  Duration date_offset{};
+  TimelineId timeline{};
   UtcTime key_issued{};
   UtcTime key_expires{};
   Epoch epoch = 0;

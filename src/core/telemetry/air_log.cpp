@@ -5,7 +5,7 @@ namespace {
 
 /// Frames that are further apart than this leave a time with no input.
 constexpr Duration kLongestPause = 1500ms;
-constexpr Duration kDateJump = 1s;
+constexpr Duration kDateJump = 100ms;
 
 }  // namespace
 
@@ -13,14 +13,18 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, std::vector<Entry>& f
   if (!status.input || !status.date) return;
   const UtcTime date = *status.date;
   const Tick last =
-      std::exchange(last_tick_, Tick{now, date, status.input->frames}).value_or(Tick{now, date});
+      std::exchange(last_tick_, Tick{now, status.input->frames}).value_or(Tick{now});
   const bool has_frames = status.state == NodeState::kLive && status.input->frames != last.frames;
   const bool leads = status.state == NodeState::kLive || status.state == NodeState::kNoInput ||
                      status.state == NodeState::kOffAir;
-  if (!leads || std::chrono::abs(date - last.date - (now - last.at)) > kDateJump) close(finished);
+  const Dating dating = dating_of(status);
+  if (open_ && (!leads || dating.timeline != open_->dating.timeline ||
+                std::chrono::abs(dating.offset - open_->dating.offset) > kDateJump)) {
+    close(finished);
+  }
 
   if (!open_) {
-    if (has_frames) open_ = Entry{.kind = std::string(kOnAirEntry), .from = date, .to = date};
+    if (has_frames) open_ = Entry{.kind = std::string(kOnAirEntry), .from = date, .to = date, .dating = dating};
   } else if (open_->kind != kOnAirEntry) {
     extend(has_frames                           ? open_->kind
            : status.state == NodeState::kOffAir ? kOffAirEntry
@@ -39,7 +43,7 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, std::vector<Entry>& f
 }
 
 void AirLog::extend(std::string_view kind, UtcTime to, std::vector<Entry>& finished) {
-  Entry next{.kind = std::string(kind), .from = open_->to, .to = to};
+  Entry next{.kind = std::string(kind), .from = open_->to, .to = to, .dating = open_->dating};
   const auto period_of = [](UtcTime time) { return time.time_since_epoch() / kEntryPeriod; };
   if (kind == open_->kind && period_of(open_->from) == period_of(open_->to)) {
     open_->to = to;

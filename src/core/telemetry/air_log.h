@@ -10,6 +10,10 @@
 
 namespace lockstep {
 
+inline Dating dating_of(const NodeStatus& status) {
+  return {static_cast<std::uint32_t>(status.timeline), status.date_offset};
+}
+
 /// Divides a source's time in the lead, from its first frame, into on air, no input and off air.
 class AirLog {
  public:
@@ -21,7 +25,6 @@ class AirLog {
 
   struct Tick {
     LocalTime at;
-    UtcTime date;
     std::uint64_t frames = 0;
   };
   std::optional<Tick> last_tick_;

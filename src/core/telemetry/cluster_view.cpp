@@ -34,7 +34,8 @@ bool is_plausible(const Entry& entry) {
   return entry.from <= entry.to && entry.to < UtcTime{3 * kForever} &&
          entry.to - entry.from <= 2 * kWeek && entry.frames <= kFramesInAWeek &&
          entry.holes.size() <= kMaxHoles && entry.spoiled >= 0s && entry.spoiled <= kWeek &&
-         entry.severity <= Severity::kError;
+         entry.severity <= Severity::kError && entry.dating.offset >= -kForever &&
+ entry.dating.offset <= 2 * kForever;
 }
 
 Standing standing_by_own_word(const NodeSummary& summary) {
@@ -62,6 +63,11 @@ bool ClusterView::FarDays::admit(LocalTime now, UtcTime date, UtcTime time) {
   return true;
 }
 
+void ClusterView::set_dating(Dating dating) {
+  dating_ = dating;
+  if (dating.timeline != steady_.timeline) steady_ = dating;
+}
+
 std::vector<NodeEntry> ClusterView::accept(LocalTime now, UtcTime date, NodeReport report) {
   const NodeId id = node_id(report.summary.name);
   const auto found = nodes_.find(id);
@@ -80,7 +86,10 @@ std::vector<NodeEntry> ClusterView::accept(LocalTime now, UtcTime date, NodeRepo
     if (number++ < run.next_entry) continue;
     if (!known.entries.allow(now)) return fresh;
     run.next_entry = number;
-    if (entry.from <= UtcTime{}) entry.from = entry.to = date;
+    if (entry.from <= UtcTime{}) {
+entry.from = entry.to = date;
+entry.dating = dating_;
+}
     if (!is_plausible(entry) || (entry.describes_feed() && summary.role != Role::kSource) ||
         !known.far_days.admit(now, date, entry.from) ||
         !known.far_days.admit(now, date, entry.to)) {
@@ -95,7 +104,9 @@ std::vector<NodeEntry> ClusterView::accept(LocalTime now, UtcTime date, NodeRepo
                      .entry = std::move(entry)});
   }
   if (is_newest && report.complete_until) {
-    known.complete_until = std::min(*report.complete_until, date);
+    const Duration feed_now = date.time_since_epoch() - dating_.offset;
+ const Duration until = std::min(report.complete_until->time_since_epoch(), feed_now);
+ known.complete_until = until > 0s ? UtcTime{until + steady_.offset} : UtcTime{};
     if (summary.state == NodeState::kLive) known.history.end(kStallEpisode, date);
   }
   review_site(now, date, summary.site());
@@ -145,7 +156,8 @@ void ClusterView::set_standing(UtcTime date, Known& known, Standing standing) {
         {.kind = std::string(is_excluded(before) ? kReadmittedEntry : kExcludedEntry),
          .from = date,
          .to = date,
-         .subject = known.summary->name});
+         .subject = known.summary->name,
+.dating = dating_});
   }
   known.history.end(kSilentEpisode, date);
   if (standing == Standing::kSilent) {
@@ -166,17 +178,20 @@ void ClusterView::expect_again(LocalTime now, UtcTime date, Known& known) {
 }
 
 void ClusterView::take_entry(UtcTime date, Known& known, std::uint32_t boot, Entry entry) {
-  if (entry.describes_feed() || !entry.output.empty() || is_excluded(known.standing)) return;
+  if (entry.describes_feed() || entry.kind == kStalledEntry || !entry.output.empty() || is_excluded(known.standing)) return;
   const auto site = sites_.find(known.summary->site());
   if (entry.counts_frames() && site != sites_.end()) {
-    site->second.tally.add(node_id(known.summary->name), boot, entry);
+    Entry steady = entry;
+    steady.shift(entry.dating.step_to(steady_));
+    site->second.tally.add(node_id(known.summary->name), boot, steady);
+    if (entry.kind == kGapEntry) site->second.newest_gap = std::min(steady.to, date + dating_.step_to(steady_));
   }
-  if (entry.kind == kPlayedEntry || (entry.kind == kGapEntry && entry.frames == 0)) return;
+  if (entry.kind == kPlayedEntry) return;
   if (entry.kind == kGapEntry) known.missed.front() += entry.frames;
+  entry.shift(entry.dating.step_to(dating_));
   entry.from = std::min(entry.from, date);
   entry.to = std::min(entry.to, date);
   known.history.add(entry, history_limit());
-  if (entry.kind == kGapEntry && site != sites_.end()) site->second.newest_gap = entry.to;
 }
 
 void ClusterView::mark(Known& known, UtcTime date, std::string_view kind, Severity severity) {
@@ -220,7 +235,8 @@ void ClusterView::review_site(LocalTime now, UtcTime date, const std::string& na
   const UtcTime until = std::clamp(slowest, furthest - kLongestLag, furthest);
   if (until != site.settled_until && site.settlings.allow(now)) {
     site.settled_until = until;
-    for (const Entry& gap : site.tally.settle(until, until == furthest)) {
+    for (Entry& gap : site.tally.settle(until, until == furthest)) {
+ gap.shift(steady_.step_to(dating_));
       site.missed.front() += gap.frames;
       site.history.add(gap, history_limit());
     }

@@ -28,6 +28,8 @@ class ClusterView {
   /// Says whether the operator has revoked a node or withdrawn its right.
   using Exclusion = std::function<std::optional<Standing>(LocalTime, const NodeSummary&)>;
 
+  /// Call it whenever the date is known.
+  void set_dating(Dating dating);
   /// Returns the report's entries that are new. `date` labels those that have none.
   std::vector<NodeEntry> accept(LocalTime now, UtcTime date, NodeReport report);
   /// For the entries that have arrived from a run that accept() has seen.
@@ -115,6 +117,9 @@ class ClusterView {
   [[nodiscard]] size_t history_limit() const;
   void age(LocalTime now);
 
+  Dating dating_;
+  /// The first of this timeline. Sites' counts go by it, so that no step of the date upsets them.
+  Dating steady_;
   std::map<NodeId, Known> nodes_;
   std::map<std::string, Site> sites_;
   std::vector<Entry> exclusions_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "core/feed/cause.h"
 
@@ -10,8 +11,7 @@ namespace {
 
 /// The times of frames inside an entry are estimates, but never by this much.
 constexpr Duration kNear = 1s;
-/// A piece with no frames that is shorter than this is only the seam between two estimates.
-constexpr Duration kSeam = 100ms;
+constexpr Duration kRoundingOfTime = 10ms;
 
 /// The frames from index `begin` to before `end`, with the times given.
 Entry slice(Entry entry, std::uint64_t begin, std::uint64_t end, UtcTime from, UtcTime to) {
@@ -61,10 +61,9 @@ struct Place {
 /// Where `cover` begins and ends in `entry`. Numbers are exact, within epochs that count alike.
 std::pair<Place, Place> find(const Entry& cover, const Entry& entry,
                              const Successions& successions) {
-  const auto found = successions.find(std::minmax(entry.epoch, cover.epoch));
   const bool count_alike =
       entry.epoch == cover.epoch ||
-      (found != successions.end() && found->second == 0 && !is_spent(entry) && !is_spent(cover));
+      (successions.contains(std::minmax(entry.epoch, cover.epoch)) && !is_spent(entry) && !is_spent(cover));
   const bool by_number = entry.is_numbered() && cover.is_numbered() && count_alike;
   const auto place = [&](FrameNumber number, UtcTime time) {
     time = std::clamp(time, entry.from, entry.to);
@@ -84,57 +83,6 @@ void append(std::vector<Entry>& entries, std::vector<Entry> more) {
   sort_by_time(entries);
 }
 
-/// Gives frames of epoch `later` the epoch and the dates that their numbers have in `runs`, as far
-/// as those go. `runs` are in order of their last numbers. Dates within `trusted` are left alone.
-void rename_as(const std::vector<Entry>& runs, Epoch later, Duration trusted,
-               std::vector<Entry>& entries) {
-  const auto date_of = [&](FrameNumber number) {
-    const Entry& run =
-        *std::ranges::lower_bound(runs, std::min(number, runs.back().last), {}, &Entry::last);
-    const auto index = static_cast<double>(static_cast<std::int64_t>(number - run.first));
-    return run.from +
-           from_seconds(to_seconds(run.to - run.from) * index / static_cast<double>(run.frames));
-  };
-  std::vector<Entry> rests;
-  for (Entry& entry : entries) {
-    if (entry.epoch != later || !entry.is_numbered() || entry.first > runs.back().last ||
-        is_spent(entry) || std::chrono::abs(entry.from - date_of(entry.first)) < trusted) {
-      continue;
-    }
-    if (const std::uint64_t count = runs.back().last + 1 - entry.first; count < entry.frames) {
-      const UtcTime time = time_at(entry, count, entry.frames);
-      rests.push_back(slice(entry, count, entry.frames, time, entry.to));
-      entry = slice(entry, 0, count, entry.from, time);
-    }
-    entry.epoch = runs.back().epoch;
-    entry.from = date_of(entry.first);
-    entry.to = std::max(entry.from, date_of(entry.last + 1));
-  }
-  std::ranges::move(rests, std::back_inserter(entries));
-}
-
-/// Two hosts may change source at different frames, and the sources' dates may differ. Then only
-/// numbers show which frames both have, so all hosts are taken to have changed with the last.
-void change_epochs_together(std::vector<Coverage>& parts, const Successions& successions) {
-  for (const auto& [epochs, passed_over] : successions) {
-    std::vector<Entry> runs;
-    for (const Coverage& part : parts) {
-      std::ranges::copy_if(part.played, std::back_inserter(runs),
-                           [earlier = epochs.first](const Entry& run) {
-                             return run.epoch == earlier && run.is_numbered();
-                           });
-    }
-    if (runs.empty()) continue;
-    std::ranges::sort(runs, {}, &Entry::last);
-    // If every host passed over some numbers, one number may name two pictures.
-    const Duration trusted = passed_over == 0 ? Duration{} : kNear;
-    for (Coverage& part : parts) {
-      rename_as(runs, epochs.second, trusted, part.played);
-      rename_as(runs, epochs.second, trusted, part.gaps);
-    }
-  }
-}
-
 /// A host's picture is spoiled from its own gap to the next keyframe. The site's is spoiled there
 /// only if the site had the gap too.
 void mend_pictures(Coverage& site) {
@@ -143,7 +91,7 @@ void mend_pictures(Coverage& site) {
   for (Entry& run : site.played) {
     for (; gap != site.gaps.end() && gap->from < run.from; ++gap) awaiting_keyframe = true;
     if (!awaiting_keyframe) run.spoiled = 0s;
-    awaiting_keyframe = run.spoiled > 0s && run.spoiled + kSeam / 10 >= run.to - run.from;
+    awaiting_keyframe = run.spoiled > 0s && run.spoiled + kRoundingOfTime >= run.to - run.from;
   }
 }
 
@@ -189,7 +137,6 @@ void Coverage::add(const Entry& entry) {
 }
 
 Successions successions_in(const std::vector<Coverage>& parts) {
-  constexpr FrameNumber kMostMissedBetween = 1000;
   Successions successions;
   for (const Coverage& part : parts) {
     std::map<Epoch, std::pair<FrameNumber, FrameNumber>> numbers;
@@ -201,10 +148,7 @@ Successions successions_in(const std::vector<Coverage>& parts) {
     for (auto later = numbers.begin(); later != numbers.end(); ++later) {
       if (later == numbers.begin()) continue;
       const auto& [epoch, before] = *std::prev(later);
-      const FrameNumber between = later->second.first - before.second - 1;
-      if (between > kMostMissedBetween) continue;
-      FrameNumber& fewest = successions.try_emplace({epoch, later->first}, between).first->second;
-      fewest = std::min(fewest, between);
+      if (later->second.first == before.second + 1) successions.emplace(epoch, later->first);
     }
   }
   return successions;
@@ -217,9 +161,7 @@ std::vector<Entry> without(const std::vector<Entry>& entries, const std::vector<
   for (const Entry& entry : entries) {
     Place reached{0, entry.from};
     const auto keep_until = [&](const Place& end) {
-      const bool is_whole = reached.time == entry.from && end.time == entry.to;
-      if (end.index > reached.index ||
-          (entry.frames == 0 && (is_whole || end.time - reached.time > kSeam))) {
+      if (end.index > reached.index) {
         rest.push_back(
             slice(entry, reached.index, end.index, reached.time, std::max(reached.time, end.time)));
       }
@@ -239,7 +181,6 @@ std::vector<Entry> without(const std::vector<Entry>& entries, const std::vector<
 
 Coverage overlay(std::vector<Coverage> parts) {
   const Successions successions = successions_in(parts);
-  if (parts.size() > 1) change_epochs_together(parts, successions);
   Coverage all;
   bool overlapped = false;
   const auto frames_in = [](const Coverage& one) {

@@ -1,9 +1,10 @@
 // A site has delivered a frame if any of its hosts has. Every host dates a frame by the capture
 // time that the source signed, and names it by the same number, so their accounts can be laid over
-// each other exactly. The report and the wall both use this, and so cannot disagree.
+// each other exactly, once all dates are on one `Dating`. The report and the wall both use this, and
+// so cannot disagree.
 #pragma once
 
-#include <map>
+#include <set>
 #include <vector>
 
 #include "core/telemetry/entry.h"
@@ -23,9 +24,8 @@ struct Coverage {
 };
 
 /// Epochs, the earlier first, that count on from each other, as one host has seen by playing both.
-/// Otherwise a number says nothing across epochs, since the count may have begun again. With each
-/// goes the fewest numbers that any host passed over between the two.
-using Successions = std::map<std::pair<Epoch, Epoch>, FrameNumber>;
+/// Otherwise one number may name two pictures, and only times can be compared.
+using Successions = std::set<std::pair<Epoch, Epoch>>;
 Successions successions_in(const std::vector<Coverage>& parts);
 
 /// The parts of `entries` that `covers` lacks. Both are in order of time.

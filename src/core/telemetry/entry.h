@@ -3,6 +3,7 @@
 // the feed was on air, which shows up an edge that recorded nothing.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -18,6 +19,9 @@ namespace lockstep {
 inline constexpr std::string_view kPlayedEntry = "played";
 /// An edge missed `frames` frames that were captured between `from` and `to`.
 inline constexpr std::string_view kGapEntry = "gap";
+/// An edge had nothing to play from `from` until `to`. `frames` is a guess by the time, which
+/// stands only if the edge never played again.
+inline constexpr std::string_view kStalledEntry = "stalled";
 /// The leading source had input from `from` until `to`.
 inline constexpr std::string_view kOnAirEntry = "on_air";
 /// It had none, and should have.
@@ -32,6 +36,23 @@ inline constexpr std::string_view kReadmittedEntry = "readmitted";
 /// No entry of played frames crosses a multiple of this in UTC.
 inline constexpr Duration kEntryPeriod = 10s;
 inline constexpr size_t kMaxHoles = 64;
+
+/// Each leader labels frames with its own host's date, which may be wrong or be stepped. Feed time
+/// runs on evenly through all that, so times are compared by it.
+struct Dating {
+  /// Part of the id of the timeline. Zero if it is not known.
+  std::uint32_t timeline = 0;
+  /// The date less the feed time.
+  Duration offset{};
+
+  /// What to add to one of these dates to get the date that `other` gives to the same moment.
+  /// Between timelines the dates themselves are all there is to go by.
+  [[nodiscard]] Duration step_to(const Dating& other) const {
+    return timeline == other.timeline ? other.offset - offset : 0s;
+  }
+
+  static auto fields(auto& self) { return std::tie(self.timeline, self.offset); }
+};
 
 /// Times are on the source's date.
 struct Entry {
@@ -55,12 +76,20 @@ struct Entry {
   std::uint64_t frames = 0;
   /// The numbers between `first` and `last` that are not among the frames, less `first`, rising.
   std::vector<std::uint16_t> holes;
-  /// A gap whose frames had no numbers that the edge knew of, so it went by the time that passed.
+  /// Its frames were counted by the time that passed, as not all had numbers.
   bool timed = false;
   /// Time without a sound picture: missed frames, and those after them until a keyframe.
   Duration spoiled{};
   /// The worst of the node's own estimates.
   Duration clock_error{};
+  Dating dating;
+
+  /// Stays within the dates that sums can take, whatever a node has claimed.
+  void shift(Duration step) {
+    step = std::max(UtcTime{} - from, std::min(step, UtcTime{3 * kForever} - to));
+    from += step;
+    to += step;
+  }
 
   [[nodiscard]] bool counts_frames() const { return kind == kPlayedEntry || kind == kGapEntry; }
   /// Only a source can say these.
@@ -77,7 +106,7 @@ struct Entry {
   static auto fields(auto& self) {
     return std::tie(self.kind, self.from, self.to, self.severity, self.subject, self.message,
                     self.moved_to, self.output, self.epoch, self.first, self.last, self.frames,
-                    self.holes, self.timed, self.spoiled, self.clock_error);
+                    self.holes, self.timed, self.spoiled, self.clock_error, self.dating);
   }
 };
 

@@ -2,128 +2,184 @@
 
 #include <algorithm>
 
+#include "core/feed/cause.h"
 #include "core/telemetry/ledger.h"
 
 namespace lockstep {
 namespace {
 
-/// The count by time stays this far behind, so that it never passes the true count.
+/// Playout logs a missed frame, and finds a stall's true cause, within this.
 constexpr Duration kLag = 1s;
-/// A stall's cause is about now, and the missing frames are a latency older. A cause that shows
-/// only as a gap ends, like a source's first word after a freeze, is not the gap's.
-constexpr Duration kCauseSettles = 3s;
+constexpr Duration kStallPiece = 5s;
+/// Numbers that follow a stall wait this long for the frame that ends it.
+constexpr Duration kLongestUndated = 3s;
+/// The frame rate is an estimate, and so is the time that a number of frames takes.
+constexpr Duration kDoubt = 100ms;
 constexpr Duration kShortestFrame = 1ms;
 constexpr std::int64_t kMaxSampledFrames = 8192;
-/// With this cause there were no frames to miss, so only the time counts.
-constexpr std::string_view kNoInput = "no input at the source";
 
 }  // namespace
 
-void GapTimer::note_stall(LocalTime now, std::optional<std::string> cause) {
-  const bool has_begun = last_ && reached_ > last_->frame.capture_utc + length_of(last_->frame);
-  next_stall_ = Stall{std::move(cause), now};
-  if (!stall_ || !has_begun || !next_stall_->cause) stall_ = std::exchange(next_stall_, {});
+void GapTimer::note_missed(LocalTime now, Entry gap) {
+  if (gap_.undated.empty()) gap_.undated_since = now;
+  gap_.undated.push_back(std::move(gap));
+}
+
+void GapTimer::note_stall(LocalTime now, Duration latency, std::string cause) {
+  if (!last_) return;
+  if (due_at(now) < gap_start() + kLag) gap_.stalls.clear();
+  // A new cause is about what is being captured now, and the frames that are due are older.
+  const UtcTime from = gap_.stalls.empty() ? gap_start() : due_at(now) + latency;
+  if (!gap_.input_stopped_at &&
+      (cause == to_string(Cause::kNoInput) || cause == to_string(Cause::kOffAir))) {
+    gap_.input_stopped_at = from;
+  }
+  gap_.stalls.push_back({std::move(cause), from});
+}
+
+void GapTimer::note_played(LocalTime not_before, LocalTime now, const PlayedFrame& frame) {
+  if (!last_) {
+    advance(now, frame.label.capture_utc);
+  } else if (const PlayedFrame& last = last_->frame; !gap_.stalls.empty() || !gap_.undated.empty()) {
+    // Feed time can leap when a source starts afresh, and no gap is longer than the wait was.
+    const Duration step =
+        std::min(frame.label.capture - last.label.capture, now - last_->not_before + kLag);
+    const UtcTime until = std::max(last.label.capture_utc + step, gap_.counted_until);
+    const ts::Ticks ticks =
+        last.stamp && frame.stamp ? ts::ticks_between(*last.stamp, *frame.stamp) : 0;
+    count(until, ticks > 0 ? ts::to_duration(ticks) - frame_time() : until - gap_start());
+  } else if (length_of(last.label) >= kShortestFrame) {
+    // The tables that open a stream may be a frame of no length, which would spoil the mean.
+    sampled_time_ += length_of(last.label);
+    if (++sampled_frames_ == kMaxSampledFrames) {
+      sampled_time_ /= 2;
+      sampled_frames_ /= 2;
+    }
+  }
+  last_ = LastPlayed{frame, not_before, now};
+  gap_ = {.counted_until = gap_start()};
+}
+
+void GapTimer::advance(LocalTime now, UtcTime due) {
+  const Duration numbered = numbered_time();
+  if (!last_) return spread_numbers({due - numbered, due});
+  due = due_at(now);
+  if (!gap_.stalls.empty() && due >= gap_.stalls.front().from + kStallPiece + kLag) {
+    tell_stalls(due - kLag);
+  }
+  if (gap_.undated.empty()) return;
+  if (const UtcTime end = gap_.counted_until + numbered; end > due - kLag) {
+    spread_numbers({gap_.counted_until, std::max(gap_.counted_until, std::min(end, due))});
+  } else if (gap_.stalls.empty() || now >= gap_.undated_since + kLongestUndated) {
+    count(due, due - gap_start());
+  }
+}
+
+void GapTimer::close(LocalTime now) {
+  if (!last_) return;
+  if (!gap_.undated.empty()) count(due_at(now), due_at(now) - gap_start());
+  tell_stalls(due_at(now) - kLag);
+}
+
+void GapTimer::tell_stalls(UtcTime until) {
+  while (!gap_.stalls.empty() && gap_.stalls.front().from < until) {
+    Stall& stall = gap_.stalls.front();
+    const bool is_over = gap_.stalls.size() > 1 && gap_.stalls[1].from <= until;
+    const Span span{stall.from, is_over ? std::max(stall.from, gap_.stalls[1].from) : until};
+    if (stall.cause != to_string(Cause::kOffAir)) {
+      Entry& told = finished_.emplace_back(timed(kStalledEntry, stall.cause, span));
+      if (gap_.input_stopped_at && told.from >= *gap_.input_stopped_at) {
+        told.frames = 0;
+      } else {
+        if (!gap_.blind) gap_.blind = told;
+        gap_.blind->to = told.to;
+      }
+    }
+    stall.from = span.to;
+    if (is_over) gap_.stalls.pop_front();
+  }
+}
+
+void GapTimer::count(UtcTime until, Duration room) {
+  tell_stalls(until);
+  const std::optional<Entry> blind = std::exchange(gap_.blind, {});
+  const Duration numbered = numbered_time();
+  const auto numbers_fill = [&](Duration time) {
+    return time <= numbered + (numbered > 0s ? kDoubt + time / 100 : frame_time() / 2);
+  };
+  Span span{gap_.counted_until, until};
+  if (blind) {
+    span.from = std::clamp(blind->from, span.from, until);
+    span.to = std::clamp(blind->to, span.from, until);
+  }
+  room -= frame_time() * static_cast<std::int64_t>(gap_.counted);
+  const Duration made = std::clamp<Duration>(
+      room, 0s, std::clamp(gap_.input_stopped_at.value_or(until), span.from, span.to) - span.from);
+  const bool is_guess = !gap_.undated.empty() && std::ranges::all_of(gap_.undated, [](const Entry& gap) {
+    return gap.subject == to_string(Cause::kSourceChanged);
+  });
+  const bool has_too_many = is_guess && numbered > (gap_.input_stopped_at ? made : room) + kDoubt + numbered / 100;
+  if (has_too_many || (blind && !numbers_fill(made))) {
+    Entry gap = timed(kGapEntry, (has_too_many ? gap_.undated.front() : *blind).subject, span);
+    gap.frames = (made + frame_time() / 2) / frame_time();
+    gap_.counted += gap.frames;
+    gap_.counted_until = span.to;
+    gap_.undated.clear();
+    if (gap.frames > 0) finished_.push_back(std::move(gap));
+  } else if (numbers_fill(until - gap_.counted_until)) {
+    spread_numbers({gap_.counted_until, until});
+  } else {
+    spread_numbers(blind && span.to - span.from >= numbered ? span : Span{until - numbered, until});
+  }
+}
+
+void GapTimer::spread_numbers(Span span) {
+  double left = 0;
+  for (const Entry& gap : gap_.undated) left += static_cast<double>(gap.frames);
+  for (Entry& gap : std::exchange(gap_.undated, {})) {
+    const auto frames = static_cast<double>(gap.frames);
+    gap.from = span.from;
+    gap.to = span.from =
+        frames < left ? span.from + from_seconds(to_seconds(span.to - span.from) * frames / left)
+                      : span.to;
+    if (last_) gap.dating.offset = date_offset_of(last_->frame.label);
+    left -= frames;
+    gap_.counted += gap.frames;
+    gap_.counted_until = gap.to;
+    finished_.push_back(std::move(gap));
+  }
+}
+
+Entry GapTimer::timed(std::string_view kind, const std::string& cause, Span span) const {
+  return {.kind = std::string(kind),
+          .from = span.from,
+          .to = span.to,
+          .severity = Severity::kWarning,
+          .subject = cause,
+          .epoch = last_->frame.label.epoch,
+          .frames =
+              static_cast<std::uint64_t>((span.to - span.from + frame_time() / 2) / frame_time()),
+          .timed = true,
+          .dating = {.offset = date_offset_of(last_->frame.label)}};
+}
+
+Duration GapTimer::numbered_time() const {
+  std::uint64_t frames = 0;
+  for (const Entry& gap : gap_.undated) frames += gap.frames;
+  return frame_time() * static_cast<int>(std::min<std::uint64_t>(frames, INT32_MAX));
+}
+
+UtcTime GapTimer::due_at(LocalTime now) const { return gap_start() + (now - last_->not_after); }
+
+UtcTime GapTimer::gap_start() const {
+  return last_->frame.label.capture_utc + length_of(last_->frame.label);
 }
 
 Duration GapTimer::frame_time() const {
   const Duration mean = sampled_frames_ > 0 ? sampled_time_ / sampled_frames_
-                        : last_             ? length_of(last_->frame)
+                        : last_             ? length_of(last_->frame.label)
                                             : 20ms;
   return std::max<Duration>(mean, kShortestFrame);
-}
-
-std::vector<Entry> GapTimer::end_with(LocalTime not_before, LocalTime now,
-                                      const FrameLabel& frame) {
-  std::vector<Entry> pieces;
-  if (last_) {
-    // Feed time can leap when a source starts afresh, and no gap is longer than the wait was.
-    const Duration step =
-        std::min(frame.capture - last_->frame.capture, now - last_->not_before + kLag);
-    // The tables that open a stream may be a frame of no length.
-    if (!stall_ && undated_.empty() && length_of(last_->frame) >= kShortestFrame) {
-      sampled_time_ += length_of(last_->frame);
-      if (++sampled_frames_ == kMaxSampledFrames) {
-        sampled_time_ /= 2;
-        sampled_frames_ /= 2;
-      }
-    }
-    fill(last_->frame.capture_utc + step, match_numbers(), pieces);
-  } else {
-    pieces = advance(now, frame.capture_utc);
-  }
-  last_ = Played{frame, not_before, now};
-  reached_ = frame.capture_utc + length_of(frame);
-  stall_ = next_stall_ = std::nullopt;
-  counted_ = 0;
-  return pieces;
-}
-
-std::vector<Entry> GapTimer::advance(LocalTime now, UtcTime due) {
-  if (next_stall_ && now >= next_stall_->since + kCauseSettles) {
-    stall_ = std::exchange(next_stall_, {});
-  }
-  std::vector<Entry> pieces;
-  const Duration numbered = match_numbers();
-  if (last_) {
-    due = last_->frame.capture_utc + length_of(last_->frame) + (now - last_->not_after);
-  } else {
-    reached_ = due - numbered;
-  }
-  if (numbered > 0s) {
-    const bool follows_on = reached_ + numbered > due - kLag;
-    fill(follows_on ? std::min(reached_ + numbered, due) : due, numbered, pieces);
-  } else if (stall_ && due - kLag > reached_) {
-    const Duration whole_frames = (due - kLag - reached_) / frame_time() * frame_time();
-    fill(reached_ + whole_frames, numbered, pieces);
-  }
-  return pieces;
-}
-
-Duration GapTimer::match_numbers() {
-  std::uint64_t frames = 0;
-  for (Entry& gap : undated_) {
-    const std::uint64_t matched = std::min(counted_, gap.frames);
-    counted_ -= matched;
-    gap.frames -= matched;
-    frames += gap.frames;
-  }
-  return frame_time() * static_cast<int>(std::min<std::uint64_t>(frames, INT32_MAX));
-}
-
-void GapTimer::fill(UtcTime until, Duration numbered, std::vector<Entry>& pieces) {
-  until = std::max(until, reached_);
-  // The frame rate is an estimate, so numbers that nearly fill the time are taken to fill it.
-  const Duration length = last_ ? until - last_->frame.capture_utc : 0s;
-  const Duration doubt = numbered > 0s ? 100ms + length / 100 : frame_time() / 2;
-  if (until - reached_ > numbered + doubt) fill_by_time(until - numbered, pieces);
-
-  double left = 0;
-  for (const Entry& gap : undated_) left += static_cast<double>(gap.frames);
-  for (Entry& gap : std::exchange(undated_, {})) {
-    const auto frames = static_cast<double>(gap.frames);
-    gap.from = reached_;
-    gap.to = reached_ = frames < left
-                            ? reached_ + from_seconds(to_seconds(until - reached_) * frames / left)
-                            : until;
-    left -= frames;
-    pieces.push_back(std::move(gap));
-  }
-}
-
-void GapTimer::fill_by_time(UtcTime until, std::vector<Entry>& pieces) {
-  const UtcTime from = std::exchange(reached_, until);
-  if (!stall_ || !stall_->cause) return;
-  const auto frames = static_cast<std::uint64_t>(
-      stall_->cause == kNoInput ? 0 : (until - from + frame_time() / 2) / frame_time());
-  counted_ += frames;
-  pieces.push_back({.kind = std::string(kGapEntry),
-                    .from = from,
-                    .to = until,
-                    .severity = Severity::kWarning,
-                    .subject = *stall_->cause,
-                    .epoch = last_->frame.epoch,
-                    .frames = frames,
-                    .timed = true});
 }
 
 }  // namespace lockstep

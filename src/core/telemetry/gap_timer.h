@@ -1,58 +1,84 @@
 // Playout knows a gap by its frame numbers, and often learns those only when the gap is over. Some
 // frames never get a number, as when the source itself is frozen. What an edge always knows is how
-// long it has shown nothing. So a gap runs from the end of one played frame to the capture of the
-// next, whatever the numbers say, and time that the numbers do not fill is counted at the feed's
-// frame rate. Numbers that turn up later replace that count; they are not added to it.
+// long it has shown nothing.
+//
+// So a gap is counted once, when it is over, and until then the edge only says that it is stalled.
+// Its numbers are the count, unless both the time that passed and the stream's own time stamps show
+// that the encoder made more. The numbers that a new source passes over are only its guess, so they
+// may also be too many. An input that had stopped is not guessed to have started again.
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <vector>
 
 #include "core/base/delivery.h"
 #include "core/telemetry/entry.h"
+#include "core/telemetry/spans.h"
+#include "core/ts/packet.h"
 
 namespace lockstep {
 
-/// Gives an edge's gaps their times, and finds those that have no numbers.
+struct PlayedFrame {
+  FrameLabel label;
+  /// Its picture's decoding time stamp.
+  std::optional<ts::Ticks> stamp;
+};
+
+/// Gives an edge's gaps their times and counts, and tells of its stalls.
 class GapTimer {
  public:
   /// Playout has logged these frames as missed. Their times are not set.
-  void note_missed(Entry gap) { undated_.push_back(std::move(gap)); }
-  /// Playout has nothing to play. Without a cause, the feed is off air.
-  void note_stall(LocalTime now, std::optional<std::string> cause);
+  void note_missed(LocalTime now, Entry gap);
+  /// Playout has nothing to play.
+  void note_stall(LocalTime now, Duration latency, std::string cause);
+  /// `frame` was played between `not_before` and `now`.
+  void note_played(LocalTime not_before, LocalTime now, const PlayedFrame& frame);
+  /// `due` is the capture time that should be playing. It counts only until a frame has been
+  /// played, since a date can jump.
+  void advance(LocalTime now, UtcTime due);
+  void close(LocalTime now);
 
-  /// The gaps that `frame` ends. It was played between `not_before` and `now`.
-  std::vector<Entry> end_with(LocalTime not_before, LocalTime now, const FrameLabel& frame);
-  /// The pieces of a gap that goes on. `due` is the capture time that should be playing; it counts
-  /// only until a frame has been played, since a date can jump.
-  std::vector<Entry> advance(LocalTime now, UtcTime due);
+  /// Gaps and stalls, each kind in order.
+  std::vector<Entry> take() { return std::exchange(finished_, {}); }
 
  private:
-  struct Played {
-    FrameLabel frame;
+  struct LastPlayed {
+    PlayedFrame frame;
     LocalTime not_before;
     LocalTime not_after;
   };
   struct Stall {
-    /// None while off air.
-    std::optional<std::string> cause;
-    LocalTime since;
+    std::string cause;
+    UtcTime from;
+  };
+  /// All times are on the date of the last frame played.
+  struct OpenGap {
+    /// The frames before this are counted, and are this many.
+    UtcTime counted_until{};
+    std::uint64_t counted = 0;
+    std::vector<Entry> undated;
+    LocalTime undated_since{};
+    /// One for each cause, as far as it has not been told.
+    std::deque<Stall> stalls;
+    /// The stalled time in which the encoder may have made frames.
+    std::optional<Entry> blind;
+    std::optional<UtcTime> input_stopped_at;
   };
 
-  /// Takes what was counted by time off the undated gaps, and returns how long the rest lasts.
-  Duration match_numbers();
-  void fill_by_time(UtcTime until, std::vector<Entry>& pieces);
-  void fill(UtcTime until, Duration numbered, std::vector<Entry>& pieces);
+  void tell_stalls(UtcTime until);
+  /// `room` is how much of the stream there can be between the last frame played and `until`.
+  void count(UtcTime until, Duration room);
+  void spread_numbers(Span span);
+  [[nodiscard]] Entry timed(std::string_view kind, const std::string& cause, Span span) const;
+  [[nodiscard]] Duration numbered_time() const;
+  [[nodiscard]] UtcTime due_at(LocalTime now) const;
+  [[nodiscard]] UtcTime gap_start() const;
   [[nodiscard]] Duration frame_time() const;
 
-  std::optional<Played> last_;
-  /// The capture time up to which all is accounted for, on the date of the last frame played.
-  UtcTime reached_{};
-  std::vector<Entry> undated_;
-  std::optional<Stall> stall_;
-  std::optional<Stall> next_stall_;
-  /// Frames of this gap that were counted by time, and that no number has yet replaced.
-  std::uint64_t counted_ = 0;
+  std::optional<LastPlayed> last_;
+  OpenGap gap_;
+  std::vector<Entry> finished_;
 
   Duration sampled_time_{};
   std::int64_t sampled_frames_ = 0;

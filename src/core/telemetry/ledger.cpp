@@ -32,9 +32,12 @@ void leave_holes_before(Entry& entry, FrameNumber number) {
 }
 
 bool continues(const Entry& open, const Entry& gap) {
-  if (open.subject != gap.subject || open.timed != gap.timed) return false;
-  if (gap.timed) return open.to == gap.from;
-  return gap.is_numbered() && can_reach(open, gap.epoch, gap.first, gap.from);
+  return open.subject == gap.subject && gap.is_numbered() &&
+         can_reach(open, gap.epoch, gap.first, gap.from);
+}
+
+FeedTime feed_time(UtcTime date, const Entry& entry) {
+  return FeedTime{date.time_since_epoch() - entry.dating.offset};
 }
 
 }  // namespace
@@ -52,7 +55,8 @@ Entry gap_of(const FrameLabel& frame, std::string_view cause) {
           .epoch = frame.epoch,
           .first = frame.number,
           .last = frame.number,
-          .frames = 1};
+          .frames = 1,
+.dating = {.offset = date_offset_of(frame)}};
 }
 
 void Ledger::add_played(LocalTime now, const FrameLabel& frame, Duration clock_error) {
@@ -67,13 +71,15 @@ void Ledger::add_played(LocalTime now, const FrameLabel& frame, Duration clock_e
                        .from = frame.capture_utc,
                        .output = output_,
                        .epoch = frame.epoch,
-                       .first = frame.number}};
+                       .first = frame.number,
+.dating = {.offset = date_offset_of(frame)}}};
   }
   const bool skipped = last_played_ && frame.number != *last_played_ + 1;
   awaiting_keyframe_ = (awaiting_keyframe_ || skipped) && !frame.keyframe;
 
   Entry& entry = played_->entry;
-  entry.to = reached_ = frame.capture_utc + length_of(frame);
+  entry.to = frame.capture_utc + length_of(frame);
+  reached_ = frame.capture + length_of(frame);
   entry.last = frame.number;
   ++entry.frames;
   if (awaiting_keyframe_) entry.spoiled += length_of(frame);
@@ -87,22 +93,22 @@ void Ledger::add_played(LocalTime now, const FrameLabel& frame, Duration clock_e
 
 void Ledger::add_gap(LocalTime now, Entry gap) {
   if (gap.timed) finish_played();
-  const bool goes_on = in_gap_ && std::chrono::abs(gap.from - reached_) < kLinger / 2;
+  const bool goes_on = in_gap_ && std::chrono::abs(feed_time(gap.from, gap) - reached_) < kLinger / 2;
   in_gap_ = true;
-  reached_ = gap.to;
-  awaiting_keyframe_ = awaiting_keyframe_ || gap.frames > 0;
+  reached_ = feed_time(gap.to, gap);
+  awaiting_keyframe_ = true;
   gap.output = output_;
   gap.spoiled = gap.to - gap.from;
 
   const auto open = std::ranges::find_if(gaps_, [&](const Growing& one) {
-    return continues(one.entry, gap) && (!gap.timed || &one == &gaps_.back());
+    return continues(one.entry, gap);
   });
   if (open == gaps_.end()) {
     gaps_.push_back({std::move(gap), now + (goes_on ? kLongGapPiece : kLinger)});
     return;
   }
   Entry& entry = open->entry;
-  if (!gap.timed) leave_holes_before(entry, gap.first);
+  leave_holes_before(entry, gap.first);
   entry.to = gap.to;
   entry.last = gap.last;
   entry.frames += gap.frames;
@@ -126,9 +132,9 @@ void Ledger::take(LocalTime now, std::vector<Entry>& finished) {
   std::ranges::move(std::exchange(finished_, {}), std::back_inserter(finished));
 }
 
-UtcTime Ledger::complete_until() const {
-  UtcTime until = played_ ? played_->entry.from : reached_;
-  for (const Growing& gap : gaps_) until = std::min(until, gap.entry.from);
+FeedTime Ledger::complete_until() const {
+  FeedTime until = played_ ? feed_time(played_->entry.from, played_->entry) : reached_;
+  for (const Growing& gap : gaps_) until = std::min(until, feed_time(gap.entry.from, gap.entry));
   return until;
 }
 

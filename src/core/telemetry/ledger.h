@@ -14,6 +14,10 @@ namespace lockstep {
 /// How long a frame is taken to last, however long the source says.
 Duration length_of(const FrameLabel& frame);
 
+inline Duration date_offset_of(const FrameLabel& frame) {
+  return frame.capture_utc.time_since_epoch() - frame.capture.time_since_epoch();
+}
+
 /// One frame as a gap.
 Entry gap_of(const FrameLabel& frame, std::string_view cause);
 
@@ -32,7 +36,7 @@ class Ledger {
   void take(LocalTime now, std::vector<Entry>& finished);
 
   /// Every entry about an earlier capture time has been taken.
-  [[nodiscard]] UtcTime complete_until() const;
+  [[nodiscard]] FeedTime complete_until() const;
 
  private:
   struct Growing {
@@ -47,7 +51,7 @@ class Ledger {
   std::vector<Entry> finished_;
 
   std::optional<FrameNumber> last_played_;
-  UtcTime reached_{};
+  FeedTime reached_{};
   bool in_gap_ = false;
   bool awaiting_keyframe_ = false;
 };

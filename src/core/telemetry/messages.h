@@ -32,7 +32,7 @@ struct NodeReport {
   /// The oldest entries without a receipt, numbered from `first_entry`.
   std::vector<Entry> entries;
   /// If these are all that it has: the capture time up to which an edge has accounted for itself.
-  std::optional<UtcTime> complete_until;
+  std::optional<FeedTime> complete_until;
 
   static auto fields(auto& self) {
     return std::tie(self.boot, self.sequence, self.summary, self.entries_only, self.first_entry,

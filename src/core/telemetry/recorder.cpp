@@ -4,6 +4,7 @@
 #include <array>
 
 #include "core/telemetry/summary.h"
+#include "core/ts/picture_stamp.h"
 
 namespace lockstep {
 namespace {
@@ -13,6 +14,7 @@ constexpr size_t kMessageBytes = 200;
 constexpr size_t kOutputBytes = 160;
 /// A recording, the most patient output, may start on a frame five seconds late.
 constexpr Duration kLongestWait = 6s;
+constexpr size_t kMaxEpochs = 64;
 constexpr Duration kDarkAfter = 1s;
 constexpr std::string_view kStall = "stall";
 
@@ -45,7 +47,7 @@ Entry gap_of(const Event& event) {
           .frames = last - first + 1};
 }
 
-Entry note_of(const Event& event, UtcTime at) {
+Entry note_of(const Event& event, UtcTime at, Dating dating) {
   const bool is_move = event.name == "parent";
   const bool is_same_parent = is_move && text_of(event, "previous") == text_of(event, "name");
   return {.kind = std::string(is_same_parent ? "line" : event.name),
@@ -56,14 +58,19 @@ Entry note_of(const Event& event, UtcTime at) {
                                     : is_move      ? "previous"
                                                    : "cause"),
           .message = shorten(event.message, kMessageBytes),
-          .moved_to = is_move && !is_same_parent ? text_of(event, "name") : ""};
+          .moved_to = is_move && !is_same_parent ? text_of(event, "name") : "",
+.dating = dating};
 }
 
 }  // namespace
 
+void Recorder::observe_frame(const Frame& frame) {
+  unsorted_.emplace_back(PlayedFrame{label_of(frame), ts::picture_stamp(frame.bytes)});
+}
+
 void Recorder::observe(const Event& event) {
   if (event.name != kGapEntry) {
-    if (event.name == kStall) unsorted_.emplace_back(note_of(event, {}));
+    if (event.name == kStall) unsorted_.emplace_back(note_of(event, {}, {}));
     if (is_notable(event)) note(event);
     return;
   }
@@ -73,21 +80,26 @@ void Recorder::observe(const Event& event) {
   Entry gap = gap_of(event);
   auto place = unsorted_.end();
   for (; place != unsorted_.begin(); --place) {
-    const auto* frame = std::get_if<FrameLabel>(&*std::prev(place));
-    if (frame == nullptr || frame->number < gap.first) break;
+    const auto* frame = std::get_if<PlayedFrame>(&*std::prev(place));
+    if (frame == nullptr || frame->label.number < gap.first) break;
   }
   unsorted_.insert(place, std::move(gap));
 }
 
 void Recorder::note(const Event& event) {
-  if (notes_.allow(now_)) finished_.push_back(note_of(event, date_.value_or(UtcTime{})));
+  if (notes_.allow(now_)) finished_.push_back(note_of(event, date_.value_or(UtcTime{}), dating_));
 }
 
 void Recorder::tick(LocalTime now, const NodeStatus& status,
                     std::span<const OutputDeliveries> outputs) {
   date_ = status.date;
   clock_error_ = status.clock.estimated_error;
-  sort_in(now, date_ ? *date_ - status.latency : UtcTime{});
+  if (date_) {
+    dating_ = dating_of(status);
+    timelines_[status.epoch] = dating_.timeline;
+    if (timelines_.size() > kMaxEpochs) timelines_.erase(timelines_.begin());
+  }
+  sort_in(now, status.latency);
   now_ = now;
   take_deliveries(outputs);
   settle();
@@ -95,22 +107,41 @@ void Recorder::tick(LocalTime now, const NodeStatus& status,
   air_.tick(now, status, finished_);
 }
 
-void Recorder::sort_in(LocalTime now, UtcTime due) {
-  const auto add_gaps = [this](std::vector<Entry> gaps) {
-    std::ranges::move(gaps, std::back_inserter(waiting_));
-  };
-  for (auto& item : std::exchange(unsorted_, {})) {
-    if (const auto* frame = std::get_if<FrameLabel>(&item)) {
-      add_gaps(gaps_.end_with(now_, now, *frame));
-      waiting_.emplace_back(Waiting{*frame, now, outputs_.size()});
-    } else if (auto& entry = std::get<Entry>(item); entry.kind == kGapEntry) {
-      gaps_.note_missed(std::move(entry));
-    } else {
-      const bool off_air = entry.severity == Severity::kInfo;
-      gaps_.note_stall(now, off_air ? std::nullopt : std::optional(entry.subject));
+std::vector<Entry> Recorder::take() {
+  for (Entry& entry : finished_) {
+    const auto known = timelines_.find(entry.epoch);
+    if (entry.epoch != 0) {
+      entry.dating.timeline = known != timelines_.end() ? known->second : dating_.timeline;
     }
   }
-  add_gaps(gaps_.advance(now, due));
+  return std::exchange(finished_, {});
+}
+
+void Recorder::sort_in(LocalTime now, Duration latency) {
+  for (auto& item : std::exchange(unsorted_, {})) {
+    if (const auto* frame = std::get_if<PlayedFrame>(&item)) {
+      gaps_.note_played(now_, now, *frame);
+      take_gaps();
+      waiting_.emplace_back(Waiting{frame->label, now, outputs_.size()});
+    } else if (auto& entry = std::get<Entry>(item); entry.kind == kGapEntry) {
+      entry.dating = dating_;
+      gaps_.note_missed(now, std::move(entry));
+    } else {
+      gaps_.note_stall(now, latency, std::move(entry.subject));
+    }
+  }
+  gaps_.advance(now, date_ ? *date_ - latency : UtcTime{});
+  take_gaps();
+}
+
+void Recorder::take_gaps() {
+  for (Entry& entry : gaps_.take()) {
+    if (entry.kind == kGapEntry) {
+      waiting_.emplace_back(std::move(entry));
+    } else {
+      finished_.push_back(std::move(entry));
+    }
+  }
 }
 
 void Recorder::take_deliveries(std::span<const OutputDeliveries> outputs) {
@@ -162,6 +193,8 @@ bool Recorder::delivers_nothing() const {
 }
 
 void Recorder::close() {
+  gaps_.close(now_);
+  take_gaps();
   // What an output still holds is neither played nor missed, so it stays unrecorded.
   std::erase_if(waiting_, [this](const auto& item) {
     const auto* waiting = std::get_if<Waiting>(&item);

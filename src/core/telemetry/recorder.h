@@ -20,7 +20,7 @@ inline constexpr std::string_view kOutputFailed = "the output was blocked or bro
 /// Turns a node's frames and events into a few entries a second.
 class Recorder {
  public:
-  void observe_frame(const Frame& frame) { unsorted_.emplace_back(label_of(frame)); }
+  void observe_frame(const Frame& frame);
   void observe(const Event& event);
   /// `outputs` lists every output of the edge, even one with nothing new. An edge that has none is
   /// judged by its playout alone.
@@ -32,9 +32,9 @@ class Recorder {
   void close();
 
   /// The entries finished since the last call.
-  std::vector<Entry> take() { return std::exchange(finished_, {}); }
+  std::vector<Entry> take();
   /// Every entry about the edge's frames before this capture time is finished.
-  [[nodiscard]] UtcTime complete_until() const { return edge_.complete_until(); }
+  [[nodiscard]] FeedTime complete_until() const { return edge_.complete_until(); }
   /// Whether the edge plays, and for some time no output has taken anything.
   [[nodiscard]] bool delivers_nothing() const;
 
@@ -50,18 +50,22 @@ class Recorder {
     size_t drops = 0;
   };
 
-  void sort_in(LocalTime now, UtcTime due);
+  void sort_in(LocalTime now, Duration latency);
+  void take_gaps();
   void take_deliveries(std::span<const OutputDeliveries> outputs);
   void settle();
   void note(const Event& event);
 
   LocalTime now_{};
   std::optional<UtcTime> date_;
+  Dating dating_;
+  /// A frame names its epoch, but not its timeline.
+  std::map<Epoch, std::uint32_t> timelines_;
   Duration clock_error_{};
   RateLimit notes_{1s, 12};
 
   /// Since the last tick: frames played, gaps, and stalls.
-  std::vector<std::variant<FrameLabel, Entry>> unsorted_;
+  std::vector<std::variant<PlayedFrame, Entry>> unsorted_;
   GapTimer gaps_;
   std::deque<std::variant<Waiting, Entry>> waiting_;
   /// An output may have its say before playout has told of the frame.

@@ -9,6 +9,17 @@ constexpr UtcTime kKickOff{1'800'000'000s};
 constexpr Duration kSpan = 20ms;
 constexpr Duration kLatency = 1200ms;
 
+/// The first packet of a picture.
+Bytes picture_at(Duration time) {
+  const auto stamp = static_cast<std::uint64_t>(time / 1ms * 90);
+  Bytes packet{0x47, 0x41, 0, 0x10, 0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5, 0x21};
+  for (const std::uint64_t byte : {stamp >> 22U, stamp >> 14U | 1U, stamp >> 7U, stamp << 1U | 1U}) {
+    packet.push_back(static_cast<std::uint8_t>(byte));
+  }
+  packet.resize(ts::kPacketBytes);
+  return packet;
+}
+
 /// An edge at 50 frames a second, with a keyframe each second.
 class RecorderTest : public testing::Test {
  protected:
@@ -28,7 +39,8 @@ class RecorderTest : public testing::Test {
                         .number = next_,
                         .capture = FeedTime{elapsed_},
                         .capture_utc = kKickOff + elapsed_ + date_step_,
-                        .traits = {.keyframe = next_ % 50 == 0, .span = kSpan}};
+                        .traits = {.keyframe = next_ % 50 == 0, .span = kSpan},
+.bytes = picture_at(elapsed_ - held_back_)};
       recorder_.observe_frame(frame);
       for (auto& [name, deliveries] : outputs_)
         deliveries.push_back({label_of(frame), name == "good"});
@@ -53,8 +65,8 @@ class RecorderTest : public testing::Test {
   }
 
   /// All gaps as one.
-  Entry whole_gap() {
-    std::vector<Entry> pieces = entries(kGapEntry);
+  Entry whole_gap(std::string_view kind = kGapEntry) {
+    std::vector<Entry> pieces = entries(kind);
     std::ranges::sort(pieces, {},
                       [](const Entry& piece) { return std::tie(piece.from, piece.to); });
     Entry gap = pieces.at(0);
@@ -79,6 +91,8 @@ class RecorderTest : public testing::Test {
   NodeStatus status_{.state = NodeState::kLive, .latency = kLatency};
   Duration elapsed_{};
   Duration date_step_{};
+  /// How far the stream's time stamps have fallen behind.
+  Duration held_back_{};
   std::vector<OutputDeliveries> outputs_;
   FrameNumber next_ = 0;
   std::vector<Entry> taken_;
@@ -192,9 +206,65 @@ TEST_F(RecorderTest, NoInputSpoilsItsTimeAndOffAirDoesNot) {
   stall("off air", Severity::kInfo);
   pass(60s);
   play(100);
+  EXPECT_TRUE(entries(kGapEntry).empty());
+  const Entry stalled = whole_gap(kStalledEntry);
+  EXPECT_EQ(stalled.frames, 0U);
+  EXPECT_EQ(stalled.to - stalled.from, 5s);
+}
+
+TEST_F(RecorderTest, FramesThatTheEncoderHeldBackDuringAStallAreNotMissed) {
+  play(100);
+  stall("cut off from the feed");
+  pass(4s);
+  report_gap(20, "cut off from the feed");
+  next_ += 20;
+  held_back_ = 180 * kSpan;
+  play(100);
+  EXPECT_EQ(whole_gap().frames, 20U);
+}
+
+TEST_F(RecorderTest, NumbersThatANewSourcePassesOverCountOnlyAsFarAsFramesWereMade) {
+  play(100);
+  pass(10 * kSpan);
+  report_gap(30, "the source restarted or changed");
+  next_ += 30;
+  play(100);
+  stall("no input at the source");
+  pass(200ms);
+  stall("no word from the source");
+  pass(4s);
+  report_gap(210, "the source restarted or changed");
+  next_ += 210;
+  play(100);
+  EXPECT_EQ(whole_gap().frames, 10U);
+  EXPECT_EQ(whole_gap(kStalledEntry).to, kKickOff + 210 * kSpan + 4200ms);
+}
+
+TEST_F(RecorderTest, NumbersThatComeEarlyInAStallAreNotCountedAgainByTime) {
+  play(100);
+  stall("this host woke too late");
+  pass(500ms);
+  report_gap(200, "this host woke too late");
+  next_ += 200;
+  pass(4500ms);
+  report_gap(50, "not received in time");
+  next_ += 50;
+  play(100);
+  std::uint64_t missed = 0;
+  for (const Entry& gap : entries(kGapEntry)) missed += gap.frames;
+  EXPECT_EQ(missed, 250U);
+}
+
+TEST_F(RecorderTest, ASourceThatComesBackWithoutInputLostOnlyWhatWasMadeWhileItWasAway) {
+  play(100);
+  stall("no word from the source");
+  pass(10s - kLatency);
+  stall("no input at the source");
+  pass(60s);
+  play(100);
   const Entry gap = whole_gap();
-  EXPECT_EQ(gap.frames, 0U);
-  EXPECT_EQ(gap.to - gap.from, 5s);
+  EXPECT_NEAR(static_cast<double>(gap.frames), 500, 5);
+  EXPECT_EQ(gap.subject, "no word from the source");
 }
 
 TEST_F(RecorderTest, AFrameIsPlayedOnlyIfAnOutputTookIt) {

@@ -8,12 +8,12 @@ namespace {
 TEST(SiteTally, TwinsThatChangeSourceAtDifferentFramesCountEachOnce) {
   constexpr UtcTime kStart{1'800'000'000s};
   constexpr Duration kFrame = 20ms;
-  for (const Duration date_step : std::vector<Duration>{0s, 15ms, -15ms, 300ms, -300ms, 5s}) {
+  for (const Duration lag : std::vector<Duration>{0s, 15ms, -15ms, 300ms, -300ms}) {
     for (const bool first_host_is_early : {true, false}) {
-      SCOPED_TRACE(testing::Message() << date_step / 1ms << " ms, " << first_host_is_early);
+      SCOPED_TRACE(testing::Message() << lag / 1ms << " ms, " << first_host_is_early);
       SiteTally tally;
       const auto date = [&](Epoch epoch, FrameNumber number) {
-        return kStart + kFrame * static_cast<int>(number) + (epoch == 8 ? date_step : 0s);
+        return kStart + kFrame * static_cast<int>(number) + (epoch == 8 ? lag : 0s);
       };
       const auto add = [&](bool is_early, std::string_view kind, Epoch epoch, FrameNumber first,
                            FrameNumber end) {

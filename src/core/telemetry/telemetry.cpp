@@ -88,6 +88,7 @@ void Telemetry::record(LocalTime now) {
   recorder_.tick(
       now, status_,
       lookups_.take_deliveries ? lookups_.take_deliveries() : std::vector<OutputDeliveries>{});
+  if (status_.date) view_.set_dating(dating_of(status_));
   if (status_.state != before.state || name_of(status_.parent) != name_of(before.parent) ||
       recorder_.delivers_nothing() != delivered_nothing) {
     urgent_reports_ = kUrgentCopies;

@@ -73,6 +73,8 @@ class Cluster {
       for (const auto& deliver : std::exchange(in_flight_, {})) deliver();
       for (auto& [id, member] : members_) {
         member.status.date = UtcTime{1'800'000'000s + now.time_since_epoch() + wrong_by};
+        member.status.date_offset = 1'800'000'000s + wrong_by;
+        member.status.timeline = TimelineId{1};
         if (!member.cut_off) member.heard_at = now;
         member.telemetry->tick(now);
       }
@@ -372,7 +374,7 @@ TEST_F(TelemetryTest, ASiteMissesOnlyTheFramesThatBothHostsMissed) {
         ++misses;
       } else {
         host->telemetry->observe_frame({.number = number,
-                                        .capture = FeedTime{capture},
+                                        .capture = FeedTime{1h - 1s + capture},
                                         .capture_utc = UtcTime{1'800'000'000s + 1h - 1s + capture},
                                         .traits = {.span = 20ms}});
       }
@@ -384,6 +386,37 @@ TEST_F(TelemetryTest, ASiteMissesOnlyTheFramesThatBothHostsMissed) {
   const SiteView site = main_.telemetry->snapshot(cluster_.now).sites.at(0);
   EXPECT_EQ(site.frames_missed, both_missed);
   EXPECT_EQ(site.frames_played, kFrames - both_missed);
+}
+
+TEST_F(TelemetryTest, TwinsThatChangeLeaderAtDifferentFramesCountEachOnceWhateverItsDate) {
+  auto& twin = cluster_.add("twin");
+  edge_.status.site = twin.status.site = "oslo";
+  const std::vector<Duration> steps{0s, 15ms, -300ms, 5s, -5s, 500h, -500h};
+  FrameNumber number = 0;
+  for (Epoch epoch = 1; epoch <= steps.size(); ++epoch) {
+    cluster_.wrong_by = steps[epoch - 1];
+    for (int frame = 0; frame < 100; ++frame, ++number) {
+      for (Cluster::Member* host : {&edge_, &twin}) {
+        const Epoch played = host == &twin && frame < 20 && epoch > 1 ? epoch - 1 : epoch;
+        const Duration capture = cluster_.now.time_since_epoch() - 1s;
+        if (host == &edge_ && frame == 10) {
+          host->miss(number);
+          continue;
+        }
+        host->telemetry->observe_frame(
+            {.epoch = played,
+             .number = number,
+             .capture = FeedTime{capture},
+             .capture_utc = UtcTime{1'800'000'000s + capture + steps[played - 1]},
+             .traits = {.span = kTick}});
+      }
+      cluster_.run(kTick);
+    }
+  }
+  cluster_.run(15s);
+  const SiteView site = main_.telemetry->snapshot(cluster_.now).sites.at(0);
+  EXPECT_EQ(site.frames_played, number);
+  EXPECT_EQ(site.frames_missed, 0U);
 }
 
 TEST_F(TelemetryTest, OneNodesFloodIsBoundedAndCannotSpeakForTheFeed) {

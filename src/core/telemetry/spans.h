@@ -1,4 +1,4 @@
-// Sets of times, for the report's sums: what was on air, less what is accounted for.
+// Sets of times, for sums such as what was on air, less what is accounted for.
 #pragma once
 
 #include <algorithm>
@@ -36,6 +36,12 @@ inline std::vector<Span> uncovered(const Span& span, const std::vector<Span>& co
     reached = piece->to;
   }
   if (span.to > reached) rest.push_back({reached, span.to});
+  return rest;
+}
+
+inline std::vector<Span> uncovered(const std::vector<Span>& spans, const std::vector<Span>& covered) {
+  std::vector<Span> rest;
+  for (const Span& span : spans) std::ranges::copy(uncovered(span, covered), std::back_inserter(rest));
   return rest;
 }
 
