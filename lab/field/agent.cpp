@@ -22,6 +22,21 @@ TimeSample first_sample(TimeProbe& probe) {
   throw std::runtime_error("the time reference does not answer; is `field clock` running there?");
 }
 
+struct Traffic {
+  std::uint64_t sent = 0;
+  std::uint64_t received = 0;
+};
+
+/// Zeros if no interface is named.
+Traffic traffic_of(const std::string& interface) {
+  Traffic bytes;
+  const std::string counters = "/sys/class/net/" + interface + "/statistics/";
+  const bool is_read = std::ifstream(counters + "tx_bytes") >> bytes.sent &&
+                       std::ifstream(counters + "rx_bytes") >> bytes.received;
+  if (!is_read && !interface.empty()) throw std::runtime_error("no interface named " + interface);
+  return bytes;
+}
+
 class Agent {
  public:
   Agent(const World& world, NodeIndex node, const AgentOptions& options)
@@ -88,9 +103,9 @@ class Agent {
       agenda_.at(fault.begin, [this, &fault] { machine_.begin_fault(fault); });
       agenda_.at(fault.end, [this, &fault] { machine_.end_fault(fault); });
     }
-    agenda_.at(std::max(booted_, kMeasuredStart), [this] { bytes_before_ = interface_bytes(); });
+    agenda_.at(std::max(booted_, kMeasuredStart), [this] { bytes_before_ = traffic_of(options_.interface); });
     agenda_.at(world_.measured_end(), [this] {
-      bytes_sent_ = interface_bytes() - bytes_before_.value_or(0);
+      count_traffic();
       bytes_before_.reset();
     });
     agenda_.every(kPulseGap, booted_, [this] { pulse(); });
@@ -99,17 +114,18 @@ class Agent {
   void pulse() {
     if (const auto code = machine_.take_crash()) record_.add(Crash{clock_.now(), *code});
     machine_.sample();
-    if (bytes_before_) bytes_sent_ = interface_bytes() - *bytes_before_;
+    count_traffic();
     Pulse pulse{clock_.now(), machine_.usage(), stall_meter_ ? stall_meter_->stalls() : Stalls{}};
-    pulse.usage.bytes_sent = bytes_sent_;
+    pulse.usage.bytes_sent = measured_.sent;
+    pulse.bytes_received = measured_.received;
     record_.add(pulse);
     record_.flush();
   }
 
-  [[nodiscard]] std::uint64_t interface_bytes() const {
-    std::uint64_t bytes = 0;
-    std::ifstream("/sys/class/net/" + options_.interface + "/statistics/tx_bytes") >> bytes;
-    return bytes;
+  void count_traffic() {
+    if (!bytes_before_) return;
+    const Traffic now = traffic_of(options_.interface);
+    measured_ = {now.sent - bytes_before_->sent, now.received - bytes_before_->received};
   }
 
   const World& world_;
@@ -126,8 +142,8 @@ class Agent {
   std::optional<Feeder> feeder_;
   std::optional<Taps> taps_;
   /// The interface's count as measured time began, while it lasts.
-  std::optional<std::uint64_t> bytes_before_;
-  std::uint64_t bytes_sent_ = 0;
+  std::optional<Traffic> bytes_before_;
+  Traffic measured_;
 };
 
 }  // namespace

@@ -41,7 +41,7 @@ void add_node(CLI::App& field) {
       ->required();
   command->add_option("--reference", options->reference,
                       "HOST:PORT of `field clock`; without it this host's date must be true");
-  command->add_option("--interface", agent.interface, "Counts the bytes sent on this interface");
+  command->add_option("--interface", agent.interface, "Counts the bytes that cross this interface");
   command->callback([options] {
     options->agent.start = UtcTime{std::chrono::seconds{options->start}};
     if (!options->reference.empty()) options->agent.reference = look_up(options->reference);

@@ -45,10 +45,12 @@ struct Pulse {
   TrueTime when{};
   Usage usage;
   Stalls stalls;
+  /// In measured time, like `usage.bytes_sent`.
+  std::uint64_t bytes_received = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.when, self.usage.bytes_sent, self.usage.cpu, self.usage.peak_memory_mb,
-                    self.stalls);
+                    self.stalls, self.bytes_received);
   }
 };
 

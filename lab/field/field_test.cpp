@@ -30,6 +30,7 @@ class RecordsTest : public testing::Test {
     TrueTime dark = kEndOfTime;
     /// The frame that is sent then leaves 20 ms late.
     TrueTime slow = kEndOfTime;
+    std::uint64_t bytes_received = 0;
   };
 
   explicit RecordsTest(const std::vector<std::string>& changes = {})
@@ -45,7 +46,7 @@ class RecordsTest : public testing::Test {
     std::uint64_t number = 0;
     for (TrueTime now = kFeedStart; now < std::min(host.dies, world.run_end() + 1s); now += 20ms) {
       ++number;
-      writer.add(Pulse{now});
+      writer.add(Pulse{.when = now, .bytes_received = host.bytes_received});
       // Most exchanges are slow, and lopsided.
       const Duration queue = number % 10 == 0 ? 0ms : 20ms;
       writer.add(TimeSample{clock.local(own(now)), clock.date(now) + (queue / 2), 400us + queue});
@@ -74,6 +75,18 @@ TEST_F(RecordsTest, TheMachinesOwnErrorsAreTakenOutAndTheEdgesSkewIsNot) {
   EXPECT_NEAR(report.least_delay_ms, 1200, 0.02);
   EXPECT_NEAR(report.skew_max_ms, 3, 0.02);
   EXPECT_NEAR(report.extras.at("true_time_worst_error_bound_ms"), 0.2, 0.01);
+}
+
+TEST_F(RecordsTest, TrafficIsGivenOnlyIfItWasCounted) {
+  for (const NodeIndex node : {0, 1, 2, 3}) record(node, {});
+  const Report uncounted = judge_records(world, files);
+  EXPECT_THAT(to_text(uncounted), testing::Not(testing::HasSubstr("traffic")));
+
+  std::filesystem::remove(files.back());
+  files.pop_back();
+  const double feed_bytes = uncounted.feed_mbps * 1e6 / 8 * uncounted.seconds;
+  record(3, {.bytes_received = static_cast<std::uint64_t>(1.25 * feed_bytes)});
+  EXPECT_THAT(to_text(judge_records(world, files)), testing::HasSubstr("receives at most 1.25"));
 }
 
 TEST_F(RecordsTest, ARecordThatBreaksOffIsItsMachinesDeath) {

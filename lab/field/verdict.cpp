@@ -97,11 +97,13 @@ class Judge {
     if (lives.empty()) throw std::runtime_error("no record of " + world_.nodes()[node].name);
     std::ranges::sort(lives, {}, [](const FieldRecord& life) { return life.head.booted; });
     Usage usage;
+    PortCounters port;
     for (size_t i = 0; i < lives.size(); ++i) {
       tell_of_life(node, lives[i]);
       const Pulse last =
           lives[i].pulses.empty() ? Pulse{lives[i].head.booted} : lives[i].pulses.back();
-      usage.bytes_sent += last.usage.bytes_sent;
+      port.measured_bytes_sent += last.usage.bytes_sent;
+      port.measured_bytes_received[0] += last.bytes_received;
       usage.cpu = std::max(usage.cpu, last.usage.cpu);
       usage.peak_memory_mb = std::max(usage.peak_memory_mb, last.usage.peak_memory_mb);
       stalls_.push_back(last.stalls);
@@ -109,6 +111,7 @@ class Judge {
       tell_of_death(node, last.when, i + 1 < lives.size() ? lives[i + 1].head.booted : kEndOfTime);
     }
     checker_.used(node, usage);
+    checker_.carried(node, port);
   }
 
   void tell_of_life(NodeIndex node, const FieldRecord& life) {
