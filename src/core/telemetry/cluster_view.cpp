@@ -8,12 +8,17 @@ namespace {
 
 constexpr Duration kOverdueAfter = kReportPeriod + 500ms;
 constexpr Duration kAskEvery = 180ms;
+/// After a short break a node may have no news, and then only a request makes it report soon.
+constexpr Duration kAskSilentEvery = 500ms;
+constexpr Duration kAskSilentFor = 15s;
 /// Keeps a tick short when a whole region goes quiet; the rest are asked at the next.
 constexpr size_t kMaxAsksAtOnce = 150;
 /// Time for three requests, on top of the round trip.
 constexpr Duration kTimeToAnswer = 500ms;
 /// About how long ago a child fell quiet when its parent's word of it arrives.
 constexpr Duration kAgeOfSuspicion = 500ms;
+/// From any node to a source, unless something holds it up.
+constexpr Duration kLongestWay = 1s;
 constexpr Duration kOwnFreeze = 500ms;
 /// No report of a process that has ended is this late.
 constexpr Duration kLatestReport = 3s;
@@ -75,7 +80,8 @@ std::vector<NodeEntry> ClusterView::accept(LocalTime now, UtcTime date, NodeRepo
   Known& known = nodes_[id];
   if (!known.summary) known.run = {.boot = report.boot, .first_heard_at = now};
   Run& run = run_of(now, date, known, report.boot);
-  const bool is_newest = &run == &known.run && (!known.summary || report.sequence > run.sequence);
+  const bool is_newest = &run == &known.run && !is_stale(now, date, known, report) &&
+(!known.summary || report.sequence > run.sequence);
   run.sequence = std::max(run.sequence, report.sequence);
   if (is_newest && !report.entries_only) take_summary(now, date, known, std::move(report.summary));
   const NodeSummary& summary = *known.summary;
@@ -111,6 +117,15 @@ entry.dating = dating_;
   }
   review_site(now, date, summary.site());
   return fresh;
+}
+
+bool ClusterView::is_stale(LocalTime now, UtcTime date, const Known& known,
+                           const NodeReport& report) const {
+  if (!report.made_at || report.timeline != dating_.timeline) return false;
+  if (!known.suspicion && known.standing != Standing::kSilent) return false;
+  const LocalTime doubted_at = known.standing == Standing::kSilent ? known.silenced_at : now;
+  const Duration feed_now = date.time_since_epoch() - dating_.offset;
+  return report.made_at->time_since_epoch() < feed_now - std::max(kLongestWay, now - doubted_at);
 }
 
 ClusterView::Run& ClusterView::run_of(LocalTime now, UtcTime date, Known& known,
@@ -347,15 +362,16 @@ std::vector<Receipt> ClusterView::chase(LocalTime now, UtcTime date, NodeId self
     } else if (was_frozen && before == Standing::kAnswering) {
       known.heard_at = now;
       known.suspicion.reset();
-    } else if (before != Standing::kAnswering) {
-      continue;
-    } else if (const auto silence = silent_for(now, known, self)) {
+    } else if (const auto silence =
+                   before == Standing::kAnswering ? silent_for(now, known, self) : std::nullopt) {
       // A relay that draws nothing may have had no way left to say goodbye.
+      known.silenced_at = now;
       const bool was_idle = known.summary->state == NodeState::kIdle;
       set_standing(date - *silence, known, was_idle ? Standing::kLeft : Standing::kSilent);
       review_site(now, date - *silence, known.summary->site());
-    } else if (now >= known.ask_at && requests.size() < kMaxAsksAtOnce) {
-      known.ask_at = now + kAskEvery;
+    } else if (now >= known.ask_at && requests.size() < kMaxAsksAtOnce &&
+               (before == Standing::kAnswering || now < known.silenced_at + kAskSilentFor)) {
+      known.ask_at = now + (before == Standing::kAnswering ? kAskEvery : kAskSilentEvery);
       if (known.suspicion && !known.suspicion->first_asked_at)
         known.suspicion->first_asked_at = now;
       requests.push_back({id, known.run.boot, known.run.next_entry,

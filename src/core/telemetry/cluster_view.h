@@ -3,7 +3,8 @@
 // Reports come every two seconds and may be lost, so a node is called silent only after it has been
 // asked and has not answered. The asking starts when its report is overdue, or sooner when its
 // parent, which hears from it many times a second, says that it has gone quiet. A parent's word
-// alone changes nothing that is shown. Everything that a node says is kept under its own name, and
+// alone changes nothing that is shown, and nor does a report that was held up on its way, as in a
+// frozen relay's socket. Everything that a node says is kept under its own name, and
 // within a bound of its own.
 #pragma once
 
@@ -81,6 +82,7 @@ class ClusterView {
     LocalTime key_shared_until = kLongAgo;
     LocalTime heard_at{};
     LocalTime ask_at{};
+    LocalTime silenced_at = kLongAgo;
     std::optional<Suspicion> suspicion;
     UtcTime complete_until{};
     /// Its site has a gap that this host has yet to account for.
@@ -102,6 +104,8 @@ class ClusterView {
     bool has_delivered = false;
   };
 
+  [[nodiscard]] bool is_stale(LocalTime now, UtcTime date, const Known& known,
+                              const NodeReport& report) const;
   Run& run_of(LocalTime now, UtcTime date, Known& known, std::uint32_t boot);
   void take_summary(LocalTime now, UtcTime date, Known& known, NodeSummary summary);
   void take_entry(UtcTime date, Known& known, std::uint32_t boot, Entry entry);

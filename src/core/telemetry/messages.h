@@ -33,10 +33,13 @@ struct NodeReport {
   std::vector<Entry> entries;
   /// If these are all that it has: the capture time up to which an edge has accounted for itself.
   std::optional<FeedTime> complete_until;
+  /// When it was made, if the node's clock is locked, and on which timeline.
+  std::optional<FeedTime> made_at;
+  std::uint32_t timeline = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.boot, self.sequence, self.summary, self.entries_only, self.first_entry,
-                    self.entries, self.complete_until);
+                    self.entries, self.complete_until, self.made_at, self.timeline);
   }
 };
 

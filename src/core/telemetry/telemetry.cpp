@@ -14,8 +14,8 @@ constexpr int kUrgentCopies = 4;
 constexpr int kMaxLastReports = 8;
 /// A child that is being fed answers several times in this.
 constexpr Duration kQuietAfter = 400ms;
-/// The source is told at each tick, for longer than a burst of loss lasts.
-constexpr Duration kTellFor = 1s;
+/// The source is told at each tick, for longer than a burst of loss or a change of route lasts.
+constexpr Duration kTellFor = 2500ms;
 constexpr size_t kMaxQuietChildren = 100;
 
 template <class Message>
@@ -112,6 +112,10 @@ void Telemetry::stop(LocalTime now, Farewell farewell) {
 
 NodeReport Telemetry::blank_report() {
   NodeReport report{.boot = boot_, .sequence = ++sequence_, .summary = summarize(status_)};
+  if (status_.date && status_.clock.locked) {
+    report.made_at = FeedTime{status_.date->time_since_epoch() - status_.date_offset};
+    report.timeline = dating_of(status_).timeline;
+  }
   report.summary.viewers = viewers_;
   report.summary.farewell = farewell_;
   report.summary.delivers_nothing = recorder_.delivers_nothing();

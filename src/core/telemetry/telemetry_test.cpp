@@ -88,6 +88,9 @@ class Cluster {
   double hop_loss = 0;
   size_t bytes_a_hop = 0;
   LocalTime now{1h};
+  /// Messages from this node wait in `held`, as in the socket of a frozen relay.
+  std::string holding;
+  std::vector<std::function<void()>> held;
 
  private:
   void post(Member& from, NodeId to, ByteView message, bool upwards) {
@@ -99,7 +102,7 @@ class Cluster {
       if (random_.chance(hop_loss) || random_.chance(hop_loss)) return;
     }
     const Sender sender{node_id(from.status.name), from.status.role};
-    in_flight_.emplace_back([=, this, &target, bytes = Bytes(message.begin(), message.end())] {
+    (from.status.name == holding ? held : in_flight_).emplace_back([=, this, &target, bytes = Bytes(message.begin(), message.end())] {
       if (upwards) {
         target.telemetry->handle_from_node(now, sender, bytes);
       } else {
@@ -324,6 +327,26 @@ TEST_F(TelemetryTest, ADeadEdgeIsKnownWithinTwoSecondsAtBothSources) {
     EXPECT_EQ(view(backup, "edge").standing, Standing::kSilent);
   }
   EXPECT_EQ(main_.telemetry->snapshot(cluster_.now).sites.at(0).history.outages(), 20U);
+}
+
+TEST_F(TelemetryTest, AReportThatWasHeldUpBringsNoDeadEdgeBackToLife) {
+  cluster_.add("relay", Role::kRelay).status.children = {{"edge"}};
+  edge_.status.parent = PathStatus{"relay", 200ms};
+  edge_.status.clock.locked = true;
+  cluster_.run(5s);
+  cluster_.holding = "edge";
+  edge_.status.troubles = {"news"};
+  cluster_.run(300ms);
+  edge_.cut_off = true;
+  cluster_.run(3s);
+  ASSERT_FALSE(cluster_.held.empty());
+  for (const auto& deliver : cluster_.held) deliver();
+  EXPECT_EQ(view(main_, "edge").standing, Standing::kSilent);
+
+  cluster_.holding.clear();
+  edge_.cut_off = false;
+  cluster_.run(2500ms);
+  EXPECT_TRUE(view(main_, "edge").answers());
 }
 
 TEST_F(TelemetryTest, ARelaysWordAloneSilencesNobody) {
