@@ -61,6 +61,18 @@ TEST(Failover, APathThatDropsLargePacketsIsNamedThoughItIsLeftAtOnce) {
                                               testing::ElementsAre("af-edge-0"))));
 }
 
+TEST(Failover, ALossyPathThatDropsLargePacketsIsNamedWithinFiveSeconds) {
+  for (const char* seed : {"seed=1", "seed=2", "seed=3", "seed=4"}) {
+    const Report report = far_edges(
+        {seed, "seconds=6", "feed.mbps=1", "region.af.relays=4", "path.1.rtt_ms=200",
+         "path.1.loss=0.07",
+         R"(fault=[{at_s=1,do="drop_large",node="busiest-relay",peer="af-edge-0",bytes=1000,for_s=5}])"});
+    EXPECT_THAT(report.troubles,
+                testing::Contains(testing::Key(testing::HasSubstr("drops large packets"))))
+        << seed;
+  }
+}
+
 /// The checker knows of a change of encoder only from the sources' logs.
 TEST(Failover, TheWaitForASecondEncodersKeyframeIsNotCountedAsMissed) {
   const Report report =
