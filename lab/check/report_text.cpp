@@ -137,11 +137,13 @@ std::string headline_figures(const Report& report) {
       report.within_1ms * 100, figure(report.first_frame_s, 2, " s"));
   // On real machines nothing is counted unless an interface is named.
   if (report.wire > 0 || report.most_received_feeds > 0) {
-  text += fmt::format(
-      "traffic  wire {:.3f}; the source sends {:.2f} feeds; an edge receives at most {:.2f} of its "
-      "own; clock {}\n",
-      report.wire, report.source_feeds, report.most_received_feeds, percent(report.clock_traffic));
-}
+    text += fmt::format(
+        "traffic  wire {:.3f}; the source sends {:.2f} feeds; an edge receives at most {:.2f} of "
+        "its "
+        "own; clock {}\n",
+        report.wire, report.source_feeds, report.most_received_feeds,
+        percent(report.clock_traffic));
+  }
   text += fmt::format("parents  {:.2f} changes a minute at the mean edge, and at most {:.2f}\n",
                       report.parent_changes_a_minute, report.most_parent_changes_a_minute);
   if (report.two_leaders_ms) {

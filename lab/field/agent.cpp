@@ -103,7 +103,8 @@ class Agent {
       agenda_.at(fault.begin, [this, &fault] { machine_.begin_fault(fault); });
       agenda_.at(fault.end, [this, &fault] { machine_.end_fault(fault); });
     }
-    agenda_.at(std::max(booted_, kMeasuredStart), [this] { bytes_before_ = traffic_of(options_.interface); });
+    agenda_.at(std::max(booted_, kMeasuredStart),
+               [this] { bytes_before_ = traffic_of(options_.interface); });
     agenda_.at(world_.measured_end(), [this] {
       count_traffic();
       bytes_before_.reset();

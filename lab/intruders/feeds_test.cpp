@@ -299,6 +299,41 @@ TEST_F(FeedsTest, AWithdrawnRightEndsTheFeedAtOnceAndIsNoFault) {
   EXPECT_TRUE(plays(rome, "a")) << rome.log();
 }
 
+TEST_F(FeedsTest, ANewTableOfRightsReachesAnEdgeThatHasNoneInFewCopies) {
+  network.loss = 0.05;
+  network.tamper = [](Datagram& datagram) {
+    datagram.delay = 100ms;
+    return true;
+  };
+  for (const char* name : {"east", "west"}) add(name, Role::kRelay, {.join = {north.address}});
+  Rights rights{.grants = {{"a", {"oslo", "rome"}}}};
+  for (int index = 0; index < 12; ++index) {
+    const std::string name = "edge-" + std::to_string(index);
+    add(name, Role::kEdge, {.join = {north.address}}, {"a"});
+    rights.grant("a", name, {});
+  }
+  for (int site = 0; site < 150; ++site) rights.grant("b", "site-" + std::to_string(site), {});
+  state_rights(rights);
+  settle();
+  rights.withdraw("a", "rome");
+  state_rights(rights);
+  network.run_for(3s);
+
+  size_t table_bytes = 0;
+  for (const ControlRecord& page : rights.sign(test_authority(), date())) {
+    table_bytes += encode(page).size();
+  }
+  const std::uint64_t stray = rome.node.stray_bytes();
+  for (int change = 0; change < 5; ++change) {
+    const std::uint64_t before = rome.bytes_received();
+    state_rights(rights);
+    network.run_for(2s);
+    // Each of six servers sends it unasked, and every neighbour compares.
+    EXPECT_LT(rome.bytes_received() - before, 10 * table_bytes);
+  }
+  EXPECT_EQ(rome.node.stray_bytes(), stray);
+}
+
 TEST_F(FeedsTest, ARightHoldsBetweenItsTimesWhateverTheHostsDatesSay) {
   rome.date_error = -24h;
   north.date_error = south.date_error = 24h;

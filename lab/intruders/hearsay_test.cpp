@@ -137,8 +137,15 @@ TEST_F(HearsayTest, ARelayWhoseSumsKeepChangingDoesNotKeepARestartedSourceFromLe
   cluster.restart(cluster.source, {});
   std::uint32_t count = 0;
   above_north.as_lower.rewrite = [&](Bytes& message) {
-    if (channel_of(message[0]) != Channel::kControl || message.size() < 256) return;
-    std::ranges::copy(encode(++count), message.begin() + 1);
+    const bool is_sums = channel_of(message[0]) == Channel::kControl && (message[0] & 0x0fU) < 2;
+    if (!is_sums) return;
+    Reader reader(ByteView(message).subspan(1));
+    const auto buckets = reader.take<std::uint64_t>();
+    auto sums = reader.take<std::vector<std::uint32_t>>();
+    if ((buckets & 1U) == 0) sums.insert(sums.begin(), 0);
+    sums.front() = ++count;
+    const auto binding_sum = reader.take<std::uint64_t>();
+    message = encode(message[0], buckets | 1U, sums, binding_sum, reader.take<bool>());
   };
   cluster.network.run_for(6s);
   const size_t played = apart.played.size();

@@ -178,8 +178,9 @@ class Catalogue {
     add<DownHead>("down", TreeMessage::kDown);
     add<ClockProbe>("clock-probe", ClockMessage::kProbe);
     add<Solution>("solution", ClockMessage::kSolution);
-    add<RecordSet::Sums, std::uint64_t, bool>("sums", control(0));
-    add<RecordSet::Sums, std::uint64_t, bool>("sums-in-answer", control(1));
+    add<std::uint64_t, std::vector<std::uint32_t>, std::uint64_t, bool>("sums", control(0));
+    add<std::uint64_t, std::vector<std::uint32_t>, std::uint64_t, bool>("sums-in-answer",
+                                                                        control(1));
     add<std::uint64_t, std::vector<RecordSet::Fingerprint>>("inventory", control(2));
     add<ControlRecord>("record", control(3));
     add<InputLoans::Request>("ask-for-input", SourceMessage::kAskForInput);

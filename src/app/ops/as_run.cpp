@@ -18,8 +18,8 @@ bool runs_on(const Entry& run, const Entry& next) {
   return run.is_numbered() && next.is_numbered() && next.epoch == run.epoch &&
          next.first == run.last + 1 && next.spoiled == 0s && run.spoiled == 0s &&
          next.dating.timeline == run.dating.timeline &&
- std::chrono::abs(next.dating.offset - run.dating.offset) < 2ms &&
- std::chrono::abs(next.from - run.to) < kSeam && next.to < run.from + kLongestRun;
+         std::chrono::abs(next.dating.offset - run.dating.offset) < 2ms &&
+         std::chrono::abs(next.from - run.to) < kSeam && next.to < run.from + kLongestRun;
 }
 
 void add_within(Coverage& coverage, const Entry& entry, UtcTime from, UtcTime to) {
@@ -149,7 +149,8 @@ class AsRun::Accountant {
       whole.gaps = outside(whole.gaps, unknown);
       site_stalls = outside(site_stalls, unknown);
     }
-    site.account = account(std::move(whole), std::move(site_stalls), joined(std::move(owed_by_site), 0s));
+    site.account =
+        account(std::move(whole), std::move(site_stalls), joined(std::move(owed_by_site), 0s));
     return site;
   }
 

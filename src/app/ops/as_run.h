@@ -8,8 +8,8 @@
 #include <map>
 #include <unordered_set>
 
-#include "core/telemetry/spans.h"
 #include "core/telemetry/coverage.h"
+#include "core/telemetry/spans.h"
 
 namespace lockstep {
 

@@ -306,9 +306,9 @@ TEST_F(AsRunTest, TwinsThatChangeSourceAtDifferentFramesCountEachOnceWhateverThe
 TEST_F(AsRunTest, TimeOnAirCountsOnceWhateverTheLeadersDates) {
   for (const Duration date_step : std::vector<Duration>{2s, -2s, 500h, -500h}) {
     // Both lead from 8 to 12 s, and "oslo" dies at 5 s.
-    std::vector entries{entry("main", kOnAirEntry, 0s, 12s),  entry("lima", kPlayedEntry, 0s, 11s),
-                        entry("oslo", kPlayedEntry, 0s, 5s),  entry("backup", kOnAirEntry, 8s, 20s),
-                        entry("lima", kGapEntry, 11s, 12s), entry("lima", kPlayedEntry, 12s, 20s)};
+    std::vector entries{entry("main", kOnAirEntry, 0s, 12s), entry("lima", kPlayedEntry, 0s, 11s),
+                        entry("oslo", kPlayedEntry, 0s, 5s), entry("backup", kOnAirEntry, 8s, 20s),
+                        entry("lima", kGapEntry, 11s, 12s),  entry("lima", kPlayedEntry, 12s, 20s)};
     for (NodeEntry& named : std::span(entries).subspan(3)) step_date(named, date_step);
     fs::remove_all(root_);
     write("one", entries);
@@ -346,12 +346,13 @@ TEST_F(AsRunTest, AStallsGuessCountsOnlyUntilItsGapIsKnown) {
 }
 
 TEST_F(AsRunTest, ATwinWithNoEntriesWasDownUnlessTheSourcesHaveLostTheirsToo) {
-  std::vector entries{entry("a", kPlayedEntry, 0s, 2s),     entry("a", kGapEntry, 2s, 4s),
-                      entry("a", kPlayedEntry, 4s, 12s),    entry("a", kGapEntry, 12s, 13s),
-                      entry("b", kPlayedEntry, 13s, 15s),   entry("main", kOnAirEntry, 10s, 15s)};
+  std::vector entries{entry("a", kPlayedEntry, 0s, 2s),   entry("a", kGapEntry, 2s, 4s),
+                      entry("a", kPlayedEntry, 4s, 12s),  entry("a", kGapEntry, 12s, 13s),
+                      entry("b", kPlayedEntry, 13s, 15s), entry("main", kOnAirEntry, 10s, 15s)};
   for (NodeEntry& named : entries) named.site = "lima";
   write("one", entries);
-  RecordFiles(root_ / "two", authority_.admit("oslo", Role::kEdge, digest_of(bytes_of("3")), {}, kStart + 24h))
+  RecordFiles(root_ / "two",
+              authority_.admit("oslo", Role::kEdge, digest_of(bytes_of("3")), {}, kStart + 24h))
       .append(std::vector{entry("oslo", kPlayedEntry, 0s, 15s)});
   const Account site = report(0s, 1h, {"one", "two"}).at(0).account;
   EXPECT_EQ(site.frames_missed, 50U);

@@ -36,7 +36,8 @@ NodeEntry entry_of(const Json& line) {
                     .timed = line.value("timed", false),
                     .spoiled = microseconds_at(line, "spoiled_us"),
                     .clock_error = microseconds_at(line, "clock_us"),
-.dating = {line.value("timeline", std::uint32_t{0}), microseconds_at(line, "offset_us")}}};
+                    .dating = {line.value("timeline", std::uint32_t{0}),
+                               microseconds_at(line, "offset_us")}}};
 }
 
 }  // namespace

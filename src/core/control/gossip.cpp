@@ -1,6 +1,7 @@
 #include "core/control/gossip.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "core/base/codec.h"
 #include "core/link/message_type.h"
@@ -13,6 +14,19 @@ enum class Type : std::uint8_t {
   kSumsInAnswer,
   kInventory,
   kRecord,
+};
+
+/// Most buckets are empty, and each new record makes every pair of neighbours compare, so only the
+/// sums of the buckets whose bits are set are sent.
+struct SumsMessage {
+  std::uint64_t buckets = 0;
+  std::vector<std::uint32_t> sums;
+  std::uint64_t binding_sum = 0;
+  bool is_established = false;
+
+  static auto fields(auto& self) {
+    return std::tie(self.buckets, self.sums, self.binding_sum, self.is_established);
+  }
 };
 
 /// Every fingerprint that the sender holds in the buckets whose bits are set.
@@ -164,14 +178,16 @@ void Gossip::handle_message(LocalTime now, const Peer& from, ByteView message) {
 }
 
 void Gossip::handle_sums(LocalTime now, const Peer& from, ByteView body, bool is_answer) {
-  Reader reader(body);
+  const std::optional<SumsMessage> told = decode<SumsMessage>(body);
+  if (!told || std::popcount(told->buckets) != std::ssize(told->sums)) return;
   RecordSet::Sums sums{};
-  for (std::uint32_t& sum : sums) reader.get(sum);
-  const auto binding_sum = reader.take<std::uint64_t>();
-  if (!reader.ok()) return;
+  for (size_t bucket = 0, next = 0; bucket < RecordSet::kBuckets; ++bucket) {
+    if (((told->buckets >> bucket) & 1U) != 0) sums[bucket] = told->sums[next++];
+  }
+  const std::uint64_t binding_sum = told->binding_sum;
   Neighbour& known = neighbour(now, from);
   known.has_told_sums = true;
-  known.is_established = decode<bool>(reader.rest()).value_or(false);
+  known.is_established = told->is_established;
   if (std::exchange(known.sums, sums) != sums) known.stirred = look_at_ = now;
   if (std::exchange(known.binding_sum, binding_sum) != binding_sum) known.fruitless_answers = 0;
   if (is_answer) {
@@ -185,12 +201,14 @@ void Gossip::handle_sums(LocalTime now, const Peer& from, ByteView body, bool is
 }
 
 void Gossip::send_sums(LocalTime now, NodeId to, bool is_answer) {
-  Bytes message = encode(is_answer ? Type::kSumsInAnswer : Type::kSums);
-  Writer writer(message);
-  for (const std::uint32_t sum : records_.sums()) writer.put(sum);
-  writer.put(records_.binding_sum());
-  writer.put(now - kEstablishedAfter > first_link_at_);
-  links_.send(now, to, message);
+  SumsMessage told{.binding_sum = records_.binding_sum(),
+                   .is_established = now - kEstablishedAfter > first_link_at_};
+  for (size_t bucket = 0; bucket < RecordSet::kBuckets; ++bucket) {
+    if (records_.sums()[bucket] == 0) continue;
+    told.buckets |= std::uint64_t{1} << bucket;
+    told.sums.push_back(records_.sums()[bucket]);
+  }
+  links_.send(now, to, encode(is_answer ? Type::kSumsInAnswer : Type::kSums, told));
 }
 
 void Gossip::send_inventory(LocalTime now, NodeId to, const RecordSet::Sums& theirs) {

@@ -12,8 +12,7 @@ constexpr Duration kDateJump = 100ms;
 void AirLog::tick(LocalTime now, const NodeStatus& status, std::vector<Entry>& finished) {
   if (!status.input || !status.date) return;
   const UtcTime date = *status.date;
-  const Tick last =
-      std::exchange(last_tick_, Tick{now, status.input->frames}).value_or(Tick{now});
+  const Tick last = std::exchange(last_tick_, Tick{now, status.input->frames}).value_or(Tick{now});
   const bool has_frames = status.state == NodeState::kLive && status.input->frames != last.frames;
   const bool leads = status.state == NodeState::kLive || status.state == NodeState::kNoInput ||
                      status.state == NodeState::kOffAir;
@@ -24,7 +23,8 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, std::vector<Entry>& f
   }
 
   if (!open_) {
-    if (has_frames) open_ = Entry{.kind = std::string(kOnAirEntry), .from = date, .to = date, .dating = dating};
+    if (has_frames)
+      open_ = Entry{.kind = std::string(kOnAirEntry), .from = date, .to = date, .dating = dating};
   } else if (open_->kind != kOnAirEntry) {
     extend(has_frames                           ? open_->kind
            : status.state == NodeState::kOffAir ? kOffAirEntry

@@ -40,7 +40,7 @@ bool is_plausible(const Entry& entry) {
          entry.to - entry.from <= 2 * kWeek && entry.frames <= kFramesInAWeek &&
          entry.holes.size() <= kMaxHoles && entry.spoiled >= 0s && entry.spoiled <= kWeek &&
          entry.severity <= Severity::kError && entry.dating.offset >= -kForever &&
- entry.dating.offset <= 2 * kForever;
+         entry.dating.offset <= 2 * kForever;
 }
 
 Standing standing_by_own_word(const NodeSummary& summary) {
@@ -81,7 +81,7 @@ std::vector<NodeEntry> ClusterView::accept(LocalTime now, UtcTime date, NodeRepo
   if (!known.summary) known.run = {.boot = report.boot, .first_heard_at = now};
   Run& run = run_of(now, date, known, report.boot);
   const bool is_newest = &run == &known.run && !is_stale(now, date, known, report) &&
-(!known.summary || report.sequence > run.sequence);
+                         (!known.summary || report.sequence > run.sequence);
   run.sequence = std::max(run.sequence, report.sequence);
   if (is_newest && !report.entries_only) take_summary(now, date, known, std::move(report.summary));
   const NodeSummary& summary = *known.summary;
@@ -93,9 +93,9 @@ std::vector<NodeEntry> ClusterView::accept(LocalTime now, UtcTime date, NodeRepo
     if (!known.entries.allow(now)) return fresh;
     run.next_entry = number;
     if (entry.from <= UtcTime{}) {
-entry.from = entry.to = date;
-entry.dating = dating_;
-}
+      entry.from = entry.to = date;
+      entry.dating = dating_;
+    }
     if (!is_plausible(entry) || (entry.describes_feed() && summary.role != Role::kSource) ||
         !known.far_days.admit(now, date, entry.from) ||
         !known.far_days.admit(now, date, entry.to)) {
@@ -111,8 +111,8 @@ entry.dating = dating_;
   }
   if (is_newest && report.complete_until) {
     const Duration feed_now = date.time_since_epoch() - dating_.offset;
- const Duration until = std::min(report.complete_until->time_since_epoch(), feed_now);
- known.complete_until = until > 0s ? UtcTime{until + steady_.offset} : UtcTime{};
+    const Duration until = std::min(report.complete_until->time_since_epoch(), feed_now);
+    known.complete_until = until > 0s ? UtcTime{until + steady_.offset} : UtcTime{};
     if (summary.state == NodeState::kLive) known.history.end(kStallEpisode, date);
   }
   review_site(now, date, summary.site());
@@ -172,7 +172,7 @@ void ClusterView::set_standing(UtcTime date, Known& known, Standing standing) {
          .from = date,
          .to = date,
          .subject = known.summary->name,
-.dating = dating_});
+         .dating = dating_});
   }
   known.history.end(kSilentEpisode, date);
   if (standing == Standing::kSilent) {
@@ -193,13 +193,16 @@ void ClusterView::expect_again(LocalTime now, UtcTime date, Known& known) {
 }
 
 void ClusterView::take_entry(UtcTime date, Known& known, std::uint32_t boot, Entry entry) {
-  if (entry.describes_feed() || entry.kind == kStalledEntry || !entry.output.empty() || is_excluded(known.standing)) return;
+  if (entry.describes_feed() || entry.kind == kStalledEntry || !entry.output.empty() ||
+      is_excluded(known.standing))
+    return;
   const auto site = sites_.find(known.summary->site());
   if (entry.counts_frames() && site != sites_.end()) {
     Entry steady = entry;
     steady.shift(entry.dating.step_to(steady_));
     site->second.tally.add(node_id(known.summary->name), boot, steady);
-    if (entry.kind == kGapEntry) site->second.newest_gap = std::min(steady.to, date + dating_.step_to(steady_));
+    if (entry.kind == kGapEntry)
+      site->second.newest_gap = std::min(steady.to, date + dating_.step_to(steady_));
   }
   if (entry.kind == kPlayedEntry) return;
   if (entry.kind == kGapEntry) known.missed.front() += entry.frames;
@@ -251,7 +254,7 @@ void ClusterView::review_site(LocalTime now, UtcTime date, const std::string& na
   if (until != site.settled_until && site.settlings.allow(now)) {
     site.settled_until = until;
     for (Entry& gap : site.tally.settle(until, until == furthest)) {
- gap.shift(steady_.step_to(dating_));
+      gap.shift(steady_.step_to(dating_));
       site.missed.front() += gap.frames;
       site.history.add(gap, history_limit());
     }

@@ -62,8 +62,8 @@ struct Place {
 std::pair<Place, Place> find(const Entry& cover, const Entry& entry,
                              const Successions& successions) {
   const bool count_alike =
-      entry.epoch == cover.epoch ||
-      (successions.contains(std::minmax(entry.epoch, cover.epoch)) && !is_spent(entry) && !is_spent(cover));
+      entry.epoch == cover.epoch || (successions.contains(std::minmax(entry.epoch, cover.epoch)) &&
+                                     !is_spent(entry) && !is_spent(cover));
   const bool by_number = entry.is_numbered() && cover.is_numbered() && count_alike;
   const auto place = [&](FrameNumber number, UtcTime time) {
     time = std::clamp(time, entry.from, entry.to);

@@ -1,7 +1,7 @@
 // A site has delivered a frame if any of its hosts has. Every host dates a frame by the capture
 // time that the source signed, and names it by the same number, so their accounts can be laid over
-// each other exactly, once all dates are on one `Dating`. The report and the wall both use this, and
-// so cannot disagree.
+// each other exactly, once all dates are on one `Dating`. The report and the wall both use this,
+// and so cannot disagree.
 #pragma once
 
 #include <set>

@@ -40,7 +40,8 @@ void GapTimer::note_stall(LocalTime now, Duration latency, std::string cause) {
 void GapTimer::note_played(LocalTime not_before, LocalTime now, const PlayedFrame& frame) {
   if (!last_) {
     advance(now, frame.label.capture_utc);
-  } else if (const PlayedFrame& last = last_->frame; !gap_.stalls.empty() || !gap_.undated.empty()) {
+  } else if (const PlayedFrame& last = last_->frame;
+             !gap_.stalls.empty() || !gap_.undated.empty()) {
     // Feed time can leap when a source starts afresh, and no gap is longer than the wait was.
     const Duration step =
         std::min(frame.label.capture - last.label.capture, now - last_->not_before + kLag);
@@ -115,10 +116,12 @@ void GapTimer::count(UtcTime until, Duration room) {
   room -= frame_time() * static_cast<std::int64_t>(gap_.counted);
   const Duration made = std::clamp<Duration>(
       room, 0s, std::clamp(gap_.input_stopped_at.value_or(until), span.from, span.to) - span.from);
-  const bool is_guess = !gap_.undated.empty() && std::ranges::all_of(gap_.undated, [](const Entry& gap) {
-    return gap.subject == to_string(Cause::kSourceChanged);
-  });
-  const bool has_too_many = is_guess && numbered > (gap_.input_stopped_at ? made : room) + kDoubt + numbered / 100;
+  const bool is_guess =
+      !gap_.undated.empty() && std::ranges::all_of(gap_.undated, [](const Entry& gap) {
+        return gap.subject == to_string(Cause::kSourceChanged);
+      });
+  const bool has_too_many =
+      is_guess && numbered > (gap_.input_stopped_at ? made : room) + kDoubt + numbered / 100;
   if (has_too_many || (blind && !numbers_fill(made))) {
     Entry gap = timed(kGapEntry, (has_too_many ? gap_.undated.front() : *blind).subject, span);
     gap.frames = (made + frame_time() / 2) / frame_time();
@@ -151,16 +154,16 @@ void GapTimer::spread_numbers(Span span) {
 }
 
 Entry GapTimer::timed(std::string_view kind, const std::string& cause, Span span) const {
-  return {.kind = std::string(kind),
-          .from = span.from,
-          .to = span.to,
-          .severity = Severity::kWarning,
-          .subject = cause,
-          .epoch = last_->frame.label.epoch,
-          .frames =
-              static_cast<std::uint64_t>((span.to - span.from + frame_time() / 2) / frame_time()),
-          .timed = true,
-          .dating = {.offset = date_offset_of(last_->frame.label)}};
+  return {
+      .kind = std::string(kind),
+      .from = span.from,
+      .to = span.to,
+      .severity = Severity::kWarning,
+      .subject = cause,
+      .epoch = last_->frame.label.epoch,
+      .frames = static_cast<std::uint64_t>((span.to - span.from + frame_time() / 2) / frame_time()),
+      .timed = true,
+      .dating = {.offset = date_offset_of(last_->frame.label)}};
 }
 
 Duration GapTimer::numbered_time() const {

@@ -56,7 +56,7 @@ Entry gap_of(const FrameLabel& frame, std::string_view cause) {
           .first = frame.number,
           .last = frame.number,
           .frames = 1,
-.dating = {.offset = date_offset_of(frame)}};
+          .dating = {.offset = date_offset_of(frame)}};
 }
 
 void Ledger::add_played(LocalTime now, const FrameLabel& frame, Duration clock_error) {
@@ -72,7 +72,7 @@ void Ledger::add_played(LocalTime now, const FrameLabel& frame, Duration clock_e
                        .output = output_,
                        .epoch = frame.epoch,
                        .first = frame.number,
-.dating = {.offset = date_offset_of(frame)}}};
+                       .dating = {.offset = date_offset_of(frame)}}};
   }
   const bool skipped = last_played_ && frame.number != *last_played_ + 1;
   awaiting_keyframe_ = (awaiting_keyframe_ || skipped) && !frame.keyframe;
@@ -93,16 +93,16 @@ void Ledger::add_played(LocalTime now, const FrameLabel& frame, Duration clock_e
 
 void Ledger::add_gap(LocalTime now, Entry gap) {
   if (gap.timed) finish_played();
-  const bool goes_on = in_gap_ && std::chrono::abs(feed_time(gap.from, gap) - reached_) < kLinger / 2;
+  const bool goes_on =
+      in_gap_ && std::chrono::abs(feed_time(gap.from, gap) - reached_) < kLinger / 2;
   in_gap_ = true;
   reached_ = feed_time(gap.to, gap);
   awaiting_keyframe_ = true;
   gap.output = output_;
   gap.spoiled = gap.to - gap.from;
 
-  const auto open = std::ranges::find_if(gaps_, [&](const Growing& one) {
-    return continues(one.entry, gap);
-  });
+  const auto open =
+      std::ranges::find_if(gaps_, [&](const Growing& one) { return continues(one.entry, gap); });
   if (open == gaps_.end()) {
     gaps_.push_back({std::move(gap), now + (goes_on ? kLongGapPiece : kLinger)});
     return;

@@ -59,7 +59,7 @@ Entry note_of(const Event& event, UtcTime at, Dating dating) {
                                                    : "cause"),
           .message = shorten(event.message, kMessageBytes),
           .moved_to = is_move && !is_same_parent ? text_of(event, "name") : "",
-.dating = dating};
+          .dating = dating};
 }
 
 }  // namespace

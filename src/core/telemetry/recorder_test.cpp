@@ -13,7 +13,8 @@ constexpr Duration kLatency = 1200ms;
 Bytes picture_at(Duration time) {
   const auto stamp = static_cast<std::uint64_t>(time / 1ms * 90);
   Bytes packet{0x47, 0x41, 0, 0x10, 0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5, 0x21};
-  for (const std::uint64_t byte : {stamp >> 22U, stamp >> 14U | 1U, stamp >> 7U, stamp << 1U | 1U}) {
+  for (const std::uint64_t byte :
+       {stamp >> 22U, stamp >> 14U | 1U, stamp >> 7U, stamp << 1U | 1U}) {
     packet.push_back(static_cast<std::uint8_t>(byte));
   }
   packet.resize(ts::kPacketBytes);
@@ -40,7 +41,7 @@ class RecorderTest : public testing::Test {
                         .capture = FeedTime{elapsed_},
                         .capture_utc = kKickOff + elapsed_ + date_step_,
                         .traits = {.keyframe = next_ % 50 == 0, .span = kSpan},
-.bytes = picture_at(elapsed_ - held_back_)};
+                        .bytes = picture_at(elapsed_ - held_back_)};
       recorder_.observe_frame(frame);
       for (auto& [name, deliveries] : outputs_)
         deliveries.push_back({label_of(frame), name == "good"});

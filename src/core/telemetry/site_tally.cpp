@@ -7,7 +7,8 @@ namespace {
 
 /// This runs on the source's loop, so no host may make it slow. It is 40 minutes of being cut off.
 constexpr size_t kMaxWaitingPerHost = 512;
-/// No host's entries are this late. The date has gone back, as when the sources have started afresh.
+/// No host's entries are this late. The date has gone back, as when the sources have started
+/// afresh.
 constexpr Duration kDateWentBack = 10min;
 /// Two hosts may date a frame inside an entry this differently. So each settling goes back over the
 /// end of the last, and tells by their numbers which frames it has already counted.

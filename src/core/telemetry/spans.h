@@ -39,9 +39,11 @@ inline std::vector<Span> uncovered(const Span& span, const std::vector<Span>& co
   return rest;
 }
 
-inline std::vector<Span> uncovered(const std::vector<Span>& spans, const std::vector<Span>& covered) {
+inline std::vector<Span> uncovered(const std::vector<Span>& spans,
+                                   const std::vector<Span>& covered) {
   std::vector<Span> rest;
-  for (const Span& span : spans) std::ranges::copy(uncovered(span, covered), std::back_inserter(rest));
+  for (const Span& span : spans)
+    std::ranges::copy(uncovered(span, covered), std::back_inserter(rest));
   return rest;
 }
 

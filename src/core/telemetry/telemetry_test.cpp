@@ -102,13 +102,14 @@ class Cluster {
       if (random_.chance(hop_loss) || random_.chance(hop_loss)) return;
     }
     const Sender sender{node_id(from.status.name), from.status.role};
-    (from.status.name == holding ? held : in_flight_).emplace_back([=, this, &target, bytes = Bytes(message.begin(), message.end())] {
-      if (upwards) {
-        target.telemetry->handle_from_node(now, sender, bytes);
-      } else {
-        target.telemetry->handle_from_source(now, bytes);
-      }
-    });
+    (from.status.name == holding ? held : in_flight_)
+        .emplace_back([=, this, &target, bytes = Bytes(message.begin(), message.end())] {
+          if (upwards) {
+            target.telemetry->handle_from_node(now, sender, bytes);
+          } else {
+            target.telemetry->handle_from_source(now, bytes);
+          }
+        });
   }
 
   Random random_{1};
