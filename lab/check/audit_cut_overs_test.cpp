@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "lab/check/record.h"
 
 namespace lockstep::lab {
@@ -60,6 +62,27 @@ TEST_F(CutOvers, NothingIsExcusedWhileTheEncoderIsNotOnAir) {
   change(13, 20);
   other.outputs.clear();
   EXPECT_EQ(excused(), 0);
+}
+
+TEST_F(CutOvers, AGapLineIsOwedByTheTimeBetweenTwoEncodersFramesAndNotByTheirSlots) {
+  const Duration frame_time = from_seconds(1 / world.scenario().feed.fps);
+  const auto unlogged_with = [&](double second_is_later_by, size_t joins) {
+    for (size_t slot = 0; slot < kSlots; ++slot) {
+      auto& [first, second] = record.slots[slot].by_encoder;
+      first.time = kMeasuredStart + (frame_time * slot);
+      second.time = first.time + from_seconds(second_is_later_by * to_seconds(frame_time));
+    }
+    change(13, joins);
+    other.playings = {{record.output_time(other, 0), 8, 100}};
+    edge.playings = {{record.output_time(edge, 0), 7, 0}, {record.output_time(edge, joins), 8, 13}};
+    Breaches found;
+    audit_gaps(record, found);
+    return std::ranges::count(found.list, "unlogged", &Breach::kind);
+  };
+  EXPECT_EQ(unlogged_with(0.1, 13), 0);
+  EXPECT_EQ(unlogged_with(0.1, 14), 1);
+  EXPECT_EQ(unlogged_with(-0.9, 14), 0);
+  EXPECT_EQ(unlogged_with(0.9, 13), 1);
 }
 
 }  // namespace

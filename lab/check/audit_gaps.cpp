@@ -99,12 +99,22 @@ class GapAudit {
     return record_.output_time(edge_, played_[place]);
   }
   [[nodiscard]] size_t skipped_before(size_t place) const {
-    return played_[place] - played_[place - 1] - 1;
+    const size_t from = played_[place - 1];
+    const size_t to = played_[place];
+    if (edge_.outputs[from].encoder == edge_.outputs[to].encoder) return to - from - 1;
+    // Two encoders' frames in one slot can be nearly a frame apart, so only their times can count.
+    const auto sent = [&](size_t slot) {
+      return record_.slots[slot].by_encoder.at(edge_.outputs[slot].encoder).time;
+    };
+    const double frames = to_seconds(sent(to) - sent(from)) * record_.world->scenario().feed.fps;
+    return std::max(std::lround(frames) - 1, 0L);
   }
   /// Frames that no edge played may never have reached a source, and so have no number.
   [[nodiscard]] size_t aired_before(size_t place) const {
     const auto slots = broadcast_.aired.begin();
-    return std::count(slots + played_[place - 1] + 1, slots + played_[place], true);
+    const size_t unaired =
+        std::count(slots + played_[place - 1] + 1, slots + played_[place], false);
+    return skipped_before(place) - std::min(skipped_before(place), unaired);
   }
 
   void add(const char* kind, std::uint64_t count, TrueTime when, std::string detail) {
@@ -197,6 +207,9 @@ class GapAudit {
                       playing.epoch, last_.second, last_.first));
     }
     audit_passed_over(playing, anchor);
+    // An epoch that goes on with the next picture has spent the numbers that it jumps over.
+    if (skipped_before(place) == 0 && playing.first > last_.second + 1)
+      runs_.push_back({playing.when, playing.epoch, last_.second + 1, playing.first - 1});
     if (aired_before(place) == 0 || std::ranges::any_of(edge_.gaps, meanwhile) ||
         std::ranges::any_of(edge_.used_numbers, meanwhile))
       return;
@@ -287,7 +300,7 @@ class GapAudit {
   Breaches& breaches_;
   std::vector<size_t> played_;
   Name last_;
-  /// The numbers from the first to the last that it played of each epoch.
+  /// The numbers from the first to the last that it played of each epoch, or jumped over.
   std::vector<NumberedLine> runs_;
   /// The first number of each gap, by its last.
   std::map<std::uint64_t, std::uint64_t> gaps_;

@@ -1,10 +1,12 @@
 // Whole nodes on a network without loss, so that a race can be run at every instant.
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <map>
 #include <numeric>
 
+#include "core/hls/packager.h"
 #include "core/marks/marks.h"
 #include "core/ts/test_stream.h"
 #include "lab/virtual/test_node.h"
@@ -61,12 +63,15 @@ class Machine final : public test::TestNode {
 
   std::vector<Bytes> input;
   Arrivals arrivals = on_time;
+  /// As RTP and SRT do.
+  bool is_told_of_loss = false;
   std::vector<FramePtr> played;
 
  private:
   LocalTime read_input(LocalTime now) override {
     for (; next_frame_ < std::ssize(input); ++next_frame_) {
       const std::optional<Duration> after = arrivals(next_frame_);
+      if (!after && is_told_of_loss) node.feed()->input().handle_loss(now);
       if (!after) continue;
       if (started + *after > now) return started + *after;
       node.feed()->input().handle_bytes(now, started + *after, input[next_frame_]);
@@ -251,6 +256,57 @@ TEST(Takeover, ALossAtBothInputsMovesNothing) {
       losing([](int frame) { return frame == kTrouble; });
   site.finish();
   EXPECT_EQ(site.standby.count("epoch"), 0);
+}
+
+/// One source alone, whose input loses `count` frames from `first` on.
+void lose_at_lone_source(Site& site, int first, int count) {
+  site.standby.input.clear();
+  site.source.is_told_of_loss = true;
+  site.source.arrivals = losing([=](int frame) { return frame >= first && frame < first + count; });
+  site.finish();
+}
+
+TEST(InputLoss, EdgesLogEachLostPictureOnceAndBlameTheInput) {
+  for (const int lost : {1, 5, 20, 45, 90}) {
+    Site site;
+    lose_at_lone_source(site, kTrouble, lost);
+    std::vector<std::string> gaps;
+    for (const Event& event : site.edge.events) {
+      if (event.severity == Severity::kInfo) continue;
+      EXPECT_THAT(event.message, testing::Not(testing::HasSubstr("not received"))) << lost;
+      if (event.name == "gap") gaps.push_back(event.message);
+    }
+    EXPECT_THAT(
+        gaps,
+        testing::ElementsAre(testing::EndsWith(fmt::format(
+            "skipped frames {} to {}: damaged before the source", kTrouble, kTrouble + lost - 1))));
+  }
+}
+
+TEST(InputLoss, AnHlsNameHasOneContentWhateverALeadersInputLost) {
+  const auto parts_with_loss = [](int first, int count) {
+    Site site;
+    lose_at_lone_source(site, first, count);
+    Packager packager;
+    std::map<std::string, Bytes> parts;
+    for (const FramePtr& frame : site.edge.played) {
+      for (auto& [name, bytes] : packager.add(*frame).parts) parts[name.to_string()] = bytes;
+    }
+    return parts;
+  };
+  const std::map<std::string, Bytes> whole = parts_with_loss(0, 0);
+  // Parts hold ten frames, and the longer loss is a silence that ends the frame before it.
+  for (const int lost : {3, 16}) {
+    for (int first = kTrouble; first < kTrouble + 10; first += 3) {
+      size_t shared = 0;
+      for (const auto& [name, bytes] : parts_with_loss(first, lost)) {
+        if (!whole.contains(name)) continue;
+        ++shared;
+        EXPECT_TRUE(bytes == whole.at(name)) << name << ", " << lost << " lost from " << first;
+      }
+      EXPECT_GE(shared, 25);
+    }
+  }
 }
 
 TEST(Takeover, ASingleLossAtEachInputCostsNoFrame) {

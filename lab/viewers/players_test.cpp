@@ -51,7 +51,7 @@ class Clip final : FrameSink, EventSink {
   std::vector<Frame> frames;
 
  private:
-  void begin_frame(LocalTime, LocalTime) override { frames.emplace_back(); }
+  void begin_frame(LocalTime, LocalTime, bool) override { frames.emplace_back(); }
   void add_bytes(LocalTime, ByteView bytes, bool) override {
     std::ranges::copy(bytes, std::back_inserter(frames.back().bytes));
   }

@@ -20,6 +20,9 @@ inline constexpr Duration kLatestWriteStart = 7500us;
 /// Two sources' times for one picture differ by less, and two pictures' by more.
 inline constexpr Duration kSameMoment = 8ms;
 
+/// An encoder that stutters is taken to hold its pictures up for no longer.
+inline constexpr Duration kLongestHoldUp = 5s;
+
 /// One unbroken run of one source. Rises, not by ones, and stays below 2^53.
 using Epoch = std::uint64_t;
 using FrameNumber = std::uint64_t;
@@ -49,10 +52,13 @@ struct FrameTraits {
   Duration span{};
   /// A keyframe that is no whole picture: one builds up over the frames that follow it.
   bool intra_refresh = false;
+  /// So many numbers before this frame's stand for pictures that never reached the source.
+  std::uint16_t lost_before = 0;
 
   bool operator==(const FrameTraits&) const = default;
   static auto fields(auto& self) {
-    return std::tie(self.keyframe, self.damaged, self.discontinuity, self.span, self.intra_refresh);
+    return std::tie(self.keyframe, self.damaged, self.discontinuity, self.span, self.intra_refresh,
+                    self.lost_before);
   }
 };
 

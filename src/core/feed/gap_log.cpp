@@ -12,13 +12,6 @@ constexpr Duration kLongestUnlogged = 500ms;
 constexpr size_t kMaxEpochs = 8;
 constexpr size_t kMaxRecentGaps = 64;
 
-FrameNumber pictures_between(const Frame& earlier, const Frame& later) {
-  const Duration hole = later.capture - earlier.capture - earlier.traits.span;
-  const Duration span = later.traits.span;
-  // In an encoder's burst, several spans can fit into the difference between two sources' times.
-  return hole >= kSameMoment && span > 0ns ? static_cast<FrameNumber>((hole + span / 2) / span) : 0;
-}
-
 }  // namespace
 
 void GapLog::start_from(FrameNumber number) {
@@ -31,6 +24,7 @@ void GapLog::forget() {
   epochs_.clear();
   recent_.clear();
   last_played_.reset();
+  renamed_.reset();
   next_ = 0;
 }
 
@@ -47,6 +41,9 @@ void GapLog::note_played(FrameNumber number) {
 }
 
 void GapLog::skip_to(LocalTime now, FrameNumber end, Cause cause, Epoch newest) {
+  if (renamed_ && newest >= renamed_->epoch && next_ < renamed_->end) {
+    start_from(std::min(end, renamed_->end));
+  }
   while (next_ < end) {
     const auto later = epochs_.upper_bound(next_);
     const Epoch epoch =
@@ -61,8 +58,7 @@ void GapLog::skip_to(LocalTime now, FrameNumber end, Cause cause, Epoch newest) 
 }
 
 void GapLog::note_change_of_epoch(LocalTime now, const Frame& last, const Frame& next,
-                                  FrameNumber newest_held) {
-  FrameNumber unshown = pictures_between(last, next);
+                                  FrameNumber unshown, FrameNumber newest_held) {
   unshown -= std::min(unshown, next.number - last.number - 1);
   // They go by the new epoch's names as far back as that reaches, and otherwise by the old one's.
   const auto begun = std::ranges::find(epochs_, next.epoch, &decltype(epochs_)::value_type::second);

@@ -17,6 +17,8 @@ constexpr Duration kDryAfter = 60ms;
 constexpr Duration kSourceUnheard = 700ms;
 /// A new edge first looks for a supplier, and then asks for nothing that is nearly due.
 constexpr Duration kTimeToJoin = 2s;
+/// Longer than a clock takes to lock on a sound path.
+constexpr Duration kTimeToStart = 6s;
 /// How far two sources' times for one picture can differ. Further apart, the input itself repeats.
 constexpr Duration kRepeatsWithin = 1s;
 
@@ -26,6 +28,11 @@ Duration time_to_write(const Frame& frame) { return kWriteTimePerByte * std::ssi
 
 /// Frames whose deadlines are no further apart show the same moment.
 Duration one_moment(const Frame& frame) { return std::min<Duration>(frame.traits.span / 2, 4ms); }
+
+/// With those of the pictures that were lost just before it, on their way to the source.
+FrameNumber first_number_of(const Frame& frame) {
+  return frame.number - std::min<FrameNumber>(frame.traits.lost_before, frame.number);
+}
 
 bool cuts_in(const Frame& frame, const Frame& other) {
   return frame.traits.keyframe && frame.encoder != other.encoder;
@@ -200,19 +207,29 @@ bool Playout::follows_late_keyframe(const Frame& frame) const {
   return last_played_ && awaits_keyframe(frame, *last_played_);
 }
 
+FrameNumber Playout::pictures_before(const Frame& frame) const {
+  const Frame& last = *last_released_;
+  // An encoder's bursts crowd the capture times together, and leave its stamps as they are.
+  const std::optional<ts::Ticks> step = ts::stamp_step(last.bytes, frame.bytes);
+  if (frame.encoder == last.encoder && picture_period_ && step > 0 &&
+      ts::to_duration(*step) < frame.capture - last.capture + kLongestHoldUp) {
+    return std::max<std::int64_t>(ts::pictures_between(*step, *picture_period_), 0);
+  }
+  const Duration hole = frame.capture - last.capture - last.traits.span;
+  const Duration span = frame.traits.span;
+  return hole >= kSameMoment && span > 0ns ? (hole + span / 2) / span : 0;
+}
+
 bool Playout::is_next_picture(const Frame& frame) const {
   return last_released_ && frame.epoch != last_released_->epoch &&
          frame.encoder == last_released_->encoder &&
          ts::is_one_picture(ts::stamp_step(last_released_->bytes, frame.bytes), picture_period_);
 }
 
-void Playout::pass_over_other_names(const Frame& frame) {
-  if (is_next_picture(frame)) {
-    gaps_.start_from(frame.number);
-  } else if (is_repeat(frame) && ts::picture_stamp(frame.bytes)) {
-    // Without a stamp, equal bytes may be a stream that idles.
-    gaps_.start_from(frame.number + 1);
-  }
+void Playout::account_until(LocalTime now, const Frame& frame) {
+  if (is_next_picture(frame)) gaps_.start_from(frame.number);
+  gaps_.skip_to(now, first_number_of(frame), why_missing(now), frame.epoch);
+  gaps_.skip_to(now, frame.number, kDamaged, frame.epoch);
 }
 
 std::vector<Cue> Playout::next_cues(LocalTime now) const {
@@ -252,8 +269,7 @@ bool Playout::play(LocalTime now, std::vector<Cue> cues) {
     const Frame& frame = *taken.cue.frame;
     while (!ready_.empty() && ready_.begin()->first < frame.number) pass_over_first(now);
     ready_.erase(frame.number);
-    pass_over_other_names(frame);
-    gaps_.skip_to(now, frame.number, why_missing(now), frame.epoch);
+    account_until(now, frame);
     note_released(now, taken);
   }
   return !all.empty();
@@ -262,8 +278,12 @@ bool Playout::play(LocalTime now, std::vector<Cue> cues) {
 void Playout::pass_over_first(LocalTime now) {
   const FramePtr frame = std::move(ready_.extract(ready_.begin()).mapped());
   if (is_superseded(*frame, last_released_.get())) return;
-  pass_over_other_names(*frame);
-  gaps_.skip_to(now, frame->number, why_missing(now), frame->epoch);
+  // Without a stamp, equal bytes may be a stream that idles.
+  if (is_repeat(*frame) && ts::picture_stamp(frame->bytes)) {
+    gaps_.note_other_name(*frame);
+    return;
+  }
+  account_until(now, *frame);
   // If nothing bars it, the host played a later frame before this one was read.
   const Cause cause = why_barred(now, *frame, last_released_.get()).value_or(kTooLate);
   gaps_.skip_to(now, frame->number + 1, cause, frame->epoch);
@@ -310,8 +330,8 @@ std::optional<Cause> Playout::why_barred(LocalTime now, const Frame& frame,
 void Playout::note_released(LocalTime now, const TakenCue& taken) {
   const FramePtr& frame = taken.cue.frame;
   if (last_released_ && frame->epoch != last_released_->epoch) {
-    if (!is_next_picture(*frame))
-      gaps_.note_change_of_epoch(now, *last_released_, *frame, newest_held_[last_released_->epoch]);
+    gaps_.note_change_of_epoch(now, *last_released_, *frame, pictures_before(*frame),
+                               newest_held_[last_released_->epoch]);
     std::erase_if(newest_held_, [&](const auto& entry) {
       return entry.first < frame->epoch || entry.first > epoch_;
     });
@@ -370,13 +390,19 @@ std::optional<Cause> Playout::why_stalled(LocalTime now) const {
     if (beacon.input == InputState::kOffAir) return kOffAir;
     if (beacon.input == InputState::kNoInput) return kNoInput;
     // If all that the source has made is here, the network is not why there is nothing to play.
-    const bool lacks_nothing = ready_.contains(gaps_.next()) || beacon.next_frame <= gaps_.next();
+    const bool lacks_nothing =
+        (ready_.empty() ? beacon.next_frame : first_number_of(*ready_.begin()->second)) <=
+        gaps_.next();
     const bool beacon_would_know =
         has_played() && last_released_->epoch == beacon.epoch &&
         beacon.time > last_released_->capture + last_released_->traits.span + kDryAfter;
     if (lacks_nothing && beacon_would_know) return gaps_.open_cause().value_or(kNoInput);
   }
-  return has_played() ? std::optional(why_missing(now)) : std::nullopt;
+  const Cause cause = why_missing(now);
+  const auto* starting = std::get_if<Starting>(&state_);
+  const bool is_starting = starting != nullptr && now < starting->since + kTimeToStart &&
+                           cause != kCutOff && cause != kSourceSilent;
+  return is_starting ? std::nullopt : std::optional(cause);
 }
 
 bool Playout::is_dry(LocalTime now) {

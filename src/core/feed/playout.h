@@ -86,10 +86,12 @@ class Playout {
   [[nodiscard]] bool is_repeat(const Frame& frame) const;
   /// Whether decoders lack its encoder's first keyframe, which was released too late for them.
   [[nodiscard]] bool follows_late_keyframe(const Frame& frame) const;
+  /// How many pictures lie between the last frame released and `frame`, of another epoch.
+  [[nodiscard]] FrameNumber pictures_before(const Frame& frame) const;
   /// Whether `frame` opens another epoch with the very picture that comes after the last one.
   [[nodiscard]] bool is_next_picture(const Frame& frame) const;
-  /// Passes over numbers that only name, in another epoch, pictures that are accounted for.
-  void pass_over_other_names(const Frame& frame);
+  /// Logs the numbers before `frame` as gaps, unless they only rename pictures that were played.
+  void account_until(LocalTime now, const Frame& frame);
   /// Why `frame` may not be output, if it may not.
   [[nodiscard]] std::optional<Cause> why_barred(LocalTime now, const Frame& frame,
                                                 const Frame* previous) const;

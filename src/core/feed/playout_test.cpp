@@ -323,6 +323,52 @@ TEST_F(PlayoutTest, AShorterLatencySkipsTheFramesThatItOvertakes) {
   EXPECT_THAT(told("gap"), ElementsAre("skipped frames 2 to 3: the latency was shortened"));
 }
 
+class TwoCounts : public PlayoutTest {
+ protected:
+  void add_picture(Epoch epoch, FrameNumber number, size_t picture, Duration captured,
+                   Duration span = kFrameTime) {
+    playouts.add(now, now,
+                 std::make_shared<Frame>(Frame{.epoch = epoch,
+                                               .number = number,
+                                               .capture = kStart + captured,
+                                               .latency = 200ms,
+                                               .traits = {.span = span},
+                                               .bytes = pictures[picture],
+                                               .digest = digest_of(pictures[picture])}));
+  }
+
+  const std::vector<Bytes> pictures = ts::TestStream().frames(12);
+};
+
+TEST_F(TwoCounts, NumbersThatALaterEpochPassedOverLeaveNoSilentHoleInTheEarlier) {
+  for (size_t picture = 0; picture < 8; ++picture)
+    add_picture(7, picture, picture, picture * kFrameTime);
+  run_for(225ms);
+  feed.open(now, test::TestFeed(8).record);
+  add_picture(8, 4, 1, 30ms);
+  run_for(40ms);
+  add_picture(8, 11, 8, 8 * kFrameTime);
+  run_for(150ms);
+  EXPECT_EQ(played.back(), Name(8, 11));
+  EXPECT_EQ(played.size() + playout.counters().missed, 9);
+}
+
+TEST_F(TwoCounts, AnEncodersBurstDoesNotMultiplyThePicturesBetweenTwoEpochs) {
+  for (size_t picture = 0; picture < 6; ++picture)
+    add_picture(7, picture, picture, picture * kFrameTime);
+  run_for(305ms);
+  feed.open(now, test::TestFeed(8).record);
+  add_picture(8, 6, 7, 7 * kFrameTime, 2ms);
+  run_for(50ms);
+  EXPECT_THAT(told("gap"),
+              ElementsAre("skipped frames 5 to 5: another source had used its number"));
+}
+
+TEST_F(PlayoutTest, AnEdgeThatNeverGetsToPlaySaysWhy) {
+  run_for(1100ms, false);
+  EXPECT_THAT(told("stall"), ElementsAre("nothing to play: cut off from the feed"));
+}
+
 TEST_F(PlayoutTest, AnEarlierEpochStandsInButNeverFollowsALaterOne) {
   for (FrameNumber number = 0; number < 4; ++number) add(number);
   add(2, 8);
@@ -384,13 +430,6 @@ TEST_F(PlayoutTest, PicturesWhoseNumbersAnEarlierEpochUsedAreOneGapArrivedOrNot)
   EXPECT_EQ(playout.counters().missed, 5);
 }
 
-Frame frame_of(Epoch epoch, FrameNumber number, FrameNumber picture) {
-  return {.epoch = epoch,
-          .number = number,
-          .capture = kStart + kFrameTime * picture,
-          .traits = {.span = kFrameTime}};
-}
-
 /// Epoch 7 plays two frames, and the numbers between them are logged as a gap of epoch 8.
 GapLog log_with_new_epochs_gap(EventSink& events, LocalTime now, FrameNumber before,
                                FrameNumber after) {
@@ -405,7 +444,7 @@ GapLog log_with_new_epochs_gap(EventSink& events, LocalTime now, FrameNumber bef
 
 TEST_F(PlayoutTest, UsedNumbersAreLoggedOnBothSidesOfANewEpochsEarlierGap) {
   GapLog gaps = log_with_new_epochs_gap(host, now, 5, 7);
-  gaps.note_change_of_epoch(now, frame_of(7, 7, 7), frame_of(8, 8, 15), 7);
+  gaps.note_change_of_epoch(now, {.epoch = 7, .number = 7}, {.epoch = 8, .number = 8}, 7, 7);
   EXPECT_THAT(told("gap"),
               ElementsAre("skipped frames 6 to 6: not received in time",
                           "skipped frames 1 to 5: another source had used its number",
@@ -415,7 +454,7 @@ TEST_F(PlayoutTest, UsedNumbersAreLoggedOnBothSidesOfANewEpochsEarlierGap) {
 
 TEST_F(PlayoutTest, ANumberThatANewEpochHasLoggedIsNotLoggedAgainAsUsed) {
   GapLog gaps = log_with_new_epochs_gap(host, now, 0, 3);
-  gaps.note_change_of_epoch(now, frame_of(7, 3, 3), frame_of(8, 4, 9), 3);
+  gaps.note_change_of_epoch(now, {.epoch = 7, .number = 3}, {.epoch = 8, .number = 4}, 5, 3);
   EXPECT_THAT(told("gap"),
               ElementsAre("skipped frames 1 to 2: not received in time",
                           "skipped frames 3 to 3: another source had used its number"));
@@ -423,7 +462,7 @@ TEST_F(PlayoutTest, ANumberThatANewEpochHasLoggedIsNotLoggedAgainAsUsed) {
 
 TEST_F(PlayoutTest, PicturesWhoseNewNumbersAreLoggedAlreadyAreCountedByTheOldOnes) {
   GapLog gaps = log_with_new_epochs_gap(host, now, 0, 3);
-  gaps.note_change_of_epoch(now, frame_of(7, 3, 3), frame_of(8, 4, 9), 8);
+  gaps.note_change_of_epoch(now, {.epoch = 7, .number = 3}, {.epoch = 8, .number = 4}, 5, 8);
   EXPECT_EQ(told("gap").back(), "skipped frames 4 to 7: another source had used its number");
   EXPECT_EQ(gaps.missed(), 7);
 }

@@ -186,7 +186,7 @@ void Marker::extend_segment(const Frame& frame, StreamTime step) {
   const bool part_is_full = marks_.frame_in_part + 1 == std::numeric_limits<std::uint8_t>::max();
   marks_.position += part_is_full ? std::max(step, marks_.part_length) : step;
   // A loss may have taken the head of the next part too, which another leader would have whole.
-  const int lost_ahead = last_->traits.damaged ? 1 : 0;
+  const int lost_ahead = last_->traits.damaged || frame.number != last_->number + 1 ? 1 : 0;
   marks_.frame_in_part = marks_.part() == part ? marks_.frame_in_part + 1 : lost_ahead;
 
   const bool at_keyframe = frame.traits.keyframe && (marks_.position >= kShortestSegment ||

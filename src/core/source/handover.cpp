@@ -53,17 +53,6 @@ Place find_anchor(const Shadow& shadow, Epoch epoch, FeedTime due_after) {
   return anchor;
 }
 
-/// The usual step between our input's time stamps.
-std::optional<ts::Ticks> picture_period(const Intake& intake) {
-  std::vector<ts::Ticks> steps;
-  for (Intake::Serial serial = intake.begin_serial(); intake.holds(serial + 1); ++serial) {
-    const auto step = ts::stamp_step(intake[serial].bytes, intake[serial + 1].bytes);
-    if (step > 0) steps.push_back(*step);
-  }
-  std::ranges::sort(steps);
-  return steps.empty() ? std::nullopt : std::optional(steps[steps.size() / 2]);
-}
-
 ts::Ticks ticks_at(FeedTime capture) {
   return (capture.time_since_epoch() / 1us) * (ts::kTicksPerSecond / 1'000'000);
 }
@@ -107,7 +96,7 @@ Intake::Serial first_from(const Intake& intake, FeedTime capture, FeedTime input
 std::optional<FrameNumber> frames_by_stamps(const Intake& intake, const Shadow& shadow,
                                             Intake::Serial first, const Numbered& numbered,
                                             FeedTime input_zero) {
-  const std::optional<ts::Ticks> period = picture_period(intake);
+  const std::optional<ts::Ticks> period = intake.picture_period();
   if (!period || !numbered.stamp) return std::nullopt;
   // With no bytes to show that the encoder is the same, only stamps that keep time can show it.
   const Duration most_stray = shadow.shares_encoder() ? kLongestHoldUp : kMostStray;
@@ -118,8 +107,7 @@ std::optional<FrameNumber> frames_by_stamps(const Intake& intake, const Shadow& 
     if (serial < first || !stamp) continue;
     const ts::Ticks step = ts::ticks_between(*numbered.stamp, *stamp);
     const Duration span = capture_of(intake[serial], input_zero) - numbered.until;
-    const std::int64_t frames =
-        ((step + (*period / 2)) / *period) - 1 - std::int64_t(serial - first);
+    const std::int64_t frames = ts::pictures_between(step, *period) - std::int64_t(serial - first);
     if (frames < 0 || std::chrono::abs(ts::to_duration(step) - span) > most_stray) break;
     return frames;
   }
@@ -135,7 +123,7 @@ FrameNumber frames_by_time(Duration span, float frames_per_second) {
 /// had frames.
 std::optional<Intake::Serial> find_hole(const Intake& intake, Intake::Serial serial,
                                         float frames_per_second) {
-  const std::optional<ts::Ticks> period = picture_period(intake);
+  const std::optional<ts::Ticks> period = intake.picture_period();
   for (; intake.holds(serial + 1); ++serial) {
     const Intake::Piece& before = intake[serial];
     const Intake::Piece& after = intake[serial + 1];

@@ -8,9 +8,6 @@
 
 namespace lockstep {
 
-/// An encoder that stutters is taken to hold its pictures up for no longer.
-inline constexpr Duration kLongestHoldUp = 5s;
-
 /// Where a source's new epoch starts in its input, and how it joins on to what came before.
 struct Handover {
   Intake::Serial first_serial = 0;

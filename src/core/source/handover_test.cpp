@@ -17,7 +17,7 @@ class HandoverTest : public testing::Test {
   HandoverTest() {
     for (int at = 0; at < 50; ++at) {
       const LocalTime now{at * kFrameTime};
-      intake.begin_frame(now, now);
+      intake.begin_frame(now, now, false);
       intake.add_bytes(now, encode(at), false);
       intake.end_frame(now, {});
     }
@@ -58,7 +58,7 @@ TEST(Handover, StampsTellTwoEncodersApartWithoutFramesOfTheSameMoments) {
   const auto differs_if_ours_begins_at = [](ts::Ticks first_dts) {
     Intake intake;
     const LocalTime now{2s};
-    intake.begin_frame(now, now);
+    intake.begin_frame(now, now, false);
     intake.add_bytes(now, ts::TestStream({.first_dts = first_dts}).next_frame(), false);
     intake.end_frame(now, {});
     ts::TestStream leader({.first_dts = ts::kTickWrap - ts::kTicksPerSecond});
@@ -83,7 +83,7 @@ TEST(Handover, ASourceWithNoFrameInCommonCountsTheGapByStampsThoughTheEncoderIsL
     Intake intake;
     for (int at = 18; at < 30; ++at) {
       const LocalTime now{1200ms + (at * 1ms)};
-      intake.begin_frame(now, now);
+      intake.begin_frame(now, now, false);
       intake.add_bytes(now, frames[at], false);
       intake.end_frame(now, {});
     }
@@ -129,7 +129,8 @@ TEST_F(HandoverTest, TimesFromBeyondTheLeadersLossAreNotGivenToFramesStillToCome
 TEST_F(HandoverTest, NumbersAreLeftForAHoleInOurOwnInput) {
   for (const int at : {48, 49}) leader_sent(at, at);
   const LocalTime after_hole{90 * kFrameTime};
-  intake.begin_frame(after_hole, after_hole);
+  intake.begin_frame(after_hole, after_hole, true);
+  intake.add_bytes(after_hole, encode(-1), false);
 
   const Handover handover = plan_handover(intake, shadow, last, kZero + 2s, kZero);
   EXPECT_EQ(handover.first_serial, 50);
@@ -149,7 +150,8 @@ TEST_F(HandoverTest, AnotherEncoderWaitsForAKeyframeAndLeavesAGap) {
 TEST_F(HandoverTest, FramesFromWhileOurInputWasOutSayNothingOfTheirEncoder) {
   for (int at = 50; at < 70; ++at) leader_sent(at, at);
   const LocalTime after_hole{70 * kFrameTime};
-  intake.begin_frame(after_hole, after_hole);
+  intake.begin_frame(after_hole, after_hole, true);
+  intake.add_bytes(after_hole, encode(-1), false);
   EXPECT_FALSE(plan_handover(intake, shadow, last, kZero + 1700ms, kZero).needs_keyframe);
 }
 

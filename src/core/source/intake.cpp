@@ -1,25 +1,90 @@
 #include "core/source/intake.h"
 
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
 #include "core/base/codec.h"
+#include "core/ts/picture_stamp.h"
 
 namespace lockstep {
+namespace {
 
-void Intake::begin_frame(LocalTime now, LocalTime capture) {
+constexpr size_t kStepsKept = 64;
+/// After longer the feed has stopped, perhaps on purpose, and its pictures are not counted as lost.
+constexpr Duration kLongestLoss = 10s;
+
+}  // namespace
+
+void Intake::begin_frame(LocalTime now, LocalTime capture, bool follows_loss) {
   newest_at_ = now;
-  frames_.push_back({.capture = capture});
+  open_ = {.capture = capture};
+  follows_loss_ = follows_loss;
 }
 
 void Intake::add_bytes(LocalTime /*now*/, ByteView bytes, bool keyframe) {
-  Writer(frames_.back().bytes).raw(bytes);
-  frames_.back().traits.keyframe = keyframe;
+  if (open_ && open_->bytes.empty()) {
+    const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
+    if (stamp) count_picture(*stamp);
+    // Otherwise it may be the rest of the picture that broke off, which only its end will show.
+    if (stamp || !last_was_damaged_ || !picture_period()) place_open_piece();
+  }
+  Piece& piece = open_ ? *open_ : frames_.back();
+  Writer(piece.bytes).raw(bytes);
+  piece.traits.keyframe = keyframe;
 }
 
 void Intake::end_frame(LocalTime now, const FrameTraits& traits) {
+  Piece& piece = open_ ? *open_ : frames_.back();
+  const std::uint16_t lost_before = piece.traits.lost_before;
+  piece.traits = traits;
+  piece.traits.lost_before = lost_before;
+  piece.opening = openings_.add(piece.bytes, traits.keyframe);
+  piece.ended = true;
+  last_capture_ = piece.capture;
+  last_was_damaged_ = traits.damaged;
+  if (open_ && !traits.damaged) place_open_piece();
+  open_.reset();
   // The frame in which the source first heard the stream has no head, through no fault of the path.
   if (traits.damaged && end_serial() > 1) damaged_at_ = now;
-  frames_.back().traits = traits;
-  frames_.back().opening = openings_.add(frames_.back().bytes, traits.keyframe);
-  frames_.back().ended = true;
+}
+
+void Intake::place_open_piece() { frames_.push_back(*std::exchange(open_, std::nullopt)); }
+
+void Intake::count_picture(ts::Ticks stamp) {
+  if (last_picture_) {
+    const ts::Ticks step = ts::ticks_between(last_picture_->stamp, stamp);
+    if (!follows_loss_) {
+      steps_.push_back(step);
+      if (steps_.size() > kStepsKept) steps_.pop_front();
+    } else if (const auto period = picture_period();
+               period && ts::to_duration(step) <= kLongestLoss) {
+      const auto placed = static_cast<std::int64_t>(end_serial() - last_picture_->serial - 1);
+      leave_places(ts::pictures_between(step, *period) - placed);
+    }
+  }
+  last_picture_ = {end_serial(), stamp};
+}
+
+void Intake::leave_places(std::int64_t lost) {
+  if (lost <= 0 || !std::in_range<std::uint16_t>(lost)) return;
+  const Duration span = (open_->capture - last_capture_) / (lost + 1);
+  for (std::int64_t index = 1; index <= lost; ++index) {
+    frames_.push_back(
+        {.capture = last_capture_ + (span * index), .traits = {.damaged = true}, .ended = true});
+  }
+  open_->traits.lost_before = static_cast<std::uint16_t>(lost);
+}
+
+std::optional<ts::Ticks> Intake::picture_period() const {
+  std::vector<ts::Ticks> steps(steps_.begin(), steps_.end());
+  if (steps.empty()) return std::nullopt;
+  std::ranges::sort(steps);
+  // An encoder may drop a picture now and then, and round its stamps to a millisecond.
+  const ts::Ticks median = steps[steps.size() / 2];
+  std::erase_if(steps, [median](ts::Ticks step) { return 4 * std::abs(step - median) >= median; });
+  if (4 * steps.size() < 3 * steps_.size()) return std::nullopt;
+  return std::reduce(steps.begin(), steps.end()) / std::ssize(steps);
 }
 
 void Intake::drop_before(LocalTime capture, Serial keep) {

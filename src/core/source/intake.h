@@ -1,5 +1,12 @@
 #pragma once
 
+// The recent frames of a source's own input, kept whether or not it leads.
+//
+// Each of the encoder's pictures takes one place here, even if it came in two pieces or never came:
+// across a loss, the time stamps say how many there were. Frame numbers follow these places. So two
+// sources with one encoder number its pictures alike whatever each of them lost, a gap in the
+// numbers is as long as the gap in the pictures, and an HLS part that lacks one is known to.
+
 #include <deque>
 
 #include "core/marks/openings.h"
@@ -7,13 +14,13 @@
 
 namespace lockstep {
 
-/// The recent frames of a source's own input, kept whether or not it leads.
 class Intake final : public FrameSink {
  public:
   struct Piece {
     LocalTime capture{};
     FrameTraits traits;
     bool ended = false;
+    /// None for a picture that never came.
     Bytes bytes;
     /// As in a Frame, once it has ended.
     Bytes opening;
@@ -21,7 +28,7 @@ class Intake final : public FrameSink {
   /// Counts frames since the process started.
   using Serial = std::uint64_t;
 
-  void begin_frame(LocalTime now, LocalTime capture) override;
+  void begin_frame(LocalTime now, LocalTime capture, bool follows_loss) override;
   void add_bytes(LocalTime now, ByteView bytes, bool keyframe) override;
   void end_frame(LocalTime now, const FrameTraits& traits) override;
 
@@ -36,14 +43,35 @@ class Intake final : public FrameSink {
   Piece& operator[](Serial serial) { return frames_[serial - begin_]; }
   const Piece& operator[](Serial serial) const { return frames_[serial - begin_]; }
 
+  /// The usual step between the pictures' time stamps, if they have one.
+  [[nodiscard]] std::optional<ts::Ticks> picture_period() const;
   [[nodiscard]] LocalTime newest_at() const { return newest_at_; }
   /// When the input last lost something.
   [[nodiscard]] LocalTime damaged_at() const { return damaged_at_; }
 
  private:
+  struct Picture {
+    Serial serial;
+    ts::Ticks stamp;
+  };
+
+  void place_open_piece();
+  /// The open piece starts with the picture that bears `stamp`.
+  void count_picture(ts::Ticks stamp);
+  void leave_places(std::int64_t lost);
+
   std::deque<Piece> frames_;
+  /// The frame that has begun, until it is known to need a place of its own.
+  std::optional<Piece> open_;
+  bool follows_loss_ = false;
   Openings openings_;
   Serial begin_ = 0;
+  std::optional<Picture> last_picture_;
+  /// Between the last few pictures that had no loss between them.
+  std::deque<ts::Ticks> steps_;
+  /// Of the last frame that has ended.
+  LocalTime last_capture_{};
+  bool last_was_damaged_ = false;
   LocalTime newest_at_ = kLongAgo;
   LocalTime damaged_at_ = kLongAgo;
 };

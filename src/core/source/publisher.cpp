@@ -108,6 +108,7 @@ bool Publisher::find_usable_frame(LocalTime now) {
   for (; next_.first_serial < intake_.end_serial(); ++next_.first_serial, ++next_.first_number) {
     if (next_.first_serial < intake_.begin_serial()) continue;
     const Intake::Piece& piece = intake_[next_.first_serial];
+    if (piece.bytes.empty()) continue;
     const bool is_overdue = piece.capture - settings_.encoder_delay + latency() < now;
     if (!is_overdue && (piece.traits.keyframe || !next_.needs_keyframe)) return true;
     // An open frame may yet turn out to be a keyframe.
@@ -189,8 +190,8 @@ void Publisher::close_frame(Intake::Piece& piece) {
   }
 
   const size_t headers = (stream().end_seq() - open_->start.seq) * SymbolHeader::kBytes;
-  recent_.add({frame.number, open_->start.seq, frame.capture, frame.deadline(),
-               open_->bytes_sent + tail.size() + headers});
+  recent_.add({frame.number - frame.traits.lost_before, open_->start.seq, frame.capture,
+               frame.deadline(), open_->bytes_sent + tail.size() + headers});
   beacon_.note_newest(frame);
   if (const auto stamp = stamp_at_zero(frame.bytes, frame.capture)) beacon_.stamp_at_zero = stamp;
   piece.bytes = std::exchange(frame.bytes, {});
@@ -216,7 +217,11 @@ void Publisher::sign_beacon(LocalTime now) {
   beacon_.input = input.receiving           ? InputState::kReceiving
                   : context_.policy.off_air ? InputState::kOffAir
                                             : InputState::kNoInput;
-  recent_.describe(open_ ? open_->start.seq : beacon_.next_seq, beacon_);
+  // The numbers of lost pictures go with the frame after them, which tells edges their cause.
+  beacon_.oldest_frame =
+      next_.first_number - (open_ ? intake_[next_.first_serial].traits.lost_before : 0);
+  beacon_.oldest_seq = open_ ? open_->start.seq : beacon_.next_seq;
+  recent_.describe(beacon_);
   context_.feed.offer(now, Signed<Beacon>::by(*key_, beacon_));
 }
 

@@ -10,15 +10,17 @@ constexpr Duration kSurgeWindow = 300ms;
 
 }  // namespace
 
-void RecentFrames::describe(Seq open_seq, Beacon& beacon) {
+void RecentFrames::describe(Beacon& beacon) {
   while (!entries_.empty() && entries_.front().deadline < beacon.time &&
          entries_.front().capture < beacon.time - kRateWindow) {
     entries_.pop_front();
   }
   const auto oldest = std::ranges::find_if(
       entries_, [&](const Entry& entry) { return entry.deadline >= beacon.time; });
-  beacon.oldest_frame = oldest == entries_.end() ? beacon.next_frame : oldest->number;
-  beacon.oldest_seq = oldest == entries_.end() ? open_seq : oldest->first_seq;
+  if (oldest != entries_.end()) {
+    beacon.oldest_frame = oldest->number;
+    beacon.oldest_seq = oldest->first_seq;
+  }
   if (entries_.size() < 2 || beacon.input != InputState::kReceiving) return;
 
   // Only the unbroken run at the end counts, or a pause would read as a lower rate.

@@ -20,8 +20,8 @@ class RecentFrames {
   void add(const Entry& entry) { entries_.push_back(entry); }
   void clear() { entries_.clear(); }
 
-  /// Updates the oldest frame and the rates in `beacon`. `open_seq` starts the unfinished frame.
-  void describe(Seq open_seq, Beacon& beacon);
+  /// Updates the rates in `beacon`, and its oldest frame if one of these is still to play.
+  void describe(Beacon& beacon);
 
  private:
   std::deque<Entry> entries_;

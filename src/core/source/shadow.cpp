@@ -62,6 +62,7 @@ bool Shadow::holds_more_between(Entries::const_iterator first, Entries::const_it
     if (intake_[serial].traits.damaged) return false;
     ours += intake_[serial].bytes.size();
   }
+  if (last->second.frame->traits.lost_before > 0) return true;
   size_t theirs = 0;
   FrameNumber next = first->first + 1;
   for (auto entry = std::next(first); entry != last; ++entry, ++next) {

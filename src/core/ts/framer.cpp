@@ -202,7 +202,7 @@ class Framer::State {
       const LocalTime capture = clock_.capture(std::min(previous + span_, arrived), {});
       end_frame(Ending::kNextPicture);
       frame_ = OpenFrame{.arrived = arrived, .capture = capture, .bytes = kNullPacket.size()};
-      sink_.begin_frame(now_, capture);
+      sink_.begin_frame(now_, capture, true);
       sink_.add_bytes(now_, kNullPacket, false);
     }
     frame_->damage = kLost;
@@ -238,7 +238,8 @@ class Framer::State {
     }
     seam_ &= !afresh;
     started_ = true;
-    sink_.begin_frame(now_, capture);
+    sink_.begin_frame(now_, capture, !afresh && (lost_video_ || verdict.after_lost_start));
+    lost_video_ &= !is_picture;
   }
 
   [[nodiscard]] bool keyframe() const {
@@ -266,6 +267,7 @@ class Framer::State {
                              .discontinuity = frame_->discontinuity,
                              .span = span_,
                              .intra_refresh = frame_->finder && frame_->finder->is_intra_refresh()};
+    lost_video_ |= traits.damaged;
     monitor_.note_frame(now_, frame_->whole_after, frame_->damage);
     if (frame_->finder || !cutter_.codec() || !lead_in_) note_format();
     frame_.reset();
@@ -311,6 +313,8 @@ class Framer::State {
   Duration span_ = 16ms;
   bool started_ = false;
   bool last_packet_video_ = false;
+  /// Since the last picture began.
+  bool lost_video_ = false;
   /// The next cut is a discontinuity.
   bool seam_ = false;
 };

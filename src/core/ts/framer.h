@@ -21,8 +21,9 @@ inline constexpr double kMaxFeedBps = 200e6;
 class FrameSink {
  public:
   virtual ~FrameSink() = default;
-  /// `capture` rises from frame to frame.
-  virtual void begin_frame(LocalTime now, LocalTime capture) = 0;
+  /// `capture` rises from frame to frame. `follows_loss`: video has been lost since the last
+  /// picture began, and the time stamps run on across it.
+  virtual void begin_frame(LocalTime now, LocalTime capture, bool follows_loss) = 0;
   /// Whole 188-byte packets, kMaxFrameBytes at most in all. `keyframe` is what is known so far.
   virtual void add_bytes(LocalTime now, ByteView bytes, bool keyframe) = 0;
   virtual void end_frame(LocalTime now, const FrameTraits& traits) = 0;

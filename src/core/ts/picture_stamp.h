@@ -23,6 +23,11 @@ inline std::optional<Ticks> stamp_step(ByteView earlier, ByteView later) {
   return from && to ? std::optional(ticks_between(*from, *to)) : std::nullopt;
 }
 
+/// How many pictures have room in a step between stamps, where they are `period` apart.
+inline std::int64_t pictures_between(Ticks step, Ticks period) {
+  return ((step + (period / 2)) / period) - 1;
+}
+
 /// Whether a step between stamps leaves no room for a picture, where they are `period` apart.
 inline bool is_one_picture(std::optional<Ticks> step, std::optional<Ticks> period) {
   return step && period && *step > 0 && *step * 2 < *period * 3;

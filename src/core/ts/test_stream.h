@@ -253,7 +253,9 @@ class FrameRecord : public FrameSink {
     FrameTraits traits;
   };
 
-  void begin_frame(LocalTime /*now*/, LocalTime capture) override { open_ = {.capture = capture}; }
+  void begin_frame(LocalTime /*now*/, LocalTime capture, bool /*follows_loss*/) override {
+    open_ = {.capture = capture};
+  }
   void add_bytes(LocalTime /*now*/, ByteView more, bool /*keyframe*/) override {
     open_.bytes.insert(open_.bytes.end(), more.begin(), more.end());
   }

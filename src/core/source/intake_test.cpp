@@ -1,0 +1,93 @@
+#include "core/source/intake.h"
+
+#include <gtest/gtest.h>
+
+#include "core/ts/test_stream.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kFrameTime = 20ms;
+constexpr int kTrouble = 100;
+
+/// An input over RTP or SRT, which tell of every loss.
+class Input : EventSink {
+ public:
+  Input() {
+    framer_.handle_restart(now_, {.under_way = false, .may_hide_loss = false});
+    while (pictures_ < kTrouble) send(next_picture());
+  }
+
+  Bytes next_picture() {
+    wait(kFrameTime);
+    ++pictures_;
+    return stream.next_frame();
+  }
+  void send(ByteView bytes) { framer_.handle_bytes(now_, now_, bytes); }
+  void lose() { framer_.handle_loss(now_); }
+  void wait(Duration span) {
+    for (const LocalTime end = now_ + span; now_ < end; now_ += 1ms) framer_.advance(now_);
+  }
+
+  /// Sends one more picture. Returns how many places there are beyond one for each picture made.
+  std::int64_t surplus_places() {
+    send(next_picture());
+    return static_cast<std::int64_t>(intake.end_serial()) - pictures_;
+  }
+
+  ts::TestStream stream{{.frame_ticks = ts::kTicksPerSecond / 50}};
+  Intake intake;
+
+ private:
+  void report(Event /*event*/) override {}
+
+  Framer framer_{intake, *this};
+  LocalTime now_{1s};
+  std::int64_t pictures_ = 0;
+};
+
+constexpr size_t kHead = 5 * ts::kPacketBytes;
+
+TEST(Intake, EachLostPictureHasAPlace) {
+  for (const int lost : {1, 2, 7, 30, 200}) {
+    for (const bool has_head : {false, true}) {
+      for (const bool has_tail : {false, true}) {
+        Input input;
+        for (int index = 0; index < lost; ++index) {
+          const Bytes picture = input.next_picture();
+          if (index == 0 && has_head) input.send(ByteView(picture).first(kHead));
+          input.lose();
+          if (index == lost - 1 && has_tail) input.send(ByteView(picture).subspan(2 * kHead));
+        }
+        EXPECT_EQ(input.surplus_places(), 0) << lost << " " << has_head << " " << has_tail;
+      }
+    }
+  }
+}
+
+TEST(Intake, APictureThatBreaksOffAndGoesOnLaterHasOnePlace) {
+  Input input;
+  const Bytes picture = input.next_picture();
+  input.send(ByteView(picture).first(kHead));
+  input.wait(1200ms);
+  ASSERT_TRUE(input.intake[kTrouble].traits.damaged);
+  input.send(ByteView(picture).subspan(kHead));
+  EXPECT_EQ(input.surplus_places(), 0);
+}
+
+TEST(Intake, APictureThatTheEncoderNeverMadeHasNoPlace) {
+  Input input;
+  for (int dropped = 0; dropped < 30; ++dropped) input.stream.drop_frame();
+  input.wait(30 * kFrameTime);
+  EXPECT_EQ(input.surplus_places(), 0);
+}
+
+TEST(Intake, AFeedThatStopsForLongHasLostNoPictures) {
+  Input input;
+  for (int stopped = 0; stopped < 600; ++stopped) input.next_picture();
+  input.lose();
+  EXPECT_EQ(input.surplus_places(), -600);
+}
+
+}  // namespace
+}  // namespace lockstep
