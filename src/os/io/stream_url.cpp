@@ -78,7 +78,8 @@ bool looks_like_address(std::string_view place) {
                                   R"(|\s*(udp|rtp|srt|rist)\s*[:;@\\].*)");
   static const std::regex kMediaFile(R"(.*\.(ts|m2ts|mts|m2t|trp|mpg|mpeg|mpegts))");
   static const std::regex kHost(R"(.*:.*|[0-9.\s]+|.*(\d+\.){3}\d+.*|localhost\b.*)"
-                                R"(|([a-z0-9-]+\.){2,}[a-z]+|(udp|rtp|srt|rist)\b.*\d)");
+                                R"(|([a-z0-9-]+\.){2,}[a-z]+|[a-z0-9-]+\.(local|lan|com|net|org))"
+                                R"(|(udp|rtp|srt|rist)\b.*\d)");
   const std::string text = lower_case(place);
   if (std::regex_match(text, kPath)) return false;
   return std::regex_match(text, kScheme) ||
@@ -197,6 +198,10 @@ class Parser {
     if (path.empty()) fail("give a file's path, or a URL such as rtp://127.0.0.1:5000");
     url_.transport = Transport::kFile;
     url_.path = folder_ / path;
+    const std::string ending = lower_case(path.extension().string());
+    if (!input_ && is_one_of(ending, {".mp4", ".mov", ".mkv", ".flv", ".m3u8", ".mpd"})) {
+      url_.caution = "a recording is always a transport stream, whatever its name ends in";
+    }
   }
 
   void read_address(std::string_view scheme, std::string_view address) {
@@ -219,6 +224,12 @@ class Parser {
     }
     url_.host = place->host;
     url_.port = place->port;
+    // The resolver would take 239.1.1 for 239.1.0.1.
+    if (url_.host.find_first_not_of("0123456789.") == std::string::npos && !is_address(url_.host) &&
+        !is_every_address(url_.host)) {
+      fail("an IPv4 address has four numbers from 0 to 255");
+    }
+    if (url_.transport == Transport::kSrt && is_group(url_.host)) fail("SRT cannot use a multicast group");
     if (url_.transport == Transport::kSrt) url_.listener = is_every_address(url_.host);
     if (url_.transport == Transport::kRist) url_.listener = has_at;
   }
@@ -240,6 +251,8 @@ class Parser {
 
   void read_network_option(const Option& option) {
     const std::string_view key = option.key;
+    // ffmpeg writes -1 for "as the library likes".
+    if (option.value == "-1" && is_one_of(key, {"pkt_size", "payload_size", "pbkeylen", "latency", "rcvlatency", "peerlatency", "ttl", "dscp", "localport"})) return;
     if (!input_ && key == "pace") {
       url_.paced = option.flag();
     } else if (!input_ && key == "offset") {
@@ -251,7 +264,7 @@ class Parser {
       open_ = option.flag();
     } else if (is_one_of(key, {"pkt_size", "payloadsize", "payload_size"})) {
       if (!input_) read_datagram_size(option);
-    } else if (is_one_of(key, {"interface", "localaddr", "adapter", "bindtodevice", "miface"})) {
+    } else if (is_one_of(key, {"interface", "localaddr", "adapter", "bindtodevice", "miface", "multicast-iface", "localaddress"})) {
       url_.interface = unbracketed(option.value);
     } else if (is_udp()) {
       read_udp_option(option);
@@ -289,7 +302,7 @@ class Parser {
     } else if (!is_one_of(key, {"buffer_size", "fifo_size", "rcvbuf", "sndbuf", "overrun_nonfatal",
                                 "reuse", "reuse_socket", "timeout", "rw_timeout", "burst_bits",
                                 "broadcast", "connect", "listen", "multicast", "mcloop", "rtcpport",
-                                "rtcp_port", "localrtcpport", "local_rtcpport"})) {
+                                "write_to_source", "max_delay", "reorder_queue_size", "flush_packets", "rtcp_port", "localrtcpport", "local_rtcpport"})) {
       // Those are other programs' tuning, which is not needed here.
       fail_unknown(key, input_ ? "interface, source or open"
                                : "pace, offset, pkt_size, ttl, tos, interface or localport");
@@ -345,7 +358,7 @@ class Parser {
     } else if (!is_one_of(key,
                           {"rcvlatency", "peerlatency", "rcvbuf", "sndbuf", "fc", "ffs",
                            "recv_buffer_size", "send_buffer_size", "timeout", "rw_timeout",
-                           "listen_timeout", "linger", "blocking", "minversion", "ipv6only"})) {
+                           "listen_timeout", "linger", "blocking", "minversion", "ipv6only", "wait-for-connection", "poll-timeout"})) {
       // Our buffers are larger, we try again for ever, and the feed goes only one way.
       fail_unknown(key, "mode, passphrase, pbkeylen, streamid, latency or libsrt's tuning");
     }
@@ -374,7 +387,7 @@ class Parser {
     } else if (!is_one_of(key,
                           {"buffer-min", "return-bandwidth", "reorder-buffer", "rtt", "rtt-min",
                            "rtt-max", "weight", "session-timeout", "keepalive-interval",
-                           "congestion-control", "min-retries", "max-retries", "fifo_size",
+                           "congestion-control", "min-retries", "max-retries", "rtt-multiplier", "key-rotation", "timing-mode", "fifo_size",
                            "overrun_nonfatal", "verbose-level", "log_level"})) {
       fail_unknown(key, "profile, secret, aes-type, buffer, bandwidth, cname or open");
     }
