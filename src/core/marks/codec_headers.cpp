@@ -17,6 +17,8 @@ constexpr std::array<std::uint8_t, 3> kStartCode{0, 0, 1};
 struct Front {
   Bytes pes_header;
   Bytes data;
+  /// The PES packet ends with `data`, as its stuffing shows.
+  bool is_whole = false;
 };
 
 Front front_of(ByteView frame, ts::Pid pid) {
@@ -31,20 +33,22 @@ Front front_of(ByteView frame, ts::Pid pid) {
       Writer(front.pes_header).raw(data.first(data.size() - start->data.size()));
       data = start->data;
     }
-    if (packet.pid() == pid) Writer(front.data).raw(data);
+    if (packet.pid() != pid || data.empty()) continue;
+    Writer(front.data).raw(data);
+    front.is_whole = packet.padded();
   }
   return front;
 }
 
-std::map<unsigned, Bytes> parameter_sets(ByteView data, ts::VideoCodec codec) {
+std::map<unsigned, Bytes> parameter_sets(const Front& front, ts::VideoCodec codec) {
   const auto from_next_unit = [](ByteView bytes) {
     return ByteView(std::ranges::search(bytes, kStartCode).begin(), bytes.end());
   };
   std::map<unsigned, Bytes> sets;
-  for (ByteView rest = from_next_unit(data); rest.size() > kStartCode.size();) {
+  for (ByteView rest = from_next_unit(front.data); rest.size() > kStartCode.size();) {
     const ByteView after = from_next_unit(rest.subspan(kStartCode.size()));
     // A unit that runs past what was read is not whole.
-    if (after.empty()) break;
+    if (after.empty() && !front.is_whole) break;
     const std::uint8_t head = rest[kStartCode.size()];
     const bool is_h264 = codec == ts::VideoCodec::kH264;
     const unsigned type = is_h264 ? head & 0x1fU : (head >> 1U) & 0x3fU;
@@ -87,7 +91,7 @@ Bytes CodecHeaders::add(ByteView frame, bool keyframe, const ts::Stream& video) 
   const std::optional<ts::VideoCodec> codec = video.video_codec();
   if (codec != ts::VideoCodec::kH264 && codec != ts::VideoCodec::kHevc) return {};
   Front front = front_of(frame, video.pid);
-  const std::map<unsigned, Bytes> own = parameter_sets(front.data, *codec);
+  const std::map<unsigned, Bytes> own = parameter_sets(front, *codec);
   for (const auto& [type, units] : own) newest_[type] = units;
   if (!keyframe || front.pes_header.empty() || own.size() == newest_.size()) return {};
 

@@ -4,6 +4,7 @@
 
 #include "core/base/codec.h"
 #include "core/base/random.h"
+#include "core/ts/test_stream.h"
 
 namespace lockstep {
 namespace {
@@ -60,6 +61,18 @@ TEST(CodecHeaders, GoBeforeAKeyframeThatLacksThemAndNoOtherFrame) {
     }
     EXPECT_EQ(pes, expected);
     EXPECT_EQ(last_counter, 15);
+  }
+}
+
+TEST(CodecHeaders, MayComeInPesPacketsOfTheirOwn) {
+  ts::TestStream stream;
+  CodecHeaders headers;
+  for (const std::uint8_t head : {0x67, 0x68}) {
+    EXPECT_TRUE(headers.add(stream.next_video_pes(units({head})), false, kH264).empty());
+  }
+  const std::string added = ts::picture_of(headers.add(frame_of({0x65}), true, kH264));
+  for (const std::uint8_t head : {0x67, 0x68}) {
+    EXPECT_NE(added.find(text_of(units({head}))), std::string::npos);
   }
 }
 

@@ -73,17 +73,19 @@ bool Cutter::follow_tables() {
   }
   const bool moved = program->number != program_number_ &&
                      std::ranges::count(tables_.programs(), program_number_, &Program::number) > 0;
+  const std::optional<Stream> video = program->video();
+  // Subtitles, cues or a second sound may come and go without a break in the pictures.
+  const bool differs = video ? video != listed_video_ : streams_ != program->streams;
   // At the start, a better program that shows a moment later is no change in the stream.
-  const bool changed = !streams_.empty() && streams_ != program->streams &&
-                       !(moved && program_pictures_ < kPicturesToSettle);
+  const bool changed =
+      !streams_.empty() && differs && !(moved && program_pictures_ < kPicturesToSettle);
   if (std::exchange(program_number_, program->number) != program->number) program_pictures_ = 0;
   streams_ = program->streams;
   if (program->pcr_pid != pcr_pid_) pcr_clock_ = {};
   pcr_pid_ = program->pcr_pid;
   pcr_arrived_ = kNever;
 
-  const std::optional<Stream> video = program->video();
-  video_listed_ = video.has_value();
+  listed_video_ = video;
   if (video || changed) {
     choose_video(video ? video->pid : kNullPid, changed && !moved);
     codec_ = video ? video->video_codec().value_or(VideoCodec::kOther) : VideoCodec::kOther;
@@ -100,7 +102,7 @@ void Cutter::choose_video(Pid pid, bool has_ended) {
 
 // Until the PMT comes, and for codecs that it does not name, the PES header shows what is video.
 void Cutter::guess_video(LocalTime arrived, const Packet& packet) {
-  if (video_listed_ || packet.pid() == video_pid_) return;
+  if (listed_video_ || packet.pid() == video_pid_) return;
   if (video_pid_ != kNullPid && arrived - video_arrived_ < kPidSilence) return;
   if (const std::optional<PesStart> start = pes_start(packet); start && start->is_video()) {
     choose_video(packet.pid(), true);

@@ -41,7 +41,7 @@ class Cutter {
   [[nodiscard]] std::string describe() const;
 
  private:
-  /// Returns whether the streams differ from those that frames were cut by.
+  /// Returns whether it is no longer the stream that frames were cut by.
   bool follow_tables();
   /// `has_ended`: the video before it goes no further.
   void choose_video(Pid pid, bool has_ended);
@@ -58,7 +58,7 @@ class Cutter {
   /// Since that program was chosen.
   std::uint64_t program_pictures_ = 0;
   std::vector<Stream> streams_;
-  bool video_listed_ = false;
+  std::optional<Stream> listed_video_;
   Pid video_pid_ = kNullPid;
   VideoCodec codec_ = VideoCodec::kOther;
   LocalTime video_arrived_ = kLongAgo;

@@ -230,11 +230,13 @@ class Framer::State {
       frame_->whole_after = piece.arrived - frame_->capture;
     }
     const Ending early = fell_silent ? Ending::kSilence : Ending::kTime;
+    const std::optional<ts::KeyframeFinder> before = frame_ ? frame_->finder : std::nullopt;
     end_frame(is_picture ? Ending::kNextPicture : early);
 
     frame_ = OpenFrame{.arrived = piece.arrived, .capture = capture, .discontinuity = afresh};
     if (const auto codec = cutter_.codec(); codec && is_picture) {
       frame_->finder.emplace(*codec, packet.random_access());
+      if (before) frame_->finder->carry_on_from(*before);
     }
     seam_ &= !afresh;
     started_ = true;

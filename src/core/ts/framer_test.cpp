@@ -185,6 +185,43 @@ TEST(Framer, TellsIntraRefreshFromAnIFrame) {
   EXPECT_THAT(test.having(&FrameTraits::intra_refresh), ElementsAre(3));
 }
 
+TEST(Framer, APictureInSeveralPesPacketsHasOneKeyframe) {
+  TestStream stream;
+  std::vector<Bytes> frames = stream.frames(10);
+  const auto add_picture = [&](const std::vector<Bytes>& units) {
+    for (const Bytes& unit : units) {
+      // The random-access flag is set on all, as GStreamer sets it on more than keyframes.
+      frames.emplace_back(stream.next_video_pes(joined({{0, 0, 1}, unit})))[5] |= 0x40U;
+    }
+    stream.drop_frame();
+  };
+  const Bytes delimiter{0x09, 0xf0};
+  const Bytes sps{0x67, 0x64, 0xff, 0x2a};
+  const Bytes pps{0x68, 0xee, 0x3c};
+  add_picture({delimiter, sps, pps, {0x65, 0x88, 0x80}, {0x65, 0x02, 0x80}});
+  add_picture({delimiter, {0x41, 0x9a, 0x80}, {0x41, 0x02, 0x80}});
+  add_picture({delimiter, sps, pps, {0x41, 0x88, 0x80}, {0x41, 0x02, 0x80}});
+  TestFramer test;
+  test.play(frames);
+  test.finish();
+  // A decoder can start at the headers, or with their help at the first slice.
+  EXPECT_THAT(test.having(kKeyframe), ElementsAre(11, 12, 13, 19, 20, 21));
+  EXPECT_THAT(test.having(kDamaged), IsEmpty());
+  EXPECT_EQ(test.events.count("input_incomplete"), 0);
+}
+
+TEST(Framer, ATrackThatComesOrGoesIsNoBreakInThePictures) {
+  TestStream stream;
+  TestFramer test;
+  for (const bool listed : {false, true, false}) {
+    stream.shape.lists_private_pid = listed;
+    test.play(stream.frames(40));
+  }
+  test.finish();
+  EXPECT_THAT(test.having(kDiscontinuity), IsEmpty());
+  EXPECT_THAT(test.having(kDamaged), IsEmpty());
+}
+
 TEST(Framer, NamesWhatTheEncoderLeavesOutOnce) {
   const auto warnings = [](const TestStreamShape& shape, std::string_view text) {
     TestFramer test;

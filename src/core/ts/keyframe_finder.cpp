@@ -6,10 +6,19 @@ namespace {
 /// The number of that SEI message, in H.264 and HEVC alike.
 constexpr std::uint8_t kRecoveryPoint = 6;
 
+/// By the first bit of its header, in both too.
+bool is_first_slice(std::uint8_t header) { return (header & 0x80U) != 0; }
+
 }  // namespace
 
 KeyframeFinder::KeyframeFinder(VideoCodec codec, bool flagged) : codec_(codec), flagged_(flagged) {
   if (codec == VideoCodec::kOther || codec == VideoCodec::kAv1) verdict_ = flagged;
+}
+
+void KeyframeFinder::carry_on_from(const KeyframeFinder& before) {
+  if (before.verdict_ || before.codec_ != codec_) return;
+  has_sequence_header_ = before.has_sequence_header_;
+  has_recovery_point_ = before.has_recovery_point_;
 }
 
 void KeyframeFinder::add(const Packet& packet) {
@@ -18,6 +27,7 @@ void KeyframeFinder::add(const Packet& packet) {
   for (const std::uint8_t byte : start ? start->data : packet.payload()) {
     if (verdict_) return;
     recent_bytes_ = (recent_bytes_ << 8U) | byte;
+    is_readable_ |= (recent_bytes_ & 0xffffffU) == 1;
     if (((recent_bytes_ >> 24U) & 0xffffffU) != 1) continue;
     const Head head{static_cast<std::uint8_t>(recent_bytes_ >> 16U),
                     static_cast<std::uint8_t>(recent_bytes_ >> 8U), byte};
@@ -44,7 +54,7 @@ void KeyframeFinder::read_h264(Head head) {
   const unsigned type = head[0] & 0x1fU;
   if (type == kSequenceParameters) has_sequence_header_ = true;
   if (type == kSei && head[1] == kRecoveryPoint) has_recovery_point_ = true;
-  if (type == kIdrSlice) reach_picture(true, true);
+  if (type == kIdrSlice) reach_picture(is_first_slice(head[1]), is_first_slice(head[1]));
   if (type == kSlice) {
     // Broadcast feeds often have no IDR at all. These are the Exp-Golomb codes for a first
     // macroblock of 0 followed by slice type 2 or 7.
@@ -61,7 +71,7 @@ void KeyframeFinder::read_hevc(Head head) {
   const unsigned type = (head[0] >> 1U) & 0x3fU;
   if (type == kSequenceParameters) has_sequence_header_ = true;
   if (type == kSei && head[2] == kRecoveryPoint) has_recovery_point_ = true;
-  const bool is_random_access = type >= kFirstRandomAccess;
+  const bool is_random_access = type >= kFirstRandomAccess && is_first_slice(head[2]);
   if (type <= kLastRandomAccess) reach_picture(is_random_access, is_random_access);
 }
 
@@ -75,7 +85,7 @@ bool may_start_keyframe(VideoCodec codec, const Packet& packet) {
   if (!packet.starts_unit()) return false;
   KeyframeFinder finder(codec, true);
   finder.add(packet);
-  return finder.keyframe();
+  return finder.may_be_keyframe();
 }
 
 }  // namespace lockstep::ts

@@ -1,5 +1,9 @@
 #pragma once
 
+// Viewers and a new leader need to know where a decoder can start. The muxer's random-access flag
+// does not say: some set it always and some never. So the video itself is read, as far as its first
+// slice, and the flag counts only where that cannot be done.
+
 #include <array>
 #include <optional>
 
@@ -7,18 +11,21 @@
 
 namespace lockstep::ts {
 
-/// Reads a video PES packet as far as its first picture, to learn whether a decoder can start
-/// there.
 class KeyframeFinder {
  public:
-  /// `flagged` is the muxer's random-access flag. Some set it always and some never, so it counts
-  /// only where the video cannot be read.
+  /// `flagged` is the muxer's random-access flag.
   KeyframeFinder(VideoCodec codec, bool flagged);
 
+  /// A muxer may give each header and each slice a PES packet of its own. Then what `before` found
+  /// in the last one belongs to this picture.
+  void carry_on_from(const KeyframeFinder& before);
   /// The PES packet's next packet, from its first on.
   void add(const Packet& packet);
   /// As far as is known.
-  [[nodiscard]] bool keyframe() const { return verdict_.value_or(flagged_); }
+  [[nodiscard]] bool keyframe() const {
+    return verdict_.value_or(flagged_ && (!is_readable_ || has_sequence_header_));
+  }
+  [[nodiscard]] bool may_be_keyframe() const { return verdict_.value_or(true); }
   /// A keyframe only by its recovery point: the picture builds up over those that follow.
   [[nodiscard]] bool is_intra_refresh() const { return is_intra_refresh_; }
   /// A keyframe without the parameter sets that a decoder needs to start there.
@@ -37,6 +44,7 @@ class KeyframeFinder {
   bool flagged_;
   std::optional<bool> verdict_;
   std::uint64_t recent_bytes_ = ~std::uint64_t{0};
+  bool is_readable_ = false;
   bool has_sequence_header_ = false;
   bool has_recovery_point_ = false;
   bool is_intra_refresh_ = false;

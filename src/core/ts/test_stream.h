@@ -29,6 +29,7 @@ struct TestStreamShape {
   bool several_programs = false;
   bool has_tables = true;
   bool has_headers = true;
+  bool lists_private_pid = true;
   bool states_pes_length = false;
   std::uint64_t seed = 1;
 };
@@ -60,6 +61,13 @@ class TestStream {
     while (shape.mux_bps && clock() < number_ * shape.frame_ticks) {
       add_packet(kNullPid, Bytes(184, 0xff), false, false);
     }
+    return out_;
+  }
+
+  /// One PES packet of the video, with the next picture's stamps.
+  Bytes next_video_pes(ByteView data) {
+    out_.clear();
+    add_pes(shape.video_pid, 0xe0, shape.first_dts + (number_ * shape.frame_ticks), data);
     return out_;
   }
 
@@ -100,7 +108,7 @@ class TestStream {
       put(data, key ? 0x00000100'0108 : 0x00000100'0110, 6);
     } else if (shape.video_type == 0x24) {
       if (key && shape.has_headers) put(data, 0x000001'4201'01, 6);
-      put(data, key ? 0x000001'2a01 : 0x000001'0201, 5);
+      put(data, key ? 0x000001'2a01'80 : 0x000001'0201'80, 6);
     } else {
       if (key && shape.has_headers) put(data, 0x000001'6764'ff, 6);
       put(data, key ? 0x000001'6588 : 0x000001'419a, 5);
@@ -193,7 +201,7 @@ class TestStream {
       add_pmt(0x43, 4, kNullPid, {{0x50, shape.video_type}});
     }
     add_pmt(kPmtPid, 3, shape.pcr_pid,
-            {{kAudioPid, 0x0f}, {shape.video_pid, shape.video_type}, {kPrivatePid, 0x86}});
+            {{kAudioPid, 0x0f}, {shape.video_pid, shape.video_type}, {shape.lists_private_pid ? kPrivatePid : kNullPid, 0x86}});
   }
 
   static constexpr std::uint8_t kAv1Type = 6;
