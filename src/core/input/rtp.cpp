@@ -14,10 +14,14 @@ bool RtpPacket::carries_transport_stream() const {
          (payload_type == kTransportStreamPayload || payload.size() % ts::kPacketBytes == 0);
 }
 
+bool is_rtcp(ByteView datagram) {
+  return datagram.size() >= 4 && datagram[0] >> 6U == 2 && datagram[1] >= 192 &&
+         datagram[1] <= 223 && 4 * (1 + ts::big_endian(datagram.subspan(2, 2))) <= datagram.size();
+}
+
 std::optional<RtpPacket> parse_rtp(ByteView datagram) {
-  if (datagram.size() < sizeof(RtpHeader) || datagram[0] >> 6U != 2) return std::nullopt;
-  // RTCP may share the port.
-  if (datagram[1] >= 192 && datagram[1] <= 223) return std::nullopt;
+  if (datagram.size() < sizeof(RtpHeader) || datagram[0] >> 6U != 2 || is_rtcp(datagram))
+    return std::nullopt;
 
   size_t start = sizeof(RtpHeader) + (size_t{4} * (datagram[0] & 0x0fU));
   if ((datagram[0] & 0x10U) != 0) {

@@ -31,6 +31,7 @@ void SenderLock::add(const Address& from, Chunk chunk) {
     return;
   }
 
+  if (is_rtcp(chunk.bytes)) return;
   // Junk is let through only when there is nothing else, so that the framer can name it.
   const bool vacant = arrived >= heard_ + kSilence && held_.empty();
   const bool room = held_.empty() || (from == newcomer_ && held_bytes_ < kMaxFrameBytes);

@@ -45,6 +45,17 @@ TEST_F(Senders, WhatTheKernelDroppedIsHeldAgainstTheOneThatIsCarried) {
   EXPECT_EQ(hear("baa"), "!aa?aa");
 }
 
+TEST_F(Senders, ReportsFromTheEncodersOtherPortAreNoSecondSender) {
+  Bytes report{0x80, 200, 0, 6};
+  report.resize(28);
+  for (int round = 0; round < 3; ++round) {
+    lock_.add(Address::v4(1, 'r'), {.arrived = now_, .bytes = report});
+    hear("a");
+  }
+  EXPECT_EQ(got_, "!aaa");
+  EXPECT_FALSE(lock_.take_warning());
+}
+
 TEST_F(Senders, JunkNeverKeepsOutTheEncoder) { EXPECT_EQ(hear("XXaXaXa"), "!XX!aaa"); }
 
 }  // namespace

@@ -23,6 +23,8 @@ std::pair<size_t, bool> count_syncs(ByteView bytes, size_t stride, size_t enough
   return {count, true};
 }
 
+bool is_in_line(ByteView bytes, size_t stride) { return count_syncs(bytes, stride, 2).second; }
+
 struct Signature {
   size_t offset;
   std::string_view magic;
@@ -90,7 +92,7 @@ ByteView Aligner::search(ByteView bytes) {
       if (count == kSyncsToLock && stride_ == 0) stride_ = stride;
       undecided |= unbroken;
     }
-    if (undecided || stride_ != 0) break;
+    if (stride_ != 0 || (undecided && !has_packet_inside(bytes.subspan(at), last_stride_))) break;
   }
   if (at > 0) on_junk_(bytes.first(at));
   // A datagram that holds no packet at all is other traffic, and no trace of lost packets.
@@ -131,7 +133,8 @@ void Aligner::hand_over(ByteView run, size_t bytes_from_run) {
   on_packets_(run);
   gap_ = {};
   last_packet_.assign(run.end() - kPacketBytes, run.end());
-  last_packet_split_ = bytes_from_run - run.size() + kPacketBytes > piece_bytes_;
+  const size_t after_run = bytes_from_run - run.size();
+  last_packet_split_ = after_run < piece_bytes_ && after_run + kPacketBytes > piece_bytes_;
 }
 
 bool Aligner::is_known_header(ByteView bytes) const {
@@ -143,11 +146,14 @@ bool Aligner::is_known_header(ByteView bytes) const {
 
 // Junk may start with a sync byte too. Then no other follows in line, or a packet starts inside it.
 bool Aligner::starts_new_pid(ByteView bytes) const {
-  const auto in_line = [&](size_t at) { return count_syncs(bytes.subspan(at), stride_, 2).second; };
-  for (size_t at = 1; at < kPacketBytes; ++at) {
-    if (is_known_header(bytes.subspan(at)) && in_line(at)) return false;
+  return is_in_line(bytes, stride_) && !has_packet_inside(bytes, stride_);
+}
+
+bool Aligner::has_packet_inside(ByteView bytes, size_t stride) const {
+  for (size_t at = 1; at < std::min(kPacketBytes, bytes.size()) && stride != 0; ++at) {
+    if (is_known_header(bytes.subspan(at)) && is_in_line(bytes.subspan(at), stride)) return true;
   }
-  return in_line(0);
+  return false;
 }
 
 bool could_be_transport_stream(ByteView bytes) {

@@ -52,6 +52,7 @@ class Aligner {
   void hand_over(ByteView run, size_t bytes_from_run);
   [[nodiscard]] bool is_known_header(ByteView bytes) const;
   [[nodiscard]] bool starts_new_pid(ByteView bytes) const;
+  [[nodiscard]] bool has_packet_inside(ByteView bytes, size_t stride) const;
 
   PacketHandler on_packets_;
   JunkHandler on_junk_;

@@ -242,6 +242,24 @@ TEST_F(Damage, BytesBetweenPacketsCostNothing) {
   EXPECT_THAT(missed(sent), IsEmpty());
 }
 
+TEST_F(Damage, NorDoesAGatewaysHeaderThatHoldsASyncByteBeforeAShortDatagram) {
+  Random random(3);
+  test_.play({frames_[0]});
+  for (const Bytes& frame : std::span(frames_).subspan(1)) {
+    for (ByteView rest = frame; !rest.empty();) {
+      const size_t size = std::min(rest.size(), (1 + random.below(3)) * kPacketBytes);
+      Bytes datagram(20, 0x5d);
+      datagram[random.below(datagram.size())] = kSyncByte;
+      datagram.insert(datagram.end(), rest.data(), rest.data() + size);
+      test_.send(datagram);
+      rest = rest.subspan(size);
+    }
+    test_.wait_until(test_.now + 16ms);
+  }
+  const std::vector<Bytes> sent = std::exchange(frames_, {});
+  EXPECT_THAT(missed(sent), IsEmpty());
+}
+
 TEST_F(Damage, OtherDatagramsCostNothing) {
   for (const Bytes& frame : frames_) {
     test_.send(ByteView(frame).first(1316));

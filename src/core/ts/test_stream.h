@@ -201,7 +201,9 @@ class TestStream {
       add_pmt(0x43, 4, kNullPid, {{0x50, shape.video_type}});
     }
     add_pmt(kPmtPid, 3, shape.pcr_pid,
-            {{kAudioPid, 0x0f}, {shape.video_pid, shape.video_type}, {shape.lists_private_pid ? kPrivatePid : kNullPid, 0x86}});
+            {{kAudioPid, 0x0f},
+             {shape.video_pid, shape.video_type},
+             {shape.lists_private_pid ? kPrivatePid : kNullPid, 0x86}});
   }
 
   static constexpr std::uint8_t kAv1Type = 6;

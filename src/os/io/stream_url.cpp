@@ -229,7 +229,8 @@ class Parser {
         !is_every_address(url_.host)) {
       fail("an IPv4 address has four numbers from 0 to 255");
     }
-    if (url_.transport == Transport::kSrt && is_group(url_.host)) fail("SRT cannot use a multicast group");
+    if (url_.transport == Transport::kSrt && is_group(url_.host))
+      fail("SRT cannot use a multicast group");
     if (url_.transport == Transport::kSrt) url_.listener = is_every_address(url_.host);
     if (url_.transport == Transport::kRist) url_.listener = has_at;
   }
@@ -252,7 +253,10 @@ class Parser {
   void read_network_option(const Option& option) {
     const std::string_view key = option.key;
     // ffmpeg writes -1 for "as the library likes".
-    if (option.value == "-1" && is_one_of(key, {"pkt_size", "payload_size", "pbkeylen", "latency", "rcvlatency", "peerlatency", "ttl", "dscp", "localport"})) return;
+    if (option.value == "-1" &&
+        is_one_of(key, {"pkt_size", "payload_size", "pbkeylen", "latency", "rcvlatency",
+                        "peerlatency", "ttl", "dscp", "localport"}))
+      return;
     if (!input_ && key == "pace") {
       url_.paced = option.flag();
     } else if (!input_ && key == "offset") {
@@ -264,7 +268,8 @@ class Parser {
       open_ = option.flag();
     } else if (is_one_of(key, {"pkt_size", "payloadsize", "payload_size"})) {
       if (!input_) read_datagram_size(option);
-    } else if (is_one_of(key, {"interface", "localaddr", "adapter", "bindtodevice", "miface", "multicast-iface", "localaddress"})) {
+    } else if (is_one_of(key, {"interface", "localaddr", "adapter", "bindtodevice", "miface",
+                               "multicast-iface", "localaddress"})) {
       url_.interface = unbracketed(option.value);
     } else if (is_udp()) {
       read_udp_option(option);
@@ -299,10 +304,29 @@ class Parser {
       url_.tos = key == "dscp" ? 4 * option.number(0, 63) : option.number(0, 255);
     } else if (key == "bitrate") {
       url_.paced = option.value != "0";
-    } else if (!is_one_of(key, {"buffer_size", "fifo_size", "rcvbuf", "sndbuf", "overrun_nonfatal",
-                                "reuse", "reuse_socket", "timeout", "rw_timeout", "burst_bits",
-                                "broadcast", "connect", "listen", "multicast", "mcloop", "rtcpport",
-                                "write_to_source", "max_delay", "reorder_queue_size", "flush_packets", "rtcp_port", "localrtcpport", "local_rtcpport"})) {
+    } else if (!is_one_of(key, {"buffer_size",
+                                "fifo_size",
+                                "rcvbuf",
+                                "sndbuf",
+                                "overrun_nonfatal",
+                                "reuse",
+                                "reuse_socket",
+                                "timeout",
+                                "rw_timeout",
+                                "burst_bits",
+                                "broadcast",
+                                "connect",
+                                "listen",
+                                "multicast",
+                                "mcloop",
+                                "rtcpport",
+                                "write_to_source",
+                                "max_delay",
+                                "reorder_queue_size",
+                                "flush_packets",
+                                "rtcp_port",
+                                "localrtcpport",
+                                "local_rtcpport"})) {
       // Those are other programs' tuning, which is not needed here.
       fail_unknown(key, input_ ? "interface, source or open"
                                : "pace, offset, pkt_size, ttl, tos, interface or localport");
@@ -355,10 +379,10 @@ class Parser {
       if (!option.flag()) fail("{} must be 1, as it is for any live feed", key);
     } else if (is_one_of(key, {"enforced_encryption", "enforcedencryption"})) {
       if (!option.flag()) fail("{} must be 1: a peer with another passphrase is refused", key);
-    } else if (!is_one_of(key,
-                          {"rcvlatency", "peerlatency", "rcvbuf", "sndbuf", "fc", "ffs",
-                           "recv_buffer_size", "send_buffer_size", "timeout", "rw_timeout",
-                           "listen_timeout", "linger", "blocking", "minversion", "ipv6only", "wait-for-connection", "poll-timeout"})) {
+    } else if (!is_one_of(key, {"rcvlatency", "peerlatency", "rcvbuf", "sndbuf", "fc", "ffs",
+                                "recv_buffer_size", "send_buffer_size", "timeout", "rw_timeout",
+                                "listen_timeout", "linger", "blocking", "minversion", "ipv6only",
+                                "wait-for-connection", "poll-timeout"})) {
       // Our buffers are larger, we try again for ever, and the feed goes only one way.
       fail_unknown(key, "mode, passphrase, pbkeylen, streamid, latency or libsrt's tuning");
     }
@@ -384,11 +408,11 @@ class Parser {
     } else if (key == "cname") {
       if (value.size() > 127) fail("cname must be at most 127 characters");
       url_.stream_id = value;
-    } else if (!is_one_of(key,
-                          {"buffer-min", "return-bandwidth", "reorder-buffer", "rtt", "rtt-min",
-                           "rtt-max", "weight", "session-timeout", "keepalive-interval",
-                           "congestion-control", "min-retries", "max-retries", "rtt-multiplier", "key-rotation", "timing-mode", "fifo_size",
-                           "overrun_nonfatal", "verbose-level", "log_level"})) {
+    } else if (!is_one_of(key, {"buffer-min", "return-bandwidth", "reorder-buffer", "rtt",
+                                "rtt-min", "rtt-max", "weight", "session-timeout",
+                                "keepalive-interval", "congestion-control", "min-retries",
+                                "max-retries", "rtt-multiplier", "key-rotation", "timing-mode",
+                                "fifo_size", "overrun_nonfatal", "verbose-level", "log_level"})) {
       fail_unknown(key, "profile, secret, aes-type, buffer, bandwidth, cname or open");
     }
   }

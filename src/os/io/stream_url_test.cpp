@@ -52,14 +52,16 @@ TEST(StreamUrl, AListenerBindsItsLocalAddress) {
 }
 
 TEST(StreamUrl, AnAddressThatCannotBeRightIsRefusedBeforeItIsTried) {
-  for (const char* text : {"udp://239.1.1:5000", "rtp://192.0.2.256:5000", "srt://239.1.1.1:9000", "decoder.local"}) {
+  for (const char* text :
+       {"udp://239.1.1:5000", "rtp://192.0.2.256:5000", "srt://239.1.1.1:9000", "decoder.local"}) {
     EXPECT_FALSE(parse_output_url(text)) << text;
   }
   EXPECT_THAT(output("match.mp4").caution, HasSubstr("always a transport stream"));
 }
 
 TEST(StreamUrl, TakesFfmpegsDefaultsAndGstreamersNames) {
-  const StreamUrl srt = output("srt://192.0.2.1:9000?pbkeylen=-1&latency=-1&payload_size=-1&wait-for-connection=false");
+  const StreamUrl srt = output(
+      "srt://192.0.2.1:9000?pbkeylen=-1&latency=-1&payload_size=-1&wait-for-connection=false");
   EXPECT_EQ(srt.latency, output("srt://192.0.2.1:9000").latency);
   EXPECT_EQ(input("rtp://239.1.1.1:5000?multicast-iface=eth1&max_delay=500000").interface, "eth1");
 }
