@@ -10,6 +10,14 @@ namespace {
 Duration offset_of(const Vote& vote) { return vote.mapping.offset; }
 bool is_rough(const Vote& vote) { return vote.standing == ClockStanding::kRough; }
 
+Duration guaranteed_error_of(Duration offset, const std::vector<Vote>& votes) {
+  std::vector<Duration> errors;
+  errors.reserve(votes.size());
+  for (const Vote& vote : votes)
+    errors.push_back(vote.guaranteed_error + abs(offset_of(vote) - offset));
+  return median_of(std::move(errors));
+}
+
 }  // namespace
 
 std::optional<Line> rough_consensus(std::vector<Vote> votes) {
@@ -36,23 +44,24 @@ std::optional<Agreement> sure_consensus(std::vector<Vote> votes) {
   Agreement agreement{.mapping = middle, .voters = votes.size()};
   std::vector<double> rates;
   std::vector<Duration> noises;
-  std::vector<Duration> errors;
   for (const Vote& vote : votes) {
     agreement.mapping.offset += (offset_of(vote) - middle.offset) / std::ssize(votes);
     agreement.includes_parent = agreement.includes_parent || vote.from_parent;
-    agreement.includes_guess = agreement.includes_guess || vote.guessed;
     rates.push_back(vote.mapping.rate);
     noises.push_back(vote.noise);
-  }
-  for (const Vote& vote : votes) {
-    errors.push_back(vote.guaranteed_error + abs(offset_of(vote) - agreement.mapping.offset));
   }
   // Of two rates the smaller, so that one neighbour cannot set the clock racing.
   if (rates.size() % 2 == 0) rates.push_back(0);
   agreement.mapping.rate = median_of(std::move(rates));
   agreement.noise = median_of(std::move(noises));
-  agreement.guaranteed_error = median_of(std::move(errors));
+  agreement.guaranteed_error = guaranteed_error_of(agreement.mapping.offset, votes);
   return agreement;
+}
+
+Agreement agreement_on(const Bracket::Fix& fix, const std::vector<Vote>& votes) {
+  return {.mapping = {votes.front().mapping.at, fix.offset, 0},
+          .noise = fix.doubt / 2,
+          .guaranteed_error = guaranteed_error_of(fix.offset, votes)};
 }
 
 }  // namespace lockstep

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/clock/bracket.h"
 #include "core/clock/messages.h"
 
 namespace lockstep {
@@ -18,8 +19,6 @@ struct Vote {
   Duration guaranteed_error{};
   /// No queue can be hiding in it, and the path's unevenness is known or too small to matter.
   bool sure = false;
-  /// It rests on a judgement of which direction has a queue.
-  bool guessed = false;
   bool from_server = false;
   bool from_parent = false;
 
@@ -37,12 +36,13 @@ struct Agreement {
   Line mapping;
   size_t voters = 0;
   bool includes_parent = false;
-  bool includes_guess = false;
   Duration noise{};
   Duration guaranteed_error{};
 };
 
 /// What most of the sure votes of locked neighbours say, if they agree.
 std::optional<Agreement> sure_consensus(std::vector<Vote> votes);
+/// Takes the offset from `fix`, and the rest from the votes, of which there must be some.
+Agreement agreement_on(const Bracket::Fix& fix, const std::vector<Vote>& votes);
 
 }  // namespace lockstep

@@ -154,6 +154,7 @@ ByteView FeedClock::counted(ByteView message) {
 void FeedClock::change_timeline(LocalTime now, TimelineId timeline) {
   own_.timeline = timeline;
   steering_.forget_mapping();
+  neighbours_.forget_feed_time();
   solver_.reset();
   region_correction_.reset();
   next_report_ = next_choice_ = now;
@@ -171,7 +172,8 @@ void FeedClock::begin_era(LocalTime now) {
 void FeedClock::review(LocalTime now) {
   steering_.review(now);
   if (steering_.standing(now) != ClockStanding::kSolved) {
-    steering_.consult(now, neighbours_.votes(now, router_.parent()));
+    steering_.consult(now, neighbours_.votes(now, router_.parent()),
+                      neighbours_.fix(router_.parent()));
   }
   publish(now);
   if (now >= next_choice_) choose_peers(now);

@@ -138,6 +138,8 @@ struct LinkReport {
   /// A direction has been clear of late, so this is a measurement and not a prediction.
   bool fresh = false;
 
+  /// Of the offset, with what the path's unevenness may add.
+  [[nodiscard]] double deviation() const { return offset_noise + (kUnevenness * round_trip); }
   /// A queue on a node's own line misleads all of its links alike, so they cannot average it.
   void doubt() {
     offset_noise = std::min(8 * (offset_noise + bound), 10.0F);

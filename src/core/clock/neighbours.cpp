@@ -1,6 +1,7 @@
 #include "core/clock/neighbours.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/base/codec.h"
 
@@ -18,10 +19,18 @@ constexpr Duration kSilence = 4s;
 constexpr size_t kMostNeighbours = 4096;
 constexpr size_t kMostGuestsOfEdge = 32;
 constexpr size_t kPeersToShowJump = 3;
+constexpr Duration kSmallCorrection = 6ms;
 /// A path this short, in seconds, cannot be uneven enough to endanger the skew promise.
 constexpr double kShortPath = 5e-3;
 
 std::uint32_t short_name(TimelineId timeline) { return static_cast<std::uint32_t>(timeline); }
+
+auto paths_to(auto& neighbours, NodeId peer) {
+  const auto first = neighbours.lower_bound({peer});
+  return std::ranges::subrange(
+      first, std::find_if(first, neighbours.end(),
+                          [peer](const auto& entry) { return entry.first.peer != peer; }));
+}
 
 }  // namespace
 
@@ -64,11 +73,10 @@ void Neighbours::choose_paths(LocalTime now, NodeId peer) {
 
 void Neighbours::peer_up(LocalTime now, NodeId peer) {
   if (std::ranges::count(chosen_peers_, peer) > 0) choose_paths(now, peer);
-  for (auto entry = neighbours_.lower_bound({peer});
-       entry != neighbours_.end() && entry->first.peer == peer; ++entry) {
-    entry->second.unanswered.reset();
-    entry->second.may_have_restarted = true;
-    hasten(now, entry->second);
+  for (auto& [path, neighbour] : paths_to(neighbours_, peer)) {
+    neighbour.unanswered.reset();
+    neighbour.may_have_restarted = true;
+    hasten(now, neighbour);
   }
 }
 
@@ -110,7 +118,8 @@ Finding Neighbours::handle_probe(LocalTime now, LocalTime arrived, const Peer& f
   neighbour->reading = probe.reading;
   neighbour->reading_at = probe.sent;
   // What a peer has only just measured may hold this line's queue too.
-  if (probe.memory && (probe.memory->bias || !lines_.at(path.line).queued_from_start())) {
+  if (probe.memory &&
+      (probe.memory->bias || lines_.at(path.line).start != OwnLine::Start::kQueued)) {
     clock.inherit(probe.memory->seen_from_peer());
   }
 
@@ -135,23 +144,14 @@ Finding Neighbours::measure(LocalTime arrived, Path path, Neighbour& neighbour,
   const bool peer_locked =
       mapping_through(neighbour) && probe.reading->standing != ClockStanding::kRough;
   const bool locked = own_.standing != ClockStanding::kRough;
-  std::optional<Expected> expected;
-  if (const auto& own = locked ? own_.mapping : hint_; own && peer_locked) {
-    expected = {own->offset_at(arrived) - probe.reading->offset, locked};
-  }
   const Exchange exchange{sent, arrived, probe.sent - held - sent, arrived - probe.sent};
+  const auto expected = peer_locked ? expect(path.peer, neighbour, exchange) : std::nullopt;
   const Finding finding = clock.add(exchange, expected);
   if (finding == Finding::kJump) return finding;
   const bool peer_seen_clear = (probe.flags & ClockProbe::kMayBeQueued) == 0;
   if (expected && peer_seen_clear &&
       std::min(own_.standing, probe.reading->standing) == ClockStanding::kSolved) {
     clock.learn_bias(expected->offset - clock.line().offset_at(arrived));
-  }
-  if (locked) {
-    hint_.reset();
-  } else if (const auto bias = clock.bias(); bias && peer_locked && clock.sure()) {
-    hint_ = mapping_through(neighbour);
-    if (hint_) hint_->offset += *bias;
   }
 
   // A node's first path is measured before it asks for the feed, and is presumed clear. Any other
@@ -171,14 +171,36 @@ Finding Neighbours::measure(LocalTime arrived, Path path, Neighbour& neighbour,
   return finding;
 }
 
+std::optional<Expected> Neighbours::expect(NodeId peer, const Neighbour& neighbour,
+                                           const Exchange& exchange) {
+  const Duration theirs = neighbour.reading->offset;
+  std::optional<Duration> own;
+  if (own_.standing != ClockStanding::kRough) own = own_.mapping->offset_at(exchange.arrived);
+  if (own_.standing == ClockStanding::kSolved) {
+    bracket_ = {};
+  } else if (auto bounds = neighbour.clock.bounds_from(exchange)) {
+    bounds->least.offset += theirs;
+    bounds->most.offset += theirs;
+    bracket_.add(exchange.arrived, peer, *bounds);
+  }
+  // A wrong mapping must not hide the proof that it is wrong.
+  if (own && bracket_.rules_out(*own)) own.reset();
+  const auto& fix = bracket_.fix();
+  // Nor must one that is a little off keep the paths from finding their floors.
+  if (fix && (!own || abs(*own - fix->offset) < kSmallCorrection)) {
+    return Expected{fix->offset - theirs, own.has_value()};
+  }
+  return own ? std::optional(Expected{*own - theirs, true}) : std::nullopt;
+}
+
 // Someone else's traffic can fill the line before the first path is measured. Paths remembered from
 // before a restart show that. One alone may have its queue at the far end, or be a lie.
 void Neighbours::judge_own_line(Path known, bool met_queue) {
   OwnLine& line = lines_.at(known.line);
-  if (!met_queue) line.queued_to.reset();
-  if (!line.queued_to || line.queued_from_start()) return;
-  line.queued_to->insert(known.peer);
-  if (!line.queued_from_start()) return;
+  const bool wide = own_.standing == ClockStanding::kRough && bracket_.is_wide();
+  if (!met_queue && !wide) line.start = OwnLine::Start::kPast;
+  if (line.start != OwnLine::Start::kUnknown || !wide || bracket_.only_peer()) return;
+  line.start = OwnLine::Start::kQueued;
   line.clear = kLongAgo;
   for (auto& [path, neighbour] : neighbours_) {
     if (path.line != known.line || neighbour.clock.bias()) continue;
@@ -205,6 +227,7 @@ Finding Neighbours::weigh_jump(LocalTime now, const Peer& peer, Finding finding)
 void Neighbours::forget_clocks(LocalTime now) {
   jumped_.clear();
   lines_ = {};
+  bracket_ = {};
   for (auto& [path, neighbour] : neighbours_) {
     neighbour.clock.forget_clock();
     neighbour.unanswered.reset();
@@ -284,7 +307,7 @@ std::vector<const Neighbours::Entry*> Neighbours::best_paths(LocalTime now,
                                                              Duration heard_within) const {
   const auto rank = [now](const Entry& entry) {
     const LinkReport link = entry.second.clock.report(now);
-    return std::pair(!link.fresh, link.offset_noise + (kUnevenness * link.round_trip));
+    return std::pair(!link.fresh, link.deviation());
   };
   std::vector<const Entry*> best;
   for (const Entry& entry : neighbours_) {
@@ -313,11 +336,28 @@ std::vector<Vote> Neighbours::votes(LocalTime now, std::optional<NodeId> parent)
                      .guaranteed_error = from_ms(neighbour.reading->guaranteed_error_ms) +
                                          abs(bias.value_or(0ns)) + from_seconds(link.bound),
                      .sure = neighbour.clock.sure() && (bias || link.round_trip <= kShortPath),
-                     .guessed = neighbour.clock.guessed(),
                      .from_server = neighbour.role != Role::kEdge,
                      .from_parent = entry->first.peer == parent});
   }
   return votes;
+}
+
+// Each path is uneven in its own way. Their mean is nearer the truth than the best one, and does
+// not leap when another becomes the best.
+LinkReport Neighbours::over_all_paths(LocalTime now, const Entry& best) const {
+  LinkReport report = best.second.clock.report(now);
+  double pull = 0;
+  double weights = 0;
+  for (const auto& [path, neighbour] : paths_to(neighbours_, best.first.peer)) {
+    if (!neighbour.clock.measured() || neighbour.era != best.second.era) continue;
+    const LinkReport link = neighbour.clock.report(now);
+    const double weight = 1 / squared(link.deviation());
+    pull += weight * to_seconds(link.offset - report.offset);
+    weights += weight;
+  }
+  report.offset += from_seconds(pull / weights);
+  report.bound = std::min(report.bound + static_cast<float>(std::abs(pull / weights)), 10.0F);
+  return report;
 }
 
 std::vector<LinkReport> Neighbours::reports(LocalTime now) const {
@@ -328,7 +368,7 @@ std::vector<LinkReport> Neighbours::reports(LocalTime now) const {
     // Until both ends are locked nothing has borne a guess out, and one link could sway a solution.
     const bool both_locked = own_.standing != ClockStanding::kRough && neighbour.reading &&
                              neighbour.reading->standing != ClockStanding::kRough;
-    LinkReport& report = reports.emplace_back(neighbour.clock.report(now));
+    LinkReport& report = reports.emplace_back(over_all_paths(now, *entry));
     if (report.fresh && neighbour.clock.guessed() && !both_locked) report.doubt();
     report.peer = path.peer;
     report.peer_era = neighbour.era;

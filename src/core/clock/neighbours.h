@@ -41,6 +41,8 @@ class Neighbours {
                                   const ClockProbe& probe);
   /// This node's oscillator has started a new era.
   void forget_clocks(LocalTime now);
+  /// Feed time has been replaced by another timeline.
+  void forget_feed_time() { bracket_ = {}; }
   /// Asks every chosen neighbour for an exchange now, since an oscillator may have jumped.
   void check_all(LocalTime now);
 
@@ -49,6 +51,10 @@ class Neighbours {
 
   // Each peer counts once, by its best path.
   [[nodiscard]] std::vector<Vote> votes(LocalTime now, std::optional<NodeId> parent) const;
+  /// Only if the parent or two other peers bear it out.
+  [[nodiscard]] std::optional<Bracket::Fix> fix(std::optional<NodeId> parent) const {
+    return !bracket_.only_peer() || bracket_.only_peer() == parent ? bracket_.fix() : std::nullopt;
+  }
   [[nodiscard]] std::vector<LinkReport> reports(LocalTime now) const;
   [[nodiscard]] Census live_links(LocalTime now) const;
   [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
@@ -83,13 +89,12 @@ class Neighbours {
   /// What the paths with known floors show of one of this node's lines. A new path cannot see a
   /// queue that was there before it, as when an edge catches up on a thin downlink.
   struct OwnLine {
+    /// Whether it has had a queue ever since this node started.
+    enum class Start : std::uint8_t { kUnknown, kQueued, kPast };
+
     LocalTime measured = kLongAgo;
     LocalTime clear = kLongAgo;
-    /// Until a path that the mesh already knows has found the line clear, the first few peers whose
-    /// known paths have met a queue.
-    std::optional<std::set<NodeId>> queued_to{std::in_place};
-
-    [[nodiscard]] bool queued_from_start() const { return queued_to && queued_to->size() > 1; }
+    Start start = Start::kUnknown;
   };
   using Entry = std::pair<const Path, Neighbour>;
 
@@ -97,12 +102,15 @@ class Neighbours {
   Neighbour* admit(LocalTime now, const Peer& peer, Path path);
   PeerClock::Finding measure(LocalTime arrived, Path path, Neighbour& neighbour,
                              const ClockProbe& probe);
+  /// The offset of a locked peer, by what all paths say of this node's own.
+  std::optional<Expected> expect(NodeId peer, const Neighbour& neighbour, const Exchange& exchange);
   void judge_own_line(Path known, bool met_queue);
   PeerClock::Finding weigh_jump(LocalTime now, const Peer& peer, PeerClock::Finding finding);
   void probe_if_due(LocalTime now, Path path, Neighbour& neighbour);
   void send(LocalTime now, Path path, Neighbour& neighbour, bool answer_at_once);
   void hasten(LocalTime now, Neighbour& neighbour);
   [[nodiscard]] std::vector<const Entry*> best_paths(LocalTime now, Duration heard_within) const;
+  [[nodiscard]] LinkReport over_all_paths(LocalTime now, const Entry& best) const;
   /// This node's mapping if the neighbour's is right and the path is even.
   [[nodiscard]] std::optional<Line> mapping_through(const Neighbour& neighbour) const;
 
@@ -112,8 +120,7 @@ class Neighbours {
   std::vector<NodeId> chosen_peers_;
   std::map<Path, Neighbour> neighbours_;
   std::array<OwnLine, kMaxLines> lines_;
-  /// Until this node is locked, its mapping by the last path that was sure.
-  std::optional<Line> hint_;
+  Bracket bracket_;
   /// Paths to edges that are being probed only because those chose this node.
   size_t guests_ = 0;
   /// Those whose paths have shown a jump since any path last showed that there was none.

@@ -20,6 +20,8 @@ constexpr double kWantedNoise = 500e-6;
 constexpr double kNearFloor = 2e-3;
 /// A node may lock on one path, so a path is not found while it could be further off than this.
 constexpr double kMostError = 6e-3;
+/// With this much jitter, a floor may be wrong by as much again. See hidden_in_floors().
+constexpr double kJitterThatHidesItself = 400e-3;
 constexpr double kSmallestJump = 4e-3;
 constexpr double kShortestQueue = 6e-3;
 /// Queues fill and drain faster than this many seconds a second.
@@ -29,7 +31,6 @@ constexpr double kSlowestQueue = 500e-6;
 constexpr Duration kRouteAfter = 20s;
 /// A link's report counts as a measurement for this long after a direction was last clear.
 constexpr Duration kFreshFor = 12s;
-constexpr Duration kShortestCalm = 750ms;
 constexpr Duration kBoundStandsFor = 3s;
 
 using Clear = PeerClock::Clear;
@@ -38,11 +39,6 @@ using Clear = PeerClock::Clear;
 double error_from(Clear clear, const Delays& heights, double noise) {
   if (clear == Clear::kBoth) return (heights.outward - heights.back) / 2;
   return clear == Clear::kOutward ? heights.outward - noise : noise - heights.back;
-}
-
-/// A queue can rest for seconds, so it takes a long calm to show that one has gone.
-Duration calm_needed(const PathMemory& path) {
-  return path.outward_queued && path.back_queued ? kFreshFor - 1s : kShortestCalm;
 }
 
 }  // namespace
@@ -98,9 +94,8 @@ void PeerClock::search(std::optional<Expected> expected) {
   const Delays heights = least - floors();
   const double queue = std::max(0.0, heights.sum());
   const double noise = noise_of(count);
-  const Clear clear = queue <= tolerance(count) + kNearFloor
-                          ? Clear::kBoth
-                          : guess_clear_direction(heights, expected);
+  const Clear clear =
+      queue <= tolerance(count) + kNearFloor ? Clear::kBoth : clear_direction(heights, expected);
   if (clear == Clear::kNeither || count < kLeastToFind) {
     state_ = State::kSearching;
     filter_->replace_offset(std::min(std::max(0.0, -heights.back), heights.outward),
@@ -129,46 +124,12 @@ void PeerClock::search(std::optional<Expected> expected) {
   batch_.clear();
 }
 
-PeerClock::Clear PeerClock::guess_clear_direction(const Delays& heights,
-                                                  std::optional<Expected> expected) const {
-  if (expected) {
-    const double error = to_seconds(expected->offset - line().offset);
-    if (std::abs(heights.outward - error) < kNearFloor) return Clear::kOutward;
-    if (std::abs(heights.back + error) < kNearFloor) return Clear::kBack;
-    // A mapping that would put packets below a floor is wrong, and must not hide the proof of that.
-    const bool possible = std::min(heights.outward - error, heights.back + error) > -kShortestQueue;
-    if (expected->locked && possible) return Clear::kNeither;
-  }
-
-  // Many packets in a clear direction come close to the quickest, while a queue wanders.
-  std::vector<double> outward;
-  std::vector<double> back;
-  const Duration span = last_exchange_ - batch_.front().arrived;
-  LocalTime taken = kLongAgo;
-  for (const Exchange& one : batch_) {
-    // Evenly in time, or a burst of probes would make one moment pass for a long calm.
-    if (one.arrived - taken < span / kLargeBatch) continue;
-    taken = one.arrived;
-    outward.push_back(least_of({&one, 1}).outward);
-    back.push_back(least_of({&one, 1}).back);
-  }
-  if (outward.size() < kSmallBatch) return Clear::kNeither;
-  std::ranges::sort(outward);
-  std::ranges::sort(back);
-  // How far above the quickest the quickest part reaches, against what jitter would explain.
-  const auto spread = [&](const std::vector<double>& delays, size_t parts) {
-    return (delays[delays.size() / parts] - delays[0]) / (path_.jitter + (kNearFloor / 4));
-  };
-  // The queue that was there before is taken to be there still, unless there is now more of it.
-  if (heights.sum() <= (1.25 * path_.longest_queue) + kShortestQueue) {
-    if (!path_.outward_queued && path_.back_queued && spread(outward, 3) < 1)
-      return Clear::kOutward;
-    if (path_.outward_queued && !path_.back_queued && spread(back, 3) < 1) return Clear::kBack;
-  }
-  if (span < calm_needed(path_)) return Clear::kNeither;
-  if (spread(outward, 2) < 1 && spread(back, 2) > 3) return Clear::kOutward;
-  if (spread(back, 2) < 1 && spread(outward, 2) > 3) return Clear::kBack;
-  return Clear::kNeither;
+PeerClock::Clear PeerClock::clear_direction(const Delays& heights,
+                                            std::optional<Expected> expected) const {
+  if (!expected) return Clear::kNeither;
+  const double error = to_seconds(expected->offset - line().offset);
+  if (std::abs(heights.outward - error) < kNearFloor) return Clear::kOutward;
+  return std::abs(heights.back + error) < kNearFloor ? Clear::kBack : Clear::kNeither;
 }
 
 // A queue cannot bring a packet early, so an early one is looked into at once.
@@ -243,7 +204,8 @@ void PeerClock::lower_floors(const Delays& least) {
 void PeerClock::correct(Clear clear, const Delays& heights) {
   const double noise = noise_of(batch_size());
   const double error = error_from(clear, heights, noise);
-  const double doubt = noise + (clear == Clear::kBoth ? std::abs(heights.sum()) / 2 : noise);
+  const double doubt =
+      noise + hidden_in_floors() + (clear == Clear::kBoth ? std::abs(heights.sum()) / 2 : noise);
   Line measured = line();
   measured.offset += from_seconds(error);
 
@@ -338,13 +300,26 @@ std::optional<PathMemory> PeerClock::memory() const {
   return has_floors_ && floors_confirmed_ ? std::optional(path_) : std::nullopt;
 }
 
+std::optional<Bounds> PeerClock::bounds_from(const Exchange& exchange) const {
+  if (!memory() || !path_.bias) return std::nullopt;
+  const Duration least = *path_.bias + from_seconds(floors().back) - exchange.back;
+  const Duration most = *path_.bias + exchange.outward - from_seconds(floors().outward);
+  const bool same_queue = to_seconds(most - least) <= (1.25 * path_.longest_queue) + kShortestQueue;
+  const auto before = [&](bool queued, bool other_queued) {
+    if (queued) return Bound::Before::kQueued;
+    return other_queued && same_queue ? Bound::Before::kTheClearOne : Bound::Before::kNoQueue;
+  };
+  return Bounds{{least, before(path_.back_queued, path_.outward_queued)},
+                {most, before(path_.outward_queued, path_.back_queued)}};
+}
+
 bool PeerClock::met_queue(const Exchange& exchange) const {
   return least_of({&exchange, 1}).sum() > floors().sum() + kShortestQueue + path_.jitter;
 }
 
 LinkReport PeerClock::report(LocalTime now) const {
   const DriftFilter filter = filter_->at(now);
-  const double noise = filter.offset_noise();
+  const double noise = filter.offset_noise() + hidden_in_floors();
   // Neither packet of an exchange arrived before it was sent, whatever else may be wrong.
   const Delays delays = least_of({&quickest_, 1});
   const double drift = kWorstDrift + (3 * filter.rate_noise());
@@ -394,6 +369,12 @@ Duration PeerClock::probe_every() const { return kBatchEvery / static_cast<int>(
 
 double PeerClock::noise_of(size_t count) const {
   return kLeastNoise + (path_.jitter / static_cast<double>(count));
+}
+
+// Paths keep order, so a packet waits for any slow one just before it. More jitter makes that wait
+// both longer and likelier, until no probe on a busy path ever meets the true floor.
+double PeerClock::hidden_in_floors() const {
+  return squared(path_.jitter) / kJitterThatHidesItself;
 }
 
 double PeerClock::near_floor() const { return kNearFloor + (3 * noise_of(batch_size())); }

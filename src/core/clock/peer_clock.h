@@ -18,6 +18,7 @@
 #include <span>
 #include <vector>
 
+#include "core/clock/bracket.h"
 #include "core/clock/drift_filter.h"
 #include "core/clock/messages.h"
 
@@ -36,7 +37,7 @@ struct Exchange {
 /// The peer's offset by the two nodes' mappings. It tells a search where the queue is.
 struct Expected {
   Duration offset{};
-  /// Both have been locked. Otherwise this node's mapping rests on one other path.
+  /// Both have been locked. Otherwise this node's mapping is its Bracket's.
   bool locked = false;
 };
 
@@ -82,6 +83,8 @@ class PeerClock {
   [[nodiscard]] bool is_impossible(LocalTime sent_by_peer, LocalTime arrived) const;
   [[nodiscard]] std::optional<PathMemory> memory() const;
   [[nodiscard]] std::optional<Duration> bias() const { return path_.bias; }
+  /// On the peer's offset, if the path's floors and its unevenness are known.
+  [[nodiscard]] std::optional<Bounds> bounds_from(const Exchange& exchange) const;
 
   // The rest need measured().
   [[nodiscard]] const Line& line() const { return filter_->line(); }
@@ -112,8 +115,8 @@ class PeerClock {
   };
 
   void search(std::optional<Expected> expected);
-  [[nodiscard]] Clear guess_clear_direction(const Delays& heights,
-                                            std::optional<Expected> expected) const;
+  [[nodiscard]] Clear clear_direction(const Delays& heights,
+                                      std::optional<Expected> expected) const;
   Finding check(const Exchange& exchange);
   void note_queues();
   void track();
@@ -129,6 +132,8 @@ class PeerClock {
   [[nodiscard]] size_t batch_size() const;
   /// How far above its floor the quickest of `count` packets typically is.
   [[nodiscard]] double noise_of(size_t count) const;
+  /// The error that no number of probes averages away.
+  [[nodiscard]] double hidden_in_floors() const;
   [[nodiscard]] double near_floor() const;
   /// How closely two such measurements of one route's round trip agree.
   [[nodiscard]] double tolerance(size_t count) const;

@@ -35,16 +35,5 @@ TEST(PeerClock, InHeavyJitterItIsNotSureAfterAFewExchanges) {
   EXPECT_LE(far_off, 2);
 }
 
-TEST(PeerClock, AMappingThatTheFloorsRuleOutDoesNotStopTheSearch) {
-  PeerClock clock;
-  clock.inherit(
-      {.floors = Delays::even(2 * to_seconds(kFloor)), .back_queued = true, .longest_queue = 0.1});
-  for (int step = 0; step < 12; ++step) {
-    clock.add(exchange_at(step, 0ms, 80ms), Expected{.offset = 40ms, .locked = true});
-  }
-  EXPECT_TRUE(clock.sure());
-  EXPECT_LT(error_ms(clock), 1);
-}
-
 }  // namespace
 }  // namespace lockstep

@@ -285,6 +285,8 @@ bool Solver::is_ready(const Member& member, const Roster& roster) const {
     ++known;
     to_edges += peer->second.sender.role == Role::kEdge ? 1 : 0;
   }
+  // Only the node itself knows whether its own line may have hidden a queue from its peers.
+  if (!alone && !member.report().locked && known == 0) return false;
   // While two sources lead, each sees a part of the mesh, and a locked node is better left alone.
   if (member.report().locked && 3 * known < 2 * live) return false;
   const bool on_air = member.era_seen - members_.at(self_).era_seen > 2 * kPatience;

@@ -16,7 +16,6 @@ constexpr double kUnsolvedDrift = 100e-6;
 /// Without a master, following smaller differences would only add noise.
 constexpr Duration kDeadBand = 1ms;
 constexpr Duration kWaitForSecondVote = 300ms;
-constexpr Duration kWaitForFarVote = 800ms;
 constexpr Duration kHoldoverAfter = 6s;
 /// After a step back, playout waits for feed time to catch up, but no longer than this.
 constexpr Duration kLongestCatchUp = 250ms;
@@ -71,9 +70,10 @@ void Steering::apply(LocalTime now, const Solution::Settled& solution, Duration 
   if (role_ == Lead::kLeadsOnAGuess) role_ = Lead::kLeads;
 }
 
-void Steering::consult(LocalTime now, const std::vector<Vote>& votes) {
+void Steering::consult(LocalTime now, const std::vector<Vote>& votes,
+                       std::optional<Bracket::Fix> fix) {
   if (votes.empty() || (state_ == State::kLocked && role_ == Lead::kLeads)) return;
-  const auto agreement = sure_consensus(votes);
+  auto agreement = sure_consensus(votes);
   if (state_ == State::kLocked) {
     const Duration own = output_.target().offset_at(now);
     if (std::ranges::any_of(votes, [&](const Vote& vote) { return vote.supports(own); })) {
@@ -87,13 +87,13 @@ void Steering::consult(LocalTime now, const std::vector<Vote>& votes) {
     return;
   }
 
-  // Nor can one lock it, unless the node has its whole feed from that one. Even then a guess must
-  // be borne out, if there is anyone else to ask.
+  // Nor can one lock it, unless the node has its whole feed from that one.
   if (!voting_since_) voting_since_ = now;
-  const bool waited = agreement && agreement->includes_guess
-                          ? votes.size() == 1 && now - *voting_since_ >= kWaitForFarVote
-                          : now - *voting_since_ >= kWaitForSecondVote;
-  if (agreement && (agreement->voters > 1 || (agreement->includes_parent && waited))) {
+  const bool waited = now - *voting_since_ >= kWaitForSecondVote;
+  if (agreement && agreement->voters == 1 && !(agreement->includes_parent && waited))
+    agreement.reset();
+  if (fix && waited && !(agreement && agreement->voters > 1)) agreement = agreement_on(*fix, votes);
+  if (agreement) {
     steer(now, agreement->mapping, "its neighbours");
     confirm(now, {3 * (kDeadBand + agreement->noise), agreement->guaranteed_error, kUnsolvedDrift});
   } else if (state_ != State::kUnchecked) {

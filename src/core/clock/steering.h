@@ -3,6 +3,7 @@
 // Decides which mapping a node keeps to, and whether that is good enough to play by. A fresh
 // solution comes first, then locked neighbours that agree, then the oscillator alone.
 
+#include "core/clock/bracket.h"
 #include "core/clock/consensus.h"
 #include "core/clock/output_clock.h"
 
@@ -21,7 +22,7 @@ class Steering {
 
   void apply(LocalTime now, const Solution::Settled& solution, Duration fresh_for);
   /// Only needed while there is no fresh solution.
-  void consult(LocalTime now, const std::vector<Vote>& votes);
+  void consult(LocalTime now, const std::vector<Vote>& votes, std::optional<Bracket::Fix> fix = {});
   /// Reports the beginning and the end of a holdover.
   void review(LocalTime now);
 

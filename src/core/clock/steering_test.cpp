@@ -36,20 +36,6 @@ TEST_F(SteeringTest, TheParentIsEnoughToLockButOneEdgeIsNot) {
   EXPECT_EQ(target(), 2s);
 }
 
-TEST_F(SteeringTest, AGuessBehindAQueueLocksOnlyIfBorneOutOrThereIsNobodyElse) {
-  Vote guess = server_says(40ms);
-  guess.guessed = true;
-  Vote searching = edge_says(0ms);
-  searching.sure = false;
-  consult({guess, searching});
-  EXPECT_FALSE(steering.locked(now));
-  consult({guess, edge_says(40ms)});
-  EXPECT_TRUE(steering.locked(now));
-  steering.unlock("for the next case");
-  consult({guess});
-  EXPECT_TRUE(steering.locked(now));
-}
-
 TEST_F(SteeringTest, NeighboursThatDisagreeLockNobody) {
   consult({server_says(0s), server_says(10ms)});
   EXPECT_FALSE(steering.locked(now));

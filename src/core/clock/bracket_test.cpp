@@ -1,0 +1,100 @@
+#include "core/clock/bracket.h"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+
+#include "core/base/random.h"
+
+namespace lockstep {
+namespace {
+
+using Before = Bound::Before;
+/// How long a packet to or from a peer waits, in ms, at a time in seconds.
+using Wait = std::function<double(double, int)>;
+
+Wait steady(double ms) {
+  return [ms](double, int) { return ms; };
+}
+Wait rising(double ms, double each_second) {
+  return [=](double second, int) { return ms + (second * each_second); };
+}
+
+/// The true offset is zero.
+class BracketTest : public testing::Test {
+ protected:
+  /// Probes until the bracket gives an offset, in ms, or `limit` has passed.
+  std::optional<double> probe(const Wait& inward, const Wait& outward, Duration limit) {
+    bracket = {};
+    for (LocalTime now{}; now.time_since_epoch() < limit; now += 40ms) {
+      const double second = to_seconds(now.time_since_epoch());
+      for (int peer = 0; peer < peers; ++peer) {
+        bracket.add(
+            now, static_cast<NodeId>(peer),
+            {{-from_ms(inward(second, peer) + random.exponential(jitter)), inward_before},
+             {from_ms(outward(second, peer) + random.exponential(jitter)), outward_before}});
+      }
+      if (const auto& fix = bracket.fix()) return to_ms(fix->offset);
+    }
+    return std::nullopt;
+  }
+
+  Random random{1};
+  int peers = 5;
+  double jitter = 1;
+  Before inward_before = Before::kNoQueue;
+  Before outward_before = Before::kNoQueue;
+  Bracket bracket;
+};
+
+TEST_F(BracketTest, TheDirectionThatDoesNotWanderGivesTheTime) {
+  EXPECT_NEAR(probe(rising(60, 10), steady(0), 1s).value_or(99), 0, 1);
+  EXPECT_NEAR(probe(steady(0), rising(60, 10), 1s).value_or(99), 0, 1);
+  peers = 1;
+  EXPECT_NEAR(probe(steady(0), rising(60, 10), 1s).value_or(99), 0, 1);
+}
+
+TEST_F(BracketTest, AQueueAtRestIsToldOnlyByWhatThePeersRemember) {
+  EXPECT_EQ(probe(steady(0), steady(60), 20s), std::nullopt);
+  inward_before = Before::kTheClearOne;
+  outward_before = Before::kQueued;
+  EXPECT_NEAR(probe(steady(0), steady(60), 1s).value_or(99), 0, 1);
+}
+
+TEST_F(BracketTest, OfTwoQueuesTheSlowerIsNotTakenForAClearDirection) {
+  inward_before = outward_before = Before::kQueued;
+  EXPECT_EQ(probe(rising(140, 6), rising(35, 2), 20s), std::nullopt);
+}
+
+TEST_F(BracketTest, HeavyJitterDoesNotPassAnUploadOffAsAClearDirection) {
+  jitter = 20;
+  for (int restart = 0; restart < 200; ++restart) {
+    // The edge's own catch-up fills the other direction for a while.
+    const Wait catching_up = [](double second, int) { return second < 0.8 ? 60 * second : 0; };
+    ASSERT_NEAR(probe(catching_up, rising(57, 8), 10s).value_or(99), 0, 4) << restart;
+  }
+}
+
+TEST_F(BracketTest, AShortDipOfTheQueueIsEnough) {
+  const Wait dipping = [](double second, int) { return second > 0.2 && second < 0.3 ? 0 : 40; };
+  EXPECT_NEAR(probe(dipping, steady(0), 400ms).value_or(99), 0, 2);
+}
+
+TEST_F(BracketTest, OnePeerCannotMoveIt) {
+  const Wait lying = [](double, int peer) { return peer == 0 ? 0 : 60; };
+  EXPECT_NEAR(probe(steady(0), lying, 5s).value_or(0), 0, 1);
+  const Wait early = [](double, int peer) { return peer == 0 ? -500 : 0; };
+  EXPECT_NEAR(probe(steady(0), early, 1s).value_or(99), 0, 2);
+  EXPECT_FALSE(bracket.rules_out(0ms));
+}
+
+TEST_F(BracketTest, ItRulesOutOnlyWhatWouldPutPacketsBelowAFloor) {
+  EXPECT_FALSE(bracket.rules_out(40ms));
+  probe(steady(80), steady(0), 500ms);
+  EXPECT_TRUE(bracket.rules_out(40ms));
+  EXPECT_FALSE(bracket.rules_out(-40ms));
+  EXPECT_TRUE(bracket.rules_out(-100ms));
+}
+
+}  // namespace
+}  // namespace lockstep
