@@ -76,11 +76,11 @@ Packager::Step Packager::add(const Frame& frame) {
     if (!follows) start_again(frame, *marks);
     // A gap would make players skip what another edge has, so a new edge waits for a whole segment.
     if (segments.empty() && !marks->opens_segment()) return step;
-    const bool follows_outage = segments.empty() ? has_been_ready_
-                                                 : segments.back().follows_outage &&
+    const bool follows_restart = segments.empty() ? has_been_ready_
+                                                 : segments.back().follows_restart &&
                                                        playlist_.duration() < playlist_.target;
     segments.push_back(segment_of(frame, *marks));
-    segments.back().follows_outage = follows_outage;
+    segments.back().follows_restart = follows_restart;
     add_gaps(segments.back(), start_of_part(*marks));
   }
   playlist_.target = std::chrono::seconds{marks->target_seconds};
@@ -155,6 +155,7 @@ void Packager::start_again(const Frame& frame, const Marks& marks) {
   --before.discontinuities;
   before.date -= std::chrono::round<Milliseconds>(marks.previous.length);
   before.ended = true;
+  before.follows_restart = true;
   add_gaps(before, std::max(marks.previous.length, kStampRounding));
   playlist_.segments.push_back(std::move(before));
 }

@@ -417,6 +417,18 @@ TEST(Packager, AfterItsOwnOutageAnEdgeListsItsFirstWholeSegmentsWithoutParts) {
   EXPECT_EQ(edge.listed->segments[2].parts.size(), 5);
 }
 
+TEST(Packager, AfterAJumpInNumbersTheFirstWholeSegmentsAreListedWithoutPartsToo) {
+  TestSource source;
+  Edge edge;
+  edge.play(source, 1 + 150);
+  source.take_over(source.next(), 100ms);
+  edge.play(source, 23 + 180 + 13);
+  ASSERT_EQ(edge.listed->segments.size(), 5);
+  EXPECT_TRUE(edge.listed->segments[1].parts.empty());
+  EXPECT_TRUE(edge.listed->segments[2].parts.empty());
+  EXPECT_EQ(edge.listed->segments[3].parts.size(), 5);
+}
+
 TEST(Packager, TwoSourcesAtOnceNeverShareAName) {
   for (const bool has_own_encoder : {false, true}) {
     TestSource source;

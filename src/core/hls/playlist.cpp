@@ -144,7 +144,7 @@ std::string Playlist::render() const {
     }
     append_date(text, segment.date);
     const bool whole = is_listed_whole(segment.number);
-    if (to_end <= kTargetsWithParts * target && !(whole && segment.follows_outage)) {
+    if (to_end <= kTargetsWithParts * target && !(whole && segment.follows_restart)) {
       append_parts(text, segment);
     }
     to_end -= length_of(segment);

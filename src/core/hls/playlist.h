@@ -40,9 +40,9 @@ struct Segment {
   std::vector<Part> parts;
   /// No more parts will follow.
   bool ended = false;
-  /// It starts within a target duration of this edge's return from its own outage, so once whole
-  /// it is listed without parts. A returning hls.js loads it whole, and stalls if it has parts too.
-  bool follows_outage = false;
+  /// It starts within a target duration of the playlist's starting again, so once whole it is
+  /// listed without parts. A returning hls.js loads it whole, and stalls if it has parts too.
+  bool follows_restart = false;
 
   [[nodiscard]] StreamTime duration() const { return parts.empty() ? 0s : parts.back().end; }
   [[nodiscard]] MediaName name() const { return {tag, number}; }
