@@ -22,14 +22,16 @@ ViewerSettings settings() {
 
 class ViewerServerTest : public testing::Test {
  protected:
-  /// Returns the frames' bytes.
-  std::string play(int frames) {
+  /// Returns the frames' bytes. All are made first, since no client reads until this returns, and
+  /// the server sheds one that has not read for five seconds.
+  std::string play(int count) {
+    std::vector<FramePtr> frames(count);
     std::string bytes;
-    for (int i = 0; i < frames; ++i) {
-      const auto frame = std::make_shared<const Frame>(source.next());
-      feed->publish(frame);
+    for (FramePtr& frame : frames) {
+      frame = std::make_shared<const Frame>(source.next());
       bytes += text_of(frame->bytes);
     }
+    for (const FramePtr& frame : frames) feed->publish(frame);
     return bytes;
   }
 
