@@ -50,6 +50,16 @@ Bytes junk_packet(Random& random) {
   return junk;
 }
 
+std::vector<nlohmann::json> events_in(const std::string& log, std::string_view event) {
+  std::vector<nlohmann::json> found;
+  std::istringstream lines(log);
+  for (std::string line; std::getline(lines, line);) {
+    nlohmann::json parsed = nlohmann::json::parse(line, nullptr, false);
+    if (parsed.is_object() && parsed["event"] == event) found.push_back(std::move(parsed));
+  }
+  return found;
+}
+
 }  // namespace
 
 ProcessCluster::ProcessCluster()
@@ -247,23 +257,26 @@ void ProcessCluster::take_turn() {
   network_.run_for(0s);
 }
 
-std::string ProcessCluster::log(const std::string& name) const {
+std::string ProcessCluster::parent(const std::string& name) const {
+  const std::vector<nlohmann::json> moves = events_in(whole_log(name), "parent");
+  return moves.empty() ? "" : moves.back()["name"].get<std::string>();
+}
+
+std::string ProcessCluster::whole_log(const std::string& name) const {
   return text_in(path(name + ".log"));
 }
 
+std::string ProcessCluster::log(const std::string& name) const {
+  return whole_log(name).substr(sites_.at(name).cleared_log_bytes);
+}
+
 void ProcessCluster::clear_log(const std::string& name) {
-  std::filesystem::resize_file(path(name + ".log"), 0);
+  sites_.at(name).cleared_log_bytes = whole_log(name).size();
 }
 
 std::vector<nlohmann::json> ProcessCluster::events(const std::string& name,
                                                    std::string_view event) const {
-  std::vector<nlohmann::json> found;
-  std::istringstream lines(log(name));
-  for (std::string line; std::getline(lines, line);) {
-    nlohmann::json parsed = nlohmann::json::parse(line, nullptr, false);
-    if (parsed.is_object() && parsed["event"] == event) found.push_back(std::move(parsed));
-  }
-  return found;
+  return events_in(log(name), event);
 }
 
 std::vector<std::string> ProcessCluster::gaps(const std::string& edge) {

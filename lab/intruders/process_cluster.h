@@ -66,6 +66,9 @@ class ProcessCluster {
   /// Each runs until that is so, and says whether it came to be.
   bool plays(const std::string& edge);
   bool logs(const std::string& name, const std::string& text);
+  /// The main supplier that it last logged, if any.
+  [[nodiscard]] std::string parent(const std::string& name) const;
+  [[nodiscard]] std::string whole_log(const std::string& name) const;
   /// Since it was last cleared.
   [[nodiscard]] std::string log(const std::string& name) const;
   void clear_log(const std::string& name);
@@ -85,6 +88,7 @@ class ProcessCluster {
     /// Where in the encoder's bytes its output has got to.
     size_t position = 0;
     bool genuine = true;
+    size_t cleared_log_bytes = 0;
     /// What to put before a command, to run it on the node's host.
     std::string launcher;
     std::optional<UdpSocket> port_in_memory;

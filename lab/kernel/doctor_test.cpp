@@ -1,5 +1,7 @@
 // `lockstep doctor` against troubles that are staged on the real kernel.
 
+#include <set>
+
 #include "lab/kernel/fixture.h"
 
 namespace lockstep::test {
@@ -43,6 +45,11 @@ TEST_F(RealDoctorTest, FindsNothingWrongWithAHealthySetUp) {
 
 TEST_F(RealDoctorTest, NamesAClosedPortAndTooLittleUplink) {
   start_with_relays("4 Mbps");
+  // An edge that finds its first relay full may play from the source for a while.
+  ASSERT_TRUE(cluster->eventually([&] {
+    return std::set{cluster->parent("oslo"), cluster->parent("rome")} ==
+           std::set<std::string>{"north", "south"};
+  }));
   EXPECT_THAT(doctor("oslo"),
               ContainsRegex("RISK +capacity .* must take 1 more, and they have room for 0"));
   change("", "nft add rule inet router passing iifname oslo-nat oifname south drop");

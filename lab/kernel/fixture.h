@@ -25,7 +25,8 @@ class KernelTest : public ::testing::Test {
 
   void TearDown() override {
     if (!HasFailure()) return;
-    for (const std::string& name : running_) fmt::print("{}:\n{}\n", name, cluster->log(name));
+    for (const std::string& name : running_)
+      fmt::print("{}:\n{}\n", name, cluster->whole_log(name));
   }
 
   void add(const std::string& name, int number, const std::string& settings = "") {

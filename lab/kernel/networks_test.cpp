@@ -35,6 +35,7 @@ TEST_F(NetworksTest, ARelayBehindAForwardedPortIsFoundAndFollowedByItsName) {
   internet->at("south-nat", "nft add rule ip nat arriving udp dport 17000 dnat to 172.16.0.2:7000");
   add_behind_nat("oslo", kOslo, "join = '10.0.2.2:7000'");
   start("south");
+  ASSERT_TRUE(cluster->eventually([&] { return cluster->parent("oslo") == "north"; }));
   cluster->command("pin source.toml oslo south");
   cluster->start("south");
   ASSERT_TRUE(cluster->logs("oslo", "from north to south"));

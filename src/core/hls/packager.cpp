@@ -77,8 +77,8 @@ Packager::Step Packager::add(const Frame& frame) {
     // A gap would make players skip what another edge has, so a new edge waits for a whole segment.
     if (segments.empty() && !marks->opens_segment()) return step;
     const bool follows_restart = segments.empty() ? has_been_ready_
-                                                 : segments.back().follows_restart &&
-                                                       playlist_.duration() < playlist_.target;
+                                                  : segments.back().follows_restart &&
+                                                        playlist_.duration() < playlist_.target;
     segments.push_back(segment_of(frame, *marks));
     segments.back().follows_restart = follows_restart;
     add_gaps(segments.back(), start_of_part(*marks));
