@@ -53,6 +53,10 @@ before: for that one we know whether a tail came first. Now 0 of 100 pass in bot
 tries, and `input-bench 200` gives the same figures as before on five samples. It is still blind at the first seam of a stream that
 was joined under way, if the counter fits and no other PID has a packet between the splice and the next picture.
 
+Files from ffmpeg and GStreamer that were cut at any byte, not at a packet, showed another way in: the last packet of a picture was
+cut in two, and filled up by the file's start. Up to 14 of 60 loops of one file passed such a picture. Stray bytes after a packet of
+the video now put it in doubt, and only a stream that goes on unbroken clears it.
+
 We looked again for signs of 16 packets lost inside one picture on raw UDP. The length, the PCR at a constant rate and the other
 counters are all in use. The stamps are unchanged by such a loss, and a pause in the arrivals looks like any stall of the sender. What
 shows it later, such as the next packet of audio, comes after the frame has been signed.

@@ -518,6 +518,20 @@ TEST_F(Damage, ALoopInMidPictureIsFoundEvenIfEveryCounterIsMadeToFit) {
   }
 }
 
+TEST_F(Damage, ALoopThatCutsAPicturesLastPacketInTwoDoesNotPassItFilledUp) {
+  const Bytes stream = joined(frames_);
+  // Frame 61 ends in video.
+  const size_t end = joined({frames_.begin(), frames_.begin() + 62}).size() - 5;
+  const std::vector<size_t> starts = video_packets(stream, true);
+  for (size_t from = starts[2] - 1000; from < starts[2]; from += 37) {
+    TestFramer test;
+    test.framer.handle_restart(test.now, {.may_hide_loss = from % 2 == 0});
+    const Bytes again(&stream[from], &stream[end]);
+    test.send(joined({Bytes(stream.data(), &stream[end]), again}), 1'000'000);
+    EXPECT_TRUE(test.cuts.at(61).traits.damaged) << from;
+  }
+}
+
 TEST_F(Damage, ALoopOfWholePicturesCostsNoneWhateverTheCountersDo) {
   const std::vector<Bytes> all = frames_;
   for (std::ptrdiff_t first = 0; first < 60; ++first) {

@@ -135,6 +135,7 @@ class Framer::State {
     const ts::Aligner::Gap& gap = aligner_.gap();
     const bool spliced = gap.follows_short_packet || (gap.follows_split_packet && may_hide_loss_);
     if (spliced && last_packet_video_) cutter_.pictures().note_loss();
+    if (gap.bytes > 0 && last_packet_video_) cutter_.pictures().doubt_last_packet();
     cutter_.pictures().note_hole(spliced ? kUnknownLoss : gap.bytes);
     monitor_.note_packets(now_, packets.size());
     std::uint64_t end = arrivals_.newest().end - aligner_.bytes_from_run();

@@ -44,6 +44,7 @@ PictureCheck::Place PictureCheck::add(const Packet& packet, bool keyframe) {
     open_.silence = silence;
     open_.silence_ended = arrived_;
   }
+  open_.ends_in_doubt = false;
   open_.padded_inside |= std::exchange(open_.ends_padded, packet.padded());
   if (open_.bytes_due) *open_.bytes_due -= std::ssize(packet.payload());
   return place;
@@ -75,7 +76,8 @@ PictureCheck::Place PictureCheck::cross(Break gap, const Packet& packet) {
     return Place::kInSequence;
   }
   const bool ends_here = open_.ends_padded && (starts || (is_settled() && !habits_.pads_inside));
-  const bool is_whole = (ends_here || open_.bytes_due == 0) && !open_.is_broken && !is_odd();
+  const bool is_whole =
+      (ends_here || open_.bytes_due == 0) && !open_.is_broken && !open_.ends_in_doubt && !is_odd();
   if (!is_whole || (may_hide_loss_ && is_stray())) {
     blame(Harm::kLoss);
     return Place::kInSequence;
@@ -107,8 +109,8 @@ void PictureCheck::cross_seam(const Packet& start, bool counts_on, bool keyframe
   const bool is_loop = opening_ && opening_->payload_hash == hash;
   // A muxer that starts has no tail to send, and opens with a keyframe.
   if (!is_loop) opening_ = {hash, counts_on && !keyframe};
-  const bool is_spliced = opening_->follows_tail && (is_loop || open_.jumped_pid);
-  const bool is_cut = unfinished() || (is_settled() && runs_on());
+  const bool is_spliced = counts_on && opening_->follows_tail && (is_loop || open_.jumped_pid);
+  const bool is_cut = unfinished() || open_.ends_in_doubt || (is_settled() && runs_on());
   // A picture that is known to be broken has cost its frame, and must not cost the new tables.
   if (!open_.is_broken && (is_spliced || is_cut)) blame(Harm::kCutShort);
   for (auto& [pid, counter] : other_counters_) counter.expect_new_count();

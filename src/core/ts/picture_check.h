@@ -41,6 +41,9 @@ class PictureCheck {
   void note_hole(size_t bytes) { hole_bytes_ += bytes; }
   /// Packets are missing somewhere in the open picture's time, more than its counter can show.
   void note_loss() { blame(Harm::kLoss); }
+  /// Stray bytes follow the last packet of the video, as they would if it had been cut and the next
+  /// bytes had filled it up. Only a stream that then goes on unbroken clears it.
+  void doubt_last_packet() { open_.ends_in_doubt = true; }
   /// The stream starts afresh before the next picture.
   void note_seam();
   /// The picture's frame ends before the next picture has begun: by time, or as the input stopped.
@@ -64,6 +67,7 @@ class PictureCheck {
     bool is_begun = false;
     bool is_broken = false;
     bool ends_at_seam = false;
+    bool ends_in_doubt = false;
     std::optional<Ticks> dts;
     /// To the next picture's.
     std::optional<Duration> step;
@@ -116,7 +120,9 @@ class PictureCheck {
   [[nodiscard]] bool goes_back(std::optional<Duration> step) const;
   [[nodiscard]] std::optional<Duration> step_to(const Packet& packet) const;
   [[nodiscard]] bool is_odd() const;
-  [[nodiscard]] bool runs_on() const { return open_.padded_inside && !habits_.pads_inside; }
+  [[nodiscard]] bool runs_on() const {
+    return open_.padded_inside && !habits_.pads_inside && open_.bytes_due != 0;
+  }
   [[nodiscard]] bool stopped_for(Duration skipped) const;
   [[nodiscard]] bool is_stray() const;
   void blame(Harm harm);
