@@ -93,18 +93,19 @@ void Source::follow(LocalTime now, std::string_view reason) {
 void Source::handle_conflict(LocalTime now, const FeedRecord& other) {
   const FeedRecord own = context_.feed.record();
   epoch_floor_ = std::max({epoch_floor_, other.epoch(), own.epoch()});
-  for (const Beacon& beacon : {own.beacon.body, other.beacon.body}) {
-    // Its source may still be running, and numbering as it goes.
-    number_floor_ =
-        std::max(number_floor_, beacon.next_frame + frames_in(1s, beacon.frames_per_second));
-    datagram_floor_ = std::max(datagram_floor_, datagram_beyond(beacon, number_floor_));
-  }
   // Feed time may only rise at any edge, so the timeline that has run longest is the one to keep.
   // Each source sees the other's reading late, so of two that are level, chance picks one for both.
   const Duration ahead = other.beacon.body.time - own.beacon.body.time;
   const bool is_level = context_.leading && std::chrono::abs(ahead) < kLongestAnswer;
-  if (other.timeline() != own.timeline() &&
-      (is_level ? other.timeline() > own.timeline() : ahead > 0ns)) {
+  const bool gives_way = other.timeline() != own.timeline() &&
+                         (is_level ? other.timeline() > own.timeline() : ahead > 0ns);
+  // The record that is kept needs no floor, as every epoch counts on from it. The other's source
+  // may still be running, and numbering as it goes.
+  const Beacon& dropped = (gives_way ? own : other).beacon.body;
+  const FrameNumber unreached = dropped.next_frame + frames_in(1s, dropped.frames_per_second);
+  number_floor_ = std::max(number_floor_, unreached);
+  datagram_floor_ = std::max(datagram_floor_, datagram_beyond(dropped, unreached));
+  if (gives_way) {
     context_.feed.open(now, other);
     yield(now);
     changed_epoch_ = true;
