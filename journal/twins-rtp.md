@@ -17,8 +17,24 @@ so it still works as it did, but is no twin.
 A standby keeps the leader's capture time for each frame that it has seen, and makes its own for the rest. If one edge
 plays the leader's copy of such a frame and another the standby's, the stamps can differ. With a probe in the simulator, 40
 random takeover worlds (`--plain-lines`, seeds 1 to 40) had one frame that two edges played from different epochs under
-one number. Its sequence numbers agreed, and its deadlines were 5 µs apart, which is half a tick. Closing that would need
-a second signed clock, so it is left.
+one number. Its sequence numbers agreed, and its deadlines were 5 µs apart, which is half a tick.
+
+| way to close it | verdict |
+| --- | --- |
+| Stamp with the DTS | Exact in every case, but it gives up the sending time, which keeps decoders in step. Not built |
+| Every edge prefers the newer epoch's copy | Undoes the saving at the [end of a split](end-of-a-split.md), and fails where that copy is lost. Not built |
+| Round the deadline to a fixed grid | Two times still straddle a line now and then, and every stamp jitters by the grid. Not built |
+| **Round to a grid that moves with the DTS, whose phase is signed 1.5 s ahead** | Three bytes a frame, and one pure function |
+
+With a steady encoder, capture times lie on the grid's lines, so two sources must be 1.4 ms apart to round differently. In the tests, an
+encoder 100 ppm slow is stamped within 0.32 ms of the deadline, and one that strays by 300 ms within 1.5 ms. Two leaders that cannot hear
+each other give the same headers for 70 frames; stamped with the plain deadline, they differ at the first. After 1.5 to 3 s each uses a phase
+that it measured itself. Frames with no DTS keep the plain deadline.
+
+## A jump with nothing lost
+A leader that met a source with an empty disk moved its numbers a second above both records, its own included, and its count of datagrams
+far above. Edges that had lost nothing saw frame, RTP and HLS numbers jump. I first suspected the handover from a beacon alone, but the test
+reproduced it in the conflict. The floor now comes only from the record that is dropped.
 
 ## ffmpeg is a poor merger
 GStreamer's jitter buffer gave exactly the union of the two legs, through a late join, a freeze, a takeover and a restart
@@ -26,3 +42,6 @@ GStreamer's jitter buffer gave exactly the union of the two legs, through a late
 datagram that is older than its last, but takes a second copy of the last one itself. Aligned edges do that to it at the end
 of every frame. With one leg 60 ms behind, it happens only when the leading leg stops or returns, and the test allows a
 group of pictures for each of those.
+
+No default cures that. A frame could end with an empty datagram, which is harmless twice, but paced legs interleave at every datagram,
+and other receivers expect seven packets in each. One twin could trail by itself, but it would then be out of step. Neither was built.

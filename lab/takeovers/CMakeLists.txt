@@ -1,1 +1,1 @@
-lockstep_module(takeovers lockstep_virtual lockstep_sim lockstep_hls)
+lockstep_module(takeovers lockstep_virtual lockstep_sim lockstep_hls lockstep_egress)

@@ -6,6 +6,7 @@
 #include <map>
 #include <numeric>
 
+#include "core/egress/rtp_numbering.h"
 #include "core/hls/packager.h"
 #include "core/marks/marks.h"
 #include "core/ts/test_stream.h"
@@ -411,6 +412,61 @@ TEST(Takeover, TheCountOfDatagramsGoesOnWithTheSameEncoder) {
   ASSERT_EQ(site.finish(), Site::every_frame());
   const auto jumps = [](const FramePtr& frame, const FramePtr& next) {
     return next->first_datagram != frame->first_datagram + datagrams_for(frame->bytes.size());
+  };
+  EXPECT_EQ(std::ranges::adjacent_find(site.edge.played, jumps), site.edge.played.end());
+}
+
+/// The first RTP header of each picture that `edge` played, by its place in `input`.
+std::map<int, io::RtpHeader> rtp_headers(const Machine& edge, const std::vector<Bytes>& input) {
+  std::map<int, io::RtpHeader> headers;
+  RtpNumbering numbering(kRtpPayloadBytes);
+  for (const FramePtr& frame : edge.played) {
+    const auto place = static_cast<int>(std::ranges::find(input, frame->bytes) - input.begin());
+    headers[place] = numbering.header(*frame, 0);
+  }
+  return headers;
+}
+
+TEST(Takeover, TwinsThatPlayAPictureFromDifferentSourcesGiveItOneRtpHeader) {
+  // The phase changes every 73 frames, and the leader may be lost at any point between.
+  for (int lost_at = kTrouble - 80; lost_at < kTrouble; lost_at += 9) {
+    Site site;
+    Machine twin(site.network, "twin", Role::kEdge);
+    twin.join({site.source.address});
+    // The encoder's clock is slow, and the standby's input shifts just as the leader is lost.
+    site.source.arrivals = [](int frame) { return frame * (kFrameTime + 2us); };
+    site.standby.arrivals = [&](int frame) {
+      return *site.source.arrivals(frame) + (frame < lost_at ? 500us : 0us);
+    };
+    site.run_until(lost_at);
+    for (const Machine* other : {&site.standby, &site.relay, &site.edge}) {
+      site.cuts.emplace_back(&site.source, other);
+      site.cuts.emplace_back(&twin, other);
+    }
+    site.run_until(lost_at + 140);
+    ASSERT_NE(twin.played.back()->epoch, site.edge.played.back()->epoch);
+    const auto one = rtp_headers(site.edge, site.source.input);
+    const auto other = rtp_headers(twin, site.source.input);
+    for (int place = lost_at - 10; place < lost_at + 70; ++place) {
+      ASSERT_EQ(one.at(place), other.at(place)) << lost_at << " " << place;
+    }
+  }
+}
+
+TEST(Takeover, NoCountJumpsWhenTheLeaderMeetsASourceThatLedWithAnEmptyDisk) {
+  Site site;
+  site.run_until(kTrouble - 250);
+  Machine newcomer(site.network, "newcomer", Role::kSource);
+  newcomer.input = encode_frames(2);
+  site.run_until(kTrouble);
+  ASSERT_EQ(newcomer.count("epoch"), 1);
+  newcomer.join({site.source.address, site.relay.address});
+  ASSERT_EQ(site.finish(), Site::every_frame());
+  ASSERT_EQ(newcomer.status().epoch, site.source.status().epoch);
+  const auto jumps = [](const FramePtr& frame, const FramePtr& next) {
+    return next->number != frame->number + 1 ||
+           next->first_datagram != frame->first_datagram + datagrams_for(frame->bytes.size()) ||
+           marks_of(*next)->segment > marks_of(*frame)->segment + 1;
   };
   EXPECT_EQ(std::ranges::adjacent_find(site.edge.played, jumps), site.edge.played.end());
 }

@@ -36,6 +36,17 @@ constexpr DatagramNumber datagrams_for(size_t frame_bytes) {
   return (frame_bytes + kRtpPayloadBytes - 1) / kRtpPayloadBytes;
 }
 
+/// What an RTP time stamp is rounded by (marks/rtp_phase.h).
+struct RtpPhase {
+  /// The low bits of a count of such periods, by the DTS.
+  std::uint8_t period = 0;
+  std::uint8_t now = 0;
+  /// For the next period.
+  std::uint8_t next = 0;
+
+  static auto fields(auto& self) { return std::tie(self.period, self.now, self.next); }
+};
+
 /// Tells a feed's encoders apart. A later one is named after the epoch in which it first cut in.
 enum class EncoderId : std::uint32_t { kFirst = 0 };
 /// At a change of encoder. A scrambled stream may never show a keyframe.
@@ -70,6 +81,7 @@ struct Frame {
   /// A frame that is not played leaves a hole in the count. The count goes on across a takeover
   /// with the same encoder, and jumps upward at any other change of source.
   DatagramNumber first_datagram = 0;
+  RtpPhase rtp_phase;
   FeedTime capture{};
   Duration latency{};
   /// The capture time as the source's date, for labels.

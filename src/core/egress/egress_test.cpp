@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
 
+#include "core/base/random.h"
 #include "core/egress/pacing.h"
 #include "core/egress/rtp_numbering.h"
+#include "core/marks/rtp_phase.h"
 #include "core/ts/test_stream.h"
 
 namespace lockstep {
@@ -51,6 +53,28 @@ TEST(RtpNumbering, StampsAFrameWithItsDeadlineAt90kHz) {
   RtpNumbering numbering(kRtpPayloadBytes);
   for (const io::RtpHeader& header : headers_of(numbering, frame, kRtpPayloadBytes)) {
     EXPECT_EQ(ts::big_endian(ByteView(header).subspan(4, 4)), 11'200 * 90);
+  }
+}
+
+TEST(RtpNumbering, TheTimeStampWraps) {
+  EXPECT_EQ(rtp_stamp({.capture = FeedTime{47'721s}}), 47'721ULL * 90'000);
+  EXPECT_EQ(rtp_stamp({.capture = FeedTime{47'722s}}), (47'722ULL * 90'000) - (1ULL << 32U));
+}
+
+TEST(RtpNumbering, StampsStayWithTheDeadlineHoweverTheEncoderStrays) {
+  ts::TestStream stream({.picture_bytes = 200, .keyframe_bytes = 200});
+  Random random(1);
+  RtpPhase phase;
+  for (int i = 0; i < 900; ++i) {
+    const bool strays = i >= 300 && i < 600;
+    const Duration stray = strays ? from_ms(random.between(0, 300)) : 0ms;
+    // The encoder's clock is 100 ppm slow.
+    Frame frame{.capture = FeedTime{(stream.time() * 10'001 / 10'000) + stray}, .latency = 1200ms};
+    frame.bytes = stream.next_frame();
+    frame.rtp_phase = phase = next_rtp_phase(phase, frame);
+    const double off_ms = (rtp_stamp(frame) / 90.0) - to_ms(frame.deadline().time_since_epoch());
+    const bool has_settled = !strays && i % 600 >= 200;
+    ASSERT_LT(std::abs(off_ms), has_settled ? 0.32 : 1.5) << i;
   }
 }
 

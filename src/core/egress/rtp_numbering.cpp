@@ -1,5 +1,7 @@
 #include "core/egress/rtp_numbering.h"
 
+#include "core/marks/rtp_phase.h"
+
 namespace lockstep {
 namespace {
 
@@ -19,7 +21,7 @@ io::RtpHeader RtpNumbering::header(const Frame& frame, size_t offset) {
              .sent_end = first + ((frame.bytes.size() + payload_bytes_ - 1) / payload_bytes_)};
   }
   const auto sequence = static_cast<std::uint16_t>(last_->sent_first + (offset / payload_bytes_));
-  return io::rtp_header(sequence, frame.deadline(), kSsrc);
+  return io::rtp_header(sequence, rtp_stamp(frame), kSsrc);
 }
 
 }  // namespace lockstep

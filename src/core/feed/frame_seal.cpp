@@ -11,6 +11,7 @@ using TrailerSize = std::uint16_t;
 struct Seal {
   FrameNumber number = 0;
   DatagramNumber first_datagram = 0;
+  RtpPhase rtp_phase;
   FeedTime capture{};
   Millis16 latency{};
   UtcTime capture_utc{};
@@ -20,7 +21,7 @@ struct Seal {
   Bytes opening;
 
   static auto fields(auto& self) {
-    return std::tie(self.number, self.first_datagram, self.capture, self.latency, self.capture_utc,
+    return std::tie(self.number, self.first_datagram, self.rtp_phase, self.capture, self.latency, self.capture_utc,
                     self.traits, self.encoder, self.marks, self.opening);
   }
 };
@@ -35,7 +36,7 @@ Bytes signed_text(const std::string& feed, Epoch epoch, FrameStart start, const 
 Bytes seal_frame(const Frame& frame, FrameStart start, const std::string& feed,
                  const SigningKey& key) {
   const Seal seal{
-      frame.number,      frame.first_datagram, frame.capture, to_millis16(frame.latency),
+      frame.number,      frame.first_datagram, frame.rtp_phase, frame.capture, to_millis16(frame.latency),
       frame.capture_utc, frame.traits,         frame.encoder, frame.marks,
       frame.opening};
   Bytes trailer = encode(seal, key.sign(kPurpose, signed_text(feed, frame.epoch, start, seal,
@@ -62,6 +63,7 @@ FramePtr open_frame(Bytes sealed, FrameStart start, const EpochStart& epoch_star
   return std::make_shared<const Frame>(Frame{.epoch = epoch_start.epoch,
                                              .number = seal.number,
                                              .first_datagram = seal.first_datagram,
+.rtp_phase = seal.rtp_phase,
                                              .capture = seal.capture,
                                              .latency = seal.latency,
                                              .capture_utc = seal.capture_utc,

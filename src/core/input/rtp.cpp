@@ -36,13 +36,13 @@ std::optional<RtpPacket> parse_rtp(ByteView datagram) {
                    .payload = datagram.subspan(start, datagram.size() - start - padding)};
 }
 
-RtpHeader rtp_header(std::uint16_t sequence, FeedTime time, std::uint32_t source) {
+RtpHeader rtp_header(std::uint16_t sequence, std::uint32_t stamp, std::uint32_t source) {
   RtpHeader header{0x80, kTransportStreamPayload};
   const auto put = [&header](size_t end, size_t size, std::uint64_t value) {
     for (size_t i = 1; i <= size; ++i, value >>= 8U) header[end - i] = value & 0xffU;
   };
   put(4, 2, sequence);
-  put(8, 4, time.time_since_epoch() / 1us * 9 / 100);  // 90 kHz
+  put(8, 4, stamp);
   put(12, 4, source);
   return header;
 }

@@ -20,8 +20,8 @@ struct RtpPacket {
 std::optional<RtpPacket> parse_rtp(ByteView datagram);
 
 using RtpHeader = std::array<std::uint8_t, 12>;
-/// For a transport stream that is sent at `time`.
-RtpHeader rtp_header(std::uint16_t sequence, FeedTime time, std::uint32_t source);
+/// For a transport stream. `stamp` counts at 90 kHz.
+RtpHeader rtp_header(std::uint16_t sequence, std::uint32_t stamp, std::uint32_t source);
 
 /// An RTP sender's reports, which may come to the same port from another.
 bool is_rtcp(ByteView datagram);

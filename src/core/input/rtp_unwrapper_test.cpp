@@ -116,15 +116,6 @@ TEST_F(Rtp, AScrapOfARawStreamIsNotTakenForIt) {
   EXPECT_EQ(got_, "71 5 ");
 }
 
-TEST(RtpHeaders, TheTimeStampWraps) {
-  const auto stamp = [](Duration time) {
-    const RtpHeader header = rtp_header(0, FeedTime{time}, 0);
-    return ts::big_endian(ByteView(header).subspan(4, 4));
-  };
-  EXPECT_EQ(stamp(47'721s), 47'721ULL * 90'000);
-  EXPECT_EQ(stamp(47'722s), (47'722ULL * 90'000) - (1ULL << 32U));
-}
-
 TEST(RtpHeaders, ContributorsExtensionsAndPaddingAreStripped) {
   const Bytes datagram{0xb1, 33,   1,    2, 0, 0, 0, 0, 0, 0,    0, 9, 1, 1, 1,
                        1,    0xbe, 0xde, 0, 1, 2, 2, 2, 2, 0x47, 5, 0, 0, 3};

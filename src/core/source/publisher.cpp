@@ -1,5 +1,7 @@
 #include "core/source/publisher.h"
 
+#include "core/marks/rtp_phase.h"
+
 namespace lockstep {
 namespace {
 
@@ -178,6 +180,7 @@ void Publisher::close_frame(Intake::Piece& piece) {
   frame.opening = piece.opening;
   marker_.mark(frame);
   frame.encoder = *encoder_;
+  frame.rtp_phase = next_rtp_phase(newest_.rtp_phase, frame);
 
   Bytes tail(frame.bytes.begin() + static_cast<std::ptrdiff_t>(open_->bytes_sent),
              frame.bytes.end());
