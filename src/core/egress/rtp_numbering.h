@@ -5,9 +5,9 @@
 // A receiver merges two legs (SMPTE ST 2022-7) only if their datagrams are the same, headers
 // included. So nothing here comes from the edge: each frame is cut afresh into datagrams of seven
 // packets, the sequence numbers are the source's signed count of those, the time stamp is the
-// deadline, rounded (marks/rtp_phase.h), and the SSRC is a constant. Any two edges then agree with no link between them,
-// whenever they started and whatever they missed, and a frame that is skipped leaves a hole of its
-// own size.
+// deadline, rounded (marks/rtp_phase.h), and the SSRC is a constant. Any two edges then agree with
+// no link between them, whenever they started and whatever they missed, and a frame that is skipped
+// leaves a hole of its own size.
 
 #include "core/base/frame.h"
 #include "core/input/rtp.h"

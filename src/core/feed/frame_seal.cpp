@@ -21,8 +21,8 @@ struct Seal {
   Bytes opening;
 
   static auto fields(auto& self) {
-    return std::tie(self.number, self.first_datagram, self.rtp_phase, self.capture, self.latency, self.capture_utc,
-                    self.traits, self.encoder, self.marks, self.opening);
+    return std::tie(self.number, self.first_datagram, self.rtp_phase, self.capture, self.latency,
+                    self.capture_utc, self.traits, self.encoder, self.marks, self.opening);
   }
 };
 
@@ -35,10 +35,16 @@ Bytes signed_text(const std::string& feed, Epoch epoch, FrameStart start, const 
 
 Bytes seal_frame(const Frame& frame, FrameStart start, const std::string& feed,
                  const SigningKey& key) {
-  const Seal seal{
-      frame.number,      frame.first_datagram, frame.rtp_phase, frame.capture, to_millis16(frame.latency),
-      frame.capture_utc, frame.traits,         frame.encoder, frame.marks,
-      frame.opening};
+  const Seal seal{frame.number,
+                  frame.first_datagram,
+                  frame.rtp_phase,
+                  frame.capture,
+                  to_millis16(frame.latency),
+                  frame.capture_utc,
+                  frame.traits,
+                  frame.encoder,
+                  frame.marks,
+                  frame.opening};
   Bytes trailer = encode(seal, key.sign(kPurpose, signed_text(feed, frame.epoch, start, seal,
                                                               digest_of(frame.bytes))));
   Writer(trailer).put(static_cast<TrailerSize>(trailer.size()));
@@ -63,7 +69,7 @@ FramePtr open_frame(Bytes sealed, FrameStart start, const EpochStart& epoch_star
   return std::make_shared<const Frame>(Frame{.epoch = epoch_start.epoch,
                                              .number = seal.number,
                                              .first_datagram = seal.first_datagram,
-.rtp_phase = seal.rtp_phase,
+                                             .rtp_phase = seal.rtp_phase,
                                              .capture = seal.capture,
                                              .latency = seal.latency,
                                              .capture_utc = seal.capture_utc,

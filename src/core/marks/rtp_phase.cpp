@@ -23,14 +23,16 @@ RtpPhase next_rtp_phase(RtpPhase last, const Frame& frame) {
   if (!dts) return last;
   const auto period = static_cast<std::uint8_t>(*dts >> kPeriodBits);
   if (period == last.period) return last;
-  const auto measured = static_cast<std::uint8_t>(ticks_in(frame.capture.time_since_epoch()) - *dts);
+  const auto measured =
+      static_cast<std::uint8_t>(ticks_in(frame.capture.time_since_epoch()) - *dts);
   return {.period = period, .now = last.next, .next = measured};
 }
 
 std::uint32_t rtp_stamp(const Frame& frame) {
   const std::uint32_t capture = ticks_in(frame.capture.time_since_epoch());
   const std::optional<std::uint32_t> dts = dts_of(frame);
-  const auto to_nearest_line = static_cast<std::int8_t>(dts ? *dts + frame.rtp_phase.now - capture : 0);
+  const auto to_nearest_line =
+      static_cast<std::int8_t>(dts ? *dts + frame.rtp_phase.now - capture : 0);
   return capture + to_nearest_line + ticks_in(frame.latency);
 }
 
