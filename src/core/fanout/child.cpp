@@ -85,6 +85,7 @@ double Child::send(const SendTurn& turn, const Feed& feed, double allowance) {
   // Parity for what was sent goes on, but nothing new is started from a stale list.
   if (turn.now > ordered_at_ + kFillLasts) service.terms.fill_lead = {};
 
+  service.is_unheard = KNOB("BLIND", 0) > 0 && is_subscribed() && turn.now > ordered_at_ + from_ms(KNOB("BLIND", 0)) + terms().gathering;
   const double pace_bps = std::clamp(terms().kbps * 1e3, 1e3, full_pace_bps(feed.beacon()));
   const double stripe_share = is_subscribed() ? terms().stripe.share() : 1;
   service.headroom = std::min(pace_bps, share_bps_) / (stripe_share * wire_bps(feed.beacon()));

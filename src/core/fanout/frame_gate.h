@@ -17,6 +17,7 @@ struct Service {
   Terms terms;
   /// What the link can carry, over what its stripe of the feed takes.
   double headroom = kFullPace;
+  bool is_unheard = false;
 
   /// From sending a symbol to being able to send it again.
   [[nodiscard]] Duration round() const { return terms.round_trip + terms.gathering + kReportDelay; }

@@ -33,6 +33,13 @@ size_t rows_for(size_t members, bool is_last, const Service& service) {
   const double risk = !is_for_burst                              ? kRiskInFirstDropout
                       : is_last && !service.terms.stripe.empty() ? kRiskInBurst
                                                                  : kRiskAfterFailure;
+  if (service.terms.is_crowded) {
+    const double least = is_last ? KNOB("LLOSS", 0) : KNOB("RLOSS", 0);
+    if (least > 0) return parity_rows_needed(members, std::clamp(measured, least, std::max(least, kWorstLoss)), std::max(risk, KNOB("LRISK", 0.01)));
+  }
+  if (service.headroom < KNOB("NARROW", 0)) {
+    return parity_rows_needed(members, std::clamp(measured, KNOB("NLOSS", 0.15), kWorstLoss), std::max(risk, KNOB("NRISK", 0.01)));
+  }
   return parity_rows_needed(members, loss, risk);
 }
 
@@ -100,8 +107,9 @@ void StreamSender::handle_report(const Stream& stream, const LossReport& report,
 
 void StreamSender::send(const Stream& stream, const Service& service, Outlet& outlet) {
   follow_window(stream);
-  guard_what_is_due(stream, service, outlet);
   next_fill_ = FeedTime{kForever};
+  if (service.is_unheard) want_what_is_unconfirmed(stream, service, outlet.now());
+  guard_what_is_due(stream, service, outlet);
   std::erase_if(wanted_, [&](Seq seq) { return pick(seq, stream, service, outlet); });
   for (; next_new_ < stream.end_seq() && outlet.has_room(); ++next_new_) {
     const Stream::Slot* slot = stream.find(next_new_);
@@ -114,6 +122,24 @@ void StreamSender::send(const Stream& stream, const Service& service, Outlet& ou
   }
   send_picked(stream, service, outlet);
   guard_what_is_due(stream, service, outlet);
+}
+
+void StreamSender::want_what_is_unconfirmed(const Stream& stream, const Service& service,
+                                            FeedTime now) {
+  const auto consider = [&](Seq seq) {
+    const Stream::Slot* slot = stream.find(seq);
+    if (slot == nullptr || sent_[seq].stage < Stage::kSent || sent_[seq].stage == Stage::kGuarded ||
+        now < sent_[seq].at + service.round()) {
+      return;
+    }
+    const FeedTime at = slot->deadline() - service.terms.last_lead - kGuardTime - from_ms(KNOB("BLINDLEAD", 50));
+    if (now >= at) wanted_.push_back(seq);
+  };
+  for (const Seq seq : lacking_) consider(seq);
+  for (Seq seq = reported_end_; seq < next_new_; ++seq) consider(seq);
+  std::ranges::sort(wanted_);
+  wanted_.erase(std::ranges::unique(wanted_).begin(), wanted_.end());
+  next_fill_ = now + 10ms;
 }
 
 bool StreamSender::is_pressed(const Stream& stream, const Service& service, FeedTime now) const {
@@ -130,6 +156,7 @@ bool StreamSender::pick(Seq seq, const Stream& stream, const Service& service, O
   const Stream::Slot* slot = stream.find(seq);
   if (slot == nullptr || !outlet.has_room()) return false;
   if (is_useless(*slot, service, outlet.now())) return true;
+  if (service.terms.fills_only_holes && seq >= reported_end_) return false;
   const FeedTime fill_at = slot->deadline() - service.terms.fill_lead;
   if (outlet.now() < fill_at && !service.terms.stripe.contains(seq)) {
     next_fill_ = std::min(next_fill_, fill_at);
@@ -158,7 +185,7 @@ void StreamSender::send_picked(const Stream& stream, const Service& service, Out
   });
   std::ranges::sort(picked_, std::greater{}, [&](Seq seq) { return std::pair(size_of(seq), seq); });
   std::ranges::for_each(picked_, send);
-  const double rows_each = kHeadroomForParity * std::max(service.headroom - 1.05, 0.05);
+  const double rows_each = KNOB("HFP", 0.7) * std::max(service.headroom - 1.05, 0.05);
   rows_earned_ = std::min(rows_earned_ + (rows_each * count), most_rows_saved(stream));
   picked_.clear();
 }

@@ -62,6 +62,7 @@ class StreamSender {
   /// False if the symbol is still wanted.
   bool pick(Seq seq, const Stream& stream, const Service& service, Outlet& outlet);
   void send_picked(const Stream& stream, const Service& service, Outlet& outlet);
+  void want_what_is_unconfirmed(const Stream& stream, const Service& service, FeedTime now);
   void guard_what_is_due(const Stream& stream, const Service& service, Outlet& outlet);
   void plan_guard(const Stream& stream, const Service& service, FeedTime now);
   void send_guard(const Stream& stream, const Service& service, Outlet& outlet);

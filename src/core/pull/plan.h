@@ -31,6 +31,7 @@ struct Situation {
   bool has_flooded = false;
   /// Limits that have been seen on one path alone.
   std::map<Path, double> path_bps;
+  std::vector<bool> is_crowded;
 
   [[nodiscard]] std::optional<double> capacity_of(Path path) const;
 };
@@ -40,6 +41,7 @@ enum class MainState : std::uint8_t {
   kSending,
   /// It sends nothing, so there are no repairs to wait for. The source may be what has stopped.
   kQuiet,
+  kLagging,
   /// The feed goes on elsewhere, so it needs none of its line.
   kLeftBehind,
   /// It does not answer either. Others may have died with it.
@@ -53,6 +55,7 @@ struct Ladder {
   /// In the order in which they are asked.
   std::vector<Supplier*> backups;
   MainState main_state = MainState::kSending;
+  LocalTime main_since = kLongAgo;
 };
 
 struct Rung {
