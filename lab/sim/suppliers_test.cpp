@@ -46,6 +46,12 @@ TEST(Suppliers, TheSourceFeedsEveryoneWhenAllRelaysDie) {
   kept("found/all-relays", {"seconds=20"});
 }
 
+TEST(Suppliers, ATakeoverCostsNothingBehindAQueueThatADownloadKeepsFull) {
+  for (const std::string seed : {"seed=1", "seed=2", "seed=3"}) {
+    EXPECT_EQ(kept("found/crowded-takeover", {seed}).missed, 0) << seed;
+  }
+}
+
 TEST(Suppliers, ANarrowLineThatNobodyStatedIsBackInTime) { kept("found/line-12-blip-small", {}); }
 
 TEST(Suppliers, ALineThatIsTooThinIsNotFlooded) {

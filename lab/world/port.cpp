@@ -103,7 +103,6 @@ void Port::follow_line_faults(Line line) {
     if (!fault.covers(faults_applied_at_) || !fault.hits({node_, line})) continue;
     state.down = state.down || fault.kind == FaultKind::kLineDown;
     if (fault.kind != FaultKind::kThrottle) continue;
-    if (fault.end == kEndOfTime) setenv(("ORC_" + fault.node).c_str(), std::to_string(fault.limit.mbps.low).c_str(), 1);
     if (narrowest == nullptr || fault.limit.mbps.low < narrowest->limit.mbps.low) {
       narrowest = &fault;
     }

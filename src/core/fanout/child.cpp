@@ -9,7 +9,8 @@ namespace {
 constexpr Duration kSubscriptionLasts = 1s;
 /// A backup must not go on for long by a stale list of what is lacking.
 constexpr Duration kFillLasts = 60ms;
-constexpr Duration kUnheard = 250ms;
+constexpr Duration kFewOrders = 120ms;
+constexpr Duration kOutOfReach = 250ms;
 /// An ordinary frame leaves in one piece.
 constexpr Duration kBurst = 8ms;
 /// Sends are gathered for this long while a link is at its pace.
@@ -50,7 +51,7 @@ void Child::handle_order(LocalTime now, FeedTime arrived, Feed& feed, const Orde
 }
 
 bool Child::is_out_of_reach(LocalTime now) const {
-  const Duration patience = kUnheard + terms().gathering;
+  const Duration patience = kOutOfReach + terms().gathering;
   return now > std::min(ordered_at_, reached_at_ + terms().round_trip) + patience;
 }
 
@@ -85,7 +86,8 @@ double Child::send(const SendTurn& turn, const Feed& feed, double allowance) {
   // Parity for what was sent goes on, but nothing new is started from a stale list.
   if (turn.now > ordered_at_ + kFillLasts) service.terms.fill_lead = {};
 
-  service.is_unheard = KNOB("BLIND", 0) > 0 && is_subscribed() && turn.now > ordered_at_ + from_ms(KNOB("BLIND", 0)) + terms().gathering;
+  service.is_unheard = is_subscribed() && turn.now > ordered_at_ + kFewOrders + terms().gathering;
+
   const double pace_bps = std::clamp(terms().kbps * 1e3, 1e3, full_pace_bps(feed.beacon()));
   const double stripe_share = is_subscribed() ? terms().stripe.share() : 1;
   service.headroom = std::min(pace_bps, share_bps_) / (stripe_share * wire_bps(feed.beacon()));

@@ -17,6 +17,7 @@ struct Service {
   Terms terms;
   /// What the link can carry, over what its stripe of the feed takes.
   double headroom = kFullPace;
+  /// It takes the feed all the time, but its orders have stopped.
   bool is_unheard = false;
 
   /// From sending a symbol to being able to send it again.

@@ -14,6 +14,9 @@ constexpr double kRiskInFirstDropout = 0.05;
 constexpr double kLossMargin = 0.02;
 /// Small groups cost far more for each member, so even an overdue symbol waits this long.
 constexpr Duration kLeastGathering = 15ms;
+/// A symbol that is sent again unasked leaves this long before its guard, so that a group can form.
+constexpr Duration kAheadOfGuard = 50ms;
+constexpr Duration kLookAgainAfter = 10ms;
 /// Parity may take this much of a link's headroom. The rest is for catching up.
 constexpr double kHeadroomForParity = 0.7;
 /// How much of the feed's time may be saved up as parity, for a link's worst moments.
@@ -33,13 +36,6 @@ size_t rows_for(size_t members, bool is_last, const Service& service) {
   const double risk = !is_for_burst                              ? kRiskInFirstDropout
                       : is_last && !service.terms.stripe.empty() ? kRiskInBurst
                                                                  : kRiskAfterFailure;
-  if (service.terms.is_crowded) {
-    const double least = is_last ? KNOB("LLOSS", 0) : KNOB("RLOSS", 0);
-    if (least > 0) return parity_rows_needed(members, std::clamp(measured, least, std::max(least, kWorstLoss)), std::max(risk, KNOB("LRISK", 0.01)));
-  }
-  if (service.headroom < KNOB("NARROW", 0)) {
-    return parity_rows_needed(members, std::clamp(measured, KNOB("NLOSS", 0.15), kWorstLoss), std::max(risk, KNOB("NRISK", 0.01)));
-  }
   return parity_rows_needed(members, loss, risk);
 }
 
@@ -67,6 +63,17 @@ StreamSender::GuardTime StreamSender::guard_time(const Stream::Slot& slot, const
   const FeedTime useless = slot.deadline() - service.terms.useless_lead;
   return {std::max(last_chance, std::min(sent.at + kLeastGathering, useless - kGuardTime)),
           Stage::kGuarded};
+}
+
+void StreamSender::for_each_unguarded(const Stream& stream, auto visit) const {
+  const auto consider = [&](Seq seq) {
+    const Stream::Slot* slot = stream.find(seq);
+    if (slot != nullptr && sent_[seq].stage >= Stage::kSent && sent_[seq].stage < Stage::kGuarded) {
+      visit(seq, *slot);
+    }
+  };
+  for (const Seq seq : lacking_) consider(seq);
+  for (Seq seq = reported_end_; seq < next_new_; ++seq) consider(seq);
 }
 
 void StreamSender::follow_window(const Stream& stream) {
@@ -108,7 +115,7 @@ void StreamSender::handle_report(const Stream& stream, const LossReport& report,
 void StreamSender::send(const Stream& stream, const Service& service, Outlet& outlet) {
   follow_window(stream);
   next_fill_ = FeedTime{kForever};
-  if (service.is_unheard) want_what_is_unconfirmed(stream, service, outlet.now());
+  if (service.is_unheard) want_unconfirmed(stream, service, outlet.now());
   guard_what_is_due(stream, service, outlet);
   std::erase_if(wanted_, [&](Seq seq) { return pick(seq, stream, service, outlet); });
   for (; next_new_ < stream.end_seq() && outlet.has_room(); ++next_new_) {
@@ -124,22 +131,14 @@ void StreamSender::send(const Stream& stream, const Service& service, Outlet& ou
   guard_what_is_due(stream, service, outlet);
 }
 
-void StreamSender::want_what_is_unconfirmed(const Stream& stream, const Service& service,
-                                            FeedTime now) {
-  const auto consider = [&](Seq seq) {
-    const Stream::Slot* slot = stream.find(seq);
-    if (slot == nullptr || sent_[seq].stage < Stage::kSent || sent_[seq].stage == Stage::kGuarded ||
-        now < sent_[seq].at + service.round()) {
-      return;
-    }
-    const FeedTime at = slot->deadline() - service.terms.last_lead - kGuardTime - from_ms(KNOB("BLINDLEAD", 50));
-    if (now >= at) wanted_.push_back(seq);
-  };
-  for (const Seq seq : lacking_) consider(seq);
-  for (Seq seq = reported_end_; seq < next_new_; ++seq) consider(seq);
+void StreamSender::want_unconfirmed(const Stream& stream, const Service& service, FeedTime now) {
+  const FeedTime due_by = now + service.terms.last_lead + kGuardTime + kAheadOfGuard;
+  for_each_unguarded(stream, [&](Seq seq, const Stream::Slot& slot) {
+    if (now >= sent_[seq].at + service.round() && slot.deadline() <= due_by) wanted_.push_back(seq);
+  });
   std::ranges::sort(wanted_);
   wanted_.erase(std::ranges::unique(wanted_).begin(), wanted_.end());
-  next_fill_ = now + 10ms;
+  next_fill_ = now + kLookAgainAfter;
 }
 
 bool StreamSender::is_pressed(const Stream& stream, const Service& service, FeedTime now) const {
@@ -156,7 +155,6 @@ bool StreamSender::pick(Seq seq, const Stream& stream, const Service& service, O
   const Stream::Slot* slot = stream.find(seq);
   if (slot == nullptr || !outlet.has_room()) return false;
   if (is_useless(*slot, service, outlet.now())) return true;
-  if (service.terms.fills_only_holes && seq >= reported_end_) return false;
   const FeedTime fill_at = slot->deadline() - service.terms.fill_lead;
   if (outlet.now() < fill_at && !service.terms.stripe.contains(seq)) {
     next_fill_ = std::min(next_fill_, fill_at);
@@ -185,7 +183,7 @@ void StreamSender::send_picked(const Stream& stream, const Service& service, Out
   });
   std::ranges::sort(picked_, std::greater{}, [&](Seq seq) { return std::pair(size_of(seq), seq); });
   std::ranges::for_each(picked_, send);
-  const double rows_each = KNOB("HFP", 0.7) * std::max(service.headroom - 1.05, 0.05);
+  const double rows_each = kHeadroomForParity * std::max(service.headroom - 1.05, 0.05);
   rows_earned_ = std::min(rows_earned_ + (rows_each * count), most_rows_saved(stream));
   picked_.clear();
 }
@@ -201,16 +199,12 @@ void StreamSender::guard_what_is_due(const Stream& stream, const Service& servic
 void StreamSender::plan_guard(const Stream& stream, const Service& service, FeedTime now) {
   std::vector<std::pair<Seq, GuardTime>> unguarded;
   GuardTime first{FeedTime{kForever}, Stage::kGuarded};
-  const auto consider = [&](Seq seq) {
-    const Stream::Slot* slot = stream.find(seq);
-    if (slot == nullptr || is_useless(*slot, service, now)) return;
-    if (sent_[seq].stage < Stage::kSent || sent_[seq].stage == Stage::kGuarded) return;
-    const GuardTime time = guard_time(*slot, sent_[seq], service);
+  for_each_unguarded(stream, [&](Seq seq, const Stream::Slot& slot) {
+    if (is_useless(slot, service, now)) return;
+    const GuardTime time = guard_time(slot, sent_[seq], service);
     unguarded.emplace_back(seq, time);
     if (time.at < first.at) first = time;
-  };
-  for (const Seq seq : lacking_) consider(seq);
-  for (Seq seq = reported_end_; seq < next_new_; ++seq) consider(seq);
+  });
   next_guard_ = first.at;
   if (now < first.at) return;
 

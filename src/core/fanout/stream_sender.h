@@ -10,6 +10,10 @@
 // symbol's last chance, everything that can no longer be asked for in time is gathered into a group
 // and guarded with enough parity to cross a burst. So groups are as long as the link's slack
 // allows, and parity is sent ahead only where there is no time to ask.
+//
+// When a child's orders stop, its line has probably dropped out. Its next order would cost a round
+// trip after the line's return, so what it has not confirmed is sent again, unasked, just before
+// the last chance.
 
 #include "core/fanout/frame_gate.h"
 #include "core/fanout/outlet.h"
@@ -58,11 +62,13 @@ class StreamSender {
 
   [[nodiscard]] static GuardTime guard_time(const Stream::Slot& slot, const Sent& sent,
                                             const Service& service);
+  /// Those that were sent, are not known to have arrived, and have not had their last parity.
+  void for_each_unguarded(const Stream& stream, auto visit) const;
   void follow_window(const Stream& stream);
   /// False if the symbol is still wanted.
   bool pick(Seq seq, const Stream& stream, const Service& service, Outlet& outlet);
   void send_picked(const Stream& stream, const Service& service, Outlet& outlet);
-  void want_what_is_unconfirmed(const Stream& stream, const Service& service, FeedTime now);
+  void want_unconfirmed(const Stream& stream, const Service& service, FeedTime now);
   void guard_what_is_due(const Stream& stream, const Service& service, Outlet& outlet);
   void plan_guard(const Stream& stream, const Service& service, FeedTime now);
   void send_guard(const Stream& stream, const Service& service, Outlet& outlet);

@@ -114,6 +114,17 @@ TEST_F(StreamSenderTest, WhatWasSentIntoADropoutIsResentAtTheFirstWordAfterIt) {
   EXPECT_EQ(send_at(510ms).symbols.size(), 10);
 }
 
+TEST_F(StreamSenderTest, WhatAnUnheardChildHasNotConfirmedIsResentOnceBeforeItsLastChance) {
+  send_at(0ms);
+  report({}, 7, 7);
+  service.is_unheard = true;
+  EXPECT_THAT(send_at(800ms).symbols, IsEmpty());
+  EXPECT_THAT(send_at(930ms).symbols, ElementsAre(7, 8, 9));
+  const Sent last_chance = send_at(980ms);
+  EXPECT_THAT(last_chance.symbols, IsEmpty());
+  EXPECT_THAT(last_chance.parity, testing::Contains(ElementsAre(7, 8, 9)));
+}
+
 TEST_F(StreamSenderTest, AReserveAddsALittleParityEarlyAndKeepsTheLastRound) {
   service.terms.reserve_lead = Millis16{700};
   service.terms.loss_percent = 10;

@@ -2,7 +2,6 @@
 
 // The messages that carry and repair the feed. Counters travel as their low 32 bits.
 
-#include "core/base/knob.h"
 #include "core/feed/records.h"
 #include "core/link/message_type.h"
 
@@ -106,7 +105,6 @@ struct Terms {
   Stripe stripe;
   /// Any other symbol is sent only if the child still lacks it at this lead.
   Millis16 fill_lead{};
-  bool fills_only_holes = false;
   /// Repairs are finished by this lead if a little parity does it, which leaves room for a dropout.
   Millis16 reserve_lead{};
   /// Even if that takes enough parity for a burst.
@@ -119,13 +117,12 @@ struct Terms {
   /// The supplier may rest this long between sends, so that each is large.
   Millis16 gathering{};
   std::uint8_t loss_percent = 0;
-  bool is_crowded = false;
   std::uint32_t kbps = 0;
 
   static auto fields(auto& self) {
-    return std::tie(self.stripe, self.fill_lead, self.fills_only_holes, self.reserve_lead, self.reserve_is_firm,
+    return std::tie(self.stripe, self.fill_lead, self.reserve_lead, self.reserve_is_firm,
                     self.last_lead, self.useless_lead, self.round_trip, self.gathering,
-                    self.loss_percent, self.is_crowded, self.kbps);
+                    self.loss_percent, self.kbps);
   }
 };
 

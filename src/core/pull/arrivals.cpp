@@ -42,8 +42,6 @@ void Arrivals::add(LocalTime arrived, std::uint32_t link_number, size_t message_
              gap != gaps_.end() && gap->first <= number) {
     reordering_ = std::max(reordering_, arrived - gap->noticed + 2ms);
   }
-  if (count_ > 0) longest_hold_.add(arrived, std::clamp<Duration>(std::min(transit - last_transit_, arrived - last_at_), 0ms, 200ms));
-  last_transit_ = transit;
   last_at_ = arrived;
   ++count_;
   ++step_.received;

@@ -48,7 +48,6 @@ class Arrivals {
   [[nodiscard]] std::optional<Duration> longest_transit(LocalTime now) const {
     return longest_transit_.get(now);
   }
-  [[nodiscard]] Duration longest_hold(LocalTime now) const { return longest_hold_.get(now).value_or(0ms); }
   /// On the wire.
   [[nodiscard]] const RateMeter& rate() const { return rate_; }
 
@@ -71,8 +70,6 @@ class Arrivals {
   Duration transit_sum_{};
   Duration longest_in_step_{};
   RecentMost<Duration> longest_transit_{1s};
-  RecentMost<Duration> longest_hold_{2s};
-  Duration last_transit_{};
   /// Of whole steps' means, so that jitter is not taken for a queue.
   RecentLeast<Duration> usual_transit_{20s};
   double packets_measured_ = 0;

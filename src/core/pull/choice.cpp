@@ -10,6 +10,11 @@ namespace {
 constexpr unsigned kProbesForDoubt = 2;
 constexpr unsigned kProbesForDeath = 4;
 constexpr Duration kCutOff = 600ms;
+constexpr Duration kLongestDropout = 2s;
+/// A supplier lags if it has left holes worth this much of the feed, which is more than a burst
+/// does on the longest path, and is not even bringing this share of the feed's rate.
+constexpr Duration kLag = 200ms;
+constexpr double kLaggingRate = 0.7;
 /// More than a burst takes.
 constexpr double kHeavyLoss = 0.38;
 constexpr double kLossWorthLeaving = 0.2;
@@ -88,16 +93,11 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
   const bool is_left_behind = is_quiet && next != nullptr && is_further_on(*next) &&
                               now > cut_off_at_ + current.meter.round_trip() + kTimeToAnswer;
   const bool is_starved = cost_of_starving(context_, current) > 0ms;
-  ladder_.main_state = !is_quiet                                        ? MainState::kSending
-                       : current.meter.has_missed(now, kProbesForDoubt) ? MainState::kSilent
-                       : is_left_behind                                 ? MainState::kLeftBehind
-                                                                        : MainState::kQuiet;
-  if (KNOB("LAG", 0) > 0 && ladder_.main_state < MainState::kLeftBehind) {
-    const Stream& stream = context_.feed.streams().back();
-    const double lacking = 8.0 * static_cast<double>(stream.missing().size() * stream.symbol_bytes()) / wire_bps(situation.beacon);
-    const double bps = current.arrivals.rate().bps(now) / wire_bps(situation.beacon);
-    if (lacking > KNOB("LAG", 0) && bps < 0.7 && ladder_.carriers.size() == 1 && now > main_since_ + current.round_trip(now) + 200ms) ladder_.main_state = MainState::kLagging;
-  }
+  ladder_.main_state = is_quiet && current.meter.has_missed(now, kProbesForDoubt)
+                           ? MainState::kSilent
+                       : is_left_behind || lags(situation) ? MainState::kBehind
+                       : is_quiet                          ? MainState::kQuiet
+                                                           : MainState::kSending;
   const bool is_silent =
       current.answered_at == kLongAgo || current.meter.has_missed(now, kProbesForDeath);
   if (is_left_behind && is_silent && next->has_answered_since(current.heard_at()))
@@ -111,11 +111,23 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
     return "its path runs through this node";
   }
   if (current.meter.drops_large()) return "the path drops large packets";
-  if (!is_quiet && now > main_since_ + from_ms(KNOB("STAY", 0)) && loses_too_much(situation)) return "the path loses too much";
+  if (!is_quiet && loses_too_much(situation)) return "the path loses too much";
   const bool would_bring_nothing = context_.duty == Duty::kIdle && is_left_behind && is_starved;
   if (!brings_too_little(now) && !would_bring_nothing) return {};
   if (is_starved) return "it has lost the feed";
   return is_silent ? "it does not hear this node" : "it brings too little of the feed";
+}
+
+bool Choice::lags(const Situation& situation) const {
+  const double feed_bps = wire_bps(situation.beacon);
+  if (ladder_.carriers.size() > 1 ||
+      situation.now <= main_since_ + main()->round_trip(situation.now) + kLag ||
+      main()->arrivals.rate().bps(situation.now) >= kLaggingRate * feed_bps) {
+    return false;
+  }
+  const Stream& stream = context_.feed.streams().back();
+  const auto lacking_bytes = static_cast<double>(stream.missing().size() * stream.symbol_bytes());
+  return from_seconds(8 * lacking_bytes / feed_bps) > kLag;
 }
 
 bool Choice::loses_too_much(const Situation& situation) const {
@@ -124,7 +136,7 @@ bool Choice::loses_too_much(const Situation& situation) const {
   const auto loses_far_less = [&](const Supplier* backup) {
     return situation.now < backup->arrivals.last_at() + 100ms &&
            backup->arrivals.knows_loss(situation.now) &&
-           backup->arrivals.recent_loss() < from_main.recent_loss() / (situation.line_bps[main()->path.line] && backup->path.line == main()->path.line ? KNOB("QRATIO", 2) : 2);
+           backup->arrivals.recent_loss() < from_main.recent_loss() / 2;
   };
   return !situation.has_flooded && from_main.knows_loss(situation.now) &&
          from_main.recent_loss() > kHeavyLoss &&
@@ -212,7 +224,7 @@ void Choice::consider_better(const Situation& situation) {
 void Choice::change_main(LocalTime now, Supplier& next, std::string_view reason,
                          Severity severity) {
   const Supplier* previous = main();
-  ladder_ = {.carriers = {&next}, .main_since = now};
+  ladder_ = {.carriers = {&next}};
   context_.parent = next.id();
   main_since_ = now;
   next.delivered = std::max(next.delivered, context_.feed.frontier().capture);
@@ -279,12 +291,15 @@ bool Choice::add_backup(const Situation& situation, bool must_lead) {
     const bool is_taken = std::ranges::count(ladder_.carriers, &supplier) > 0 ||
                           std::ranges::count(ladder_.backups, &supplier) > 0;
     const Fitness fitness = supplier.fitness(situation.now, context_);
-    const bool is_kept = KNOB("KEEP", 0) > 0 && fitness == Fitness::kSilent && supplier.use != Use::kCandidate &&
-                         ladder_.main_state == MainState::kSilent && situation.now < supplier.heard_at() + 2s;
-    if (is_taken || (must_lead && !supplier.leads()) || (fitness < Fitness::kResting && !is_kept)) {
+    // If the silence is this node's own line, the backups should have orders as soon as it returns.
+    const bool may_return = fitness == Fitness::kSilent && supplier.use != Use::kCandidate &&
+                            ladder_.main_state == MainState::kSilent &&
+                            situation.now < supplier.heard_at() + kLongestDropout;
+    if (is_taken || (must_lead && !supplier.leads()) ||
+        (fitness < Fitness::kResting && !may_return)) {
       return std::nullopt;
     }
-    return cost_as_backup(context_, situation, supplier, ladder_) + (is_kept ? 30s : 0s) -
+    return cost_as_backup(context_, situation, supplier, ladder_) + (may_return ? 30s : 0s) -
            (supplier.use == use ? kWorthChangingBackup : 0ms);
   });
   if (best != nullptr) ladder_.backups.push_back(best);

@@ -48,6 +48,7 @@ class Choice {
   /// Empty if the main supplier is doing its job.
   std::string_view find_fault(const Situation& situation, bool is_quiet);
   [[nodiscard]] bool brings_too_little(LocalTime now);
+  [[nodiscard]] bool lags(const Situation& situation) const;
   [[nodiscard]] bool loses_too_much(const Situation& situation) const;
   [[nodiscard]] Tally tally_until(LocalTime end) const;
   [[nodiscard]] bool is_further_on(const Supplier& other) const;

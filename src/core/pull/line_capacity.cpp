@@ -47,17 +47,14 @@ void LineCapacity::observe(LocalTime now, const Step& step, double feed_bps) {
 
   const bool is_others_queue = traffic.queue > 2 * real_queue && !is_lossy && rising_steps_ == 0 &&
                                bps < 0.85 * std::ranges::max(delivered_);
-  crowded_ += (((KNOB("CAP", 0) > 0 ? traffic.queue > 40ms + 4 * noise_ && (is_others_queue || crowded_ > 0.25 || bps < 1.3 * feed_bps) : is_others_queue) ? 1 : 0) - crowded_) / 30;
+  crowded_ += ((is_others_queue ? 1 : 0) - crowded_) / 30;
 
-  if (KNOB("UNCROWD", 0) > 0 && is_queued && traffic.loss() > KNOB("UNCROWD", 0) && bps / (1 - std::min(traffic.loss(), 0.9)) > 2.2 * feed_bps) crowded_ = 0;
-  is_crowded_ = crowded_ > (is_crowded_ ? KNOB("UNTIL", 0.25) : KNOB("CROWD", 0.25));
-  const bool is_pushing = bps / (1 - std::min(traffic.loss(), 0.9)) > KNOB("APPLIM", 0) * feed_bps || (found_ && found_->bps < KNOB("APPLIM", 0) * feed_bps);
   const bool is_heavy = heavy_steps_ >= kHeavySteps;
   if (is_heavy && !is_queued && found_ && bps < 0.7 * found_->bps) {
     // Slowing down has not lessened it, so it is random.
     usual_loss_ = traffic.loss();
     found_.reset();
-  } else if (((is_lossy && is_queued) || rising_steps_ >= kRisingSteps || is_heavy) && (is_pushing || (rising_steps_ >= 8 || heavy_steps_ >= 8))) {
+  } else if ((is_lossy && is_queued) || rising_steps_ >= kRisingSteps || is_heavy) {
     note_full(now, step, is_queued);
   } else {
     if (!has_swelled) usual_loss_ += (traffic.loss() - usual_loss_) / 20;
@@ -91,11 +88,10 @@ void LineCapacity::grow(LocalTime now, const Step& step, double bps, bool has_sw
 }
 
 std::optional<double> LineCapacity::limit(double feed_bps) const {
-  if (KNOB("CAP", 0) > 0 && crowded_ > KNOB("CROWD", 0.25)) return KNOB("CAP", 0) * feed_bps;
   if (!found_) return std::nullopt;
   const double brim = found_->bps / (1 - std::min(usual_loss_, kMostLossAllowedFor));
-  if (is_crowded_) return std::max(KNOB("PUSH", 3) * brim, KNOB("FLOOR", 0) * feed_bps);
-  return std::clamp(KNOB("ENOUGH", 1.4) * feed_bps, kEase * brim, KNOB("KPUSH", 1.04) * brim);
+  if (is_crowded()) return kPushInCrowd * brim;
+  return std::clamp(kEnough * feed_bps, kEase * brim, kPush * brim);
 }
 
 }  // namespace lockstep

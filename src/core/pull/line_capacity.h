@@ -11,7 +11,6 @@
 // A full path may as well be full at the server's end. So a limit binds only the path on which it
 // was seen, until another server's packets meet the same queue or the same loss.
 
-#include "core/base/knob.h"
 #include "core/link/line.h"
 #include "core/pull/arrivals.h"
 
@@ -37,7 +36,8 @@ class LineCapacity {
 
   /// The most that suppliers should send together, if the line has shown a limit.
   [[nodiscard]] std::optional<double> limit(double feed_bps) const;
-  [[nodiscard]] bool is_crowded() const { return is_crowded_; }
+  /// Whether other traffic keeps a queue on it.
+  [[nodiscard]] bool is_crowded() const { return crowded_ > 0.25; }
   /// When the line was first seen to be full. Until the limit takes hold, every path over it loses.
   [[nodiscard]] LocalTime found_at() const { return found_at_; }
   /// Set while the limit has been seen on one path alone, and so may lie anywhere along that.
@@ -68,7 +68,6 @@ class LineCapacity {
   int heavy_steps_ = 0;
   /// About the share of recent steps in which a queue stood that the feed had not made.
   double crowded_ = 0;
-  bool is_crowded_ = false;
   LocalTime found_at_ = kLongAgo;
   LocalTime queued_at_ = kLongAgo;
 };

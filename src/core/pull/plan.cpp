@@ -67,7 +67,6 @@ Terms terms_for(const Situation& situation, const Supplier& supplier, double bps
       .useless_lead = to_millis16(supplier.meter.fast_transit() - 5ms),
       .round_trip = to_millis16(supplier.round_trip(situation.now)),
       .loss_percent = static_cast<std::uint8_t>(std::lround(100 * supplier.arrivals.recent_loss())),
-      .is_crowded = supplier.path.line < situation.is_crowded.size() && situation.is_crowded[supplier.path.line],
       .kbps = static_cast<std::uint32_t>(std::min(bps, full_pace_bps(situation.beacon)) / 1e3)};
 }
 
@@ -77,14 +76,17 @@ void spend_slack(const Situation& situation, const Supplier& carrier, bool is_al
   const Duration latency = situation.beacon.latency;
   const Duration round = round_of(situation, carrier);
   const Duration after_dropout = kDropout + last_chance(situation, carrier);
-  const Duration wanted = transit + (situation.is_edge ? (KNOB("RES", 0) > 0 && !is_alone ? kDropout + from_ms(KNOB("RES", 0)) : after_dropout) : situation.demand.reserve);
+  const Duration wanted = transit + (situation.is_edge ? after_dropout : situation.demand.reserve);
   const double bps = wire_bps(situation.beacon);
   const Duration group_time = std::max(kGroupTime, from_seconds(8 * kLeastGroupBytes / bps));
   const Duration most = latency - carrier.offer.age - kGuardTime - group_time;
-  const bool is_firm = situation.demand.reserve_is_firm || (terms.is_crowded && situation.is_edge && KNOB("FIRM", 0) > 0 && transit > from_ms(KNOB("FIRM", 0)));
+  // A download gives way only over seconds, so the share of its queue that catching up will need
+  // has to be held beforehand. A firm reserve holds it with parity, which is of use meanwhile.
+  const bool is_firm = situation.demand.reserve_is_firm ||
+                       (situation.is_edge && situation.crowded_lines.contains(carrier.path.line));
   // A narrow line needs its room for repairs. A lone path is kept as cheap as it can be, unless it
   // has shown that it drops out.
-  if (terms.kbps * 1e3 > KNOB("ROOM", 2.8) * bps && (wanted <= most || is_firm || !is_alone)) {
+  if (terms.kbps * 1e3 > kRoomForParity * bps && (wanted <= most || is_firm || !is_alone)) {
     terms.reserve_lead = to_millis16(std::min(wanted, most));
     terms.reserve_is_firm = is_firm;
   }
@@ -135,13 +137,12 @@ double claim_on_line(const Situation& situation, const Rung& rung, MainState mai
   const double least = kLeastToCarry * wire_bps(situation.beacon) * rung.terms.stripe.share();
   // On a line that is too thin, a carrier pauses because it leaves out groups of pictures.
   const bool may_be_skipping = rung.terms.kbps * 1e3 < least;
-  if (main_state >= (may_be_skipping ? MainState::kSilent : MainState::kLeftBehind) &&
-      situation.now > arrivals.last_at() + kReportDelay) {
-    return 0;
+  if (main_state >= (may_be_skipping ? MainState::kSilent : MainState::kBehind)) {
+    const bool has_stopped = situation.now > arrivals.last_at() + kReportDelay;
+    return has_stopped ? 0 : arrivals.rate().bps(situation.now);
   }
   const double sent =
       arrivals.rate().bps(situation.now) / (1 - std::min(arrivals.recent_loss(), 0.5));
-  if (main_state >= MainState::kLagging && !may_be_skipping && KNOB("LAG", 0) > 0) return arrivals.rate().bps(situation.now);
   return std::max(sent, least);
 }
 
@@ -192,19 +193,17 @@ void add_backups(const Situation& situation, const Ladder& ladder, Draft& draft)
         is_first ? rate_of_first_backup(situation, ladder, *backup, left) : left * kBackupsShare;
     const bool is_worth_it = is_first ? is_worth_it_as_first(situation, *backup, cover, bps)
                                       : latest < std::max(main_is_done, above_is_done);
-    if (ladder.main_state == MainState::kSending && left < KNOB("NOAHEAD", 0) * wire_bps(situation.beacon) &&
-        latest + 40ms > lead_on_arrival(situation, main) && main.arrivals.recent_loss() < kSuspectLoss) continue;
     if (!is_worth_it || bps < kLeastWorthAsking * wire_bps(situation.beacon)) continue;
 
     left -= std::min(bps, full_pace_bps(situation.beacon));
     Rung rung{backup, terms_for(situation, *backup, bps)};
-    const bool is_limited = situation.line_bps[backup->path.line].value_or(kNoLimit) < KNOB("HLIM", 12) * wire_bps(situation.beacon) && backup->path.line == main.path.line;
-    rung.terms.fills_only_holes = KNOB("HOLES", 0) > 0 && is_limited && ladder.main_state == MainState::kSending &&
-        (KNOB("HOLES", 0) > 2 || cover != Cover::kAlways);
-    if (KNOB("HOLES", 0) == 2 && rung.terms.fills_only_holes && situation.now < ladder.main_since + 2s) continue;
     const Duration round = round_of(situation, *backup);
-    const Duration lead =
-        std::max(latest, std::min(above_is_done, (is_first && KNOB("EAGER", 0) > 0 && ladder.main_state >= MainState::kLagging) ? std::max(latest + 2 * round, from_ms(KNOB("EAGER", 0))) : latest + ((is_first ? 2 : 1) * round)));
+    Duration earliest = latest + ((is_first ? 2 : 1) * round);
+    // However near it is, it must not wait while the slack for a second fault runs out.
+    if (is_first && ladder.main_state >= MainState::kBehind) {
+      earliest = std::max(earliest, kDropout + 50ms);
+    }
+    const Duration lead = std::max(latest, std::min(above_is_done, earliest));
     ask_from(situation, rung, cover == Cover::kAlways ? kMaxLatency : lead);
     // Nobody waits for a rung that may be dead.
     if (ladder.main_state != MainState::kSilent || backup->has_answered_since(main.heard_at())) {
@@ -254,7 +253,7 @@ double comfortable_bps(const Beacon& beacon) { return 1.35 * wire_bps(beacon); }
 
 std::vector<Rung> make_plan(const Situation& situation, const Ladder& ladder) {
   Draft draft;
-  for (const auto& bps : situation.line_bps) draft.left_on_line.push_back(bps.value_or(KNOB("TOTAL", 0) > 0 ? KNOB("TOTAL", 0) * wire_bps(situation.beacon) : kNoLimit));
+  for (const auto& bps : situation.line_bps) draft.left_on_line.push_back(bps.value_or(kNoLimit));
   add_carriers(situation, ladder, draft);
   add_backups(situation, ladder, draft);
   return draft.rungs;

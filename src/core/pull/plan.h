@@ -11,6 +11,8 @@
 // that the main supplier is still repairing. Where there is no time to ask at all, the first backup
 // sends everything. So the flow is the least that would survive the loss of any one supplier now.
 
+#include <set>
+
 #include "core/pull/supplier.h"
 
 namespace lockstep {
@@ -27,23 +29,23 @@ struct Situation {
   bool is_edge = true;
   /// What each of this node's lines carries, where that is stated or found out.
   std::vector<std::optional<double>> line_bps;
+  /// The lines on which other traffic keeps a queue.
+  std::set<LineIndex> crowded_lines;
   /// Some line's limit is so new that the losses which showed it are still in the figures.
   bool has_flooded = false;
   /// Limits that have been seen on one path alone.
   std::map<Path, double> path_bps;
-  std::vector<bool> is_crowded;
 
   [[nodiscard]] std::optional<double> capacity_of(Path path) const;
 };
 
-/// How much is known of a pause in the main supplier's flow.
+/// How well the main supplier's flow is going, from the best to the worst.
 enum class MainState : std::uint8_t {
   kSending,
   /// It sends nothing, so there are no repairs to wait for. The source may be what has stopped.
   kQuiet,
-  kLagging,
-  /// The feed goes on elsewhere, so it needs none of its line.
-  kLeftBehind,
+  /// The feed goes on, and it brings little or none. It needs only as much of its line as it uses.
+  kBehind,
   /// It does not answer either. Others may have died with it.
   kSilent,
 };
@@ -55,7 +57,6 @@ struct Ladder {
   /// In the order in which they are asked.
   std::vector<Supplier*> backups;
   MainState main_state = MainState::kSending;
-  LocalTime main_since = kLongAgo;
 };
 
 struct Rung {

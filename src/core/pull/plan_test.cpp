@@ -25,14 +25,16 @@ class PlanTest : public testing::Test {
 
   std::vector<Rung> plan_at(Duration latency) {
     beacon.latency = to_millis16(latency);
-    return make_plan({LocalTime{1s}, beacon, {kHandlingTime, kHandlingTime}, true, line_bps},
-                     ladder);
+    return make_plan(
+        {LocalTime{1s}, beacon, {kHandlingTime, kHandlingTime}, true, line_bps, crowded_lines},
+        ladder);
   }
   /// Whether a backup would send a symbol that the main supplier brings at the first try.
   static bool flows_always(const Rung& rung) { return rung.terms.fill_lead > 2s; }
 
   Beacon beacon{.bits_per_second = 8e6};
   std::vector<std::optional<double>> line_bps{std::nullopt, std::nullopt};
+  std::set<LineIndex> crowded_lines;
   std::deque<Supplier> suppliers;
   Ladder ladder{{supplier(130ms, 50ms)}, {supplier(65ms, 220ms), supplier(35ms, 260ms)}};
 };
@@ -49,6 +51,20 @@ TEST_F(PlanTest, WithSlackOneSupplierSendsAndTheBackupsWaitInTurn) {
   EXPECT_GT(plan[1].asked_from, 2 * 220ms);
   EXPECT_LT(plan[2].asked_from, plan[1].asked_from - 220ms);
   EXPECT_GT(plan[2].asked_from, 260ms);
+}
+
+TEST_F(PlanTest, OnACrowdedLineTheReserveIsFirm) {
+  crowded_lines = {1};
+  EXPECT_FALSE(plan_at(1200ms)[0].terms.reserve_is_firm);
+  crowded_lines = {0};
+  EXPECT_TRUE(plan_at(1200ms)[0].terms.reserve_is_firm);
+}
+
+TEST_F(PlanTest, EvenANearBackupIsAskedEarlyOnceTheMainSupplierIsBehind) {
+  ladder.backups = {supplier(130ms, 50ms)};
+  EXPECT_LT(plan_at(1200ms)[1].asked_from, 350ms);
+  ladder.main_state = MainState::kBehind;
+  EXPECT_GT(plan_at(1200ms)[1].asked_from, 650ms);
 }
 
 TEST_F(PlanTest, WithLittleSlackTheBackupIsAskedAtItsLastChance) {
@@ -96,7 +112,7 @@ TEST_F(PlanTest, OnANarrowLineBackupsShareWhatTheMainSupplierLeaves) {
   EXPECT_EQ(plan[0].terms.gathering, 0ms);
   EXPECT_EQ(plan[0].terms.reserve_lead, 0ms);
   EXPECT_LT(plan[1].terms.kbps, 3000);
-  ladder.main_state = MainState::kLeftBehind;
+  ladder.main_state = MainState::kBehind;
   EXPECT_EQ(plan_at(1200ms)[1].terms.kbps, 12'000);
 }
 

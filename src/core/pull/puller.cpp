@@ -111,7 +111,7 @@ bool Puller::is_quiet(LocalTime now) const {
   const LocalTime expected_from =
       std::max(choice_.main_since(), idle_at_) + main()->round_trip(now);
   return now > std::max(main()->arrivals.last_at(), expected_from) + plan_.front().terms.gathering +
-                   from_seconds(2 / frames_per_second) + std::max(kQuietMargin, from_ms(KNOB("JIT", 0) * to_ms(main()->arrivals.longest_hold(now))));
+                   from_seconds(2 / frames_per_second) + kQuietMargin;
 }
 
 bool Puller::is_searching(LocalTime now) const {
@@ -181,7 +181,7 @@ void Puller::send_order(LocalTime now, FeedTime feed_now, Supplier& supplier, Te
   const Duration way_there = supplier.round_trip(now) - supplier.transit(now);
   terms.useless_lead = std::max(terms.useless_lead, to_millis16(starts_at_ - feed_now - way_there));
   Order order{.settled = static_cast<std::uint32_t>(supplier.arrivals.settled(now)),
-              .quiet = now > supplier.arrivals.last_at() + terms.gathering + std::max<Duration>(30ms, from_ms(KNOB("JIT2", 0) * to_ms(supplier.arrivals.longest_hold(now)))),
+              .quiet = now > supplier.arrivals.last_at() + terms.gathering + 30ms,
               .terms = terms};
   const auto flush = [&] {
     order.count = ++supplier.order_count;

@@ -136,27 +136,22 @@ void Receiver::take_step(LocalTime now, LineIndex index) {
 void Receiver::describe_lines(Situation& situation) const {
   for (size_t index = 0; index < lines_.size(); ++index) {
     std::optional<double> bps;
-    situation.is_crowded.push_back(lines_[index].capacity.is_crowded());
     const auto limit_to = [&](double limit) { bps = std::min(bps.value_or(limit), limit); };
     for (const auto& stated :
          {context_.links.lines()[index].downlink_bps, context_.rates.downlink_bps}) {
       if (stated) limit_to(std::max(*stated / 2, (0.99 * *stated) - kOtherTrafficBps));
     }
-    if (KNOB("ORACLE", 0) > 0 && !context_.is_server() && index == 0) {
-      if (const char* rate = getenv(("ORC_" + context_.links.credentials().certificate.name).c_str())) {
-        limit_to(atof(rate) * 1e6 * KNOB("ORACLE", 0) - kOtherTrafficBps);
-        situation.line_bps.push_back(bps);
-        continue;
-      }
-    }
     const std::optional<double> found = found_bps(static_cast<LineIndex>(index));
-    if (const std::optional<Path> path = lines_[index].capacity.only_seen_on(); path && !(KNOB("CAP", 0) > 0 && *found == KNOB("CAP", 0) * wire_bps(situation.beacon)) && *found < KNOB("LINEAT", 99) * wire_bps(situation.beacon)) {
+    if (const std::optional<Path> path = lines_[index].capacity.only_seen_on()) {
       situation.path_bps[*path] = *found;
     } else if (found) {
       limit_to(*found);
       situation.has_flooded |= situation.now < lines_[index].capacity.found_at() + 1s;
     }
     situation.line_bps.push_back(bps);
+    if (lines_[index].capacity.is_crowded()) {
+      situation.crowded_lines.insert(static_cast<LineIndex>(index));
+    }
   }
 }
 
