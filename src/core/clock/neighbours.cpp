@@ -166,7 +166,9 @@ Finding Neighbours::measure(LocalTime arrived, Path path, Neighbour& neighbour,
     line.measured = arrived;
     if (!clock.met_queue(exchange)) line.clear = arrived;
   }
-  if (neighbour.seen_clear && peer_seen_clear) clock.confirm_floors(expected);
+  if (neighbour.seen_clear && peer_seen_clear) {
+    clock.confirm_floors(expected, line.start == OwnLine::Start::kQueued);
+  }
   neighbour.quick_probes = 0;
   return finding;
 }
@@ -197,9 +199,11 @@ std::optional<Expected> Neighbours::expect(NodeId peer, const Neighbour& neighbo
 // before a restart show that. One alone may have its queue at the far end, or be a lie.
 void Neighbours::judge_own_line(Path known, bool met_queue) {
   OwnLine& line = lines_.at(known.line);
-  const bool wide = own_.standing == ClockStanding::kRough && bracket_.is_wide();
-  if (!met_queue && !wide) line.start = OwnLine::Start::kPast;
-  if (line.start != OwnLine::Start::kUnknown || !wide || bracket_.only_peer()) return;
+  if (own_.standing != ClockStanding::kRough) {
+    if (!met_queue) line.start = OwnLine::Start::kPast;
+    return;
+  }
+  if (line.start != OwnLine::Start::kUnknown || !bracket_.is_wide() || bracket_.only_peer()) return;
   line.start = OwnLine::Start::kQueued;
   line.clear = kLongAgo;
   for (auto& [path, neighbour] : neighbours_) {

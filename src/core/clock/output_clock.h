@@ -11,11 +11,10 @@ class OutputClock {
  public:
   void step_to(const Line& target) { target_ = approach_ = target; }
 
-  /// Closes the gap at a millisecond a second, or within two seconds if that is faster.
-  void slew_to(LocalTime now, const Line& target) {
+  /// Closes the gap at `slew` seconds a second.
+  void slew_to(LocalTime now, const Line& target, double slew) {
     const Duration offset = current(now).offset_at(now);
     const double behind = to_seconds(target.offset_at(now) - offset);
-    const double slew = std::max(1e-3, std::abs(behind) / 2);
     approach_ = {now, offset, target.rate + std::copysign(slew, behind)};
     target_ = target.moved_to(now + from_seconds(std::abs(behind) / slew));
   }

@@ -24,6 +24,8 @@ constexpr double kMostError = 6e-3;
 constexpr double kJitterThatHidesItself = 400e-3;
 constexpr double kSmallestJump = 4e-3;
 constexpr double kShortestQueue = 6e-3;
+/// No route is taken to be more than twice as slow one way.
+constexpr double kMostUnevenness = 1.0 / 6;
 /// Queues fill and drain faster than this many seconds a second.
 constexpr double kSlowestQueue = 500e-6;
 
@@ -268,17 +270,14 @@ void PeerClock::inherit(const PathMemory& memory) {
   has_floors_ = floors_confirmed_ = true;
 }
 
-void PeerClock::confirm_floors(std::optional<Expected> expected) {
+void PeerClock::confirm_floors(std::optional<Expected> expected, bool suspect) {
   if (state_ >= State::kChecking) return;
-  const bool queued = expected && expected->locked &&
-                      to_seconds(abs(expected->offset - line().offset_at(last_exchange_))) >
-                          (path_.floors.sum() * most_unevenness_) + (2 * near_floor());
+  const double allowed = (suspect ? 0 : path_.floors.sum() * kMostUnevenness) + (2 * near_floor());
+  const bool queued =
+      expected && expected->locked
+          ? to_seconds(abs(expected->offset - line().offset_at(last_exchange_))) > allowed
+          : suspect;
   floors_confirmed_ = floors_confirmed_ || !queued;
-}
-
-void PeerClock::doubt_floors() {
-  floors_confirmed_ = false;
-  most_unevenness_ = 0;
 }
 
 void PeerClock::learn_bias(Duration bias) {

@@ -62,10 +62,11 @@ class PeerClock {
   /// Takes what the peer remembers, if nothing is remembered here.
   void inherit(const PathMemory& memory);
   /// Says that some exchange so far has met no queue on either end's own line. Until then the
-  /// floors may hold such a queue, so they are neither relied on nor remembered.
-  void confirm_floors(std::optional<Expected> expected);
+  /// floors may hold such a queue, so they are neither relied on nor remembered. If a queue is
+  /// `suspect`ed all the same, they are believed only if they agree with two locked clocks.
+  void confirm_floors(std::optional<Expected> expected, bool suspect);
   /// Says that this end's line was queued when the floors were measured, after all.
-  void doubt_floors();
+  void doubt_floors() { floors_confirmed_ = false; }
   void learn_bias(Duration bias);
 
   [[nodiscard]] bool measured() const { return filter_.has_value(); }
@@ -104,9 +105,6 @@ class PeerClock {
     kChecking,
     kSuspectsJump,
   };
-
-  /// No route is taken to be more than twice as slow one way.
-  static constexpr double kMostUnevenness = 1.0 / 6;
 
   /// A run of batches that all miss the line on one side.
   struct Trend {
@@ -153,9 +151,6 @@ class PeerClock {
   PathMemory path_;
   bool has_floors_ = false;
   bool floors_confirmed_ = false;
-  /// How uneven the path may seem, as a share of its round trip, before a queue is the likelier
-  /// cause.
-  double most_unevenness_ = kMostUnevenness;
   /// The round trip has stayed at this level since then.
   double level_ = 0;
   LocalTime level_since_ = kNever;

@@ -35,5 +35,37 @@ TEST(PeerClock, InHeavyJitterItIsNotSureAfterAFewExchanges) {
   EXPECT_LE(far_off, 2);
 }
 
+TEST(PeerClock, ItsDoubtCoversWhatJitterHidesOnAPathThatCarriesTheFeed) {
+  Random random(1);
+  for (int path = 0; path < 50; ++path) {
+    PeerClock clock;
+    // A probe waits for the slowest of the packets before it, of which one leaves every 4 ms.
+    const auto wait_behind = [&](int packets) {
+      double wait = 0;
+      for (int earlier = 0; earlier < packets; ++earlier) {
+        wait = std::max(wait, random.exponential(25) - (4 * earlier));
+      }
+      return from_ms(wait);
+    };
+    Exchange exchange;
+    for (int step = 0; step < 2000; step += 5) {
+      exchange = exchange_at(step, wait_behind(3), wait_behind(50));
+      clock.add(exchange, std::nullopt);
+      clock.confirm_floors(std::nullopt, false);
+    }
+    EXPECT_LT(error_ms(clock), 3000 * clock.report(exchange.arrived).offset_noise) << path;
+  }
+}
+
+TEST(PeerClock, FloorsThatMayHideAQueueWaitForTwoLockedClocksToAgree) {
+  PeerClock clock;
+  for (int step = 0; step < 8; ++step) clock.add(exchange_at(step, 0ms, 0ms), std::nullopt);
+  clock.confirm_floors(std::nullopt, true);
+  clock.confirm_floors(Expected{.offset = 10ms, .locked = true}, true);
+  EXPECT_FALSE(clock.sure());
+  clock.confirm_floors(Expected{.offset = 1ms, .locked = true}, true);
+  EXPECT_TRUE(clock.sure());
+}
+
 }  // namespace
 }  // namespace lockstep

@@ -150,11 +150,13 @@ Work Solver::build_mesh() {
       if (peer == members_.end() || peer->second.report().era != link.peer_era) continue;
       const std::uint32_t to = peer->second.index.value_or(from);
       const auto listed = std::span(mesh_.links).subspan(first);
-      // A link that both ends report counts once.
+      // A link that both ends report counts once, by the end that is surer of it.
+      const auto& theirs = peer->second.report().links;
+      const auto same = std::ranges::find(theirs, member->sender.id, &LinkReport::peer);
       if (to == from || std::ranges::count(listed, to, &Mesh::Link::to) > 0 ||
-          (to < from && is_present(peer->second) &&
-           std::ranges::count(peer->second.report().links, member->sender.id, &LinkReport::peer) >
-               0)) {
+          (same != theirs.end() && same->peer_era == report.era && is_present(peer->second) &&
+           (!is_present(*member) ||
+            std::pair(same->offset_noise, to) < std::pair(link.offset_noise, from)))) {
         continue;
       }
       mesh_.links.push_back({from, to, report.mapping.at, link});

@@ -7,6 +7,8 @@ namespace {
 
 /// Beyond this the skew promise is already broken, and slewing would only prolong that.
 constexpr Duration kLargestSlew = 12ms;
+/// In seconds a second.
+constexpr double kSlowestSlew = 1e-3;
 /// How much a node may have drifted before it stops claiming the skew promise.
 constexpr Duration kDriftAllowance = 5ms;
 /// How far an oscillator's rate typically moves in the minutes of a holdover.
@@ -64,7 +66,7 @@ void Steering::fall_to(State state, std::string_view cause) {
 }
 
 void Steering::apply(LocalTime now, const Solution::Settled& solution, Duration fresh_for) {
-  steer(now, solution.mapping, "the source's solution");
+  steer(now, solution.mapping, solution.estimated_error, "the source's solution");
   confirm(now, {solution.estimated_error, solution.guaranteed_error, 3 * solution.rate_noise});
   fresh_until_ = now + fresh_for;
   if (role_ == Lead::kLeadsOnAGuess) role_ = Lead::kLeads;
@@ -82,7 +84,7 @@ void Steering::consult(LocalTime now, const std::vector<Vote>& votes,
     // No one neighbour can move a locked node.
     if (agreement && agreement->voters > 1 &&
         abs(agreement->mapping.offset - own) > kDeadBand + agreement->noise) {
-      steer(now, agreement->mapping, "its neighbours");
+      steer(now, agreement->mapping, 0ns, "its neighbours");
     }
     return;
   }
@@ -94,7 +96,7 @@ void Steering::consult(LocalTime now, const std::vector<Vote>& votes,
     agreement.reset();
   if (fix && waited && !(agreement && agreement->voters > 1)) agreement = agreement_on(*fix, votes);
   if (agreement) {
-    steer(now, agreement->mapping, "its neighbours");
+    steer(now, agreement->mapping, 0ns, "its neighbours");
     confirm(now, {3 * (kDeadBand + agreement->noise), agreement->guaranteed_error, kUnsolvedDrift});
   } else if (state_ != State::kUnchecked) {
     output_.step_to(*rough_consensus(votes));
@@ -102,15 +104,18 @@ void Steering::consult(LocalTime now, const std::vector<Vote>& votes,
   }
 }
 
-void Steering::steer(LocalTime now, const Line& mapping, std::string_view by) {
+void Steering::steer(LocalTime now, const Line& mapping, Duration doubt, std::string_view by) {
   const Duration gap = mapping.feed_time(now) - output_.to_feed(now);
   if (std::exchange(state_, State::kLocked) != State::kLocked) {
     output_.step_to(mapping);
     plays_from_ = now + kOverdue;
     events_.report(
         {Severity::kInfo, "clock_locked", fmt::format("the clock has locked to {}", by)});
+  } else if (abs(gap) <= doubt) {
+    // The mapping may be as wrong as the clock, and the next one may lead back.
+    output_.slew_to(now, mapping, kSlowestSlew);
   } else if (abs(gap) <= kLargestSlew) {
-    output_.slew_to(now, mapping);
+    output_.slew_to(now, mapping, std::max(kSlowestSlew, to_seconds(abs(gap)) / 2));
   } else {
     output_.step_to(mapping);
     plays_from_ = now + std::clamp(-gap, kOverdue, kLongestCatchUp);

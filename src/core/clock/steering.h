@@ -58,7 +58,7 @@ class Steering {
     double drift = 0;
   };
 
-  void steer(LocalTime now, const Line& mapping, std::string_view by);
+  void steer(LocalTime now, const Line& mapping, Duration doubt, std::string_view by);
   void confirm(LocalTime now, Quality quality);
   void fall_to(State state, std::string_view cause);
 

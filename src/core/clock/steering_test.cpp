@@ -57,6 +57,26 @@ TEST_F(SteeringTest, NeighboursNeverMoveTheSourceThatFoundedTheTimeline) {
   EXPECT_EQ(target(), 0ms);
 }
 
+TEST_F(SteeringTest, ASolutionThatMayBeAsWrongAsTheClockMovesItOnlySlowly) {
+  steering.apply(now, {}, 1s);
+  steering.apply(now, {.mapping = {now, 20ms, 0}, .estimated_error = 45ms}, 1s);
+  const LocalTime later = now + 1s;
+  EXPECT_TRUE(steering.locked(now));
+  EXPECT_NEAR(to_ms(steering.output().to_feed(later).time_since_epoch() - later.time_since_epoch()),
+              1, 0.01);
+  EXPECT_GE(steering.status(later).guaranteed_error, 18ms);
+}
+
+TEST_F(SteeringTest, AFixLocksANodeThatNoSinglePathIsSureOf) {
+  Vote searching = server_says(30ms);
+  searching.sure = false;
+  consult({searching});
+  EXPECT_FALSE(steering.locked(now));
+  steering.consult(now, {searching}, Bracket::Fix{.offset = 2ms});
+  EXPECT_TRUE(steering.locked(now + 50ms));
+  EXPECT_EQ(target(), 2ms);
+}
+
 TEST_F(SteeringTest, ALargeStepBackWaitsForFeedTimeToCatchUp) {
   steering.apply(now, {}, 1s);
   const FeedTime reached = steering.output().to_feed(now);
