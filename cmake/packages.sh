@@ -16,7 +16,9 @@ packaging_packages=(dpkg-dev file)
 integration_packages=(chromium iproute2 man-db nftables nginx-light openssl prometheus)
 # For packaging/test/boot.
 boot_packages=(e2fsprogs ffmpeg mmdebstrap qemu-system-x86)
-lint_packages=(clang-format-19 clang-tidy-19 git libclang-rt-19-dev mypy shellcheck)
+# clang-tidy passes over system headers from version 22 on, which makes it four times as fast.
+# fuzz/run uses clang 19.
+lint_packages=(clang-19 clang-format-19 clang-tidy-22 git libclang-rt-19-dev mypy shellcheck)
 
 install_packages() {
   local package missing=() as_root=()
