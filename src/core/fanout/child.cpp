@@ -50,6 +50,11 @@ void Child::handle_order(LocalTime now, FeedTime arrived, Feed& feed, const Orde
   next_wake_ = std::min(next_wake_, std::max(now, rests_until_));
 }
 
+void Child::note_address(const std::optional<Address>& address) {
+  if (std::exchange(address_, address) == address) return;
+  for (StreamSender& sender : senders_) sender.forget_what_was_sent();
+}
+
 bool Child::is_out_of_reach(LocalTime now) const {
   const Duration patience = kOutOfReach + terms().gathering;
   return now > std::min(ordered_at_, reached_at_ + terms().round_trip) + patience;

@@ -12,6 +12,8 @@ class Child {
   Child(Path path, Role role, const Order& first);
 
   void handle_order(LocalTime now, FeedTime arrived, Feed& feed, const Order& order);
+  /// Where its packets go. What went to an earlier address is taken as never sent.
+  void note_address(const std::optional<Address>& address);
   /// Drops an order that has not been renewed in time.
   void lapse(LocalTime now);
   /// The rate that the uplink can spare it when all children are busy.
@@ -44,6 +46,7 @@ class Child {
 
   Path path_;
   Role role_;
+  std::optional<Address> address_;
   LinkNumber last_number_;
   std::uint16_t order_count_ = 0;
   LocalTime ordered_at_ = kLongAgo;

@@ -93,6 +93,7 @@ void Fanout::handle_order(LocalTime now, LocalTime arrived, const Peer& from, Pa
   if (order.reports.size() > kMostReports) return;
   Child& child = children_.try_emplace(path, path, from.role(), order).first->second;
   const auto before = std::pair(child.has_order(), child.is_subscribed());
+  child.note_address(context_.links.address_of(path));
   child.handle_order(now, context_.clock.to_feed(arrived), context_.feed, order);
   if (before != std::pair(child.has_order(), child.is_subscribed())) next_seating_ = kLongAgo;
   next_wake_ = std::min(next_wake_, turn_for(child.next_wake(), arrived));

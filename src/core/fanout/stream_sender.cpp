@@ -83,6 +83,14 @@ void StreamSender::follow_window(const Stream& stream) {
   next_new_ = std::max(next_new_, stream.begin_seq());
 }
 
+void StreamSender::forget_what_was_sent() {
+  for (Seq seq = sent_.begin_seq(); seq < sent_.end_seq(); ++seq) {
+    if (sent_[seq].stage != Stage::kLeftOut) sent_[seq] = {};
+  }
+  guard_ = {};
+  rows_earned_ = HUGE_VAL;
+}
+
 void StreamSender::handle_report(const Stream& stream, const LossReport& report,
                                  const Settled& settled) {
   follow_window(stream);

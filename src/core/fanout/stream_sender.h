@@ -33,6 +33,8 @@ class StreamSender {
   [[nodiscard]] Epoch epoch() const { return epoch_; }
 
   void handle_report(const Stream& stream, const LossReport& report, const Settled& settled);
+  /// The next report then brings back all that the child lacks.
+  void forget_what_was_sent();
   /// Sends what is due, earliest deadline first.
   void send(const Stream& stream, const Service& service, Outlet& outlet);
 
