@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kCoresLeftFree = 8;
 /// A thread takes its stand-ins' turns in batches.
 constexpr Duration kShortestSleep = 1ms;
+constexpr Duration kComeAfter = 4s;
 
 }  // namespace
 
@@ -95,6 +96,7 @@ Crowd::Crowd(const World& world, const TrueClock& clock, const Plan& plan) : wor
       std::min(plan.size, std::max(usable_cores(), kCoresLeftFree + 1) - kCoresLeftFree);
   for (size_t first = 0; first < threads; ++first) {
     threads_.emplace_back([this, first, threads](const std::stop_token& stop) {
+      sleep_until(local_now() + kComeAfter);
       while (!stop.stop_requested()) {
         LocalTime wake = kNever;
         for (size_t index = first; index < stand_ins_.size(); index += threads) {
@@ -108,7 +110,7 @@ Crowd::Crowd(const World& world, const TrueClock& clock, const Plan& plan) : wor
 
 Crowd::~Crowd() = default;
 
-std::uint64_t Crowd::finish() {
+std::vector<std::uint64_t> Crowd::finish() {
   threads_.clear();
   std::vector<std::uint64_t> missed(stand_ins_.size());
   const auto due =
@@ -125,7 +127,7 @@ std::uint64_t Crowd::finish() {
                        });
     }
   }
-  return missed.empty() ? 0 : std::ranges::max(missed);
+  return missed;
 }
 
 }  // namespace lockstep::lab

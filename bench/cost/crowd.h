@@ -4,7 +4,8 @@
 // with a key and a socket of its own, but they share threads and have no outputs.
 //
 // They reach the relay over bare loopback, since the emulator cannot carry so many packets, and
-// lose packets both ways by themselves. They reach nobody else.
+// lose packets both ways by themselves. They reach nobody else. They come all at once, after the
+// real edges, which are therefore among those that a full relay must keep.
 
 #include <deque>
 #include <thread>
@@ -26,9 +27,9 @@ class Crowd {
   Crowd(const World& world, const TrueClock& clock, const Plan& plan);
   ~Crowd();
 
-  /// Stops them, and returns the most frames that any one lacked when they were due. A frame that
-  /// it had, and woke too late for, says nothing of the relay and does not count.
-  std::uint64_t finish();
+  /// Stops them, and returns how many frames each lacked when they were due. A frame that it had,
+  /// and woke too late for, says nothing of the relay and does not count.
+  std::vector<std::uint64_t> finish();
 
  private:
   const World& world_;

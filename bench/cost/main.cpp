@@ -70,7 +70,8 @@ bool run_case(const Options& options, const std::string& system, const std::stri
   };
   fmt::print(kRow, system, encoder, mbps, edges, cpu("source"), cpu("relay"), cpu("edge"),
              memory("source"), memory("relay"), memory("edge"),
-             fmt::format("{:.0f}", role("relay").mbps_sent), stand_in_missed,
+             fmt::format("{:.0f}", role("relay").mbps_sent),
+ std::ranges::count(stand_in_missed, 0),
              report.missed_at_worst_edge, verdict(report, ours));
   std::fflush(stdout);
   return !ours || report.promises_kept();
@@ -78,9 +79,9 @@ bool run_case(const Options& options, const std::string& system, const std::stri
 
 bool run_all(const Options& options) {
   fmt::print("{:26} | {:^22} | {:^19} | {:5} | {}\n", "", "CPU, % of a core", "memory, MB", "Mbps",
-             "missed at the worst");
+             "stand-ins; missed");
   fmt::print(kRow, "system", "input", "Mbps", "edges", "source", "relay", "edge", "source", "relay",
-             "edge", "edges", "stand-in", "edge", "promises");
+             "edge", "edges", "whole", "edge", "promises");
   bool kept = true;
   for (const double mbps : options.rates) {
     for (const int edges : options.edges) {

@@ -8,7 +8,7 @@ namespace lockstep::lab {
 
 struct Outcome {
   Report report;
-  std::uint64_t missed_at_worst_stand_in = 0;
+  std::vector<std::uint64_t> missed_by_stand_ins;
 };
 
 /// The relay also serves a Crowd of `stand_ins`, which lose `loss` of their packets.

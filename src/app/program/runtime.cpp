@@ -130,7 +130,9 @@ void Runtime::take_turn() {
     // Reading for longer than its share is a flood's doing, which no shedding of children cures.
     host_.note_busy(end, sending + std::min(received - start, kReceivingPerSending * sending));
   }
-  listen_at_ = std::min(start + patience(), busy ? kNever : listen_at_);
+  // To stop listening costs a wake-up of its own, so it pays only while arrivals come thick.
+  const bool is_thick = busy && start < std::exchange(heard_at_, start) + 2 * patience();
+  listen_at_ = std::min(start + patience(), is_thick ? kNever : listen_at_);
 }
 
 Duration Runtime::patience() const { return std::min(host_.patience(), port_.patience()); }

@@ -46,16 +46,18 @@ void FeedView::introduce(LocalTime now, NodeId to) {
 }
 
 bool FeedView::prepare_to_send(LocalTime now, NodeId to) {
+  if (last_cleared_ == std::pair(now, to)) return true;
   auto contact = contacts_.find(to);
   if (contact == contacts_.end()) {
     const Peer* peer = links_.find(to);
     if (peer == nullptr || !admits(now, *peer)) return false;
     contact = contacts_.try_emplace(to, Contact{.is_edge = peer->role() == Role::kEdge}).first;
     introduce(now, to);
-  } else if (contact->second.is_edge && contact->second.sent_at != now && !has_right_(now, to)) {
+  } else if (contact->second.is_edge && !has_right_(now, to)) {
     return false;
   }
   contact->second.sent_at = now;
+  last_cleared_ = {now, to};
   return true;
 }
 

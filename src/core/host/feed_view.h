@@ -70,7 +70,10 @@ class FeedView final : public FeedLinks {
   void introduce(LocalTime now, NodeId to);
   /// When the feed last sent the peer anything.
   [[nodiscard]] LocalTime sent_at(NodeId peer) const;
-  void forget(NodeId peer) { contacts_.erase(peer); }
+  void forget(NodeId peer) {
+    contacts_.erase(peer);
+    last_cleared_ = {};
+  }
   /// Call it when the host's key has changed.
   void renew_credentials();
 
@@ -96,6 +99,8 @@ class FeedView final : public FeedLinks {
   Credentials credentials_;
   /// The members that it has sent to.
   std::unordered_map<NodeId, Contact> contacts_;
+  /// Packets leave in runs, and one check stands for a whole run.
+  std::optional<std::pair<LocalTime, NodeId>> last_cleared_;
   std::uint64_t wire_bytes_sent_ = 0;
   RateLimit inquiries_{100ms, 8};
   Bytes scratch_;

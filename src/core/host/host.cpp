@@ -22,6 +22,14 @@ constexpr Duration kKeptUnwanted = 60s;
 /// Feeds whose source a relay has no link to. Anyone can make up their names, so they are few.
 constexpr size_t kMostUnproved = 8;
 
+/// What a feed asked for when it last advanced. Most turns concern few feeds, and asking all the
+/// others again would cost a host with many more than the work itself.
+struct Scheduled {
+  OpenFeed* feed = nullptr;
+  LocalTime wake = kLongAgo;
+  Duration patience{};
+};
+
 }  // namespace
 
 class Host::State final : LinkListener, EventSink {
@@ -56,6 +64,7 @@ class Host::State final : LinkListener, EventSink {
   OpenFeed& open(LocalTime now, const FeedSettings& settings);
   void close_if(LocalTime now, auto is_done);
 
+  void reschedule();
   void advance(LocalTime now);
   void tick(LocalTime now);
   void drop_presumed_feed(LocalTime now);
@@ -78,6 +87,7 @@ class Host::State final : LinkListener, EventSink {
   Control control_;
   Reception reception_;
   OpenFeeds feeds_;
+  std::vector<Scheduled> schedule_;
   Memory memory_;
   Hellos hellos_;
   FeedDates dates_;
@@ -166,7 +176,7 @@ void Host::State::handle_message(LocalTime now, LocalTime arrived, const Peer& f
       !feed->node.signed_date(now))
     return;
   if (is_from_edge) feed->wanted_at = now;
-  feed->has_news = true;
+  schedule_[feed->place].wake = kLongAgo;
   feed->node.handle_message(now, arrived, from, path, message);
 }
 
@@ -296,6 +306,7 @@ OpenFeed& Host::State::open(LocalTime now, const FeedSettings& settings) {
       secrets_.next(), output, now);
   OpenFeed& feed = *(feeds_[settings.name] = std::move(opened));
   feed.wanted_at = next_sharing_ = now;
+  reschedule();
   feed.node.set_policy(control_.policy_for(settings.name));
   remind(feed.node);
   platform_.feed_opened(now, feed.node);
@@ -304,11 +315,20 @@ OpenFeed& Host::State::open(LocalTime now, const FeedSettings& settings) {
 }
 
 void Host::State::close_if(LocalTime now, auto is_done) {
-  std::erase_if(feeds_, [&](const auto& entry) {
+  const size_t closed = std::erase_if(feeds_, [&](const auto& entry) {
     if (!is_done(*entry.second)) return false;
     platform_.feed_closing(now, entry.second->node);
     return true;
   });
+  if (closed > 0) reschedule();
+}
+
+void Host::State::reschedule() {
+  schedule_.clear();
+  for (const auto& [name, feed] : feeds_) {
+    feed->place = schedule_.size();
+    schedule_.push_back({feed.get()});
+  }
 }
 
 void Host::State::obey_controls() {
@@ -332,10 +352,12 @@ void Host::State::remind(Node& node) const {
 
 void Host::State::advance(LocalTime now) {
   if (now >= next_sharing_) share_rates(now);
-  for (const auto& [name, feed] : feeds_) {
+  for (Scheduled& entry : schedule_) {
     // A source's input goes straight to its nodes.
-    const bool has_news = std::exchange(feed->has_news, false) || role() == Role::kSource;
-    if (has_news || now >= feed->node.next_wake()) feed->node.advance(now);
+    if (now < entry.wake && role() != Role::kSource) continue;
+    Node& node = entry.feed->node;
+    node.advance(now);
+    entry = {entry.feed, node.next_wake(), node.patience()};
   }
   if (now >= next_tick_) tick(now);
   links_.advance(now);
@@ -480,16 +502,13 @@ LocalTime Host::next_wake() const {
   // Handshakes wait for a tick: a wake-up costs more than all their work.
   LocalTime wake = state_->next_tick_;
   if (state_->feeds_.empty()) wake = std::min(wake, state_->links_.next_wake());
-  for (const auto& [name, feed] : state_->feeds_) wake = std::min(wake, feed->node.next_wake());
+  for (const Scheduled& entry : state_->schedule_) wake = std::min(wake, entry.wake);
   return wake;
 }
 
 Duration Host::patience() const {
-  std::optional<Duration> least;
-  for (const auto& [name, feed] : state_->feeds_) {
-    least = std::min(least.value_or(kForever), feed->node.patience());
-  }
-  return least.value_or(0ms);
+  if (state_->schedule_.empty()) return 0ms;
+  return std::ranges::min(state_->schedule_, {}, &Scheduled::patience).patience;
 }
 
 void Host::set_join(std::vector<Address> addresses) {

@@ -33,8 +33,8 @@ class OpenFeed final : NodeHost {
   LocalTime wanted_at = kLongAgo;
   /// By a source, which answers a relay only once that holds all revocations and rights.
   bool has_been_answered = false;
-  /// Something has arrived for it since it last advanced.
-  bool has_news = true;
+  /// Where the host's schedule has it.
+  size_t place = 0;
 
  private:
   [[nodiscard]] bool has_right(LocalTime now, NodeId edge) const {

@@ -190,6 +190,7 @@ void LinkTable::remove(LocalTime now, Link& link) {
   with_choice_.erase(id);
   // The peer stays readable during the call, but can no longer be found.
   const auto removed = links_.extract(id);
+  last_found_ = nullptr;
   if (listener != nullptr) listener->peer_down(now, id);
 }
 

@@ -31,8 +31,9 @@ class LinkTable {
   }
 
   [[nodiscard]] Link* find(NodeId id) const {
+    if (last_found_ != nullptr && last_found_->peer.id == id) return last_found_;
     const auto found = links_.find(id);
-    return found == links_.end() ? nullptr : found->second.get();
+    return found == links_.end() ? nullptr : last_found_ = found->second.get();
   }
   [[nodiscard]] Link* find(const Address& address) const;
   /// By id.
@@ -57,6 +58,8 @@ class LinkTable {
   LinkListener& listener_;
   LinkListener* visitor_listener_ = nullptr;
   std::unordered_map<NodeId, std::unique_ptr<Link>> links_;
+  /// Packets leave in runs to one peer.
+  mutable Link* last_found_ = nullptr;
   std::unordered_map<Address, Link*> by_address_;
   /// The links that have several paths.
   std::map<NodeId, Link*> with_choice_;

@@ -17,8 +17,10 @@ constexpr double kLeastGroupBytes = 25'000;
 constexpr Duration kBackupGroupTime = 25ms;
 /// Orders leave on a tick, and one may be lost.
 constexpr Duration kOrderMargin = 20ms;
-/// One send takes no more than this, so gathering more gains nothing.
+/// One send takes no more than this, so gathering more saves no sends.
 constexpr double kLargestSendBytes = 56'000;
+/// But up to this it saves wake-ups, since the supplier can then send on its tick.
+constexpr Duration kTickGathering = 30ms;
 constexpr Duration kLongestGathering = 80ms;
 /// A line with less than this many feeds has no room for bursts.
 constexpr double kWideLine = 4;
@@ -95,8 +97,9 @@ void spend_slack(const Situation& situation, const Supplier& carrier, bool is_al
   // A symbol waits once to be sent, and each of two rounds of repair waits at both ends.
   const Duration repaired =
       std::max<Duration>(carrier.offer.repaired_age, carrier.offer.age + (2 * round));
-  terms.gathering = to_millis16(std::min({(latency - wanted - repaired) / 5, kLongestGathering,
-                                          from_seconds(8 * kLargestSendBytes / bps)}));
+  const Duration worthwhile =
+      std::clamp(from_seconds(8 * kLargestSendBytes / bps), kTickGathering, kLongestGathering);
+  terms.gathering = to_millis16(std::min((latency - wanted - repaired) / 5, worthwhile));
 }
 
 /// Fills the carriers' lines in turn. If even all together are tight, each takes its proportion.
