@@ -40,7 +40,9 @@ void Puller::tick(LocalTime now, const Demand& children) {
   demand_ = {children.last + kHandlingTime, children.reserve + kHandlingTime,
              children.reserve_is_firm};
   if (!context_.is_server() && main() != nullptr) {
-    demand_.reserve_is_firm = now < main()->arrivals.last_outage_at() + kDropoutsRecurFor;
+    // Asking only once a dropout is over would leave the round trip after it uncovered.
+    demand_.reserve_is_firm = choice_.ladder().main_state == MainState::kSilent ||
+                              now < main()->arrivals.last_outage_at() + kDropoutsRecurFor;
   }
   const bool is_quiet_now = !context_.leading && is_quiet(now);
   quiet_since_ = is_quiet_now ? std::optional(quiet_since_.value_or(now)) : std::nullopt;
