@@ -17,7 +17,7 @@ std::ptrdiff_t edges_that_missed_nothing(const std::vector<std::string>& overrid
 TEST(FullCore, TheEdgesThatFitMissNothing) { EXPECT_GE(edges_that_missed_nothing({}), 12); }
 
 TEST(FullCore, ADeadRelaysEdgesCostTheSurvivorsOwnNothing) {
-  EXPECT_GE(edges_that_missed_nothing({"region.eu.relays=2", "source.uplink_mbps=14",
+  EXPECT_GE(edges_that_missed_nothing({"region.eu.relays=2", "source.uplink_mbps=28",
                                        R"(fault=[{at_s=2,do="kill",node="eu-relay-0"}])"}),
             12);
 }

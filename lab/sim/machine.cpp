@@ -8,10 +8,10 @@ namespace {
 /// About what a socket buffer of 8 MB holds.
 constexpr size_t kSocketPackets = 3500;
 
-/// On real processors, hearing a message takes about as long as sending four packets of the feed.
-std::uint64_t work_in_packets(const LinkCounters& counters) {
-  return counters.packets_sent + (4 * counters.packets_received);
-}
+// What real processors take, in packets of the feed: to hear a message, and to begin a run of
+// packets to one peer.
+constexpr int kWorkOfHearing = 4;
+constexpr int kWorkOfARun = 8;
 
 /// The time to send a full packet, or zero where turns take no time.
 Duration packet_cost_of(const World& world, NodeIndex index) {
@@ -149,12 +149,10 @@ void SimulatedMachine::receive(PacketPtr packet) {
 }
 
 void SimulatedMachine::take_turn() {
-  const LinkCounters& counters = program_->host().links().counters();
-  const std::uint64_t packets_before = work_in_packets(counters);
   timer_ = oscillator_.when(program_->take_turn([this](Host& host) { read_sockets(host); }));
   listen_at_ = std::min(listen_at_, now_ + program_->host().patience());
   if (packet_cost_ > 0ns) {
-    const Duration busy = packet_cost_ * (work_in_packets(counters) - packets_before);
+    const Duration busy = packet_cost_ * std::exchange(work_, 0);
     busy_until_ = now_ + busy;
     program_->host().note_busy(now(), busy);
   }
@@ -169,6 +167,7 @@ void SimulatedMachine::read_sockets(Host& host) {
   if (std::min(next_in(socket_), next_in(input_)) <= now_) listen_at_ = now_ + host.patience();
   for (; next_in(socket_) <= now_; socket_.pop_front()) {
     Packet& packet = *socket_.front();
+    work_ += kWorkOfHearing;
     if (world_.nodes()[index_].attachment != Attachment::kOneAddress) {
       replies_.note(local, packet.from_address, packet.to_address);
     }
@@ -184,6 +183,7 @@ void SimulatedMachine::read_sockets(Host& host) {
 }
 
 MutableBytes SimulatedMachine::add_datagram(LineIndex line, const Address& to, size_t size) {
+  work_ += std::exchange(last_to_, to) == to ? 1 : kWorkOfARun;
   const std::optional<NodeLine> owner = network_.owner_of(to);
   const Faces faces{face_towards(to), Network::face_of(to), line, owner ? owner->line : Line{}};
   if (faces.from == lost_face_) replies_ = {};

@@ -82,6 +82,9 @@ class SimulatedMachine final : public VirtualMachine {
   std::uint32_t boots_ = 0;
   Oscillator oscillator_;
   Duration packet_cost_;
+  /// Of this turn, in packets.
+  std::int64_t work_ = 0;
+  Address last_to_;
   /// The rate to go back to when a clock_drift ends.
   double sound_drift_ppm_ = 0;
 
