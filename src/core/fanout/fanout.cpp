@@ -161,9 +161,13 @@ void Fanout::send(LocalTime now) {
   if (now >= next_seating_) seat_children(now);
 
   const SendTurn turn{context_.links, counters_, now, context_.clock.to_feed(now), supply_.age};
-  double allowance =
-      cap_.allowance(now, context_.rates.uplink_bps, context_.links.wire_bytes_sent());
-  for (Uplink& uplink : uplinks_) allowance -= uplink.send(turn, allowance);
+  const std::uint64_t sent = context_.links.wire_bytes_sent();
+  Allowance allowance{cap_.allowance(now, context_.rates.uplink_bps, sent),
+                      processor_cap_.allowance(now, context_.rates.processor_bps, sent)};
+  for (Uplink& uplink : uplinks_) {
+    const double bytes = uplink.send(turn, allowance);
+    allowance = {allowance.line - bytes, allowance.processor - bytes};
+  }
   next_wake_ = next_seating_;
   for (const auto& [path, child] : children_) {
     next_wake_ = std::min(next_wake_, child.next_wake());

@@ -61,6 +61,7 @@ class Fanout {
   std::vector<Uplink> uplinks_;
   /// For this feed's share of the whole host's uplink.
   RateCap cap_;
+  RateCap processor_cap_;
   Watchers watchers_;
   Demand demand_;
   SendCounters counters_;

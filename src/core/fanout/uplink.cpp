@@ -106,16 +106,19 @@ std::optional<std::uint32_t> Uplink::room_for_orphans() const {
       std::clamp(((*bits_per_second() - relay_bps_) / each) - edges, 0.0, 9999.0));
 }
 
-double Uplink::send(const SendTurn& turn, double allowance) {
+double Uplink::send(const SendTurn& turn, Allowance given) {
   const LineCounters& sent = context_.links.counters().lines.at(line_);
-  allowance =
-      std::min(allowance, cap_.allowance(turn.now, context_.links.lines()[line_].uplink_bps,
-                                         sent.bytes_sent + (sent.packets_sent * kIpUdpBytes)));
+  const double allowance =
+      std::min(given.line, cap_.allowance(turn.now, context_.links.lines()[line_].uplink_bps,
+                                          sent.bytes_sent + (sent.packets_sent * kIpUdpBytes)));
   double left = allowance;
+  const auto serve_guest = [&](Child* child, double most) {
+    const double processor_left = given.processor - (allowance - left);
+    left -= child->send(turn, context_.feed, std::min({most, left, processor_left}));
+  };
   if (allowance >= kNoLimit / 2) {
-    for (const auto* children : {&members_, &guests_}) {
-      for (Child* child : *children) left -= child->send(turn, context_.feed, left);
-    }
+    for (Child* child : members_) left -= child->send(turn, context_.feed, left);
+    for (Child* child : guests_) serve_guest(child, left);
     return allowance - left;
   }
   if (!members_.empty()) {
@@ -124,12 +127,11 @@ double Uplink::send(const SendTurn& turn, double allowance) {
   }
   left -= share_evenly(turn, left, true);
   for (Child* child : guests_) {
-    const double urgent = child->urgent_bytes(turn.now, bps_for(child->role()));
-    left -= child->send(turn, context_.feed, std::min(left, urgent));
+    serve_guest(child, child->urgent_bytes(turn.now, bps_for(child->role())));
   }
   if (left > 0) left -= share_evenly(turn, left, false);
   for (Child* child : guests_) {
-    if (left > 0 && child->wants_more()) left -= child->send(turn, context_.feed, left);
+    if (left > 0 && child->wants_more()) serve_guest(child, left);
   }
   return allowance - left;
 }

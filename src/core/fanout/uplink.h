@@ -30,14 +30,21 @@ class RateCap {
   std::uint64_t bytes_charged_ = 0;
 };
 
+/// The bytes that may leave in one turn.
+struct Allowance {
+  double line = 0;
+  /// It binds only guests. Doled out to members in small pieces, it would make each byte cost more.
+  double processor = 0;
+};
+
 class Uplink {
  public:
   Uplink(const TreeContext& context, LineIndex line) : context_(context), line_(line) {}
 
   /// `children` are those with an order on this line. They must last until the next call.
   void seat(LocalTime now, std::vector<Child*> children);
-  /// Returns how many of the `allowance` bytes it has sent.
-  double send(const SendTurn& turn, double allowance);
+  /// Returns how many bytes it has sent.
+  double send(const SendTurn& turn, Allowance given);
 
   /// `child` is the asker's, if it has one.
   [[nodiscard]] Room room_for(Role asker, const Child* child) const;

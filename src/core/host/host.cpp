@@ -421,12 +421,12 @@ void Host::State::share_rates(LocalTime now) {
   };
   const std::optional<double> stated = settings_.uplink_bps;
   const std::optional<double> capacity = tighter(stated, processor_.capacity_bps());
-  const auto up =
-      parts_of(tighter(stated, processor_.limit_bps()), &Node::uplink_need, &RateShare::bps);
+  const auto up = parts_of(stated, &Node::uplink_need, &RateShare::bps);
+  const auto work = parts_of(processor_.limit_bps(), &Node::uplink_need, &RateShare::bps);
   const auto ceilings = parts_of(capacity, &Node::uplink_need, &RateShare::ceiling_bps);
   const auto down = parts_of(settings_.downlink_bps, &Node::downlink_need, &RateShare::bps);
   for (size_t index = 0; const auto& [name, feed] : feeds_) {
-    feed->node.set_rates({up[index], ceilings[index], down[index], capacity != stated});
+    feed->node.set_rates({up[index], ceilings[index], down[index], work[index], capacity != stated});
     ++index;
   }
 }

@@ -24,7 +24,7 @@ class ProcessorLoad {
   /// hide what a child costs.
   [[nodiscard]] std::optional<double> capacity_bps() const;
   /// What to keep within. Only a server that is nearly full is held back, so that an estimate that
-  /// is too low delays no keyframe.
+  /// is too low delays no backup.
   [[nodiscard]] std::optional<double> limit_bps() const;
 
  private:

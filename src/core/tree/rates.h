@@ -13,6 +13,8 @@ struct FeedRates {
   /// What the uplink's share would grow to if it were needed. Children are admitted by this.
   std::optional<double> uplink_ceiling_bps;
   std::optional<double> downlink_bps;
+  /// What a processor that is nearly full can send. Only children that do not fit are held to it.
+  std::optional<double> processor_bps;
   /// The ceiling comes from the host's processor, and not from a stated rate.
   bool is_bound_by_processor = false;
 };
