@@ -18,11 +18,8 @@ constexpr Duration kLongestLoss = 10s;
 
 void Intake::begin_frame(LocalTime now, LocalTime capture, bool follows_loss) {
   newest_at_ = now;
-  const size_t last_size = frames_.empty() ? 0 : frames_.back().bytes.size();
   open_ = {.capture = capture};
   follows_loss_ = follows_loss;
-  // Growing by a datagram at a time would copy each frame twice over.
-  open_->bytes.reserve(std::min(2 * last_size, kMaxFrameBytes));
 }
 
 void Intake::add_bytes(LocalTime /*now*/, ByteView bytes, bool keyframe) {
