@@ -70,8 +70,7 @@ bool run_case(const Options& options, const std::string& system, const std::stri
   };
   fmt::print(kRow, system, encoder, mbps, edges, cpu("source"), cpu("relay"), cpu("edge"),
              memory("source"), memory("relay"), memory("edge"),
-             fmt::format("{:.0f}", role("relay").mbps_sent),
- std::ranges::count(stand_in_missed, 0),
+             fmt::format("{:.0f}", role("relay").mbps_sent), std::ranges::count(stand_in_missed, 0),
              report.missed_at_worst_edge, verdict(report, ours));
   std::fflush(stdout);
   return !ours || report.promises_kept();

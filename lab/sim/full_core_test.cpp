@@ -14,7 +14,7 @@ std::ptrdiff_t edges_that_missed_nothing(const std::vector<std::string>& overrid
       report.edges, [](const EdgeReport& edge) { return edge.due > 0 && edge.missed == 0; });
 }
 
-TEST(FullCore, TheEdgesThatFitMissNothing) { EXPECT_GE(edges_that_missed_nothing({}), 12); }
+TEST(FullCore, TheEdgesThatFitMissNothing) { EXPECT_GE(edges_that_missed_nothing({}), 15); }
 
 TEST(FullCore, ADeadRelaysEdgesCostTheSurvivorsOwnNothing) {
   EXPECT_GE(edges_that_missed_nothing({"region.eu.relays=2", "source.uplink_mbps=28",

@@ -426,7 +426,8 @@ void Host::State::share_rates(LocalTime now) {
   const auto ceilings = parts_of(capacity, &Node::uplink_need, &RateShare::ceiling_bps);
   const auto down = parts_of(settings_.downlink_bps, &Node::downlink_need, &RateShare::bps);
   for (size_t index = 0; const auto& [name, feed] : feeds_) {
-    feed->node.set_rates({up[index], ceilings[index], down[index], work[index], capacity != stated});
+    feed->node.set_rates(
+        {up[index], ceilings[index], down[index], work[index], capacity != stated});
     ++index;
   }
 }
