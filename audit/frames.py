@@ -8,6 +8,8 @@ PACKET = 188
 VIDEO_PID = 0x100  # Also ffmpeg's default.
 PMT_PID = 0x1000
 FRAME_START = bytes([0x47, 0x40 | VIDEO_PID >> 8, VIDEO_PID & 0xFF])
+# An HLS part in whose time the encoder made no picture holds this null packet, and nothing else.
+EMPTY_PART = bytes([0x47, 0x1F, 0xFF, 0x10]).ljust(PACKET, b"\xff")
 
 
 def digest(data: bytes | bytearray) -> str:

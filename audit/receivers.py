@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator
 from urllib.parse import urljoin
 
 from .deploy import DECODER_PORTS, RTP_PORT, SRT_PORT, TOKEN, VIEWER_PORT
-from .frames import FRAME_START, FrameCutter, digest
+from .frames import EMPTY_PART, FRAME_START, FrameCutter, digest
 from .plan import MAIN
 from .record import Recorder, now_us, of_feed
 from .stamped import receive, stamped_socket
@@ -143,7 +143,8 @@ def hls_stream(recorder: Recorder) -> Iterator[bytes]:
                 if position >= wanted:
                     part = _get(connection, address).read()
                     recorder.add("hls_part", address, position, digest(part))
-                    yield part
+                    if part != EMPTY_PART:
+                        yield part
             wanted = following
 
 

@@ -11,6 +11,7 @@ from pathlib import Path
 from .checks import judge
 from .checks.health import NAMES_THE_SIZE
 from .checks.names import NUMBER_SPENT
+from .frames import EMPTY_PART, digest
 from .plan import HOST, SECOND, SOURCES, STUDIO, WARM_UP_S, Fault, load_plan
 from .record import Entry, of_feed, read_records
 from .reports import REPORTS
@@ -140,6 +141,10 @@ def _drop_viewer(forger: Forger) -> None:
 
 def _rename_part(forger: Forger) -> None:
     forger.entries("hls_part", [forger.edge])[20][2] = "0-0.0.ts"
+
+
+def _empty_part(forger: Forger) -> None:
+    forger.entries("hls_part", [forger.edge])[20][4] = digest(EMPTY_PART)
 
 
 def _spoil_rtp(forger: Forger, position: int, value: object) -> None:
@@ -300,6 +305,7 @@ _FORGERIES: list[tuple[str, str, Callable[[Forger], None]]] = [
         lambda f: _scramble(f.entries("hls_part", [f.edge])[20]),
     ),
     ("hls names", "a part has another name at one edge", _rename_part),
+    ("hls names", "a part is empty at one edge", _empty_part),
     ("controls", "no control is logged", _hush_controls),
     ("revoked", "a revoked edge plays on", _play_on_revoked),
     ("revoked", "a revoked edge is sent 0.1 s of the feed", _feed_revoked),

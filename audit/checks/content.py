@@ -5,6 +5,7 @@ import hashlib
 import itertools
 from statistics import median
 
+from ..frames import EMPTY_PART, digest
 from .evidence import Evidence, Output
 from .names import gap_causes, name_frames
 from .owed import HOST_CAUSE
@@ -80,7 +81,8 @@ def _check_hls_names(evidence: Evidence, verdict: Verdict) -> None:
     seen: dict[str, list[object]] = {}
     fetches = [(e, p) for e in evidence.plan.edges for p in evidence.entries(e, "hls_part")]
     for edge, (_, at_s, *part) in fetches:
-        for key in part:
+        # Empty parts are all alike. One that stands in for a frame shows as that frame's lack.
+        for key in part[:2] if part[2] == digest(EMPTY_PART) else part:
             if (other := seen.setdefault(str(key), part)) != part:
                 verdict.breach("hls names", edge, at_s, f"{part} is {other} elsewhere")
                 break
