@@ -128,11 +128,11 @@ class AsRun::Accountant {
       const std::vector<Span> owed = uncovered(on_air_, excused);
       std::vector<Entry> stalls;
       const Coverage& whole =
-          whole_hosts.emplace_back(overlay(parts_of(host.runs, excused, stalls)));
+          whole_hosts.emplace_back(overlay(parts_of(host.boots, excused, stalls)));
       HostReport& report = site.hosts.emplace_back(HostReport{name, account(whole, stalls, owed)});
-      for (const auto& [output, runs] : host.outputs) {
+      for (const auto& [output, boots] : host.outputs) {
         // What the edge never had, its output lacks too.
-        std::vector<Coverage> parts = parts_of(runs, excused, stalls);
+        std::vector<Coverage> parts = parts_of(boots, excused, stalls);
         parts.push_back({.gaps = whole.gaps});
         report.outputs[output] = account(overlay(std::move(parts)), stalls, owed);
       }
@@ -195,21 +195,21 @@ class AsRun::Accountant {
     return joined(std::move(spans), 0s);
   }
 
-  /// Adds to `stalls` the runs' stalls, as gaps of no frames.
-  [[nodiscard]] std::vector<Coverage> parts_of(const Runs& runs, const std::vector<Span>& excused,
+  /// Adds to `stalls` the boots' stalls, as gaps of no frames.
+  [[nodiscard]] std::vector<Coverage> parts_of(const Boots& boots, const std::vector<Span>& excused,
                                                std::vector<Entry>& stalls) const {
     std::vector<Coverage> parts;
-    for (const auto& [boot, run] : runs) {
+    for (const auto& [id, boot] : boots) {
       Coverage& part = parts.emplace_back();
       UtcTime counted_until{};
-      for (const Entry& played : run.frames.played) {
+      for (const Entry& played : boot.frames.played) {
         counted_until = std::max(counted_until, part.played.emplace_back(steady(played)).to);
       }
-      for (const Entry& gap : run.frames.gaps) {
+      for (const Entry& gap : boot.frames.gaps) {
         counted_until = std::max(counted_until, steady(gap).to);
         add_gap(steady(gap), excused, part.gaps);
       }
-      for (const Entry& dated : run.stalls) {
+      for (const Entry& dated : boot.stalls) {
         Entry stall = steady(dated);
         stall.kind = kGapEntry;
         stall.spoiled = stall.to - stall.from;
@@ -297,11 +297,11 @@ void AsRun::add(const NodeEntry& named, bool first_hand) {
     if (is_stall && entry.subject == to_string(Cause::kNoInput)) add_spell(feed.no_input, entry);
   }
   if (!host.seen.insert((std::uint64_t{named.boot} << 32U) ^ named.number).second) return;
-  Run& run = (entry.output.empty() ? host.runs : host.outputs[entry.output])[named.boot];
+  Boot& boot = (entry.output.empty() ? host.boots : host.outputs[entry.output])[named.boot];
   if (is_stall) {
-    run.stalls.push_back(cut(entry, from_, to_));
+    boot.stalls.push_back(cut(entry, from_, to_));
   } else {
-    add_within(run.frames, entry, from_, to_);
+    add_within(boot.frames, entry, from_, to_);
   }
 }
 

@@ -54,15 +54,15 @@ class AsRun {
   [[nodiscard]] std::vector<SiteReport> sites(UtcTime now) const;
 
  private:
-  /// Of one run of a process, or of one of its outputs.
-  struct Run {
+  /// From one start of a process: its own entries, or those of one of its outputs.
+  struct Boot {
     Coverage frames;
     std::vector<Entry> stalls;
   };
-  using Runs = std::map<std::uint32_t, Run>;
+  using Boots = std::map<std::uint32_t, Boot>;
   struct Host {
-    Runs runs;
-    std::map<std::string, Runs> outputs;
+    Boots boots;
+    std::map<std::string, Boots> outputs;
     std::unordered_set<std::uint64_t> seen;
   };
   struct Spell {

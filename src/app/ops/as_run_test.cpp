@@ -10,9 +10,9 @@
 #include "app/ops/as_run_text.h"
 #include "app/ops/commands.h"
 #include "app/ops/json.h"
-#include "app/ops/record_file.h"
-#include "app/ops/record_line.h"
-#include "app/ops/record_writer.h"
+#include "app/ops/as_run_file.h"
+#include "app/ops/as_run_line.h"
+#include "app/ops/as_run_writer.h"
 #include "core/base/utc_text.h"
 
 namespace lockstep {
@@ -73,7 +73,7 @@ class AsRunTest : public testing::Test {
   }
 
   void write(const char* folder, std::span<const NodeEntry> entries) {
-    RecordFiles(root_ / folder, key_).append(entries);
+    AsRunFiles(root_ / folder, key_).append(entries);
   }
   Account total(Duration from, Duration to) { return report(from, to).at(0).account; }
   Proof proof() {
@@ -83,7 +83,7 @@ class AsRunTest : public testing::Test {
 
   fs::path root_ = fs::path(testing::TempDir()) / ("as-run-" + std::to_string(getpid()));
   std::uint64_t next_number_ = 0;
-  RecordReading reading_;
+  AsRunReading reading_;
   Authority authority_{"final", digest_of(bytes_of("1"))};
   Credentials key_ =
       authority_.admit("main", Role::kSource, digest_of(bytes_of("2")), {}, kStart + 24h);
@@ -144,7 +144,7 @@ TEST_F(AsRunTest, APowerCutInMidWriteCostsOnlyThatWriteAndIsNoEdit) {
   const fs::path file = root_ / "one/2027-06-14.1.v2.jsonl";
   const FileMark written = read_seal(file).value().written;
   FileMark intended = written;
-  const std::string line = record_line(entry("lima", kPlayedEntry, 10s, 15s));
+  const std::string line = as_run_line(entry("lima", kPlayedEntry, 10s, 15s));
   intended.add_line(line);
   write_seal(file, written, intended, key_);
   std::ofstream(file, std::ios::app) << line.substr(0, 20);
@@ -201,7 +201,7 @@ TEST_F(AsRunTest, EveryKindOfEditShows) {
 TEST_F(AsRunTest, ARecordOfTheFirstReleaseGivesTheFiguresThatItGaveThen) {
   const fs::path folder = LOCKSTEP_SOURCE_DIR "/src/app/ops/testdata/record-v1";
   AsRun as_run(UtcTime{}, kStart);
-  const RecordReading reading =
+  const AsRunReading reading =
       read_entries(folder, UtcTime{}, kStart, {},
                    [&](const NodeEntry& named, bool own) { as_run.add(named, own); });
   EXPECT_THAT(reading.remarks, testing::IsEmpty());
@@ -225,7 +225,7 @@ TEST_F(AsRunTest, OldRecordsOfTwoFeedsAreRefusedAndThoseOfOneAreMerged) {
       named.number = 0;
       named.entry.epoch = epoch;
       fs::create_directories(root_ / folder);
-      std::ofstream(root_ / folder / "2027-06-14.v1.jsonl") << record_line(named) << '\n';
+      std::ofstream(root_ / folder / "2027-06-14.v1.jsonl") << as_run_line(named) << '\n';
     }
     CLI::App app;
     add_ops_commands(app);
@@ -254,8 +254,8 @@ TEST_F(AsRunTest, ADeadSiteIsAbsentFromAPauseInTheInputButNotFromTheSilenceAtThe
 TEST_F(AsRunTest, HalfALineInARecordOfTheFirstReleaseCostsOnlyItself) {
   fs::create_directories(root_ / "one");
   std::ofstream(root_ / "one/2027-06-14.v1.jsonl")
-      << record_line(entry("lima", kPlayedEntry, 0s, 5s)) << "\n{\"site\":\"li\n"
-      << record_line(entry("lima", kPlayedEntry, 5s, 10s)) << '\n';
+      << as_run_line(entry("lima", kPlayedEntry, 0s, 5s)) << "\n{\"site\":\"li\n"
+      << as_run_line(entry("lima", kPlayedEntry, 5s, 10s)) << '\n';
   EXPECT_EQ(total(0s, 10s).frames_played, 500U);
 }
 
@@ -351,7 +351,7 @@ TEST_F(AsRunTest, ATwinWithNoEntriesWasDownUnlessTheSourcesHaveLostTheirsToo) {
                       entry("b", kPlayedEntry, 13s, 15s), entry("main", kOnAirEntry, 10s, 15s)};
   for (NodeEntry& named : entries) named.site = "lima";
   write("one", entries);
-  RecordFiles(root_ / "two",
+  AsRunFiles(root_ / "two",
               authority_.admit("oslo", Role::kEdge, digest_of(bytes_of("3")), {}, kStart + 24h))
       .append(std::vector{entry("oslo", kPlayedEntry, 0s, 15s)});
   const Account site = report(0s, 1h, {"one", "two"}).at(0).account;
@@ -395,7 +395,7 @@ TEST_F(AsRunTest, KeepsEntriesUntilTheDiskTakesThem) {
   fs::create_directories(root_);
   std::ofstream(root_ / "one") << "a file where the folder should be";
   {
-    RecordWriter writer(root_ / "one", key_);
+    AsRunWriter writer(root_ / "one", key_);
     writer.add(entry("lima", kPlayedEntry, 0s, 5s));
     while (!writer.trouble()) std::this_thread::sleep_for(20ms);
     fs::remove(root_ / "one");

@@ -3,13 +3,13 @@
 #pragma once
 
 #include "app/ops/as_run.h"
-#include "app/ops/record_file.h"
+#include "app/ops/as_run_file.h"
 
 namespace lockstep {
 
 struct Report {
   std::vector<SiteReport> sites;
-  RecordReading record;
+  AsRunReading record;
 };
 
 /// A row for each site.

@@ -1,3 +1,5 @@
+// The commands that only look: `status` asks a running node's status port, and `report` reads the
+// as-run record from disk. Neither needs the feed's port or a secret key.
 #pragma once
 
 namespace CLI {  // NOLINT(readability-identifier-naming)

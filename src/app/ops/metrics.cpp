@@ -153,9 +153,9 @@ void add_host(Exposition& out, const Snapshot& snapshot) {
 
 void add_own(Exposition& out, const Snapshot& snapshot) {
   const NodeStatus& own = snapshot.own;
-  for (auto index = std::uint8_t{0}; state_name(NodeState{index}) != "unknown"; ++index) {
-    out.add("state", "1 for the state that the node is in.", own.state == NodeState{index},
-            label("state", state_name(NodeState{index})));
+  for (const std::string_view state : kStateNames) {
+    out.add("state", "1 for the state that the node is in.", state == state_name(own.state),
+            label("state", state));
   }
   out.add("latency_seconds", "From capture to output.", own.latency);
   out.add("feed_bytes_per_second", "The feed's recent rate.", own.feed_bps / 8);

@@ -4,7 +4,7 @@
 #include <random>
 
 #include "app/ops/charts.h"
-#include "app/ops/record_writer.h"
+#include "app/ops/as_run_writer.h"
 #include "app/ops/status_site.h"
 #include "core/telemetry/telemetry.h"
 #include "os/http/server.h"
@@ -19,9 +19,9 @@ constexpr Duration kSnapshotEvery = 100ms;
 class FeedWatch {
  public:
   FeedWatch(Node& node, Lookups lookups, std::function<HostStatus()> read_host,
-            RecordWriter& record)
+            AsRunWriter& writer)
       : read_host_(std::move(read_host)),
-        record_(record),
+        writer_(writer),
         telemetry_(
             node.router(), [this, &node](LocalTime now) { return amend(node.status(now)); },
             std::random_device{}(), [this](NodeEntry entry) { keep(std::move(entry)); },
@@ -47,18 +47,18 @@ class FeedWatch {
   NodeStatus amend(NodeStatus status) {
     if (read_host_) host_ = read_host_();
     std::ranges::copy(host_.troubles, std::back_inserter(status.troubles));
-    if (auto trouble = record_.trouble()) status.troubles.push_back(std::move(*trouble));
+    if (auto trouble = writer_.trouble()) status.troubles.push_back(std::move(*trouble));
     if (host_.viewers) telemetry_.set_viewers(*host_.viewers);
     return status;
   }
 
   void keep(NodeEntry named) {
     if (named.entry.from <= UtcTime{}) named.entry.from = named.entry.to = utc_now();
-    record_.add(std::move(named));
+    writer_.add(std::move(named));
   }
 
   std::function<HostStatus()> read_host_;
-  RecordWriter& record_;
+  AsRunWriter& writer_;
   HostStatus host_;
   std::shared_ptr<Charts> charts_ = std::make_shared<Charts>();
   Telemetry telemetry_;
@@ -70,7 +70,7 @@ class Operations::State {
  public:
   State(const StatusSettings& settings, const std::filesystem::path& state_dir, Host& host)
       : host_(host),
-        record_(record_folder(state_dir), host.links().credentials()),
+        writer_(as_run_folder(state_dir), host.links().credentials()),
         site_(settings) {}
 
  private:
@@ -107,7 +107,7 @@ class Operations::State {
   }
 
   Host& host_;
-  RecordWriter record_;
+  AsRunWriter writer_;
   std::map<const Node*, std::unique_ptr<FeedWatch>> feeds_;
   LocalTime publish_at_ = kLongAgo;
 
@@ -139,7 +139,7 @@ void Operations::feed_opened(LocalTime /*now*/, Node& node, DestinationReaders d
   Lookups lookups = lookups_in(state_->host_, node.feed());
   lookups.take_deliveries = std::move(destinations.take_deliveries);
   state_->feeds_[&node] = std::make_unique<FeedWatch>(
-      node, std::move(lookups), std::move(destinations.status), state_->record_);
+      node, std::move(lookups), std::move(destinations.status), state_->writer_);
 }
 
 void Operations::feed_closing(LocalTime now, Node& node) {

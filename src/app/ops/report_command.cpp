@@ -18,7 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 struct ReportOptions {
-  std::vector<std::string> records;
+  std::vector<std::string> paths;
   std::string from;
   std::string to;
   std::vector<std::string> sites;
@@ -36,8 +36,9 @@ UtcTime time_option(std::string_view option, const std::string& text, UtcTime un
       fmt::format("{} \"{}\" is not a UTC time; write it like 2027-06-14T19:00:00Z", option, text));
 }
 
-struct Record {
-  fs::path folder;
+/// Where one node keeps its as-run record.
+struct Folder {
+  fs::path path;
   /// For the entries of a release that did not name their feed.
   std::optional<std::string> feed;
   std::optional<PublicKey> authority;
@@ -45,21 +46,21 @@ struct Record {
   bool names_feed = false;
 };
 
-Record find_record(const fs::path& path) {
-  Record record{path};
+Folder find_folder(const fs::path& path) {
+  Folder folder{path};
   if (!fs::is_directory(path)) {
     const Config config = read_config(path);
-    record = {record_folder(config.state_dir), config.credentials.certificate.feed,
+    folder = {as_run_folder(config.state_dir), config.credentials.certificate.feed,
               config.credentials.authority};
-  } else if (fs::exists(record_folder(path))) {
-    record.folder = record_folder(path);
+  } else if (fs::exists(as_run_folder(path))) {
+    folder.path = as_run_folder(path);
   }
-  if (!fs::exists(record.folder)) {
-    throw std::runtime_error("no record yet in " + record.folder.string());
+  if (!fs::exists(folder.path)) {
+    throw std::runtime_error("no record yet in " + folder.path.string());
   }
-  if (!record.feed) record.feed = feed_of_folder(record.folder);
-  record.names_feed = record.feed.has_value();
-  return record;
+  if (!folder.feed) folder.feed = feed_of_folder(folder.path);
+  folder.names_feed = folder.feed.has_value();
+  return folder;
 }
 
 /// What an unsealed record played, by which its feed can be told from another.
@@ -74,45 +75,45 @@ bool intersect(const auto& one, const auto& other) {
 
 /// The first release wrote no feed's name. But epochs are random, so records that played at the
 /// same time and never in the same epoch are of two feeds.
-void refuse_mixed_feeds(const std::vector<Record>& records, UtcTime from, UtcTime to) {
-  if (records.size() < 2 || std::ranges::all_of(records, &Record::names_feed)) return;
-  std::vector<Trace> traces(records.size());
-  for (size_t index = 0; index < records.size(); ++index) {
-    const Record& record = records[index];
+void refuse_mixed_feeds(const std::vector<Folder>& folders, UtcTime from, UtcTime to) {
+  if (folders.size() < 2 || std::ranges::all_of(folders, &Folder::names_feed)) return;
+  std::vector<Trace> traces(folders.size());
+  for (size_t index = 0; index < folders.size(); ++index) {
+    const Folder& folder = folders[index];
     Trace& trace = traces[index];
-    read_entries(record.folder, from, to, {}, [&](const NodeEntry& named, bool /*first_hand*/) {
+    read_entries(folder.path, from, to, {}, [&](const NodeEntry& named, bool /*first_hand*/) {
       if (!named.feed.empty() || named.entry.kind != kPlayedEntry) return;
       trace.epochs.insert(named.entry.epoch);
       trace.periods.insert(named.entry.from.time_since_epoch() / kEntryPeriod);
     });
     for (size_t other = 0; other < index; ++other) {
-      if (records[other].feed == record.feed && intersect(trace.periods, traces[other].periods) &&
+      if (folders[other].feed == folder.feed && intersect(trace.periods, traces[other].periods) &&
           !intersect(trace.epochs, traces[other].epochs)) {
         throw std::runtime_error(
             fmt::format("{} and {} are old records of different feeds; report each alone, or name "
                         "the nodes' files",
-                        records[other].folder.string(), record.folder.string()));
+                        folders[other].path.string(), folder.path.string()));
       }
     }
   }
 }
 
 /// A bare folder is taken to belong with the nodes whose files are named beside it, if they agree.
-std::vector<Record> find_records(const ReportOptions& options) {
-  std::vector<Record> records;
+std::vector<Folder> find_folders(const ReportOptions& options) {
+  std::vector<Folder> folders;
   std::set<std::string> feeds;
   std::set<PublicKey> authorities;
-  for (const std::string& path : options.records) {
-    const Record& record = records.emplace_back(find_record(path));
-    if (record.feed) feeds.insert(*record.feed);
-    if (record.authority) authorities.insert(*record.authority);
+  for (const std::string& path : options.paths) {
+    const Folder& folder = folders.emplace_back(find_folder(path));
+    if (folder.feed) feeds.insert(*folder.feed);
+    if (folder.authority) authorities.insert(*folder.authority);
   }
-  for (Record& record : records) {
-    if (!record.feed && feeds.size() == 1) record.feed = *feeds.begin();
-    if (!record.authority && authorities.size() == 1) record.authority = *authorities.begin();
-    if (!options.key.empty()) record.authority = load_credentials(options.key).authority;
+  for (Folder& folder : folders) {
+    if (!folder.feed && feeds.size() == 1) folder.feed = *feeds.begin();
+    if (!folder.authority && authorities.size() == 1) folder.authority = *authorities.begin();
+    if (!options.key.empty()) folder.authority = load_credentials(options.key).authority;
   }
-  return records;
+  return folders;
 }
 
 bool is_named(const SiteReport& site, const std::string& name) {
@@ -140,13 +141,13 @@ void show_report(const ReportOptions& options) {
   if (from >= to) throw std::runtime_error("--from must be before --to");
   AsRun as_run(from, to);
   Report report;
-  const std::vector<Record> records = find_records(options);
-  refuse_mixed_feeds(records, from, to);
-  for (const Record& record : records) {
-    RecordReading reading = read_entries(record.folder, from, to, record.authority,
+  const std::vector<Folder> folders = find_folders(options);
+  refuse_mixed_feeds(folders, from, to);
+  for (const Folder& folder : folders) {
+    AsRunReading reading = read_entries(folder.path, from, to, folder.authority,
                                          [&](NodeEntry entry, bool first_hand) {
                                            if (entry.feed.empty())
-                                             entry.feed = record.feed.value_or("");
+                                             entry.feed = folder.feed.value_or("");
                                            as_run.add(entry, first_hand);
                                          });
     report.record.proof = std::max(report.record.proof, reading.proof);
@@ -173,7 +174,7 @@ void show_report(const ReportOptions& options) {
 void add_report_command(CLI::App& app) {
   const auto span = std::make_shared<ReportOptions>();
   CLI::App* report = app.add_subcommand("report", "Print what each site played and missed, as CSV");
-  report->add_option("RECORD", span->records, "Nodes' files or state folders; several are merged")
+  report->add_option("RECORD", span->paths, "Nodes' files or state folders; several are merged")
       ->required();
   report->add_option("--from", span->from, "The first capture time, as 2027-06-14T19:00:00Z");
   report->add_option("--to", span->to, "The capture time at which to stop");

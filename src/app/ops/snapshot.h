@@ -1,3 +1,5 @@
+// The status port's thread never touches the node. It is handed these ten times a second, so a slow
+// scrape cannot hold up playout, and a loop that has stopped shows as a snapshot that is old.
 #pragma once
 
 #include <memory>

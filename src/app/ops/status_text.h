@@ -1,3 +1,5 @@
+// `lockstep status` is drawn from the status port's JSON and nothing else, so the terminal and the
+// wall cannot disagree.
 #pragma once
 
 #include <string>

@@ -36,27 +36,8 @@ std::string moves_text(const Incident& incident) {
 }  // namespace
 
 std::string_view state_name(NodeState state) {
-  switch (state) {
-    case NodeState::kStarting:
-      return "starting";
-    case NodeState::kLive:
-      return "live";
-    case NodeState::kStandby:
-      return "standby";
-    case NodeState::kNoInput:
-      return "no_input";
-    case NodeState::kOffAir:
-      return "off_air";
-    case NodeState::kStalled:
-      return "stalled";
-    case NodeState::kDraining:
-      return "draining";
-    case NodeState::kIdle:
-      return "idle";
-    case NodeState::kNoRight:
-      return "no_right";
-  }
-  return "unknown";
+  const auto index = static_cast<size_t>(state);
+  return index < kStateNames.size() ? kStateNames[index] : "unknown";
 }
 
 std::string_view state_name(const NodeView& node) {

@@ -1,5 +1,8 @@
+// The names of states and the timeline's sentences, in one place so that the wall, the terminal and
+// the metrics use the same words. Scripts and alerts match on the names, so those do not change.
 #pragma once
 
+#include <array>
 #include <map>
 #include <string>
 #include <vector>
@@ -8,7 +11,11 @@
 
 namespace lockstep {
 
-/// "live", "no_input" and so on, as in JSON and metrics.
+/// In the order of NodeState.
+inline constexpr std::array<std::string_view, 9> kStateNames{
+    "starting", "live", "standby", "no_input", "off_air", "stalled", "draining", "idle", "no_right"};
+static_assert(kStateNames.size() == static_cast<size_t>(NodeState::kNoRight) + 1);
+
 std::string_view state_name(NodeState state);
 /// The same, or "no_output", or the standing of a node that does not answer.
 std::string_view state_name(const NodeView& node);

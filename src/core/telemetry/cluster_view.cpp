@@ -78,20 +78,20 @@ std::vector<NodeEntry> ClusterView::accept(LocalTime now, UtcTime date, NodeRepo
   const auto found = nodes_.find(id);
   if (found == nodes_.end() && (report.entries_only || nodes_.size() >= kMaxViewedNodes)) return {};
   Known& known = nodes_[id];
-  if (!known.summary) known.run = {.boot = report.boot, .first_heard_at = now};
-  Run& run = run_of(now, date, known, report.boot);
-  const bool is_newest = &run == &known.run && !is_stale(now, date, known, report) &&
-                         (!known.summary || report.sequence > run.sequence);
-  run.sequence = std::max(run.sequence, report.sequence);
+  if (!known.summary) known.boot = {.id = report.boot, .first_heard_at = now};
+  Boot& sender = boot_of(now, date, known, report.boot);
+  const bool is_newest = &sender == &known.boot && !is_stale(now, date, known, report) &&
+                         (!known.summary || report.sequence > sender.sequence);
+  sender.sequence = std::max(sender.sequence, report.sequence);
   if (is_newest && !report.entries_only) take_summary(now, date, known, std::move(report.summary));
   const NodeSummary& summary = *known.summary;
 
   std::vector<NodeEntry> fresh;
   std::uint64_t number = report.first_entry;
   for (Entry& entry : report.entries) {
-    if (number++ < run.next_entry) continue;
+    if (number++ < sender.next_entry) continue;
     if (!known.entries.allow(now)) return fresh;
-    run.next_entry = number;
+    sender.next_entry = number;
     if (entry.from <= UtcTime{}) {
       entry.from = entry.to = date;
       entry.dating = dating_;
@@ -101,11 +101,11 @@ std::vector<NodeEntry> ClusterView::accept(LocalTime now, UtcTime date, NodeRepo
         !known.far_days.admit(now, date, entry.to)) {
       continue;
     }
-    take_entry(date, known, run.boot, entry);
+    take_entry(date, known, sender.id, entry);
     fresh.push_back({.node = summary.name,
                      .site = summary.site(),
                      .role = summary.role,
-                     .boot = run.boot,
+                     .boot = sender.id,
                      .number = number - 1,
                      .entry = std::move(entry)});
   }
@@ -128,24 +128,24 @@ bool ClusterView::is_stale(LocalTime now, UtcTime date, const Known& known,
   return report.made_at->time_since_epoch() < feed_now - std::max(kLongestWay, now - doubted_at);
 }
 
-ClusterView::Run& ClusterView::run_of(LocalTime now, UtcTime date, Known& known,
+ClusterView::Boot& ClusterView::boot_of(LocalTime now, UtcTime date, Known& known,
                                       std::uint32_t boot) {
-  if (boot == known.run.boot) return known.run;
-  if (known.earlier_run && boot == known.earlier_run->boot) {
-    if (now > known.run.first_heard_at + kLatestReport)
+  if (boot == known.boot.id) return known.boot;
+  if (known.earlier_boot && boot == known.earlier_boot->id) {
+    if (now > known.boot.first_heard_at + kLatestReport)
       known.key_shared_until = now + kKeySharedFor;
     // The newer process has ended, and the older one never did.
-    if (now < known.heard_at + kOverdueAfter) return *known.earlier_run;
-    std::swap(known.run, *known.earlier_run);
-    return known.run;
+    if (now < known.heard_at + kOverdueAfter) return *known.earlier_boot;
+    std::swap(known.boot, *known.earlier_boot);
+    return known.boot;
   }
-  known.earlier_run = std::exchange(known.run, {.boot = boot, .first_heard_at = now});
+  known.earlier_boot = std::exchange(known.boot, {.id = boot, .first_heard_at = now});
   known.complete_until = {};
   known.history.end(kStallEpisode, date);
   const bool had_left = known.standing == Standing::kLeft || known.was_excluded;
   known.was_excluded = false;
   mark(known, date, had_left ? "rejoined" : "restarted", Severity::kInfo);
-  return known.run;
+  return known.boot;
 }
 
 void ClusterView::take_summary(LocalTime now, UtcTime date, Known& known, NodeSummary summary) {
@@ -271,8 +271,8 @@ std::optional<Receipt> ClusterView::receipt(NodeId node, std::uint32_t boot) con
   const auto found = nodes_.find(node);
   if (found == nodes_.end()) return std::nullopt;
   const Known& known = found->second;
-  const Run& run = known.run.boot == boot ? known.run : known.earlier_run.value_or(known.run);
-  return Receipt{.node = node, .boot = run.boot, .next_entry = run.next_entry};
+  const Boot& sender = known.boot.id == boot ? known.boot : known.earlier_boot.value_or(known.boot);
+  return Receipt{.node = node, .boot = sender.id, .next_entry = sender.next_entry};
 }
 
 void ClusterView::suspect(LocalTime now, const QuietChildren& quiet) {
@@ -377,7 +377,7 @@ std::vector<Receipt> ClusterView::chase(LocalTime now, UtcTime date, NodeId self
       known.ask_at = now + (before == Standing::kAnswering ? kAskEvery : kAskSilentEvery);
       if (known.suspicion && !known.suspicion->first_asked_at)
         known.suspicion->first_asked_at = now;
-      requests.push_back({id, known.run.boot, known.run.next_entry,
+      requests.push_back({id, known.boot.id, known.boot.next_entry,
                           known.owes_entries ? Request::kEntries : Request::kReport});
     }
     if (known.standing != before) review_site(now, date, known.summary->site());

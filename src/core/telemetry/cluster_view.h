@@ -33,7 +33,7 @@ class ClusterView {
   void set_dating(Dating dating);
   /// Returns the report's entries that are new. `date` labels those that have none.
   std::vector<NodeEntry> accept(LocalTime now, UtcTime date, NodeReport report);
-  /// For the entries that have arrived from a run that accept() has seen.
+  /// For the entries that have arrived from a boot that accept() has seen.
   [[nodiscard]] std::optional<Receipt> receipt(NodeId node, std::uint32_t boot) const;
   void suspect(LocalTime now, const QuietChildren& quiet);
   /// A leader has no parent to miss it, so losing the lead is the first sign of its death.
@@ -47,9 +47,9 @@ class ClusterView {
   [[nodiscard]] ClusterSnapshot snapshot(LocalTime now) const;
 
  private:
-  /// One run of a node's process.
-  struct Run {
-    std::uint32_t boot = 0;
+  /// One start of a node's process.
+  struct Boot {
+    std::uint32_t id = 0;
     std::uint32_t sequence = 0;
     std::uint64_t next_entry = 0;
     LocalTime first_heard_at{};
@@ -75,10 +75,10 @@ class ClusterView {
   struct Known {
     std::shared_ptr<const NodeSummary> summary;
     Standing standing = Standing::kAnswering;
-    /// At some time during `run`.
+    /// At some time during `boot`.
     bool was_excluded = false;
-    Run run;
-    std::optional<Run> earlier_run;
+    Boot boot;
+    std::optional<Boot> earlier_boot;
     LocalTime key_shared_until = kLongAgo;
     LocalTime heard_at{};
     LocalTime ask_at{};
@@ -106,7 +106,7 @@ class ClusterView {
 
   [[nodiscard]] bool is_stale(LocalTime now, UtcTime date, const Known& known,
                               const NodeReport& report) const;
-  Run& run_of(LocalTime now, UtcTime date, Known& known, std::uint32_t boot);
+  Boot& boot_of(LocalTime now, UtcTime date, Known& known, std::uint32_t boot);
   void take_summary(LocalTime now, UtcTime date, Known& known, NodeSummary summary);
   void take_entry(UtcTime date, Known& known, std::uint32_t boot, Entry entry);
   void set_standing(UtcTime date, Known& known, Standing standing);

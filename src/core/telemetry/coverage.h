@@ -14,7 +14,7 @@ namespace lockstep {
 /// The part of `entry` whose frames were captured in [from, to), taking them as evenly spaced.
 Entry cut(Entry entry, UtcTime from, UtcTime to);
 
-/// What one run of one process played and missed, or several together.
+/// What one boot of one host played and missed, or several together.
 struct Coverage {
   std::vector<Entry> played;
   std::vector<Entry> gaps;

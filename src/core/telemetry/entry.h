@@ -117,7 +117,7 @@ struct NodeEntry {
   /// Of an edge.
   std::string site;
   Role role = Role::kEdge;
-  /// Tells one run of the node's process from another.
+  /// Tells one start of the node's process from another.
   std::uint32_t boot = 0;
   std::uint64_t number = 0;
   Entry entry;

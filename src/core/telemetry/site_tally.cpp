@@ -1,12 +1,14 @@
 #include "core/telemetry/site_tally.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace lockstep {
 namespace {
 
 /// This runs on the source's loop, so no host may make it slow. It is 40 minutes of being cut off.
 constexpr size_t kMaxWaitingPerHost = 512;
+constexpr size_t kMaxWaitingBoots = 8;
 /// No host's entries are this late. The date has gone back, as when the sources have started
 /// afresh.
 constexpr Duration kDateWentBack = 10min;
@@ -19,14 +21,12 @@ size_t size_of(const Coverage& frames) { return frames.played.size() + frames.ga
 }  // namespace
 
 void SiteTally::add(NodeId host, std::uint32_t boot, const Entry& entry) {
-  Host& waiting = waiting_[host];
-  if (std::exchange(waiting.boot, boot) != boot) {
-    Coverage last = std::exchange(waiting.frames, {});
-    std::ranges::move(last.played, std::back_inserter(waiting.earlier.played));
-    std::ranges::move(last.gaps, std::back_inserter(waiting.earlier.gaps));
+  auto& boots = waiting_[host];
+  size_t waiting = 0;
+  for (const auto& [other, frames] : boots) waiting += size_of(frames);
+  if (waiting < kMaxWaitingPerHost && (boots.contains(boot) || boots.size() < kMaxWaitingBoots)) {
+    boots[boot].add(entry);
   }
-  if (size_of(waiting.frames) + size_of(waiting.earlier) < kMaxWaitingPerHost)
-    waiting.frames.add(entry);
 }
 
 std::vector<Entry> SiteTally::settle(UtcTime until, bool is_all) {
@@ -37,9 +37,8 @@ std::vector<Entry> SiteTally::settle(UtcTime until, bool is_all) {
   if (!is_all) until -= kDoubt;
   if (until <= settled_until_) return {};
   std::vector<Coverage> parts;
-  for (const auto& [host, waiting] : waiting_) {
-    parts.push_back(waiting.earlier);
-    parts.push_back(waiting.frames);
+  for (const auto& [host, boots] : waiting_) {
+    std::ranges::copy(std::views::values(boots), std::back_inserter(parts));
   }
   const Successions successions = successions_in(parts);
   const Coverage site = overlay(std::move(parts));
@@ -60,15 +59,14 @@ std::vector<Entry> SiteTally::settle(UtcTime until, bool is_all) {
   const auto is_past = [until](const Entry& entry) { return entry.to < until - 3 * kDoubt; };
   std::erase_if(counted_, is_past);
   std::ranges::sort(counted_, {}, &Entry::from);
-  for (auto& [host, waiting] : waiting_) {
-    for (Coverage* frames : {&waiting.earlier, &waiting.frames}) {
-      std::erase_if(frames->played, is_past);
-      std::erase_if(frames->gaps, is_past);
+  for (auto& [host, boots] : waiting_) {
+    for (auto& [boot, frames] : boots) {
+      std::erase_if(frames.played, is_past);
+      std::erase_if(frames.gaps, is_past);
     }
+    std::erase_if(boots, [](const auto& boot) { return size_of(boot.second) == 0; });
   }
-  std::erase_if(waiting_, [](const auto& host) {
-    return size_of(host.second.frames) + size_of(host.second.earlier) == 0;
-  });
+  std::erase_if(waiting_, [](const auto& host) { return host.second.empty(); });
   return gaps;
 }
 

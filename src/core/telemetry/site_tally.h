@@ -10,7 +10,7 @@ namespace lockstep {
 
 class SiteTally {
  public:
-  /// An entry of played or missed frames, from one run of one host.
+  /// An entry of played or missed frames, from one boot of one host.
   void add(NodeId host, std::uint32_t boot, const Entry& entry);
   /// Counts the frames captured before `until`, and returns the site's gaps among them. Unless
   /// `is_all`, some host has more to come, and the last moment is left for later.
@@ -20,14 +20,8 @@ class SiteTally {
   [[nodiscard]] std::uint64_t missed() const { return missed_; }
 
  private:
-  struct Host {
-    std::uint32_t boot = 0;
-    Coverage frames;
-    /// Of its earlier runs, which overlap the newest if two hosts share a key.
-    Coverage earlier;
-  };
-
-  std::map<NodeId, Host> waiting_;
+  /// For each host, by boot. Two boots overlap if two hosts share a key.
+  std::map<NodeId, std::map<std::uint32_t, Coverage>> waiting_;
   UtcTime settled_until_{};
   /// The newest frames that have been counted, in order of time.
   std::vector<Entry> counted_;

@@ -66,7 +66,7 @@ Telemetry::Telemetry(Router& router, StatusReader read_status, std::uint64_t see
       boot_(static_cast<std::uint32_t>(random_.next())) {}
 
 void Telemetry::tick(LocalTime now) {
-  record(now);
+  read_node(now);
   update_own_view(now);
   tell_of_quiet_children(now);
   if (const Certificate* leader = router_.leader()) {
@@ -81,16 +81,16 @@ void Telemetry::tick(LocalTime now) {
   }
 }
 
-void Telemetry::record(LocalTime now) {
+void Telemetry::read_node(LocalTime now) {
   const NodeStatus before = std::exchange(status_, read_status_(now));
   status_at_ = now;
-  const bool delivered_nothing = recorder_.delivers_nothing();
-  recorder_.tick(
+  const bool delivered_nothing = own_entries_.delivers_nothing();
+  own_entries_.tick(
       now, status_,
       lookups_.take_deliveries ? lookups_.take_deliveries() : std::vector<OutputDeliveries>{});
   if (status_.date) view_.set_dating(dating_of(status_));
   if (status_.state != before.state || name_of(status_.parent) != name_of(before.parent) ||
-      recorder_.delivers_nothing() != delivered_nothing) {
+      own_entries_.delivers_nothing() != delivered_nothing) {
     urgent_reports_ = kUrgentCopies;
   } else if (status_.troubles.size() != before.troubles.size()) {
     urgent_reports_ = std::max(urgent_reports_, 1);
@@ -99,8 +99,8 @@ void Telemetry::record(LocalTime now) {
 
 void Telemetry::stop(LocalTime now, Farewell farewell) {
   farewell_ = farewell;
-  record(now);
-  recorder_.close();
+  read_node(now);
+  own_entries_.close();
   update_own_view(now);
   // There is no time to wait for receipts, so each report goes several times.
   for (int report = 0; report < kMaxLastReports && (report == 0 || !unsent_.empty()); ++report) {
@@ -118,16 +118,16 @@ NodeReport Telemetry::blank_report() {
   }
   report.summary.viewers = viewers_;
   report.summary.farewell = farewell_;
-  report.summary.delivers_nothing = recorder_.delivers_nothing();
+  report.summary.delivers_nothing = own_entries_.delivers_nothing();
   return report;
 }
 
 void Telemetry::update_own_view(LocalTime now) {
   NodeReport report = blank_report();
   report.first_entry = first_unsent_ + unsent_.size();
-  report.entries = recorder_.take();
+  report.entries = own_entries_.take();
   std::ranges::move(view_.take_exclusions(), std::back_inserter(report.entries));
-  report.complete_until = recorder_.complete_until();
+  report.complete_until = own_entries_.complete_until();
   for (const Entry& entry : report.entries) {
     // Every node ends these at the same instant, so they wait for its next report.
     const bool is_routine = entry.kind == kPlayedEntry || entry.describes_feed();
@@ -155,7 +155,7 @@ void Telemetry::tell_of_quiet_children(LocalTime now) {
 
 void Telemetry::fill(NodeReport& report) const {
   report.first_entry = first_unsent_;
-  report.complete_until = recorder_.complete_until();
+  report.complete_until = own_entries_.complete_until();
   size_t bytes = encode(TelemetryMessage::kReport, report).size();
   for (const Entry& entry : unsent_) {
     bytes += encode(entry).size();
@@ -252,7 +252,7 @@ void Telemetry::send_receipt(LocalTime now, const Receipt& receipt) {
 
 void Telemetry::take_receipt(const Receipt& receipt) {
   const bool is_request = receipt.request != Request::kNone;
-  if (receipt.request == Request::kEntries) recorder_.finish_played();
+  if (receipt.request == Request::kEntries) own_entries_.finish_played();
   if (is_request) urgent_reports_ = std::max(urgent_reports_, 1);
   // The leader's request may be ahead of what the standby holds, so it frees nothing.
   if (receipt.boot != boot_ || is_request || receipt.next_entry <= first_unsent_) return;

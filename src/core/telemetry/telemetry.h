@@ -7,7 +7,7 @@
 
 #include "core/host/host.h"
 #include "core/telemetry/cluster_view.h"
-#include "core/telemetry/recorder.h"
+#include "core/telemetry/own_entries.h"
 
 namespace lockstep {
 
@@ -41,8 +41,8 @@ class Telemetry : public NodeService {
 
   void handle_from_node(LocalTime now, const Sender& sender, ByteView message) override;
   void handle_from_source(LocalTime now, ByteView message) override;
-  void observe(const Event& event) override { recorder_.observe(event); }
-  void observe_frame(const Frame& frame) override { recorder_.observe_frame(frame); }
+  void observe(const Event& event) override { own_entries_.observe(event); }
+  void observe_frame(const Frame& frame) override { own_entries_.observe_frame(frame); }
   void tick(LocalTime now) override;
 
   void set_viewers(std::uint32_t viewers) { viewers_ = viewers; }
@@ -54,7 +54,7 @@ class Telemetry : public NodeService {
   [[nodiscard]] ClusterSnapshot snapshot(LocalTime now) const { return view_.snapshot(now); }
 
  private:
-  void record(LocalTime now);
+  void read_node(LocalTime now);
   void update_own_view(LocalTime now);
   void tell_of_quiet_children(LocalTime now);
   /// Returns the number of the first entry that it had no room for.
@@ -85,7 +85,7 @@ class Telemetry : public NodeService {
   LocalTime status_at_{};
   std::optional<std::uint32_t> viewers_;
   std::optional<Farewell> farewell_;
-  Recorder recorder_;
+  OwnEntries own_entries_;
   ClusterView view_;
 
   std::deque<Entry> unsent_;

@@ -8,8 +8,8 @@
 namespace lockstep {
 
 /// Without a newline.
-std::string record_line(const NodeEntry& named);
+std::string as_run_line(const NodeEntry& named);
 /// Reads either version. Nothing if the line is damaged.
-std::optional<NodeEntry> parse_record_line(std::string_view text);
+std::optional<NodeEntry> parse_as_run_line(std::string_view text);
 
 }  // namespace lockstep

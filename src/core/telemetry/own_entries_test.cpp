@@ -1,4 +1,4 @@
-#include "core/telemetry/recorder.h"
+#include "core/telemetry/own_entries.h"
 
 #include <gtest/gtest.h>
 
@@ -22,13 +22,13 @@ Bytes picture_at(Duration time) {
 }
 
 /// An edge at 50 frames a second, with a keyframe each second.
-class RecorderTest : public testing::Test {
+class OwnEntriesTest : public testing::Test {
  protected:
   void pass(Duration span) {
     for (const Duration end = elapsed_ + span; elapsed_ < end;) {
       if (elapsed_ % 100ms == 0s) {
         status_.date = kKickOff + kLatency + elapsed_ + date_step_;
-        recorder_.tick(LocalTime{elapsed_}, status_, outputs_);
+        own_entries_.tick(LocalTime{elapsed_}, status_, outputs_);
         for (OutputDeliveries& output : outputs_) output.frames.clear();
       }
       elapsed_ += kSpan;
@@ -42,7 +42,7 @@ class RecorderTest : public testing::Test {
                         .capture_utc = kKickOff + elapsed_ + date_step_,
                         .traits = {.keyframe = next_ % 50 == 0, .span = kSpan},
                         .bytes = picture_at(elapsed_ - held_back_)};
-      recorder_.observe_frame(frame);
+      own_entries_.observe_frame(frame);
       for (auto& [name, deliveries] : outputs_)
         deliveries.push_back({label_of(frame), name == "good"});
       pass(kSpan);
@@ -54,7 +54,7 @@ class RecorderTest : public testing::Test {
     next_ += frames;
   }
   void report_gap(FrameNumber frames, const std::string& cause) {
-    recorder_.observe({.severity = Severity::kWarning,
+    own_entries_.observe({.severity = Severity::kWarning,
                        .name = "gap",
                        .fields = {{"epoch", Epoch{7}},
                                   {"first", next_},
@@ -62,7 +62,7 @@ class RecorderTest : public testing::Test {
                                   {"cause", cause}}});
   }
   void stall(const std::string& cause, Severity severity = Severity::kError) {
-    recorder_.observe({.severity = severity, .name = "stall", .fields = {{"cause", cause}}});
+    own_entries_.observe({.severity = severity, .name = "stall", .fields = {{"cause", cause}}});
   }
 
   /// All gaps as one.
@@ -79,16 +79,16 @@ class RecorderTest : public testing::Test {
   }
 
   std::vector<Entry> entries(std::string_view kind, std::string_view output = "") {
-    recorder_.tick(LocalTime{elapsed_}, status_, outputs_);
-    recorder_.close();
-    std::ranges::move(recorder_.take(), std::back_inserter(taken_));
+    own_entries_.tick(LocalTime{elapsed_}, status_, outputs_);
+    own_entries_.close();
+    std::ranges::move(own_entries_.take(), std::back_inserter(taken_));
     std::vector<Entry> found = taken_;
     std::erase_if(found,
                   [&](const Entry& entry) { return entry.kind != kind || entry.output != output; });
     return found;
   }
 
-  Recorder recorder_;
+  OwnEntries own_entries_;
   NodeStatus status_{.state = NodeState::kLive, .latency = kLatency};
   Duration elapsed_{};
   Duration date_step_{};
@@ -99,7 +99,7 @@ class RecorderTest : public testing::Test {
   std::vector<Entry> taken_;
 };
 
-TEST_F(RecorderTest, CutsSteadyPlayAtEachTenSecondsOfUtc) {
+TEST_F(OwnEntriesTest, CutsSteadyPlayAtEachTenSecondsOfUtc) {
   status_.clock.estimated_error = 2ms;
   play(1250);
   const auto played = entries(kPlayedEntry);
@@ -111,7 +111,7 @@ TEST_F(RecorderTest, CutsSteadyPlayAtEachTenSecondsOfUtc) {
   EXPECT_EQ(played[2].frames, 250U);
 }
 
-TEST_F(RecorderTest, NoGapEndsBeforeItBeginsWhenTheDateGoesBack) {
+TEST_F(OwnEntriesTest, NoGapEndsBeforeItBeginsWhenTheDateGoesBack) {
   play(100);
   miss(2, "cut off");
   play(1);
@@ -127,7 +127,7 @@ TEST_F(RecorderTest, NoGapEndsBeforeItBeginsWhenTheDateGoesBack) {
   EXPECT_EQ(frames, 5U);
 }
 
-TEST_F(RecorderTest, SpoilsThePictureFromAGapToTheNextKeyframeOnce) {
+TEST_F(OwnEntriesTest, SpoilsThePictureFromAGapToTheNextKeyframeOnce) {
   play(110);
   miss(2, "late");
   play(8);
@@ -142,7 +142,7 @@ TEST_F(RecorderTest, SpoilsThePictureFromAGapToTheNextKeyframeOnce) {
   EXPECT_EQ(spoiled, 40 * kSpan);
 }
 
-TEST_F(RecorderTest, PlacesALongGapAndOneAfterAPauseInTheInput) {
+TEST_F(OwnEntriesTest, PlacesALongGapAndOneAfterAPauseInTheInput) {
   play(100);
   miss(3000, "stalled");
   play(50);
@@ -155,10 +155,10 @@ TEST_F(RecorderTest, PlacesALongGapAndOneAfterAPauseInTheInput) {
   EXPECT_NEAR(to_seconds(gaps[1].from - kKickOff), 663, 0.11);
 }
 
-TEST_F(RecorderTest, PlacesAFreezeThatIsReportedAfterTheFrameThatEndsIt) {
+TEST_F(OwnEntriesTest, PlacesAFreezeThatIsReportedAfterTheFrameThatEndsIt) {
   play(100);
   elapsed_ += 420 * kSpan;
-  recorder_.observe_frame({.epoch = 7,
+  own_entries_.observe_frame({.epoch = 7,
                            .number = 520,
                            .capture = FeedTime{elapsed_},
                            .capture_utc = kKickOff + elapsed_,
@@ -174,7 +174,7 @@ TEST_F(RecorderTest, PlacesAFreezeThatIsReportedAfterTheFrameThatEndsIt) {
   EXPECT_EQ(entries(kPlayedEntry).at(1).spoiled, 30 * kSpan);
 }
 
-TEST_F(RecorderTest, CountsAndDatesAFrozenSourceByTimeWhenItsNumbersFallShort) {
+TEST_F(OwnEntriesTest, CountsAndDatesAFrozenSourceByTimeWhenItsNumbersFallShort) {
   play(400);
   stall("no word from the source");
   pass(14s);
@@ -189,7 +189,7 @@ TEST_F(RecorderTest, CountsAndDatesAFrozenSourceByTimeWhenItsNumbersFallShort) {
   EXPECT_EQ(gap.to, kKickOff + 23s);
 }
 
-TEST_F(RecorderTest, NumbersThatComeAfterACutOffAreNotCountedAgain) {
+TEST_F(OwnEntriesTest, NumbersThatComeAfterACutOffAreNotCountedAgain) {
   play(400);
   stall("cut off from the feed");
   miss(3001, "cut off from the feed");
@@ -197,7 +197,7 @@ TEST_F(RecorderTest, NumbersThatComeAfterACutOffAreNotCountedAgain) {
   EXPECT_EQ(whole_gap().frames, 3001U);
 }
 
-TEST_F(RecorderTest, NoInputSpoilsItsTimeAndOffAirDoesNot) {
+TEST_F(OwnEntriesTest, NoInputSpoilsItsTimeAndOffAirDoesNot) {
   play(100);
   stall("no input at the source");
   pass(5s);
@@ -213,7 +213,7 @@ TEST_F(RecorderTest, NoInputSpoilsItsTimeAndOffAirDoesNot) {
   EXPECT_EQ(stalled.to - stalled.from, 5s);
 }
 
-TEST_F(RecorderTest, FramesThatTheEncoderHeldBackDuringAStallAreNotMissed) {
+TEST_F(OwnEntriesTest, FramesThatTheEncoderHeldBackDuringAStallAreNotMissed) {
   play(100);
   stall("cut off from the feed");
   pass(4s);
@@ -224,7 +224,7 @@ TEST_F(RecorderTest, FramesThatTheEncoderHeldBackDuringAStallAreNotMissed) {
   EXPECT_EQ(whole_gap().frames, 20U);
 }
 
-TEST_F(RecorderTest, NumbersThatANewSourcePassesOverCountOnlyAsFarAsFramesWereMade) {
+TEST_F(OwnEntriesTest, NumbersThatANewSourcePassesOverCountOnlyAsFarAsFramesWereMade) {
   play(100);
   pass(10 * kSpan);
   report_gap(30, "the source restarted or changed");
@@ -241,7 +241,7 @@ TEST_F(RecorderTest, NumbersThatANewSourcePassesOverCountOnlyAsFarAsFramesWereMa
   EXPECT_EQ(whole_gap(kStalledEntry).to, kKickOff + 210 * kSpan + 4200ms);
 }
 
-TEST_F(RecorderTest, NumbersThatComeEarlyInAStallAreNotCountedAgainByTime) {
+TEST_F(OwnEntriesTest, NumbersThatComeEarlyInAStallAreNotCountedAgainByTime) {
   play(100);
   stall("this host woke too late");
   pass(500ms);
@@ -256,7 +256,7 @@ TEST_F(RecorderTest, NumbersThatComeEarlyInAStallAreNotCountedAgainByTime) {
   EXPECT_EQ(missed, 250U);
 }
 
-TEST_F(RecorderTest, ASourceThatComesBackWithoutInputLostOnlyWhatWasMadeWhileItWasAway) {
+TEST_F(OwnEntriesTest, ASourceThatComesBackWithoutInputLostOnlyWhatWasMadeWhileItWasAway) {
   play(100);
   stall("no word from the source");
   pass(10s - kLatency);
@@ -268,14 +268,14 @@ TEST_F(RecorderTest, ASourceThatComesBackWithoutInputLostOnlyWhatWasMadeWhileItW
   EXPECT_EQ(gap.subject, "no word from the source");
 }
 
-TEST_F(RecorderTest, AFrameIsPlayedOnlyIfAnOutputTookIt) {
+TEST_F(OwnEntriesTest, AFrameIsPlayedOnlyIfAnOutputTookIt) {
   outputs_ = {{"bad"}};
   play(100);
-  EXPECT_TRUE(recorder_.delivers_nothing());
+  EXPECT_TRUE(own_entries_.delivers_nothing());
   outputs_.push_back({"good"});
   play(50);
   pass(200ms);
-  EXPECT_FALSE(recorder_.delivers_nothing());
+  EXPECT_FALSE(own_entries_.delivers_nothing());
   EXPECT_EQ(whole_gap().frames, 100U);
   EXPECT_EQ(entries(kPlayedEntry).front().first, 100U);
   EXPECT_EQ(entries(kPlayedEntry).back().last, 149U);
@@ -283,7 +283,7 @@ TEST_F(RecorderTest, AFrameIsPlayedOnlyIfAnOutputTookIt) {
   EXPECT_TRUE(entries(kPlayedEntry, "bad").empty());
 }
 
-TEST_F(RecorderTest, CountsEveryFrameOfAFloodOfGapsInFewEntries) {
+TEST_F(OwnEntriesTest, CountsEveryFrameOfAFloodOfGapsInFewEntries) {
   for (int pair = 0; pair < 500; ++pair) {
     play(1);
     miss(1, "late");
@@ -294,16 +294,16 @@ TEST_F(RecorderTest, CountsEveryFrameOfAFloodOfGapsInFewEntries) {
   EXPECT_LT(taken_.size(), 70U);
 }
 
-TEST_F(RecorderTest, KeepsAFewOfAFloodOfWarningsAndNoChatter) {
+TEST_F(OwnEntriesTest, KeepsAFewOfAFloodOfWarningsAndNoChatter) {
   pass(1s);
-  recorder_.observe({.name = "chatter"});
+  own_entries_.observe({.name = "chatter"});
   for (int count = 0; count < 1000; ++count)
-    recorder_.observe({Severity::kWarning, "trouble", "bad"});
+    own_entries_.observe({Severity::kWarning, "trouble", "bad"});
   EXPECT_EQ(entries("trouble").size(), 12U);
   EXPECT_TRUE(entries("chatter").empty());
 }
 
-TEST_F(RecorderTest, ASourceIsOnAirOnlyWhileFramesCome) {
+TEST_F(OwnEntriesTest, ASourceIsOnAirOnlyWhileFramesCome) {
   status_.input = InputStatus{};
   for (int tick = 0; tick < 50; ++tick) {
     status_.input->frames += tick < 30 ? 5 : 0;

@@ -25,7 +25,7 @@ struct FileMark {
   static auto fields(auto& self) { return std::tie(self.length, self.digest); }
 };
 
-struct RecordSeal {
+struct AsRunSeal {
   /// The file holds this much for certain.
   FileMark written;
   /// It holds no more than this.
@@ -44,7 +44,7 @@ void write_seal(const std::filesystem::path& file, const FileMark& written,
                 const FileMark& intended, const Credentials& signer, bool is_continued = false);
 
 /// Nothing if it is missing, was altered, or was made for a file of another name.
-std::optional<RecordSeal> read_seal(const std::filesystem::path& file);
+std::optional<AsRunSeal> read_seal(const std::filesystem::path& file);
 
 /// Writes `bytes` at `offset`, as the file's end. Returns and throws like write_seal().
 void write_durably(const std::filesystem::path& path, std::uint64_t offset, std::string_view bytes);

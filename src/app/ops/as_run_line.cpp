@@ -1,4 +1,4 @@
-#include "app/ops/record_line.h"
+#include "app/ops/as_run_line.h"
 
 #include "app/ops/json.h"
 
@@ -42,7 +42,7 @@ NodeEntry entry_of(const Json& line) {
 
 }  // namespace
 
-std::string record_line(const NodeEntry& named) {
+std::string as_run_line(const NodeEntry& named) {
   const Entry& entry = named.entry;
   const std::string& site = named.site.empty() ? named.node : named.site;
   const auto from_us = entry.from.time_since_epoch() / 1us;
@@ -70,7 +70,7 @@ std::string record_line(const NodeEntry& named) {
   return json_text(line);
 }
 
-std::optional<NodeEntry> parse_record_line(std::string_view text) {
+std::optional<NodeEntry> parse_as_run_line(std::string_view text) {
   try {
     return entry_of(Json::parse(text));
   } catch (const Json::exception&) {

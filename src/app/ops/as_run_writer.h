@@ -1,3 +1,5 @@
+// The node's loop must never wait for a disk, so the as-run record is written on a thread of its own.
+// What cannot be written is kept, within a bound, and tried again.
 #pragma once
 
 #include <condition_variable>
@@ -7,15 +9,13 @@
 #include <optional>
 #include <thread>
 
-#include "app/ops/record_file.h"
+#include "app/ops/as_run_file.h"
 
 namespace lockstep {
 
-/// Writes the as-run record on a thread of its own, so that a slow disk holds nothing up. What
-/// cannot be written is kept, within a bound, and tried again.
-class RecordWriter {
+class AsRunWriter {
  public:
-  RecordWriter(std::filesystem::path folder, Credentials signer);
+  AsRunWriter(std::filesystem::path folder, Credentials signer);
 
   void add(NodeEntry entry);
   /// Why entries are not reaching the disk, if they are not.
@@ -25,7 +25,7 @@ class RecordWriter {
   void run(const std::stop_token& stop);
 
   /// Only the thread uses it.
-  RecordFiles files_;
+  AsRunFiles files_;
   mutable std::mutex mutex_;
   std::deque<NodeEntry> waiting_;
   std::optional<std::string> trouble_;

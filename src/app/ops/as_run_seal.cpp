@@ -1,4 +1,4 @@
-#include "app/ops/record_seal.h"
+#include "app/ops/as_run_seal.h"
 
 #include <fcntl.h>
 
@@ -70,7 +70,7 @@ void write_seal(const fs::path& file, const FileMark& written, const FileMark& i
   checked(fsync(folder.get()), what);
 }
 
-std::optional<RecordSeal> read_seal(const fs::path& file) {
+std::optional<AsRunSeal> read_seal(const fs::path& file) {
   const std::ifstream in(seal_path(file));
   const std::string bytes = (std::ostringstream() << in.rdbuf()).str();
   const auto seal = decode<StoredSeal>(bytes_of(bytes));
@@ -79,7 +79,7 @@ std::optional<RecordSeal> read_seal(const fs::path& file) {
       !verify(signer->key, kPurpose, seal->signed_part(file), seal->signature)) {
     return std::nullopt;
   }
-  return RecordSeal{seal->written, seal->intended, *signer, seal->authority, seal->is_continued};
+  return AsRunSeal{seal->written, seal->intended, *signer, seal->authority, seal->is_continued};
 }
 
 }  // namespace lockstep

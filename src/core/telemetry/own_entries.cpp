@@ -1,4 +1,4 @@
-#include "core/telemetry/recorder.h"
+#include "core/telemetry/own_entries.h"
 
 #include <algorithm>
 #include <array>
@@ -64,11 +64,11 @@ Entry note_of(const Event& event, UtcTime at, Dating dating) {
 
 }  // namespace
 
-void Recorder::observe_frame(const Frame& frame) {
+void OwnEntries::observe_frame(const Frame& frame) {
   unsorted_.emplace_back(PlayedFrame{label_of(frame), ts::picture_stamp(frame.bytes)});
 }
 
-void Recorder::observe(const Event& event) {
+void OwnEntries::observe(const Event& event) {
   if (event.name != kGapEntry) {
     if (event.name == kStall) unsorted_.emplace_back(note_of(event, {}, {}));
     if (is_notable(event)) note(event);
@@ -86,11 +86,11 @@ void Recorder::observe(const Event& event) {
   unsorted_.insert(place, std::move(gap));
 }
 
-void Recorder::note(const Event& event) {
+void OwnEntries::note(const Event& event) {
   if (notes_.allow(now_)) finished_.push_back(note_of(event, date_.value_or(UtcTime{}), dating_));
 }
 
-void Recorder::tick(LocalTime now, const NodeStatus& status,
+void OwnEntries::tick(LocalTime now, const NodeStatus& status,
                     std::span<const OutputDeliveries> outputs) {
   date_ = status.date;
   clock_error_ = status.clock.estimated_error;
@@ -107,7 +107,7 @@ void Recorder::tick(LocalTime now, const NodeStatus& status,
   air_.tick(now, status, finished_);
 }
 
-std::vector<Entry> Recorder::take() {
+std::vector<Entry> OwnEntries::take() {
   for (Entry& entry : finished_) {
     const auto known = timelines_.find(entry.epoch);
     if (entry.epoch != 0) {
@@ -117,7 +117,7 @@ std::vector<Entry> Recorder::take() {
   return std::exchange(finished_, {});
 }
 
-void Recorder::sort_in(LocalTime now, Duration latency) {
+void OwnEntries::sort_in(LocalTime now, Duration latency) {
   for (auto& item : std::exchange(unsorted_, {})) {
     if (const auto* frame = std::get_if<PlayedFrame>(&item)) {
       gaps_.note_played(now_, now, *frame);
@@ -134,7 +134,7 @@ void Recorder::sort_in(LocalTime now, Duration latency) {
   take_gaps();
 }
 
-void Recorder::take_gaps() {
+void OwnEntries::take_gaps() {
   for (Entry& entry : gaps_.take()) {
     if (entry.kind == kGapEntry) {
       waiting_.emplace_back(std::move(entry));
@@ -144,7 +144,7 @@ void Recorder::take_gaps() {
   }
 }
 
-void Recorder::take_deliveries(std::span<const OutputDeliveries> outputs) {
+void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
   std::map<std::string, Ledger> present;
   for (const auto& [name, deliveries] : outputs) {
     auto kept = outputs_.extract(name);
@@ -167,7 +167,7 @@ void Recorder::take_deliveries(std::span<const OutputDeliveries> outputs) {
   outputs_ = std::move(present);
 }
 
-void Recorder::settle() {
+void OwnEntries::settle() {
   for (; !waiting_.empty(); waiting_.pop_front()) {
     const auto* waiting = std::get_if<Waiting>(&waiting_.front());
     if (waiting == nullptr) {
@@ -188,11 +188,11 @@ void Recorder::settle() {
   }
 }
 
-bool Recorder::delivers_nothing() const {
+bool OwnEntries::delivers_nothing() const {
   return untaken_since_ && now_ >= *untaken_since_ + kDarkAfter;
 }
 
-void Recorder::close() {
+void OwnEntries::close() {
   gaps_.close(now_);
   take_gaps();
   // What an output still holds is neither played nor missed, so it stays unrecorded.

@@ -7,17 +7,17 @@
 #include <map>
 #include <span>
 
-#include "app/ops/record_seal.h"
+#include "app/ops/as_run_seal.h"
 #include "core/telemetry/entry.h"
 
 namespace lockstep {
 
 /// Where a node with this state folder keeps its record.
-std::filesystem::path record_folder(const std::filesystem::path& state_dir);
+std::filesystem::path as_run_folder(const std::filesystem::path& state_dir);
 
-class RecordFiles {
+class AsRunFiles {
  public:
-  RecordFiles(std::filesystem::path folder, Credentials signer);
+  AsRunFiles(std::filesystem::path folder, Credentials signer);
 
   /// Returns once the entries are on disk; throws std::system_error if some may not be. They can
   /// then be given again, since readers count an entry once.
@@ -49,7 +49,7 @@ enum class Proof : std::uint8_t {
 
 std::string_view proof_name(Proof proof);
 
-struct RecordReading {
+struct AsRunReading {
   Proof proof = Proof::kSealed;
   /// What is wrong with which file, in plain words.
   std::vector<std::string> remarks;
@@ -62,7 +62,7 @@ using EntryVisitor = std::function<void(NodeEntry, bool first_hand)>;
 
 /// Visits at least the entries that reach into the span, edited or not. Throws if the folder cannot
 /// be read, or holds a format that is newer than this program.
-RecordReading read_entries(const std::filesystem::path& folder, UtcTime from, UtcTime to,
+AsRunReading read_entries(const std::filesystem::path& folder, UtcTime from, UtcTime to,
                            const std::optional<PublicKey>& authority, const EntryVisitor& visit);
 
 /// The feed of the folder's unsealed files, as far as a seal beside them tells.

@@ -1,4 +1,4 @@
-#include "app/ops/record_writer.h"
+#include "app/ops/as_run_writer.h"
 
 #include <vector>
 
@@ -11,11 +11,11 @@ constexpr Duration kWriteEvery = 1s;
 
 }  // namespace
 
-RecordWriter::RecordWriter(std::filesystem::path folder, Credentials signer)
+AsRunWriter::AsRunWriter(std::filesystem::path folder, Credentials signer)
     : files_(std::move(folder), std::move(signer)),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-void RecordWriter::add(NodeEntry entry) {
+void AsRunWriter::add(NodeEntry entry) {
   const std::lock_guard lock(mutex_);
   if (waiting_.size() < kMaxWaiting) {
     waiting_.push_back(std::move(entry));
@@ -24,12 +24,12 @@ void RecordWriter::add(NodeEntry entry) {
   }
 }
 
-std::optional<std::string> RecordWriter::trouble() const {
+std::optional<std::string> AsRunWriter::trouble() const {
   const std::lock_guard lock(mutex_);
   return trouble_;
 }
 
-void RecordWriter::run(const std::stop_token& stop) {
+void AsRunWriter::run(const std::stop_token& stop) {
   std::condition_variable_any sleeper;
   std::vector<NodeEntry> batch;
   for (bool last = false; !last;) {

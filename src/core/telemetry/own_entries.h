@@ -18,7 +18,7 @@ inline constexpr std::string_view kNoOutputTookIt = "no output took it";
 inline constexpr std::string_view kOutputFailed = "the output was blocked or broken";
 
 /// Turns a node's frames and events into a few entries a second.
-class Recorder {
+class OwnEntries {
  public:
   void observe_frame(const Frame& frame);
   void observe(const Event& event);

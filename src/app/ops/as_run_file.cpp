@@ -1,4 +1,4 @@
-#include "app/ops/record_file.h"
+#include "app/ops/as_run_file.h"
 
 #include <fmt/format.h>
 
@@ -7,7 +7,7 @@
 #include <fstream>
 #include <set>
 
-#include "app/ops/record_line.h"
+#include "app/ops/as_run_line.h"
 #include "core/base/utc_text.h"
 #include "os/net/file_descriptor.h"
 
@@ -44,7 +44,7 @@ fs::path neighbour(const fs::path& path, int step) {
 
 /// Vouches for no more than the old seal did, and only if that was this node's.
 void mark_continued(const fs::path& path, const Credentials& signer) {
-  const std::optional<RecordSeal> seal = read_seal(path);
+  const std::optional<AsRunSeal> seal = read_seal(path);
   if (seal && seal->authority == signer.authority && seal->signer.name == signer.certificate.name &&
       seal->signer.role == signer.certificate.role) {
     write_seal(path, seal->written, seal->intended, signer, true);
@@ -71,7 +71,7 @@ class FolderReader {
     reading_.proof = std::max(reading_.proof, Proof::kUnsealed);
     size_t damaged = 0;
     for (std::string line; std::getline(file, line);) {
-      auto entry = parse_record_line(line);
+      auto entry = parse_as_run_line(line);
       if (entry) visit_(std::move(*entry), true);
       damaged += entry ? 0 : 1;
     }
@@ -82,7 +82,7 @@ class FolderReader {
     // The node may be writing. It seals first, so a file that is measured first is never the
     // longer.
     const std::uintmax_t size = fs::exists(path) ? fs::file_size(path) : 0;
-    const std::optional<RecordSeal> seal = read_seal(path);
+    const std::optional<AsRunSeal> seal = read_seal(path);
     const bool agrees = read_lines(path, seal, seal && size <= seal->intended.length);
     const fs::path before = neighbour(path, -1);
     const fs::path after = neighbour(path, 1);
@@ -104,7 +104,7 @@ class FolderReader {
     }
   }
 
-  RecordReading finish() { return std::move(reading_); }
+  AsRunReading finish() { return std::move(reading_); }
 
  private:
   static std::ifstream open(const fs::path& path) {
@@ -114,7 +114,7 @@ class FolderReader {
   }
 
   /// Returns whether the lines agree with the seal. With `stop_at_seal` it reads no further.
-  bool read_lines(const fs::path& path, const std::optional<RecordSeal>& seal, bool stop_at_seal) {
+  bool read_lines(const fs::path& path, const std::optional<AsRunSeal>& seal, bool stop_at_seal) {
     if (!fs::exists(path)) return stop_at_seal && seal->written.length == 0;
     std::ifstream file = open(path);
     FileMark mark;
@@ -134,7 +134,7 @@ class FolderReader {
          !(stop_at_seal && mark.length >= seal->intended.length) && std::getline(file, line);) {
       const bool is_last_write = stop_at_seal && has_written;
       mark.add_line(line);
-      if (auto entry = parse_record_line(line)) held.push_back(std::move(*entry));
+      if (auto entry = parse_as_run_line(line)) held.push_back(std::move(*entry));
       if (!is_last_write) release();
       has_written = has_written || (seal && mark == seal->written);
     }
@@ -154,14 +154,14 @@ class FolderReader {
 
   const std::optional<PublicKey>& authority_;
   const EntryVisitor& visit_;
-  RecordReading reading_;
+  AsRunReading reading_;
 };
 
 }  // namespace
 
-fs::path record_folder(const fs::path& state_dir) { return state_dir / "as-run"; }
+fs::path as_run_folder(const fs::path& state_dir) { return state_dir / "as-run"; }
 
-RecordFiles::RecordFiles(fs::path folder, Credentials signer)
+AsRunFiles::AsRunFiles(fs::path folder, Credentials signer)
     : folder_(std::move(folder)), signer_(std::move(signer)) {
   // A source of named feeds has a signing key for each, and none of its own.
   if (!signer_.certificate.can_sign() && !signer_.feeds.empty()) {
@@ -169,12 +169,12 @@ RecordFiles::RecordFiles(fs::path folder, Credentials signer)
   }
 }
 
-RecordFiles::File& RecordFiles::file_for(const std::string& day) {
+AsRunFiles::File& AsRunFiles::file_for(const std::string& day) {
   // A file that has been moved away or cut short is not ours to go on with.
   if (const auto open = days_.find(day); open != days_.end()) {
     const File& file = open->second;
     const std::uintmax_t size = fs::exists(file.path) ? fs::file_size(file.path) : 0;
-    const std::optional<RecordSeal> seal = read_seal(file.path);
+    const std::optional<AsRunSeal> seal = read_seal(file.path);
     if (seal && size >= file.end.length && size <= seal->intended.length) return open->second;
   }
   if (days_.size() >= kMaxOpenDays) days_.erase(days_.begin());
@@ -184,17 +184,17 @@ RecordFiles::File& RecordFiles::file_for(const std::string& day) {
     if (name.starts_with(day)) highest = std::max(highest, number_of(name));
   }
   // The number of a file that has been removed is not used again.
-  const std::optional<RecordSeal> last = read_seal(numbered(folder_, day, highest));
+  const std::optional<AsRunSeal> last = read_seal(numbered(folder_, day, highest));
   if (last && last->is_continued) ++highest;
   return days_[day] = {numbered(folder_, day, highest + 1)};
 }
 
 // An entry goes into the files of the days on which it starts and ends.
-void RecordFiles::append(std::span<const NodeEntry> entries) {
+void AsRunFiles::append(std::span<const NodeEntry> entries) {
   std::map<std::string, std::vector<std::string>> days;
   for (const NodeEntry& named : entries) {
     for (const std::string& day : std::set{day_of(named.entry.from), day_of(named.entry.to)}) {
-      days[day].push_back(record_line(named));
+      days[day].push_back(as_run_line(named));
     }
   }
   fs::create_directories(folder_);
@@ -215,7 +215,7 @@ std::string_view proof_name(Proof proof) {
   return kNames.at(static_cast<size_t>(proof));
 }
 
-RecordReading read_entries(const fs::path& folder, UtcTime from, UtcTime to,
+AsRunReading read_entries(const fs::path& folder, UtcTime from, UtcTime to,
                            const std::optional<PublicKey>& authority, const EntryVisitor& visit) {
   FolderReader reader(authority, visit);
   for (const fs::path& path : files_in(folder)) {
