@@ -27,8 +27,8 @@ counted at the frame rate. The options, of which only the last was built:
   source that is killed, and changes frame names for the sake of a report.
 - *Work it out in the report*, from the holes between entries. Old records would then give new figures, and the wall could not
   use it.
-- *Count at the edge, a second behind.* A cut-off edge counts by time, and the numbers that arrive later replace that count. The
-  lag keeps the estimate below the truth, so a gap that has numbers still comes out exact. The source's own entries say when there
+- *Count at the edge.* At first a cut-off edge counted by time, a second behind, and the numbers that arrived later replaced that
+  count; the next section says why that changed. The source's own entries say when there
   was no input, no air time or no right, and the report takes those off.
 
 A time with no input is a gap of 0 frames. Nobody knows that the encoder made any.
@@ -36,6 +36,32 @@ A time with no input is a gap of 0 frames. Nobody knows that the encoder made an
 **Outputs.** Each output notes every frame as taken or dropped, and has entries of its own. The edge's entry waits for the first
 output to take the frame. Recording only where an output differs from its edge would be smaller, but an output that dies with its
 process would then look perfect.
+
+## Sums in feed time, and gaps counted when they end (e5760ff)
+The audit's chaos (`--seed 43 --chaos --input srt`, real processes) broke the report 9 and 14 times in two runs. Laying each edge's
+entries beside what its decoder got showed five causes.
+
+| cause | effect | rule now |
+| --- | --- | --- |
+| The last 20 s before "now" were not owed, and so neither was any later date | 69 s lost by one edge showed as 24 s unrecorded | only dates within 20 s of now are left out |
+| Two leaders' dates made one moment two | 11 s unrecorded at an edge that recorded everything | entries carry their timeline and the date's offset; sums go by feed time |
+| A gap was counted by time as it went, and numbers were matched piece by piece | 573 frames for 381 | a gap is counted once, at its end, within what the time stamps allow |
+| A source leaves numbers for frames that it never had | 220 frames missed while the encoder was stopped | such numbers are a guess, and count only until the input stopped |
+| A twin's entries were lost with the sources' disks | its frames counted as missed by the site: 1,539 for 1,288 | that time is unrecorded |
+
+The first step alone left four breaches, and all together none, on that seed and on seeds 7, 11 and 61. Feed time also replaced the
+renaming of one twin's frames to the other's epoch, which had been the third patch for dates.
+
+Options that were not built:
+- *Make each leader carry on the last one's date.* The sums would be right with no change, but a wrong date could never be put right.
+- *Found each timeline at the date*, so that feed time needs no timeline's id. That moves every clock sum to 10^18 ns.
+- *Say nothing during a stall.* It is the least code, but a source that dies and never returns would leave an empty report. So an edge
+  tells of its stall every 5 s, with a guess that counts only if it never plays again.
+
+**What nobody can know.** If the encoder stops while no source is running, its time stamps look the same as if the frames had been
+lost, and the report counts them. In the other direction, a dropout of the input that lasts long enough to stall the edges is a gap of
+0 frames, though the log names numbers for it. We guessed at first that the time stamps would settle both; the audit's encoder, like a
+real one, keeps its clock running while it is stopped.
 
 ## A seal beside each file
 A chain of signed lines inside the file was the obvious design. It cannot show that the end was cut off, and the end is where the

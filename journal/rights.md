@@ -35,3 +35,11 @@ disk. The certificate rides along until the source has answered, which cut the l
 
 A restarted source waited for as long as a peer's sums kept changing, so one relay could keep it from ever leading. Now only a signed record
 that bears on its own feeds renews the wait. Likewise, the source is listed at the address that most relays report, not the first.
+
+## What an edge with no right is sent (f6513df)
+On 67 machines such an edge received 26,871 bytes in the second in which a new table was signed; the audit allows 25,000. The records hold
+only the interface's count, so we repeated it in virtual time, with six servers and a table of 1,731 bytes, and counted messages by type.
+Each new table cost 22 to 27 KB: 9.2 KB for five copies of the table, 12.4 KB for 47 messages of sums, 0.2 KB of inventories, and no byte of a feed.
+We had guessed that the table was most of it. The sums were 64 buckets, nearly all empty; sending only the others brought the total to
+11 to 16 KB. Every server still sends the table unasked, since that saves a round trip when a right ends. A table three times as large
+would pass the audit's limit again, with no leak.

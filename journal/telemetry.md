@@ -31,3 +31,13 @@ be saved. A restarted source then needs no handshake, and is complete after one 
 **Cost.** `bench-status` showed that the loop's share is small: about 1 µs a report, and 30 µs for a
 tick with a snapshot of 1,000 nodes. Making `status.json` takes 19 ms, which is why the loop hands over
 snapshots and the status port's thread renders them.
+
+## A report that was held up (d3145b1)
+In one audit run the wall showed a cut-off edge as live. The run's records were gone, and it did not happen again, but its plan froze a relay
+0.2 s before it cut that edge off. Our first guess was that the parent's word of a quiet child had been lost. A simulated sweep of six kinds
+of fault around an edge's death refuted that: the wall always knew within 2.6 s. But it had measured only the first moment of knowing.
+Measuring the last moment at which a dead edge was shown live gave 3.9 to 8.6 s in 4 of 84 runs: the relay thawed, and passed on the edge's last report.
+
+A report now says when it was made. Once a node is in doubt, a report that is over a second old gives its entries and nothing else. All 84
+runs then knew within 1.9 s. Calling every overdue node silent sooner was ruled out on paper: with 10% loss on each hop, three requests all fail
+4% of the time. Asking a revived node once more would have needed no clock, but shows it live for a second.

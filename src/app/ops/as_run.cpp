@@ -277,19 +277,22 @@ void AsRun::add_spell(std::vector<Spell>& spells, const Entry& entry) const {
   spells.push_back({{std::max(entry.from, from_), std::min(entry.to, to_)}, entry.dating});
 }
 
+void AsRun::add_source_entry(Feed& feed, const Entry& entry) const {
+  if (entry.kind == kOnAirEntry) add_spell(feed.on_air, entry);
+  if (entry.kind == kNoInputEntry) add_spell(feed.no_input, entry);
+  if (entry.kind == kOffAirEntry) add_spell(feed.off_air, entry);
+  if (entry.kind == kExcludedEntry || entry.kind == kReadmittedEntry) {
+    feed.exclusions[entry.subject].push_back(entry);
+  }
+}
+
 void AsRun::add(const NodeEntry& named, bool first_hand) {
   const Entry& entry = named.entry;
   Feed& feed = feeds_[named.feed];
-  if (named.role == Role::kSource) {
-    if (entry.kind == kOnAirEntry) add_spell(feed.on_air, entry);
-    if (entry.kind == kNoInputEntry) add_spell(feed.no_input, entry);
-    if (entry.kind == kOffAirEntry) add_spell(feed.off_air, entry);
-    if (entry.kind == kExcludedEntry || entry.kind == kReadmittedEntry) {
-      feed.exclusions[entry.subject].push_back(entry);
-    }
-  }
+  if (named.role == Role::kSource) add_source_entry(feed, entry);
   if (named.role != Role::kEdge || entry.from >= to_) return;
   Host& host = feed.sites[named.site][named.node];
+  if (named.site != named.node) feed.hosts_of_sites.insert(named.node);
   const bool is_stall = entry.kind == kStalledEntry;
   if ((!entry.counts_frames() && !is_stall) || entry.to < from_) return;
   if (first_hand && entry.output.empty()) {
@@ -310,6 +313,10 @@ std::vector<SiteReport> AsRun::sites(UtcTime now) const {
   for (const auto& [feed_name, feed] : feeds_) {
     const Accountant accountant(feed, now);
     for (const auto& [name, hosts] : feed.sites) {
+      // A host goes by its own name until it has heard that it may use its site's.
+      const bool is_alias = feed.hosts_of_sites.contains(name) && hosts.size() == 1 &&
+                            hosts.contains(name) && hosts.at(name).boots.empty();
+      if (is_alias) continue;
       SiteReport& report = reports.emplace_back(accountant.site(hosts));
       report.feed = feed_name;
       report.site = name;

@@ -78,9 +78,11 @@ class AsRun {
     /// For each node, the entries that exclude and readmit it.
     std::map<std::string, std::vector<Entry>> exclusions;
     std::map<std::string, std::map<std::string, Host>> sites;
+    std::unordered_set<std::string> hosts_of_sites;
   };
   class Accountant;
 
+  void add_source_entry(Feed& feed, const Entry& entry) const;
   void add_spell(std::vector<Spell>& spells, const Entry& entry) const;
 
   UtcTime from_;

@@ -216,7 +216,7 @@ std::string_view proof_name(Proof proof) {
 }
 
 AsRunReading read_entries(const fs::path& folder, UtcTime from, UtcTime to,
-                           const std::optional<PublicKey>& authority, const EntryVisitor& visit) {
+                          const std::optional<PublicKey>& authority, const EntryVisitor& visit) {
   FolderReader reader(authority, visit);
   for (const fs::path& path : files_in(folder)) {
     const std::string name = path.filename();

@@ -63,7 +63,7 @@ using EntryVisitor = std::function<void(NodeEntry, bool first_hand)>;
 /// Visits at least the entries that reach into the span, edited or not. Throws if the folder cannot
 /// be read, or holds a format that is newer than this program.
 AsRunReading read_entries(const std::filesystem::path& folder, UtcTime from, UtcTime to,
-                           const std::optional<PublicKey>& authority, const EntryVisitor& visit);
+                          const std::optional<PublicKey>& authority, const EntryVisitor& visit);
 
 /// The feed of the folder's unsealed files, as far as a seal beside them tells.
 std::optional<std::string> feed_of_folder(const std::filesystem::path& folder);

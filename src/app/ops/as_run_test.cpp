@@ -7,12 +7,12 @@
 #include <CLI/CLI.hpp>
 #include <fstream>
 
-#include "app/ops/as_run_text.h"
-#include "app/ops/commands.h"
-#include "app/ops/json.h"
 #include "app/ops/as_run_file.h"
 #include "app/ops/as_run_line.h"
+#include "app/ops/as_run_text.h"
 #include "app/ops/as_run_writer.h"
+#include "app/ops/commands.h"
+#include "app/ops/json.h"
 #include "core/base/utc_text.h"
 
 namespace lockstep {
@@ -352,11 +352,18 @@ TEST_F(AsRunTest, ATwinWithNoEntriesWasDownUnlessTheSourcesHaveLostTheirsToo) {
   for (NodeEntry& named : entries) named.site = "lima";
   write("one", entries);
   AsRunFiles(root_ / "two",
-              authority_.admit("oslo", Role::kEdge, digest_of(bytes_of("3")), {}, kStart + 24h))
+             authority_.admit("oslo", Role::kEdge, digest_of(bytes_of("3")), {}, kStart + 24h))
       .append(std::vector{entry("oslo", kPlayedEntry, 0s, 15s)});
   const Account site = report(0s, 1h, {"one", "two"}).at(0).account;
   EXPECT_EQ(site.frames_missed, 50U);
   EXPECT_EQ(site.unrecorded, 2s);
+}
+
+TEST_F(AsRunTest, AHostThatLearnsOfItsSiteLateIsNoSiteOfItsOwn) {
+  std::vector entries{entry("a", "parent", 0s, 0s), entry("a", kPlayedEntry, 1s, 5s)};
+  entries[1].site = "lima";
+  write("one", entries);
+  EXPECT_THAT(report(0s, 1h), testing::ElementsAre(testing::Field(&SiteReport::site, "lima")));
 }
 
 TEST_F(AsRunTest, TwinsWhoseNewSourceNumbersAheadAreMatchedByDate) {

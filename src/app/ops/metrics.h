@@ -1,5 +1,5 @@
-// The Prometheus text, written by hand since a library would bring a web server of its own. A source
-// also gives every node's figures, so one scrape covers sites that Prometheus cannot reach.
+// The Prometheus text, written by hand since a library would bring a web server of its own. A
+// source also gives every node's figures, so one scrape covers sites that Prometheus cannot reach.
 #pragma once
 
 #include <string>

@@ -3,8 +3,8 @@
 #include <mutex>
 #include <random>
 
-#include "app/ops/charts.h"
 #include "app/ops/as_run_writer.h"
+#include "app/ops/charts.h"
 #include "app/ops/status_site.h"
 #include "core/telemetry/telemetry.h"
 #include "os/http/server.h"
@@ -18,8 +18,7 @@ constexpr Duration kSnapshotEvery = 100ms;
 /// One feed's telemetry, with what only the program knows added to it.
 class FeedWatch {
  public:
-  FeedWatch(Node& node, Lookups lookups, std::function<HostStatus()> read_host,
-            AsRunWriter& writer)
+  FeedWatch(Node& node, Lookups lookups, std::function<HostStatus()> read_host, AsRunWriter& writer)
       : read_host_(std::move(read_host)),
         writer_(writer),
         telemetry_(

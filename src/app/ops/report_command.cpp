@@ -145,11 +145,11 @@ void show_report(const ReportOptions& options) {
   refuse_mixed_feeds(folders, from, to);
   for (const Folder& folder : folders) {
     AsRunReading reading = read_entries(folder.path, from, to, folder.authority,
-                                         [&](NodeEntry entry, bool first_hand) {
-                                           if (entry.feed.empty())
-                                             entry.feed = folder.feed.value_or("");
-                                           as_run.add(entry, first_hand);
-                                         });
+                                        [&](NodeEntry entry, bool first_hand) {
+                                          if (entry.feed.empty())
+                                            entry.feed = folder.feed.value_or("");
+                                          as_run.add(entry, first_hand);
+                                        });
     report.record.proof = std::max(report.record.proof, reading.proof);
     std::ranges::move(reading.signers, std::back_inserter(report.record.signers));
     std::ranges::move(reading.remarks, std::back_inserter(report.record.remarks));

@@ -12,8 +12,9 @@
 namespace lockstep {
 
 /// In the order of NodeState.
-inline constexpr std::array<std::string_view, 9> kStateNames{
-    "starting", "live", "standby", "no_input", "off_air", "stalled", "draining", "idle", "no_right"};
+inline constexpr std::array<std::string_view, 9> kStateNames{"starting", "live",    "standby",
+                                                             "no_input", "off_air", "stalled",
+                                                             "draining", "idle",    "no_right"};
 static_assert(kStateNames.size() == static_cast<size_t>(NodeState::kNoRight) + 1);
 
 std::string_view state_name(NodeState state);

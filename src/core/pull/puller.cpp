@@ -15,6 +15,13 @@ constexpr Duration kDropoutsRecurFor = 5min;
 constexpr Duration kFarewell = 30ms;
 constexpr size_t kMaxReportBytes = 1000;
 
+Duration quick_probe_interval(const Supplier& supplier) {
+  if (supplier.use == Use::kMain) return 18ms;
+  // A doubt about the size takes some fifty probes to settle.
+  if (supplier.meter.doubts_large()) return 28ms;
+  return supplier.use == Use::kCandidate ? 78ms : 48ms;
+}
+
 }  // namespace
 
 Puller::Puller(TreeContext& context, Scout& scout, const Directory& directory)
@@ -217,13 +224,7 @@ Duration Puller::probe_interval(LocalTime now, const Supplier& supplier, bool se
       (supplier.meter.answers() < 4 || supplier.meter.doubts_large() ||
        supplier.meter.has_missed(now, is_in_use ? 1 : 2)) &&
       !supplier.meter.has_missed(now, supplier.meter.answers() == 0 ? 32 : 12);
-  if (is_open_question) {
-    // A doubt about the size takes some fifty probes to settle.
-    return supplier.use == Use::kMain      ? 18ms
-           : supplier.meter.doubts_large() ? 28ms
-           : is_in_use                     ? 48ms
-                                           : 78ms;
-  }
+  if (is_open_question) return quick_probe_interval(supplier);
   if (supplier.use == Use::kMain) return supplier.last_terms.gathering > 20ms ? 200ms : 100ms;
   if (context_.duty == Duty::kIdle) return 1s;
   // Two sources that both lead must find that out soon.

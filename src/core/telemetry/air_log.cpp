@@ -7,6 +7,15 @@ namespace {
 constexpr Duration kLongestPause = 1500ms;
 constexpr Duration kDateJump = 100ms;
 
+bool leads(const NodeStatus& status) {
+  return status.state == NodeState::kLive || status.state == NodeState::kNoInput ||
+         status.state == NodeState::kOffAir;
+}
+
+bool has_jumped(const Dating& from, const Dating& to) {
+  return from.timeline != to.timeline || std::chrono::abs(from.step_to(to)) > kDateJump;
+}
+
 }  // namespace
 
 void AirLog::tick(LocalTime now, const NodeStatus& status, std::vector<Entry>& finished) {
@@ -14,22 +23,16 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, std::vector<Entry>& f
   const UtcTime date = *status.date;
   const Tick last = std::exchange(last_tick_, Tick{now, status.input->frames}).value_or(Tick{now});
   const bool has_frames = status.state == NodeState::kLive && status.input->frames != last.frames;
-  const bool leads = status.state == NodeState::kLive || status.state == NodeState::kNoInput ||
-                     status.state == NodeState::kOffAir;
   const Dating dating = dating_of(status);
-  if (open_ && (!leads || dating.timeline != open_->dating.timeline ||
-                std::chrono::abs(dating.offset - open_->dating.offset) > kDateJump)) {
-    close(finished);
-  }
+  const std::string_view silence =
+      status.state == NodeState::kOffAir ? kOffAirEntry : kNoInputEntry;
+  if (open_ && (!leads(status) || has_jumped(open_->dating, dating))) close(finished);
 
   if (!open_) {
     if (has_frames)
       open_ = Entry{.kind = std::string(kOnAirEntry), .from = date, .to = date, .dating = dating};
   } else if (open_->kind != kOnAirEntry) {
-    extend(has_frames                           ? open_->kind
-           : status.state == NodeState::kOffAir ? kOffAirEntry
-                                                : kNoInputEntry,
-           date, finished);
+    extend(has_frames ? open_->kind : silence, date, finished);
     if (has_frames) extend(kOnAirEntry, date, finished);
   } else if (has_frames || now - last.at > kLongestPause) {
     // The newest frames may be the last, and no site is to be blamed for the moment after them.
@@ -37,7 +40,7 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, std::vector<Entry>& f
     extend(kOnAirEntry, has_frames ? std::max(frames_at_, open_->to) : date, finished);
     frames_at_ = date;
   } else if (date - frames_at_ > kLongestPause) {
-    extend(status.state == NodeState::kOffAir ? kOffAirEntry : kNoInputEntry, date, finished);
+    extend(silence, date, finished);
   }
   if (has_frames) frames_at_ = date;
 }

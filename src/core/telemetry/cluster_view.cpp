@@ -129,7 +129,7 @@ bool ClusterView::is_stale(LocalTime now, UtcTime date, const Known& known,
 }
 
 ClusterView::Boot& ClusterView::boot_of(LocalTime now, UtcTime date, Known& known,
-                                      std::uint32_t boot) {
+                                        std::uint32_t boot) {
   if (boot == known.boot.id) return known.boot;
   if (known.earlier_boot && boot == known.earlier_boot->id) {
     if (now > known.boot.first_heard_at + kLatestReport)
@@ -327,6 +327,7 @@ Duration ClusterView::round_trip_from_leader(NodeId node) const {
 
 std::optional<Duration> ClusterView::silent_for(LocalTime now, const Known& known,
                                                 NodeId self) const {
+  if (known.standing != Standing::kAnswering) return std::nullopt;
   if (known.suspicion && known.suspicion->first_asked_at) {
     const Duration round_trip =
         round_trip_from_leader(node_id(known.summary->name)) + round_trip_from_leader(self);
@@ -349,6 +350,15 @@ void ClusterView::age(LocalTime now) {
   for (auto& [name, site] : sites_) shift(site.missed);
 }
 
+std::optional<Receipt> ClusterView::Known::ask(LocalTime now) {
+  const bool answers = standing == Standing::kAnswering;
+  if (now < ask_at || (!answers && now >= silenced_at + kAskSilentFor)) return std::nullopt;
+  ask_at = now + (answers ? kAskEvery : kAskSilentEvery);
+  if (suspicion && !suspicion->first_asked_at) suspicion->first_asked_at = now;
+  return Receipt{node_id(summary->name), boot.id, boot.next_entry,
+                 owes_entries ? Request::kEntries : Request::kReport};
+}
+
 std::vector<Receipt> ClusterView::chase(LocalTime now, UtcTime date, NodeId self,
                                         const Exclusion& exclusion) {
   if (now - aged_at_ >= 10s) age(now);
@@ -365,20 +375,14 @@ std::vector<Receipt> ClusterView::chase(LocalTime now, UtcTime date, NodeId self
     } else if (was_frozen && before == Standing::kAnswering) {
       known.heard_at = now;
       known.suspicion.reset();
-    } else if (const auto silence =
-                   before == Standing::kAnswering ? silent_for(now, known, self) : std::nullopt) {
+    } else if (const auto silence = silent_for(now, known, self)) {
       // A relay that draws nothing may have had no way left to say goodbye.
       known.silenced_at = now;
       const bool was_idle = known.summary->state == NodeState::kIdle;
       set_standing(date - *silence, known, was_idle ? Standing::kLeft : Standing::kSilent);
       review_site(now, date - *silence, known.summary->site());
-    } else if (now >= known.ask_at && requests.size() < kMaxAsksAtOnce &&
-               (before == Standing::kAnswering || now < known.silenced_at + kAskSilentFor)) {
-      known.ask_at = now + (before == Standing::kAnswering ? kAskEvery : kAskSilentEvery);
-      if (known.suspicion && !known.suspicion->first_asked_at)
-        known.suspicion->first_asked_at = now;
-      requests.push_back({id, known.boot.id, known.boot.next_entry,
-                          known.owes_entries ? Request::kEntries : Request::kReport});
+    } else if (requests.size() < kMaxAsksAtOnce) {
+      if (const auto request = known.ask(now)) requests.push_back(*request);
     }
     if (known.standing != before) review_site(now, date, known.summary->site());
   }

@@ -92,6 +92,9 @@ class ClusterView {
     /// Several times what the worst flood of gaps needs. The node repeats what is refused.
     RateLimit entries{20ms, 8192};
     FarDays far_days;
+
+    /// A request for a report, if one is due.
+    std::optional<Receipt> ask(LocalTime now);
   };
   struct Site {
     std::set<NodeId> hosts;

@@ -15,8 +15,18 @@ constexpr Duration kStallPiece = 5s;
 constexpr Duration kLongestUndated = 3s;
 /// The frame rate is an estimate, and so is the time that a number of frames takes.
 constexpr Duration kDoubt = 100ms;
+/// Of one encoder's pictures on their way to the source.
+constexpr Duration kLongestInputDelay = 5s;
 constexpr Duration kShortestFrame = 1ms;
 constexpr std::int64_t kMaxSampledFrames = 8192;
+
+/// Whether a source left these numbers for frames that it never had.
+bool are_guesses(const std::vector<Entry>& gaps) {
+  return !gaps.empty() && std::ranges::all_of(gaps, [](const Entry& gap) {
+    return gap.subject == to_string(Cause::kSourceChanged) ||
+           gap.subject == to_string(Cause::kDamaged);
+  });
+}
 
 }  // namespace
 
@@ -46,9 +56,7 @@ void GapTimer::note_played(LocalTime not_before, LocalTime now, const PlayedFram
     const Duration step =
         std::min(frame.label.capture - last.label.capture, now - last_->not_before + kLag);
     const UtcTime until = std::max(last.label.capture_utc + step, gap_.counted_until);
-    const ts::Ticks ticks =
-        last.stamp && frame.stamp ? ts::ticks_between(*last.stamp, *frame.stamp) : 0;
-    count(until, ticks > 0 ? ts::to_duration(ticks) - frame_time() : until - gap_start());
+    count(until, room_before(frame, until - gap_start()));
   } else if (length_of(last.label) >= kShortestFrame) {
     // The tables that open a stream may be a frame of no length, which would spoil the mean.
     sampled_time_ += length_of(last.label);
@@ -61,6 +69,18 @@ void GapTimer::note_played(LocalTime not_before, LocalTime now, const PlayedFram
   gap_ = {.counted_until = gap_start()};
 }
 
+Duration GapTimer::room_before(const PlayedFrame& frame, Duration waited) const {
+  const PlayedFrame& last = last_->frame;
+  if (last.stamp && frame.stamp) {
+    const Duration step = ts::to_duration(ts::ticks_between(*last.stamp, *frame.stamp));
+    if (step > 0s && step < waited + kLongestInputDelay) return step - frame_time();
+  }
+  // Another encoder's stamps say nothing, and the new source's numbers already go by the time.
+  const Duration numbered =
+      numbered_time() + frame_time() * static_cast<std::int64_t>(gap_.counted);
+  return frame.label.epoch != last.label.epoch && numbered > 0s ? numbered : waited;
+}
+
 void GapTimer::advance(LocalTime now, UtcTime due) {
   const Duration numbered = numbered_time();
   if (!last_) return spread_numbers({due - numbered, due});
@@ -69,7 +89,8 @@ void GapTimer::advance(LocalTime now, UtcTime due) {
     tell_stalls(due - kLag);
   }
   if (gap_.undated.empty()) return;
-  if (const UtcTime end = gap_.counted_until + numbered; end > due - kLag) {
+  if (const UtcTime end = gap_.counted_until + numbered;
+      end > due - kLag && !(gap_.input_stopped_at && are_guesses(gap_.undated))) {
     spread_numbers({gap_.counted_until, std::max(gap_.counted_until, std::min(end, due))});
   } else if (gap_.stalls.empty() || now >= gap_.undated_since + kLongestUndated) {
     count(due, due - gap_start());
@@ -116,12 +137,9 @@ void GapTimer::count(UtcTime until, Duration room) {
   room -= frame_time() * static_cast<std::int64_t>(gap_.counted);
   const Duration made = std::clamp<Duration>(
       room, 0s, std::clamp(gap_.input_stopped_at.value_or(until), span.from, span.to) - span.from);
-  const bool is_guess =
-      !gap_.undated.empty() && std::ranges::all_of(gap_.undated, [](const Entry& gap) {
-        return gap.subject == to_string(Cause::kSourceChanged);
-      });
   const bool has_too_many =
-      is_guess && numbered > (gap_.input_stopped_at ? made : room) + kDoubt + numbered / 100;
+      are_guesses(gap_.undated) &&
+      numbered > (gap_.input_stopped_at ? made : room) + kDoubt + numbered / 100;
   if (has_too_many || (blind && !numbers_fill(made))) {
     Entry gap = timed(kGapEntry, (has_too_many ? gap_.undated.front() : *blind).subject, span);
     gap.frames = (made + frame_time() / 2) / frame_time();

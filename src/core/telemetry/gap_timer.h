@@ -4,7 +4,7 @@
 //
 // So a gap is counted once, when it is over, and until then the edge only says that it is stalled.
 // Its numbers are the count, unless both the time that passed and the stream's own time stamps show
-// that the encoder made more. The numbers that a new source passes over are only its guess, so they
+// that the encoder made more. Numbers for frames that no source had are only its guess, so they
 // may also be too many. An input that had stopped is not guessed to have started again.
 #pragma once
 
@@ -70,6 +70,7 @@ class GapTimer {
   /// `room` is how much of the stream there can be between the last frame played and `until`.
   void count(UtcTime until, Duration room);
   void spread_numbers(Span span);
+  [[nodiscard]] Duration room_before(const PlayedFrame& frame, Duration waited) const;
   [[nodiscard]] Entry timed(std::string_view kind, const std::string& cause, Span span) const;
   [[nodiscard]] Duration numbered_time() const;
   [[nodiscard]] UtcTime due_at(LocalTime now) const;

@@ -91,7 +91,7 @@ void OwnEntries::note(const Event& event) {
 }
 
 void OwnEntries::tick(LocalTime now, const NodeStatus& status,
-                    std::span<const OutputDeliveries> outputs) {
+                      std::span<const OutputDeliveries> outputs) {
   date_ = status.date;
   clock_error_ = status.clock.estimated_error;
   if (date_) {

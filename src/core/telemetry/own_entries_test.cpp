@@ -55,11 +55,11 @@ class OwnEntriesTest : public testing::Test {
   }
   void report_gap(FrameNumber frames, const std::string& cause) {
     own_entries_.observe({.severity = Severity::kWarning,
-                       .name = "gap",
-                       .fields = {{"epoch", Epoch{7}},
-                                  {"first", next_},
-                                  {"last", next_ + frames - 1},
-                                  {"cause", cause}}});
+                          .name = "gap",
+                          .fields = {{"epoch", Epoch{7}},
+                                     {"first", next_},
+                                     {"last", next_ + frames - 1},
+                                     {"cause", cause}}});
   }
   void stall(const std::string& cause, Severity severity = Severity::kError) {
     own_entries_.observe({.severity = severity, .name = "stall", .fields = {{"cause", cause}}});
@@ -159,10 +159,10 @@ TEST_F(OwnEntriesTest, PlacesAFreezeThatIsReportedAfterTheFrameThatEndsIt) {
   play(100);
   elapsed_ += 420 * kSpan;
   own_entries_.observe_frame({.epoch = 7,
-                           .number = 520,
-                           .capture = FeedTime{elapsed_},
-                           .capture_utc = kKickOff + elapsed_,
-                           .traits = {.span = kSpan}});
+                              .number = 520,
+                              .capture = FeedTime{elapsed_},
+                              .capture_utc = kKickOff + elapsed_,
+                              .traits = {.span = kSpan}});
   report_gap(420, "frozen");
   next_ = 521;
   elapsed_ += kSpan;
@@ -239,6 +239,18 @@ TEST_F(OwnEntriesTest, NumbersThatANewSourcePassesOverCountOnlyAsFarAsFramesWere
   play(100);
   EXPECT_EQ(whole_gap().frames, 10U);
   EXPECT_EQ(whole_gap(kStalledEntry).to, kKickOff + 210 * kSpan + 4200ms);
+}
+
+TEST_F(OwnEntriesTest, NumbersForATimeWithNoInputAreNoMissedFrames) {
+  play(100);
+  stall("no input at the source");
+  pass(4s);
+  report_gap(200, "damaged before the source");
+  next_ += 200;
+  pass(200ms);
+  play(100);
+  EXPECT_TRUE(entries(kGapEntry).empty());
+  EXPECT_EQ(whole_gap(kStalledEntry).to, kKickOff + 6200ms);
 }
 
 TEST_F(OwnEntriesTest, NumbersThatComeEarlyInAStallAreNotCountedAgainByTime) {

@@ -1,5 +1,5 @@
-// A node's status is too large to send up every two seconds. A summary is the part that the wall and
-// the metrics need, cut to fit one packet, so that each arrives whole or not at all.
+// A node's status is too large to send up every two seconds. A summary is the part that the wall
+// and the metrics need, cut to fit one packet, so that each arrives whole or not at all.
 #pragma once
 
 #include <optional>
