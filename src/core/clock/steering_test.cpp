@@ -59,6 +59,7 @@ TEST_F(SteeringTest, NeighboursNeverMoveTheSourceThatFoundedTheTimeline) {
 
 TEST_F(SteeringTest, ASolutionThatMayBeAsWrongAsTheClockMovesItOnlySlowly) {
   steering.apply(now, {}, 1s);
+  now += 1s;
   steering.apply(now, {.mapping = {now, 20ms, 0}, .estimated_error = 45ms}, 1s);
   const LocalTime later = now + 1s;
   EXPECT_TRUE(steering.locked(now));
