@@ -1,5 +1,15 @@
 #pragma once
 
+// Brings the records of linked nodes into agreement, and is silent while they agree.
+//
+// A node that knows of a difference sends its sums. The peer answers with its own, and with the
+// fingerprints that it holds in the buckets that differ. The node then sends what is missing.
+//
+// The feed waits for that agreement. A server starts to feed another only once the two agree on
+// what the admitting key has signed, and a source that has just started leads only once it agrees
+// with its peers. So whoever holds the feed holds the records too, whatever its disk held, and
+// nobody has to know that it is behind.
+
 #include <functional>
 #include <map>
 
@@ -9,15 +19,6 @@
 
 namespace lockstep {
 
-/// Brings the records of linked nodes into agreement, and is silent while they agree.
-///
-/// A node that knows of a difference sends its sums. The peer answers with its own, and with the
-/// fingerprints that it holds in the buckets that differ. The node then sends what is missing.
-///
-/// The feed waits for that agreement. A server starts to feed another only once the two agree on
-/// what the admitting key has signed, and a source that has just started leads only once it agrees
-/// with its peers. So whoever holds the feed holds the records too, whatever its disk held, and
-/// nobody has to know that it is behind.
 class Gossip {
  public:
   /// `offer` is given each record that arrives and is news.

@@ -1,5 +1,8 @@
 #pragma once
 
+// The records that stand. Nodes that have seen the same records, in any order, hold equal sets. So
+// they can spread by any path, with no node in charge.
+
 #include <map>
 
 #include "core/control/policy.h"
@@ -7,7 +10,6 @@
 
 namespace lockstep {
 
-/// The records that stand. Nodes that have seen the same records, in any order, hold equal sets.
 class RecordSet {
  public:
   /// Of revocations, of each feed's controls, and of those for all feeds.

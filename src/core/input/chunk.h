@@ -1,5 +1,8 @@
 #pragma once
 
+// Every transport hands on the same thing, so that legs of different kinds can be merged and
+// nothing after this knows of sockets.
+
 #include <functional>
 
 #include "core/base/bytes.h"

@@ -44,7 +44,7 @@ void LegMerge::add(LocalTime now, size_t index, Chunk chunk) {
     leg = {.count = leg.count, .heard = leg.heard, .waits_whole = waits_whole};
   }
   leg.count += 1 + static_cast<std::int64_t>(chunk.lost);
-  const size_t hash = std::hash<std::string_view>{}(text_of(chunk.bytes));
+  const size_t hash = ts::hash_of(chunk.bytes);
   Datagram datagram{leg.count, hash, std::move(chunk)};
 
   // Content goes before count, since a raw leg's count slips at each loss.

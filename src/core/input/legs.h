@@ -1,5 +1,8 @@
 #pragma once
 
+// A source's input from its legs to one stream: it merges them, and watches each by itself, since a
+// merge that works hides the failure of a leg until the other fails too.
+
 #include <deque>
 #include <string>
 #include <vector>
@@ -11,8 +14,6 @@
 
 namespace lockstep::io {
 
-/// A source's input from its legs to one stream: it merges them, and watches each by itself, since
-/// a merge that works hides the failure of a leg until the other fails too.
 class Legs {
  public:
   /// One name for each leg, and LegMerge::kMostLegs at most.

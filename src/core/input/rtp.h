@@ -1,5 +1,8 @@
 #pragma once
 
+// RTP as it carries a transport stream. It is recognised by its bytes and not by the URL, since
+// gateways send it over UDP, SRT and RIST alike.
+
 #include <array>
 #include <optional>
 

@@ -17,8 +17,6 @@ constexpr Duration kPause = 300ms;
 /// Longer than the pause between two frames.
 constexpr Duration kSilenceToYield = 100ms;
 
-size_t hash_of(const Chunk& chunk) { return std::hash<std::string_view>{}(text_of(chunk.bytes)); }
-
 }  // namespace
 
 void RtpUnwrapper::add(Chunk datagram) {
@@ -85,7 +83,7 @@ bool RtpUnwrapper::is_new_count(std::int64_t ahead, const Chunk& chunk) const {
   if (ahead >= 0) return ahead > std::ssize(passed_) + std::ssize(held_) + std::int64_t{kMostHeld};
   if (-ahead > std::ssize(passed_)) return true;
   const std::optional<size_t> hash = passed_.end()[ahead].hash;
-  return hash && hash != hash_of(chunk);
+  return hash && hash != ts::hash_of(chunk.bytes);
 }
 
 void RtpUnwrapper::start_count(Numbered& first, Join join) {
@@ -103,7 +101,7 @@ void RtpUnwrapper::release_run() {
     chunk.lost = node.key() - expected_;
     expected_ = node.key() + 1;
     passed_.resize(passed_.size() + chunk.lost, {.arrived = chunk.arrived});
-    passed_.push_back({chunk.arrived, hash_of(chunk)});
+    passed_.push_back({chunk.arrived, ts::hash_of(chunk.bytes)});
     while (
         passed_.size() > kMostRemembered ||
         (passed_.size() > kLeastRemembered && passed_.front().arrived < chunk.arrived - kMemory)) {

@@ -1,5 +1,13 @@
 #pragma once
 
+// Turns one sender's datagrams into the stream's bytes, whatever transport brought them. If the
+// sender opens with RTP, this strips the headers, restores the order and counts losses; otherwise
+// the datagrams pass as they are.
+//
+// Packets of another payload type, such as RTCP and FEC, are ignored. Numbers that make no sense
+// are taken for a new count and not for a new stream, since gateways renumber in mid-picture and
+// the stream itself shows when it restarts.
+
 #include <deque>
 #include <map>
 #include <optional>
@@ -10,13 +18,6 @@
 
 namespace lockstep::io {
 
-/// Turns one sender's datagrams into the stream's bytes, whatever transport brought them. If the
-/// sender opens with RTP, this strips the headers, restores the order and counts losses; otherwise
-/// the datagrams pass as they are.
-///
-/// Packets of another payload type, such as RTCP and FEC, are ignored. Numbers that make
-/// no sense are taken for a new count and not for a new stream, since gateways renumber in
-/// mid-picture and the stream itself shows when it restarts.
 class RtpUnwrapper {
  public:
   /// How long a missing packet is waited for.

@@ -1,5 +1,8 @@
 #pragma once
 
+// Passes on one sender's bytes at a time. A restarted encoder looks like a second sender until the
+// first has been silent for a while, so a newcomer's bytes are held that long and none is lost.
+
 #include <optional>
 #include <vector>
 
@@ -8,8 +11,6 @@
 
 namespace lockstep::io {
 
-/// Passes on one sender's bytes at a time. A restarted encoder looks like a second sender until the
-/// first has been silent for a while, so a newcomer's bytes are held that long and none is lost.
 class SenderLock {
  public:
   static constexpr Duration kSilence = 300ms;

@@ -1,5 +1,8 @@
 #pragma once
 
+// Counts a stream's errors as ETSI TR 101 290 defines them. It goes by the letter of the standard,
+// as an analyser does, and so has no say in which frames are played.
+
 #include <map>
 #include <optional>
 
@@ -9,8 +12,6 @@
 
 namespace lockstep::io {
 
-/// Counts a stream's errors as ETSI TR 101 290 defines them. It goes by the letter of the standard,
-/// as an analyser does, and so has no say in which frames are played.
 class StreamHealth {
  public:
   StreamHealth() = default;

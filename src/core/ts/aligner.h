@@ -1,5 +1,10 @@
 #pragma once
 
+// Finds the packets in a stream of bytes that is cut anywhere.
+//
+// Five sync bytes in a row show where packets start. From then on a header that names a known PID
+// is enough, so bytes between packets cost no packet, however few lie between them.
+
 #include <bitset>
 #include <functional>
 #include <string_view>
@@ -8,10 +13,6 @@
 
 namespace lockstep::ts {
 
-/// Finds the packets in a stream of bytes that is cut anywhere.
-///
-/// Five sync bytes in a row show where packets start. From then on a header that names a known PID
-/// is enough, so bytes between packets cost no packet, however few lie between them.
 class Aligner {
  public:
   /// Gets runs of whole 188-byte packets. Of 192- and 204-byte packets, the extra bytes are

@@ -1,5 +1,8 @@
 #pragma once
 
+// Remembers when the stream's bytes came, for as long as they wait to be cut into packets. A packet
+// counts as having come with its last byte, however long the search for packets held it.
+
 #include <algorithm>
 #include <cstdint>
 #include <deque>
@@ -8,7 +11,6 @@
 
 namespace lockstep::ts {
 
-/// Remembers when the stream's bytes came, for as long as they wait to be cut into packets.
 class Arrivals {
  public:
   struct Piece {

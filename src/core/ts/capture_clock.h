@@ -1,5 +1,10 @@
 #pragma once
 
+// An encoder sends a large picture late and the next ones in a burst, and edges would repeat that
+// unevenness if capture times were plain arrivals. The stream's own stamps are even, but may stray
+// from real time by hundreds of milliseconds. So arrivals are smoothed along the DTS or the PCR,
+// whichever fits, and only so far.
+
 #include <deque>
 #include <optional>
 

@@ -23,7 +23,7 @@ Counter::Step Counter::add(const Packet& packet) {
     ++empty_packets_;
     return Step::kNext;
   }
-  const size_t hash = std::hash<std::string_view>{}(text_of(packet.payload()));
+  const size_t hash = hash_of(packet.payload());
   const bool is_same = std::exchange(payload_hash_, hash) == hash && last_ == packet.counter();
   Step step = is_same ? Step::kDuplicate : Step::kNewCount;
   if (last_ && !is_same) step = judge(packet, (packet.counter() - *last_) % kCounts);

@@ -1,13 +1,14 @@
 #pragma once
 
+// Follows one PID's continuity counter. Real muxers count in several wrong ways, and a loss may
+// cost a frame, so a counter is believed only as far as it has earned it.
+
 #include <optional>
 
 #include "core/ts/packet.h"
 
 namespace lockstep::ts {
 
-/// Follows one PID's continuity counter. Real muxers count in several wrong ways, and a loss may
-/// cost a frame, so a counter is believed only as far as it has earned it.
 class Counter {
  public:
   enum class Step : std::uint8_t {

@@ -144,7 +144,8 @@ void Cutter::read_pcr(LocalTime arrived, const Packet& packet, Verdict& verdict)
     pcr_clock_.add(arrived, position_, *pcr);
   }
   // Without null packets, a constant rate is only a variable one that is at its peak.
-  const bool counts_packets = may_hide_loss_ && has_null_packets_ && equal_leads_ < kLeadsToLock;
+  const bool counts_packets =
+      pictures_.may_hide_loss() && has_null_packets_ && equal_leads_ < kLeadsToLock;
   if (!std::exchange(loss_since_pcr_, false) && counts_packets && !jump_announced_ &&
       pcr_clock_.shortfall() > kLeastHiddenLoss) {
     pictures_.note_loss();

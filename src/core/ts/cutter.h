@@ -1,5 +1,10 @@
 #pragma once
 
+// Reads packets in order and says where frames start. That depends on the stream's content alone,
+// so two sources make the same cuts whenever each joined. A frame starts with each PES packet of
+// the main program's video. While no video is on air, frames are cut by the PCR, so that sound
+// still flows.
+
 #include <string>
 
 #include "core/ts/capture_clock.h"
@@ -9,8 +14,6 @@
 
 namespace lockstep::ts {
 
-/// Reads packets in order and says where frames start. That depends on the stream's content alone,
-/// so two sources make the same cuts whenever each joined.
 class Cutter {
  public:
   struct Verdict {
@@ -24,7 +27,7 @@ class Cutter {
   };
 
   /// `may_hide_loss`: the transport would not tell of one, so it has to be inferred.
-  explicit Cutter(bool may_hide_loss) : may_hide_loss_(may_hide_loss), pictures_(may_hide_loss) {}
+  explicit Cutter(bool may_hide_loss) : pictures_(may_hide_loss) {}
 
   Verdict add(LocalTime arrived, const Packet& packet);
   /// Of the last packet, which arrived together with `packets_after` more.
@@ -50,7 +53,6 @@ class Cutter {
   void read_pcr(LocalTime arrived, const Packet& packet, Verdict& verdict);
   void start_afresh(Verdict& verdict);
 
-  bool may_hide_loss_;
   Tables tables_;
   PictureCheck pictures_;
   bool has_null_packets_ = false;

@@ -99,7 +99,6 @@ class Framer::State {
     end_frame(Ending::kSilence);
     aligner_.reset();
     cutter_ = ts::Cutter(sender.may_hide_loss);
-    may_hide_loss_ = sender.may_hide_loss;
     lead_in_.emplace(sender.under_way);
     first_arrival_ = kNever;
     seam_ = started_;
@@ -126,17 +125,13 @@ class Framer::State {
  private:
   [[nodiscard]] Duration patience() {
     if (cutter_.pictures().unfinished() || aligner_.held_bytes() > 0) {
-      return may_hide_loss_ ? kLongIdle : kLongestIdle;
+      return cutter_.pictures().may_hide_loss() ? kLongIdle : kLongestIdle;
     }
     return cutter_.lacks_video() ? kLongIdle : kIdle;
   }
 
   void take_packets(ByteView packets) {
-    const ts::Aligner::Gap& gap = aligner_.gap();
-    const bool spliced = gap.follows_short_packet || (gap.follows_split_packet && may_hide_loss_);
-    if (spliced && last_packet_video_) cutter_.pictures().note_loss();
-    if (gap.bytes > 0 && last_packet_video_) cutter_.pictures().doubt_last_packet();
-    cutter_.pictures().note_hole(spliced ? kUnknownLoss : gap.bytes);
+    cutter_.pictures().note_junk(aligner_.gap());
     monitor_.note_packets(now_, packets.size());
     std::uint64_t end = arrivals_.newest().end - aligner_.bytes_from_run();
     ts::for_each_packet(packets, [&](const ts::Packet& packet) {
@@ -152,7 +147,6 @@ class Framer::State {
                    size_t packets_after) {
     const ts::Cutter::Verdict verdict = cutter_.add(piece.arrived, packet);
     seam_ |= verdict.seam;
-    last_packet_video_ = verdict.video;
     const bool in_tail = follow_lead_in(packet, verdict, piece.arrived);
     // While packets wait here for a loan, the frame before their hole may be ended as if by
     // silence.
@@ -297,7 +291,6 @@ class Framer::State {
   ts::Arrivals arrivals_;
   ts::Cutter cutter_{true};
   ts::CaptureClock clock_;
-  bool may_hide_loss_ = true;
   /// Until the sender's first picture.
   std::optional<ts::LeadIn> lead_in_{true};
   LocalTime first_arrival_ = kNever;
@@ -315,7 +308,6 @@ class Framer::State {
   ByteView unsent_;
   Duration span_ = 16ms;
   bool started_ = false;
-  bool last_packet_video_ = false;
   /// Since the last picture began.
   bool lost_video_ = false;
   /// The next cut is a discontinuity.

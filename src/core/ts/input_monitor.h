@@ -1,5 +1,7 @@
 #pragma once
 
+// Keeps the input's status, and tells the operator what is wrong with it without flooding the log.
+
 #include <array>
 #include <string>
 
@@ -7,7 +9,6 @@
 
 namespace lockstep::ts {
 
-/// Keeps the input's status, and tells the operator what is wrong with it without flooding the log.
 class InputMonitor {
  public:
   explicit InputMonitor(EventSink& events) : events_(events) {}

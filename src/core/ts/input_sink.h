@@ -1,5 +1,8 @@
 #pragma once
 
+// The border between transports and the stream. What may be concluded from a break depends on the
+// transport, so each says what it knows: where bytes are missing, and whether it would know.
+
 #include <limits>
 #include <vector>
 

@@ -1,5 +1,8 @@
 #pragma once
 
+// Judges what comes before a sender's first picture: the tables that open a stream, which must
+// pass, or the tail of a frame whose head we missed, which must not.
+
 #include <algorithm>
 #include <vector>
 
@@ -7,8 +10,6 @@
 
 namespace lockstep::ts {
 
-/// Judges what comes before a sender's first picture: the tables that open a stream, which must
-/// pass, or the tail of a frame whose head we missed, which must not.
 class LeadIn {
  public:
   /// `under_way`: the sender may have started before we listened.

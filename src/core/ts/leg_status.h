@@ -1,5 +1,8 @@
 #pragma once
 
+// What a source tells the wall of each leg of its input. It is apart from the code that counts it,
+// so that telemetry need not depend on that.
+
 #include <array>
 #include <cstdint>
 #include <string>

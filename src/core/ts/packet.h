@@ -1,5 +1,8 @@
 #pragma once
 
+// The few fields of a transport packet and a PES header that the relay reads. These are views that
+// never alter or reject the bytes, since the feed must reach the edges as it came.
+
 #include <cstdint>
 #include <optional>
 
@@ -34,6 +37,9 @@ constexpr std::uint64_t big_endian(ByteView bytes) {
   for (const std::uint8_t byte : bytes) value = (value << 8U) | byte;
   return value;
 }
+
+/// For telling whether bytes have come before, within one process.
+inline size_t hash_of(ByteView bytes) { return std::hash<std::string_view>{}(text_of(bytes)); }
 
 /// A view of one packet. Safe on any 188 bytes.
 class Packet {

@@ -20,13 +20,23 @@ constexpr Duration kSkipMemory = 10min;
 /// Three classes to each doubling.
 long size_class(Duration step) { return std::lround(3 * std::log2(to_seconds(step))); }
 
-size_t hash_of(ByteView bytes) { return std::hash<std::string_view>{}(text_of(bytes)); }
-
 }  // namespace
 
 void PictureCheck::note_arrival(LocalTime arrived) {
   if (arrived > arrived_) silence_ = std::max(silence_, arrived - arrived_);
   arrived_ = arrived;
+  last_packet_was_video_ = false;
+}
+
+// Junk may be the rest of a packet whose start filled up the one before it. A packet that two
+// datagrams split, or that holds a header, was spliced for sure. Any other is in doubt until the
+// stream has gone on unbroken.
+void PictureCheck::note_junk(const Aligner::Gap& gap) {
+  if (gap.bytes == 0) return;
+  const bool spliced = gap.follows_short_packet || (gap.follows_split_packet && may_hide_loss_);
+  if (spliced && last_packet_was_video_) note_loss();
+  open_.ends_in_doubt |= last_packet_was_video_;
+  note_hole(spliced ? kCounterWrapBytes : gap.bytes);
 }
 
 PictureCheck::Place PictureCheck::add(const Packet& packet, bool keyframe) {
@@ -45,6 +55,7 @@ PictureCheck::Place PictureCheck::add(const Packet& packet, bool keyframe) {
     open_.silence_ended = arrived_;
   }
   open_.ends_in_doubt = false;
+  last_packet_was_video_ = true;
   open_.padded_inside |= std::exchange(open_.ends_padded, packet.padded());
   if (open_.bytes_due) *open_.bytes_due -= std::ssize(packet.payload());
   return place;

@@ -13,6 +13,7 @@
 #include <map>
 #include <optional>
 
+#include "core/ts/aligner.h"
 #include "core/ts/counter.h"
 
 namespace lockstep::ts {
@@ -41,9 +42,8 @@ class PictureCheck {
   void note_hole(size_t bytes) { hole_bytes_ += bytes; }
   /// Packets are missing somewhere in the open picture's time, more than its counter can show.
   void note_loss() { blame(Harm::kLoss); }
-  /// Stray bytes follow the last packet of the video, as they would if it had been cut and the next
-  /// bytes had filled it up. Only a stream that then goes on unbroken clears it.
-  void doubt_last_packet() { open_.ends_in_doubt = true; }
+  /// What lay between the last packet and the next.
+  void note_junk(const Aligner::Gap& gap);
   /// The stream starts afresh before the next picture.
   void note_seam();
   /// The picture's frame ends before the next picture has begun: by time, or as the input stopped.
@@ -52,6 +52,7 @@ class PictureCheck {
   /// further.
   void change_video(Pid pid, bool has_ended);
 
+  [[nodiscard]] bool may_hide_loss() const { return may_hide_loss_; }
   [[nodiscard]] bool has_harm() const { return harm_ != Harm::kNone; }
   /// What has shown since the last call. A picture's start speaks of the picture before it.
   Harm take_harm();
@@ -67,6 +68,7 @@ class PictureCheck {
     bool is_begun = false;
     bool is_broken = false;
     bool ends_at_seam = false;
+    /// Junk follows its last packet.
     bool ends_in_doubt = false;
     std::optional<Ticks> dts;
     /// To the next picture's.
@@ -134,6 +136,7 @@ class PictureCheck {
   std::map<Pid, Counter> other_counters_;
   /// Since the last packet of the video.
   size_t hole_bytes_ = 0;
+  bool last_packet_was_video_ = false;
   Harm harm_ = Harm::kNone;
   Picture open_;
   std::optional<Opening> opening_;

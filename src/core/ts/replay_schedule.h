@@ -1,5 +1,8 @@
 #pragma once
 
+// Works out from a stored stream's own time stamps when each of its packets is due. A file has no
+// arrival times, and the source must play it as an encoder would have sent it.
+
 #include <functional>
 #include <optional>
 
@@ -7,7 +10,6 @@
 
 namespace lockstep::ts {
 
-/// Works out from a stored stream's own time stamps when each of its packets is due.
 class ReplaySchedule {
  public:
   /// `at` counts from the first packet, and runs on across a loop or any other jump in the stamps.

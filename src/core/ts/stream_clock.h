@@ -1,5 +1,9 @@
 #pragma once
 
+// The stream's own clocks. Muxers restart them with or without notice, so a jump is judged against
+// the time that has really passed. At a constant rate the PCR also counts packets, which shows a
+// loss that the continuity counters miss.
+
 #include <optional>
 
 #include "core/ts/packet.h"

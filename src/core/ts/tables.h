@@ -1,5 +1,8 @@
 #pragma once
 
+// The PAT and PMTs, read only to learn which PID is the video and to repeat them for viewers who
+// join. Sections are compared whole, since muxers change them without raising their version.
+
 #include <map>
 #include <optional>
 #include <string_view>

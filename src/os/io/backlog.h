@@ -1,11 +1,12 @@
 #pragma once
 
+// A pipe does not say when its bytes were written. This tells its reader which of them may have
+// waited out a freeze, and would be played seconds late if they counted as new.
+
 #include "core/base/freeze_watch.h"
 
 namespace lockstep::io {
 
-/// A pipe does not say when its bytes were written. This tells its reader which of them may have
-/// waited out a freeze, and would be played seconds late if they counted as new.
 class Backlog {
  public:
   /// How long to wait for bytes. A writer needs that to fill the pipe again.

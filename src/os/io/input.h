@@ -1,5 +1,8 @@
 #pragma once
 
+// A source's input. Each leg has a thread that opens it, reads it, and opens it again when it
+// fails. Opening may block on a name or a peer, and that must never hold up the node.
+
 #include <memory>
 #include <vector>
 
@@ -9,8 +12,6 @@
 
 namespace lockstep {
 
-/// A source's input. Each leg has a thread that opens it, reads it, and opens it again when it
-/// fails.
 class Input {
  public:
   /// `events` is called from those threads.

@@ -1,5 +1,8 @@
 #pragma once
 
+// Owns a running librist context with the URL's one peer, which calls or listens. librist's own
+// threads connect, repair and call again, so this is made once and then only read or written.
+
 #include <librist/librist.h>
 
 #include <memory>
@@ -13,8 +16,6 @@
 
 namespace lockstep::io {
 
-/// Owns a running librist context with the URL's one peer, which calls or listens. librist's own
-/// threads connect, repair and call again, so this is made once and then only read or written.
 class RistLink {
  public:
   enum class Role : std::uint8_t { kReceiver, kSender };

@@ -118,32 +118,32 @@ struct Option {
     fail("{} must be 1 or 0", key);
   }
 
-  /// srt-live-transmit counts in milliseconds and ffmpeg in microseconds; their ranges do not meet.
-  [[nodiscard]] Duration latency() const {
-    double count = 0;
-    const auto [end, error] = std::from_chars(value.data(), value.data() + value.size(), count);
-    const std::string_view unit(end, value.data() + value.size());
-    if (error != std::errc{} || !is_one_of(unit, {"", "ms", "s"})) {
-      fail("{0} must be a time, as in {0}=120ms or {0}=2s", key);
-    }
-    const double ms = unit == "s"                       ? count * 1000
-                      : unit.empty() && count >= 20'000 ? count / 1000
-                                                        : count;
-    if (!(ms >= 0 && ms < 20'000)) fail("{0} must be from 0 to under 20 s, as in {0}=120ms", key);
-    return from_ms(ms);
-  }
-
-  /// An edge counts as dark when no output has taken a frame a second after its deadline.
-  [[nodiscard]] Duration offset() const {
+  /// A bare number is in milliseconds. Nothing if the value is no time.
+  [[nodiscard]] std::optional<double> milliseconds() const {
     const std::string_view text = std::string_view(value).substr(value.starts_with('+') ? 1 : 0);
     double count = 0;
     const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
     const std::string_view unit(end, text.end());
-    const double ms = unit == "s" ? count * 1000 : count;
-    if (error != std::errc{} || !is_one_of(unit, {"", "ms", "s"}) || !(ms >= -5000 && ms <= 800)) {
+    if (error != std::errc{} || !is_one_of(unit, {"", "ms", "s"})) return std::nullopt;
+    return unit == "s" ? count * 1000 : count;
+  }
+
+  /// srt-live-transmit counts in milliseconds and ffmpeg in microseconds; their ranges do not meet.
+  [[nodiscard]] Duration latency() const {
+    std::optional<double> ms = milliseconds();
+    if (!ms) fail("{0} must be a time, as in {0}=120ms or {0}=2s", key);
+    if (*ms >= 20'000 && !value.ends_with('s')) *ms /= 1000;
+    if (!(ms >= 0 && ms < 20'000)) fail("{0} must be from 0 to under 20 s, as in {0}=120ms", key);
+    return from_ms(*ms);
+  }
+
+  /// An edge counts as dark when no output has taken a frame a second after its deadline.
+  [[nodiscard]] Duration offset() const {
+    const std::optional<double> ms = milliseconds();
+    if (!ms || !(ms >= -5000 && ms <= 800)) {
       fail("offset must be a time from -5s (earlier) to 800ms (later), as in offset=-40ms");
     }
-    return from_ms(ms);
+    return from_ms(*ms);
   }
 };
 

@@ -1,5 +1,9 @@
 #pragma once
 
+// URLs are pasted from ffmpeg, srt-live-transmit and librist's tools, so their spellings are taken
+// and their tuning is passed over. Anything else is refused: a typo must not become a recording, or
+// an open port.
+
 #include <cstdint>
 #include <filesystem>
 #include <map>
