@@ -623,6 +623,34 @@ TEST(Takeover, AStandbyThatLeadsLateInAStutterNumbersPicturesAsTheLeaderDoes) {
   }
 }
 
+TEST(Takeover, PicturesThatTheEncoderNeverMadeAreNoGap) {
+  constexpr int kNeverMade = 25;
+  ts::TestStream stream(
+      {.frame_ticks = ts::kTicksPerSecond / 50, .picture_bytes = 1500, .keyframe_bytes = 4000});
+  std::vector<Bytes> frames = stream.frames(kTrouble);
+  for (int index = 0; index < kNeverMade; ++index) stream.drop_frame();
+  std::ranges::move(stream.frames(kFrames - kTrouble), std::back_inserter(frames));
+
+  // In the second case the standby does not know that the leader has gone on after the pause.
+  for (const bool leader_dies : {true, false}) {
+    Site site;
+    site.source.input = site.standby.input = frames;
+    site.source.arrivals = site.standby.arrivals = [](int frame) {
+      return on_time(frame < kTrouble ? frame : frame + kNeverMade);
+    };
+    site.run_until(kTrouble + kNeverMade - 2);
+    site.cuts = {{&site.source, &site.standby}, {&site.source, &site.relay}};
+    if (leader_dies) site.isolate(site.source);
+    site.run_until(kTrouble + kNeverMade + 10);
+    site.isolate(site.source);
+    EXPECT_EQ(site.finish(), Site::every_frame()) << leader_dies;
+    EXPECT_EQ(site.standby.count("epoch"), 1);
+    for (const Event& event : site.edge.events) {
+      EXPECT_TRUE(event.name != "gap" || event.severity == Severity::kInfo) << event.message;
+    }
+  }
+}
+
 TEST(Contact, AnEdgeThatThawsDoesNotSayThatItLostContact) {
   for (const Duration freeze : {300ms, 450ms, 1000ms, 4000ms, 15000ms}) {
     Site site;

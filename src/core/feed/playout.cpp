@@ -213,6 +213,11 @@ FrameNumber Playout::pictures_before(const Frame& frame) const {
   const std::optional<ts::Ticks> step = ts::stamp_step(last.bytes, frame.bytes);
   if (frame.encoder == last.encoder && picture_period_ && step > 0 &&
       ts::to_duration(*step) < frame.capture - last.capture + kLongestHoldUp) {
+    // If both counts run on, the step is a pause of the encoder's.
+    if (frame.number == last.number + 1 &&
+        frame.first_datagram == last.first_datagram + datagrams_for(last.bytes.size())) {
+      return 0;
+    }
     return std::max<std::int64_t>(ts::pictures_between(*step, *picture_period_), 0);
   }
   const Duration hole = frame.capture - last.capture - last.traits.span;

@@ -119,19 +119,15 @@ FrameNumber frames_by_time(Duration span, float frames_per_second) {
   return std::max(std::llround(to_seconds(span) * frames_per_second) - 1, 0LL);
 }
 
-/// The first frame after `serial` that follows a hole in our input, where the last source may have
-/// had frames.
+/// The first frame after `serial` that follows a hole whose pictures the intake could not count.
+/// The last source may have had them. A pause with no sign of loss is the encoder's.
 std::optional<Intake::Serial> find_hole(const Intake& intake, Intake::Serial serial,
                                         float frames_per_second) {
-  const std::optional<ts::Ticks> period = intake.picture_period();
   for (; intake.holds(serial + 1); ++serial) {
     const Intake::Piece& before = intake[serial];
     const Intake::Piece& after = intake[serial + 1];
     const Duration step = after.capture - before.capture;
-    // A short pause may be the encoder's. Of a long one, only the stamps can show that.
-    const bool is_broken =
-        before.traits.damaged || after.traits.damaged || after.traits.discontinuity ||
-        (step > 250ms && !ts::is_one_picture(ts::stamp_step(before.bytes, after.bytes), period));
+    const bool is_broken = after.follows_loss || after.traits.damaged || after.traits.discontinuity;
     if (is_broken && to_seconds(step) * frames_per_second > 1.5) return serial + 1;
   }
   return std::nullopt;

@@ -18,8 +18,7 @@ constexpr Duration kLongestLoss = 10s;
 
 void Intake::begin_frame(LocalTime now, LocalTime capture, bool follows_loss) {
   newest_at_ = now;
-  open_ = {.capture = capture};
-  follows_loss_ = follows_loss;
+  open_ = {.capture = capture, .follows_loss = follows_loss};
 }
 
 void Intake::add_bytes(LocalTime /*now*/, ByteView bytes, bool keyframe) {
@@ -54,7 +53,7 @@ void Intake::place_open_piece() { frames_.push_back(*std::exchange(open_, std::n
 void Intake::count_picture(ts::Ticks stamp) {
   if (last_picture_) {
     const ts::Ticks step = ts::ticks_between(last_picture_->stamp, stamp);
-    if (!follows_loss_) {
+    if (!open_->follows_loss) {
       steps_.push_back(step);
       if (steps_.size() > kStepsKept) steps_.pop_front();
     } else if (const auto period = picture_period();

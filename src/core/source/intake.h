@@ -19,6 +19,8 @@ class Intake final : public FrameSink {
   struct Piece {
     LocalTime capture{};
     FrameTraits traits;
+    /// As in begin_frame().
+    bool follows_loss = false;
     bool ended = false;
     /// None for a picture that never came.
     Bytes bytes;
@@ -63,7 +65,6 @@ class Intake final : public FrameSink {
   std::deque<Piece> frames_;
   /// The frame that has begun, until it is known to need a place of its own.
   std::optional<Piece> open_;
-  bool follows_loss_ = false;
   Openings openings_;
   Serial begin_ = 0;
   std::optional<Picture> last_picture_;
