@@ -1,7 +1,7 @@
 # A far edge changes its address
 
-The rescue chosen here went with the one-parent design ([suppliers.md](suppliers.md)), and that has a price. On *far*, 4 of 24 seeds
-now fall below 99.9%, where `f25bca8` has 1 of 24.
+The rescue chosen here went with the one-parent design ([suppliers.md](suppliers.md)), and that has a price:
+[the last section](#without-the-rescue) has what was won back.
 
 ## The problem
 
@@ -58,3 +58,18 @@ Not built:
   A reserve there would cost about what a latency of 700 ms does, a wire of 1.39 against a target of 1.32.
 - Two children that start to flood a server with rescues together empty its stock once, for under a second.
 - Rescues go at 6 Mbps at most. That covers the holes of an 8 Mbps feed, and only part of a much faster one.
+
+## Without the rescue
+
+*Far* again, seeds 1 to 120.
+
+| design | runs below 99.9% | frames missed of 158,400 |
+| --- | --- | --- |
+| `f25bca8`, with the rescue | 2 | 6 |
+| the ladder of suppliers (`128e34e`) | 30 | 204 |
+| what went to the old address counts as never sent (`176d21f`) | 21 | 160 |
+| **and a firm reserve is asked for during a dropout, not after it** (`c9e06d7`) | 13 | 120 |
+
+We expected the first change to do most. Listing the gaps by time showed two kinds. Half lay at the second change of address: those frames
+had been sent in the round trip before the supplier heard that the line drops out. The rest lie at the first change, when the reserve is
+still light ([dropouts.md](dropouts.md)), and nothing can repair a group that it fails until the address is proved. That is what the rescue did.

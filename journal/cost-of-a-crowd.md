@@ -23,8 +23,8 @@ f25bca8 and da76824, alternately.
 | four feeds of 8 Mbps, 4 edges, after | 10.0 to 10.5 | 7.9 to 8.0 | 6.6 to 6.9 | 42, 29, 34 |
 
 The relay takes 0.18 of libsrt's CPU. An edge with four feeds takes 0.33 of four times libsrt's with one.
-The source costs a fifth more, and at 120 Mbps every role costs a sixth to a third more. Neither has been
-explained.
+The source costs a fifth more, and at 120 Mbps every role costs a sixth to a third more. Both are
+explained [below](#where-the-extra-cost-was).
 
 ## Sixty edges
 Gathering alone gave 12.5 to 14.5 (0d520dd), and a flat profile: half in the kernel, a twelfth in AES. 57ff976
@@ -64,9 +64,8 @@ What breaks a relay is that falling behind makes more work:
   100 ms between turns (1fd325b). With 450 children it came through a stop of 300 ms (one run, on the busy
   machine).
 - Symbols that are not acknowledged in time get parity, which is computed for each child. In overload,
-  repairs were a sixth of the packets, and computing parity a fifth of the profile. **This is not mended**, so
-  a relay that is past its core fails all of its children together. It should count its core as it counts its
-  uplink, and keep the members that fit.
+  repairs were a sixth of the packets, and computing parity a fifth of the profile. So a relay that
+  was past its core failed all of its children together. [full-core.md](full-core.md) mends that.
 
 The sending threads bought nothing here, since the loop's own work is the limit, and were removed (45db462).
 They were not tried again with a fast feed and 60 edges.
