@@ -69,3 +69,17 @@ What breaks a relay is that falling behind makes more work:
 
 The sending threads bought nothing here, since the loop's own work is the limit, and were removed (45db462).
 They were not tried again with a fast feed and 60 edges.
+
+## Sixty-four feeds on 1,000 nodes
+
+The simulation had been stopped after 50 minutes, and we suspected something quadratic. It is only large: 13,260 pairs of an edge and a feed,
+whose 11.5 GB are touched every 10 ms, so nearly all time goes into cache misses. It takes about 65 minutes of CPU, and 173 s with `-j 32`
+and `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`.
+
+Counting messages by type, with 50 edges, showed two costs that follow the number of feeds:
+
+- In every turn a host asked each feed for its next wake-up and its patience. It now keeps the answers in one array (`a8f9d58`). A source
+  still advances all of its feeds in every turn.
+- Every relay had all 64 feeds open, and drew 15 to 50 where its region needs about 14. An edge measures seven relays and its region has five, so
+  it opens its feeds at two others. Such a feed is not drawn unless the relay becomes a backup, but it keeps a clock and probes. This is bounded by a
+  constant for each node that does carry the feed, and was left.

@@ -21,6 +21,7 @@ Simulated: how many of 30 edges missed nothing in 10 s, by
 
 | N | 600 | 450 | 350 | 250 | 150 |
 | --- | --- | --- | --- | --- | --- |
+| no limit (`798457b` without the call of `note_busy`) | 30 | 23 | 0 | 0 | 0 |
 | the measured rate caps all sending, like a line (`dedcac7`) | 13 | 9 | 7 | 5 | 2 |
 | **it caps only the children that do not fit** (`37b634a`) | 30 | 26 | 18 | 10 | 4 |
 
@@ -31,4 +32,4 @@ Simulated: how many of 30 edges missed nothing in 10 s, by
   packets' time, so sharing evenly made each byte dearer, which lowered the cap further. Once the simulator charged for sends too, it
   showed the same.
 - **Those left out are not free.** A child that gets nothing asks most. At first, hearing them took the whole core, and the estimate fell to
-  nothing. They are now told to ask ten times a second. They still cost something, which is why the last column is so low.
+  nothing. They are now told to ask ten times a second. They still cost something, so a relay keeps fewer when many are left out.
