@@ -61,6 +61,14 @@ We looked again for signs of 16 packets lost inside one picture on raw UDP. The 
 counters are all in use. The stamps are unchanged by such a loss, and a pause in the arrivals looks like any stall of the sender. What
 shows it later, such as the next packet of audio, comes after the frame has been signed.
 
+## Loss before the sender
+
+We had inferred loss only on raw UDP, since RTP, SRT and RIST number their packets. Two chaos audits (`--seed 23` and `61`, with
+`--input srt`) then played a spliced picture: their encoder's datagrams were lost on the way into the SRT gateway, which numbered what
+it got. A skip in the DTS with a second sign now counts on every transport, files included. The price is that of raw UDP: when an encoder
+first drops a picture, the one before it is skipped if it ends without stuffing or stalled in its middle. Signs that a reported hole or a
+muxer's dropped packet would give too (other PIDs' counters alone, the PCR) still count only on raw UDP.
+
 ## What we gave up
 
 - One whole picture in 184 ends without stuffing. At a stop or a restart it is skipped, on every round if it ends a looped file.

@@ -26,7 +26,7 @@ class Cutter {
     bool seam = false;
   };
 
-  /// `may_hide_loss`: the transport would not tell of one, so it has to be inferred.
+  /// `may_hide_loss`: the transport would not tell of one, so weaker signs count too.
   explicit Cutter(bool may_hide_loss) : pictures_(may_hide_loss) {}
 
   Verdict add(LocalTime arrived, const Packet& packet);

@@ -44,6 +44,17 @@ class HiddenLoss : public testing::Test {
   /// The least that can be added to `packets` so that the counter shows nothing.
   static size_t to_hide(size_t packets) { return 16 - (packets % 16); }
 
+  /// A gateway may have lost the packets, and numbered only those that it got.
+  std::vector<size_t> damaged_on_any_transport() {
+    TestFramer numbered;
+    numbered.framer.handle_restart(numbered.now, {.may_hide_loss = false});
+    numbered.play(frames_);
+    numbered.finish();
+    std::vector<size_t> on_raw_udp = damaged();
+    EXPECT_EQ(numbered.having(kDamaged), on_raw_udp);
+    return on_raw_udp;
+  }
+
   std::vector<size_t> damaged(InputSender sender = {}) {
     test_.framer.handle_restart(test_.now, sender);
     test_.play(frames_);
@@ -68,7 +79,7 @@ TEST_F(HiddenLoss, APictureThatIsCutShortBeforeASkipIsDamaged) {
   const size_t tail = to_hide(size_of(50));
   lose(frames_[49], size_of(49) - tail, tail);
   lose(frames_[50], 0, size_of(50));
-  EXPECT_THAT(damaged(), ElementsAre(49));
+  EXPECT_THAT(damaged_on_any_transport(), ElementsAre(49));
 }
 
 TEST_F(HiddenLoss, EvenIfOnlyEveryOtherHasATimeStamp) {
@@ -77,19 +88,19 @@ TEST_F(HiddenLoss, EvenIfOnlyEveryOtherHasATimeStamp) {
   const size_t tail = to_hide(size_of(50) + size_of(51));
   lose(frames_[49], size_of(49) - tail, tail);
   for (const size_t i : {50, 51}) lose(frames_[i], 0, size_of(i));
-  EXPECT_THAT(damaged(), ElementsAre(49));
+  EXPECT_THAT(damaged_on_any_transport(), ElementsAre(49));
 }
 
 TEST_F(HiddenLoss, APictureThatIsJoinedToTheTailOfAnotherIsDamaged) {
   lose(frames_[49], size_of(49) - 9, 9);
   lose(frames_[50], 0, 7);
-  EXPECT_THAT(damaged(), ElementsAre(49));
+  EXPECT_THAT(damaged_on_any_transport(), ElementsAre(49));
 }
 
 TEST_F(HiddenLoss, SoIsAWholePictureWithSuchATailEvenWithoutASilence) {
   lose(frames_[50], 0, 16);
   frames_[49] = joined({frames_[49], std::exchange(frames_[50], {})});
-  EXPECT_THAT(damaged(), ElementsAre(49));
+  EXPECT_THAT(damaged_on_any_transport(), ElementsAre(49));
 }
 
 TEST_F(HiddenLoss, ATailThatComesAfterAnOutageIsNoFrame) {
@@ -101,7 +112,7 @@ TEST_F(HiddenLoss, ATailThatComesAfterAnOutageIsNoFrame) {
   lose(frames_[70], 0, to_hide(lost));
   // Only the video shows anything.
   for (Bytes& frame : frames_) frame.resize(video_in(frame).size() * kPacketBytes);
-  EXPECT_THAT(damaged(), ElementsAre(50));
+  EXPECT_THAT(damaged_on_any_transport(), ElementsAre(50));
 }
 
 TEST_F(HiddenLoss, AStatedLengthShowsALossInsideAPictureOnAnyTransport) {
@@ -124,7 +135,7 @@ TEST_F(HiddenLoss, SoDoesAudioThatIsMissingFromTheMiddleOfAPictureOnRawUdp) {
 
 TEST_F(HiddenLoss, LengthsThatAreWrongByHabitAreNotBelieved) {
   for (Bytes& frame : frames_) frame[4 + 8 + 4] = 0xff;
-  EXPECT_THAT(damaged(), IsEmpty());
+  EXPECT_THAT(damaged_on_any_transport(), IsEmpty());
 }
 
 TEST_F(HiddenLoss, ThePcrOfAConstantRateShowsALossInsideAPicture) {
@@ -159,7 +170,7 @@ TEST_F(HiddenLoss, AnOldHeadThatFitsTheCountBreaksThePictureThatItInterrupts) {
 
 TEST_F(HiddenLoss, APictureThatTheEncoderDroppedCostsNoOther) {
   drop_a_picture();
-  EXPECT_THAT(damaged(), IsEmpty());
+  EXPECT_THAT(damaged_on_any_transport(), IsEmpty());
 }
 
 TEST_F(HiddenLoss, NorDoesItWhereEachTailWaitsForAFullDatagram) {
@@ -172,18 +183,12 @@ TEST_F(HiddenLoss, NorDoesItWhereEachTailWaitsForAFullDatagram) {
     held.erase(held.begin(), held.begin() + static_cast<std::ptrdiff_t>(sent));
   }
   frames_.push_back(held);
-  EXPECT_THAT(damaged(), IsEmpty());
+  EXPECT_THAT(damaged_on_any_transport(), IsEmpty());
 }
 
 TEST_F(HiddenLoss, APictureMayEndWithoutStuffing) {
   fill_last_packet(frames_[49]);
-  EXPECT_THAT(damaged(), IsEmpty());
-}
-
-TEST_F(HiddenLoss, OverATransportThatNumbersItsPacketsNothingIsInferred) {
-  drop_a_picture();
-  fill_last_packet(frames_[49]);
-  EXPECT_THAT(damaged({.may_hide_loss = false}), IsEmpty());
+  EXPECT_THAT(damaged_on_any_transport(), IsEmpty());
 }
 
 TEST_F(HiddenLoss, AVariableFrameRateIsAHabit) {
@@ -193,7 +198,7 @@ TEST_F(HiddenLoss, AVariableFrameRateIsAHabit) {
     frames_[i] = stream.next_frame();
     if (i > 20 && i % 3 == 1 && i + 1 < frames_.size()) fill_last_packet(frames_[i]);
   }
-  EXPECT_THAT(damaged(), IsEmpty());
+  EXPECT_THAT(damaged_on_any_transport(), IsEmpty());
 }
 
 TEST_F(HiddenLoss, SoIsADropNowAndThen) {
@@ -205,7 +210,7 @@ TEST_F(HiddenLoss, SoIsADropNowAndThen) {
     stream.drop_frame();
   }
   frames_.push_back(stream.next_frame());
-  EXPECT_THAT(damaged(), IsEmpty());
+  EXPECT_THAT(damaged_on_any_transport(), IsEmpty());
 }
 
 TEST_F(HiddenLoss, ButNotOnAPathThatHasShownLossSince) {
@@ -217,7 +222,7 @@ TEST_F(HiddenLoss, ButNotOnAPathThatHasShownLossSince) {
   const size_t tail = to_hide(size_of(180));
   lose(frames_[179], size_of(179) - tail, tail);
   lose(frames_[180], 0, size_of(180));
-  EXPECT_THAT(damaged(), ElementsAre(100, 179));
+  EXPECT_THAT(damaged_on_any_transport(), ElementsAre(100, 179));
 }
 
 TEST(Packet, PrivateDataIsNoStuffing) {

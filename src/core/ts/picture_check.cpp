@@ -89,7 +89,7 @@ PictureCheck::Place PictureCheck::cross(Break gap, const Packet& packet) {
   const bool ends_here = open_.ends_padded && (starts || (is_settled() && !habits_.pads_inside));
   const bool is_whole =
       (ends_here || open_.bytes_due == 0) && !open_.is_broken && !open_.ends_in_doubt && !is_odd();
-  if (!is_whole || (may_hide_loss_ && is_stray())) {
+  if (!is_whole || is_stray()) {
     blame(Harm::kLoss);
     return Place::kInSequence;
   }
@@ -165,7 +165,7 @@ void PictureCheck::begin_picture(const Packet& packet) {
   if (open_.is_begun && !open_.ends_at_seam) {
     open_.step = step_to(packet);
     const bool is_short = is_settled() && open_.is_short() && !habits_.falls_short;
-    const bool is_hidden = may_hide_loss_ && !open_.is_broken && hides_loss();
+    const bool is_hidden = !open_.is_broken && hides_loss();
     // What only looks like loss is learnt too, so that a new habit costs one frame and not each.
     learn();
     if (is_short || is_hidden) blame(Harm::kLoss);
@@ -218,7 +218,8 @@ bool PictureCheck::stopped_for(Duration skipped) const {
 
 // It has come before, or belongs in a hole that was left earlier.
 bool PictureCheck::is_stray() const {
-  return open_.dts && std::ranges::any_of(recent_, [this](const Picture& earlier) {
+  return may_hide_loss_ && open_.dts &&
+         std::ranges::any_of(recent_, [this](const Picture& earlier) {
            if (!earlier.dts) return false;
            const Duration after = to_duration(ticks_between(*earlier.dts, *open_.dts));
            // Where B-frames come without a DTS, the stamps go back and forth by habit.

@@ -5,9 +5,9 @@
 // A picture is whole if no video is missing between its start and the next picture's. The counter
 // shows most losses, and vouches for a hole in the transport that is too small for it to wrap in.
 // Where the stream breaks off or starts afresh no next start follows, so the picture must end as
-// the others do, and must not have been joined to the tail of another. Raw UDP can lose a multiple
-// of 16 packets unseen; there a break in the DTS together with a second sign counts too. No sign
-// counts if the stream's recent pictures show it by habit.
+// the others do, and must not have been joined to the tail of another. A multiple of 16 packets
+// can be lost unseen, on raw UDP or before a gateway that sends SRT, so a break in the DTS together
+// with a second sign counts too. No sign counts if the stream's recent pictures show it by habit.
 
 #include <deque>
 #include <map>
@@ -29,7 +29,7 @@ class PictureCheck {
     kAfterLostStart,
   };
 
-  /// `may_hide_loss`: the transport would not tell of one, so it has to be inferred.
+  /// `may_hide_loss`: the transport would not tell of one, so weaker signs count too.
   explicit PictureCheck(bool may_hide_loss) : may_hide_loss_(may_hide_loss) {}
 
   /// Takes every packet's arrival, of any PID.
