@@ -209,8 +209,7 @@ void Choice::consider_better(const Situation& situation) {
   }
   // Each node waits its own time, so that load drifts and does not stampede.
   const bool is_pressing = gain > kPressingGain || now < *first_offer_at_ + 5s;
-  static const int xc = atoi(getenv("XC") ?: "0");
-  const Duration longest_wait = xc && !situation.is_edge && best->leads() && current.role == Role::kSource ? 0s : is_pressing ? 1s : 10s;
+  const Duration longest_wait = is_pressing ? 1s : 10s;
   if (!move_at_ || *move_at_ > now + longest_wait) {
     move_at_ = now + from_seconds(context_.random.between(0.2, 1) * to_seconds(longest_wait));
   }

@@ -207,7 +207,7 @@ void add_backups(const Situation& situation, const Ladder& ladder, Draft& draft)
       earliest = std::max(earliest, kDropout + 50ms);
     }
     const Duration lead = std::max(latest, std::min(above_is_done, earliest));
-    ask_from(situation, rung, cover == Cover::kAlways || (atoi(getenv("XB") ?: "0") && main.leads() && backup->role == Role::kSource && ladder.main_state == MainState::kSilent) ? kMaxLatency : lead);
+    ask_from(situation, rung, cover == Cover::kAlways ? kMaxLatency : lead);
     // Nobody waits for a rung that may be dead.
     if (ladder.main_state != MainState::kSilent || backup->has_answered_since(main.heard_at())) {
       above_is_done = lead - round;
@@ -258,14 +258,7 @@ std::vector<Rung> make_plan(const Situation& situation, const Ladder& ladder) {
   Draft draft;
   for (const auto& bps : situation.line_bps) draft.left_on_line.push_back(bps.value_or(kNoLimit));
   add_carriers(situation, ladder, draft);
-  static const int xd = atoi(getenv("XD") ?: "0");
-  if (xd && situation.is_edge && ladder.main_state == MainState::kQuiet) {
-    Ladder patient = ladder;
-    patient.main_state = MainState::kSending;
-    if (xd == 1) add_backups(situation, patient, draft);
-  } else {
-    add_backups(situation, ladder, draft);
-  }
+  add_backups(situation, ladder, draft);
   return draft.rungs;
 }
 

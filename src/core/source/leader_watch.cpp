@@ -36,7 +36,6 @@ void LeaderWatch::observe(LocalTime now, const Frontier& frontier) {
 
 void LeaderWatch::hear(LocalTime now, const PeerNews& news) {
   peers_.hear(now, news, furthest_.capture);
-  if (news.role == Role::kSource) other_source_heard_at_ = now;
   // One faulty edge must not be able to hold off a takeover. But two sources that only edges join
   // would unseat each other for ever, so the one that gave way believes them.
   if (news.role != Role::kEdge || takes_edges_word_) note_progress(now, news.frontier);
@@ -90,10 +89,7 @@ std::optional<LeaderWatch::Lack> LeaderWatch::lack_of_frames(LocalTime now,
     since = std::max(since, beacons_rose_at_);
   }
   // Without a keyframe to send, waiting costs nothing, and the leader may yet come back.
-  static const Duration kLeaderGone = 1ms * atoi(getenv("XA") ?: "260");
-  const Duration wait = !is_urgent || situation.lacks_keyframe      ? kLongSilence
-                        : now > other_source_heard_at_ + kLeaderGone ? kLeaderGone
-                                                                     : kSilence;
+  const Duration wait = is_urgent && !situation.lacks_keyframe ? kSilence : kLongSilence;
   if (input_at_ < since + wait) return std::nullopt;
   // Until a little later, the leader's copy of a frame is merely on its way.
   return Lack{situation.is_own_record ? "resuming after a restart"

@@ -87,7 +87,6 @@ class LeaderWatch {
   /// In the epoch that the node follows, here or at any node whose word counts.
   Frontier furthest_;
   LocalTime beacons_rose_at_ = kLongAgo;
-  LocalTime other_source_heard_at_ = kLongAgo;
   LocalTime input_at_ = kLongAgo;
   /// The first frame of the input's unbroken run since the leader's frames last rose.
   std::optional<LocalTime> unmatched_since_;
