@@ -1,5 +1,9 @@
 #pragma once
 
+// Within an epoch, numbers count pictures, so a gap is a run of numbers. Two epochs can count
+// differently, and the log must still name as many frames as the edge skipped: it passes over
+// numbers that only rename played pictures, and repeats numbers for pictures that have no others.
+
 #include <deque>
 #include <map>
 #include <optional>

@@ -1,5 +1,9 @@
 #pragma once
 
+// A new leader must go on where the last one stopped, and cannot ask it. If the feed's last frames
+// are in its own input, byte for byte, it counts on from them and edges see nothing. Otherwise it
+// starts with what there is still time to send, and leaves numbers for the pictures in between.
+
 #include <map>
 
 #include "core/feed/records.h"
