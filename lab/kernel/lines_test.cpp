@@ -41,7 +41,11 @@ TEST_F(LinesTest, AnEdgeTakesUpALineThatComesLateAndPlaysOnWhenTheFirstDies) {
   add("oslo", kOslo,
       "join = '10.0.1.2:7000'\nlines = ['wan', { interface = 'spare', costly = true }]");
   start();
-  ASSERT_TRUE(cluster->logs("oslo", "the line spare is dead, so there is no spare"));
+  // It may say so before or after start() clears the log.
+  ASSERT_TRUE(cluster->eventually([&] {
+    return cluster->whole_log("oslo").find("the line spare is dead, so there is no spare") !=
+           std::string::npos;
+  }));
   add_spare_line("oslo", kOslo);
   EXPECT_THAT(cluster->doctor("oslo"), ContainsRegex("ok +line +The line spare reaches 1 of 1"));
   black_hole("oslo");
