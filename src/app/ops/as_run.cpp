@@ -225,9 +225,9 @@ class AsRun::Accountant {
     return parts;
   }
 
-  /// An edge that counts frames by time may not have heard that there were none.
+  /// An edge that goes by a guess may not have heard that there were no frames.
   void add_gap(const Entry& gap, const std::vector<Span>& excused, std::vector<Entry>& gaps) const {
-    if (!gap.timed) return gaps.push_back(gap);
+    if (!gap.is_guess()) return gaps.push_back(gap);
     std::ranges::copy_if(outside(outside({gap}, excused), no_input_), std::back_inserter(gaps),
                          [](const Entry& piece) { return piece.frames > 0; });
   }

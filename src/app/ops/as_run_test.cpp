@@ -366,6 +366,14 @@ TEST_F(AsRunTest, AHostThatLearnsOfItsSiteLateIsNoSiteOfItsOwn) {
   EXPECT_THAT(report(0s, 1h), testing::ElementsAre(testing::Field(&SiteReport::site, "lima")));
 }
 
+TEST_F(AsRunTest, NumbersLeftForATimeWithNoInputAreNoMissedFrames) {
+  std::vector entries{entry("lima", kGapEntry, 0s, 5s), entry("main", kOnAirEntry, 1s, 5s)};
+  entries[0].entry.subject = to_string(Cause::kDamaged);
+  entries[1].entry.kind = kNoInputEntry;
+  write("one", entries);
+  EXPECT_EQ(total(0s, 1h).frames_missed, 50U);
+}
+
 TEST_F(AsRunTest, TwinsWhoseNewSourceNumbersAheadAreMatchedByDate) {
   std::vector entries{entry("a", kPlayedEntry, 0s, 4s), entry("b", kPlayedEntry, 0s, 5s),
                       entry("a", kPlayedEntry, 4s, 10s), entry("b", kPlayedEntry, 5s, 10s)};

@@ -12,6 +12,7 @@
 #include "core/base/event.h"
 #include "core/base/frame.h"
 #include "core/base/identity.h"
+#include "core/feed/cause.h"
 
 namespace lockstep {
 
@@ -96,6 +97,11 @@ struct Entry {
   [[nodiscard]] bool describes_feed() const {
     return kind == kOnAirEntry || kind == kNoInputEntry || kind == kOffAirEntry ||
            kind == kExcludedEntry || kind == kReadmittedEntry;
+  }
+  /// A gap of frames that no source had, so that somebody estimated how many there were.
+  [[nodiscard]] bool is_guess() const {
+    return timed || subject == to_string(Cause::kSourceChanged) ||
+           subject == to_string(Cause::kDamaged);
   }
   /// Whether it says exactly which frames it holds.
   [[nodiscard]] bool is_numbered() const {

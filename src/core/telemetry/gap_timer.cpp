@@ -20,12 +20,8 @@ constexpr Duration kLongestInputDelay = 5s;
 constexpr Duration kShortestFrame = 1ms;
 constexpr std::int64_t kMaxSampledFrames = 8192;
 
-/// Whether a source left these numbers for frames that it never had.
 bool are_guesses(const std::vector<Entry>& gaps) {
-  return !gaps.empty() && std::ranges::all_of(gaps, [](const Entry& gap) {
-    return gap.subject == to_string(Cause::kSourceChanged) ||
-           gap.subject == to_string(Cause::kDamaged);
-  });
+  return !gaps.empty() && std::ranges::all_of(gaps, &Entry::is_guess);
 }
 
 }  // namespace
