@@ -49,7 +49,8 @@ entries beside what its decoder got showed five causes.
 | A source leaves numbers for frames that it never had | 220 frames missed while the encoder was stopped | such numbers are a guess, and count only until the input stopped |
 | A twin's entries were lost with the sources' disks | its frames counted as missed by the site: 1,539 for 1,288 | that time is unrecorded |
 
-The first step alone left four breaches, and all together none, on that seed and on seeds 7, 11 and 61. Feed time also replaced the
+The first step alone left four breaches, and all together none, on that seed and on seeds 7, 11 and 61. Seed 23 with two
+encoders then showed that the fourth rule must hold for numbers left for damaged input too, and at an edge that was cut off meanwhile. Feed time also replaced the
 renaming of one twin's frames to the other's epoch, which had been the third patch for dates.
 
 Options that were not built:
