@@ -44,7 +44,7 @@ The worst seeds of the last three are 0.4 ms worse, and we have not found why. T
 
 - **A fall in the round trip** is a queue that has drained, or a shorter route. After 20 s of calm it is taken for a route,
   and the line stays; otherwise the line moves to the new middle. A queue that is calm from a node's start is misjudged.
-- **Which direction is clear after a restart** cannot be read from one exchange. The node goes by its mapping if it has one, then
+- **Which direction is clear after a restart** cannot be read from one exchange. This was the first rule; [clock-bracket.md](clock-bracket.md) has the present one. The node goes by its mapping if it has one, then
   by what its peer remembers, then by which direction's delay wanders. The last needs 0.75 s, or 11 s if both were full. At 3 s,
   2 of 80 restarts behind real queues took 3.5 s to play; now the slowest takes 1.8 s. Two queues that both begin while an edge is down,
   one of them at rest, can still fool it.
@@ -123,4 +123,4 @@ Limiting the sum of noise and half the queue to 4 ms made 20 of those 60 restart
 the noise need not be added. And a relay learnt the doubted path's error as unevenness, and handed it back as a memory; it no longer learns from a peer that may be queued.
 
 What is left in 284 is an edge with an upload on one side, its own catch-up on the other, and 13 ms of jitter. All of its paths share those queues, so
-they agree on a wrong guess, or one dip of the upload passes for a clear line. That is not mended.
+they agree on a wrong guess, or one dip of the upload passes for a clear line. [clock-bracket.md](clock-bracket.md) takes it from there.

@@ -10,6 +10,8 @@ namespace {
 Duration offset_of(const Vote& vote) { return vote.mapping.offset; }
 bool is_rough(const Vote& vote) { return vote.standing == ClockStanding::kRough; }
 
+}  // namespace
+
 Duration guaranteed_error_of(Duration offset, const std::vector<Vote>& votes) {
   std::vector<Duration> errors;
   errors.reserve(votes.size());
@@ -17,8 +19,6 @@ Duration guaranteed_error_of(Duration offset, const std::vector<Vote>& votes) {
     errors.push_back(vote.guaranteed_error + abs(offset_of(vote) - offset));
   return median_of(std::move(errors));
 }
-
-}  // namespace
 
 std::optional<Line> rough_consensus(std::vector<Vote> votes) {
   if (votes.empty()) return std::nullopt;

@@ -29,6 +29,9 @@ struct Vote {
   }
 };
 
+/// The most by which `offset` can be wrong, according to most of the votes. There must be some.
+Duration guaranteed_error_of(Duration offset, const std::vector<Vote>& votes);
+
 /// The best guess, from the best-placed neighbours: locked ones first, and of those the servers.
 std::optional<Line> rough_consensus(std::vector<Vote> votes);
 

@@ -1,5 +1,8 @@
 #pragma once
 
+// Feed time never depends on a host's date, which anyone may set. The date is still watched: a
+// trusted one corrects its region, and a step in it may be the first sign of a suspend.
+
 #include <deque>
 #include <optional>
 

@@ -1,5 +1,9 @@
 #pragma once
 
+// One path that is slower one way misleads by half of the difference, and nothing on it can show
+// that. Paths are uneven independently, so the mappings that fit all links best are much nearer the
+// truth than any chain of links from the source.
+
 #include <vector>
 
 #include "core/clock/least_squares.h"

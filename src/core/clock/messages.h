@@ -140,11 +140,6 @@ struct LinkReport {
 
   /// Of the offset, with what the path's unevenness may add.
   [[nodiscard]] double deviation() const { return offset_noise + (kUnevenness * round_trip); }
-  /// A queue on a node's own line misleads all of its links alike, so they cannot average it.
-  void doubt() {
-    offset_noise = std::min(8 * (offset_noise + bound), 10.0F);
-    fresh = false;
-  }
 
   static auto fields(auto& self) {
     return std::tie(self.peer, self.peer_era, self.offset, self.rate, self.offset_noise,

@@ -369,11 +369,7 @@ std::vector<LinkReport> Neighbours::reports(LocalTime now) const {
   for (const Entry* entry : best_paths(now, kFadeFor)) {
     const auto& [path, neighbour] = *entry;
     if (std::ranges::count(chosen_peers_, path.peer) == 0) continue;
-    // Until both ends are locked nothing has borne a guess out, and one link could sway a solution.
-    const bool both_locked = own_.standing != ClockStanding::kRough && neighbour.reading &&
-                             neighbour.reading->standing != ClockStanding::kRough;
     LinkReport& report = reports.emplace_back(over_all_paths(now, *entry));
-    if (report.fresh && neighbour.clock.guessed() && !both_locked) report.doubt();
     report.peer = path.peer;
     report.peer_era = neighbour.era;
     if (reports.size() == ClockReport::kMostLinks) break;

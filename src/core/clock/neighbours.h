@@ -1,8 +1,8 @@
 #pragma once
 
 // Probes the peers that this node chose and those that chose it, and keeps a PeerClock for each
-// path to them. It also draws the two conclusions that need several paths: that this node's own
-// oscillator has jumped, and that its own line has a queue.
+// path to them. It also draws the conclusions that need several paths: that this node's own
+// oscillator has jumped, that its own line has a queue, and what the time is behind that queue.
 
 #include <array>
 #include <map>

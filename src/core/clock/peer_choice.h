@@ -1,5 +1,8 @@
 #pragma once
 
+// Each further peer averages away more unevenness, but costs probes. Peers follow from the names
+// alone, so that a restarted node returns to those that remember its paths' floors.
+
 #include "core/clock/neighbours.h"
 
 namespace lockstep {

@@ -118,7 +118,6 @@ void PeerClock::search(std::optional<Expected> expected) {
   // The truth lies between the two floors. One direction alone has a long tail of jitter.
   const double worst = clear == Clear::kBoth ? std::max(noise, queue / 2) : 3 * noise;
   state_ = worst <= kMostError ? State::kFound : State::kSearching;
-  found_by_ = clear;
   last_clear_ = last_exchange_;
   if (count < 2 * batch_size()) return;
   state_ = State::kTracking;
@@ -167,7 +166,7 @@ void PeerClock::track() {
   // A direction that has been rising gently is followed a little further.
   if (std::min(heights.outward, heights.back) > near_floor() * (trend_ ? 2 : 1))
     clear = Clear::kNeither;
-  if (heights.sum() <= tolerance(batch_size())) clear = found_by_ = Clear::kBoth;
+  if (heights.sum() <= tolerance(batch_size())) clear = Clear::kBoth;
   if (clear == Clear::kNeither) {
     trend_.reset();
     // By now a queue could pass for a floor.
@@ -327,15 +326,15 @@ LinkReport PeerClock::report(LocalTime now) const {
   const auto seconds = [](double value) {
     return static_cast<float>(std::clamp(value, 0.0, 10.0));
   };
-  LinkReport report{.offset = filter.line().offset,
-                    .rate = static_cast<float>(filter.line().rate),
-                    .offset_noise = seconds(noise),
-                    .rate_noise = seconds(filter.rate_noise()),
-                    .round_trip = seconds(path_.floors.sum()),
-                    .bound = seconds(bound),
-                    .fresh = now - last_clear_ < kFreshFor};
-  if (!sure()) report.doubt();
-  return report;
+  // A queue on a node's own line misleads all of its links alike, so they cannot average it.
+  constexpr double kSharedByLinks = 8;
+  return {.offset = filter.line().offset,
+          .rate = static_cast<float>(filter.line().rate),
+          .offset_noise = seconds(sure() ? noise : kSharedByLinks * (noise + bound)),
+          .rate_noise = seconds(filter.rate_noise()),
+          .round_trip = seconds(path_.floors.sum()),
+          .bound = seconds(bound),
+          .fresh = sure() && now - last_clear_ < kFreshFor};
 }
 
 Delays PeerClock::least_of(std::span<const Exchange> exchanges) const {

@@ -73,9 +73,6 @@ class PeerClock {
   [[nodiscard]] bool floors_confirmed() const { return floors_confirmed_; }
   /// Whether no queue can be hiding in line().
   [[nodiscard]] bool sure() const { return floors_confirmed_ && state_ != State::kSearching; }
-  /// Whether line() was found behind a queue, by judging which direction is clear. A second queue
-  /// that is at rest can fool that.
-  [[nodiscard]] bool guessed() const { return found_by_ != Clear::kBoth; }
   /// Whether exchanges are needed as quickly as they can be had.
   [[nodiscard]] bool hungry() const;
   /// When it is not.
@@ -137,7 +134,6 @@ class PeerClock {
   [[nodiscard]] double tolerance(size_t count) const;
 
   State state_ = State::kSearching;
-  Clear found_by_ = Clear::kNeither;
   std::vector<Exchange> batch_;
   /// Exchanges since it was last settled.
   size_t unsettled_ = 0;

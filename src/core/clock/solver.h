@@ -1,5 +1,9 @@
 #pragma once
 
+// Only a node that sees all links can fit them together and compare the trusted clocks, and the
+// leading source already hears from everyone. A round runs in slices, so that it never holds up the
+// feed.
+
 #include <functional>
 #include <map>
 

@@ -42,7 +42,7 @@ void Steering::set_leading(LocalTime now, bool leading) {
     plays_from_ = now;
   }
   checked_at_ = now;
-  if (now >= holds_until_) confirm(now, {kDeadBand, kDeadBand, kUnsolvedDrift});
+  if (now >= holds_until_) confirm(now, quality_);
 }
 
 void Steering::forget_mapping() {
@@ -101,6 +101,8 @@ void Steering::consult(LocalTime now, const std::vector<Vote>& votes,
   } else if (state_ != State::kUnchecked) {
     output_.step_to(*rough_consensus(votes));
     state_ = State::kRough;
+    const Duration bound = guaranteed_error_of(output_.target().offset, votes);
+    quality_ = {bound, bound, kUnsolvedDrift};
   }
 }
 

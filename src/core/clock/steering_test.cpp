@@ -78,6 +78,15 @@ TEST_F(SteeringTest, AFixLocksANodeThatNoSinglePathIsSureOf) {
   EXPECT_EQ(target(), 2ms);
 }
 
+TEST_F(SteeringTest, ASourceThatLeadsUnlockedStatesHowWrongItMayBe) {
+  Vote searching = edge_says(0ms);
+  searching.sure = false;
+  searching.guaranteed_error = 40ms;
+  consult({searching});
+  steering.set_leading(now, true);
+  EXPECT_EQ(steering.status(now).estimated_error, 40ms);
+}
+
 TEST_F(SteeringTest, ALargeStepBackWaitsForFeedTimeToCatchUp) {
   steering.apply(now, {}, 1s);
   const FeedTime reached = steering.output().to_feed(now);
