@@ -43,8 +43,11 @@ On 300 generated worlds in which the source, or two edges at once, restart behin
 | the bracket only tells each path where to look | 8 | 2 | 26 | 32, 82 | 5,686, 31,283 |
 | it locks the node itself (`dcb423d`) | 8 | 5 | 31 | 20, 78 | 1,627, 26,224 |
 | and the three rules below (`67720f8`) | 1 | 0 | 14 | 22, 82 | 1,890, 22,291 |
+| with no note of which paths were guessed | 4 | 1 | 29 | 21, 75 | 1,596, 23,716 |
 
-The last row also has other changes to the protocol in it. Waiting costs 27 more slow recoveries; we took that, since skew is a gate.
+The last two rows also have other changes to the protocol in them, which reshuffle the dice. In the last, three sources led unlocked,
+14 to 29 ms off, and one edge with two peers and heavy jitter locked 28 ms wrong on the bracket's judgement.
+Waiting costs about 20 more slow recoveries; we took that, since skew is a gate.
 
 ## Poor solutions
 
