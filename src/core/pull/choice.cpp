@@ -111,7 +111,7 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
     return "its path runs through this node";
   }
   if (current.meter.drops_large()) return "the path drops large packets";
-  if (!is_quiet && loses_too_much(situation)) return "the path loses too much";
+  if (!is_quiet && now > main_since_ + from_ms(KNOB("STAY", 0)) && loses_too_much(situation)) return "the path loses too much";
   const bool would_bring_nothing = context_.duty == Duty::kIdle && is_left_behind && is_starved;
   if (!brings_too_little(now) && !would_bring_nothing) return {};
   if (is_starved) return "it has lost the feed";
@@ -122,12 +122,12 @@ bool Choice::lags(const Situation& situation) const {
   const double feed_bps = wire_bps(situation.beacon);
   if (ladder_.carriers.size() > 1 ||
       situation.now <= main_since_ + main()->round_trip(situation.now) + kLag ||
-      main()->arrivals.rate().bps(situation.now) >= kLaggingRate * feed_bps) {
+      main()->arrivals.rate().bps(situation.now) >= KNOB("LRATE", 0.7) * feed_bps) {
     return false;
   }
   const Stream& stream = context_.feed.streams().back();
   const auto lacking_bytes = static_cast<double>(stream.missing().size() * stream.symbol_bytes());
-  return from_seconds(8 * lacking_bytes / feed_bps) > kLag;
+  return from_seconds(8 * lacking_bytes / feed_bps) > from_ms(KNOB("LAG", 200));
 }
 
 bool Choice::loses_too_much(const Situation& situation) const {
