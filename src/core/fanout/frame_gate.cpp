@@ -41,7 +41,7 @@ bool FrameGate::admits(const Stream& stream, Seq seq, const Service& service,
   if (slot.keyframe) keyframe_at_ = slot.capture;
 
   if (service.headroom >= kThin || (!slot.keyframe && group > kLongestGroup)) {
-    open_ = open_ ? !is_stuck || KNOB("NOGATE", 0) > 0 : is_clear;
+    open_ = open_ ? !is_stuck : is_clear;
   } else if (slot.keyframe) {
     // The last group's length stands for this one's.
     const double lost_seconds =

@@ -36,15 +36,12 @@ size_t rows_for(size_t members, bool is_last, const Service& service) {
   const double risk = !is_for_burst                              ? kRiskInFirstDropout
                       : is_last && !service.terms.stripe.empty() ? kRiskInBurst
                                                                  : kRiskAfterFailure;
-  if (service.headroom < KNOB("NARROW", 0)) {
-    return parity_rows_needed(members, std::clamp(measured, KNOB("NLOSS", 0.15), kWorstLoss), std::max(risk, 0.01));
-  }
   return parity_rows_needed(members, loss, risk);
 }
 
 double most_rows_saved(const Stream& stream) {
-  const double bytes = KNOB("SAVED", 0.15) * stream.record().beacon.body.bits_per_second / 8;
-  return std::max(KNOB("LROWS", 16), bytes / static_cast<double>(stream.symbol_bytes()));
+  const double bytes = kSecondsSaved * stream.record().beacon.body.bits_per_second / 8;
+  return std::max(kLeastRowsSaved, bytes / static_cast<double>(stream.symbol_bytes()));
 }
 
 }  // namespace
@@ -64,7 +61,7 @@ StreamSender::GuardTime StreamSender::guard_time(const Stream::Slot& slot, const
     return {reserve, Stage::kGuardedForReserve};
   }
   const FeedTime useless = slot.deadline() - service.terms.useless_lead;
-  return {std::max(last_chance, std::min(sent.at + from_ms(KNOB("LGATH", 15)), useless - kGuardTime)),
+  return {std::max(last_chance, std::min(sent.at + kLeastGathering, useless - kGuardTime)),
           Stage::kGuarded};
 }
 
@@ -194,7 +191,7 @@ void StreamSender::send_picked(const Stream& stream, const Service& service, Out
   });
   std::ranges::sort(picked_, std::greater{}, [&](Seq seq) { return std::pair(size_of(seq), seq); });
   std::ranges::for_each(picked_, send);
-  const double rows_each = KNOB("HFP", 0.7) * std::max(service.headroom - 1.05, 0.05);
+  const double rows_each = kHeadroomForParity * std::max(service.headroom - 1.05, 0.05);
   rows_earned_ = std::min(rows_earned_ + (rows_each * count), most_rows_saved(stream));
   picked_.clear();
 }

@@ -12,9 +12,8 @@ constexpr unsigned kProbesForDeath = 4;
 constexpr Duration kCutOff = 600ms;
 constexpr Duration kLongestDropout = 2s;
 /// A supplier lags if it has left holes worth this much of the feed, which is more than a burst
-/// does on the longest path, and is not even bringing this share of the feed's rate.
-constexpr Duration kLag = 200ms;
-constexpr double kLaggingRate = 0.7;
+/// does on the longest path.
+constexpr Duration kLag = 150ms;
 /// More than a burst takes.
 constexpr double kHeavyLoss = 0.38;
 constexpr double kLossWorthLeaving = 0.2;
@@ -111,7 +110,7 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
     return "its path runs through this node";
   }
   if (current.meter.drops_large()) return "the path drops large packets";
-  if (!is_quiet && now > main_since_ + from_ms(KNOB("STAY", 0)) && loses_too_much(situation)) return "the path loses too much";
+  if (!is_quiet && loses_too_much(situation)) return "the path loses too much";
   const bool would_bring_nothing = context_.duty == Duty::kIdle && is_left_behind && is_starved;
   if (!brings_too_little(now) && !would_bring_nothing) return {};
   if (is_starved) return "it has lost the feed";
@@ -119,15 +118,14 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
 }
 
 bool Choice::lags(const Situation& situation) const {
-  const double feed_bps = wire_bps(situation.beacon);
+  // A new main supplier has first to fill the holes that the last one left.
   if (ladder_.carriers.size() > 1 ||
-      situation.now <= main_since_ + main()->round_trip(situation.now) + kLag ||
-      main()->arrivals.rate().bps(situation.now) >= KNOB("LRATE", 0.7) * feed_bps) {
+      situation.now <= main_since_ + main()->round_trip(situation.now) + 200ms) {
     return false;
   }
   const Stream& stream = context_.feed.streams().back();
   const auto lacking_bytes = static_cast<double>(stream.missing().size() * stream.symbol_bytes());
-  return from_seconds(8 * lacking_bytes / feed_bps) > from_ms(KNOB("LAG", 200));
+  return from_seconds(8 * lacking_bytes / wire_bps(situation.beacon)) > kLag;
 }
 
 bool Choice::loses_too_much(const Situation& situation) const {

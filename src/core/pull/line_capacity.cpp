@@ -34,7 +34,7 @@ void LineCapacity::observe(LocalTime now, const Step& step, double feed_bps) {
 
   const Duration rise = traffic.queue - std::exchange(last_queue_, traffic.queue);
   noise_ += (std::chrono::abs(rise) > noise_ ? 1 : -1) * ((noise_ / 16) + 100us);
-  const Duration real_queue = kQueue + from_ms(KNOB("NOISE", 4) * to_ms(noise_));
+  const Duration real_queue = kQueue + (4 * noise_);
   const bool is_queued = traffic.queue > real_queue;
   const bool has_swelled = traffic.longest_queue > 2 * real_queue;
   rising_steps_ = rise > kRise + noise_ ? rising_steps_ + 1 : 0;
@@ -45,7 +45,7 @@ void LineCapacity::observe(LocalTime now, const Step& step, double feed_bps) {
   heavy_steps_ = is_lossy && traffic.loss() > kHeavyLoss && !is_stale ? heavy_steps_ + 1 : 0;
   if (has_swelled) queued_at_ = now;
 
-  const bool is_others_queue = traffic.queue > KNOB("OQ", 2) * real_queue && !is_lossy && rising_steps_ == 0 &&
+  const bool is_others_queue = traffic.queue > 2 * real_queue && !is_lossy && rising_steps_ == 0 &&
                                bps < 0.85 * std::ranges::max(delivered_);
   crowded_ += ((is_others_queue ? 1 : 0) - crowded_) / 30;
 
@@ -91,7 +91,7 @@ std::optional<double> LineCapacity::limit(double feed_bps) const {
   if (!found_) return std::nullopt;
   const double brim = found_->bps / (1 - std::min(usual_loss_, kMostLossAllowedFor));
   if (is_crowded()) return kPushInCrowd * brim;
-  return std::clamp(KNOB("ENOUGH", 1.4) * feed_bps, kEase * brim, KNOB("KPUSH", 1.04) * brim);
+  return std::clamp(kEnough * feed_bps, kEase * brim, kPush * brim);
 }
 
 }  // namespace lockstep

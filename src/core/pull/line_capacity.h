@@ -11,7 +11,6 @@
 // A full path may as well be full at the server's end. So a limit binds only the path on which it
 // was seen, until another server's packets meet the same queue or the same loss.
 
-#include "core/base/knob.h"
 #include "core/link/line.h"
 #include "core/pull/arrivals.h"
 
@@ -38,7 +37,7 @@ class LineCapacity {
   /// The most that suppliers should send together, if the line has shown a limit.
   [[nodiscard]] std::optional<double> limit(double feed_bps) const;
   /// Whether other traffic keeps a queue on it.
-  [[nodiscard]] bool is_crowded() const { return crowded_ > KNOB("CROWD", 0.25); }
+  [[nodiscard]] bool is_crowded() const { return crowded_ > 0.25; }
   /// When the line was first seen to be full. Until the limit takes hold, every path over it loses.
   [[nodiscard]] LocalTime found_at() const { return found_at_; }
   /// Set while the limit has been seen on one path alone, and so may lie anywhere along that.

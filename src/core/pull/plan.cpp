@@ -73,22 +73,22 @@ Terms terms_for(const Situation& situation, const Supplier& supplier, double bps
 }
 
 /// Spends a carrier's slack: first on a reserve for a dropout, and what is left on gathering.
-void spend_slack(const Situation& situation, const Supplier& carrier, bool is_alone, bool has_spare_line, Terms& terms) {
+void spend_slack(const Situation& situation, const Supplier& carrier, bool is_alone, Terms& terms) {
   const Duration transit = carrier.transit(situation.now);
   const Duration latency = situation.beacon.latency;
   const Duration round = round_of(situation, carrier);
-  const Duration after_dropout = (has_spare_line ? from_ms(KNOB("TWO", 650)) : kDropout) + last_chance(situation, carrier);
+  const Duration after_dropout = kDropout + last_chance(situation, carrier);
   const Duration wanted = transit + (situation.is_edge ? after_dropout : situation.demand.reserve);
   const double bps = wire_bps(situation.beacon);
   const Duration group_time = std::max(kGroupTime, from_seconds(8 * kLeastGroupBytes / bps));
   const Duration most = latency - carrier.offer.age - kGuardTime - group_time;
   // A download gives way only over seconds, so the share of its queue that catching up will need
   // has to be held beforehand. A firm reserve holds it with parity, which is of use meanwhile.
-  const bool is_firm = (situation.demand.reserve_is_firm && !(has_spare_line && KNOB("TWOF", 0) > 0)) ||
-                       ((situation.is_edge || KNOB("RFIRM", 0) > 0) && situation.crowded_lines.contains(carrier.path.line));
+  const bool is_firm = situation.demand.reserve_is_firm ||
+                       (situation.is_edge && situation.crowded_lines.contains(carrier.path.line));
   // A narrow line needs its room for repairs. A lone path is kept as cheap as it can be, unless it
   // has shown that it drops out.
-  if (terms.kbps * 1e3 > KNOB("ROOM", 2.8) * bps && (wanted <= most || is_firm || !is_alone || KNOB("ALONE", 0) > 0)) {
+  if (terms.kbps * 1e3 > kRoomForParity * bps && (wanted <= most || is_firm || !is_alone)) {
     terms.reserve_lead = to_millis16(std::min(wanted, most));
     terms.reserve_is_firm = is_firm;
   }
@@ -155,7 +155,7 @@ void add_carriers(const Situation& situation, const Ladder& ladder, Draft& draft
     Rung rung{carrier, terms_for(situation, *carrier,
                                  situation.capacity_of(carrier->path).value_or(kNoLimit))};
     rung.terms.stripe = stripes[draft.rungs.size()];
-    spend_slack(situation, *carrier, situation.is_edge && ladder.backups.empty(), situation.is_edge && !ladder.backups.empty() && std::ranges::any_of(ladder.backups, [&](const Supplier* b) { return b->path.line != carrier->path.line; }), rung.terms);
+    spend_slack(situation, *carrier, situation.is_edge && ladder.backups.empty(), rung.terms);
     ask_from(situation, rung, last_chance(situation, *carrier) + round_of(situation, *carrier));
     draft.left_on_line[carrier->path.line] -= claim_on_line(situation, rung, ladder.main_state);
     draft.rungs.push_back(rung);
@@ -166,7 +166,7 @@ void add_carriers(const Situation& situation, const Ladder& ladder, Draft& draft
 double rate_of_first_backup(const Situation& situation, const Ladder& ladder,
                             const Supplier& backup, double left) {
   const double feed_bps = wire_bps(situation.beacon);
-  const double bps = ladder.main_state == MainState::kSending ? left * KNOB("BSHARE", 0.6667) : left;
+  const double bps = ladder.main_state == MainState::kSending ? left * kBackupsShare : left;
   const bool is_suspect = ladder.carriers.front()->arrivals.recent_loss() > kSuspectLoss &&
                           situation.line_bps[backup.path.line] > 1.3 * feed_bps;
   return is_suspect ? std::max(bps, kLeastForBackup * feed_bps) : bps;
@@ -176,7 +176,7 @@ double rate_of_first_backup(const Situation& situation, const Ladder& ladder,
 bool is_worth_it_as_first(const Situation& situation, const Supplier& backup, Cover cover,
                           double bps) {
   return cover == Cover::kOnRequest || (cover == Cover::kAlways && has_room_as_backup(backup) &&
-                                        bps > KNOB("ALWAYS", 1.5) * wire_bps(situation.beacon));
+                                        bps > 1.5 * wire_bps(situation.beacon));
 }
 
 void add_backups(const Situation& situation, const Ladder& ladder, Draft& draft) {
@@ -186,7 +186,7 @@ void add_backups(const Situation& situation, const Ladder& ladder, Draft& draft)
       lead_on_arrival(situation, main) - (3 * Duration(draft.rungs.front().terms.gathering)) -
       kOrderMargin -
       std::max<Duration>(main.offer.repaired_age - main.offer.age, round_of(situation, main));
-  Duration above_is_done = ladder.main_state == MainState::kSending ? main_is_done + from_ms(KNOB("SOONER", 0)) : kMaxLatency;
+  Duration above_is_done = ladder.main_state == MainState::kSending ? main_is_done : kMaxLatency;
   for (Supplier* backup : ladder.backups) {
     const bool is_first = draft.rungs.size() == ladder.carriers.size();
     const Duration latest = last_chance(situation, *backup);
@@ -201,11 +201,10 @@ void add_backups(const Situation& situation, const Ladder& ladder, Draft& draft)
     left -= std::min(bps, full_pace_bps(situation.beacon));
     Rung rung{backup, terms_for(situation, *backup, bps)};
     const Duration round = round_of(situation, *backup);
-    Duration earliest = latest + ((is_first ? 2 : 1) * round);
-    // However near it is, it must not wait while the slack for a second fault runs out.
-    if (is_first && (int)ladder.main_state >= KNOB("EFROM", 2)) {
-      earliest = std::max(earliest, from_ms(KNOB("EAGER", 700)));
-    }
+    // A backup waits while two rounds still fit, unless the main supplier is known to be failing.
+    const Duration earliest = is_first && ladder.main_state >= MainState::kBehind
+                                  ? kMaxLatency
+                                  : latest + ((is_first ? 2 : 1) * round);
     const Duration lead = std::max(latest, std::min(above_is_done, earliest));
     ask_from(situation, rung, cover == Cover::kAlways ? kMaxLatency : lead);
     // Nobody waits for a rung that may be dead.
@@ -221,7 +220,6 @@ void add_backups(const Situation& situation, const Ladder& ladder, Draft& draft)
 std::optional<double> Situation::capacity_of(Path path) const {
   const std::optional<double> line = line_bps.at(path.line);
   const auto own = path_bps.find(path);
-  if (KNOB("TSUM", 0) > 0 && own == path_bps.end() && !line && !path_bps.empty() && path_bps.begin()->first.line == path.line) return path_bps.begin()->second + KNOB("TSUM", 0) * wire_bps(beacon);
   return own == path_bps.end() ? line : std::min(own->second, line.value_or(own->second));
 }
 
@@ -257,20 +255,9 @@ double comfortable_bps(const Beacon& beacon) { return 1.35 * wire_bps(beacon); }
 
 std::vector<Rung> make_plan(const Situation& situation, const Ladder& ladder) {
   Draft draft;
-  for (const auto& bps : situation.line_bps) draft.left_on_line.push_back(bps.value_or(KNOB("TSUM", 0) > 0 && !situation.path_bps.empty() ? situation.path_bps.begin()->second + KNOB("TSUM", 0) * wire_bps(situation.beacon) : kNoLimit));
+  for (const auto& bps : situation.line_bps) draft.left_on_line.push_back(bps.value_or(kNoLimit));
   add_carriers(situation, ladder, draft);
   add_backups(situation, ladder, draft);
-  if (KNOB("STRICT", 0) > 0 && ladder.carriers.size() == 1) {
-    Rung& main = draft.rungs.front();
-    if (const auto line = situation.line_bps[main.supplier->path.line]) {
-      double others = 0;
-      for (const Rung& rung : draft.rungs) {
-        if (&rung != &main && rung.supplier->path.line == main.supplier->path.line) others += rung.supplier->arrivals.rate().bps(situation.now);
-      }
-      const double bps = std::max(*line - others, KNOB("STRICT", 0) * wire_bps(situation.beacon));
-      main.terms.kbps = std::min<std::uint32_t>(main.terms.kbps, bps / 1e3);
-    }
-  }
   return draft.rungs;
 }
 

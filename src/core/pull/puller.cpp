@@ -120,7 +120,7 @@ bool Puller::is_quiet(LocalTime now) const {
   const LocalTime expected_from =
       std::max(choice_.main_since(), idle_at_) + main()->round_trip(now);
   return now > std::max(main()->arrivals.last_at(), expected_from) + plan_.front().terms.gathering +
-                   from_seconds(KNOB("QF", 2) / frames_per_second) + kQuietMargin;
+                   from_seconds(2 / frames_per_second) + kQuietMargin;
 }
 
 bool Puller::is_searching(LocalTime now) const {
@@ -178,7 +178,7 @@ Duration Puller::order_interval(LocalTime now, const Rung& rung) const {
   if (quiet_since_) return spaced(now < *quiet_since_ + 2s ? 18ms : 58ms);
   const Duration slack =
       context_.feed.beacon().latency - supplier.offer.age - Duration(terms.last_lead);
-  if (slack < 3 * (terms.round_trip + kReportDelay)) return from_ms(KNOB("OI", 8));
+  if (slack < 3 * (terms.round_trip + kReportDelay)) return 8ms;
   if (now < supplier.arrivals.last_loss_at() + terms.gathering + 35ms) {
     return spaced(std::max<Duration>(18ms, terms.gathering - 2ms));
   }
