@@ -44,7 +44,8 @@ enum class MainState : std::uint8_t {
   kSending,
   /// It sends nothing, so there are no repairs to wait for. The source may be what has stopped.
   kQuiet,
-  /// The feed goes on, and it has left much of it lacking. It needs only as much of its line as it uses.
+  /// The feed goes on, and it has left much of it lacking. It needs only as much of its line as it
+  /// uses.
   kBehind,
   /// It does not answer either. Others may have died with it.
   kSilent,
