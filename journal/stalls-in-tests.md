@@ -32,5 +32,5 @@ machine has only one. An `output_gap` still needs only one, as a paced output ha
 The sanitizers' blanket excuse went too. It rested on a guess that their pauses would cost frames. The tests that use
 the rule passed without it under ASan, in one run at a load of about 35 on 32 cores.
 
-The judge still cannot tell which two processors were the edge's. And a stall that catches the first thread in the
-microseconds for which it has recalled the cues costs a frame that the rule does not excuse; it has not been seen.
+The judge still cannot tell which two processors were the edge's. [flaky-tests.md](flaky-tests.md) has what repeated runs
+showed of the rule.
