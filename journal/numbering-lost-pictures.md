@@ -17,7 +17,8 @@ what the encoder made.
 | 108002 | A restarted edge took 16 s to lock, and an edge that had never played reported no stall | the edge | it says why after 6 s, or after 1 s if it is cut off |
 
 The audit also saw 10 spent numbers logged for one skipped picture. The edge had divided the time between two epochs by a frame's span,
-which is a millisecond in an encoder's burst. It now counts by the stamps.
+which is a millisecond in an encoder's burst. It now counts by the stamps. Between two encoders only time can count, and a pause of theirs
+then passed for skipped pictures. So time now counts only up to the new epoch's first frame, played or not, and numbers from there.
 
 ## The rule
 

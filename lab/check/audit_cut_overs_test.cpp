@@ -83,6 +83,8 @@ TEST_F(CutOvers, AGapLineIsOwedByTheTimeBetweenTwoEncodersFramesAndNotByTheirSlo
   EXPECT_EQ(unlogged_with(0.1, 14), 1);
   EXPECT_EQ(unlogged_with(-0.9, 14), 0);
   EXPECT_EQ(unlogged_with(0.9, 13), 1);
+  edge.doubled_slots = {13};
+  EXPECT_EQ(unlogged_with(0.9, 13), 0);
 }
 
 }  // namespace

@@ -107,7 +107,8 @@ class GapAudit {
       return record_.slots[slot].by_encoder.at(edge_.outputs[slot].encoder).time;
     };
     const double frames = to_seconds(sent(to) - sent(from)) * record_.world->scenario().feed.fps;
-    return std::max(std::lround(frames) - 1, 0L);
+    const long played = edge_.doubled_slots.contains(to) ? 2 : 1;
+    return std::max(std::lround(frames) - played, 0L);
   }
   /// Frames that no edge played may never have reached a source, and so have no number.
   [[nodiscard]] size_t aired_before(size_t place) const {

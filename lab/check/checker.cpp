@@ -51,6 +51,7 @@ void add_output(const Record& record, NodeRecord& node, const std::string& name,
   }
   const Duration delay = std::clamp(frame.first_byte - record.slots[slot].by_encoder[encoder].time,
                                     -kLongestDelay, kLongestDelay);
+  if (cut_over) node.doubled_slots.insert(slot);
   node.outputs.resize(slot + 1);
   node.outputs[slot] = {static_cast<std::int32_t>(delay / 1us), encoder, 1};
   ++node.frames_output;

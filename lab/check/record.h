@@ -58,6 +58,8 @@ struct NodeRecord {
   std::vector<Output> outputs;
   std::uint64_t frames_output = 0;
   std::optional<size_t> first_slot;
+  /// Where it played both encoders' frames; `outputs` has the second.
+  std::set<size_t> doubled_slots;
   /// From first byte to last, for the frames that took more than a moment.
   std::unordered_map<size_t, Duration> slow_writes;
   Breaches breaches;

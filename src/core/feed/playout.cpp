@@ -288,6 +288,7 @@ void Playout::pass_over_first(LocalTime now) {
     gaps_.note_other_name(*frame);
     return;
   }
+  if (!first_barred_ || first_barred_->epoch != frame->epoch) first_barred_ = frame;
   account_until(now, *frame);
   // If nothing bars it, the host played a later frame before this one was read.
   const Cause cause = why_barred(now, *frame, last_released_.get()).value_or(kTooLate);
@@ -335,7 +336,11 @@ std::optional<Cause> Playout::why_barred(LocalTime now, const Frame& frame,
 void Playout::note_released(LocalTime now, const TakenCue& taken) {
   const FramePtr& frame = taken.cue.frame;
   if (last_released_ && frame->epoch != last_released_->epoch) {
-    gaps_.note_change_of_epoch(now, *last_released_, *frame, pictures_before(*frame),
+    // Time counts a pause of the encoder's too, so numbers take over from it as early as they can.
+    const Frame& first =
+        first_barred_ && first_barred_->epoch == frame->epoch ? *first_barred_ : *frame;
+    gaps_.note_change_of_epoch(now, *last_released_, *frame,
+                               pictures_before(first) + (frame->number - first.number),
                                newest_held_[last_released_->epoch]);
     std::erase_if(newest_held_, [&](const auto& entry) {
       return entry.first < frame->epoch || entry.first > epoch_;
@@ -356,6 +361,7 @@ void Playout::note_released(LocalTime now, const TakenCue& taken) {
     if (step > 0) picture_period_ = std::min(*step, picture_period_.value_or(*step));
   }
   last_released_ = frame;
+  first_barred_.reset();
 }
 
 void Playout::note_played(LocalTime at, const FramePtr& frame) {

@@ -127,6 +127,8 @@ class Playout {
   FramePtr last_released_;
   /// The last of them that was in time.
   FramePtr last_played_;
+  /// Of its epoch, since the last was released.
+  FramePtr first_barred_;
   /// The least step between their time stamps.
   std::optional<ts::Ticks> picture_period_;
   /// Who signs the epoch that the node follows, and who signed the one before.

@@ -364,6 +364,27 @@ TEST_F(TwoCounts, AnEncodersBurstDoesNotMultiplyThePicturesBetweenTwoEpochs) {
               ElementsAre("skipped frames 5 to 5: another source had used its number"));
 }
 
+TEST_F(PlayoutTest, APauseWhileAnotherEncodersKeyframeIsAwaitedSpendsNoNumbers) {
+  for (FrameNumber number = 0; number < 6; ++number) add(number);
+  run_for(305ms);
+  feed.open(now, test::TestFeed(8).record);
+  for (const FrameNumber number : {6, 7}) {
+    const bool keyframe = number == 7;
+    playouts.add(
+        now, now,
+        std::make_shared<Frame>(Frame{.epoch = 8,
+                                      .number = number,
+                                      .capture = kStart + kFrameTime * (keyframe ? 20 : number),
+                                      .latency = 200ms,
+                                      .traits = {.keyframe = keyframe, .span = kFrameTime},
+                                      .encoder = EncoderId{8},
+                                      .digest = digest_of(encode(number))}));
+  }
+  run_for(320ms);
+  EXPECT_EQ(played.back(), Name(8, 7));
+  EXPECT_EQ(playout.counters().missed, 1);
+}
+
 TEST_F(PlayoutTest, AnEdgeThatNeverGetsToPlaySaysWhy) {
   run_for(1100ms, false);
   EXPECT_THAT(told("stall"), ElementsAre("nothing to play: cut off from the feed"));
