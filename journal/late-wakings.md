@@ -44,3 +44,35 @@ at which the output had most to wait for: libsrt's threads, at ordinary priority
 | 5 | 2 | 0 |
 
 The counts are small, and the loss of 80 was never reproduced.
+
+## Late wakings on a host that hardly stalled
+`one-path` missed 6 or 7 frames of 18,000 on real processes, once where the worst stall was 5 ms. A probe in the write showed why: the
+window was 2.0 ms for every frame. One link of 380 ms gives the clock a stated deviation of 11 ms, and the window was
+[narrowed by that](clock-under-queues.md#lateness-counts-towards-skew). Of 12 misses, 9 were under 7.5 ms late. It was no regression: f25bca8 has the
+same rule, and had been lucky. No frame came near its deadline, so heavy work and late reading, which I also suspected, played no part there.
+
+The narrow window was made for a frame that came late after an outage, where one more skip costs little. In an unbroken run a skip spoils up to
+a second of pictures. So since `655a757` a frame that follows on has the whole window. The price: an edge that is truly over 9 ms behind another
+can pass the gate for the one frame that its host is late for. No simulated world below did.
+
+Reading the second thread found more, all mended in the same commit:
+
+| fault | now |
+| --- | --- |
+| The threads shared a processor in 23% of samples with two processors, and 5% with eight | The second is pinned, and the first keeps off it |
+| Each turn took the cues back, and both threads took one lock | A list is swapped in one atomic step, which fails if the other thread has moved |
+| Cues ended at a hole, a damaged frame or a new epoch | One list decides what leaves, for both threads; gaps are logged afterwards |
+| The port was read at one guessed moment, and only after a frame that was played | It is read within 1 ms while the next frame is lacking |
+| A frame that came in time but was read late was "not received in time" | Its arrival time decides, and recordings get it |
+
+| frames missed | f25bca8 | before | after |
+| --- | --- | --- | --- |
+| `one-path`, of 18,000: seeds 3, 4 and 5, all nine runs at once on a busy machine whose worst stall was 17 ms | 2, 6, 9 | 6, 6, 12 | 0, 0, 0 |
+| `bench/hold_up.py`, 12 edges, 7,200 stops of 20 ms, of 43,200, on a quiet machine | | 5 | 2, and one left 20 ms late |
+| the same with 6 edges and 3,270 stops, of 19,800, on the busy one | | 3 | 0 |
+| simulated `one-path` at 400 ms, 32 seeds | | 18 | 18 |
+| simulated `mixed`, 240 worlds (worlds with every promise kept) | | 415 (217) | 399 (220) |
+| simulated `takeover`, 200 worlds | | 1,707 (168) | 1,789 (167) |
+
+The counts under `hold_up.py` are small. What is left is about what stops inside the write should cost, but I did not trace them. An edge's
+CPU stayed at 2.9% of a core.

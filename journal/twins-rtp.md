@@ -33,8 +33,17 @@ that it measured itself. Frames with no DTS keep the plain deadline.
 
 ## A jump with nothing lost
 A leader that met a source with an empty disk moved its numbers a second above both records, its own included, and its count of datagrams
-far above. Edges that had lost nothing saw frame, RTP and HLS numbers jump. I first suspected the handover from a beacon alone, but the test
-reproduced it in the conflict. The floor now comes only from the record that is dropped.
+far above. Edges that had lost nothing saw frame, RTP and HLS numbers jump. The floor now comes only from the record that is dropped (`eacd7c2`).
+
+I guessed that a restarted source could not lead soon enough to miss no picture. The audit (`--seed 11 --chaos --input rtp`) showed one that led
+0.7 s after starting with an empty disk, and the count jumped by 778 between consecutive pictures. A source that finds the last leader's newest
+time stamp in its own input, with no loss since, now counts on from there. HLS still starts afresh in that case, since no bytes show that the
+encoder is the same. Nor does such a source know the phase, so its time stamps can differ from the last leader's. Putting the phase in the beacon
+mended that in the test, but with those three bytes the simulated `dropouts` test lost 3 frames at one edge. I did not find out why so small a
+change does that, and left it out.
+
+Over 390 simulated takeover worlds the first change altered no total. Three more bytes in each frame gave 319 worlds with every promise kept, against
+326, and three batches moved both ways in frames missed. The simulator makes no RTP, so I take that for reshuffled losses.
 
 ## ffmpeg is a poor merger
 GStreamer's jitter buffer gave exactly the union of the two legs, through a late join, a freeze, a takeover and a restart

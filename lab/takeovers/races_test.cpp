@@ -453,6 +453,24 @@ TEST(Takeover, TwinsThatPlayAPictureFromDifferentSourcesGiveItOneRtpHeader) {
   }
 }
 
+TEST(Takeover, TheCountOfDatagramsGoesOnWhenTheStandbyHasSeenBeaconsButNoFrame) {
+  for (int lost_at = kTrouble; lost_at < kTrouble + 5; ++lost_at) {
+    Site site;
+    // The beacons are small, and no frame fits in a small packet.
+    site.drops = [&](const test::Datagram& sent) {
+      return sent.to == site.standby.address && is_large(sent);
+    };
+    site.run_until(lost_at);
+    site.isolate(site.source);
+    ASSERT_EQ(site.finish(), Site::every_frame()) << lost_at;
+    ASSERT_EQ(site.standby.count("epoch"), 1);
+    const auto jumps = [](const FramePtr& frame, const FramePtr& next) {
+      return next->first_datagram != frame->first_datagram + datagrams_for(frame->bytes.size());
+    };
+    EXPECT_EQ(std::ranges::adjacent_find(site.edge.played, jumps), site.edge.played.end());
+  }
+}
+
 TEST(Takeover, NoCountJumpsWhenTheLeaderMeetsASourceThatLedWithAnEmptyDisk) {
   Site site;
   site.run_until(kTrouble - 250);

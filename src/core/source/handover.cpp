@@ -60,6 +60,7 @@ ts::Ticks ticks_at(FeedTime capture) {
 /// How far the last source is known to have got.
 struct Numbered {
   FrameNumber next_number = 0;
+  DatagramNumber next_datagram = 0;
   FeedTime until{};
   /// Of the picture at `until`.
   std::optional<ts::Ticks> stamp;
@@ -67,7 +68,8 @@ struct Numbered {
 };
 
 Numbered find_numbered(const Shadow& shadow, const Beacon& last) {
-  Numbered numbered{last.next_frame, last.time, std::nullopt, last.newest_frame()};
+  Numbered numbered{last.next_frame, last.next_datagram, last.time, std::nullopt,
+                    last.newest_frame()};
   // Just after a takeover, a source's newest frame is well behind its beacon.
   if (last.newest_capture > last.time - last.latency) {
     numbered.until = last.newest_capture;
@@ -77,7 +79,8 @@ Numbered find_numbered(const Shadow& shadow, const Beacon& last) {
   const auto newest = shadow.entries().rbegin();
   if (newest == shadow.entries().rend() || newest->first < last.next_frame) return numbered;
   const Frame& frame = *newest->second.frame;
-  return {frame.number + 1, frame.capture, ts::picture_stamp(frame.bytes), frame};
+  return {frame.number + 1, frame.first_datagram + datagrams_for(frame.bytes.size()), frame.capture,
+          ts::picture_stamp(frame.bytes), frame};
 }
 
 /// From this capture time on, the last source is not known to have had a frame, and there is time
@@ -110,6 +113,23 @@ std::optional<FrameNumber> frames_by_stamps(const Intake& intake, const Shadow& 
     const std::int64_t frames = ts::pictures_between(step, *period) - std::int64_t(serial - first);
     if (frames < 0 || std::chrono::abs(ts::to_duration(step) - span) > most_stray) break;
     return frames;
+  }
+  return std::nullopt;
+}
+
+/// The last source's count of datagrams at our frame `first`, if our input has had its newest
+/// picture and lost nothing since.
+std::optional<DatagramNumber> datagram_by_stamps(const Intake& intake, Intake::Serial first,
+                                                 const Numbered& numbered) {
+  DatagramNumber number = numbered.next_datagram;
+  for (Intake::Serial serial = intake.end_serial() - 1; numbered.stamp && intake.holds(serial);
+       --serial) {
+    const Intake::Piece& piece = intake[serial];
+    if (ts::picture_stamp(piece.bytes) == numbered.stamp) {
+      return serial < first ? std::optional(number) : std::nullopt;
+    }
+    if (piece.traits.damaged || (serial < first && !piece.ended)) break;
+    if (serial < first) number += datagrams_for(piece.bytes.size());
   }
   return std::nullopt;
 }
@@ -198,7 +218,8 @@ Handover start_after_gap(const Intake& intake, const Shadow& shadow, const Beaco
       numbered.next_number + counted.value_or(frames_by_time(start - numbered.until, rate));
   // Another encoder's frames fall between the old ones, and every edge is to log the change.
   if (handover.needs_keyframe) ++handover.first_number;
-  handover.first_datagram = datagram_beyond(last, handover.first_number);
+  handover.first_datagram = (counted ? datagram_by_stamps(intake, first, numbered) : std::nullopt)
+                                .value_or(datagram_beyond(last, handover.first_number));
   return handover;
 }
 
