@@ -24,6 +24,66 @@ TEST(Restart, ASourceWithOnlyFarEdgesToAskTheTimeIsBackInTime) {
   EXPECT_TRUE(report.promises_kept()) << to_text(report);
 }
 
+TEST(Restart, ASourceIsBackInTimeThroughJitterThatKeepsItsClockFromLocking) {
+  for (const char* seed : {"seed=3", "seed=8"}) {
+    const Report report =
+        run("input-outages.toml",
+            {seed, "region.na.relays=3", "region.na.edges=3", "feed.mbps=1", "path.*.jitter_ms=28",
+             "seconds=9", "fault=[{at_s=1, do='kill', node='source', for_s=2}]"});
+    EXPECT_TRUE(report.promises_kept()) << to_text(report);
+  }
+}
+
+TEST(Restart, ASourceIsBackInTimeBehindADownloadThatBeganWhileItWasDown) {
+  const std::string faults =
+      "fault=[{at_s=0, do='throttle', node='source', mbps=20, queue_ms=100}, "
+      "{at_s=1, do='kill', node='source', for_s=3}, "
+      "{at_s=1.5, do='download', node='source', rtt_ms=10, for_s=9}]";
+  const Report report = run(
+      "input-outages.toml",
+      {"seed=1", "region.na.relays=2", "region.na.edges=2", "feed.mbps=1", "seconds=9", faults});
+  EXPECT_TRUE(report.promises_kept()) << to_text(report);
+}
+
+TEST(Restart, ASourceWithOneEdgeAtTheFarSideOfTheWorldIsBackInTime) {
+  const Report report =
+      run("input-outages.toml",
+          {"region.na.relays=0", "feed.mbps=1", "path.*.rtt_ms=380", "path.*.loss=0", "seconds=6",
+           "fault=[{at_s=1, do='kill', node='source', for_s=0.3}]"});
+  EXPECT_TRUE(report.promises_kept()) << to_text(report);
+}
+
+TEST(Restart, AfterABreakAnEdgeOnANarrowLineDoesNotChaseTheDeadline) {
+  const std::string faults =
+      "fault=[{at_s=0, do='throttle', node='af-edge-0', mbps=3.2, queue_ms=100}, "
+      "{at_s=1, do='isolate', node='source', for_s=2}]";
+  for (const char* seed : {"seed=6", "seed=7", "seed=8"}) {
+    const Report report = run("input-outages.toml", {seed, "feed.mbps=2", "path.*.rtt_ms=200",
+                                                     "path.*.loss=0.05", "seconds=9", faults});
+    EXPECT_TRUE(report.promises_kept()) << to_text(report);
+  }
+}
+
+TEST(Restart, ASourceTakesNoTimeFromAnEncoderThatHasRestartedToo) {
+  const std::string faults =
+      "fault=[{at_s=1, do='kill', node='source', for_s=2}, "
+      "{at_s=1.5, do='stop_encoder', node='source', for_s=1}]";
+  const Report report = run("input-outages.toml", {"region.na.relays=3", "region.na.edges=3",
+                                                   "feed.mbps=1", "seconds=9", faults});
+  EXPECT_TRUE(report.promises_kept()) << to_text(report);
+}
+
+TEST(Restart, AnEdgeThatRestartsWithTheSourceDoesNotHoldUpTheOther) {
+  const std::string faults =
+      "fault=[{at_s=1, do='kill', node='source', for_s=1}, "
+      "{at_s=1, do='kill', node='na-edge-0', for_s=1}]";
+  const Report report = run("input-outages.toml", {"region.na.relays=0", "region.na.edges=1",
+                                                   "feed.mbps=1", "seconds=9", faults});
+  EXPECT_THAT(report.breaches,
+              testing::Each(testing::Field(&Breach::node, testing::Ne("af-edge-0"))))
+      << to_text(report);
+}
+
 TEST(Restart, AnEdgeThatHasPlayedARevokedSourcePlaysTheTrueOneAgain) {
   const Report report = run("found/revoked-only.toml", {"feed.mbps=1"});
   EXPECT_TRUE(report.promises_kept()) << to_text(report);

@@ -7,6 +7,9 @@
 namespace lockstep {
 namespace {
 
+/// A long queue. A neighbour that claimed a longer one could let any time pass.
+constexpr Duration kMostLeeway = 300ms;
+
 Duration offset_of(const Vote& vote) { return vote.mapping.offset; }
 bool is_rough(const Vote& vote) { return vote.standing == ClockStanding::kRough; }
 
@@ -30,6 +33,14 @@ std::optional<Line> rough_consensus(std::vector<Vote> votes) {
   std::ranges::sort(votes, {}, offset_of);
   const Vote& lower = votes[(votes.size() - 1) / 2];
   return (lower.from_parent ? lower : votes[votes.size() / 2]).mapping;
+}
+
+bool is_possible(std::vector<Vote> votes, Duration offset) {
+  std::erase_if(votes, is_rough);
+  const size_t dissenters = std::erase_if(votes, [&](const Vote& vote) {
+    return abs(offset_of(vote) - offset) > std::min(vote.leeway, kMostLeeway);
+  });
+  return votes.size() > dissenters && (votes.size() > 1 || votes.front().from_parent);
 }
 
 std::optional<Agreement> sure_consensus(std::vector<Vote> votes) {

@@ -17,6 +17,8 @@ struct Vote {
   ClockStanding standing = ClockStanding::kRough;
   Duration noise{};
   Duration guaranteed_error{};
+  /// How far off it may be, by the time that its packets have waited and the path's unevenness.
+  Duration leeway{};
   /// No queue can be hiding in it, and the path's unevenness is known or too small to matter.
   bool sure = false;
   bool from_server = false;
@@ -34,6 +36,10 @@ Duration guaranteed_error_of(Duration offset, const std::vector<Vote>& votes);
 
 /// The best guess, from the best-placed neighbours: locked ones first, and of those the servers.
 std::optional<Line> rough_consensus(std::vector<Vote> votes);
+
+/// Whether most locked neighbours, sure or not, leave room for `offset` to be right. As for a lock,
+/// one is enough only if it is the parent.
+bool is_possible(std::vector<Vote> votes, Duration offset);
 
 struct Agreement {
   Line mapping;

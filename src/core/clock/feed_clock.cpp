@@ -82,6 +82,11 @@ void FeedClock::set_leading(LocalTime now, bool leading) {
   review(now);
 }
 
+bool FeedClock::allows(LocalTime now, FeedTime reading) const {
+  return is_possible(neighbours_.votes(now, router_.parent()),
+                     reading.time_since_epoch() - now.time_since_epoch());
+}
+
 void FeedClock::peer_up(LocalTime now, const Peer& peer) {
   neighbours_.peer_up(now, peer.id);
   if (peer.role() != Role::kEdge && !steering_.locked(now)) {
@@ -197,15 +202,16 @@ void FeedClock::choose_peers(LocalTime now) {
 
 void FeedClock::send_report(LocalTime now) {
   if (!own_.timeline || !own_.mapping || (!solver_ && !router_.parent())) return;
-  const ClockReport report{.timeline = *own_.timeline,
-                           .era = own_.era,
-                           .region = settings_.region,
-                           .mapping = own_.mapping->moved_to(now),
-                           .locked = steering_.locked(now),
-                           .region_correction = region_correction_,
-                           .roster = name_of(choice_.roster()),
-                           .date = settings_.trusted ? date_.report() : std::nullopt,
-                           .links = neighbours_.reports(now)};
+  const ClockReport report{
+      .timeline = *own_.timeline,
+      .era = own_.era,
+      .region = settings_.region,
+      .mapping = own_.mapping->moved_to(now),
+      .locked = steering_.locked(now) && own_.standing != ClockStanding::kRough,
+      .region_correction = region_correction_,
+      .roster = name_of(choice_.roster()),
+      .date = settings_.trusted ? date_.report() : std::nullopt,
+      .links = neighbours_.reports(now)};
   const bool starting = !report.locked || (solver_ && own_.standing != ClockStanding::kSolved);
   const Duration wait = starting ? kUnsolvedReportEvery : report_every_;
   next_report_ = now + from_seconds(to_seconds(wait) * random_.between(0.9, 1.1));

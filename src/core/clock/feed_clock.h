@@ -33,6 +33,12 @@ class FeedClock {
   /// needs a mapping, which carries on without a step.
   void set_leading(LocalTime now, bool leading);
 
+  /// Whether the neighbours' clocks, as far as they have been measured, allow `now` to be
+  /// `reading`.
+  [[nodiscard]] bool allows(LocalTime now, FeedTime reading) const;
+  /// Moves a mapping that is only rough, so that `now` is `reading`. It is still rough then.
+  void guess(LocalTime now, FeedTime reading) { steering_.guess(now, reading); }
+
   /// Which hosts' dates this source may believe.
   void set_membership(std::shared_ptr<const Membership> known) { membership_ = std::move(known); }
 

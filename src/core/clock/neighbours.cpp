@@ -339,6 +339,7 @@ std::vector<Vote> Neighbours::votes(LocalTime now, std::optional<NodeId> parent)
                      .noise = from_seconds(link.offset_noise),
                      .guaranteed_error = from_ms(neighbour.reading->guaranteed_error_ms) +
                                          abs(bias.value_or(0ns)) + from_seconds(link.bound),
+                     .leeway = neighbour.clock.leeway(),
                      .sure = neighbour.clock.sure() && (bias || link.round_trip <= kShortPath),
                      .from_server = neighbour.role != Role::kEdge,
                      .from_parent = entry->first.peer == parent});

@@ -311,6 +311,11 @@ std::optional<Bounds> PeerClock::bounds_from(const Exchange& exchange) const {
                 {most, before(path_.outward_queued, path_.back_queued)}};
 }
 
+Duration PeerClock::leeway() const {
+  const double unevenness = path_.bias ? 0 : kUnevenness * path_.floors.sum();
+  return from_seconds(kNearFloor + (2 * filter_->offset_noise()) + unevenness);
+}
+
 bool PeerClock::met_queue(const Exchange& exchange) const {
   return least_of({&exchange, 1}).sum() > floors().sum() + kShortestQueue + path_.jitter;
 }

@@ -86,6 +86,8 @@ class PeerClock {
 
   // The rest need measured().
   [[nodiscard]] const Line& line() const { return filter_->line(); }
+  /// How far line() can be off if all that the packets have waited was in one direction.
+  [[nodiscard]] Duration leeway() const;
   /// Whether the exchange took longer than jitter explains.
   [[nodiscard]] bool met_queue(const Exchange& exchange) const;
   /// Leaves the peer's name and era blank.

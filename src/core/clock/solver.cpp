@@ -232,7 +232,11 @@ Solver::Shift Solver::anchor() const {
     rates.push_back(shift.rate);
   }
   const Shift own = shift_to(members_.at(self_), own_mapping_);
-  if (offsets.size() < kLeastToOutvoteSource) return own;
+  if (offsets.size() < kLeastToOutvoteSource) {
+    if (offsets.empty() || members_.at(self_).report().locked) return own;
+    // A source that only guesses the time moves nobody. One of two cannot move the other either.
+    return {std::clamp(own.offset, std::ranges::min(offsets), std::ranges::max(offsets)), own.rate};
+  }
   const Duration offset = median_of(std::move(offsets));
   const double rate = median_of(std::move(rates));
   return {std::clamp(own.offset, offset - kMostDrag, offset + kMostDrag),

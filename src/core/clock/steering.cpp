@@ -45,6 +45,12 @@ void Steering::set_leading(LocalTime now, bool leading) {
   if (now >= holds_until_) confirm(now, quality_);
 }
 
+void Steering::guess(LocalTime now, FeedTime reading) {
+  if (state_ != State::kRough) return;
+  output_.step_to(
+      {now, reading.time_since_epoch() - now.time_since_epoch(), output_.target().rate});
+}
+
 void Steering::forget_mapping() {
   fall_to(State::kUnmapped, "the source has started a new timeline");
   role_ = Lead::kFollows;
@@ -74,7 +80,9 @@ void Steering::apply(LocalTime now, const Solution::Settled& solution, Duration 
 
 void Steering::consult(LocalTime now, const std::vector<Vote>& votes,
                        std::optional<Bracket::Fix> fix) {
-  if (votes.empty() || (state_ == State::kLocked && role_ == Lead::kLeads)) return;
+  // Even on a guess a leader waits for its own solution, since each move of its clock moves every
+  // frame, and the first agreement of neighbours in heavy jitter can be 10 ms off.
+  if (votes.empty() || (state_ == State::kLocked && role_ != Lead::kFollows)) return;
   auto agreement = sure_consensus(votes);
   if (state_ == State::kLocked) {
     const Duration own = output_.target().offset_at(now);
@@ -157,7 +165,7 @@ void Steering::review(LocalTime now) {
 }
 
 ClockStanding Steering::standing(LocalTime now) const {
-  if (state_ < State::kUnchecked) return ClockStanding::kRough;
+  if (state_ < State::kUnchecked || role_ == Lead::kLeadsOnAGuess) return ClockStanding::kRough;
   return now < fresh_until_ ? ClockStanding::kSolved : ClockStanding::kLocked;
 }
 

@@ -16,6 +16,8 @@ class Steering {
   void found(LocalTime now, const Line& mapping);
   /// The source that leads is locked by definition, if it has a mapping at all.
   void set_leading(LocalTime now, bool leading);
+  /// Does nothing unless the mapping is rough.
+  void guess(LocalTime now, FeedTime reading);
   void forget_mapping();
   /// The mapping is only rough from now on.
   void unlock(std::string_view cause);
@@ -48,7 +50,7 @@ class Steering {
   enum class Lead : std::uint8_t {
     kFollows,
     kLeads,
-    /// It began to lead before it was locked, as after a restart.
+    /// It began to lead before it was locked, as after a restart. No other node goes by it yet.
     kLeadsOnAGuess,
   };
   struct Quality {

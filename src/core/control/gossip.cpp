@@ -81,7 +81,12 @@ void Gossip::peer_up(LocalTime now, const Peer& peer) {
   look_at_ = now;
   neighbours_.erase(peer.id);
   const bool is_awaited = role() == Role::kSource && now < first_link_at_ + kFirstLinks;
-  if (is_awaited || !agrees(neighbour(now, peer))) ask(now, peer, 0ns);
+  if (is_awaited || !agrees(neighbour(now, peer))) {
+    ask(now, peer, 0ns);
+  } else if (peer.role() == Role::kSource) {
+    // It may be waiting for these, and would need a round trip to ask.
+    send_sums(now, peer.id, true);
+  }
   if (!is_awaited) return;
   awaited_.push_back(peer.id);
   review_awaited(now);

@@ -165,6 +165,7 @@ std::vector<TakenCue> Node::State::play(LocalTime now, Duration shift, std::vect
 
 void Node::State::peer_up(LocalTime now, const Peer& peer) {
   directory_.note(now, peer);
+  succession_.peer_up(now, peer);
   scout_.peer_up(now, peer);
   clock_.peer_up(now, peer);
 }

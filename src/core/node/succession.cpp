@@ -13,6 +13,12 @@ Succession::Succession(TreeContext& context, FeedClock& clock, Directory& direct
       routes_(routes),
       source_(source) {}
 
+void Succession::peer_up(LocalTime now, const Peer& peer) {
+  if (peer.role() == Role::kSource && context_.feed.has_record()) {
+    context_.send(now, peer.id, TreeMessage::kShow, context_.feed.record());
+  }
+}
+
 void Succession::handle_offer(LocalTime now, NodeId from, const Offer& offer) {
   if (offer.beacon && offer.epoch_start) {
     handle_record(now, {*offer.epoch_start, *offer.beacon});

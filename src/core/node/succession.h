@@ -14,6 +14,8 @@ class Succession {
   Succession(TreeContext& context, FeedClock& clock, Directory& directory, const Puller& puller,
              Fanout& fanout, Routes& routes, std::optional<Source>& source);
 
+  /// Shows the record to a source, which may have restarted and would need a round trip to ask.
+  void peer_up(LocalTime now, const Peer& peer);
   /// Takes the offer's beacon and epoch start, and shows ours to a server in another epoch.
   void handle_offer(LocalTime now, NodeId from, const Offer& offer);
   void handle_record(LocalTime now, const FeedRecord& record);

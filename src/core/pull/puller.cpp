@@ -137,9 +137,27 @@ std::optional<FeedTime> Puller::feed_time(LocalTime now) const {
   return *main()->offer.sent + main()->meter.usual_transit() + (now - main()->answered_at);
 }
 
+// A backlog that starts at the deadline gets no repairs and holds up the frames behind it, so the
+// picture would come and go. The node leaves time for a round of repair instead, but gives up no
+// more for that than the break has cost already.
+Duration Puller::lead_after_break(FeedTime now) const {
+  const Duration latency = context_.feed.beacon().latency;
+  Duration dry_for = latency;
+  for (const Stream& stream : context_.feed.streams()) {
+    dry_for = std::min(dry_for, now - stream.newest_capture() - latency);
+  }
+  if (dry_for <= 0ms) return {};
+  const Terms& terms = plan_.front().terms;
+  return std::min(terms.last_lead + std::min<Duration>(terms.round_trip + kReportDelay, dry_for),
+                  (latency - main()->offer.age) * 2 / 3);
+}
+
 FeedTime Puller::whole_until(FeedTime now) {
   const Duration latency = context_.feed.beacon().latency;
   starts_at_ = std::min(starts_at_, now + std::min(kHeadStart, latency * 2 / 3));
+  if (const Duration lead = lead_after_break(now); lead > 0ms) {
+    starts_at_ = std::max(starts_at_, now + lead - main()->meter.slow_transit());
+  }
   FeedTime whole{kForever};
   for (Stream& stream : context_.feed.streams()) {
     stream.expire(std::max(now, starts_at_));
@@ -188,7 +206,9 @@ Duration Puller::order_interval(LocalTime now, const Rung& rung) const {
 void Puller::send_order(LocalTime now, FeedTime feed_now, Supplier& supplier, Terms terms) {
   supplier.last_terms = terms;
   const Duration way_there = supplier.round_trip(now) - supplier.transit(now);
-  terms.useless_lead = std::max(terms.useless_lead, to_millis16(starts_at_ - feed_now - way_there));
+  terms.useless_lead = std::max(
+      terms.useless_lead,
+      to_millis16(std::max(starts_at_ - feed_now - way_there, lead_after_break(feed_now))));
   Order order{.settled = static_cast<std::uint32_t>(supplier.arrivals.settled(now)),
               .quiet = now > supplier.arrivals.last_at() + terms.gathering + 30ms,
               .terms = terms};

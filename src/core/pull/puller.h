@@ -45,6 +45,9 @@ class Puller {
   void stand_by(LocalTime now, FeedTime feed_now);
   [[nodiscard]] bool is_quiet(LocalTime now) const;
   [[nodiscard]] bool is_searching(LocalTime now) const;
+  /// After a break in the feed, the least time that a frame must have left to be worth sending.
+  /// Zero while this node has frames that are not yet due.
+  [[nodiscard]] Duration lead_after_break(FeedTime now) const;
   /// Every frame that is due by this is whole or past help.
   FeedTime whole_until(FeedTime now);
   /// Until the clock has a mapping, the main supplier's word is good enough to order by.
@@ -68,7 +71,7 @@ class Puller {
   std::optional<LocalTime> quiet_since_;
   Duration claim_lag_{};
   LocalTime idle_at_ = kLongAgo;
-  /// A node that has just joined wants no frame that is due before this.
+  /// A node that has just joined, or had run dry, wants no frame that is due before this.
   FeedTime starts_at_{kForever};
 };
 

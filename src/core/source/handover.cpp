@@ -263,15 +263,19 @@ std::optional<ts::Ticks> stamp_at_zero(ByteView frame, FeedTime capture) {
   return stamp ? std::optional(*stamp - ticks_at(capture)) : std::nullopt;
 }
 
-bool has_other_stamps(const Intake& intake, const Beacon& last, FeedTime input_zero) {
+std::optional<Duration> lead_of_stamps(const Intake& intake, const Beacon& last,
+                                       FeedTime input_zero) {
   for (Intake::Serial serial = intake.end_serial() - 1; last.stamp_at_zero && intake.holds(serial);
        --serial) {
     const auto ours = stamp_at_zero(intake[serial].bytes, capture_of(intake[serial], input_zero));
     if (!ours) continue;
-    const ts::Ticks apart = ts::ticks_between(*last.stamp_at_zero % ts::kTickWrap, *ours);
-    return std::chrono::abs(ts::to_duration(apart)) > kMostStray;
+    return ts::to_duration(ts::ticks_between(*last.stamp_at_zero % ts::kTickWrap, *ours));
   }
-  return false;
+  return std::nullopt;
+}
+
+bool has_other_stamps(const Intake& intake, const Beacon& last, FeedTime input_zero) {
+  return std::chrono::abs(lead_of_stamps(intake, last, input_zero).value_or(0ms)) > kMostStray;
 }
 
 Handover plan_handover(const Intake& intake, const Shadow& shadow, const Beacon& last, FeedTime now,

@@ -48,6 +48,10 @@ bool lacks_keyframe(const Intake& intake, const Shadow& shadow, FeedTime input_z
 /// For Beacon::stamp_at_zero; nothing unless the frame starts with a picture.
 std::optional<ts::Ticks> stamp_at_zero(ByteView frame, FeedTime capture);
 
+/// How far our input's time stamps are ahead of the last source's, for the same capture time.
+std::optional<Duration> lead_of_stamps(const Intake& intake, const Beacon& last,
+                                       FeedTime input_zero);
+
 /// Whether the time stamps of our input are too far from the last source's for both to be one
 /// encoder's. It needs none of that source's frames, which a restarted source may lack.
 bool has_other_stamps(const Intake& intake, const Beacon& last, FeedTime input_zero);

@@ -106,7 +106,7 @@ std::optional<LeaderWatch::Lack> LeaderWatch::lack_of_beacons(LocalTime now,
 }
 
 bool LeaderWatch::knows_time(LocalTime now, const Situation& situation) const {
-  if (situation.is_locked) return true;
+  if (situation.is_locked || situation.has_encoders_time) return true;
   // A lock takes a server or two edges, so with one edge alone it would never come. By then any
   // other would have called, and the path to that one has been measured.
   return situation.is_own_record && situation.has_time && peers_.is_one_edge() &&

@@ -26,6 +26,8 @@ class LeaderWatch {
     bool is_locked = false;
     /// It has the feed's time at least roughly, locked or not.
     bool has_time = false;
+    /// Its encoder's time stamps tell it the feed's time, and other nodes' clocks allow that.
+    bool has_encoders_time = false;
     /// By its newest beacon.
     bool leader_has_input = false;
     /// It has another encoder, and nothing yet that a decoder could start from.

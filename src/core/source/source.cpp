@@ -151,6 +151,7 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
             .is_own_record = is_own_record(),
             .is_locked = clock_.locked(now),
             .has_time = clock_.has_mapping(),
+            .has_encoders_time = time_by_encoder(now).has_value(),
             .leader_has_input = feed.has_record() && feed.beacon().input == InputState::kReceiving,
             .lacks_keyframe = clock_.has_mapping() &&
                               lacks_keyframe(intake_, shadow_, publisher_.input_zero(now)),
@@ -161,6 +162,13 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
 bool Source::is_own_record() const {
   return context_.feed.has_record() &&
          context_.feed.record().epoch_start.body.source.id() == context_.self;
+}
+
+std::optional<FeedTime> Source::time_by_encoder(LocalTime now) const {
+  if (!is_own_record() || !clock_.has_mapping() || clock_.locked(now)) return std::nullopt;
+  const auto lead = lead_of_stamps(intake_, context_.feed.beacon(), publisher_.input_zero(now));
+  const FeedTime reading = clock_.to_feed(now) + lead.value_or(0ms);
+  return lead && clock_.allows(now, reading) ? std::optional(reading) : std::nullopt;
 }
 
 bool Source::could_mend_leaders_loss(LocalTime now) const {
@@ -194,6 +202,7 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
     clock_.found(now, timeline, first_reading(now));
   }
   if (record == nullptr && recalled_) record = &*recalled_;
+  if (const std::optional<FeedTime> reading = time_by_encoder(now)) clock_.guess(now, *reading);
   clock_.set_leading(now, true);
   context_.leading = true;
 

@@ -59,6 +59,9 @@ class Source : EventSink {
   /// Returns the reason to lead, if there is one.
   std::optional<std::string_view> watch_leader(LocalTime now);
   [[nodiscard]] bool is_own_record() const;
+  /// After a restart, the feed's time by the encoder's time stamps, which have run on meanwhile.
+  /// Nothing if the neighbours' clocks rule that out, as when the encoder has restarted too.
+  [[nodiscard]] std::optional<FeedTime> time_by_encoder(LocalTime now) const;
   [[nodiscard]] bool could_mend_leaders_loss(LocalTime now) const;
   /// Where feed time starts, when no running node can tell it.
   [[nodiscard]] FeedTime first_reading(LocalTime now) const;

@@ -1,5 +1,7 @@
 #include "core/source/starved_peers.h"
 
+#include <ranges>
+
 namespace lockstep {
 
 void StarvedPeers::hear(LocalTime now, const PeerNews& news, FeedTime known) {
@@ -29,7 +31,10 @@ bool StarvedPeers::have_heard_us(LocalTime now, LocalTime moment) const {
 }
 
 bool StarvedPeers::is_one_edge() const {
-  return progress_.size() == 1 && progress_.begin()->second.is_edge;
+  const auto all = std::views::values(progress_);
+  return !all.empty() && std::ranges::all_of(all, &Progress::is_edge) &&
+         std::ranges::count_if(all,
+                               [](const Progress& one) { return one.capture != FeedTime{}; }) <= 1;
 }
 
 bool StarvedPeers::is_any_edge_fed(LocalTime now) const {

@@ -40,7 +40,7 @@ class StarvedPeers {
   [[nodiscard]] bool is_heard(LocalTime now) const { return now < anyone_heard_us_at_ + kSilence; }
   /// Whether some edge's latest news shows it getting frames beyond those known.
   [[nodiscard]] bool is_any_edge_fed(LocalTime now) const;
-  /// Whether one edge is all that this source hears of.
+  /// Whether this source hears of no server, and of at most one edge that has ever had a frame.
   [[nodiscard]] bool is_one_edge() const;
   [[nodiscard]] std::optional<LocalTime> first_heard_at() const { return first_heard_at_; }
 
