@@ -59,7 +59,31 @@ What the bracket left came from the solver.
 - No node may supply more than a third of the weight that holds another, so a node with one good link and one bad goes mostly by the bad.
   We kept that guard against liars. Such a solution states a large error, and a difference within that error is now closed at 1 ms a second, never stepped.
 
+## What it costs elsewhere
+
+Before is `90a684c`; after is `67720f8`, or `420b288` for the last two rows. Cells are median / worst. Large scenarios ran at 0.2 or 0.3 Mbps.
+All runs kept every promise, and one frame was missed, in `shared-lines` after.
+
+| scenario, seeds | worst frame's skew before, ms | after | all playing before, s | after |
+| --- | --- | --- | --- | --- |
+| `shared-lines`, 3 | 2.0 / 2.1 | 2.2 / 2.3 | 4.1 / 4.3 | 3.8 / 4.1 |
+| `tournament`, 6 | 1.5 / 2.6 | 1.5 / 2.6 | 3.9 / 4.5 | 4.1 / 4.3 |
+| `clocks`, 3 | 3.0 / 3.9 | 3.3 / 4.0 | 4.3 / 4.4 | 4.2 / 4.7 |
+| `lopsided`, 3 | 1.5 / 1.5 | 1.4 / 1.6 | 4.1 / 4.3 | 4.2 / 4.7 |
+| `thin-restart`, 8 | 1.8 / 4.6 | 1.9 / 5.1 | 4.8 / 5.6 | 5.2 / 5.6 |
+| `found/sawtooth-9.7`, 3 | 0.9 / 0.9 | 0.8 / 1.0 | 2.7 / 3.0 | 2.5 / 2.9 |
+| `found/drift-swing`, 4 | 2.5 / 2.9 | 2.9 / 3.5 | 4.2 / 4.4 | 4.0 / 4.1 |
+| `found/jitter-30`, 4 | 4.2 / 4.4 | 3.9 / 4.3 | 5.1 / 5.8 | 5.3 / 5.5 |
+| `firewalled`, 3 | 10.5 / 10.8 | 11.2 / 11.3 | 6.0 / 6.1 | 6.0 / 6.5 |
+| `cut-off`, 1 | 6.9 | 6.9 | 4.3 | 3.9 |
+
+`thin-restart` is slow at its cold start, not at its restart. The edges' catch-up fills their lines, so their links to each other are
+up to 28 ms wrong and not believed, and the solver waits for them.
+
 ## Not mended
+
+**An edge that fills its own clear direction.** In `takeover` 120597 an edge restarts behind an upload on a line of 2 Mbps, and waited
+16 s in one build and under 3 in another. We think that its own catch-up fills the other direction. Not asking for the feed until it is locked is untried.
 
 **Long single links.** Two edges, each with one link of 330 ms that is 5% uneven the opposite way, are 16.5 ms apart on a perfect
 network. They state 15 to 25 ms. So does every such edge whose path happens to be even, so waiting would keep all of them dark for good.
