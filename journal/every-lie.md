@@ -38,6 +38,9 @@ the order, with their thirty unsigned numbers, but a false offer only changes wh
 | one false "last symbol" bit | 1 frame: throwing it away also forgot the true last symbol | Count symbols only, and look at the one where the count ends. |
 | every symbol under one number | 1 to 5 frames: the liar spoiled the same frame after each repair | A supplier that contradicts itself or a verified symbol is blamed, and all that it has sent unverified is dropped. |
 
+After those mends the whole sweep was run again at 6a0757a, with the liar in each of its five places: 0 of 47,685 tries did harm
+(`tell_lies PLACE "" 3 SEED`, for seeds 1 to 3).
+
 Two more take several fields at once, and came from reading the code with those in mind.
 
 | lie | cost | rule |
