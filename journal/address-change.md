@@ -73,3 +73,6 @@ Not built:
 We expected the first change to do most. Listing the gaps by time showed two kinds. Half lay at the second change of address: those frames
 had been sent in the round trip before the supplier heard that the line drops out. The rest lie at the first change, when the reserve is
 still light ([dropouts.md](dropouts.md)), and nothing can repair a group that it fails until the address is proved. That is what the rescue did.
+
+A risk of 1% for the light reserve, in place of 5%, gave 8 runs, and took the wire of `tournament` from 1.209 to 1.213 and of `ten-percent` from
+1.332 to 1.342. It was a throwaway build, and was not taken, since every site would pay for it.

@@ -83,3 +83,26 @@ Counting messages by type, with 50 edges, showed two costs that follow the numbe
 - Every relay had all 64 feeds open, and drew 15 to 50 where its region needs about 14. An edge measures seven relays and its region has five, so
   it opens its feeds at two others. Such a feed is not drawn unless the relay becomes a backup, but it keeps a clock and probes. This is bounded by a
   constant for each node that does carry the feed, and was left.
+
+## Where the extra cost was
+
+- **The relay at 120 Mbps** woke 1,300 times a second. A child asked it to gather only as much as one send takes, 4 ms at that rate, which the
+  relay took for a child with no slack. A child with slack now allows at least 30 ms, and the relay wakes 180 times (`a8f9d58`).
+- **The source** woke no more often than before, but does more with its input: health checks, the queue of legs, and a second pass for
+  each frame's tables. None of these is over 3% of its profile. The gain came from elsewhere: it woke twice for each lone arrival, the second time
+  only to listen again, and now stops listening only while arrivals come thick (`a8f9d58`).
+- Reserving room for each frame at the source cost 17 MB at 120 Mbps for about a fiftieth of its CPU, and was taken out (`1e2f764`).
+
+`f25bca8` and `798457b`, alternately, three times. The machine was noisier than for the table above, and two of the three runs of `f25bca8`
+at 8 Mbps broke a promise.
+
+| | source | relay | edge |
+| --- | --- | --- | --- |
+| 8 Mbps, 60 edges, before | 6.0 to 6.8 | 20.9 to 23.4 | 4.0 to 5.3 |
+| after | 6.0 to 6.9 | 11.1 to 13.3 | 2.9 to 3.6 |
+| libsrt | 2.3 to 2.9 | 62.0 to 72.7 | 5.1 to 6.3 |
+| 120 Mbps, 4 edges, before | 8.8 to 9.1 | 15.1 to 15.6 | 6.0 to 6.2 |
+| after | 9.2 to 10.4 | 11.1 to 12.5 | 5.7 to 6.3 |
+
+The relay took 0.156, 0.165 and 0.215 of libsrt's CPU. With 500 children its profile is flat: 37% in the kernel, 16% in AES, and no function of ours
+over 3%. A thousand on one core would need half of that cost gone.

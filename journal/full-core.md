@@ -33,3 +33,17 @@ Simulated: how many of 30 edges missed nothing in 10 s, by
   showed the same.
 - **Those left out are not free.** A child that gets nothing asks most. At first, hearing them took the whole core, and the estimate fell to
   nothing. They are now told to ask ten times a second. They still cost something, so a relay keeps fewer when many are left out.
+
+## On real processes
+
+`bench-cost --system lockstep --input bursty --seconds 6 --edges 8 --loss 0.03 --stand-ins N` at `798457b`, three runs each. The stand-ins
+all come at once, after the eight real edges.
+
+| stand-ins | relay, % of a core | missed at the worst real edge | stand-ins that missed nothing |
+| --- | --- | --- | --- |
+| 500 | 75 to 86 | 0, 0, 0 | 61, 96, 183 |
+| 1,000 | 92 to 93 | 0, 0, 0 | 17, 84, 170 |
+
+The earliest children are safe, but **we do not know how many**. The last column is far below what the relay's load suggests. It is at least
+partly the stand-ins' own doing: on a busy machine, with a relay at 11%, 54 of 60 lacked one to eight frames. In the simulator 130 of 200 edges
+missed nothing. The benchmark should next tell a stand-in's own stalls from the relay's.
