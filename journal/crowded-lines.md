@@ -50,7 +50,7 @@ in that run, crowded or not, and we think that the machine was overloaded, but d
 ## The random worlds
 
 We reran 560 to 800 worlds that had broken a promise. Any change at all mends a third of those by chance, and two equal rules differ by about
-15 worlds, so only large effects show. The second set of trials is in `SECOND`.
+15 worlds, so only large effects show. The second set of trials is in `66a7349`.
 
 Kept:
 
