@@ -110,7 +110,7 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
     return "its path runs through this node";
   }
   if (current.meter.drops_large()) return "the path drops large packets";
-  if (!is_quiet && loses_too_much(situation)) return "the path loses too much";
+  if (!is_quiet && now > main_since_ + from_ms(KNOB("STAY", 0)) && loses_too_much(situation)) return "the path loses too much";
   const bool would_bring_nothing = context_.duty == Duty::kIdle && is_left_behind && is_starved;
   if (!brings_too_little(now) && !would_bring_nothing) return {};
   if (is_starved) return "it has lost the feed";
@@ -132,6 +132,11 @@ bool Choice::loses_too_much(const Situation& situation) const {
   const Arrivals& from_main = main()->arrivals;
   // Loss that a backup has too is the line's, and no move would cure it.
   const auto loses_far_less = [&](const Supplier* backup) {
+    const bool shares = backup->path.line == main()->path.line;
+    if (KNOB("NOMOVE", 0) == 1 && shares && situation.crowded_lines.contains(backup->path.line)) return false;
+    if (KNOB("NOMOVE", 0) == 2 && shares && situation.line_bps[backup->path.line]) return false;
+    if (KNOB("NOMOVE", 0) == 3) return false;
+    if (KNOB("NOMOVE", 0) == 4 && backup->arrivals.recent_loss() > 0.12) return false;
     return situation.now < backup->arrivals.last_at() + 100ms &&
            backup->arrivals.knows_loss(situation.now) &&
            backup->arrivals.recent_loss() < from_main.recent_loss() / 2;
