@@ -2,7 +2,6 @@
 
 // The messages that carry and repair the feed. Counters travel as their low 32 bits.
 
-#include "core/base/knob.h"
 #include "core/feed/records.h"
 #include "core/link/message_type.h"
 

@@ -17,7 +17,6 @@ constexpr double kSteadyPackets = 2000;
 /// What an old figure is worth after a pause.
 constexpr double kPriorPackets = 10;
 constexpr Duration kForgetAfter = 700ms;
-constexpr double kEnoughPackets = 30;
 
 }  // namespace
 
@@ -76,10 +75,6 @@ Arrivals::Step Arrivals::take_step(LocalTime now, Duration probe_transit) {
   // Halves in about a minute.
   reordering_ -= reordering_ / 1000;
   return step;
-}
-
-bool Arrivals::knows_loss(LocalTime now) const {
-  return now <= last_at_ + kForgetAfter && packets_measured_ >= kEnoughPackets;
 }
 
 LinkNumber Arrivals::settled(LocalTime now) const {

@@ -40,8 +40,6 @@ class Arrivals {
 
   /// Over the last few tenths of a second.
   [[nodiscard]] double recent_loss() const { return recent_loss_; }
-  /// Whether that rests on enough packets, and new enough, to compare with another path's.
-  [[nodiscard]] bool knows_loss(LocalTime now) const;
   /// Over the last few seconds.
   [[nodiscard]] double steady_loss() const { return steady_loss_; }
   /// Of the last second or two.

@@ -29,13 +29,10 @@ TEST(Arrivals, APathIsNotJudgedByWhatItLostWhenItWasLastUsed) {
     arrivals.take_step(now, 0ms);
   };
   receive(10);
-  EXPECT_TRUE(arrivals.knows_loss(now));
   EXPECT_GT(arrivals.recent_loss(), 0.8);
 
   now += 5s;
-  EXPECT_FALSE(arrivals.knows_loss(now));
   receive(1);
-  EXPECT_TRUE(arrivals.knows_loss(now));
   EXPECT_LT(arrivals.recent_loss(), 0.2);
 }
 

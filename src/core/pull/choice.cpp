@@ -14,8 +14,6 @@ constexpr Duration kLongestDropout = 2s;
 /// A supplier lags if it has left holes worth this much of the feed, which is more than a burst
 /// does on the longest path.
 constexpr Duration kLag = 150ms;
-/// More than a burst takes.
-constexpr double kHeavyLoss = 0.38;
 constexpr double kLossWorthLeaving = 0.2;
 constexpr Duration kTimeToAnswer = 150ms;
 constexpr Duration kTallyTime = 700ms;
@@ -92,11 +90,7 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
   const bool is_left_behind = is_quiet && next != nullptr && is_further_on(*next) &&
                               now > cut_off_at_ + current.meter.round_trip() + kTimeToAnswer;
   const bool is_starved = cost_of_starving(context_, current) > 0ms;
-  ladder_.main_state = is_quiet && current.meter.has_missed(now, kProbesForDoubt)
-                           ? MainState::kSilent
-                       : is_left_behind || lags(situation) ? MainState::kBehind
-                       : is_quiet                          ? MainState::kQuiet
-                                                           : MainState::kSending;
+  ladder_.main_state = judge_flow(situation, is_quiet, is_left_behind);
   const bool is_silent =
       current.answered_at == kLongAgo || current.meter.has_missed(now, kProbesForDeath);
   if (is_left_behind && is_silent && next->has_answered_since(current.heard_at()))
@@ -110,11 +104,18 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
     return "its path runs through this node";
   }
   if (current.meter.drops_large()) return "the path drops large packets";
-  if (!is_quiet && now > main_since_ + from_ms(KNOB("STAY", 0)) && loses_too_much(situation)) return "the path loses too much";
   const bool would_bring_nothing = context_.duty == Duty::kIdle && is_left_behind && is_starved;
   if (!brings_too_little(now) && !would_bring_nothing) return {};
   if (is_starved) return "it has lost the feed";
   return is_silent ? "it does not hear this node" : "it brings too little of the feed";
+}
+
+MainState Choice::judge_flow(const Situation& situation, bool is_quiet, bool is_left_behind) const {
+  if (is_quiet && main()->meter.has_missed(situation.now, kProbesForDoubt)) {
+    return MainState::kSilent;
+  }
+  if (is_left_behind || lags(situation)) return MainState::kBehind;
+  return is_quiet ? MainState::kQuiet : MainState::kSending;
 }
 
 bool Choice::lags(const Situation& situation) const {
@@ -126,24 +127,6 @@ bool Choice::lags(const Situation& situation) const {
   const Stream& stream = context_.feed.streams().back();
   const auto lacking_bytes = static_cast<double>(stream.missing().size() * stream.symbol_bytes());
   return from_seconds(8 * lacking_bytes / wire_bps(situation.beacon)) > kLag;
-}
-
-bool Choice::loses_too_much(const Situation& situation) const {
-  const Arrivals& from_main = main()->arrivals;
-  // Loss that a backup has too is the line's, and no move would cure it.
-  const auto loses_far_less = [&](const Supplier* backup) {
-    const bool shares = backup->path.line == main()->path.line;
-    if (KNOB("NOMOVE", 0) == 1 && shares && situation.crowded_lines.contains(backup->path.line)) return false;
-    if (KNOB("NOMOVE", 0) == 2 && shares && situation.line_bps[backup->path.line]) return false;
-    if (KNOB("NOMOVE", 0) == 3) return false;
-    if (KNOB("NOMOVE", 0) == 4 && backup->arrivals.recent_loss() > 0.12) return false;
-    return situation.now < backup->arrivals.last_at() + 100ms &&
-           backup->arrivals.knows_loss(situation.now) &&
-           backup->arrivals.recent_loss() < from_main.recent_loss() / 2;
-  };
-  return !situation.has_flooded && from_main.knows_loss(situation.now) &&
-         from_main.recent_loss() > kHeavyLoss &&
-         std::ranges::any_of(ladder_.backups, loses_far_less);
 }
 
 Choice::Tally Choice::tally_until(LocalTime end) const {

@@ -48,8 +48,9 @@ class Choice {
   /// Empty if the main supplier is doing its job.
   std::string_view find_fault(const Situation& situation, bool is_quiet);
   [[nodiscard]] bool brings_too_little(LocalTime now);
+  [[nodiscard]] MainState judge_flow(const Situation& situation, bool is_quiet,
+                                     bool is_left_behind) const;
   [[nodiscard]] bool lags(const Situation& situation) const;
-  [[nodiscard]] bool loses_too_much(const Situation& situation) const;
   [[nodiscard]] Tally tally_until(LocalTime end) const;
   [[nodiscard]] bool is_further_on(const Supplier& other) const;
   [[nodiscard]] Supplier* best_replacement(const Situation& situation) const;

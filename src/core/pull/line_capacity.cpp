@@ -65,7 +65,6 @@ void LineCapacity::observe(LocalTime now, const Step& step, double feed_bps) {
 }
 
 void LineCapacity::note_full(LocalTime now, const Step& step, bool is_queued) {
-  if (!found_) found_at_ = now;
   const bool was_lines = found_ && found_->only_path != step.path;
   // A probe that met no queue proves nothing if there was none to meet.
   const bool is_lines =

@@ -38,8 +38,6 @@ class LineCapacity {
   [[nodiscard]] std::optional<double> limit(double feed_bps) const;
   /// Whether other traffic keeps a queue on it.
   [[nodiscard]] bool is_crowded() const { return crowded_ > 0.25; }
-  /// When the line was first seen to be full. Until the limit takes hold, every path over it loses.
-  [[nodiscard]] LocalTime found_at() const { return found_at_; }
   /// Set while the limit has been seen on one path alone, and so may lie anywhere along that.
   [[nodiscard]] std::optional<Path> only_seen_on() const {
     return found_ ? found_->only_path : std::nullopt;
@@ -68,7 +66,6 @@ class LineCapacity {
   int heavy_steps_ = 0;
   /// About the share of recent steps in which a queue stood that the feed had not made.
   double crowded_ = 0;
-  LocalTime found_at_ = kLongAgo;
   LocalTime queued_at_ = kLongAgo;
 };
 

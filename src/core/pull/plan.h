@@ -31,8 +31,6 @@ struct Situation {
   std::vector<std::optional<double>> line_bps;
   /// The lines on which other traffic keeps a queue.
   std::set<LineIndex> crowded_lines;
-  /// Some line's limit is so new that the losses which showed it are still in the figures.
-  bool has_flooded = false;
   /// Limits that have been seen on one path alone.
   std::map<Path, double> path_bps;
 

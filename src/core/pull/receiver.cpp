@@ -146,7 +146,6 @@ void Receiver::describe_lines(Situation& situation) const {
       situation.path_bps[*path] = *found;
     } else if (found) {
       limit_to(*found);
-      situation.has_flooded |= situation.now < lines_[index].capacity.found_at() + 1s;
     }
     situation.line_bps.push_back(bps);
     if (lines_[index].capacity.is_crowded()) {
