@@ -62,7 +62,7 @@ Kept:
   a dropout, the first repair then does not cost a round trip. Of the worlds with neither jitter nor a thin line, 13 still broke, against 21.
 
 - **Heavy loss is no longer a fault for which a supplier is left at once.** Behind a full queue every path loses, by turns, and an edge changed relay up to twice a second,
-  each time with a false line in its log. Four ways to make that rule more careful are in `THIRD`, but having no rule was as good as any: 282 of 560 worlds broke against 291, and 42 of
+  each time with a false line in its log. Four ways to make that rule more careful are in `7c7e1b4`, but having no rule was as good as any: 282 of 560 worlds broke against 291, and 42 of
   1,000 fresh ones against 43. The backup now covers what a lossy supplier leaves, and the ordinary comparison of costs moves the edge a little later.
 
 Not kept, since none did better than chance: a smaller reserve now that dropouts need no round trip (0.8% less wire, but `line-12-blip-small` fell from 30 to 27 of 30); less
