@@ -66,3 +66,21 @@ seconds later. That is a few ms on calm paths, the queue's length behind a downl
 
 A restarted edge still needs a lock, since its error is skew. In heavy jitter or behind a queue that can take over 2 s. With only far
 edges, a restarted source also waits for each to agree on the controls, which protects rights and was left alone.
+
+## An edge that restarts behind an upload
+
+A whole match on real machines had such edges back in 2.14 to 2.28 s. Their clocks lock by the inward direction, which must be seen
+clear for 0.7 s. Printing each packet's height above its floor showed 40 to 110 ms there for a second: the edge's own catching up.
+And a rough clock lies midway in the queue, 120 ms ahead, so playout threw away frames that were still to come. It now keeps them
+200 ms longer while unlocked, and the edge asks for a gentle pace while its clock waits behind a long queue. With the first of those in
+every row:
+
+| pace of catching up | 60 restarts behind 300 ms of upload: over 2 s | median, s | 120 small worlds with restarts of edges: slow | missed |
+| --- | --- | --- | --- | --- |
+| full | 30 | 2.01 | 5 | 165 |
+| 1.3 feeds until locked | 9 | 1.67 | 6 | 626 |
+| 1.15 feeds until locked | 5 | 1.67 | 6 | 533 |
+| 1.15 feeds, only behind a queue of 100 ms (kept) | 5 | 1.65 | 6 | 325 |
+
+Of the 160 more that are missed, 150 are in one world whose line is full both ways, where an edge waits by design. 1.8 feeds did not
+help. The slowest of the 60 still takes 2.96 s.

@@ -64,6 +64,16 @@ TEST(Restart, AfterABreakAnEdgeOnANarrowLineDoesNotChaseTheDeadline) {
   }
 }
 
+TEST(Restart, AnEdgeIsBackInTimeBehindAnUpload) {
+  const std::string faults =
+      "fault=[{at_s=0, do='throttle', node='*-twin-1', mbps=8, queue_ms=300}, "
+      "{at_s=1, do='download', node='*-twin-1', rtt_ms=30, upload=true, for_s=60}, "
+      "{at_s=9, do='drain', node='*-twin-1', for_s=3, scatter_s=1}]";
+  const Report report =
+      run("twins.toml", {"region.*.edges=2", "feed.mbps=2", "seconds=17", faults});
+  EXPECT_TRUE(report.promises_kept()) << to_text(report);
+}
+
 TEST(Restart, ASourceTakesNoTimeFromAnEncoderThatHasRestartedToo) {
   const std::string faults =
       "fault=[{at_s=1, do='kill', node='source', for_s=2}, "

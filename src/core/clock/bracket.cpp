@@ -11,6 +11,8 @@ constexpr Duration kSlot = 100ms;
 constexpr Duration kWindow = 10s;
 /// The middle of a gap this narrow is good enough, wherever the queue is.
 constexpr Duration kNarrow = 10ms;
+/// Even heavy jitter seldom leaves a gap this wide.
+constexpr Duration kLongQueue = 100ms;
 
 /// So many slots so near a bound show that it is a floor. Jitter calls for the wider one.
 struct Proof {
@@ -79,6 +81,10 @@ bool Bracket::is_floor(size_t end, Duration near, std::ptrdiff_t needed) const {
 
 bool Bracket::is_wide() const {
   return !slots_.empty() && ends_[0].shared() + ends_[1].shared() > kNarrow;
+}
+
+bool Bracket::awaits_clear_direction() const {
+  return !fix_ && !slots_.empty() && ends_[0].shared() + ends_[1].shared() > kLongQueue;
 }
 
 bool Bracket::rules_out(Duration offset) const {

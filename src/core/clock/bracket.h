@@ -59,6 +59,9 @@ class Bracket {
   /// Whether packets would have come well before their floors allow, if `offset` were true.
   [[nodiscard]] bool rules_out(Duration offset) const;
 
+  /// Whether the gap is more than jitter explains, and no direction has proved clear yet.
+  [[nodiscard]] bool awaits_clear_direction() const;
+
  private:
   /// The tightest upper bounds of two different peers.
   class Tightest {

@@ -46,6 +46,10 @@ class FeedClock {
   [[nodiscard]] bool has_mapping() const { return steering_.has_mapping(); }
   /// Whether the skew promise holds.
   [[nodiscard]] bool locked(LocalTime now) const { return steering_.locked(now); }
+  /// It is behind a queue, and cannot lock unless the other direction stays clear.
+  [[nodiscard]] bool needs_clear_line(LocalTime now) const {
+    return !locked(now) && neighbours_.awaits_clear_direction();
+  }
   // Cheap enough for every packet. They need a mapping.
   [[nodiscard]] FeedTime to_feed(LocalTime time) const { return steering_.output().to_feed(time); }
   [[nodiscard]] LocalTime to_local(FeedTime time) const {

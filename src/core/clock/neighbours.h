@@ -55,6 +55,7 @@ class Neighbours {
   [[nodiscard]] std::optional<Bracket::Fix> fix(std::optional<NodeId> parent) const {
     return !bracket_.only_peer() || bracket_.only_peer() == parent ? bracket_.fix() : std::nullopt;
   }
+  [[nodiscard]] bool awaits_clear_direction() const { return bracket_.awaits_clear_direction(); }
   [[nodiscard]] std::vector<LinkReport> reports(LocalTime now) const;
   [[nodiscard]] Census live_links(LocalTime now) const;
   [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }

@@ -13,6 +13,8 @@ constexpr Duration kMostSafeLateness = kLatestWriteStart - 500us;
 constexpr Duration kWriteTimePerByte = 2ns;
 /// Several times the longest that a host has been seen to take one processor away.
 constexpr Duration kCueAhead = 200ms;
+/// Half of a long queue. A frame that is due by a clock so far ahead can be played once it locks.
+constexpr Duration kRoughClockAhead = 200ms;
 constexpr Duration kDryAfter = 60ms;
 constexpr Duration kSourceUnheard = 700ms;
 /// A new edge first looks for a supplier, and then asks for nothing that is nearly due.
@@ -185,8 +187,9 @@ void Playout::advance(LocalTime now, bool in_contact) {
   // Whatever is still here at its time was not to be played.
   while (!ready_.empty() && clock_.has_mapping()) {
     const Frame& first = *ready_.begin()->second;
-    if (now < due_of(first) && !is_superseded(first, last_released_.get())) {
-      next_wake_ = std::min(next_wake_, due_of(first));
+    const LocalTime past = due_of(first) + (clock_.locked(now) ? 0ms : kRoughClockAhead);
+    if (now < past && !is_superseded(first, last_released_.get())) {
+      next_wake_ = std::min(next_wake_, past);
       break;
     }
     pass_over_first(now);

@@ -9,6 +9,8 @@ constexpr Duration kQuietMargin = 25ms;
 /// A node with nothing starts near the live edge, since it does not know what its line can catch
 /// up.
 constexpr Duration kHeadStart = 700ms;
+/// Catching up any faster would put a queue in the one direction that an edge's clock can lock by.
+constexpr double kGentlePace = 1.15;
 /// A line that has dropped out, as a satellite's does, is expected to do so again.
 constexpr Duration kDropoutsRecurFor = 5min;
 /// A few orders, so that one arrives.
@@ -209,6 +211,10 @@ void Puller::send_order(LocalTime now, FeedTime feed_now, Supplier& supplier, Te
   terms.useless_lead = std::max(
       terms.useless_lead,
       to_millis16(std::max(starts_at_ - feed_now - way_there, lead_after_break(feed_now))));
+  if (!context_.is_server() && context_.clock.needs_clear_line(now)) {
+    const double bps = kGentlePace * wire_bps(context_.feed.beacon());
+    terms.kbps = std::min(terms.kbps, static_cast<std::uint32_t>(bps / 1e3));
+  }
   Order order{.settled = static_cast<std::uint32_t>(supplier.arrivals.settled(now)),
               .quiet = now > supplier.arrivals.last_at() + terms.gathering + 30ms,
               .terms = terms};
