@@ -1,0 +1,76 @@
+// Sources that count differently. An edge may blame a hole on numbers that another epoch has spent,
+// and the audit must believe that only where it is true.
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "lab/check/record.h"
+
+namespace lockstep::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// Epochs 7 and 9 number each frame by its slot. Between them the edge plays one frame of epoch 8,
+/// which calls it 15. Epoch 7 ends at slot 9, and epoch 9 begins at slot 16.
+class UsedNumbers : public testing::Test {
+ protected:
+  UsedNumbers() {
+    for (size_t slot = 0; slot < kSlots; ++slot) {
+      record.slots.push_back({{{{kMeasuredStart + (20ms * slot), {}, 1, false}}}});
+    }
+  }
+
+  void play_epoch_8_at(size_t slot) {
+    edge.outputs.assign(kSlots, {0, 0, 1});
+    for (size_t hole = 10; hole < 16; ++hole) edge.outputs[hole].present = hole == slot ? 1 : 0;
+    edge.playings = {{time_of(0), 7, 0}, {time_of(slot), 8, 15}, {time_of(16), 9, 16}};
+  }
+  [[nodiscard]] TrueTime time_of(size_t slot) const { return record.output_time(edge, slot); }
+  [[nodiscard]] std::vector<std::string> breaches() const {
+    Breaches found;
+    audit_gaps(record, found);
+    std::vector<std::string> kinds(found.list.size());
+    std::ranges::transform(found.list, kinds.begin(), &Breach::kind);
+    return kinds;
+  }
+
+  static constexpr size_t kSlots = 40;
+  World world{load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/takeover.toml", {})};
+  Record record{.world = &world, .nodes = std::vector<NodeRecord>(world.size())};
+  NodeRecord& edge = record.nodes[world.first_edge()];
+};
+
+TEST_F(UsedNumbers, AnEpochThatGoesOnWithTheNextPictureSpendsThoseThatItJumpsOver) {
+  play_epoch_8_at(10);
+  edge.used_numbers = {{time_of(16), 9, 11, 15}};
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
+TEST_F(UsedNumbers, OneThatBeginsAfterAHoleDoesNot) {
+  play_epoch_8_at(11);
+  edge.gaps = {{time_of(11), 7, 10, 10}};
+  edge.used_numbers = {{time_of(16), 9, 15, 15}};
+  EXPECT_THAT(breaches(), IsEmpty());
+  edge.used_numbers = {{time_of(16), 9, 12, 15}};
+  EXPECT_THAT(breaches(), ElementsAre("false_gap"));
+}
+
+TEST_F(UsedNumbers, TheEpochThatJumpedCannotCallThemUsed) {
+  play_epoch_8_at(10);
+  edge.used_numbers = {{time_of(16), 8, 11, 14}};
+  EXPECT_THAT(breaches(), ElementsAre("false_gap"));
+}
+
+TEST_F(UsedNumbers, EachMustStillStandForOneSkippedPicture) {
+  play_epoch_8_at(10);
+  edge.used_numbers = {{time_of(16), 9, 10, 15}};
+  EXPECT_THAT(breaches(), ElementsAre("false_gap"));
+  edge.used_numbers = {{time_of(16), 9, 11, 12}, {time_of(16), 9, 12, 13}};
+  EXPECT_THAT(breaches(), ElementsAre("false_gap"));
+}
+
+}  // namespace
+}  // namespace lockstep::lab
