@@ -191,6 +191,20 @@ TEST_F(HiddenLoss, APictureMayEndWithoutStuffing) {
   EXPECT_THAT(damaged_on_any_transport(), IsEmpty());
 }
 
+TEST_F(HiddenLoss, BothAtOnceLookLikeALossAndCostOnePictureAndNoMore) {
+  drop_a_picture();
+  fill_last_packet(frames_[49]);
+  EXPECT_THAT(damaged_on_any_transport(), ElementsAre(49));
+}
+
+TEST_F(HiddenLoss, OverATransportThatNumbersItsPacketsLostAudioAloneCostsNoPicture) {
+  const Bytes audio(frames_[50].end() - (3 * kPacketBytes), frames_[50].end());
+  frames_[50].resize(frames_[50].size() - audio.size());
+  frames_[50].insert(frames_[50].begin() + (10 * kPacketBytes), audio.begin() + kPacketBytes,
+                     audio.end());
+  EXPECT_THAT(damaged({.may_hide_loss = false}), IsEmpty());
+}
+
 TEST_F(HiddenLoss, AVariableFrameRateIsAHabit) {
   TestStream stream(kShape);
   for (size_t i = 0; i < frames_.size(); ++i) {
