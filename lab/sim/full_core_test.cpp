@@ -19,7 +19,7 @@ TEST(FullCore, TheEdgesThatFitMissNothing) { EXPECT_GE(edges_that_missed_nothing
 TEST(FullCore, ADeadRelaysEdgesCostTheSurvivorsOwnNothing) {
   EXPECT_GE(edges_that_missed_nothing({"region.eu.relays=2", "source.uplink_mbps=28",
                                        R"(fault=[{at_s=2,do="kill",node="eu-relay-0"}])"}),
-            12);
+            15);
 }
 
 }  // namespace
