@@ -21,7 +21,8 @@ TEST(Neighbours, AMappingThatTheFloorsRuleOutDoesNotStopTheSearch) {
   Neighbours neighbours(own, links, 1);
   const PathMemory memory{.floors = Delays::even(2 * to_seconds(kFloor)),
                           .back_queued = true,
-                          .longest_queue = 0.1, .bias = 0ns};
+                          .longest_queue = 0.1,
+                          .bias = 0ns};
 
   LocalTime now{1s};
   // A direction takes about a second to prove clear.
