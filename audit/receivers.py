@@ -12,12 +12,13 @@ from collections.abc import Callable, Iterator
 from urllib.parse import urljoin
 
 from .deploy import DECODER_PORTS, RTP_PORT, SRT_PORT, TOKEN, VIEWER_PORT
-from .frames import EMPTY_PART, FRAME_START, FrameCutter, digest
+from .frames import EMPTY_PART, FRAME_START, FrameCutter, digest, packets_of
 from .plan import MAIN
 from .record import Recorder, now_us, of_feed
 from .stamped import receive, stamped_socket
 
 SILENCE_S = 0.25  # After this a decoder takes the frame in hand to be whole.
+_Place = tuple[int, int]  # A segment's number, and a part's within it.
 _FEED_PATH = f"/{TOKEN}/feeds/{MAIN}/"
 _CROWD = 25
 _STUCK_VIEWERS = 5
@@ -111,40 +112,55 @@ def http_ts_stream() -> Iterator[bytes]:
             yield data
 
 
-def _listed_parts(playlist: str) -> tuple[dict[tuple[int, int], str], tuple[int, int]]:
-    """Each part's address by (segment, part), and the pair that comes next."""
+def _listed(playlist: str) -> tuple[list[tuple[str, _Place, str]], _Place]:
+    """The kind, place and address of each thing to fetch, and the place that comes next.
+
+    A segment is fetched whole if its parts are not listed, as when a playlist starts again.
+    """
     segment = part = 0
-    parts = {}
+    is_gap = False
+    listed = []
     for line in playlist.splitlines():
         if line.startswith("#EXT-X-MEDIA-SEQUENCE:"):
             segment = int(line.split(":")[1])
         elif match := re.match(r'#EXT-X-PART:.*URI="([^"]+)"', line):
             if "GAP=YES" not in line:
-                parts[segment, part] = match[1]
+                listed.append(("hls_part", (segment, part), match[1]))
             part += 1
+        elif line == "#EXT-X-GAP":
+            is_gap = True
         elif line and not line.startswith("#"):
-            segment, part = segment + 1, 0
-    return parts, (segment, part)
+            if part == 0 and not is_gap:
+                listed.append(("hls_segment", (segment, 0), line))
+            segment, part, is_gap = segment + 1, 0, False
+    return listed, (segment, part)
 
 
 def hls_stream(recorder: Recorder) -> Iterator[bytes]:
-    """Follows the parts of the low-latency playlist by blocking reloads."""
+    """Follows the low-latency playlist by blocking reloads."""
     with _connect() as connection:
         path = "live.m3u8"
         playlist = _get(connection, path).read().decode()
         if "#EXT-X-STREAM-INF" in playlist:
             path = next(line for line in playlist.splitlines() if line and line[0] != "#")
             playlist = _get(connection, path).read().decode()
-        _, wanted = _listed_parts(playlist)
+        _, wanted = _listed(playlist)
+        last = b""
         while True:
             reload = _get(connection, f"{path}?_HLS_msn={wanted[0]}&_HLS_part={wanted[1]}")
-            parts, following = _listed_parts(reload.read().decode())
-            for position, address in parts.items():
-                if position >= wanted:
-                    part = _get(connection, address).read()
-                    recorder.add("hls_part", address, position, digest(part))
-                    if part != EMPTY_PART:
-                        yield part
+            listed, following = _listed(reload.read().decode())
+            for kind, place, address in listed:
+                is_begun = kind == "hls_segment" and place[0] == wanted[0] and wanted[1] > 0
+                if place >= wanted or (is_begun and last):
+                    data = _get(connection, address).read()
+                    recorder.add(kind, address, place, digest(data))
+                    if kind == "hls_segment":
+                        data = b"".join(p for p in packets_of(data) if p != EMPTY_PART)
+                    if is_begun and last in data:
+                        data = data.partition(last)[2]
+                    if data and data != EMPTY_PART:
+                        last = data
+                        yield data
             wanted = following
 
 

@@ -147,6 +147,11 @@ def _empty_part(forger: Forger) -> None:
     forger.entries("hls_part", [forger.edge])[20][4] = digest(EMPTY_PART)
 
 
+def _two_segments_of_one_name(forger: Forger) -> None:
+    for content in ("one", "another"):
+        forger.add("hls_segment", "0-0.ts", [0, 0], content)
+
+
 def _spoil_rtp(forger: Forger, position: int, value: object) -> None:
     frames = forger.entries("rtp", list(forger.plan.sites))
     frames[99][position] = value
@@ -306,6 +311,8 @@ _FORGERIES: list[tuple[str, str, Callable[[Forger], None]]] = [
     ),
     ("hls names", "a part has another name at one edge", _rename_part),
     ("hls names", "a part is empty at one edge", _empty_part),
+    ("hls names", "a whole segment has two contents", _two_segments_of_one_name),
+    ("viewers", "HLS lacks a part", lambda f: _erase(f.entries("hls", [f.edge])[99:111])),
     ("controls", "no control is logged", _hush_controls),
     ("revoked", "a revoked edge plays on", _play_on_revoked),
     ("revoked", "a revoked edge is sent 0.1 s of the feed", _feed_revoked),

@@ -77,13 +77,14 @@ def _check_reconnections(
 
 
 def _check_hls_names(evidence: Evidence, verdict: Verdict) -> None:
-    """A part has one name, one place in the playlist and one content, wherever it is fetched."""
-    seen: dict[str, list[object]] = {}
-    fetches = [(e, p) for e in evidence.plan.edges for p in evidence.entries(e, "hls_part")]
-    for edge, (_, at_s, *part) in fetches:
+    """A part or segment has one name, one place and one content, wherever it is fetched."""
+    seen: dict[tuple[str, str], list[object]] = {}
+    kinds = "hls_part", "hls_segment"
+    fetches = [(e, p) for e in evidence.plan.edges for p in evidence.entries(e, *kinds)]
+    for edge, (kind, at_s, *part) in fetches:
         # Empty parts are all alike. One that stands in for a frame shows as that frame's lack.
         for key in part[:2] if part[2] == digest(EMPTY_PART) else part:
-            if (other := seen.setdefault(str(key), part)) != part:
+            if (other := seen.setdefault((kind, str(key)), part)) != part:
                 verdict.breach("hls names", edge, at_s, f"{part} is {other} elsewhere")
                 break
     names = len({part[2] for _, part in fetches})
