@@ -61,6 +61,9 @@ Tried on the failing worlds only:
 On a far path with room to spare, the backlog did arrive in time. After a cut of 2 s at a round trip of 340 ms, such an edge is now back
 in 0.93 s instead of 0.63.
 
+On `found/line-12-blip-small` at `10f4836`, the second rule lets the worst edge play 49 more frames on average, but 88 of 100 seeds keep
+every promise, against 94 with the rule taken out. Six are slow either way, and 171 frames are missed instead of 54. We have not found why.
+
 An encoder whose stamps stray from its arrivals can put the source off by as much as the neighbours allow, until its first solution a few
 seconds later. That is a few ms on calm paths, the queue's length behind a download, and never over 300 ms.
 
