@@ -1,4 +1,4 @@
-// Faults that used to cost frames, each in the smallest world that shows it.
+// Faults that are apt to cost frames, each in the smallest world that shows it.
 
 #include <gmock/gmock.h>
 

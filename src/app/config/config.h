@@ -1,5 +1,8 @@
 #pragma once
 
+// A node's file is read whole, and checked, before anything starts or changes. So one run lists
+// every mistake, and a bad file on a reload leaves the running node as it was.
+
 #include <filesystem>
 #include <optional>
 #include <vector>

@@ -1,5 +1,9 @@
 #pragma once
 
+// Reads TOML for people who make mistakes. A reader complains and carries on, so that all mistakes
+// are listed at once with their lines. The valid keys are those that the code asks for, so no
+// second list can go stale.
+
 #include <toml++/toml.h>
 
 #include <filesystem>

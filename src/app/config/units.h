@@ -1,5 +1,7 @@
 #pragma once
 
+// Times and rates carry their units, since a bare 1200 could mean three things.
+
 #include <optional>
 #include <string_view>
 

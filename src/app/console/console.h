@@ -1,5 +1,9 @@
 #pragma once
 
+// A running node's side of the operator's commands. It keeps the controls and the host's memory in
+// the state folder. Without a usable folder it warns, and the node still obeys what it hears from
+// others.
+
 #include "app/console/local_socket.h"
 #include "app/console/state_file.h"
 #include "core/host/host.h"
@@ -7,9 +11,6 @@
 
 namespace lockstep {
 
-/// A running node's side of the operator's commands. It keeps the controls and the host's memory
-/// in the state folder. Without a usable folder it warns, and the node
-/// still obeys what it hears from others.
 class Console {
  public:
   /// What only the program around the node can do.

@@ -1,5 +1,8 @@
 #pragma once
 
+// The doctor first measures, and then judges. Judging needs only the facts, so every finding can be
+// tested without a network.
+
 #include "app/doctor/survey.h"
 #include "core/node/settings.h"
 

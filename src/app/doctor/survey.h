@@ -1,5 +1,8 @@
 #pragma once
 
+// The doctor visits servers with the node's own key, but as a visitor, so that it does not take the
+// place of the node if that is running.
+
 #include <algorithm>
 #include <deque>
 #include <set>

@@ -1,5 +1,8 @@
 #pragma once
 
+// Keys and signed lists are copied by hand and outlive releases. So each file is text that names
+// its kind and version, and is replaced whole or not at all.
+
 #include <filesystem>
 #include <string>
 

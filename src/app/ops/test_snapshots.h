@@ -91,7 +91,7 @@ inline Snapshots only(const Snapshot& feed) { return {std::make_shared<Snapshot>
 /// Words that would break a page, a terminal or a metric if they were not kept as text.
 inline constexpr std::string_view kAwkwardWords = "<img src=x>\"\\\n\x1b[2J\xff";
 
-/// relay-1 is dead, edge-1 stalled, edge-0 has no good standby, and edge-2 says awkward words.
+/// relay-1 is dead, edge-1 stalled, edge-0 has no good backup, and edge-2 says awkward words.
 inline Snapshot troubled_cluster(size_t relays, size_t edges) {
   Snapshot snapshot = healthy_cluster(relays, edges);
   change(snapshot, "relay-1").standing = Standing::kSilent;

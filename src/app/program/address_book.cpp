@@ -12,7 +12,7 @@ constexpr Duration kRelaxed = 30s;
 constexpr Duration kUrgent = 500ms;
 /// All other nodes depend on it, and it is a single name at a few hosts.
 constexpr Duration kOwnName = 2s;
-/// A parent and a standby answer several times in this.
+/// A parent and a backup answer several times in this.
 constexpr Duration kSilence = 500ms;
 /// A relay is listed under the address that it first links from, and more edges have IPv4.
 constexpr Duration kHeadStartOfIpv4 = 1s;

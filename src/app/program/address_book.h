@@ -1,5 +1,8 @@
 #pragma once
 
+// A relay that moves is found again by its name, so names are looked up for as long as the node
+// runs.
+
 #include "app/config/config.h"
 #include "app/program/name_list.h"
 #include "core/host/host.h"

@@ -1,5 +1,8 @@
 #pragma once
 
+// Outputs outlast the feed's node, which closes when a right ends. They are kept here, so that a
+// decoder stays connected through that.
+
 #include <map>
 #include <mutex>
 #include <optional>

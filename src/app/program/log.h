@@ -1,5 +1,8 @@
 #pragma once
 
+// Writes events to a file descriptor from a thread of its own, as text on a terminal and otherwise
+// as JSON lines. Any thread may report, and a blocked descriptor holds none of them up.
+
 #include <memory>
 #include <thread>
 
@@ -7,8 +10,6 @@
 
 namespace lockstep {
 
-/// Writes events to a file descriptor from a thread of its own, as text on a terminal and otherwise
-/// as JSON lines. Any thread may report, and a blocked descriptor holds none of them up.
 class Log : public EventSink {
  public:
   explicit Log(int descriptor);

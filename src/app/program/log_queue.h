@@ -1,5 +1,9 @@
 #pragma once
 
+// The log may be read slowly or not at all, and must still account for every frame. So a warning
+// that repeats becomes one line a second with a count, while gaps, stalls and resumes are never
+// merged, and other lines make way for them.
+
 #include <deque>
 #include <optional>
 #include <vector>
@@ -14,8 +18,6 @@ struct LogEntry {
   Event event;
 };
 
-/// The lines that wait to be written. A warning that repeats becomes one line a second with a
-/// count. Gaps, stalls and resumes are never merged, and other lines make way for them.
 class LogQueue {
  public:
   static constexpr size_t kMaxLines = 2048;

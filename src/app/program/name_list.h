@@ -1,5 +1,8 @@
 #pragma once
 
+// Keeps the addresses of some places current. Each name is looked up on its own, so that a dead
+// name server delays no other, and keeps its last addresses while look-ups fail.
+
 #include <functional>
 #include <map>
 
@@ -10,8 +13,6 @@
 
 namespace lockstep {
 
-/// Keeps the addresses of some places current. Each name is looked up on its own, so that a
-/// dead name server delays no other, and keeps its last addresses while look-ups fail.
 class NameList {
  public:
   using Listener = std::function<void(std::vector<Address>)>;

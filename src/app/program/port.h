@@ -1,5 +1,8 @@
 #pragma once
 
+// A node has one UDP port for all its feeds and lines, so that a firewall needs one rule. Waking
+// and system calls cost more than the packets do, so it reads and sends in batches.
+
 #include <poll.h>
 
 #include "core/host/host.h"
@@ -9,7 +12,6 @@
 
 namespace lockstep {
 
-/// A node's one UDP port.
 class Port {
  public:
   /// Throws std::system_error if it cannot listen.

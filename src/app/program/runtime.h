@@ -1,5 +1,9 @@
 #pragma once
 
+// The event loop: it gives a Host its port, its clock, and its inputs or outputs. One thread runs
+// the whole core, which therefore needs no locks. A turn reads what has arrived, advances the host
+// and sends. Whatever may block runs on another thread.
+
 #include <optional>
 
 #include "app/config/config.h"
@@ -14,7 +18,6 @@
 
 namespace lockstep {
 
-/// Gives a Host its port, its clock, its inputs or outputs, and a thread to run on.
 class Runtime final : private Platform {
  public:
   /// Throws std::runtime_error if a port is taken.

@@ -1,5 +1,8 @@
 #pragma once
 
+// Thousands of viewers are sent the same bytes. So each response is made once, as its frame is
+// played, and the serving threads only look it up.
+
 #include <map>
 
 #include "app/viewers/responses.h"

@@ -1,5 +1,8 @@
 #pragma once
 
+// The core writes no log. It reports events, which the program prints, telemetry passes on and
+// tests read.
+
 #include <cstdint>
 #include <string>
 #include <string_view>

@@ -1,5 +1,8 @@
 #pragma once
 
+// A frame is the unit of every promise: an edge outputs all of it at its deadline, or none of it.
+// Whatever two edges must agree on is decided by the source and travels with the frame.
+
 #include <array>
 #include <cstdint>
 #include <memory>

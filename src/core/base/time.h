@@ -1,5 +1,8 @@
 #pragma once
 
+// Each timeline has a type, so that mixing two does not compile. None has a now(): the core is told
+// the time, which is what lets the simulator run it.
+
 #include <chrono>
 
 namespace lockstep {

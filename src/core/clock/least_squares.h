@@ -1,5 +1,11 @@
 #pragma once
 
+// Finds a value for each node of a graph from noisy differences along its links, giving little
+// weight to differences that the rest contradict.
+//
+// Differences fix the values only up to a constant for each connected part; it is chosen to keep
+// them small.
+
 #include <cstdint>
 #include <vector>
 
@@ -7,11 +13,6 @@
 
 namespace lockstep {
 
-/// Finds a value for each node of a graph from noisy differences along its links, giving little
-/// weight to differences that the rest contradict.
-///
-/// Differences fix the values only up to a constant for each connected part; it is chosen to keep
-/// them small.
 class LeastSquares {
  public:
   /// value[from] - value[to] should be `difference`.

@@ -1,5 +1,8 @@
 #pragma once
 
+// Oscillators drift, so an offset alone is soon wrong. Every relation between two clocks is
+// therefore a line: an offset at some instant, and a rate.
+
 #include <cmath>
 #include <tuple>
 

@@ -1,8 +1,7 @@
 #pragma once
 
 // A new mapping arrives about every second. Stepping to each would shake the frames' spacing, so
-// the clock that playout reads has two straight pieces: one that closes the gap, and the mapping
-// itself.
+// playout's clock has two straight pieces: one that closes the gap, and the mapping itself.
 
 #include <algorithm>
 

@@ -62,8 +62,8 @@ class PeerClock {
   /// Takes what the peer remembers, if nothing is remembered here.
   void inherit(const PathMemory& memory);
   /// Says that some exchange so far has met no queue on either end's own line. Until then the
-  /// floors may hold such a queue, so they are neither relied on nor remembered. If a queue is
-  /// `suspect`ed all the same, they are believed only if they agree with two locked clocks.
+  /// floors may hold such a queue, so they are neither relied on nor remembered. `suspect`: this
+  /// end's line may have had one all the same, so they must also agree with two locked clocks.
   void confirm_floors(std::optional<Expected> expected, bool suspect);
   /// Says that this end's line was queued when the floors were measured, after all.
   void doubt_floors() { floors_confirmed_ = false; }

@@ -1,5 +1,8 @@
 #pragma once
 
+// No exchange of packets can show an unevenness that all of a region's paths share. A host with
+// GNSS or PTP can, so its date corrects its whole region, as long as it behaves like a true clock.
+
 #include <map>
 #include <span>
 #include <string>

@@ -1,5 +1,10 @@
 #pragma once
 
+// A long computation that runs in slices, so that it never holds up the feed.
+//
+// It is a coroutine. `co_yield cost` states roughly how long the last stretch took, since the core
+// has no clock to read; `co_yield other_work` runs that to its end.
+
 #include <coroutine>
 #include <exception>
 #include <memory>
@@ -9,10 +14,6 @@
 
 namespace lockstep {
 
-/// A long computation that runs in slices, so that it never holds up the feed.
-///
-/// It is a coroutine. `co_yield cost` states roughly how long the last stretch took, since the core
-/// has no clock to read; `co_yield other_work` runs that to its end.
 class Work {
  public:
   struct promise_type {  // NOLINT(readability-identifier-naming): the language names it

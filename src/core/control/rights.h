@@ -59,7 +59,7 @@ struct Rights {
   std::vector<Site> sites;
   std::vector<Grant> grants;
   std::vector<TrustedClock> trusted_clocks;
-  /// It was made from a plan of every host, so there are no other twins.
+  /// It was made from a plan of every host, so no other site has several hosts.
   bool is_complete = false;
 
   /// What holds while no table has been signed.

@@ -1,5 +1,8 @@
 #pragma once
 
+// One admitting key signs every node's name, role and keys. So any two nodes can judge each other
+// with nobody to ask, and the admitting key can stay offline.
+
 #include <optional>
 #include <span>
 #include <string>
@@ -52,7 +55,7 @@ struct Certificate {
 
 /// Everything in a node's key file.
 struct Credentials {
-  /// The public half of the feed's admitting key.
+  /// The public half of the set's admitting key.
   PublicKey authority{};
   Certificate certificate;
   SecretSeed secret{};
@@ -69,7 +72,7 @@ struct Credentials {
   static auto fields(auto& self) { return std::tie(self.authority, self.certificate, self.secret); }
 };
 
-/// The feed's admitting key, which can stay offline.
+/// The set's admitting key.
 struct Authority {
   std::string feed;
   SecretSeed secret{};

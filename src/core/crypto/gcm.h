@@ -1,5 +1,8 @@
 #pragma once
 
+// Every packet is sealed once for each child, so the cipher's cost for a short message counts.
+// Hence a choice of two libraries, which give the same bytes.
+
 #include <memory>
 
 #include "core/crypto/primitives.h"

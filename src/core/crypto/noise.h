@@ -1,5 +1,7 @@
 #pragma once
 
+// A published handshake is used as it stands, so that its analysis holds here too.
+
 #include <optional>
 
 #include "core/crypto/cipher.h"

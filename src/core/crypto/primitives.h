@@ -1,5 +1,8 @@
 #pragma once
 
+// Thin types over the libraries' primitives. Secrets come from a seed that the caller gives, so
+// that the simulator can replay a handshake.
+
 #include <array>
 #include <cstdint>
 #include <optional>

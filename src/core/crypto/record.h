@@ -1,5 +1,8 @@
 #pragma once
 
+// The operator's decisions are signed and versioned, so any node may store one and pass it on, and
+// none need be trusted for it. In core/control, "record" always means one of these.
+
 #include <optional>
 
 #include "core/crypto/credentials.h"

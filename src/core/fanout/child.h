@@ -1,5 +1,8 @@
 #pragma once
 
+// A child says in each order all that it wants, and an order lapses unless it is renewed. So a
+// supplier needs no goodbye, and a lost order costs only time.
+
 #include "core/fanout/stream_sender.h"
 #include "core/fanout/token_bucket.h"
 #include "core/feed/feed.h"

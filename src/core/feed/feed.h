@@ -1,5 +1,9 @@
 #pragma once
 
+// What a node holds of the feed: the epoch that it follows, and the tails of earlier ones. Those
+// are kept until their last deadline, since an edge still has a latency's worth of them to play
+// after a takeover.
+
 #include <list>
 
 #include "core/base/ensure.h"
@@ -22,7 +26,6 @@ struct Frontier {
   static auto fields(auto& self) { return std::tie(self.epoch, self.beacon, self.capture); }
 };
 
-/// What a node holds of the feed: the epoch that it follows, and the tails of earlier ones.
 class Feed {
  public:
   enum class Verdict : std::uint8_t {

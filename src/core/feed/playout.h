@@ -127,7 +127,7 @@ class Playout {
   FramePtr last_released_;
   /// The last of them that was in time.
   FramePtr last_played_;
-  /// Of its epoch, since the last was released.
+  /// The first frame of its epoch that was passed over since the last release.
   FramePtr first_barred_;
   /// The least step between their time stamps.
   std::optional<ts::Ticks> picture_period_;

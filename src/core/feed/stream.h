@@ -1,5 +1,12 @@
 #pragma once
 
+// The symbols of one epoch that are not yet past their deadline: a relay's repair cache and an
+// edge's receive buffer.
+//
+// A symbol is forwarded before its frame's signature can be checked, so any of them may be a lie.
+// Only signed beacons and verified frames therefore make the stream give up a symbol. A frame that
+// fails its check becomes holes again, for another supplier to fill.
+
 #include <deque>
 #include <map>
 
@@ -26,8 +33,6 @@ struct Delivery {
   NodeId from;
 };
 
-/// The symbols of one epoch that are not yet past their deadline: a relay's repair cache and an
-/// edge's receive buffer. Only signed beacons and verified frames make it give up a symbol.
 class Stream {
  public:
   /// 200 Mbps for the longest latency.

@@ -1,5 +1,8 @@
 #pragma once
 
+// An edge lists the segments and parts that the source has cut, so every edge's playlist has the
+// same names. What it lacks keeps its place in the list, and is not served.
+
 #include <deque>
 #include <optional>
 #include <string>

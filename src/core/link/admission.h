@@ -1,5 +1,8 @@
 #pragma once
 
+// Keys expire by the date, and any one host's date may be wrong. So a key is judged by the dates of
+// the source and of the hosts nearby together.
+
 #include <optional>
 #include <unordered_map>
 #include <vector>
@@ -19,7 +22,7 @@ struct RunningDate {
   auto operator<=>(const RunningDate&) const = default;
 };
 
-/// Decides which of the feed's certificates are still good.
+/// Decides which of the set's certificates are still good.
 class Admission {
  public:
   void set_source_date(RunningDate date) { source_date_ = date; }

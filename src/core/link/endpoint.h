@@ -1,5 +1,8 @@
 #pragma once
 
+// The dialer, the responder and the table of links all speak for one node. What they share is here,
+// with the limits on what a stranger can make that node send or log.
+
 #include <unordered_map>
 
 #include "core/base/rate_limit.h"
@@ -95,7 +98,7 @@ struct Endpoint {
   std::vector<LineSettings> lines;
   SecretSource secrets;
   std::uint64_t boot;
-  /// Binds each handshake to the version, the feed and its admitting key.
+  /// Binds each handshake to the version, the set's name and its admitting key.
   Digest prologue;
   Admission admission;
   IndexTable indexes;

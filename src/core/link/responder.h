@@ -1,5 +1,8 @@
 #pragma once
 
+// Answers other nodes' handshakes. Anyone can reach the port, so it speaks only when spoken to,
+// never at greater length, and bounds the key agreements that strangers can cause.
+
 #include <deque>
 #include <map>
 
@@ -7,8 +10,6 @@
 
 namespace lockstep {
 
-/// Answers other nodes' handshakes. It speaks only when spoken to, never at greater length, and
-/// bounds the key agreements that strangers can cause.
 class Responder {
  public:
   explicit Responder(Endpoint& endpoint);

@@ -1,5 +1,11 @@
 #pragma once
 
+// An edge has no link to the source, and a thousand such links would not scale. So small messages
+// go between any node and the leading source hop by hop, without repair. Relays can read or lose
+// one, but cannot forge, alter or repeat it.
+//
+// A message starts with its type, whose Channel decides who is handed it.
+
 #include <optional>
 #include <vector>
 
@@ -21,9 +27,6 @@ struct Sender {
   static auto fields(auto& self) { return std::tie(self.id, self.role, self.address); }
 };
 
-/// Carries small messages between any node and the leading source, hop by hop and without repair.
-/// Relays can read or lose one, but cannot forge, alter or repeat it.
-/// A message starts with its type, whose Channel decides who is handed it.
 class Router {
  public:
   virtual ~Router() = default;

@@ -1,5 +1,8 @@
 #pragma once
 
+// Bounds the work and the answers that one admitted peer can ask of this node, so that a faulty one
+// costs the others nothing. An honest peer uses a fraction of it.
+
 #include <unordered_map>
 
 #include "core/base/rate_limit.h"
@@ -8,8 +11,6 @@
 
 namespace lockstep {
 
-/// Bounds the work and the answers that one admitted peer can ask of this node, so that a faulty
-/// one costs the others nothing. An honest peer uses a fraction of it.
 class MessageBudget {
  public:
   bool allow(LocalTime arrived, const Peer& from, std::uint8_t type) {

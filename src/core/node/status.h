@@ -1,5 +1,8 @@
 #pragma once
 
+// All that a node shows of itself, as plain values. The wall, the metrics and the doctor work from
+// a copy, and never reach into the node.
+
 #include <optional>
 #include <string>
 #include <vector>
@@ -77,7 +80,7 @@ struct NodeStatus {
   /// The main supplier, and the first backup.
   std::optional<PathStatus> parent;
   std::optional<PathStatus> standby;
-  /// Whether the standby could take over without the loss of a frame.
+  /// Whether the first backup could take over without the loss of a frame.
   bool survives_parent_death = false;
   std::uint64_t failovers = 0;
   std::vector<PathStatus> children;

@@ -9,7 +9,7 @@ namespace lockstep {
 /// With parity alone: time to gather a group, send it and verify the frame.
 inline constexpr Duration kLeastSlack = 90ms;
 
-/// Whether the standby could take over without the loss of a frame.
+/// Whether the first backup could take over without the loss of a frame.
 bool survives_parent_death(LocalTime now, const NodeParts& parts);
 
 /// Says in plain words what stands in the way of the promises, before frames are lost where it can.

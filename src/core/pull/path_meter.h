@@ -1,5 +1,8 @@
 #pragma once
 
+// A backup carries nothing until it is needed, so the feed cannot show how good its path is. Probes
+// and their answers do: its delay, its loss, and whether it passes packets of the feed's size.
+
 #include <array>
 #include <optional>
 
@@ -8,7 +11,6 @@
 
 namespace lockstep {
 
-/// Measures one path to a server from probes and their answers.
 class PathMeter {
  public:
   /// Numbers the probe, and decides whether it tests the full packet size.

@@ -16,7 +16,7 @@ constexpr double kBusyShare = 0.15;
 constexpr double kOtherTrafficBps = 120e3;
 
 /// Whether a backup has sent a symbol long before it was to. That is mostly a plan that has just
-/// changed, but a relay that was once asked for one symbol could so spoil every frame.
+/// changed. But if such symbols were taken, a lying backup could put one into every frame.
 bool is_unasked(const Supplier& from, const Stream& stream, Seq seq, FeedTime now) {
   constexpr Seq kLookBack = 32;
   constexpr Duration kMargin = 150ms;
@@ -38,7 +38,7 @@ void Receiver::handle_packet(LocalTime now, LocalTime arrived, Supplier& from, B
   Reader reader(message);
   const auto type = reader.take<FeedMessage>();
   const auto head = reader.take<DataHead>();
-  // Otherwise any relay that this node merely measures could spoil every frame.
+  // Symbols are taken only from those that were asked, or any relay could put lies into frames.
   if (!reader.ok() || now > from.ordered_at + kLongestAnswer) return;
   const Duration transit = context_.clock.has_mapping()
                                ? time_since(head.sent, context_.clock.to_feed(arrived))

@@ -1,12 +1,13 @@
 #pragma once
 
+// Measuring every server from every node would not scale. So a node keeps a handful under
+// measurement, over every path: the near ones, and a changing sample of the rest.
+
 #include "core/pull/supplier.h"
 #include "core/tree/directory.h"
 
 namespace lockstep {
 
-/// Keeps a handful of servers under measurement, over every path: the near ones, and a changing
-/// sample of the rest.
 class Scout {
  public:
   Scout(TreeContext& context, const Directory& directory, std::vector<Address> join, LocalTime now);

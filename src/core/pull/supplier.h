@@ -1,5 +1,8 @@
 #pragma once
 
+// A supplier is a server over one path, so two lines to one relay are two suppliers. One rule then
+// covers the death of a relay and that of a line.
+
 #include <map>
 
 #include "core/pull/arrivals.h"

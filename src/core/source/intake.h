@@ -5,7 +5,7 @@
 // Each of the encoder's pictures takes one place here, even if it came in two pieces or never came:
 // across a loss, the time stamps say how many there were. Frame numbers follow these places. So two
 // sources with one encoder number its pictures alike whatever each of them lost, a gap in the
-// numbers is as long as the gap in the pictures, and an HLS part that lacks one is known to.
+// numbers is as long as the gap in the pictures, and an edge can tell which HLS part lacks one.
 
 #include <deque>
 

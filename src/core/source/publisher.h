@@ -1,5 +1,8 @@
 #pragma once
 
+// Turns the leading source's input into one epoch of symbols and beacons. A frame's bytes leave as
+// they come in and its signature follows them, so signing adds no wait for the frame's end.
+
 #include "core/feed/frame_seal.h"
 #include "core/marks/marker.h"
 #include "core/source/handover.h"
@@ -15,7 +18,6 @@ struct SourceSettings {
   bool standby = false;
 };
 
-/// Turns the leading source's input into one epoch of symbols and beacons.
 class Publisher {
  public:
   Publisher(const SourceSettings& settings, TreeContext& context, Intake& intake, Shadow& shadow,

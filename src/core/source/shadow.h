@@ -1,5 +1,9 @@
 #pragma once
 
+// The feed's recent frames as a source has received or published them, each paired with the frame
+// of its own input that has the same bytes: its twin. By these a standby knows whether it has the
+// leader's encoder, and where in its input to carry on.
+
 #include <map>
 #include <optional>
 
@@ -7,8 +11,6 @@
 
 namespace lockstep {
 
-/// The feed's recent frames as a source has received or published them, each paired with the frame
-/// of its own input that has the same bytes: its twin.
 class Shadow {
  public:
   struct Entry {

@@ -1,5 +1,12 @@
 #pragma once
 
+// What makes a node a source: its input, and the rules by which it takes and gives up the lead.
+//
+// Every source starts by following, like a relay. It leads when the leader has failed
+// (LeaderWatch), which covers a first start, a restart and a standby's takeover alike, and it
+// follows again as soon as it sees a higher epoch. Names never clash, because each spell in the
+// lead has an epoch of its own.
+
 #include "core/base/freeze_watch.h"
 #include "core/source/input_loans.h"
 #include "core/source/leader_watch.h"
@@ -7,12 +14,6 @@
 
 namespace lockstep {
 
-/// What makes a node a source: its input, and the rules by which it takes and gives up the lead.
-///
-/// Every source starts by following, like a relay. It leads when the leader has failed
-/// (LeaderWatch), which covers a first start, a restart and a standby's takeover alike, and it
-/// follows again as soon as it sees a higher epoch. Names never clash, because each spell in the
-/// lead has an epoch of its own.
 class Source : EventSink {
  public:
   Source(SourceSettings settings, TreeContext& context, FeedClock& clock,

@@ -4,8 +4,8 @@
 // asked and has not answered. The asking starts when its report is overdue, or sooner when its
 // parent, which hears from it many times a second, says that it has gone quiet. A parent's word
 // alone changes nothing that is shown, and nor does a report that was held up on its way, as in a
-// frozen relay's socket. Everything that a node says is kept under its own name, and
-// within a bound of its own.
+// frozen relay's socket. Everything that a node says is kept under its own name, and within a bound
+// of its own.
 #pragma once
 
 #include <array>

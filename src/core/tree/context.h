@@ -1,5 +1,9 @@
 #pragma once
 
+// Drawing a feed and serving it depend on each other: a relay offers what it is supplied, and must
+// be supplied as early as its children need. They share that through these values, and neither
+// calls the other.
+
 #include "core/base/freeze_watch.h"
 #include "core/control/policy.h"
 #include "core/feed/feed.h"

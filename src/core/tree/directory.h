@@ -1,5 +1,9 @@
 #pragma once
 
+// The list of a feed's relays and sources, by which one address is enough to join. Servers announce
+// themselves to the leading source, which signs the list, so a node can fetch it from any server
+// that has a newer one.
+
 #include <map>
 
 #include "core/tree/context.h"
@@ -9,8 +13,6 @@ namespace lockstep {
 
 std::vector<Address> addresses_of(const std::vector<LineSettings>& lines);
 
-/// The list of a feed's relays and sources. They announce themselves to the leading source, which
-/// signs the list; every node fetches it from any server that has a newer one.
 class Directory {
  public:
   Directory(TreeContext& context, std::optional<Address> public_address);

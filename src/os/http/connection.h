@@ -1,5 +1,8 @@
 #pragma once
 
+// A client is a small state machine with a queue of shared pieces, so it costs no thread and no
+// copy of the feed. Every wait has a time limit, so a slow client holds nothing for long.
+
 #include <atomic>
 #include <deque>
 #include <memory>

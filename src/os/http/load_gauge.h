@@ -1,5 +1,8 @@
 #pragma once
 
+// Works out how many clients a thread can carry, from the time that its present ones cost it.
+// Waiting until the thread is saturated is too late: a rush brings thousands more in that second.
+
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
@@ -8,8 +11,6 @@
 
 namespace lockstep {
 
-/// Works out how many clients a thread can carry, from the time that its present ones cost it.
-/// Waiting until the thread is saturated is too late: a rush brings thousands more in that second.
 class LoadGauge {
  public:
   explicit LoadGauge(LocalTime now) : window_start_(now) {}

@@ -1,5 +1,9 @@
 #pragma once
 
+// A thread that serves the clients of one listening socket. Past the limit on connections, or when
+// it has no time for more, it answers new clients with a 503, so that those it has keep their
+// service.
+
 #include <thread>
 #include <unordered_map>
 
@@ -21,9 +25,6 @@ struct ConnectionLimit {
   std::atomic<size_t> open = 0;
 };
 
-/// A thread that serves the clients of one listening socket. Past the limit on connections, or
-/// when it has no time for more, it answers new clients with a 503, so that
-/// those it has keep their service.
 class HttpLoop {
  public:
   HttpLoop(FileDescriptor listener, HttpService& service, ConnectionLimit& limit,

@@ -1,5 +1,8 @@
 #pragma once
 
+// Copying is most of what a viewer costs. So bytes are stored once and never changed, and every
+// socket refers to the same memory.
+
 #include <memory>
 #include <string>
 #include <vector>

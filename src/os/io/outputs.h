@@ -1,5 +1,8 @@
 #pragma once
 
+// An edge's outputs. No call but the destructor blocks, and no output can delay another: plain UDP
+// and RTP leave at once, and all others have a queue and a thread. Never make two calls at once.
+
 #include <memory>
 #include <string>
 #include <vector>
@@ -32,8 +35,6 @@ struct Release {
   bool is_late = false;
 };
 
-/// An edge's outputs. No call but the destructor blocks, and no output can delay another. Make all
-/// calls from one thread.
 class Outputs {
  public:
   /// `events` is called from the outputs' own threads too.

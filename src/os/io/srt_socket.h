@@ -1,5 +1,8 @@
 #pragma once
 
+// libsrt has its own threads and clock, so it is used only for inputs and outputs, and never
+// between nodes.
+
 #include <srt/srt.h>
 
 #include <mutex>

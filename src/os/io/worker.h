@@ -1,5 +1,8 @@
 #pragma once
 
+// The thread of one input or output. Encoders and decoders come and go, so it does the job again
+// whenever the job throws, and reports each change between working and failing once.
+
 #include <atomic>
 #include <functional>
 #include <mutex>
@@ -12,8 +15,6 @@
 
 namespace lockstep::io {
 
-/// The thread of one input or output. It does the job again whenever the job throws, and reports
-/// each change between working and failing once.
 class Worker {
  public:
   enum class Kind : std::uint8_t { kInput, kOutput };

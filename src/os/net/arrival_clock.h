@@ -1,14 +1,15 @@
 #pragma once
 
+// Turns the kernel's receive stamps, which are dates, into local time. A stamp is used only for its
+// age, and only while the date has kept pace with the oscillator: an arrival that seemed too early
+// would pass for a fast path and pull the clock solution, while a late one is just jitter.
+
 #include <optional>
 
 #include "core/base/time.h"
 
 namespace lockstep {
 
-/// Turns the kernel's receive stamps, which are dates, into local time. A stamp is used only for
-/// its age, and only while the date has kept pace with the oscillator: an arrival that seemed too
-/// early would pass for a fast path and pull the clock solution, while a late one is just jitter.
 class ArrivalClock {
  public:
   /// Call after each read of the socket. `emptied` says that the read left nothing behind.

@@ -1,5 +1,8 @@
 #pragma once
 
+// A frame may be only 8 ms late, and a busy host holds an ordinary thread up for longer. These ask
+// the kernel for what it will grant; a node runs without any of them.
+
 #include <cstddef>
 
 namespace lockstep {

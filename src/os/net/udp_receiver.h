@@ -1,5 +1,8 @@
 #pragma once
 
+// Reads a socket in batches, and hands the datagrams out one by one. Each bears the kernel's time
+// of arrival, so that waiting for a batch does not look like delay on the path.
+
 #include <sys/socket.h>
 
 #include <array>
@@ -27,7 +30,6 @@ struct ReceivedDatagram {
   std::uint32_t drops = 0;
 };
 
-/// Reads a socket in batches, and hands the datagrams out one by one.
 class UdpReceiver {
  public:
   /// `socket` must outlive this.

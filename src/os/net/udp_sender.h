@@ -1,5 +1,9 @@
 #pragma once
 
+// Crossing the kernel is most of a relay's cost. So datagrams are queued, and sent in order in few
+// system calls. A run of equal sizes to one address crosses as one packet, where the kernel and the
+// card can split it.
+
 #include <sys/socket.h>
 
 #include <array>
@@ -22,8 +26,6 @@ struct SendFailures {
   Address to;
 };
 
-/// Queues datagrams, and sends them in order in few system calls. A run of equal sizes to one
-/// address crosses the kernel as one packet, where the kernel and the card can split it.
 class UdpSender {
  public:
   /// `socket` must outlive this.
