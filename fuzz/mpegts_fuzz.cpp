@@ -68,7 +68,7 @@ void run(Reader script) {
   schedule.flush();
 
   LocalTime last = kLongAgo;
-  for (const ts::FrameRecord::Cut& cut : test.cuts) {
+  for (const ts::FrameCollector::Cut& cut : test.cuts) {
     require(cut.capture > std::exchange(last, cut.capture), "capture times rise");
     require(!cut.bytes.empty() && cut.bytes.size() % ts::kPacketBytes == 0, "frames are packets");
     ts::for_each_packet(cut.bytes, [](const ts::Packet& packet) {

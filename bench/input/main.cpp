@@ -87,7 +87,7 @@ std::vector<Arrival> with_faults(const std::vector<Arrival>& clean, const Fault&
   return arrivals;
 }
 
-std::vector<ts::FrameRecord::Cut> cut(const std::vector<Arrival>& arrivals) {
+std::vector<ts::FrameCollector::Cut> cut(const std::vector<Arrival>& arrivals) {
   ts::TestFramer test;
   const LocalTime start = test.now;
   test.framer.handle_restart(start);
@@ -102,7 +102,7 @@ std::vector<ts::FrameRecord::Cut> cut(const std::vector<Arrival>& arrivals) {
 /// Knows the frames of a stream that arrived whole.
 class Judge {
  public:
-  explicit Judge(const std::vector<ts::FrameRecord::Cut>& cuts) {
+  explicit Judge(const std::vector<ts::FrameCollector::Cut>& cuts) {
     const ts::Packet middle(cuts[cuts.size() / 2].bytes);
     video_pid_ = middle.pid();
     for (size_t place = 0; place < cuts.size(); ++place) {
@@ -111,9 +111,9 @@ class Judge {
     }
   }
 
-  void judge(const std::vector<ts::FrameRecord::Cut>& cuts, Tally& tally) const {
+  void judge(const std::vector<ts::FrameCollector::Cut>& cuts, Tally& tally) const {
     std::optional<size_t> last;
-    for (const ts::FrameRecord::Cut& frame : cuts) {
+    for (const ts::FrameCollector::Cut& frame : cuts) {
       const bool is_good = frames_.contains(hash(frame.bytes, false));
       if (frame.traits.damaged) {
         tally.good_skipped += is_good ? 1 : 0;
@@ -149,7 +149,7 @@ class Judge {
 
 void measure(const Stream& stream, size_t faults) {
   const std::vector<Arrival> clean = arrivals_of(stream);
-  const std::vector<ts::FrameRecord::Cut> cuts = cut(clean);
+  const std::vector<ts::FrameCollector::Cut> cuts = cut(clean);
   const Judge judge(cuts);
   Tally unharmed;
   judge.judge(cuts, unharmed);

@@ -160,7 +160,7 @@ TEST_P(IntrudersTest, ARelayThatIsNotTheParentCannotSpoilTheParentsFrames) {
   expect_unharmed(edge);
 }
 
-TEST(Offers, OneFromBeforeTimeBeganDoesNotUpsetANodeWithoutARecord) {
+TEST(Offers, OneFromBeforeTimeBeganDoesNotUpsetANodeWithoutAnEpoch) {
   Cluster cluster(1);
   VirtualNode& edge = *cluster.edges[0];
   cluster.tap(cluster.north, edge).as_upper.rewrite = [](Bytes& message) {
@@ -172,16 +172,16 @@ TEST(Offers, OneFromBeforeTimeBeganDoesNotUpsetANodeWithoutARecord) {
   EXPECT_FALSE(edge.played.empty());
 }
 
-TEST_P(IntrudersTest, ARecordByAnExpiredSourceKeyMovesNothing) {
+TEST_P(IntrudersTest, AnEpochSignedByAnExpiredSourceKeyMovesNothing) {
   start();
   const Epoch epoch = cluster.source.status().epoch;
   const Credentials old = test_credentials("old-source", Role::kSource, kTestDate - (24h * 730));
-  const FeedRecord record{
+  const SignedEpoch signed_epoch{
       Signed<EpochStart>::by(old.signing_key(),
                              {2 * epoch + 1, TimelineId{9}, 100'000, 1000, old.certificate}),
       Signed<Beacon>::by(old.signing_key(),
                          {.epoch = 2 * epoch + 1, .time = FeedTime{100h}, .next_frame = 100'000})};
-  tap.as_lower.say(encode(TreeMessage::kShow, record));
+  tap.as_lower.say(encode(TreeMessage::kShow, signed_epoch));
   cluster.network.run_for(3s);
   EXPECT_EQ(cluster.source.status().epoch, epoch);
   expect_unharmed(edge);

@@ -171,7 +171,7 @@ class Catalogue {
     add<Order>("order", FeedMessage::kOrder);
     add<Probe>("probe", TreeMessage::kProbe);
     add<Offer>("offer", TreeMessage::kOffer);
-    add<FeedRecord>("show", TreeMessage::kShow);
+    add<SignedEpoch>("show", TreeMessage::kShow);
     add<FeedTime>("ask-directory", TreeMessage::kAskDirectory);
     add<Signed<DirectoryPage>>("directory", TreeMessage::kDirectoryPage);
     add<UpHead>("up", TreeMessage::kUp);

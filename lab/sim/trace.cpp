@@ -51,7 +51,7 @@ std::string describe(const NodeStatus& status, std::optional<Duration> delay) {
       "{} parent={} standby={}{} children={} out={} missed={} spare={} delay={} symbols={} "
       "repairs={} clock={}{}{} links={} error={}/{} rate={:.1f}ppm",
       kStateNames.at(static_cast<size_t>(status.state)), describe(status.parent),
-      describe(status.standby), status.survives_parent_death ? "+" : "", status.children.size(),
+      describe(status.backup), status.survives_parent_death ? "+" : "", status.children.size(),
       status.frames_output, status.frames_missed, in_ms(status.time_to_spare), in_ms(delay),
       status.symbols_sent, status.repairs_sent, clock.locked ? "locked" : "unlocked",
       clock.holdover ? ",holdover" : "", clock.using_trusted_clock ? ",trusted" : "", clock.links,

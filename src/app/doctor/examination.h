@@ -32,7 +32,7 @@ class Examination {
   /// The nodes that this one could take the feed from, best first.
   [[nodiscard]] std::vector<const Visit*> possible_parents() const;
   void check_parents();
-  void check_standby(const std::vector<const Visit*>& parents);
+  void check_backup(const std::vector<const Visit*>& parents);
   void check_downlink();
   void check_capacity();
   // clock_checks.cpp

@@ -71,10 +71,10 @@ void Examination::check_parents() {
         whole_ms(travel), parent.name(), whole_ms(spare), whole_ms(latency_),
         can_repair ? "for repair" : "and no time to ask for a lost packet");
   }
-  if (role() == Role::kEdge) check_standby(parents);
+  if (role() == Role::kEdge) check_backup(parents);
 }
 
-void Examination::check_standby(const std::vector<const Visit*>& parents) {
+void Examination::check_backup(const std::vector<const Visit*>& parents) {
   const Visit& parent = *parents.front();
   if (parent.certificate->role == Role::kSource) {
     return say(kRisk, "standby",

@@ -80,7 +80,7 @@ Json node_json(const NodeView& node, Severity severity) {
           {"severity", severity_name(severity)},
           {"heard_ms_ago", node.last_heard_ago / 1ms},
           {"parent", path_json(summary.parent)},
-          {"standby", path_json(summary.standby)},
+          {"standby", path_json(summary.backup)},
           {"suppliers", suppliers_json(summary.suppliers)},
           {"lines", lines_json(summary.lines)},
           {"legs", legs_json(summary.legs)},

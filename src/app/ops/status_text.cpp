@@ -108,7 +108,7 @@ class Tree {
 
   static Row row(const Json& node, size_t depth) {
     const Json link = node.at("parent").is_null() ? Json::object() : node.at("parent");
-    const Json& standby = node.at("standby");
+    const Json& backup = node.at("standby");
     const bool edge = node.at("role") == "edge";
     return {std::string(2 * depth, ' ') + node.at("name").get<std::string>(),
             state_cell(node),
@@ -118,7 +118,7 @@ class Tree {
             number(node.at("time_to_spare_ms"), 0, " ms"),
             number(node.at("lowest_latency_ms"), 0, " ms"),
             node.at("clock_locked") ? number(node.at("clock_error_ms"), 1, " ms") : "unlocked",
-            standby.is_null() ? "-" : standby.at("name"),
+            backup.is_null() ? "-" : backup.at("name"),
             supply_cell(node)};
   }
 

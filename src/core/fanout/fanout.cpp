@@ -54,17 +54,20 @@ void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watch
   if (context_.clock.has_mapping()) offer.sent = context_.clock.to_feed(now);
 
   const Probe& probe = watcher.probe;
-  const FeedRecord* record = context_.feed.has_record() ? &context_.feed.record() : nullptr;
-  if (record != nullptr && probe.epoch != record->epoch()) offer.epoch_start = record->epoch_start;
+  const SignedEpoch* signed_epoch =
+      context_.feed.has_epoch() ? &context_.feed.signed_epoch() : nullptr;
+  if (signed_epoch != nullptr && probe.epoch != signed_epoch->epoch())
+    offer.epoch_start = signed_epoch->epoch_start;
   const Duration lead = probe.use == Use::kMain ? 0ms : kBeaconFromOthersAfter;
-  if (offer.epoch_start || (record != nullptr && offer.frontier.beacon > probe.beacon + lead)) {
-    offer.beacon = record->beacon;
+  if (offer.epoch_start ||
+      (signed_epoch != nullptr && offer.frontier.beacon > probe.beacon + lead)) {
+    offer.beacon = signed_epoch->beacon;
   }
 
   Bytes message = encode(TreeMessage::kOffer, offer);
-  if (echo && probe.full_size && record != nullptr) {
+  if (echo && probe.full_size && signed_epoch != nullptr) {
     message.resize(
-        std::max(message.size(), kParityHeadBytes + record->epoch_start.body.symbol_bytes));
+        std::max(message.size(), kParityHeadBytes + signed_epoch->epoch_start.body.symbol_bytes));
   }
   const bool is_owed = watcher.role != Role::kEdge || (child != nullptr && child->is_subscribed());
   if (is_owed || can_afford_offer(now, path, wire_bytes(message.size()))) {
@@ -89,7 +92,7 @@ void Fanout::announce(LocalTime now) {
 
 void Fanout::handle_order(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                           const Order& order) {
-  if (!context_.feed.has_record() || !context_.clock.has_mapping()) return;
+  if (!context_.feed.has_epoch() || !context_.clock.has_mapping()) return;
   if (order.reports.size() > kMostReports) return;
   Child& child = children_.try_emplace(path, path, from.role(), order).first->second;
   const auto before = std::pair(child.has_order(), child.is_subscribed());
@@ -107,7 +110,7 @@ void Fanout::peer_down(LocalTime now, NodeId peer) {
 
 void Fanout::tick(LocalTime now, Supply supply) {
   supply_ = std::move(supply);
-  if (!context_.feed.has_record()) return;
+  if (!context_.feed.has_epoch()) return;
   if (now >= next_stocktaking_) {
     next_stocktaking_ = now + 250ms;
     watchers_.take_stock(now);
@@ -116,7 +119,7 @@ void Fanout::tick(LocalTime now, Supply supply) {
   // The announcement of a new epoch can be lost, and its symbols are no use without the epoch
   // start.
   for (const auto& [path, child] : children_) {
-    if (!child.is_subscribed() || child.knows(context_.feed.record().epoch())) continue;
+    if (!child.is_subscribed() || child.knows(context_.feed.signed_epoch().epoch())) continue;
     if (const auto watcher = watchers_.all().find(path); watcher != watchers_.all().end()) {
       send_offer(now, path, watcher->second, std::nullopt);
     }

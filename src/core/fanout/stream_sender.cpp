@@ -40,7 +40,7 @@ size_t rows_for(size_t members, bool is_last, const Service& service) {
 }
 
 double most_rows_saved(const Stream& stream) {
-  const double bytes = kSecondsSaved * stream.record().beacon.body.bits_per_second / 8;
+  const double bytes = kSecondsSaved * stream.signed_epoch().beacon.body.bits_per_second / 8;
   return std::max(kLeastRowsSaved, bytes / static_cast<double>(stream.symbol_bytes()));
 }
 

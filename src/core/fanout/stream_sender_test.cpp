@@ -64,7 +64,7 @@ class StreamSenderTest : public testing::Test {
   test::LinkHost child{network, "child", Role::kEdge};
   test::TestFeed feed;
   test::FrameLog log;
-  Stream stream{feed.record, log};
+  Stream stream{feed.signed_epoch, log};
   StreamSender sender{stream};
   Service service{.terms = {.stripe = kWholeFeed,
                             .last_lead = Millis16{210},

@@ -40,7 +40,7 @@ std::optional<double> Uplink::bits_per_second() const {
 double Uplink::bps_for(Role child) const {
   // Long hops carry more parity, and a source must also catch up after a takeover.
   const double feeds = child == Role::kEdge ? 1.22 : context_.role == Role::kSource ? 1.5 : 1.35;
-  return feeds * wire_bps(context_.feed.has_record() ? context_.feed.beacon() : Beacon{});
+  return feeds * wire_bps(context_.feed.has_epoch() ? context_.feed.beacon() : Beacon{});
 }
 
 bool Uplink::is_overloaded() const {
@@ -99,7 +99,7 @@ Room Uplink::room_for(Role asker, const Child* child) const {
 
 std::optional<std::uint32_t> Uplink::room_for_orphans() const {
   if (!bits_per_second()) return std::nullopt;
-  const double feed_bps = context_.feed.has_record() ? context_.feed.beacon().bits_per_second : 0;
+  const double feed_bps = context_.feed.has_epoch() ? context_.feed.beacon().bits_per_second : 0;
   const double each = std::max(kFeedsForEachEdge * feed_bps, bps_for(Role::kEdge));
   const double edges = edge_bps_ / bps_for(Role::kEdge);
   return static_cast<std::uint32_t>(

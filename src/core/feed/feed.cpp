@@ -7,8 +7,8 @@ constexpr size_t kMaxStreams = 3;
 
 }  // namespace
 
-Feed::Verdict Feed::offer(LocalTime now, const FeedRecord& offered) {
-  const FeedRecord* own = has_record() ? &record() : nullptr;
+Feed::Verdict Feed::offer(LocalTime now, const SignedEpoch& offered) {
+  const SignedEpoch* own = has_epoch() ? &signed_epoch() : nullptr;
   if (own != nullptr && offered.epoch() == own->epoch()) return offer(now, offered.beacon);
   // A node with an empty disk may have met a revoked source first. No other will move above that.
   const bool is_bound = own != nullptr && (!is_former(own->epoch_start.body.source) ||
@@ -22,19 +22,19 @@ Feed::Verdict Feed::offer(LocalTime now, const FeedRecord& offered) {
 }
 
 Feed::Verdict Feed::offer(LocalTime now, const Signed<Beacon>& offered) {
-  if (!has_record() || offered.body.epoch != beacon().epoch || offered.body.time <= beacon().time) {
+  if (!has_epoch() || offered.body.epoch != beacon().epoch || offered.body.time <= beacon().time) {
     return Verdict::kStale;
   }
-  if (!offered.is_by(record().epoch_start.body.source.key)) return Verdict::kForged;
+  if (!offered.is_by(signed_epoch().epoch_start.body.source.key)) return Verdict::kForged;
   streams_.back().follow(now, offered);
   beacon_rose_at_ = now;
   return Verdict::kFresher;
 }
 
-void Feed::open(LocalTime now, const FeedRecord& opened) {
+void Feed::open(LocalTime now, const SignedEpoch& opened) {
   std::erase_if(streams_, [&](const Stream& stream) {
-    return stream.record().timeline() != opened.timeline() || stream.epoch() > opened.epoch() ||
-           stream.tag() == tag_of(opened.epoch());
+    return stream.signed_epoch().timeline() != opened.timeline() ||
+           stream.epoch() > opened.epoch() || stream.tag() == tag_of(opened.epoch());
   });
   if (streams_.size() == kMaxStreams) streams_.pop_front();
   streams_.emplace_back(opened, listener_);
@@ -44,7 +44,7 @@ void Feed::open(LocalTime now, const FeedRecord& opened) {
 
 void Feed::retire(LocalTime now) {
   while (streams_.size() > 1 &&
-         now > opened_at_ + streams_.front().record().beacon.body.latency + 200ms) {
+         now > opened_at_ + streams_.front().signed_epoch().beacon.body.latency + 200ms) {
     streams_.pop_front();
   }
 }

@@ -33,29 +33,29 @@ class Feed {
     kStale,
     kFresher,
     kNewEpoch,
-    /// Neither record supersedes the other, so the source must move above both.
+    /// Neither signed epoch supersedes the other, so the source must move above both.
     kConflict,
   };
 
   Feed(const FeedLinks& links, FrameListener& listener) : links_(links), listener_(listener) {}
 
-  Verdict offer(LocalTime now, const FeedRecord& offered);
+  Verdict offer(LocalTime now, const SignedEpoch& offered);
   /// For an epoch whose start is here.
   Verdict offer(LocalTime now, const Signed<Beacon>& offered);
-  /// Follows a genuine record, whatever came before.
-  void open(LocalTime now, const FeedRecord& opened);
+  /// Follows a genuine signed epoch, whatever came before.
+  void open(LocalTime now, const SignedEpoch& opened);
   /// An idle relay stands as far on as it would if it drew the feed, so that it can be chosen.
   void claim_capture(FeedTime capture) { claimed_capture_ = capture; }
   /// Drops earlier epochs once their last frame is past.
   void retire(LocalTime now);
 
-  /// False until the first record, and true from then on.
-  [[nodiscard]] bool has_record() const { return !streams_.empty(); }
-  [[nodiscard]] const FeedRecord& record() const {
-    ensure(has_record(), "the feed's record is read only after one has come");
-    return streams_.back().record();
+  /// False until the first signed epoch, and true from then on.
+  [[nodiscard]] bool has_epoch() const { return !streams_.empty(); }
+  [[nodiscard]] const SignedEpoch& signed_epoch() const {
+    ensure(has_epoch(), "the feed's epoch is read only after one has come");
+    return streams_.back().signed_epoch();
   }
-  [[nodiscard]] const Beacon& beacon() const { return record().beacon.body; }
+  [[nodiscard]] const Beacon& beacon() const { return signed_epoch().beacon.body; }
   [[nodiscard]] Frontier frontier() const;
   [[nodiscard]] bool is_former(const Certificate& source) const {
     return is_former_source(source, links_);

@@ -2,7 +2,7 @@
 
 // A frame travels as its bytes followed by a seal: its name, times and the source's signature.
 
-#include "core/feed/records.h"
+#include "core/feed/signed_epoch.h"
 
 namespace lockstep {
 

@@ -2,7 +2,7 @@
 
 // The messages that carry and repair the feed. Counters travel as their low 32 bits.
 
-#include "core/feed/records.h"
+#include "core/feed/signed_epoch.h"
 #include "core/link/message_type.h"
 
 namespace lockstep {

@@ -71,7 +71,7 @@ Playout::Playout(const Feed& feed, const FeedClock& clock, const FreezeWatch& fr
       gaps_(events) {}
 
 void Playout::follow_epoch() {
-  const EpochStart& epoch_start = feed_.record().epoch_start.body;
+  const EpochStart& epoch_start = feed_.signed_epoch().epoch_start.body;
   if (epoch_ == epoch_start.epoch) return;
   if (!epoch_ || epoch_start.timeline != timeline_) {
     timeline_ = epoch_start.timeline;
@@ -162,7 +162,7 @@ Duration Playout::safe_lateness(LocalTime now, const Frame& frame) const {
 }
 
 bool Playout::awaits_next_frame() const {
-  return feed_.has_record() && !ready_.contains(gaps_.next()) &&
+  return feed_.has_epoch() && !ready_.contains(gaps_.next()) &&
          (std::holds_alternative<Playing>(state_) || gaps_.next() < feed_.beacon().next_frame);
 }
 
@@ -174,7 +174,7 @@ std::optional<Duration> Playout::time_to_spare() const {
 void Playout::advance(LocalTime now, bool in_contact) {
   in_contact_ = in_contact;
   next_wake_ = kNever;
-  if (!feed_.has_record()) return;
+  if (!feed_.has_epoch()) return;
   if (std::holds_alternative<Waiting>(state_)) state_ = Starting{now};
   follow_epoch();
 
@@ -197,7 +197,7 @@ void Playout::advance(LocalTime now, bool in_contact) {
 
   // The beacon vouches that these frames are past, unless an earlier epoch's are still to play.
   const Beacon& beacon = feed_.beacon();
-  if (beacon.oldest_frame > feed_.record().epoch_start.body.first_frame && ready_.empty()) {
+  if (beacon.oldest_frame > feed_.signed_epoch().epoch_start.body.first_frame && ready_.empty()) {
     gaps_.skip_to(now, beacon.oldest_frame, why_missing(now), beacon.epoch);
   } else if (!clock_.locked(now)) {
     ready_.erase(ready_.begin(), ready_.lower_bound(beacon.oldest_frame));

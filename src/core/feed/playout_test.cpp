@@ -21,7 +21,7 @@ class PlayoutTest : public testing::Test, public FrameOutput {
   PlayoutTest() {
     clock.found(now, TimelineId{1}, kStart);
     clock.set_leading(now, true);
-    feed.open(now, test::TestFeed(7).record);
+    feed.open(now, test::TestFeed(7).signed_epoch);
   }
 
   bool output(const Cue& cue) {
@@ -245,7 +245,7 @@ TEST_F(PlayoutTest, AnEdgeListensWhileItLacksTheNextFrame) {
 TEST_F(PlayoutTest, ANumberThatWasPlayedOnCueIsNotPlayedForANewerEpoch) {
   for (FrameNumber number = 0; number < 2; ++number) add(number);
   run_for(219ms);
-  feed.open(now, test::TestFeed(8).record);
+  feed.open(now, test::TestFeed(8).signed_epoch);
   for (const FrameNumber number : {1, 2}) add(number, 8, 200ms, false, number + 1, 1);
   play_on_cue(0);
   now += 2ms;
@@ -263,7 +263,7 @@ TEST_F(PlayoutTest, AFrameMakesWayForAnotherEncodersKeyframeOfTheSameMoment) {
                  .latency = 200ms,
                  .traits = {.keyframe = true, .span = kFrameTime},
                  .encoder = EncoderId{8}};
-  feed.open(now, test::TestFeed(8).record);
+  feed.open(now, test::TestFeed(8).signed_epoch);
   add(keyframe);
   run_for(260ms);
   EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{8, 3}));
@@ -280,7 +280,7 @@ TEST_F(PlayoutTest, ATakeoverInsideAnEncodersBurstIsNoGap) {
          .digest = digest_of(encode(number))});
   };
   for (FrameNumber number = 0; number < 5; ++number) add_in_burst(7, number, 0ms);
-  feed.open(now, test::TestFeed(8).record);
+  feed.open(now, test::TestFeed(8).signed_epoch);
   for (FrameNumber number = 5; number < 8; ++number) add_in_burst(8, number, 4ms);
   run_for(220ms);
   EXPECT_EQ(played.size(), 8);
@@ -300,17 +300,17 @@ TEST_F(PlayoutTest, OnlyMissingPicturesAreAGapWhereAnotherEpochNumbersThemHigher
   };
   for (const size_t picture : {0, 1, 2}) add_picture(7, picture, picture);
   run_for(250ms);
-  feed.open(now, test::TestFeed(8).record);
+  feed.open(now, test::TestFeed(8).signed_epoch);
   for (const size_t picture : {3, 4}) add_picture(8, 95 + picture, picture);
   run_for(39ms);
-  feed.open(now, test::TestFeed(9).record);
+  feed.open(now, test::TestFeed(9).signed_epoch);
   for (const size_t picture : {4, 5}) add_picture(9, 200 + picture, picture);
   run_for(25ms);
   EXPECT_EQ(played.size(), 6);
   EXPECT_THAT(told("gap"), testing::IsEmpty());
   EXPECT_EQ(playout.counters().missed, 0);
 
-  feed.open(now, test::TestFeed(10).record);
+  feed.open(now, test::TestFeed(10).signed_epoch);
   add_picture(10, 207, 7);
   run_for(40ms);
   EXPECT_EQ(playout.counters().missed, 1);
@@ -344,7 +344,7 @@ TEST_F(TwoCounts, NumbersThatALaterEpochPassedOverLeaveNoSilentHoleInTheEarlier)
   for (size_t picture = 0; picture < 8; ++picture)
     add_picture(7, picture, picture, picture * kFrameTime);
   run_for(225ms);
-  feed.open(now, test::TestFeed(8).record);
+  feed.open(now, test::TestFeed(8).signed_epoch);
   add_picture(8, 4, 1, 30ms);
   run_for(40ms);
   add_picture(8, 11, 8, 8 * kFrameTime);
@@ -357,7 +357,7 @@ TEST_F(TwoCounts, AnEncodersBurstDoesNotMultiplyThePicturesBetweenTwoEpochs) {
   for (size_t picture = 0; picture < 6; ++picture)
     add_picture(7, picture, picture, picture * kFrameTime);
   run_for(305ms);
-  feed.open(now, test::TestFeed(8).record);
+  feed.open(now, test::TestFeed(8).signed_epoch);
   add_picture(8, 6, 7, 7 * kFrameTime, 2ms);
   run_for(50ms);
   EXPECT_THAT(told("gap"),
@@ -367,7 +367,7 @@ TEST_F(TwoCounts, AnEncodersBurstDoesNotMultiplyThePicturesBetweenTwoEpochs) {
 TEST_F(PlayoutTest, APauseWhileAnotherEncodersKeyframeIsAwaitedSpendsNoNumbers) {
   for (FrameNumber number = 0; number < 6; ++number) add(number);
   run_for(305ms);
-  feed.open(now, test::TestFeed(8).record);
+  feed.open(now, test::TestFeed(8).signed_epoch);
   for (const FrameNumber number : {6, 7}) {
     const bool keyframe = number == 7;
     playouts.add(
@@ -430,7 +430,7 @@ TEST_F(PlayoutTest, OnlyAnUnbrokenRunCoversForALaterEpoch) {
 }
 
 TEST_F(PlayoutTest, AnEarlierEpochsLaterPictureHoldsUpNothing) {
-  feed.open(now, test::TestFeed(8).record);
+  feed.open(now, test::TestFeed(8).signed_epoch);
   add(0);
   for (const FrameNumber number : {1, 2, 5}) add(number, 7, 400ms);
   for (const FrameNumber number : {3, 4, 6}) add(number, 8);
@@ -441,7 +441,7 @@ TEST_F(PlayoutTest, AnEarlierEpochsLaterPictureHoldsUpNothing) {
 TEST_F(PlayoutTest, PicturesWhoseNumbersAnEarlierEpochUsedAreOneGapArrivedOrNot) {
   for (FrameNumber number = 0; number < 6; ++number) add(number);
   run_for(305ms);
-  feed.open(now, test::TestFeed(8).record);
+  feed.open(now, test::TestFeed(8).signed_epoch);
   // The new epoch counts four behind.
   for (const FrameNumber number : {1, 3, 7}) add(number, 8, 200ms, false, number + 4, 4);
   run_for(120ms);
@@ -491,9 +491,9 @@ TEST_F(PlayoutTest, PicturesWhoseNewNumbersAreLoggedAlreadyAreCountedByTheOldOne
 TEST_F(PlayoutTest, PicturesThatANewEpochPassesOverGoByTheOldOnesNames) {
   for (FrameNumber number = 0; number < 6; ++number) add(number);
   run_for(225ms);
-  FeedRecord record = test::TestFeed(8).record;
-  record.epoch_start.body.first_frame = 2;
-  feed.open(now, record);
+  SignedEpoch signed_epoch = test::TestFeed(8).signed_epoch;
+  signed_epoch.epoch_start.body.first_frame = 2;
+  feed.open(now, signed_epoch);
   for (FrameNumber number = 2; number < 6; ++number) add(number, 8, 200ms, false, number + 3, 3);
   run_for(80ms);
   EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{8, 2}));
@@ -504,7 +504,7 @@ TEST_F(PlayoutTest, PicturesThatANewEpochPassesOverGoByTheOldOnesNames) {
 TEST_F(PlayoutTest, AUsedNumberIsNoGapIfTheEarlierEpochShowedItsPicture) {
   for (FrameNumber number = 0; number < 6; ++number) add(number);
   run_for(225ms);
-  feed.open(now, test::TestFeed(8).record);
+  feed.open(now, test::TestFeed(8).signed_epoch);
   for (const FrameNumber number : {1, 6}) add(number, 8);
   run_for(700ms);
   EXPECT_EQ(played.size(), 7);
@@ -514,7 +514,7 @@ TEST_F(PlayoutTest, AUsedNumberIsNoGapIfTheEarlierEpochShowedItsPicture) {
 TEST_F(PlayoutTest, ANewEpochsFrameThatComesAfterItsGapIsNotLoggedAgain) {
   add(0);
   run_for(205ms);
-  feed.open(now, test::TestFeed(8).record);
+  feed.open(now, test::TestFeed(8).signed_epoch);
   add(3, 8, 200ms, true);
   run_for(60ms);
   add(2, 8);
@@ -568,7 +568,7 @@ TEST_F(PlayoutTest, AStallForDamageBeforeTheSourceIsNotBlamedOnTheNetwork) {
   add(0);
   add(1, 7, 200ms, true);
   add(2, 7, 200ms, false, {}, 5);
-  Signed<Beacon> beacon = feed.record().beacon;
+  Signed<Beacon> beacon = feed.signed_epoch().beacon;
   beacon.body.time = kStart + 200ms;
   beacon.body.next_frame = 3;
   feed.streams().back().follow({}, beacon);
@@ -582,9 +582,10 @@ TEST_F(PlayoutTest, NoEpochOrNumberOfARevokedSourceKeepsAnEdgeDark) {
     run_for(20ms);
   }
   host.links.revoke(now, host.id(), test::kTestDate);
-  FeedRecord record = test::TestFeed(6).record;
-  record.epoch_start.body.source = test::test_credentials("standby", Role::kSource).certificate;
-  feed.open(now, record);
+  SignedEpoch signed_epoch = test::TestFeed(6).signed_epoch;
+  signed_epoch.epoch_start.body.source =
+      test::test_credentials("standby", Role::kSource).certificate;
+  feed.open(now, signed_epoch);
   run_for(1ms);
   add(1, 6);
   run_for(200ms);

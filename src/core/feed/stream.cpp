@@ -12,17 +12,17 @@ constexpr NodeId kNobody{};
 
 }  // namespace
 
-Stream::Stream(FeedRecord record, FrameListener& listener)
-    : record_(std::move(record)),
-      tag_(tag_of(record_.epoch())),
+Stream::Stream(SignedEpoch signed_epoch, FrameListener& listener)
+    : signed_epoch_(std::move(signed_epoch)),
+      tag_(tag_of(signed_epoch_.epoch())),
       listener_(listener),
-      slots_(record_.beacon.body.oldest_seq),
+      slots_(signed_epoch_.beacon.body.oldest_seq),
       held_(slots_.begin_seq()),
       bytes_(slots_.begin_seq()),
       whole_before_(slots_.begin_seq()) {}
 
 void Stream::follow(LocalTime now, const Signed<Beacon>& beacon) {
-  const Beacon before = std::exchange(record_.beacon, beacon).body;
+  const Beacon before = std::exchange(signed_epoch_.beacon, beacon).body;
   const Seq oldest = beacon.body.oldest_seq;
   slots_.drop_before(oldest);
   held_.drop_before(oldest);
@@ -37,7 +37,7 @@ void Stream::follow(LocalTime now, const Signed<Beacon>& beacon) {
 
 bool Stream::in_window(Seq seq) const {
   // Room for the largest frame and for two seconds without a beacon.
-  const Beacon& beacon = record_.beacon.body;
+  const Beacon& beacon = signed_epoch_.beacon.body;
   const auto ahead = static_cast<Seq>((kMaxFrameBytes + (2 * beacon.bits_per_second / 8)) /
                                       static_cast<double>(symbol_bytes()));
   return seq >= begin_seq() && seq < beacon.next_seq + ahead && seq < begin_seq() + kMaxWindow;
@@ -52,7 +52,7 @@ void Stream::extend_to(Seq end) {
 
 bool Stream::store(NodeId supplier, Seq seq, ByteView symbol) {
   Reader reader(symbol);
-  const auto header = SymbolHeader::read(reader, record_.beacon.body.time);
+  const auto header = SymbolHeader::read(reader, signed_epoch_.beacon.body.time);
   const size_t size = SymbolHeader::kBytes + header.payload_bytes;
   // A frame can be cut in only one way, so its signed start settles the place of every symbol.
   const bool is_cut_right =
@@ -77,7 +77,7 @@ bool Stream::store(NodeId supplier, Seq seq, ByteView symbol) {
                  .keyframe = header.keyframe};
   ++stored_;
   // A forged stamp far ahead would make every honest supplier look starved.
-  if (header.capture < record_.beacon.body.time + 2s) {
+  if (header.capture < signed_epoch_.beacon.body.time + 2s) {
     newest_capture_ = std::max(newest_capture_, header.capture);
   }
   return true;
@@ -175,7 +175,7 @@ void Stream::assemble(const Delivery& delivery, Seq first, Seq end) {
     if (find(seq) != nullptr) Writer(sealed).raw(symbol(seq).subspan(SymbolHeader::kBytes));
   }
   const FrameStart start{first, slots_[first].keyframe};
-  const FramePtr frame = open_frame(std::move(sealed), start, record_.epoch_start.body);
+  const FramePtr frame = open_frame(std::move(sealed), start, signed_epoch_.epoch_start.body);
   if (!frame || !agrees_with(*frame, first, end)) {
     reject(delivery.now, first, end);
     return;

@@ -11,8 +11,8 @@
 #include <map>
 
 #include "core/feed/parity.h"
-#include "core/feed/records.h"
 #include "core/feed/seq_ring.h"
+#include "core/feed/signed_epoch.h"
 
 namespace lockstep {
 
@@ -53,12 +53,12 @@ class Stream {
     [[nodiscard]] FeedTime deadline() const { return capture + latency; }
   };
 
-  Stream(FeedRecord record, FrameListener& listener);
+  Stream(SignedEpoch signed_epoch, FrameListener& listener);
 
-  [[nodiscard]] const FeedRecord& record() const { return record_; }
-  [[nodiscard]] Epoch epoch() const { return record_.epoch(); }
+  [[nodiscard]] const SignedEpoch& signed_epoch() const { return signed_epoch_; }
+  [[nodiscard]] Epoch epoch() const { return signed_epoch_.epoch(); }
   [[nodiscard]] StreamTag tag() const { return tag_; }
-  [[nodiscard]] size_t symbol_bytes() const { return record_.epoch_start.body.symbol_bytes; }
+  [[nodiscard]] size_t symbol_bytes() const { return signed_epoch_.epoch_start.body.symbol_bytes; }
   [[nodiscard]] Seq begin_seq() const { return slots_.begin_seq(); }
   [[nodiscard]] Seq end_seq() const { return slots_.end_seq(); }
   /// The newest capture time that any symbol has shown.
@@ -114,7 +114,7 @@ class Stream {
   void blame(LocalTime now, NodeId supplier);
   void discard(Seq seq);
 
-  FeedRecord record_;
+  SignedEpoch signed_epoch_;
   StreamTag tag_;
   FrameListener& listener_;
   SeqRing<Slot> slots_;

@@ -30,7 +30,7 @@ class StreamTest : public testing::Test {
 
   test::TestFeed feed;
   test::FrameLog log;
-  Stream stream{feed.record, log};
+  Stream stream{feed.signed_epoch, log};
 };
 
 TEST_F(StreamTest, FramesComeOutOnceWhateverTheOrderOfTheirSymbols) {

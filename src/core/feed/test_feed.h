@@ -40,19 +40,19 @@ class TestFeed {
   static constexpr FeedTime kStart{1h};
 
   explicit TestFeed(Epoch epoch = 7) {
-    record.epoch_start =
+    signed_epoch.epoch_start =
         Signed<EpochStart>::by(key, {epoch, TimelineId{1}, 0, kSymbolBytes, source.certificate});
-    record.beacon = Signed<Beacon>::by(key, {.epoch = epoch,
-                                             .time = kStart,
-                                             .oldest_seq = kFirstCount,
-                                             .next_seq = kFirstCount,
-                                             .latency = Millis16{1200},
-                                             .input = InputState::kReceiving});
+    signed_epoch.beacon = Signed<Beacon>::by(key, {.epoch = epoch,
+                                                   .time = kStart,
+                                                   .oldest_seq = kFirstCount,
+                                                   .next_seq = kFirstCount,
+                                                   .latency = Millis16{1200},
+                                                   .input = InputState::kReceiving});
   }
 
   /// Appends a frame of `size` bytes, captured 20 ms after the last.
   void add_frame(size_t size, bool keyframe = false) {
-    const Frame& frame = frames.emplace_back(Frame{.epoch = record.epoch(),
+    const Frame& frame = frames.emplace_back(Frame{.epoch = signed_epoch.epoch(),
                                                    .number = frames.size(),
                                                    .capture = kStart + 20ms * frames.size(),
                                                    .latency = 1200ms,
@@ -87,7 +87,7 @@ class TestFeed {
   Credentials source = test_credentials("source", Role::kSource);
   SigningKey key = source.signing_key();
   Random random{1};
-  FeedRecord record;
+  SignedEpoch signed_epoch;
   std::vector<Frame> frames;
   std::vector<Bytes> symbols;
 };

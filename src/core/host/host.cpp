@@ -347,7 +347,7 @@ std::vector<Address> Host::State::contacts() const {
 
 void Host::State::remind(Node& node) const {
   node.set_join(contacts());
-  if (const FeedRecord* record = memory_.record_of(node.feed())) node.recall(*record);
+  if (const SignedEpoch* signed_epoch = memory_.epoch_of(node.feed())) node.recall(*signed_epoch);
 }
 
 void Host::State::advance(LocalTime now) {

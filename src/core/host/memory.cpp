@@ -9,15 +9,15 @@ namespace lockstep {
 namespace {
 
 constexpr Duration kReviewEvery = 1s;
-/// The date tells how far an epoch has come since its record, so that need not be fresh.
-constexpr Duration kOldestRecord = 60s;
+/// The date tells how far an epoch has come since its beacon, so that need not be fresh.
+constexpr Duration kOldestEpoch = 60s;
 /// With a `join` address, as many as a node dials in two rounds.
 constexpr size_t kMaxServers = 11;
 
 }  // namespace
 
 void Memory::restore(ByteView saved) {
-  // The servers come first, so that they outlive a change in the form of records.
+  // The servers come first, so that they outlive a change in the form of signed epochs.
   Reader reader(saved);
   servers_ = reader.take<std::vector<Address>>();
   if (!reader.ok()) servers_.clear();
@@ -37,8 +37,8 @@ bool Memory::review(LocalTime now, const Certificate& own, const OpenFeeds& feed
   std::map<std::pair<bool, std::uint64_t>, Address> ranked;
   for (const auto& [name, feed] : feeds) {
     Node& node = feed->node;
-    if (own.role == Role::kSource) review_record(node);
-    if (node.record() == nullptr) continue;
+    if (own.role == Role::kSource) review_epoch(node);
+    if (node.signed_epoch() == nullptr) continue;
     for (const Router::Server& server : node.router().servers()) {
       if (server.id == own.id()) continue;
       const auto rank = mix(static_cast<std::uint64_t>(server.id) ^ stable_hash(own.name));
@@ -55,23 +55,23 @@ bool Memory::review(LocalTime now, const Certificate& own, const OpenFeeds& feed
   return true;
 }
 
-void Memory::review_record(const Node& node) {
-  const FeedRecord* record = node.record();
-  if (record == nullptr) return;
-  if (const FeedRecord* kept = record_of(node.feed());
-      kept != nullptr && kept->epoch() == record->epoch() &&
-      record->beacon.body.time < kept->beacon.body.time + kOldestRecord) {
+void Memory::review_epoch(const Node& node) {
+  const SignedEpoch* signed_epoch = node.signed_epoch();
+  if (signed_epoch == nullptr) return;
+  if (const SignedEpoch* kept = epoch_of(node.feed());
+      kept != nullptr && kept->epoch() == signed_epoch->epoch() &&
+      signed_epoch->beacon.body.time < kept->beacon.body.time + kOldestEpoch) {
     return;
   }
   std::erase_if(feeds_, [&](const Feed& feed) { return feed.name == node.feed(); });
   if (feeds_.size() >= kMaxFeeds) feeds_.erase(feeds_.begin());
-  feeds_.push_back({node.feed(), *record});
+  feeds_.push_back({node.feed(), *signed_epoch});
   is_unsaved_ = true;
 }
 
-const FeedRecord* Memory::record_of(std::string_view feed) const {
+const SignedEpoch* Memory::epoch_of(std::string_view feed) const {
   const auto found = std::ranges::find(feeds_, feed, &Feed::name);
-  return found == feeds_.end() ? nullptr : &found->record;
+  return found == feeds_.end() ? nullptr : &found->signed_epoch;
 }
 
 }  // namespace lockstep

@@ -4,7 +4,8 @@
 // it a stranger. It needs none of it: a host with an empty disk only depends more on others.
 //
 // The servers that it knew let it join although every address in its file is dead. A source also
-// keeps each feed's newest record, so that it does not take being cut off for being the first.
+// keeps each feed's newest signed epoch, so that it does not take being cut off for being the
+// first.
 
 #include "core/host/open_feed.h"
 
@@ -22,17 +23,17 @@ class Memory {
 
   [[nodiscard]] const std::vector<Address>& servers() const { return servers_; }
   /// Null if there is none.
-  [[nodiscard]] const FeedRecord* record_of(std::string_view feed) const;
+  [[nodiscard]] const SignedEpoch* epoch_of(std::string_view feed) const;
 
  private:
   struct Feed {
     std::string name;
-    FeedRecord record;
+    SignedEpoch signed_epoch;
 
-    static auto fields(auto& self) { return std::tie(self.name, self.record); }
+    static auto fields(auto& self) { return std::tie(self.name, self.signed_epoch); }
   };
 
-  void review_record(const Node& node);
+  void review_epoch(const Node& node);
 
   std::vector<Address> servers_;
   std::vector<Feed> feeds_;

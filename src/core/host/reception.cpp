@@ -16,7 +16,7 @@ Description Description::of(const NodeStatus& status) {
           .feed_bps = status.feed_bps,
           .packet_bytes = static_cast<std::uint16_t>(status.packet_bytes),
           .parent = status.parent,
-          .standby = status.standby,
+          .backup = status.backup,
           .survives_parent_death = status.survives_parent_death,
           .children = static_cast<std::uint32_t>(status.children.size()),
           .spare_children = status.spare_children,

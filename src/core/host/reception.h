@@ -28,7 +28,7 @@ struct Description {
   double feed_bps = 0;
   std::uint16_t packet_bytes = 0;
   std::optional<PathStatus> parent;
-  std::optional<PathStatus> standby;
+  std::optional<PathStatus> backup;
   bool survives_parent_death = false;
   std::uint32_t children = 0;
   std::optional<std::uint32_t> spare_children;
@@ -39,7 +39,7 @@ struct Description {
   static Description of(const NodeStatus& status);
   static auto fields(auto& self) {
     return std::tie(self.state, self.latency, self.feed_bps, self.packet_bytes, self.parent,
-                    self.standby, self.survives_parent_death, self.children, self.spare_children,
+                    self.backup, self.survives_parent_death, self.children, self.spare_children,
                     self.clock, self.troubles);
   }
 };

@@ -163,7 +163,7 @@ TEST_F(TwoLegs, OfRawUdpPassNoWrongPictureUnderLoss) {
   run_until(13s);
   size_t next = 0;
   size_t passed = 0;
-  for (const ts::FrameRecord::Cut& cut : test_.cuts) {
+  for (const ts::FrameCollector::Cut& cut : test_.cuts) {
     if (cut.traits.damaged) continue;
     while (next < frames_.size() && ts::picture_of(frames_[next]) != ts::picture_of(cut.bytes))
       ++next;

@@ -346,7 +346,7 @@ TEST(ReplayWindow, AgreesWithASetOfEveryCounterSeen) {
       const bool expected = !seen.contains(counter) && counter + ReplayWindow::kReach >= next;
       ASSERT_EQ(window.is_new(counter), expected) << seed << " " << step;
       if (!expected) continue;
-      window.record(counter);
+      window.note_seen(counter);
       seen.insert(counter);
       next = std::max(next, counter + 1);
     }

@@ -98,7 +98,7 @@ void LinkTable::handle_data(LocalTime now, LocalTime arrived, const Remote& from
     return;
   }
   const bool newest = window.is_newest(number);
-  window.record(number);
+  window.note_seen(number);
   link.hear(now, session);
 
   const ByteView message = datagram.subspan(sizeof header, datagram.size() - kSealBytes);

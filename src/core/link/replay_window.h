@@ -19,7 +19,7 @@ class ReplayWindow {
   [[nodiscard]] bool is_newest(std::uint64_t counter) const { return counter >= next_; }
 
   /// Only for a new counter whose packet proved authentic.
-  void record(std::uint64_t counter) {
+  void note_seen(std::uint64_t counter) {
     if (is_newest(counter)) {
       const std::uint64_t first_unused = (next_ + 63) / 64;
       const std::uint64_t end = std::min((counter / 64) + 1, first_unused + seen_.size());

@@ -9,7 +9,7 @@ NodeState state_of(LocalTime now, const NodeParts& parts) {
   const Feed& feed = parts.context.feed;
   if (parts.fanout.draining()) return NodeState::kDraining;
   if (parts.context.duty == Duty::kIdle) return NodeState::kIdle;
-  if (!feed.has_record() || (!parts.context.leading && parts.puller.main() == nullptr)) {
+  if (!feed.has_epoch() || (!parts.context.leading && parts.puller.main() == nullptr)) {
     return NodeState::kStarting;
   }
   const bool is_heard = now < parts.context.feed.beacon_rose_at() + 1s;
@@ -74,7 +74,7 @@ NodeStatus describe(LocalTime now, const NodeParts& parts) {
                     .key_issued = certificate.issued,
                     .key_expires = certificate.expires,
                     .parent = path_to(parts.puller.main()),
-                    .standby = path_to(parts.puller.backup()),
+                    .backup = path_to(parts.puller.backup()),
                     .survives_parent_death = survives_parent_death(now, parts),
                     .failovers = parts.puller.failovers(),
                     .symbols_sent = parts.fanout.counters().symbols,
@@ -84,17 +84,17 @@ NodeStatus describe(LocalTime now, const NodeParts& parts) {
                     .duplicate = context.links.duplicate(now),
                     .clock = context.clock.status(now)};
 
-  if (context.feed.has_record()) {
+  if (context.feed.has_epoch()) {
     const Beacon& beacon = context.feed.beacon();
     status.epoch = beacon.epoch;
     status.latency = beacon.latency;
     status.packet_bytes =
-        wire_bytes(kParityHeadBytes + context.feed.record().epoch_start.body.symbol_bytes);
+        wire_bytes(kParityHeadBytes + context.feed.signed_epoch().epoch_start.body.symbol_bytes);
     status.feed_bps = beacon.input == InputState::kReceiving ? beacon.bits_per_second : 0;
     if (context.clock.has_mapping()) {
       status.date = UtcTime{context.clock.to_feed(now).time_since_epoch() + beacon.utc_offset};
       status.date_offset = beacon.utc_offset;
-      status.timeline = context.feed.record().timeline();
+      status.timeline = context.feed.signed_epoch().timeline();
     }
   }
   describe_suppliers(now, parts, status);

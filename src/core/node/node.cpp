@@ -224,8 +224,9 @@ void Node::State::handle_tree_message(LocalTime now, LocalTime arrived, const Pe
       return with_body<Offer>(
           message, [&](Offer offer) { handle_offer(now, arrived, path, std::move(offer)); });
     case TreeMessage::kShow:
-      return with_body<FeedRecord>(
-          message, [&](const FeedRecord& record) { succession_.handle_record(now, record); });
+      return with_body<SignedEpoch>(message, [&](const SignedEpoch& signed_epoch) {
+        succession_.handle_epoch(now, signed_epoch);
+      });
     case TreeMessage::kAskDirectory:
       return with_body<FeedTime>(
           message, [&](FeedTime version) { directory_.handle_request(now, from.id, version); });
@@ -251,8 +252,9 @@ void Node::State::handle_offer(LocalTime now, LocalTime arrived, Path path, Offe
 void Node::State::handle_from_node(LocalTime now, const Sender& sender, ByteView message) {
   const auto type = static_cast<TreeMessage>(message[0]);
   if (type == TreeMessage::kShow) {
-    with_body<FeedRecord>(
-        message, [&](const FeedRecord& record) { succession_.handle_record(now, record); });
+    with_body<SignedEpoch>(message, [&](const SignedEpoch& signed_epoch) {
+      succession_.handle_epoch(now, signed_epoch);
+    });
   } else if (type == TreeMessage::kAnnounce) {
     with_body<Announcement>(message, [&](const Announcement& body) {
       directory_.handle_announcement(now, sender, body);
@@ -357,12 +359,12 @@ void Node::handle_date(LocalTime now, UtcTime date) {
   if (state_->source_) state_->source_->handle_date(now, date);
 }
 
-const FeedRecord* Node::record() const {
-  return state_->feed_.has_record() ? &state_->feed_.record() : nullptr;
+const SignedEpoch* Node::signed_epoch() const {
+  return state_->feed_.has_epoch() ? &state_->feed_.signed_epoch() : nullptr;
 }
 
-void Node::recall(const FeedRecord& record) {
-  if (state_->source_) state_->source_->recall(record);
+void Node::recall(const SignedEpoch& signed_epoch) {
+  if (state_->source_) state_->source_->recall(signed_epoch);
 }
 
 void Node::set_latency(const FeedSettings& feed) {
@@ -410,7 +412,7 @@ double Node::uplink_need() const { return state_->fanout_.comfortable_bps(); }
 
 double Node::downlink_need() const {
   const Feed& feed = state_->feed_;
-  return feed.has_record() && is_wanted() ? comfortable_bps(feed.beacon()) : 0;
+  return feed.has_epoch() && is_wanted() ? comfortable_bps(feed.beacon()) : 0;
 }
 
 void Node::set_rates(const FeedRates& rates) { state_->context_.rates = rates; }
@@ -427,7 +429,7 @@ const std::string& Node::feed() const { return state_->links_.feed(); }
 bool Node::is_wanted() const { return state_->context_.duty != Duty::kIdle; }
 
 std::optional<UtcTime> Node::signed_date(LocalTime now) const {
-  if (!state_->feed_.has_record()) return std::nullopt;
+  if (!state_->feed_.has_epoch()) return std::nullopt;
   const Beacon& beacon = state_->feed_.beacon();
   // The clock makes up for the beacon's time on the way.
   FeedTime time = beacon.time + (now - state_->feed_.beacon_rose_at());

@@ -10,7 +10,7 @@
 
 #include "core/control/policy.h"
 #include "core/feed/frame_output.h"
-#include "core/feed/records.h"
+#include "core/feed/signed_epoch.h"
 #include "core/link/message_type.h"
 #include "core/link/router.h"
 #include "core/node/settings.h"
@@ -91,9 +91,9 @@ class Node final : public LinkListener {
 
   [[nodiscard]] const std::string& feed() const;
   /// Null until the first.
-  [[nodiscard]] const FeedRecord* record() const;
-  /// Tells a source of the newest record that it held before a restart.
-  void recall(const FeedRecord& record);
+  [[nodiscard]] const SignedEpoch* signed_epoch() const;
+  /// Tells a source of the newest signed epoch that it held before a restart.
+  void recall(const SignedEpoch& signed_epoch);
   /// Whether it draws the feed.
   [[nodiscard]] bool is_wanted() const;
   /// The date in the source's newest beacon, run on to `now`.

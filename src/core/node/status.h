@@ -79,7 +79,7 @@ struct NodeStatus {
   std::vector<SupplierStatus> suppliers;
   /// The main supplier, and the first backup.
   std::optional<PathStatus> parent;
-  std::optional<PathStatus> standby;
+  std::optional<PathStatus> backup;
   /// Whether the first backup could take over without the loss of a frame.
   bool survives_parent_death = false;
   std::uint64_t failovers = 0;

@@ -14,47 +14,48 @@ Succession::Succession(TreeContext& context, FeedClock& clock, Directory& direct
       source_(source) {}
 
 void Succession::peer_up(LocalTime now, const Peer& peer) {
-  if (peer.role() == Role::kSource && context_.feed.has_record()) {
-    context_.send(now, peer.id, TreeMessage::kShow, context_.feed.record());
+  if (peer.role() == Role::kSource && context_.feed.has_epoch()) {
+    context_.send(now, peer.id, TreeMessage::kShow, context_.feed.signed_epoch());
   }
 }
 
 void Succession::handle_offer(LocalTime now, NodeId from, const Offer& offer) {
   if (offer.beacon && offer.epoch_start) {
-    handle_record(now, {*offer.epoch_start, *offer.beacon});
+    handle_epoch(now, {*offer.epoch_start, *offer.beacon});
   } else if (offer.beacon && !context_.leading) {
     context_.feed.offer(now, *offer.beacon);
   }
-  if (context_.feed.has_record() && offer.frontier.epoch != context_.feed.record().epoch()) {
-    context_.send(now, from, TreeMessage::kShow, context_.feed.record());
+  if (context_.feed.has_epoch() && offer.frontier.epoch != context_.feed.signed_epoch().epoch()) {
+    context_.send(now, from, TreeMessage::kShow, context_.feed.signed_epoch());
   } else {
     directory_.handle_version(now, from, offer.directory_version);
   }
 }
 
-void Succession::handle_record(LocalTime now, const FeedRecord& record) {
-  const Feed::Verdict verdict = context_.feed.offer(now, record);
+void Succession::handle_epoch(LocalTime now, const SignedEpoch& signed_epoch) {
+  const Feed::Verdict verdict = context_.feed.offer(now, signed_epoch);
   if (verdict == Feed::Verdict::kNewEpoch) {
     if (source_) source_->yield(now);
     enter_epoch(now);
     return;
   }
-  const bool outnumbers_ours =
-      context_.leading && record.epoch() < context_.feed.record().epoch() &&
-      record.numbers_ahead_of(context_.feed.record()) && record.is_genuine(context_.links);
+  const bool outnumbers_ours = context_.leading &&
+                               signed_epoch.epoch() < context_.feed.signed_epoch().epoch() &&
+                               signed_epoch.numbers_ahead_of(context_.feed.signed_epoch()) &&
+                               signed_epoch.is_genuine(context_.links);
   if (verdict != Feed::Verdict::kConflict && !outnumbers_ours) return;
-  if (source_) source_->handle_conflict(now, record);
-  if (!context_.leading) object(now, record);
+  if (source_) source_->handle_conflict(now, signed_epoch);
+  if (!context_.leading) object(now, signed_epoch);
 }
 
-void Succession::object(LocalTime now, const FeedRecord& record) {
+void Succession::object(LocalTime now, const SignedEpoch& signed_epoch) {
   if (now < next_objection_) return;
   next_objection_ = now + 50ms;
-  routes_.send_to_source(now, encode(TreeMessage::kShow, record));
+  routes_.send_to_source(now, encode(TreeMessage::kShow, signed_epoch));
 }
 
 void Succession::enter_epoch(LocalTime now) {
-  const TimelineId timeline = context_.feed.record().timeline();
+  const TimelineId timeline = context_.feed.signed_epoch().timeline();
   if (std::exchange(timeline_, timeline) != timeline) {
     if (!context_.leading) clock_.follow(now, timeline);
     directory_.forget_version();
@@ -67,8 +68,9 @@ void Succession::tick(LocalTime now) {
   context_.feed.retire(now);
   // Edges that played a rival epoch's numbers can play nothing until the source is above them.
   const std::list<Stream>& streams = context_.feed.streams();
-  if (streams.size() > 1 && streams.front().record().numbers_ahead_of(streams.back().record())) {
-    object(now, FeedRecord(streams.front().record()));
+  if (streams.size() > 1 &&
+      streams.front().signed_epoch().numbers_ahead_of(streams.back().signed_epoch())) {
+    object(now, SignedEpoch(streams.front().signed_epoch()));
   }
 }
 

@@ -7,24 +7,25 @@
 
 namespace lockstep {
 
-/// Keeps a node in the newest epoch that it may enter, and brings records that conflict to the
-/// source, which alone can move above them.
+/// Keeps a node in the newest epoch that it may enter, and brings signed epochs that conflict to
+/// the source, which alone can move above them.
 class Succession {
  public:
   Succession(TreeContext& context, FeedClock& clock, Directory& directory, const Puller& puller,
              Fanout& fanout, Routes& routes, std::optional<Source>& source);
 
-  /// Shows the record to a source, which may have restarted and would need a round trip to ask.
+  /// Shows the signed epoch to a source, which may have restarted and would need a round trip to
+  /// ask.
   void peer_up(LocalTime now, const Peer& peer);
   /// Takes the offer's beacon and epoch start, and shows ours to a server in another epoch.
   void handle_offer(LocalTime now, NodeId from, const Offer& offer);
-  void handle_record(LocalTime now, const FeedRecord& record);
+  void handle_epoch(LocalTime now, const SignedEpoch& signed_epoch);
   /// The feed's current epoch has changed.
   void enter_epoch(LocalTime now);
   void tick(LocalTime now);
 
  private:
-  void object(LocalTime now, const FeedRecord& record);
+  void object(LocalTime now, const SignedEpoch& signed_epoch);
 
   TreeContext& context_;
   FeedClock& clock_;

@@ -99,7 +99,7 @@ std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
   std::vector<std::string> found = link_troubles(now, parts.context.links);
   if (parts.context.duty == Duty::kIdle) return found;
   if (!parts.context.leading) find_upstream_troubles(now, parts, found);
-  if (!parts.context.feed.has_record()) return found;
+  if (!parts.context.feed.has_epoch()) return found;
   const Beacon& beacon = parts.context.feed.beacon();
 
   find_unsigned_claims(parts.context, found);

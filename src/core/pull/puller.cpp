@@ -59,7 +59,7 @@ void Puller::tick(LocalTime now, const Demand& children) {
 
   // Exploring may drop a supplier that the plan points to.
   const bool has_explored = scout_.explore(now, searching);
-  if (context_.leading || !context_.feed.has_record()) {
+  if (context_.leading || !context_.feed.has_epoch()) {
     choice_.clear();
     plan_.clear();
   } else {

@@ -6,7 +6,7 @@
 
 #include <map>
 
-#include "core/feed/records.h"
+#include "core/feed/signed_epoch.h"
 #include "core/source/shadow.h"
 #include "core/ts/packet.h"
 

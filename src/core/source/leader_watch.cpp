@@ -79,7 +79,7 @@ std::optional<LeaderWatch::Lack> LeaderWatch::lack_of_frames(LocalTime now,
   if (!unmatched_since_ || !knows_time(now, situation)) return std::nullopt;
 
   LocalTime since = *unmatched_since_;
-  bool is_urgent = situation.is_own_record;
+  bool is_urgent = situation.is_own_epoch;
   if (const auto* sending = std::get_if<Sending>(&leader_)) {
     is_urgent |= since < sending->frames_rose_at + kSilence;
   } else if (!situation.leader_has_input) {
@@ -92,9 +92,9 @@ std::optional<LeaderWatch::Lack> LeaderWatch::lack_of_frames(LocalTime now,
   const Duration wait = is_urgent && !situation.lacks_keyframe ? kSilence : kLongSilence;
   if (input_at_ < since + wait) return std::nullopt;
   // Until a little later, the leader's copy of a frame is merely on its way.
-  return Lack{situation.is_own_record ? "resuming after a restart"
-                                      : "the last source's frames have stopped",
-              since + (kNewsInterval / 2)};
+  return Lack{
+      situation.is_own_epoch ? "resuming after a restart" : "the last source's frames have stopped",
+      since + (kNewsInterval / 2)};
 }
 
 std::optional<LeaderWatch::Lack> LeaderWatch::lack_of_beacons(LocalTime now,
@@ -109,7 +109,7 @@ bool LeaderWatch::knows_time(LocalTime now, const Situation& situation) const {
   if (situation.is_locked || situation.has_encoders_time) return true;
   // A lock takes a server or two edges, so with one edge alone it would never come. By then any
   // other would have called, and the path to that one has been measured.
-  return situation.is_own_record && situation.has_time && peers_.is_one_edge() &&
+  return situation.is_own_epoch && situation.has_time && peers_.is_one_edge() &&
          now >= std::max(started_at_ + kLongestAnswer + (2 * kNewsInterval),
                          awake_since(situation) + (kLongestAnswer / 2));
 }

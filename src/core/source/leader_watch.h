@@ -3,8 +3,8 @@
 // Decides when a source that follows should lead.
 //
 // There is one rule. The feed has lacked, for long enough, something that this source could supply:
-// a record, a frame, or beacons. And a node that lacks it too has heard this source since, or the
-// failure may be this source's own.
+// a signed epoch, a frame, or beacons. And a node that lacks it too has heard this source since, or
+// the failure may be this source's own.
 
 #include <variant>
 
@@ -21,8 +21,8 @@ class LeaderWatch {
   struct Situation {
     /// Its disk says that the feed has run before.
     bool remembers_feed = false;
-    /// The record is this source's own, from before a restart.
-    bool is_own_record = false;
+    /// The epoch is this source's own, from before a restart.
+    bool is_own_epoch = false;
     bool is_locked = false;
     /// It has the feed's time at least roughly, locked or not.
     bool has_time = false;
@@ -55,7 +55,7 @@ class LeaderWatch {
                                                                const Situation& situation) const;
 
  private:
-  /// No node has shown a record of the feed.
+  /// No node has shown a signed epoch of the feed.
   struct NoLeader {};
   /// No frame of the leader's epoch has been heard of.
   struct NewLeader {};

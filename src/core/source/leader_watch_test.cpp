@@ -46,12 +46,12 @@ class LeaderWatchTest : public testing::Test {
 };
 
 TEST_F(LeaderWatchTest, ARestartedSourceTakesTheTimeFromItsOnlyEdge) {
-  situation = {.is_own_record = true, .has_time = true};
+  situation = {.is_own_epoch = true, .has_time = true};
   EXPECT_EQ(run(4s, [&] { says(kEdge, {kEpoch}); }), 1200ms);
 }
 
 TEST_F(LeaderWatchTest, ARestartedSourceThatHearsOthersWaitsForALock) {
-  situation = {.is_own_record = true, .has_time = true};
+  situation = {.is_own_epoch = true, .has_time = true};
   EXPECT_FALSE(run(2900ms, [&] {
     says(kEdge, {kEpoch});
     says(kRelay, {kEpoch});

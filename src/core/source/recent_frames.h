@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "core/feed/records.h"
+#include "core/feed/signed_epoch.h"
 
 namespace lockstep {
 

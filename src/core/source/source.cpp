@@ -30,7 +30,7 @@ Source::Source(SourceSettings settings, TreeContext& context, FeedClock& clock,
       watch_(now, settings.standby) {}
 
 void Source::handle_frame(const FramePtr& frame) {
-  const EpochStart& epoch_start = context_.feed.record().epoch_start.body;
+  const EpochStart& epoch_start = context_.feed.signed_epoch().epoch_start.body;
   if (frame->epoch == epoch_start.epoch || frame->number < epoch_start.first_frame)
     shadow_.add(frame);
 }
@@ -67,12 +67,12 @@ void Source::hear(LocalTime now, const PeerNews& news) {
 }
 
 void Source::yield(LocalTime now) {
-  follow(now,
-         "there is a newer record from " + context_.feed.record().epoch_start.body.source.name);
+  follow(now, "there is a newer record from " +
+                  context_.feed.signed_epoch().epoch_start.body.source.name);
 }
 
 void Source::withdraw_claim(LocalTime now) {
-  epoch_floor_ = std::max(epoch_floor_, context_.feed.record().epoch());
+  epoch_floor_ = std::max(epoch_floor_, context_.feed.signed_epoch().epoch());
   context_.feed.open(now, claim_.value().before);
   follow(now, "no node has followed this source");
   changed_epoch_ = true;
@@ -82,7 +82,8 @@ void Source::follow(LocalTime now, std::string_view reason) {
   claim_.reset();
   // An epoch that carries on from the last leaves its frames standing, but no other timeline's.
   const bool same_timeline = context_.feed.streams().size() > 1;
-  shadow_.forget_from(same_timeline ? context_.feed.record().epoch_start.body.first_frame : 0);
+  shadow_.forget_from(same_timeline ? context_.feed.signed_epoch().epoch_start.body.first_frame
+                                    : 0);
   watch_.follow(now, context_.feed.frontier(), context_.leading);
   if (!std::exchange(context_.leading, false)) return;
   clock_.set_leading(now, false);
@@ -90,8 +91,8 @@ void Source::follow(LocalTime now, std::string_view reason) {
       {Severity::kWarning, "standby", fmt::format("no longer leading: {}", reason)});
 }
 
-void Source::handle_conflict(LocalTime now, const FeedRecord& other) {
-  const FeedRecord own = context_.feed.record();
+void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
+  const SignedEpoch own = context_.feed.signed_epoch();
   epoch_floor_ = std::max({epoch_floor_, other.epoch(), own.epoch()});
   // Feed time may only rise at any edge, so the timeline that has run longest is the one to keep.
   // Each source sees the other's reading late, so of two that are level, chance picks one for both.
@@ -99,8 +100,8 @@ void Source::handle_conflict(LocalTime now, const FeedRecord& other) {
   const bool is_level = context_.leading && std::chrono::abs(ahead) < kLongestAnswer;
   const bool gives_way = other.timeline() != own.timeline() &&
                          (is_level ? other.timeline() > own.timeline() : ahead > 0ns);
-  // The record that is kept needs no floor, as every epoch counts on from it. The other's source
-  // may still be running, and numbering as it goes.
+  // The signed epoch that is kept needs no floor, as every epoch counts on from it. The other's
+  // source may still be running, and numbering as it goes.
   const Beacon& dropped = (gives_way ? own : other).beacon.body;
   const FrameNumber unreached = dropped.next_frame + frames_in(1s, dropped.frames_per_second);
   number_floor_ = std::max(number_floor_, unreached);
@@ -120,7 +121,7 @@ bool Source::advance(LocalTime now, bool may_lead) {
   if (claim_ && now > claim_->since + kLongestAnswer) withdraw_claim(now);
   if (!context_.leading) {
     if (const auto reason = watch_leader(now); reason && may_lead) take_lead(now, *reason);
-  } else if (const EpochStart& epoch_start = context_.feed.record().epoch_start.body;
+  } else if (const EpochStart& epoch_start = context_.feed.signed_epoch().epoch_start.body;
              must_move_above_) {
     open_epoch(now, epoch_start.timeline, publisher_.position(), "a node holds a newer record");
   } else if (epoch_start.source.key != context_.links.credentials().certificate.key) {
@@ -148,34 +149,34 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
   const Feed& feed = context_.feed;
   return watch_.reason_to_lead(
       now, {.remembers_feed = recalled_.has_value(),
-            .is_own_record = is_own_record(),
+            .is_own_epoch = is_own_epoch(),
             .is_locked = clock_.locked(now),
             .has_time = clock_.has_mapping(),
             .has_encoders_time = time_by_encoder(now).has_value(),
-            .leader_has_input = feed.has_record() && feed.beacon().input == InputState::kReceiving,
+            .leader_has_input = feed.has_epoch() && feed.beacon().input == InputState::kReceiving,
             .lacks_keyframe = clock_.has_mapping() &&
                               lacks_keyframe(intake_, shadow_, publisher_.input_zero(now)),
             .could_mend_loss = could_mend_leaders_loss(now),
             .thawed_at = freezes_.last(now).ended});
 }
 
-bool Source::is_own_record() const {
-  return context_.feed.has_record() &&
-         context_.feed.record().epoch_start.body.source.id() == context_.self;
+bool Source::is_own_epoch() const {
+  return context_.feed.has_epoch() &&
+         context_.feed.signed_epoch().epoch_start.body.source.id() == context_.self;
 }
 
 std::optional<FeedTime> Source::time_by_encoder(LocalTime now) const {
-  if (!is_own_record() || !clock_.has_mapping() || clock_.locked(now)) return std::nullopt;
+  if (!is_own_epoch() || !clock_.has_mapping() || clock_.locked(now)) return std::nullopt;
   const auto lead = lead_of_stamps(intake_, context_.feed.beacon(), publisher_.input_zero(now));
   const FeedTime reading = clock_.to_feed(now) + lead.value_or(0ms);
   return lead && clock_.allows(now, reading) ? std::optional(reading) : std::nullopt;
 }
 
 bool Source::could_mend_leaders_loss(LocalTime now) const {
-  if (!context_.feed.has_record() || !clock_.has_mapping() ||
-      now < intake_.damaged_at() + kCleanFor)
+  if (!context_.feed.has_epoch() || !clock_.has_mapping() || now < intake_.damaged_at() + kCleanFor)
     return false;
-  if (loans_.has_lost_its_input(context_.feed.record().epoch_start.body.source.id())) return true;
+  if (loans_.has_lost_its_input(context_.feed.signed_epoch().epoch_start.body.source.id()))
+    return true;
   const Beacon& beacon = context_.feed.beacon();
   const FeedTime due_after = worth_going_back_after(clock_.to_feed(now), beacon);
   return shadow_.before_loss(beacon.epoch, due_after) != shadow_.entries().end();
@@ -183,7 +184,7 @@ bool Source::could_mend_leaders_loss(LocalTime now) const {
 
 FeedTime Source::first_reading(LocalTime now) const {
   // A day on is beyond anything that an edge can have seen of the lost timeline.
-  if (context_.feed.has_record()) return context_.feed.beacon().time + 24h;
+  if (context_.feed.has_epoch()) return context_.feed.beacon().time + 24h;
   if (!recalled_) return kFirstReading;
   // A little behind where the date puts it, so that the old timeline wins if it runs on somewhere.
   const Beacon& last = recalled_->beacon.body;
@@ -194,30 +195,32 @@ FeedTime Source::first_reading(LocalTime now) const {
 void Source::take_lead(LocalTime now, std::string_view reason) {
   if (recalled_ && !recalled_->is_genuine(context_.links)) recalled_.reset();
   if (recalled_) epoch_floor_ = std::max(epoch_floor_, recalled_->epoch());
-  const FeedRecord* record = context_.feed.has_record() ? &context_.feed.record() : nullptr;
-  const bool keeps_timeline = record != nullptr && clock_.has_mapping();
-  const auto timeline = keeps_timeline ? record->timeline() : TimelineId{context_.random.next()};
+  const SignedEpoch* signed_epoch =
+      context_.feed.has_epoch() ? &context_.feed.signed_epoch() : nullptr;
+  const bool keeps_timeline = signed_epoch != nullptr && clock_.has_mapping();
+  const auto timeline =
+      keeps_timeline ? signed_epoch->timeline() : TimelineId{context_.random.next()};
   if (!keeps_timeline) {
     shadow_.forget_from(0);
     clock_.found(now, timeline, first_reading(now));
   }
-  if (record == nullptr && recalled_) record = &*recalled_;
+  if (signed_epoch == nullptr && recalled_) signed_epoch = &*recalled_;
   if (const std::optional<FeedTime> reading = time_by_encoder(now)) clock_.guess(now, *reading);
   clock_.set_leading(now, true);
   context_.leading = true;
 
   Handover handover{.first_serial = intake_.begin_serial()};
-  if (record != nullptr) {
-    handover = plan_handover(intake_, shadow_, record->beacon.body, clock_.to_feed(now),
+  if (signed_epoch != nullptr) {
+    handover = plan_handover(intake_, shadow_, signed_epoch->beacon.body, clock_.to_feed(now),
                              publisher_.input_zero(now));
     // Just after a restart there may be no bytes to compare. A mark or the stamps show two
     // encoders.
     handover.needs_keyframe |=
-        handover.discontinuity && !shadow_.shares_encoder() && !is_own_record() &&
+        handover.discontinuity && !shadow_.shares_encoder() && !is_own_epoch() &&
         (handover.previous->encoder != EncoderId::kFirst ||
-         has_other_stamps(intake_, record->beacon.body, publisher_.input_zero(now)));
+         has_other_stamps(intake_, signed_epoch->beacon.body, publisher_.input_zero(now)));
   }
-  if (keeps_timeline && handover.needs_keyframe) claim_ = {*record, now};
+  if (keeps_timeline && handover.needs_keyframe) claim_ = {*signed_epoch, now};
   open_epoch(now, timeline, std::move(handover), reason);
 }
 
@@ -232,7 +235,7 @@ void Source::open_epoch(LocalTime now, TimelineId timeline, Handover handover,
   const Epoch epoch =
       epoch_after(std::max(epoch_floor_, context_.feed.frontier().epoch), context_.random);
   const std::optional<Beacon> rates =
-      context_.feed.has_record() ? std::optional(context_.feed.beacon()) : std::nullopt;
+      context_.feed.has_epoch() ? std::optional(context_.feed.beacon()) : std::nullopt;
   publisher_.open_epoch(now, epoch, timeline, std::move(handover), rates ? &*rates : nullptr);
   must_move_above_ = false;
   changed_epoch_ = true;

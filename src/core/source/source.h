@@ -31,8 +31,8 @@ class Source : EventSink {
   void set_latency(Duration latency, Duration encoder_delay) {
     if (encoder_delay == settings_.encoder_delay) settings_.latency = latency;
   }
-  /// The newest record that this source held before it restarted.
-  void recall(const FeedRecord& record) { recalled_ = record; }
+  /// The newest signed epoch that this source held before it restarted.
+  void recall(const SignedEpoch& signed_epoch) { recalled_ = signed_epoch; }
   /// A verified frame that came from upstream.
   void handle_frame(const FramePtr& frame);
   /// Of Channel::kSources.
@@ -41,8 +41,8 @@ class Source : EventSink {
   void peer_down(NodeId peer) { watch_.forget(peer); }
   /// The node has moved to another source's epoch.
   void yield(LocalTime now);
-  /// A genuine record that ours does not supersede, or whose numbers are ahead of ours.
-  void handle_conflict(LocalTime now, const FeedRecord& other);
+  /// A genuine signed epoch that ours does not supersede, or whose numbers are ahead of ours.
+  void handle_conflict(LocalTime now, const SignedEpoch& other);
 
   /// Takes the lead only if `may_lead`. Returns whether the node's epoch changed.
   bool advance(LocalTime now, bool may_lead);
@@ -51,7 +51,7 @@ class Source : EventSink {
  private:
   /// An epoch that brings in another encoder, until some node is heard to follow it.
   struct Claim {
-    FeedRecord before;
+    SignedEpoch before;
     LocalTime since;
   };
 
@@ -59,7 +59,7 @@ class Source : EventSink {
   void report(Event event) override;
   /// Returns the reason to lead, if there is one.
   std::optional<std::string_view> watch_leader(LocalTime now);
-  [[nodiscard]] bool is_own_record() const;
+  [[nodiscard]] bool is_own_epoch() const;
   /// After a restart, the feed's time by the encoder's time stamps, which have run on meanwhile.
   /// Nothing if the neighbours' clocks rule that out, as when the encoder has restarted too.
   [[nodiscard]] std::optional<FeedTime> time_by_encoder(LocalTime now) const;
@@ -86,7 +86,7 @@ class Source : EventSink {
   Publisher publisher_;
   LeaderWatch watch_;
 
-  std::optional<FeedRecord> recalled_;
+  std::optional<SignedEpoch> recalled_;
   std::optional<Claim> claim_;
   /// The next epoch of ours must be above these.
   Epoch epoch_floor_ = 0;

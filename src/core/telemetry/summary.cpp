@@ -31,7 +31,7 @@ NodeSummary summarize(const NodeStatus& status) {
                       .key_issued = status.key_issued,
                       .key_expires = status.key_expires,
                       .parent = status.parent,
-                      .standby = status.standby,
+                      .backup = status.backup,
                       .survives_parent_death = status.survives_parent_death,
                       .failovers = static_cast<std::uint32_t>(status.failovers),
                       .children = static_cast<std::uint32_t>(status.children.size()),

@@ -36,7 +36,7 @@ struct NodeSummary {
 
   std::vector<SupplierStatus> suppliers;
   std::optional<PathStatus> parent;
-  std::optional<PathStatus> standby;
+  std::optional<PathStatus> backup;
   bool survives_parent_death = false;
   std::uint32_t failovers = 0;
   std::uint32_t children = 0;
@@ -63,7 +63,7 @@ struct NodeSummary {
   static auto fields(auto& self) {
     return std::tie(self.name, self.region, self.given_site, self.role, self.state, self.farewell,
                     self.delivers_nothing, self.key_shared, self.key_issued, self.key_expires,
-                    self.suppliers, self.parent, self.standby, self.survives_parent_death,
+                    self.suppliers, self.parent, self.backup, self.survives_parent_death,
                     self.failovers, self.children, self.spare_children, self.viewers,
                     self.frames_output, self.frames_missed, self.stalls, self.time_to_spare,
                     self.lowest_latency, self.clock, self.lines, self.legs, self.troubles);

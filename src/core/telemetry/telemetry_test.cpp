@@ -266,7 +266,7 @@ TEST_F(TelemetryTest, LossAloneSilencesNobodyAndTheBytesAreFew) {
   constexpr int kEdges = 60;
   for (int index = 0; index < kEdges; ++index) {
     NodeStatus& status = cluster_.add(fmt::format("eu-edge-{}", index)).status;
-    status.parent = status.standby = PathStatus{.name = "eu-relay-10"};
+    status.parent = status.backup = PathStatus{.name = "eu-relay-10"};
     status.time_to_spare = status.lowest_latency = 500ms;
   }
   cluster_.hop_loss = 0.1;
@@ -293,7 +293,7 @@ TEST_F(TelemetryTest, TheLongestWordsStillLeaveRoomForAnEntry) {
   const std::string name(kMaxNameBytes, 'n');
   auto& wordy = cluster_.add(name);
   wordy.status.region = name;
-  wordy.status.parent = wordy.status.standby = PathStatus{.name = name};
+  wordy.status.parent = wordy.status.backup = PathStatus{.name = name};
   wordy.status.troubles.assign(20, std::string(208, 't'));
   const std::string essay(5000, 'e');
   wordy.telemetry->observe({Severity::kError, "a_long_event_name", essay, {{"cause", essay}}});

@@ -11,7 +11,7 @@ namespace lockstep {
 enum class TreeMessage : std::uint8_t {
   kProbe = static_cast<std::uint8_t>(Channel::kTree),
   kOffer,
-  /// A FeedRecord that the receiver, or its source, should know of.
+  /// A SignedEpoch that the receiver, or its source, should know of.
   kShow,
   /// A version: send the directory if yours is newer.
   kAskDirectory,

@@ -9,7 +9,7 @@ constexpr Duration kForgetAfter = 30s;
 /// Well within that, a node that has had no answer says again who it is.
 constexpr Duration kSurelyKnown = 10s;
 
-/// A record of the feed bears its own signatures, and matters most when its sender and the leader
+/// A signed epoch bears its own signatures, and matters most when its sender and the leader
 /// disagree on who leads.
 bool proves_itself(ByteView message) {
   return static_cast<TreeMessage>(message[0]) == TreeMessage::kShow;
@@ -23,7 +23,8 @@ Routes::Routes(TreeContext& context, const Directory& directory, RoutedListener&
 std::optional<NodeId> Routes::parent() const { return context_.parent; }
 
 const Certificate* Routes::leader() const {
-  return context_.feed.has_record() ? &context_.feed.record().epoch_start.body.source : nullptr;
+  return context_.feed.has_epoch() ? &context_.feed.signed_epoch().epoch_start.body.source
+                                   : nullptr;
 }
 
 const std::vector<Router::Server>& Routes::servers() const { return directory_.servers(); }
@@ -36,7 +37,7 @@ RouteSealer* Routes::sealer_for_leader() {
   const Certificate* source = leader();
   if (source == nullptr) return nullptr;
   // Stamps of different timelines do not compare.
-  if (const TimelineId timeline = context_.feed.record().timeline();
+  if (const TimelineId timeline = context_.feed.signed_epoch().timeline();
       std::exchange(timeline_, timeline) != timeline) {
     to_leader_.reset();
     routes_.clear();
@@ -56,7 +57,8 @@ void Routes::send_to_source(LocalTime now, ByteView message) {
   const std::optional<NodeId> next = parent();
   if (sealer == nullptr || !next) return;
   UpHead head{.seal = sealer->seal(Direction::kToSource, feed_now(now), message)};
-  if (answered_.first != context_.feed.record().epoch() || now > answered_.second + kSurelyKnown) {
+  if (answered_.first != context_.feed.signed_epoch().epoch() ||
+      now > answered_.second + kSurelyKnown) {
     head.certificate = context_.links.credentials().certificate;
   }
   context_.links.send(now, *next, encode(TreeMessage::kUp, head), message);
@@ -114,7 +116,7 @@ void Routes::deliver_up(LocalTime now, UpHead head, ByteView message, Allowance&
   const NodeId id = head.way.front();
   if (id == context_.self || sealer_for_leader() == nullptr) return;
   if (proves_itself(message)) {
-    if (allowance.records.allow(now)) listener_.handle_from_node(now, {}, message);
+    if (allowance.shown_epochs.allow(now)) listener_.handle_from_node(now, {}, message);
     return;
   }
   const Credentials& own = context_.links.credentials();
@@ -151,7 +153,7 @@ void Routes::handle_down(LocalTime now, const Peer& from, ByteView body) {
   if (sealer == nullptr ||
       !sealer->accept(Direction::kFromSource, feed_now(now), head.seal, message))
     return;
-  answered_ = {context_.feed.record().epoch(), now};
+  answered_ = {context_.feed.signed_epoch().epoch(), now};
   listener_.handle_from_source(now, message);
 }
 

@@ -75,7 +75,7 @@ class Routes final : public Router {
     RateLimit messages;
     // Each of these costs a check of a signature.
     RateLimit forgeries{20ms, 20};
-    RateLimit records{10ms, 100};
+    RateLimit shown_epochs{10ms, 100};
     LocalTime used_at = kLongAgo;
   };
 

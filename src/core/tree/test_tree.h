@@ -13,7 +13,7 @@ class TreeHost : public LinkHost {
       : LinkHost(test_network, name, role) {
     clock.found(network.now, TimelineId{1}, TestFeed::kStart);
     clock.set_leading(network.now, true);
-    feed.open(network.now, signer.record);
+    feed.open(network.now, signer.signed_epoch);
     context.self = id();
     context.role = role;
   }

@@ -89,7 +89,7 @@ std::vector<double> play_constant_rate(double bps, bool paced) {
 
   std::vector<double> errors;
   errors.reserve(test.cuts.size());
-  for (const FrameRecord::Cut& cut : test.cuts)
+  for (const FrameCollector::Cut& cut : test.cuts)
     errors.push_back(to_ms(cut.capture - due[errors.size()]));
   return errors;
 }

@@ -291,7 +291,7 @@ TEST_F(Damage, UnderHeavyLossNoBrokenPictureIsPassedOffAsWhole) {
   }
   EXPECT_GT(damaged().size(), 1000);
   // A counter cannot show a loss of exactly 16 packets.
-  const auto missed = std::ranges::count_if(test_.cuts, [&](const FrameRecord::Cut& cut) {
+  const auto missed = std::ranges::count_if(test_.cuts, [&](const FrameCollector::Cut& cut) {
     return !cut.traits.damaged && !pictures.contains(picture_of(cut.bytes));
   });
   EXPECT_LE(missed, 3);
@@ -445,7 +445,7 @@ TEST_F(Damage, ALoopPassesOnlyWholePicturesWhereverTheFileWasCut) {
       test.send(file);
     }
     test.finish();
-    for (const FrameRecord::Cut& cut : test.cuts) {
+    for (const FrameCollector::Cut& cut : test.cuts) {
       const std::string picture = picture_of(cut.bytes);
       if (picture.empty()) continue;
       EXPECT_NE(cut.traits.damaged, pictures.contains(picture)) << attempt;
@@ -470,7 +470,7 @@ TEST_F(Damage, ALoopThatTheSenderMakesUnannouncedIsASeamToo) {
     test.finish();
     EXPECT_EQ(test.having(kDiscontinuity).size(), 2) << attempt;
     size_t bytes = 0;
-    for (const FrameRecord::Cut& cut : test.cuts) {
+    for (const FrameCollector::Cut& cut : test.cuts) {
       // A picture whose start is lost gets a frame that opens with a null packet.
       bytes += cut.bytes.size() - (Packet(cut.bytes).pid() == kNullPid ? kPacketBytes : 0);
       const std::string picture = picture_of(cut.bytes);
@@ -510,7 +510,7 @@ TEST_F(Damage, ALoopInMidPictureIsFoundEvenIfEveryCounterIsMadeToFit) {
     test.framer.handle_restart(test.now, {.may_hide_loss = attempt % 2 == 0});
     test.send(joined(frames_));
     test.finish();
-    for (const FrameRecord::Cut& cut : test.cuts) {
+    for (const FrameCollector::Cut& cut : test.cuts) {
       const std::string picture = picture_of(cut.bytes);
       if (picture.empty()) continue;
       EXPECT_NE(cut.traits.damaged, pictures.contains(picture)) << attempt;

@@ -506,7 +506,7 @@ TEST(Framer, KeepsItsPromisesOnAnyCorruption) {
     }
     test.finish();
     LocalTime last = kLongAgo;
-    for (const FrameRecord::Cut& cut : test.cuts) {
+    for (const FrameCollector::Cut& cut : test.cuts) {
       ASSERT_GT(cut.capture, last) << seed;
       last = cut.capture;
       ASSERT_FALSE(cut.bytes.empty()) << seed;

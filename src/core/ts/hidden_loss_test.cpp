@@ -152,7 +152,7 @@ TEST_F(HiddenLoss, PicturesThatComeLateOrTwiceAreNotPlayedOutOfOrder) {
   frames_.insert(frames_.begin() + 75, sent.begin() + 71, sent.begin() + 74);
   damaged();
   auto next = sent.begin();
-  for (const FrameRecord::Cut& cut : test_.cuts) {
+  for (const FrameCollector::Cut& cut : test_.cuts) {
     if (cut.traits.damaged) continue;
     next = std::find(next, sent.end(), cut.bytes);
     ASSERT_NE(next++, sent.end());

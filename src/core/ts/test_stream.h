@@ -233,7 +233,7 @@ inline std::string picture_of(ByteView frame) {
 }
 
 /// Keeps events, from any thread.
-class EventRecord : public EventSink {
+class EventCollector : public EventSink {
  public:
   void report(Event event) override {
     const std::lock_guard lock(mutex_);
@@ -255,7 +255,7 @@ class EventRecord : public EventSink {
 };
 
 /// Keeps the frames that a Framer has ended.
-class FrameRecord : public FrameSink {
+class FrameCollector : public FrameSink {
  public:
   struct Cut {
     LocalTime capture{};
@@ -309,7 +309,7 @@ class FrameRecord : public FrameSink {
 };
 
 /// A Framer in virtual time.
-class TestFramer : public FrameRecord {
+class TestFramer : public FrameCollector {
  public:
   void wait_until(LocalTime time) {
     while (framer.next_wake() <= time) {
@@ -332,7 +332,7 @@ class TestFramer : public FrameRecord {
   }
   void finish() { wait_until(now + 2s); }
 
-  EventRecord events;
+  EventCollector events;
   Framer framer{*this, events};
   LocalTime now{1000s};
 };

@@ -48,7 +48,7 @@ TEST(UdpInput, HandsOverNothingThatArrivedAfterTheTimeThatItGives) {
     size_t received = 0;
   } sink;
   const std::string address = "127.0.0.1:" + free_port();
-  ts::EventRecord events;
+  ts::EventCollector events;
   Input input({parse_input_url("udp://" + address).value()}, events);
   const std::jthread encoder([&](const std::stop_token& stop) {
     const TestSocket socket;

@@ -165,7 +165,7 @@ TEST(SrtOutput, DoesNotCountAFrameAsSentToAListenerThatHasGone) {
   const std::string url = "srt://127.0.0.1:" + free_port();
   std::optional<TestInput> listener(url + "?mode=listener");
   ASSERT_TRUE(listener->logs("listening on"));
-  ts::EventRecord events;
+  ts::EventCollector events;
   Worker worker(Worker::Kind::kOutput, url, events);
   const auto writer = open_srt_writer(parse_output_url(url).value(), worker);
   ASSERT_TRUE(listener->logs("connected to"));

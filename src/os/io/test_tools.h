@@ -97,7 +97,7 @@ class Command {
 };
 
 /// An Input and its Framer, driven as a source drives them.
-class TestInput : public ts::FrameRecord {
+class TestInput : public ts::FrameCollector {
  public:
   template <class... Urls>
   explicit TestInput(const Urls&... legs)
@@ -126,7 +126,7 @@ class TestInput : public ts::FrameRecord {
     return ts::joined(bytes()) == expected;
   }
 
-  ts::EventRecord events;
+  ts::EventCollector events;
 
  private:
   Framer framer_{*this, events};
@@ -166,7 +166,7 @@ class TestOutputs {
     return std::make_shared<Frame>(last_);
   }
 
-  ts::EventRecord events;
+  ts::EventCollector events;
   Outputs outputs{events};
 
  private:

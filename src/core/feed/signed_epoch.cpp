@@ -1,4 +1,4 @@
-#include "core/feed/records.h"
+#include "core/feed/signed_epoch.h"
 
 namespace lockstep {
 
@@ -12,7 +12,7 @@ bool is_source_of_feed(const Certificate& certificate, const FeedLinks& links) {
          !is_former_source(certificate, links) && certificate.is_signed_by(own.authority);
 }
 
-bool FeedRecord::is_genuine(const FeedLinks& links) const {
+bool SignedEpoch::is_genuine(const FeedLinks& links) const {
   const EpochStart& terms = epoch_start.body;
   return terms.epoch == beacon.body.epoch && terms.symbol_bytes > SymbolHeader::kBytes &&
          terms.symbol_bytes <= symbol_bytes_for(kMaxPacketBytes) &&
@@ -20,13 +20,13 @@ bool FeedRecord::is_genuine(const FeedLinks& links) const {
          beacon.is_by(terms.source.key);
 }
 
-bool FeedRecord::supersedes(const FeedRecord& other) const {
+bool SignedEpoch::supersedes(const SignedEpoch& other) const {
   if (epoch() <= other.epoch()) return false;
   return timeline() == other.timeline() || (beacon.body.time > other.beacon.body.time &&
                                             beacon.body.next_frame >= other.beacon.body.next_frame);
 }
 
-bool FeedRecord::numbers_ahead_of(const FeedRecord& other) const {
+bool SignedEpoch::numbers_ahead_of(const SignedEpoch& other) const {
   const Beacon& own = beacon.body;
   const Beacon& theirs = other.beacon.body;
   const Duration head_start = std::max(own.time - theirs.time, Duration{}) + 100ms;

@@ -1,6 +1,7 @@
 #pragma once
 
-// What the source signs besides frames.
+// What the source signs besides frames. An epoch's start names the key, and its beacons say where
+// the feed stands. Any node may pass them on, so a node can follow a source that it never hears.
 
 #include "core/clock/feed_clock.h"
 #include "core/feed/symbol.h"
@@ -89,7 +90,7 @@ struct Beacon {
 };
 
 /// An epoch's start and its newest beacon: all that a node needs to follow it.
-struct FeedRecord {
+struct SignedEpoch {
   Signed<EpochStart> epoch_start;
   Signed<Beacon> beacon;
 
@@ -99,9 +100,9 @@ struct FeedRecord {
   /// Whether a source of this feed signed both.
   [[nodiscard]] bool is_genuine(const FeedLinks& links) const;
   /// Whether a node can move here from `other` with epochs and feed time still rising.
-  [[nodiscard]] bool supersedes(const FeedRecord& other) const;
+  [[nodiscard]] bool supersedes(const SignedEpoch& other) const;
   /// Whether this has used frame numbers that `other` has yet to reach.
-  [[nodiscard]] bool numbers_ahead_of(const FeedRecord& other) const;
+  [[nodiscard]] bool numbers_ahead_of(const SignedEpoch& other) const;
 
   static auto fields(auto& self) { return std::tie(self.epoch_start, self.beacon); }
 };
