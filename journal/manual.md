@@ -13,16 +13,21 @@ These finer limits still hold, and were too rare to spend a reader's time on.
 | part | limit |
 | --- | --- |
 | input | One whole picture in 184 ends without stuffing by chance. With no PES length it is skipped if the stream stops right after it |
-| | A pipe that runs 2 s ahead of its time stamps is held to their pace. After a freeze of over a second, frames that waited in a pipe or RIST are skipped |
+| | A pipe that runs 2 s ahead of its time stamps is held to their pace |
+| | After the source has been frozen for over a second, what waited for it goes by its time stamps, and plays unless it is overdue |
 | | After an encoder pauses for over 250 ms, the tables that follow go out as a frame of their own |
 | | Without `burst_bits`, ffmpeg's paced UDP falls further and further behind |
 | two sources | Raw UDP can hide a loss of audio or null packets until it is too late for the other source to fill it |
 | | If the source changes inside an encoder's burst, pictures captured within 8 ms may be skipped with no gap |
 | | A standby drifts from the leader's capture times to its own by 1 ms a second |
 | | If every node restarts with an empty disk while one edge is cut off, two timelines meet, and the newer one's edges have a gap of about 4 s |
-| outputs | In paced RTP a PCR may be early by up to one datagram. Continuity counters are not rewritten across a gap |
+| | Two encoders that share a time code look like one to a standby that has just restarted |
+| outputs | Twins' RTP time stamps can differ if two sources lead for over 1.4 s, or at a takeover if the video is scrambled, the encoder's timing has just jumped, or the standby has yet to receive a frame |
+| | In paced RTP a PCR may be early by up to one datagram. Continuity counters are not rewritten across a gap |
 | viewers | A client is closed after 5 s without a whole request, 20 s without taking a response, or 75 s idle. A request may have 16 KiB |
 | controls | A relay with an empty disk learns about 200 records a second, and gets no feed until it has them all |
 | | Of two controls that bear on one feed, the later holds |
 | status | A cut-off edge keeps 4,096 entries for the sources. A source keeps 2,000 episodes for a node (200 at 1,000 nodes), and a silent node for 12 hours |
-| clocks | No node has over a third of the say in another's clock, or a fifth in a region's, except the source, a relay of its own region, and its only link |
+| | A host's gap counts as unrecorded for its site if its twin's entries were lost with the sources' disks |
+| clocks | A difference within a solution's own error is closed at 1 ms a second |
+| | No node has over a third of the say in another's clock, or a fifth in a region's, except the source, a relay of its own region, and its only link |
