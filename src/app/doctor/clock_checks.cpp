@@ -9,7 +9,7 @@ void Examination::check_clock() {
   const Visit* reference = date_reference();
   if (reference == nullptr) return;
   const Duration ahead = facts_.host_date_offset - *reference->date_offset;
-  if (facts_.settings.trusted_clock && abs(ahead) > kPlayoutWindow + (*reference->round_trip / 2)) {
+  if (facts_.settings.trusted_clock && abs(ahead) > kOutputWindow + (*reference->round_trip / 2)) {
     say(kRisk, "clock",
         "trusted_clock is set, but this host's date is {} ms from the source's. One of the two "
         "does not follow GNSS or PTP.",
@@ -23,7 +23,7 @@ void Examination::check_clock() {
       spread = std::max(spread, abs(*visit->date_offset - *reference->date_offset));
     }
   }
-  const bool uneven = spread > kPlayoutWindow && *reference->round_trip / 2 > kPlayoutWindow;
+  const bool uneven = spread > kOutputWindow && *reference->round_trip / 2 > kOutputWindow;
   say(uneven ? kRisk : kFine, "clock",
       "The time as told by other nodes differs by up to {:.1f} ms between paths; by {} it can be "
       "off by {:.1f} ms at the very most.{}",
@@ -42,7 +42,7 @@ void Examination::check_running_clock(const ClockStatus& clock) {
                "The node's clock runs on its last solution, as the source sends no new one, and "
                "will drift.");
   }
-  const bool fine = clock.estimated_error < kPlayoutWindow;
+  const bool fine = clock.estimated_error < kOutputWindow;
   say(fine ? kFine : kRisk, "clock",
       "Locked (links: {}), with an error of about {:.1f} ms and at the very most {:.1f} ms.{}",
       clock.links, to_ms(clock.estimated_error), to_ms(clock.guaranteed_error),

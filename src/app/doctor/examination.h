@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "app/doctor/diagnosis.h"
+#include "core/base/frame.h"
 
 namespace lockstep {
 
@@ -16,7 +17,6 @@ class Examination {
 
  private:
   using enum Verdict;
-  static constexpr Duration kPlayoutWindow = 8ms;
 
   // host_checks.cpp
   void check_key();

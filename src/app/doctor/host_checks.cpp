@@ -44,7 +44,7 @@ void Examination::check_timer() {
       "Timers fire {:.2f} ms late as a rule and {:.1f} ms at worst, at {} priority.",
       to_ms(timer.typical), to_ms(timer.worst), timer.realtime ? "real-time" : "normal");
   // Only an edge has a window to hit; the others have the whole latency to work with.
-  const Duration limit = role() == Role::kEdge ? kPlayoutWindow : 10 * kPlayoutWindow;
+  const Duration limit = role() == Role::kEdge ? kOutputWindow : 10 * kOutputWindow;
   if (timer.worst < limit / 2) return say(kFine, "timer", "{}", measured);
   say(timer.worst < limit ? kRisk : kBroken, "timer", "{} Past {} ms, frames are skipped. {}",
       measured, whole_ms(limit),

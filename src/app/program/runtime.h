@@ -67,6 +67,7 @@ class Runtime final : private Platform {
   LocalTime chores_at_ = kLongAgo;
   /// Arrivals do not wake the thread before this, so that they are handled in batches.
   LocalTime listen_at_ = kLongAgo;
+  /// The start of the last turn that had arrivals.
   LocalTime heard_at_ = kLongAgo;
   LocalTime stop_at_ = kNever;
   /// The recent longest that a turn took after its arrivals.

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kSubscriptionLasts = 1s;
 /// A backup must not go on for long by a stale list of what is lacking.
 constexpr Duration kFillLasts = 60ms;
+/// With no order for this long, its line has probably dropped out.
 constexpr Duration kFewOrders = 120ms;
 constexpr Duration kOutOfReach = 250ms;
 /// An ordinary frame leaves in one piece.
