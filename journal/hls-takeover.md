@@ -82,3 +82,17 @@ within a target duration of the edge's return are now listed without parts once 
 | **those of the first target duration** | 24 | 0 | 40 | 3.6 to 6.0 s |
 
 These are release builds on a loaded machine, with phases picked to favour the bad ones. We did not repeat them under ASan.
+
+The rule has a price, which the audit found as `hls: lacks N frames`. Its viewer followed only parts, so it missed a first segment that is listed whole
+from the start, and a last part that came in one burst with its segment's closing. Every frame is served, in the whole segment, so the viewer was mended and not the edge.
+Where such a segment has a gap, its good parts are not listed once it is closed.
+
+## A source that restarts into a split
+
+In the audit's chaos run with seed 97, a source restarted inside a split and led its side. The same pictures then had two sequence numbers, 19,982,306 and 22,408,475,
+until the sides met. No name had two contents.
+
+No design gives both sides one number. Sequence numbers must be consecutive, so they count keyframes, and this source cannot know whether one fell in the stretch
+that it did not hear. It could carry on and hope, which is right when the stretch is short. When it is wrong, or when the encoder is another with the same
+time code, a player that changes edge would repeat or skip a segment with no discontinuity to warn it. Numbers taken from the time stamps would need segments of a fixed
+length, which cannot start at keyframes. So it keeps taking fresh numbers. Neither of the others was built.

@@ -45,6 +45,29 @@ change does that, and left it out.
 Over 390 simulated takeover worlds the first change altered no total. Three more bytes in each frame gave 319 worlds with every promise kept, against
 326, and three batches moved both ways in frames missed. The simulator makes no RTP, so I take that for reshuffled losses.
 
+The audit's chaos runs then showed four more jumps between consecutive pictures. Two are mended.
+
+| run | what happened | outcome |
+| --- | --- | --- |
+| seed 61, +812 | The leader froze in a pause of the encoder's, and the standby could not count on from a frame in common | Mended. The count goes on whenever our input has the last leader's newest picture and no loss up to our first frame. Before, a pause, a new sender or any later loss ruled that out |
+| seed 23 | The leader moved above the epoch of a restarted source that had no input | Mended. Such an epoch has set frame numbers aside but used no datagram, so only the numbers move |
+| seed 43, -23 | A split ended, in which the winner's input had lost datagrams unseen | Not mended |
+| seed 97, +1,073 | A split ended, whose winner had restarted inside it and missed a tenth of a second | Not mended |
+
+For seed 61 I first built a rule that the count goes on if the first frame's stamp is the next picture's. Its test passed without it, and the audit's
+stamps run on through a pause, so I dropped it. The test shows the same symptom once the standby's transport reports a new sender after the
+pause. The record does not say that this happened, so that cause is inferred.
+
+The last two cannot be made seamless. Neither leader knows the size of what it did not receive, so the two sides count one picture differently. After the
+split, twins from the two sides must send the same datagrams, so one side jumps. Only the direction is open, and a step back is the worse, since a receiver
+takes those datagrams for duplicates: about two frames in seed 43. None of these ways was built.
+
+| way | why not |
+| --- | --- |
+| Each edge keeps its own offset | Its datagrams are never again its twin's |
+| A leader leaves a generous hole at each loss | The step back is larger whenever the other leader wins |
+| The winner moves its count above the loser's | It has signed a latency's worth of frames by the time it hears, and every edge then jumps |
+
 ## ffmpeg is a poor merger
 GStreamer's jitter buffer gave exactly the union of the two legs, through a late join, a freeze, a takeover and a restart
 (`twins_test.cpp`). I expected the same of ffmpeg 5.1, and it reported 408 corrupt packets in 583 pictures. It drops a

@@ -66,6 +66,8 @@ class Machine final : public test::TestNode {
   Arrivals arrivals = on_time;
   /// As RTP and SRT do.
   bool is_told_of_loss = false;
+  /// The frame before which the transport reports a new sender, as RTP does after a silence.
+  std::optional<int> new_sender_at;
   std::vector<FramePtr> played;
 
  private:
@@ -75,6 +77,7 @@ class Machine final : public test::TestNode {
       if (!after && is_told_of_loss) node.feed()->input().handle_loss(now);
       if (!after) continue;
       if (started + *after > now) return started + *after;
+      if (next_frame_ == new_sender_at) node.feed()->input().handle_restart(now, {});
       node.feed()->input().handle_bytes(now, started + *after, input[next_frame_]);
     }
     return kNever;
@@ -468,6 +471,73 @@ TEST(Takeover, TheCountOfDatagramsGoesOnWhenTheStandbyHasSeenBeaconsButNoFrame) 
       return next->first_datagram != frame->first_datagram + datagrams_for(frame->bytes.size());
     };
     EXPECT_EQ(std::ranges::adjacent_find(site.edge.played, jumps), site.edge.played.end());
+  }
+}
+
+TEST(Takeover, TheCountOfDatagramsGoesOnAfterAPauseInWhichTheLeaderWasLost) {
+  constexpr int kNeverMade = 130;
+  ts::TestStream stream(
+      {.frame_ticks = ts::kTicksPerSecond / 50, .picture_bytes = 1500, .keyframe_bytes = 4000});
+  std::vector<Bytes> frames = stream.frames(kTrouble);
+  for (int index = 0; index < kNeverMade; ++index) stream.drop_frame();
+  std::ranges::move(stream.frames(kFrames - kTrouble), std::back_inserter(frames));
+
+  // The standby's input loses a picture just before it leads, which is no reason for a hole here.
+  for (const bool loses_later : {false, true}) {
+    Site site;
+    site.source.input = site.standby.input = frames;
+    const Arrivals paused = [](int frame) {
+      return on_time(frame < kTrouble ? frame : frame + kNeverMade);
+    };
+    site.source.arrivals = paused;
+    site.standby.new_sender_at = kTrouble;
+    site.standby.arrivals = [&](int frame) {
+      return loses_later && frame == kTrouble + 5 ? std::nullopt : paused(frame);
+    };
+    site.run_until(kTrouble + kNeverMade - 24);
+    site.isolate(site.source);
+    site.run_until(kFrames + kNeverMade);
+    const auto cut =
+        std::ranges::adjacent_find(site.edge.played, std::not_equal_to{}, &Frame::epoch);
+    ASSERT_NE(cut, site.edge.played.end());
+    ASSERT_TRUE(cut[0]->bytes == frames[kTrouble - 1] && cut[1]->bytes == frames[kTrouble]);
+    EXPECT_EQ(cut[1]->first_datagram, cut[0]->first_datagram + datagrams_for(cut[0]->bytes.size()));
+    for (const Event& event : site.edge.events) {
+      EXPECT_THAT(event.message, testing::Not(testing::HasSubstr("skipped frames 400")));
+    }
+  }
+}
+
+TEST(Takeover, TheCountOfDatagramsGoesOnPastAnEpochThatHadNoInput) {
+  // The standby moves above that epoch, or by chance follows it and may then miss some pictures.
+  for (int run = 0; run < 8; ++run) {
+    Site site;
+    site.source.arrivals = site.standby.arrivals = [](int frame) {
+      return (frame * kFrameTime) + (frame < kTrouble ? 0ms : 5000ms);
+    };
+    site.run_until(100);
+    Machine idle(site.network, fmt::format("idle-{}", run), Role::kSource);
+    Machine its_edge(site.network, "other-edge", Role::kEdge);
+    idle.join({site.source.address, site.relay.address});
+    its_edge.join({idle.address});
+    site.run_until(kTrouble, 500ms + (run * 40ms));
+    for (const Machine* other : {&site.source, &site.standby, &site.relay, &site.edge}) {
+      site.cuts.emplace_back(&idle, other);
+      site.cuts.emplace_back(&its_edge, other);
+    }
+    site.isolate(site.source);
+    site.run_until(kTrouble, 4100ms);
+    ASSERT_EQ(idle.count("epoch"), 1);
+    ASSERT_EQ(site.standby.count("epoch"), 1);
+    site.cuts.clear();
+    site.isolate(site.source);
+    site.run_until(kFrames, 7s);
+    ASSERT_EQ(site.edge.played.back()->bytes, site.source.input.back()) << run;
+    const auto jumps = [&](const FramePtr& frame, const FramePtr& next) {
+      return next->first_datagram != frame->first_datagram + datagrams_for(frame->bytes.size()) &&
+             std::ranges::find(site.source.input, frame->bytes)[1] == next->bytes;
+    };
+    EXPECT_EQ(std::ranges::adjacent_find(site.edge.played, jumps), site.edge.played.end()) << run;
   }
 }
 

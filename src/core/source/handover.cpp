@@ -62,7 +62,7 @@ struct Numbered {
   FrameNumber next_number = 0;
   DatagramNumber next_datagram = 0;
   FeedTime until{};
-  /// Of the picture at `until`.
+  /// Of the newest picture, which in a pause is from well before `until`.
   std::optional<ts::Ticks> stamp;
   Frame newest;
 };
@@ -71,11 +71,9 @@ Numbered find_numbered(const Shadow& shadow, const Beacon& last) {
   Numbered numbered{last.next_frame, last.next_datagram, last.time, std::nullopt,
                     last.newest_frame()};
   // Just after a takeover, a source's newest frame is well behind its beacon.
-  if (last.newest_capture > last.time - last.latency) {
-    numbered.until = last.newest_capture;
-    if (last.stamp_at_zero)
-      numbered.stamp = (*last.stamp_at_zero + ticks_at(last.newest_capture)) % ts::kTickWrap;
-  }
+  if (last.newest_capture > last.time - last.latency) numbered.until = last.newest_capture;
+  if (last.stamp_at_zero)
+    numbered.stamp = (*last.stamp_at_zero + ticks_at(last.newest_capture)) % ts::kTickWrap;
   const auto newest = shadow.entries().rbegin();
   if (newest == shadow.entries().rend() || newest->first < last.next_frame) return numbered;
   const Frame& frame = *newest->second.frame;
@@ -100,7 +98,7 @@ std::optional<FrameNumber> frames_by_stamps(const Intake& intake, const Shadow& 
                                             Intake::Serial first, const Numbered& numbered,
                                             FeedTime input_zero) {
   const std::optional<ts::Ticks> period = intake.picture_period();
-  if (!period || !numbered.stamp) return std::nullopt;
+  if (!period || !numbered.stamp || numbered.until != numbered.newest.capture) return std::nullopt;
   // With no bytes to show that the encoder is the same, only stamps that keep time can show it.
   const Duration most_stray = shadow.shares_encoder() ? kLongestHoldUp : kMostStray;
   for (Intake::Serial serial = first_from(intake, numbered.until, input_zero); intake.holds(serial);
@@ -118,7 +116,7 @@ std::optional<FrameNumber> frames_by_stamps(const Intake& intake, const Shadow& 
 }
 
 /// The last source's count of datagrams at our frame `first`, if our input has had its newest
-/// picture and lost nothing since.
+/// picture and lost nothing between the two.
 std::optional<DatagramNumber> datagram_by_stamps(const Intake& intake, Intake::Serial first,
                                                  const Numbered& numbered) {
   DatagramNumber number = numbered.next_datagram;
@@ -128,7 +126,8 @@ std::optional<DatagramNumber> datagram_by_stamps(const Intake& intake, Intake::S
     if (ts::picture_stamp(piece.bytes) == numbered.stamp) {
       return serial < first ? std::optional(number) : std::nullopt;
     }
-    if (piece.traits.damaged || (serial < first && !piece.ended)) break;
+    if (serial > first) continue;
+    if (piece.traits.damaged || piece.follows_loss || (serial < first && !piece.ended)) break;
     if (serial < first) number += datagrams_for(piece.bytes.size());
   }
   return std::nullopt;
@@ -218,8 +217,9 @@ Handover start_after_gap(const Intake& intake, const Shadow& shadow, const Beaco
       numbered.next_number + counted.value_or(frames_by_time(start - numbered.until, rate));
   // Another encoder's frames fall between the old ones, and every edge is to log the change.
   if (handover.needs_keyframe) ++handover.first_number;
-  handover.first_datagram = (counted ? datagram_by_stamps(intake, first, numbered) : std::nullopt)
-                                .value_or(datagram_beyond(last, handover.first_number));
+  handover.first_datagram =
+      (handover.needs_keyframe ? std::nullopt : datagram_by_stamps(intake, first, numbered))
+          .value_or(datagram_beyond(last, handover.first_number));
   return handover;
 }
 

@@ -105,7 +105,9 @@ void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
   const Beacon& dropped = (gives_way ? own : other).beacon.body;
   const FrameNumber unreached = dropped.next_frame + frames_in(1s, dropped.frames_per_second);
   number_floor_ = std::max(number_floor_, unreached);
-  datagram_floor_ = std::max(datagram_floor_, datagram_beyond(dropped, unreached));
+  // One that has had no input in its epoch has only set numbers aside, and used no datagram.
+  if (dropped.next_seq != kFirstCount || dropped.input == InputState::kReceiving)
+    datagram_floor_ = std::max(datagram_floor_, datagram_beyond(dropped, unreached));
   if (gives_way) {
     context_.feed.open(now, other);
     yield(now);
