@@ -3,6 +3,7 @@
 // A frame is the unit of every promise: an edge outputs all of it at its deadline, or none of it.
 // Whatever two edges must agree on is decided by the source and travels with the frame.
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <memory>
@@ -69,6 +70,12 @@ struct FrameTraits {
   /// So many numbers before this frame's stand for pictures that never reached the source.
   std::uint16_t lost_before = 0;
 
+  /// The number of the first of those, for the frame `number`. A loss can reach back to before
+  /// the feed's first number.
+  [[nodiscard]] FrameNumber first_lost(FrameNumber number) const {
+    return number - std::min<FrameNumber>(lost_before, number);
+  }
+
   bool operator==(const FrameTraits&) const = default;
   static auto fields(auto& self) {
     return std::tie(self.keyframe, self.damaged, self.discontinuity, self.span, self.intra_refresh,
@@ -100,6 +107,7 @@ struct Frame {
   std::array<std::uint8_t, 32> digest{};
 
   [[nodiscard]] FeedTime deadline() const { return capture + latency; }
+  [[nodiscard]] FrameNumber first_lost() const { return traits.first_lost(number); }
 };
 
 using FramePtr = std::shared_ptr<const Frame>;

@@ -193,7 +193,7 @@ void Publisher::close_frame(Intake::Piece& piece) {
   }
 
   const size_t headers = (stream().end_seq() - open_->start.seq) * SymbolHeader::kBytes;
-  recent_.add({frame.number - frame.traits.lost_before, open_->start.seq, frame.capture,
+  recent_.add({frame.first_lost(), open_->start.seq, frame.capture,
                frame.deadline(), open_->bytes_sent + tail.size() + headers});
   beacon_.note_newest(frame);
   if (const auto stamp = stamp_at_zero(frame.bytes, frame.capture)) beacon_.stamp_at_zero = stamp;
@@ -222,7 +222,7 @@ void Publisher::sign_beacon(LocalTime now) {
                                             : InputState::kNoInput;
   // The numbers of lost pictures go with the frame after them, which tells edges their cause.
   beacon_.oldest_frame =
-      next_.first_number - (open_ ? intake_[next_.first_serial].traits.lost_before : 0);
+      open_ ? intake_[next_.first_serial].traits.first_lost(next_.first_number) : next_.first_number;
   beacon_.oldest_seq = open_ ? open_->start.seq : beacon_.next_seq;
   recent_.describe(beacon_);
   context_.feed.offer(now, Signed<Beacon>::by(*key_, beacon_));
