@@ -52,8 +52,17 @@ window was 2.0 ms for every frame. One link of 380 ms gives the clock a stated d
 same rule, and had been lucky. No frame came near its deadline, so heavy work and late reading, which I also suspected, played no part there.
 
 The narrow window was made for a frame that came late after an outage, where one more skip costs little. In an unbroken run a skip spoils up to
-a second of pictures. So since `655a757` a frame that follows on has the whole window. The price: an edge that is truly over 9 ms behind another
-can pass the gate for the one frame that its host is late for. No simulated world below did.
+a second of pictures. So `655a757` gave a frame that follows on the whole window.
+
+A review showed that this can break the skew gate. We stalled the edges of `firewalled`, which are up to 11 ms apart, for 6 to 7.5 ms ten times a second. Simulated, over 24 seeds:
+
+| window of a frame that follows on | worst skew, ms | frames missed |
+| --- | --- | --- |
+| always 7.5 ms | **16.88** | 12 |
+| 16.7 ms less twice the clock's error, at least 5 | 15.83 | 1,678 |
+| as any other frame's, but at least 5 ms | 16.42 | 853 |
+
+The gate comes before missed frames, so we took the last. An edge with one long link then has 5 ms, and one with a good clock has nearly all 7.5.
 
 Reading the second thread found more, all mended in the same commit:
 

@@ -82,6 +82,17 @@ TEST(Scenarios, OnePathHoldsAtShortLatencies) {
   }
 }
 
+TEST(Scenarios, LateHostsWithPoorClocksStayInsideTheSkewGate) {
+  const std::string stalls =
+      R"(fault=[{at_s=1,do="stall",node="*-edge-*",for_s=[0.006,0.0075],times=80,every_s=0.1037,scatter_s=0.1}])";
+  for (const std::string seed : {"seed=9", "seed=12"}) {
+    const Report report =
+        simulate(World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/firewalled.toml",
+                                     {"seconds=10", "feed.mbps=1", stalls, seed})));
+    EXPECT_LT(report.skew_max_ms, 16.7) << seed;
+  }
+}
+
 TEST(Scenarios, NoStormReachesTheSource) {
   const Report report = kept(small("storm", {"feed.mbps=8", "region.eu.edges=6", "seconds=10"}));
   EXPECT_LE(report.source_feeds, 1.2);

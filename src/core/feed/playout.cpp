@@ -8,6 +8,8 @@ namespace {
 /// Half of the 16.7 ms by which two edges may differ.
 constexpr Duration kShareOfSkew = 8350us;
 constexpr Duration kLeastSafeLateness = 2ms;
+/// What the gate leaves where edges can measure only their relays, and are up to 11.7 ms apart.
+constexpr Duration kLeastLatenessInARun = 5ms;
 /// A frame that has just come needs the rest of its window to reach the write.
 constexpr Duration kMostSafeLateness = kLatestWriteStart - 500us;
 constexpr Duration kWriteTimePerByte = 2ns;
@@ -30,11 +32,6 @@ Duration time_to_write(const Frame& frame) { return kWriteTimePerByte * std::ssi
 
 /// Frames whose deadlines are no further apart show the same moment.
 Duration one_moment(const Frame& frame) { return std::min<Duration>(frame.traits.span / 2, 4ms); }
-
-/// With those of the pictures that were lost just before it, on their way to the source.
-FrameNumber first_number_of(const Frame& frame) {
-  return frame.number - std::min<FrameNumber>(frame.traits.lost_before, frame.number);
-}
 
 bool cuts_in(const Frame& frame, const Frame& other) {
   return frame.traits.keyframe && frame.encoder != other.encoder;
@@ -155,9 +152,12 @@ LocalTime Playout::due_of(const Frame& frame) const {
   return clock_.to_local(frame.deadline() + shift_);
 }
 
+Duration Playout::share_of_skew_left(LocalTime now) const {
+  return kShareOfSkew - (clock_.estimated_error(now) / 3);
+}
+
 Duration Playout::safe_lateness(LocalTime now, const Frame& frame) const {
-  const Duration deviation = clock_.estimated_error(now) / 3;
-  return std::max(std::min(kMostSafeLateness, kShareOfSkew - deviation) - time_to_write(frame),
+  return std::max(std::min(kMostSafeLateness, share_of_skew_left(now)) - time_to_write(frame),
                   kLeastSafeLateness);
 }
 
@@ -236,7 +236,7 @@ bool Playout::is_next_picture(const Frame& frame) const {
 
 void Playout::account_until(LocalTime now, const Frame& frame) {
   if (is_next_picture(frame)) gaps_.start_from(frame.number);
-  gaps_.skip_to(now, first_number_of(frame), why_missing(now), frame.epoch);
+  gaps_.skip_to(now, frame.first_lost(), why_missing(now), frame.epoch);
   gaps_.skip_to(now, frame.number, kDamaged, frame.epoch);
 }
 
@@ -255,13 +255,15 @@ std::vector<Cue> Playout::next_cues(LocalTime now) const {
     if (due > now + kCueAhead || may_repeat) break;
     if (why_barred(now, *frame, previous)) continue;
 
-    // To skip a frame spoils the picture until the next keyframe, so one that follows on has the
-    // whole window. After a gap the picture is spoiled already, and skew matters more.
+    // To skip a frame spoils the picture until the next keyframe, so a poor clock takes less from
+    // one that follows on. After a gap the picture is spoiled already, and skew matters more.
+    const Duration in_a_run =
+        std::clamp(share_of_skew_left(now), kLeastLatenessInARun, kLatestWriteStart);
     const bool follows_on =
         previous != nullptr && number == previous->number + 1 && is_previous_in_time;
-    const Duration window =
-        follows_on ? std::max(kLatestWriteStart - time_to_write(*frame), kLeastSafeLateness)
-                   : safe_lateness(now, *frame);
+    const Duration window = follows_on
+                                ? std::max(in_a_run - time_to_write(*frame), kLeastSafeLateness)
+                                : safe_lateness(now, *frame);
     cues.push_back({frame, due, follows_late_keyframe(*frame) ? kLongAgo : due + window, shift_});
     // What may follow another encoder's frame depends on whether that is in time.
     if (frame->encoder != (last_played_ ? last_played_ : cues.front().frame)->encoder) break;
@@ -405,8 +407,7 @@ std::optional<Cause> Playout::why_stalled(LocalTime now) const {
     if (beacon.input == InputState::kNoInput) return kNoInput;
     // If all that the source has made is here, the network is not why there is nothing to play.
     const bool lacks_nothing =
-        (ready_.empty() ? beacon.next_frame : first_number_of(*ready_.begin()->second)) <=
-        gaps_.next();
+        (ready_.empty() ? beacon.next_frame : ready_.begin()->second->first_lost()) <= gaps_.next();
     const bool beacon_would_know =
         has_played() && last_released_->epoch == beacon.epoch &&
         beacon.time > last_released_->capture + last_released_->traits.span + kDryAfter;

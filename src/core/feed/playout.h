@@ -77,6 +77,7 @@ class Playout {
   [[nodiscard]] std::optional<FeedTime> covered_until(const Frame& frame) const;
   void note_time_to_spare(LocalTime now, const Frame& frame);
   [[nodiscard]] LocalTime due_of(const Frame& frame) const;
+  [[nodiscard]] Duration share_of_skew_left(LocalTime now) const;
   /// How late `frame` may be, and yet not add too much to the clock's own error.
   [[nodiscard]] Duration safe_lateness(LocalTime now, const Frame& frame) const;
   /// An earlier epoch's frames stand in for their successor's, but never follow or hold up one.

@@ -524,25 +524,31 @@ TEST_F(PlayoutTest, ANewEpochsFrameThatComesAfterItsGapIsNotLoggedAgain) {
                                        "skipped frames 3 to 3: damaged before the source"));
 }
 
-TEST_F(PlayoutTest, APoorClockLeavesLessRoomForLatenessUnlessSkippingWouldBreakARun) {
+TEST_F(PlayoutTest, APoorClockLeavesLessRoomForLatenessButFiveMillisecondsInARun) {
   add(0);
   add(1);
   run_for(225ms);
   EXPECT_EQ(window, 7500us);
-  // In a holdover the clock's estimated error grows.
-  clock.set_leading(now, false);
   FrameNumber number = 2;
-  for (; clock.estimated_error(now) < 4800us; now += kFrameTime) ++number;
-  // Leading for an instant counts as a check, without which the clock would not be locked.
-  clock.set_leading(now, true);
-  clock.set_leading(now, false);
-  add(number);
-  run_for(20ms);
-  EXPECT_EQ(played.size(), 3);
-  EXPECT_NEAR(to_ms(window), 8.35 - (4.8 / 3), 0.01);
-  add(number + 1);
-  run_for(20ms);
-  EXPECT_EQ(window, 7500us);
+  const auto hold_over_until = [&](Duration error) {
+    clock.set_leading(now, false);
+    for (; clock.estimated_error(now) < error; now += kFrameTime) ++number;
+    // Leading for an instant counts as a check, without which the clock would not be locked.
+    clock.set_leading(now, true);
+    clock.set_leading(now, false);
+  };
+  const auto window_of_next = [&] {
+    add(number++);
+    run_for(kFrameTime);
+    return to_ms(window);
+  };
+  hold_over_until(4800us);
+  EXPECT_NEAR(window_of_next(), 8.35 - (4.8 / 3), 0.01);
+  EXPECT_NEAR(window_of_next(), 8.35 - (4.8 / 3), 0.01);
+  hold_over_until(12ms);
+  EXPECT_NEAR(window_of_next(), 8.35 - (12.0 / 3), 0.01);
+  EXPECT_NEAR(window_of_next(), 5, 0.01);
+  EXPECT_EQ(played.size(), 6);
 }
 
 TEST_F(PlayoutTest, AFrameThatLockingLeftOverdueIsNotBlamedOnTheHost) {

@@ -193,8 +193,8 @@ void Publisher::close_frame(Intake::Piece& piece) {
   }
 
   const size_t headers = (stream().end_seq() - open_->start.seq) * SymbolHeader::kBytes;
-  recent_.add({frame.first_lost(), open_->start.seq, frame.capture,
-               frame.deadline(), open_->bytes_sent + tail.size() + headers});
+  recent_.add({frame.first_lost(), open_->start.seq, frame.capture, frame.deadline(),
+               open_->bytes_sent + tail.size() + headers});
   beacon_.note_newest(frame);
   if (const auto stamp = stamp_at_zero(frame.bytes, frame.capture)) beacon_.stamp_at_zero = stamp;
   piece.bytes = std::exchange(frame.bytes, {});
@@ -221,8 +221,8 @@ void Publisher::sign_beacon(LocalTime now) {
                   : context_.policy.off_air ? InputState::kOffAir
                                             : InputState::kNoInput;
   // The numbers of lost pictures go with the frame after them, which tells edges their cause.
-  beacon_.oldest_frame =
-      open_ ? intake_[next_.first_serial].traits.first_lost(next_.first_number) : next_.first_number;
+  beacon_.oldest_frame = open_ ? intake_[next_.first_serial].traits.first_lost(next_.first_number)
+                               : next_.first_number;
   beacon_.oldest_seq = open_ ? open_->start.seq : beacon_.next_seq;
   recent_.describe(beacon_);
   context_.feed.offer(now, Signed<Beacon>::by(*key_, beacon_));
