@@ -30,7 +30,8 @@ LocalTime VirtualNode::read_input(LocalTime now) {
 void VirtualNode::play(const std::string& /*feed*/, const FramePtr& frame) {
   const Duration offset =
       network.now.time_since_epoch() - (frame->capture + frame->latency).time_since_epoch();
-  if (played.empty()) first_offset_ = offset;
+  // The first frame may have fallen due while the clock was locking, and then leaves a little late.
+  if (played.size() < 2) first_offset_ = offset;
   most_moved = std::max(most_moved, abs(offset - first_offset_));
   played.push_back({frame->number, frame->latency, digest_of(frame->bytes)});
 }

@@ -25,7 +25,7 @@ class VirtualNode final : public TestNode {
     Digest digest{};
   };
   std::vector<Played> played;
-  /// The furthest that a frame has left from where the first one put it. Every oscillator here is
+  /// The furthest that a frame has left from where the second one put it. Every oscillator here is
   /// true, so this is how far the node's clock has been moved.
   Duration most_moved{};
   bool encoding = true;
