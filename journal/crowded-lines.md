@@ -71,6 +71,8 @@ parity on narrow lines; one budget for all rungs of a line; blaming the line soo
 
 ## Wrong guesses
 
+- **That a lagging supplier needs only as much of the line as arrives from it.** Where the line itself loses the rest, the backup was handed room that did not exist, and
+  `line-12-blip-small` fell to 88 of 100 seeds. Counting what the supplier sends brought back 94, and made no difference in the worlds.
 - **That duplicates were the waste to cut.** In a catch-up up to half of what arrived was a duplicate from a backup. Without that backup, `crowded-death` missed four times as many frames.
 - **That false alarms under jitter were harmful.** With 25 ms of jitter a main supplier often looks quiet, and the backups pile in. Allowing for the jitter cut those worlds'
   wire by a tenth, and 508 of 800 broke instead of 467.

@@ -64,6 +64,9 @@ A review showed that this can break the skew gate. We stalled the edges of `fire
 
 The gate comes before missed frames, so we took the last. An edge with one long link then has 5 ms, and one with a good clock has nearly all 7.5.
 
+That narrows the breach and does not end it: seeds 32, 37 and 63 of 72 still reach 16.9 to 17.3 ms, as they do with the rule of `f25bca8`. These edges state less error than they
+have, since they cannot see how uneven their paths are. Counting half of the stated error, and not a third, left one seed of 67 and missed over three times as many frames.
+
 Reading the second thread found more, all mended in the same commit:
 
 | fault | now |

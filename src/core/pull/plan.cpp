@@ -140,13 +140,12 @@ double claim_on_line(const Situation& situation, const Rung& rung, MainState mai
   const double least = kLeastToCarry * wire_bps(situation.beacon) * rung.terms.stripe.share();
   // On a line that is too thin, a carrier pauses because it leaves out groups of pictures.
   const bool may_be_skipping = rung.terms.kbps * 1e3 < least;
-  if (main_state >= (may_be_skipping ? MainState::kSilent : MainState::kBehind)) {
-    const bool has_stopped = situation.now > arrivals.last_at() + kReportDelay;
-    return has_stopped ? 0 : arrivals.rate().bps(situation.now);
-  }
   const double sent =
       arrivals.rate().bps(situation.now) / (1 - std::min(arrivals.recent_loss(), 0.5));
-  return std::max(sent, least);
+  if (main_state < (may_be_skipping ? MainState::kSilent : MainState::kBehind)) {
+    return std::max(sent, least);
+  }
+  return situation.now > arrivals.last_at() + kReportDelay ? 0 : sent;
 }
 
 void add_carriers(const Situation& situation, const Ladder& ladder, Draft& draft) {
