@@ -64,6 +64,14 @@ lost, and the report counts them. In the other direction, a dropout of the input
 0 frames, though the log names numbers for it. We guessed at first that the time stamps would settle both; the audit's encoder, like a
 real one, keeps its clock running while it is stopped.
 
+## Time of which every record is lost
+In the audit's `--seed 307 --chaos` every site's report was some 15 s too short, with nothing unrecorded. Both sources and every edge
+had lost a disk, so no entry was left for that time, and only an entry could show time on air. The stepped dates played no part.
+The entries on either side did show it: one ended at frame 436 and the next began at frame 1,365, 15.5 s later on the same timeline.
+So the numbers between two runs of played frames now count as time on air, as far as they fit. Counting the whole of a timeline is
+simpler, and was not built: a night off air whose entry was lost would be held against every site. A report that begins or ends
+inside such a time sees only one side of it, and still leaves it out.
+
 ## A seal beside each file
 A chain of signed lines inside the file was the obvious design. It cannot show that the end was cut off, and the end is where the
 gap that someone wants gone may be. The seal is a second file with the signed length and digest. It is renewed before each write

@@ -113,6 +113,8 @@ class AsRun::Accountant {
     }
     if (!feed.on_air.empty()) {
       lost_by_sources_ = uncovered(all_on_air, joined(steady(feed.on_air, {}), kSeam));
+      // Without a source's record, a time when a site had no right would look like an absence.
+      append(on_air_, steady(between_runs(feed.played), unsettled_));
     }
     on_air_ = joined(std::move(on_air_), kSeam);
   }
@@ -169,12 +171,40 @@ class AsRun::Accountant {
   [[nodiscard]] std::vector<Span> steady(const std::vector<Spell>& spells,
                                          const std::vector<Span>& left_out) const {
     std::vector<Span> spans;
-    for (const auto& [whole, dating] : spells) {
-      for (const Span& span : uncovered(whole, left_out)) {
-        spans.push_back(span_of(steady({.from = span.from, .to = span.to, .dating = dating})));
+    for (const Spell& spell : spells) {
+      for (const Span& span : uncovered(spell.span, left_out)) {
+        spans.push_back(steady(span, spell.dating));
       }
     }
     return spans;
+  }
+
+  [[nodiscard]] Span steady(const Span& span, const Dating& dating) const {
+    return span_of(steady({.from = span.from, .to = span.to, .dating = dating}));
+  }
+
+  /// Every record of a time may have gone with its disk. But numbers run on through a timeline, so
+  /// those that lie between two runs of played frames show how much was on air between them.
+  [[nodiscard]] std::vector<Spell> between_runs(std::vector<Spell> runs) const {
+    std::erase_if(runs, [](const Spell& run) { return run.dating.timeline == 0; });
+    std::ranges::sort(runs, {}, [&](const Spell& run) {
+      return std::pair(run.dating.timeline, steady(run.span, run.dating));
+    });
+    std::vector<Spell> spells;
+    const Spell* latest = nullptr;
+    for (const Spell& run : runs) {
+      if (latest == nullptr || latest->dating.timeline != run.dating.timeline) latest = &run;
+      const Span span = steady(run.span, run.dating);
+      const UtcTime reached = steady(latest->span, latest->dating).to;
+      const Duration frame = std::max(latest->frame, run.frame);
+      if (span.from > reached && run.first > latest->last && frame > 0s) {
+        const auto room = static_cast<std::uint64_t>((span.from - reached) / frame);
+        const auto frames = static_cast<std::int64_t>(std::min(run.first - latest->last - 1, room));
+        spells.push_back({{latest->span.to, latest->span.to + frames * frame}, latest->dating});
+      }
+      if (span.to > reached) latest = &run;
+    }
+    return spells;
   }
 
   /// When the node had nothing to deliver, whatever it may have thought.
@@ -274,7 +304,13 @@ class AsRun::Accountant {
 
 void AsRun::add_spell(std::vector<Spell>& spells, const Entry& entry) const {
   if (entry.from >= to_ || entry.to <= from_) return;
-  spells.push_back({{std::max(entry.from, from_), std::min(entry.to, to_)}, entry.dating});
+  const auto frames =
+      static_cast<std::int64_t>(std::clamp<std::uint64_t>(entry.frames, 1, INT64_MAX));
+  spells.push_back({.span = {std::max(entry.from, from_), std::min(entry.to, to_)},
+                    .dating = entry.dating,
+                    .first = entry.first,
+                    .last = entry.last,
+                    .frame = (entry.to - entry.from) / frames});
 }
 
 void AsRun::add_source_entry(Feed& feed, const Entry& entry) const {

@@ -68,6 +68,10 @@ class AsRun {
   struct Spell {
     Span span;
     Dating dating;
+    /// If an edge played it: its frames' numbers, and the length of one.
+    FrameNumber first = 0;
+    FrameNumber last = 0;
+    Duration frame{};
   };
   struct Feed {
     /// By a source's word, and by the frames that edges played.

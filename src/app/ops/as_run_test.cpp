@@ -319,6 +319,31 @@ TEST_F(AsRunTest, TimeOnAirCountsOnceWhateverTheLeadersDates) {
   }
 }
 
+TEST_F(AsRunTest, FrameNumbersShowTimeOnAirOfWhichEveryRecordIsLost) {
+  // The numbers that were used between 10 s and 25 s, and the time that they show.
+  const std::map<FrameNumber, Duration> cases{{0, 0s}, {200, 4s}, {750, 15s}, {1ULL << 62U, 15s}};
+  for (const auto& [numbers, on_air] : cases) {
+    for (const std::uint32_t later_timeline : {1U, 2U}) {
+      NodeEntry before = entry("lima", kPlayedEntry, 0s, 10s);
+      NodeEntry after = entry("lima", kPlayedEntry, 25s, 30s);
+      NodeEntry source = entry("main", kOnAirEntry, 25s, 30s);
+      before.entry.dating.timeline = 1;
+      after.entry.epoch = 2;
+      after.entry.first = before.entry.last + 1 + numbers;
+      after.entry.last = after.entry.first + after.entry.frames - 1;
+      for (NodeEntry* later : {&after, &source}) {
+        later->entry.dating.timeline = later_timeline;
+        step_date(*later, -48h);
+      }
+      AsRun as_run(kStart - 100h, kStart + 100h);
+      for (const NodeEntry& named : {after, source, before}) as_run.add(named);
+      const Account account = as_run.sites(now_).at(0).account;
+      EXPECT_EQ(account.frames_played, 750U);
+      EXPECT_EQ(account.unrecorded, later_timeline == 1 ? on_air : 0s) << numbers;
+    }
+  }
+}
+
 TEST_F(AsRunTest, TwoMatchesWhoseFeedTimesAreAlikeStayApart) {
   std::vector entries{entry("main", kOnAirEntry, 0s, 10s), entry("lima", kPlayedEntry, 0s, 10s),
                       entry("main", kOnAirEntry, 0s, 10s), entry("lima", kPlayedEntry, 0s, 4s)};
