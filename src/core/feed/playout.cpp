@@ -293,7 +293,9 @@ void Playout::pass_over_first(LocalTime now) {
     gaps_.note_other_name(*frame);
     return;
   }
-  if (!first_barred_ || first_barred_->epoch != frame->epoch) first_barred_ = frame;
+  // A damaged frame may be a scrap of a picture, whose time and length measure nothing.
+  if (!frame->traits.damaged && (!first_barred_ || first_barred_->epoch != frame->epoch))
+    first_barred_ = frame;
   account_until(now, *frame);
   // If nothing bars it, the host played a later frame before this one was read.
   const Cause cause = why_barred(now, *frame, last_released_.get()).value_or(kTooLate);

@@ -128,7 +128,7 @@ class Playout {
   FramePtr last_released_;
   /// The last of them that was in time.
   FramePtr last_played_;
-  /// The first frame of its epoch that was passed over since the last release.
+  /// The first whole frame of its epoch that was passed over since the last release.
   FramePtr first_barred_;
   /// The least step between their time stamps.
   std::optional<ts::Ticks> picture_period_;

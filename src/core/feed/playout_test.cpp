@@ -385,6 +385,27 @@ TEST_F(PlayoutTest, APauseWhileAnotherEncodersKeyframeIsAwaitedSpendsNoNumbers) 
   EXPECT_EQ(playout.counters().missed, 1);
 }
 
+TEST_F(PlayoutTest, AScrapThatOpensAnEpochIsNoMeasureOfThePicturesSkipped) {
+  for (FrameNumber number = 0; number < 10; ++number) add(number);
+  run_for(305ms);
+  feed.open(now, test::TestFeed(8).signed_epoch);
+  for (const FrameNumber number : {6, 7}) {
+    const bool is_scrap = number == 6;
+    const Duration span = is_scrap ? kFrameTime / 4 : kFrameTime;
+    playouts.add(now, now,
+                 std::make_shared<Frame>(
+                     Frame{.epoch = 8,
+                           .number = number,
+                           .capture = kStart + kFrameTime * (number + 1) - span,
+                           .latency = 200ms,
+                           .traits = {.keyframe = !is_scrap, .damaged = is_scrap, .span = span},
+                           .digest = digest_of(encode(number + 100))}));
+  }
+  run_for(100ms);
+  EXPECT_EQ(played.back(), Name(8, 7));
+  EXPECT_THAT(told("gap"), ElementsAre("skipped frames 6 to 6: damaged before the source"));
+}
+
 TEST_F(PlayoutTest, AnEdgeThatNeverGetsToPlaySaysWhy) {
   run_for(1100ms, false);
   EXPECT_THAT(told("stall"), ElementsAre("nothing to play: cut off from the feed"));
