@@ -60,3 +60,9 @@ afterwards.
 
 The linter was the largest cost, and four fifths of it went on matching system headers. clang-tidy 22 skips them: three files took
 15 s of CPU against 72 s. It found nothing new under the checks that version 19 has.
+
+## A leak that was a race
+
+`Nodes.StallsCostOnly...` passed, and then LeakSanitizer found 24 bytes from a `strdup` in librist: the length of a listener's URL, which librist leaks when it
+cannot bind. We try the port first for that very reason. But a child process that was starting in another thread held a copy of the trial socket just after we had closed it.
+With four threads starting children, 12 of 300 listeners failed to bind. The trial socket now allows reuse once it has bound, and none fails. A suppression would have hidden that.

@@ -122,6 +122,10 @@ RistLink::RistLink(const StreamUrl& url, Role role)
   // librist leaks a little each time that it cannot bind, and this is tried again every second.
   if (url.listener) {
     const UdpSocket trial(address);
+    // A child process that is just starting keeps a copy of it for a moment after we close ours.
+    const int yes = 1;
+    checked(setsockopt(trial.descriptor(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes),
+            "cannot listen on " + address.to_string());
   }
   const rist_peer_config config = peer_config(url, address);
   const auto add_peer = [&] {
