@@ -39,7 +39,7 @@ These trials changed one constant each, and were not committed.
 
 ## Catching up into a queue that TCP keeps full
 
-This is not solved. The audit puts edges behind the kernel's `tbf`, at three feeds with up to 300 ms of queue, and runs real downloads through it.
+[crowded-lines.md](crowded-lines.md) has the rule that came after these trials. The audit puts edges behind the kernel's `tbf`, at three feeds with up to 300 ms of queue, and runs real downloads through it.
 In steady flow they miss nothing. After a takeover they must fetch half a second of the feed at once, with 300 ms less in which to do it, and on
 67 machines they lost up to 84 frames. A trace from the simulator showed 60 to 80% loss, with the main supplier and two backups all sending into the full queue.
 It looked like a plain flood, so we tried holding back (`f3e3080`, removed in `a8d9973`; the row for 6 times changed one constant, on slightly later code). Frames missed:

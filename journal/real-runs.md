@@ -126,3 +126,12 @@ seconds around it had 1 to 6 kB. The audit counts all bytes, and cannot see into
 
 **The run on 1,000 machines was not made,** since it was to follow only a clean audit. `thousand-twins.toml` is ready
 for it. Simulated on 5dd5f26 for 36 s, with its faults moved to 5 and 13 s, none of its 920 hosts missed a frame.
+
+## After the rule for crowded lines
+
+**The whole match ran to its end** at `410f029`: no site missed a frame of 14.6 million. It found what no short run had. A host that restarts behind an upload takes
+2.1 to 2.5 s to play. `10f4836` cut that from 30 to 5 of 60 simulated restarts, but the first 500 s of the match, rerun at `9146697`, still had six slow returns, of up to 2.8 s.
+So the simulated gain did not carry over to real processes, and we do not know why.
+
+**The audit got only 28 machines** this time, so it cannot be set beside the table above. One edge broke 99.9% there, mostly after its own restart. On one machine,
+the runs that still break a promise are those in which both sources freeze in turn, 2.5 s apart: the edge has not yet caught up from the first.
