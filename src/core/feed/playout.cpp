@@ -28,7 +28,10 @@ constexpr Duration kRepeatsWithin = 1s;
 
 using enum Cause;
 
-Duration time_to_write(const Frame& frame) { return kWriteTimePerByte * std::ssize(frame.bytes); }
+/// What is left of `window` for starting the write of `frame`, which itself takes time.
+Duration window_for(const Frame& frame, Duration window) {
+  return std::max(window - (kWriteTimePerByte * std::ssize(frame.bytes)), kLeastSafeLateness);
+}
 
 /// Frames whose deadlines are no further apart show the same moment.
 Duration one_moment(const Frame& frame) { return std::min<Duration>(frame.traits.span / 2, 4ms); }
@@ -157,8 +160,7 @@ Duration Playout::share_of_skew_left(LocalTime now) const {
 }
 
 Duration Playout::safe_lateness(LocalTime now, const Frame& frame) const {
-  return std::max(std::min(kMostSafeLateness, share_of_skew_left(now)) - time_to_write(frame),
-                  kLeastSafeLateness);
+  return window_for(frame, std::min(kMostSafeLateness, share_of_skew_left(now)));
 }
 
 bool Playout::awaits_next_frame() const {
@@ -245,6 +247,10 @@ std::vector<Cue> Playout::next_cues(LocalTime now) const {
   if (!clock_.has_mapping()) return cues;
   const Frame* previous = last_released_.get();
   bool is_previous_in_time = last_played_ == last_released_;
+  // To skip a frame spoils the picture until the next keyframe, so a poor clock takes less from
+  // one that follows on. After a gap the picture is spoiled already, and skew matters more.
+  const Duration in_a_run =
+      std::clamp(share_of_skew_left(now), kLeastLatenessInARun, kLatestWriteStart);
   for (const auto& [number, frame] : ready_) {
     if (is_superseded(*frame, previous)) continue;
     const LocalTime due = due_of(*frame);
@@ -255,15 +261,9 @@ std::vector<Cue> Playout::next_cues(LocalTime now) const {
     if (due > now + kCueAhead || may_repeat) break;
     if (why_barred(now, *frame, previous)) continue;
 
-    // To skip a frame spoils the picture until the next keyframe, so a poor clock takes less from
-    // one that follows on. After a gap the picture is spoiled already, and skew matters more.
-    const Duration in_a_run =
-        std::clamp(share_of_skew_left(now), kLeastLatenessInARun, kLatestWriteStart);
     const bool follows_on =
         previous != nullptr && number == previous->number + 1 && is_previous_in_time;
-    const Duration window = follows_on
-                                ? std::max(in_a_run - time_to_write(*frame), kLeastSafeLateness)
-                                : safe_lateness(now, *frame);
+    const Duration window = follows_on ? window_for(*frame, in_a_run) : safe_lateness(now, *frame);
     cues.push_back({frame, due, follows_late_keyframe(*frame) ? kLongAgo : due + window, shift_});
     // What may follow another encoder's frame depends on whether that is in time.
     if (frame->encoder != (last_played_ ? last_played_ : cues.front().frame)->encoder) break;
