@@ -27,6 +27,7 @@ VIEWER_PORT = 8080
 TOKEN = "audit0123456789abcdef"
 SOURCE_UPLINK_MBPS = 100
 ADMITTING_KEY = "audit.admitting-key"
+PLAN_FILE = "tournament.toml"
 _C_LIBRARY = re.compile(r"/(libc|libm|libdl|libpthread|librt|ld-linux.*)\.so")
 Table = dict[str, object]
 
@@ -99,11 +100,17 @@ def with_rtp_output(node_file: str) -> str:
     return node_file.replace(udp, f'"rtp://127.0.0.1:{RTP_PORT}", {udp}')
 
 
+def with_rtp_outputs(tournament: str, edges: list[str]) -> str:
+    lines = tournament.splitlines(keepends=True)
+    lacking = [x for x in lines if x.split(" = ")[0] in edges and f":{RTP_PORT}" not in x]
+    return "".join(with_rtp_output(x) if x in lacking else x for x in lines)
+
+
 def _build_helpers(folder: Path) -> None:
     sources = Path(__file__).parent / "helpers"
-    for name, flags in (("wire", ["-lm"]), ("idle", ["-pthread"]), ("clock", ["-shared", "-fPIC"])):
+    for name, flags in (("wire", "-pthread -lm"), ("idle", "-pthread"), ("clock", "-shared -fPIC")):
         command = ["cc", "-O2", "-Wall", "-Wextra", f"{sources / name}.c", "-o", str(folder / name)]
-        subprocess.run([*command, *flags], check=True)
+        subprocess.run([*command, *flags.split()], check=True)
 
 
 def _copy_tools(plan: Plan, lockstep: Path, tools: Path) -> None:
@@ -112,6 +119,8 @@ def _copy_tools(plan: Plan, lockstep: Path, tools: Path) -> None:
     programs = {name: name for name in ["ip", "tc", "nft"]} | {"lockstep": str(lockstep)}
     if plan.srt or plan.input == "srt":
         programs["srt-live-transmit"] = "srt-live-transmit"
+    if plan.video:
+        programs["ffmpeg"] = "ffmpeg"
     for name, program in programs.items():
         if not (path := shutil.which(program)):
             raise SystemExit(f"The audit needs {program}.")
@@ -130,8 +139,8 @@ def deploy(plan: Plan, lockstep: Path, folder: Path) -> None:
     plan.save(folder)
     _build_helpers(folder)
     _copy_tools(plan, lockstep, folder / "tools")
-    (folder / "tournament.toml").write_text(_tournament(plan))
-    run("plan", "tournament.toml")
+    (folder / PLAN_FILE).write_text(_tournament(plan))
+    run("plan", PLAN_FILE)
     for fault in plan.faults:
         if fault.do == "revoke":
             run("keys", "revoke", ADMITTING_KEY, fault.words[0])

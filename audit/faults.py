@@ -49,6 +49,24 @@ def _input_episodes(plan: Plan, draw: random.Random) -> list[Episode]:
     return episodes
 
 
+def _half_failure(plan: Plan, do: str, draw: random.Random) -> list[str]:
+    """A line of 0.3 to 2 copies of the feeds, or a host that runs for 5 to 30% of the time."""
+    if do == "thin":
+        return [f"{plan.total_mbps * 0.3 * 6.7 ** draw.random():.1f}"]
+    return [f"{draw.uniform(0.05, 0.25):.3f}", f"{draw.uniform(0.05, 0.3):.2f}"]
+
+
+def _half_failing_episodes(plan: Plan, draw: random.Random) -> list[Episode]:
+    """Each source has its turn, and the other is sound meanwhile."""
+    return [
+        [
+            Fault(8 * turn, do, source, 5, _half_failure(plan, do, draw))
+            for turn, source in enumerate(draw.sample(SOURCES, 2))
+        ]
+        for do in ("thin", "starve")
+    ]
+
+
 def _split(plan: Plan, draw: random.Random, at_s: float, for_s: float) -> Fault:
     """Each side has a source, some relays and half of the edges."""
     relays = draw.sample(plan.relays, draw.randint(1, max(1, len(plan.relays) - 1)))
@@ -88,6 +106,7 @@ def _server_episodes(plan: Plan, draw: random.Random) -> list[Episode]:
 
     banned, pinned, drained = relay(), draw.choice(plan.entitled_edges), relay()
     single_edges = [edge for edge in plan.entitled_edges if edge not in plan.sites]
+    by_hand, absent, forgetful = draw.sample(single_edges, 3)
     episodes = [[Fault(0, "kill", relay(), length(), [disk])] for disk in ("empty", "old")]
     episodes += [[Fault(0, do, relay(), length())] for do in ("freeze", "isolate", "mute")]
     episodes += [[Fault(0, "kill", s, length(), [draw.choice(["empty", "old"])])] for s in SOURCES]
@@ -100,9 +119,13 @@ def _server_episodes(plan: Plan, draw: random.Random) -> list[Episode]:
         [Fault(0, "ten_percent", for_s=8), Fault(3, "kill", relay(), 4, ["empty"])],
         [Fault(0, "kill", s, length(), [draw.choice(["empty", "old"])]) for s in SOURCES],
         [Fault(0, "partition", draw.choice(REGIONS[1:]), length())],
+        [Fault(0, "add_output", by_hand), Fault(0, "doctor", draw.choice(plan.edges), 4)],
+        # The plan keeps the output that is added by hand, whichever comes first.
         [
-            Fault(0, "add_output", draw.choice(single_edges)),
-            Fault(0, "doctor", draw.choice(plan.edges), 4),
+            Fault(0, "kill", absent, 3, ["kept"]),
+            Fault(1, "apply", relay(), 5, [by_hand, absent, forgetful]),
+            Fault(8, "kill", forgetful, 0.2, ["empty"]),
+            Fault(14, "apply", draw.choice(SOURCES)),
         ],
         [control(0, "ban", banned), control(6, "unban", banned)],
         [control(0, "pin", pinned, relay()), control(6, "unpin", pinned)],
@@ -114,6 +137,7 @@ def _server_episodes(plan: Plan, draw: random.Random) -> list[Episode]:
         [Fault(0, "drift", s, words=[str(draw.uniform(-50, 50))]) for s in SOURCES],
     ]
     episodes += _backlog_episodes(draw) + _path_episodes(plan, draw)
+    episodes += _half_failing_episodes(plan, draw)
     if not plan.two_encoders:
         episodes += _input_episodes(plan, draw)
     if not plan.video:
@@ -218,10 +242,11 @@ def draw_faults(
 
 def _chaotic_fault(plan: Plan, node: str, draw: random.Random) -> Fault:
     kinds = ["kill", "kill", "freeze", "isolate", "mute", "date_step", "drift"]
-    kinds += ["cut_input", "lose_input"] * (node in SOURCES) + ["rebind"] * (
-        node in plan.behind_nat
-    )
+    kinds += ["cut_input", "lose_input", "thin", "starve"] * (node in SOURCES)
+    kinds += ["rebind"] * (node in plan.behind_nat)
     do = draw.choice(kinds + ["line_down"] * 3 * (node in plan.two_line_edges))
+    if do in ("thin", "starve"):
+        return Fault(0, do, node, draw.uniform(0.5, 6), _half_failure(plan, do, draw))
     words = {
         "line_down": draw.choice("01"),
         "lose_input": draw.choice(["hidden", str(int(300 ** draw.random()))]),

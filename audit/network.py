@@ -115,6 +115,8 @@ class Network:
                 if fault.do == "rebind" and fault not in self._in_force:
                     self._nat_subnets[fault.node] += fault.words == ["address"]
                     self._map_anew(fault.node)
+            for source in SOURCES:
+                self._update_uplink(source, faults)
             for path in self._paths:
                 self._update(path, at_s, faults)
             self._record_changes(faults)
@@ -133,6 +135,14 @@ class Network:
 
     def _map_anew(self, edge: str) -> None:
         self._set("nat", edge, self._nat_subnets[edge], self._draw.randrange(1, 50000), 1)
+
+    def _update_uplink(self, source: str, faults: list[Fault]) -> None:
+        old, new = (
+            next((float(f.words[0]) for f in these if (f.do, f.node) == ("thin", source)), 0)
+            for these in (self._in_force, faults)
+        )
+        if new != old:
+            self._set("uplink", source, new)
 
     def _update(self, path: _Path, at_s: float, faults: list[Fault]) -> None:
         # A relay's own supply is spared, or its edges would leave it as merely starved.

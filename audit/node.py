@@ -12,11 +12,15 @@ import time
 from datetime import UTC, datetime
 from pathlib import Path
 
-from .deploy import ADMITTING_KEY, with_rtp_output
-from .plan import SECOND, Fault
+from .deploy import ADMITTING_KEY, PLAN_FILE, with_rtp_output, with_rtp_outputs
+from .plan import SECOND, Fault, load_plan
 from .record import Recorder, in_background, now_us
 from .status_port import status_of
 from .wrong_clock import WrongClock
+
+_WITH_BOOT_ID = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
+_SAMPLE_S = 0.1
+_LONG_RUN_US, _LONG_WAIT_US = 50_000, 15_000
 
 
 class Node:
@@ -28,7 +32,8 @@ class Node:
         for file in (files / "hosts" / name).iterdir():
             Path(shutil.copy(file, home)).chmod(0o600)
         (files / ADMITTING_KEY).chmod(0o600)
-        self._clock = WrongClock(home / "clock", random.Random(f"{seed} {name}"))
+        self._draw = random.Random(f"{seed} {name}")
+        self._clock = WrongClock(home / "clock", self._draw)
         self._start()
 
     def suffer(self, fault: Fault) -> None:
@@ -44,6 +49,8 @@ class Node:
             time.sleep(fault.for_s)
             self._process.send_signal(signal.SIGCONT)
             self._recorder.add("up", "freeze")
+        elif fault.do == "starve":
+            self._starve(fault.for_s, *map(float, fault.words))
         elif fault.do == "keep_disk":
             self.keep_disk_for_later()
         elif fault.do == "date_step":
@@ -54,6 +61,8 @@ class Node:
             file = self._home / "node.toml"
             file.write_text(with_rtp_output(file.read_text()))
             self.command("reload")
+        elif fault.do == "apply":
+            self._apply(fault.words)
         elif fault.do == "doctor":
             self.command("doctor")
         elif fault.do == "command":
@@ -65,6 +74,25 @@ class Node:
             self.command(fault.do, SECOND, fault.words[0])
         elif fault.do == "grant_between":
             self._grant_between(fault.words[0], *map(float, fault.words[1:]))
+
+    def _apply(self, edges: list[str]) -> None:
+        """Gives these edges an RTP output in the plan. With none, it only compares."""
+        file = self._files / PLAN_FILE
+        # On real machines each has its own copy, which an earlier `apply` elsewhere has not edited.
+        named = [edge for f in load_plan(self._files).faults if f.do == "apply" for edge in f.words]
+        file.write_text(with_rtp_outputs(file.read_text(), named))
+        self._run(["apply", *["--check"] * (not edges)], [str(file)])
+
+    def _starve(self, for_s: float, every_s: float, share: float) -> None:
+        """The host runs the node for only this share of the time."""
+        self._recorder.add("down", "starve")
+        end_s = time.time() + for_s
+        while (left_s := end_s - time.time()) > 0:
+            self._process.send_signal(signal.SIGSTOP)
+            time.sleep(min(left_s, every_s * (1 - share)))
+            self._process.send_signal(signal.SIGCONT)
+            time.sleep(every_s * share)
+        self._recorder.add("up", "starve")
 
     def _grant_between(self, edge: str, *after_s: float) -> None:
         """A right's times go by the feed's date, which is as wrong as its source's."""
@@ -78,16 +106,15 @@ class Node:
 
     def command(self, verb: str, *words: str) -> None:
         key = [str(self._files / ADMITTING_KEY)] * (verb in ("grant", "withdraw"))
-        command = ["lockstep", verb, *key, str(self._home / "node.toml"), *words]
+        self._run([verb, *words], [*key, str(self._home / "node.toml")])
+
+    def _run(self, words: list[str], files: list[str]) -> None:
+        command = ["lockstep", words[0], *files, *words[1:]]
         began_us = now_us()
         result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
-        self._recorder.add(
-            "command",
-            [verb, *words],
-            result.returncode,
-            result.stdout + result.stderr,
-            at_us=began_us,
-        )
+        is_json = "--json" in words and result.returncode == 0
+        text = result.stdout + result.stderr * (not is_json)
+        self._recorder.add("command", words, result.returncode, text, at_us=began_us)
 
     def stop(self, how: signal.Signals) -> None:
         self._recorder.add("down", "process")
@@ -119,16 +146,20 @@ class Node:
             shutil.rmtree(self._home / "state")
         if disk == "old":
             shutil.copytree(self._home / "old", self._home / "state")
-        self._clock.reboot()
+        # Otherwise only the process had ended, and its host has run on.
+        if disk != "kept" or self._draw.random() < 0.5:
+            self._clock.reboot()
         self._start()
 
     def _start(self) -> None:
         preload = {"LD_PRELOAD": str(self._files / "clock"), "AUDIT_CLOCK": str(self._clock.path)}
-        command = "chrt --other 0 setpriv --pdeathsig KILL".split()
+        command = "chrt --other 0 setpriv --pdeathsig KILL unshare --mount sh -c".split()
+        command += [_WITH_BOOT_ID, str(self._clock.boot_id_path)]
         command += ["lockstep", "run", str(self._home / "node.toml")]
         self._process = subprocess.Popen(command, env=os.environ | preload, stderr=subprocess.PIPE)
         self._recorder.add("up", "process")
         self._log_reader = in_background(self._record_log)
+        in_background(self._record_main_thread, self._process)
 
     def _record_log(self) -> None:
         assert self._process.stderr
@@ -143,6 +174,22 @@ class Node:
 
     def _true_time_us(self, date: str) -> int:
         """When the node made a line, which on a busy host is well before the line gets here."""
-        made_us = int(datetime.fromisoformat(date).timestamp() * 1e6) - self._clock.date_offset_us
-        # A step of the date in between would give nonsense.
-        return made_us if 0 <= now_us() - made_us < 900_000 else now_us()
+        date_us = int(datetime.fromisoformat(date).timestamp() * 1e6)
+        # The date may have been stepped in between.
+        made_us = (date_us - offset_us for offset_us in self._clock.date_offsets_us[:-3:-1])
+        return next((at_us for at_us in made_us if 0 <= now_us() - at_us < 900_000), now_us())
+
+    def _record_main_thread(self, process: "subprocess.Popen[bytes]") -> None:
+        """How long it ran and how long it waited for a processor, when either was long."""
+        path = Path(f"/proc/{process.pid}/schedstat")
+        before_us, ran_ns, waited_ns = now_us(), 0, 0
+        with contextlib.suppress(OSError):
+            while process.returncode is None:
+                time.sleep(_SAMPLE_S)
+                totals_ns = [int(word) for word in path.read_text().split()]
+                ran_us = (totals_ns[0] - ran_ns) // 1000
+                waited_us = (totals_ns[1] - waited_ns) // 1000
+                span_us = now_us() - before_us
+                if ran_us > _LONG_RUN_US or waited_us > _LONG_WAIT_US:
+                    self._recorder.add("main_thread", span_us, ran_us, waited_us, at_us=before_us)
+                before_us, ran_ns, waited_ns = before_us + span_us, totals_ns[0], totals_ns[1]

@@ -24,6 +24,7 @@ NETWORK_FAULTS = (
     "sever",
     "drop_large",
     "rebind",
+    "thin",
 )
 LINE_FAULTS = ("download", "upload", "line_down")
 FAULTS_OF_ONE_FEED = (

@@ -37,15 +37,15 @@ def record_decoder(recorder: Recorder, feed: str) -> None:
 
 
 def _record_rtp_frame(recorder: Recorder, datagrams: list[bytes], at_us: int) -> None:
-    """[hash of the payload, hash of all bytes, first sequence number, datagrams, is well formed]"""
-    heads = [struct.unpack_from(">BBH", datagram) for datagram in datagrams]
-    first = heads[0][2]
+    """[the payload's hash, all bytes' hash, first sequence, stamp, datagrams, is well formed]"""
+    heads = [struct.unpack_from(">BBHI", datagram) for datagram in datagrams]
+    first, stamp = heads[0][2:]
     is_sound = all(
         (version, kind & 0x7F, sequence) == (0x80, 33, (first + at) % 2**16)
-        for at, (version, kind, sequence) in enumerate(heads)
+        for at, (version, kind, sequence, _) in enumerate(heads)
     )
     hashes = digest(b"".join(d[12:] for d in datagrams)), digest(b"".join(datagrams))
-    recorder.add("rtp", *hashes, first, len(datagrams), is_sound, at_us=at_us)
+    recorder.add("rtp", *hashes, first, stamp, len(datagrams), is_sound, at_us=at_us)
 
 
 def record_rtp(recorder: Recorder) -> None:

@@ -10,7 +10,7 @@ from typing import Any
 
 from .plan import MAIN
 
-VERSION = 2
+VERSION = 3
 Entry = list[Any]
 
 

@@ -17,6 +17,7 @@ from .record import Entry, of_feed, read_records
 from .reports import REPORTS
 from .studio import SENT
 
+_WIRE_TOTALS = "packets", "largest", "in_clear", "busiest"
 _MOST_WORKERS = 4  # Each holds all the records.
 
 
@@ -101,6 +102,15 @@ def _invent_gap(forger: Forger) -> None:
 
 def _rename(forger: Forger) -> None:
     forger.events("playing", [forger.edge])[0][2]["number"] += 1
+
+
+def _step_back_everywhere(forger: Forger) -> None:
+    """Each edge's line then looks like one that was logged late."""
+    starts = [entry[2] for entry in forger.events("playing", forger.plan.edges)]
+    epochs = sorted({start["epoch"] for start in starts})
+    _needs(len(epochs) > 1)
+    for start in starts:
+        start["number"] -= 6 * (start["epoch"] >= epochs[1])
 
 
 def _return_slowly(forger: Forger) -> None:
@@ -293,6 +303,7 @@ _FORGERIES: list[tuple[str, str, Callable[[Forger], None]]] = [
     ("gap log", "spent numbers are logged for no picture", _invent_spent),
     ("gap log", "a gap is logged between two pictures", _invent_gap),
     ("names", "one edge numbers a frame differently", _rename),
+    ("names", "a new epoch's numbers step back at every edge", _step_back_everywhere),
     ("99.9%", "one frame in 500 vanishes", lambda f: _erase(f.frames[::500])),
     ("stall", "no stall is reported", lambda f: _erase(f.events("stall", f.plan.edges))),
     ("stall", "an edge runs dry unasked, and is silent", lambda f: _erase(f.frames[100:160])),
@@ -327,6 +338,7 @@ _FORGERIES: list[tuple[str, str, Callable[[Forger], None]]] = [
     ("doctor", "it condemns a sound path", lambda f: _mislead_doctor(f, "BROKEN size")),
     ("rtp", "an RTP frame's bytes differ", lambda f: _spoil_rtp(f, 2, "0" * 12)),
     ("rtp", "the sequence jumps", lambda f: _spoil_rtp(f, 4, -1)),
+    ("rtp", "a stamp is not the encoder's", lambda f: _spoil_rtp(f, 5, -1)),
     ("twins", "one host's RTP headers differ", lambda f: _spoil_rtp(f, 3, "0" * 12)),
     ("site", "both hosts of a site lack a frame", _darken_twins),
     ("spares", "a dead line costs a frame", lambda f: _lose_one_during(f, "line_down")),
@@ -356,7 +368,7 @@ _FORGERIES: list[tuple[str, str, Callable[[Forger], None]]] = [
     (
         "wire",
         "the feed is in the clear",
-        lambda f: _add_at_host(f, "wire", {"packets": 1, "largest": 1, "in_clear": 1}),
+        lambda f: _add_at_host(f, "wire", dict.fromkeys(_WIRE_TOTALS, 1)),
     ),
 ]
 

@@ -4,6 +4,7 @@ import mmap
 import random
 import struct
 import time
+import uuid
 from pathlib import Path
 
 _SLOT = struct.Struct("qqqq")
@@ -13,18 +14,17 @@ _DAY_NS = 86400 * 10**9
 class WrongClock:
     def __init__(self, path: Path, draw: random.Random) -> None:
         self.path = path
+        self.boot_id_path = path.with_suffix(".boot-id")
+        self.date_offsets_us: list[int] = []  # All that it has had, the present one last.
         self._draw = draw
         path.write_bytes(bytes(8 + 2 * _SLOT.size))
         with path.open("r+b") as file:
             self._shared = mmap.mmap(file.fileno(), 0)
         self.reboot()
 
-    @property
-    def date_offset_us(self) -> int:
-        return self._date_offset_ns // 1000
-
     def reboot(self) -> None:
-        """A new oscillator, and a date that is wrong by seconds or by up to a month."""
+        """A new boot id and oscillator, and a date that is wrong by seconds or by up to a month."""
+        self.boot_id_path.write_text(f"{uuid.uuid4()}\n")
         self._true_ns = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
         self._wrong_ns = self._draw.randrange(10**10, 30 * _DAY_NS)
         self._drift_ppb = self._draw.randint(-50_000, 50_000)
@@ -44,6 +44,7 @@ class WrongClock:
         self._publish()
 
     def _publish(self) -> None:
+        self.date_offsets_us.append(self._date_offset_ns // 1000)
         spare = 1 - self._shared[0]
         values = (self._true_ns, self._wrong_ns, self._drift_ppb, self._date_offset_ns)
         _SLOT.pack_into(self._shared, 8 + spare * _SLOT.size, *values)

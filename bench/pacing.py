@@ -2,7 +2,8 @@
 """Measures PCR arrival jitter behind a real source and edge, on loopback.
 
 The feed has a constant rate; the edge has one paced and one unpaced UDP output. Jitter is each
-PCR's kernel receive time less its value, taken from the median of that difference.
+PCR's kernel receive time less its value, taken from the median of that difference. It is given for
+the datagram as it comes, and for a decoder that plays its packets out at the feed's rate.
 """
 
 import argparse
@@ -41,14 +42,15 @@ def free_address() -> str:
         return address_of(udp)
 
 
-def pcr_offsets_ms(udp: socket.socket) -> Iterator[float]:
-    """Reads one datagram, and yields arrival less PCR for each PCR in it."""
+def pcr_offsets_ms(udp: socket.socket, bps: int) -> Iterator[tuple[float, float]]:
+    """Reads one datagram. For each PCR in it, yields arrival less PCR, without and with its place."""
     data, control, _, _ = udp.recvmsg(65536, 64)
     seconds, nanoseconds = struct.unpack("qq", control[0][2])
     for at in range(0, len(data), 188):
         if data[at + 3] & 0x20 and data[at + 4] >= 7 and data[at + 5] & 0x10:
             bits = int.from_bytes(data[at + 6 : at + 12])
-            yield seconds * 1e3 + nanoseconds / 1e6 - ((bits >> 15) * 300 + (bits & 511)) / 27e3
+            offset = seconds * 1e3 + nanoseconds / 1e6 - ((bits >> 15) * 300 + (bits & 511)) / 27e3
+            yield offset, offset + at * 8e3 / bps
 
 
 @contextlib.contextmanager
@@ -108,14 +110,18 @@ def measure(bps: int, seconds: float, live: bool) -> dict[str, list[float]]:
             sender.start()
             stack.callback(sender.kill)
 
-        offsets: dict[socket.socket, list[float]] = {paced: [], unpaced: []}
+        offsets: dict[socket.socket, list[tuple[float, float]]] = {paced: [], unpaced: []}
         start = time.monotonic() + WARM_UP_SECONDS
         while time.monotonic() < start + seconds:
             for udp in select.select(list(offsets), [], [], 1)[0]:
-                found = list(pcr_offsets_ms(udp))
+                found = list(pcr_offsets_ms(udp, bps))
                 if time.monotonic() >= start:
                     offsets[udp] += found
-    return {"paced": offsets[paced], "unpaced": offsets[unpaced]}
+    return {
+        "paced, by place": [by_place for _, by_place in offsets[paced]],
+        "paced, by datagram": [plain for plain, _ in offsets[paced]],
+        "unpaced": [plain for plain, _ in offsets[unpaced]],
+    }
 
 
 def main() -> None:

@@ -4,7 +4,6 @@ find_package(fmt REQUIRED)
 find_package(OpenSSL REQUIRED)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
-pkg_check_modules(rist REQUIRED IMPORTED_TARGET librist)
 pkg_check_modules(srt REQUIRED IMPORTED_TARGET srt)
 
 if(BUILD_TESTING)

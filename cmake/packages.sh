@@ -4,7 +4,7 @@
 build_packages=(
   cmake g++ ninja-build pkgconf
   libbitstream-dev libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libgmock-dev
-  libgtest-dev libisal-dev librist-dev libsodium-dev libsrt-openssl-dev libssl-dev
+  libgtest-dev libisal-dev libsodium-dev libsrt-openssl-dev libssl-dev
   libtomlplusplus-dev libxxhash-dev nlohmann-json3-dev zlib1g-dev
 )
 [[ $(uname -m) != x86_64 ]] || build_packages+=(libipsec-mb-dev)
@@ -38,7 +38,7 @@ install_packages() {
     apt-get install -qq -y -o DPkg::Lock::Timeout=300 --no-install-recommends "${missing[@]}"
 }
 
-# The video players that the status page shows, and the driver of the browser tests.
+# hls.js, which is built into the program, and the tools that test the pages.
 install_web_packages() {
   command -v npm >/dev/null || install_packages ca-certificates nodejs npm
   [[ web/node_modules -nt web/package-lock.json ]] || npm ci --prefix web --no-audit --no-fund

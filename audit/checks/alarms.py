@@ -17,6 +17,7 @@ _DARK_SHOWS_S = 3.0  # "Within about 2 s".
 _DEAD_LINE_SHOWS_S = 7.0  # "About four seconds", and then as long as any other news.
 _DEAD_LEG_SHOWS_S = 2.0
 _CLEARS_S = 5.0
+_ON_ITS_WAY_S = 1.5
 _STEADY_STEP_S = 0.03
 _SENT_AWAY = ("revoked", "no right")
 Wall = dict[str, Any]
@@ -53,6 +54,11 @@ class _Truth:
     def is_off_air(self, at_s: float) -> bool:
         return any(o.overlaps(at_s - _DARK_SHOWS_S, at_s) for o in self._off_air)
 
+    def is_input_on_its_way(self, at_s: float) -> bool:
+        """The encoder is back, and its first frame is not due yet."""
+        stops = (fault for fault in self._evidence.plan.faults if fault.do == "stop_encoder")
+        return any(0 < at_s - stop.at_s - stop.for_s < _ON_ITS_WAY_S for stop in stops)
+
     def is_in(self, node: str, kinds: tuple[str, ...], since_s: float, at_s: float) -> bool:
         outages = self._evidence.outages[node]
         return any(o.kind in kinds and o.start_s < since_s and at_s < o.end_s for o in outages)
@@ -76,6 +82,8 @@ def _sites(evidence: Evidence, truth: _Truth, wall: Wall, at_s: float) -> Findin
             if state in ("silent", "stalled"):
                 yield "false alarm", site, f"was sent away, and {says}"
         elif any(truth.is_sent_away(host, at_s) for host in hosts) or truth.is_off_air(at_s):
+            continue
+        elif (state, severity) == ("no_input", "warning") and truth.is_input_on_its_way(at_s):
             continue
         elif dark == len(hosts) and "error" not in (severity, wall["severity"]):
             yield "missed alarm", site, f"is dark, and {says}"

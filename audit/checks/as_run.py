@@ -11,6 +11,7 @@ from .evidence import Command, Evidence
 from .verdict import Verdict
 
 _ENDS_S = 3.0  # Before the first frame is numbered, and after the edges stop.
+_JOINING_S = 10.0  # The most that is not owed, at each start.
 
 
 def _rows(evidence: Evidence, command: Command) -> dict[str, Any]:
@@ -45,13 +46,8 @@ def _check_played(evidence: Evidence, command: Command, verdict: Verdict) -> Non
                 compare(host, own if len(hosts) > 1 else row, [host])
 
 
-def _loses_disk(evidence: Evidence, node: str, after_s: float, before_s: float) -> bool:
-    kills = (f for f in evidence.plan.faults if f.do == "kill" and f.node == node)
-    return any(after_s < kill.at_s < before_s and kill.words != ["kept"] for kill in kills)
-
-
 def _check_accounts(evidence: Evidence, command: Command, verdict: Verdict) -> None:
-    """Every second on air is played, missed or unrecorded, and no played frame is called missed."""
+    """Every second on air is accounted for, and no played frame is called missed."""
     plan, rows = evidence.plan, _rows(evidence, command)
     stops = [fault for fault in plan.faults if fault.do == "stop_encoder"]
     silence_s = sum(fault.for_s for fault in stops)
@@ -66,14 +62,19 @@ def _check_accounts(evidence: Evidence, command: Command, verdict: Verdict) -> N
         if row["frames_missed"] > unplayed:
             what = f"says {site} missed {row['frames_missed']}; it lacked {unplayed}"
             verdict.breach("report", command.node, command.at_s, what)
-        told_s = (row["frames_played"] + row["frames_missed"]) / FPS + row["unrecorded_seconds"]
+        told_s = (row["frames_played"] + row["frames_missed"]) / FPS
+        told_s += row["unrecorded_seconds"] + row["joining_seconds"]
+        starts = sum(len(evidence.lives[host]) for host in hosts)
+        if row["joining_seconds"] > _JOINING_S * starts:
+            what = f"says {site} was joining for {row['joining_seconds']} s, in {starts} starts"
+            verdict.breach("report", command.node, command.at_s, what)
         if not plan.seconds - silence_s - _ENDS_S < told_s < plan.seconds + 2 * _ENDS_S:
             what = f"accounts for {told_s:.1f} s at {site}, of {plan.seconds:.1f} s"
             verdict.breach("report", command.node, command.at_s, what)
         for stop in (stop for stop in stops if stop.feed != MAIN):
             # If its hosts and the sources have lost their disks since, nobody can know.
             is_lost = row["unrecorded_seconds"] > stop.for_s and all(
-                _loses_disk(evidence, node, stop.at_s, command.at_s) for node in hosts + SOURCES
+                evidence.loses_disk(node, stop.at_s, command.at_s) for node in hosts + SOURCES
             )
             if not is_lost and not any("no input" in gap["cause"] for gap in row["gaps"]):
                 what = f"shows nothing at {site} for the time with no input"

@@ -8,13 +8,14 @@ from statistics import median
 from ..frames import EMPTY_PART, digest
 from .evidence import Evidence, Output
 from .names import gap_causes, name_frames
-from .owed import HOST_CAUSE
+from .owed import HOST_CAUSE, is_excused
 from .verdict import Verdict
 
 _ONLY_TABLES = hashlib.sha256().hexdigest()[:12]
 # Around a frame that the edge lacks, viewers lose a part before it and the rest until a keyframe.
 _SPOILED_BEFORE, _SPOILED_AFTER = 18, 78
 _SHORT_STALL_FRAMES = 4  # Well inside an SRT receiver's buffer of 120 ms.
+_LONG_FREEZE_S = 0.12
 # A part of 200 ms, or SRT's latency of 120 ms, and 50 ms for our receivers.
 _USUAL_LAG_S = {"http-ts": 0.05, "hls": 0.25, "srt": 0.17}
 
@@ -31,8 +32,11 @@ def check_decoders(evidence: Evidence, verdict: Verdict) -> None:
     for edge in evidence.plan.edges:
         lives = evidence.lives[edge]
         _check_order(edge, "udp", [output for life in lives for output in life.played], verdict)
-        for output in (output for life in lives for output in life.strange):
-            verdict.breach("content", edge, output.first_s, "udp: not one of the encoder's frames")
+        for life in lives:
+            for output in life.strange:
+                # No program can finish a frame that it was sending as it was killed.
+                say = verdict.note if abs(output.first_s - life.end_s) < 0.002 else verdict.breach
+                say("content", edge, output.first_s, "udp: not one of the encoder's frames")
     verdict.figures["frames sent"] = str(len(evidence.captured_s))
     verdict.figures["frames at decoders"] = str(
         sum(len(life.played) for life in evidence.edge_lives())
@@ -133,11 +137,15 @@ def _check_stream(evidence: Evidence, edge: str, stream: str, verdict: Verdict) 
 def _check_late_wakings(evidence: Evidence, edge: str, stream: str, verdict: Verdict) -> None:
     """A stall of the host costs only the outputs that are timed by the write."""
     got = {o.index for connection in _connections(evidence, edge, stream) for o in connection}
+    # After a long freeze an edge gives this cause to every frame that it lacks, and owes none.
+    freezes = [o for o in evidence.outages[edge] if o.kind == "freeze"]
+    long_freezes = [o for o in freezes if o.end_s - o.start_s > _LONG_FREEZE_S]
     for life in evidence.lives[edge]:
         causes = gap_causes(evidence, life)
         for before, after in itertools.pairwise(life.played):
             skipped = range(before.index + 1, after.index)
             is_short = len(skipped) <= _SHORT_STALL_FRAMES
+            is_short = is_short and not is_excused(long_freezes, after.first_s)
             if not is_short or any(causes.get(index) != HOST_CAUSE for index in skipped):
                 continue
             # A part ends with frames that come after the stall, and one of those may be lost.
@@ -146,6 +154,7 @@ def _check_late_wakings(evidence: Evidence, edge: str, stream: str, verdict: Ver
             was_watching = before.index - _SPOILED_BEFORE in got and after.first_s < life.end_s - 1
             if skipped and is_whole and was_watching and not got.issuperset(skipped):
                 what = f"{stream}: lacks frames that only a late waking kept from UDP"
+                what += evidence.main_thread_note(edge, before.first_s, after.first_s + 0.3)
                 verdict.breach("late waking", edge, before.first_s, what)
 
 

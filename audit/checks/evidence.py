@@ -18,6 +18,7 @@ _OF_HOSTS = ("control", "not_json")
 _RIGHT_STARTS_S = 5.0  # A second to spread, and the 4 s that an edge may need.
 STATUS_AGE_S = 0.5  # A right's times are reckoned from the date in a source's status.
 RECOVERY_S = 2.0
+CONTROL_S = 5.5  # The docs say "within seconds", and "a random few seconds at most".
 _SILENT_PROBES_S = 1.0
 _SRT_GIVES_UP_S, _SRT_CALLS_S = 5.0, 1.0
 
@@ -112,6 +113,9 @@ class Evidence:
         }
         self.splits = self._cuts("split")
         self.lives = {node: self._lives(node) for node in plan.nodes}
+        starts = [start for life in self.edge_lives() for start in life.events("playing")]
+        starts.sort(key=lambda start: start[0], reverse=True)
+        self.epochs_begun_s = {event["epoch"]: at_s for at_s, event in starts}
         self.commands = sorted(
             (Command(node, *e[1:]) for node in plan.nodes for e in self.entries(node, "command")),
             key=lambda command: command.at_s,
@@ -145,6 +149,19 @@ class Evidence:
         counts = [int(e[2]) for name in (HOST, machine) for e in self.entries(name, "processors")]
         stalls = sum(stall.overlaps(start_s, end_s) for stall in self.host_stalls[machine])
         return stalls >= min([2, *counts])
+
+    def main_thread_note(self, node: str, start_s: float, end_s: float) -> str:
+        """Tells a node that was busy from one that was given no processor."""
+        samples = self.entries(node, "main_thread")
+        during = [e[2:] for e in samples if e[1] < end_s and start_s < e[1] + e[2] / 1e6]
+        if not during:
+            return ""
+        span_ms, ran_ms, waited_ms = (sum(column) // 1000 for column in zip(*during))
+        return f" (of {span_ms} ms, its main thread ran {ran_ms} and waited {waited_ms})"
+
+    def loses_disk(self, node: str, after_s: float, before_s: float) -> bool:
+        kills = (f for f in self.plan.faults if f.do == "kill" and f.node == node)
+        return any(after_s < kill.at_s < before_s and kill.words != ["kept"] for kill in kills)
 
     def spells_without_right(self) -> list[Outage]:
         """The guest's, to the second feed."""
@@ -246,7 +263,7 @@ class Evidence:
                 outages.append(Outage(what, at_s))
             elif outages and outages[-1].end_s == math.inf:
                 outages[-1].end_s = at_s
-        for what in ("isolate", "mute", "partition", "drop_large"):
+        for what in ("isolate", "mute", "partition", "drop_large", "thin"):
             outages += self._cuts(what, node)
         if node == self.plan.guest:
             outages += [

@@ -9,7 +9,7 @@ import math
 from collections import Counter
 
 from ..plan import SOURCES
-from .evidence import DEAF, Evidence, Life, Output
+from .evidence import DEAF, Event, Evidence, Life, Output
 from .verdict import Verdict
 
 Name = tuple[int, int]  # Epoch and number.
@@ -48,7 +48,26 @@ def _reached_no_leader(evidence: Evidence, index: int) -> bool:
 
 
 def name_frames(evidence: Evidence, life: Life) -> list[Name]:
-    starts = life.events("playing")
+    """A second thread plays on while an edge's main one is held up, so `playing` can come late.
+
+    Such a line names the frame that had its number in the count, if another edge had begun the
+    epoch by then. The first edge to log an epoch is always taken at its word.
+    """
+    starts = []
+    names = _count_names(evidence, life, life.events("playing"))
+    for at_s, start in life.events("playing"):
+        begun_s = evidence.epochs_begun_s[start["epoch"]]
+        played_s = [
+            output.first_s
+            for output, (epoch, number) in zip(life.played, names)
+            if number == start["number"] and epoch < start["epoch"]
+            if begun_s - _LOGGED_WITHIN_S < output.first_s < at_s - _LOGGED_WITHIN_S
+        ]
+        starts.append((min([at_s, *played_s]), start))
+    return names if starts == life.events("playing") else _count_names(evidence, life, starts)
+
+
+def _count_names(evidence: Evidence, life: Life, starts: list[tuple[float, Event]]) -> list[Name]:
     if not starts or not life.played:
         return []
     logged = {number for number, _ in _gap_numbers(life)}

@@ -4,11 +4,11 @@ import itertools
 
 from ..deploy import SOURCE_UPLINK_MBPS
 from ..plan import HOST, SOURCES
-from .evidence import Command, Evidence
+from .evidence import CONTROL_S, Command, Evidence
 from .verdict import Verdict
 
-_CONTROL_S = 5.5  # The docs say "within seconds", and "a random few seconds at most".
 _REVOCATION_S = 2.0
+_BUSIEST_WIRE = 0.9
 _DOCTOR_S = 10  # It tries larger packets on purpose.
 
 
@@ -37,7 +37,7 @@ def _check_revoked(evidence: Evidence, edge: str, revoked_s: float, verdict: Ver
 
 def _check_effect(evidence: Evidence, command: Command, verdict: Verdict) -> None:
     verb, *words = command.words
-    at_s = command.at_s + (3.5 if verb == "drain" else _CONTROL_S)
+    at_s = command.at_s + (3.5 if verb == "drain" else CONTROL_S)
     for node, lives in evidence.lives.items():
         if verb == "revoke" and words[0].endswith(f"/{node}.revocation"):
             _check_revoked(evidence, node, command.at_s, verdict)
@@ -49,7 +49,7 @@ def _check_effect(evidence: Evidence, command: Command, verdict: Verdict) -> Non
             verdict.breach(
                 "controls", node, at_s, f"is on {parent} after `{' '.join(command.words)}`"
             )
-        is_signed = verb not in ("drain", "reload", "report", "revoke", "grant", "withdraw")
+        is_signed = verb in ("pin", "unpin", "ban", "unban", "latency", "off-air", "on-air")
         logged = [when for life in lives for when, _ in life.events("control")]
         if is_signed and not any(command.at_s < when < at_s for when in logged):
             verdict.breach("controls", node, at_s, f"has not logged `{' '.join(command.words)}`")
@@ -70,6 +70,9 @@ def check_wire(evidence: Evidence, verdict: Verdict) -> None:
         verdict.figures[
             "packets between nodes"
         ] = f"{seen['packets']}, of {seen['largest']} bytes at most"
+        verdict.figures["the audit's network"] = f"{seen['busiest']:.0%} busy at most"
+        if seen["busiest"] > _BUSIEST_WIRE:
+            verdict.breach("record", HOST, at_s, "the audit's own network could not keep up")
         if seen["in_clear"]:
             verdict.breach("wire", HOST, at_s, f"{seen['in_clear']} packets were in the clear")
     doctors = [command for command in evidence.commands if command.words == ["doctor"]]

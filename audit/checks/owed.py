@@ -85,7 +85,8 @@ def accounts(evidence: Evidence) -> dict[str, Account]:
         causes = {i: cause for life in lives for i, cause in gap_causes(evidence, life).items()}
         missed = {i: causes.get(i, "no gap logged") for i in owed if i not in played}
         for index in (index for index, cause in missed.items() if cause == HOST_CAUSE):
-            if not evidence.host_had_stalled(edge, owed[index] - 0.06, owed[index] + 0.01):
-                missed[index] = _UNSEEN_STALL
+            span_s = owed[index] - 0.06, owed[index] + 0.01
+            if not evidence.host_had_stalled(edge, *span_s):
+                missed[index] = _UNSEEN_STALL + evidence.main_thread_note(edge, *span_s)
         result[edge] = Account(owed, missed, cut_overs)
     return result

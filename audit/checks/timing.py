@@ -18,6 +18,9 @@ from .verdict import Verdict
 _WINDOW_S = 0.008
 _SKEW_S = 0.0167
 _SMOOTHING_S = 0.050
+_TIMER_PERIOD_S = 0.002
+_LATE_LOGGED_S = 1.1  # A warning that repeats is written once a second.
+_BY_HOST = ", through host stalls"
 _SRT_CALLER_S = 0.008  # It stamps packets as it reads them, which in a burst takes a while.
 
 
@@ -44,6 +47,16 @@ def _host_note(evidence: Evidence, node: str, at_s: float) -> str:
     return " (the host had stalled)" if stalled else ""
 
 
+def _was_held_up(evidence: Evidence, edge: str, output: Output, late_s: float) -> bool:
+    """The edge owned up to a late write, and our timer saw a processor stop for the excess."""
+    lines = (line for life in evidence.lives[edge] for line in life.events("late"))
+    return any(-0.1 < at_s - output.last_s < _LATE_LOGGED_S for at_s, _ in lines) and any(
+        stall.overlaps(output.last_s - 0.005, output.last_s + 0.002)
+        and stall.end_s - stall.start_s > late_s - _WINDOW_S - _TIMER_PERIOD_S
+        for stall in evidence.host_stalls[edge]
+    )
+
+
 def _check_window(
     evidence: Evidence, life: Life, middle_s: dict[Version, float], verdict: Verdict
 ) -> list[float]:
@@ -55,12 +68,9 @@ def _check_window(
         errors.append(max(output.first_s - deadline_s, output.last_s - deadline_s, key=abs))
         if abs(errors[-1]) > _WINDOW_S:
             what = f"frame {output.index} left {errors[-1] * 1000:+.1f} ms from its deadline"
-            verdict.breach(
-                "window",
-                life.node,
-                output.first_s,
-                what + _host_note(evidence, life.node, output.last_s),
-            )
+            what += evidence.main_thread_note(life.node, deadline_s, output.last_s)
+            by_host = errors[-1] > 0 and _was_held_up(evidence, life.node, output, errors[-1])
+            verdict.breach("window" + _BY_HOST * by_host, life.node, output.first_s, what)
     return errors
 
 
@@ -123,9 +133,8 @@ def check_timing(evidence: Evidence, verdict: Verdict) -> None:
         skews.append(last.first_s - first.first_s)
         if skews[-1] > _SKEW_S:
             what = f"frame {index} left {skews[-1] * 1000:.1f} ms after it left {early}"
-            verdict.breach(
-                "skew", late, last.first_s, what + _host_note(evidence, late, last.first_s)
-            )
+            by_host = _was_held_up(evidence, late, last, skews[-1] - _WINDOW_S)
+            verdict.breach("skew" + _BY_HOST * by_host, late, last.first_s, what)
     verdict.figures["skew of a frame"] = _spread(skews)
     if bound_ms := max(evidence.true_time_bounds_ms):
         verdict.figures[

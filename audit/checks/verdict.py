@@ -3,7 +3,7 @@
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-_SHOWN = 12
+_SHOWN = 40
 
 
 @dataclass

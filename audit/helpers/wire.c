@@ -5,11 +5,15 @@
 // and the machine's index + 1. Each machine starts with subnet 0. Standard input takes these lines:
 //
 //   path FROM TO DELAY_US LOSS LARGEST    one direction of a path, which drops larger packets
-//   downlink MACHINE MBPS                 a thin line with a queue of 100 ms
+//   downlink MACHINE MBPS                 a thin line with a queue of 100 ms; 0 for no limit
+//   uplink MACHINE MBPS                   the same, for what it sends
 //   nat MACHINE SUBNET PORT_SHIFT FILTER  a new mapping; with FILTER, only answers get in
 //
 // Of the packets between nodes, which are all but the first machine, it prints [FROM, TO, DATE] for
 // each second with one over 1,280 bytes, and totals when the input ends.
+//
+// Each thread carries what some of the machines send. One alone fell behind on slow hosts, and then
+// was a bottleneck that every path shared. The totals say how busy the busiest was in any second.
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <linux/if.h>
@@ -17,6 +21,7 @@
 #include <math.h>
 #include <netinet/in.h>
 #include <poll.h>
+#include <pthread.h>
 #include <sched.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -26,7 +31,8 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { kMaxMachines = 128, kMtu = 1500, kMaxInFlight = 1 << 20, kMeanJitterUs = 2000 };
+enum { kMaxMachines = 128, kMtu = 1500, kMaxInFlight = 1 << 18, kMeanJitterUs = 2000 };
+enum { kThreads = 5 };
 enum { kQueueUs = 100000, kPacketLimit = 1280, kMostLines = 2000 };  // A pipe holds those lines.
 
 typedef struct {
@@ -37,7 +43,7 @@ typedef struct {
 
 typedef struct {
   double mbps, free_at_us;
-} Downlink;
+} Line;
 
 typedef struct {
   int subnet, port_shift, filters;  // Subnet 0 is no NAT.
@@ -52,19 +58,25 @@ typedef struct {
 
 static Path paths[kMaxMachines][kMaxMachines];
 static time_t oversized_at[kMaxMachines][kMaxMachines];
-static Downlink downlinks[kMaxMachines];
+static Line downlinks[kMaxMachines], uplinks[kMaxMachines];
 static Nat nats[kMaxMachines];
-static struct pollfd inputs[kMaxMachines + 1];
-static Packet* heap[kMaxInFlight];
-static int machines, in_flight, largest, lines;
+static int tuns[kMaxMachines];
+static int machines, largest, lines;
+static double busiest;
 static long carried, in_clear;
 static const char* secret;
+// Guards all of the above, and is never held during a read or a write.
+static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+static _Thread_local Packet* heap[kMaxInFlight];
+static _Thread_local int in_flight;
 
-static int64_t NowUs(void) {
+static int64_t TimeUs(clockid_t clock) {
   struct timespec now;
-  clock_gettime(CLOCK_MONOTONIC, &now);
+  clock_gettime(clock, &now);
   return now.tv_sec * 1000000 + now.tv_nsec / 1000;
 }
+
+static int64_t NowUs(void) { return TimeUs(CLOCK_MONOTONIC); }
 
 static void Require(int ok, const char* what) {
   if (ok) return;
@@ -161,6 +173,14 @@ static int PassesNatInward(const Nat* nat, Packet* packet) {
   return 1;
 }
 
+// Moves `at_us` to when the packet has crossed the line. False if the line's queue is full.
+static int Cross(Line* line, const Packet* packet, int64_t* at_us) {
+  if (line->free_at_us >= *at_us + kQueueUs) return 0;
+  line->free_at_us = fmax(line->free_at_us, *at_us) + packet->size * 8 / line->mbps;
+  *at_us = (int64_t)line->free_at_us;
+  return 1;
+}
+
 static void Route(int from, Packet* packet) {
   int is_multicast = !IsIpv4(packet) && packet->bytes[24] == 0xFF;
   int to = Address(packet, kReceiver)[1] - 1;
@@ -174,9 +194,11 @@ static void Route(int from, Packet* packet) {
     }
     in_clear += memmem(packet->bytes, packet->size, secret, strlen(secret)) != NULL;
   }
+  int64_t due_us = NowUs();
+  if (to > 0 && uplinks[from].mbps > 0 && !Cross(&uplinks[from], packet, &due_us)) return;
   Path* path = &paths[from][to];
   if (drand48() < path->loss || (path->largest && packet->size > path->largest)) return;
-  int64_t due_us = NowUs() + path->delay_us;
+  due_us += path->delay_us;
   if (path->delay_us > 0) due_us -= (int64_t)(kMeanJitterUs * log(1 - drand48()));
   path->last_due_us = due_us > path->last_due_us ? due_us : path->last_due_us + 1;
   Packet* copy = malloc(sizeof *copy);
@@ -189,64 +211,89 @@ static void Route(int from, Packet* packet) {
 }
 
 static void Arrive(Packet* packet) {
-  Downlink* line = &downlinks[packet->to];
-  if (line->mbps > 0 && !packet->has_queued) {
-    if (line->free_at_us < packet->due_us + kQueueUs) {
-      line->free_at_us = fmax(line->free_at_us, packet->due_us) + packet->size * 8 / line->mbps;
-      packet->due_us = (int64_t)line->free_at_us;
-      packet->has_queued = 1;
-      Push(packet);
-      return;
-    }
-  } else if (PassesNatInward(&nats[packet->to], packet)) {
-    Require(write(inputs[packet->to].fd, packet->bytes, packet->size) > 0, "write");
+  pthread_mutex_lock(&lock);
+  Line* line = &downlinks[packet->to];
+  int must_queue = line->mbps > 0 && !packet->has_queued;
+  int passes = must_queue ? Cross(line, packet, &packet->due_us)
+                          : PassesNatInward(&nats[packet->to], packet);
+  pthread_mutex_unlock(&lock);
+  if (passes && must_queue) {
+    packet->has_queued = 1;
+    Push(packet);
+    return;
   }
+  if (passes) Require(write(tuns[packet->to], packet->bytes, packet->size) > 0, "write");
   free(packet);
 }
 
-static int ReadSetting(void) {
-  char line[100];
+static void Set(const char* line) {
   int at, to, size, subnet, port_shift, filters;
   long delay_us;
   double value;
-  if (!fgets(line, sizeof line, stdin)) return 0;
   if (sscanf(line, "path %d %d %ld %lf %d", &at, &to, &delay_us, &value, &size) == 5) {
     paths[at][to] = (Path){delay_us, paths[at][to].last_due_us, value, size};
   } else if (sscanf(line, "downlink %d %lf", &at, &value) == 2) {
     downlinks[at].mbps = value;
+  } else if (sscanf(line, "uplink %d %lf", &at, &value) == 2) {
+    uplinks[at].mbps = value;
   } else {
     Require(sscanf(line, "nat %d %d %d %d", &at, &subnet, &port_shift, &filters) == 4, line);
     nats[at] = (Nat){.subnet = subnet, .port_shift = port_shift, .filters = filters};
   }
-  return 1;
 }
 
-static void Step(void) {
+// `inputs` has a place for each machine, which is negative for those of other threads.
+static void Step(struct pollfd* inputs) {
   while (in_flight > 0 && heap[0]->due_us <= NowUs()) Arrive(Pop());
   int64_t wait_us = in_flight > 0 ? heap[0]->due_us - NowUs() : 100000;
-  struct timespec wait = {0, (wait_us > 100000 ? 100000 : wait_us < 50 ? 50 : wait_us) * 1000};
-  ppoll(inputs, machines + 1, &wait, NULL);
+  struct timespec wait = {0, (wait_us > 100000 ? 100000 : wait_us < 200 ? 200 : wait_us) * 1000};
+  ppoll(inputs, machines, &wait, NULL);
   Packet packet;
   for (int from = 0; from < machines; ++from) {
     for (int taken = 0; inputs[from].revents && taken < 64; ++taken) {
       packet.size = (int)read(inputs[from].fd, packet.bytes, kMtu);
       if (packet.size < 0) break;
+      pthread_mutex_lock(&lock);
       Route(from, &packet);
+      pthread_mutex_unlock(&lock);
     }
   }
+}
+
+static void* Carry(void* share) {
+  struct pollfd inputs[kMaxMachines];
+  for (int i = 0; i < machines; ++i) {
+    inputs[i] = (struct pollfd){i % kThreads == (intptr_t)share ? tuns[i] : -1, POLLIN, 0};
+  }
+  for (;;) {
+    int64_t began_us = NowUs(), worked_us = TimeUs(CLOCK_THREAD_CPUTIME_ID);
+    while (NowUs() < began_us + 1000000) Step(inputs);
+    worked_us = TimeUs(CLOCK_THREAD_CPUTIME_ID) - worked_us;
+    pthread_mutex_lock(&lock);
+    busiest = fmax(busiest, (double)worked_us / (NowUs() - began_us));
+    pthread_mutex_unlock(&lock);
+  }
+  return NULL;
 }
 
 int main(int argc, char** argv) {
   Require(argc == 4 && (machines = atoi(argv[1])) <= kMaxMachines, "wire MACHINES SEED SECRET");
   srand48(atol(argv[2]));
   secret = argv[3];
-  for (int i = 0; i < machines; ++i) inputs[i] = (struct pollfd){MakeMachine(i), POLLIN, 0};
-  inputs[machines] = (struct pollfd){STDIN_FILENO, POLLIN, 0};
+  for (int i = 0; i < machines; ++i) tuns[i] = MakeMachine(i);
   fflush(stdout);
-  setvbuf(stdin, NULL, _IONBF, 0);  // Or lines would wait in a buffer that poll cannot see.
   sched_setscheduler(0, SCHED_FIFO, &(struct sched_param){.sched_priority = 2});
-  do {
-    Step();
-  } while (!inputs[machines].revents || ReadSetting());
-  printf("{\"packets\": %ld, \"largest\": %d, \"in_clear\": %ld}\n", carried, largest, in_clear);
+  for (intptr_t share = 0; share < kThreads; ++share) {
+    pthread_t thread;
+    Require(pthread_create(&thread, NULL, Carry, (void*)share) == 0, "pthread_create");
+  }
+  char line[100];
+  while (fgets(line, sizeof line, stdin)) {
+    pthread_mutex_lock(&lock);
+    Set(line);
+    pthread_mutex_unlock(&lock);
+  }
+  pthread_mutex_lock(&lock);
+  printf("{\"packets\": %ld, \"largest\": %d, \"in_clear\": %ld, \"busiest\": %.2f}\n", carried,
+         largest, in_clear, busiest);
 }

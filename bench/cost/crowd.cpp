@@ -1,133 +1,126 @@
 #include "bench/cost/crowd.h"
 
-#include <fmt/format.h>
+#include <cmath>
 
-#include "core/feed/cause.h"
-#include "lab/virtual/virtual_host.h"
 #include "os/net/scheduling.h"
-#include "os/net/udp_sender.h"
 
 namespace lockstep::lab {
 namespace {
 
-/// For the relay, the source, the real edges and the lab.
-constexpr size_t kCoresLeftFree = 8;
-/// A thread takes its stand-ins' turns in batches.
+/// For the source, the real edges and the lab.
+constexpr size_t kCoresLeftFree = 2;
 constexpr Duration kShortestSleep = 1ms;
-constexpr Duration kComeAfter = 4s;
+/// Less than this is a path's jitter, which the product has to bear.
+constexpr Duration kHeldUpAfter = 50ms;
+constexpr TrueTime kArrival = kNodesStart + 4s;
 
 }  // namespace
 
-class StandIn final : VirtualMachine {
- public:
-  StandIn(const World& world, UtcTime issued, const Crowd::Plan& plan, size_t number)
-      : plan_(plan),
-        // The relay keeps its routes by address, as it would for real sites.
-        socket_(Address::v4(0x7F80'0001 + static_cast<std::uint32_t>(number), 0)),
-        random_(number) {
-    const std::string name = fmt::format("stand-in-{}", number);
-    const SecretSeed seed = keyed_digest({}, bytes_of(name));
-    host_.emplace(
-        VirtualHost::Setup{{.region = "eu", .join = {plan.relay.known_as}},
-                           world.authority().admit(name, Role::kEdge, seed, issued, issued + 48h),
-                           seed,
-                           world.feed_settings(world.first_edge())},
-        disk_, static_cast<VirtualMachine&>(*this));
+Crowd::Crowd(const World& world, const TrueClock& clock, Segmenter segmenter, size_t size,
+             StandIn::Plan plan)
+    : world_(world), clock_(clock), plan_(std::move(plan)) {
+  const size_t cores = std::max(usable_cores(), kCoresLeftFree + 1) - kCoresLeftFree;
+  while (groups_.size() < std::min({size, cores, size_t{UINT8_MAX}})) {
+    groups_.emplace_back(groups_.size() + 1, segmenter);
   }
-
-  /// Returns when it wants its next turn.
-  LocalTime take_turn_if_due() {
-    if (local_now() < wake_) return wake_;
-    // A turn in virtual time takes no time, so reading, which does, comes before it.
-    while (const ReceivedDatagram* datagram = receiver_.next()) {
-      if (random_.chance(plan_.loss)) continue;
-      host_->host().handle_datagram(local_now(), datagram->arrived, 0, plan_.relay.known_as,
-                                    datagram->bytes);
-    }
-    wake_ = host_->take_turn([](Host& /*host*/) {});
-    sender_.flush();
-    return wake_;
+  for (size_t number = 0; number < size; ++number) {
+    Group& group = groups_[number % groups_.size()];
+    group.members.emplace_back(world, clock, plan_, group.post, group.members.size(), number);
   }
-
-  /// By feed, the frames that it had in time, in order.
-  std::map<std::string, std::vector<FrameNumber>> had;
-
- private:
-  [[nodiscard]] LocalTime now() const override { return local_now(); }
-  [[nodiscard]] UtcTime date() const override { return utc_now(); }
-  void play(const std::string& feed, const FramePtr& frame) override {
-    had[feed].push_back(frame->number);
-  }
-
-  void report(Event event) override {
-    if (event.name != "gap" || *event.field<std::string>("cause") != to_string(Cause::kTooLate)) {
-      return;
-    }
-    for (FrameNumber number = *event.field<std::uint64_t>("first");
-         number <= *event.field<std::uint64_t>("last"); ++number) {
-      had[*event.field<std::string>("feed")].push_back(number);
-    }
-  }
-
-  MutableBytes add_datagram(LineIndex /*line*/, const Address& to, size_t size) override {
-    if (to == plan_.relay.known_as && !random_.chance(plan_.loss)) {
-      return sender_.add(plan_.relay.listen, size);
-    }
-    lost_.resize(size);
-    return lost_;
-  }
-
-  Crowd::Plan plan_;
-  UdpSocket socket_;
-  UdpReceiver receiver_{socket_};
-  UdpSender sender_{socket_};
-  Random random_;
-  Bytes lost_;
-  LocalTime wake_ = kLongAgo;
-  VirtualHost::Disk disk_;
-  std::optional<VirtualHost> host_;
-};
-
-Crowd::Crowd(const World& world, const TrueClock& clock, const Plan& plan) : world_(world) {
-  for (size_t number = 0; number < plan.size; ++number) {
-    stand_ins_.push_back(std::make_unique<StandIn>(world, clock.date_at_zero - 24h, plan, number));
-  }
-  const size_t threads =
-      std::min(plan.size, std::max(usable_cores(), kCoresLeftFree + 1) - kCoresLeftFree);
-  for (size_t first = 0; first < threads; ++first) {
-    threads_.emplace_back([this, first, threads](const std::stop_token& stop) {
-      sleep_until(local_now() + kComeAfter);
-      while (!stop.stop_requested()) {
-        LocalTime wake = kNever;
-        for (size_t index = first; index < stand_ins_.size(); index += threads) {
-          wake = std::min(wake, stand_ins_[index]->take_turn_if_due());
-        }
-        sleep_until(std::max(wake, local_now() + kShortestSleep));
-      }
+  for (Group& group : groups_) {
+    threads_.emplace_back([this, &group](const std::stop_token& stop) {
+      sleep_until(clock_.local(kArrival));
+      group.run(stop);
     });
   }
 }
 
-Crowd::~Crowd() = default;
-
-std::vector<std::uint64_t> Crowd::finish() {
-  threads_.clear();
-  std::vector<std::uint64_t> missed(stand_ins_.size());
-  const auto due =
-      static_cast<FrameNumber>(to_seconds(world_.scenario().length) * world_.scenario().feed.fps);
-  for (size_t feed = 0; feed < world_.feeds(); ++feed) {
-    const std::string name(world_.feed_name(feed));
-    FrameNumber end = due;
-    for (const auto& stand_in : stand_ins_) {
-      for (const FrameNumber number : stand_in->had[name]) end = std::max(end, number);
+void Crowd::Group::run(const std::stop_token& stop) {
+  const Duration spacing = StandIn::kTurnEvery / std::ssize(members);
+  LocalTime next_turn = local_now();
+  LocalTime read_at = next_turn;
+  for (size_t turn = 0; !stop.stop_requested();) {
+    while (const std::optional<Card::Run> run = card.receive()) {
+      members.at(run->child).receive(local_now(), *run);
     }
-    for (size_t index = 0; index < stand_ins_.size(); ++index) {
-      missed[index] += due - std::ranges::count_if(stand_ins_[index]->had[name], [&](auto number) {
-                         return number >= end - due && number < end;
-                       });
+    const LocalTime now = local_now();
+    note_delay(std::exchange(read_at, now), now);
+    for (; !post.empty() && post.top().due <= now; post.pop()) {
+      card.send(post.top().child, post.top().to, post.top().bytes);
+      note_delay(post.top().due, local_now());
+    }
+    if (now < next_turn) {
+      sleep_until(now + kShortestSleep);
+      continue;
+    }
+    members[turn++ % members.size()].take_turn();
+    next_turn = std::max(next_turn + spacing, now - StandIn::kTurnEvery);
+  }
+}
+
+void Crowd::Group::note_delay(LocalTime due, LocalTime done) {
+  if (done <= due + kHeldUpAfter) return;
+  if (!hold_ups.empty() && due <= hold_ups.back().second) {
+    hold_ups.back() = {std::min(due, hold_ups.back().first), done};
+  } else {
+    hold_ups.emplace_back(due, done);
+  }
+}
+
+bool Crowd::Group::was_held_up(LocalTime from, LocalTime until) const {
+  return std::ranges::any_of(hold_ups, [&](const auto& hold_up) {
+    return hold_up.first <= until && hold_up.second >= from;
+  });
+}
+
+std::map<FrameNumber, LocalTime> Crowd::frames_due() const {
+  // One frame that anybody played dates all the others, so those that nobody played count too.
+  StandIn::Played known{0, kLongAgo};
+  for (const Group& group : groups_) {
+    for (const StandIn& member : group.members) {
+      if (!member.played().empty() && member.played().back().at > known.at) {
+        known = member.played().back();
+      }
     }
   }
-  return missed;
+  const double fps = world_.scenario().feed.fps;
+  const LocalTime start = clock_.local(kMeasuredStart);
+  const FrameNumber first = known.number + std::llround(to_seconds(start - known.at) * fps);
+  std::map<FrameNumber, LocalTime> due;
+  for (int frame = 0; frame < to_seconds(world_.scenario().length) * fps; ++frame) {
+    due[first + frame] = start + from_seconds(frame / fps);
+  }
+  return due;
+}
+
+CrowdReport Crowd::finish() {
+  for (std::jthread& thread : threads_) thread.request_stop();
+  threads_.clear();
+  const Scenario& scenario = world_.scenario();
+  const std::map<FrameNumber, LocalTime> due = frames_due();
+  CrowdReport report;
+  double bytes = 0;
+  for (const Group& group : groups_) {
+    for (const StandIn& member : group.members) {
+      std::map<FrameNumber, LocalTime> missed = due;
+      for (const StandIn::Played& played : member.played()) missed.erase(played.number);
+      const bool is_excused = std::ranges::all_of(missed, [&](const auto& frame) {
+        // A hold-up spoils the frames that are on their way, and then their catching up.
+        return group.was_held_up(frame.second - (2 * scenario.latency), frame.second);
+      });
+      if (missed.empty()) {
+        ++report.whole;
+        bytes += static_cast<double>(member.bytes_received());
+      } else {
+        ++(is_excused ? report.in_doubt : report.failed);
+      }
+      if (group.was_held_up(due.begin()->second, due.rbegin()->second)) ++report.held_up;
+      report.most_missed = std::max<std::uint64_t>(report.most_missed, missed.size());
+    }
+  }
+  report.wire = 8 * bytes / static_cast<double>(report.whole) / to_seconds(scenario.length) /
+                (scenario.feed.mbps * 1e6);
+  return report;
 }
 
 }  // namespace lockstep::lab

@@ -15,8 +15,11 @@ struct Options {
   std::vector<std::string> encoders{"bursty", "paced"};
   std::vector<double> rates{8};
   std::vector<int> edges{60};
+  size_t relays = 1;
+  std::optional<double> kill_at;
   size_t feeds = 1;
   size_t stand_ins = 0;
+  std::vector<std::string> segmenters{"device", "kernel"};
   double loss = 0;
   double seconds = 20;
   RigOptions rig;
@@ -32,9 +35,15 @@ World make_world(const Options& options, const std::string& encoder, double mbps
       fmt::format("seconds={}", options.seconds),
       fmt::format("feed.mbps={}", mbps),
       fmt::format("feed.paced={}", encoder == "paced"),
-      fmt::format("source.uplink_mbps={}", 25 * std::max(1., all_mbps / 8)),
+      fmt::format("source.uplink_mbps={}",
+                  25 * std::max(1., all_mbps / 8) * static_cast<double>(options.relays)),
       fmt::format("region.1.edges={}", edges),
       fmt::format("path.1.loss={}", options.loss)};
+  overrides.push_back(fmt::format("region.1.relays={}", options.relays));
+  if (options.kill_at) {
+    overrides.push_back(
+        fmt::format("fault=[{{at_s={}, do='kill', node='eu-relay-0'}}]", *options.kill_at));
+  }
   overrides.insert(overrides.end(), options.assignments.begin(), options.assignments.end());
   Scenario scenario = load_scenario(COST_SCENARIO, overrides);
   for (size_t feed = 1; feed < options.feeds; ++feed) {
@@ -51,17 +60,14 @@ std::string verdict(const Report& report, bool promised) {
                      report.extras.at("emulator_mean_late_ms"));
 }
 
-/// Returns whether the promises were kept.
-bool run_case(const Options& options, const std::string& system, const std::string& encoder,
-              double mbps, int edges) {
-  const World world = make_world(options, encoder, mbps, edges);
-  const bool ours = system == "lockstep";
-  const auto [report, stand_in_missed] =
-      ours ? try_lockstep(world, options.rig, options.stand_ins, options.loss)
-           : try_srt(world, options.rig);
-  const auto role = [&](std::string_view name) {
-    return *std::ranges::find(report.roles, name, &RoleReport::role);
-  };
+RoleReport role_in(const Report& report, std::string_view name) {
+  return *std::ranges::find(report.roles, name, &RoleReport::role);
+}
+
+void print_row(const Outcome& outcome, const std::string& system, const std::string& encoder,
+               double mbps, int edges) {
+  const Report& report = outcome.report;
+  const auto role = std::bind_front(role_in, std::cref(report));
   const auto cpu = [&](std::string_view name) {
     return fmt::format("{:.2f}", 100 * role(name).mean_cpu.value_or(NAN));
   };
@@ -70,10 +76,47 @@ bool run_case(const Options& options, const std::string& system, const std::stri
   };
   fmt::print(kRow, system, encoder, mbps, edges, cpu("source"), cpu("relay"), cpu("edge"),
              memory("source"), memory("relay"), memory("edge"),
-             fmt::format("{:.0f}", role("relay").mbps_sent), std::ranges::count(stand_in_missed, 0),
-             report.missed_at_worst_edge, verdict(report, ours));
-  std::fflush(stdout);
-  return !ours || report.promises_kept();
+             fmt::format("{:.0f}", role("relay").mbps_sent), outcome.crowd.whole,
+             report.missed_at_worst_edge, verdict(report, system == "lockstep"));
+}
+
+/// A child that missed a frame earns the relay nothing, whoever was at fault.
+void print_crowd(const Outcome& outcome, const std::string& segmenter, int edges) {
+  const CrowdReport& crowd = outcome.crowd;
+  const RoleReport relays = role_in(outcome.report, "relay");
+  const size_t served = crowd.whole + (outcome.report.missed == 0 ? edges : 0);
+  const double each = relays.mean_cpu.value_or(NAN) * static_cast<double>(relays.nodes) /
+                      static_cast<double>(served);
+  fmt::print(
+      "  stand-ins: {} failed and {} in doubt, at most {} frames; the benchmark held up {}; "
+      "wire {:.3f}\n",
+      crowd.failed, crowd.in_doubt, crowd.most_missed, crowd.held_up, crowd.wire);
+  fmt::print(
+      "  the {} segments: {:.0f} us a second for each whole child, and at the floor {:.0f} "
+      "({:.0f} children a core); {:.2f} times the floor\n",
+      segmenter, 1e6 * each, 1e6 * outcome.floor, 1 / outcome.floor, each / outcome.floor);
+}
+
+/// Returns whether the promises were kept.
+bool run_case(const Options& options, const std::string& system, const std::string& encoder,
+              double mbps, int edges) {
+  const World world = make_world(options, encoder, mbps, edges);
+  const bool ours = system == "lockstep";
+  if (!ours || options.stand_ins == 0) {
+    const Outcome outcome = ours ? try_lockstep(world, options.rig) : try_srt(world, options.rig);
+    print_row(outcome, system, encoder, mbps, edges);
+    return !ours || outcome.report.promises_kept();
+  }
+  bool kept = true;
+  for (const std::string& segmenter : options.segmenters) {
+    const Outcome outcome = try_crowd(
+        world, options.rig, segmenter == "device" ? Segmenter::kDevice : Segmenter::kKernel,
+        options.stand_ins, options.loss);
+    print_row(outcome, system, encoder, mbps, edges);
+    print_crowd(outcome, segmenter, edges);
+    kept = kept && outcome.report.promises_kept();
+  }
+  return kept;
 }
 
 bool run_all(const Options& options) {
@@ -106,6 +149,10 @@ int main(int argc, char** argv) {
       ->check(CLI::IsMember({"bursty", "paced"}));
   app.add_option("--mbps", options.rates)->check(CLI::PositiveNumber);
   app.add_option("--edges", options.edges)->check(CLI::PositiveNumber);
+  app.add_option("--relays", options.relays,
+                 "Each has a core of its own if there are stand-ins. Not for SRT")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--kill-at", options.kill_at, "Kills the first relay at this second");
   app.add_option("--seconds", options.seconds, "Measured, after 11 s of warm-up");
   app.add_option("--program", options.rig.program, "Another build of lockstep")
       ->check(CLI::ExistingFile);
@@ -116,9 +163,13 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(0.0, 1.0));
   auto* feeds = app.add_option("--feeds", options.feeds, "Every edge plays them all. Not for SRT")
                     ->check(CLI::PositiveNumber);
-  app.add_option("--stand-ins", options.stand_ins, "Light edges, besides the others. Not for SRT")
+  app.add_option("--stand-ins", options.stand_ins,
+                 "Light edges, besides the others. They need root. Not for SRT")
       ->excludes(feeds);
+  app.add_option("--segmenter", options.segmenters, "Who cuts up the sends to stand-ins")
+      ->check(CLI::IsMember({"device", "kernel"}));
   CLI11_PARSE(app, argc, argv);
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
   try {
     return lockstep::lab::run_all(options) ? 0 : 1;
   } catch (const std::exception& error) {

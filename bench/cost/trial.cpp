@@ -2,7 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "bench/cost/crowd.h"
+#include "bench/cost/bed.h"
+#include "bench/cost/floor.h"
 
 namespace lockstep::lab {
 namespace {
@@ -34,11 +35,32 @@ Command srt_command(const World& world, const std::vector<Placement>& places, No
 
 }  // namespace
 
-Outcome try_lockstep(const World& world, const RigOptions& options, size_t stand_ins, double loss) {
+Outcome try_lockstep(const World& world, const RigOptions& options) {
+  return {Rig(world, options).run()};
+}
+
+Outcome try_crowd(const World& world, RigOptions options, Segmenter segmenter, size_t stand_ins,
+                  double loss) {
+  // The servers' numbers pick the cores, and the floor takes the source's.
+  const Bed bed(world.first_edge());
+  const auto is_relay = [&](NodeIndex node) { return world.nodes()[node].role == Role::kRelay; };
+  options.adjust_command = [&](NodeIndex node, Command& command) {
+    if (!is_relay(node)) return;
+    command.words.insert(command.words.begin(),
+                         {"taskset", "-c", std::to_string(bed.own_core(node))});
+  };
   Rig rig(world, options);
-  Crowd crowd(world, rig.clock(), {stand_ins, loss, rig.places()[kRelay]});
+  StandIn::Plan plan{.loss = loss};
+  std::ranges::copy_if(rig.places(), std::back_inserter(plan.relays), is_relay, &Placement::node);
+  Crowd crowd(world, rig.clock(), segmenter, stand_ins, plan);
+  std::future<double> floor = time_floor({.segmenter = segmenter,
+                                          .mbps = world.scenario().feed.mbps,
+                                          .children = stand_ins,
+                                          .core = bed.own_core(kSource),
+                                          .from = rig.clock().local(kMeasuredStart),
+                                          .until = rig.clock().local(world.measured_end())});
   Report report = rig.run();
-  return {std::move(report), crowd.finish()};
+  return {std::move(report), crowd.finish(), floor.get()};
 }
 
 Outcome try_srt(const World& world, RigOptions options) {

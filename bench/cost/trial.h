@@ -1,18 +1,23 @@
 #pragma once
 
-// Runs a world of one source, one relay and its edges on real processes.
+// Runs a world of one source, its relays and their edges on real processes.
 
-#include "lab/real/rig.h"
+#include "bench/cost/crowd.h"
 
 namespace lockstep::lab {
 
 struct Outcome {
   Report report;
-  std::vector<std::uint64_t> missed_by_stand_ins;
+  CrowdReport crowd;
+  /// The share of a core that one child takes at the floor.
+  double floor = 0;
 };
 
-/// The relay also serves a Crowd of `stand_ins`, which lose `loss` of their packets.
-Outcome try_lockstep(const World& world, const RigOptions& options, size_t stand_ins, double loss);
+Outcome try_lockstep(const World& world, const RigOptions& options);
+/// The relays also serve a Crowd of `stand_ins`, which lose `loss` of their packets. The floor is
+/// timed meanwhile, so that both meet the same machine.
+Outcome try_crowd(const World& world, RigOptions options, Segmenter segmenter, size_t stand_ins,
+                  double loss);
 /// srt-live-transmit as source and edges, and srt-gateway between them, all unencrypted.
 Outcome try_srt(const World& world, RigOptions options);
 

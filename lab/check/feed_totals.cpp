@@ -2,7 +2,9 @@
 // hosts that they share: traffic, CPU and memory.
 
 #include <algorithm>
+#include <numeric>
 
+#include "core/feed/symbol.h"
 #include "lab/check/record.h"
 
 namespace lockstep::lab {
@@ -27,6 +29,35 @@ RoleReport role_report(const Record& record, Role role, double seconds) {
   }
   if (report.cpu) report.mean_cpu = cpu / static_cast<double>(report.nodes);
   return report;
+}
+
+std::optional<WireAccount> account_of(const Record& main, const Report& report, double owed_mbps) {
+  const World& world = *main.world;
+  const auto share = [&](std::uint64_t bytes) {
+    return mbps_of(bytes, report.seconds) / owed_mbps;
+  };
+  WireAccount account;
+  double at_edges = 0;
+  for (NodeIndex node = 0; node < world.size(); ++node) {
+    const PortCounters& port = main.nodes[node].port;
+    const bool is_edge = node >= world.first_edge();
+    const auto& lines = port.measured_bytes_received;
+    (is_edge ? at_edges : account.between_servers) +=
+        share(std::reduce(lines.begin(), lines.end()) - port.measured_bytes_from_edges);
+    if (is_edge) account.from_edges += share(port.measured_bytes_sent);
+  }
+  if (at_edges == 0) return std::nullopt;
+  const size_t symbol = symbol_bytes_for(kDefaultPacketBytes);
+  const size_t saved_by_ipv4 = world.scenario().network.ipv6 ? 0 : kIpUdpBytes - kIpv4UdpBytes;
+  // Nearly every transport packet travels without its own header.
+  constexpr double kInShorthand = 184.0 / 188;
+  account.heads =
+      (kInShorthand * static_cast<double>(wire_bytes(kDataHeadBytes + symbol) - saved_by_ipv4) /
+       static_cast<double>(symbol - SymbolHeader::kBytes)) -
+      1;
+  account.spare = at_edges - 1 - account.heads;
+  account.lost = report.wire - at_edges - account.between_servers - account.from_edges;
+  return account;
 }
 
 void add_feed(const Report& feed, Report& sum) {
@@ -105,6 +136,7 @@ void add_costs(const Record& main, Report& report) {
     raise_to(report.most_received_feeds, edge.received_feeds);
   }
   report.wire = sent_mbps / owed_mbps;
+  report.account = account_of(main, report, owed_mbps);
   for (const Role role : {Role::kSource, Role::kRelay, Role::kEdge}) {
     RoleReport costs = role_report(main, role, report.seconds);
     if (costs.nodes > 0) report.roles.push_back(std::move(costs));

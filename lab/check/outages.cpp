@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kRecovery = 2s;
 /// What is left of the recovery for a source that returns, at a latency of 1.2 s.
 constexpr Duration kSourceRecovery = 800ms;
+constexpr Duration kStarvedWithin = 500ms;
 constexpr double kMostLoss = 0.10;
 /// A link must carry this many feeds to have room for headers, keyframes and repair.
 constexpr double kLeastFeeds = 1.4;
@@ -57,11 +58,19 @@ std::vector<bool> connected_nodes(const World& world, const std::vector<const Fa
   return connected;
 }
 
-bool takes_out(const World& world, const Fault& fault, NodeIndex source) {
+bool takes_out(const Record& record, const Fault& fault, NodeIndex source) {
+  const World& world = *record.world;
   if (stops_source(fault) || fault.kind == FaultKind::kStopEncoder) return fault.target == source;
-  if (fault.kind != FaultKind::kCut) return false;
+  // The stalls of a starved host are one failure, from the first on.
+  if (fault.kind == FaultKind::kStall) {
+    const auto stalls = [&](TrueTime from, TrueTime to) {
+      return record.suffered(source, {FaultKind::kStall}, from, to);
+    };
+    return fault.target == source && stalls(fault.end + 1ms, fault.end + kStarvedWithin) &&
+           !stalls(fault.begin - kStarvedWithin, fault.begin - 1ms);
+  }
   for (NodeIndex node = 0; node < world.size(); ++node) {
-    if (node != source && !fault.joins(source, node)) return false;
+    if (node != source && !breaks_link(world, fault, source, node)) return false;
   }
   return true;
 }
@@ -72,9 +81,15 @@ bool takes_out_the_leader(const Record& record, const Fault& fault) {
     // One that has just given way still has frames under repair.
     const bool led = record.leads(source, fault.begin - 1ns) ||
                      record.leads(source, fault.begin - record.latency());
-    if (led && takes_out(world, fault, source)) return true;
+    if (led && takes_out(record, fault, source)) return true;
   }
   return false;
+}
+
+bool a_source_takes_over(const Record& record, const Outage& during) {
+  return std::ranges::any_of(record.nodes, [&](const NodeRecord& node) {
+    return last_up_to(node.leads, during.end) >= during.begin;
+  });
 }
 
 /// A change of encoder may cost 500 ms and the wait for a keyframe.
@@ -85,6 +100,9 @@ void add_cut_overs(const Record& record, std::vector<std::vector<Outage>>& outag
     if (!takes_out_the_leader(record, fault)) continue;
     // Frames still under repair when their source fails are part of the gap.
     const Outage outage{fault.begin, fault.begin + scenario.latency + allowed};
+    // A leader that only half fails, and stays, changes no encoder.
+    const bool is_whole = is_total(fault) || fault.kind == FaultKind::kStopEncoder;
+    if (!is_whole && !a_source_takes_over(record, outage)) continue;
     for (std::vector<Outage>& list : outages) {
       list.insert(std::ranges::upper_bound(list, outage.begin, {}, &Outage::begin), outage);
     }

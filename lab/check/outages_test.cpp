@@ -6,12 +6,13 @@ namespace lockstep::lab {
 namespace {
 
 /// For how long an edge of a feed with two encoders is excused, when the source suffers `fault`.
-Duration excused_by(const std::string& fault, NodeIndex leader = 0) {
+Duration excused_by(const std::string& fault, NodeIndex leader = 0, bool gives_way = false) {
   const World world(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/two-encoders.toml",
                                   {"fault=[{at_s=10, for_s=5, node='source', " + fault + "}]"}));
   Record record{
       .world = &world, .nodes = std::vector<NodeRecord>(world.size()), .faults = world.faults()};
   record.nodes[leader].leads = {kNodesStart};
+  if (gives_way) record.nodes[1].leads = {record.faults.front().begin + 1s};
   const auto outages = find_outages(record);
   Duration excused{};
   for (const Outage& outage : outages.back()) excused += outage.end - outage.begin + outage.grace;
@@ -23,6 +24,12 @@ TEST(Outages, ACutExcusesACutOverOnlyIfItLeavesTheSourceNoLink) {
   EXPECT_EQ(excused_by("do='cut', peer='*'"), excused_by("do='isolate'"));
   EXPECT_EQ(excused_by("do='cut', peer='standby'"), 0ns);
   EXPECT_EQ(excused_by("do='cut', peer='eu'"), 0ns);
+}
+
+TEST(Outages, ALeaderThatHalfFailsExcusesACutOverOnlyIfThereIsOne) {
+  const std::string lossy = "do='degrade', peer='*', loss=0.5";
+  EXPECT_EQ(excused_by(lossy), 0ns);
+  EXPECT_EQ(excused_by(lossy, 0, true), excused_by("do='isolate'"));
 }
 
 TEST(Outages, StallsDropoutsAndLinesOfEnoughRoomExcuseNothing) {

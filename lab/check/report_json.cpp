@@ -36,14 +36,17 @@ LOCKSTEP_TO_JSON(LineReport, node, line, begin, end, mbps, offered_in, offered_o
 LOCKSTEP_TO_JSON(DownloadReport, from, to, begin, end, mbps)
 LOCKSTEP_TO_JSON(RoleReport, role, nodes, mbps_sent, cpu, mean_cpu, peak_memory_mb)
 LOCKSTEP_TO_JSON(HostFigures, due, missed, missed_at_worst)
+LOCKSTEP_TO_JSON(Floor, latency_ms, wire)
+LOCKSTEP_TO_JSON(WireAccount, heads, spare, between_servers, from_edges, lost)
 LOCKSTEP_TO_JSON(Report, scenario, seed, seconds, latency_ms, feed, feed_mbps, frames, due, missed,
                  missed_at_worst_edge, undeliverable, hosts, not_played, not_played_at_worst_edge,
                  worst_edge, worst_edge_percent, spoiled_seconds, steady_skew_ms, skew_p99_ms,
                  skew_max_ms, least_delay_ms, greatest_delay_ms, delay_trend_ms, within_1ms,
                  first_frame_s, lost_contact_ms, stall_ms, recovery_ms, two_leaders_ms,
                  parent_changes_a_minute, most_parent_changes_a_minute, download_mbps, most_offered,
-                 wire, source_feeds, most_received_feeds, clock_traffic, breaches, edges, sites,
-                 feeds, faults, outages, lines, downloads, roles, warnings, troubles, extras)
+                 wire, account, floor, source_feeds, most_received_feeds, clock_traffic, breaches,
+                 edges, sites, feeds, faults, outages, lines, downloads, roles, warnings, troubles,
+                 extras)
 
 std::string to_json(const Report& report) {
   nlohmann::json json = report;

@@ -144,6 +144,18 @@ std::string headline_figures(const Report& report) {
         report.wire, report.source_feeds, report.most_received_feeds,
         percent(report.clock_traffic));
   }
+  if (const auto& account = report.account) {
+    text += fmt::format(
+        "         1 + {:.3f} heads + {:.3f} spare at edges + {:.3f} between servers + {:.3f} from "
+        "edges + {:.3f} lost\n",
+        account->heads, account->spare, account->between_servers, account->from_edges,
+        account->lost);
+  }
+  if (report.floor) {
+    text +=
+        fmt::format("floor    this world allows {:.0f} ms, and at {:g} ms a wire of {}\n",
+                    report.floor->latency_ms, report.latency_ms, figure(report.floor->wire, 3, ""));
+  }
   text += fmt::format("parents  {:.2f} changes a minute at the mean edge, and at most {:.2f}\n",
                       report.parent_changes_a_minute, report.most_parent_changes_a_minute);
   if (report.two_leaders_ms) {

@@ -32,6 +32,15 @@ double furthest_delay_ms(const Report& report) {
                   report.greatest_delay_ms - report.latency_ms);
 }
 
+std::optional<double> latency_over_floor(const Report& report) {
+  return report.floor ? std::optional(report.latency_ms / report.floor->latency_ms) : std::nullopt;
+}
+
+std::optional<double> wire_over_floor(const Report& report) {
+  if (!report.floor || !report.floor->wire) return std::nullopt;
+  return report.wire / *report.floor->wire;
+}
+
 std::string totals(const std::vector<Report>& reports) {
   Report sum;
   HostFigures hosts;
@@ -117,6 +126,9 @@ std::string summarize(const std::vector<Report>& reports) {
          spread("offered over line rate", reports, &Report::most_offered) +
          spread("downloads, Mbps", reports, &Report::download_mbps) +
          spread("wire", reports, &Report::wire) +
+         spread("wire over its floor", reports, wire_over_floor) +
+         spread("latency, ms", reports, &Report::latency_ms) +
+         spread("latency over its floor", reports, latency_over_floor) +
          spread("most received, feeds", reports, &Report::most_received_feeds) +
          spread("source feeds", reports, &Report::source_feeds) +
          spread("clock traffic, feeds", reports, &Report::clock_traffic) + totals(reports) +

@@ -15,7 +15,6 @@ toml::table to_table(const StatusSettings& status) {
   toml::table monitors;
   for (const Monitor& monitor : status.monitors) monitors.insert(monitor.name, monitor.url);
   if (!monitors.empty()) table.insert("monitors", monitors);
-  if (!status.players.empty()) table.insert("players", status.players.string());
   return table;
 }
 

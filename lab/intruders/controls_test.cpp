@@ -121,6 +121,17 @@ TEST_F(ControlsTest, OffAirQuietsTheAlarmsAndLeavesTheFeedAlone) {
   EXPECT_EQ(edge.status().state, NodeState::kNoInput);
 }
 
+TEST_F(ControlsTest, AForgottenOffAirEndsOnceTheEncoderIsBack) {
+  cluster.order({.kind = RecordKind::kOffAir});
+  for (const NodeState without_input : {NodeState::kOffAir, NodeState::kNoInput}) {
+    cluster.source.encoding = true;
+    network.run_for(35s);
+    cluster.source.encoding = false;
+    network.run_for(5s);
+    EXPECT_EQ(edge.status().state, without_input);
+  }
+}
+
 TEST_F(ControlsTest, EveryKeyIsReplacedAndTheOldOnesRevokedWithoutAGap) {
   for (VirtualNode& node : cluster.nodes) {
     const Certificate old = node.certificate();

@@ -174,6 +174,13 @@ TEST_F(DoctorTest, SaysThatRootsBuffersMayNotBeTheNodes) {
   EXPECT_THAT(examine(kUnknown), HasSubstr("another user gets only 20 kB"));
 }
 
+TEST_F(DoctorTest, TellsARelayOfACardThatDoesNotSegment) {
+  facts.cards_that_do_not_segment = {"eth7"};
+  EXPECT_THAT(examine(kFine), testing::Not(HasSubstr("eth7")));
+  credentials = test_credentials("new-relay", Role::kRelay);
+  EXPECT_THAT(examine(kFine), HasSubstr("ethtool -K eth7 tx-udp-segmentation on"));
+}
+
 TEST_F(DoctorTest, NamesARevokedKey) {
   cluster.order(ControlRecord::revocation(test_authority(), "edge-0", kTestDate));
   cluster.network.run_for(1s);

@@ -349,6 +349,20 @@ TEST_F(FeedsTest, ARightHoldsBetweenItsTimesWhateverTheHostsDatesSay) {
   EXPECT_EQ(rome.status().state, NodeState::kNoRight);
 }
 
+TEST_F(FeedsTest, ASourcesWrongDateMovesNoRight) {
+  nice.date_error = 3h;
+  const Period present{date(), date() + 1h};
+  const Period later{date() + 2h, date() + 4h};
+  state_rights(
+      {.grants = {{"a", {"oslo"}, present}, {"b", {"oslo"}, present}, {"a", {"rome"}, later}}});
+  settle();
+  lyon.date_error = 3h;
+  for (int second = 0; second < 4; ++second) EXPECT_TRUE(plays(oslo, "a") && plays(oslo, "b"));
+  EXPECT_EQ(oslo.of("a").frames_missed, 0);
+  EXPECT_THAT(rome.played["a"], IsEmpty());
+  EXPECT_EQ(std::ranges::count(lyon.events, "date_overruled", &Event::name), 1);
+}
+
 TEST_F(FeedsTest, NoServerGivesAByteWithoutARightEvenAfterARestart) {
   // Many pages, so that catching up takes a while.
   Rights rights{

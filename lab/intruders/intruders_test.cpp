@@ -79,10 +79,10 @@ TEST_P(IntrudersTest, ARelayWhoseSymbolsFitTogetherButNeverEndAFrameIsLeft) {
     Reader reader(ByteView(message).subspan(1));
     const auto head = reader.take<DataHead>();
     SymbolHeader header = SymbolHeader::read(reader, {});
-    first = first.value_or(head.seq - header.index);
+    first = first.value_or(head.seq.nearest_to(kFirstCount) - header.index);
     header.payload_bytes = symbol_bytes_for(kDefaultPacketBytes) - SymbolHeader::kBytes;
     header.last = false;
-    header.index = head.seq - *first;
+    header.index = head.seq.nearest_to(kFirstCount) - *first;
     message = encode(FeedMessage::kData, head);
     Writer writer(message);
     header.write(writer);
@@ -105,7 +105,7 @@ TEST_P(IntrudersTest, ARelayCannotHideItsForgeriesAmongABackupsSymbols) {
     Reader reader(ByteView(message).subspan(1));
     const auto head = reader.take<DataHead>();
     const SymbolHeader header = SymbolHeader::read(reader, {});
-    if (mix(head.seq - header.index) % 20 != 0) return;
+    if (mix(head.seq.nearest_to(kFirstCount) - header.index) % 20 != 0) return;
     if (header.index == 0) {
       alter_frames(message);
       if (forgeries.size() < 8) forgeries.push_back(message);
@@ -136,7 +136,7 @@ TEST_P(IntrudersTest, ARelayThatIsNotTheParentCannotSpoilTheParentsFrames) {
   Tap& south = cluster.tap(cluster.south, edge);
   start();
   // The parent withholds one symbol, so that the other relay is asked for it and has been heeded.
-  std::optional<std::uint32_t> withheld;
+  std::optional<Low24> withheld;
   const auto seq_of = [](ByteView message) {
     return Reader(message.subspan(1)).take<DataHead>().seq;
   };

@@ -46,6 +46,12 @@ bool bend(T& value, Twist twist) {
                sizeof value == 1 ? 40 : 4096);
   return true;
 }
+bool bend(Low24& value, Twist twist) {
+  std::uint64_t number = value.nearest_to(0);
+  twist_number<std::uint64_t>(number, twist, 0xffffff, 150, 4096);
+  value = number;
+  return true;
+}
 template <std::floating_point T>
 bool bend(T& value, Twist twist) {
   const double old = value;
@@ -107,7 +113,7 @@ bool bend(std::vector<T>& values, Twist twist) {
 template <class T>
 void walk(T& value, const std::string& place, const std::string& goal, const auto& visit) {
   if (!goal.empty() && !(goal + '.').starts_with(place + '.')) return;
-  if constexpr (HasFields<T>) {
+  if constexpr (HasFields<T> && !std::is_same_v<T, Low24>) {
     int index = 0;
     std::apply(
         [&](auto&... field) {
@@ -163,6 +169,9 @@ class Catalogue {
     add<bool>("ask-addresses", wire::MessageType::kAskAddresses);
     add<std::optional<Address>>("addresses", wire::MessageType::kAddresses);
     add<bool>("duplicate", wire::MessageType::kDuplicate);
+    add<bool>("losing", wire::MessageType::kLosing);
+    add<bool>("trial", wire::MessageType::kTrial);
+    add<bool>("tried", wire::MessageType::kTried);
     // A symbol's header and first byte; a parity's row, first members and first bytes.
     add<DataHead, std::uint16_t, std::uint16_t, std::uint32_t, Millis16, std::uint8_t>(
         "data", FeedMessage::kData);
@@ -172,7 +181,7 @@ class Catalogue {
     add<Probe>("probe", TreeMessage::kProbe);
     add<Offer>("offer", TreeMessage::kOffer);
     add<SignedEpoch>("show", TreeMessage::kShow);
-    add<FeedTime>("ask-directory", TreeMessage::kAskDirectory);
+    add<DirectoryRequest>("ask-directory", TreeMessage::kAskDirectory);
     add<Signed<DirectoryPage>>("directory", TreeMessage::kDirectoryPage);
     add<UpHead>("up", TreeMessage::kUp);
     add<DownHead>("down", TreeMessage::kDown);

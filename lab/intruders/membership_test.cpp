@@ -34,8 +34,7 @@ TEST_P(MembershipTest, AnEdgeCannotMakeAnotherSiteLookCovered) {
   const VirtualNode& liar = add_edge("liar-2", {.site = "edge-0"});
   cluster.network.run_for(8s);
   std::map<std::string, size_t> hosts;
-  const Telemetry& telemetry = cluster.source.program.telemetry(*cluster.source.node.feed());
-  for (const SiteView& site : telemetry.snapshot(cluster.network.now).sites) {
+  for (const SiteView& site : cluster.source.program.cluster(*cluster.source.node.feed()).sites) {
     hosts[site.name] = site.hosts.size();
   }
   EXPECT_EQ(hosts["oslo"], 2);

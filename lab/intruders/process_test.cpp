@@ -143,6 +143,11 @@ TEST_F(ProcessTest, AFeedIsAddedGrantedWithdrawnAndRemovedWhileAnotherRuns) {
   EXPECT_TRUE(cluster.eventually([&] { return recorded() > 0; })) << cluster.log("oslo");
   EXPECT_THAT(cluster.command("withdraw cup.admitting-key south.toml studio oslo", 1),
               HasSubstr("would still have studio"));
+  EXPECT_THAT(cluster.command("site cup.admitting-key south.toml norway rome", 1),
+              HasSubstr("studio is withdrawn from oslo"));
+  cluster.command("grant cup.admitting-key new.rights studio oslo");
+  EXPECT_THAT(cluster.command("rights south.toml new.rights", 1),
+              HasSubstr("every feed is granted to every edge"));
   cluster.clear_log("oslo");
   cluster.command("withdraw cup.admitting-key south.toml studio norway");
   EXPECT_TRUE(cluster.logs("oslo", "no_right"));

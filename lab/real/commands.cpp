@@ -53,10 +53,7 @@ void add_demo(CLI::App& app) {
   CLI::App* command = app.add_subcommand("demo", "Shows a small cluster with real video, live");
   command->add_option("--seconds", options->seconds, "Ends it after this long, 15 at the least")
       ->check(CLI::Range(0, 7 * 24 * 3600));
-  command->callback([options] {
-    options->players = beside_this_program("lockstep").parent_path() / "../web/node_modules";
-    ScenarioOptions().finish(run_demo(*options));
-  });
+  command->callback([options] { ScenarioOptions().finish(run_demo(*options)); });
 }
 
 void add_deploy(CLI::App& app) {

@@ -127,11 +127,10 @@ std::string stream_url(const Placement& edge) {
   return fmt::format("http://{}/live.ts", edge.listen.to_string());
 }
 
-void add_viewing(const World& world, const DemoOptions& options,
-                 const std::vector<Placement>& places, NodeIndex node, NodeFile& file) {
+void add_viewing(const World& world, const std::vector<Placement>& places, NodeIndex node,
+                 NodeFile& file) {
   if (file.role == Role::kEdge) file.viewers_listen = places[node].listen;
-  if (file.role != Role::kSource || !is_directory(options.players)) return;
-  file.status.players = absolute(options.players);
+  if (file.role != Role::kSource) return;
   for (NodeIndex edge = world.size() - kMonitors; edge < world.size(); ++edge) {
     file.status.monitors.push_back({world.nodes()[edge].name, stream_url(places[edge])});
   }
@@ -166,7 +165,7 @@ Report run_demo(const DemoOptions& options) {
   const World world(demo_scenario(options.seconds));
   Display display(world);
   RigOptions rig_options{.video = true};
-  rig_options.adjust_file = std::bind_front(add_viewing, std::cref(world), options);
+  rig_options.adjust_file = std::bind_front(add_viewing, std::cref(world));
   rig_options.on_fault = [&](const Fault& fault, bool ended) {
     display.say(fmt::format(
         "{:.0f} s: {} {}", to_seconds((ended ? fault.end : fault.begin) - kNodesStart), fault.node,

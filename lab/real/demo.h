@@ -11,8 +11,6 @@ namespace lockstep::lab {
 struct DemoOptions {
   /// From start to end; a three-hour match by default.
   double seconds = 3 * 3600;
-  /// The node_modules folder with the wall's players. Without it the wall shows no pictures.
-  std::filesystem::path players;
 };
 
 /// The last column of the demo's table. `quiet_for` is the time since the edge's newest frame.

@@ -7,8 +7,10 @@
 #include "lab/check/scenario_options.h"
 #include "lab/check/summary.h"
 #include "lab/sim/crew.h"
+#include "lab/sim/least_latency.h"
 #include "lab/sim/trace.h"
 #include "lab/sim/wall.h"
+#include "lab/world/clock_troubles.h"
 #include "lab/world/random_world.h"
 
 namespace lockstep::lab {
@@ -20,6 +22,7 @@ struct SimOptions {
   /// The first and the last.
   std::vector<std::uint64_t> seeds;
   size_t jobs = 1;
+  bool finds_least_latency = false;
   /// Where to serve the wall, if anywhere.
   std::string wall;
   std::optional<double> hold_at_s;
@@ -49,7 +52,9 @@ void run_seeds(const SimOptions& options) {
   }
   std::vector<Report> reports(options.seeds.back() - first + 1);
   Crew(options.jobs).for_each(reports.size(), [&](size_t index) {
-    reports[index] = simulate(World(options.make(first + index)));
+    const Scenario scenario = options.make(first + index);
+    reports[index] = options.finds_least_latency ? simulate_at_least_latency(scenario)
+                                                 : simulate(World(scenario));
     fmt::print("{}\n", to_line(reports[index]));
     std::fflush(stdout);
   });
@@ -70,6 +75,10 @@ void add_sim_flags(CLI::App& command, SimOptions& options) {
           ->expected(1, 2)
           ->allow_extra_args(false)
           ->excludes("--seed");
+  command
+      .add_flag("--least-latency", options.finds_least_latency,
+                "Reports each seed at the least latency at which every edge plays 99.9%")
+      ->needs(seeds);
   command.add_option("-j,--jobs", options.jobs, "Threads; they change no result")
       ->check(CLI::Range(1, 1024));
   command
@@ -112,8 +121,22 @@ void add_worlds_command(CLI::App& app) {
   const CLI::Option* plain =
       worlds->add_flag("--plain-lines")
           ->description("Leaves out queues, downloads, heavy jitter, dropouts and second lines");
-  const auto text = [&given, plain](std::optional<std::uint64_t> seed) {
-    return random_world(given.file, seed.value_or(1), *plain ? Lines::kPlain : Lines::kReal);
+  const CLI::Option* slates =
+      worlds->add_flag("--slates")
+          ->description(
+              "Lets the feed show a slate at a low rate, and return to its full rate in one frame");
+  const CLI::Option* steps =
+      worlds->add_flag("--stepping-delays")
+          ->description("Puts some edges behind satellite lines, whose delay steps every 15 s");
+  const CLI::Option* late =
+      worlds->add_flag("--late-wakings")->description("Lets some edges wake up to 7.5 ms late");
+  const auto text = [&given, plain, slates, steps, late](std::optional<std::uint64_t> seed) {
+    const std::string world =
+        random_world(given.file, seed.value_or(1), *plain ? Lines::kPlain : Lines::kReal,
+                     *slates ? Rate::kStepping : Rate::kSteady);
+    const Scenario drawn = parse_scenario(world, given.file, {});
+    return world + (*steps ? draw_stepping_delays(drawn) : "") +
+           (*late ? draw_late_wakings(drawn) : "");
   };
   options->make = [&given, text](std::optional<std::uint64_t> seed) {
     return parse_scenario(text(seed), given.file, given.overrides());

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "lab/sim/simulation.h"
+#include "lab/sim/test_seeds.h"
 #include "lab/world/random_world.h"
 
 namespace lockstep::lab {
@@ -14,10 +14,10 @@ Report far_edges(const std::vector<std::string>& overrides) {
 }
 
 TEST(Failover, AFarEdgeChangesItsAddressUnseen) {
-  const Report report =
-      far_edges({"seconds=22", "region.na.relays=2",
-                 R"(fault=[{at_s=1,do="new_address",node="af-edge-0",times=10,every_s=2}])"});
-  EXPECT_TRUE(report.promises_kept()) << to_text(report);
+  expect_kept_in_most_seeds(
+      "one-path.toml",
+      {"seconds=22", "region.na.relays=2",
+       R"(fault=[{at_s=1,do="new_address",node="af-edge-0",times=10,every_s=2}])"});
 }
 
 TEST(Failover, TheSourceMakesUpForAnOnlyRelayThatIsStarved) {
@@ -44,11 +44,19 @@ TEST(Failover, AThinDownlinkStartsAfreshAfterAGap) {
 }
 
 TEST(Failover, EdgesWaitForARelayThatFindsTheFeedElsewhere) {
-  const Report report = simulate(World(load_scenario(
+  const World world(load_scenario(
       LOCKSTEP_SOURCE_DIR "/scenarios/ten-percent.toml",
-      {"seed=14", "seconds=3", R"(fault=[{at_s=1,do="cut",node="eu-relay-0",peer="source"}])"})));
+      {"seed=14", "seconds=3", R"(fault=[{at_s=1,do="cut",node="eu-relay-0",peer="source"}])"}));
+  // An edge that a burst drove to that relay earlier may drift back at any time, which is no race.
+  const auto expect_no_flight = [&](TrueTime time, NodeIndex node, const Event& event) {
+    if (node < world.first_edge() || time < at_second(1)) return;
+    if (!event.message.starts_with("moved from eu-relay-0")) return;
+    EXPECT_THAT(event.message, testing::EndsWith("a better one is on offer"));
+    EXPECT_GT(time, at_second(1) + world.scenario().latency) << event.message;
+  };
+  const Report report = simulate(world, {.on_event = expect_no_flight});
   EXPECT_EQ(report.missed, 0);
-  EXPECT_THAT(report.faults[0].orphans_taken, testing::IsEmpty());
+  EXPECT_GT(report.faults[0].failovers, 0);
 }
 
 TEST(Failover, APathThatDropsLargePacketsIsNamedThoughItIsLeftAtOnce) {

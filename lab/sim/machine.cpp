@@ -46,7 +46,8 @@ SimulatedMachine::SimulatedMachine(const World& world, NodeIndex index, Network&
       cutter_(
           [this](const Sighting& frame) { checker_.frame_output(index_, frame, feed_being_cut_); }),
       oscillator_(kNodesStart, world.clock(index, 0)),
-      packet_cost_(packet_cost_of(world, index)) {
+      packet_cost_(packet_cost_of(world, index)),
+      input_(world, index) {
   start_program(kNodesStart);
 }
 
@@ -78,14 +79,15 @@ void SimulatedMachine::stop_program() {
   }
   earlier_clock_bytes_ = clock_bytes();
   program_.reset();
+  outputs_.clear();
   replies_ = {};
   socket_.clear();
-  input_.clear();
+  input_.open();
 }
 
 TrueTime SimulatedMachine::next_turn() const {
   if (!program_ || pauses_ > 0) return kEndOfTime;
-  const TrueTime readable = std::max(std::min(next_in(socket_), next_in(input_)), listen_at_);
+  const TrueTime readable = std::max(std::min(next_in(socket_), input_.next_time()), listen_at_);
   return std::max({now_, busy_until_, std::min(timer_, readable)});
 }
 
@@ -149,6 +151,7 @@ void SimulatedMachine::receive(PacketPtr packet) {
 }
 
 void SimulatedMachine::take_turn() {
+  written_in_turn_.clear();
   timer_ = oscillator_.when(program_->take_turn([this](Host& host) { read_sockets(host); }));
   listen_at_ = std::min(listen_at_, now_ + program_->host().patience());
   if (packet_cost_ > 0ns) {
@@ -164,7 +167,7 @@ void SimulatedMachine::read_sockets(Host& host) {
   const auto arrived = [&](const Packet& packet) {
     return std::min(local, oscillator_.read(packet.passage.arrival));
   };
-  if (std::min(next_in(socket_), next_in(input_)) <= now_) listen_at_ = now_ + host.patience();
+  if (std::min(next_in(socket_), input_.next_time()) <= now_) listen_at_ = now_ + host.patience();
   for (; next_in(socket_) <= now_; socket_.pop_front()) {
     Packet& packet = *socket_.front();
     work_ += kWorkOfHearing;
@@ -174,11 +177,13 @@ void SimulatedMachine::read_sockets(Host& host) {
     host.handle_datagram(local, arrived(packet), packet.faces.to_line, packet.from_address,
                          packet.bytes());
   }
-  for (; next_in(input_) <= now_; input_.pop_front()) {
-    Packet& packet = *input_.front();
-    host.feed(world_.feed_name(packet.feed))
-        ->input()
-        .handle_bytes(local, arrived(packet), packet.bytes());
+  while (input_.next_time() <= now_) {
+    const InputPath::Datagram datagram = input_.take();
+    InputSink& input = host.feed(world_.feed_name(datagram.packet->feed))->input();
+    if (datagram.new_sender) input.handle_restart(local, *datagram.new_sender);
+    if (datagram.lost_bytes > 0) input.handle_loss(local, datagram.lost_bytes);
+    input.handle_bytes(local, std::min(local, oscillator_.read(datagram.arrived)),
+                       datagram.packet->bytes());
   }
 }
 
@@ -209,23 +214,26 @@ MutableBytes SimulatedMachine::add_datagram(LineIndex line, const Address& to, s
 }
 
 void SimulatedMachine::report(Event event) {
-  checker_.logged(index_, now_, LogLine::from(event));
+  const LogLine line = LogLine::from(event);
+  const auto written = std::ranges::find(written_in_turn_, line.first);
+  const bool tells_of_write = line.event == "playing" && written != written_in_turn_.end();
+  checker_.logged(index_, now_ + (tells_of_write ? written - written_in_turn_.begin() : 0) * 1us,
+                  line);
   log_.push_back({now_, index_, std::move(event)});
 }
 
 void SimulatedMachine::play(const std::string& feed, const FramePtr& frame) {
   feed_being_cut_ = world_.feed_named(feed);
-  cutter_.add(now_, frame->bytes);
+  // A microsecond apart, so that the checker can tell which frame of a burst a log line means.
+  cutter_.add(now_ + std::ssize(written_in_turn_) * 1us, frame->bytes);
+  written_in_turn_.push_back(frame->number);
   cutter_.flush();
+  played_.emplace_back(feed_being_cut_, outputs_[feed_being_cut_].add(now_, *frame));
 }
 
 void SimulatedMachine::add_input(TrueTime when, size_t feed, ByteView bytes) {
-  if (!program_ || input_cuts_ > 0) return;
-  PacketPtr packet = new_packet();
-  packet->feed = feed;
-  packet->size = bytes.size();
-  std::ranges::copy(bytes, packet->storage.begin());
-  deliver(input_, std::move(packet), when);
+  if (!program_) return;
+  input_cuts_ > 0 ? input_.lose(feed, bytes.size()) : input_.add(when, feed, bytes);
 }
 
 void SimulatedMachine::begin_fault(TrueTime now, const Fault& fault) {
@@ -246,7 +254,7 @@ void SimulatedMachine::begin_fault(TrueTime now, const Fault& fault) {
       break;
     case FaultKind::kPause:
     case FaultKind::kStall:
-      ++pauses_;
+      if (pauses_++ == 0) input_.freeze(now);
       break;
     case FaultKind::kCutInput:
       ++input_cuts_;
@@ -282,7 +290,7 @@ void SimulatedMachine::end_fault(TrueTime now, const Fault& fault) {
       break;
     case FaultKind::kPause:
     case FaultKind::kStall:
-      --pauses_;
+      if (--pauses_ == 0) input_.thaw(now);
       break;
     case FaultKind::kCutInput:
       --input_cuts_;

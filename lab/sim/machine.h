@@ -3,6 +3,8 @@
 #include <deque>
 
 #include "lab/check/checker.h"
+#include "lab/check/numbers.h"
+#include "lab/sim/input_path.h"
 #include "lab/sim/network.h"
 #include "lab/sim/oscillator.h"
 #include "lab/virtual/virtual_host.h"
@@ -28,7 +30,7 @@ class SimulatedMachine final : public VirtualMachine {
 
   // The rest is for the times between runs.
 
-  /// A datagram from the encoder, which arrives at `when`.
+  /// A datagram from the encoder, which leaves it at `when`.
   void add_input(TrueTime when, size_t feed, ByteView bytes);
   void begin_fault(TrueTime now, const Fault& fault);
   void end_fault(TrueTime now, const Fault& fault);
@@ -50,6 +52,8 @@ class SimulatedMachine final : public VirtualMachine {
   [[nodiscard]] std::uint64_t clock_bytes() const;
   /// Events since the last call.
   std::vector<Logged> take_log() { return std::exchange(log_, {}); }
+  /// The frames played since the last call, each with its feed.
+  std::vector<std::pair<size_t, NumberedFrame>> take_played() { return std::exchange(played_, {}); }
 
  private:
   /// What a socket holds, in order of arrival.
@@ -79,6 +83,7 @@ class SimulatedMachine final : public VirtualMachine {
   Port port_;
   FrameCutter cutter_;
   size_t feed_being_cut_ = 0;
+  std::vector<FrameNumber> written_in_turn_;
   std::uint32_t boots_ = 0;
   Oscillator oscillator_;
   Duration packet_cost_;
@@ -106,13 +111,16 @@ class SimulatedMachine final : public VirtualMachine {
   std::vector<std::pair<Download*, Download::Half>> downloads_;
 
   Socket socket_;
-  Socket input_;
+  InputPath input_;
   /// Where a packet that is going to be lost is written.
   Bytes scrap_;
   std::uint32_t packets_sent_ = 0;
   std::uint32_t starts_ = 0;
   std::uint64_t earlier_clock_bytes_ = 0;
   std::vector<Logged> log_;
+  /// By feed.
+  std::map<size_t, NumberedOutputs> outputs_;
+  std::vector<std::pair<size_t, NumberedFrame>> played_;
   std::optional<VirtualHost> program_;
 };
 

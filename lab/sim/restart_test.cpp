@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "lab/sim/simulation.h"
+#include "lab/sim/crew.h"
+#include "lab/sim/test_seeds.h"
 
 namespace lockstep::lab {
 namespace {
@@ -64,14 +65,89 @@ TEST(Restart, AfterABreakAnEdgeOnANarrowLineDoesNotChaseTheDeadline) {
   }
 }
 
-TEST(Restart, AnEdgeIsBackInTimeBehindAnUpload) {
+#ifdef __SANITIZE_ADDRESS__
+/// A world costs 15 times as much, so one is run, and the optimised build judges the rate.
+constexpr bool kJudgesRates = false;
+#else
+constexpr bool kJudgesRates = true;
+#endif
+
+/// The checker gives no figure for an edge that misses one lone frame at the limit. That is not in
+/// time.
+constexpr double kNoFigureMs = 2001;
+
+/// How long each of five edges took to play again, in each world.
+std::vector<double> restarts_behind_an_upload(const std::string& how, size_t worlds) {
   const std::string faults =
       "fault=[{at_s=0, do='throttle', node='*-twin-1', mbps=8, queue_ms=300}, "
       "{at_s=1, do='download', node='*-twin-1', rtt_ms=30, upload=true, for_s=60}, "
-      "{at_s=9, do='drain', node='*-twin-1', for_s=3, scatter_s=1}]";
-  const Report report =
-      run("twins.toml", {"region.*.edges=2", "feed.mbps=2", "seconds=17", faults});
+      "{at_s=9, do='" +
+      how + "', node='*-twin-1', for_s=3, scatter_s=1}]";
+  std::vector<Report> reports(kJudgesRates ? worlds : 1);
+  Crew(4).for_each(reports.size(), [&](size_t index) {
+    reports[index] = run("twins.toml", {"region.*.edges=2", "feed.mbps=2", "seconds=17", faults,
+                                        "seed=" + std::to_string(index + 1)});
+  });
+  std::vector<double> recoveries_ms;
+  for (const Report& report : reports) {
+    for (const Breach& breach : report.breaches) {
+      EXPECT_EQ(breach.kind, "slow_recovery") << to_text(report);
+    }
+    for (const OutageReport& outage : report.outages)
+      recoveries_ms.push_back(outage.recovery_ms.value_or(kNoFigureMs));
+  }
+  EXPECT_EQ(recoveries_ms.size(), 5 * reports.size());
+  EXPECT_THAT(recoveries_ms, testing::Each(testing::Lt(5000)));
+  return recoveries_ms;
+}
+
+std::ptrdiff_t count_in_time(const std::vector<double>& recoveries_ms) {
+  return std::ranges::count_if(recoveries_ms, [](double ms) { return ms <= 2000; });
+}
+
+TEST(Restart, AnEdgeIsBackInTimeBehindAnUpload) {
+  EXPECT_GE(count_in_time(restarts_behind_an_upload("drain", 8)), kJudgesRates ? 38 : 0);
+}
+
+TEST(Restart, AnEdgeThatRebootsBehindAnUploadIsNearlyAlwaysBackInTime) {
+  EXPECT_GE(count_in_time(restarts_behind_an_upload("kill", 40)), kJudgesRates ? 169 : 0);
+}
+
+TEST(Restart, AnEdgeTrustsItsSavedClockOnlyIfTheDateBearsItOut) {
+  // The route grows longer while the edge is down, so that nothing else can lock it soon.
+  const auto recovery_ms = [](const std::string& date_step_ms) {
+    const std::string faults =
+        "fault=[{at_s=1, do='drain', node='af-edge-0', for_s=1}, "
+        "{at_s=1.5, do='reroute', node='af-edge-0', peer='*', add_ms=30}, "
+        "{at_s=1.5, do='reroute', node='*', peer='af-edge-0', add_ms=30}, "
+        "{at_s=1.5, do='clock_step', node='af-edge-0', add_ms=" +
+        date_step_ms + "}]";
+    return run("input-outages.toml", {"feed.mbps=1", "path.*.rtt_ms=60", "seconds=9", faults})
+        .recovery_ms.value();
+  };
+  EXPECT_LT(recovery_ms("1"), 2000);
+  EXPECT_GT(recovery_ms("500"), 5000);
+}
+
+TEST(Restart, EdgesThatStartInHeavyJitterMeasureAnIdleLineAndPlaySoonAndInStep) {
+  const Report report = run("found/cold-start-skew.toml", {"region.a.edges=8", "seconds=4"});
   EXPECT_TRUE(report.promises_kept()) << to_text(report);
+}
+
+TEST(Restart, AnEdgeThatRestartsAfterTheLatencyIsCutPlaysWhatTheOthersPlay) {
+  const Report report = run("found/restart-after-shorter-latency.toml", {"feed.mbps=1"});
+  EXPECT_TRUE(report.promises_kept()) << to_text(report);
+}
+
+TEST(Restart, EdgesThatWaitForANewLeadersFramesAreNotTakenForRestartedOnes) {
+  const std::string faults =
+      "fault=[{at_s=1, do='kill', node='source'}, "
+      "{at_s=1.3, do='cut', node='standby', peer='*-relay-*', for_s=0.8}]";
+  const Report report = run("found/restart-after-takeover-10s.toml",
+                            {"feed.mbps=1", "latency_ms=1200", "seconds=6", "source.uplink_mbps=7",
+                             "region.as.edges=20", faults});
+  // Telling them all of the last epoch would overrun the source's line.
+  EXPECT_FALSE(report.extras.contains("packets_over_uplink")) << to_text(report);
 }
 
 TEST(Restart, ASourceTakesNoTimeFromAnEncoderThatHasRestartedToo) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "core/ts/capture_clock.h"
 #include "lab/sim/crew.h"
 #include "lab/sim/machine.h"
 #include "lab/world/encoder.h"
@@ -25,10 +26,11 @@ class Simulation {
     }
     for (size_t feed = 0; feed < world.feeds(); ++feed) {
       const World part = world.of_feed(feed);
+      numbers_.emplace_back(world, checker_);
       for (std::uint32_t i = 0; i < world.encoders(); ++i) {
         feeds_[feed].encoders.emplace_back(part, i);
         feeds_[feed].cutters.emplace_back(
-            [this, i, feed](const Sighting& frame) { checker_.frame_sent(frame, {}, i, feed); });
+            [this, i, feed](const Sighting& frame) { note_sent(frame, i, feed); });
       }
     }
     for (const Fault& fault : world.faults()) plan_fault(fault);
@@ -51,6 +53,7 @@ class Simulation {
       run_encoders();
       crew_.for_each(machines_.size(), run_machine);
       pass_on_logs();
+      audit_numbers();
     }
     return judge();
   }
@@ -59,9 +62,21 @@ class Simulation {
   struct Feed {
     std::vector<Encoder> encoders;
     std::vector<FrameCutter> cutters;
+    /// Of each encoder's last frame.
+    std::array<Duration, 2> lateness{};
   };
 
   void at(TrueTime when, std::function<void()> action) { agenda_.emplace(when, std::move(action)); }
+
+  /// It may be captured as it reaches either source, less what smoothing takes back of its
+  /// lateness.
+  void note_sent(Sighting frame, std::uint32_t encoder, size_t feed) {
+    const Duration delay = world_.scenario().source.input.longest_delay();
+    const Duration smoothed =
+        std::min(feeds_[feed].lateness.at(encoder), ts::CaptureClock::kMostSmoothing);
+    frame.first_byte += delay;
+    checker_.frame_sent(frame, delay + smoothed, encoder, feed);
+  }
 
   /// In order of time, as the sources' sockets need it.
   void run_encoders() {
@@ -79,8 +94,10 @@ class Simulation {
       if (when == now_) break;
       Encoder& encoder = feeds_[feed].encoders[index];
       FrameCutter& cutter = feeds_[feed].cutters[index];
+      const Duration lateness = encoder.lateness();
       const ByteView datagram = encoder.take();
       cutter.add(when, datagram);
+      feeds_[feed].lateness.at(index) = lateness;
       // Otherwise a frame is noted when the next begins, which keeps two encoders' in step.
       if (encoder.between_frames() && world_.encoders() == 1) cutter.flush();
       for (NodeIndex node = 0; world_.nodes()[node].role == Role::kSource; ++node) {
@@ -97,6 +114,13 @@ class Simulation {
     if (!options_.on_event) return;
     std::ranges::stable_sort(lines, {}, &SimulatedMachine::Logged::when);
     for (const auto& [when, node, event] : lines) options_.on_event(when, node, event);
+  }
+
+  void audit_numbers() {
+    for (NodeIndex edge = world_.first_edge(); edge < world_.size(); ++edge) {
+      for (const auto& [feed, frame] : machines_[edge].take_played())
+        numbers_[feed].add(edge, frame);
+    }
   }
 
   [[nodiscard]] std::vector<std::uint64_t> bytes_sent() {
@@ -175,7 +199,7 @@ class Simulation {
         const Telemetry& telemetry = program->telemetry(*feed);
         const auto [held, is_first] = best.try_emplace(feed->feed());
         if (is_first || telemetry.status().state == NodeState::kLive) {
-          held->second = {telemetry.status(), telemetry.snapshot(program->now())};
+          held->second = {telemetry.status(), program->cluster(*feed)};
         }
       }
     }
@@ -221,6 +245,8 @@ class Simulation {
   std::deque<SimulatedMachine> machines_;
   std::deque<Download> downloads_;
   std::vector<Feed> feeds_{world_.feeds()};
+  /// By feed.
+  std::deque<NumberAudit> numbers_;
   std::multimap<TrueTime, std::function<void()>> agenda_;
   std::vector<std::uint64_t> clock_bytes_;
   TrueTime now_ = kNodesStart;

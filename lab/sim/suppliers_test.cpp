@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "lab/sim/simulation.h"
+#include "lab/sim/test_seeds.h"
 
 namespace lockstep::lab {
 namespace {
@@ -43,7 +43,7 @@ TEST(Suppliers, TwoLinesCoverForEachOtherAndAddUp) {
 }
 
 TEST(Suppliers, TheSourceFeedsEveryoneWhenAllRelaysDie) {
-  kept("found/all-relays", {"seconds=20"});
+  expect_kept_in_most_seeds("found/all-relays.toml", {"seconds=20"});
 }
 
 TEST(Suppliers, ATakeoverCostsNothingBehindAQueueThatADownloadKeepsFull) {
@@ -52,7 +52,9 @@ TEST(Suppliers, ATakeoverCostsNothingBehindAQueueThatADownloadKeepsFull) {
   }
 }
 
-TEST(Suppliers, ANarrowLineThatNobodyStatedIsBackInTime) { kept("found/line-12-blip-small", {}); }
+TEST(Suppliers, ANarrowLineThatNobodyStatedIsBackInTime) {
+  expect_kept_in_most_seeds("found/line-12-blip-small.toml", {});
+}
 
 TEST(Suppliers, ALineThatIsTooThinIsNotFlooded) {
   const Report report = kept("found/flood-6", {});

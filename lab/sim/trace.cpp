@@ -48,13 +48,15 @@ std::string in_ms(std::optional<Duration> span) {
 std::string describe(const NodeStatus& status, std::optional<Duration> delay) {
   const ClockStatus& clock = status.clock;
   std::string text = fmt::format(
-      "{} parent={} standby={}{} children={} out={} missed={} spare={} delay={} symbols={} "
-      "repairs={} clock={}{}{} links={} error={}/{} rate={:.1f}ppm",
+      "{} parent={} standby={}{} children={} out={} missed={} spare={} lowest={} delay={} "
+      "symbols={} "
+      "repairs={} clock={}{}{} links={} error={}/{}/{} rate={:.1f}ppm",
       kStateNames.at(static_cast<size_t>(status.state)), describe(status.parent),
       describe(status.backup), status.survives_parent_death ? "+" : "", status.children.size(),
-      status.frames_output, status.frames_missed, in_ms(status.time_to_spare), in_ms(delay),
-      status.symbols_sent, status.repairs_sent, clock.locked ? "locked" : "unlocked",
-      clock.holdover ? ",holdover" : "", clock.using_trusted_clock ? ",trusted" : "", clock.links,
+      status.frames_output, status.frames_missed, in_ms(status.time_to_spare),
+      in_ms(status.lowest_latency), in_ms(delay), status.symbols_sent, status.repairs_sent,
+      clock.locked ? "locked" : "unlocked", clock.holdover ? ",holdover" : "",
+      clock.using_trusted_clock ? ",trusted" : "", clock.links, in_ms(clock.measurable_error),
       in_ms(clock.estimated_error), in_ms(clock.guaranteed_error), clock.rate_ppm);
   for (const std::string& trouble : status.troubles) text += " [" + trouble + "]";
   return text;

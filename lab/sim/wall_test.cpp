@@ -47,16 +47,27 @@ TEST(Wall, ASiteWhoseHostsAreFrozenInTurnMissesNothing) {
         [&](double second, const Snapshot& snapshot) {
           EXPECT_THAT(assess(snapshot).headline, testing::StartsWith("All 3 sites are playing"));
           const SiteView& site = snapshot.cluster.sites.at(0);
-          EXPECT_EQ(site.frames_missed, 0U) << second;
+          EXPECT_EQ(site.tally.frames_missed, 0U) << second;
           if (second > 3 && second < 5) {
             EXPECT_TRUE(count_hosts(site, snapshot.cluster).on_one_host()) << second;
           }
           missed_by_hosts = 0;
           for (const size_t host : site.hosts) {
-            missed_by_hosts += snapshot.cluster.nodes[host].recently_missed;
+            missed_by_hosts += snapshot.cluster.nodes[host].tally.recently_missed;
           }
         });
   EXPECT_GT(missed_by_hosts, 400U);
+}
+
+TEST(Wall, IsNeverRedWhileTheEncoderIsBack) {
+  bool was_red = false;
+  watch({"seconds=10", R"(fault=[{at_s=1,do="stop_encoder",node="source",for_s=3}])"},
+        [&](double second, const Snapshot& snapshot) {
+          const bool is_red = assess(snapshot).is_seen_by_viewers;
+          was_red = was_red || is_red;
+          EXPECT_FALSE(is_red && second > 4.5) << second;
+        });
+  EXPECT_TRUE(was_red);
 }
 
 TEST(Wall, ShowsAnEdgeThatIsRevokedAsThatAndNeverAsAFault) {

@@ -25,6 +25,7 @@ namespace {
 using testing::HasSubstr;
 
 const std::string kToken = "token-0123456789abcdef";
+const std::string kSigningKey = "key-0123456789abcdef";
 constexpr double kFps = 30;
 
 /// Forty seconds of H.264 with B-frames and AAC, cut into frames as a source cuts it.
@@ -75,7 +76,9 @@ enum class Trouble : std::uint8_t {
 
 struct Edge {
   explicit Edge(const Address& address = kAnyLoopbackPort)
-      : server({.listen = address, .access = {.tokens = {kToken}}, .threads = 1}) {}
+      : server({.listen = address,
+                .access = {.tokens = {kToken}, .signing_keys = {kSigningKey}},
+                .threads = 1}) {}
 
   ViewerServer server;
   ViewerFeed feed{server, "feed", true};
@@ -186,7 +189,7 @@ class Players : public testing::Test {
 
   void play_frame(LocalTime zero, size_t& next, Trouble trouble) {
     if (trouble == Trouble::kTakeover) {
-      source_.take_over(newest_, 300ms);
+      source_.cut_in(300ms);
       next += 9;
     } else if (trouble == Trouble::kEncoderRestart) {
       source_.restart_encoder(500ms);
@@ -194,7 +197,7 @@ class Players : public testing::Test {
     } else if (trouble == Trouble::kEdgesAreCutOff) {
       for (const size_t end = next + 75; next < end; ++next) sign(next);
     } else if (trouble == Trouble::kHandOver) {
-      source_.hand_over(newest_);
+      source_.hand_over();
     } else if (trouble == Trouble::kFirstEdgeRestarts || trouble == Trouble::kSecondEdgeRestarts) {
       restart(trouble == Trouble::kFirstEdgeRestarts ? first_ : second_);
     }
@@ -298,6 +301,26 @@ TEST_F(Players, HlsJsMeetsNoErrorOrHoleInATakeoverAndARestartOfEachTwin) {
   EXPECT_THAT(seen["errors"].dump(),
               testing::Not(testing::ContainsRegex("fragGap|LoadError|ParsingError")));
   EXPECT_THAT(nginx_log(), testing::Not(HasSubstr(kToken)));
+}
+
+TEST_F(Players, NginxSharesItsCacheAmongSignedTokensAndChecksEach) {
+  if (!has_nginx()) GTEST_SKIP() << "needs nginx";
+  const std::string proxy = start_nginx();
+  play_at_once(100, 100);
+  wait_for_playlists();
+  const auto head = [&](const std::string& claim, const std::string& key = kSigningKey) {
+    return output_of(fmt::format(
+        "curl -ks -m 3 -D - -o /dev/null {0}{1}~$(printf {1} | openssl dgst -sha256 -hmac {2} -r | "
+        "cut -c -64)/feeds/feed/{3}",
+        proxy, claim, key, name(1, 0)));
+  };
+  EXPECT_THAT(head("feed~4000000000"), HasSubstr("x-cache: MISS"));
+  EXPECT_THAT(head("feed,other~4000000001"), HasSubstr("x-cache: HIT"));
+  EXPECT_THAT(head("other~4000000000"), HasSubstr("HTTP/2 401"));
+  EXPECT_THAT(head("feed~1"), HasSubstr("HTTP/2 401"));
+  EXPECT_THAT(head("feed~4000000000", kToken), HasSubstr("HTTP/2 401"));
+  EXPECT_THAT(output_of("curl -ks -m 3 -D - -X OPTIONS " + proxy + "live.m3u8"),
+              HasSubstr("access-control-allow-headers"));
 }
 
 TEST_F(Players, NginxCachesKeepsTheTokenRuleAndFindsAPartAtAnotherEdge) {

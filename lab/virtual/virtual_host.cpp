@@ -20,16 +20,19 @@ VirtualHost::VirtualHost(Setup setup, Disk& disk, VirtualMachine& machine)
       host_(std::move(setup.settings), setup.credentials, setup.seed, *this, machine.now()) {
   host_.control().restore(machine.now(), disk.records);
   host_.restore_memory(disk.memory);
+  host_.restore_clocks(machine.now(), machine.date(), disk.clocks);
   host_.set_feeds(machine.now(), std::move(setup.feeds));
 }
 
 VirtualHost::~VirtualHost() {
   disk_.records = host_.control().take_unsaved().value_or(disk_.records);
   disk_.memory = host_.take_unsaved_memory().value_or(disk_.memory);
+  disk_.clocks = host_.save_clocks(last_turn_, date_of_last_turn_);
 }
 
 LocalTime VirtualHost::take_turn(const std::function<void(Host&)>& read) {
-  const LocalTime now = machine_.now();
+  const LocalTime now = last_turn_ = machine_.now();
+  date_of_last_turn_ = machine_.date();
   if (now >= date_due_) {
     date_due_ = now + kDateEvery;
     host_.handle_date(now, machine_.date());
@@ -52,16 +55,26 @@ FrameOutput& VirtualHost::output_for(const std::string& feed) {
   return outputs_.try_emplace(feed, machine_, feed).first->second;
 }
 
+VirtualHost::Watch::Watch(Host& host, Node& node, std::uint64_t seed)
+    : collector(~seed),
+      telemetry(
+          node.router(), [&node](LocalTime now) { return node.status(now); }, seed,
+          [this](Inbox inbox) {
+            const LocalTime now = inbox.viewpoint.now;
+            for (Errand& errand : collector.collect(std::move(inbox)).errands) {
+              telemetry.run(now, std::move(errand));
+            }
+          },
+          lookups_in(host, node)) {
+  node.attach(Channel::kTelemetry, telemetry);
+}
+
 void VirtualHost::feed_opened(LocalTime /*now*/, Node& node) {
-  std::unique_ptr<Telemetry>& telemetry = telemetry_[&node];
-  telemetry = std::make_unique<Telemetry>(
-      node.router(), [&node](LocalTime local) { return node.status(local); }, random_.next(),
-      Telemetry::EntryListener{}, lookups_in(host_, node.feed()));
-  node.attach(Channel::kTelemetry, *telemetry);
+  watches_[&node] = std::make_unique<Watch>(host_, node, random_.next());
 }
 
 void VirtualHost::feed_closing(LocalTime now, Node& node) {
-  telemetry_.extract(&node).mapped()->stop(now, Farewell::kLeft);
+  watches_.extract(&node).mapped()->telemetry.stop(now, Farewell::kLeft);
 }
 
 std::vector<TakenCue> VirtualHost::Output::play(LocalTime now, Duration /*shift*/,

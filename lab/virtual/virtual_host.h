@@ -32,6 +32,8 @@ class VirtualHost final : public Platform {
   struct Disk {
     Bytes records;
     Bytes memory;
+    /// A reboot must empty it.
+    Bytes clocks;
   };
 
   /// `disk` must outlive it.
@@ -52,7 +54,12 @@ class VirtualHost final : public Platform {
   [[nodiscard]] const Host& host() const { return host_; }
   [[nodiscard]] LocalTime now() const { return machine_.now(); }
   /// Of one of the host's open feeds.
-  [[nodiscard]] const Telemetry& telemetry(const Node& node) const { return *telemetry_.at(&node); }
+  [[nodiscard]] const Telemetry& telemetry(const Node& node) const {
+    return watches_.at(&node)->telemetry;
+  }
+  [[nodiscard]] ClusterSnapshot cluster(const Node& node) const {
+    return watches_.at(&node)->collector.snapshot();
+  }
 
  private:
   class Output final : public FrameOutput {
@@ -63,6 +70,14 @@ class VirtualHost final : public Platform {
    private:
     VirtualMachine& machine_;
     std::string feed_;
+  };
+
+  /// The program gives the collector a thread. Here it takes no time.
+  struct Watch {
+    Watch(Host& host, Node& node, std::uint64_t seed);
+
+    Collector collector;
+    Telemetry telemetry;
   };
 
   MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override {
@@ -77,11 +92,13 @@ class VirtualHost final : public Platform {
   Disk& disk_;
   Role role_;
   Random random_;
+  LocalTime last_turn_{};
+  UtcTime date_of_last_turn_{};
   LocalTime date_due_ = kLongAgo;
   std::optional<LocalTime> exit_by_;
   std::map<std::string, Output> outputs_;
   /// It changes nothing that the lab judges but the bytes on the wire, which must count.
-  std::map<const Node*, std::unique_ptr<Telemetry>> telemetry_;
+  std::map<const Node*, std::unique_ptr<Watch>> watches_;
   Host host_;
 };
 

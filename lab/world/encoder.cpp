@@ -74,6 +74,7 @@ Encoder::Encoder(const World& world, std::uint32_t index)
 void Encoder::start(TrueTime now) {
   started_ = next_time_ = now;
   frames_made_ = 0;
+  lateness_ = {};
   // One run in four meets the wrap of the time stamps in its first half minute.
   first_stamp_ = kStampModulus - random_.below(random_.chance(0.25) ? 2'700'000 : kStampModulus);
   video_counter_ = pat_counter_ = pmt_counter_ = 0;
@@ -93,9 +94,10 @@ ByteView Encoder::take() {
   const size_t size = ((frame_.size() - taken_ - 1) % kDatagramBytes) + 1;
   std::memcpy(datagram_.data(), &frame_[taken_], size);
   taken_ += size;
-  next_time_ += datagram_gap_;
-  if (taken_ == frame_.size()) {
-    next_time_ = time_of(frames_made_);
+  if (taken_ < frame_.size()) {
+    next_time_ += datagram_gap_;
+  } else {
+    keep_time();
     if (stops_.empty() || next_time_ < stops_.back().begin) {
       make_frame();
     } else {
@@ -109,9 +111,29 @@ ByteView Encoder::take() {
   return {datagram_.data(), size};
 }
 
+bool Encoder::is_in(HiccupSpec::Kind kind, TrueTime time) const {
+  return std::ranges::any_of(feed_.hiccups, [&](const HiccupSpec& hiccup) {
+    return hiccup.kind == kind && time >= hiccup.begin && time < hiccup.end;
+  });
+}
+
+void Encoder::keep_time() {
+  using enum HiccupSpec::Kind;
+  while (is_in(kPause, time_of(frames_made_))) ++frames_made_;
+  const TrueTime due = time_of(frames_made_);
+  next_time_ = std::max(next_time_, due);
+  if (is_in(kStutter, next_time_)) next_time_ += from_ms(2 * std::pow(300, random_.uniform()));
+  if (is_in(kFalter, due) && random_.chance(0.3))
+    next_time_ = std::max(next_time_, due + from_ms(random_.between(0, 250)));
+  lateness_ = next_time_ - due;
+}
+
 size_t Encoder::draw_packet_count(bool keyframe) {
   const double every = feed_.keyframe_every;
-  const double mean_bytes = feed_.mbps * 1e6 / 8 / feed_.fps;
+  const std::optional<SlateSpec>& slate = feed_.slate;
+  const bool is_still = slate && next_time_ >= slate->begin && next_time_ < slate->end &&
+                        !(keyframe && slate->full_keyframes);
+  const double mean_bytes = (is_still ? slate->mbps : feed_.mbps) * 1e6 / 8 / feed_.fps;
   const double plain_bytes = mean_bytes * every / (every - 1 + feed_.keyframe_weight);
   const double sigma = feed_.size_spread;
   const double factor = std::exp((sigma * draw_normal(random_)) - (sigma * sigma / 2));
@@ -141,7 +163,8 @@ void Encoder::make_frame() {
 
   ++frames_made_;
   const auto datagrams = static_cast<int>((frame_.size() + kDatagramBytes - 1) / kDatagramBytes);
-  datagram_gap_ = feed_.paced ? (time_of(frames_made_) - next_time_) / datagrams : Duration{};
+  const Duration time_left = std::max<Duration>(time_of(frames_made_) - next_time_, 0ms);
+  datagram_gap_ = feed_.paced ? time_left / datagrams : Duration{};
 }
 
 std::uint8_t* Encoder::add_packet(std::uint16_t pid, std::uint8_t& counter) {

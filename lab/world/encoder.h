@@ -7,7 +7,7 @@
 namespace lockstep::lab {
 
 /// Makes the scenario's feed: MPEG-TS with tables, PCR and H.264-like video, in which no two frames
-/// are alike. It obeys the scenario's stop_encoder faults by itself.
+/// are alike. It obeys the scenario's stop_encoder faults and hiccups by itself.
 class Encoder {
  public:
   static constexpr size_t kDatagramBytes = size_t{7} * 188;
@@ -21,9 +21,14 @@ class Encoder {
   ByteView take();
   /// Whether the datagram last taken ended its frame.
   [[nodiscard]] bool between_frames() const { return taken_ == 0; }
+  /// How long after its time the frame that is going out began.
+  [[nodiscard]] Duration lateness() const { return lateness_; }
 
  private:
   void start(TrueTime now);
+  /// Finds the next frame and when it begins.
+  void keep_time();
+  [[nodiscard]] bool is_in(HiccupSpec::Kind kind, TrueTime time) const;
   void make_frame();
   [[nodiscard]] TrueTime time_of(std::uint64_t frame) const;
   [[nodiscard]] size_t draw_packet_count(bool keyframe);
@@ -49,6 +54,7 @@ class Encoder {
   Bytes frame_;
   size_t taken_ = 0;
   TrueTime next_time_{};
+  Duration lateness_{};
   Duration datagram_gap_{};
   std::array<std::uint8_t, kDatagramBytes> datagram_{};
 };

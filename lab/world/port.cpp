@@ -7,7 +7,6 @@ namespace {
 
 constexpr Duration kReorderHold = 10ms;
 constexpr Duration kNatTimeout = 30s;
-constexpr size_t kIpv4UdpBytes = 28;
 
 }  // namespace
 
@@ -224,6 +223,7 @@ std::optional<TrueTime> Port::receive(TrueTime now, NodeIndex from, size_t size,
   const std::optional<TrueTime> through = line.in.queue.pass(now, ip_bytes);
   if (is_measured(now)) {
     if (through) counters_.measured_bytes_received.at(faces.to_line) += ip_bytes;
+    if (through && from >= world_->first_edge()) counters_.measured_bytes_from_edges += ip_bytes;
     for (const size_t meter : line.meters)
       counters_.throttles[meter].in.add(now, ip_bytes, !through);
   }

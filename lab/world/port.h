@@ -7,6 +7,8 @@
 
 namespace lockstep::lab {
 
+inline constexpr size_t kIpv4UdpBytes = 28;
+
 /// What becomes of one packet.
 struct Passage {
   /// 0 if it is lost, and 2 if it is duplicated.
@@ -38,6 +40,8 @@ struct PortCounters {
   std::uint64_t dropped_by_uplink = 0;
   /// By line: what got through to the node.
   std::array<std::uint64_t, kMostLines> measured_bytes_received{};
+  /// Of those, on all lines, from edges.
+  std::uint64_t measured_bytes_from_edges = 0;
   std::vector<ThrottleLoad> throttles;
 };
 

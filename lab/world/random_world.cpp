@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "lab/world/line_troubles.h"
+#include "lab/world/random_map.h"
+#include "lab/world/random_split.h"
 #include "lab/world/scenario_text.h"
 
 namespace lockstep::lab {
@@ -20,13 +22,15 @@ constexpr double kLongestTripMs = 440;
 constexpr double kFeedsPerChild = 2;
 /// From the end of one fault of a relay or source to the beginning of the next.
 constexpr double kRest = 6;
+constexpr double kTimeToRejoin = 2;
 
 class WorldWriter : ScenarioText {
  public:
-  WorldWriter(std::string_view kind, std::uint64_t seed, Lines lines)
+  WorldWriter(std::string_view kind, std::uint64_t seed, Lines lines, Rate rate)
       : ScenarioText(Random(mix(seed) + stable_hash(kind))),
         kind_(kind),
         seed_(seed),
+        rate_(rate),
         line_dice_(mix(seed) + stable_hash(kind) + 1),
         real_lines_(lines == Lines::kReal && kind != "beyond") {}
 
@@ -42,6 +46,7 @@ class WorldWriter : ScenarioText {
     write_regions();
     write_paths();
     if (kind_ == "takeover") write_takeovers();
+    if (kind_ == "ailing") write_ailments();
     if (kind_ == "mixed") write_upstream_faults();
     if (kind_ != "beyond") write_side_faults();
     if (!real_lines_) return text();
@@ -61,6 +66,8 @@ class WorldWriter : ScenarioText {
   };
 
   std::string word(const std::vector<std::string>& choices) { return one_of(choices); }
+
+  [[nodiscard]] bool has_standby() const { return kind_ == "takeover" || kind_ == "ailing"; }
 
   void place_nodes() {
     regions_.resize(2 + below(4));
@@ -91,10 +98,21 @@ class WorldWriter : ScenarioText {
     line("size_spread = {:.2f}", between(0.05, 0.35));
     line("paced = {}", chance(0.4));
     line("clock_ppm = {:.0f}", between(-30, 30));
+    if (rate_ == Rate::kStepping) write_slate();
     line("\n[clocks]\noffset_ms = [-2000, 2000]\ndrift_ppm = [-50, 50]");
     line("\n[network]\nedges_reach_edges = {}", chance(0.85));
     line("ipv6 = {}", chance(0.3));
     line("join_one_relay = {}", chance(0.2));
+  }
+
+  void write_slate() {
+    // Dice of its own, so that a seed's world is otherwise the same.
+    Random dice(mix(seed_) + stable_hash(kind_) + 2);
+    const double until = dice.between(12, kSeconds - 5);
+    const double from = dice.chance(0.5) ? -60 : dice.between(0, until - 6);
+    const double mbps = mbps_ / dice.between(5, 40);
+    line("slate = {{ from_s = {:.2f}, until_s = {:.2f}, mbps = {:.3f}, full_keyframes = {} }}",
+         from, until, mbps, dice.chance(0.3));
   }
 
   /// An uplink for `children`: ample, with little to spare, or too small.
@@ -126,10 +144,10 @@ class WorldWriter : ScenarioText {
     const size_t children = relays_.size() + (relays_.size() < 2 ? edges_.size() : 1);
     write_uplink("uplink_mbps",
                  static_cast<double>(chance(0.2) && relays_.size() > 3 ? 3 : children));
-    if (kind_ == "takeover") line("standby = true\nsecond_encoder = {}", chance(0.25));
+    if (has_standby()) line("standby = true\nsecond_encoder = {}", chance(0.25));
     const bool two_lines = write_lines("lines");
     plan_host("source", static_cast<double>(children), two_lines);
-    if (kind_ == "takeover") plan_host("standby", static_cast<double>(children), two_lines);
+    if (has_standby()) plan_host("standby", static_cast<double>(children), two_lines);
   }
 
   void write_regions() {
@@ -242,6 +260,39 @@ class WorldWriter : ScenarioText {
     }
   }
 
+  /// Returns how long it lasts.
+  double write_ailment(double at, std::string_view source) {
+    const std::string action =
+        word({"throttle", "throttle", "stall", "stall", "degrade", "drop_large", "kill", "pause"});
+    const double length = span(0.5, 8);
+    if (action == "stall") {
+      // A host that runs for a twentieth to a third of the time.
+      const double period = span(0.1, 0.8);
+      const double times = std::ceil(length / period);
+      fault(at, action, source, period * between(0.67, 0.95));
+      line("times = {:.0f}\nevery_s = {:.3f}", times, period);
+      return times * period;
+    }
+    fault(at, action, source, length);
+    if (action == "degrade" || action == "drop_large") peer("*");
+    if (action == "degrade") line("loss = {:.2f}", between(0.4, 0.95));
+    if (action == "drop_large") line("bytes = {:.0f}", between(600, 1200));
+    if (action == "throttle") {
+      line("mbps = {:.2f}\nqueue_ms = {:.0f}", mbps_ * between(0.1, 1.3), span(20, 500));
+      line("policer = {}", chance(0.3));
+    }
+    // A source that starts afresh is not sound until it has met the others.
+    return length + (action == "kill" ? kTimeToRejoin : 0);
+  }
+
+  void write_ailments() {
+    std::string source = "source";
+    for (double at = between(0, 5); at < kSeconds - 4; at += span(1, 8)) {
+      at += write_ailment(at, source);
+      if (chance(0.7)) source = source == "source" ? "standby" : "source";
+    }
+  }
+
   /// Trouble that any design must bear at any time, beside whatever else goes on.
   void write_side_faults() {
     for (auto left = below(4); left > 0; --left) {
@@ -260,6 +311,7 @@ class WorldWriter : ScenarioText {
 
   std::string_view kind_;
   std::uint64_t seed_;
+  Rate rate_;
   /// A stream of its own, so that a seed's world is otherwise the same on either kind of line.
   Random line_dice_;
   bool real_lines_;
@@ -278,8 +330,11 @@ class WorldWriter : ScenarioText {
 
 }  // namespace
 
-std::string random_world(std::string_view kind, std::uint64_t seed, Lines lines) {
-  return WorldWriter(kind, seed, lines).write();
+std::string random_world(std::string_view kind, std::uint64_t seed, Lines lines, Rate rate) {
+  if (kind == "maps") return random_map(seed);
+  if (kind == "splits") return random_split(seed);
+  if (kind == "hiccups") return random_hiccups(seed);
+  return WorldWriter(kind, seed, lines, rate).write();
 }
 
 }  // namespace lockstep::lab

@@ -21,6 +21,8 @@ constexpr std::array<std::string_view, 25> kFaultNames{
     "pin",      "ban",         "revoke",       "latency",     "off_air"};
 constexpr std::array<std::string_view, 3> kAttachmentNames{"one", "two", "forwarded"};
 constexpr std::array<std::string_view, 2> kFaceNames{"usual", "named"};
+constexpr std::array<std::string_view, 3> kHiccupNames{"falter", "stutter", "pause"};
+constexpr std::array<std::string_view, 2> kSourceNames{"source", "standby"};
 
 constexpr Range kShare{0, 1};
 constexpr Range kSeconds{0, 1e7};
@@ -46,6 +48,32 @@ Attachment read_attachment(Section& section, std::string_view key) {
                           : Attachment::kOneAddress;
 }
 
+SlateSpec read_slate(Section section) {
+  const SlateSpec slate{.begin = at_second(section.number("from_s", {-60, 1e7}, -60)),
+                        .end = at_second(section.number("until_s", kSeconds)),
+                        .mbps = section.number("mbps", kMbps),
+                        .full_keyframes = section.flag("full_keyframes")};
+  section.finish();
+  return slate;
+}
+
+HiccupSpec read_hiccup(Section& section) {
+  HiccupSpec hiccup{.kind = read_choice<HiccupSpec::Kind>(section, "do", kHiccupNames),
+                    .begin = at_second(section.number("at_s", kSeconds))};
+  hiccup.end = hiccup.begin + from_seconds(section.number("for_s", kSeconds));
+  section.finish();
+  return hiccup;
+}
+
+InputSpec read_input(Section section) {
+  InputSpec input{.jitter = from_ms(section.number("jitter_ms", {0, 100}, 0)),
+                  .thaw = from_ms(section.number("thaw_ms", {0, 1000}, 0))};
+  if (section.has("srt"))
+    input.srt = kSourceNames.at(read_choice<size_t>(section, "srt", kSourceNames));
+  section.finish();
+  return input;
+}
+
 /// Without `defaults`, the keys of FORMAT.md are required.
 FeedSpec read_feed_keys(Section& section, const FeedSpec* defaults) {
   const FeedSpec usual = defaults != nullptr ? *defaults : FeedSpec{};
@@ -61,6 +89,8 @@ FeedSpec read_feed_keys(Section& section, const FeedSpec* defaults) {
   feed.size_spread = section.number("size_spread", {0, 2}, fallback(usual.size_spread));
   feed.paced = section.flag("paced", usual.paced);
   feed.clock_ppm = section.number("clock_ppm", kPpm, usual.clock_ppm);
+  feed.slate = section.has("slate") ? read_slate(section.table("slate")) : usual.slate;
+  for (Section& hiccup : section.tables("hiccup")) feed.hiccups.push_back(read_hiccup(hiccup));
   return feed;
 }
 
@@ -149,6 +179,7 @@ SourceSpec read_source(Section section, const Scenario& scenario) {
                     .second_encoder = section.flag("second_encoder"),
                     .attachment = read_attachment(section, "addresses")};
   source.lines = read_lines(section, "lines", source.attachment);
+  if (section.has("input")) source.input = read_input(section.table("input"));
   if (!has_region(scenario, source.region)) section.fail("region", "names no [[region]]");
   if (source.second_encoder && !source.standby) {
     section.fail("second_encoder", "needs standby = true");

@@ -22,6 +22,31 @@ struct Range {
   double draw(Random& random) const { return random.between(low, high); }
 };
 
+/// A still picture, which takes far less than the feed's rate.
+struct SlateSpec {
+  TrueTime begin{};
+  TrueTime end{};
+  double mbps = 0;
+  /// Its keyframes stay as large as the feed's, and come on top of `mbps`.
+  bool full_keyframes = false;
+};
+
+/// A spell in which the encoder does not keep time, while its time stamps run on.
+struct HiccupSpec {
+  enum class Kind : std::uint8_t {
+    /// Three pictures in ten are up to 250 ms late, and hold up those after them.
+    kFalter,
+    /// Every picture takes 2 to 600 ms, and what is then overdue follows in one burst.
+    kStutter,
+    /// It makes no pictures.
+    kPause,
+  };
+
+  Kind kind = Kind::kFalter;
+  TrueTime begin{};
+  TrueTime end{};
+};
+
 struct FeedSpec {
   double mbps = 8;
   double fps = 60;
@@ -32,6 +57,8 @@ struct FeedSpec {
   bool paced = false;
   /// How fast the encoder's clock runs.
   double clock_ppm = 0;
+  std::optional<SlateSpec> slate;
+  std::vector<HiccupSpec> hiccups;
 };
 
 struct ExtraFeedSpec : FeedSpec {
@@ -79,6 +106,22 @@ enum class Face : std::uint8_t {
   kNamed,
 };
 
+/// The way from the encoder to the sources.
+struct InputSpec {
+  static constexpr Duration kSrtLatency = 120ms;
+
+  /// The source that takes it over SRT, if one does.
+  std::string srt;
+  /// The most by which a datagram is delayed besides.
+  Duration jitter{};
+  /// A host that thaws may run for so long before it reads its input again.
+  Duration thaw{};
+
+  [[nodiscard]] Duration longest_delay() const {
+    return (srt.empty() ? 0ms : kSrtLatency) + jitter;
+  }
+};
+
 struct SourceSpec {
   std::string region;
   std::optional<double> uplink_mbps;
@@ -88,6 +131,7 @@ struct SourceSpec {
   bool second_encoder = false;
   Line lines = 1;
   Attachment attachment = Attachment::kOneAddress;
+  InputSpec input;
 };
 
 struct NetworkSpec {

@@ -29,7 +29,6 @@ const source = await startNode("source", "main", `listen = "${host}:7100"
 input = ["rtp://${host}:5100", "rtp://${host}:5102"]
 [status]
 listen = "${host}:7180"
-players = "${new URL("../node_modules", import.meta.url).pathname}"
 monitors.oslo = "http://${host}:8100/live.ts"`);
 const [oslo, rome, lima] = await Promise.all(["oslo", "rome", "lima"].map((name, index) =>
   startNode("edge", name, `listen = "${host}:${7101 + index}"
@@ -59,8 +58,8 @@ async function saysThatSitesAreInStep(page) {
 }
 
 async function retriesAPlayerAndCountsNoViewer(page) {
-  await page.route("**/mpegts.js", (route) => route.abort(), { times: 1 });
-  await Promise.all([page.waitForEvent("requestfailed", (request) => request.url().endsWith("mpegts.js")), page.reload()]);
+  await page.route("**/hls.js", (route) => route.abort(), { times: 1 });
+  await Promise.all([page.waitForEvent("requestfailed", (request) => request.url().endsWith("hls.js")), page.reload()]);
   await page.waitForFunction(() => document.querySelector("video")?.getVideoPlaybackQuality().totalVideoFrames > 50);
   assert.match(await page.textContent("#figures"), /\/ 30 viewers/);
   const viewer = await fetch(`http://${host}:8100/live.ts`);

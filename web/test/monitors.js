@@ -1,7 +1,6 @@
 // node monitors.js URL SCREENSHOT
-// The wall at URL has monitors of live edges, of both kinds; each must really play.
+// The wall at URL has monitors of live edges; each must really play.
 
-import assert from "node:assert/strict";
 import { withWall } from "./browser.js";
 
 const [url, screenshot] = process.argv.slice(2);
@@ -13,5 +12,4 @@ await withWall(url, async (page) => {
   null, { timeout: 60_000 });
   await page.waitForFunction(() => !document.querySelector("figure.frozen"));
   await page.screenshot({ path: screenshot });
-  assert.deepEqual(await page.evaluate(() => [typeof Hls, typeof mpegts]), ["function", "object"]);
 });

@@ -37,7 +37,7 @@ async function showsAllFeedsTogether(page) {
 async function showsSitesHostsAndLines(page) {
   await page.screenshot({ path: `${build}/wall-sites.png` });
   await waitForText(page, "#headline", "1 of 60 sites is not playing");
-  assert.match(await page.textContent("#figures"), /In step, within \d+ ms/);
+  assert.match(await page.textContent(".figure.idle"), /Within \d+ ms if paths are evenno trusted clock is in force/);
   assert.equal(await countInSight(page, "#sites .host"), 120);
   assert.equal(await countInSight(page, "#sites .bar"), 240);
   assert.equal(await countInSight(page, "#tree [data-node]"), 128);
@@ -79,6 +79,30 @@ async function keepsASitesHistoryAcrossAReload(page) {
   await page.keyboard.press("Escape");
 }
 
+async function findsRegionsAndFeedsAndSaysWhenItFindsNothing(page) {
+  await page.fill("#find", "nonesuch");
+  await waitForText(page, "#nothing-found:visible", /No site, node, region or feed matches "nonesuch"/);
+  await page.fill("#find", "studio");
+  assert.deepEqual(await page.locator("#feeds strong").allInnerTexts(), ["All feeds", "5 studio"]);
+  assert.ok(await page.isHidden("#nothing-found"));
+  await page.fill("#find", "");
+}
+
+async function saysWhereADeadRelaysEdgesWent(page) {
+  await page.click('#tree [data-node="eu-relay-0"]');
+  await waitForText(page, "#detail-fed tr", /^\w+-(edge|twin)-\d+playing\w+-relay-\d$/);
+  await page.goBack();
+  await page.waitForSelector("dialog[open]", { state: "detached" });
+  assert.equal(page.url(), `${url}?feed=main`, "Back closes the details, and stays on the wall");
+}
+
+async function runsOnAfterAClick(page) {
+  await page.locator("#timeline li[data-node]").first().click();
+  await page.click("dialog button");
+  await page.mouse.move(0, 0);
+  await page.waitForSelector("#timeline-paused", { state: "hidden" });
+}
+
 async function fits(page, width, height) {
   await page.setViewportSize({ width, height });
   await page.waitForSelector("#charts svg");
@@ -95,6 +119,11 @@ await withWall(url, async (page) => {
   await showsSitesHostsAndLines(page);
   await tellsOutagesApart(page);
   await keepsASitesHistoryAcrossAReload(page);
+  await findsRegionsAndFeedsAndSaysWhenItFindsNothing(page);
+  await saysWhereADeadRelaysEdgesWent(page);
+  await runsOnAfterAClick(page);
+  await fits(page, 915, 412);
+  assert.ok((await page.locator("#map").boundingBox()).height > 400, "a phone on its side has the sites");
   await fits(page, 1366, 650);
   assert.equal(await countInSight(page, "#charts svg"), 5);
   await fits(page, 390, 800);

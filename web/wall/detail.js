@@ -1,7 +1,7 @@
 // Everything about one site with its hosts, or about one relay or source.
 
 import { element, lamp, table } from "./dom.js";
-import { answers, count, levelOf, ms, percent, readings, stateOf, valueOf } from "./readings.js";
+import { answers, count, levelOf, missedText, ms, percent, readings, stateOf, valueOf } from "./readings.js";
 import { levelOfLine, remarkOn } from "./sites.js";
 import { levelOfLeg } from "./tree.js";
 
@@ -17,11 +17,11 @@ function facts(node) {
   const now = answers(node);
   return factList([
     ["Role", node.region ? `${node.role} in ${node.region}` : node.role],
-    ["Last heard", `${(node.heard_ms_ago / 1000).toFixed(0)} s ago`],
+    ["Last heard", node.key_expires === null ? "never" : `${(node.heard_ms_ago / 1000).toFixed(0)} s ago`],
     fed && now && ["If a supplier dies", node.survives_parent_death ? "no frame is lost" : "frames may be lost"],
     !edge && now && ["Children", count(node.children)],
     now && node.spare_children !== null && ["Room for more", count(node.spare_children)],
-    edge && ["Frames", `${count(node.frames_output)} played, ${count(node.frames_missed)} missed`],
+    edge && ["Frames", `${count(node.frames_output)} played, ${missedText(node)} missed`],
     ["Outages", count(node.outages)],
     fed && ["Failovers", count(node.failovers)],
     edge && ["Time to spare", ms(valueOf(readings.spare, node))],
@@ -29,7 +29,8 @@ function facts(node) {
     edge && now && ["Viewers", count(node.viewers)],
     now && ["Clock error", node.clock_locked
       ? `about ${ms(node.clock_error_ms, 1)}, at most ${ms(node.clock_bound_ms, 1)}` : "not locked"],
-    ["Key expires", node.key_expires.slice(0, 10)],
+    now && node.trusted_clock && ["Trusted clock", "in force"],
+    node.key_expires !== null && ["Key expires", node.key_expires.slice(0, 10)],
   ]);
 }
 
@@ -44,7 +45,7 @@ const lineTable = (node) => table(["Line", "State", "In", "Out"], node.lines.map
 function legTable(node) {
   const row = (heading, of) => [heading, ...node.legs.map(of)];
   return table(row("Input leg", (leg) => named(levelOfLeg(leg, node), leg.name)), [
-    row("State", (leg) => (answers(node) ? leg.trouble ?? (leg.receiving ? "receiving" : "silent") : "unknown")),
+    row("State", (leg) => (answers(node) ? leg.trouble ?? node.input_faults ?? (leg.receiving ? "receiving" : "silent") : "unknown")),
     row("Datagrams", (leg) => count(leg.datagrams)),
     row("Lost", (leg) => count(leg.lost_datagrams)),
     ...Object.keys(node.legs[0].errors).map((error) => row(`TR 101 290 ${error}`, (leg) => count(leg.errors[error]))),
@@ -68,10 +69,18 @@ export function detail(name, status) {
   return [
     isShared ? title("h2", site, remarkOn(site, hosts) || stateOf(site)) : title("h2", hosts[0], stateOf(hosts[0])),
     element("ul.alarms", alarms.map((alarm) => element(`li.${alarm.severity}`, alarm.text))),
-    site && factList([["The site delivered", `${count(site.frames_played)} frames, and missed ${count(site.frames_missed)}`],
+    site && factList([["The site delivered", `${count(site.frames_played)} frames, and missed ${missedText(site)}`],
+      site.no_input_seconds > 0 && ["With no input", `${site.no_input_seconds.toFixed(1)} s, or ${count(site.no_input_frames)} frames`],
+      site.unrecorded_seconds > 0 && ["Down or unheard", `${site.unrecorded_seconds.toFixed(1)} s`],
       isShared && ["Times dark", count(site.outages)]]),
     element("div.hosts", hosts.map((host) => hostPanel(host, isShared))),
   ];
+}
+
+/** Whom a server feeds, or fed before it went, and where each gets the feed now. */
+export function fedTable({ nodes: [server] }) {
+  return server.fed.length > 0 && table(["It fed", "State", "Now fed by"],
+    server.fed.map((node) => [node.name, stateOf(node), node.now_from ?? "–"]));
 }
 
 /** A site's own record and those of its hosts, as one list. A lone host's is its site's. */

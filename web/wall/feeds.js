@@ -2,10 +2,8 @@
 
 import { element, lamp, titled } from "./dom.js";
 import { alarmItem } from "./panels.js";
-import { alignmentOf, groupBy, levelOf, levelOfFeed, stateOf } from "./readings.js";
+import { alignmentOf, groupBy, levelOf, levelOfFeed, stateOf, troubleFirst, WORST_FIRST, worstOf } from "./readings.js";
 import { byRegion } from "./sites.js";
-
-const WORST_FIRST = ["error", "warning", "good", "idle", "info"];
 
 /** A feed that another source carries opens on that source's wall. */
 const addressOf = ({ feed, port }) => `${port ? `http://${port}/` : ""}?feed=${encodeURIComponent(feed)}`;
@@ -14,27 +12,29 @@ const linkToFeed = (feed, classes, children, site = "") =>
   Object.assign(element(`a.${classes}`, ...children), { href: addressOf(feed) + (site && `#${encodeURIComponent(site)}`) });
 
 export function levelOfAll({ feeds, unreachable }) {
-  const levels = [...feeds.map(levelOfFeed), unreachable.length > 0 && "warning"];
-  return WORST_FIRST.find((level) => levels.includes(level));
+  return worstOf([...feeds.map(levelOfFeed), unreachable.length > 0 && "warning"]);
 }
 
 /** `chosen` is the name of the feed that is on the wall, or null for all. */
-export function feedCards(all, chosen) {
-  const card = (feed, index) => titled(feed.headline,
+export function feedCards(all, chosen, isSought) {
+  const found = all.feeds.filter(({ feed }) => isSought(feed));
+  const card = (feed) => titled(feed.headline,
     linkToFeed(feed, `card.${levelOfFeed(feed)}.${feed.feed === chosen ? "chosen" : ""}`, [
-      element("strong", lamp(levelOfFeed(feed)), `${index + 1} ${feed.feed}`),
+      element("strong", lamp(levelOfFeed(feed)), `${all.feeds.indexOf(feed) + 1} ${feed.feed}`),
       element("span.note", feed.headline), chosen === null && element("span.note", alignmentOf(feed))]));
   const together = element(`a.card.${levelOfAll(all)}.${chosen === null ? "chosen" : ""}`,
     element("strong", lamp(levelOfAll(all)), "All feeds"), element("span.note", all.headline));
-  return [Object.assign(together, { href: "." }), ...all.feeds.map(card)];
+  return [Object.assign(together, { href: "." }), ...troubleFirst(found.length > 0 ? found : all.feeds, levelOfFeed).map(card)];
 }
 
 /** A host's trouble is the same in every feed that it carries, so it is said once. */
 export function alarmsOfAll({ feeds, unreachable }) {
   const unseen = (feed) => (feed.state === "silent" ? [{ severity: feed.severity, text: feed.headline, nodes: [], sites: [] }] : []);
   const each = feeds.flatMap((feed) => [...unseen(feed), ...feed.alarms].map((alarm) => ({ ...alarm, feed })));
-  const merged = [...groupBy(each, ({ severity, text, nodes }) => [severity, text, nodes].join()).values()]
-    .map((alike) => ({ ...alike[0], feeds: alike.map(({ feed }) => feed) }));
+  // What a region's cut has cost, which follows a colon, differs from feed to feed.
+  const textOf = ([{ text, region }, ...others]) => (region && others.length > 0 ? text.replace(/: [^:]*$/, "") : text);
+  const merged = [...groupBy(each, ({ severity, text, nodes, region }) => [severity, region ?? [text, nodes]].join()).values()]
+    .map((alike) => ({ ...alike[0], text: textOf(alike), feeds: alike.map(({ feed }) => feed) }));
   const unanswered = (port) => ({ severity: "warning", text: `${port} does not answer`, nodes: [], sites: [], feeds: [] });
   return [...merged, ...unreachable.map(unanswered)].sort((a, b) => WORST_FIRST.indexOf(a.severity) - WORST_FIRST.indexOf(b.severity));
 }
@@ -48,12 +48,16 @@ export function alarmItemOfAll(alarm) {
 }
 
 /** A row for each site, with a tile under the number of each feed that it takes. */
-export function sitesByFeed({ feeds }, matches) {
+export function sitesByFeed(all, matches, isSought) {
+  const found = all.feeds.filter(({ feed }) => isSought(feed));
+  const feeds = troubleFirst(found.length > 0 ? found : all.feeds, levelOfFeed);
   const sitesOf = feeds.map((feed) => new Map(feed.sites.map((site) => [site.name, site])));
   const everySite = [...new Map(sitesOf.flatMap((sites) => [...sites])).values()];
   const tile = (feed, site) =>
     titled(`${site.name}, ${feed.feed}: ${stateOf(site)}`, linkToFeed(feed, `tile.${levelOf(site)}`, [], site.name));
   const row = ({ name }) => element("tr", element("td.name", name),
     feeds.map((feed, index) => element("td", sitesOf[index].has(name) && tile(feed, sitesOf[index].get(name)))));
-  return byRegion(everySite.filter(matches), () => feeds.map((feed, index) => titled(feed.feed, element("th", index + 1))), row);
+  const headings = () => feeds.map((feed) => titled(feed.feed, element("th", all.feeds.indexOf(feed) + 1)));
+  const levelOfSite = ({ name }) => worstOf(sitesOf.map((sites) => sites.has(name) && levelOf(sites.get(name))));
+  return byRegion(found.length > 0 ? everySite : everySite.filter(matches), headings, row, levelOfSite);
 }

@@ -1,26 +1,40 @@
 // The key figures and the alarms.
 
-import { element, linkTo } from "./dom.js";
-import { alignmentOf, answers, count, counted, grade, isExpected, ms, ranked, readings, sum } from "./readings.js";
+import { element, linkTo, titled } from "./dom.js";
+import {
+  alignmentOf, answers, count, counted, grade, isExpected, levelOf, missedText, ms, ranked, readings, sum, timeOfDay, worstOf,
+} from "./readings.js";
 
 const SHOWN_ALARMS = 40;
 const SHOWN_NAMES = 6;
 
 const figure = (caption, value, note, level = "good") =>
   element(`div.figure.${level}`, element("span.caption", caption), element("strong", value),
-    element("span.note", note));
+    titled(note, element("span.note", note)));
 
+/** It is green only if it rests on nothing that cannot be measured. */
 function alignmentFigure(status) {
-  const { in_step, worst_edge, limit_ms } = status.alignment;
+  const { in_step, worst_edge, assumes_even_paths, note } = status.alignment;
   if (worst_edge === null) return figure("Alignment", "–", "no site is playing", "idle");
-  return linkTo(worst_edge, figure("Alignment", alignmentOf(status),
-    `the limit is ${ms(limit_ms)}; least sure is ${worst_edge}`, in_step ? "good" : "warning"));
+  const level = in_step ? (assumes_even_paths ? "idle" : "good") : "warning";
+  return linkTo(worst_edge, figure("Alignment", alignmentOf(status), note, level));
+}
+
+function missedFigure({ sites, counted_since }) {
+  const total = { frames_missed: sum(sites, "frames_missed"), frames_unrecorded: sum(sites, "frames_unrecorded") };
+  const recent = { frames_missed: sum(sites, "recently_missed"), frames_unrecorded: sum(sites, "recently_unrecorded") };
+  const withoutInput = sum(sites, "no_input_frames");
+  const notes = [`${missedText(recent)} in the last minute`, withoutInput > 0 && `${count(withoutInput)} more with no input`];
+  const made = figure(`Frames missed${counted_since ? ` since ${timeOfDay(counted_since)}` : ""}`, missedText(total),
+    notes.filter(Boolean).join("; "),
+    recent.frames_missed + recent.frames_unrecorded > 0 ? "warning" : "good");
+  return titled(`${count(total.frames_unrecorded)} were owed to sites that were down or unheard`, made);
 }
 
 function liveFigure(caption, members, note) {
   const live = members.filter((one) => one.state === "live").length;
-  const dark = members.some((one) => one.state !== "live" && one.severity === "error");
-  return figure(caption, `${count(live)} / ${count(members.filter(isExpected).length)}`, note, dark ? "error" : "good");
+  const level = worstOf(["good", ...members.filter((one) => one.state !== "live").map(levelOf)]);
+  return figure(caption, `${count(live)} / ${count(members.filter(isExpected).length)}`, note, level);
 }
 
 function worstFigure(caption, reading, edges, status) {
@@ -35,13 +49,11 @@ export function figures(status) {
   const { sites, nodes } = status;
   const edges = nodes.filter((node) => node.role === "edge");
   const relays = nodes.filter((node) => node.role === "relay");
-  const recent = sum(sites, "recently_missed");
   return [
     alignmentFigure(status),
     liveFigure("Sites playing", sites, counted(sum(edges.filter(answers), "viewers"), "viewer")),
     liveFigure("Relays carrying", relays, counted(sum(nodes, "failovers"), "failover")),
-    figure("Frames missed", count(sum(sites, "frames_missed")), `${count(recent)} in the last minute`,
-      recent > 0 ? "warning" : "good"),
+    missedFigure(status),
     worstFigure("Least spare", readings.spare, edges, status),
     worstFigure("Lowest for all", readings.lowest, edges, status),
     figure("Latency", ms(status.latency_ms), `feed at ${status.feed_mbps.toFixed(1)} Mbps`),

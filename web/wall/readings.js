@@ -8,8 +8,22 @@ export const timeOfDay = (utc) => utc.slice(11, 19);
 export const sum = (items, key) => items.reduce((total, item) => total + (item[key] ?? 0), 0);
 
 /** Puts edge-2 before edge-10. */
-const { compare } = new Intl.Collator("en", { numeric: true });
+export const { compare } = new Intl.Collator("en", { numeric: true });
 export const inOrder = (items) => [...items].sort((a, b) => compare(a.region, b.region) || compare(a.name, b.name));
+
+export const WORST_FIRST = ["error", "warning", "good", "idle", "info"];
+
+/** Those in trouble first, so that they are in sight. The rest keep their order. */
+export function troubleFirst(items, levelOfItem) {
+  const rank = (item) => Math.min(2, WORST_FIRST.indexOf(levelOfItem(item)));
+  return items.toSorted((a, b) => rank(a) - rank(b));
+}
+
+export const worstOf = (levels) => WORST_FIRST.find((level) => levels.includes(level)) ?? "idle";
+
+/** Frames that nobody has accounted for may have been played, so with them the count is a bound. */
+export const missedText = ({ frames_missed, frames_unrecorded }) =>
+  (frames_unrecorded > 0 ? `≤ ${count(frames_missed + frames_unrecorded)}` : count(frames_missed));
 
 export function groupBy(items, keyOf) {
   const groups = new Map();
@@ -24,7 +38,7 @@ export function groupBy(items, keyOf) {
 export const isExpected = ({ state }) => !["left", "revoked", "no_right"].includes(state);
 
 /** Whether the node's figures are current. */
-export const answers = (node) => isExpected(node) && node.state !== "silent" && node.state !== "stopped";
+export const answers = (node) => isExpected(node) && !["silent", "absent", "stopped"].includes(node.state);
 
 /** Of a node or a site. */
 export function stateOf({ state, role = "edge" }) {
@@ -48,7 +62,8 @@ export function levelOfFeed({ severity, seen_by_viewers, sites }) {
 export function alignmentOf({ alignment }) {
   if (alignment?.within_ms == null) return "";
   const within = ms(Math.max(1, Math.ceil(alignment.within_ms)));
-  return alignment.in_step ? `In step, within ${within}` : `May be ${within} apart`;
+  if (!alignment.in_step) return `May be ${within} apart`;
+  return alignment.assumes_even_paths ? `Within ${within} if paths are even` : `In step, within ${within}`;
 }
 
 /**

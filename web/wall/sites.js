@@ -1,7 +1,7 @@
 // What each site delivers, whichever of its hosts and lines does the work.
 
 import { element, lamp, linkTo, titled } from "./dom.js";
-import { answers, count, groupBy, inOrder, levelOf, stateOf } from "./readings.js";
+import { answers, count, groupBy, inOrder, levelOf, missedText, stateOf, troubleFirst } from "./readings.js";
 
 export const levelOfLine = (line, node) =>
   (answers(node) && { alive: "good", dead: "warning" }[line.state]) || "idle";
@@ -17,10 +17,11 @@ export function remarkOn(site, hosts) {
   return hosts.some((host) => host.lines.some((line) => line.state === "dead")) ? "line dead" : "";
 }
 
-/** A table for each region, with the same headings after the region's name. */
-export const byRegion = (sites, headings, rowOf) =>
-  [...groupBy(inOrder(sites), (site) => site.region)].map(([region, members]) =>
+/** A table for each region, with the same headings after the region's name. Trouble comes first. */
+export function byRegion(sites, headings, rowOf, levelOfSite = levelOf) {
+  return [...groupBy(troubleFirst(inOrder(sites), levelOfSite), (site) => site.region)].map(([region, members]) =>
     element("table", element("tr", element("th.name", element("h3", region)), headings()), members.map(rowOf)));
+}
 
 export function siteTables(sites, status) {
   const hostsOf = groupBy(status.nodes, (node) => node.site);
@@ -31,7 +32,7 @@ export function siteTables(sites, status) {
     const remark = remarkOn(site, hosts);
     return linkTo(site.name, element(`tr.${levelOf(site)}`,
       element("td.name", site.name, remark && element("small", remark)),
-      element("td", hosts.map(hostMark)), element("td", `${count(site.outages)}×`), element("td", count(site.frames_missed))));
+      element("td", hosts.map(hostMark)), element("td", `${count(site.outages)}×`), element("td", missedText(site))));
   };
   return byRegion(sites, () => ["Hosts", "Dark", "Missed"].map((words) => element("th", words)), row);
 }

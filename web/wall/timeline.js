@@ -7,8 +7,8 @@ import { count, timeOfDay } from "./readings.js";
 const LANE_MINUTES = 15;
 const LANES = {
   Moves: (incident) => incident.kind === "parent" && incident.subject !== "",
-  Gaps: (incident) => incident.kind === "gap",
-  Outages: (incident) => ["stall", "silent"].includes(incident.kind),
+  Gaps: (incident) => ["gap", "unrecorded"].includes(incident.kind),
+  Outages: (incident) => ["stall", "silent", "region_cut"].includes(incident.kind),
 };
 
 export function lanes(incidents, date) {
@@ -33,7 +33,7 @@ const lengthText = (ms) => (ms < 100_000 ? `${(ms / 1000).toFixed(1)} s` : `${Ma
 
 function lengthOf({ kind, duration_ms, ongoing }) {
   // An outage has its length in its words. The rest are moments, though nodes may not all have had theirs at once.
-  if (!["gap", "trouble"].includes(kind) || duration_ms < 100) return "";
+  if (!["gap", "unrecorded", "input_fault", "trouble"].includes(kind) || duration_ms < 100) return "";
   return lengthText(duration_ms) + (ongoing ? "…" : "");
 }
 
@@ -54,17 +54,24 @@ function item(incident) {
 export class Timeline {
   #incidents = [];
   #newestShown = "";
+  #isPointedAt = false;
+  #isKeyedIn = false;
 
   constructor(id) {
     this.list = byId(id);
     this.paused = byId(`${id}-paused`);
     this.paused.addEventListener("click", () => this.restart());
+    // After a click or a touch the list keeps the focus and the hover, though nobody is reading it.
+    this.list.addEventListener("pointermove", ({ pointerType }) => (this.#isPointedAt = pointerType === "mouse"));
+    for (const name of ["pointerleave", "click"]) this.list.addEventListener(name, () => (this.#isPointedAt = false));
+    this.list.addEventListener("keyup", ({ key }) => (this.#isKeyedIn = key !== "Escape"));
+    this.list.addEventListener("focusout", () => (this.#isKeyedIn = false));
   }
 
   /** Waits while the list is pointed at, scrolled, or in use by the keyboard. */
   update(incidents) {
     this.#incidents = incidents;
-    const isRead = this.list.scrollTop > 0 || this.list.matches(":hover, :focus-visible, :has(:focus-visible)");
+    const isRead = this.list.scrollTop > 0 || this.#isPointedAt || this.#isKeyedIn;
     if (!isRead || !this.#newestShown) return this.restart();
     const newer = incidents.filter((incident) => incident.from > this.#newestShown).length;
     this.paused.textContent = newer > 0 ? `Paused: show ${count(newer)} new` : "Paused";
@@ -73,7 +80,7 @@ export class Timeline {
 
   restart(incidents = this.#incidents) {
     this.#incidents = incidents;
-    this.#newestShown = incidents[0]?.from;
+    this.#newestShown = incidents.map(({ from }) => from).sort().at(-1);
     show(this.list, incidents.map(item));
     this.list.scrollTop = 0;
     this.paused.hidden = true;

@@ -2,7 +2,7 @@
 
 import { element, lamp, linkTo, titled } from "./dom.js";
 import {
-  answers, count, counted, grade, groupBy, levelOf, ms, percent, readings, stateOf, valueOf,
+  answers, counted, grade, groupBy, levelOf, missedText, ms, percent, readings, stateOf, troubleFirst, valueOf, worstOf,
 } from "./readings.js";
 import { lineBars } from "./sites.js";
 
@@ -20,12 +20,7 @@ export function edgeTable(edges, status, { withParent = false } = {}) {
     edge.state === "live"
       ? COLUMNS.map((reading) => readingCell(reading, edge, status))
       : [Object.assign(element(`td.state.${levelOf(edge)}`, stateOf(edge)), { colSpan: COLUMNS.length })];
-  const missed = (edge) => {
-    // A host cannot count what it missed while it was dead, but the source counts that for its site.
-    const { frames_missed, recently_missed } =
-      status.sites.find((site) => site.name === edge.site && site.hosts.length === 1) ?? edge;
-    return element(`td.${recently_missed > 0 ? "warning" : ""}`, count(frames_missed));
-  };
+  const missed = (edge) => element(`td.${edge.recently_missed + edge.recently_unrecorded > 0 ? "warning" : ""}`, missedText(edge));
   const row = (edge) =>
     linkTo(edge.name, element("tr",
       element("td.name", lamp(levelOf(edge)), edge.name, " ", lineBars(edge)),
@@ -47,18 +42,18 @@ function edgeTiles(edges, status, view) {
 }
 
 function edgeList(edges, status, view) {
-  const shown = view.dense ? edges : edges.filter(view.matches);
+  const shown = troubleFirst(view.dense ? edges : edges.filter(view.matches), levelOf);
   return shown.length > 0 && (view.dense ? edgeTiles : edgeTable)(shown, status, view);
 }
 
 export const levelOfLeg = (leg, source) =>
-  (answers(source) && (leg.trouble ? "warning" : leg.receiving && "good")) || "idle";
+  (answers(source) && (leg.trouble || source.input_faults ? "warning" : leg.receiving && "good")) || "idle";
 
 function legRow(leg, source) {
   const errors = Object.values(leg.errors).reduce((total, more) => total + more, 0);
   const level = levelOfLeg(leg, source);
   return linkTo(source.name, element("div.head.leg", lamp(level), element("div", leg.name),
-    element(`span.${level}`, leg.trouble ?? counted(errors, "stream error"))));
+    element(`span.${level}`, leg.trouble ?? source.input_faults ?? counted(errors, "stream error"))));
 }
 
 function serverCard(server, edges, status, view) {
@@ -78,17 +73,22 @@ function serverCard(server, edges, status, view) {
 }
 
 function sourceRow(sources, cardOf, status) {
-  const input = status.input && element(`div.card.input.${status.input.receiving ? "good" : "error"}`,
-    element("div.head", lamp(status.input.receiving ? "good" : "error"), element("strong", "Encoder"),
-      element("span", status.input.receiving ? status.input.format : "no input")));
+  const faults = sources.find((source) => source.name === status.node)?.input_faults;
+  const [level, words] = !status.input?.receiving ? [status.state === "off_air" ? "idle" : "error", "no input"]
+    : faults ? ["warning", faults] : ["good", status.input.format];
+  const input = status.input && element(`div.card.input.${level}`,
+    element("div.head", lamp(level), element("strong", "Encoder"), element("span", words)));
   return element("div.sources", input, sources.map(cardOf));
 }
 
 export function tree(status, view) {
   const byRole = groupBy(status.nodes, (node) => node.role);
   const [sources, relays, edges] = ["source", "relay", "edge"].map((role) => byRole.get(role) ?? []);
+  // An edge stands in its own region if that has no relay, or if it has no supplier.
   const servers = new Set([...sources, ...relays].map((server) => server.name));
-  const edgesOf = groupBy(edges, (edge) => (servers.has(edge.parent?.name) ? edge.parent.name : null));
+  const relayRegions = new Set(relays.map((relay) => relay.region));
+  const standsApart = (edge) => !servers.has(edge.parent?.name) || (relays.length > 0 && edge.region !== "" && !relayRegions.has(edge.region));
+  const edgesOf = groupBy(edges.filter((edge) => !standsApart(edge)), (edge) => edge.parent.name);
   const cardOf = (server) => serverCard(server, edgesOf.get(server.name) ?? [], status, view);
 
   // A relay that is fed from its own region hangs below its parent, even if they form a loop.
@@ -108,13 +108,27 @@ export function tree(status, view) {
     return parent && hops < relays.length ? topOf(parent, hops + 1) : relay;
   };
   const columns = regions.size > 1 ? regions : groupBy(relays, topOf);
-  const strays = edgesOf.has(null) && element("div.region.strays",
-    element("h3", status.role === "source" ? "without a supplier" : "this node"),
-    element("div.card.idle", edgeList(edgesOf.get(null), status, view)));
+  const suppliersOf = (members) => [...new Set(members.map((edge) => edge.parent?.name).filter((name) => servers.has(name)))];
+  const apartBlock = ([region, members]) => {
+    const suppliers = suppliersOf(members);
+    const heading = suppliers.length > 0 ? `${region} (no relay)` : `${region} without a supplier`;
+    return element("div.region.strays", element("h3", status.role === "source" ? heading : "this node"),
+      element("div.card.idle", edgeList(members, status, view),
+        suppliers.length > 0 && element("div.foot", `from ${suppliers.join(", ")}`)));
+  };
+  const levelOfAll = (members) => worstOf(members.flatMap((node) => [node, ...(edgesOf.get(node.name) ?? [])]).map(levelOf));
+  const all = [...columns.values()].map((members) => ({ members, column: regionColumn(members) }));
+  // Such a region goes below one that feeds it, where its edges would have taken the same room.
+  for (const group of groupBy(edges.filter(standsApart), (edge) => edge.region)) {
+    const [supplier] = suppliersOf(group[1]);
+    const above = !view.dense && all.find(({ members }) => members.some((node) => node.name === supplier));
+    if (!above) all.push({ members: group[1], column: apartBlock(group) });
+    else Object.assign(above, { members: [...above.members, ...group[1]] }).column.append(apartBlock(group));
+  }
 
   return [
     sources.length > 0 && sourceRow(sources, cardOf, status),
     element(`div.regions.${view.dense ? "dense" : ""}`,
-      [...columns.values()].map(regionColumn), strays),
+      troubleFirst(all, ({ members }) => (levelOfAll(members) === "error" ? "error" : "good")).map(({ column }) => column)),
   ];
 }

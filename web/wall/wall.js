@@ -1,7 +1,7 @@
 // Asks the node for its view, and draws it. The address says what is shown, so a reload keeps it: ?feed=NAME picks one
 // feed of several, and #NAME opens a site or a node.
 
-import { detail, wholeHistory } from "./detail.js";
+import { detail, fedTable, wholeHistory } from "./detail.js";
 import { byId, element, show } from "./dom.js";
 import { alarmItemOfAll, alarmsOfAll, feedCards, levelOfAll, sitesByFeed } from "./feeds.js";
 import { monitor } from "./monitors.js";
@@ -37,7 +37,9 @@ const showsAllFeeds = () => allFeeds !== null && chosenFeed === null;
 const opened = () => new URLSearchParams(`name=${location.hash.slice(1)}`).get("name");
 const sought = () => byId("find").value.trim().toLowerCase();
 const isSought = (words) => words?.toLowerCase().includes(sought());
-const matches = ({ name, site, hosts = [] }) => [name, site, ...hosts].some(isSought);
+const matches = ({ name, site, region, hosts = [] }) => [name, site, region, ...hosts].some(isSought);
+const isSoughtFeed = (name) => sought() !== "" && isSought(name);
+const soughtFeed = () => allFeeds?.feeds.find(({ feed }) => isSoughtFeed(feed));
 
 async function ask(page, parameters = {}) {
   const query = new URLSearchParams({ ...parameters, ...(chosenFeed && { feed: chosenFeed }) });
@@ -116,7 +118,7 @@ function drawFeed() {
 
 function drawAllFeeds() {
   show(byId("alarms"), alarmList(alarmsOfAll(allFeeds), alarmItemOfAll));
-  show(byId("sites"), sitesByFeed(allFeeds, matches));
+  show(byId("sites"), sitesByFeed(allFeeds, matches, isSoughtFeed));
 }
 
 function draw() {
@@ -127,10 +129,13 @@ function draw() {
   byId("clock").textContent = status.date ? timeOfDay(status.date) : "–";
   byId("seen-from").textContent = `UTC at ${status.node}${status.role === "source" ? "" : " · a source shows every node"}`;
   byId("withheld").hidden = !status.monitors_withheld;
-  show(byId("feeds"), allFeeds && feedCards(allFeeds, chosenFeed));
+  show(byId("feeds"), allFeeds && feedCards(allFeeds, chosenFeed, isSoughtFeed));
   show(byId("legend"), legend(readings[byId("shade").value]));
   if (!byId("monitors").hasChildNodes()) show(byId("monitors"), status.monitors.map(monitor));
   (showsAllFeeds() ? drawAllFeeds : drawFeed)();
+  const candidates = showsAllFeeds() ? allFeeds.feeds.flatMap((feed) => feed.sites) : status.nodes;
+  byId("nothing-found").hidden = !sought() || candidates.some(matches) || Boolean(soughtFeed());
+  byId("nothing-found").textContent = `No site, node, region or feed matches "${byId("find").value.trim()}".`;
 }
 
 function fail(error) {
@@ -164,6 +169,7 @@ async function refreshDetail() {
   if (name !== opened()) return;
   const lines = past.nodes.map((node) => ({ name: node.name, points: node.charts[byId("span").value] }));
   show(byId("detail-charts"), trends(lines, status));
+  show(byId("detail-fed"), fedTable(past));
   detailTimeline.update(wholeHistory(past));
 }
 
@@ -177,27 +183,36 @@ async function repeat(refresh, pauseMs) {
   }
 }
 
-/** An empty name closes the details. */
-function open(name) {
-  if (name === opened()) return;
-  history.replaceState(null, "", name ? `#${encodeURIComponent(name)}` : location.pathname + location.search);
+function showOpened() {
   detailTimeline.restart([]);
   show(byId("detail-charts"));
+  show(byId("detail-fed"));
   draw();
   refreshPast();
 }
 
+/** An empty name closes the details. They are a step in the browser's history, so that Back closes them too. */
+function open(name) {
+  if (name === opened()) return;
+  if (!name && history.state === "details") return history.back();
+  if (name && !opened()) history.pushState("details", "", `#${encodeURIComponent(name)}`);
+  else history.replaceState(history.state, "", name ? `#${encodeURIComponent(name)}` : location.pathname + location.search);
+  showOpened();
+}
+
 function openFound() {
   const all = status ? [...status.sites, ...status.nodes] : [];
-  const found = all.find(({ name }) => name.toLowerCase() === sought()) ?? all.find(matches);
-  if (showsAllFeeds()) byId("sites").querySelector("a")?.focus();
-  else if (sought() && found) open(found.name);
+  const found = all.find(({ name }) => name.toLowerCase() === sought()) ?? all.find(({ name, site }) => [name, site].some(isSought));
+  if (sought() && found && !showsAllFeeds()) open(found.name);
+  else if (soughtFeed()) byId("feeds").querySelectorAll("a")[1].click();
+  else if (showsAllFeeds()) byId("sites").querySelector("a")?.focus();
 }
 
 byId("shade").append(new Option("Colour by state", ""),
   ...Object.entries(readings).map(([key, { label }]) => new Option(`Colour by ${label.toLowerCase()}`, key)));
 byId("shade").addEventListener("change", draw);
 byId("span").addEventListener("change", refreshPast);
+window.addEventListener("popstate", showOpened);
 byId("detail").addEventListener("close", () => open(""));
 byId("find").addEventListener("input", () => {
   timeline.restart([]);
@@ -206,7 +221,7 @@ byId("find").addEventListener("input", () => {
 document.addEventListener("click", ({ target, clientX, clientY }) => {
   const box = byId("detail").getBoundingClientRect();
   const isOutside = clientX < box.left || clientX > box.right || clientY < box.top || clientY > box.bottom;
-  if (target === byId("detail") && isOutside) return open("");
+  if (target === byId("detail") && isOutside) return byId("detail").close();
   const name = target.closest("[data-node]")?.dataset.node;
   if (!name || target.closest("a, dialog")) return;
   if (showsAllFeeds()) location.assign(`${target.closest("[data-wall]").dataset.wall}#${encodeURIComponent(name)}`);

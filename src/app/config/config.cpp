@@ -32,7 +32,9 @@ class ConfigReader {
   }
 
   Config read() {
+    config_.settings = settings_in(document_.text());
     read_key();
+    read_plan_terms();
     read_host();
     read_network();
     read_feeds();
@@ -73,6 +75,16 @@ class ConfigReader {
       role_ = config_.role();
     } catch (const std::runtime_error& error) {
       setting->complain(error.what());
+    }
+  }
+
+  void read_plan_terms() {
+    const auto folders = top_.find("allow_paths", R"(["/var/lib/lockstep/media"])");
+    for (const Setting& item : folders ? folders->items() : std::vector<Setting>{}) {
+      if (const auto folder = item.path()) config_.allow_paths.push_back(*folder);
+    }
+    if (const auto setting = top_.find("planned_at", "0")) {
+      config_.planned_at = UtcTime{Duration{setting->integer(0, INT64_MAX / 3).value_or(0)}};
     }
   }
 
@@ -221,10 +233,20 @@ class ConfigReader {
     if (const auto setting =
             find_for(section, {Role::kEdge}, "outputs", R"(["udp://127.0.0.1:6000"])")) {
       feed.outputs = read_urls(*setting, parse_output_url, &FeedConfig::outputs);
+      if (config_.node.site) warn_of_filler(feed.outputs);
       if (feed.outputs.size() > kMostOutputs)
         setting->reject(fmt::format("a list of at most {}", kMostOutputs));
     }
     return feed;
+  }
+
+  static void warn_of_filler(std::vector<StreamUrl>& outputs) {
+    for (StreamUrl& url : outputs) {
+      if (!url.fills || url.transport != Transport::kRtp) continue;
+      url.caution =
+          "where a decoder merges this with a twin's output, filler can beat the twin's real "
+          "datagrams and shift their numbers; leave out fill=1 there";
+    }
   }
 
   /// `of_feed` is where other feeds keep theirs: two feeds must not be mixed on one address.
@@ -287,6 +309,17 @@ class ConfigReader {
     for (const Setting& item : tokens ? tokens->items() : std::vector<Setting>{}) {
       if (const auto token = item.text()) viewers.access.tokens.push_back(*token);
     }
+    const auto keys = section.find("signing_keys", R"(["16-or-more-random-letters"])");
+    for (const Setting& item : keys ? keys->items() : std::vector<Setting>{}) {
+      if (const auto key = item.text()) viewers.access.signing_keys.push_back(*key);
+    }
+    if (const auto setting =
+            section.find("programmes", R"({ final = ["final-hd", "final-sd"] })")) {
+      read_programmes(*setting);
+    }
+    if (const auto setting = section.find("delay", R"("800 ms")")) {
+      assign(viewers.access.delay, read_duration(*setting, 300ms, 5s));
+    }
     if (const auto setting = section.find("open", "true")) {
       assign(viewers.access.open, setting->flag());
     }
@@ -297,9 +330,23 @@ class ConfigReader {
       assign(viewers.max_connections, setting->integer(1, 1'000'000));
     }
     if (const std::string problem = viewers.access.problem(); !problem.empty()) {
-      tokens.value_or(table).complain(problem);
+      (keys && problem.find("signing") != problem.npos ? *keys : tokens.value_or(table))
+          .complain(problem);
     }
     section.reject_unknown_keys(&top_);
+  }
+
+  void read_programmes(const Setting& table) {
+    for (const auto& [name, feeds] : table.entries()) {
+      if (!is_valid_name(name)) feeds.complain(fmt::format("a programme's name has {}", kNameRule));
+      std::vector<std::string>& renditions = config_.viewers->access.programmes[name];
+      for (const Setting& item : feeds.items()) {
+        const auto feed = item.text();
+        if (feed && !is_valid_name(*feed)) item.reject("a list of feeds' names");
+        if (feed) renditions.push_back(*feed);
+      }
+      if (renditions.empty()) feeds.reject("a list of feeds' names");
+    }
   }
 
   void read_status(const Setting& table) {
@@ -307,9 +354,8 @@ class ConfigReader {
     if (const auto setting = section.find("listen", R"("127.0.0.1:7080")")) {
       config_.status.listen = read_listen(*setting, "127.0.0.1");
     }
-    if (const auto setting = section.find("players", R"("node_modules")")) {
-      assign(config_.status.players, setting->path());
-    }
+    // The player is built in now, but older files name a folder for it.
+    std::ignore = section.find("players", R"("node_modules")");
     const auto names = section.find("names", R"(["wall.example.net"])");
     for (const Setting& item : names ? names->items() : std::vector<Setting>{}) {
       if (const auto name = item.text()) config_.status.names.push_back(*name);
@@ -345,6 +391,20 @@ const FeedConfig* Config::find_feed(std::string_view feed) const {
   return found != feeds.end() ? &*found : nullptr;
 }
 
+std::string settings_in(std::string_view text) {
+  constexpr std::array<std::string_view, 7> kLocal{
+      "#", "key =", "rights =", "revocations =", "planned_at =", "state_dir =", "allow_paths ="};
+  std::string settings;
+  while (!text.empty()) {
+    const std::string_view line = text.substr(0, std::min(text.find('\n'), text.size() - 1) + 1);
+    text.remove_prefix(line.size());
+    if (std::ranges::none_of(kLocal, [&](auto start) { return line.starts_with(start); })) {
+      settings += line;
+    }
+  }
+  return settings;
+}
+
 Config read_config(const std::filesystem::path& file) {
   Document document(file);
   Config config = ConfigReader(document, std::filesystem::absolute(file), nullptr).read();
@@ -368,7 +428,7 @@ std::vector<std::string> keys_needing_restart(const Config& running, const Confi
   const auto page = [](const StatusSettings& status) {
     std::vector<std::pair<std::string, std::string>> monitors;
     for (const Monitor& monitor : status.monitors) monitors.emplace_back(monitor.name, monitor.url);
-    return std::tuple{status.listen, status.players, status.names, status.others, monitors};
+    return std::tuple{status.listen, status.names, status.others, monitors};
   };
   compare("region", running.node.region, fresh.node.region);
   compare("site", running.node.site, fresh.node.site);
@@ -393,7 +453,8 @@ std::vector<std::string> keys_needing_restart(const Config& running, const Confi
     compare(table + "packet_size", held->settings.packet_bytes, feed.settings.packet_bytes);
     compare(table + "standby", held->settings.standby, feed.settings.standby);
   }
-  compare("[viewers], but for tokens and open", server(running.viewers), server(fresh.viewers));
+  compare("[viewers] listen, threads and max_connections", server(running.viewers),
+          server(fresh.viewers));
   compare("[status]", page(running.status), page(fresh.status));
   return keys;
 }

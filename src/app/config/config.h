@@ -36,6 +36,12 @@ struct Config {
   std::filesystem::path key_file;
   std::filesystem::path state_dir;
   Credentials credentials;
+  /// Folders in which an applied plan may name files.
+  std::vector<std::filesystem::path> allow_paths;
+  /// The version of the plan's last table when it wrote this file. A later part overrides the file.
+  UtcTime planned_at{};
+  /// The file's text, as settings_in() gives it.
+  std::string settings;
 
   /// Its `join` is left empty, since names are looked up while the node runs.
   NodeSettings node;
@@ -61,6 +67,10 @@ struct Config {
   [[nodiscard]] const FeedConfig* find_feed(std::string_view feed) const;
   [[nodiscard]] Role role() const { return credentials.certificate.role; }
 };
+
+/// Of a file that has a line for each value, as a plan writes it: the lines that a plan may change
+/// over the network.
+std::string settings_in(std::string_view text);
 
 /// Throws std::runtime_error, with a line for each mistake that gives its place and its cure.
 Config read_config(const std::filesystem::path& file);

@@ -58,6 +58,12 @@ TEST_F(ConfigTest, TheExamplesAreValid) {
   }
 }
 
+TEST_F(ConfigTest, WarnsOfFillerOnlyOnATwin) {
+  const std::string edge = edge_file + "outputs = ['rtp://a:2?pace=1&fill=1']\n";
+  EXPECT_EQ(read(edge).feeds.at(0).outputs.at(0).caution, "");
+  EXPECT_NE(read(edge + "site = 'oslo'").feeds.at(0).outputs.at(0).caution, "");
+}
+
 TEST_F(ConfigTest, ReadsUnitsAndPathsFromTheFilesFolder) {
   const Config config = read(source_file + R"(latency = "0.7 s"
     encoder_delay = "40ms"

@@ -71,7 +71,7 @@ std::optional<std::string_view> nearest_word(std::string_view word,
 Document::Document(const std::filesystem::path& path) : Document(path, read_text(path)) {}
 
 Document::Document(const std::filesystem::path& path, std::string_view text)
-    : name_(path.string()), folder_(std::filesystem::absolute(path).parent_path()) {
+    : name_(path.string()), folder_(std::filesystem::absolute(path).parent_path()), text_(text) {
   try {
     root_ = toml::parse(text);
   } catch (const toml::parse_error& error) {

@@ -28,6 +28,7 @@ class Document {
   Document(const std::filesystem::path& path, std::string_view text);
 
   [[nodiscard]] const toml::table& root() const { return root_; }
+  [[nodiscard]] const std::string& text() const { return text_; }
   /// Where the file's relative paths start.
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
 
@@ -40,6 +41,7 @@ class Document {
  private:
   std::string name_;
   std::filesystem::path folder_;
+  std::string text_;
   toml::table root_;
   std::multimap<size_t, std::string> complaints_;
 };

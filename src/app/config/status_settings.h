@@ -27,8 +27,6 @@ struct StatusSettings {
   /// The status ports of the sources of other feeds.
   std::vector<HostPort> others;
   std::vector<Monitor> monitors;
-  /// The node_modules folder that holds hls.js and mpegts.js, which monitors need.
-  std::filesystem::path players;
 };
 
 }  // namespace lockstep

@@ -28,7 +28,7 @@ struct Arguments {
 void issue_control(const Arguments& given, ControlRecord control) {
   if (!given.admitting_key.empty()) {
     control.version = utc_now();
-    control.sign_as(load_authority(given.admitting_key));
+    control.sign_as(load_signer(given.admitting_key));
   }
   issue(given.state_dir(), {control}, given.feed);
 }

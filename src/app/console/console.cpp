@@ -9,41 +9,100 @@
 #include "os/net/os_clock.h"
 
 namespace lockstep {
+namespace {
 
-Console::Console(const std::filesystem::path& state_dir, Host& host, EventSink& events, Hooks hooks)
-    : controls_file_(state_dir / "controls", FileKind::kControls,
+/// An estimate that nothing has checked is good for about twice as long.
+constexpr Duration kSaveClocksEvery = 8s;
+constexpr Duration kLookEvery = 1s;
+
+}  // namespace
+
+Console::Console(const std::filesystem::path& state_dir, Host& host, HelperThreads& helpers,
+                 EventSink& events, Hooks hooks)
+    : state_dir_(state_dir),
+      helpers_(helpers),
+      controls_file_(helpers, state_dir / "controls", FileKind::kControls,
                      "`lockstep controls` lists them."),
-      memory_file_(state_dir / "memory", FileKind::kMemory,
+      memory_file_(helpers, state_dir / "memory", FileKind::kMemory,
                    "The servers and feeds that this node knew. It runs without."),
+      clocks_file_(helpers, state_dir / "clocks", FileKind::kMemory,
+                   "The feeds' time on this boot of the host. The node runs without."),
+      boot_id_(boot_id()),
+      save_clocks_at_(local_now() + kSaveClocksEvery),
       host_(host),
       events_(events),
       hooks_(std::move(hooks)),
       control_(host.control()) {
-  try {
-    listener_.emplace(state_dir);
-  } catch (const std::runtime_error& error) {
-    warn(error, "commands cannot reach this node, and it stores no revocations; set state_dir");
-  }
-  try {
-    if (const Bytes saved = controls_file_.read(); !saved.empty())
-      control_.restore(local_now(), saved);
-  } catch (const std::runtime_error& error) {
-    warn(error, "revocations and controls will be learned again from other nodes");
-  }
+  take_up(local_now(), open_folder());
   try {
     host.restore_memory(memory_file_.read());
   } catch (const std::runtime_error& error) {
     warn(error, "the node starts from its `join` addresses alone");
   }
+  try {
+    const Bytes saved = clocks_file_.read();
+    Reader reader(saved);
+    if (!boot_id_.empty() && reader.take<std::string>() == boot_id_)
+      host.restore_clocks(local_now(), utc_now(), reader.rest());
+  } catch (const std::runtime_error& error) {
+    warn(error, "the node measures the time afresh");
+  }
 }
 
 Console::~Console() {
+  if (look_.valid()) look_.wait();
   controls_file_.wait();
   memory_file_.wait();
+  clocks_file_.wait();
+  save_clocks_at_ = kLongAgo;
   save(local_now());
 }
 
+Console::OpenedFolder Console::open_folder() const {
+  OpenedFolder folder;
+  try {
+    folder.controls = controls_file_.read();
+  } catch (const std::runtime_error& error) {
+    folder.problem = fmt::format(
+        "{}; revocations and controls will be learned again from other nodes", error.what());
+  }
+  try {
+    folder.listener = std::make_unique<LocalListener>(state_dir_);
+  } catch (const std::runtime_error& error) {
+    folder.problem = fmt::format(
+        "{}; until that is mended or state_dir is changed, commands cannot reach this node, and it "
+        "stores no revocations",
+        error.what());
+  }
+  return folder;
+}
+
+void Console::take_up(LocalTime now, OpenedFolder folder) {
+  listener_ = std::move(folder.listener);
+  control_.restore(now, folder.controls);
+  if (std::exchange(problem_, folder.problem) == folder.problem) return;
+  if (problem_.empty()) {
+    events_.report({.name = "state_usable", .message = state_dir_.string() + " can be used again"});
+  } else {
+    events_.report({Severity::kWarning, "state_unusable", problem_});
+  }
+}
+
+void Console::watch_folder(LocalTime now) {
+  if (is_done(look_)) {
+    if (std::optional<OpenedFolder> folder = look_.get()) take_up(now, *std::move(folder));
+  }
+  if (look_.valid() || now < next_look_) return;
+  next_look_ = now + kLookEvery;
+  look_ = helpers_.run([this, listener = listener_.get()]() -> std::optional<OpenedFolder> {
+    if (listener == nullptr) return open_folder();
+    // One that is lost must first let go of the folder's lock.
+    return listener->can_be_found() ? std::nullopt : std::optional(OpenedFolder{});
+  });
+}
+
 void Console::serve(LocalTime now, UtcTime date) {
+  watch_folder(now);
   if (!listener_) return;
   listener_->serve([&](const NodeCommand& request, const Reply& reply) {
     try {
@@ -117,6 +176,13 @@ void Console::save(LocalTime now) {
   try {
     controls_file_.save(now, control_.take_unsaved());
     memory_file_.save(now, host_.take_unsaved_memory());
+    std::optional<Bytes> clocks;
+    if (now >= save_clocks_at_) {
+      save_clocks_at_ = now + kSaveClocksEvery;
+      clocks = encode(boot_id_);
+      std::ranges::copy(host_.save_clocks(local_now(), utc_now()), std::back_inserter(*clocks));
+    }
+    clocks_file_.save(now, std::move(clocks));
   } catch (const std::runtime_error& error) {
     warn(error, "all that the node has learned holds, but is not stored yet");
   }

@@ -1,8 +1,8 @@
 #pragma once
 
 // A running node's side of the operator's commands. It keeps the controls and the host's memory in
-// the state folder. Without a usable folder it warns, and the node still obeys what it hears from
-// others.
+// the state folder. Without a usable folder it warns and keeps trying, and the node still obeys
+// what it hears from others.
 
 #include "app/console/local_socket.h"
 #include "app/console/state_file.h"
@@ -19,7 +19,8 @@ class Console {
     std::function<void(Reply)> drain;
   };
 
-  Console(const std::filesystem::path& state_dir, Host& host, EventSink& events, Hooks hooks);
+  Console(const std::filesystem::path& state_dir, Host& host, HelperThreads& helpers,
+          EventSink& events, Hooks hooks);
   ~Console();
   Console(const Console&) = delete;
   Console& operator=(const Console&) = delete;
@@ -28,18 +29,41 @@ class Console {
   void serve(LocalTime now, UtcTime date);
 
  private:
+  struct OpenedFolder {
+    /// Null if the folder is unusable.
+    std::unique_ptr<LocalListener> listener;
+    Bytes controls;
+    /// What failed, and what follows from that.
+    std::string problem;
+  };
+
+  /// It may block, and any thread may call it.
+  [[nodiscard]] OpenedFolder open_folder() const;
+  void take_up(LocalTime now, OpenedFolder folder);
+  /// Opens the folder again whenever commands cannot find the socket in it.
+  void watch_folder(LocalTime now);
   void handle(LocalTime now, UtcTime date, const NodeCommand& request, const Reply& reply);
   [[nodiscard]] std::string remark_on(const ControlRecord& record) const;
   void save(LocalTime now);
   void warn(const std::exception& error, std::string_view consequence);
 
+  std::filesystem::path state_dir_;
+  HelperThreads& helpers_;
   StateFile controls_file_;
   StateFile memory_file_;
+  StateFile clocks_file_;
+  std::string boot_id_;
+  LocalTime save_clocks_at_;
   Host& host_;
   EventSink& events_;
   Hooks hooks_;
   Control& control_;
-  std::optional<LocalListener> listener_;
+  std::unique_ptr<LocalListener> listener_;
+  /// The last one told, so that it is told once.
+  std::string problem_;
+  /// Gives nothing if the listener is still in its place.
+  std::future<std::optional<OpenedFolder>> look_;
+  LocalTime next_look_ = kLongAgo;
 };
 
 }  // namespace lockstep

@@ -47,7 +47,8 @@ Reply reply_to(FileDescriptor caller) {
 
 }  // namespace
 
-LocalListener::LocalListener(const std::filesystem::path& state_dir) {
+LocalListener::LocalListener(const std::filesystem::path& state_dir)
+    : path_(state_dir / kSocketName) {
   const std::string what = "cannot use the state folder " + state_dir.string();
   std::error_code ignored;  // Opening the folder gives the better message.
   std::filesystem::create_directories(state_dir.parent_path(), ignored);
@@ -56,12 +57,19 @@ LocalListener::LocalListener(const std::filesystem::path& state_dir) {
   if (flock(folder_.get(), LOCK_EX | LOCK_NB) != 0) {
     throw std::runtime_error(what + ": another node is using it");
   }
-  unlinkat(folder_.get(), kSocketName, 0);
+  if (unlinkat(folder_.get(), kSocketName, 0) != 0 && errno != ENOENT) checked(-1, what);
   socket_ = FileDescriptor(
       checked(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), what));
   checked(bind(socket_.get(), SocketPath(folder_).get(), sizeof(sockaddr_un)), what);
   checked(fchmodat(folder_.get(), kSocketName, S_IRUSR | S_IWUSR, 0), what);
   checked(listen(socket_.get(), kMostCallers), what);
+}
+
+bool LocalListener::can_be_found() const {
+  struct stat found{};
+  struct stat own{};
+  return stat(path_.c_str(), &found) == 0 && fstatat(folder_.get(), kSocketName, &own, 0) == 0 &&
+         found.st_dev == own.st_dev && found.st_ino == own.st_ino;
 }
 
 LocalListener::~LocalListener() { unlinkat(folder_.get(), kSocketName, 0); }
@@ -101,7 +109,10 @@ std::string ask_node(const std::filesystem::path& state_dir, const NodeCommand& 
   const FileDescriptor folder(open_folder(state_dir));
   if (!folder || connect(node.get(), SocketPath(folder).get(), sizeof(sockaddr_un)) != 0) {
     if (errno == ENOENT || errno == ECONNREFUSED) {
-      throw NotRunning("the node is not running here: nothing listens in " + state_dir.string());
+      throw NotRunning("the node is not running here: nothing listens in " + state_dir.string() +
+                       (access(state_dir.c_str(), W_OK) != 0 && errno == EROFS
+                            ? ", or can, since its disk is read-only"
+                            : ""));
     }
     checked(-1, errno == EACCES ? what + " (run this as the node's user)" : what);
   }

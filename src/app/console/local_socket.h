@@ -48,8 +48,12 @@ class LocalListener {
 
   /// Hands over the requests that have come.
   void serve(const std::function<void(const NodeCommand&, Reply)>& handle);
+  /// False once its file is deleted, or another disk is mounted over it. It may block, and any
+  /// thread may call it.
+  [[nodiscard]] bool can_be_found() const;
 
  private:
+  std::filesystem::path path_;
   FileDescriptor folder_;
   FileDescriptor socket_;
   /// Connected, but yet to speak; oldest first.

@@ -1,5 +1,8 @@
 // Each command that changes the rights reads the present table, edits it and signs it anew. The
 // table may be a running node's, or a file's, for those who keep the admitting key off the nodes.
+//
+// No command changes a right that it does not name. If it would, it lists those and stops, unless
+// it is forced.
 
 #include "app/console/rights_commands.h"
 
@@ -10,6 +13,9 @@
 #include "app/config/config.h"
 #include "app/console/issue.h"
 #include "app/keys/key_file.h"
+#include "app/plan/names.h"
+#include "app/plan/rights_change.h"
+#include "app/plan/rollout.h"
 #include "core/base/codec.h"
 #include "core/base/utc_text.h"
 #include "core/control/rights.h"
@@ -27,7 +33,55 @@ struct RightsArguments {
   std::string from;
   std::string until;
   std::filesystem::path file;
+  bool is_forced = false;
 };
+
+void refuse_unless_forced(const RightsArguments& given, std::string_view why,
+                          const std::string& changes) {
+  if (changes.empty()) return;
+  if (!given.is_forced) {
+    throw std::runtime_error(fmt::format(
+        "nothing was changed, since {}:\n{}If that is meant, add --force", why, changes));
+  }
+  fmt::print("Forced:\n{}", changes);
+}
+
+/// Only a table from a plan knows all names.
+void check_name(const RightsArguments& given, std::string_view what, const std::string& name,
+                const std::vector<std::string>& known) {
+  if (known.empty() || name == kEvery || contains(known, name)) return;
+  const auto nearest = nearest_word(name, {known.begin(), known.end()});
+  refuse_unless_forced(given, "a name matches nothing",
+                       fmt::format("  the plan has no {} named {}{}\n", what, name,
+                                   nearest ? fmt::format("; did you mean {}?", *nearest) : ""));
+}
+
+/// Of the plan's hosts, or only of its edges.
+std::vector<std::string> all_of(const Rights& rights, std::string Rights::Host::* field,
+                                std::optional<Role> role = Role::kEdge) {
+  std::vector<std::string> names;
+  for (const Rights::Host& host : rights.hosts) {
+    if (host.role == role.value_or(host.role)) names.push_back(host.*field);
+  }
+  return names;
+}
+
+/// Makes sure that a grant to `holder` reaches the edges that the operator has in mind.
+void resolve_holder(const RightsArguments& given, Rights& rights, const std::string& holder) {
+  if (std::ranges::count(rights.sites, holder, &Rights::Site::name) > 0) return;
+  Rights::Site region{holder};
+  for (const Rights::Host& host : rights.hosts) {
+    if (host.role != Role::kEdge) continue;
+    if (host.name == holder) return;
+    if (host.region == holder) region.nodes.push_back(host.name);
+  }
+  if (!region.nodes.empty()) return rights.sites.push_back(std::move(region));
+  std::vector<std::string> known;
+  for (const auto field : {&Rights::Host::name, &Rights::Host::site, &Rights::Host::region}) {
+    std::ranges::copy(all_of(rights, field), std::back_inserter(known));
+  }
+  check_name(given, "site, edge or region of edges", holder, known);
+}
 
 std::vector<ControlRecord> present_pages(const std::filesystem::path& target) {
   if (target.extension() != ".toml") {
@@ -38,18 +92,17 @@ std::vector<ControlRecord> present_pages(const std::filesystem::path& target) {
 }
 
 void edit_rights(const RightsArguments& given, const std::function<void(Rights&)>& edit) {
-  const Authority authority = load_authority(given.admitting_key);
-  const std::vector<ControlRecord> present = present_pages(given.target);
-  const Credentials any_node = authority.admit("", Role::kEdge, {}, {}, {});
+  const Signer signer = load_signer(given.admitting_key);
+  std::vector<ControlRecord> present = present_pages(given.target);
+  if (present.empty()) present = planned_rights(given.admitting_key);
+  const Credentials any_node = checker_for(signer);
   if (!std::ranges::all_of(present, [&](const auto& page) { return page.is_genuine(any_node); })) {
     throw std::runtime_error("the present rights were not signed with this admitting key");
   }
   // Starting from nothing would cut every other site off.
   Rights rights = Rights::from_pages(present).value_or(Rights::open_to_all());
   edit(rights);
-  const UtcTime version =
-      present.empty() ? utc_now() : std::max(utc_now(), present.front().version + 1ns);
-  const std::vector<ControlRecord> pages = rights.sign(authority, version);
+  const std::vector<ControlRecord> pages = rights.sign_after(present, signer, utc_now());
   if (given.target.extension() == ".toml") {
     issue(read_config(given.target).state_dir, pages);
   } else {
@@ -74,22 +127,56 @@ Period period_of(const RightsArguments& given) {
 
 void grant(const RightsArguments& given) {
   edit_rights(given, [&](Rights& rights) {
-    for (const std::string& holder : given.members)
-      rights.grant(given.name, holder, period_of(given));
+    const Rights::Match* match = rights.find_match(given.name);
+    if (match == nullptr) check_name(given, "feed or match", given.name, rights.feeds);
+    if (match != nullptr && period_of(given) != Period{}) {
+      throw std::runtime_error("a match has its own times; name a feed to give others");
+    }
+    for (const std::string& holder : given.members) {
+      resolve_holder(given, rights, holder);
+      for (const std::string& feed : match != nullptr ? match->feeds : std::vector{given.name}) {
+        rights.grant(feed, holder, match != nullptr ? match->right() : period_of(given));
+      }
+    }
   });
 }
 
 /// Whether a site, or a node, would have the feed by any grant.
 bool still_has(const Rights& rights, const std::string& feed, const std::string& holder) {
-  const auto site = std::ranges::find(rights.sites, holder, &Rights::Site::name);
   const RightsIndex index(rights);
-  return std::ranges::any_of(
-      site != rights.sites.end() ? site->nodes : std::vector{holder},
-      [&](const std::string& node) { return index.allows(node_id(node), feed, std::nullopt); });
+  return std::ranges::any_of(rights.edges_of(holder), [&](const std::string& node) {
+    return index.allows(node_id(node), feed, std::nullopt);
+  });
+}
+
+/// Takes back what was granted as that match, and leaves the same feeds' other matches.
+void withdraw_match(const RightsArguments& given, const Rights::Match& match, Rights& rights) {
+  for (const std::string& holder : given.members) {
+    size_t removed = 0;
+    for (Rights::Grant& held : rights.grants) {
+      if (held.period == match.right() && contains(match.feeds, held.feed)) {
+        removed += std::erase(held.holders, holder);
+      }
+    }
+    const RightsIndex index(rights);
+    const auto still_has_it = [&](const std::string& edge) {
+      return std::ranges::any_of(match.feeds, [&](const std::string& feed) {
+        return index.allows(node_id(edge), feed, match.period.from);
+      });
+    };
+    if (removed == 0 || std::ranges::any_of(rights.edges_of(holder), still_has_it)) {
+      throw std::runtime_error(fmt::format(
+          "nothing was changed, since {} is not granted to {} by that name alone; the rest is:\n{}",
+          match.name, holder, rights.listing()));
+    }
+  }
+  std::erase_if(rights.grants, [](const Rights::Grant& held) { return held.holders.empty(); });
 }
 
 void withdraw(const RightsArguments& given) {
   edit_rights(given, [&](Rights& rights) {
+    if (const auto* match = rights.find_match(given.name))
+      return withdraw_match(given, *match, rights);
     std::vector<std::string> unknown;
     for (const std::string& holder : given.members) {
       if (!rights.withdraw(given.name, holder)) unknown.push_back(holder);
@@ -111,13 +198,25 @@ void withdraw(const RightsArguments& given) {
 
 void define_site(const RightsArguments& given) {
   edit_rights(given, [&](Rights& rights) {
+    for (const std::string& edge : given.members) {
+      check_name(given, "edge", edge, all_of(rights, &Rights::Host::name));
+    }
+    const Rights before = rights;
     std::erase_if(rights.sites, [&](const Rights::Site& site) { return site.name == given.name; });
     rights.sites.push_back({given.name, given.members});
+    std::vector<RightChange> changes = changes_between(before, rights);
+    std::erase_if(changes,
+                  [&](const auto& change) { return contains(given.members, change.edge); });
+    refuse_unless_forced(given, "it would change the rights of other edges", describe(changes));
   });
 }
 
 void trust_clocks(const RightsArguments& given) {
   edit_rights(given, [&](Rights& rights) {
+    check_name(given, "region", given.name, all_of(rights, &Rights::Host::region, std::nullopt));
+    for (const std::string& node : given.members) {
+      check_name(given, "host", node, all_of(rights, &Rights::Host::name, std::nullopt));
+    }
     std::erase_if(rights.trusted_clocks, [&](const Rights::TrustedClock& clock) {
       return clock.region == given.name || std::ranges::count(given.members, clock.node) > 0;
     });
@@ -128,7 +227,17 @@ void trust_clocks(const RightsArguments& given) {
 
 void hand_over(const RightsArguments& given) {
   const Config config = read_config(given.target);
-  issue(config.state_dir, load_rights(given.file, config.credentials));
+  const std::vector<ControlRecord> pages = load_rights(given.file, config.credentials);
+  std::vector<ControlRecord> running;
+  try {
+    running = present_pages(given.target);
+  } catch (const std::runtime_error&) {
+    if (!given.is_forced) throw;
+  }
+  refuse_unless_forced(given,
+                       "the file was not made from the rights in force, and would change them",
+                       unforeseen_changes(running, pages));
+  issue(config.state_dir, pages);
 }
 
 }  // namespace
@@ -137,9 +246,10 @@ void add_rights_commands(CLI::App& app) {
   const auto given = std::make_shared<RightsArguments>();
   const auto add = [&](const char* name, const char* description,
                        void (*run)(const RightsArguments&)) {
-    return app.add_subcommand(name, description)->group("Rights")->callback([given, run] {
-      run(*given);
-    });
+    CLI::App* command = app.add_subcommand(name, description)->group("Rights");
+    command->add_flag("--force", given->is_forced,
+                      "Even if that changes other rights, or the plan lacks a name");
+    return command->callback([given, run] { run(*given); });
   };
   const auto add_edit = [&](CLI::App* command, const char* name, const char* members,
                             bool takes_every) {
@@ -149,7 +259,7 @@ void add_rights_commands(CLI::App& app) {
                  : fmt::format("a name has {}", kNameRule);
     };
     const char* help = takes_every ? "A name, or '*' for all" : "A name";
-    command->add_option("ADMITTING-KEY", given->admitting_key, "From `keys new`")->required();
+    command->add_option("ADMITTING-KEY", given->admitting_key, "Or an operator's key")->required();
     command->add_option("WHERE", given->target, "A running node's NODE.toml, or a rights file")
         ->required();
     command->add_option(name, given->name, help)->required()->check(check);
@@ -160,11 +270,12 @@ void add_rights_commands(CLI::App& app) {
     return parse_utc(text) ? "" : "write a date in UTC, as 2027-06-14T19:00";
   };
 
-  CLI::App* granting =
-      add_edit(add("grant", "Give sites or edges a feed", grant), "FEED", "HOLDER", true);
+  CLI::App* granting = add_edit(add("grant", "Give sites or edges a feed or a match", grant),
+                                "FEED", "HOLDER", true);
   granting->add_option("--from", given->from, "In UTC, as 2027-06-14T19:00")->check(check_date);
   granting->add_option("--until", given->until, "Likewise")->check(check_date);
-  add_edit(add("withdraw", "Take a feed from sites or edges", withdraw), "FEED", "HOLDER", true);
+  add_edit(add("withdraw", "Take a feed or a match from sites or edges", withdraw), "FEED",
+           "HOLDER", true);
   add_edit(add("site", "Say which edges are the hosts of a site", define_site), "SITE", "EDGE",
            false);
   add_edit(add("trust", "Say which hosts of a region have a trusted clock", trust_clocks), "REGION",

@@ -5,7 +5,7 @@
 namespace lockstep {
 namespace {
 
-constexpr Duration kSaveRetry = 30s;
+constexpr Duration kSaveRetry = 1s;
 
 }  // namespace
 
@@ -17,20 +17,21 @@ void StateFile::save(LocalTime now, std::optional<Bytes> content) {
   if (content) unsaved_ = std::move(content);
   if (now < save_at_) return;
   if (saving_.valid()) {
-    if (saving_.wait_for(0s) != std::future_status::ready) return;
+    if (!is_done(saving_)) return;
     try {
       saving_.get();
+      is_failing_ = false;
     } catch (const std::runtime_error&) {
       if (!unsaved_) unsaved_ = std::move(saving_content_);
       save_at_ = now + kSaveRetry;
-      throw;
+      if (!std::exchange(is_failing_, true)) throw;
+      return;
     }
   }
   if (!unsaved_) return;
   saving_content_ = *std::exchange(unsaved_, std::nullopt);
-  saving_ = std::async(std::launch::async, [this] {
-    write_wrapped(path_, kind_, remark_, saving_content_, IfExists::kReplace);
-  });
+  saving_ = helpers_.run(
+      [this] { write_wrapped(path_, kind_, remark_, saving_content_, IfExists::kReplace); });
 }
 
 void StateFile::wait() {

@@ -5,6 +5,7 @@
 
 #include "app/keys/files.h"
 #include "core/base/time.h"
+#include "os/net/helper_threads.h"
 
 namespace lockstep {
 
@@ -12,18 +13,22 @@ namespace lockstep {
 class StateFile {
  public:
   /// `remark` is for people who open the file.
-  StateFile(std::filesystem::path path, FileKind kind, std::string remark)
-      : path_(std::move(path)), kind_(kind), remark_(std::move(remark)) {}
+  StateFile(HelperThreads& helpers, std::filesystem::path path, FileKind kind, std::string remark)
+      : helpers_(helpers), path_(std::move(path)), kind_(kind), remark_(std::move(remark)) {}
+  ~StateFile() { wait(); }
+  StateFile(const StateFile&) = delete;
+  StateFile& operator=(const StateFile&) = delete;
 
   /// Empty if there is no such file. Throws std::runtime_error if it is unusable.
   [[nodiscard]] Bytes read() const;
   /// Takes the new content, if there is any, and starts a write when none is under way. It never
-  /// blocks. Throws std::runtime_error if the last write failed, and tries again later.
+  /// blocks. Throws std::runtime_error when writes begin to fail, and keeps trying.
   void save(LocalTime now, std::optional<Bytes> content);
   /// Waits for the write that is under way, so that the next save() starts one at once.
   void wait();
 
  private:
+  HelperThreads& helpers_;
   std::filesystem::path path_;
   FileKind kind_;
   std::string remark_;
@@ -33,6 +38,7 @@ class StateFile {
   Bytes saving_content_;
   std::future<void> saving_;
   LocalTime save_at_ = kLongAgo;
+  bool is_failing_ = false;
 };
 
 }  // namespace lockstep

@@ -7,13 +7,14 @@
 #include <fstream>
 #include <future>
 
-#include "app/config/config.h"
+#include "app/config/applied_plan.h"
 #include "app/console/local_socket.h"
 #include "app/doctor/diagnosis.h"
 #include "app/keys/key_file.h"
 #include "core/base/codec.h"
 #include "os/net/os_clock.h"
 #include "os/net/scheduling.h"
+#include "os/net/segmentation.h"
 #include "os/net/udp_receiver.h"
 #include "os/net/udp_sender.h"
 
@@ -142,6 +143,7 @@ Facts gather(const Config& config) {
   VisitorPort port(config);
   facts.socket_buffer_bytes = port.buffer_bytes();
   facts.plain_socket_buffer_bytes = plain_socket_buffer_bytes();
+  facts.cards_that_do_not_segment = cards_that_do_not_segment();
   Survey survey(config.credentials, random_seed(), port, addresses, local_now(), config.node.lines);
   port.run(survey);
   facts.visits = survey.visits();
@@ -152,7 +154,7 @@ Facts gather(const Config& config) {
 }
 
 void run_doctor(const std::string& file) {
-  const Config config = read_config(file);
+  const Config config = read_running_config(file);
   fmt::print("Trying the network from {} {}; this takes a few seconds.\n\n",
              to_string(config.role()), config.name());
   std::fflush(stdout);

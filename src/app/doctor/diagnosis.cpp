@@ -24,6 +24,7 @@ std::vector<Finding> Examination::run() && {
   for (const std::string& failure : facts_.failures) say(kBroken, "set-up", "{}", failure);
   check_key();
   check_buffers();
+  if (role() == Role::kRelay) check_cards();
   check_timer();
   check_reach();
   check_lines();

@@ -26,6 +26,7 @@ struct Facts {
   int socket_buffer_bytes = 0;
   /// What the kernel grants a process without privileges.
   std::optional<int> plain_socket_buffer_bytes;
+  std::vector<std::string> cards_that_do_not_segment;
   TimerDelay timer;
   /// The node's own account, if it is running.
   std::optional<Description> running;

@@ -21,6 +21,7 @@ class Examination {
   // host_checks.cpp
   void check_key();
   void check_buffers();
+  void check_cards();
   void check_timer();
   // path_checks.cpp
   void check_reach();

@@ -38,6 +38,16 @@ void Examination::check_buffers() {
   }
 }
 
+// It breaks no promise, since a relay measures its own room.
+void Examination::check_cards() {
+  for (const std::string& card : facts_.cards_that_do_not_segment) {
+    say(kFine, "card",
+        "{0} does not segment UDP, so a core serves about half as many children through it. If "
+        "the card can, run: ethtool -K {0} tx-udp-segmentation on",
+        card);
+  }
+}
+
 void Examination::check_timer() {
   const TimerDelay& timer = facts_.timer;
   const std::string measured = fmt::format(

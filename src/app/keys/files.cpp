@@ -17,11 +17,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array<std::string_view, 8> kTitles{
+constexpr std::array<std::string_view, 9> kTitles{
     "admitting key",   "node key",      "revocation",          "list of controls",
-    "table of rights", "node's memory", "list of revocations", "list of admitted hosts"};
+    "table of rights", "node's memory", "list of revocations", "list of admitted hosts",
+    "part of a plan"};
 constexpr std::string_view kFormat = "1";
-constexpr size_t kLargestFile = size_t{8} << 20U;
+constexpr size_t kLargestFile = size_t{16} << 20U;
 constexpr size_t kLineBytes = 54;
 constexpr const char* kBlanks = " \t\n";
 constexpr int kBase64 = sodium_base64_VARIANT_ORIGINAL;

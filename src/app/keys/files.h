@@ -19,7 +19,8 @@ enum class FileKind : std::uint8_t {
   kRights,
   kMemory,
   kRevocations,
-  kAdmissions
+  kAdmissions,
+  kApplied
 };
 
 enum class IfExists : std::uint8_t { kRefuse, kReplace };

@@ -7,6 +7,7 @@
 
 #include "core/base/codec.h"
 #include "core/control/rights.h"
+#include "os/net/os_clock.h"
 
 namespace lockstep {
 namespace {
@@ -74,6 +75,26 @@ void save_authority(const std::filesystem::path& file, const Authority& authorit
       encode(authority), if_exists);
 }
 
+Signer load_signer(const std::filesystem::path& file) {
+  if (kind_of(file) != FileKind::kNodeKey) return load_authority(file);
+  Credentials key = load_credentials(file);
+  if (!is_operator(key.certificate.name)) {
+    throw std::runtime_error(fmt::format(
+        "{} is a node's key, but an admitting key or an operator's is needed here", file.string()));
+  }
+  if (key.certificate.expires < utc_now()) {
+    throw std::runtime_error(fmt::format("{} expired at {}; `lockstep plan` makes a new one",
+                                         file.string(), date_text(key.certificate.expires)));
+  }
+  return key;
+}
+
+Credentials checker_for(const Signer& signer) {
+  const Authority* authority = std::get_if<Authority>(&signer);
+  return authority != nullptr ? authority->admit("", Role::kEdge, {}, {}, {})
+                              : std::get<Credentials>(signer);
+}
+
 ControlRecord load_revocation(const std::filesystem::path& file) {
   return load<ControlRecord>(file, FileKind::kRevocation);
 }
@@ -117,7 +138,8 @@ void save_rights(const std::filesystem::path& file, const std::vector<ControlRec
 }
 
 std::string describe(const Certificate& certificate) {
-  return fmt::format("{} {} of the set {}, issued {}, expires {}", to_string(certificate.role),
+  return fmt::format("{} {} of the set {}, issued {}, expires {}",
+                     is_operator(certificate.name) ? "operator" : to_string(certificate.role),
                      certificate.name, certificate.feed, date_text(certificate.issued),
                      date_text(certificate.expires));
 }

@@ -19,6 +19,11 @@ Authority load_authority(const std::filesystem::path& file);
 void save_authority(const std::filesystem::path& file, const Authority& authority,
                     IfExists if_exists = IfExists::kReplace);
 
+/// From an admitting key's file or an operator's.
+Signer load_signer(const std::filesystem::path& file);
+/// Enough of a key to check which records are of the signer's set.
+Credentials checker_for(const Signer& signer);
+
 /// Its signature is not checked here.
 ControlRecord load_revocation(const std::filesystem::path& file);
 void save_revocation(const std::filesystem::path& file, const ControlRecord& revocation);

@@ -1,7 +1,7 @@
 find_package(Boost 1.81 REQUIRED CONFIG)
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
-lockstep_module(ops lockstep_telemetry lockstep_host lockstep_config lockstep_http Boost::headers
+lockstep_module(ops lockstep_telemetry lockstep_host lockstep_config lockstep_viewers Boost::headers
                 CLI11::CLI11 nlohmann_json::nlohmann_json)
 set_source_files_properties(metrics.cpp PROPERTIES
                             COMPILE_DEFINITIONS LOCKSTEP_VERSION="${PROJECT_VERSION}")
@@ -21,7 +21,7 @@ if(BUILD_TESTING AND NOT CMAKE_BUILD_TYPE STREQUAL Sanitized)
   add_test(NAME ops.Guide COMMAND ${PROJECT_SOURCE_DIR}/packaging/test/guide ${CMAKE_BINARY_DIR})
   set_tests_properties(ops.Guide PROPERTIES SKIP_RETURN_CODE 77 RUN_SERIAL ON)
   # These take longest, and a COST starts them first.
-  foreach(name IN ITEMS live sites thousand)
+  foreach(name IN ITEMS live region sites thousand)
     add_test(NAME wall.${name} COMMAND ${PROJECT_SOURCE_DIR}/web/test/run ${name} ${CMAKE_BINARY_DIR})
     set_tests_properties(wall.${name} PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 4 COST 100)
   endforeach()

@@ -1,49 +1,18 @@
-// Adds the record up. Every second in which a feed was on air is, for each site, each of its hosts
-// and each of their outputs, one of three things: played, a gap with its cause, or unrecorded.
-//
-// Dates only choose the span and label the gaps. A change of leader can move them by weeks, so the
-// sums first put all entries of a timeline on one `Dating`.
+// Sorts the entries of one or more stored records by feed, site and host, for the account of a span
+// of time (core/telemetry/account.h).
 #pragma once
 
 #include <map>
 #include <unordered_set>
 
-#include "core/telemetry/coverage.h"
-#include "core/telemetry/spans.h"
+#include "core/telemetry/account.h"
 
 namespace lockstep {
-
-/// What was delivered during a span of capture time.
-struct Account {
-  std::uint64_t frames_played = 0;
-  std::uint64_t frames_missed = 0;
-  Duration spoiled{};
-  /// While the feed was on air, neither frames nor gaps were recorded: the edge was down, had not
-  /// yet joined, or has not been heard since.
-  Duration unrecorded{};
-  Duration worst_clock_error{};
-  /// Cut to the span, and in order of time.
-  std::vector<Entry> gaps;
-};
-
-struct HostReport {
-  std::string name;
-  Account account;
-  std::map<std::string, Account> outputs;
-};
-
-struct SiteReport {
-  std::string feed;
-  std::string site;
-  /// A frame counts as played if any host played it.
-  Account account;
-  std::vector<HostReport> hosts;
-};
 
 /// Takes entries in any order, and more than once.
 class AsRun {
  public:
-  AsRun(UtcTime from, UtcTime to) : from_(from), to_(to) {}
+  AsRun(UtcTime from, UtcTime to) : span_{from, to} {}
 
   /// An edge's frames show that the feed was on air only if `first_hand`, from a record that the
   /// operator named. Otherwise one edge could make all the others look absent.
@@ -52,45 +21,23 @@ class AsRun {
   /// In order of feed and name. Entries for the last moments before `now` are still on their way,
   /// so nobody is blamed for those.
   [[nodiscard]] std::vector<SiteReport> sites(UtcTime now) const;
+  /// What the figures of `sites` do not show, in plain words: faults in the sources' input, and
+  /// times that are missing from the sources' records.
+  [[nodiscard]] std::vector<std::string> remarks(const std::vector<SiteReport>& sites) const;
 
  private:
-  /// From one start of a process: its own entries, or those of one of its outputs.
-  struct Boot {
-    Coverage frames;
-    std::vector<Entry> stalls;
-  };
-  using Boots = std::map<std::uint32_t, Boot>;
-  struct Host {
-    Boots boots;
-    std::map<std::string, Boots> outputs;
-    std::unordered_set<std::uint64_t> seen;
-  };
-  struct Spell {
-    Span span;
-    Dating dating;
-    /// If an edge played it: its frames' numbers, and the length of one.
-    FrameNumber first = 0;
-    FrameNumber last = 0;
-    Duration frame{};
-  };
   struct Feed {
-    /// By a source's word, and by the frames that edges played.
-    std::vector<Spell> on_air;
-    std::vector<Spell> played;
-    std::vector<Spell> no_input;
-    std::vector<Spell> off_air;
-    /// For each node, the entries that exclude and readmit it.
-    std::map<std::string, std::vector<Entry>> exclusions;
-    std::map<std::string, std::map<std::string, Host>> sites;
+    FeedRecord owed;
+    std::map<std::string, SiteRecord> sites;
     std::unordered_set<std::string> hosts_of_sites;
+    /// For each node, the boots and numbers of its entries.
+    std::map<std::string, std::unordered_set<std::uint64_t>> seen;
+    std::vector<NodeEntry> input_faults;
+
+    HostRecord& host(const std::string& site, const std::string& name);
   };
-  class Accountant;
 
-  void add_source_entry(Feed& feed, const Entry& entry) const;
-  void add_spell(std::vector<Spell>& spells, const Entry& entry) const;
-
-  UtcTime from_;
-  UtcTime to_;
+  Span span_;
   std::map<std::string, Feed> feeds_;
 };
 

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "app/ops/as_run_line.h"
+#include "core/base/host_name.h"
 #include "core/base/utc_text.h"
 #include "os/net/file_descriptor.h"
 
@@ -70,10 +71,9 @@ class FolderReader {
     std::ifstream file = open(path);
     reading_.proof = std::max(reading_.proof, Proof::kUnsealed);
     size_t damaged = 0;
-    for (std::string line; std::getline(file, line);) {
-      auto entry = parse_as_run_line(line);
-      if (entry) visit_(std::move(*entry), true);
-      damaged += entry ? 0 : 1;
+    for (AsRunLines lines(file); AsRunLines::Line* line = lines.next();) {
+      if (line->entry) visit_(std::move(*line->entry), true);
+      damaged += line->entry ? 0 : 1;
     }
     if (damaged > 0) remark(path, fmt::format("skipped {} damaged lines", damaged));
   }
@@ -124,17 +124,17 @@ class FolderReader {
     std::vector<NodeEntry> held;
     const auto release = [&] {
       for (NodeEntry& entry : std::exchange(held, {})) {
-        const bool first_hand = seal && entry.node == seal->signer.name;
+        const bool first_hand = seal && key_name(entry.node) == seal->signer.name;
         in_own_name = in_own_name && (!seal || seal->signer.role == Role::kSource ||
                                       (first_hand && entry.role == seal->signer.role));
         visit_(std::move(entry), first_hand);
       }
     };
-    for (std::string line;
-         !(stop_at_seal && mark.length >= seal->intended.length) && std::getline(file, line);) {
+    for (AsRunLines lines(file); AsRunLines::Line* line = lines.next();) {
+      if (stop_at_seal && mark.length >= seal->intended.length) break;
       const bool is_last_write = stop_at_seal && has_written;
-      mark.add_line(line);
-      if (auto entry = parse_as_run_line(line)) held.push_back(std::move(*entry));
+      mark.add_line(line->text);
+      if (line->entry) held.push_back(std::move(*line->entry));
       if (!is_last_write) release();
       has_written = has_written || (seal && mark == seal->written);
     }

@@ -5,6 +5,9 @@
 namespace lockstep {
 namespace {
 
+constexpr size_t kLinesInBlock = 2048;
+constexpr size_t kBlocksAhead = 8;
+
 Duration microseconds_at(const Json& line, const char* key) {
   const auto count = line.value(key, std::int64_t{0});
   return std::clamp(count, -kForever / 1us, 2 * kForever / 1us) * 1us;
@@ -37,7 +40,12 @@ NodeEntry entry_of(const Json& line) {
                     .spoiled = microseconds_at(line, "spoiled_us"),
                     .clock_error = microseconds_at(line, "clock_us"),
                     .dating = {line.value("timeline", std::uint32_t{0}),
-                               microseconds_at(line, "offset_us")}}};
+                               microseconds_at(line, "offset_us")},
+                    .bytes = line.contains("bytes") ? std::optional<std::uint64_t>(line.at("bytes"))
+                                                    : std::nullopt,
+                    .least_spare = line.contains("spare_us")
+                                       ? std::optional(microseconds_at(line, "spare_us"))
+                                       : std::nullopt}};
 }
 
 }  // namespace
@@ -65,6 +73,8 @@ std::string as_run_line(const NodeEntry& named) {
   add("clock_us", entry.clock_error / 1us);
   add("timeline", entry.dating.timeline);
   add("offset_us", entry.dating.offset / 1us);
+  if (entry.bytes) line["bytes"] = *entry.bytes;
+  if (entry.least_spare) line["spare_us"] = *entry.least_spare / 1us;
   add("subject", entry.subject);
   add("message", entry.message);
   return json_text(line);
@@ -76,6 +86,27 @@ std::optional<NodeEntry> parse_as_run_line(std::string_view text) {
   } catch (const Json::exception&) {
     return std::nullopt;
   }
+}
+
+AsRunLines::Line* AsRunLines::next() {
+  const auto parse = [](std::vector<Line> lines) {
+    for (Line& line : lines) line.entry = parse_as_run_line(line.text);
+    return lines;
+  };
+  while (taken_ == block_.size()) {
+    while (file_ && ahead_.size() < kBlocksAhead) {
+      std::vector<Line> lines;
+      for (std::string text; lines.size() < kLinesInBlock && std::getline(file_, text);) {
+        lines.push_back({text});
+      }
+      ahead_.push_back(std::async(std::launch::async, parse, std::move(lines)));
+    }
+    if (ahead_.empty()) return nullptr;
+    block_ = ahead_.front().get();
+    ahead_.pop_front();
+    taken_ = 0;
+  }
+  return &block_[taken_++];
 }
 
 }  // namespace lockstep

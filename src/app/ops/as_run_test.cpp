@@ -120,7 +120,7 @@ TEST_F(AsRunTest, CutsAGapToTheSpanAndListsASiteThatIsAbsentFromIt) {
 
 TEST_F(AsRunTest, DoesNotBlameASiteForEntriesThatAreStillOnTheirWay) {
   write("one", match());
-  now_ = kStart + 33s;
+  now_ = kStart + 35s;
   EXPECT_EQ(report(0s, 1h).at(1).account.unrecorded, 3s);
 }
 
@@ -214,6 +214,25 @@ TEST_F(AsRunTest, ARecordOfTheFirstReleaseGivesTheFiguresThatItGaveThen) {
       expected += line + (expected.empty() ? ",feed,record\n" : ",,unsealed\n");
     }
     EXPECT_EQ(text, expected);
+  }
+}
+
+// testdata/record-v2 holds a source's sealed record and its three reports, as the first version
+// with seals made them. Two sites have two hosts each. Hosts were frozen, cut off and killed, and
+// the input paused.
+TEST_F(AsRunTest, AnEarlierSealedRecordGivesTheFiguresThatItGaveThen) {
+  const fs::path folder = LOCKSTEP_SOURCE_DIR "/src/app/ops/testdata/record-v2";
+  const PublicKey authority = read_seal(folder / "2027-01-06.1.v2.jsonl").value().authority;
+  AsRun as_run(UtcTime{}, kStart);
+  const AsRunReading reading =
+      read_entries(folder, UtcTime{}, kStart, authority,
+                   [&](const NodeEntry& named, bool own) { as_run.add(named, own); });
+  const Report report{as_run.sites(kStart), reading};
+  EXPECT_EQ(reading.proof, Proof::kSealed);
+  for (const auto& [name, text] : {std::pair{"sites.csv", sites_csv(report)},
+                                   {"gaps.csv", gaps_csv(report)},
+                                   {"outputs.csv", outputs_csv(report)}}) {
+    EXPECT_EQ(text, (std::ostringstream() << std::ifstream(folder / name).rdbuf()).str());
   }
 }
 
@@ -391,12 +410,31 @@ TEST_F(AsRunTest, AHostThatLearnsOfItsSiteLateIsNoSiteOfItsOwn) {
   EXPECT_THAT(report(0s, 1h), testing::ElementsAre(testing::Field(&SiteReport::site, "lima")));
 }
 
-TEST_F(AsRunTest, NumbersLeftForATimeWithNoInputAreNoMissedFrames) {
-  std::vector entries{entry("lima", kGapEntry, 0s, 5s), entry("main", kOnAirEntry, 1s, 5s)};
-  entries[0].entry.subject = to_string(Cause::kDamaged);
-  entries[1].entry.kind = kNoInputEntry;
-  write("one", entries);
-  EXPECT_EQ(total(0s, 1h).frames_missed, 50U);
+TEST_F(AsRunTest, NumbersLeftForATimeWithNoInputAreMissedOnlyIfThePicturesWereLost) {
+  for (const auto& [cause, missed] :
+       {std::pair{Cause::kSourceChanged, 50U}, {Cause::kDamaged, 250U}}) {
+    std::vector entries{entry("lima", kGapEntry, 0s, 5s), entry("main", kOnAirEntry, 1s, 5s)};
+    entries[0].entry.subject = to_string(cause);
+    entries[1].entry.kind = kNoInputEntry;
+    fs::remove_all(root_);
+    write("one", entries);
+    EXPECT_EQ(total(0s, 1h).frames_missed, missed);
+  }
+}
+
+TEST_F(AsRunTest, ASiteIsNotTakenForNewBecauseTheSourcesHaveLostTheirRecords) {
+  AsRun as_run(kStart, kStart + 1h);
+  NodeEntry claim = entry("main", kOnAirEntry, 30s, 30s);
+  claim.entry.kind = kOwedEntry;
+  claim.entry.subject = claim.entry.message = "lima";
+  for (const NodeEntry& named :
+       {claim, entry("main", kOnAirEntry, 30s, 40s), entry("lima", kPlayedEntry, 30s, 40s),
+        entry("oslo", kPlayedEntry, 0s, 40s)}) {
+    as_run.add(named);
+  }
+  const std::vector<SiteReport> sites = as_run.sites(now_);
+  EXPECT_EQ(sites.at(0).account.unrecorded, 30s);
+  EXPECT_EQ(as_run.remarks(sites).size(), 1U);
 }
 
 TEST_F(AsRunTest, TwinsWhoseNewSourceNumbersAheadAreMatchedByDate) {
@@ -429,6 +467,51 @@ TEST_F(AsRunTest, OneEdgesClaimsMakeNoOtherLookAbsent) {
   write("one", std::vector{entry("main", kOnAirEntry, 0s, 5s), entry("lima", kPlayedEntry, 0s, 5s),
                            entry("oslo", kPlayedEntry, 0s, 19s)});
   EXPECT_EQ(total(0s, 1h).unrecorded, 0s);
+}
+
+TEST_F(AsRunTest, ASiteIsOwedNothingBeforeItExistsAndHasARowIfItNeverCame) {
+  std::vector entries{entry("main", kOnAirEntry, 0s, 60s), entry("lima", kPlayedEntry, 33s, 60s)};
+  for (const auto& [site, from] : {std::pair{"lima", 30s}, {"oslo", 0s}}) {
+    Entry& claim = entries.emplace_back(entry("main", kOnAirEntry, from, from)).entry;
+    claim.kind = kOwedEntry;
+    claim.subject = claim.message = site;
+  }
+  write("one", entries);
+  const std::vector<SiteReport> sites = report(0s, 1h);
+  ASSERT_EQ(sites.size(), 2U);
+  EXPECT_EQ(sites[0].account.unrecorded, 0s);
+  EXPECT_EQ(sites[0].account.joining, 3s);
+  EXPECT_EQ(sites[1].account.unrecorded, 50s);
+  EXPECT_EQ(sites[1].account.joining, 10s);
+}
+
+TEST_F(AsRunTest, ASourceBackWithAnOldDiskSaysWhatItDoesNotKnow) {
+  std::vector entries{entry("main", kOnAirEntry, 0s, 10s), entry("lima", kPlayedEntry, 0s, 10s),
+                      entry("main", kOnAirEntry, 40s, 50s), entry("lima", kPlayedEntry, 40s, 50s)};
+  AsRun as_run(kStart, kStart + 1h);
+  for (NodeEntry& named : entries) {
+    named.entry.dating.timeline = 1;
+    as_run.add(named, named.role == Role::kSource);
+  }
+  const std::vector<SiteReport> sites = as_run.sites(now_);
+  EXPECT_EQ(sites.at(0).account.unrecorded, 30s);
+  EXPECT_THAT(as_run.remarks(sites),
+              testing::ElementsAre(HasSubstr("no source's record here covers "
+                                             "2027-06-14T23:59:50.000Z to 2027-06-15T00:00:20")));
+}
+
+TEST_F(AsRunTest, GivesEachSitesBytesAndLeastTimeToSpare) {
+  std::vector<NodeEntry> entries = match();
+  for (const auto& [from, spare] : {std::pair{0s, 300ms}, {60s, 200ms}, {120s, 100ms}}) {
+    Entry& minute = entries.emplace_back(entry("lima", kReceivedEntry, from, from + 1min)).entry;
+    minute.bytes = 6000;
+    minute.least_spare = spare;
+  }
+  write("one", entries);
+  const Json sites = Json::parse(report_json({report(0s, 90s)}))["sites"];
+  EXPECT_EQ(sites[0]["bytes_received"], 9000);
+  EXPECT_EQ(sites[0]["least_time_to_spare_ms"], 200);
+  EXPECT_EQ(sites[1]["bytes_received"], Json());
 }
 
 TEST_F(AsRunTest, KeepsEntriesUntilTheDiskTakesThem) {

@@ -37,6 +37,17 @@ std::string account_cells(const Account& account) {
                      csv_text(causes));
 }
 
+/// The share of the match's time that the site played, rounded down so that 100 means all.
+double availability_percent(const Report& report, const SiteReport& site) {
+  const Account& account = site.account;
+  const Duration length = report.match_length.value();
+  // A span cuts a frame at each end.
+  const Duration frame = account.played / std::max<std::int64_t>(account.frames_played, 1);
+  const bool is_whole = account.gaps.empty() && account.played + (2 * frame) >= length;
+  const double share = to_seconds(account.played) / to_seconds(length);
+  return is_whole ? 100 : std::min(std::floor(share * 1e5) / 1e3, 99.999);
+}
+
 std::string row(const Report& report, const SiteReport& site, std::string_view cells) {
   return fmt::format("{},{},{},{}\n", csv_text(site.site), cells, csv_text(site.feed),
                      proof_name(report.record.proof));
@@ -52,6 +63,13 @@ Json gap_json(const Entry& gap) {
           {"cause", gap.subject}};
 }
 
+/// At the rate of the frames that were played.
+std::int64_t frames_without_input(const Account& account) {
+  if (account.played <= 0s) return 0;
+  return std::llround(to_seconds(account.without_input) / to_seconds(account.played) *
+                      static_cast<double>(account.frames_played));
+}
+
 Json with_account(Json row, const Account& account) {
   Json gaps = Json::array();
   std::ranges::transform(account.gaps, std::back_inserter(gaps), gap_json);
@@ -59,14 +77,24 @@ Json with_account(Json row, const Account& account) {
               {"frames_missed", account.frames_missed},
               {"spoiled_seconds", rounded(to_seconds(account.spoiled))},
               {"unrecorded_seconds", rounded(to_seconds(account.unrecorded))},
+              {"no_input_seconds", rounded(to_seconds(account.without_input))},
+              {"no_input_frames", frames_without_input(account)},
+              {"joining_seconds", rounded(to_seconds(account.joining))},
               {"worst_clock_error_ms", rounded(to_ms(account.worst_clock_error))},
               {"missed_by_cause", missed_by_cause(account)},
               {"gaps", std::move(gaps)}});
   return row;
 }
 
+Json supply_json(const SupplyFigures& supply) {
+  return {{"bytes_received", supply.bytes_received ? Json(*supply.bytes_received) : Json()},
+          {"least_time_to_spare_ms",
+           supply.least_spare ? Json(rounded(to_ms(*supply.least_spare))) : Json()}};
+}
+
 Json host_json(const HostReport& host) {
   Json row = with_account({{"host", host.name}}, host.account);
+  row.update(supply_json(host.supply));
   Json& outputs = row["outputs"] = Json::array();
   for (const auto& [name, account] : host.outputs) {
     outputs.push_back(with_account({{"output", name}}, account));
@@ -77,8 +105,14 @@ Json host_json(const HostReport& host) {
 }  // namespace
 
 std::string sites_csv(const Report& report) {
-  std::string csv = fmt::format("site,{},feed,record\n", kAccountColumns);
-  for (const SiteReport& site : report.sites) csv += row(report, site, account_cells(site.account));
+  std::string csv = fmt::format("site,{},feed,record{}\n", kAccountColumns,
+                                report.match_length ? ",availability_percent" : "");
+  for (const SiteReport& site : report.sites) {
+    csv += row(report, site, account_cells(site.account));
+    if (report.match_length) {
+      csv.insert(csv.size() - 1, fmt::format(",{:.3f}", availability_percent(report, site)));
+    }
+  }
   return csv;
 }
 
@@ -116,6 +150,10 @@ std::string report_json(const Report& report) {
   for (const SiteReport& site : report.sites) {
     Json& row =
         rows.emplace_back(with_account({{"site", site.site}, {"feed", site.feed}}, site.account));
+    if (report.match_length) row["availability_percent"] = availability_percent(report, site);
+    SupplyFigures supply;
+    for (const HostReport& host : site.hosts) supply.add(host.supply);
+    row.update(supply_json(supply));
     std::ranges::transform(site.hosts, std::back_inserter(row["hosts"] = Json::array()), host_json);
   }
   return json_text({{"version", 1},

@@ -10,6 +10,8 @@ namespace lockstep {
 struct Report {
   std::vector<SiteReport> sites;
   AsRunReading record;
+  /// For a report of one match: how long that is. Each site then has its availability.
+  std::optional<Duration> match_length;
 };
 
 /// A row for each site.

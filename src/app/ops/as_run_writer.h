@@ -1,4 +1,4 @@
-// The node's loop must never wait for a disk, so the as-run record is written on a thread of its
+// The collector must never wait for a disk, so the as-run record is written on a thread of its
 // own. What cannot be written is kept, within a bound, and tried again.
 #pragma once
 

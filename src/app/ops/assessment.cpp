@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
+#include <set>
 
 #include "app/ops/wording.h"
 #include "core/base/utc_text.h"
@@ -25,6 +27,8 @@ struct Finding {
   std::string of_one;
   /// Follows "12 edges".
   std::string of_many = of_one;
+  /// It tells of frames that were missed.
+  bool is_loss = false;
 };
 
 std::optional<Finding> judge_standing(const NodeView& node) {
@@ -34,8 +38,11 @@ std::optional<Finding> judge_standing(const NodeView& node) {
     case Standing::kSilent:
       return Finding{kError, " is not answering: dead, or cut off",
                      " are not answering: dead, or cut off"};
+    case Standing::kAbsent:
+      return Finding{kError, " should be running, and has not been heard from",
+                     " should be running, and have not been heard from"};
     case Standing::kStopped:
-      return Finding{node.summary->role == Role::kEdge ? kWarning : kInfo, " was shut down",
+      return Finding{node.summary->role == Role::kEdge ? kError : kWarning, " was shut down",
                      " were shut down"};
     case Standing::kLeft:
       return Finding{kInfo, " no longer takes this feed", " no longer take this feed"};
@@ -61,7 +68,7 @@ std::optional<Finding> judge_state(const NodeSummary& summary) {
       return Finding{kError, " has no input: check the encoder",
                      " have no input: check the encoder"};
     case NodeState::kStarting:
-      return Finding{kInfo, " is starting", " are starting"};
+      return Finding{kWarning, " is starting", " are starting"};
     case NodeState::kDraining:
       return Finding{kInfo, " is draining", " are draining"};
     default:
@@ -78,19 +85,32 @@ void judge_live_edge(const NodeSummary& edge, Duration latency, std::vector<Find
     findings.push_back({kWarning, fmt::format(" may be out of step: clock error is above {} ms",
                                               kClockErrorLimit / 1ms)});
   }
+  if (edge.clock.paths_disagree) {
+    findings.push_back({kWarning, " has near and far paths that give different times",
+                        " have near and far paths that give different times"});
+  }
   if (edge.clock.holdover) {
     findings.push_back({kWarning, " is coasting on an old clock solution",
                         " are coasting on an old clock solution"});
   }
 }
 
-Finding missed_frames(std::uint64_t frames) {
-  const bool few = frames <= kTolerableMisses;
-  return {few ? kWarning : kError, fmt::format(" has just missed {}", counted(frames, "frame")),
-          few ? " have each just missed a few frames" : " have just missed frames"};
+Severity severity_of_loss(std::uint64_t frames) {
+  return frames <= kTolerableMisses ? kWarning : kError;
 }
 
-std::vector<Finding> judge(const NodeView& node, const NodeStatus& own) {
+/// What every site lost is the source's affair, and is told once.
+void judge_losses(const FrameTally& tally, std::vector<Finding>& findings) {
+  if (const std::uint64_t frames = tally.recently_missed - tally.recently_lost_upstream) {
+    const Severity severity = severity_of_loss(frames);
+    findings.push_back(
+        {severity, fmt::format(" has just missed {}", counted(frames, "frame")),
+         severity == kWarning ? " have each just missed a few frames" : " have just missed frames",
+         true});
+  }
+}
+
+std::vector<Finding> judge(const NodeView& node, const NodeStatus& own, bool is_on_air) {
   // All that such a node last said is out of date.
   if (auto finding = judge_standing(node)) return {std::move(*finding)};
   const NodeSummary& summary = *node.summary;
@@ -100,11 +120,20 @@ std::vector<Finding> judge(const NodeView& node, const NodeStatus& own) {
                         " are each running on two hosts at once: give each host its own key"});
   }
   if (auto finding = judge_state(summary)) findings.push_back(std::move(*finding));
+  if (is_on_air && summary.role == Role::kEdge &&
+      (summary.state == NodeState::kNoInput || summary.state == NodeState::kOffAir)) {
+    findings.push_back({kWarning, " is about to play: the input is back",
+                        " are about to play: the input is back"});
+  }
   // The rest would say the same again.
   if (summary.role == Role::kSource && summary.state == NodeState::kNoInput) return findings;
 
-  if (node.recently_missed > 0) findings.push_back(missed_frames(node.recently_missed));
-  if (own.date && summary.key_expires < *own.date + kKeyNotice) {
+  if (!summary.input_faults.empty()) {
+    findings.push_back({kWarning, " is given a damaged stream (" + summary.input_faults +
+                                      "): check the encoder and its link"});
+  }
+  judge_losses(node.tally, findings);
+  if (own.date && summary.key_expires > UtcTime{} && summary.key_expires < *own.date + kKeyNotice) {
     findings.push_back({kWarning,
                         " has a key that expires on " + utc_text(summary.key_expires).substr(0, 10),
                         " have keys that expire within two weeks"});
@@ -119,13 +148,30 @@ std::vector<Finding> judge(const NodeView& node, const NodeStatus& own) {
 
 /// Starting is no fault in a host, but its site's viewers see it if they had a picture before.
 bool is_starting_again(const SiteView& site, const ClusterSnapshot& cluster) {
-  return site.history.is_ongoing(kDarkEpisode) && std::ranges::any_of(site.hosts, [&](size_t host) {
+  return site.tally.losses.is_ongoing(kDarkEpisode) &&
+         std::ranges::any_of(site.hosts, [&](size_t host) {
            const NodeView& node = cluster.nodes[host];
            return node.answers() && node.summary->state == NodeState::kStarting;
          });
 }
 
-/// Mostly for a site of several hosts, since a lone host's alarms are its site's.
+/// Its hosts are starting for the first time, or the input has just come back and is on its way.
+bool is_yet_to_play(const SiteView& site, const ClusterSnapshot& cluster) {
+  return count_hosts(site, cluster).delivering == 0 && !is_starting_again(site, cluster) &&
+         std::ranges::any_of(site.hosts, [&](size_t host) {
+           const NodeView& node = cluster.nodes[host];
+           const NodeState state = node.summary->state;
+           return node.answers() && (state == NodeState::kStarting ||
+                                     state == NodeState::kNoInput || state == NodeState::kOffAir);
+         });
+}
+
+/// Mostly a site of several hosts has, since a lone host's alarms are its site's.
+bool has_own_alarms(const SiteView& site, const ClusterSnapshot& cluster) {
+  return (count_hosts(site, cluster).expected > 1 || is_starting_again(site, cluster)) &&
+         !is_yet_to_play(site, cluster);
+}
+
 std::vector<Finding> judge(const SiteView& site, HostCount hosts) {
   std::vector<Finding> findings;
   if (hosts.delivering == 0) {
@@ -134,7 +180,7 @@ std::vector<Finding> judge(const SiteView& site, HostCount hosts) {
   } else if (hosts.on_one_host()) {
     findings.push_back({kWarning, " is down to one host", " are each down to one host"});
   }
-  if (site.recently_missed > 0) findings.push_back(missed_frames(site.recently_missed));
+  judge_losses(site.tally, findings);
   return findings;
 }
 
@@ -154,8 +200,8 @@ class Alarms {
     word(alarm, finding, alarm.sites, "site");
   }
 
-  std::vector<Alarm> worst_first() {
-    std::vector<Alarm> alarms;
+  /// `alarms` go before others of their severity.
+  std::vector<Alarm> worst_first(std::vector<Alarm> alarms) {
     for (auto& [key, alarm] : groups_) {
       std::ranges::sort(alarm.nodes);
       alarms.push_back(std::move(alarm));
@@ -179,33 +225,115 @@ class Alarms {
   std::map<std::tuple<Severity, int, std::string>, Alarm> groups_;
 };
 
+/// Whether the leading source's input carries tables or sound, and no pictures.
+bool lacks_pictures(const ClusterSnapshot& cluster) {
+  return std::ranges::any_of(cluster.nodes, [](const NodeView& node) {
+    return node.answers() && node.summary->state == NodeState::kLive &&
+           InputStatus{.receiving = true, .legs = node.summary->legs}.lacks_pictures();
+  });
+}
+
 /// Such a source hears nobody, and that says nothing about them.
 bool is_cut_off_source(const NodeStatus& own) {
   return own.role == Role::kSource && own.state == NodeState::kStalled;
 }
 
-std::vector<Alarm> gather_alarms(const Snapshot& snapshot) {
+/// What regions' cuts account for, so that nothing else raises an alarm for it.
+struct Cuts {
+  std::vector<Alarm> alarms;
+  /// Those that cannot be heard now, and their nodes.
+  std::vector<std::string> regions;
+  std::set<std::string> unheard;
+  /// The nodes of those that were cut off in the last minute.
+  std::set<std::string> back;
+
+  [[nodiscard]] bool explains(const NodeView& node, const Finding& finding) const {
+    return finding.is_loss && back.contains(node.summary->name);
+  }
+};
+
+Cuts review_cuts(const Snapshot& snapshot) {
+  Cuts cuts;
+  if (is_cut_off_source(snapshot.own) || !snapshot.own.date) return cuts;
+  const UtcTime date = *snapshot.own.date;
+  for (const Incident& incident : cuts_of(snapshot.cluster)) {
+    const bool goes_on =
+        std::ranges::all_of(incident.members, [](auto& one) { return one.episode->ongoing; });
+    if (!goes_on && (incident.ongoing() || incident.end(date) < date - 1min)) continue;
+    const bool was_free = !goes_on && incident.cut->frames_missed == 0;
+    Alarm& alarm =
+        cuts.alarms.emplace_back(Alarm{was_free ? kWarning : kError, describe(incident, date)});
+    alarm.region = incident.cut->region;
+    for (const Incident::Member& member : incident.members) alarm.nodes.push_back(*member.name);
+    std::ranges::sort(alarm.nodes);
+    for (const std::string& name : alarm.nodes) (goes_on ? cuts.unheard : cuts.back).insert(name);
+    if (goes_on) cuts.regions.push_back(incident.cut->region);
+  }
+  std::ranges::reverse(cuts.alarms);
+  return cuts;
+}
+
+/// Alarms that concern every site, and name the source's side as the cause.
+void add_alarms_of_input(const Snapshot& snapshot, std::vector<Alarm>& alarms) {
+  if (lacks_pictures(snapshot.cluster)) {
+    alarms.push_back({kError, "the source's input runs on without pictures: check the encoder"});
+  }
+  const auto& sites = snapshot.cluster.sites;
+  const auto worst = std::ranges::max_element(
+      sites, {}, [](const SiteView& site) { return site.tally.recently_lost_upstream; });
+  if (worst == sites.end() || worst->tally.recently_lost_upstream == 0) return;
+  const std::uint64_t frames = worst->tally.recently_lost_upstream;
+  alarms.push_back({severity_of_loss(frames),
+                    fmt::format("the feed has just lost {}: {}", counted(frames, "frame"),
+                                to_string(worst->tally.last_upstream_cause))});
+}
+
+/// A relay's death is only protection gone, unless a node that it fed has found no other supplier.
+void soften_if_harmless(const NodeView& node, const ClusterSnapshot& cluster, Finding& finding) {
+  if (node.summary->role != Role::kRelay || node.standing != Standing::kSilent) return;
+  const bool strands_any = std::ranges::any_of(cluster.nodes, [&](const NodeView& child) {
+    const std::optional<PathStatus>& parent = child.summary->parent;
+    return parent && parent->name == node.summary->name &&
+           (child.standing == Standing::kSilent ||
+            (child.answers() && child.summary->state == NodeState::kStalled));
+  });
+  if (strands_any) return;
+  finding = {kWarning, " is not answering; others have taken over its work",
+             " are not answering; others have taken over their work"};
+}
+
+std::vector<Alarm> gather_alarms(const Snapshot& snapshot, Cuts cuts) {
   const bool is_on_air = has_input(snapshot);
   const ClusterSnapshot& cluster = snapshot.cluster;
   const bool is_cut_off = is_cut_off_source(snapshot.own);
+  const auto is_unheard = [&](size_t node) {
+    const std::string& name = cluster.nodes[node].summary->name;
+    return cuts.unheard.contains(name) || (is_cut_off && name != snapshot.own.name);
+  };
+  if (is_on_air) add_alarms_of_input(snapshot, cuts.alarms);
+
   Alarms alarms;
   std::vector<bool> is_covered(cluster.nodes.size());
   for (const SiteView& site : cluster.sites) {
     const HostCount hosts = count_hosts(site, cluster);
-    if (!is_on_air || is_cut_off || (hosts.expected < 2 && !is_starting_again(site, cluster)))
+    if (!is_on_air || std::ranges::all_of(site.hosts, is_unheard) || !has_own_alarms(site, cluster))
       continue;
-    for (const Finding& finding : judge(site, hosts)) alarms.add(site, cluster, finding);
+    for (const Finding& finding : judge(site, hosts)) {
+      if (!cuts.explains(cluster.nodes[site.hosts.front()], finding))
+        alarms.add(site, cluster, finding);
+    }
     for (const size_t host : site.hosts) is_covered[host] = hosts.delivering > 0;
   }
   for (size_t index = 0; index < cluster.nodes.size(); ++index) {
     const NodeView& node = cluster.nodes[index];
-    if (is_cut_off && node.summary->name != snapshot.own.name) continue;
-    for (Finding& finding : judge(node, snapshot.own)) {
+    if (is_unheard(index)) continue;
+    for (Finding& finding : judge(node, snapshot.own, is_on_air)) {
       if (is_covered[index]) finding.severity = std::min(finding.severity, kWarning);
-      alarms.add(*node.summary, finding);
+      soften_if_harmless(node, cluster, finding);
+      if (!cuts.explains(node, finding)) alarms.add(*node.summary, finding);
     }
   }
-  return alarms.worst_first();
+  return alarms.worst_first(std::move(cuts.alarms));
 }
 
 std::string sites_headline(const ClusterSnapshot& cluster) {
@@ -220,7 +348,7 @@ std::string sites_headline(const ClusterSnapshot& cluster) {
     if (site.hosts.size() > 1) noun = "site";
     ++sites;
     dark += hosts.delivering == 0 ? 1 : 0;
-    with_gaps += site.recently_missed > kTolerableMisses ? 1 : 0;
+    with_gaps += site.tally.recently_missed > kTolerableMisses ? 1 : 0;
     on_one_host += hosts.on_one_host() ? 1 : 0;
   }
   if (sites == 0)
@@ -240,20 +368,55 @@ std::string sites_headline(const ClusterSnapshot& cluster) {
 }
 
 std::optional<Alignment> alignment_of(const ClusterSnapshot& cluster) {
-  std::optional<Alignment> worst;
+  Alignment alignment;
+  std::set<std::string> regions;
+  std::set<std::string> trusted;
   for (const NodeView& node : cluster.nodes) {
-    const Duration within = 2 * node.summary->clock.estimated_error;
-    if (node.delivers() && (!worst || within > worst->within)) worst = {within, node.summary->name};
+    const NodeSummary& summary = *node.summary;
+    if (node.answers() && summary.clock.using_trusted_clock) trusted.insert(summary.region);
+    if (!node.delivers()) continue;
+    regions.insert(summary.region);
+    alignment.at_most = std::max(alignment.at_most, 2 * summary.clock.guaranteed_error);
+    if (alignment.worst_edge.empty() || 2 * summary.clock.estimated_error > alignment.within) {
+      alignment.within = 2 * summary.clock.estimated_error;
+      alignment.worst_edge = summary.name;
+    }
   }
-  return worst;
+  for (const std::string& region : regions) {
+    (trusted.contains(region) ? alignment.trusted_regions : alignment.untrusted_regions)
+        .push_back(region);
+  }
+  return regions.empty() ? std::nullopt : std::optional(std::move(alignment));
 }
 
-std::string headline(const Snapshot& snapshot) {
+/// Whether a site's viewers have lost more than a few frames, or have no picture.
+bool is_seen_by_viewers(const Snapshot& snapshot, const std::vector<Alarm>& alarms) {
+  const NodeState state = snapshot.own.state;
+  if (state == NodeState::kOffAir) return false;
+  if (!has_input(snapshot) || state == NodeState::kStalled) return true;
+  std::set<std::string_view> edges;
+  for (const NodeView& node : snapshot.cluster.nodes) {
+    if (node.summary->role == Role::kEdge) edges.insert(node.summary->name);
+  }
+  return std::ranges::any_of(alarms, [&](const Alarm& alarm) {
+    return alarm.severity == kError &&
+           (alarm.nodes.empty() ||
+            std::ranges::any_of(alarm.nodes, [&](auto& name) { return edges.contains(name); }));
+  });
+}
+
+std::string headline(const Snapshot& snapshot, const std::vector<std::string>& cut_regions) {
   const NodeStatus& own = snapshot.own;
   if (own.state == NodeState::kOffAir) return "Off air";
   if (own.state == NodeState::kNoRight) return "This edge has no right to this feed now";
   if (is_cut_off_source(own)) return "This source is cut off, and cannot see the sites";
   if (!has_input(snapshot)) return "No input at the source";
+  if (lacks_pictures(snapshot.cluster)) return "No pictures at the source";
+  if (cut_regions.size() > 2) return counted(cut_regions.size(), "region") + " are cut off";
+  if (!cut_regions.empty()) {
+    return fmt::format("{} {} cut off", fmt::join(cut_regions, " and "),
+                       cut_regions.size() == 1 ? "is" : "are");
+  }
   if (own.role == Role::kSource) return sites_headline(snapshot.cluster);
   const NodeView* self = snapshot.own_view();
   if (self != nullptr && own.state == NodeState::kLive && self->summary->delivers_nothing) {
@@ -281,10 +444,29 @@ HostCount count_hosts(const SiteView& site, const ClusterSnapshot& cluster) {
   return count;
 }
 
+std::string explain(const Alignment& alignment) {
+  if (!alignment.in_step()) {
+    return fmt::format(
+        "{} is least sure of its clock: give it a nearer relay, let UDP pass between it and other "
+        "edges, or give its region a trusted clock",
+        alignment.worst_edge);
+  }
+  if (alignment.untrusted_regions.empty()) return "trusted clocks are in force in every region";
+  if (!alignment.assumes_even_paths()) return "one region, with no trusted clock";
+  return fmt::format(
+      "{}; uneven paths could make it {:.0f} ms",
+      alignment.trusted_regions.empty()
+          ? "no trusted clock is in force"
+          : fmt::format("no trusted clock in {}", fmt::join(alignment.untrusted_regions, ", ")),
+      std::ceil(to_ms(std::max(alignment.at_most, alignment.within))));
+}
+
 Assessment assess(const Snapshot& snapshot) {
-  Assessment assessment{.headline = headline(snapshot),
-                        .alarms = gather_alarms(snapshot),
+  const Cuts cuts = review_cuts(snapshot);
+  Assessment assessment{.headline = headline(snapshot, cuts.regions),
+                        .alarms = gather_alarms(snapshot, cuts),
                         .alignment = alignment_of(snapshot.cluster)};
+  assessment.is_seen_by_viewers = is_seen_by_viewers(snapshot, assessment.alarms);
   for (Alarm& alarm : assessment.alarms) {
     if (snapshot.own.state == NodeState::kOffAir) alarm.severity = kInfo;
     assessment.severity = std::max(assessment.severity, alarm.severity);
@@ -296,11 +478,12 @@ bool frozen(const Snapshot& snapshot, LocalTime now) {
   return now - snapshot.taken_at > kFrozenAfter;
 }
 
-// With no input, or off air, every edge is alike, and a balancer that avoided all would be no help.
+// Off air every edge is alike, and a balancer that avoided all would be no help.
 std::optional<std::string> unhealthy(const Snapshot& snapshot, LocalTime now) {
   const NodeState state = snapshot.own.state;
   if (state == NodeState::kStarting || state == NodeState::kStalled ||
-      state == NodeState::kDraining) {
+      state == NodeState::kDraining ||
+      (state == NodeState::kNoInput && snapshot.own.role == Role::kEdge)) {
     return std::string(state_name(state));
   }
   if (frozen(snapshot, now)) return "frozen";

@@ -21,14 +21,25 @@ struct Alarm {
   std::vector<std::string> nodes;
   /// If it is about whole sites. `nodes` then holds their hosts.
   std::vector<std::string> sites;
+  /// If it is about a region that is or was cut off.
+  std::string region;
 };
 
 /// How far apart the playing edges may be, by their own estimates.
 struct Alignment {
   /// Twice the worst clock error, since two clocks may err in opposite ways.
   Duration within{};
+  /// The same, however uneven the paths are.
+  Duration at_most{};
   std::string worst_edge;
+  /// Of the regions that the playing edges are in. No measurement shows a delay
+  /// that all paths out of a region share, so only a trusted clock there rules one out.
+  std::vector<std::string> trusted_regions;
+  std::vector<std::string> untrusted_regions;
 
+  [[nodiscard]] bool assumes_even_paths() const {
+    return !untrusted_regions.empty() && untrusted_regions.size() + trusted_regions.size() > 1;
+  }
   [[nodiscard]] bool in_step() const { return within <= 2 * kClockErrorLimit; }
 };
 
@@ -39,9 +50,14 @@ struct Assessment {
   std::vector<Alarm> alarms;
   /// None while no edge plays.
   std::optional<Alignment> alignment;
+  /// Otherwise only protection is gone, however grave the alarms.
+  bool is_seen_by_viewers = false;
 };
 
 Assessment assess(const Snapshot& snapshot);
+
+/// What the figure rests on, and what to do about it.
+std::string explain(const Alignment& alignment);
 
 /// Whether the leading source has frames for the sites.
 bool has_input(const Snapshot& snapshot);

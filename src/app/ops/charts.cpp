@@ -74,9 +74,9 @@ void Charts::add(const Snapshot& snapshot) {
     nodes_.insert(before.extract(summary.name));
     Series& series = nodes_[summary.name];
     Point point = point_of(*snapshot.own.date, node);
-    const std::uint64_t earlier =
-        std::exchange(series.frames_missed, summary.frames_missed).value_or(summary.frames_missed);
-    point.missed = summary.frames_missed - std::min(earlier, summary.frames_missed);
+    const std::uint64_t earlier = std::exchange(series.frames_missed, node.tally.most_missed)
+                                      .value_or(node.tally.most_missed);
+    point.missed = node.tally.most_missed - std::min(earlier, node.tally.most_missed);
     series.add(point);
     missed = std::max(missed, point.missed);
     if (node.delivers()) edges.push_back(point);
@@ -105,7 +105,7 @@ void Charts::add_edges(UtcTime date, const std::vector<Point>& edges, std::uint3
   median_.add(median);
 }
 
-// The lock is held only for a copy, since the node's loop may be waiting for it.
+// The lock is held only for a copy, since the collector may be waiting for it.
 Json Charts::of_node(const std::string& name) const {
   std::unique_lock lock(mutex_);
   const auto found = nodes_.find(name);

@@ -4,7 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "app/config/config.h"
+#include "app/config/applied_plan.h"
 #include "app/ops/overview.h"
 #include "app/ops/print.h"
 #include "app/ops/report_command.h"
@@ -25,7 +25,7 @@ struct StatusOptions {
 };
 
 Address port_of_file(const fs::path& file) {
-  const Config config = read_config(file);
+  const Config config = read_running_config(file);
   Address address = config.status.listen.value_or(kDefaultStatusAddress);
   // A port that is open on every address is open on loopback.
   if (address.ip == Address{}.ip) address.ip = kDefaultStatusAddress.ip;

@@ -92,14 +92,19 @@ void add_legs(Exposition& out, const std::vector<LegStatus>& legs) {
   }
 }
 
-void add_summary(Exposition& out, const NodeSummary& node) {
+void add_summary(Exposition& out, const NodeView& view) {
+  const NodeSummary& node = *view.summary;
   out.add("stalled", "1 while the feed is not reaching the node.",
           node.state == NodeState::kStalled);
   out.add("troubles", "How many things the node says stand in the way of the promises.",
           node.troubles.size());
-  out.add("key_expiry_timestamp_seconds", "When the node's key expires.",
-          node.key_expires.time_since_epoch());
+  if (node.key_expires > UtcTime{}) {
+    out.add("key_expiry_timestamp_seconds", "When the node's key expires.",
+            node.key_expires.time_since_epoch());
+  }
   out.add("clock_locked", "1 while the node's clock is sure enough to play by.", node.clock.locked);
+  out.add("clock_trusted", "1 while the node's trusted clock is in force.",
+          node.clock.using_trusted_clock);
   out.add("clock_error_seconds", "The clock's estimated error.", node.clock.estimated_error);
   out.add("clock_error_bound_seconds", "The clock's error at worst, however uneven the paths.",
           node.clock.guaranteed_error);
@@ -119,8 +124,8 @@ void add_summary(Exposition& out, const NodeSummary& node) {
             node.spare_children);
     return;
   }
-  out.add("frames_output_total", "Frames output on time.", node.frames_output);
-  out.add("frames_missed_total", "Frames logged as gaps.", node.frames_missed);
+  out.add("frames_output_total", "Frames output on time.", view.tally.most_played);
+  out.add("frames_missed_total", "Frames that reached no output.", view.tally.most_missed);
   out.add("delivers_nothing", "1 while the edge plays and no output takes the frames.",
           node.delivers_nothing);
   out.add("stalls_total", "Times that the edge ran dry.", node.stalls);
@@ -178,7 +183,7 @@ void add_own(Exposition& out, const Snapshot& snapshot) {
 
 void add_nodes(Exposition& out, const Snapshot& snapshot) {
   for (const NodeView& node : snapshot.cluster.nodes) {
-    if (!node.answers() && node.standing != Standing::kSilent) continue;
+    if (!node.answers() && !is_unheard(node.standing)) continue;
     const NodeSummary& summary = *node.summary;
     out.select(
         "lockstep_site_",
@@ -188,7 +193,7 @@ void add_nodes(Exposition& out, const Snapshot& snapshot) {
     out.add("up", "1 while the node answers the source.", node.answers());
     if (!node.answers()) continue;
     out.add("key_shared", "1 while two hosts run with the node's key.", node.key_shared);
-    add_summary(out, summary);
+    add_summary(out, node);
   }
 }
 
@@ -197,20 +202,17 @@ void add_sites(Exposition& out, const Snapshot& snapshot) {
   out.select("lockstep_delivery_", label("feed", snapshot.own.feed));
   out.add("on_air", "1 while the leading source has frames for the sites.", has_input(snapshot));
   for (const SiteView& site : cluster.sites) {
-    // A site that was shut down or sent away is no fault, so nothing is to fire for it.
-    if (std::ranges::all_of(site.hosts, [&](size_t host) {
-          return !cluster.nodes[host].answers() &&
-                 cluster.nodes[host].standing != Standing::kSilent;
-        })) {
-      continue;
-    }
     const HostCount hosts = count_hosts(site, cluster);
+    // A site that was sent away is no fault, so nothing is to fire for it.
+    if (hosts.expected == 0) continue;
     out.select("lockstep_delivery_",
                label("feed", snapshot.own.feed) + ',' + label("site", site.name));
     out.add("hosts", "The site's hosts that should be playing.", hosts.expected);
     out.add("hosts_delivering", "The site's hosts whose frames reach an output.", hosts.delivering);
-    out.add("frames_played_total", "Frames that any host delivered.", site.frames_played);
-    out.add("frames_missed_total", "Frames that no host delivered.", site.frames_missed);
+    out.add("frames_played_total", "Frames that any host delivered.", site.tally.most_played);
+    out.add("frames_missed_total", "Frames that no host delivered.", site.tally.most_missed);
+    out.add("unrecorded_seconds", "Time on air in which the site was down or unheard.",
+            site.tally.unrecorded);
   }
 }
 
@@ -224,7 +226,7 @@ std::string metrics_text(const Snapshots& feeds) {
     const NodeStatus& own = snapshot->own;
     out.select("lockstep_", own.feed == snapshot->default_feed ? "" : label("feed", own.feed));
     add_own(out, *snapshot);
-    if (const NodeView* self = snapshot->own_view()) add_summary(out, *self->summary);
+    if (const NodeView* self = snapshot->own_view()) add_summary(out, *self);
     if (own.role != Role::kSource) continue;
     add_nodes(out, *snapshot);
     add_sites(out, *snapshot);

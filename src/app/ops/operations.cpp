@@ -1,10 +1,8 @@
 #include "app/ops/operations.h"
 
-#include <mutex>
 #include <random>
 
-#include "app/ops/as_run_writer.h"
-#include "app/ops/charts.h"
+#include "app/ops/collector_thread.h"
 #include "app/ops/status_site.h"
 #include "core/telemetry/telemetry.h"
 #include "os/http/server.h"
@@ -15,51 +13,52 @@ namespace {
 
 constexpr Duration kSnapshotEvery = 100ms;
 
+using Desk = CollectorThread::Desk;
+
 /// One feed's telemetry, with what only the program knows added to it.
 class FeedWatch {
  public:
-  FeedWatch(Node& node, Lookups lookups, std::function<HostStatus()> read_host, AsRunWriter& writer)
-      : read_host_(std::move(read_host)),
-        writer_(writer),
+  FeedWatch(Node& node, Lookups lookups, std::function<HostStatus()> read_host,
+            CollectorThread& collector)
+      : node_(node),
+        read_host_(std::move(read_host)),
+        collector_(collector),
+        desk_(collector.open()),
         telemetry_(
-            node.router(), [this, &node](LocalTime now) { return amend(node.status(now)); },
-            std::random_device{}(), [this](NodeEntry entry) { keep(std::move(entry)); },
+            node.router(), [this](LocalTime now) { return amend(node_.status(now)); },
+            std::random_device{}(),
+            [this](Inbox inbox) { collector_.collect(desk_, std::move(inbox)); },
             std::move(lookups)) {
     node.attach(Channel::kTelemetry, telemetry_);
   }
 
   void stop(LocalTime now, Farewell farewell) { telemetry_.stop(now, farewell); }
   [[nodiscard]] bool has_ticked() const { return !telemetry_.status().name.empty(); }
+  [[nodiscard]] Desk desk() const { return desk_; }
+  void run(LocalTime now, Errand errand) { telemetry_.run(now, std::move(errand)); }
 
-  Snapshot snapshot(LocalTime now) {
-    Snapshot snapshot{.taken_at = now,
-                      .own = telemetry_.status(),
-                      .lacks_playlist = host_.lacks_playlist,
-                      .figures = host_.figures,
-                      .cluster = telemetry_.snapshot(now),
-                      .charts = charts_};
-    charts_->add(snapshot);
-    return snapshot;
+  /// Without the cluster.
+  [[nodiscard]] Snapshot snapshot(LocalTime now) const {
+    return {.taken_at = now,
+            .own = telemetry_.status(),
+            .lacks_playlist = host_.lacks_playlist,
+            .figures = host_.figures};
   }
 
  private:
   NodeStatus amend(NodeStatus status) {
     if (read_host_) host_ = read_host_();
     std::ranges::copy(host_.troubles, std::back_inserter(status.troubles));
-    if (auto trouble = writer_.trouble()) status.troubles.push_back(std::move(*trouble));
+    if (const auto& trouble = collector_.trouble()) status.troubles.push_back(*trouble);
     if (host_.viewers) telemetry_.set_viewers(*host_.viewers);
     return status;
   }
 
-  void keep(NodeEntry named) {
-    if (named.entry.from <= UtcTime{}) named.entry.from = named.entry.to = utc_now();
-    writer_.add(std::move(named));
-  }
-
+  Node& node_;
   std::function<HostStatus()> read_host_;
-  AsRunWriter& writer_;
+  CollectorThread& collector_;
+  Desk desk_;
   HostStatus host_;
-  std::shared_ptr<Charts> charts_ = std::make_shared<Charts>();
   Telemetry telemetry_;
 };
 
@@ -69,7 +68,7 @@ class Operations::State {
  public:
   State(const StatusSettings& settings, const std::filesystem::path& state_dir, Host& host)
       : host_(host),
-        writer_(as_run_folder(state_dir), host.links().credentials()),
+        collector_(as_run_folder(state_dir), host.links().credentials()),
         site_(settings) {}
 
  private:
@@ -77,41 +76,45 @@ class Operations::State {
 
   Address listen(const Address& address) {
     server_.emplace(address, [this](const HttpRequest& request) {
-      std::unique_lock lock(mutex_);
-      const Snapshots feeds = latest_;
-      lock.unlock();
-      return site_.answer(request, feeds, local_now());
+      return site_.answer(request, collector_.latest(), local_now());
     });
     return server_->address();
   }
 
   void publish(LocalTime now) {
-    Snapshots fresh;
-    const auto add = [&](Snapshot snapshot) {
+    std::vector<std::pair<Desk, Snapshot>> fresh;
+    const auto add = [&](Desk desk, Snapshot snapshot) {
       snapshot.default_feed = host_.links().credentials().certificate.feed;
-      fresh.push_back(std::make_shared<const Snapshot>(std::move(snapshot)));
+      fresh.emplace_back(desk, std::move(snapshot));
     };
     for (const Node* node : host_.feeds()) {
-      if (FeedWatch& feed = *feeds_.at(node); feed.has_ticked()) add(feed.snapshot(now));
+      if (const FeedWatch& feed = *feeds_.at(node); feed.has_ticked()) {
+        add(feed.desk(), feed.snapshot(now));
+      }
     }
     const auto add_closed = [&](std::string_view feed) {
-      add({.taken_at = now, .own = host_.status(now, feed), .charts = std::make_shared<Charts>()});
+      add(Desk::kNone, {.taken_at = now, .own = host_.status(now, feed)});
     };
     for (const std::string& feed : host_.listed_feeds()) {
       if (host_.feed(feed) == nullptr) add_closed(feed);
     }
     if (fresh.empty()) add_closed({});
-    const std::lock_guard lock(mutex_);
-    latest_.swap(fresh);
+    collector_.publish(std::move(fresh));
+  }
+
+  void exchange(LocalTime now) {
+    collector_.exchange([&](Desk desk, Errand errand) {
+      const auto feed = by_desk_.find(desk);
+      if (feed != by_desk_.end()) feed->second->run(now, std::move(errand));
+    });
   }
 
   Host& host_;
-  AsRunWriter writer_;
+  CollectorThread collector_;
   std::map<const Node*, std::unique_ptr<FeedWatch>> feeds_;
+  std::map<Desk, FeedWatch*> by_desk_;
   LocalTime publish_at_ = kLongAgo;
 
-  std::mutex mutex_;
-  Snapshots latest_{std::make_shared<const Snapshot>()};
   /// Only the server's thread uses it.
   StatusSite site_;
   std::optional<HttpServer> server_;
@@ -135,20 +138,30 @@ Operations::Operations(const StatusSettings& settings, const std::filesystem::pa
 Operations::~Operations() = default;
 
 void Operations::feed_opened(LocalTime /*now*/, Node& node, DestinationReaders destinations) {
-  Lookups lookups = lookups_in(state_->host_, node.feed());
+  Lookups lookups = lookups_in(state_->host_, node);
   lookups.take_deliveries = std::move(destinations.take_deliveries);
-  state_->feeds_[&node] = std::make_unique<FeedWatch>(
-      node, std::move(lookups), std::move(destinations.status), state_->writer_);
+  auto& feed = state_->feeds_[&node] = std::make_unique<FeedWatch>(
+      node, std::move(lookups), std::move(destinations.status), state_->collector_);
+  state_->by_desk_[feed->desk()] = feed.get();
 }
 
 void Operations::feed_closing(LocalTime now, Node& node) {
-  state_->feeds_.extract(&node).mapped()->stop(now, Farewell::kLeft);
+  const std::unique_ptr<FeedWatch> feed = std::move(state_->feeds_.extract(&node).mapped());
+  feed->stop(now, Farewell::kLeft);
+  state_->by_desk_.erase(feed->desk());
+  state_->collector_.close(feed->desk());
 }
 
 void Operations::advance(LocalTime now) {
-  if (!state_->server_ || now < state_->publish_at_) return;
-  state_->publish_at_ = now + kSnapshotEvery;
-  state_->publish(now);
+  if (state_->server_ && now >= state_->publish_at_) {
+    state_->publish_at_ = now + kSnapshotEvery;
+    state_->publish(now);
+  }
+  state_->exchange(now);
+}
+
+LocalTime Operations::next_wake(LocalTime now) const {
+  return state_->collector_.has_errands() ? now + 1ms : kNever;
 }
 
 void Operations::stop(LocalTime now) {

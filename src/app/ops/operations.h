@@ -33,8 +33,9 @@ class Operations {
   void feed_opened(LocalTime now, Node& node, DestinationReaders destinations);
   void feed_closing(LocalTime now, Node& node);
 
-  /// Call it on every turn of the loop.
+  /// Call it on every turn of the loop, and send the host's datagrams afterwards.
   void advance(LocalTime now);
+  [[nodiscard]] LocalTime next_wake(LocalTime now) const;
   /// Closes the record and tells the sources that this host stops on purpose. Send the host's
   /// datagrams once more afterwards.
   void stop(LocalTime now);

@@ -73,6 +73,11 @@ Json overview_json(const std::vector<PortView>& ports) {
       if (feed.at("severity") == severity_name(severity)) worst = std::max(worst, severity);
     }
   }
+  // Shorter names first puts match-2 before match-10.
+  std::ranges::stable_sort(feeds.get_ref<Json::array_t&>(), {}, [](const Json& feed) {
+    const auto& name = feed.at("feed").get_ref<const std::string&>();
+    return std::pair(name.substr(0, name.find_first_of("0123456789")), name.size());
+  });
   std::string headline = headline_of(feeds);
   if (!unreachable.empty()) headline += "; no answer from " + counted(unreachable.size(), "port");
   return {{"version", 1},

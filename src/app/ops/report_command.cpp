@@ -9,6 +9,7 @@
 #include "app/keys/key_file.h"
 #include "app/ops/as_run_text.h"
 #include "app/ops/print.h"
+#include "app/ops/stored_match.h"
 #include "core/base/utc_text.h"
 #include "os/net/os_clock.h"
 
@@ -23,6 +24,7 @@ struct ReportOptions {
   std::string to;
   std::vector<std::string> sites;
   std::vector<std::string> feeds;
+  std::string match;
   std::string key;
   bool json = false;
   bool gaps = false;
@@ -135,13 +137,29 @@ void keep_only(std::vector<SiteReport>& sites, const std::vector<std::string>& n
   });
 }
 
+std::optional<Rights::Match> match_option(const ReportOptions& options,
+                                          const std::vector<Folder>& folders) {
+  if (options.match.empty()) return std::nullopt;
+  std::vector<fs::path> state_dirs;
+  state_dirs.reserve(folders.size());
+  for (const Folder& folder : folders) state_dirs.push_back(folder.path / "..");
+  Rights::Match match = stored_match(state_dirs, options.match);
+  if (utc_now() < match.period.until + (2 * kEntryPeriod)) {
+    fmt::print(stderr,
+               "The match is not over, or not yet all recorded; the rest counts as not played.\n");
+  }
+  return match;
+}
+
 void show_report(const ReportOptions& options) {
-  const UtcTime from = time_option("--from", options.from, UtcTime{});
-  const UtcTime to = time_option("--to", options.to, UtcTime{3 * kForever});
+  const std::vector<Folder> folders = find_folders(options);
+  const std::optional<Rights::Match> match = match_option(options, folders);
+  const UtcTime from = time_option("--from", options.from, match ? match->period.from : UtcTime{});
+  const UtcTime to =
+      time_option("--to", options.to, match ? match->period.until : UtcTime{3 * kForever});
   if (from >= to) throw std::runtime_error("--from must be before --to");
   AsRun as_run(from, to);
   Report report;
-  const std::vector<Folder> folders = find_folders(options);
   refuse_mixed_feeds(folders, from, to);
   for (const Folder& folder : folders) {
     AsRunReading reading = read_entries(folder.path, from, to, folder.authority,
@@ -156,10 +174,20 @@ void show_report(const ReportOptions& options) {
   }
   for (const std::string& remark : report.record.remarks) fmt::print(stderr, "{}\n", remark);
   report.sites = as_run.sites(utc_now());
+  if (match) {
+    report.match_length = to - from;
+    std::erase_if(report.sites, [&](const SiteReport& site) {
+      return std::ranges::count(match->feeds, site.feed) == 0;
+    });
+  }
   if (report.sites.empty()) throw std::runtime_error("the record holds no edge for this span");
   keep_only(report.sites, options.feeds, "feed",
             [](const SiteReport& site, const std::string& name) { return site.feed == name; });
   keep_only(report.sites, options.sites, "site or edge", is_named);
+  for (std::string& remark : as_run.remarks(report.sites)) {
+    fmt::print(stderr, "{}\n", remark);
+    report.record.remarks.push_back(std::move(remark));
+  }
   print((options.json      ? report_json
          : options.gaps    ? gaps_csv
          : options.outputs ? outputs_csv
@@ -178,6 +206,8 @@ void add_report_command(CLI::App& app) {
       ->required();
   report->add_option("--from", span->from, "The first capture time, as 2027-06-14T19:00:00Z");
   report->add_option("--to", span->to, "The capture time at which to stop");
+  report->add_option("--match", span->match, "A match of the plan, with each site's availability")
+      ->excludes("--from", "--to");
   report->add_option("--site", span->sites, "Only this site, or this edge's; may be repeated")
       ->allow_extra_args(false);
   report->add_option("--feed", span->feeds, "Only this feed; may be repeated")

@@ -2,16 +2,13 @@
 
 #include <strings.h>
 
-#include <fstream>
-#include <sstream>
-
 #include "app/ops/assessment.h"
 #include "app/ops/charts.h"
 #include "app/ops/metrics.h"
 #include "app/ops/status_json.h"
 #include "app/ops/web_files.h"
 #include "app/ops/wording.h"
-#include "os/net/file_descriptor.h"
+#include "app/viewers/watch_files.h"
 
 namespace lockstep {
 namespace {
@@ -20,12 +17,6 @@ constexpr Duration kFreshFor = 200ms;
 /// Only the wall's own scripts run; the players fetch from edges and feed <video> through blobs.
 constexpr std::string_view kContentPolicy =
     "default-src 'self'; connect-src *; media-src * blob:; worker-src blob:; img-src 'self' data:";
-
-std::string read_player(const std::filesystem::path& path) {
-  const std::ifstream file(path);
-  checked(file ? 0 : -1, "[status] monitors need the player " + path.string());
-  return (std::ostringstream() << file.rdbuf()).str();
-}
 
 std::string content_type(std::string_view name) {
   if (name.ends_with(".js")) return "text/javascript; charset=utf-8";
@@ -67,11 +58,7 @@ HttpResponse health(const HttpRequest& request, const Snapshots& feeds, LocalTim
 }  // namespace
 
 StatusSite::StatusSite(const StatusSettings& settings)
-    : settings_(settings), others_(settings.others) {
-  if (settings.monitors.empty()) return;
-  players_["hls.js"] = read_player(settings.players / "hls.js/dist/hls.min.js");
-  players_["mpegts.js"] = read_player(settings.players / "mpegts.js/dist/mpegts.js");
-}
+    : settings_(settings), others_(settings.others) {}
 
 HttpResponse StatusSite::serve(const HttpRequest& request, const std::string& key, LocalTime now,
                                const std::function<std::string()>& render) {
@@ -153,10 +140,10 @@ bool StatusSite::may_see_tokens(const HttpRequest& request) const {
   return Address::parse(host + ":1") || is("localhost") || std::ranges::any_of(settings_.names, is);
 }
 
-HttpResponse StatusSite::file(std::string_view path) const {
+HttpResponse StatusSite::file(std::string_view path) {
   const std::string_view name = path.size() <= 1 ? "index.html" : path.substr(1);
   std::optional<std::string_view> text = web_file(name);
-  if (const auto player = players_.find(name); player != players_.end()) text = player->second;
+  if (!text && name.ends_with(".js") && watch_files().contains(name)) text = watch_files().at(name);
   if (!text)
     return {.status = 404, .body = "try /, /status.json, /feeds.json, /metrics or /health\n"};
   return {.content_type = content_type(name),

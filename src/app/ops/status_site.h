@@ -13,7 +13,6 @@ namespace lockstep {
 
 class StatusSite {
  public:
-  /// Throws if there are monitors and their players cannot be read.
   explicit StatusSite(const StatusSettings& settings);
 
   HttpResponse answer(const HttpRequest& request, const Snapshots& feeds, LocalTime now);
@@ -33,10 +32,9 @@ class StatusSite {
                          LocalTime now);
   [[nodiscard]] Json overview(const Snapshots& feeds, bool own_only) const;
   [[nodiscard]] bool may_see_tokens(const HttpRequest& request) const;
-  [[nodiscard]] HttpResponse file(std::string_view path) const;
+  [[nodiscard]] static HttpResponse file(std::string_view path);
 
   StatusSettings settings_;
-  std::map<std::string, std::string, std::less<>> players_;
   std::map<std::string, Page> pages_;
   OtherPorts others_;
 };

@@ -93,7 +93,7 @@ TEST(Assessment, AHostsFaultIsAWarningUntilItsSiteIsDark) {
   Snapshot snapshot = healthy_cluster(1, 3);
   make_twins(snapshot, "oslo", "edge-0", "edge-1");
   change(snapshot, "edge-0").standing = Standing::kSilent;
-  change(snapshot, "edge-1").recently_missed = 40;
+  change(snapshot, "edge-1").tally.recently_missed = 40;
   EXPECT_EQ(assess(snapshot).headline, "Both sites are playing, 1 on one host");
   EXPECT_EQ(assess(snapshot).severity, Severity::kWarning);
   EXPECT_EQ(alarms_of(snapshot).at(0), "oslo is down to one host");
@@ -110,7 +110,8 @@ TEST(Assessment, ASiteIsDarkWhileItsOnlyEdgeStartsAgainButNotTheFirstTime) {
   Snapshot snapshot = healthy_cluster(1, 2);
   change(snapshot, "edge-0", [](NodeSummary& edge) { edge.state = NodeState::kStarting; });
   EXPECT_LT(assess(snapshot).severity, Severity::kError);
-  snapshot.cluster.sites.at(0).history.add({std::string(kDarkEpisode), kTestDate, kTestDate}, 10);
+  snapshot.cluster.sites.at(0).tally.losses.add({std::string(kDarkEpisode), kTestDate, kTestDate},
+                                                10);
   EXPECT_EQ(assess(snapshot).severity, Severity::kError);
   EXPECT_EQ(alarms_of(snapshot).at(0), "edge-0 is dark: none of its hosts delivers");
 }
@@ -173,6 +174,146 @@ TEST(Timeline, AFloodFromOneNodeHidesNoOtherAndASiteKeepsItsWholeHistory) {
   EXPECT_EQ(history_json(snapshot, "edge-2").value()["nodes"][0]["timeline"].size(), 1002U);
 }
 
+/// Every node of "eu" falls silent a minute before the test's date.
+void cut_off_europe(Snapshot& snapshot, std::optional<Duration> length) {
+  const UtcTime at = kTestDate - 1min;
+  for (NodeView& node : snapshot.cluster.nodes) {
+    if (node.summary->region != "eu") continue;
+    node.history.add({std::string(kSilentEpisode), at, at, Severity::kError}, 100);
+    if (!length) {
+      node.standing = Standing::kSilent;
+      continue;
+    }
+    node.history.end(kSilentEpisode, at + *length);
+    for (const char* kind : {"lost_contact", "trouble", "parent", "stall", "resume"}) {
+      node.history.add({kind, at + 1s, at + 1s, Severity::kWarning}, 100);
+    }
+  }
+  for (SiteView& site : snapshot.cluster.sites) {
+    if (snapshot.cluster.nodes[site.hosts[0]].summary->region != "eu") continue;
+    site.tally.losses.add({.kind = std::string(length ? kGapEntry : kUnrecordedEpisode),
+                           .from = at,
+                           .to = at + length.value_or(1min),
+                           .frames = 600},
+                          100);
+  }
+}
+
+TEST(Timeline, ARegionThatIsCutOffIsToldOnceWithItsLengthAndItsCost) {
+  Snapshot during = healthy_cluster(5, 60);
+  cut_off_europe(during, std::nullopt);
+  EXPECT_EQ(assess(during).headline, "eu is cut off");
+  EXPECT_TRUE(assess(during).is_seen_by_viewers);
+  EXPECT_THAT(
+      alarms_of(during),
+      ElementsAre("eu is cut off, for 60.0 s so far: 12 sites missed up to 7200 frames in all"));
+
+  Snapshot after = healthy_cluster(5, 60);
+  cut_off_europe(after, 10s);
+  change(after, "edge-1").tally.recently_missed = 600;
+  EXPECT_THAT(alarms_of(after), ElementsAre(StartsWith("eu was cut off for 10.0 s")));
+  const Json timeline = status_json(after)["timeline"];
+  ASSERT_EQ(timeline.size(), 1U) << timeline;
+  EXPECT_EQ(timeline[0]["text"], "eu was cut off for 10.0 s: 12 sites missed 7200 frames in all");
+}
+
+TEST(Timeline, ANodeThatDoesNotComeBackWithItsRegionProlongsNoCut) {
+  Snapshot snapshot = healthy_cluster(5, 60);
+  cut_off_europe(snapshot, 10s);
+  NodeView& dead = change(snapshot, "edge-1");
+  dead = {dead.summary, Standing::kSilent};
+  dead.history.add({std::string(kSilentEpisode), kTestDate - 1min, kTestDate - 1min}, 100);
+  const Json timeline = status_json(snapshot)["timeline"];
+  ASSERT_EQ(timeline.size(), 2U) << timeline;
+  EXPECT_EQ(timeline[0]["text"], "edge-1 stopped answering for 60.0 s so far");
+  EXPECT_THAT(timeline[1]["text"].get<std::string>(), StartsWith("eu was cut off for 10.0 s"));
+}
+
+TEST(Assessment, ARelaysDeathIsAWarningIfItStrandsNobody) {
+  Snapshot snapshot = healthy_cluster(2, 1);
+  change(snapshot, "relay-1").standing = Standing::kSilent;
+  EXPECT_EQ(assess(snapshot).severity, Severity::kWarning);
+  EXPECT_THAT(alarms_of(snapshot),
+              ElementsAre("relay-1 is not answering; others have taken over its work"));
+}
+
+TEST(Assessment, AnInputWithoutPicturesIsSeenByViewers) {
+  Snapshot snapshot = healthy_cluster(1, 1);
+  change(snapshot, "main", [](NodeSummary& main) {
+    main.legs = {{.receiving = true}};
+    main.legs[0].lacks_pictures = true;
+  });
+  EXPECT_EQ(assess(snapshot).headline, "No pictures at the source");
+  EXPECT_TRUE(assess(snapshot).is_seen_by_viewers);
+}
+
+TEST(Timeline, ARegionWithOneNodeThatAnswersIsNotCutOff) {
+  Snapshot snapshot = healthy_cluster(5, 60);
+  cut_off_europe(snapshot, std::nullopt);
+  change(snapshot, "relay-1") = {change(snapshot, "relay-1").summary};
+  EXPECT_EQ(assess(snapshot).headline, "12 of 60 edges are not playing");
+}
+
+TEST(Timeline, SmallGapsPushOffNoOutageAndOneThatGoesOnComesFirst) {
+  Snapshot snapshot = healthy_cluster(1, 20);
+  const UtcTime start = kTestDate - 1h;
+  change(snapshot, "edge-0").history.add({"stall", start, start, Severity::kError}, 100);
+  change(snapshot, "edge-1").history.add({"stall", start + 9s, start + 9s, Severity::kError}, 100);
+  change(snapshot, "edge-1").history.end("stall", start + 12s);
+  for (int count = 0; count < 3000; ++count) {
+    const UtcTime at = start + 1min + count * 1s;
+    NodeView& edge = change(snapshot, fmt::format("edge-{}", count % 20));
+    for (History* history : {&edge.history, &edge.tally.losses}) {
+      history->add(
+          {.kind = "gap", .from = at, .to = at, .subject = std::to_string(count), .frames = 1},
+          100);
+    }
+  }
+  const Json timeline = status_json(snapshot)["timeline"];
+  EXPECT_EQ(timeline.size(), 200U);
+  EXPECT_EQ(timeline.front()["text"], "edge-0 stalled for 60 min so far");
+  EXPECT_EQ(timeline[1]["subject"], "2999");
+  EXPECT_EQ(timeline.back()["text"], "edge-1 stalled for 3.0 s");
+}
+
+TEST(Assessment, NothingThatIsStoppedOrStartingIsGreen) {
+  for (const char* name : {"relay-0", "edge-0"}) {
+    Snapshot snapshot = healthy_cluster(1, 2);
+    change(snapshot, name, [](NodeSummary& node) { node.state = NodeState::kStarting; });
+    EXPECT_EQ(assess(snapshot).severity, Severity::kWarning);
+    const bool is_edge = change(snapshot, name).summary->role == Role::kEdge;
+    change(snapshot, name).standing = Standing::kStopped;
+    EXPECT_EQ(assess(snapshot).severity, is_edge ? Severity::kError : Severity::kWarning);
+    EXPECT_EQ(assess(snapshot).is_seen_by_viewers, is_edge);
+  }
+}
+
+TEST(Assessment, ALossBeforeTheSourceNamesNoSite) {
+  Snapshot snapshot = healthy_cluster(1, 2);
+  const FrameTally tally{.recently_missed = 9, .recently_lost_upstream = 9};
+  for (SiteView& site : snapshot.cluster.sites) {
+    site.tally = snapshot.cluster.nodes[site.hosts[0]].tally = tally;
+  }
+  change(snapshot, "main", [](NodeSummary& main) { main.input_faults = "continuity errors"; });
+  EXPECT_THAT(alarms_of(snapshot),
+              ElementsAre("the feed has just lost 9 frames: damaged before the source",
+                          StartsWith("main is given a damaged stream (continuity errors)")));
+}
+
+TEST(Assessment, TheAlignmentSaysWhatItAssumesAndWhatToDo) {
+  Snapshot snapshot = healthy_cluster(2, 2);
+  const auto note = [&] { return explain(*assess(snapshot).alignment); };
+  change(snapshot, "edge-0", [](NodeSummary& edge) { edge.clock.guaranteed_error = 20ms; });
+  EXPECT_THAT(note(), testing::ContainsRegex("^no trusted clock is in force.* 40 ms$"));
+  change(snapshot, "main", [](NodeSummary& node) { node.clock.using_trusted_clock = true; });
+  EXPECT_THAT(note(), StartsWith("no trusted clock in eu;"));
+  EXPECT_TRUE(assess(snapshot).alignment->assumes_even_paths());
+  change(snapshot, "relay-1", [](NodeSummary& node) { node.clock.using_trusted_clock = true; });
+  EXPECT_FALSE(assess(snapshot).alignment->assumes_even_paths());
+  change(snapshot, "edge-1", [](NodeSummary& edge) { edge.clock.estimated_error = 9ms; });
+  EXPECT_THAT(note(), StartsWith("edge-1 is least sure of its clock: give it"));
+}
+
 TEST(Charts, KeepTheWorstOfEachPeriodWithinABound) {
   Snapshot snapshot = healthy_cluster(1, 1);
   Charts charts;
@@ -181,8 +322,7 @@ TEST(Charts, KeepTheWorstOfEachPeriodWithinABound) {
     snapshot.own.date = kTestDate + second * 1s;
     change(snapshot, "edge-0", [&](NodeSummary& edge) {
       edge.time_to_spare = second == 997 ? 30ms : 500ms;
-      edge.frames_missed += second == 997 ? 4 : 0;
-    });
+    }).tally.most_missed += second == 997 ? 4 : 0;
     charts.add(snapshot);
   }
   const Json recent = charts.of_node("edge-0")["recent"];
@@ -193,15 +333,8 @@ TEST(Charts, KeepTheWorstOfEachPeriodWithinABound) {
 }
 
 TEST(StatusSite, GivesMonitorsTokensOnlyUnderANameOfTheOperators) {
-  const std::filesystem::path players = testing::TempDir() + "players-" + std::to_string(getpid());
-  for (const char* file : {"hls.js/dist/hls.min.js", "mpegts.js/dist/mpegts.js"}) {
-    std::filesystem::create_directories((players / file).parent_path());
-    std::ofstream(players / file) << "//";
-  }
-  StatusSite site({.names = {"wall.example.net"},
-                   .monitors = {{"lima", "http://lima/SECRET/live.ts"}},
-                   .players = players});
-  std::filesystem::remove_all(players);
+  StatusSite site(
+      {.names = {"wall.example.net"}, .monitors = {{"lima", "http://lima/SECRET/live.ts"}}});
   const auto shows_token = [&](const char* host) {
     const HttpRequest request{.method = "GET", .path = "/status.json", .headers = {{"host", host}}};
     return site.answer(request, only(healthy_cluster(1, 1)), {}).body.find("SECRET") !=
@@ -262,6 +395,8 @@ TEST(StatusSite, HealthTurnsABalancerAwayOnlyFromANodeThatIsWorseThanOthers) {
   };
   EXPECT_EQ(status_of("/health", NodeState::kLive), 200);
   EXPECT_EQ(status_of("/health", NodeState::kNoInput), 200);
+  snapshot.own.role = Role::kEdge;
+  EXPECT_EQ(status_of("/health", NodeState::kNoInput), 503);
   EXPECT_EQ(status_of("/health", NodeState::kOffAir), 200);
   EXPECT_EQ(status_of("/health", NodeState::kStalled), 503);
   EXPECT_EQ(status_of("/health", NodeState::kStarting), 503);

@@ -52,6 +52,13 @@ std::string state_cell(const Json& item) {
   return item.at("state").get<std::string>() + (is_troubled(&item) ? " !" : "");
 }
 
+/// With the frames that nobody has accounted for.
+std::string missed_cell(const Json& item) {
+  const std::uint64_t missed = item.at("frames_missed");
+  const auto unrecorded = item.value("frames_unrecorded", std::uint64_t{0});
+  return unrecorded == 0 ? std::to_string(missed) : fmt::format("up to {}", missed + unrecorded);
+}
+
 /// Who sends what by which line, and the lines that are dead. Empty for one supplier over one line.
 std::string supply_cell(const Json& node) {
   const bool has_lines = !node.at("lines").empty();
@@ -114,7 +121,7 @@ class Tree {
             state_cell(node),
             number(link.value("round_trip_ms", Json()), 0, " ms"),
             number(link.value("loss", Json()), 1, "%", 100),
-            edge ? number(node.at("frames_missed"), 0, "") : "-",
+            edge ? missed_cell(node) : "-",
             number(node.at("time_to_spare_ms"), 0, " ms"),
             number(node.at("lowest_latency_ms"), 0, " ms"),
             node.at("clock_locked") ? number(node.at("clock_error_ms"), 1, " ms") : "unlocked",
@@ -164,7 +171,7 @@ std::string twins_table(const Json& sites, bool all) {
     rows.push_back(
         {site.at("name"), state_cell(site),
          fmt::format("{} of {}", site.at("hosts_delivering").dump(), site.at("hosts").size()),
-         site.at("frames_missed").dump(), site.at("outages").dump()});
+         missed_cell(site), site.at("outages").dump()});
   }
   if (calm > kShownEdgesPerParent) {
     rows.push_back({fmt::format("and {} more (--all)", calm - kShownEdgesPerParent)});
@@ -180,7 +187,8 @@ std::string legs_table(const Json& nodes) {
       for (const auto& [name, count] : leg.at("errors").items()) {
         if (count != 0) errors.push_back(name + ' ' + count.dump());
       }
-      const Json& trouble = leg.at("trouble");
+      const Json trouble =
+          leg.at("trouble").is_null() ? node.value("input_faults", Json()) : leg.at("trouble");
       rows.push_back({node.at("name"), leg.at("name"),
                       !trouble.is_null()    ? trouble.get<std::string>() + " !"
                       : leg.at("receiving") ? "receiving"
@@ -194,8 +202,9 @@ std::string legs_table(const Json& nodes) {
 
 std::string alignment_text(const Json& alignment) {
   if (!alignment.is_object() || alignment.at("in_step").is_null()) return "";
-  return fmt::format("{}, within {}", alignment.at("in_step") ? "in step" : "out of step",
-                     number(alignment.at("within_ms"), 1, " ms"));
+  return fmt::format("{}, within {}{}", alignment.at("in_step") ? "in step" : "out of step",
+                     number(alignment.at("within_ms"), 1, " ms"),
+                     alignment.value("assumes_even_paths", false) ? " if paths are even" : "");
 }
 
 }  // namespace
@@ -232,7 +241,8 @@ std::string status_text(const Json& status, bool all) {
       "{}: {} ({} at {} latency, seen from {})", status.at("feed").get<std::string>(),
       status.at("headline").get<std::string>(), number(status.at("feed_mbps"), 1, " Mbps"),
       number(status.at("latency_ms"), 0, " ms"), status.at("node").get<std::string>());
-  const std::string alignment = alignment_text(status.at("alignment"));
+  std::string alignment = alignment_text(status.at("alignment"));
+  if (!alignment.empty()) alignment += printable(": " + status.at("alignment").value("note", ""));
   return printable(title) + '\n' + (alignment.empty() ? "" : "Edges are " + alignment + '\n') +
          section(status.at("alarms"), all ? SIZE_MAX : kShownAlarms, alarm_line) + '\n' +
          legs_table(nodes) + twins_table(status.at("sites"), all) +

@@ -53,7 +53,6 @@ inline Snapshot healthy_cluster(size_t relays, size_t edges) {
                                static_cast<float>(random.between(0, 0.07))};
     }
     if (role == Role::kEdge) {
-      node.frames_output = 200'000;
       node.time_to_spare = from_ms(random.between(300, 900));
       node.lowest_latency = 1300ms - *node.time_to_spare;
     }
@@ -105,8 +104,7 @@ inline Snapshot troubled_cluster(size_t relays, size_t edges) {
     edge.troubles = {std::string(kAwkwardWords)};
     edge.lines.assign(2, {.name = std::string(kAwkwardWords), .state = LineState::kDead});
     edge.parent->loss = -NAN;
-    edge.frames_missed = 2;
-  }).recently_missed = 2;
+  }).tally = {.frames_missed = 2, .recently_missed = 2, .most_missed = 2};
 
   const UtcTime at = kTestDate - 20s;
   const auto note = [&](const char* name, Entry entry) {

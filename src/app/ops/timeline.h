@@ -1,5 +1,6 @@
 // One relay's death is one line on the wall, not 300, but two outages are two lines. So episodes of
 // different nodes go together when they are alike and begin together, and one node's never do.
+// When a whole region falls silent, all that its nodes tell of that time is one line.
 #pragma once
 
 #include "core/telemetry/cluster_snapshot.h"
@@ -12,8 +13,18 @@ struct Incident {
     const std::string* name;
     const Episode* episode;
   };
-  /// In order of beginning; never empty.
+  /// A region that was cut off, and what that cost.
+  struct Cut {
+    std::string region;
+    size_t sites = 0;
+    std::uint64_t frames_missed = 0;
+    /// Owed to sites that have yet to say what they played.
+    std::uint64_t frames_unrecorded = 0;
+  };
+
+  /// In order of beginning; never empty. Of a cut, the nodes' silences.
   std::vector<Member> members;
+  std::optional<Cut> cut;
 
   [[nodiscard]] const Entry& first() const { return members.front().episode->entry; }
   [[nodiscard]] bool ongoing() const;
@@ -23,9 +34,13 @@ struct Incident {
   [[nodiscard]] std::uint64_t frames() const;
 };
 
-/// The cluster's newest incidents, the newest first.
+/// The times when every node of a region stopped answering at once, the oldest first.
+std::vector<Incident> cuts_of(const ClusterSnapshot& cluster);
+/// The cluster's incidents: those that go on, and then the rest, the newest first. Where there is
+/// no room for all, small ones go before outages.
 std::vector<Incident> timeline_of(const ClusterSnapshot& cluster);
-/// Every episode of one history, the newest first.
-std::vector<Incident> timeline_of(const std::string& name, const History& history);
+/// Every episode of one node or site, the newest first.
+std::vector<Incident> timeline_of(const NodeView& node);
+std::vector<Incident> timeline_of(const SiteView& site);
 
 }  // namespace lockstep

@@ -8,11 +8,6 @@
 namespace lockstep {
 namespace {
 
-std::string length_text(Duration length) {
-  if (length < 100s) return fmt::format("{:.1f} s", to_seconds(length));
-  return fmt::format("{} min", (length + 30s) / 1min);
-}
-
 /// So that no one node chooses the words that are shown for all.
 std::string_view commonest_message(const Incident& incident) {
   std::map<std::string_view, size_t> counts;
@@ -33,7 +28,26 @@ std::string moves_text(const Incident& incident) {
   return busiest.size() > kNamedParents ? text + ", and others elsewhere" : text;
 }
 
+std::string cut_text(const Incident& incident, UtcTime date) {
+  const Incident::Cut& cut = *incident.cut;
+  const std::string length = length_text(incident.end(date) - incident.first().from);
+  std::string text = incident.ongoing()
+                         ? fmt::format("{} is cut off, for {} so far", cut.region, length)
+                         : fmt::format("{} was cut off for {}", cut.region, length);
+  if (cut.sites == 0) return text;
+  text += ": " + counted(cut.sites, "site");
+  if (cut.frames_unrecorded == 0 && incident.ongoing()) return text + " cannot be heard";
+  return fmt::format("{} missed {}{}{}", text, cut.frames_unrecorded > 0 ? "up to " : "",
+                     counted(cut.frames_missed + cut.frames_unrecorded, "frame"),
+                     cut.sites > 1 ? " in all" : "");
+}
+
 }  // namespace
+
+std::string length_text(Duration length) {
+  if (length < 100s) return fmt::format("{:.1f} s", to_seconds(length));
+  return fmt::format("{} min", (length + 30s) / 1min);
+}
 
 std::string_view state_name(NodeState state) {
   const auto index = static_cast<size_t>(state);
@@ -78,6 +92,9 @@ std::string describe(const Incident& incident, UtcTime date) {
       {kDarkEpisode, "went dark"},
       {"line", "changed line"},
       {"restarted", "restarted"},
+      {kStartedEpisode,
+       "started. Of earlier times it shows only what another source has told it; the rest is in "
+       "`lockstep report`"},
       {"stopped", "shut down"},
       {"rejoined", "took up this feed again"},
       {"left", "stopped taking this feed"},
@@ -85,6 +102,7 @@ std::string describe(const Incident& incident, UtcTime date) {
       {"no_right", "lost the right to this feed"},
       {"playing", "began to play"},
       {"lost_contact", "lost contact with the feed"}};
+  if (incident.cut) return cut_text(incident, date);
   const Entry& entry = incident.first();
   const bool alone = incident.members.size() == 1;
   const std::string who =
@@ -95,6 +113,13 @@ std::string describe(const Incident& incident, UtcTime date) {
   if (entry.kind == kGapEntry) {
     return fmt::format("{} missed {}{}{}", who, counted(incident.frames(), "frame"),
                        alone ? "" : " in all", cause);
+  }
+  if (entry.kind == kUnrecordedEpisode) {
+    return fmt::format("{} missed up to {}{} (down or unheard, so not recorded)", who,
+                       counted(incident.frames(), "frame"), alone ? "" : " in all");
+  }
+  if (entry.kind == kInputFaultEntry) {
+    return fmt::format("the stream was damaged before {} ({})", who, entry.message);
   }
   if (is_outage(entry)) {
     cause = fmt::format(" for {}{}{}{}", alone ? "" : "up to ",

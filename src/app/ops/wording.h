@@ -27,6 +27,9 @@ std::string_view severity_name(Severity severity);
 /// "1 frame", "2 frames".
 std::string counted(std::uint64_t count, std::string_view noun);
 
+/// "2.5 s", "3 min".
+std::string length_text(Duration length);
+
 /// One line of the timeline.
 std::string describe(const Incident& incident, UtcTime date);
 /// How many of the incident's nodes moved to each new parent.

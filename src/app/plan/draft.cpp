@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <fstream>
 #include <sstream>
 
 namespace lockstep {
@@ -58,6 +59,27 @@ void Draft::set(const Key& key, const toml::node& value, size_t plan_line) {
   std::erase_if(values_,
                 [&](const auto& held) { return is_within(held) || starts_with(key, held.first); });
   values_[key] = {one_line(value), plan_line};
+}
+
+void Draft::insert_secrets(Document& plan) {
+  constexpr std::string_view kOpening = "{file:";
+  for (auto& [key, value] : values_) {
+    for (size_t at = 0; (at = value.text.find(kOpening, at)) != std::string::npos;) {
+      const size_t end = value.text.find_first_of("}\"", at);
+      const size_t start = at + kOpening.size();
+      const std::string name = value.text.substr(start, end - start);
+      std::string secret;
+      std::getline(std::ifstream(plan.folder() / name), secret);
+      if (secret.ends_with('\r')) secret.pop_back();
+      if (secret.empty() || value.text[end] != '}') {
+        plan.complain(value.plan_line, fmt::format("cannot read a secret from the file {}", name));
+        break;
+      }
+      const std::string quoted = scalar_text(toml::value<std::string>(secret));
+      value.text.replace(at, end + 1 - at, quoted, 1, quoted.size() - 2);
+      at += quoted.size() - 2;
+    }
+  }
 }
 
 std::string Draft::text() const {

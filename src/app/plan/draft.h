@@ -18,6 +18,10 @@ class Draft {
   void set(const Key& key, const toml::node& value, size_t plan_line);
   void set(const Key& key, const toml::node& value) { set(key, value, value.source().begin.line); }
 
+  /// Replaces each "{file:PATH}" in a value with the line in that file, so that the plan itself
+  /// need hold no secret.
+  void insert_secrets(Document& plan);
+
   [[nodiscard]] std::string text() const;
 
   /// Reads it as the host with `key` will, and files the complaints under the lines of `plan`.

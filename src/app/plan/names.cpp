@@ -10,6 +10,25 @@ bool contains(const std::vector<std::string>& names, std::string_view name) {
   return std::ranges::find(names, name) != names.end();
 }
 
+bool is_slip(std::string_view one, std::string_view other) {
+  // Of the word in which they differ, the letters that they share.
+  size_t before = 0;
+  size_t after = 0;
+  for (; !one.empty() && other.starts_with(one.front()); one.remove_prefix(1)) {
+    before = std::isalpha(static_cast<unsigned char>(one.front())) != 0 ? before + 1 : 0;
+    other.remove_prefix(1);
+  }
+  for (; !one.empty() && other.ends_with(one.back()); one.remove_suffix(1)) {
+    after = std::isalpha(static_cast<unsigned char>(one.back())) != 0 ? after + 1 : 0;
+    other.remove_suffix(1);
+  }
+  if (before + after + std::max(one.size(), other.size()) < 4) return false;
+  const std::string rest = std::string(one) + std::string(other);
+  if (rest.empty() || rest.find_first_of("0123456789") != std::string::npos) return false;
+  return (one.size() <= 1 && other.size() <= 1) ||
+         (one.size() == 2 && other.size() == 2 && one[0] == other[1] && one[1] == other[0]);
+}
+
 bool check_known(const Setting& place, const std::string& name, std::string_view what,
                  const std::vector<std::string>& known) {
   if (contains(known, name)) return true;

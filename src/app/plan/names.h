@@ -14,6 +14,10 @@ bool check_known(const Setting& place, const std::string& name, std::string_view
 std::vector<std::string> read_names(const Setting& setting, std::string_view what,
                                     const std::vector<std::string>& known);
 
+/// Whether one letter more, less, wrong or out of turn makes one name of the other. Digits and
+/// short words are left out: "zone-b" is no slip for "zone-a", nor "eu" for "au".
+[[nodiscard]] bool is_slip(std::string_view one, std::string_view other);
+
 [[nodiscard]] bool contains(const std::vector<std::string>& names, std::string_view name);
 
 }  // namespace lockstep

@@ -27,7 +27,7 @@ constexpr std::array kRoles{
 
 /// Why a key of a node's file cannot be given in a host's table, or nothing.
 std::string_view objection_to(std::string_view key) {
-  if (key == "key" || key == "rights" || key == "revocations") {
+  if (key == "key" || key == "rights" || key == "revocations" || key == "planned_at") {
     return "the plan writes this itself; remove it";
   }
   if (key == "standby") return "a feed's first source leads, and the others stand by; remove it";
@@ -95,15 +95,20 @@ class PlanReader {
       plan_.name = name.value_or("");
     }
     latency_ = top_.find("latency", R"("1200 ms")");
+    read_operators();
     read_hosts();
     read_feeds();
     priority_ = top_.find("priority", R"(["match-a", "match-b"])");
     if (priority_) read_names(*priority_, "feed", plan_.feeds);
     for (size_t host = 0; host < plan_.hosts.size(); ++host) choose_feeds(host);
+    if (const auto setting = top_.find("matches", R"({ final = { feeds = "match-a" } })")) {
+      plan_.matches = read_matches(*setting, plan_);
+    }
     if (const auto setting = top_.find("rights", R"([{ feeds = "match-a", to = "oslo" }])")) {
       plan_.rights = read_rights(*setting, plan_);
       plan_.warnings = warn_of_unused(*plan_.rights, plan_);
     }
+    check_stray_regions();
     top_.reject_unknown_keys();
     for (size_t host = 0; host < plan_.hosts.size(); ++host) write_file(host);
     document_.throw_complaints();
@@ -131,6 +136,19 @@ class PlanReader {
     std::vector<Setting> for_sources;
     std::optional<Setting> outputs;
   };
+
+  void read_operators() {
+    const auto setting = top_.find("operators", R"(["alice", "bob"])");
+    for (const Setting& item : setting ? setting->items() : std::vector<Setting>{}) {
+      const std::string name = item.text("a list of names in quotes").value_or("none");
+      // The key bears a mark before it.
+      if (!is_valid_name(name) || name.size() == kMaxNameBytes) {
+        item.reject("a list of names of up to 47 letters, digits, dots, dashes and underscores");
+      } else if (!contains(plan_.operators, name)) {
+        plan_.operators.push_back(name);
+      }
+    }
+  }
 
   void read_hosts() {
     const auto every = top_.find("every", R"({ relay = { uplink = "1 Gbps" } })");
@@ -209,6 +227,29 @@ class PlanReader {
       if (!setting || first.*group == host.*group) continue;
       setting->complain(
           fmt::format("{} has it as {:?}; spell both alike", first.name, first.*group));
+    }
+  }
+
+  /// Likewise "eurpoe", where rights go to "europe" and nothing bears the other out.
+  void check_stray_regions() {
+    if (!plan_.rights) return;
+    std::set<std::string> holders;
+    for (const Rights::Grant& grant : plan_.rights->grants) {
+      holders.insert(grant.holders.begin(), grant.holders.end());
+    }
+    std::erase_if(holders, [&](const std::string& holder) {
+      return std::ranges::count(plan_.hosts, holder, &PlannedHost::region) == 0;
+    });
+    for (size_t index = 0; index < plan_.hosts.size(); ++index) {
+      const std::string& region = plan_.hosts[index].region;
+      const auto meant = std::ranges::find_if(holders, std::bind_front(is_slip, region));
+      const auto setting = tables_[index].find("region", "");
+      if (!setting || meant == holders.end() || is_region_in_use(region, plan_) ||
+          letters_of(region) == letters_of(*meant)) {
+        continue;
+      }
+      setting->complain(
+          fmt::format("no right, relay or source names {:?}; did you mean {}?", region, *meant));
     }
   }
 
@@ -351,6 +392,7 @@ class PlanReader {
     add_feeds(host, draft);
     if (tables.shared) add_table(host, *tables.shared, false, draft);
     add_table(host, tables.own, true, draft);
+    draft.insert_secrets(document_);
     host.text = draft.text();
 
     const Authority stand_in{.feed = plan_.name};

@@ -31,6 +31,9 @@ struct Plan {
   std::vector<std::string> feeds;
   /// Sources, then relays, then edges.
   std::vector<PlannedHost> hosts;
+  std::vector<Rights::Match> matches;
+  /// Those who get a key for the daily work.
+  std::vector<std::string> operators;
   /// Without a table, every edge has every feed.
   std::optional<Rights> rights;
   /// What is allowed, but probably not meant.

@@ -39,13 +39,27 @@ UtcTime read_date(const Setting& setting, UtcTime fallback) {
   return fallback;
 }
 
+Period read_period(const std::optional<Setting>& from, const std::optional<Setting>& until) {
+  Period period;
+  if (from) period.from = read_date(*from, period.from);
+  if (until) period.until = read_date(*until, period.until);
+  if (until && period.until <= period.from) until->complain("it must be later than from");
+  return period;
+}
+
+bool is_holder(const Rights& rights, const std::string& name) {
+  return std::ranges::any_of(
+      rights.grants, [&](const Rights::Grant& grant) { return contains(grant.holders, name); });
+}
+
 class RightsReader {
  public:
   explicit RightsReader(const Plan& plan)
       : sites_(group_edges(plan, &PlannedHost::site)),
         regions_(group_edges(plan, &PlannedHost::region)),
         edges_(group_edges(plan, &PlannedHost::name)),
-        feeds_(plan.feeds) {
+        feeds_(plan.feeds),
+        matches_(plan.matches) {
     feeds_.emplace_back(kEvery);
     for (const Groups* groups : {&sites_, &regions_, &edges_}) {
       for (const auto& [name, edges] : *groups) holders_.push_back(name);
@@ -62,23 +76,36 @@ class RightsReader {
  private:
   void read_grant(const Setting& item) {
     Section section(item);
-    const auto feeds = section.require("feeds", R"(["match-a"])");
+    const auto matches = section.find("matches", R"(["semi-final", "final"])");
+    constexpr std::string_view kFeeds = R"(["match-a"])";
+    const auto feeds = matches ? section.find("feeds", kFeeds) : section.require("feeds", kFeeds);
     const auto to = section.require("to", R"(["oslo", "europe"])");
     const auto from = section.find("from", "2027-06-14T18:30:00Z");
     const auto until = section.find("until", "2027-06-14T22:00:00Z");
     section.reject_unknown_keys();
 
-    Period period;
-    if (from) period.from = read_date(*from, period.from);
-    if (until) period.until = read_date(*until, period.until);
-    if (until && period.until <= period.from) until->complain("it must be later than from");
+    const Period period = read_period(from, until);
     const std::vector<std::string> holders =
         to ? read_names(*to, "site, edge or region of edges", holders_)
            : std::vector<std::string>{};
     for (const std::string& holder : holders) resolve(*to, holder);
+    if (matches && (feeds || from || until)) {
+      return matches->complain("a match has its own feeds and times; leave those out here");
+    }
+    if (matches) grant_matches(*matches, holders);
     if (!feeds) return;
     for (const std::string& feed : read_names(*feeds, "feed", feeds_)) {
       rights_.grants.push_back({feed, holders, period});
+    }
+  }
+
+  void grant_matches(const Setting& setting, const std::vector<std::string>& holders) {
+    std::vector<std::string> known;
+    std::ranges::transform(matches_, std::back_inserter(known), &Rights::Match::name);
+    for (const std::string& name : read_names(setting, "match", known)) {
+      const Rights::Match& match = *std::ranges::find(matches_, name, &Rights::Match::name);
+      for (const std::string& feed : match.feeds)
+        rights_.grants.push_back({feed, holders, match.right()});
     }
   }
 
@@ -103,12 +130,32 @@ class RightsReader {
   Groups regions_;
   Groups edges_;
   std::vector<std::string> feeds_;
+  std::vector<Rights::Match> matches_;
   std::vector<std::string> holders_{std::string(kEvery)};
   Groups groups_;
   Rights rights_;
 };
 
 }  // namespace
+
+std::vector<Rights::Match> read_matches(const Setting& setting, const Plan& plan) {
+  std::vector<Rights::Match> matches;
+  for (const auto& [name, table] : setting.entries()) {
+    // `lockstep grant` takes either kind of name.
+    if (!is_valid_name(name) || contains(plan.feeds, name)) {
+      table.complain(fmt::format("a match's name has {}, and is not a feed's", kNameRule));
+    }
+    Section section(table);
+    const auto feeds = section.require("feeds", R"(["match-a", "match-a-low"])");
+    const auto from = section.require("from", "2027-06-14T18:30:00Z");
+    const auto until = section.require("until", "2027-06-14T22:00:00Z");
+    section.reject_unknown_keys();
+    matches.push_back({name,
+                       feeds ? read_names(*feeds, "feed", plan.feeds) : std::vector<std::string>{},
+                       read_period(from, until)});
+  }
+  return matches;
+}
 
 Rights read_rights(const Setting& setting, const Plan& plan) {
   return RightsReader(plan).read(setting.items());
@@ -119,9 +166,23 @@ Rights table_to_sign(const Plan& plan) {
   if (!plan.rights) table.grants = Rights::open_to_all().grants;
   for (const PlannedHost& host : plan.hosts) {
     if (host.has_trusted_clock) table.trusted_clocks.push_back({host.name, host.region});
+    Rights::Host& listed = table.hosts.emplace_back(
+        Rights::Host{host.name, host.role, host.region, host.role == Role::kEdge ? host.site : ""});
+    std::ranges::copy_if(plan.feeds, std::back_inserter(listed.feeds),
+                         [&](const std::string& feed) { return contains(host.feeds, feed); });
   }
+  table.feeds = plan.feeds;
+  table.matches = plan.matches;
   table.is_complete = true;
   return table;
+}
+
+bool is_region_in_use(const std::string& region, const Plan& plan) {
+  const auto is_server_there = [&](const PlannedHost& host) {
+    return host.role != Role::kEdge && host.region == region;
+  };
+  return std::ranges::any_of(plan.hosts, is_server_there) ||
+         (plan.rights && is_holder(*plan.rights, region));
 }
 
 std::vector<std::string> warn_of_unused(const Rights& rights, const Plan& plan) {
@@ -145,6 +206,14 @@ std::vector<std::string> warn_of_unused(const Rights& rights, const Plan& plan) 
   if (!idle_feeds.empty()) {
     warnings.push_back(
         fmt::format("no [[rights]] give {} to an edge", fmt::join(idle_feeds, ", ")));
+  }
+  const Groups regions = group_edges(plan, &PlannedHost::region);
+  const bool go_by_region = std::ranges::any_of(
+      regions, [&](const auto& region) { return is_holder(rights, region.first); });
+  for (const auto& [region, edges] : regions) {
+    if (!go_by_region || is_region_in_use(region, plan)) continue;
+    warnings.push_back(fmt::format("no right, relay or source names the region {:?} of {}", region,
+                                   fmt::join(edges, ", ")));
   }
   return warnings;
 }

@@ -122,13 +122,79 @@ TEST_F(PlanTest, RevokesARemovedHostEvenIfItsFilesAreGoneAndAdmitsItAfresh) {
   const Certificate key = node("lima").credentials.certificate;
   fs::remove_all(hosts / "lima");
   edit("lima =", "# lima =");
-  EXPECT_THAT(run(), testing::ContainsRegex("Reload .revocations.: north .*Stop .*: lima\n"));
+  EXPECT_THAT(run(),
+              testing::ContainsRegex("Reload .rights, revocations.: north .*Stop .*: lima\n"));
   EXPECT_TRUE(is_revoked(key));
   edit("# lima =", "lima =");
   now -= 1h;
-  EXPECT_EQ(run(), "Start: lima\n");
+  EXPECT_EQ(run(), "Reload (rights): north south relay-1 relay-2\nStart: lima\n");
   EXPECT_TRUE(is_revoked(key));
   EXPECT_FALSE(is_revoked(node("lima").credentials.certificate));
+}
+
+TEST_F(PlanTest, RevokesEveryKeyThatItReplacesForBeingMissing) {
+  run();
+  for (const char* host : {"north", "relay-2", "lima"}) {
+    const fs::path file = hosts / host / "node.key";
+    const Credentials first = node(host).credentials;
+    fs::remove(file);
+    EXPECT_THAT(run(), HasSubstr("replaced and revoked"));
+    const Certificate second = node(host).credentials.certificate;
+    EXPECT_TRUE(is_revoked(first.certificate) && !is_revoked(second)) << host;
+    // As when the folder comes back from an old copy.
+    save_credentials(file, first);
+    run();
+    EXPECT_TRUE(is_revoked(second) && !is_revoked(node(host).credentials.certificate)) << host;
+  }
+  EXPECT_FALSE(is_revoked(node("oslo").credentials.certificate));
+}
+
+TEST_F(PlanTest, RefusesOrPointsOutEverySlipInARegionThatHasRights) {
+  const std::string right = "europe";
+  for (size_t at = 0; at < right.size(); ++at) {
+    std::string swapped = right;
+    std::swap(swapped[at], swapped[at == 0 ? 1 : at - 1]);
+    for (const std::string& slip :
+         {swapped, std::string(right).erase(at, 1), std::string(right).insert(at, 1, 'x'),
+          std::string(right).replace(at, 1, 1, 'x')}) {
+      text = kPlan;
+      edit("america", slip);
+      EXPECT_THAT([&] { run(); }, refuses("did you mean europe?")) << slip;
+    }
+  }
+  for (const std::string other : {"emea", "europe-2", "europe-b"}) {
+    text = kPlan;
+    edit("america", other);
+    Document document("cup.toml", text);
+    EXPECT_THAT(read_plan(document).warnings, ElementsAre(HasSubstr(other + "\" of lima")));
+  }
+}
+
+TEST_F(PlanTest, TellsTheRunningSetItsHostsAndFeeds) {
+  edit("lima = {", "lima = { takes = 'match-a',");
+  run();
+  const Rights table = Rights::from_pages(node("north").rights).value();
+  EXPECT_THAT(table.feeds, ElementsAre("match-a", "match-b"));
+  EXPECT_THAT(table.hosts, testing::IsSupersetOf<Rights::Host>(
+                               {{"north", Role::kSource, "", "", {"match-a"}},
+                                {"relay-1", Role::kRelay},
+                                {"oslo-b", Role::kEdge, "europe", "oslo", table.feeds},
+                                {"lima", Role::kEdge, "america", "lima", {"match-a"}}}));
+}
+
+TEST_F(PlanTest, ARightToAMatchIsToItsFeedsForItsTime) {
+  text += R"([[rights]]
+matches = "final"
+to = "lima"
+[matches]
+final = { feeds = "match-b", from = 2027-06-20T18:00:00Z, until = 2027-06-20T20:00:00Z }
+)";
+  run();
+  EXPECT_TRUE(may_have("lima", "match-b", "2027-06-20T17:59:56"));
+  EXPECT_FALSE(may_have("lima", "match-b", "2027-06-20T17:59"));
+  EXPECT_FALSE(may_have("lima", "match-b", "2027-06-20T20:00"));
+  edit(R"(matches = "final")", R"(matches = "finale")");
+  EXPECT_THAT([&] { run(); }, refuses("did you mean final?"));
 }
 
 TEST_F(PlanTest, ARelayThatBecomesAnEdgeLosesItsOldKey) {
@@ -144,7 +210,7 @@ TEST_F(PlanTest, ARelayThatBecomesAnEdgeLosesItsOldKey) {
 TEST_F(PlanTest, MovingAFeedRenewsBothSourcesKeysWithoutARestart) {
   run();
   edit(R"(sources = "south")", R"(sources = "north")");
-  EXPECT_THAT(run(), testing::AllOf(HasSubstr("Reload (new key, its file): north south\n"),
+  EXPECT_THAT(run(), testing::AllOf(HasSubstr("Reload (new key, rights, its file): north south\n"),
                                     HasSubstr("south's old key could still publish match-b")));
   EXPECT_THAT(node("south").credentials.published_feeds(), ElementsAre("match-a"));
 }

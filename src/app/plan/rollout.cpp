@@ -1,14 +1,18 @@
 #include "app/plan/rollout.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <fstream>
 #include <sstream>
 
 #include "app/keys/key_file.h"
+#include "app/plan/admissions.h"
 #include "app/plan/names.h"
 #include "app/plan/plan_rights.h"
+#include "app/plan/rights_change.h"
 #include "core/base/codec.h"
 
 namespace lockstep {
@@ -16,22 +20,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kStamp = "planned_at = ";
 constexpr Duration kKeyLife = 24h * 365;
 /// So that a key outlasts any tournament that begins after this run.
 constexpr Duration kLeastLifeLeft = 24h * 60;
 
-/// What earlier runs have signed.
-struct Admissions {
-  PublicKey authority{};
-  /// Each host's newest.
-  std::vector<Certificate> hosts;
-  std::vector<ControlRecord> revocations;
-  std::vector<ControlRecord> rights;
-
-  static auto fields(auto& self) {
-    return std::tie(self.authority, self.hosts, self.revocations, self.rights);
-  }
-};
+/// Short, since it is used daily on machines that travel.
+constexpr Duration kOperatorKeyLife = 24h * 90;
+constexpr Duration kLeastOperatorLifeLeft = 24h * 30;
 
 fs::path with_ending(fs::path stem, std::string_view ending) { return stem += ending; }
 
@@ -42,6 +38,12 @@ std::string text_of(const fs::path& file) {
   std::ostringstream text;
   text << std::ifstream(file).rdbuf();
   return text.str();
+}
+
+/// The line that says when a node's settings were last changed, if its text has one.
+std::string stamp_in(const std::string& text) {
+  const size_t start = text.find(kStamp);
+  return start == std::string::npos ? "" : text.substr(start, text.find('\n', start) + 1 - start);
 }
 
 /// The settings that only a restart changes, from one text of a node's file to the next.
@@ -61,17 +63,29 @@ class Roller {
   Roller(const Plan& plan, const Layout& layout, UtcTime now)
       : plan_(plan), layout_(layout), now_(now) {
     open_authority();
-    for (const PlannedHost& host : plan.hosts) keys_.push_back(key_for(host));
+    for (const PlannedHost& host : plan.hosts) {
+      const Credentials& key = keys_.emplace_back(key_for(host)).credentials;
+      next_.hosts.push_back(key.certificate);
+      next_.feeds.insert(next_.feeds.end(), key.feeds.begin(), key.feeds.end());
+    }
+    admit_operators();
+    if (!rollout.lost.empty()) {
+      rollout.notes.push_back(fmt::format(
+          "The last key of {} is missing, so it is replaced and revoked. A host that still runs "
+          "with it is shut out once any source or relay is reloaded: give it its new key first.",
+          fmt::join(rollout.lost, ", ")));
+    }
     revoke_the_removed();
     sign_rights();
-    for (size_t index = 0; index < plan.hosts.size(); ++index) compare_files(index);
+  }
+
+  void compare_files() {
+    for (size_t index = 0; index < plan_.hosts.size(); ++index) compare_files(index);
   }
 
   void write() const {
     if (is_first_run_) save_authority(layout_.admitting_key, authority_, IfExists::kRefuse);
-    write_wrapped(list_file(), FileKind::kAdmissions,
-                  "Keep it with the admitting key: it is how a removed host is known.",
-                  encode(next_), IfExists::kReplace);
+    next_.save(list_file());
     for (const auto& write_one : writes_) write_one();
   }
 
@@ -84,14 +98,10 @@ class Roller {
   };
 
   [[nodiscard]] fs::path list_file() const {
-    return fs::path(layout_.admitting_key).replace_extension(".admitted");
+    return Admissions::file_beside(layout_.admitting_key);
   }
   [[nodiscard]] fs::path file_of(const std::string& host, std::string_view ending) const {
     return with_ending(layout_.stem_of(host), ending);
-  }
-  [[nodiscard]] const Certificate* admitted_before(const std::string& host) const {
-    const auto found = std::ranges::find(last_.hosts, host, &Certificate::name);
-    return found != last_.hosts.end() ? &*found : nullptr;
   }
 
   [[noreturn]] void refuse_stranger(const fs::path& file) const {
@@ -112,9 +122,8 @@ class Roller {
           fmt::format("{} was made for {}; give the plan that name", file, authority_.feed));
     }
     last_.authority = SigningKey(authority_.secret).public_key();
-    if (is_there(list_file())) {
-      const auto list = decode<Admissions>(read_wrapped(list_file(), FileKind::kAdmissions));
-      if (!list || list->authority != last_.authority) refuse_stranger(list_file());
+    if (const std::optional<Admissions> list = Admissions::load(list_file())) {
+      if (list->authority != last_.authority) refuse_stranger(list_file());
       last_ = *list;
     } else if (is_first_run_) {
       rollout.notes.push_back(
@@ -128,12 +137,8 @@ class Roller {
     }
     next_ = last_;
     next_.hosts.clear();
-  }
-
-  /// Up to when the keys of `host` are revoked.
-  [[nodiscard]] UtcTime revoked_until(const std::string& host) const {
-    const auto found = std::ranges::find(next_.revocations, host, &ControlRecord::subject);
-    return found != next_.revocations.end() ? found->version : UtcTime{};
+    next_.feeds.clear();
+    next_.operators.clear();
   }
 
   void revoke(const Certificate& key) {
@@ -145,7 +150,7 @@ class Roller {
   /// Whether `key` still fits `host`. It may cover feeds that have left the plan.
   [[nodiscard]] bool fits(const Credentials& key, const PlannedHost& host) const {
     const Certificate& own = key.certificate;
-    return own.role == host.role && own.issued > revoked_until(host.name) &&
+    return own.role == host.role && own.issued > next_.revoked_until(host.name) &&
            own.expires > now_ + kLeastLifeLeft &&
            (host.role != Role::kSource || std::ranges::all_of(plan_.feeds, [&](const auto& feed) {
               return key.for_feed(feed).has_value() == contains(host.feeds, feed);
@@ -161,29 +166,35 @@ class Roller {
       throw std::runtime_error(
           fmt::format("{} is the key of {}; move it away", file.string(), held->certificate.name));
     }
-    const Certificate* before = admitted_before(host.name);
+    const Certificate* before = last_.find(host.name);
     if (held && (before == nullptr || held->certificate.issued > before->issued)) {
       before = &held->certificate;
     }
-    if (before != nullptr && before->role != host.role) revoke(*before);
-    if (held && held->certificate == *before && fits(*held, host)) {
-      next_.hosts.push_back(held->certificate);
-      return {*held};
-    }
+    // A key that is not where it was put may be anywhere.
+    const bool is_lost = before != nullptr && (!held || held->certificate != *before);
+    if (is_lost) rollout.lost.push_back(host.name);
+    if (is_lost || (before != nullptr && before->role != host.role)) revoke(*before);
+    if (held && !is_lost && fits(*held, host)) return {*held};
     if (held && host.role == Role::kSource) note_lost_feeds(*held, host);
-    const UtcTime issued = std::max(
-        {now_, revoked_until(host.name) + 1ns, before != nullptr ? before->issued + 1ns : now_});
+    const UtcTime issued = std::max({now_, next_.revoked_until(host.name) + 1ns,
+                                     before != nullptr ? before->issued + 1ns : now_});
+    // A host that keeps its secret can be sent its new certificate by `lockstep apply`.
+    const bool is_sound = held && held->certificate.issued > next_.revoked_until(host.name);
+    const SecretSeed secret = is_sound ? held->secret : random_seed();
     const Credentials key =
         host.role == Role::kSource
-            ? authority_.admit_source(host.name, host.feeds, random_seed(), issued, now_ + kKeyLife)
-            : authority_.admit(host.name, host.role, random_seed(), issued, now_ + kKeyLife);
-    next_.hosts.push_back(key.certificate);
+            ? authority_.admit_source(host.name, host.feeds, secret, issued, now_ + kKeyLife)
+            : authority_.admit(host.name, host.role, secret, issued, now_ + kKeyLife);
+    writes_.emplace_back([file, key] {
+      fs::create_directories(file.parent_path());
+      save_credentials(file, key);
+    });
     return {key, true};
   }
 
   /// To revoke the old key now would cut off the source's other feeds until it has the new one.
   void note_lost_feeds(const Credentials& old, const PlannedHost& source) {
-    if (old.certificate.issued <= revoked_until(source.name)) return;
+    if (old.certificate.issued <= next_.revoked_until(source.name)) return;
     for (const std::string& feed : plan_.feeds) {
       if (!old.for_feed(feed) || contains(source.feeds, feed)) continue;
       rollout.notes.push_back(
@@ -192,6 +203,33 @@ class Roller {
                       "revoke {2} {0} --keep {3}",
                       source.name, feed, layout_.admitting_key.string(),
                       file_of(source.name, ".key").string()));
+    }
+  }
+
+  /// A key's file is handed to its operator, so it is not missed here.
+  void admit_operators() {
+    for (const Certificate& key : last_.operators) {
+      if (!contains(plan_.operators, key.name.substr(1))) {
+        revoke(key);
+        rollout.notes.push_back(
+            fmt::format("The operator {}'s key is revoked.", key.name.substr(1)));
+      }
+    }
+    for (const std::string& person : plan_.operators) {
+      const std::string name = kOperatorMark + person;
+      const Certificate* before = last_.find(name);
+      if (before != nullptr && before->expires > now_ + kLeastOperatorLifeLeft) {
+        next_.operators.push_back(*before);
+        continue;
+      }
+      const Credentials key = authority_.admit(name, Role::kEdge, random_seed(),
+                                               std::max(now_, next_.revoked_until(name) + 1ns),
+                                               now_ + kOperatorKeyLife);
+      const fs::path file = layout_.admitting_key.parent_path() / (person + ".operator-key");
+      next_.operators.push_back(key.certificate);
+      writes_.emplace_back([file, key] { save_credentials(file, key); });
+      rollout.notes.push_back(fmt::format("Give {} to {}. It lasts until {}.", file.string(),
+                                          person, date_text(key.certificate.expires)));
     }
   }
 
@@ -214,10 +252,10 @@ class Roller {
   /// Running nodes hold on to a table until a later one replaces it.
   void sign_rights() {
     const Rights wanted = table_to_sign(plan_);
-    if (Rights::from_pages(last_.rights) == wanted) return;
-    next_.rights = wanted.sign(
-        authority_, last_.rights.empty() ? now_ : std::max(now_, last_.rights[0].version + 1ns));
-    if (!plan_.rights && !last_.rights.empty())
+    std::optional<Rights> last = Rights::from_pages(last_.rights);
+    if (last && is_same_plan(*last, wanted) && !next_.has_revoked_signer(last_.rights[0])) return;
+    next_.rights = wanted.sign_after(last_.rights, authority_, now_);
+    if (!plan_.rights && last && last->grants != wanted.grants)
       rollout.notes.emplace_back("With no [[rights]], every edge has every feed.");
   }
 
@@ -239,12 +277,8 @@ class Roller {
     const HostKey& key = keys_[index];
     const fs::path file = file_of(host.name, ".toml");
     const fs::path key_file = file_of(host.name, ".key");
-    writes_.emplace_back([file] { fs::create_directories(file.parent_path()); });
     std::vector<std::string> changed;
-    if (key.is_new) {
-      changed.emplace_back("new key");
-      writes_.emplace_back([key_file, &key] { save_credentials(key_file, key.credentials); });
-    }
+    if (key.is_new) changed.emplace_back("new key");
     std::string text = fmt::format(
         "# The {} {}, from the plan {}. Edit that: its next run replaces this file.\nkey = "
         "\"{}\"\n",
@@ -252,14 +286,17 @@ class Roller {
     text += add_records(host, "rights", FileKind::kRights, next_.rights, save_rights, changed);
     text += add_records(host, "revocations", FileKind::kRevocations, next_.revocations,
                         save_revocations, changed);
-    text += host.text;
     const std::string old_text = text_of(file);
+    text += old_text.ends_with(host.text) && settings_in(old_text) == settings_in(host.text)
+                ? stamp_in(old_text)
+                : fmt::format("{}{}\n", kStamp, next_.rights[0].version.time_since_epoch().count());
+    text += host.text;
     if (text != old_text) {
       if (!old_text.ends_with(host.text) || changed.empty()) changed.emplace_back("its file");
       writes_.emplace_back([file, text] { write_whole(file, text, IfExists::kReplace); });
     }
 
-    const Certificate* before = admitted_before(host.name);
+    const Certificate* before = last_.find(host.name);
     std::vector<std::string> for_restart;
     if (before != nullptr && before->role != host.role) {
       for_restart = {"new role"};
@@ -307,9 +344,43 @@ std::string Rollout::text() const {
   return text;
 }
 
+Layout layout_of(const Plan& plan, const fs::path& file, fs::path out) {
+  if (out.empty()) out = file.parent_path() / "hosts";
+  return {.admitting_key = file.parent_path() / (plan.name + ".admitting-key"),
+          .stem_of = [out](const std::string& host) { return out / host / "node"; }};
+}
+
+void write_inventory(const Plan& plan, const Layout& layout) {
+  std::string text;
+  std::optional<Role> group;
+  for (const PlannedHost& host : plan.hosts) {
+    if (std::exchange(group, host.role) != host.role) {
+      text += fmt::format("[{}s]\n", to_string(host.role));
+    }
+    text += fmt::format("{} ansible_host={}\n", host.name,
+                        host.addresses.empty() ? host.name : host.addresses.front().host);
+  }
+  write_whole(fs::path(layout.admitting_key).replace_extension(".inventory"), text,
+              IfExists::kReplace);
+}
+
+FileDescriptor lock_folder(const fs::path& folder) {
+  const std::string what = "cannot lock the folder " + folder.string();
+  FileDescriptor lock(checked(open(folder.c_str(), O_RDONLY | O_CLOEXEC), what));
+  checked(flock(lock.get(), LOCK_EX), what);
+  return lock;
+}
+
+std::vector<ControlRecord> planned_rights(const fs::path& admitting_key) {
+  return Admissions::load(Admissions::file_beside(admitting_key)).value_or(Admissions{}).rights;
+}
+
 Rollout roll_out(const Plan& plan, const Layout& layout, UtcTime now, Writing writing) {
-  const Roller roller(plan, layout, now);
-  if (writing == Writing::kFiles) roller.write();
+  Roller roller(plan, layout, now);
+  if (writing != Writing::kKeys) roller.compare_files();
+  if (writing == Writing::kFiles || (writing == Writing::kKeys && roller.rollout.lost.empty())) {
+    roller.write();
+  }
   return roller.rollout;
 }
 

@@ -85,7 +85,7 @@ bool Destinations::output(const Cue& cue) {
   const bool is_late = local_now() > latest;
   outputs_.write({frame, due, shift, is_late});
   if (viewers_feed_ && shift == 0s) {
-    viewers_feed_->publish(frame);
+    viewers_feed_->publish(frame, due);
     note_delivery(given_to_viewers_, *frame, true);
   }
   if (is_late) return false;

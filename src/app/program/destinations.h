@@ -12,6 +12,7 @@
 #include "app/program/backup_playout.h"
 #include "app/viewers/viewer_server.h"
 #include "os/io/outputs.h"
+#include "os/net/inheriting_mutex.h"
 
 namespace lockstep {
 
@@ -43,7 +44,7 @@ class Destinations final : public FrameOutput {
   bool output(const Cue& cue);
 
   EventSink& events_;
-  std::mutex writing_;
+  InheritingMutex writing_;
   Outputs outputs_;
   std::vector<Duration> shifts_;
   struct Serving {

@@ -3,19 +3,20 @@
 #include "os/net/scheduling.h"
 
 namespace lockstep {
-namespace {
 
-template <class Result>
-bool is_done(const std::future<Result>& work) {
-  return work.wait_for(0s) == std::future_status::ready;
-}
-
-}  // namespace
-
-FeedEnds::FeedEnds(const Config& config, EventSink& log) : log_(log) {
+FeedEnds::FeedEnds(const Config& config, HelperThreads& helpers, EventSink& log)
+    : helpers_(helpers), log_(log) {
   if (config.viewers) viewers_.emplace(*config.viewers);
   if (config.role() == Role::kEdge && usable_cores() > 1) backup_.emplace(config.realtime);
   add(config);
+}
+
+FeedEnds::~FeedEnds() {
+  for (const std::future<void>& closing : closing_) closing.wait();
+}
+
+FeedEnds::Ends::~Ends() {
+  if (next_input.valid()) next_input.get().reset();
 }
 
 void FeedEnds::add(const Config& config) {
@@ -31,7 +32,7 @@ void FeedEnds::add(const Config& config) {
         ends->destinations.emplace(ends->events, backup_ ? &*backup_ : nullptr);
       }
     }
-    ends->set_input(feed.inputs);
+    ends->set_input(helpers_, feed.inputs);
     if (!ends->destinations) continue;
     ends->destinations->set_outputs(feed.outputs);
     if (viewers_)
@@ -39,34 +40,33 @@ void FeedEnds::add(const Config& config) {
   }
 }
 
-void FeedEnds::Ends::set_input(const std::vector<StreamUrl>& fresh) {
+void FeedEnds::Ends::set_input(HelperThreads& helpers, const std::vector<StreamUrl>& fresh) {
   if (fresh == legs) return;
   if (std::exchange(legs, fresh).empty()) {
     input = std::make_unique<Input>(legs, events);
     return;
   }
   // The new legs may need the old ones' ports, and those may take a while to close.
-  next_input = std::async(std::launch::async, [this, fresh, old = std::move(input),
-                                               pending = std::move(next_input)]() mutable {
-    if (pending.valid()) old = pending.get();
-    old.reset();
-    return std::make_unique<Input>(fresh, events);
-  });
+  next_input =
+      helpers.run([this, fresh, old = std::move(input), pending = std::move(next_input)]() mutable {
+        if (pending.valid()) old = pending.get();
+        old.reset();
+        return std::make_unique<Input>(fresh, events);
+      });
 }
 
 void FeedEnds::remove_all_but(const Config& config) {
   closing_.remove_if(is_done<void>);
   for (auto& [name, ends] : feeds_) {
     if (config.find_feed(name) != nullptr) continue;
-    closing_.push_back(
-        std::async(std::launch::async, [gone = std::move(ends)]() mutable { gone.reset(); }));
+    closing_.push_back(helpers_.run([gone = std::move(ends)]() mutable { gone.reset(); }));
   }
   std::erase_if(feeds_, [](const auto& entry) { return entry.second == nullptr; });
 }
 
 void FeedEnds::drain_inputs(Host& host) {
   for (const auto& [name, ends] : feeds_) {
-    if (ends->next_input.valid() && is_done(ends->next_input)) ends->input = ends->next_input.get();
+    if (is_done(ends->next_input)) ends->input = ends->next_input.get();
     if (ends->input) ends->input->drain(host.feed(name)->input());
   }
 }

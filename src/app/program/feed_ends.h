@@ -13,13 +13,17 @@
 #include "app/program/feed_events.h"
 #include "core/host/host.h"
 #include "os/io/input.h"
+#include "os/net/helper_threads.h"
 
 namespace lockstep {
 
 class FeedEnds {
  public:
   /// Throws std::runtime_error if the viewers' port is taken.
-  FeedEnds(const Config& config, EventSink& log);
+  FeedEnds(const Config& config, HelperThreads& helpers, EventSink& log);
+  ~FeedEnds();
+  FeedEnds(const FeedEnds&) = delete;
+  FeedEnds& operator=(const FeedEnds&) = delete;
 
   /// Sets up what is new in `config`, and gives running feeds their new inputs, outputs and tokens.
   void add(const Config& config);
@@ -45,9 +49,11 @@ class FeedEnds {
     std::future<std::unique_ptr<Input>> next_input;
     std::optional<Destinations> destinations;
 
-    void set_input(const std::vector<StreamUrl>& fresh);
+    ~Ends();
+    void set_input(HelperThreads& helpers, const std::vector<StreamUrl>& fresh);
   };
 
+  HelperThreads& helpers_;
   EventSink& log_;
   std::optional<ViewerServer> viewers_;
   std::optional<BackupPlayout> backup_;

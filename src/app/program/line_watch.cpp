@@ -30,9 +30,16 @@ void LineWatch::tick(LocalTime now) {
   if (now < next_look_) return;
   next_look_ = kNever;
   mailbox_.run_aside([this, places = places_of(lines_)]() -> Mailbox::Task {
-    return [this, origins = find_origins(places)] {
+    std::optional<LineOrigins> origins;
+    try {
+      origins = find_origins(places);
+    } catch (const std::system_error&) {
+      // A host that is short of descriptors or memory still has the lines that it had.
+      origins.reset();
+    }
+    return [this, origins] {
       next_look_ = local_now() + kLookEvery;
-      port_.set_origins(origins);
+      if (origins) port_.set_origins(*origins);
       announce_own_addresses();
     };
   });

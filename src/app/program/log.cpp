@@ -3,11 +3,13 @@
 #include <poll.h>
 #include <unistd.h>
 
-#include <condition_variable>
+#include <algorithm>
 #include <mutex>
 
 #include "app/program/log_format.h"
 #include "app/program/log_queue.h"
+#include "os/net/doorbell.h"
+#include "os/net/inheriting_mutex.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -27,13 +29,21 @@ void write_all(int descriptor, std::string_view text) {
   }
 }
 
+bool rings_within(const Doorbell& bell, Duration patience) {
+  pollfd rung{.fd = bell.fd(), .events = POLLIN};
+  const timespec timeout = to_timespec(std::clamp<Duration>(patience, 0s, 1h));
+  if (ppoll(&rung, 1, &timeout, nullptr) <= 0) return false;
+  bell.clear();
+  return true;
+}
+
 }  // namespace
 
 class Log::State {
  public:
   void report(Event event) {
     const std::scoped_lock lock(mutex_);
-    if (queue_.push(local_now(), {utc_now(), std::move(event)})) changed_.notify_all();
+    if (queue_.push(local_now(), {utc_now(), std::move(event)})) changed_.ring();
   }
 
   void write_until_closed(int descriptor) {
@@ -48,26 +58,30 @@ class Log::State {
       } else if (closing_) {
         break;
       } else {
-        changed_.wait_for(lock, std::min<Duration>(queue_.next_wake() - local_now(), 1h));
+        const LocalTime wake = queue_.next_wake();
+        lock.unlock();
+        rings_within(changed_, wake - local_now());
+        lock.lock();
       }
     }
-    closed_ = true;
-    changed_.notify_all();
+    closed_.ring();
   }
 
   bool close() {
     std::unique_lock lock(mutex_);
     closing_ = true;
-    changed_.notify_all();
-    return changed_.wait_for(lock, 1s, [this] { return closed_; });
+    lock.unlock();
+    changed_.ring();
+    return rings_within(closed_, 1s);
   }
 
  private:
-  std::mutex mutex_;
-  std::condition_variable changed_;
+  // The playout threads log too, and a condition variable has locks that lend no priority.
+  InheritingMutex mutex_;
+  Doorbell changed_;
+  Doorbell closed_;
   LogQueue queue_;
   bool closing_ = false;
-  bool closed_ = false;
 };
 
 Log::Log(int descriptor)

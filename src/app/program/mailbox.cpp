@@ -1,7 +1,6 @@
 #include "app/program/mailbox.h"
 
 #include <mutex>
-#include <thread>
 #include <vector>
 
 #include "os/net/doorbell.h"
@@ -14,17 +13,17 @@ struct Mailbox::State {
   std::vector<Task> finished;
 };
 
-Mailbox::Mailbox() : state_(std::make_shared<State>()) {}
+Mailbox::Mailbox(HelperThreads& helpers) : helpers_(helpers), state_(std::make_shared<State>()) {}
 
 void Mailbox::run_aside(std::function<Task()> work) {
-  std::thread([state = state_, work = std::move(work)] {
+  helpers_.run([state = state_, work = std::move(work)] {
     Task task = work();
     {
       const std::scoped_lock lock(state->mutex);
       state->finished.push_back(std::move(task));
     }
     state->bell.ring();
-  }).detach();
+  });
 }
 
 int Mailbox::descriptor() const { return state_->bell.fd(); }

@@ -3,6 +3,8 @@
 #include <functional>
 #include <memory>
 
+#include "os/net/helper_threads.h"
+
 namespace lockstep {
 
 /// Keeps slow work, such as reading a file or looking up a name, off the node's thread.
@@ -10,10 +12,10 @@ class Mailbox {
  public:
   using Task = std::function<void()>;
 
-  Mailbox();
+  explicit Mailbox(HelperThreads& helpers);
 
-  /// Runs `work` on a new thread, and the task that it returns in a later run_finished(). Nothing
-  /// waits for that thread, so `work` must own all that it touches.
+  /// Runs `work` on another thread, and the task that it returns in a later run_finished(). Nothing
+  /// waits for that thread, so `work` must own all that it touches, and must not throw.
   void run_aside(std::function<Task()> work);
 
   /// Readable while run_finished() has something to do.
@@ -22,6 +24,7 @@ class Mailbox {
 
  private:
   struct State;
+  HelperThreads& helpers_;
   std::shared_ptr<State> state_;
 };
 

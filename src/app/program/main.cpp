@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "app/apply/commands.h"
 #include "app/console/commands.h"
 #include "app/doctor/commands.h"
 #include "app/keys/commands.h"
@@ -16,6 +17,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   app.failure_message(CLI::FailureMessage::help);
   lockstep::add_plan_command(app);
+  lockstep::add_apply_command(app);
   lockstep::add_node_commands(app);
   lockstep::add_key_commands(app);
   lockstep::add_ops_commands(app);

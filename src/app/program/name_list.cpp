@@ -46,12 +46,8 @@ void NameList::use_both_families(bool both) {
 void NameList::tick(LocalTime now, Duration max_age) {
   for (auto& [place, entry] : entries_) {
     if (now - (entry.failing ? kRetry : max_age) < entry.answered_at) continue;
-    try {
-      look_up(place);
-      entry.answered_at = kNever;
-    } catch (const std::system_error& error) {
-      handle_answer(place, {}, error.what());
-    }
+    look_up(place);
+    entry.answered_at = kNever;
   }
 }
 
@@ -60,7 +56,7 @@ void NameList::look_up(const HostPort& place) {
     try {
       return
           [this, place, addresses = resolve_usable(place)] { handle_answer(place, addresses, ""); };
-    } catch (const std::runtime_error& error) {
+    } catch (const std::exception& error) {
       return [this, place, why = std::string(error.what())] { handle_answer(place, {}, why); };
     }
   });

@@ -13,14 +13,36 @@
 namespace lockstep {
 namespace {
 
+/// Returns whether to start again, with the settings from before the last plan.
+bool run_once(const std::string& file, AppliedPlan& applied, const Signals& signals, Log& log) {
+  const Config own = read_config(file);
+  applied.review(own);
+  std::optional<Config> config;
+  std::string why = "this host lost the set with it";
+  try {
+    config = applied.config_over(own);
+    if (!config->realtime) forgo_realtime();
+    Runtime runtime(*config, applied, signals, log);
+    runtime.run();
+    if (!runtime.has_lost_set()) return false;
+  } catch (const std::exception& error) {
+    // With settings that have worked before, the fault is the host's.
+    if (config && !applied.fallback) throw;
+    why = error.what();
+  }
+  applied.go_back(why + ", so it went back");
+  log.report(
+      {Severity::kError, "plan_refused", "the plan is not in force here: " + applied.failure});
+  return true;
+}
+
 void run_node(const std::string& file) {
   const Signals signals;
   Log log(STDERR_FILENO);
   try {
-    Config config = read_config(file);
+    AppliedPlan applied = AppliedPlan::load(read_config(file));
     if (const auto warning = keep_secrets_private(file)) log.report(*warning);
-    if (!config.realtime) forgo_realtime();
-    Runtime(std::move(config), signals, log).run();
+    for (bool again = true; again;) again = run_once(file, applied, signals, log);
   } catch (const std::exception& error) {
     log.report({.severity = Severity::kError, .name = "failed", .message = error.what()});
     throw CLI::RuntimeError(1);

@@ -15,44 +15,84 @@ constexpr int kEnoughBufferBytes = 1 << 20;
 
 }  // namespace
 
-Port::Port(const Address& listen, const std::vector<LinePlace>& lines, EventSink& events)
-    : events_(events), socket_(listen), lines_(lines) {
-  if (socket_.buffer_bytes() >= kEnoughBufferBytes) return;
+Port::Port(const Address& listen, Role role, const std::vector<LinePlace>& lines, EventSink& events)
+    : events_(events),
+      listen_(listen),
+      first_(stations_.try_emplace(0, listen).first->second),
+      lines_(lines) {
+  if (role == Role::kEdge) rotation_.emplace(listen.port != 0);
+  if (first_.socket.buffer_bytes() >= kEnoughBufferBytes) return;
   events_.report({.severity = Severity::kWarning,
                   .name = "small_buffers",
                   .message = fmt::format("the kernel grants socket buffers of only {0} KiB, so "
                                          "bursts may need repair; run sysctl -w "
                                          "net.core.rmem_max={1} net.core.wmem_max={1}",
-                                         socket_.buffer_bytes() >> 10, kSocketBufferBytes)});
+                                         first_.socket.buffer_bytes() >> 10, kSocketBufferBytes)});
 }
 
 bool Port::receive(Host& host, LocalTime until) {
   size_t count = 0;
-  LocalTime now = local_now();
   behind_ = false;
-  while (!behind_) {
-    const ReceivedDatagram* datagram = receiver_.next();
-    if (datagram == nullptr) break;
-    if (++count % kDatagramsPerClockReading == 0 || datagram->arrived > now) now = local_now();
-    const auto line = static_cast<LineIndex>(lines_.line_of(datagram->to));
-    replies_[line].note(now, datagram->from, datagram->to);
-    last_to_.reset();
-    host.handle_datagram(now, datagram->arrived, line, datagram->from, datagram->bytes);
-    behind_ = now >= until;
-  }
-  received_at_ = now;
+  for (auto& [turn, station] : stations_) count += receive(turn, station, host, until);
   received_since_review_ += count;
   return count > 0;
 }
 
-MutableBytes Port::add_datagram(LineIndex line, const Address& to, size_t size) {
+size_t Port::receive(PortRotation::Turn turn, Station& station, Host& host, LocalTime until) {
+  size_t count = 0;
+  LocalTime now = received_at_ = local_now();
+  while (const ReceivedDatagram* datagram = station.receiver.next()) {
+    if (++count % kDatagramsPerClockReading == 0 || datagram->arrived > now) now = local_now();
+    const auto line = static_cast<LineIndex>(lines_.line_of(datagram->to));
+    replies_[line].note(now, datagram->from, datagram->to);
+    if (rotation_) rotation_->note_heard({line, datagram->from}, turn);
+    drops_ += datagram->drops - std::exchange(station.drops, datagram->drops);
+    last_to_.reset();
+    host.handle_datagram(now, datagram->arrived, line, datagram->from, datagram->bytes);
+    if (now >= until) {
+      behind_ = true;
+      break;
+    }
+  }
+  received_at_ = now;
+  return count;
+}
+
+MutableBytes Port::add_datagrams(LineIndex line, const Address& to, size_t size, size_t count) {
   if (last_to_ != std::pair(line, to)) {
     last_to_ = {line, to};
-    last_from_ = lines_.origin(line, to, replies_[line].source_for(received_at_, to));
+    last_from_ = origin_for(line, to);
+    last_sender_ = &station_for(line, to).sender;
   }
-  if (last_from_) return sender_.add(to, size, *last_from_);
+  if (last_from_) return last_sender_->add(to, size, *last_from_, count);
   discarded_.resize(size);
   return discarded_;
+}
+
+void Port::end_run() {
+  for (auto& [turn, station] : stations_) station.sender.end_run();
+}
+
+std::optional<Origin> Port::origin_for(LineIndex line, const Address& to) {
+  return lines_.origin(line, to, replies_[line].source_for(received_at_, to));
+}
+
+Port::Station& Port::station_for(LineIndex line, const Address& to) {
+  if (!rotation_) return first_;
+  try {
+    const PortRotation::Turn turn = rotation_->note_sent(received_at_, {line, to});
+    return stations_.try_emplace(turn, Address{listen_.ip, 0}).first->second;
+  } catch (const std::system_error&) {
+    // The host is out of descriptors or ports for now.
+    return first_;
+  }
+}
+
+bool Port::is_full(LineIndex line, const Address& to) {
+  const auto station = stations_.find(rotation_ ? rotation_->port_of({line, to}) : 0);
+  if (station == stations_.end() || !station->second.sender.has_sidings()) return false;
+  const std::optional<Origin> from = origin_for(line, to);
+  return from && station->second.sender.is_full(to, *from);
 }
 
 void Port::set_origins(LineOrigins origins) {
@@ -63,8 +103,14 @@ void Port::set_origins(LineOrigins origins) {
 
 void Port::flush() {
   last_to_.reset();
-  sender_.flush();
-  const SendFailures failures = sender_.take_failures();
+  last_sender_ = nullptr;
+  for (auto& [turn, station] : stations_) {
+    station.sender.flush();
+    report(station.sender.take_failures());
+  }
+}
+
+void Port::report(const SendFailures& failures) {
   if (failures.datagrams == 0) return;
   // How the kernel refuses a source address or an interface that this host no longer has.
   const bool is_gone =
@@ -75,22 +121,32 @@ void Port::flush() {
     replies_ = {};
     return;
   }
+  const std::string why = failures.error == ENOBUFS
+                              ? "this host's own queue towards the peer is full"
+                              : std::generic_category().message(failures.error);
   events_.report({.severity = Severity::kWarning,
                   .name = "send_failed",
-                  .message = "cannot send: " + std::generic_category().message(failures.error),
+                  .message = "cannot send: " + why,
                   .fields = {{"to", failures.to.to_string()}, {"packets", failures.datagrams}}});
 }
 
 void Port::review(LocalTime now) {
   const double packets_a_second = static_cast<double>(std::exchange(received_since_review_, 0)) /
                                   to_seconds(now - std::exchange(reviewed_at_, now));
-  const double room = static_cast<double>(socket_.buffer_bytes()) / kDefaultPacketBytes;
+  const double room = static_cast<double>(first_.socket.buffer_bytes()) / kDefaultPacketBytes;
   patience_ = from_seconds(room / (kBurstFactor * (packets_a_second + 1)));
+  if (!rotation_) return;
+  flush();
+  rotation_->forget_idle(now);
+  std::erase_if(stations_,
+                [this](const auto& entry) { return !rotation_->is_in_use(entry.first); });
 }
 
-pollfd Port::interest(bool listening) const {
-  const int events = (listening ? POLLIN : 0) | (sender_.blocked() ? POLLOUT : 0);
-  return {.fd = socket_.descriptor(), .events = static_cast<short>(events)};
+void Port::watch(std::vector<pollfd>& watched, bool listening) const {
+  for (const auto& [turn, station] : stations_) {
+    if (listening) watched.push_back({.fd = station.socket.descriptor(), .events = POLLIN});
+    station.sender.watch(watched);
+  }
 }
 
 }  // namespace lockstep

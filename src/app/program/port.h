@@ -5,7 +5,10 @@
 
 #include <poll.h>
 
+#include <map>
+
 #include "core/host/host.h"
+#include "os/net/port_rotation.h"
 #include "os/net/reply_addresses.h"
 #include "os/net/udp_receiver.h"
 #include "os/net/udp_sender.h"
@@ -15,7 +18,7 @@ namespace lockstep {
 class Port {
  public:
   /// Throws std::system_error if it cannot listen.
-  Port(const Address& listen, const std::vector<LinePlace>& lines, EventSink& events);
+  Port(const Address& listen, Role role, const std::vector<LinePlace>& lines, EventSink& events);
 
   /// Hands the node what has arrived, and stops early at about `until`, so that a flood cannot keep
   /// it from its deadlines. Returns whether there was anything.
@@ -23,25 +26,47 @@ class Port {
   /// Whether receive() stopped early, and so must be called again without waiting.
   [[nodiscard]] bool behind() const { return behind_; }
 
-  MutableBytes add_datagram(LineIndex line, const Address& to, size_t size);
+  /// As DatagramSink's.
+  MutableBytes add_datagrams(LineIndex line, const Address& to, size_t size, size_t count);
+  void end_run();
+  bool is_full(LineIndex line, const Address& to);
   void flush();
 
   /// Call it a few times a second.
   void review(LocalTime now);
+  /// The arrivals that the kernel has had no room for, since the last call.
+  std::uint64_t take_drops() { return std::exchange(drops_, 0); }
   /// How long the socket may go unread at the recent rate before a burst could overflow it.
   [[nodiscard]] Duration patience() const { return patience_; }
 
-  /// What to wait for: room to send if any is needed, and arrivals if `listening`.
-  [[nodiscard]] pollfd interest(bool listening) const;
-  [[nodiscard]] Address address() const { return socket_.address(); }
+  /// Appends what to wait for: room to send if any is needed, and arrivals if `listening`.
+  void watch(std::vector<pollfd>& watched, bool listening) const;
+  [[nodiscard]] Address address() const { return first_.socket.address(); }
   [[nodiscard]] const LineOrigins& origins() const { return lines_.origins(); }
   void set_origins(LineOrigins origins);
 
  private:
+  struct Station {
+    explicit Station(const Address& listen) : socket(listen) {}
+
+    UdpSocket socket;
+    UdpReceiver receiver{socket};
+    UdpSender sender{socket};
+    /// The kernel's count of the arrivals that it had no room for.
+    std::uint32_t drops = 0;
+  };
+
+  size_t receive(PortRotation::Turn turn, Station& station, Host& host, LocalTime until);
+  Station& station_for(LineIndex line, const Address& to);
+  std::optional<Origin> origin_for(LineIndex line, const Address& to);
+  void report(const SendFailures& failures);
+
   EventSink& events_;
-  UdpSocket socket_;
-  UdpReceiver receiver_{socket_};
-  UdpSender sender_{socket_};
+  Address listen_;
+  std::map<PortRotation::Turn, Station> stations_;
+  Station& first_;
+  /// A server has none, since others learn its port from its packets.
+  std::optional<PortRotation> rotation_;
   LocalLines lines_;
   std::array<ReplyAddresses, kMaxLines> replies_;
   /// Takes a datagram for a line that is missing.
@@ -50,10 +75,12 @@ class Port {
   Duration patience_{};
   LocalTime reviewed_at_ = kLongAgo;
   size_t received_since_review_ = 0;
+  std::uint64_t drops_ = 0;
   LocalTime received_at_ = kLongAgo;
   /// The last datagram's ends: most datagrams continue a run to one peer.
   std::optional<std::pair<LineIndex, Address>> last_to_;
   std::optional<Origin> last_from_;
+  UdpSender* last_sender_ = nullptr;
 };
 
 }  // namespace lockstep

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "app/console/local_socket.h"
 #include "app/keys/key_file.h"
 #include "lab/deploy/work_folder.h"
 #include "lab/real/child_process.h"
@@ -217,6 +218,26 @@ TEST_F(ProgramTest, RefusesAnotherNodesKeyOnReload) {
   configure("node", Role::kRelay, joining("127.0.0.1:9"));
   node.signal(SIGHUP);
   EXPECT_THAT(node.await("reload_failed"), HasSubstr("node.key"));
+}
+
+TEST_F(ProgramTest, TakesCommandsWheneverItsStateFolderCanBeUsed) {
+  const fs::path state = folder.path() / "state";
+  // It can be deleted no more than an old socket on a read-only disk.
+  fs::create_directories(state / "control.sock");
+  Program node(configure("node", Role::kEdge, joining("127.0.0.1:9") + "state_dir = 'state'"));
+  EXPECT_THAT(node.await("state_unusable"), HasSubstr("Is a directory"));
+  const auto answers = [&] {
+    try {
+      return ask_node(state, {}), true;
+    } catch (const std::runtime_error&) {
+      return false;
+    }
+  };
+  for (const fs::path& gone : {state / "control.sock", state / "control.sock", state}) {
+    fs::rename(gone, folder.path() / "gone");
+    EXPECT_TRUE(eventually(answers)) << gone;
+    fs::remove_all(folder.path() / "gone");
+  }
 }
 
 TEST_F(ProgramTest, SaysWhyItCannotStart) {

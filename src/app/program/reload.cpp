@@ -3,10 +3,17 @@
 #include <fmt/format.h>
 
 #include "app/config/secrets.h"
+#include "app/console/filed_records.h"
 #include "app/program/runtime.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
+
+void Runtime::follow_plan(LocalTime now) {
+  if (!reloading_ && plan_.new_part()) reload([](bool /*done*/, std::string_view /*text*/) {});
+  plan_.tick(now);
+  if (plan_.has_lost_set()) stop_at_ = std::min(stop_at_, now);
+}
 
 void Runtime::reload(const Reply& reply) {
   if (reloading_) {
@@ -15,38 +22,42 @@ void Runtime::reload(const Reply& reply) {
     next_reload_ = reply;
     return;
   }
-  const auto read = [this, reply, file = config_.file]() -> Mailbox::Task {
+  const auto read = [this, reply, file = config_.file, applied = plan_.applied(),
+                     part = plan_.new_part()]() -> Mailbox::Task {
     try {
-      return [this, reply, fresh = read_config(file), warning = keep_secrets_private(file)] {
+      return [this, reply, part, fresh = PlanFollower::read(file, applied, part),
+              warning = keep_secrets_private(file)] {
         if (warning) report(*warning);
-        apply(fresh, reply);
+        apply(fresh, part, reply);
       };
-    } catch (const std::runtime_error& error) {
-      return [this, reply, why = std::string(error.what())] { refuse_reload(why, reply); };
+    } catch (const std::exception& error) {
+      return
+          [this, reply, part, why = std::string(error.what())] { refuse_reload(why, part, reply); };
     }
   };
-  try {
-    mailbox_.run_aside(read);
-    reloading_ = true;
-  } catch (const std::system_error& error) {
-    refuse_reload(error.what(), reply);
-  }
+  mailbox_.run_aside(read);
+  reloading_ = true;
 }
 
-void Runtime::apply(const Config& fresh, const Reply& reply) {
+void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<SealedPart>& part,
+                    const Reply& reply) {
+  const Config& fresh = reading.config;
   try {
     host_.replace_credentials(local_now(), fresh.credentials);
   } catch (const std::invalid_argument& error) {
-    refuse_reload(fmt::format("{}: {}", fresh.key_file.string(), error.what()), reply);
+    refuse_reload(fmt::format("{}: {}", fresh.key_file.string(), error.what()), part, reply);
     return;
   }
   ends_.add(fresh);
+  const std::string refusals = issue_filed_records(fresh, host_.control(), log_);
   instruct_host(fresh);
   ends_.remove_all_but(fresh);
   address_book_.set_join(fresh.join);
-  report({.name = "reloaded", .message = "read " + config_.file.string() + " again"});
+  if (!part) report({.name = "reloaded", .message = "read " + config_.file.string() + " again"});
   std::string remark;
-  if (const auto waiting = keys_needing_restart(config_, fresh); !waiting.empty()) {
+  const std::vector<std::string> waiting = keys_needing_restart(config_, fresh);
+  plan_.note_reload(reading, part, fmt::to_string(fmt::join(waiting, ", ")));
+  if (!waiting.empty()) {
     remark = fmt::format("only a restart changes {}", fmt::join(waiting, ", "));
     report({.severity = Severity::kWarning, .name = "restart_needed", .message = remark});
     remark = "Reloaded, but " + remark + ".\n";
@@ -57,13 +68,18 @@ void Runtime::apply(const Config& fresh, const Reply& reply) {
     if (const FeedConfig* kept = config_.find_feed(feed.settings.name)) feed = *kept;
   }
   config_.feeds = std::move(running);
-  reply(true, remark);
+  reply(refusals.empty(), refusals.empty() ? remark : remark + "reloaded, but " + refusals);
   finish_reload();
 }
 
-void Runtime::refuse_reload(const std::string& why, const Reply& reply) {
+void Runtime::refuse_reload(const std::string& why, const std::optional<SealedPart>& part,
+                            const Reply& reply) {
   const std::string message = "nothing was changed: " + why;
-  report({.severity = Severity::kError, .name = "reload_failed", .message = message});
+  if (part) {
+    plan_.note_refusal(*part, why);
+  } else {
+    report({.severity = Severity::kError, .name = "reload_failed", .message = message});
+  }
   reply(false, message);
   finish_reload();
 }

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <csignal>
 
+#include "app/console/filed_records.h"
 #include "app/keys/key_file.h"
+#include "os/http/loop.h"
 #include "os/net/os_clock.h"
 #include "os/net/scheduling.h"
 
@@ -23,36 +25,26 @@ constexpr Duration kLongestDrain = 10s;
 
 }  // namespace
 
-Runtime::Runtime(Config config, const Signals& signals, EventSink& log)
+Runtime::Runtime(Config config, AppliedPlan& applied, const Signals& signals, EventSink& log)
     : config_(std::move(config)),
       signals_(signals),
       log_(log),
-      port_(config_.listen, places_of(config_.lines), log),
-      ends_(config_, log),
+      port_(config_.listen, config_.role(), places_of(config_.lines), log),
+      ends_(config_, helpers_, log),
       host_(config_.node, config_.credentials, random_seed(), *this, local_now()),
       address_book_(mailbox_, log, host_, config_),
       line_watch_(mailbox_, log, port_, host_.links(), config_.lines),
       operations_(config_.status, config_.state_dir, host_, log),
-      console_(config_.state_dir, host_, log,
+      console_(config_.state_dir, host_, helpers_, log,
                {.reload = std::bind_front(&Runtime::reload, this),
-                .drain = std::bind_front(&Runtime::drain, this)}) {
+                .drain = std::bind_front(&Runtime::drain, this)}),
+      plan_(applied, config_, host_, helpers_, log) {
   host_.handle_date(local_now(), utc_now());
+  issue_filed_records(config_, host_.control(), log);
   instruct_host(config_);
 }
 
 void Runtime::instruct_host(const Config& config) {
-  for (const auto* records : {&config.revocations, &config.rights}) {
-    try {
-      for (const ControlRecord& record : *records) {
-        host_.control().issue(local_now(), utc_now(), record);
-      }
-    } catch (const std::runtime_error& error) {
-      report({.severity = Severity::kError,
-              .name = "control_refused",
-              .message = std::string("one of the file's rights or revocations was refused: ") +
-                         error.what()});
-    }
-  }
   std::vector<FeedSettings> feeds;
   feeds.reserve(config.feeds.size());
   for (const FeedConfig& feed : config.feeds) feeds.push_back(feed.settings);
@@ -68,6 +60,12 @@ void Runtime::feed_opened(LocalTime now, Node& node) {
     readers = {.status = std::bind_front(&Destinations::status, &destinations),
                .take_deliveries = std::bind_front(&Destinations::take_deliveries, &destinations)};
   }
+  readers.status = [this, read_destinations = std::move(readers.status)] {
+    HostStatus status = read_destinations ? read_destinations() : HostStatus{};
+    std::ranges::move(host_troubles_.current(local_now()), std::back_inserter(status.troubles));
+    std::ranges::move(plan_.troubles(local_now()), std::back_inserter(status.troubles));
+    return status;
+  };
   operations_.feed_opened(now, node, std::move(readers));
 }
 
@@ -90,8 +88,11 @@ void Runtime::run() {
 }
 
 void Runtime::start() {
+  suspended_ = time_suspended();
   tighten_timers();
   keep_freed_memory();
+  // A stalled interface takes a socket for each peer.
+  raise_open_file_limit();
   ends_.keep_apart_from_backup();
   const Priority priority =
       config_.role() == Role::kEdge ? Priority::kPlayout : Priority::kForwarding;
@@ -107,28 +108,39 @@ void Runtime::start() {
 }
 
 void Runtime::take_turn() {
+  const bool is_server = config_.role() != Role::kEdge;
   const LocalTime start = local_now();
+  const Duration had_core = is_server ? thread_time() : 0ns;
+  if (const Duration slept = time_suspended(); std::exchange(suspended_, slept) != slept) {
+    for (Node* feed : host_.feeds()) feed->clock().handle_suspension(start);
+  }
   if (start >= chores_at_) {
     chores_at_ = start + kChoresEvery;
     const UtcTime date = utc_now();
     host_.handle_date(local_now(), date);
     port_.review(start);
+    host_troubles_.tick(start, port_.take_drops());
     address_book_.tick(start);
     line_watch_.tick(start);
     console_.serve(local_now(), date);
+    follow_plan(start);
   }
   const bool busy = port_.receive(host_, end_of_receiving(start)) || input_ready_;
   ends_.drain_inputs(host_);
   const LocalTime received = local_now();
   host_.advance(received);
   port_.flush();
+  // The feed's packets do not wait for the collector's.
   operations_.advance(received);
+  port_.flush();
   const LocalTime end = local_now();
   const Duration sending = end - received;
   sending_time_ = std::max(sending_time_ * 7 / 8, sending);
-  if (config_.role() != Role::kEdge) {
+  if (is_server) {
     // Reading for longer than its share is a flood's doing, which no shedding of children cures.
-    host_.note_busy(end, sending + std::min(received - start, kReceivingPerSending * sending));
+    const Duration work = sending + std::min(received - start, kReceivingPerSending * sending);
+    const double own = to_seconds(thread_time() - had_core) / to_seconds(end - start + 1ns);
+    host_.note_busy(end, work, from_seconds(to_seconds(work) * std::max(1 - own, 0.0)));
   }
   // To stop listening costs a wake-up of its own, so it pays only while arrivals come thick.
   const bool is_thick = busy && start < std::exchange(heard_at_, start) + 2 * patience();
@@ -148,19 +160,20 @@ LocalTime Runtime::end_of_receiving(LocalTime start) const {
 
 void Runtime::wait() {
   const LocalTime now = local_now();
-  const LocalTime wake = std::min(
-      {host_.next_wake(), now + kChoresEvery, stop_at_, now < listen_at_ ? listen_at_ : kNever});
+  const LocalTime wake =
+      std::min({host_.next_wake(), operations_.next_wake(now), now + kChoresEvery, stop_at_,
+                now < listen_at_ ? listen_at_ : kNever});
   const bool listening = now >= listen_at_ && wake > now + patience();
   const timespec timeout =
       to_timespec(port_.behind() ? 0ns : safe_sleep(std::max(wake, now) - now));
-  watched_ = {port_.interest(listening),
-              {.fd = signals_.descriptor(), .events = POLLIN},
+  watched_ = {{.fd = signals_.descriptor(), .events = POLLIN},
               {.fd = mailbox_.descriptor(), .events = POLLIN}};
+  port_.watch(watched_, listening);
   const size_t first_input = watched_.size();
   if (listening) ends_.watch_inputs(watched_);
   ppoll(watched_.data(), watched_.size(), &timeout, nullptr);
-  const pollfd signals = watched_[1];
-  const pollfd mailbox = watched_[2];
+  const pollfd signals = watched_[0];
+  const pollfd mailbox = watched_[1];
   input_ready_ = std::ranges::any_of(std::span(watched_).subspan(first_input), &pollfd::revents);
   if (mailbox.revents != 0) mailbox_.run_finished();
   if (signals.revents == 0) return;
@@ -192,7 +205,11 @@ void Runtime::drain(const Reply& reply) {
 }
 
 MutableBytes Runtime::add_datagram(LineIndex line, const Address& to, size_t size) {
-  return port_.add_datagram(line, to, size);
+  return port_.add_datagrams(line, to, size, 1);
+}
+
+MutableBytes Runtime::add_datagrams(LineIndex line, const Address& to, size_t size, size_t count) {
+  return port_.add_datagrams(line, to, size, count);
 }
 
 void Runtime::report(Event event) { log_.report(std::move(event)); }

@@ -11,8 +11,10 @@
 #include "app/ops/operations.h"
 #include "app/program/address_book.h"
 #include "app/program/feed_ends.h"
+#include "app/program/host_troubles.h"
 #include "app/program/line_watch.h"
 #include "app/program/mailbox.h"
+#include "app/program/plan_follower.h"
 #include "app/program/port.h"
 #include "app/program/signals.h"
 
@@ -21,13 +23,18 @@ namespace lockstep {
 class Runtime final : private Platform {
  public:
   /// Throws std::runtime_error if a port is taken.
-  Runtime(Config config, const Signals& signals, EventSink& log);
+  Runtime(Config config, AppliedPlan& applied, const Signals& signals, EventSink& log);
 
-  /// Returns when a signal has stopped the node.
+  /// Returns when a signal has stopped the node, or a plan has lost it the set.
   void run();
+  [[nodiscard]] bool has_lost_set() const { return plan_.has_lost_set(); }
 
  private:
   MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override;
+  MutableBytes add_datagrams(LineIndex line, const Address& to, size_t size, size_t count) override;
+  [[nodiscard]] bool joins_runs() const override { return true; }
+  void end_run() override { port_.end_run(); }
+  bool is_full(LineIndex line, const Address& to) override { return port_.is_full(line, to); }
   void report(Event event) override;
   FrameOutput& output_for(const std::string& feed) override { return ends_.destinations(feed); }
   void feed_opened(LocalTime now, Node& node) override;
@@ -44,18 +51,23 @@ class Runtime final : private Platform {
   void handle_signal(int number);
   void drain(const Reply& reply);
 
-  /// Reads the node's files again, off this thread.
+  void follow_plan(LocalTime now);
+  /// Reads the node's files again, and any new part of the plan, off this thread.
   void reload(const Reply& reply);
-  void apply(const Config& fresh, const Reply& reply);
-  /// Gives the host its feeds, their priority and the rights.
+  void apply(const PlanFollower::Reading& reading, const std::optional<SealedPart>& part,
+             const Reply& reply);
+  /// Gives the host its feeds and their priority.
   void instruct_host(const Config& config);
-  void refuse_reload(const std::string& why, const Reply& reply);
+  void refuse_reload(const std::string& why, const std::optional<SealedPart>& part,
+                     const Reply& reply);
   void finish_reload();
 
   Config config_;
   const Signals& signals_;
   EventSink& log_;
-  Mailbox mailbox_;
+  HelperThreads helpers_;
+  Mailbox mailbox_{helpers_};
+  HostTroubles host_troubles_{helpers_, log_};
   Port port_;
   FeedEnds ends_;
   Host host_;
@@ -63,7 +75,9 @@ class Runtime final : private Platform {
   LineWatch line_watch_;
   Operations operations_;
   Console console_;
+  PlanFollower plan_;
 
+  Duration suspended_{};
   LocalTime chores_at_ = kLongAgo;
   /// Arrivals do not wake the thread before this, so that they are handled in batches.
   LocalTime listen_at_ = kLongAgo;

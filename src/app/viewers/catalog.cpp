@@ -17,6 +17,22 @@ constexpr std::chrono::seconds kCacheNewest = 1s;
 
 }  // namespace
 
+std::uint64_t Catalog::peak_bps() const {
+  double peak = 1;
+  for (const Segment& segment : playlist.segments) {
+    size_t bytes = 0;
+    for (size_t index = 0; index < segment.parts.size(); ++index) {
+      const auto part = media.find(segment.name_of_part(index));
+      if (part != media.end()) bytes += part->second.body.bytes.size();
+    }
+    // One that is short, or has only begun, is mostly its keyframe.
+    const Duration length =
+        std::max<Duration>(std::chrono::round<Duration>(segment.duration()), playlist.target / 2);
+    peak = std::max(peak, 8 * static_cast<double>(bytes) / to_seconds(length));
+  }
+  return static_cast<std::uint64_t>(peak);
+}
+
 Cataloguer::Prepared Cataloguer::add(const Frame& frame) {
   const Packager::Step step = packager_.add(frame);
   Prepared prepared{.frame = stream_frame(frame)};
@@ -80,9 +96,10 @@ void Cataloguer::add_segment(const Segment& segment) {
 
 void Cataloguer::forget_old_media() {
   const Playlist& playlist = packager_.playlist();
-  // A segment must outlive its listing by its own length and the playlist's.
+  // A segment must outlive its listing by its own length and the playlist's, whose open segment
+  // comes on top of the whole ones.
   const Duration listing =
-      std::max<Duration>(playlist.duration(), Playlist::kTargetsListed * playlist.target);
+      std::max<Duration>(playlist.duration(), (Playlist::kTargetsListed + 1) * playlist.target);
   const Duration kept = (2 * listing) + (3 * playlist.target);
   while (!media_.empty()) {
     const auto oldest = std::ranges::min_element(

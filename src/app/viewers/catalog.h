@@ -26,6 +26,9 @@ struct Catalog {
   PlaylistResponses newest;
   PlaylistResponses reloaded;
   std::map<MediaName, Media> media;
+
+  /// Of the listed segment that has the highest rate.
+  [[nodiscard]] std::uint64_t peak_bps() const;
 };
 
 /// A frame as continuous streams get it.

@@ -20,21 +20,15 @@ bool read_number(const HttpRequest& request, std::string_view name,
   return error == std::errc{} && end == last;
 }
 
-bool accepts_gzip(const HttpRequest& request) {
-  const std::string_view accepted = request.header("accept-encoding");
-  const size_t at = accepted.find("gzip");
-  // A weight may forbid it, and plain text is always safe.
-  return at != std::string_view::npos && !accepted.substr(at).starts_with("gzip;");
-}
-
 }  // namespace
 
 FeedService::FeedService(std::shared_ptr<const ServedFeed> served)
     : served_(std::move(served)), known_(served_->copy()), now_(local_now()) {}
 
 void FeedService::handle_request(HttpConnection& connection, const HttpRequest& request,
-                                 const ViewerTarget& target, Sharing sharing) {
-  if (target.file == "live.ts") return streams_.add(connection, target.token, served_->streams);
+                                 const ViewerTarget& target, Sharing sharing, UtcTime until) {
+  if (target.file == "live.ts")
+    return streams_.add(connection, target.token, until, served_->streams);
   Wanted wanted{.sharing = sharing, .media = MediaName::parse(target.file)};
   if (!wanted.media) {
     if (target.file != "live.m3u8") return connection.reply(refusals().not_found);
@@ -55,15 +49,17 @@ void FeedService::handle_wake(LocalTime now) {
   now_ = now;
   const auto catalog = known_.catalog;
   // Streams must not silently skip frames that the edge did output.
-  if (!served_->refresh(known_)) streams_.keep_admitted(ViewerAccess{});
+  if (!served_->refresh(known_)) streams_.keep_admitted(ViewerAccess{}, {});
   if (known_.catalog != catalog || now >= next_expiry_check_) answer_held();
+  if (const auto date = served_->time.date(now)) streams_.close_expired(*date);
   streams_.send(now, known_.frames);
 }
 
 void FeedService::keep_admitted(const ViewerAccess& access) {
-  streams_.keep_admitted(access);
+  const std::string_view feed = served_->name;
+  streams_.keep_admitted(access, feed);
   for (const Held& held : held_) {
-    if (!access.admits(held.token)) held.connection->abort();
+    if (access.admits_until(held.token, {&feed, 1}) == UtcTime{}) held.connection->abort();
   }
 }
 

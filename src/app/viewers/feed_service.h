@@ -15,9 +15,9 @@ class FeedService {
  public:
   explicit FeedService(std::shared_ptr<const ServedFeed> served);
 
-  /// The target's token has been admitted.
+  /// The target's token is admitted `until` then.
   void handle_request(HttpConnection& connection, const HttpRequest& request,
-                      const ViewerTarget& target, Sharing sharing);
+                      const ViewerTarget& target, Sharing sharing, UtcTime until);
   void handle_wake(LocalTime now);
   /// Closes the connections that `access` does not admit.
   void keep_admitted(const ViewerAccess& access);

@@ -8,10 +8,25 @@
 
 #include "app/viewers/served_feed.h"
 #include "app/viewers/settings.h"
+#include "app/viewers/target.h"
 
 namespace lockstep {
 
 struct Lineup {
+  /// The feed that a request is about, or a programme's feeds.
+  struct Selection {
+    std::vector<std::string_view> names;
+    /// Those of them that are served now.
+    std::vector<std::shared_ptr<const ServedFeed>> feeds;
+
+    [[nodiscard]] std::optional<UtcTime> date(LocalTime now) const;
+    /// The newest date that all of them have played.
+    [[nodiscard]] std::optional<UtcTime> due(LocalTime now) const;
+  };
+
+  /// It views this and `target`.
+  [[nodiscard]] Selection select(const ViewerTarget& target) const;
+
   ViewerAccess access;
   /// By name. The default feed is there under the empty name as well.
   std::map<std::string, std::shared_ptr<const ServedFeed>, std::less<>> feeds;

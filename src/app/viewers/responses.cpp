@@ -2,10 +2,17 @@
 
 #include <fmt/format.h>
 
+#include "app/viewers/watch_files.h"
+
 namespace lockstep {
 namespace {
 
 constexpr const char* kTransportStream = "video/mp2t";
+constexpr const char* kPlaylist = "application/vnd.apple.mpegurl";
+/// Only the page's own scripts run. hls.js makes its worker and its media from blobs.
+constexpr const char* kContentPolicy =
+    "default-src 'self'; style-src 'unsafe-inline'; img-src data:; media-src blob:; worker-src "
+    "blob:";
 
 // Access rests on the token alone, never on cookies, so any page may ask.
 HttpResponse for_any_origin(HttpResponse response) {
@@ -25,11 +32,35 @@ HttpResponse cacheable(HttpResponse response, Sharing sharing, const std::string
   return for_any_origin(std::move(response));
 }
 
-CacheableResponse playlist_response(HttpResponse response, std::chrono::seconds max_age) {
-  response.content_type = "application/vnd.apple.mpegurl";
+CacheableResponse text_response(const HttpResponse& response, std::chrono::seconds max_age) {
   const std::string lifetime = fmt::format("max-age={}", max_age.count());
   return {ReadyResponse::of(cacheable(response, Sharing::kByUrl, lifetime, "Accept-Encoding")),
           ReadyResponse::of(cacheable(response, Sharing::kByToken, lifetime, "Accept-Encoding"))};
+}
+
+CacheableResponse playlist_response(HttpResponse response, std::chrono::seconds max_age) {
+  response.content_type = kPlaylist;
+  return text_response(response, max_age);
+}
+
+/// By name, and whether it is gzipped.
+using WatchResponses = std::map<std::pair<std::string_view, bool>, CacheableResponse>;
+
+WatchResponses make_watch_responses() {
+  WatchResponses responses;
+  for (const auto& [name, text] : watch_files()) {
+    HttpResponse response{.content_type = name.ends_with(".js") ? "text/javascript; charset=utf-8"
+                                                                : "text/html; charset=utf-8",
+                          .body = std::string(text),
+                          // The page's address holds the token.
+                          .headers = {{"Content-Security-Policy", kContentPolicy},
+                                      {"Referrer-Policy", "no-referrer"}}};
+    responses[{name, false}] = text_response(response, 10min);
+    response.body = gzip(text);
+    response.headers.emplace_back("Content-Encoding", "gzip");
+    responses[{name, true}] = text_response(response, 10min);
+  }
+  return responses;
 }
 
 }  // namespace
@@ -61,10 +92,43 @@ PlaylistResponses::PlaylistResponses(const std::string& text, const std::string&
       gzipped(playlist_response({.body = gzipped_text, .headers = {{"Content-Encoding", "gzip"}}},
                                 max_age)) {}
 
+ReadyResponse multivariant_response(std::string text, Sharing sharing) {
+  return ReadyResponse::of(
+      cacheable({.content_type = kPlaylist, .body = std::move(text)}, sharing, "max-age=1"));
+}
+
+const ReadyResponse* watch_response(std::string_view file, const HttpRequest& request,
+                                    Sharing sharing) {
+  if (!watch_files().contains(file)) return nullptr;
+  static const WatchResponses responses = make_watch_responses();
+  return &responses.at({file, accepts_gzip(request)}).of(sharing);
+}
+
+ReadyResponse time_response(UtcTime due, Duration delay) {
+  return ReadyResponse::of(
+      for_any_origin({.content_type = "application/json",
+                      .body = fmt::format("{{\"due_ms\": {:.1f}, \"delay_ms\": {}}}\n",
+                                          to_ms(due.time_since_epoch()), delay / 1ms)}));
+}
+
+ReadyResponse access_response(Sharing sharing, std::chrono::seconds max_age) {
+  return ReadyResponse::of(cacheable({}, sharing, fmt::format("max-age={}", max_age.count())));
+}
+
+bool accepts_gzip(const HttpRequest& request) {
+  const std::string_view accepted = request.header("accept-encoding");
+  const size_t at = accepted.find("gzip");
+  // A weight may forbid it, and plain text is always safe.
+  return at != std::string_view::npos && !accepted.substr(at).starts_with("gzip;");
+}
+
 HttpResponse refusal(int status, std::string_view reason) {
   HttpResponse response = for_any_origin({.status = status, .body = fmt::format("{}\n", reason)});
   if (status == 401) response.headers.emplace_back("WWW-Authenticate", "Bearer");
   if (status == 503) response.headers.emplace_back("Retry-After", "1");
+  // Expired already. After a bare no-store, nginx 1.22 would not keep the next edge's answer
+  // either.
+  if (status == 404 || status == 503) response.headers.emplace_back("X-Accel-Expires", "@1");
   if (status == 405) response.headers.emplace_back("Allow", "GET, HEAD, OPTIONS");
   return response;
 }

@@ -4,6 +4,7 @@
 
 #include <chrono>
 
+#include "core/base/time.h"
 #include "os/http/piece.h"
 
 namespace lockstep {
@@ -39,6 +40,19 @@ struct PlaylistResponses {
   PlaylistResponses(const std::string& text, const std::string& gzipped_text,
                     std::chrono::seconds max_age);
 };
+
+/// Lists a programme's renditions.
+ReadyResponse multivariant_response(std::string text, Sharing sharing);
+
+/// The watch page or one of its scripts. Null if `file` is neither.
+const ReadyResponse* watch_response(std::string_view file, const HttpRequest& request,
+                                    Sharing sharing);
+/// For players that keep in step: the date that is due at the edges now, and how far behind to be.
+ReadyResponse time_response(UtcTime due, Duration delay);
+/// Tells a proxy that it may serve this token from its cache.
+ReadyResponse access_response(Sharing sharing, std::chrono::seconds max_age);
+
+bool accepts_gzip(const HttpRequest& request);
 
 /// No cache keeps it: another edge, or this one a moment later, may have a better answer.
 HttpResponse refusal(int status, std::string_view reason);

@@ -1,11 +1,12 @@
 #pragma once
 
-// Where the serving threads find the newest frames and catalog of one feed. Playout never touches
-// it, so its lock cannot hold playout up.
+// Where the serving threads find the newest frames and catalog of one feed. Playout never takes
+// its lock, so that cannot hold playout up.
 
 #include <mutex>
 
 #include "app/viewers/catalog.h"
+#include "app/viewers/played_dates.h"
 #include "os/http/headcount.h"
 
 namespace lockstep {
@@ -19,6 +20,8 @@ class ServedFeed {
     std::vector<StreamFrame> frames;
     std::uint64_t next_frame = 0;
   };
+
+  explicit ServedFeed(std::string feed) : name(std::move(feed)) {}
 
   void post(Cataloguer::Prepared prepared) {
     const std::scoped_lock lock(mutex_);
@@ -45,6 +48,8 @@ class ServedFeed {
     return true;
   }
 
+  const std::string name;
+  PlayedDates time;
   /// Connections that last asked for this feed, other than monitors.
   Headcount viewers;
   Headcount streams;

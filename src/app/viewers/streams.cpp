@@ -9,9 +9,10 @@ constexpr Duration kLongestBatch = 200ms;
 
 }  // namespace
 
-void Streams::add(HttpConnection& connection, std::string_view token, const Headcount& count) {
+void Streams::add(HttpConnection& connection, std::string_view token, UtcTime until,
+                  const Headcount& count) {
   connection.begin_stream(stream_head());
-  streams_.push_back({connection.shared_from_this(), std::string(token), count.place()});
+  streams_.push_back({connection.shared_from_this(), std::string(token), until, count.place()});
 }
 
 void Streams::send(LocalTime now, std::vector<StreamFrame>& frames) {
@@ -35,9 +36,15 @@ void Streams::send(LocalTime now, std::vector<StreamFrame>& frames) {
   rest_until_ = start + std::min(2 * (local_now() - start), kLongestBatch);
 }
 
-void Streams::keep_admitted(const ViewerAccess& access) {
+void Streams::keep_admitted(const ViewerAccess& access, std::string_view feed) {
   for (const Stream& stream : streams_) {
-    if (!access.admits(stream.token)) stream.connection->abort();
+    if (access.admits_until(stream.token, {&feed, 1}) == UtcTime{}) stream.connection->abort();
+  }
+}
+
+void Streams::close_expired(UtcTime date) {
+  for (const Stream& stream : streams_) {
+    if (stream.until <= date) stream.connection->abort();
   }
 }
 

@@ -20,8 +20,9 @@ ViewerTarget ViewerTarget::of(const HttpRequest& request) {
   if (target.is_monitor) take_last_name(path);
   std::string_view before_feed = path;
   const std::string_view feed = take_last_name(before_feed);
-  if (take_last_name(before_feed) == "feeds" && !feed.empty()) {
-    target.feed = feed;
+  const std::string_view kind = take_last_name(before_feed);
+  if ((kind == "feeds" || kind == "programmes") && !feed.empty()) {
+    (kind == "feeds" ? target.feed : target.programme) = feed;
     path = before_feed;
   }
   target.token_is_in_header = path.empty();

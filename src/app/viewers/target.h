@@ -1,7 +1,7 @@
 #pragma once
 
-// What a viewer asks for: [/TOKEN][/feeds/NAME][/~monitor]/FILE. All of it is in the path, because
-// a path carries over to the playlist's relative names, and a query does not.
+// What a viewer asks for: [/TOKEN][/feeds/NAME or /programmes/NAME][/~monitor]/FILE. All of it is
+// in the path, because a path carries over to the playlist's relative names, and a query does not.
 
 #include <string_view>
 
@@ -16,6 +16,8 @@ struct ViewerTarget {
   bool token_is_in_header = false;
   /// Empty for the default feed.
   std::string_view feed;
+  /// In place of a feed.
+  std::string_view programme;
   /// An operator's picture monitor, which is not counted as a viewer.
   bool is_monitor = false;
   std::string_view file;

@@ -15,15 +15,17 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kQueuedFrames = 512;
-/// Left for the rest of the program, and for clients being refused.
+/// Left for the rest of the program.
 constexpr size_t kReservedFiles = 1024;
 
 /// One core is left to playout.
 unsigned default_threads() { return std::max<unsigned>(usable_cores() - 1, 1); }
 
-size_t room_for_clients() {
+ConnectionLimit limit_for(size_t max_connections) {
   const size_t files = raise_open_file_limit();
-  return files - std::min(kReservedFiles, files / 2);
+  const size_t room = files - std::min(kReservedFiles, files / 2);
+  const size_t standing = std::min<size_t>(1024, room / 8);
+  return {.seats = std::min(max_connections, room - standing), .standing = standing};
 }
 
 class Worker {
@@ -39,9 +41,11 @@ class Worker {
 
 /// A feed's frames on their way from playout to the serving threads.
 struct QueuedFeed {
+  explicit QueuedFeed(const std::string& name) : served(std::make_shared<ServedFeed>(name)) {}
+
   boost::lockfree::spsc_queue<FramePtr> queue{kQueuedFrames};
   Cataloguer cataloguer;
-  std::shared_ptr<ServedFeed> served = std::make_shared<ServedFeed>();
+  std::shared_ptr<ServedFeed> served;
   std::atomic<std::uint64_t> frames_dropped = 0;
   std::atomic<bool> has_playlist = false;
 
@@ -60,8 +64,7 @@ struct QueuedFeed {
 
 class ViewerServer::State {
  public:
-  explicit State(const ViewerSettings& settings)
-      : limit_{.most = std::min(settings.max_connections, room_for_clients())} {
+  explicit State(const ViewerSettings& settings) : limit_(limit_for(settings.max_connections)) {
     set_access(settings.access);
     const unsigned threads = settings.threads > 0 ? settings.threads : default_threads();
     for (FileDescriptor& listener : listen_tcp(settings.listen, threads)) {
@@ -162,13 +165,14 @@ ViewerCounters ViewerServer::counters() const { return state_->counters(); }
 Address ViewerServer::address() const { return state_->address(); }
 
 ViewerFeed::ViewerFeed(ViewerServer& server, const std::string& name, bool is_default)
-    : server_(*server.state_), feed_(std::make_shared<QueuedFeed>()) {
+    : server_(*server.state_), feed_(std::make_shared<QueuedFeed>(name)) {
   server_.add(feed_, name, is_default);
 }
 
 ViewerFeed::~ViewerFeed() { server_.remove(feed_); }
 
-void ViewerFeed::publish(const FramePtr& frame) {
+void ViewerFeed::publish(const FramePtr& frame, LocalTime due) {
+  feed_->served->time.note(*frame, due);
   if (!feed_->queue.push(frame)) ++feed_->frames_dropped;
   server_.wake_preparer();
 }

@@ -1,14 +1,15 @@
 #pragma once
 
-// Serves an edge's feeds over HTTP, as live.ts and live.m3u8, on threads of its own. Frames go from
-// playout through a queue without locks to one thread, which prepares each response once, for the
-// serving threads to share.
+// Serves an edge's feeds over HTTP, as live.ts, live.m3u8 and a page, on threads of its own. Frames
+// go from playout through a queue without locks to one thread, which prepares each response once,
+// for the serving threads to share.
 
 #include <cstdint>
 #include <memory>
 
 #include "app/viewers/settings.h"
 #include "core/base/frame.h"
+#include "os/net/os_clock.h"
 
 namespace lockstep {
 
@@ -70,9 +71,9 @@ class ViewerFeed {
   ViewerFeed(const ViewerFeed&) = delete;
   ViewerFeed& operator=(const ViewerFeed&) = delete;
 
-  /// For each frame, in order, at its deadline or any time after, from one thread at a time. Takes
+  /// For each frame, in order, when it is `due` or any time after, from one thread at a time. Takes
   /// no lock and never blocks. Gaps need no call.
-  void publish(const FramePtr& frame);
+  void publish(const FramePtr& frame, LocalTime due = local_now());
 
   /// From any thread; takes no lock.
   [[nodiscard]] ViewerFeedStatus status() const;

@@ -255,7 +255,8 @@ TEST_F(ViewerServerTest, AnEdgeThatHasFallenBehindDoesNotBlameThePlayer) {
 TEST_F(ViewerServerTest, AReloadIsHeldAcrossARestartOfTheSource) {
   start_feed();
   client.ask(kPath + "live.m3u8?_HLS_msn=2&_HLS_part=1");
-  source.take_over(source.next(), 0s);
+  source.next();
+  source.cut_in(0s);
   play(58 + 12);
   expect_held();
   play(1);
@@ -267,7 +268,7 @@ TEST_F(ViewerServerTest, AStreamGoesOnThroughATakeoverWithOneEncoder) {
   std::string expected = play(1 + 20);
   const auto last = std::make_shared<const Frame>(source.next());
   feed->publish(last);
-  source.hand_over(*last);
+  source.hand_over();
   expected += text_of(last->bytes);
   expected += play(5);
   EXPECT_TRUE(client.read(expected.size()).substr(2 * 188) == expected.substr(2 * 188));

@@ -18,6 +18,9 @@ class ViewerService final : public HttpService {
   [[nodiscard]] const Tally& unauthorized() const { return unauthorized_; }
 
  private:
+  void tell_time(HttpConnection& connection, const Lineup::Selection& selected) const;
+  static void list_renditions(HttpConnection& connection, const ViewerTarget& target,
+                              const Lineup::Selection& selected, Sharing sharing);
   void follow_lineup();
 
   const SharedLineup& shared_;

@@ -40,17 +40,6 @@ constexpr DatagramNumber datagrams_for(size_t frame_bytes) {
   return (frame_bytes + kRtpPayloadBytes - 1) / kRtpPayloadBytes;
 }
 
-/// What an RTP time stamp is rounded by (marks/rtp_phase.h).
-struct RtpPhase {
-  /// The low bits of a count of such periods, by the DTS.
-  std::uint8_t period = 0;
-  std::uint8_t now = 0;
-  /// For the next period.
-  std::uint8_t next = 0;
-
-  static auto fields(auto& self) { return std::tie(self.period, self.now, self.next); }
-};
-
 /// Tells a feed's encoders apart. A later one is named after the epoch in which it first cut in.
 enum class EncoderId : std::uint32_t { kFirst = 0 };
 /// At a change of encoder. A scrambled stream may never show a keyframe.
@@ -61,6 +50,9 @@ struct FrameTraits {
   bool keyframe = false;
   /// Part of it was lost before it reached the source. Edges log it as a gap.
   bool damaged = false;
+  /// Packets were lost on the way to the source in its time, of sound or data if of nothing else.
+  /// It is played unless it is damaged too, or the other source's copy is complete.
+  bool incomplete = false;
   /// The stream's time stamps or tables start afresh here, as after an encoder's restart.
   bool discontinuity = false;
   /// From this frame's capture time to the next one's, as known when the frame ended.
@@ -76,10 +68,13 @@ struct FrameTraits {
     return number - std::min<FrameNumber>(lost_before, number);
   }
 
+  /// Another source's copy of the frame may be better.
+  [[nodiscard]] bool is_flawed() const { return damaged || incomplete; }
+
   bool operator==(const FrameTraits&) const = default;
   static auto fields(auto& self) {
-    return std::tie(self.keyframe, self.damaged, self.discontinuity, self.span, self.intra_refresh,
-                    self.lost_before);
+    return std::tie(self.keyframe, self.damaged, self.incomplete, self.discontinuity, self.span,
+                    self.intra_refresh, self.lost_before);
   }
 };
 
@@ -88,10 +83,11 @@ struct FrameTraits {
 struct Frame {
   Epoch epoch = 0;
   FrameNumber number = 0;
-  /// A frame that is not played leaves a hole in the count. The count goes on across a takeover
-  /// with the same encoder, and jumps upward at any other change of source.
+  /// How many datagrams and transport packets came before it, and its time at 90 kHz
+  /// (marks/numbering.h). A frame that is not played leaves a hole in the counts.
   DatagramNumber first_datagram = 0;
-  RtpPhase rtp_phase;
+  std::uint64_t first_packet = 0;
+  std::uint32_t stamp = 0;
   FeedTime capture{};
   Duration latency{};
   /// The capture time as the source's date, for labels.
@@ -105,6 +101,8 @@ struct Frame {
   Bytes bytes;
   /// The SHA-256 of `bytes`, once verified.
   std::array<std::uint8_t, 32> digest{};
+  /// It was signed by a follower, in the place of the epoch's source (source/understudy.h).
+  bool is_spare = false;
 
   [[nodiscard]] FeedTime deadline() const { return capture + latency; }
   [[nodiscard]] FrameNumber first_lost() const { return traits.first_lost(number); }

@@ -12,7 +12,7 @@
 #include <string>
 #include <vector>
 
-#include "core/base/identity.h"
+#include "core/base/host_name.h"
 
 namespace lockstep {
 
@@ -29,6 +29,7 @@ struct Membership {
   bool is_complete = false;
 
   [[nodiscard]] bool allows_site(std::string_view node, SiteId site) const {
+    node = key_name(node);
     if (const auto listed = sites.find(site); listed != sites.end()) {
       return std::ranges::count(listed->second, node_id(node)) > 0;
     }

@@ -1,6 +1,9 @@
 #include "core/clock/bracket.h"
 
-#include <algorithm>
+#include <array>
+#include <map>
+
+#include "core/clock/statistics.h"
 
 namespace lockstep {
 namespace {
@@ -9,10 +12,7 @@ namespace {
 constexpr Duration kSlot = 100ms;
 /// An oscillator of unknown rate strays by about a millisecond in this time.
 constexpr Duration kWindow = 10s;
-/// The middle of a gap this narrow is good enough, wherever the queue is.
-constexpr Duration kNarrow = 10ms;
-/// Even heavy jitter seldom leaves a gap this wide.
-constexpr Duration kLongQueue = 100ms;
+constexpr size_t kMostSamples = 2048;
 
 /// So many slots so near a bound show that it is a floor. Jitter calls for the wider one.
 struct Proof {
@@ -25,70 +25,85 @@ constexpr std::ptrdiff_t kLongerAfterQueue = 3;
 
 }  // namespace
 
-void Bracket::Tightest::add(NodeId peer, Bound bound) {
-  Held& place = held_[0].peer == peer ? held_[0] : held_[1];
-  if (bound.offset < place.bound.offset) place = {peer, bound};
-  if (held_[1].bound.offset < held_[0].bound.offset) std::swap(held_[0], held_[1]);
-}
-
-void Bracket::Tightest::add(const Tightest& other) {
-  for (const auto& [peer, bound] : other.held_) {
-    if (peer) add(*peer, bound);
+/// What all peers say of one direction.
+struct Bracket::End {
+  /// `sign` makes that direction's bounds upper ones.
+  End(const std::deque<Sample>& samples, Bound Bounds::* direction, int sign) {
+    std::map<NodeId, Duration> by_peer;
+    std::vector<Bound::Before> befores;
+    for (const auto& [at, peer, bounds] : samples) {
+      const Duration bound = sign * (bounds.*direction).offset;
+      for (Duration* held : {&by_peer.emplace(peer, bound).first->second,
+                             &by_slot.emplace(at.time_since_epoch() / kSlot, bound).first->second})
+        *held = std::min(*held, bound);
+      befores.push_back((bounds.*direction).before);
+    }
+    for (const auto& [peer, bound] : by_peer) tightest.push_back(bound);
+    std::ranges::sort(tightest);
+    // The very tightest is left out if there is another, since one peer may be wrong or lying.
+    offset = tightest[tightest.size() > 1 ? 1 : 0];
+    before = median_of(std::move(befores));
   }
-}
+
+  [[nodiscard]] std::ptrdiff_t slots_from(Duration level, Duration span) const {
+    return std::ranges::count_if(by_slot, [=](const auto& slot) {
+      return slot.second >= level && slot.second <= level + span;
+    });
+  }
+  [[nodiscard]] std::ptrdiff_t returns(Duration near) const {
+    return slots_from(tightest[0], near);
+  }
+  /// How long it has been calm at any one level, which may be a queue's or a route's.
+  [[nodiscard]] std::ptrdiff_t most_slots_within(Duration span) const {
+    std::ptrdiff_t most = 0;
+    for (const auto& [slot, level] : by_slot) most = std::max(most, slots_from(level, span));
+    return most;
+  }
+  [[nodiscard]] bool is_floor(const End& other, Duration near, std::ptrdiff_t needed) const {
+    using enum Bound::Before;
+    // One peer cannot make a floor, but one packet below it shows that it is none.
+    if (before >= kSteppedEvenly || offset > tightest[0] + near) return false;
+    if (before == kQueued)
+      needed = std::max(needed * kLongerAfterQueue, 2 * std::ssize(by_slot) / 3);
+    // What was so a moment ago needs less proof.
+    if (before == kTheClearOne && near == kProofs[0].near) needed = (needed + 1) / 2;
+    if (returns(near) < std::max(needed, (std::ssize(by_slot) + 2) / 3)) return false;
+    // If both are calm, the queue that was there before is taken to be there still.
+    return returns(near) >=
+           (before == kTheClearOne ? other.returns(near) : 2 * other.most_slots_within(near));
+  }
+
+  std::map<Duration::rep, Duration> by_slot;
+  std::vector<Duration> tightest;
+  Duration offset{};
+  Bound::Before before{};
+};
 
 void Bracket::add(LocalTime now, NodeId peer, const Bounds& bounds) {
-  std::erase_if(slots_, [now](const Slot& slot) { return now - slot.began > kWindow; });
-  if (slots_.empty() || now - slots_.back().began >= kSlot) slots_.push_back({now, {}});
-  slots_.back().ends[0].add(peer, bounds.most);
-  slots_.back().ends[1].add(peer, {-bounds.least.offset, bounds.least.before});
-  ends_ = {};
-  for (const Slot& slot : slots_) {
-    ends_[0].add(slot.ends[0]);
-    ends_[1].add(slot.ends[1]);
+  samples_.push_back({now, peer, bounds});
+  while (now - samples_.front().at > kWindow || samples_.size() > kMostSamples)
+    samples_.pop_front();
+}
+
+std::optional<Bracket::Reading> Bracket::read(LocalTime now, std::optional<NodeId> parent) const {
+  // The first few packets may all have met jitter.
+  if (samples_.empty() || samples_.back().at < std::max(samples_.front().at + kSlot, now - kWindow))
+    return std::nullopt;
+  const End most(samples_, &Bounds::most, 1);
+  const End least(samples_, &Bounds::least, -1);
+  if (most.tightest.size() == 1 && samples_.front().peer != parent) return std::nullopt;
+  const Duration width = most.offset + least.offset;
+  const Fix gap{most.offset - (width / 2), abs(width) / 2};
+  const bool may_be_step =
+      most.before == Bound::Before::kSteppedEvenly && gap.doubt <= kLargestStep;
+  for (const auto& [near, needed] : kProofs) {
+    if (width <= near) break;
+    if (may_be_step && std::min(most.returns(near), least.returns(near)) >= needed)
+      return Reading{gap, {gap.offset, near}};
+    if (most.is_floor(least, near, needed)) return Reading{gap, {most.offset, near}};
+    if (least.is_floor(most, near, needed)) return Reading{gap, {-least.offset, near}};
   }
-  fix_ = judge();
-}
-
-std::optional<Bracket::Fix> Bracket::judge() const {
-  const Duration most = ends_[0].shared();
-  const Duration least = -ends_[1].shared();
-  if (most - least < -kNarrow) return std::nullopt;
-  if (most - least > kProofs[0].near) {
-    for (const auto& [near, returns] : kProofs) {
-      if (is_floor(0, near, returns)) return Fix{most, near};
-      if (is_floor(1, near, returns)) return Fix{least, near};
-    }
-  }
-  if (is_wide()) return std::nullopt;
-  return Fix{least + ((most - least) / 2), abs(most - least) / 2};
-}
-
-bool Bracket::is_floor(size_t end, Duration near, std::ptrdiff_t needed) const {
-  const auto returns_to = [&](size_t which) {
-    return std::ranges::count_if(slots_, [&](const Slot& slot) {
-      return abs(slot.ends.at(which).first() - ends_.at(which).shared()) <= near;
-    });
-  };
-  const Bound::Before before = ends_.at(end).before();
-  if (before == Bound::Before::kQueued) needed *= kLongerAfterQueue;
-  // If both are calm, the queue that was there before is taken to be there still.
-  const int margin = before == Bound::Before::kTheClearOne ? 1 : 2;
-  const std::ptrdiff_t returns = returns_to(end);
-  return returns >= needed && 3 * returns >= std::ssize(slots_) &&
-         returns >= margin * returns_to(1 - end);
-}
-
-bool Bracket::is_wide() const {
-  return !slots_.empty() && ends_[0].shared() + ends_[1].shared() > kNarrow;
-}
-
-bool Bracket::awaits_clear_direction() const {
-  return !fix_ && !slots_.empty() && ends_[0].shared() + ends_[1].shared() > kLongQueue;
-}
-
-bool Bracket::rules_out(Duration offset) const {
-  return offset - kNarrow > ends_[0].shared() || -offset - kNarrow > ends_[1].shared();
+  return Reading{gap, gap};
 }
 
 }  // namespace lockstep

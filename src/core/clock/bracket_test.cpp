@@ -34,9 +34,14 @@ class BracketTest : public testing::Test {
             {{-from_ms(inward(second, peer) + random.exponential(jitter)), inward_before},
              {from_ms(outward(second, peer) + random.exponential(jitter)), outward_before}});
       }
-      if (const auto& fix = bracket.fix()) return to_ms(fix->offset);
+      reading = bracket.read(now, NodeId{0});
+      if (reading && reading->fix.doubt <= 5ms) return to_ms(reading->fix.offset);
     }
     return std::nullopt;
+  }
+
+  [[nodiscard]] bool rules_out(Duration offset) const {
+    return !reading || abs(offset - reading->gap.offset) > reading->gap.doubt + 10ms;
   }
 
   Random random{1};
@@ -45,6 +50,7 @@ class BracketTest : public testing::Test {
   Before inward_before = Before::kNoQueue;
   Before outward_before = Before::kNoQueue;
   Bracket bracket;
+  std::optional<Bracket::Reading> reading;
 };
 
 TEST_F(BracketTest, TheDirectionThatDoesNotWanderGivesTheTime) {
@@ -59,6 +65,27 @@ TEST_F(BracketTest, AQueueAtRestIsToldOnlyByWhatThePeersRemember) {
   inward_before = Before::kTheClearOne;
   outward_before = Before::kQueued;
   EXPECT_NEAR(probe(steady(0), steady(60), 1s).value_or(99), 0, 1);
+}
+
+TEST_F(BracketTest, ARouteThatStepsEvenlyIsTakenToHaveDoneSoAgain) {
+  EXPECT_EQ(probe(steady(20), steady(20), 5s), std::nullopt);
+  inward_before = outward_before = Before::kSteppedEvenly;
+  EXPECT_NEAR(probe(steady(15), steady(15), 1s).value_or(99), 0, 1);
+}
+
+TEST_F(BracketTest, AQueueAtRestThatIsLongerThanAnyStepIsNotTakenForOne) {
+  inward_before = outward_before = Before::kSteppedEvenly;
+  EXPECT_EQ(probe(steady(100), steady(0), 5s), std::nullopt);
+}
+
+TEST_F(BracketTest, AStepOfOneDirectionDoesNotMakeTheOtherClear) {
+  const Wait stepping = [](double second, int) { return second < 5 ? 40 : 20; };
+  EXPECT_EQ(probe(stepping, steady(30), 8s), std::nullopt);
+}
+
+TEST_F(BracketTest, OnePacketBelowAQueueAtRestShowsThatItIsNoFloor) {
+  const Wait filling = [](double second, int peer) { return second == 0 && peer == 0 ? 0 : 160; };
+  EXPECT_EQ(probe(filling, rising(60, 30), 5s), std::nullopt);
 }
 
 TEST_F(BracketTest, OfTwoQueuesTheSlowerIsNotTakenForAClearDirection) {
@@ -85,15 +112,14 @@ TEST_F(BracketTest, OnePeerCannotMoveIt) {
   EXPECT_NEAR(probe(steady(0), lying, 5s).value_or(0), 0, 1);
   const Wait early = [](double, int peer) { return peer == 0 ? -500 : 0; };
   EXPECT_NEAR(probe(steady(0), early, 1s).value_or(99), 0, 2);
-  EXPECT_FALSE(bracket.rules_out(0ms));
+  EXPECT_FALSE(rules_out(0ms));
 }
 
 TEST_F(BracketTest, ItRulesOutOnlyWhatWouldPutPacketsBelowAFloor) {
-  EXPECT_FALSE(bracket.rules_out(40ms));
   probe(steady(80), steady(0), 500ms);
-  EXPECT_TRUE(bracket.rules_out(40ms));
-  EXPECT_FALSE(bracket.rules_out(-40ms));
-  EXPECT_TRUE(bracket.rules_out(-100ms));
+  EXPECT_TRUE(rules_out(40ms));
+  EXPECT_FALSE(rules_out(-40ms));
+  EXPECT_TRUE(rules_out(-100ms));
 }
 
 }  // namespace

@@ -18,8 +18,12 @@ struct ClockStatus {
   /// Other edges cannot be reached, so only relays and sources are measured.
   bool servers_only = false;
   bool using_trusted_clock = false;
+  /// Its near and its far paths give different times, and it goes by the middle.
+  bool paths_disagree = false;
   std::uint16_t links = 0;
-  /// Assumes that paths are uneven independently of each other.
+  /// The error that more measuring could remove, which decides the lock.
+  Duration measurable_error{};
+  /// With an allowance for unevenness. Assumes that paths are uneven independently of each other.
   Duration estimated_error{};
   /// Holds however uneven the paths are.
   Duration guaranteed_error{};
@@ -30,8 +34,8 @@ struct ClockStatus {
 
   static auto fields(auto& self) {
     return std::tie(self.locked, self.holdover, self.servers_only, self.using_trusted_clock,
-                    self.links, self.estimated_error, self.guaranteed_error, self.rate_ppm,
-                    self.traffic_bytes);
+                    self.paths_disagree, self.links, self.measurable_error, self.estimated_error,
+                    self.guaranteed_error, self.rate_ppm, self.traffic_bytes);
   }
 };
 

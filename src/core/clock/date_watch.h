@@ -1,7 +1,7 @@
 #pragma once
 
 // Feed time never depends on a host's date, which anyone may set. The date is still watched: a
-// trusted one corrects its region, and a step in it may be the first sign of a suspend.
+// trusted one corrects its region.
 
 #include <deque>
 #include <optional>
@@ -19,8 +19,6 @@ class DateWatch {
   void forget() { *this = {}; }
   void suspect() { suspect_ = true; }
 
-  /// Whether the last reading was off the line.
-  [[nodiscard]] bool in_doubt() const { return strays_ > 0; }
   [[nodiscard]] std::optional<DateReport> report() const;
 
  private:

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/base/codec.h"
+#include "core/base/ensure.h"
 
 namespace lockstep {
 namespace {
@@ -12,8 +13,14 @@ constexpr Duration kUnlockedReviewEvery = 50ms;
 constexpr Duration kChooseEvery = 2s;
 constexpr Duration kUnlockedChooseEvery = 200ms;
 constexpr Duration kUnsolvedReportEvery = 350ms;
-constexpr Duration kDateCalmFor = 3s;
 constexpr Duration kRouteEventEvery = 30s;
+constexpr Duration kHoldoverAfter = 6s;
+/// What the peers that a bracket rests on may be wrong by.
+constexpr Duration kErrorOfPeers = 1ms;
+
+Duration offset_for(LocalTime now, FeedTime reading) {
+  return reading.time_since_epoch() - now.time_since_epoch();
+}
 
 template <class Message>
 std::optional<Message> parse(ClockMessage type, ByteView bytes) {
@@ -30,20 +37,24 @@ FeedClock::FeedClock(ClockSettings settings, std::uint64_t seed, FeedLinks& link
     : settings_(std::move(settings)),
       random_(seed),
       id_(links.credentials().certificate.id()),
+      role_(links.credentials().certificate.role),
       router_(router),
       events_(events),
       own_{.era = static_cast<Era>(random_.next()), .era_began = kLongAgo},
       neighbours_(own_, links, random_.next()),
       choice_(settings_.region, links, router, neighbours_, events),
-      steering_(events) {}
+      estimate_(events) {}
 
 void FeedClock::handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                                ByteView message) {
   const auto probe = parse<ClockProbe>(ClockMessage::kProbe, counted(message));
   if (!probe) return;
-  const PeerClock::Finding finding = neighbours_.handle_probe(now, arrived, from, path, *probe);
-  if (finding == PeerClock::Finding::kJump) begin_era(now);
-  if (finding == PeerClock::Finding::kRouteChange) report_route_change(now, from);
+  const auto finding = neighbours_.handle_probe(now, arrived, from, path, *probe);
+  if (finding == Neighbours::Finding::kOwnClockIsWrong) {
+    estimate_.refute(now);
+    begin_era(now);
+  }
+  if (finding == Neighbours::Finding::kRouteChange) report_route_change(now, from);
   if (!has_mapping() && own_.timeline && probe->reading) review(now);
 }
 
@@ -62,34 +73,79 @@ void FeedClock::handle_from_source(LocalTime now, ByteView message) {
 void FeedClock::follow(LocalTime now, TimelineId timeline) {
   if (own_.timeline == timeline) return;
   change_timeline(now, timeline);
+  if (const auto saved = std::exchange(recalled_, std::nullopt);
+      saved && saved->timeline == timeline && is_plausible(saved->known) &&
+      saved->known.mapping.at <= now) {
+    estimate_.take(now, saved->known, "what it knew before it restarted");
+  }
   review(now);
+}
+
+std::optional<SavedClock> FeedClock::save(LocalTime now) const {
+  if (!own_.timeline || !locked(now)) return std::nullopt;
+  SavedClock saved{*own_.timeline, estimate_.known(now)};
+  saved.known.error = estimate_.error(now);
+  return saved;
+}
+
+void FeedClock::handle_suspension(LocalTime now) {
+  recalled_.reset();
+  estimate_.doubt("this machine has been suspended");
+  begin_era(now);
 }
 
 void FeedClock::found(LocalTime now, TimelineId timeline, FeedTime reading) {
   change_timeline(now, timeline);
-  steering_.found(now, {now, reading.time_since_epoch() - now.time_since_epoch(), 0});
+  founded_ = timeline;
+  estimate_.take(now, {{now, offset_for(now, reading)}, {}, {}, {}, 0}, "a new timeline");
   review(now);
 }
 
 void FeedClock::set_leading(LocalTime now, bool leading) {
-  if (leading == solver_.has_value() || !steering_.has_mapping()) return;
-  steering_.set_leading(now, leading);
+  if (leading == solver_.has_value() || !has_mapping()) return;
+  estimate_.set_leading(leading);
   solver_.reset();
   if (leading) {
-    solver_.emplace(id_, steering_.output().target(), std::bind_front(&FeedClock::deliver, this));
+    solver_.emplace(id_, estimate_.output().target(), founded_ == own_.timeline,
+                    std::bind_front(&FeedClock::deliver, this));
   }
   next_report_ = now;
   review(now);
 }
 
 bool FeedClock::allows(LocalTime now, FeedTime reading) const {
-  return is_possible(neighbours_.votes(now, router_.parent()),
-                     reading.time_since_epoch() - now.time_since_epoch());
+  const Duration offset = offset_for(now, reading);
+  // One direction is taken to be clear, so the time is at an end of the gap.
+  if (bracket_) {
+    const auto [middle, doubt] = bracket_->gap;
+    const Duration beyond = abs(offset - middle) - doubt;
+    return beyond <= kLockWithin && beyond >= -2 * kLockWithin;
+  }
+  std::vector<Vote> votes = neighbours_.votes(now);
+  if (votes.empty() || (votes.size() == 1 && !votes.front().from_parent)) return false;
+  return abs(offset - count_votes(std::move(votes)).mapping.offset) <= 2 * kLockWithin;
+}
+
+void FeedClock::guess(LocalTime now, FeedTime reading) {
+  if (locked(now)) return;
+  Measurement guessed = estimate_.known(now);
+  guessed.error += abs(offset_for(now, reading) - guessed.mapping.offset);
+  guessed.mapping.offset = offset_for(now, reading);
+  estimate_.take(now, guessed, "its encoder");
+}
+
+bool FeedClock::is_behind_queue(LocalTime now) const {
+  return !locked(now) && bracket_ && bracket_->fix.doubt > 2 * kLockWithin;
+}
+
+Duration FeedClock::estimated_error(LocalTime now) const {
+  return from_seconds(
+      std::hypot(to_seconds(estimate_.error(now)), to_seconds(estimate_.known(now).unevenness)));
 }
 
 void FeedClock::peer_up(LocalTime now, const Peer& peer) {
   neighbours_.peer_up(now, peer.id);
-  if (peer.role() != Role::kEdge && !steering_.locked(now)) {
+  if (peer.role() != Role::kEdge && !locked(now)) {
     next_choice_ = next_review_ = now;
   }
 }
@@ -110,19 +166,29 @@ void FeedClock::handle_solution(LocalTime now, const Solution& solution) {
     choose_peers(now);
   }
   if (!solution.settled) return;
-  steering_.apply(now, *solution.settled, 1s + (3 * report_every_));
+  Measurement measured = solution.settled->measured;
+  // New paths may hide a queue that the remembered ones show.
+  if (bracket_ && !locked(now) && !solver_)
+    measured.error = std::max(measured.error, bracket_->fix.doubt);
+  if (estimate_.weigh_solution(now, measured)) {
+    if (now >= solved_until_) solved_since_ = now;
+    solved_until_ = now + (4 * report_every_);
+    holdover_from_ = solved_until_ + kHoldoverAfter;
+  }
+  if (!std::exchange(paths_disagree_, solution.settled->paths_disagree) && paths_disagree_) {
+    events_.report({Severity::kWarning, "clock_paths_disagree",
+                    "paths within this host's region give another time than those that leave it, "
+                    "so one kind is slower one way; the clock goes by the middle"});
+  }
   region_correction_ = solution.settled->region_correction;
   handle_verdict(solution.settled->date);
   publish(now);
 }
 
 void FeedClock::handle_date(LocalTime now, UtcTime date) {
-  const bool was_in_doubt = date_.in_doubt();
   const auto step = date_.add(now, date);
-  // It may have been the oscillator that moved, as when a machine is suspended.
-  if (date_.in_doubt() && !was_in_doubt) neighbours_.check_all(now);
   // A daemon that slews the date hard looks like one step after another.
-  if (!step || now - std::exchange(last_date_step_, now) < kDateCalmFor) return;
+  if (!step || now - std::exchange(last_date_step_, now) < kUnheardAfter) return;
   events_.report({Severity::kInfo,
                   "date_step",
                   fmt::format("this host's date has jumped by {:.3f} s; feed time is unaffected",
@@ -142,7 +208,17 @@ LocalTime FeedClock::next_wake() const {
 }
 
 ClockStatus FeedClock::status(LocalTime now) const {
-  ClockStatus status = steering_.status(now);
+  ClockStatus status{
+      .locked = locked(now), .holdover = holdover_, .paths_disagree = paths_disagree_};
+  if (has_mapping() && (status.locked || solver_)) {
+    const Measurement known = estimate_.known(now);
+    status.guaranteed_error =
+        known.guaranteed_error + abs(known.mapping.feed_time(now) - to_feed(now));
+    status.measurable_error = estimate_.error(now);
+    status.estimated_error = std::min(estimated_error(now), status.guaranteed_error);
+    // The mapping's rate is what feed time gains on the oscillator.
+    status.rate_ppm = static_cast<float>(-known.mapping.rate * 1e6);
+  }
   const auto [servers, edges] = neighbours_.live_links(now);
   status.links = static_cast<std::uint16_t>(servers + edges);
   status.traffic_bytes = traffic_bytes_ + neighbours_.bytes_sent();
@@ -158,8 +234,9 @@ ByteView FeedClock::counted(ByteView message) {
 
 void FeedClock::change_timeline(LocalTime now, TimelineId timeline) {
   own_.timeline = timeline;
-  steering_.forget_mapping();
+  estimate_.forget("the source has started a new timeline");
   neighbours_.forget_feed_time();
+  has_joined_running_set_ = false;
   solver_.reset();
   region_correction_.reset();
   next_report_ = next_choice_ = now;
@@ -168,52 +245,122 @@ void FeedClock::change_timeline(LocalTime now, TimelineId timeline) {
 void FeedClock::begin_era(LocalTime now) {
   own_.era = static_cast<Era>(random_.next());
   own_.era_began = now;
-  steering_.unlock("this machine's oscillator has jumped, as when it is suspended or moved");
   neighbours_.forget_clocks(now);
   date_.forget();
   review(now);
 }
 
 void FeedClock::review(LocalTime now) {
-  steering_.review(now);
-  if (steering_.standing(now) != ClockStanding::kSolved) {
-    steering_.consult(now, neighbours_.votes(now, router_.parent()),
-                      neighbours_.fix(router_.parent()));
-  }
+  own_.parent = router_.parent();
+  estimate_.review(now);
+  bracket_ = neighbours_.bracket().read(now, own_.parent);
+  consult_neighbours(now);
+  report_holdover(now);
+  report_wait(now);
   publish(now);
   if (now >= next_choice_) choose_peers(now);
   if (now >= next_report_) send_report(now);
-  const Duration wait = steering_.locked(now) ? kReviewEvery : kUnlockedReviewEvery;
+  const Duration wait = locked(now) ? kReviewEvery : kUnlockedReviewEvery;
   next_review_ = next_report_ > now ? std::min(now + wait, next_report_) : now + wait;
 }
 
+void FeedClock::consult_neighbours(LocalTime now) {
+  if (!locked(now)) solved_until_ = kLongAgo;
+  std::vector<Vote> votes = neighbours_.votes(now);
+  if (solver_ && locked(now)) {
+    // Its own solutions move the leading source. With nobody to solve, its clock is feed time.
+    if (votes.empty()) estimate_.take(now, estimate_.known(now), "its oscillator");
+    estimate_.check(now, estimate_.known(now));
+    return;
+  }
+  if (votes.empty()) return;
+  const bool is_one_voice = votes.size() == 1 && !votes.front().from_parent;
+  Measurement measured = count_votes(std::move(votes));
+  if (now < solved_until_ || (is_one_voice && own_.is_sure())) {
+    estimate_.check(now, measured);
+    return;
+  }
+  if (bracket_) {
+    // Which direction is clear is a judgement, and an oscillator that has been right knows better.
+    const Measurement own = estimate_.known(now);
+    // The truth lies at the very end of an earlier gap, so that end needs some room.
+    const bool is_open = abs(bracket_->fix.offset - own.mapping.offset) <= own.error + kLockWithin;
+    const auto [offset, doubt] = is_open ? bracket_->fix : bracket_->gap;
+    if (doubt + kErrorOfPeers < measured.error) {
+      measured.guaranteed_error += abs(offset - std::exchange(measured.mapping.offset, offset));
+      measured.error = doubt + kErrorOfPeers;
+    }
+  }
+  // Only paths that a solution has calibrated state an unevenness apart from their error.
+  if (estimate_.weigh(now, measured, "its neighbours") && measured.unevenness > Duration{})
+    has_joined_running_set_ = true;
+}
+
+void FeedClock::report_holdover(LocalTime now) {
+  // A node that has not been running could not have had solutions.
+  const bool has_slept = next_review_ < now - kReviewEvery;
+  if (!locked(now) || (solver_ && now >= solved_until_) || (has_slept && !holdover_))
+    holdover_from_ = now + kHoldoverAfter;
+  if (std::exchange(holdover_, now > holdover_from_) == holdover_ || !locked(now)) return;
+  if (holdover_) {
+    events_.report({Severity::kWarning, "clock_holdover",
+                    "the clock is going by its oscillator and its neighbours: the source cannot be "
+                    "reached, or this host's line is full both ways"});
+  } else {
+    events_.report({Severity::kInfo, "clock_solved", "clock solutions are arriving again"});
+  }
+}
+
+void FeedClock::report_wait(LocalTime now) {
+  if (locked(now) || !has_mapping()) says_why_it_waits_at_ = now + kHoldoverAfter;
+  if (now < says_why_it_waits_at_) return;
+  says_why_it_waits_at_ = kNever;
+  const std::string_view cause =
+      neighbours_.votes(now).empty() ? "no peer answers"
+      : is_behind_queue(now) ? "this host's line has a queue, and no direction has proved clear"
+                             : "its paths have too much jitter, or their delays keep changing";
+  const Duration error = estimate_.error(now);
+  events_.report(
+      {Severity::kWarning,
+       "clock_waiting",
+       fmt::format("the clock may be {:.0f} ms off, and waits to lock: {}", to_ms(error), cause),
+       {{"cause", std::string(cause)}, {"error_ms", to_ms(error)}}});
+}
+
 void FeedClock::publish(LocalTime now) {
-  own_.standing = steering_.standing(now);
-  own_.guaranteed_error = steering_.status(now).guaranteed_error;
-  own_.mapping =
-      steering_.has_mapping() ? std::optional(steering_.output().target()) : std::nullopt;
+  own_.known = has_mapping() ? std::optional(estimate_.known(now)) : std::nullopt;
+  // The feed can fill a direction that would be clear, and in jitter every probe waits behind it.
+  const bool feed_may_hide_time =
+      is_behind_queue(now) || (own_.parent && neighbours_.has_heavy_jitter(*own_.parent));
+  own_.needs_idle_line = role_ == Role::kEdge && !locked(now) && !own_.is_sure() &&
+                         (own_.needs_idle_line || feed_may_hide_time);
+  ensure(has_mapping() || !locked(now), "only a clock with a mapping is locked");
+  // The first solutions may still move it, as more links come in.
+  const bool is_solved = now >= solved_since_ + kUnheardAfter && now < solved_until_;
+  has_joined_running_set_ = has_joined_running_set_ || is_solved;
+  own_.standing = has_joined_running_set_ ? ClockStanding::kRunning : ClockStanding::kStarting;
+  if (is_solved && own_.is_sure()) own_.standing = ClockStanding::kSolved;
 }
 
 void FeedClock::choose_peers(LocalTime now) {
-  const bool locked = steering_.locked(now);
-  next_choice_ = now + (locked ? kChooseEvery : kUnlockedChooseEvery);
-  choice_.choose(now, locked);
+  next_choice_ = now + (locked(now) ? kChooseEvery : kUnlockedChooseEvery);
+  choice_.choose(now);
 }
 
 void FeedClock::send_report(LocalTime now) {
-  if (!own_.timeline || !own_.mapping || (!solver_ && !router_.parent())) return;
-  const ClockReport report{
-      .timeline = *own_.timeline,
-      .era = own_.era,
-      .region = settings_.region,
-      .mapping = own_.mapping->moved_to(now),
-      .locked = steering_.locked(now) && own_.standing != ClockStanding::kRough,
-      .region_correction = region_correction_,
-      .roster = name_of(choice_.roster()),
-      .date = settings_.trusted ? date_.report() : std::nullopt,
-      .links = neighbours_.reports(now)};
-  const bool starting = !report.locked || (solver_ && own_.standing != ClockStanding::kSolved);
-  const Duration wait = starting ? kUnsolvedReportEvery : report_every_;
+  if (!own_.timeline || !own_.known || (!solver_ && !router_.parent())) return;
+  const ClockReport report{.timeline = *own_.timeline,
+                           .era = own_.era,
+                           .region = settings_.region,
+                           .mapping = own_.known->mapping.moved_to(now),
+                           .locked = locked(now),
+                           .region_correction = region_correction_,
+                           .roster = name_of(choice_.roster()),
+                           .date = settings_.trusted ? date_.report() : std::nullopt,
+                           .links = neighbours_.reports(now)};
+  const bool starting = !report.locked || (solver_ && now >= solved_until_);
+  const Duration wait =
+      starting ? std::max(kUnsolvedReportEvery, report_every_ / 8) : report_every_;
   next_report_ = now + from_seconds(to_seconds(wait) * random_.between(0.9, 1.1));
   if (solver_) {
     handle_report(now, {id_, Role::kSource}, report);

@@ -2,13 +2,12 @@
 
 // One node's mapping from its oscillator to feed time, and the protocol that keeps it. Neighbours
 // measures the peers that PeerChoice names, the leading source's Solver turns all nodes' links into
-// mappings, and Steering decides whether the result is good enough to play by.
+// mappings, and Estimate keeps the surest one and its error.
 
 #include "core/base/membership.h"
 #include "core/clock/date_watch.h"
 #include "core/clock/peer_choice.h"
 #include "core/clock/solver.h"
-#include "core/clock/steering.h"
 
 namespace lockstep {
 
@@ -16,6 +15,14 @@ struct ClockSettings {
   std::string region;
   /// The host's date comes from GNSS or PTP.
   bool trusted = false;
+};
+
+/// What a process that restarts on the same boot of its host needs, to be locked at once.
+struct SavedClock {
+  TimelineId timeline{};
+  Measurement known;
+
+  static auto fields(auto& self) { return std::tie(self.timeline, self.known); }
 };
 
 class FeedClock {
@@ -36,29 +43,34 @@ class FeedClock {
   /// Whether the neighbours' clocks, as far as they have been measured, allow `now` to be
   /// `reading`.
   [[nodiscard]] bool allows(LocalTime now, FeedTime reading) const;
-  /// Moves a mapping that is only rough, so that `now` is `reading`. It is still rough then.
-  void guess(LocalTime now, FeedTime reading) { steering_.guess(now, reading); }
+  /// Moves a mapping that is not locked, so that `now` is `reading`. Its error is no less then.
+  void guess(LocalTime now, FeedTime reading);
+
+  /// Nothing unless it is locked.
+  [[nodiscard]] std::optional<SavedClock> save(LocalTime now) const;
+  /// Keeps `saved` for follow(), which takes it if the feed is still on the same timeline.
+  void recall(const SavedClock& saved) { recalled_ = saved; }
+  /// The host has been suspended. The oscillator counts that time, but only roughly.
+  void handle_suspension(LocalTime now);
 
   /// Which hosts' dates this source may believe.
   void set_membership(std::shared_ptr<const Membership> known) { membership_ = std::move(known); }
 
   /// Whether to_feed and to_local are roughly right: good for repair deadlines, not for playout.
-  [[nodiscard]] bool has_mapping() const { return steering_.has_mapping(); }
+  [[nodiscard]] bool has_mapping() const { return estimate_.has_mapping(); }
   /// Whether the skew promise holds.
-  [[nodiscard]] bool locked(LocalTime now) const { return steering_.locked(now); }
-  /// It is behind a queue, and cannot lock unless the other direction stays clear.
-  [[nodiscard]] bool needs_clear_line(LocalTime now) const {
-    return !locked(now) && neighbours_.awaits_clear_direction();
-  }
+  [[nodiscard]] bool locked(LocalTime now) const { return estimate_.locked(now); }
+  /// Its own feed may be what keeps it from locking, and is of no use to an edge until it has.
+  [[nodiscard]] bool needs_idle_line() const { return own_.needs_idle_line; }
+  /// Its neighbours keep the time, and a queue hides it from this node.
+  [[nodiscard]] bool is_behind_queue(LocalTime now) const;
   // Cheap enough for every packet. They need a mapping.
-  [[nodiscard]] FeedTime to_feed(LocalTime time) const { return steering_.output().to_feed(time); }
+  [[nodiscard]] FeedTime to_feed(LocalTime time) const { return estimate_.output().to_feed(time); }
   [[nodiscard]] LocalTime to_local(FeedTime time) const {
-    return steering_.output().to_local(time);
+    return estimate_.output().to_local(time);
   }
-  /// Three standard deviations, as in ClockStatus; zero unless locked.
-  [[nodiscard]] Duration estimated_error(LocalTime now) const {
-    return steering_.status(now).estimated_error;
-  }
+  /// As in ClockStatus.
+  [[nodiscard]] Duration estimated_error(LocalTime now) const;
 
   [[nodiscard]] ClockStatus status(LocalTime now) const;
 
@@ -81,6 +93,9 @@ class FeedClock {
   void change_timeline(LocalTime now, TimelineId timeline);
   void begin_era(LocalTime now);
   void review(LocalTime now);
+  void consult_neighbours(LocalTime now);
+  void report_holdover(LocalTime now);
+  void report_wait(LocalTime now);
   void publish(LocalTime now);
   void choose_peers(LocalTime now);
   void send_report(LocalTime now);
@@ -92,17 +107,30 @@ class FeedClock {
   std::shared_ptr<const Membership> membership_ = std::make_shared<Membership>();
   Random random_;
   NodeId id_;
+  Role role_;
   Router& router_;
   EventSink& events_;
 
   OwnClock own_;
   Neighbours neighbours_;
   PeerChoice choice_;
-  Steering steering_;
+  Estimate estimate_;
+  std::optional<Bracket::Reading> bracket_;
+  std::optional<SavedClock> recalled_;
+  std::optional<TimelineId> founded_;
   DateWatch date_;
   std::optional<Solver> solver_;
 
   Duration report_every_ = 1s;
+  /// Until then the last solution is fresh, and neighbours only check it.
+  LocalTime solved_until_ = kLongAgo;
+  /// Solutions have been coming since then.
+  LocalTime solved_since_{};
+  LocalTime says_why_it_waits_at_ = kNever;
+  LocalTime holdover_from_ = kNever;
+  bool has_joined_running_set_ = false;
+  bool holdover_ = false;
+  bool paths_disagree_ = false;
   std::optional<Duration> region_correction_;
   DateVerdict verdict_ = DateVerdict::kUnused;
   LocalTime last_route_event_ = kLongAgo;

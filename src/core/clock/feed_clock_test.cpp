@@ -314,6 +314,89 @@ TEST_P(FeedClockTest, RoutesThatChangeBothWaysOrGetShorterMoveNobody) {
   expect_undisturbed();
 }
 
+TEST_P(FeedClockTest, ALineWhoseDelayStepsMovesNobodyAndKeepsNobodyWaiting) {
+  for (const bool evenly : {true, false}) {
+    start({.edges_per_region = 3, .unevenness = 0});
+    for (int step = 0; step < 40; ++step) {
+      const Duration inward = from_ms(cluster->network.random.between(0, 20));
+      const Duration outward = evenly ? inward : from_ms(cluster->network.random.between(0, 20));
+      cluster->fault = [=](const Site& from, const Site& to) -> Duration {
+        if (to.id() == node_id("edge-1-1")) return inward;
+        return from.id() == node_id("edge-1-1") ? outward : 0ms;
+      };
+      EXPECT_LT(cluster->run(15s), evenly ? 3 : kGateMs / 2) << evenly << " " << step;
+    }
+    expect_undisturbed();
+  }
+}
+
+TEST_P(FeedClockTest, AnEdgeWhoseNearAndFarPathsDisagreeGoesByTheMiddleAndSaysSo) {
+  cluster = std::make_unique<ClockCluster>(Layout{.edges_per_region = 12, .seed = GetParam()});
+  cluster->fault = [](const Site& from, const Site& to) {
+    return from.id() == node_id("edge-2-3") && to.region == 2 ? 50ms : 0ms;
+  };
+  cluster->run(15s);
+  EXPECT_LT(cluster->run(15s), kGateMs);
+  EXPECT_TRUE(cluster->all_locked());
+  EXPECT_EQ(count_events("clock_paths_disagree"), 1);
+  EXPECT_GT(to_ms(host("edge-2-3").status().estimated_error),
+            std::abs(ms_between("edge-2-3", "edge-2-0")) - 1);
+}
+
+TEST_P(FeedClockTest, AnOscillatorThatCannotBeFollowedStopsItsEdge) {
+  for (const double drift : {6000e-6, -8000e-6, 20000e-6}) {
+    start({.edges_per_region = 3, .unevenness = 0});
+    host("edge-1-1").set_drift(drift);
+    EXPECT_LT(cluster->run(60s), kGateMs) << drift;
+    EXPECT_FALSE(host("edge-1-1").locked()) << drift;
+    EXPECT_GE(host("edge-1-1").count_events("clock_unsteady"), 1) << drift;
+    host("edge-1-1").set_drift(0);
+    EXPECT_LT(cluster->run(40s), 5) << drift;
+    EXPECT_TRUE(cluster->all_locked()) << drift;
+  }
+}
+
+TEST_P(FeedClockTest, AnOscillatorAtTheLimitOfWhatCanBeFollowedStaysInsideTheGate) {
+  start({.edges_per_region = 3, .unevenness = 0});
+  for (const double drift : {3000e-6, 0.0}) {
+    host("edge-1-1").set_drift(drift);
+    EXPECT_LT(cluster->run(40s), kGateMs) << drift;
+  }
+  EXPECT_TRUE(cluster->all_locked());
+}
+
+TEST_P(FeedClockTest, ASavedEstimateLocksAtOnceUnlessItIsOldOrOfAnotherTimeline) {
+  start({.edges_per_region = 2, .unevenness = 0});
+  ClockHost& edge = host("edge-1-1");
+  const SavedClock saved = edge.clock.save(edge.local()).value();
+  const auto is_locked_after = [&](Duration down, TimelineId timeline) {
+    FeedClock clock({}, 1, edge.links, edge, edge);
+    const LocalTime now = edge.local() + down;
+    clock.recall(saved);
+    clock.follow(now, timeline);
+    return clock.locked(now + 10ms) && abs(clock.to_feed(now) - edge.clock.to_feed(now)) < 1ms;
+  };
+  EXPECT_TRUE(is_locked_after(10s, ClockCluster::kTimeline));
+  EXPECT_FALSE(is_locked_after(60s, ClockCluster::kTimeline));
+  EXPECT_FALSE(is_locked_after(1s, TimelineId{5}));
+}
+
+TEST_P(FeedClockTest, ASourceThatWakesFromASuspensionTakesTheTimeFromItsOneEdge) {
+  start({.regions = 1, .edges_per_region = 1, .unevenness = 0});
+  cluster->kill("standby");
+  const double before = lead_ms("edge-0-0");
+  ClockHost& source = host("source");
+  source.paused = true;
+  cluster->run(3s);
+  source.jump(-400ms);
+  source.paused = false;
+  source.clock.handle_suspension(source.local());
+  cluster->run(10s);
+  EXPECT_NEAR(lead_ms("edge-0-0"), before, 2);
+  EXPECT_NEAR(ms_between("source", "edge-0-0"), 0, 2);
+  EXPECT_EQ(host("edge-0-0").count_events("clock_step"), 0);
+}
+
 TEST_P(FeedClockTest, AfterALongCutANodeMeasuresBeforeItPlays) {
   start({.edges_per_region = 3, .unevenness = 0});
   host("edge-1-1").set_drift(100e-6);

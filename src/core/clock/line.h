@@ -14,9 +14,6 @@ namespace lockstep {
 inline constexpr double kLargestRate = 5000e-6;
 /// How far an oscillator is taken to stray from its measured rate while nothing measures it.
 inline constexpr double kWorstDrift = 15e-6;
-/// One that does far worse, as when a machine warms up, still stays within 3 ms for this long.
-/// After a longer silence a clock is measured again before it is used.
-inline constexpr Duration kUncheckedFor = 20s;
 
 /// How far another clock is ahead of a node's oscillator, as time passes.
 struct Line {

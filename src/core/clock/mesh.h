@@ -4,6 +4,7 @@
 // that. Paths are uneven independently, so the mappings that fit all links best are much nearer the
 // truth than any chain of links from the source.
 
+#include <functional>
 #include <vector>
 
 #include "core/clock/least_squares.h"
@@ -20,8 +21,11 @@ class Mesh {
     std::uint32_t region = 0;
     Role role = Role::kEdge;
     // Set by solve().
-    /// Three standard deviations, if paths are uneven independently of each other.
-    Duration estimated_error{};
+    /// As in Measurement, if paths are uneven independently of each other.
+    Duration error{};
+    Duration unevenness{};
+    /// Its paths within its region and those that leave it give different times.
+    bool paths_disagree = false;
     /// Against the root. kForever if no links lead there.
     Duration guaranteed_error = kForever;
     double rate_noise = 0;
@@ -45,12 +49,17 @@ class Mesh {
  private:
   Work state_equations(FeedTime now);
   Work limit_influence(LeastSquares& system) const;
-  /// Each node's standard deviation against the whole mesh.
-  [[nodiscard]] std::vector<double> deviations(const LeastSquares& solved) const;
+  /// Each node's variance against the whole mesh, if each link has the one that `variance` gives.
+  [[nodiscard]] std::vector<double> variances(const LeastSquares& solved,
+                                              const std::function<double(size_t)>& variance,
+                                              std::optional<std::uint32_t> fixed_region) const;
+  Work split_disagreements();
   Work find_guarantees(std::uint32_t root);
 
   LeastSquares offsets_;
   LeastSquares rates_;
+  /// The standard deviation of each link's offset, which grows with the age of its report.
+  std::vector<double> noises_;
 };
 
 }  // namespace lockstep

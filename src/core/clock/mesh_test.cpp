@@ -12,7 +12,7 @@ TEST(Mesh, ANodeAloneInItsRegionIsAsSureAsItsOneLink) {
   mesh.links = {{.from = 1, .to = 0, .report = {.round_trip = kRoundTrip, .fresh = true}}};
   Duration budget = 1s;
   ASSERT_TRUE(mesh.solve({}, 0).run(budget));
-  EXPECT_NEAR(to_seconds(mesh.nodes[1].estimated_error), 3 * kUnevenness * kRoundTrip, 1e-3);
+  EXPECT_NEAR(to_seconds(mesh.nodes[1].unevenness), 3 * kUnevenness * kRoundTrip, 1e-3);
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ namespace {
 
 /// Thirty years of uptime. With it, no sum of the times in a message overflows.
 constexpr Duration kLongestUptime{1'000'000'000'000'000'000};
-constexpr Duration kLongestPath = 10s;
+constexpr Duration kLongestPath = kUnknownError;
 
 bool within(Duration value, Duration limit) { return abs(value) <= limit; }
 bool plausible_reading(LocalTime time) { return within(time.time_since_epoch(), kLongestUptime); }
@@ -26,6 +26,12 @@ bool plausible_link(const LinkReport& link) {
 }
 
 }  // namespace
+
+bool is_plausible(const Measurement& measured) {
+  return plausible_line(measured.mapping) && plausible_span(to_seconds(measured.error)) &&
+         plausible_span(to_seconds(measured.unevenness)) && plausible_span(measured.drift) &&
+         within(measured.guaranteed_error, kLongestUptime);
+}
 
 PathMemory PathMemory::seen_from_peer() const {
   PathMemory seen = *this;
@@ -44,8 +50,8 @@ bool PathMemory::plausible() const {
 
 bool ClockProbe::plausible() const {
   return plausible_reading(sent) && (!memory || memory->plausible()) &&
-         (!reading ||
-          (std::abs(reading->rate) <= kLargestRate && reading->standing <= ClockStanding::kSolved));
+         (!reading || (std::abs(reading->rate) <= kLargestRate && plausible_span(reading->error) &&
+                       reading->standing <= ClockStanding::kSolved));
 }
 
 bool ClockReport::plausible() const {
@@ -57,7 +63,7 @@ bool ClockReport::plausible() const {
 
 bool Solution::plausible() const {
   return report_every >= 100ms && report_every <= 60s &&
-         (!settled || (plausible_line(settled->mapping) && plausible_span(settled->rate_noise))) &&
+         (!settled || is_plausible(settled->measured)) &&
          (!roster || roster->size() <= ClockReport::kMostLinks);
 }
 

@@ -10,7 +10,7 @@
 #include "core/base/address.h"
 #include "core/base/identity.h"
 #include "core/clock/clock_status.h"
-#include "core/clock/line.h"
+#include "core/clock/estimate.h"
 #include "core/link/router.h"
 
 namespace lockstep {
@@ -28,11 +28,16 @@ inline constexpr Duration kFadeFor = 120s;
 /// What is known of its paths and its peers is kept this long, for its return.
 inline constexpr Duration kRememberFor = 1h;
 
-/// How good a node's mapping is.
+/// A peer that has not been heard for this long is not there.
+inline constexpr Duration kUnheardAfter = 4s;
+
+/// What a node's mapping rests on.
 enum class ClockStanding : std::uint8_t {
-  kRough,
-  kLocked,
-  /// Locked, on a fresh solution.
+  /// The whole set may be starting, and then the next solutions can move every node.
+  kStarting,
+  /// The time of a set that has been running.
+  kRunning,
+  /// That, by a fresh solution.
   kSolved,
 };
 
@@ -58,6 +63,11 @@ struct PathMemory {
   std::optional<Delays> detour;
   /// A packet's mean wait when there is no queue, in seconds.
   double jitter = 0;
+  /// The floors were measured while the path carried the feed.
+  bool was_busy = false;
+  /// How its route has changed of late, as a satellite line's does every few seconds.
+  enum class Steps : std::uint8_t { kNone, kEvenly, kUnevenly };
+  Steps steps = Steps::kNone;
   // The queues when it was last measured, and the most that they had added to a round trip.
   bool outward_queued = false;
   bool back_queued = false;
@@ -72,8 +82,8 @@ struct PathMemory {
   [[nodiscard]] bool plausible() const;
 
   static auto fields(auto& self) {
-    return std::tie(self.floors, self.detour, self.jitter, self.outward_queued, self.back_queued,
-                    self.longest_queue, self.bias);
+    return std::tie(self.floors, self.detour, self.jitter, self.was_busy, self.steps,
+                    self.outward_queued, self.back_queued, self.longest_queue, self.bias);
   }
 };
 
@@ -85,6 +95,8 @@ struct ClockProbe {
   static constexpr std::uint8_t kAsksForMemory = 4;
   /// A queue on the sender's own line may have held up all exchanges so far.
   static constexpr std::uint8_t kMayBeQueued = 8;
+  /// The sender takes the feed from the receiver.
+  static constexpr std::uint8_t kTakesFeed = 16;
 
   struct Echo {
     LocalTime sent{};
@@ -97,13 +109,15 @@ struct ClockProbe {
   struct Reading {
     /// The low half of the TimelineId.
     std::uint32_t timeline = 0;
-    ClockStanding standing = ClockStanding::kRough;
+    ClockStanding standing = ClockStanding::kStarting;
     Duration offset{};
     float rate = 0;
+    /// As in Measurement, in seconds.
+    float error = 0;
     std::uint16_t guaranteed_error_ms = 0;
 
     static auto fields(auto& self) {
-      return std::tie(self.timeline, self.standing, self.offset, self.rate,
+      return std::tie(self.timeline, self.standing, self.offset, self.rate, self.error,
                       self.guaranteed_error_ms);
     }
   };
@@ -133,17 +147,19 @@ struct LinkReport {
   float offset_noise = 0;
   float rate_noise = 0;
   float round_trip = 0;
+  /// A standard deviation for floors that jitter has kept hidden, which counts as unevenness.
+  std::uint8_t hidden_ms = 0;
   /// The most by which `offset` can be wrong.
   float bound = 0;
   /// A direction has been clear of late, so this is a measurement and not a prediction.
   bool fresh = false;
 
-  /// Of the offset, with what the path's unevenness may add.
-  [[nodiscard]] double deviation() const { return offset_noise + (kUnevenness * round_trip); }
+  [[nodiscard]] double unevenness() const { return (hidden_ms / 1e3) + (kUnevenness * round_trip); }
+  [[nodiscard]] double deviation() const { return offset_noise + unevenness(); }
 
   static auto fields(auto& self) {
     return std::tie(self.peer, self.peer_era, self.offset, self.rate, self.offset_noise,
-                    self.rate_noise, self.round_trip, self.bound, self.fresh);
+                    self.rate_noise, self.round_trip, self.hidden_ms, self.bound, self.fresh);
   }
 };
 
@@ -159,7 +175,7 @@ struct DateReport {
 
 /// From every node to the leading source.
 struct ClockReport {
-  static constexpr size_t kMostLinks = 17;
+  static constexpr size_t kMostLinks = 16;
 
   TimelineId timeline{};
   Era era{};
@@ -195,16 +211,13 @@ enum class DateVerdict : std::uint8_t { kUnused, kUsed, kWrong };
 /// From the leading source to one node.
 struct Solution {
   struct Settled {
-    Line mapping;
+    Measurement measured;
     Duration region_correction{};
-    Duration estimated_error{};
-    Duration guaranteed_error{};
-    float rate_noise = 0;
+    bool paths_disagree = false;
     DateVerdict date = DateVerdict::kUnused;
 
     static auto fields(auto& self) {
-      return std::tie(self.mapping, self.region_correction, self.estimated_error,
-                      self.guaranteed_error, self.rate_noise, self.date);
+      return std::tie(self.measured, self.region_correction, self.paths_disagree, self.date);
     }
   };
 
@@ -226,6 +239,7 @@ struct Solution {
 /// What a message costs on one hop.
 inline size_t wire_bytes(ByteView message) { return message.size() + kSealBytes + kIpUdpBytes; }
 
+bool is_plausible(const Measurement& measured);
 std::uint32_t name_of(const Roster& roster);
 
 }  // namespace lockstep

@@ -8,20 +8,17 @@
 namespace lockstep {
 namespace {
 
-using Finding = PeerClock::Finding;
+using Finding = Neighbours::Finding;
+using Verdict = PeerClock::Verdict;
 
 constexpr Duration kQuickProbeEvery = 40ms;
 /// Probes that fall due this close together share a wake-up.
 constexpr Duration kTick = 100ms;
 constexpr int kMostQuickProbes = 24;
 constexpr Duration kCheckEvery = 500ms;
-constexpr Duration kSilence = 4s;
 constexpr size_t kMostNeighbours = 4096;
 constexpr size_t kMostGuestsOfEdge = 32;
 constexpr size_t kPeersToShowJump = 3;
-constexpr Duration kSmallCorrection = 6ms;
-/// A path this short, in seconds, cannot be uneven enough to endanger the skew promise.
-constexpr double kShortPath = 5e-3;
 
 std::uint32_t short_name(TimelineId timeline) { return static_cast<std::uint32_t>(timeline); }
 
@@ -42,13 +39,13 @@ void Neighbours::choose(LocalTime now, std::vector<NodeId> peers) {
   const bool crowded = neighbours_.size() > kMostNeighbours * 3 / 4;
   std::erase_if(neighbours_, [&](const Entry& entry) {
     const bool worth_keeping = entry.second.clock.memory() && !crowded;
-    return now - entry.second.last_used > (worth_keeping ? kRememberFor : 2 * kSilence);
+    return now - entry.second.last_used > (worth_keeping ? kRememberFor : 2 * kUnheardAfter);
   });
   for (auto& [path, neighbour] : neighbours_) {
     // While a line is queued, only the paths that knew it clear can tell when that ends.
     const OwnLine& line = lines_.at(path.line);
     neighbour.chosen = neighbour.chosen && neighbour.seen_clear && line.measured > line.clear &&
-                       now - neighbour.last_exchange < kSilence;
+                       now - neighbour.last_exchange < kUnheardAfter;
   }
   for (const NodeId peer : chosen_peers_) choose_paths(now, peer);
 }
@@ -66,7 +63,7 @@ void Neighbours::choose_paths(LocalTime now, NodeId peer) {
     if (spare && path != links_.main_path(peer)) continue;
     Neighbour& neighbour = neighbours_[path];
     neighbour.chosen = true;
-    if (now - std::exchange(neighbour.last_used, now) > kSilence) hasten(now, neighbour);
+    if (now - std::exchange(neighbour.last_used, now) > kUnheardAfter) hasten(now, neighbour);
     next_tick_ = std::min(next_tick_, std::max(now, neighbour.next_probe));
   }
 }
@@ -76,6 +73,8 @@ void Neighbours::peer_up(LocalTime now, NodeId peer) {
   for (auto& [path, neighbour] : paths_to(neighbours_, peer)) {
     neighbour.unanswered.reset();
     neighbour.may_have_restarted = true;
+    // A source that has restarted needs these floors, and does not know who has them.
+    if (neighbour.role == Role::kSource && neighbour.clock.memory()) neighbour.chose_us = now;
     hasten(now, neighbour);
   }
 }
@@ -89,7 +88,7 @@ void Neighbours::hasten(LocalTime now, Neighbour& neighbour) {
 Neighbours::Neighbour* Neighbours::admit(LocalTime now, const Peer& peer, Path path) {
   const auto found = neighbours_.find(path);
   const bool known = found != neighbours_.end();
-  if (known && (found->second.chosen || now - found->second.chose_us < kSilence)) {
+  if (known && (found->second.chosen || now - found->second.chose_us < kUnheardAfter)) {
     return &found->second;
   }
   if (!known && neighbours_.size() >= kMostNeighbours) return nullptr;
@@ -112,125 +111,111 @@ Finding Neighbours::handle_probe(LocalTime now, LocalTime arrived, const Peer& f
   neighbour->may_have_restarted = false;
   neighbour->role = from.role();
   neighbour->last_used = now;
-  neighbour->chose_us = (probe.flags & ClockProbe::kChosen) != 0 ? now : kLongAgo;
+  if ((probe.flags & ClockProbe::kChosen) != 0) neighbour->chose_us = now;
   neighbour->asks_for_memory = (probe.flags & ClockProbe::kAsksForMemory) != 0;
   neighbour->unanswered = {probe.sent, arrived};
   neighbour->reading = probe.reading;
   neighbour->reading_at = probe.sent;
-  // What a peer has only just measured may hold this line's queue too.
-  if (probe.memory &&
-      (probe.memory->bias || lines_.at(path.line).start != OwnLine::Start::kQueued)) {
-    clock.inherit(probe.memory->seen_from_peer());
-  }
+  if (probe.memory) clock.inherit(probe.memory->seen_from_peer());
 
   if ((probe.flags & ClockProbe::kAnswerAtOnce) != 0) send(now, path, *neighbour, false);
   // By `now`, since the kernel's stamps are dates, which someone may just have set.
   const bool jumped = clock.is_impossible(probe.sent, now);
   if (jumped) clock.forget_clock();
-  const Finding finding = jumped ? Finding::kJump : measure(arrived, path, *neighbour, probe);
+  const Finding finding = jumped ? hear_verdict(now, from, Verdict::kContradicts)
+                                 : measure(now, arrived, from, path, *neighbour, probe);
   if (!was_hungry && clock.hungry()) hasten(now, *neighbour);
-  return weigh_jump(now, from, finding);
-}
-
-Finding Neighbours::measure(LocalTime arrived, Path path, Neighbour& neighbour,
-                            const ClockProbe& probe) {
-  if (!probe.echo) return Finding::kNothing;
-  const LocalTime sent = probe.echo->sent;
-  const Duration held{probe.echo->held_ns};
-  if (sent < own_.era_began || arrived - sent > kSilence || arrived - sent < held - 1ms) {
-    return Finding::kNothing;
-  }
-  PeerClock& clock = neighbour.clock;
-  const bool peer_locked =
-      mapping_through(neighbour) && probe.reading->standing != ClockStanding::kRough;
-  const bool locked = own_.standing != ClockStanding::kRough;
-  const Exchange exchange{sent, arrived, probe.sent - held - sent, arrived - probe.sent};
-  const auto expected = peer_locked ? expect(path.peer, neighbour, exchange) : std::nullopt;
-  const Finding finding = clock.add(exchange, expected);
-  if (finding == Finding::kJump) return finding;
-  const bool peer_seen_clear = (probe.flags & ClockProbe::kMayBeQueued) == 0;
-  if (expected && peer_seen_clear &&
-      std::min(own_.standing, probe.reading->standing) == ClockStanding::kSolved) {
-    clock.learn_bias(expected->offset - clock.line().offset_at(arrived));
-  }
-
-  // A node's first path is measured before it asks for the feed, and is presumed clear. Any other
-  // has met a clear line if one of those has only just found it so.
-  if (clock.bias()) judge_own_line(path, clock.met_queue(exchange));
-  OwnLine& line = lines_.at(path.line);
-  const LocalTime before = std::exchange(neighbour.last_exchange, arrived);
-  neighbour.seen_clear = neighbour.seen_clear || clock.floors_confirmed() ||
-                         arrived - line.measured > kSilence ||
-                         (before != kLongAgo && line.clear >= std::max(before, arrived - kTick));
-  if (neighbour.seen_clear && (!locked || clock.floors_confirmed())) {
-    line.measured = arrived;
-    if (!clock.met_queue(exchange)) line.clear = arrived;
-  }
-  if (neighbour.seen_clear && peer_seen_clear) {
-    clock.confirm_floors(expected, line.start == OwnLine::Start::kQueued);
-  }
-  neighbour.quick_probes = 0;
   return finding;
 }
 
-std::optional<Expected> Neighbours::expect(NodeId peer, const Neighbour& neighbour,
-                                           const Exchange& exchange) {
-  const Duration theirs = neighbour.reading->offset;
-  std::optional<Duration> own;
-  if (own_.standing != ClockStanding::kRough) own = own_.mapping->offset_at(exchange.arrived);
+Finding Neighbours::measure(LocalTime now, LocalTime arrived, const Peer& from, Path path,
+                            Neighbour& neighbour, const ClockProbe& probe) {
+  if (!probe.echo) return Finding::kNothing;
+  const LocalTime sent = probe.echo->sent;
+  const Duration held{probe.echo->held_ns};
+  if (sent < own_.era_began || arrived - sent > kUnheardAfter || arrived - sent < held - 1ms) {
+    return Finding::kNothing;
+  }
+  PeerClock& clock = neighbour.clock;
+  const Exchange exchange{sent, arrived, probe.sent - held - sent, arrived - probe.sent,
+                          (path.peer == own_.parent && !own_.needs_idle_line) ||
+                              (probe.flags & ClockProbe::kTakesFeed) != 0};
+  const ClockProbe::Reading* reading = reading_of(neighbour);
+  const bool is_peer_sure = reading != nullptr && reading->error <= to_seconds(kLockWithin);
+  std::optional<Duration> expected;
+  if (is_peer_sure && own_.is_sure())
+    expected = own_.known->mapping.offset_at(arrived) - reading->offset;
+  const bool is_rerouted = clock.add(exchange, expected);
+
+  const LocalTime before = std::exchange(neighbour.last_exchange, arrived);
+  watch_own_line(before, path, neighbour, clock.met_queue(exchange));
+  // A peer that grows unsure does not thereby clear a path that two sure clocks have refuted.
+  if (expected || !own_.is_sure() || !clock.is_tracking())
+    clock.vouch(neighbour.seen_clear && (probe.flags & ClockProbe::kMayBeQueued) == 0, expected);
+  if (expected && std::min(own_.standing, reading->standing) == ClockStanding::kSolved)
+    clock.learn_bias(*expected);
   if (own_.standing == ClockStanding::kSolved) {
     bracket_ = {};
-  } else if (auto bounds = neighbour.clock.bounds_from(exchange)) {
-    bounds->least.offset += theirs;
-    bounds->most.offset += theirs;
-    bracket_.add(exchange.arrived, peer, *bounds);
+  } else if (clock.bias() && is_peer_sure) {
+    Bounds bounds = clock.bounds_from(exchange);
+    bounds.least.offset += reading->offset;
+    bounds.most.offset += reading->offset;
+    bracket_.add(arrived, path.peer, bounds);
   }
-  // A wrong mapping must not hide the proof that it is wrong.
-  if (own && bracket_.rules_out(*own)) own.reset();
-  const auto& fix = bracket_.fix();
-  // Nor must one that is a little off keep the paths from finding their floors.
-  if (fix && (!own || abs(*own - fix->offset) < kSmallCorrection)) {
-    return Expected{fix->offset - theirs, own.has_value()};
-  }
-  return own ? std::optional(Expected{*own - theirs, true}) : std::nullopt;
+  neighbour.quick_probes = 0;
+  if (is_rerouted) return Finding::kRouteChange;
+  if (!expected) return Finding::kNothing;
+  const Duration error = own_.known->error + from_seconds(reading->error);
+  const Verdict verdict = clock.judge(exchange, *expected, error);
+  // Whichever oscillator has jumped, the floors must not take the blame.
+  if (clock.is_tracking() &&
+      verdict >= (clock.is_stepping() ? Verdict::kContradicts : Verdict::kJumpOrStep))
+    clock.forget_clock();
+  return hear_verdict(now, from, verdict);
 }
 
-// Someone else's traffic can fill the line before the first path is measured. Paths remembered from
-// before a restart show that. One alone may have its queue at the far end, or be a lie.
-void Neighbours::judge_own_line(Path known, bool met_queue) {
-  OwnLine& line = lines_.at(known.line);
-  if (own_.standing != ClockStanding::kRough) {
-    if (!met_queue) line.start = OwnLine::Start::kPast;
-    return;
-  }
-  if (line.start != OwnLine::Start::kUnknown || !bracket_.is_wide() || bracket_.only_peer()) return;
-  line.start = OwnLine::Start::kQueued;
-  line.clear = kLongAgo;
-  for (auto& [path, neighbour] : neighbours_) {
-    if (path.line != known.line || neighbour.clock.bias()) continue;
-    neighbour.seen_clear = false;
-    neighbour.clock.doubt_floors();
+// A node's first path is measured before it asks for the feed, and is presumed clear. Any other has
+// met a clear line if one of those has only just found it so.
+void Neighbours::watch_own_line(LocalTime before, Path path, Neighbour& neighbour, bool met_queue) {
+  OwnLine& line = lines_.at(path.line);
+  const PeerClock& clock = neighbour.clock;
+  const LocalTime now = neighbour.last_exchange;
+  line.first_measured = std::min(line.first_measured, now);
+  if (clock.is_inherited()) line.has_been_clear = line.has_been_clear == true || !met_queue;
+  const bool is_clear = now - line.measured > kUnheardAfter ||
+                        (before != kLongAgo && line.clear >= std::max(before, now - kTick));
+  neighbour.seen_clear =
+      clock.bias() || ((neighbour.seen_clear || is_clear) && line.has_been_clear != false);
+  if (neighbour.seen_clear && (!own_.is_sure() || clock.is_vouched())) {
+    line.measured = now;
+    if (!met_queue) line.clear = now;
   }
 }
 
-Finding Neighbours::weigh_jump(LocalTime now, const Peer& peer, Finding finding) {
-  if (finding == Finding::kAgreement) jumped_.clear();
-  if (finding == Finding::kPerhapsJump || finding == Finding::kJump) check_all(now);
-  if (finding != Finding::kJump) return finding;
-  if (now - std::exchange(last_jump_, now) > kSilence) jumped_.clear();
-  jumped_.insert(peer.id);
-  const bool others = std::ranges::any_of(neighbours_, [&](const Entry& entry) {
-    return entry.second.clock.sure() && !jumped_.contains(entry.first.peer);
-  });
+Finding Neighbours::hear_verdict(LocalTime now, const Peer& peer, Verdict verdict) {
+  if (verdict == Verdict::kAgrees) objectors_.clear();
+  if (verdict < Verdict::kDoubts) return Finding::kNothing;
+  check_all(now);
+  const std::vector<const Entry*> paths = best_paths(now, kUnheardAfter);
+  const auto stepping = std::ranges::count_if(
+      paths, [](const Entry* entry) { return entry->second.clock.is_stepping(); });
+  // The benefit of the doubt goes to the oscillator, unless it has only just been wrong.
+  const bool may_be_route = verdict == Verdict::kDoubts ||
+                            (verdict == Verdict::kJumpOrStep && 4 * stepping >= std::ssize(paths));
+  if (may_be_route && now >= own_.era_began + kUnheardAfter) return Finding::kNothing;
+  std::erase_if(objectors_,
+                [now](const auto& entry) { return now - entry.second > kUnheardAfter; });
+  objectors_[peer.id] = now;
   // With one link there is no telling whose clock it was, and the one nearer the source prevails.
   const bool outranked = peer.role() < links_.credentials().certificate.role;
-  const bool unanimous = !others && (jumped_.size() > 1 || outranked);
-  return jumped_.size() >= kPeersToShowJump || unanimous ? finding : Finding::kNothing;
+  const size_t needed =
+      std::clamp<size_t>((paths.size() / 2) + 1, outranked ? 1 : 2, kPeersToShowJump);
+  return objectors_.size() >= needed ? Finding::kOwnClockIsWrong : Finding::kNothing;
 }
 
 void Neighbours::forget_clocks(LocalTime now) {
-  jumped_.clear();
   lines_ = {};
+  objectors_.clear();
   bracket_ = {};
   for (auto& [path, neighbour] : neighbours_) {
     neighbour.clock.forget_clock();
@@ -252,7 +237,7 @@ void Neighbours::advance(LocalTime now) {
   next_tick_ = kNever;
   guests_ = 0;
   for (auto& [path, neighbour] : neighbours_) {
-    if (!neighbour.chosen && now - neighbour.chose_us >= kSilence) continue;
+    if (!neighbour.chosen && now - neighbour.chose_us >= kUnheardAfter) continue;
     if (!neighbour.chosen && neighbour.role == Role::kEdge) ++guests_;
     probe_if_due(now, path, neighbour);
   }
@@ -263,6 +248,7 @@ void Neighbours::probe_if_due(LocalTime now, Path path, Neighbour& neighbour) {
   const bool quick = (neighbour.clock.hungry() || neighbour.may_have_restarted) &&
                      neighbour.quick_probes < kMostQuickProbes &&
                      (neighbour.chosen || neighbour.clock.memory());
+  const Duration soonest = std::max(kQuickProbeEvery, neighbour.clock.least_spacing());
   // Varied, so that probes do not keep step with the frames' bursts.
   const auto about = [&](Duration span) {
     return now + from_seconds(to_seconds(span) * random_.between(0.8, 1.2));
@@ -270,7 +256,7 @@ void Neighbours::probe_if_due(LocalTime now, Path path, Neighbour& neighbour) {
   if (neighbour.next_probe <= now + (quick ? kQuickProbeEvery : kTick) / 2) {
     send(now, path, neighbour, quick);
     neighbour.quick_probes += quick ? 1 : 0;
-    neighbour.next_probe = about(quick ? kQuickProbeEvery : neighbour.clock.probe_every());
+    neighbour.next_probe = about(quick ? soonest : neighbour.clock.probe_every());
   }
   next_tick_ =
       std::min(next_tick_, std::max(neighbour.next_probe, about(quick ? kQuickProbeEvery : kTick)));
@@ -280,31 +266,44 @@ void Neighbours::send(LocalTime now, Path path, Neighbour& neighbour, bool answe
   ClockProbe probe{.era = own_.era, .sent = now};
   if (neighbour.chosen) probe.flags |= ClockProbe::kChosen;
   if (!neighbour.seen_clear) probe.flags |= ClockProbe::kMayBeQueued;
+  if (path.peer == own_.parent && !own_.needs_idle_line) probe.flags |= ClockProbe::kTakesFeed;
   if (answer_at_once) probe.flags |= ClockProbe::kAnswerAtOnce;
-  if (!neighbour.clock.memory()) probe.flags |= ClockProbe::kAsksForMemory;
+  if (neighbour.clock.wants_memory()) probe.flags |= ClockProbe::kAsksForMemory;
   if (neighbour.asks_for_memory) probe.memory = neighbour.clock.memory();
   if (const auto heard = std::exchange(neighbour.unanswered, std::nullopt);
-      heard && heard->arrived <= now && now - heard->arrived < kSilence) {
+      heard && heard->arrived <= now && now - heard->arrived < kUnheardAfter) {
     probe.echo = {heard->sent, static_cast<std::uint32_t>((now - heard->arrived).count())};
   }
-  if (own_.timeline && own_.mapping) {
-    const double error_ms = std::min<double>(std::ceil(to_ms(own_.guaranteed_error)), UINT16_MAX);
-    probe.reading = {short_name(*own_.timeline), own_.standing, own_.mapping->offset_at(now),
-                     static_cast<float>(own_.mapping->rate), static_cast<std::uint16_t>(error_ms)};
+  if (const auto& known = own_.known; own_.timeline && known) {
+    const double bound_ms = std::min<double>(std::ceil(to_ms(known->guaranteed_error)), UINT16_MAX);
+    probe.reading = {short_name(*own_.timeline),
+                     own_.standing,
+                     known->mapping.offset_at(now),
+                     static_cast<float>(known->mapping.rate),
+                     static_cast<float>(to_seconds(known->error)),
+                     static_cast<std::uint16_t>(bound_ms)};
   }
   const Bytes message = encode(ClockMessage::kProbe, probe);
   if (links_.send(now, path, message)) bytes_sent_ += wire_bytes(message);
 }
 
-std::optional<Line> Neighbours::mapping_through(const Neighbour& neighbour) const {
+const ClockProbe::Reading* Neighbours::reading_of(const Neighbour& neighbour) const {
   const auto& reading = neighbour.reading;
-  if (!reading || !own_.timeline || reading->timeline != short_name(*own_.timeline) ||
-      !neighbour.clock.measured()) {
-    return std::nullopt;
-  }
-  const Line mapping =
-      neighbour.clock.line().then({neighbour.reading_at, reading->offset, reading->rate});
-  return mapping.plausible() ? std::optional(mapping) : std::nullopt;
+  return reading && own_.timeline && reading->timeline == short_name(*own_.timeline) ? &*reading
+                                                                                     : nullptr;
+}
+
+bool Neighbours::has_heavy_jitter(NodeId peer) const {
+  return std::ranges::any_of(paths_to(neighbours_, peer), [](const Entry& entry) {
+    return entry.second.clock.has_heavy_jitter();
+  });
+}
+
+bool Neighbours::misses(LocalTime now, NodeId peer) const {
+  return std::ranges::any_of(paths_to(neighbours_, peer), [now](const Entry& entry) {
+    return now - entry.second.chose_us < kFadeFor &&
+           now - entry.second.last_exchange > kUnheardAfter / 4;
+  });
 }
 
 std::vector<const Neighbours::Entry*> Neighbours::best_paths(LocalTime now,
@@ -325,24 +324,36 @@ std::vector<const Neighbours::Entry*> Neighbours::best_paths(LocalTime now,
   return best;
 }
 
-std::vector<Vote> Neighbours::votes(LocalTime now, std::optional<NodeId> parent) const {
+std::vector<Vote> Neighbours::votes(LocalTime now) const {
   std::vector<Vote> votes;
-  for (const Entry* entry : best_paths(now, kSilence)) {
+  for (const Entry* entry : best_paths(now, kUnheardAfter)) {
     const Neighbour& neighbour = entry->second;
-    auto mapping = mapping_through(neighbour);
-    if (!mapping) continue;
+    const ClockProbe::Reading* reading = reading_of(neighbour);
+    if (reading == nullptr) continue;
     const LinkReport link = neighbour.clock.report(now);
     const auto bias = neighbour.clock.bias();
-    mapping->offset += bias.value_or(0ns);
-    votes.push_back({.mapping = mapping->moved_to(now),
-                     .standing = neighbour.reading->standing,
-                     .noise = from_seconds(link.offset_noise),
-                     .guaranteed_error = from_ms(neighbour.reading->guaranteed_error_ms) +
-                                         abs(bias.value_or(0ns)) + from_seconds(link.bound),
-                     .leeway = neighbour.clock.leeway(),
-                     .sure = neighbour.clock.sure() && (bias || link.round_trip <= kShortPath),
-                     .from_server = neighbour.role != Role::kEdge,
-                     .from_parent = entry->first.peer == parent});
+    const Line mapping = Line{now, link.offset + bias.value_or(Duration{}), link.rate}.then(
+        {neighbour.reading_at, reading->offset, reading->rate});
+    if (!mapping.plausible()) continue;
+    // Until a solution has shown how uneven a path is, that too is an error that can be removed.
+    double error = 3 * std::hypot(link.offset_noise, bias ? 0 : link.unevenness());
+    // Peers that remember their paths get a moment to show that this line has a queue.
+    const OwnLine& line = lines_.at(entry->first.line);
+    const bool is_clear =
+        line.has_been_clear.value_or(now >= line.first_measured + (kUnheardAfter / 4));
+    if (!bias && (!is_clear || reading->standing == ClockStanding::kStarting))
+      error = std::max<double>(error, link.bound);
+    const Measurement measured{.mapping = mapping,
+                               .error = from_seconds(std::hypot(error, reading->error)),
+                               .unevenness = from_seconds(bias ? 3 * link.unevenness() : 0),
+                               .guaranteed_error = from_ms(reading->guaranteed_error_ms) +
+                                                   abs(bias.value_or(Duration{})) +
+                                                   from_seconds(link.bound),
+                               .drift = 3 * link.rate_noise};
+    votes.push_back(
+        {.measured = measured,
+         .from_server = neighbour.role != Role::kEdge,
+         .from_parent = entry->first.peer == own_.parent || neighbour.role == Role::kSource});
   }
   return votes;
 }
@@ -380,7 +391,7 @@ std::vector<LinkReport> Neighbours::reports(LocalTime now) const {
 
 Neighbours::Census Neighbours::live_links(LocalTime now) const {
   Census census;
-  for (const Entry* entry : best_paths(now, kSilence)) {
+  for (const Entry* entry : best_paths(now, kUnheardAfter)) {
     ++(entry->second.role == Role::kEdge ? census.edges : census.servers);
   }
   return census;

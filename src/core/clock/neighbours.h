@@ -6,11 +6,10 @@
 
 #include <array>
 #include <map>
-#include <set>
 
 #include "core/base/random.h"
-#include "core/clock/consensus.h"
 #include "core/clock/peer_clock.h"
+#include "core/clock/votes.h"
 
 namespace lockstep {
 
@@ -19,13 +18,18 @@ struct OwnClock {
   Era era{};
   LocalTime era_began{};
   std::optional<TimelineId> timeline;
-  std::optional<Line> mapping;
-  ClockStanding standing = ClockStanding::kRough;
-  Duration guaranteed_error{};
+  std::optional<Measurement> known;
+  ClockStanding standing = ClockStanding::kStarting;
+  std::optional<NodeId> parent;
+  /// It takes no feed, so that its probes have the line to themselves.
+  bool needs_idle_line = false;
+
+  [[nodiscard]] bool is_sure() const { return known && known->error <= kLockWithin; }
 };
 
 class Neighbours {
  public:
+  enum class Finding : std::uint8_t { kNothing, kRouteChange, kOwnClockIsWrong };
   struct Census {
     size_t servers = 0;
     size_t edges = 0;
@@ -36,26 +40,22 @@ class Neighbours {
   /// Replaces the choice of peers. Their links are opened by the caller.
   void choose(LocalTime now, std::vector<NodeId> peers);
   void peer_up(LocalTime now, NodeId peer);
-  /// kJump means that it is this node's oscillator which has jumped.
-  PeerClock::Finding handle_probe(LocalTime now, LocalTime arrived, const Peer& from, Path path,
-                                  const ClockProbe& probe);
+  Finding handle_probe(LocalTime now, LocalTime arrived, const Peer& from, Path path,
+                       const ClockProbe& probe);
   /// This node's oscillator has started a new era.
   void forget_clocks(LocalTime now);
   /// Feed time has been replaced by another timeline.
   void forget_feed_time() { bracket_ = {}; }
-  /// Asks every chosen neighbour for an exchange now, since an oscillator may have jumped.
-  void check_all(LocalTime now);
 
   void advance(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const { return next_tick_; }
 
   // Each peer counts once, by its best path.
-  [[nodiscard]] std::vector<Vote> votes(LocalTime now, std::optional<NodeId> parent) const;
-  /// Only if the parent or two other peers bear it out.
-  [[nodiscard]] std::optional<Bracket::Fix> fix(std::optional<NodeId> parent) const {
-    return !bracket_.only_peer() || bracket_.only_peer() == parent ? bracket_.fix() : std::nullopt;
-  }
-  [[nodiscard]] bool awaits_clear_direction() const { return bracket_.awaits_clear_direction(); }
+  [[nodiscard]] std::vector<Vote> votes(LocalTime now) const;
+  [[nodiscard]] const Bracket& bracket() const { return bracket_; }
+  [[nodiscard]] bool has_heavy_jitter(NodeId peer) const;
+  /// Whether `peer` chose this node not long ago, and has since fallen silent.
+  [[nodiscard]] bool misses(LocalTime now, NodeId peer) const;
   [[nodiscard]] std::vector<LinkReport> reports(LocalTime now) const;
   [[nodiscard]] Census live_links(LocalTime now) const;
   [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
@@ -90,30 +90,30 @@ class Neighbours {
   /// What the paths with known floors show of one of this node's lines. A new path cannot see a
   /// queue that was there before it, as when an edge catches up on a thin downlink.
   struct OwnLine {
-    /// Whether it has had a queue ever since this node started.
-    enum class Start : std::uint8_t { kUnknown, kQueued, kPast };
-
+    LocalTime first_measured = kNever;
     LocalTime measured = kLongAgo;
     LocalTime clear = kLongAgo;
-    Start start = Start::kUnknown;
+    /// Someone else's traffic can fill the line before the first path is measured. Only paths from
+    /// before a restart can show that. Nothing until one has been heard.
+    std::optional<bool> has_been_clear;
   };
   using Entry = std::pair<const Path, Neighbour>;
 
   void choose_paths(LocalTime now, NodeId peer);
   Neighbour* admit(LocalTime now, const Peer& peer, Path path);
-  PeerClock::Finding measure(LocalTime arrived, Path path, Neighbour& neighbour,
-                             const ClockProbe& probe);
-  /// The offset of a locked peer, by what all paths say of this node's own.
-  std::optional<Expected> expect(NodeId peer, const Neighbour& neighbour, const Exchange& exchange);
-  void judge_own_line(Path known, bool met_queue);
-  PeerClock::Finding weigh_jump(LocalTime now, const Peer& peer, PeerClock::Finding finding);
+  Finding measure(LocalTime now, LocalTime arrived, const Peer& from, Path path,
+                  Neighbour& neighbour, const ClockProbe& probe);
+  void watch_own_line(LocalTime before, Path path, Neighbour& neighbour, bool met_queue);
+  Finding hear_verdict(LocalTime now, const Peer& peer, PeerClock::Verdict verdict);
+  /// Asks every chosen neighbour for an exchange now, since an oscillator may have jumped.
+  void check_all(LocalTime now);
   void probe_if_due(LocalTime now, Path path, Neighbour& neighbour);
   void send(LocalTime now, Path path, Neighbour& neighbour, bool answer_at_once);
   void hasten(LocalTime now, Neighbour& neighbour);
   [[nodiscard]] std::vector<const Entry*> best_paths(LocalTime now, Duration heard_within) const;
   [[nodiscard]] LinkReport over_all_paths(LocalTime now, const Entry& best) const;
-  /// This node's mapping if the neighbour's is right and the path is even.
-  [[nodiscard]] std::optional<Line> mapping_through(const Neighbour& neighbour) const;
+  /// Null unless the neighbour keeps this node's timeline.
+  [[nodiscard]] const ClockProbe::Reading* reading_of(const Neighbour& neighbour) const;
 
   const OwnClock& own_;
   FeedLinks& links_;
@@ -124,9 +124,8 @@ class Neighbours {
   Bracket bracket_;
   /// Paths to edges that are being probed only because those chose this node.
   size_t guests_ = 0;
-  /// Those whose paths have shown a jump since any path last showed that there was none.
-  std::set<NodeId> jumped_;
-  LocalTime last_jump_ = kLongAgo;
+  /// Those who have contradicted this node's clock since anyone last agreed with it.
+  std::map<NodeId, LocalTime> objectors_;
   LocalTime last_check_ = kLongAgo;
   LocalTime next_tick_ = kNever;
   std::uint64_t bytes_sent_ = 0;

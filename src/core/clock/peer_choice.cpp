@@ -10,7 +10,6 @@ constexpr size_t kMostSources = 2;
 constexpr size_t kNearRelays = 3;
 constexpr size_t kRelaysOfEdge = 5;
 constexpr size_t kRelaysOfServer = 8;
-constexpr Duration kRecently = 2s;
 constexpr Duration kWaitForEdges = 6s;
 
 }  // namespace
@@ -25,9 +24,9 @@ PeerChoice::PeerChoice(std::string region, FeedLinks& links, const Router& route
       id_(links.credentials().certificate.id()),
       role_(links.credentials().certificate.role) {}
 
-void PeerChoice::choose(LocalTime now, bool locked) {
+void PeerChoice::choose(LocalTime now) {
   review_reach(now);
-  Roster contacts = choose_servers();
+  Roster contacts = choose_servers(now);
   contacts.insert(contacts.end(), roster_.begin(), roster_.end());
 
   std::vector<NodeId> chosen;
@@ -35,12 +34,11 @@ void PeerChoice::choose(LocalTime now, bool locked) {
     chosen.push_back(contact.id);
     // A peer that has opened the link itself may be at an address that only it can keep open.
     const Peer* peer = links_.find(contact.id);
-    const bool alive = peer != nullptr && now - peer->last_heard < kRecently;
+    const bool alive = peer != nullptr && now - peer->last_heard < kUnheardAfter / 2;
     links_.dial(now, alive ? peer->address : contact.address, Urgency::kBackground);
   }
   // The one link that is sure to work, for a node behind a strict firewall.
   if (const auto parent = router_.parent()) chosen.push_back(*parent);
-  if (!locked) std::ranges::copy(first_contacts(), std::back_inserter(chosen));
   neighbours_.choose(now, std::move(chosen));
 }
 
@@ -62,7 +60,7 @@ void PeerChoice::review_reach(LocalTime now) {
   }
 }
 
-Roster PeerChoice::choose_servers() const {
+Roster PeerChoice::choose_servers(LocalTime now) const {
   std::vector<const Router::Server*> ranked;
   for (const Router::Server& server : router_.servers()) {
     if (server.id != id_) ranked.push_back(&server);
@@ -87,22 +85,10 @@ Roster PeerChoice::choose_servers() const {
   if (role_ != Role::kEdge || chosen.size() < (reaches_edges_ ? kNearRelays : relays)) {
     fill_to(chosen.size() + kMostSources, [&](const auto& one) { return !is_relay(one); });
   }
+  // A source that restarts takes the time from those who remember its paths.
+  fill_to(chosen.size() + kMostSources,
+          [&](const auto& one) { return !is_relay(one) && neighbours_.misses(now, one.id); });
   return chosen;
-}
-
-std::vector<NodeId> PeerChoice::first_contacts() const {
-  std::vector<const Peer*> servers = links_.peers();
-  std::erase_if(servers, [](const Peer* peer) { return peer->role() == Role::kEdge; });
-  const auto is_source = [](const Peer* peer) { return peer->role() == Role::kSource; };
-  if (role_ == Role::kEdge && !std::ranges::all_of(servers, is_source)) {
-    std::erase_if(servers, is_source);
-  }
-  std::ranges::sort(servers, {}, [&](const Peer* peer) { return rank(id_, peer->id); });
-  std::vector<NodeId> contacts;
-  for (const Peer* server : servers) {
-    if (contacts.size() < kRelaysOfServer) contacts.push_back(server->id);
-  }
-  return contacts;
 }
 
 }  // namespace lockstep

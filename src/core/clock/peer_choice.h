@@ -21,7 +21,7 @@ class PeerChoice {
 
   void set_roster(Roster roster) { roster_ = std::move(roster); }
   /// Call it every few seconds, and whenever the choice may have changed.
-  void choose(LocalTime now, bool locked);
+  void choose(LocalTime now);
 
   [[nodiscard]] const Roster& roster() const { return roster_; }
   /// No edge on the roster can be reached.
@@ -30,9 +30,7 @@ class PeerChoice {
  private:
   /// Follows from the names alone, so that a restarted node returns to those that remember its
   /// paths. An edge spares the sources unless it has too few relays and edges to measure.
-  [[nodiscard]] Roster choose_servers() const;
-  /// Until it is locked, a node also asks some of the servers that it happens to have links to.
-  [[nodiscard]] std::vector<NodeId> first_contacts() const;
+  [[nodiscard]] Roster choose_servers(LocalTime now) const;
   void review_reach(LocalTime now);
 
   std::string region_;

@@ -10,18 +10,22 @@ constexpr size_t kLeastToFind = 4;
 constexpr size_t kSmallBatch = 8;
 constexpr size_t kLargeBatch = 32;
 constexpr size_t kMostSearched = 96;
-constexpr Duration kBatchEvery = 4s;
+constexpr Duration kBatchEvery = kUnheardAfter;
 
 // Delays and errors are in seconds.
 /// Of a time stamp, however calm the path is.
 constexpr double kLeastNoise = 50e-6;
 constexpr double kWantedNoise = 500e-6;
+/// More noise than this is never put down to jitter that no measuring could remove.
+constexpr double kMostLastingNoise = 3e-3;
 /// A direction this close to its floor is taken to be clear.
 constexpr double kNearFloor = 2e-3;
-/// A node may lock on one path, so a path is not found while it could be further off than this.
-constexpr double kMostError = 6e-3;
 /// With this much jitter, a floor may be wrong by as much again. See hidden_in_floors().
 constexpr double kJitterThatHidesItself = 400e-3;
+constexpr double kJitterThatHidesBehindFeed = 60e-3;
+/// With this much, half of the probes beside the feed wait for another packet.
+constexpr double kJitterThatHalves = 12e-3;
+constexpr int kCalmToProve = 2;
 constexpr double kSmallestJump = 4e-3;
 constexpr double kShortestQueue = 6e-3;
 /// No route is taken to be more than twice as slow one way.
@@ -30,48 +34,51 @@ constexpr double kMostUnevenness = 1.0 / 6;
 constexpr double kSlowestQueue = 500e-6;
 
 /// Traffic never holds a queue at one length for this long, so such a delay belongs to the route.
+/// After as long a silence, an oscillator may have changed its rate and strayed past any floor.
 constexpr Duration kRouteAfter = 20s;
 /// A link's report counts as a measurement for this long after a direction was last clear.
-constexpr Duration kFreshFor = 12s;
-constexpr Duration kBoundStandsFor = 3s;
+constexpr Duration kFreshFor = 3 * kBatchEvery;
 
-using Clear = PeerClock::Clear;
-
-/// What the line's offset lacks, if the `clear` directions are `noise` above their floors.
-double error_from(Clear clear, const Delays& heights, double noise) {
-  if (clear == Clear::kBoth) return (heights.outward - heights.back) / 2;
-  return clear == Clear::kOutward ? heights.outward - noise : noise - heights.back;
+/// Of the quickest exchange.
+double round_trip_of(std::span<const Exchange> exchanges) {
+  double quickest = INFINITY;
+  for (const Exchange& one : exchanges)
+    quickest = std::min(quickest, to_seconds(one.outward + one.back));
+  return quickest;
 }
 
 }  // namespace
 
-PeerClock::Finding PeerClock::add(const Exchange& exchange, std::optional<Expected> expected) {
-  if (exchange.arrived - last_exchange_ > kUncheckedFor) forget_clock();
+bool PeerClock::add(const Exchange& exchange, std::optional<Duration> expected) {
+  if (exchange.arrived - last_exchange_ > kRouteAfter) forget_clock();
   last_exchange_ = exchange.arrived;
-  unsettled_ = settled() ? 0 : unsettled_ + 1;
-  if (!filter_ || last_exchange_ - quickest_.arrived > kBoundStandsFor ||
+  ++exchanges_;
+  if (!filter_) stepped_at_ = last_exchange_;
+  is_busy_ = exchange.is_busy;
+  unsettled_ = state_ == State::kTracking && is_vouched() ? 0 : unsettled_ + 1;
+  if (!filter_ || last_exchange_ - quickest_.arrived > kBatchEvery ||
       exchange.outward + exchange.back < quickest_.outward + quickest_.back) {
     quickest_ = exchange;
   }
   if (!filter_) filter_.emplace(Line{exchange.arrived, (exchange.outward - exchange.back) / 2});
 
-  if (state_ == State::kSearching || state_ == State::kFound) {
+  if (state_ == State::kSearching) {
     while (batch_.size() == kMostSearched ||
            (!batch_.empty() && last_exchange_ - batch_.front().arrived > kFreshFor)) {
       batch_.erase(batch_.begin());
     }
     batch_.push_back(exchange);
-    if (expected) expected->offset -= path_.bias.value_or(0ns);
     search(expected);
-    return Finding::kNothing;
+    return false;
   }
-  const Finding finding = check(exchange);
+  check(exchange);
   if (batch_.size() >= kLeastToFind) note_queues();
-  if (batch_.size() < batch_size()) return finding;
+  if (batch_.size() < batch_size()) return false;
+  const bool had_detour = path_.detour.has_value();
   track();
-  const Finding route = watch_round_trip(least_of(batch_));
-  batch_.clear();
-  return route == Finding::kNothing ? finding : route;
+  if (state_ == State::kSearching) search(expected);
+  if (state_ == State::kTracking) batch_.clear();
+  return path_.detour && !had_detour;
 }
 
 // For a restart, which may come at any moment.
@@ -85,128 +92,182 @@ void PeerClock::note_queues() {
 }
 
 // With no line to go by, the round trip still shows how much queue there is, but not where.
-void PeerClock::search(std::optional<Expected> expected) {
+void PeerClock::search(std::optional<Duration> expected) {
   filter_ = filter_->at(last_exchange_);
   const size_t count = batch_.size();
   const Delays least = least_of(batch_);
-  if (!has_floors_) path_ = {.floors = Delays::even(least.sum()), .jitter = jitter_of(batch_)};
-  path_.lower_to(least.sum());
-  if (path_.detour && least.sum() < path_.detour->sum() - tolerance(count)) path_.detour.reset();
+  // A route that changed while nobody measured it is a new path.
+  if (count >= batch_size() && watch_level(least_of(std::span(batch_).last(batch_size()))))
+    has_floors_ = false;
+  if (has_floors_) lower_floors();
+  if (!has_floors_) {
+    path_ = {.floors = Delays::even(least.sum()),
+             .jitter = jitter_of_batch(),
+             .was_busy = batch_[count / 2].is_busy};
+  }
 
-  const Delays heights = least - floors();
-  const double queue = std::max(0.0, heights.sum());
-  const double noise = noise_of(count);
-  const Clear clear =
-      queue <= tolerance(count) + kNearFloor ? Clear::kBoth : clear_direction(heights, expected);
-  if (clear == Clear::kNeither || count < kLeastToFind) {
-    state_ = State::kSearching;
-    filter_->replace_offset(std::min(std::max(0.0, -heights.back), heights.outward),
-                            noise + (queue / 2));
-    if (count < batch_size()) return;
-    // The route has changed while nobody measured it. Only the two mappings know which way.
-    const Delays recent = least_of(std::span(batch_).last(batch_size()));
-    const double lean = expected && expected->locked
-                            ? to_seconds(expected->offset - line().offset)
-                            : error_from(Clear::kBoth, recent - floors(), 0);
-    if (watch_round_trip({recent.outward - lean, recent.back + lean}) == Finding::kRouteChange) {
-      path_.bias.reset();
-    }
+  std::optional<double> predicted;
+  if (expected) predicted = to_seconds(*expected - path_.bias.value_or(Duration{}) - line().offset);
+  const auto correction = count < kLeastToFind ? std::nullopt : read_batch(predicted);
+  if (!correction) {
+    // A queue on a node's own line misleads all of its links alike, so they cannot average it. Nor
+    // do the first few exchanges show how much they have waited.
+    const Delays heights = least - floors();
+    const double queue = count < kLeastToFind ? least.sum() : heights.sum();
+    filter_->replace_offset((heights.outward - heights.back) / 2, noise_of(count) + queue);
     return;
   }
-  filter_->replace_offset(error_from(clear, heights, noise),
-                          noise + (clear == Clear::kBoth ? queue / 2 : noise));
-  // The truth lies between the two floors. One direction alone has a long tail of jitter.
-  const double worst = clear == Clear::kBoth ? std::max(noise, queue / 2) : 3 * noise;
-  state_ = worst <= kMostError ? State::kFound : State::kSearching;
-  last_clear_ = last_exchange_;
-  if (count < 2 * batch_size()) return;
+  filter_->replace_offset(correction->error, correction->noise);
+  if (count < 2 * batch_size() || correction->noise > kMostLastingNoise) return;
   state_ = State::kTracking;
   has_floors_ = true;
   batch_.clear();
 }
 
-PeerClock::Clear PeerClock::clear_direction(const Delays& heights,
-                                            std::optional<Expected> expected) const {
-  if (!expected) return Clear::kNeither;
-  const double error = to_seconds(expected->offset - line().offset);
-  if (std::abs(heights.outward - error) < kNearFloor) return Clear::kOutward;
-  return std::abs(heights.back + error) < kNearFloor ? Clear::kBack : Clear::kNeither;
+// A queue cannot bring a packet early, so an early one is looked into at once.
+void PeerClock::check(const Exchange& exchange) {
+  const Delays heights = least_of({&exchange, 1}) - path_.floors;
+  const double slack = tolerance(batch_size()) + (3 * filter_->at(last_exchange_).offset_noise());
+  if (std::min(heights.outward, heights.back) >= -slack || state_ == State::kChecking) {
+    batch_.push_back(exchange);
+    return;
+  }
+  // Packets from before and after a change must not share a batch.
+  batch_.clear();
+  state_ = State::kChecking;
 }
 
-// A queue cannot bring a packet early, so an early one is looked into at once.
-PeerClock::Finding PeerClock::check(const Exchange& exchange) {
-  const Delays heights = least_of({&exchange, 1}) - path_.floors;
-  const auto [lowest, highest] = std::minmax(heights.outward, heights.back);
-  const double slack = tolerance(batch_size()) + (3 * filter_->at(last_exchange_).offset_noise());
-  const double early = -lowest - slack;
-  // Early one way and late by as much the other: no queue or route does that.
-  const bool jumped = early > kSmallestJump && heights.sum() > -slack && heights.sum() < early;
-  if (jumped && state_ == State::kSuspectsJump) {
-    forget_clock();
-    return Finding::kJump;
-  }
-  if (early > 0 && state_ == State::kTracking) {
-    // Packets from before and after a change must not share a batch.
-    batch_.clear();
-    state_ = State::kChecking;
-  } else {
-    batch_.push_back(exchange);
-  }
-  if (state_ != State::kTracking) state_ = jumped ? State::kSuspectsJump : State::kChecking;
-  if (jumped) return Finding::kPerhapsJump;
-  return early <= 0 && highest < kSmallestJump ? Finding::kAgreement : Finding::kNothing;
+PeerClock::Verdict PeerClock::judge(const Exchange& exchange, Duration expected,
+                                    Duration error) const {
+  if (!has_floors_) return Verdict::kOpen;
+  const auto [least, most] = bounds_from(exchange);
+  const double beyond = to_seconds(std::max(least.offset - expected, expected - most.offset));
+  const double queue = to_seconds(most.offset - least.offset);
+  if (beyond + queue < kSmallestJump && beyond < kSmallestJump) return Verdict::kAgrees;
+  const double early =
+      beyond - to_seconds(error) - (path_.bias ? 0 : kMostUnevenness * floors().sum());
+  // While the line holds, it is a mapping that has moved.
+  if (state_ == State::kTracking || early < kSmallestJump) return Verdict::kOpen;
+  // Early one way and late by as much the other: no queue does that, and a route only by chance.
+  const double slack = tolerance(batch_size());
+  const bool is_opposite = std::abs(least_of(batch_).sum() - floors().sum()) < slack;
+  if (queue > -slack && std::max(queue, 0.0) < early - to_seconds(kLargestStep))
+    return Verdict::kContradicts;
+  return is_opposite ? Verdict::kJumpOrStep : Verdict::kDoubts;
 }
 
 void PeerClock::track() {
   filter_ = filter_->at(batch_[batch_.size() / 2].arrived);
   state_ = State::kTracking;
-  lower_floors(least_of(batch_));
-  const Delays heights = least_of(batch_) - floors();
-  Clear clear = heights.outward < heights.back ? Clear::kOutward : Clear::kBack;
-  // A direction that has been rising gently is followed a little further.
-  if (std::min(heights.outward, heights.back) > near_floor() * (trend_ ? 2 : 1))
-    clear = Clear::kNeither;
-  if (heights.sum() <= tolerance(batch_size())) clear = Clear::kBoth;
-  if (clear == Clear::kNeither) {
+  const Delays least = least_of(batch_);
+  if (const Delays over = least - floors(); std::min(over.outward, over.back) < -near_floor())
+    path_.detour.reset();
+  lower_floors();
+  if (last_exchange_ - stepped_at_ > 3 * kRouteAfter) path_.steps = PathMemory::Steps::kNone;
+  // By now a queue could pass for a floor, and the node's mapping knows better than this line.
+  if (!has_floors_ || filter_->offset_noise() > near_floor()) {
+    state_ = State::kSearching;
     trend_.reset();
-    // By now a queue could pass for a floor.
-    if (filter_->offset_noise() > near_floor() / 2) state_ = State::kSearching;
     return;
   }
-  last_clear_ = last_exchange_;
+  if (is_vouched() && is_calm() && hidden_in_floors() < kNearFloor)
+    calm_batches_ = std::min(calm_batches_ + 1, kCalmToProve);
+  // A packet below its floor proves the line wrong by at least that much.
+  const Delays heights = least - (is_stepping() && is_calm() ? path_.floors : floors());
+  const auto correction = read_batch(std::min(std::max(0.0, -heights.back), heights.outward));
+  if (watch_level(least) && !is_crowded()) {
+    // A direction that is still clear keeps its floor, and goes on anchoring the line.
+    const auto raised = [&](double floor, double delay) {
+      return std::abs(delay - floor) < tolerance(batch_size()) / 2 ? floor : delay;
+    };
+    path_.detour = {raised(floors().outward, least.outward), raised(floors().back, least.back)};
+  }
+  if (!correction) {
+    trend_.reset();
+    return;
+  }
   // A batch in which a queue began must not pass it off as jitter.
   path_.jitter +=
-      (std::min(jitter_of(batch_), (2 * path_.jitter) + kLeastNoise) - path_.jitter) / 8;
-  correct(clear, heights);
+      (std::min(jitter_of_batch(), (2 * path_.jitter) + kLeastNoise) - path_.jitter) / 8;
+  correct(*correction);
 }
 
-void PeerClock::lower_floors(const Delays& least) {
-  if (const Delays over = least - floors(); std::min(over.outward, over.back) < -near_floor()) {
-    path_.detour.reset();
-  }
-  const double fall = path_.floors.sum() - least.sum();
-  if (fall <= tolerance(batch_size())) {
-    // Only part of the way, since a wrong rate can understate a round trip.
-    path_.lower_to(path_.floors.sum() - (fall / 4));
-  } else if (floors_confirmed_ && level_since_ <= last_exchange_ - kRouteAfter) {
+void PeerClock::lower_floors() {
+  const Delays least = least_of(batch_);
+  // A wrong rate can understate the sum of two packets' delays, but not one exchange's.
+  const double round_trip = std::max(least.sum(), round_trip_of(batch_) - path_.jitter);
+  const double near = tolerance(std::min(batch_.size(), batch_size()));
+  if (path_.detour && round_trip < path_.detour->sum() - near) path_.detour.reset();
+  const double fall = path_.floors.sum() - round_trip;
+  const Delays lower{std::min(path_.floors.outward, least.outward),
+                     std::min(path_.floors.back, least.back)};
+  const double lean = std::abs(lower.outward - lower.back) / 2;
+  const Delays below = path_.floors - least;
+  // No oscillator moves one direction down so quickly, and the other up by more.
+  const double could_drift =
+      near_floor() + (kSlowestQueue * to_seconds(last_exchange_ - last_clear_));
+  const bool is_sudden =
+      std::max(below.outward, below.back) > could_drift && (fall < -near || is_stepping());
+  if ((fall > near || is_sudden) && is_tracking() && calm_batches_ == kCalmToProve &&
+      lean < (kMostUnevenness * lower.sum()) + (2 * kShortestQueue)) {
     // What lay there so calmly was a route, so the line is right and the route is shorter.
-    path_.floors = {std::min(path_.floors.outward, least.outward),
-                    std::min(path_.floors.back, least.back)};
-  } else {
+    note_step(below);
+    path_.floors = lower;
+  } else if (fall > near) {
     // The floors were measured behind a queue, and so was the line.
-    path_.lower_to(least.sum());
-    path_.bias.reset();
-    filter_->replace_offset(error_from(Clear::kBoth, least - path_.floors, 0),
-                            noise_of(batch_size()));
-    trend_.reset();
+    has_floors_ = false;
+    calm_batches_ = 0;
+  } else {
+    path_.lower_to(path_.floors.sum() - (fall / 4));
   }
 }
 
-void PeerClock::correct(Clear clear, const Delays& heights) {
-  const double noise = noise_of(batch_size());
-  const double error = error_from(clear, heights, noise);
-  const double doubt =
-      noise + hidden_in_floors() + (clear == Clear::kBoth ? std::abs(heights.sum()) / 2 : noise);
+std::optional<PeerClock::Correction> PeerClock::read_batch(std::optional<double> predicted) {
+  const size_t count = batch_.size();
+  const Delays least = least_of(batch_);
+  const Delays heights = least - floors();
+  const double noise = noise_of(count);
+  const double middle = (heights.outward - heights.back) / 2;
+  const auto clear = [this](Correction correction) {
+    last_clear_ = last_exchange_;
+    return correction;
+  };
+  if (heights.sum() <= tolerance(count) + (is_tracking() ? 0 : kNearFloor))
+    return clear({middle, noise + (std::abs(heights.sum()) / 2), true});
+  if (!predicted) return std::nullopt;
+
+  const Delays over{heights.outward - *predicted, heights.back + *predicted};
+  const double lowest = std::min(over.outward, over.back);
+  const Delays risen = least - path_.floors;
+  const double even = (risen.outward - risen.back) / 2;
+  const bool is_even =
+      std::abs(even - *predicted) < near_floor() / 2 && path_.steps != PathMemory::Steps::kUnevenly;
+  const bool has_risen = is_stepping() || lowest > (is_even ? tolerance(count) / 2 : near_floor());
+  if (has_risen && is_calm() && !is_crowded()) {
+    const double error = is_even ? even : *predicted;
+    path_.detour = {least.outward - error - noise, least.back + error - noise};
+    note_step(risen);
+    return is_even ? std::optional(clear({even, 2 * noise, true})) : std::nullopt;
+  }
+  // A direction that has been rising gently is followed a little further.
+  if (std::abs(lowest) > near_floor() * (trend_ ? 2 : 1)) return std::nullopt;
+  return clear(
+      {over.outward < over.back ? heights.outward - noise : noise - heights.back, 2 * noise});
+}
+
+void PeerClock::note_step(const Delays& change) {
+  using enum PathMemory::Steps;
+  // A smaller change is likelier a busy host, and a greater one a queue at rest.
+  const double size = std::max(change.outward, change.back);
+  if (size < 2 * kNearFloor || size > 2 * to_seconds(kLargestStep)) return;
+  const bool is_even = std::abs(change.outward - change.back) < near_floor();
+  path_.steps = is_even && path_.steps != kUnevenly ? kEvenly : kUnevenly;
+  stepped_at_ = last_exchange_;
+}
+
+void PeerClock::correct(const Correction& correction) {
+  const auto [error, noise, by_both] = correction;
+  const double doubt = noise + (squared(path_.jitter) / kJitterThatHidesItself);
   Line measured = line();
   measured.offset += from_seconds(error);
 
@@ -217,8 +278,8 @@ void PeerClock::correct(Clear clear, const Delays& heights) {
     const double span = std::max(1.0, to_seconds(measured.at - trend_->first.at));
     const double rate = to_seconds(measured.offset - trend_->first.offset_at(measured.at)) / span;
     if ((trend_->rising ? rate : -rate) > 2 * ((doubt / span) + filter_->rate_noise()) &&
-        (clear == Clear::kBoth || std::abs(rate) < kSlowestQueue)) {
-      filter_->replace_offset(error, doubt);
+        (by_both || std::abs(rate) < kSlowestQueue)) {
+      filter_->replace_offset(error, noise);
       filter_->bend(rate);
       trend_.reset();
       return;
@@ -226,31 +287,23 @@ void PeerClock::correct(Clear clear, const Delays& heights) {
   }
   if (!trend_ && std::abs(error) > doubt) trend_ = {measured, error > 0};
 
-  if (std::abs(error) <= doubt + noise + (2 * filter_->offset_noise())) {
-    filter_->correct(error, doubt);
-  } else if (clear == Clear::kBoth || std::min(heights.outward, heights.back) < 0) {
+  const Delays heights = least_of(batch_) - floors();
+  if (std::abs(error) <= doubt + noise_of(batch_size()) + (2 * filter_->offset_noise())) {
+    filter_->correct(error, noise);
+  } else if (by_both || std::min(heights.outward, heights.back) < 0) {
     // A packet below its floor proves the line wrong. One above may have met the start of a queue.
-    filter_->replace_offset(error, doubt);
+    filter_->replace_offset(error, noise);
   }
 }
 
-PeerClock::Finding PeerClock::watch_round_trip(const Delays& least) {
+bool PeerClock::watch_level(const Delays& least) {
   // Jitter only adds, so a batch strays further above a calm level than below it.
-  const double rise = least.sum() - level_;
-  if (rise > tolerance(batch_size()) || rise < -tolerance(batch_size()) / 2) {
+  const double near = tolerance(batch_size());
+  if (const double rise = least.sum() - level_; rise > near || rise < -near / 2) {
     level_ = least.sum();
     level_since_ = last_exchange_;
   }
-  if (level_since_ > last_exchange_ - kRouteAfter ||
-      least.sum() <= floors().sum() + tolerance(batch_size())) {
-    return Finding::kNothing;
-  }
-  // A direction that is still clear keeps its floor, and goes on anchoring the line.
-  const auto raised = [&](double floor, double delay) {
-    return std::abs(delay - floor) < tolerance(batch_size()) / 2 ? floor : delay;
-  };
-  path_.detour = {raised(floors().outward, least.outward), raised(floors().back, least.back)};
-  return Finding::kRouteChange;
+  return level_since_ <= last_exchange_ - kRouteAfter && least.sum() > floors().sum() + near;
 }
 
 void PeerClock::forget_clock() {
@@ -258,52 +311,64 @@ void PeerClock::forget_clock() {
   batch_.clear();
   filter_.reset();
   trend_.reset();
+  last_clear_ = kLongAgo;
   unsettled_ = 0;
+  calm_batches_ = 0;
   level_ = 0;
+  has_floors_ = has_floors_ && (path_.bias || !has_hidden_floors());
+  // Only a running line can say how the next step divides between the directions.
+  if (path_.steps == PathMemory::Steps::kUnevenly) path_.detour.reset();
 }
+
+bool PeerClock::wants_memory() const { return !path_.bias && exchanges_ < kSmallBatch; }
 
 void PeerClock::inherit(const PathMemory& memory) {
-  if (has_floors_ && floors_confirmed_) return;
-  forget_clock();
+  if (!wants_memory() || !memory.bias) return;
   path_ = memory;
-  has_floors_ = floors_confirmed_ = true;
+  has_floors_ = is_inherited_ = true;
+  forget_clock();
 }
 
-void PeerClock::confirm_floors(std::optional<Expected> expected, bool suspect) {
-  if (state_ >= State::kChecking) return;
-  const double allowed = (suspect ? 0 : path_.floors.sum() * kMostUnevenness) + (2 * near_floor());
-  const bool queued =
-      expected && expected->locked
-          ? to_seconds(abs(expected->offset - line().offset_at(last_exchange_))) > allowed
-          : suspect;
-  floors_confirmed_ = floors_confirmed_ || !queued;
+void PeerClock::vouch(bool seen_clear, std::optional<Duration> expected) {
+  // The floors may be about to fall.
+  if (state_ == State::kChecking) return;
+  is_vouched_ = seen_clear;
+  if (!expected) return;
+  const double allowed =
+      (seen_clear ? path_.floors.sum() * kMostUnevenness : 0) + (2 * near_floor());
+  is_vouched_ = to_seconds(abs(*expected - line().offset_at(last_exchange_))) <= allowed;
 }
 
-void PeerClock::learn_bias(Duration bias) {
-  if (!settled()) return;
+void PeerClock::learn_bias(Duration expected) {
+  const Duration bias = expected - line().offset_at(last_exchange_);
+  if (state_ != State::kTracking || !is_vouched() || has_hidden_floors()) return;
   if (to_seconds(abs(bias)) > path_.floors.sum() + kNearFloor) return;
   const Duration known = path_.bias.value_or(bias);
-  path_.bias = known + ((bias - known) / 4);
+  path_.bias = known + ((bias - known) / 8);
 }
 
-bool PeerClock::hungry() const { return !settled() && unsettled_ < kMostSearched; }
+bool PeerClock::hungry() const {
+  return (state_ != State::kTracking || !is_vouched()) && unsettled_ < kMostSearched;
+}
 
 bool PeerClock::is_impossible(LocalTime sent_by_peer, LocalTime arrived) const {
-  if (!sure() || state_ == State::kFound || arrived - last_exchange_ > kFreshFor) return false;
+  if (!is_tracking() || arrived - last_exchange_ > kFreshFor) return false;
   const double delay = to_seconds(line().peer_time(arrived) - sent_by_peer);
   return delay < -((path_.floors.sum() / 2) + kSmallestJump + tolerance(batch_size()));
 }
 
 std::optional<PathMemory> PeerClock::memory() const {
-  return has_floors_ && floors_confirmed_ ? std::optional(path_) : std::nullopt;
+  return path_.bias ? std::optional(path_) : std::nullopt;
 }
 
-std::optional<Bounds> PeerClock::bounds_from(const Exchange& exchange) const {
-  if (!memory() || !path_.bias) return std::nullopt;
-  const Duration least = *path_.bias + from_seconds(floors().back) - exchange.back;
-  const Duration most = *path_.bias + exchange.outward - from_seconds(floors().outward);
+Bounds PeerClock::bounds_from(const Exchange& exchange) const {
+  const Duration bias = path_.bias.value_or(Duration{});
+  const Duration least = bias + from_seconds(floors().back) - exchange.back;
+  const Duration most = bias + exchange.outward - from_seconds(floors().outward);
   const bool same_queue = to_seconds(most - least) <= (1.25 * path_.longest_queue) + kShortestQueue;
   const auto before = [&](bool queued, bool other_queued) {
+    if (path_.steps == PathMemory::Steps::kEvenly) return Bound::Before::kSteppedEvenly;
+    if (is_stepping()) return Bound::Before::kStepped;
     if (queued) return Bound::Before::kQueued;
     return other_queued && same_queue ? Bound::Before::kTheClearOne : Bound::Before::kNoQueue;
   };
@@ -311,35 +376,37 @@ std::optional<Bounds> PeerClock::bounds_from(const Exchange& exchange) const {
                 {most, before(path_.outward_queued, path_.back_queued)}};
 }
 
-Duration PeerClock::leeway() const {
-  const double unevenness = path_.bias ? 0 : kUnevenness * path_.floors.sum();
-  return from_seconds(kNearFloor + (2 * filter_->offset_noise()) + unevenness);
-}
-
 bool PeerClock::met_queue(const Exchange& exchange) const {
-  return least_of({&exchange, 1}).sum() > floors().sum() + kShortestQueue + path_.jitter;
+  const double behind_feed = is_busy_ ? 2 * squared(path_.jitter) / kJitterThatHalves : 0;
+  return least_of({&exchange, 1}).sum() >
+         floors().sum() + kShortestQueue + path_.jitter + behind_feed;
 }
 
 LinkReport PeerClock::report(LocalTime now) const {
   const DriftFilter filter = filter_->at(now);
-  const double noise = filter.offset_noise() + hidden_in_floors();
   // Neither packet of an exchange arrived before it was sent, whatever else may be wrong.
   const Delays delays = least_of({&quickest_, 1});
   const double drift = kWorstDrift + (3 * filter.rate_noise());
   const double bound =
       std::max({delays.outward, delays.back, 0.0}) + (drift * to_seconds(now - quickest_.arrived));
+  // Heavy jitter leaves more noise than that, however long one measures.
+  const double lasting = is_tracking()
+                             ? std::clamp(filter.offset_noise() - (2 * kWantedNoise), 0.0,
+                                          std::min(kMostLastingNoise, 2 * noise_of(batch_size())))
+                             : 0;
+  const double noise = filter.offset_noise() - lasting + (is_vouched() ? 0 : 2 * bound);
   const auto seconds = [](double value) {
     return static_cast<float>(std::clamp(value, 0.0, 10.0));
   };
-  // A queue on a node's own line misleads all of its links alike, so they cannot average it.
-  constexpr double kSharedByLinks = 8;
-  return {.offset = filter.line().offset,
-          .rate = static_cast<float>(filter.line().rate),
-          .offset_noise = seconds(sure() ? noise : kSharedByLinks * (noise + bound)),
-          .rate_noise = seconds(filter.rate_noise()),
-          .round_trip = seconds(path_.floors.sum()),
-          .bound = seconds(bound),
-          .fresh = sure() && now - last_clear_ < kFreshFor};
+  return {
+      .offset = filter.line().offset,
+      .rate = static_cast<float>(filter.line().rate),
+      .offset_noise = seconds(noise),
+      .rate_noise = seconds(filter.rate_noise()),
+      .round_trip = seconds(floors().sum()),
+      .hidden_ms = static_cast<std::uint8_t>(std::min(255.0, 1e3 * (hidden_in_floors() + lasting))),
+      .bound = seconds(bound),
+      .fresh = is_vouched() && now - last_clear_ < kFreshFor};
 }
 
 Delays PeerClock::least_of(std::span<const Exchange> exchanges) const {
@@ -351,15 +418,28 @@ Delays PeerClock::least_of(std::span<const Exchange> exchanges) const {
   return least;
 }
 
-// The mean wait of the calmer direction, since the other may be behind a queue.
-double PeerClock::jitter_of(std::span<const Exchange> exchanges) const {
-  const Delays least = least_of(exchanges);
+double PeerClock::jitter_of_batch() const {
+  const Delays least = least_of(batch_);
+  const double count = std::max(1.0, 0.8 * (std::ssize(batch_) - 1.0));
   Delays waited;
-  for (const Exchange& one : exchanges) {
+  for (const Exchange& one : batch_) {
     const Delays heights = least_of({&one, 1}) - least;
-    waited = {waited.outward + heights.outward, waited.back + heights.back};
+    waited = {waited.outward + (heights.outward / count), waited.back + (heights.back / count)};
   }
-  return std::min(waited.outward, waited.back) / std::max(1.0, 0.8 * (std::ssize(exchanges) - 1.0));
+  return std::min(waited.outward, waited.back);
+}
+
+bool PeerClock::is_calm() const {
+  const Delays least = least_of(batch_);
+  Delays returns;
+  for (const Exchange& one : batch_) {
+    const Delays heights = least_of({&one, 1}) - least;
+    returns.outward += heights.outward < near_floor() ? 1 : 0;
+    returns.back += heights.back < near_floor() ? 1 : 0;
+  }
+  const size_t needed = kLeastToFind * std::max(batch_.size(), batch_size()) / batch_size();
+  return std::min(returns.outward, returns.back) >= static_cast<double>(needed) &&
+         last_exchange_ - batch_.front().arrived >= kBatchEvery / 2;
 }
 
 // The quickest of n packets waits an nth as long as a typical one, so more jitter takes more
@@ -370,15 +450,23 @@ size_t PeerClock::batch_size() const {
 
 Duration PeerClock::probe_every() const { return kBatchEvery / static_cast<int>(batch_size()); }
 
+Duration PeerClock::least_spacing() const {
+  return std::min(from_seconds(3 * path_.jitter), probe_every());
+}
+
 double PeerClock::noise_of(size_t count) const {
-  return kLeastNoise + (path_.jitter / static_cast<double>(count));
+  const double hindered = is_busy_ ? std::min(2.0, path_.jitter / kJitterThatHalves) : 0;
+  return kLeastNoise + (path_.jitter * (1 + hindered) / static_cast<double>(count));
 }
 
 // Paths keep order, so a packet waits for any slow one just before it. More jitter makes that wait
 // both longer and likelier, until no probe on a busy path ever meets the true floor.
 double PeerClock::hidden_in_floors() const {
-  return squared(path_.jitter) / kJitterThatHidesItself;
+  return squared(path_.jitter) /
+         (path_.was_busy ? kJitterThatHidesBehindFeed : kJitterThatHidesItself);
 }
+
+bool PeerClock::has_heavy_jitter() const { return path_.jitter > kShortestQueue; }
 
 double PeerClock::near_floor() const { return kNearFloor + (3 * noise_of(batch_size())); }
 

@@ -8,7 +8,9 @@
 //
 //   both directions on their floors   both give the time
 //   one on its floor                  that one gives the time, however long the other's queue is
-//   neither                           the oscillator runs on alone
+//   both calm, and as far above       the route is longer, and both still give the time
+//   both calm at other heights        the oscillator says what the new route's floors are
+//   otherwise                         the oscillator runs on alone
 //
 // A round trip does not depend on either clock, so the floors' sum is known exactly, and is what
 // outlives a restart. Only a shorter round trip lowers the floors, and nothing raises them, so no
@@ -32,62 +34,54 @@ struct Exchange {
   Duration outward{};
   /// The return delay less the peer's offset.
   Duration back{};
-};
-
-/// The peer's offset by the two nodes' mappings. It tells a search where the queue is.
-struct Expected {
-  Duration offset{};
-  /// Both have been locked. Otherwise this node's mapping is its Bracket's.
-  bool locked = false;
+  /// The path carries the feed.
+  bool is_busy = false;
 };
 
 class PeerClock {
  public:
-  enum class Finding : std::uint8_t {
-    kNothing,
-    /// The exchange fits the line so closely that neither oscillator can have jumped.
-    kAgreement,
-    kPerhapsJump,
-    /// One of the two oscillators has jumped. Measuring starts afresh.
-    kJump,
-    kRouteChange,
-  };
+  /// What an exchange says of the two nodes' clocks. From kDoubts on, a packet was far too early.
+  enum class Verdict : std::uint8_t { kOpen, kAgrees, kDoubts, kJumpOrStep, kContradicts };
 
-  /// The directions that are on their floors.
-  enum class Clear : std::uint8_t { kBoth, kOutward, kBack, kNeither };
-
-  Finding add(const Exchange& exchange, std::optional<Expected> expected);
+  /// `expected` is the peer's offset by the two nodes' mappings, if both are locked. It tells a
+  /// search where the queue is. Returns whether the route has changed.
+  bool add(const Exchange& exchange, std::optional<Duration> expected);
+  /// What the exchange that was last added says of `expected`, which is good to within `error`.
+  [[nodiscard]] Verdict judge(const Exchange& exchange, Duration expected, Duration error) const;
   /// One of the two oscillators has started a new era. What is known of the path stays.
   void forget_clock();
-  /// Takes what the peer remembers, if nothing is remembered here.
+  /// Takes what the peer remembers, if this end wants_memory().
   void inherit(const PathMemory& memory);
-  /// Says that some exchange so far has met no queue on either end's own line. Until then the
-  /// floors may hold such a queue, so they are neither relied on nor remembered. `suspect`: this
-  /// end's line may have had one all the same, so they must also agree with two locked clocks.
-  void confirm_floors(std::optional<Expected> expected, bool suspect);
-  /// Says that this end's line was queued when the floors were measured, after all.
-  void doubt_floors() { floors_confirmed_ = false; }
-  void learn_bias(Duration bias);
+  /// Floors that were measured behind a queue hold that queue. `seen_clear`: some exchange has met
+  /// none on either end's own line. Two locked clocks can show it too, or refute it.
+  void vouch(bool seen_clear, std::optional<Duration> expected);
+  void learn_bias(Duration expected);
 
   [[nodiscard]] bool measured() const { return filter_.has_value(); }
-  [[nodiscard]] bool floors_confirmed() const { return floors_confirmed_; }
-  /// Whether no queue can be hiding in line().
-  [[nodiscard]] bool sure() const { return floors_confirmed_ && state_ != State::kSearching; }
+  /// Whether the floors are known to hold no queue.
+  [[nodiscard]] bool is_vouched() const { return path_.bias || is_vouched_; }
+  [[nodiscard]] bool is_inherited() const { return is_inherited_ && path_.bias; }
+  [[nodiscard]] bool wants_memory() const;
   /// Whether exchanges are needed as quickly as they can be had.
   [[nodiscard]] bool hungry() const;
   /// When it is not.
   [[nodiscard]] Duration probe_every() const;
+  /// Probes that follow each other more closely wait for each other, and hide the floors.
+  [[nodiscard]] Duration least_spacing() const;
+  /// Whether the feed's own packets would keep the floors out of sight.
+  [[nodiscard]] bool has_heavy_jitter() const;
+  [[nodiscard]] bool is_stepping() const { return path_.steps != PathMemory::Steps::kNone; }
+  [[nodiscard]] bool is_tracking() const { return state_ != State::kSearching; }
   /// Whether a packet arrived before it was sent. Only a jump does that.
   [[nodiscard]] bool is_impossible(LocalTime sent_by_peer, LocalTime arrived) const;
+  /// Both are nothing until a solution has shown how uneven this path is.
   [[nodiscard]] std::optional<PathMemory> memory() const;
   [[nodiscard]] std::optional<Duration> bias() const { return path_.bias; }
-  /// On the peer's offset, if the path's floors and its unevenness are known.
-  [[nodiscard]] std::optional<Bounds> bounds_from(const Exchange& exchange) const;
+  /// On the peer's offset. Only with a bias() do they allow for unevenness.
+  [[nodiscard]] Bounds bounds_from(const Exchange& exchange) const;
 
   // The rest need measured().
   [[nodiscard]] const Line& line() const { return filter_->line(); }
-  /// How far line() can be off if all that the packets have waited was in one direction.
-  [[nodiscard]] Duration leeway() const;
   /// Whether the exchange took longer than jitter explains.
   [[nodiscard]] bool met_queue(const Exchange& exchange) const;
   /// Leaves the peer's name and era blank.
@@ -97,41 +91,52 @@ class PeerClock {
   enum class State : std::uint8_t {
     /// The offset is known only to within the queues that the exchanges have met.
     kSearching,
-    /// It has been found, and each further exchange refines it.
-    kFound,
     kTracking,
     /// A packet came sooner than the floors allow, and a quick batch will tell why.
     kChecking,
-    kSuspectsJump,
   };
-
+  /// What a batch says that the line's offset lacks.
+  struct Correction {
+    double error = 0;
+    double noise = 0;
+    /// Both directions agree on it, so it cannot be a queue that fills or drains.
+    bool by_both = false;
+  };
   /// A run of batches that all miss the line on one side.
   struct Trend {
     Line first;
     bool rising = false;
   };
 
-  void search(std::optional<Expected> expected);
-  [[nodiscard]] Clear clear_direction(const Delays& heights,
-                                      std::optional<Expected> expected) const;
-  Finding check(const Exchange& exchange);
+  void search(std::optional<Duration> expected);
+  void check(const Exchange& exchange);
   void note_queues();
   void track();
-  void lower_floors(const Delays& least);
-  void correct(Clear clear, const Delays& heights);
-  Finding watch_round_trip(const Delays& least);
+  void lower_floors();
+  /// `predicted` is what the line's offset lacks by better evidence than this batch, if any.
+  std::optional<Correction> read_batch(std::optional<double> predicted);
+  void note_step(const Delays& change);
+  void correct(const Correction& correction);
+  /// Whether the round trip has stayed at one level for so long that it must be a route's.
+  bool watch_level(const Delays& least);
 
-  [[nodiscard]] bool settled() const { return floors_confirmed_ && state_ == State::kTracking; }
   /// The least delay each way, by the line.
   [[nodiscard]] Delays least_of(std::span<const Exchange> exchanges) const;
-  [[nodiscard]] double jitter_of(std::span<const Exchange> exchanges) const;
+  /// The mean wait of the calmer direction, since the other may be behind a queue.
+  [[nodiscard]] double jitter_of_batch() const;
   [[nodiscard]] const Delays& floors() const { return path_.detour ? *path_.detour : path_.floors; }
+  /// Packets come back to a floor again and again, while a queue wanders.
+  [[nodiscard]] bool is_calm() const;
+  /// They hold only while the feed flows as it did, so they bound nothing after a restart.
+  [[nodiscard]] bool has_hidden_floors() const { return path_.was_busy && has_heavy_jitter(); }
+  /// Every probe waits behind the feed, which looks like a longer route.
+  [[nodiscard]] bool is_crowded() const { return is_busy_ && has_heavy_jitter(); }
   [[nodiscard]] size_t batch_size() const;
   /// How far above its floor the quickest of `count` packets typically is.
   [[nodiscard]] double noise_of(size_t count) const;
+  [[nodiscard]] double near_floor() const;
   /// The error that no number of probes averages away.
   [[nodiscard]] double hidden_in_floors() const;
-  [[nodiscard]] double near_floor() const;
   /// How closely two such measurements of one route's round trip agree.
   [[nodiscard]] double tolerance(size_t count) const;
 
@@ -144,14 +149,21 @@ class PeerClock {
   Exchange quickest_{.arrived = kLongAgo};
   LocalTime last_exchange_ = kLongAgo;
   LocalTime last_clear_ = kLongAgo;
+  LocalTime stepped_at_ = kLongAgo;
   std::optional<Trend> trend_;
 
   PathMemory path_;
+  /// All exchanges that this end has had on the path.
+  size_t exchanges_ = 0;
   bool has_floors_ = false;
-  bool floors_confirmed_ = false;
+  bool is_vouched_ = false;
+  bool is_inherited_ = false;
   /// The round trip has stayed at this level since then.
   double level_ = 0;
   LocalTime level_since_ = kNever;
+  /// Batches that were calm both ways. After a few, the line is better evidence than the floors.
+  int calm_batches_ = 0;
+  bool is_busy_ = false;
 };
 
 }  // namespace lockstep

@@ -17,6 +17,11 @@ Exchange exchange_at(int step, Duration outward_wait, Duration back_wait) {
   return {sent, sent + outward + back, outward, back};
 }
 
+bool is_sure(const PeerClock& clock, int step) {
+  return clock.measured() &&
+         from_seconds(3 * clock.report(LocalTime{step * 25ms}).offset_noise) <= kLockWithin;
+}
+
 double error_ms(const PeerClock& clock) { return std::abs(to_ms(clock.line().offset)); }
 
 TEST(PeerClock, InHeavyJitterItIsNotSureAfterAFewExchanges) {
@@ -24,8 +29,8 @@ TEST(PeerClock, InHeavyJitterItIsNotSureAfterAFewExchanges) {
   int far_off = 0;
   for (int restart = 0; restart < 500; ++restart) {
     PeerClock clock;
-    clock.inherit({.floors = Delays::even(2 * to_seconds(kFloor)), .jitter = 0.025});
-    for (int step = 0; !clock.sure(); ++step) {
+    clock.inherit({.floors = Delays::even(2 * to_seconds(kFloor)), .jitter = 0.025, .bias = 0ns});
+    for (int step = 0; !is_sure(clock, step); ++step) {
       ASSERT_LT(step, 96);
       clock.add(exchange_at(step, from_ms(random.exponential(25)), from_ms(random.exponential(25))),
                 std::nullopt);
@@ -50,21 +55,24 @@ TEST(PeerClock, ItsDoubtCoversWhatJitterHidesOnAPathThatCarriesTheFeed) {
     Exchange exchange;
     for (int step = 0; step < 2000; step += 5) {
       exchange = exchange_at(step, wait_behind(3), wait_behind(50));
+      exchange.is_busy = true;
       clock.add(exchange, std::nullopt);
-      clock.confirm_floors(std::nullopt, false);
+      clock.vouch(true, std::nullopt);
     }
-    EXPECT_LT(error_ms(clock), 3000 * clock.report(exchange.arrived).offset_noise) << path;
+    const LinkReport link = clock.report(exchange.arrived);
+    EXPECT_LT(error_ms(clock), 3000 * (link.offset_noise + (link.hidden_ms / 1e3))) << path;
   }
 }
 
 TEST(PeerClock, FloorsThatMayHideAQueueWaitForTwoLockedClocksToAgree) {
   PeerClock clock;
   for (int step = 0; step < 8; ++step) clock.add(exchange_at(step, 0ms, 0ms), std::nullopt);
-  clock.confirm_floors(std::nullopt, true);
-  clock.confirm_floors(Expected{.offset = 10ms, .locked = true}, true);
-  EXPECT_FALSE(clock.sure());
-  clock.confirm_floors(Expected{.offset = 1ms, .locked = true}, true);
-  EXPECT_TRUE(clock.sure());
+  clock.vouch(false, std::nullopt);
+  EXPECT_FALSE(clock.is_vouched());
+  clock.vouch(false, 10ms);
+  EXPECT_FALSE(clock.is_vouched());
+  clock.vouch(false, 1ms);
+  EXPECT_TRUE(clock.is_vouched());
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/base/codec.h"
 #include "core/clock/peer_choice.h"
 #include "core/clock/statistics.h"
 
@@ -10,6 +11,10 @@ namespace {
 
 constexpr size_t kMostMembers = 16384;
 constexpr Duration kSlice = 200us;
+// A large set's round has up to a fifth of the time, however seldom the source wakes.
+constexpr Duration kSliceForEachMember = 1us;
+constexpr int kTimeForEachSlice = 5;
+constexpr Duration kLongestSlice = 2ms;
 constexpr Duration kBetweenSlices = 1ms;
 constexpr Duration kCostOfSealing = 40us;
 constexpr size_t kPeersOfEachKind = 4;
@@ -22,7 +27,6 @@ constexpr Duration kQuiet = 800ms;
 /// After this long a member is settled on whatever links it has.
 constexpr Duration kPatience = 3500ms;
 /// One that joins a running feed costs frames as it waits, and makes do with a few links sooner.
-constexpr Duration kPatienceOnAir = 800ms;
 constexpr size_t kFewLinks = 3;
 
 // Feed time follows the source's oscillator, unless that would drag the locked nodes further than
@@ -33,8 +37,11 @@ constexpr size_t kLeastToOutvoteSource = 3;
 
 }  // namespace
 
-Solver::Solver(NodeId self, const Line& own_mapping, Deliver deliver)
-    : self_(self), own_mapping_(own_mapping), deliver_(std::move(deliver)) {}
+Solver::Solver(NodeId self, const Line& own_mapping, bool has_founded, Deliver deliver)
+    : self_(self),
+      own_mapping_(own_mapping),
+      has_founded_(has_founded),
+      deliver_(std::move(deliver)) {}
 
 Duration Solver::report_every() const { return std::max<Duration>(1s, 2ms * std::ssize(members_)); }
 
@@ -58,13 +65,17 @@ void Solver::handle_report(LocalTime now, const Sender& sender, ClockReport repo
 
 void Solver::advance(LocalTime now) {
   if (now < next_wake_) return;
+  const Duration since_last_slice = round_ ? now - now_ : kBetweenSlices;
   now_ = now;
   if (!round_ && now >= next_round_) {
     round_began_ = now;
     next_round_ = kNever;
     round_.emplace(round());
   }
-  if (Duration budget = kSlice; round_ && round_->run(budget)) round_.reset();
+  const Duration share =
+      std::min(since_last_slice / kTimeForEachSlice, kSliceForEachMember * std::ssize(members_));
+  Duration budget = std::clamp(share, kSlice, kLongestSlice);
+  if (round_ && round_->run(budget)) round_.reset();
   next_wake_ = round_ ? now + kBetweenSlices : next_round_;
 }
 
@@ -84,6 +95,7 @@ Work Solver::round() {
 
 Work Solver::take_in_reports() {
   solved_.clear();
+  cast_ = 0;
   std::erase_if(members_, [&](const auto& entry) {
     return !entry.second.waiting && now_ - entry.second.latest.at > kRememberFor;
   });
@@ -100,6 +112,8 @@ Work Solver::take_in_reports() {
     if (now_ - member.latest.at <= kFadeFor) {
       member.index = solved_.size();
       solved_.push_back(&member);
+      cast_ += stable_hash(
+          text_of(encode(id, member.sender.role, member.sender.address, member.report().region)));
     }
     co_yield 400ns;
   }
@@ -227,14 +241,19 @@ Solver::Shift Solver::anchor() const {
         !is_present(*member)) {
       continue;
     }
+    // One whose links are poor says nothing of where the mesh stands.
+    if (mesh_.nodes[member->index.value_or(0)].error > kLockWithin) continue;
     const Shift shift = shift_to(*member, member->report().mapping);
     offsets.push_back(shift.offset);
     rates.push_back(shift.rate);
   }
   const Shift own = shift_to(members_.at(self_), own_mapping_);
   if (offsets.size() < kLeastToOutvoteSource) {
-    if (offsets.empty() || members_.at(self_).report().locked) return own;
-    // A source that only guesses the time moves nobody. One of two cannot move the other either.
+    const Member& self = members_.at(self_);
+    const bool has_kept_time = has_founded_ || now_ - self.era_seen > 2 * kPatience;
+    if (offsets.empty() || (self.report().locked && has_kept_time)) return own;
+    // A source that has just come takes the time from those who kept it. One of two cannot move the
+    // other.
     return {std::clamp(own.offset, std::ranges::min(offsets), std::ranges::max(offsets)), own.rate};
   }
   const Duration offset = median_of(std::move(offsets));
@@ -278,8 +297,7 @@ Roster Solver::roster_of(std::uint32_t index) const {
 
 bool Solver::is_ready(const Member& member, const Roster& roster) const {
   // One that nothing measures is better off going by its own oscillator, and knowing that it does.
-  const bool alone = member.sender.id == self_ && member.report().links.empty();
-  if (!alone && !mesh_.nodes[member.index.value_or(0)].measured) return false;
+  if (!mesh_.nodes[member.index.value_or(0)].measured) return false;
   size_t live = 0;
   size_t known = 0;
   size_t to_edges = 0;
@@ -292,13 +310,15 @@ bool Solver::is_ready(const Member& member, const Roster& roster) const {
     to_edges += peer->second.sender.role == Role::kEdge ? 1 : 0;
   }
   // Only the node itself knows whether its own line may have hidden a queue from its peers.
-  if (!alone && !member.report().locked && known == 0) return false;
+  if (!member.report().locked && known == 0) return false;
+  // A source that is still finding the time must not move those who have kept it.
+  if (member.report().locked && !members_.at(self_).report().locked) return false;
   // While two sources lead, each sees a part of the mesh, and a locked node is better left alone.
   if (member.report().locked && 3 * known < 2 * live) return false;
   const bool on_air = member.era_seen - members_.at(self_).era_seen > 2 * kPatience;
   // One that was locked before this source led has all the links that it will get.
   const bool complete = member.report().locked ? known == live : 3 * to_edges >= 2 * roster.size();
-  return now_ - member.era_seen >= (on_air && known >= kFewLinks ? kPatienceOnAir : kPatience) ||
+  return now_ - member.era_seen >= (on_air && known >= kFewLinks ? kQuiet * 3 / 4 : kPatience) ||
          (now_ - std::max(last_newcomer_, member.era_seen) >= kQuiet && complete);
 }
 
@@ -315,7 +335,8 @@ Work Solver::answer_all() {
     // A node keeps an earlier leader's roster until this one has had time to hear from everyone.
     const bool may_change = member.report().roster == name_of({}) || !member.report().locked ||
                             now_ - member.era_seen >= 2 * kPatience;
-    const Roster roster = roster_of(index);
+    if (std::exchange(member.roster_cast, cast_) != cast_) member.roster = roster_of(index);
+    const Roster& roster = member.roster;
     if (may_change && name_of(roster) != member.report().roster) solution.roster = roster;
 
     if (is_connected(member) && is_ready(member, roster)) {
@@ -324,14 +345,13 @@ Work Solver::answer_all() {
       Line mapping = corrected(member);
       mapping.offset += shift.offset;
       mapping.rate += shift.rate;
-      solution.settled = {mapping,
-                          correction,
-                          node.estimated_error,
-                          node.guaranteed_error + abs(correction - own_correction),
-                          static_cast<float>(node.rate_noise),
-                          verdicts_[index]};
+      const Measurement measured{
+          mapping, std::min(node.error, kUnknownError), std::min(node.unevenness, kUnknownError),
+          node.guaranteed_error + abs(correction - own_correction), 3 * node.rate_noise};
+      solution.settled = {measured, correction, node.paths_disagree, verdicts_[index]};
     }
     if (solution.plausible()) deliver_(now_, member.sender.id, solution);
+    // The more answers there are, the thinner they are spread, since the feed shares their uplink.
     co_yield kCostOfSealing + (10ns * std::ssize(solved_));
   }
 }

@@ -18,8 +18,9 @@ class Solver {
  public:
   using Deliver = std::function<void(LocalTime, NodeId, const Solution&)>;
 
-  /// `own_mapping` is the source's, and is read at each round.
-  Solver(NodeId self, const Line& own_mapping, Deliver deliver);
+  /// `own_mapping` is the source's, and is read at each round. `has_founded`: that is the
+  /// timeline's origin.
+  Solver(NodeId self, const Line& own_mapping, bool has_founded, Deliver deliver);
 
   void handle_report(LocalTime now, const Sender& sender, ClockReport report);
   void advance(LocalTime now);
@@ -39,6 +40,9 @@ class Solver {
     LocalTime era_seen{};
     /// Its place in this round's mesh, if its report is recent enough to have one.
     std::optional<std::uint32_t> index;
+    /// Making it takes a walk over all members, so it is kept until the cast changes.
+    Roster roster;
+    std::uint64_t roster_cast = 0;
 
     [[nodiscard]] const ClockReport& report() const { return latest.report; }
   };
@@ -67,6 +71,7 @@ class Solver {
 
   NodeId self_;
   const Line& own_mapping_;
+  bool has_founded_;
   Deliver deliver_;
 
   std::map<NodeId, Member> members_;
@@ -82,6 +87,8 @@ class Solver {
 
   // Of the round in progress.
   std::vector<Member*> solved_;
+  /// A hash of all that the rosters depend on.
+  std::uint64_t cast_ = 0;
   Mesh mesh_;
   std::vector<DateVerdict> verdicts_;
   std::optional<Work> round_;

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "core/base/codec.h"
+#include "core/base/ensure.h"
+#include "core/base/host_name.h"
 
 namespace lockstep {
 namespace {
@@ -18,19 +20,22 @@ Control::Control(Links& links, EventSink& events, std::function<void()> obey)
     : links_(links),
       events_(events),
       obey_(std::move(obey)),
-      gossip_(links, records_,
-              [this](LocalTime now, const ControlRecord& record) { offer(now, record); }) {}
+      gossip_(links, records_, Lot::kControls, std::bind_front(&Control::offer, this)),
+      parts_(links, records_, Lot::kParts, std::bind_front(&Control::offer, this)),
+      desk_(links, records_, std::bind_front(&Control::offer, this)) {}
 
 void Control::restore(LocalTime now, ByteView saved) {
+  // A disk may be mended after the node has learned what is not on it.
+  const bool had_records = !records_.entries().empty();
   for (const ControlRecord& record :
        decode<std::vector<ControlRecord>>(saved).value_or(std::vector<ControlRecord>{})) {
     if (records_.is_news(record)) offer(now, record);
   }
-  unsaved_ = false;
+  unsaved_ = had_records;
 }
 
 std::optional<Bytes> Control::take_unsaved() {
-  if (awaits_pages_ || !std::exchange(unsaved_, false)) return std::nullopt;
+  if (!std::exchange(unsaved_, false)) return std::nullopt;
   Bytes saved = encode(static_cast<std::uint16_t>(records_.entries().size()));
   Writer writer(saved);
   for (const auto& [key, entry] : records_.entries()) writer.put(entry.record);
@@ -39,7 +44,7 @@ std::optional<Bytes> Control::take_unsaved() {
 
 void Control::issue(LocalTime now, UtcTime date, const ControlRecord& record,
                     const std::string& feed) {
-  if (!record.issuer && record.signature != Signature{}) return issue_signed(now, record);
+  if (record.feed().empty() && record.signature != Signature{}) return issue_signed(now, record);
   const Credentials& own = links_.credentials();
   if (own.certificate.role != Role::kSource) {
     throw std::runtime_error(
@@ -68,12 +73,12 @@ void Control::issue_signed(LocalTime now, const ControlRecord& record) {
     throw std::runtime_error(fmt::format("a feed holds at most {} {}", RecordSet::kCapacity,
                                          is_revocation ? "revocations" : "controls"));
   }
-  if (is_revocation && record.subject == own.name && own.issued <= record.version) {
+  if (is_revocation && record.subject == key_name(own.name) && own.issued <= record.version) {
     throw std::runtime_error("it revokes this very node; hand it to another");
   }
   if (records_.is_news(record)) {
     accept(now, record);
-  } else if (record.issuer) {
+  } else if (!record.feed().empty()) {
     throw std::runtime_error("this source's key is revoked, or a stolen one has yet to be");
   } else if (!is_revocation && record.kind != RecordKind::kRights) {
     throw std::runtime_error("a control with a later date is in force; check this host's date");
@@ -92,6 +97,11 @@ void Control::sign(UtcTime date, ControlRecord& control, const Credentials& sour
 }
 
 void Control::offer(LocalTime now, const ControlRecord& record) {
+  const Certificate& own = links_.credentials().certificate;
+  if (record.kind == RecordKind::kPart && own.role == Role::kEdge &&
+      !record.subject.starts_with(std::string(key_name(own.name)) + '/')) {
+    return;
+  }
   const bool genuine = record.is_genuine(links_.credentials());
   if (genuine && records_.has_room_for(record)) {
     accept(now, record);
@@ -103,46 +113,157 @@ void Control::offer(LocalTime now, const ControlRecord& record) {
 }
 
 void Control::accept(LocalTime now, const ControlRecord& record) {
+  unsaved_ = true;
+  if (record.kind == RecordKind::kPart) {
+    records_.add(record);
+    return parts_.spread(now, record);
+  }
   const ControlRecord* held = records_.find(record);
-  const bool is_page = record.kind == RecordKind::kRights;
+  const bool is_page = record.is_page();
   if (!is_page && (held == nullptr || describe(*held) != describe(record)) &&
       log_lines_.allow(now)) {
     log(record);
   }
   for (const ControlRecord& fallen : records_.add(record)) {
-    if (!fallen.in_force || !log_lines_.allow(now)) continue;
+    if (!fallen.in_force || fallen.is_page() || !log_lines_.allow(now)) continue;
     events_.report({Severity::kWarning, "control_lapsed",
                     "a revoked key signed this, so it no longer holds: " + describe(fallen)});
   }
-  unsaved_ = true;
   if (record.issuer && record.issuer->issued != links_.credentials().certificate.issued) {
     renewed_for_.reset();
   }
   if (record.kind == RecordKind::kRevocation) {
     links_.revoke(now, node_id(record.subject), record.version);
+    revocations_.reset();
   }
-  if (is_page) review_rights();
+  // An operator's table falls with their key, and a node that starts later must not take that for
+  // a set with no rights.
+  if (is_page || (record.kind == RecordKind::kRevocation && is_operator(record.subject))) {
+    review_rights(now);
+  }
   obey_();
   gossip_.spread(now, record);
 }
 
-void Control::review_rights() {
-  std::vector<ControlRecord> pages;
-  for (const auto& [key, entry] : records_.entries()) {
-    if (entry.record.kind == RecordKind::kRights) pages.push_back(entry.record);
+void Control::review_rights(LocalTime now) {
+  // What the rest forbids is unknown. An edge gives nobody a feed, and may go on asking for its
+  // own.
+  if (!std::exchange(knows_of_table_, true) &&
+      links_.credentials().certificate.role != Role::kEdge) {
+    rights_ = std::make_shared<RightsIndex>(Rights{});
   }
-  const UtcTime newest = std::ranges::max(pages, {}, &ControlRecord::version).version;
-  std::erase_if(pages, [&](const ControlRecord& page) { return page.version != newest; });
-  if (pages == rights_pages_) return;
-  const std::optional<Rights> table = Rights::from_pages(pages);
-  awaits_pages_ = !table;
-  if (!table) return;
-  rights_ = RightsIndex(*table);
-  membership_ = std::make_shared<Membership>(table->membership());
-  rights_pages_ = std::move(pages);
-  events_.report({.name = "rights",
-                  .message = describe(rights_pages_.front()) + " are in force",
-                  .fields = {{"signed_at", date_text(newest)}}});
+  const std::optional<UtcTime> version = records_.table_version();
+  if (!presumed_.empty() && version < table_version_) return;
+  if (version && (!table_ || *version != table_version_))
+    put_into_force(now, records_.pages(*version));
+}
+
+bool Control::presume(LocalTime now, const std::vector<ControlRecord>& pages,
+                      std::function<void()> decide) {
+  const bool is_alone = !presumed_.empty() || links_.peers().empty();
+  if (!is_alone || pages.empty() || !records_.is_news(pages.front())) return false;
+  presumed_ = pages;
+  decide_ = std::move(decide);
+  knows_of_table_ = true;
+  put_into_force(now, pages);
+  obey_();
+  return true;
+}
+
+void Control::review_presumed(LocalTime now) {
+  if (presumed_.empty()) return;
+  // Otherwise the others have this table already, or a later one.
+  if (records_.is_news(presumed_.front()) && !gossip_.has_caught_up(now)) return;
+  presumed_.clear();
+  std::exchange(decide_, {})();
+  review_rights(now);
+  obey_();
+}
+
+void Control::put_into_force(LocalTime now, const std::vector<ControlRecord>& pages) {
+  ensure(!pages.empty(), "a table that comes into force has its pages");
+  const UtcTime version = pages.front().version;
+  // A table that cannot be read allows nothing either.
+  Rights table = Rights::from_pages(pages).value_or(Rights{});
+  note_crossing(now, table, pages.front());
+  table_ = std::make_shared<Rights>(std::move(table));
+  table_version_ = version;
+  table_described_ = fmt::format("{} at {}", pages.front().signed_by(), date_text(version));
+  rights_ = std::make_shared<RightsIndex>(*table_);
+  membership_ = std::make_shared<Membership>(table_->membership());
+  events_.report(
+      {.name = "rights",
+       .message = describe(pages.front()) + " are in force",
+       .fields = {{"signed_by", pages.front().signed_by()}, {"signed_at", date_text(version)}}});
+}
+
+void Control::note_crossing(LocalTime now, const Rights& winner, const ControlRecord& page) {
+  // A table that is older than all that the winner lists may be an ancestor that it has forgotten.
+  if (winner.replaces.empty() || table_version_ < winner.replaces.front() ||
+      std::ranges::count(winner.replaces, table_version_) > 0) {
+    return;
+  }
+  lost_change_ = fmt::format("the change by {} was undone: it crossed with that by {} at {}",
+                             table_described_, page.signed_by(), date_text(page.version));
+  change_lost_at_ = now;
+  events_.report({Severity::kWarning, "change_lost", lost_change_});
+}
+
+Policy Control::policy_for(const std::string& feed, UtcTime date) const {
+  Policy policy = records_.policy_for(links_.credentials().certificate.name, feed);
+  policy.membership = membership_;
+  if (!table_) return policy;
+  std::optional<UtcTime> turned_at;
+  bool is_on = false;
+  for (const Rights::Match& match : table_->matches) {
+    if (std::ranges::count(match.feeds, feed) == 0) continue;
+    is_on |= match.period.contains(date);
+    for (const UtcTime turn : {UtcTime{}, match.period.from, match.period.until}) {
+      if (turn <= date && turn >= turned_at) turned_at = turn;
+    }
+  }
+  const auto overrules = [&](const std::string& scope) {
+    const ControlRecord* control = records_.find(RecordKind::kOffAir, {}, scope);
+    return control != nullptr && control->version > turned_at;
+  };
+  if (turned_at && !overrules(feed) && !overrules({})) policy.off_air = !is_on;
+  return policy;
+}
+
+bool Control::has_matches(const std::string& feed) const {
+  return table_ && std::ranges::any_of(table_->matches, [&](const Rights::Match& match) {
+           return std::ranges::count(match.feeds, feed) > 0;
+         });
+}
+
+std::optional<std::string> Control::lost_change(LocalTime now) const {
+  return now < change_lost_at_ + 10min ? std::optional(lost_change_) : std::nullopt;
+}
+
+std::optional<SealedPart> Control::own_part() const {
+  auto part = SealedPart::from_pages(
+      records_.entries(Lot::kParts, key_name(links_.credentials().certificate.name)));
+  return part && part->version <= records_.table_version() ? part : std::nullopt;
+}
+
+const std::shared_ptr<const Control::Revocations>& Control::revocations() const {
+  if (revocations_) return revocations_;
+  Revocations all;
+  for (const auto& [key, entry] : records_.entries()) {
+    if (entry.record.kind != RecordKind::kRevocation) break;
+    all[node_id(entry.record.subject)] = entry.record.version;
+  }
+  return revocations_ = std::make_shared<Revocations>(std::move(all));
+}
+
+std::vector<ControlRecord> Control::rights_pages() const {
+  if (!presumed_.empty() && presumed_.front().version == table_version_) return presumed_;
+  if (knows_of_table_ && !has_whole_table()) {
+    throw std::runtime_error(
+        "this node has only part of the rights; try again, or hand it a whole file with `lockstep "
+        "rights --force`");
+  }
+  return records_.pages(records_.table_version().value_or(UtcTime{}));
 }
 
 void Control::log(const ControlRecord& record) {
@@ -156,9 +277,8 @@ void Control::log(const ControlRecord& record) {
   Event event{Severity::kInfo,
               is_revocation ? "revocation" : "control",
               std::move(message),
-              {{"signed_by", record.issuer ? record.issuer->name : "the admitting key"},
-               {"signed_at", date_text(record.version)}}};
-  if (record.issuer) event.fields.emplace_back("feed", record.feed());
+              {{"signed_by", record.signed_by()}, {"signed_at", date_text(record.version)}}};
+  if (!record.feed().empty()) event.fields.emplace_back("feed", record.feed());
   events_.report(std::move(event));
 }
 
@@ -168,9 +288,9 @@ void Control::renew_own_controls(LocalTime now) {
   std::vector<ControlRecord> outdated;
   for (const auto& [key, entry] : records_.entries()) {
     const ControlRecord& record = entry.record;
-    if (record.issuer && record.issuer->name == own.name && record.issuer->issued < own.issued &&
-        record.version < kLatestRenewed && links_.credentials().for_feed(record.feed()) &&
-        outdated.size() < kRenewalsPerTick) {
+    if (record.issuer && key_name(record.issuer->name) == key_name(own.name) &&
+        record.issuer->issued < own.issued && record.version < kLatestRenewed &&
+        links_.credentials().for_feed(record.feed()) && outdated.size() < kRenewalsPerTick) {
       outdated.push_back(record);
     }
   }
@@ -187,28 +307,47 @@ std::string Control::listing() const {
   std::string lines;
   for (const auto& [key, entry] : records_.entries()) {
     const ControlRecord& record = entry.record;
-    if (!record.in_force || record.kind == RecordKind::kRights) continue;
+    if (!record.in_force || record.is_page()) continue;
     lines += describe(record);
     if (record.issuer) {
-      const bool is_sets_own = record.feed() == links_.feed();
+      const bool is_sets_own = record.feed().empty() || record.feed() == links_.feed();
       lines += fmt::format(" ({}by {}, {})", is_sets_own ? "" : "in " + record.feed() + ", ",
                            record.issuer->name, date_text(record.version));
     }
     lines += '\n';
   }
-  if (const std::optional<Rights> table = Rights::from_pages(rights_pages_))
-    lines += table->listing();
+  if (table_) {
+    lines += table_->listing();
+  } else if (knows_of_table_) {
+    lines += "only part of the rights has come, so no edge is given a feed\n";
+  }
   return lines;
 }
 
 void Control::handle_message(LocalTime now, const Peer& from, ByteView message) {
-  gossip_.handle_message(now, from, message);
+  switch ((message[0] - static_cast<int>(Channel::kControl)) / Gossip::kTypes) {
+    case static_cast<int>(Lot::kControls):
+      gossip_.handle_message(now, from, message);
+      return review_presumed(now);
+    case static_cast<int>(Lot::kParts):
+      return parts_.handle_message(now, from, message);
+    default:
+      return desk_.handle_message(now, from, message);
+  }
+}
+
+void Control::peer_up(LocalTime now, const Peer& peer) {
+  gossip_.peer_up(now, peer);
+  parts_.peer_up(now, peer);
 }
 
 void Control::tick(LocalTime now) {
   is_revoked_ = links_.is_revoked(links_.credentials().certificate);
   renew_own_controls(now);
+  review_presumed(now);
   gossip_.tick(now);
+  parts_.tick(now);
+  desk_.tick(now);
 }
 
 }  // namespace lockstep

@@ -5,6 +5,8 @@
 // RecordSet says which records stand, and Gossip how two hosts come to hold the same ones.
 
 #include "core/control/gossip.h"
+#include "core/control/part.h"
+#include "core/control/plan_desk.h"
 #include "core/control/rights.h"
 
 namespace lockstep {
@@ -16,35 +18,61 @@ class Control {
   /// `obey` is called whenever a policy may have changed.
   Control(Links& links, EventSink& events, std::function<void()> obey);
 
-  /// Takes up what take_unsaved() gave before a restart. Call it before the first datagram.
+  /// Takes up what take_unsaved() gave before a restart.
   void restore(LocalTime now, ByteView saved);
   /// What to store, if that has changed since the last call.
   std::optional<Bytes> take_unsaved();
 
-  /// Puts a record into force everywhere: on any node one that the admitting key signed, or on a
+  /// Puts a record into force everywhere: on any node one that is signed for all feeds, or on a
   /// source a control that it will sign for `feed`, which is by default each of its feeds. Throws
   /// std::runtime_error, in the operator's words, if it cannot.
   void issue(LocalTime now, UtcTime date, const ControlRecord& record,
              const std::string& feed = {});
 
-  [[nodiscard]] Policy policy_for(const std::string& feed) const {
-    Policy policy = records_.policy_for(links_.credentials().certificate.name, feed);
-    policy.membership = membership_;
-    return policy;
-  }
+  /// For the genuine table in a node's file. A node that has not heard from the others cannot know
+  /// what that would undo. It then goes by the table without passing it on, returns true, and calls
+  /// `decide` once it has caught up.
+  bool presume(LocalTime now, const std::vector<ControlRecord>& pages,
+               std::function<void()> decide);
 
-  [[nodiscard]] const RightsIndex& rights() const { return rights_; }
+  /// By `date`, a feed that has matches is off air between them. `off-air` and `on-air` overrule
+  /// that until the next begins or ends.
+  [[nodiscard]] Policy policy_for(const std::string& feed, UtcTime date = {}) const;
+
+  [[nodiscard]] bool has_matches(const std::string& feed) const;
+
+  [[nodiscard]] const RightsIndex& rights() const { return *rights_; }
+  /// Never null. A change makes a new one, here and below, so other threads may keep these.
+  [[nodiscard]] const std::shared_ptr<const RightsIndex>& rights_index() const { return rights_; }
+  /// Up to when each node's keys are revoked.
+  using Revocations = std::unordered_map<NodeId, UtcTime>;
+  [[nodiscard]] const std::shared_ptr<const Revocations>& revocations() const;
   [[nodiscard]] const Membership& membership() const { return *membership_; }
-  /// The pages of the table in force; none if no rights were ever stated.
-  [[nodiscard]] const std::vector<ControlRecord>& rights_pages() const { return rights_pages_; }
+  /// The table in force, or null.
+  [[nodiscard]] const std::shared_ptr<const Rights>& table() const { return table_; }
+  [[nodiscard]] UtcTime table_version() const { return table_version_; }
+  /// Its pages; none if no rights were ever stated. Throws std::runtime_error if some were, and
+  /// this node has only part of them.
+  [[nodiscard]] std::vector<ControlRecord> rights_pages() const;
+
+  [[nodiscard]] bool has_whole_table() const { return records_.table_version().has_value(); }
+  /// For ten minutes after this node's table has lost to one that was made without knowing of it:
+  /// that, in words.
+  [[nodiscard]] std::optional<std::string> lost_change(LocalTime now) const;
+  /// This host's part of the plan, once the table that was signed with it, or a later one, is here.
+  /// The table is handed in last, so a plan that was handed in only partly changes no host.
+  [[nodiscard]] std::optional<SealedPart> own_part() const;
+  PlanDesk& desk() { return desk_; }
 
   /// What is in force, a line each.
   [[nodiscard]] std::string listing() const;
   [[nodiscard]] size_t peers_behind() const { return gossip_.peers_behind(); }
 
-  void peer_up(LocalTime now, const Peer& peer) { gossip_.peer_up(now, peer); }
+  void peer_up(LocalTime now, const Peer& peer);
   bool may_feed(LocalTime now, const Peer& peer) {
-    return !is_revoked_ && gossip_.may_feed(now, peer);
+    // A server would pass the feed on without the table.
+    const bool can_be_told = presumed_.empty() || peer.role() == Role::kEdge;
+    return !is_revoked_ && can_be_told && gossip_.may_feed(now, peer);
   }
   [[nodiscard]] bool may_lead() const { return !is_revoked_ && gossip_.may_lead(); }
   void handle_message(LocalTime now, const Peer& from, ByteView message);
@@ -54,7 +82,10 @@ class Control {
   void offer(LocalTime now, const ControlRecord& record);
   void accept(LocalTime now, const ControlRecord& record);
   /// Puts the newest table into force, once all its pages are here.
-  void review_rights();
+  void review_rights(LocalTime now);
+  void put_into_force(LocalTime now, const std::vector<ControlRecord>& pages);
+  void review_presumed(LocalTime now);
+  void note_crossing(LocalTime now, const Rights& winner, const ControlRecord& page);
   void log(const ControlRecord& record);
   void issue_signed(LocalTime now, const ControlRecord& record);
   void sign(UtcTime date, ControlRecord& control, const Credentials& source) const;
@@ -66,11 +97,21 @@ class Control {
   std::function<void()> obey_;
   RecordSet records_;
   Gossip gossip_;
-  RightsIndex rights_;
+  Gossip parts_;
+  PlanDesk desk_;
+  std::shared_ptr<const RightsIndex> rights_ = std::make_shared<RightsIndex>();
+  /// Null until it is asked for.
+  mutable std::shared_ptr<const Revocations> revocations_;
   std::shared_ptr<const Membership> membership_ = std::make_shared<Membership>();
-  std::vector<ControlRecord> rights_pages_;
-  /// Some pages of a newer table have come. Saved so, the records would hold no whole table.
-  bool awaits_pages_ = false;
+  std::shared_ptr<const Rights> table_;
+  UtcTime table_version_{};
+  std::string table_described_;
+  std::vector<ControlRecord> presumed_;
+  std::function<void()> decide_;
+  /// Some rights have been stated, though their table may not be here.
+  bool knows_of_table_ = false;
+  std::string lost_change_;
+  LocalTime change_lost_at_ = kLongAgo;
   bool unsaved_ = false;
   /// This node's own key is. Only nodes that do not know it yet would take its feed.
   bool is_revoked_ = false;

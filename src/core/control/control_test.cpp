@@ -5,12 +5,13 @@
 
 #include <deque>
 
+#include "core/base/host_name.h"
 #include "core/link/test_network.h"
 
 namespace lockstep::test {
 namespace {
 
-using ::testing::ElementsAre;
+using ::testing::ElementsAreArray;
 
 class Member final : public LinkHost {
  public:
@@ -52,6 +53,19 @@ ControlRecord latency_of(Duration latency) {
   return {.kind = RecordKind::kLatency, .latency = latency};
 }
 
+/// Gives "cup" to `holder` and to enough others to fill about that many pages.
+std::vector<ControlRecord> table_for(const std::string& holder, size_t pages, UtcTime version) {
+  Rights rights{.grants = {{"cup", {holder}}}};
+  for (size_t other = 0; other < (pages - 1) * 71; ++other) {
+    rights.grants[0].holders.push_back(fmt::format("edge-{:07}", other));
+  }
+  return rights.sign(test_authority(), version);
+}
+
+bool allows(const Member& server, const std::string& edge) {
+  return server.control.rights().allows(node_id(edge), "cup", kTestDate);
+}
+
 class ControlTest : public ::testing::Test {
  protected:
   ControlTest() {
@@ -80,7 +94,7 @@ TEST_F(ControlTest, ControlsReachTheEdgeAreLoggedAndCanBeUndone) {
   network.run_for(100ms);
   EXPECT_EQ(edge.policy.pinned_to, node_id("north"));
   EXPECT_EQ(relay->policy.pinned_to, std::nullopt);
-  EXPECT_THAT(edge.policy.banned, ElementsAre(node_id("south")));
+  EXPECT_THAT(edge.policy.banned, ElementsAreArray(ids_with_key_of("south")));
   EXPECT_EQ(standby.policy.latency, 1500ms);
   EXPECT_TRUE(edge.policy.off_air);
   EXPECT_EQ(edge.count_events("control"), 4);
@@ -90,6 +104,35 @@ TEST_F(ControlTest, ControlsReachTheEdgeAreLoggedAndCanBeUndone) {
   network.run_for(100ms);
   EXPECT_FALSE(edge.policy.off_air);
   EXPECT_FALSE(source.policy.off_air);
+}
+
+TEST_F(ControlTest, AFilesTableIsNotPassedOnUntilTheNodeHasCaughtUp) {
+  for (const ControlRecord& page : table_for("granted", 3, kTestDate)) source.issue(page);
+  network.run_for(1s);
+  restart_relay();
+  std::optional<bool> knew_of_grant;
+  ASSERT_TRUE(relay->control.presume(network.now, table_for("filed", 1, kTestDate + 1h), [&] {
+    knew_of_grant = relay->control.rights_pages().front().version == kTestDate;
+  }));
+  EXPECT_TRUE(allows(*relay, "filed"));
+  EXPECT_FALSE(allows(*relay, "granted"));
+  relay->dialling = {source.address};
+  network.run_for(5s);
+  EXPECT_EQ(knew_of_grant, true);
+  for (const Member* member : {&source, &*relay, &edge}) {
+    EXPECT_TRUE(allows(*member, "granted"));
+    EXPECT_FALSE(allows(*member, "filed"));
+  }
+}
+
+TEST_F(ControlTest, AFilesTableReachesASetThatHasNone) {
+  restart_relay();
+  const std::vector<ControlRecord> filed = table_for("filed", 1, kTestDate);
+  ASSERT_TRUE(relay->control.presume(network.now, filed, [&] { relay->issue(filed.front()); }));
+  relay->dialling = {source.address};
+  network.run_for(3s);
+  EXPECT_TRUE(allows(source, "filed"));
+  EXPECT_FALSE(allows(source, "other"));
 }
 
 TEST_F(ControlTest, IsSilentWhileAllAgree) {
@@ -156,7 +199,7 @@ TEST_F(ControlTest, ControlsFallWithAStolenKeyButOutliveARenewedOne) {
   network.run_for(2s);
   for (const Member* member : {&source, &*relay, &edge}) {
     EXPECT_EQ(member->policy.latency, std::nullopt);
-    EXPECT_THAT(member->policy.banned, ElementsAre(node_id("south")));
+    EXPECT_THAT(member->policy.banned, ElementsAreArray(ids_with_key_of("south")));
   }
 }
 
@@ -165,6 +208,218 @@ TEST_F(ControlTest, AFullSetIsRelearnedAndOneMoreIsRefused) {
   EXPECT_THROW(source.issue(revocation_of("one-more")), std::runtime_error);
   network.run_for(30s);
   EXPECT_EQ(edge.control.listing(), source.control.listing());
+}
+
+TEST_F(ControlTest, PartOfTheFirstTableAllowsNothingAnywhere) {
+  const std::vector<ControlRecord> pages = table_for("edge", 5, kTestDate);
+  for (const ControlRecord& page : std::span(pages).subspan(1)) source.issue(page);
+  restart_relay();
+  relay->dialling = {source.address};
+  network.run_for(2s);
+  EXPECT_FALSE(allows(source, "stranger") || allows(*relay, "stranger"));
+  EXPECT_THROW(std::ignore = relay->control.rights_pages(), std::runtime_error);
+  source.issue(pages[0]);
+  network.run_for(1s);
+  EXPECT_TRUE(allows(*relay, "edge"));
+  EXPECT_FALSE(allows(*relay, "stranger"));
+}
+
+TEST(HalfSpreadTables, TheLatestWholeOneStandsInAnyOrderAndAfterARestart) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    Random random(seed);
+    std::vector<ControlRecord> records{revocation_of("thief")};
+    std::optional<int> latest_whole;
+    for (int table = 0; table < 4; ++table) {
+      auto pages =
+          table_for(fmt::format("h{}", table), 2 + random.below(5), kTestDate + table * 1s);
+      if (random.below(2) == 0) {
+        pages.erase(pages.begin() + static_cast<std::ptrdiff_t>(random.below(pages.size())));
+      } else {
+        latest_whole = table;
+      }
+      records.insert(records.end(), pages.begin(), pages.end());
+    }
+    for (size_t left = records.size(); left > 1; --left) {
+      std::swap(records[left - 1], records[random.below(left)]);
+    }
+    TestNetwork network;
+    Member north(network, "north");
+    Member south(network, "south");
+    Member newcomer(network, "newcomer");
+    Member restarted(network, "restarted");
+    south.dialling = newcomer.dialling = {north.address};
+    for (const ControlRecord& record : records)
+      (random.below(2) == 0 ? north : south).issue(record);
+    network.run_for(3s);
+    restarted.control.restore(network.now, south.control.take_unsaved().value());
+    EXPECT_EQ(north.control.peers_behind(), 0) << seed;
+    for (const Member* server : {&north, &south, &newcomer, &restarted}) {
+      for (int table = 0; table < 4; ++table) {
+        EXPECT_EQ(allows(*server, fmt::format("h{}", table)), table == latest_whole) << seed;
+      }
+      EXPECT_TRUE(server->links.is_revoked(test_credentials("thief", Role::kEdge).certificate));
+    }
+  }
+}
+
+std::vector<ControlRecord> part_for(const Member& host, const std::string& text, UtcTime version,
+                                    const Signer& signer = test_authority()) {
+  return seal_part(bytes_of(text), host.links.credentials().certificate, seed_of(text), signer,
+                   version);
+}
+
+std::string part_at(const Member& host) {
+  const std::optional<SealedPart> part = host.control.own_part();
+  return part ? std::string(text_of(part->open(host.links.credentials()).value())) : "";
+}
+
+TEST_F(ControlTest, APartOpensOnlyAtItsHostAndOnlyWithItsTable) {
+  for (const size_t size : {3000, 10, 2000}) {
+    const UtcTime version = kTestDate + network.now.time_since_epoch();
+    const std::string text(size, 'x');
+    for (const Member* host : {&edge, &standby}) {
+      for (const ControlRecord& page : part_for(*host, text, version)) source.issue(page);
+    }
+    network.run_for(1s);
+    EXPECT_EQ(part_at(edge), "");
+    source.issue(table_for("edge", 1, version).at(0));
+    network.run_for(1s);
+    EXPECT_EQ(part_at(edge), text);
+    EXPECT_EQ(standby.control.own_part().value().open(relay->links.credentials()), std::nullopt);
+  }
+  EXPECT_EQ(text_of(edge.control.take_unsaved().value()).find("standby/"), std::string::npos);
+  relay->control_messages = 0;
+  network.run_for(60s);
+  EXPECT_EQ(relay->control_messages, 0);
+}
+
+TEST_F(ControlTest, AnOperatorSignsRightsUntilExpiredOrRevokedAndNothingOpensThen) {
+  const Credentials alice = test_credentials("@alice", Role::kEdge);
+  const Rights rights{.grants = {{"cup", {"edge"}}}};
+  ControlRecord revocation = revocation_of("edge");
+  revocation.sign_as(alice);
+  for (const ControlRecord& forbidden :
+       {revocation, rights.sign(alice, alice.certificate.expires + 1s).at(0)}) {
+    EXPECT_THROW(source.issue(forbidden), std::runtime_error);
+  }
+  EXPECT_FALSE(rights.sign(edge.links.credentials(), kTestDate).at(0).is_genuine(alice));
+  EXPECT_FALSE(rights.sign(source.links.credentials(), kTestDate).at(0).is_genuine(alice));
+
+  source.issue(rights.sign(alice, alice.certificate.expires).at(0));
+  source.issue(revocation_of("@alice"));
+  restart_relay();
+  relay->dialling = {source.address};
+  network.run_for(1s);
+  EXPECT_TRUE(allows(source, "edge"));
+  EXPECT_FALSE(allows(source, "stranger") || allows(*relay, "stranger"));
+  source.issue(table_for("other", 1, kTestDate).at(0));
+  network.run_for(1s);
+  EXPECT_TRUE(allows(source, "other") && allows(*relay, "other"));
+}
+
+TEST_F(ControlTest, TwoChangesThatCrossSettleOnOneAndTheLoserIsNamed) {
+  const auto first = table_for("edge", 1, kTestDate);
+  source.issue(first.at(0));
+  network.run_for(1s);
+  network.loss = 1;
+  const Credentials alice = test_credentials("@alice", Role::kEdge);
+  standby.issue(Rights{.grants = {{"cup", {"a"}}}}.sign_after(first, alice, kTestDate + 1s).at(0));
+  source.issue(
+      Rights{.grants = {{"cup", {"b"}}}}.sign_after(first, test_authority(), kTestDate + 2s).at(0));
+  network.run_for(1s);
+  network.tamper = [&](Datagram& datagram) {
+    if (datagram.from == standby.address) datagram.delay += 500ms;
+    return true;
+  };
+  network.loss = 0;
+  network.run_for(5s);
+  EXPECT_TRUE(allows(standby, "b") && !allows(standby, "a") && allows(*relay, "b"));
+  EXPECT_THAT(standby.control.lost_change(network.now).value_or(""),
+              testing::StartsWith("the change by @alice"));
+  EXPECT_EQ(source.control.lost_change(network.now), std::nullopt);
+}
+
+TEST_F(ControlTest, AFeedIsOffAirBetweenItsMatchesUnlessAnOperatorHasSinceSaidOtherwise) {
+  const Rights table{.matches = {{"first", {"cup"}, {kTestDate + 1h, kTestDate + 3h}},
+                                 {"second", {"cup"}, {kTestDate + 5h, kTestDate + 7h}}}};
+  source.issue(table.sign(test_authority(), kTestDate).at(0));
+  const auto day = [&](const std::string& feed, int from_hour) {
+    std::string hours;
+    for (int hour = from_hour; hour < 8; ++hour) {
+      hours += source.control.policy_for(feed, kTestDate + (hour * 1h) + 30min).off_air ? '.' : '#';
+    }
+    return hours;
+  };
+  EXPECT_EQ(day("cup", 0), ".##..##.");
+  EXPECT_EQ(day("studio", 0), "########");
+  source.issue({.kind = RecordKind::kOffAir}, kTestDate + 2h);
+  EXPECT_EQ(day("cup", 2), "...##.");
+  source.issue({.kind = RecordKind::kOffAir, .in_force = false}, kTestDate + 4h);
+  EXPECT_EQ(day("cup", 4), "###.");
+}
+
+class PlanAtScale : public testing::TestWithParam<size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Relays, PlanAtScale, testing::Values(2, 49));
+
+TEST_P(PlanAtScale, EachOfAThousandHostsHasItsPartWithinSeconds) {
+  const size_t relays = GetParam();
+  TestNetwork network;
+  network.one_way = 100ms;
+  network.loss = 0.05;
+  std::deque<Member> members;
+  members.emplace_back(network, "source", Role::kSource);
+  Rights rights = Rights::open_to_all();
+  for (size_t i = 1; i < 1000; ++i) {
+    const bool is_relay = i <= relays;
+    const std::string name = fmt::format("host-number-{}", i);
+    Member& host = members.emplace_back(network, name, is_relay ? Role::kRelay : Role::kEdge);
+    rights.hosts.push_back({name});
+    if (is_relay) host.dialling = {members[0].address};
+    for (size_t other = 1; other <= std::min<size_t>(6, is_relay ? i - 1 : relays); ++other) {
+      host.dialling.push_back(members[is_relay ? i - other : 1 + ((i + other) % relays)].address);
+    }
+  }
+  network.run_for(5s);
+  // At the pace of `lockstep apply`.
+  const LocalTime start = network.now;
+  const std::string text(900, 'x');
+  for (size_t i = 0; i < members.size(); ++i) {
+    for (const ControlRecord& page : part_for(members[i], text, kTestDate)) members[1].issue(page);
+    if (i % 50 == 0) network.run_for(20ms);
+  }
+  network.run_for(200ms);
+  for (const ControlRecord& page : rights.sign(test_authority(), kTestDate)) members[1].issue(page);
+  const auto has_it = [](const Member& host) { return host.control.own_part().has_value(); };
+  while (network.now < start + 60s && !std::ranges::all_of(members, has_it)) network.run_for(100ms);
+  RecordProperty("seconds", fmt::to_string(to_seconds(network.now - start)));
+  EXPECT_LE(network.now - start, 5s);
+}
+
+TEST(ControlAtScale, ALargeTableReachesAThousandEdgesBelowTwoRelaysWithinSeconds) {
+  TestNetwork network;
+  network.one_way = 50ms;
+  network.loss = 0.03;
+  std::deque<Member> members;
+  members.emplace_back(network, "source", Role::kSource);
+  for (const char* name : {"north", "south"}) {
+    members.emplace_back(network, name).dialling = {members[0].address};
+  }
+  for (size_t i = 0; i < 1000; ++i) {
+    members.emplace_back(network, fmt::format("n{}", i), Role::kEdge).dialling = {
+        members[1].address, members[2].address};
+  }
+  network.run_for(5s);
+  const std::vector<ControlRecord> pages = table_for("n1", 79, kTestDate);
+  ASSERT_EQ(pages.size(), 79);
+  for (const ControlRecord& page : pages) members[0].issue(page);
+  Duration taken{};
+  const auto has_it = [](const Member& member) { return member.control.table() != nullptr; };
+  for (; taken < 200s && !std::ranges::all_of(members, has_it); taken += 100ms) {
+    network.run_for(100ms);
+  }
+  RecordProperty("seconds", fmt::to_string(to_seconds(taken)));
+  EXPECT_LE(taken, 5s);
 }
 
 TEST(ControlAtScale, ReachesAThousandNodesWithinSecondsOverBadPaths) {

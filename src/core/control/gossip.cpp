@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "core/base/codec.h"
+#include "core/base/host_name.h"
 #include "core/link/message_type.h"
 
 namespace lockstep {
@@ -55,17 +56,39 @@ constexpr Duration kLongestWaitForProgress = 1500ms;
 
 Gossip::Neighbour& Gossip::neighbour(LocalTime now, const Peer& peer) {
   const auto [place, is_new] = neighbours_.try_emplace(peer.id);
-  if (is_new || place->second.boot != peer.boot)
-    place->second = {.boot = peer.boot, .met_at = now, .stirred = now};
-  return place->second;
+  Neighbour& known = place->second;
+  if (!is_new && known.boot == peer.boot) return known;
+  known = {.boot = peer.boot, .met_at = now, .stirred = now};
+  if (lot_ == Lot::kParts && role() != Role::kEdge && peer.role() != Role::kEdge) {
+    // A plan has a record or two for each of up to 1,000 hosts.
+    known.records_in = RateLimit(800us, 160);
+    known.records_out = RateLimit(1ms, 128);
+  }
+  return known;
+}
+
+std::string_view Gossip::scope_of(const Peer& peer) {
+  return peer.role() == Role::kEdge ? key_name(peer.name()) : "";
+}
+
+void Gossip::send(LocalTime now, const Peer& to, auto type, const auto& body) {
+  const int number = static_cast<int>(type) + (kTypes * static_cast<int>(lot_));
+  links_.send(now, to.id, encode(static_cast<Type>(number), body));
 }
 
 void Gossip::spread(LocalTime now, const ControlRecord& record) {
   changed_ = look_at_ = now;
-  if (!record.issuer) {
+  if (lot_ == Lot::kParts) {
+    // Servers hear of so many at once that most of what they sent each other unasked would be
+    // known.
+    const Peer* host = links_.find(node_id(record.subject.substr(0, record.subject.find('/'))));
+    if (host != nullptr) send_record(now, *host, record);
+    return;
+  }
+  if (record.feed().empty()) {
     for (auto& [id, known] : neighbours_) known.fruitless_answers = 0;
   }
-  if (!record.issuer || links_.credentials().for_feed(record.feed())) learned_at_ = now;
+  if (record.feed().empty() || links_.credentials().for_feed(record.feed())) learned_at_ = now;
   for (const Peer* peer : links_.peers()) {
     // Sending it unasked saves a round trip on every hop. Edges are the last hop, but it may be the
     // last chance to tell a revoked node, which then stops offering its feed.
@@ -80,12 +103,13 @@ void Gossip::peer_up(LocalTime now, const Peer& peer) {
   first_link_at_ = std::min(first_link_at_, now);
   look_at_ = now;
   neighbours_.erase(peer.id);
-  const bool is_awaited = role() == Role::kSource && now < first_link_at_ + kFirstLinks;
-  if (is_awaited || !agrees(neighbour(now, peer))) {
+  const bool is_awaited =
+      lot_ == Lot::kControls && role() == Role::kSource && now < first_link_at_ + kFirstLinks;
+  if (is_awaited || !agrees(now, peer)) {
     ask(now, peer, 0ns);
-  } else if (peer.role() == Role::kSource) {
+  } else if (lot_ == Lot::kControls && peer.role() == Role::kSource) {
     // It may be waiting for these, and would need a round trip to ask.
-    send_sums(now, peer.id, true);
+    send_sums(now, peer, true);
   }
   if (!is_awaited) return;
   awaited_.push_back(peer.id);
@@ -96,13 +120,13 @@ void Gossip::ask(LocalTime now, const Peer& peer, Duration pause) {
   Neighbour& known = neighbour(now, peer);
   if (now < known.asked_at + pause) return;
   known.asked_at = now;
-  if (role() != Role::kEdge && peer.role() != Role::kEdge) {
+  if (lot_ == Lot::kControls && role() != Role::kEdge && peer.role() != Role::kEdge) {
     // What an empty bucket lacks needs no inventory, so an empty disk costs one round trip.
-    for (const auto& [key, entry] : records_.entries()) {
+    for (const auto& [key, entry] : entries_for(peer)) {
       if (known.sums[entry.bucket()] == 0) send_record(now, peer, entry.record);
     }
   }
-  send_sums(now, peer.id, false);
+  send_sums(now, peer, false);
 }
 
 bool Gossip::may_feed(LocalTime now, const Peer& peer) {
@@ -119,6 +143,16 @@ bool Gossip::may_feed(LocalTime now, const Peer& peer) {
   return false;
 }
 
+bool Gossip::has_caught_up(LocalTime now) {
+  // The first peer may have lost its disk too.
+  const bool has_waited = records_.table_version() || now - kFirstLinks >= first_link_at_;
+  return std::ranges::any_of(links_.peers(), [&](const Peer* peer) {
+    if (neighbour(now, *peer).has_told_sums) return has_waited && agrees(now, *peer);
+    ask(now, *peer, kQuickAsk);
+    return false;
+  });
+}
+
 void Gossip::review_awaited(LocalTime now) {
   bool awaits_server = false;
   std::erase_if(awaited_, [&](NodeId id) {
@@ -126,7 +160,7 @@ void Gossip::review_awaited(LocalTime now) {
     if (peer == nullptr) return true;
     const Neighbour& known = neighbour(now, *peer);
     const bool is_server = peer->role() != Role::kEdge;
-    if (known.has_told_sums && agrees(known)) {
+    if (known.has_told_sums && agrees(now, *peer)) {
       has_agreed_with_server_ |= is_server;
       if (is_server && known.is_established) ++established_servers_agreed_;
       return true;
@@ -148,7 +182,7 @@ void Gossip::tick(LocalTime now) {
   std::erase_if(neighbours_, [this](const auto& known) { return !links_.find(known.first); });
   for (const Peer* peer : links_.peers()) {
     const Neighbour& known = neighbour(now, *peer);
-    if (agrees(known)) continue;
+    if (agrees(now, *peer)) continue;
     // A server may be about to ask for the feed, or to be asked.
     const bool between_servers = role() != Role::kEdge && peer->role() != Role::kEdge;
     const Duration stuck_for = now - std::max(changed_, known.stirred);
@@ -162,13 +196,14 @@ void Gossip::tick(LocalTime now) {
 size_t Gossip::peers_behind() const {
   return std::ranges::count_if(links_.peers(), [this](const Peer* peer) {
     const auto known = neighbours_.find(peer->id);
-    return (known == neighbours_.end() ? RecordSet::Sums{} : known->second.sums) != records_.sums();
+    return (known == neighbours_.end() ? RecordSet::Sums{} : known->second.sums) != sums_for(*peer);
   });
 }
 
 void Gossip::handle_message(LocalTime now, const Peer& from, ByteView message) {
   Reader reader(message);
-  const auto type = reader.take<Type>();
+  const auto type =
+      static_cast<Type>(reader.take<std::uint8_t>() - (kTypes * static_cast<int>(lot_)));
   if (type == Type::kRecord) {
     const std::optional<ControlRecord> record = decode<ControlRecord>(reader.rest());
     if (record && records_.is_news(*record) && neighbour(now, from).records_in.allow(now)) {
@@ -201,25 +236,27 @@ void Gossip::handle_sums(LocalTime now, const Peer& from, ByteView body, bool is
     if (!may_lead_) review_awaited(now);
     return;
   }
-  send_sums(now, from.id, true);
-  send_inventory(now, from.id, sums);
+  send_sums(now, from, true);
+  send_inventory(now, from, sums);
 }
 
-void Gossip::send_sums(LocalTime now, NodeId to, bool is_answer) {
+void Gossip::send_sums(LocalTime now, const Peer& to, bool is_answer) {
+  const RecordSet::Sums ours = sums_for(to);
   SumsMessage told{.binding_sum = records_.binding_sum(),
                    .is_established = now - kEstablishedAfter > first_link_at_};
   for (size_t bucket = 0; bucket < RecordSet::kBuckets; ++bucket) {
-    if (records_.sums()[bucket] == 0) continue;
+    if (ours[bucket] == 0) continue;
     told.buckets |= std::uint64_t{1} << bucket;
-    told.sums.push_back(records_.sums()[bucket]);
+    told.sums.push_back(ours[bucket]);
   }
-  links_.send(now, to, encode(is_answer ? Type::kSumsInAnswer : Type::kSums, told));
+  send(now, to, is_answer ? Type::kSumsInAnswer : Type::kSums, told);
 }
 
-void Gossip::send_inventory(LocalTime now, NodeId to, const RecordSet::Sums& theirs) {
-  if (theirs == records_.sums()) return;
+void Gossip::send_inventory(LocalTime now, const Peer& to, const RecordSet::Sums& theirs) {
+  const RecordSet::Sums ours = sums_for(to);
+  if (theirs == ours) return;
   std::array<std::vector<RecordSet::Fingerprint>, RecordSet::kBuckets> held;
-  for (const auto& [key, entry] : records_.entries()) {
+  for (const auto& [key, entry] : entries_for(to)) {
     held[entry.bucket()].push_back(entry.fingerprint);
   }
   // One packet a round. Where it starts varies, so that no stubborn bucket hides the others.
@@ -227,31 +264,41 @@ void Gossip::send_inventory(LocalTime now, NodeId to, const RecordSet::Sums& the
   Inventory inventory;
   for (size_t step = 0; step < RecordSet::kBuckets; ++step) {
     const size_t bucket = (first + step) % RecordSet::kBuckets;
-    if (theirs[bucket] == records_.sums()[bucket]) continue;
+    if (theirs[bucket] == ours[bucket]) continue;
     std::vector<RecordSet::Fingerprint>& fingerprints = held[bucket];
     fingerprints.resize(std::min(fingerprints.size(), kInventoryRoom));
     if (inventory.fingerprints.size() + fingerprints.size() > kInventoryRoom) break;
     inventory.buckets |= std::uint64_t{1} << bucket;
     std::ranges::copy(fingerprints, std::back_inserter(inventory.fingerprints));
   }
-  links_.send(now, to, encode(Type::kInventory, inventory));
+  send(now, to, Type::kInventory, inventory);
 }
 
 void Gossip::handle_inventory(LocalTime now, const Peer& from, ByteView body) {
   std::optional<Inventory> inventory = decode<Inventory>(body);
   if (!inventory) return;
   std::ranges::sort(inventory->fingerprints);
-  for (const auto& [key, entry] : records_.entries()) {
+  std::vector<const ControlRecord*> lacking;
+  for (const auto& [key, entry] : entries_for(from)) {
     if (((inventory->buckets >> entry.bucket()) & 1U) != 0 &&
         !std::ranges::binary_search(inventory->fingerprints, entry.fingerprint)) {
-      send_record(now, from, entry.record);
+      lacking.push_back(&entry.record);
     }
+  }
+  // The peer has asked others too. If all started with the same record, most would be sent twice.
+  const size_t first = mix(now.time_since_epoch().count() ^
+                           static_cast<size_t>(links_.credentials().certificate.id()));
+  for (size_t step = 0; step < lacking.size(); ++step) {
+    send_record(now, from, *lacking[(first + step) % lacking.size()]);
   }
 }
 
 void Gossip::send_record(LocalTime now, const Peer& to, const ControlRecord& record) {
-  if (neighbour(now, to).records_out.allow(now) && records_out_.allow(now)) {
-    links_.send(now, to.id, encode(Type::kRecord, record));
+  Neighbour& known = neighbour(now, to);
+  const bool has_share = role() == Role::kRelay && to.role() == Role::kEdge;
+  if (known.records_out.allow(now) &&
+      ((has_share && known.own_share.allow(now)) || records_out_.allow(now))) {
+    send(now, to, Type::kRecord, record);
   }
 }
 

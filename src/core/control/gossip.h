@@ -22,9 +22,12 @@ namespace lockstep {
 class Gossip {
  public:
   /// `offer` is given each record that arrives and is news.
-  Gossip(Links& links, const RecordSet& records,
+  Gossip(Links& links, const RecordSet& records, Lot lot,
          std::function<void(LocalTime, const ControlRecord&)> offer)
-      : links_(links), records_(records), offer_(std::move(offer)) {}
+      : links_(links), records_(records), lot_(lot), offer_(std::move(offer)) {}
+
+  /// Each lot has this many types of message, from the start of Channel::kControl.
+  static constexpr std::uint8_t kTypes = 4;
 
   /// The set has taken `record`.
   void spread(LocalTime now, const ControlRecord& record);
@@ -35,6 +38,8 @@ class Gossip {
   /// Call it whenever `peer` asks for the feed.
   bool may_feed(LocalTime now, const Peer& peer);
   [[nodiscard]] bool may_lead() const { return may_lead_; }
+  /// Whether this node holds what some peer does. It asks those that have not said.
+  bool has_caught_up(LocalTime now);
   /// How many peers have not yet said that their records equal ours.
   [[nodiscard]] size_t peers_behind() const;
 
@@ -57,25 +62,40 @@ class Gossip {
     RateLimit requests{15ms, 64};
     RateLimit records_in{4ms, 32};
     RateLimit records_out{5ms, 32};
+    /// What a relay may send an edge whatever the others take: 4% of a feed of 8 Mbps. The rights
+    /// grow with the set, so one limit for all would make them take the square of it to spread.
+    RateLimit own_share{30ms, 8};
   };
 
   Neighbour& neighbour(LocalTime now, const Peer& peer);
-  [[nodiscard]] bool agrees(const Neighbour& known) const { return known.sums == records_.sums(); }
+  /// The edge whose part alone the two have in common, if `peer` is one.
+  [[nodiscard]] static std::string_view scope_of(const Peer& peer);
+  [[nodiscard]] RecordSet::Sums sums_for(const Peer& peer) const {
+    return records_.sums(lot_, scope_of(peer));
+  }
+  [[nodiscard]] RecordSet::Range entries_for(const Peer& peer) const {
+    return records_.entries(lot_, scope_of(peer));
+  }
+  bool agrees(LocalTime now, const Peer& peer) {
+    return neighbour(now, peer).sums == sums_for(peer);
+  }
+  void send(LocalTime now, const Peer& to, auto type, const auto& body);
   [[nodiscard]] Role role() const { return links_.credentials().certificate.role; }
   /// Starts a comparison, unless the last began less than `pause` ago.
   void ask(LocalTime now, const Peer& peer, Duration pause);
   void review_awaited(LocalTime now);
-  void send_sums(LocalTime now, NodeId to, bool is_answer);
-  void send_inventory(LocalTime now, NodeId to, const RecordSet::Sums& theirs);
+  void send_sums(LocalTime now, const Peer& to, bool is_answer);
+  void send_inventory(LocalTime now, const Peer& to, const RecordSet::Sums& theirs);
   void send_record(LocalTime now, const Peer& to, const ControlRecord& record);
   void handle_sums(LocalTime now, const Peer& from, ByteView body, bool is_answer);
   void handle_inventory(LocalTime now, const Peer& from, ByteView body);
 
   Links& links_;
   const RecordSet& records_;
+  Lot lot_;
   std::function<void(LocalTime, const ControlRecord&)> offer_;
   std::map<NodeId, Neighbour> neighbours_;
-  /// For all peers together, so that gossip never crowds out the feed.
+  /// For all peers together, beyond their own shares, so that gossip never crowds out the feed.
   RateLimit records_out_{500us, 512};
   LocalTime changed_ = kLongAgo;
   /// When a source last learned something that bears on its own feeds. Only a signature can put off

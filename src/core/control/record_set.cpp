@@ -1,20 +1,51 @@
 #include "core/control/record_set.h"
 
+#include <utility>
+
 #include "core/base/codec.h"
+#include "core/base/ensure.h"
+#include "core/base/host_name.h"
+#include "core/control/rights.h"
 
 namespace lockstep {
 namespace {
 
 /// Records of one class share their room, so that no feed's source can crowd out another's.
-std::pair<bool, std::string> class_of(const ControlRecord& record) {
-  return {record.kind == RecordKind::kRevocation, record.feed()};
+std::pair<RecordKind, std::string> class_of(const ControlRecord& record) {
+  const bool stands_alone =
+      record.kind == RecordKind::kRevocation || record.kind == RecordKind::kPart;
+  return {stands_alone ? record.kind : RecordKind::kPin, record.feed()};
+}
+
+void toggle(RecordSet::Sums& sums, const RecordSet::Entry& entry) {
+  sums[entry.bucket()] ^= static_cast<std::uint32_t>(entry.fingerprint >> 32U);
+}
+
+RecordSet::Key key_of(const ControlRecord& record) {
+  return {record.kind, record.kind == RecordKind::kRights ? record.version : UtcTime{},
+          record.subject, record.feed()};
 }
 
 }  // namespace
 
+const ControlRecord* RecordSet::find(const ControlRecord& record) const {
+  const auto found = entries_.find(key_of(record));
+  return found == entries_.end() ? nullptr : &found->second.record;
+}
+
+std::vector<ControlRecord> RecordSet::pages(UtcTime version) const {
+  std::vector<ControlRecord> found;
+  const auto end = entries_.lower_bound({RecordKind::kRights, version + 1ns, {}, {}});
+  for (auto page = entries_.lower_bound({RecordKind::kRights, version, {}, {}}); page != end;
+       ++page) {
+    found.push_back(page->second.record);
+  }
+  return found;
+}
+
 const ControlRecord* RecordSet::find(RecordKind kind, const std::string& subject,
                                      const std::string& feed) const {
-  const auto found = entries_.find({kind, subject, feed});
+  const auto found = entries_.find({kind, {}, subject, feed});
   return found == entries_.end() ? nullptr : &found->second.record;
 }
 
@@ -25,6 +56,7 @@ bool RecordSet::has_revoked_issuer(const ControlRecord& record) const {
 }
 
 bool RecordSet::is_news(const ControlRecord& record) const {
+  if (record.kind == RecordKind::kRights && record.version < table_version_) return false;
   const ControlRecord* held = find(record);
   return !has_revoked_issuer(record) &&
          (held == nullptr ||
@@ -33,11 +65,12 @@ bool RecordSet::is_news(const ControlRecord& record) const {
 
 bool RecordSet::has_room_for(const ControlRecord& record) const {
   const auto alike = counts_.find(class_of(record));
-  return alike == counts_.end() || alike->second < kCapacity || find(record) != nullptr;
+  const size_t capacity = record.kind == RecordKind::kPart ? kPartCapacity : kCapacity;
+  return alike == counts_.end() || alike->second < capacity || find(record) != nullptr;
 }
 
 std::vector<ControlRecord> RecordSet::add(const ControlRecord& record) {
-  const auto [place, is_new] = entries_.try_emplace({record.kind, record.subject, record.feed()});
+  const auto [place, is_new] = entries_.try_emplace(key_of(record));
   Entry& entry = place->second;
   toggle_in_sums(entry);
   entry = {record, Reader(digest_of(record.signature)).take<Fingerprint>()};
@@ -45,14 +78,16 @@ std::vector<ControlRecord> RecordSet::add(const ControlRecord& record) {
 
   std::vector<ControlRecord> fallen;
   if (is_new) ++counts_[class_of(record)];
+  if (record.kind == RecordKind::kRights) review_table(record);
   if (record.kind != RecordKind::kRevocation) return fallen;
-  for (auto control = entries_.lower_bound({RecordKind::kPin, {}, {}});
+  for (auto control = entries_.lower_bound({RecordKind::kPin, {}, {}, {}});
        control != entries_.end();) {
     if (has_revoked_issuer(control->second.record)) {
-      toggle_in_sums(control->second);
-      --counts_[class_of(control->second.record)];
       fallen.push_back(control->second.record);
-      control = entries_.erase(control);
+      if (fallen.back().kind == RecordKind::kRights && fallen.back().version == table_version_) {
+        table_version_.reset();
+      }
+      control = erase(control);
     } else {
       ++control;
     }
@@ -60,9 +95,42 @@ std::vector<ControlRecord> RecordSet::add(const ControlRecord& record) {
   return fallen;
 }
 
+void RecordSet::review_table(const ControlRecord& page) {
+  const auto first = entries_.lower_bound({page.kind, page.version, {}, {}});
+  const auto end = entries_.lower_bound({page.kind, page.version + 1ns, {}, {}});
+  if (std::cmp_not_equal(std::distance(first, end), Rights::page_count(page))) return;
+  table_version_ = page.version;
+  for (auto old = entries_.lower_bound({page.kind, UtcTime::min(), {}, {}}); old != first;) {
+    old = erase(old);
+  }
+}
+
+auto RecordSet::erase(std::map<Key, Entry>::iterator entry) -> std::map<Key, Entry>::iterator {
+  toggle_in_sums(entry->second);
+  ensure(counts_[class_of(entry->second.record)]-- > 0, "every record is counted in its class");
+  return entries_.erase(entry);
+}
+
 void RecordSet::toggle_in_sums(const Entry& entry) {
-  sums_[entry.bucket()] ^= static_cast<std::uint32_t>(entry.fingerprint >> 32U);
-  if (!entry.record.issuer) binding_sum_ ^= entry.fingerprint;
+  const Lot lot = entry.record.kind == RecordKind::kPart ? Lot::kParts : Lot::kControls;
+  toggle(sums_.at(static_cast<size_t>(lot)), entry);
+  if (lot == Lot::kControls && entry.record.feed().empty()) binding_sum_ ^= entry.fingerprint;
+}
+
+RecordSet::Range RecordSet::entries(Lot lot, std::string_view host) const {
+  const auto from = [this](const std::string& subject) {
+    return entries_.lower_bound({RecordKind::kPart, {}, subject, {}});
+  };
+  if (lot == Lot::kControls) return {entries_.begin(), from("")};
+  if (host.empty()) return {from(""), entries_.end()};
+  return {from(std::string(host) + '/'), from(std::string(host) + "/~")};
+}
+
+RecordSet::Sums RecordSet::sums(Lot lot, std::string_view host) const {
+  if (lot == Lot::kControls || host.empty()) return sums_.at(static_cast<size_t>(lot));
+  Sums sums{};
+  for (const auto& [key, entry] : entries(lot, host)) toggle(sums, entry);
+  return sums;
 }
 
 Policy RecordSet::policy_for(const std::string& node, const std::string& feed) const {
@@ -75,15 +143,15 @@ Policy RecordSet::policy_for(const std::string& node, const std::string& feed) c
     return record != nullptr && record->in_force ? record : nullptr;
   };
   Policy policy;
-  if (const ControlRecord* pin = in_force(RecordKind::kPin, node))
+  if (const ControlRecord* pin = in_force(RecordKind::kPin, std::string(key_name(node))))
     policy.pinned_to = node_id(pin->argument);
   if (const ControlRecord* set = in_force(RecordKind::kLatency, {})) policy.latency = set->latency;
   policy.off_air = in_force(RecordKind::kOffAir, {}) != nullptr;
-  for (auto ban = entries_.lower_bound({RecordKind::kBan, {}, {}});
+  for (auto ban = entries_.lower_bound({RecordKind::kBan, {}, {}, {}});
        ban != entries_.end() && ban->second.record.kind == RecordKind::kBan; ++ban) {
     const ControlRecord& record = ban->second.record;
     if (in_force(RecordKind::kBan, record.subject) == &record) {
-      policy.banned.push_back(node_id(record.subject));
+      std::ranges::copy(ids_with_key_of(record.subject), std::back_inserter(policy.banned));
     }
   }
   return policy;

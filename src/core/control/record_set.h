@@ -2,22 +2,35 @@
 
 // The records that stand. Nodes that have seen the same records, in any order, hold equal sets. So
 // they can spread by any path, with no node in charge.
+//
+// A table of rights takes several records, and stands only whole. So its pages give way only to a
+// later table of which every page is here.
 
 #include <map>
+#include <ranges>
 
 #include "core/control/policy.h"
 #include "core/crypto/record.h"
 
 namespace lockstep {
 
+/// Records are compared in two lots, so that the feed never waits for the plan.
+enum class Lot : std::uint8_t {
+  /// Every node holds all of these.
+  kControls,
+  /// The hosts' parts of the plan. A server holds all, and an edge its own.
+  kParts,
+};
+
 class RecordSet {
  public:
   /// Of revocations, of each feed's controls, and of those for all feeds.
   static constexpr size_t kCapacity = 2048;
+  static constexpr size_t kPartCapacity = 4096;
   static constexpr size_t kBuckets = 64;
 
-  /// The kind, the subject and the feed.
-  using Key = std::tuple<RecordKind, std::string, std::string>;
+  /// The kind, a page's version, the subject and the feed.
+  using Key = std::tuple<RecordKind, UtcTime, std::string, std::string>;
   using Fingerprint = std::uint64_t;
   /// The sum of the fingerprints in each bucket, by which two sets find where they differ.
   using Sums = std::array<std::uint32_t, kBuckets>;
@@ -38,12 +51,17 @@ class RecordSet {
   [[nodiscard]] const ControlRecord* find(RecordKind kind, const std::string& subject,
                                           const std::string& feed = {}) const;
   /// The record that `record` would replace.
-  [[nodiscard]] const ControlRecord* find(const ControlRecord& record) const {
-    return find(record.kind, record.subject, record.feed());
-  }
+  [[nodiscard]] const ControlRecord* find(const ControlRecord& record) const;
+  /// The pages of one table, as far as they are here.
+  [[nodiscard]] std::vector<ControlRecord> pages(UtcTime version) const;
+  /// Of the latest whole table.
+  [[nodiscard]] std::optional<UtcTime> table_version() const { return table_version_; }
   [[nodiscard]] const std::map<Key, Entry>& entries() const { return entries_; }
-  [[nodiscard]] const Sums& sums() const { return sums_; }
-  /// Of what the admitting key has signed, which no source can keep changing.
+  using Range = std::ranges::subrange<std::map<Key, Entry>::const_iterator>;
+  /// Of the parts, only those of `host` if it is named.
+  [[nodiscard]] Range entries(Lot lot, std::string_view host = {}) const;
+  [[nodiscard]] Sums sums(Lot lot, std::string_view host = {}) const;
+  /// Of what is signed for all feeds, parts aside, which no source can keep changing.
   [[nodiscard]] std::uint64_t binding_sum() const { return binding_sum_; }
   /// Of a feed's own control and that for all feeds, the later holds.
   [[nodiscard]] Policy policy_for(const std::string& node, const std::string& feed) const;
@@ -51,12 +69,16 @@ class RecordSet {
  private:
   [[nodiscard]] bool has_revoked_issuer(const ControlRecord& record) const;
   void toggle_in_sums(const Entry& entry);
+  std::map<Key, Entry>::iterator erase(std::map<Key, Entry>::iterator entry);
+  void review_table(const ControlRecord& page);
 
   std::map<Key, Entry> entries_;
-  Sums sums_{};
+  std::optional<UtcTime> table_version_;
+  /// By lot.
+  std::array<Sums, 2> sums_{};
   std::uint64_t binding_sum_ = 0;
-  /// By whether they are revocations, and by feed.
-  std::map<std::pair<bool, std::string>, size_t> counts_;
+  /// By class and feed.
+  std::map<std::pair<RecordKind, std::string>, size_t> counts_;
 };
 
 }  // namespace lockstep

@@ -6,14 +6,17 @@
 #include <map>
 
 #include "core/base/codec.h"
+#include "core/base/host_name.h"
 
 namespace lockstep {
 namespace {
 
-/// Room for about 10,000 pairs of a holder and a feed.
-constexpr size_t kMostPages = 160;
+/// Room for 1,000 hosts, and about 10,000 pairs of a holder and a feed.
+constexpr size_t kMostPages = 180;
+constexpr size_t kMostReplaced = 100;
+const std::vector kAllFeeds{std::string(kEvery)};
 
-/// A record's argument. Its subject is the page's number, so that a new page replaces the old.
+/// A record's argument. Its subject is the page's number.
 struct Page {
   std::uint16_t number = 0;
   std::uint16_t count = 0;
@@ -22,14 +25,71 @@ struct Page {
   static auto fields(auto& self) { return std::tie(self.number, self.count, self.text); }
 };
 
+/// What many hosts have in common. It is stored once, since every node is sent the table.
+struct HostKind {
+  Role role = Role::kEdge;
+  std::string region;
+  std::vector<std::string> feeds;
+
+  bool operator==(const HostKind&) const = default;
+  static auto fields(auto& self) { return std::tie(self.role, self.region, self.feeds); }
+};
+
+struct StoredHost {
+  std::string name;
+  /// Empty if it is the host's own name.
+  std::string site;
+  std::uint16_t kind = 0;
+
+  static auto fields(auto& self) { return std::tie(self.name, self.site, self.kind); }
+};
+
+// Tables are stored as they were signed, so fields may only be added at the end.
+Bytes encode_table(const Rights& table) {
+  std::vector<HostKind> kinds;
+  std::vector<StoredHost> hosts;
+  for (const Rights::Host& host : table.hosts) {
+    const HostKind kind{host.role, host.region, host.feeds == table.feeds ? kAllFeeds : host.feeds};
+    const auto index = std::ranges::find(kinds, kind) - kinds.begin();
+    if (index == std::ssize(kinds)) kinds.push_back(kind);
+    hosts.push_back(
+        {host.name, host.site == host.name ? "" : host.site, static_cast<std::uint16_t>(index)});
+  }
+  return encode(table.sites, table.grants, table.trusted_clocks, table.is_complete, table.replaces,
+                table.feeds, kinds, hosts, table.applied_at, table.matches);
+}
+
+std::optional<Rights> decode_table(ByteView bytes) {
+  Reader reader(bytes);
+  Rights table;
+  reader.get(table.sites);
+  reader.get(table.grants);
+  reader.get(table.trusted_clocks);
+  reader.get(table.is_complete);
+  if (reader.ok() && reader.rest().empty()) return table;
+  reader.get(table.replaces);
+  reader.get(table.feeds);
+  const auto kinds = reader.take<std::vector<HostKind>>();
+  for (const StoredHost& host : reader.take<std::vector<StoredHost>>()) {
+    if (host.kind >= kinds.size()) return std::nullopt;
+    const HostKind& kind = kinds[host.kind];
+    table.hosts.push_back({host.name, kind.role, kind.region,
+                           host.site.empty() && kind.role == Role::kEdge ? host.name : host.site,
+                           kind.feeds == kAllFeeds ? table.feeds : kind.feeds});
+  }
+  reader.get(table.applied_at);
+  reader.get(table.matches);
+  return reader.ok() ? std::optional(std::move(table)) : std::nullopt;
+}
+
+}  // namespace
+
 std::string period_text(const Period& period) {
   std::string text;
   if (period.from != Period{}.from) text += " from " + date_text(period.from);
   if (period.until != Period{}.until) text += " until " + date_text(period.until);
   return text;
 }
-
-}  // namespace
 
 Rights Rights::open_to_all() { return {.grants = {{std::string(kEvery), {std::string(kEvery)}}}}; }
 
@@ -44,31 +104,53 @@ std::optional<Rights> Rights::from_pages(std::span<const ControlRecord> records)
   if (pages.empty() || pages.size() != pages.begin()->second.count) return std::nullopt;
   std::string whole;
   for (const auto& [number, page] : pages) whole += page.text;
-  return decode<Rights>(bytes_of(whole));
+  return decode_table(bytes_of(whole));
 }
 
-std::vector<ControlRecord> Rights::sign(const Authority& authority, UtcTime version) const {
-  constexpr size_t kTextBytes = kMaxPageBytes - (3 * sizeof(std::uint16_t));
+size_t Rights::page_count(const ControlRecord& page) {
+  return decode<Page>(bytes_of(page.argument)).value_or(Page{}).count;
+}
+
+UtcTime Rights::version_after(std::span<const ControlRecord> previous, UtcTime now) {
+  if (previous.empty() || now > previous.front().version) return now;
+  // Two operators whose dates are both behind must not give their tables one version.
+  return previous.front().version + 1ns + (now.time_since_epoch() % 1ms);
+}
+
+std::vector<ControlRecord> Rights::sign_after(std::span<const ControlRecord> previous,
+                                              const Signer& signer, UtcTime now) const {
+  if (previous.empty()) return sign(signer, now);
+  const Rights last = from_pages(previous).value_or(Rights{});
+  Rights table = *this;
+  table.applied_at = std::max(applied_at, last.applied_at);
+  table.replaces = last.replaces;
+  if (table.replaces.size() >= kMostReplaced) table.replaces.erase(table.replaces.begin());
+  table.replaces.push_back(previous.front().version);
+  return table.sign(signer, version_after(previous, now));
+}
+
+std::vector<ControlRecord> Rights::sign(const Signer& signer, UtcTime version) const {
+  const size_t room = page_room(signer) - (3 * sizeof(std::uint16_t));
   Rights table = *this;
   for (Grant& held : table.grants) {
     held.period = {std::clamp(held.period.from, Period{}.from, Period{}.until),
                    std::clamp(held.period.until, Period{}.from, Period{}.until)};
   }
-  const std::string whole(text_of(encode(table)));
-  const size_t count = (whole.size() + kTextBytes - 1) / kTextBytes;
+  const std::string whole(text_of(encode_table(table)));
+  const size_t count = (whole.size() + room - 1) / room;
   if (count > kMostPages) {
     throw std::runtime_error(fmt::format("the rights take {} KB, and may take at most {} KB",
-                                         whole.size() / 1000, kMostPages * kTextBytes / 1000));
+                                         whole.size() / 1000, kMostPages * room / 1000));
   }
   std::vector<ControlRecord> records;
   for (size_t number = 0; number < count; ++number) {
     const Page page{static_cast<std::uint16_t>(number), static_cast<std::uint16_t>(count),
-                    whole.substr(number * kTextBytes, kTextBytes)};
+                    whole.substr(number * room, room)};
     records.push_back({.kind = RecordKind::kRights,
                        .subject = std::to_string(number),
                        .version = version,
                        .argument = std::string(text_of(encode(page)))});
-    records.back().sign_as(authority);
+    records.back().sign_as(signer);
   }
   return records;
 }
@@ -94,6 +176,16 @@ bool Rights::withdraw(const std::string& feed, const std::string& holder) {
   return removed > 0;
 }
 
+const Rights::Match* Rights::find_match(std::string_view name) const {
+  const auto found = std::ranges::find(matches, name, &Match::name);
+  return found != matches.end() ? &*found : nullptr;
+}
+
+std::vector<std::string> Rights::edges_of(const std::string& holder) const {
+  const auto site = std::ranges::find(sites, holder, &Site::name);
+  return site != sites.end() ? site->nodes : std::vector{holder};
+}
+
 Membership Rights::membership() const {
   Membership known{.is_complete = is_complete};
   for (const Site& site : sites) {
@@ -114,6 +206,10 @@ std::string Rights::listing() const {
   for (const TrustedClock& clock : trusted_clocks) {
     lines += fmt::format("the clock of {} is trusted\n", clock.node);
   }
+  for (const Match& match : matches) {
+    lines += fmt::format("the match {} is on {}{}\n", match.name, fmt::join(match.feeds, ", "),
+                         period_text(match.period));
+  }
   for (const Grant& held : grants) {
     lines += fmt::format("the feed {} is granted to {}{}\n", held.feed,
                          fmt::join(held.holders, ", "), period_text(held.period));
@@ -126,14 +222,16 @@ RightsIndex::RightsIndex(const Rights& rights) {
   for (const Rights::Site& site : rights.sites) sites[site.name] = &site;
   for (const Rights::Grant& grant : rights.grants) {
     const Right right{grant.feed, grant.period};
+    const auto give = [&](const std::string& node) {
+      for (const NodeId id : ids_with_key_of(node)) by_edge_[id].push_back(right);
+    };
     for (const std::string& holder : grant.holders) {
       if (holder == kEvery) {
         of_all_.push_back(right);
       } else if (const auto site = sites.find(holder); site != sites.end()) {
-        for (const std::string& node : site->second->nodes)
-          by_edge_[node_id(node)].push_back(right);
+        std::ranges::for_each(site->second->nodes, give);
       } else {
-        by_edge_[node_id(holder)].push_back(right);
+        give(holder);
       }
     }
   }

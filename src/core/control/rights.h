@@ -56,32 +56,78 @@ struct Rights {
     static auto fields(auto& self) { return std::tie(self.node, self.region); }
   };
 
+  /// A host that the plan says should run.
+  struct Host {
+    std::string name;
+    Role role = Role::kEdge;
+    std::string region;
+    /// An edge's.
+    std::string site;
+    /// Those that a source publishes, or an edge takes while it has the right, in the table's
+    /// order.
+    std::vector<std::string> feeds;
+
+    bool operator==(const Host&) const = default;
+  };
+
+  struct Match {
+    std::string name;
+    std::vector<std::string> feeds;
+    Period period;
+
+    /// What a right to the match lasts for. An edge takes up to 4 s to start.
+    [[nodiscard]] Period right() const { return {period.from - 5s, period.until}; }
+    bool operator==(const Match&) const = default;
+    static auto fields(auto& self) { return std::tie(self.name, self.feeds, self.period); }
+  };
+
   std::vector<Site> sites;
   std::vector<Grant> grants;
   std::vector<TrustedClock> trusted_clocks;
   /// It was made from a plan of every host, so no other site has several hosts.
   bool is_complete = false;
+  /// The plan's. All are empty if the set is run without one.
+  std::vector<std::string> feeds;
+  std::vector<Host> hosts;
+  std::vector<Match> matches;
+  /// The versions of the tables that this one was made from, oldest first. Whoever made it has seen
+  /// no others, and may undo them unawares.
+  std::vector<UtcTime> replaces;
+  /// The version of the table with which the hosts last got their parts of the plan.
+  UtcTime applied_at{};
 
   /// What holds while no table has been signed.
   static Rights open_to_all();
   /// Reads the newest table of which `records` has every page. It checks no signature.
   static std::optional<Rights> from_pages(std::span<const ControlRecord> records);
-  /// The table with the highest `version` stands. Throws std::runtime_error if it is too large.
-  [[nodiscard]] std::vector<ControlRecord> sign(const Authority& authority, UtcTime version) const;
+  /// How many pages the table has, of which this is one.
+  static size_t page_count(const ControlRecord& page);
+  /// The whole table with the highest `version` stands. Throws std::runtime_error if it is too
+  /// large.
+  [[nodiscard]] std::vector<ControlRecord> sign(const Signer& signer, UtcTime version) const;
+  /// A version that is later than that of the table in `previous`, which may be empty.
+  static UtcTime version_after(std::span<const ControlRecord> previous, UtcTime now);
+  /// Signs it as the successor of the table in `previous`, which may be empty.
+  [[nodiscard]] std::vector<ControlRecord> sign_after(std::span<const ControlRecord> previous,
+                                                      const Signer& signer, UtcTime now) const;
 
   void grant(const std::string& feed, const std::string& holder, Period period);
   /// Takes `holder` out of the grants of `feed`, or of all grants. Returns whether it was in any.
   bool withdraw(const std::string& feed, const std::string& holder);
 
+  /// Null if there is none of that name.
+  [[nodiscard]] const Match* find_match(std::string_view name) const;
+  /// The edges that a grant to `holder` is for.
+  [[nodiscard]] std::vector<std::string> edges_of(const std::string& holder) const;
   [[nodiscard]] Membership membership() const;
-  /// A line for each site, trusted clock and grant.
+  /// A line for each site, trusted clock, match and grant.
   [[nodiscard]] std::string listing() const;
 
   bool operator==(const Rights&) const = default;
-  static auto fields(auto& self) {
-    return std::tie(self.sites, self.grants, self.trusted_clocks, self.is_complete);
-  }
 };
+
+/// Such as " from 2027-06-14 18:30:00 UTC", or nothing for all time.
+std::string period_text(const Period& period);
 
 /// The table as it is consulted for each packet.
 class RightsIndex {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/base/codec.h"
+#include "core/base/host_name.h"
 
 namespace lockstep {
 namespace {
@@ -35,7 +36,9 @@ std::string date_text(UtcTime date) {
 }
 
 bool Certificate::is_signed_by(const PublicKey& authority) const {
-  return verify(authority, kPurpose, signed_part(*this), signature);
+  Certificate as_issued = *this;
+  as_issued.name = key_name(name);
+  return verify(authority, kPurpose, signed_part(std::move(as_issued)), signature);
 }
 
 std::vector<std::string> Credentials::published_feeds() const {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/base/codec.h"
+#include "core/base/host_name.h"
 
 namespace lockstep {
 namespace {
@@ -25,6 +26,8 @@ ControlRecord ControlRecord::revocation(const Authority& authority, std::string 
 
 void ControlRecord::sign_as(const Credentials& source) {
   issuer = source.certificate;
+  // A control outlives its host, and falls with its key.
+  issuer->name = key_name(source.certificate.name);
   signature = source.signing_key().sign(kPurpose, signed_part(source.certificate.feed, *this));
 }
 
@@ -33,16 +36,31 @@ void ControlRecord::sign_as(const Authority& authority) {
   signature = SigningKey(authority.secret).sign(kPurpose, signed_part(authority.feed, *this));
 }
 
+void ControlRecord::sign_as(const Signer& signer) {
+  std::visit([this](const auto& key) { sign_as(key); }, signer);
+}
+
 bool ControlRecord::is_genuine(const Credentials& ours) const {
-  const bool is_page = kind == RecordKind::kRights;
-  if (subject.size() > kMaxNameBytes || argument.size() > (is_page ? kMaxPageBytes : kMaxNameBytes))
+  const size_t page_number_bytes = kind == RecordKind::kPart ? 3 : 0;
+  if (subject.size() > kMaxNameBytes + page_number_bytes ||
+      argument.size() > (is_page() ? kMaxPageBytes : kMaxNameBytes)) {
     return false;
+  }
   if (!issuer) {
     return verify(ours.authority, kPurpose, signed_part(ours.certificate.feed, *this), signature);
   }
-  return kind != RecordKind::kRevocation && !is_page && issuer->role == Role::kSource &&
-         issuer->is_signed_by(ours.authority) &&
+  // The highest version stands, so an expired operator cannot replace what was signed since.
+  const bool is_entitled =
+      is_operator(issuer->name)
+          ? version <= issuer->expires
+          : !is_page() && issuer->role == Role::kSource && is_valid_name(issuer->name);
+  return kind != RecordKind::kRevocation && is_entitled && issuer->is_signed_by(ours.authority) &&
          verify(issuer->key, kPurpose, signed_part(issuer->feed, *this), signature);
+}
+
+size_t page_room(const Signer& signer) {
+  const Credentials* key = std::get_if<Credentials>(&signer);
+  return key == nullptr ? kMaxPageBytes : kMaxPageBytes - encode(key->certificate).size();
 }
 
 std::string describe(const ControlRecord& record) {
@@ -62,7 +80,10 @@ std::string describe(const ControlRecord& record) {
     case RecordKind::kOffAir:
       return on ? "the feed is off air" : "the feed is on air";
     case RecordKind::kRights:
-      return "the rights signed " + date_text(record.version);
+      return "the rights signed " + date_text(record.version) +
+             (record.issuer ? " by " + record.issuer->name : "");
+    case RecordKind::kPart:
+      return "a host's part of the plan signed " + date_text(record.version);
   }
   return "a control of a later release";
 }

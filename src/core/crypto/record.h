@@ -4,32 +4,45 @@
 // none need be trusted for it. In core/control, "record" always means one of these.
 
 #include <optional>
+#include <variant>
 
 #include "core/crypto/credentials.h"
 
 namespace lockstep {
 
-enum class RecordKind : std::uint8_t { kRevocation, kPin, kBan, kLatency, kOffAir, kRights };
+enum class RecordKind : std::uint8_t { kRevocation, kPin, kBan, kLatency, kOffAir, kRights, kPart };
 
-/// The longest argument of a page of the rights, which then fits in a packet.
+/// The longest argument of a page, of the rights or of a host's part of the plan. With it, a record
+/// that the admitting key signed fits in a packet. An operator's certificate takes some of the
+/// room.
 inline constexpr size_t kMaxPageBytes = 1000;
+
+/// An operator's key bears a name that no node can have. It may sign all that the admitting key
+/// may, but for certificates and revocations.
+inline constexpr char kOperatorMark = '@';
+[[nodiscard]] inline bool is_operator(std::string_view name) {
+  return name.starts_with(kOperatorMark);
+}
+
+/// The admitting key, or an operator's.
+using Signer = std::variant<Authority, Credentials>;
 
 /// A signed decision of the operator's. Of those with one kind, subject and feed, the highest
 /// version stands.
 struct ControlRecord {
   RecordKind kind = RecordKind::kRevocation;
-  /// The node that is revoked, pinned or banned.
+  /// The node that is revoked, pinned or banned. For a part, "NODE/PAGE".
   std::string subject;
   /// A date, so that it rises without anything being stored. A revocation covers the subject's
   /// keys that were issued up to it.
   UtcTime version{};
   /// False undoes the control.
   bool in_force = true;
-  /// The relay of a pin, or a page of the rights.
+  /// The relay of a pin, or a page.
   std::string argument;
   Duration latency{};
-  /// The source that signed it, for the feed in this certificate. Without one the admitting key
-  /// did, for all feeds.
+  /// The source that signed it, for the feed in this certificate, or the operator, for all feeds.
+  /// Without one the admitting key did, for all feeds.
   std::optional<Certificate> issuer;
   Signature signature{};
 
@@ -37,8 +50,17 @@ struct ControlRecord {
                                   UtcTime issued_up_to);
   void sign_as(const Credentials& source);
   void sign_as(const Authority& authority);
+  void sign_as(const Signer& signer);
   /// Empty for all feeds.
-  [[nodiscard]] std::string feed() const { return issuer ? issuer->feed : std::string(); }
+  [[nodiscard]] std::string feed() const {
+    return issuer && !is_operator(issuer->name) ? issuer->feed : std::string();
+  }
+  [[nodiscard]] bool is_page() const {
+    return kind == RecordKind::kRights || kind == RecordKind::kPart;
+  }
+  [[nodiscard]] std::string signed_by() const {
+    return issuer ? issuer->name : "the admitting key";
+  }
   /// Whether a key with the right to do so signed it, for the set of `ours`.
   [[nodiscard]] bool is_genuine(const Credentials& ours) const;
 
@@ -48,6 +70,9 @@ struct ControlRecord {
                     self.latency, self.issuer, self.signature);
   }
 };
+
+/// How long an argument may be, so that the record fits in a packet.
+size_t page_room(const Signer& signer);
 
 /// What it says, in plain words.
 std::string describe(const ControlRecord& record);

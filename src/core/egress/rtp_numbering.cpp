@@ -1,27 +1,33 @@
 #include "core/egress/rtp_numbering.h"
 
-#include "core/marks/rtp_phase.h"
+#include "core/marks/marks.h"
 
 namespace lockstep {
-namespace {
 
-/// "LOCK". A new one at each takeover would make receivers start afresh.
-constexpr std::uint32_t kSsrc = 0x4c4f'434b;
-
-}  // namespace
+RtpNumbering::Numbered RtpNumbering::number(const Frame& frame) const {
+  // Jitter buffers go by the stamp, so it moves with the latency as the frames do.
+  std::uint32_t stamp = frame.stamp + std::chrono::floor<StreamTime>(frame.latency).count();
+  DatagramNumber first = frame.first_datagram;
+  DatagramNumber sent_first = first;
+  if (last_) {
+    if (stamps_apart(last_->stamp, stamp) < 0s) stamp = last_->stamp;
+    if (first < last_->feed_end) first = std::max(first + last_->shift, last_->feed_end);
+    // At the usual size the two counts stay equal.
+    sent_first = last_->sent_end + (first - last_->feed_end);
+  }
+  return {.epoch = frame.epoch,
+          .number = frame.number,
+          .stamp = stamp,
+          .shift = first - frame.first_datagram,
+          .feed_end = first + datagrams_for(frame.bytes.size()),
+          .sent_first = sent_first,
+          .sent_end = sent_first + ((frame.bytes.size() + payload_bytes_ - 1) / payload_bytes_)};
+}
 
 io::RtpHeader RtpNumbering::header(const Frame& frame, size_t offset) {
-  if (!last_ || last_->signed_first != frame.first_datagram) {
-    // At the usual size the two counts stay equal, so this is just the source's number.
-    const DatagramNumber first =
-        frame.first_datagram + (last_ ? last_->sent_end - last_->signed_end : 0);
-    last_ = {.signed_first = frame.first_datagram,
-             .signed_end = frame.first_datagram + datagrams_for(frame.bytes.size()),
-             .sent_first = first,
-             .sent_end = first + ((frame.bytes.size() + payload_bytes_ - 1) / payload_bytes_)};
-  }
+  if (!last_ || last_->epoch != frame.epoch || last_->number != frame.number) last_ = number(frame);
   const auto sequence = static_cast<std::uint16_t>(last_->sent_first + (offset / payload_bytes_));
-  return io::rtp_header(sequence, rtp_stamp(frame), kSsrc);
+  return io::rtp_header(sequence, last_->stamp, kRtpSource);
 }
 
 }  // namespace lockstep

@@ -4,15 +4,23 @@
 //
 // A receiver merges two legs (SMPTE ST 2022-7) only if their datagrams are the same, headers
 // included. So nothing here comes from the edge: each frame is cut afresh into datagrams of seven
-// packets, the sequence numbers are the source's signed count of those, the time stamp is the
-// deadline, rounded (marks/rtp_phase.h), and the SSRC is a constant. Any two edges then agree with
-// no link between them, whenever they started and whatever they missed, and a frame that is skipped
-// leaves a hole of its own size.
+// packets, the sequence numbers are the source's signed count of those, the time stamp follows the
+// encoder's (marks/numbering.h), and the SSRC is a constant. Any two edges then agree with no link
+// between them, whenever they started and whatever they missed, and a frame that is skipped leaves
+// a hole of its own size.
+//
+// A source that has lost input counts too low until it hears from the other. An edge that has
+// already sent those numbers counts on by itself meanwhile, which is what the other source does.
+
+#include <optional>
 
 #include "core/base/frame.h"
 #include "core/input/rtp.h"
 
 namespace lockstep {
+
+/// The SSRC, "LOCK". A new one at each takeover would make receivers start afresh.
+inline constexpr std::uint32_t kRtpSource = 0x4c4f'434b;
 
 class RtpNumbering {
  public:
@@ -24,16 +32,22 @@ class RtpNumbering {
   io::RtpHeader header(const Frame& frame, size_t offset);
 
  private:
-  /// The last frame's datagrams, by the source's count and by the one that was sent.
-  struct Counted {
-    DatagramNumber signed_first = 0;
-    DatagramNumber signed_end = 0;
+  struct Numbered {
+    Epoch epoch = 0;
+    FrameNumber number = 0;
+    std::uint32_t stamp = 0;
+    /// How far the source's count was too low. Twins keep it alike, whatever they miss meanwhile.
+    DatagramNumber shift = 0;
+    /// The frame's datagrams, by the feed's count and by the one that was sent.
+    DatagramNumber feed_end = 0;
     DatagramNumber sent_first = 0;
     DatagramNumber sent_end = 0;
   };
 
+  [[nodiscard]] Numbered number(const Frame& frame) const;
+
   size_t payload_bytes_;
-  std::optional<Counted> last_;
+  std::optional<Numbered> last_;
 };
 
 }  // namespace lockstep

@@ -12,11 +12,15 @@ constexpr Duration kFillLasts = 60ms;
 /// With no order for this long, its line has probably dropped out.
 constexpr Duration kFewOrders = 120ms;
 constexpr Duration kOutOfReach = 250ms;
+/// One turn in a keyframe may pass over a guest that is served in full.
+constexpr Duration kWaitsAfter = 300ms;
 /// An ordinary frame leaves in one piece.
 constexpr Duration kBurst = 8ms;
 /// Sends are gathered for this long while a link is at its pace.
 constexpr Duration kPacingStep = 3ms;
 constexpr Duration kLongestGathering = 100ms;
+/// In feeds: a line with this much has room for symbols that may not have been lost after all.
+constexpr double kRoomToResend = 3;
 /// For jitter beyond the round trip that the child measured.
 constexpr Duration kLateness = 20ms;
 
@@ -25,20 +29,35 @@ constexpr Duration kLateness = 20ms;
 Child::Child(Path path, Role role, const Order& first)
     : path_(path), role_(role), last_number_(unwrap(first.settled, kFirstCount)) {}
 
-void Child::handle_order(LocalTime now, FeedTime arrived, Feed& feed, const Order& order) {
+void Child::handle_order(LocalTime now, FeedTime arrived, const std::optional<Address>& address,
+                         Feed& feed, const Order& order) {
   const bool is_newer = static_cast<std::int16_t>(order.count - order_count_) > 0;
   if (!is_newer && now < ordered_at_ + 500ms) return;
-  if (!is_subscribed()) subscribed_at_ = now;
+  // What went to an earlier address is lost. So, perhaps, is what went out while the child was
+  // unheard, and where the line has room nobody waits a round to find that out.
+  const bool has_moved = std::exchange(address_, address) != address;
+  if (has_moved ||
+      (is_unheard(now) && terms().kbps * 1e3 > kRoomToResend * wire_bps(feed.beacon()))) {
+    const Duration lead = has_moved ? kMaxLatency : terms().last_lead + service_.round();
+    for (const Stream& stream : feed.streams()) {
+      const auto sender = std::ranges::find(senders_, stream.epoch(), &StreamSender::epoch);
+      if (sender != senders_.end()) sender->forget_what_was_sent(stream, arrived + lead);
+    }
+  }
+  const bool was_subscribed = is_subscribed();
+  if (!was_subscribed) senior_since_ = now;
   order_count_ = order.count;
   ordered_at_ = now;
   service_.terms = order.terms;
+  reading_ = {order.received_kbps * 1e3, order.queue, order.terms.loss_percent / 100.0};
 
   const Settled settled{
       unwrap(order.settled, last_number_),
-      order.quiet ? arrived - order.terms.round_trip - kLateness : FeedTime{-kForever}};
+      order.quiet ? arrived - order.terms.round_trip - kLateness : FeedTime{-kForever},
+      reading_.loss, arrived + order.terms.useless_lead};
   last_number_ = std::max(last_number_, settled.up_to);
   if (std::exchange(settled_, settled.up_to) != settled.up_to || settled_ == last_number_ ||
-      subscribed_at_ == now)
+      !was_subscribed)
     reached_at_ = now;
   for (const LossReport& report : order.reports) {
     if (const Stream* stream = feed.find(report.stream)) {
@@ -51,14 +70,17 @@ void Child::handle_order(LocalTime now, FeedTime arrived, Feed& feed, const Orde
   next_wake_ = std::min(next_wake_, std::max(now, rests_until_));
 }
 
-void Child::note_address(const std::optional<Address>& address) {
-  if (std::exchange(address_, address) == address) return;
-  for (StreamSender& sender : senders_) sender.forget_what_was_sent();
+bool Child::is_unheard(LocalTime now) const {
+  return is_subscribed() && now > ordered_at_ + kFewOrders + terms().gathering;
 }
 
 bool Child::is_out_of_reach(LocalTime now) const {
   const Duration patience = kOutOfReach + terms().gathering;
   return now > std::min(ordered_at_, reached_at_ + terms().round_trip) + patience;
+}
+
+bool Child::is_waiting(LocalTime now) const {
+  return !is(Place::kMember) && now > caught_up_at_ + kWaitsAfter;
 }
 
 void Child::lapse(LocalTime now) {
@@ -82,28 +104,37 @@ double Child::urgent_bytes(LocalTime now, double steady_bps) {
 }
 
 double Child::send(const SendTurn& turn, const Feed& feed, double allowance) {
-  if (!has_order()) return 0;
-  if (turn.now < rests_until_) {
-    next_wake_ = rests_until_;
-    return 0;
-  }
+  if (!has_order() || turn.now < rests_until_) return 0;
   if (is_subscribed()) sender_for(feed.streams().back());
   Service service = service_;
   // Parity for what was sent goes on, but nothing new is started from a stale list.
   if (turn.now > ordered_at_ + kFillLasts) service.terms.fill_lead = {};
+  service.is_unheard = is_unheard(turn.now);
 
-  service.is_unheard = is_subscribed() && turn.now > ordered_at_ + kFewOrders + terms().gathering;
-
-  const double pace_bps = std::clamp(terms().kbps * 1e3, 1e3, full_pace_bps(feed.beacon()));
+  const double pace_bps = std::clamp(terms().kbps * 1e3, 1e3, full_pace_bps(turn.peak.bps));
+  // The last round's parity starts sooner when there is more of it than kGuardTime allows for.
+  const double parity_seconds = 8 * turn.peak.extra_bytes / full_pace_bps(turn.peak.bps);
+  service.terms.last_lead += to_millis16(from_seconds(parity_seconds) - kGuardTime);
   const double stripe_share = is_subscribed() ? terms().stripe.share() : 1;
-  service.headroom = std::min(pace_bps, share_bps_) / (stripe_share * wire_bps(feed.beacon()));
+  const double bps = std::min(pace_bps, share_bps_);
+  service.byte_time = 8s / bps;
+  service.headroom = bps / (stripe_share * wire_bps(feed.beacon()));
   const Duration gathering = std::min<Duration>(terms().gathering, kLongestGathering);
-  pace_.refill(turn.now, pace_bps, std::max(kBurst, gathering / 3));
+  // A child that asks for less than the feed may have gauged its line wrongly, and can only find
+  // that out from packets that leave in pairs.
+  const bool is_starved =
+      is_subscribed() && pace_bps < kLeastToCarry * stripe_share * wire_bps(feed.beacon());
+  const Duration pair_time =
+      is_starved ? from_seconds(8 * 2 * kDefaultPacketBytes / pace_bps) : 0ms;
+  pace_.refill(turn.now, pace_bps, std::max({kBurst, gathering / 3, pair_time}));
+  // What would only wait in this host's queue is better kept here, where the most urgent goes
+  // first.
+  if (turn.links.is_full(path_)) pace_.spend(std::max(pace_.bytes(), 0.0));
 
   Outlet outlet(turn, path_, last_number_, std::min(allowance, pace_.bytes()));
   Duration rest = kForever;
   pressed_ = false;
-  std::erase_if(senders_, [&](StreamSender& sender) {
+  const auto ended = std::ranges::remove_if(senders_, [&](StreamSender& sender) {
     const auto stream = std::ranges::find(feed.streams(), sender.epoch(), &Stream::epoch);
     if (stream == feed.streams().end()) return true;
     sender.send(*stream, service, outlet);
@@ -111,13 +142,16 @@ double Child::send(const SendTurn& turn, const Feed& feed, double allowance) {
     rest = std::min(rest, sender.next_due() - turn.feed_now);
     return false;
   });
+  senders_.erase(ended.begin(), ended.end());
   pace_.spend(outlet.spent());
   steady_.spend(std::min(outlet.spent(), std::max(steady_.bytes(), 0.0) + kMaxPacketBytes));
 
   backlogged_ = !outlet.has_room();
   if (backlogged_) {
+    if (outlet.spent() > 0 && pace_.bytes() <= 0) rests_until_ = turn.now + pair_time;
     next_wake_ = std::max(pace_.ready_at(), turn.now + std::max(kPacingStep, gathering / 4));
   } else {
+    caught_up_at_ = turn.now;
     next_wake_ = turn.now + std::max<Duration>(rest, 1ms);
     if (outlet.spent() > 0) rests_until_ = turn.now + std::min(gathering, rest);
   }

@@ -5,6 +5,7 @@
 
 #include "core/fanout/stream_sender.h"
 #include "core/fanout/token_bucket.h"
+#include "core/fanout/uplink_gauge.h"
 #include "core/feed/feed.h"
 
 namespace lockstep {
@@ -14,13 +15,17 @@ class Child {
  public:
   Child(Path path, Role role, const Order& first);
 
-  void handle_order(LocalTime now, FeedTime arrived, Feed& feed, const Order& order);
-  /// Where its packets go. What went to an earlier address is taken as never sent.
-  void note_address(const std::optional<Address>& address);
+  /// `address` is where its packets now go.
+  void handle_order(LocalTime now, FeedTime arrived, const std::optional<Address>& address,
+                    Feed& feed, const Order& order);
   /// Drops an order that has not been renewed in time.
   void lapse(LocalTime now);
   /// The rate that the uplink can spare it when all children are busy.
   void set_share(double bits_per_second) { share_bps_ = bits_per_second; }
+  /// Its place on the uplink; see uplink.h.
+  enum class Place : std::uint8_t { kMember, kGuest, kTurnedAway };
+  void set_place(Place place) { place_ = place; }
+  [[nodiscard]] bool is(Place place) const { return place_ == place && has_order(); }
 
   /// Sends what is due, within its pace and `allowance` bytes; returns the bytes sent.
   double send(const SendTurn& turn, const Feed& feed, double allowance);
@@ -30,21 +35,30 @@ class Child {
   /// for time. Catching up with time in hand can wait.
   double urgent_bytes(LocalTime now, double steady_bps);
   [[nodiscard]] LocalTime next_wake() const { return next_wake_; }
+  /// Until then it gathers, and send() does nothing.
+  [[nodiscard]] LocalTime rests_until() const { return rests_until_; }
 
   [[nodiscard]] Path path() const { return path_; }
   [[nodiscard]] Role role() const { return role_; }
   [[nodiscard]] const Terms& terms() const { return service_.terms; }
+  [[nodiscard]] const UplinkGauge::Reading& reading() const { return reading_; }
   [[nodiscard]] bool has_order() const { return !senders_.empty(); }
   /// Whether it takes a part of the feed all the time, and not only what others fail to bring.
   [[nodiscard]] bool is_subscribed() const { return has_order() && !terms().stripe.empty(); }
   [[nodiscard]] LocalTime ordered_at() const { return ordered_at_; }
   /// Whether its orders have stopped, or show that nothing has reached it for a while.
   [[nodiscard]] bool is_out_of_reach(LocalTime now) const;
-  [[nodiscard]] LocalTime subscribed_at() const { return subscribed_at_; }
+  /// Whether it has no seat, and gets less than it asks for.
+  [[nodiscard]] bool is_waiting(LocalTime now) const;
+  /// Since when it has taken the feed without a break, and in good health.
+  [[nodiscard]] LocalTime senior_since() const { return senior_since_; }
+  void lose_seniority(LocalTime now) { senior_since_ = now; }
   /// Whether its orders show that it has the start of `epoch`.
   [[nodiscard]] bool knows(Epoch epoch) const { return newest_reported_ >= epoch; }
 
  private:
+  /// Whether it takes the feed all the time, but its orders have stopped.
+  [[nodiscard]] bool is_unheard(LocalTime now) const;
   StreamSender& sender_for(const Stream& stream);
 
   Path path_;
@@ -56,16 +70,18 @@ class Child {
   LinkNumber settled_ = 0;
   /// When an order last showed progress, or nothing on its way.
   LocalTime reached_at_ = kLongAgo;
-  LocalTime subscribed_at_ = kLongAgo;
+  LocalTime senior_since_ = kLongAgo;
   Service service_;
+  UplinkGauge::Reading reading_;
   Epoch newest_reported_ = 0;
-  std::vector<StreamSender> senders_;
+  boost::container::small_vector<StreamSender, 1> senders_;
   TokenBucket pace_;
   TokenBucket steady_;
+  Place place_ = Place::kGuest;
   bool pressed_ = false;
   double share_bps_ = 1e12;
   bool backlogged_ = false;
-  /// Until then it gathers.
+  LocalTime caught_up_at_ = kLongAgo;
   LocalTime rests_until_ = kLongAgo;
   LocalTime next_wake_ = kNever;
 };

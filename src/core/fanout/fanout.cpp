@@ -1,21 +1,27 @@
 #include "core/fanout/fanout.h"
 
+#include "core/base/prefetch.h"
+
 namespace lockstep {
 namespace {
 
-/// Beacons cost bytes, and a main supplier normally brings each one first.
-constexpr Duration kBeaconFromOthersAfter = 400ms;
 constexpr double kCourtesyShare = 0.1;
 /// Each costs a walk over the whole cache. An honest child sends one or two for each epoch.
 constexpr size_t kMostReports = 6;
 /// Until then a child's link numbers carry on, should it come back.
 constexpr Duration kForgetAfter = 5s;
+constexpr Duration kStocktakingEvery = 250ms;
+/// At each stocktaking. The clock's answers to a large set come in rounds, up to half a minute
+/// apart.
+constexpr double kRoutedFading = 0.995;
 constexpr Duration kPatiencePerChild = 200us;
 constexpr Duration kPatienceWithoutSlack = 2ms;
 /// Each divides the node's tick.
 constexpr std::array<Duration, 2> kPatiencesWithSlack{5ms, 10ms};
 /// Half of the longest round trip on earth, and margins.
 constexpr Duration kFarthestChild = 260ms;
+/// A few frames, or each would count as a peak.
+constexpr Duration kLeastSlack = 50ms;
 
 }  // namespace
 
@@ -39,15 +45,18 @@ void Fanout::handle_probe(LocalTime now, LocalTime arrived, const Peer& from, Pa
 void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watcher,
                         std::optional<Offer::Echo> echo) {
   const auto found = children_.find(path);
-  const Child* child = found != children_.end() ? &found->second : nullptr;
+  const Child* child = found != children_.end() ? found->second.get() : nullptr;
   Offer offer{.echo = echo,
               .frontier = context_.feed.frontier(),
               .ready = supply_.ready && watcher.may_feed,
               .draining = draining_,
               .room = uplinks_.at(path.line).room_for(watcher.role, child),
               .age = to_millis16(supply_.age),
+              .usual_age = to_millis16(supply_.usual_age),
               .repaired_age = to_millis16(supply_.repaired_age),
               .capture_lag = to_millis16(supply_.capture_lag),
+              .narrowest_kbps = static_cast<std::uint32_t>(std::min<double>(
+                  supply_.narrowest_kbps, uplinks_.at(path.line).bps_each() / 1e3)),
               .path = supply_.path,
               .directory_version = directory_.version()};
   watchers_.describe_rivals(path, watcher, offer.room);
@@ -58,7 +67,7 @@ void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watch
       context_.feed.has_epoch() ? &context_.feed.signed_epoch() : nullptr;
   if (signed_epoch != nullptr && probe.epoch != signed_epoch->epoch())
     offer.epoch_start = signed_epoch->epoch_start;
-  const Duration lead = probe.use == Use::kMain ? 0ms : kBeaconFromOthersAfter;
+  const Duration lead = lead_for_beacon(probe.use);
   if (offer.epoch_start ||
       (signed_epoch != nullptr && offer.frontier.beacon > probe.beacon + lead)) {
     offer.beacon = signed_epoch->beacon;
@@ -77,9 +86,9 @@ void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watch
 
 bool Fanout::can_afford_offer(LocalTime now, Path path, size_t bytes) {
   // Edges without a feed ask often, and answering them all could starve the feed that they wait
-  // for.
+  // for. But where time is what is short, a probe that is not answered only brings more.
   const std::optional<double> bps = uplinks_.at(path.line).bits_per_second();
-  if (!bps) return true;
+  if (!bps || context_.rates.is_bound_by_processor) return true;
   courtesy_.refill(now, kCourtesyShare * *bps, 200ms);
   if (courtesy_.bytes() <= 0) return false;
   courtesy_.spend(static_cast<double>(bytes));
@@ -94,32 +103,51 @@ void Fanout::handle_order(LocalTime now, LocalTime arrived, const Peer& from, Pa
                           const Order& order) {
   if (!context_.feed.has_epoch() || !context_.clock.has_mapping()) return;
   if (order.reports.size() > kMostReports) return;
-  Child& child = children_.try_emplace(path, path, from.role(), order).first->second;
+  std::unique_ptr<Child>& place = children_[path];
+  if (!place) place = std::make_unique<Child>(path, from.role(), order);
+  Child& child = *place;
+  prefetch(child);
   const auto before = std::pair(child.has_order(), child.is_subscribed());
-  child.note_address(context_.links.address_of(path));
-  child.handle_order(now, context_.clock.to_feed(arrived), context_.feed, order);
+  child.handle_order(now, context_.clock.to_feed(arrived), context_.links.address_of(path),
+                     context_.feed, order);
   if (before != std::pair(child.has_order(), child.is_subscribed())) next_seating_ = kLongAgo;
+  if (known_to_all_ && !child.knows(*known_to_all_)) known_to_all_.reset();
   next_wake_ = std::min(next_wake_, turn_for(child.next_wake(), arrived));
 }
 
 void Fanout::peer_down(LocalTime now, NodeId peer) {
-  std::erase_if(children_, [peer](const auto& entry) { return entry.first.peer == peer; });
   watchers_.forget(peer);
-  seat_children(now);
+  for (const Path path : possible_paths(peer)) {
+    if (children_.erase(path) == 0) continue;
+    // Thousands may go at once, so the rest are seated afresh only before the next turn.
+    next_seating_ = kLongAgo;
+    next_wake_ = now;
+  }
 }
 
 void Fanout::tick(LocalTime now, Supply supply) {
   supply_ = std::move(supply);
   if (!context_.feed.has_epoch()) return;
   if (now >= next_stocktaking_) {
-    next_stocktaking_ = now + 250ms;
+    next_stocktaking_ = now + kStocktakingEvery;
+    const auto routed = context_.routed_bytes - routed_bytes_;
+    routed_bytes_ = context_.routed_bytes;
+    routed_bps_ = std::max(kRoutedFading * routed_bps_,
+                           8 * static_cast<double>(routed) / to_seconds(kStocktakingEvery));
+    for (Uplink& uplink : uplinks_) uplink.set_routed_bps(routed_bps_);
     watchers_.take_stock(now);
     gather_demand();
   }
-  // The announcement of a new epoch can be lost, and its symbols are no use without the epoch
-  // start.
+  repeat_announcement(now);
+}
+
+// The announcement of a new epoch can be lost, and its symbols are no use without the epoch start.
+void Fanout::repeat_announcement(LocalTime now) {
+  const Epoch epoch = context_.feed.signed_epoch().epoch();
+  if (std::exchange(known_to_all_, epoch) == epoch) return;
   for (const auto& [path, child] : children_) {
-    if (!child.is_subscribed() || child.knows(context_.feed.signed_epoch().epoch())) continue;
+    if (!child->is_subscribed() || child->knows(epoch)) continue;
+    known_to_all_.reset();
     if (const auto watcher = watchers_.all().find(path); watcher != watchers_.all().end()) {
       send_offer(now, path, watcher->second, std::nullopt);
     }
@@ -128,21 +156,20 @@ void Fanout::tick(LocalTime now, Supply supply) {
 
 void Fanout::seat_children(LocalTime now) {
   next_seating_ = now + 100ms;
-  std::erase_if(children_, [now](const auto& entry) {
-    return now > entry.second.ordered_at() + kForgetAfter;
-  });
+  erase_if(children_,
+           [now](const auto& entry) { return now > entry.second->ordered_at() + kForgetAfter; });
   std::vector<std::vector<Child*>> by_line(uplinks_.size());
   Duration least_gathering = kForever;
   int count = 0;
   for (auto& [path, child] : children_) {
-    child.lapse(now);
-    if (!child.has_order()) continue;
-    by_line.at(path.line).push_back(&child);
-    least_gathering = std::min<Duration>(least_gathering, child.terms().gathering);
+    child->lapse(now);
+    if (!child->has_order()) continue;
+    by_line.at(path.line).push_back(child.get());
+    least_gathering = std::min<Duration>(least_gathering, child->terms().gathering);
     ++count;
   }
   for (size_t line = 0; line < uplinks_.size(); ++line) {
-    uplinks_[line].seat(now, std::move(by_line[line]));
+    uplinks_[line].seat(now, by_line[line]);
   }
   patience_ = std::min<Duration>(count * kPatiencePerChild, kPatienceWithoutSlack);
   for (const Duration longer : kPatiencesWithSlack) {
@@ -158,12 +185,16 @@ LocalTime Fanout::turn_for(LocalTime due, LocalTime known) const {
 
 void Fanout::send(LocalTime now) {
   // A source's input comes in batches already.
-  if (now < next_wake_ && !context_.leading) return;
+  if (now < next_wake_ && context_.role != Role::kSource) return;
   next_wake_ = kNever;
-  if (children_.empty() || !context_.clock.has_mapping()) return;
   if (now >= next_seating_) seat_children(now);
+  if (children_.empty() || !context_.clock.has_mapping()) return;
 
-  const SendTurn turn{context_.links, counters_, now, context_.clock.to_feed(now), supply_.age};
+  const FeedTime feed_now = context_.clock.to_feed(now);
+  const Duration slack = context_.feed.beacon().latency - supply_.age - demand_.last;
+  const Peak peak =
+      peak_rate_.measure(feed_now, context_.feed.streams().back(), std::max(slack, kLeastSlack));
+  const SendTurn turn{context_.links, counters_, now, feed_now, supply_.age, peak};
   const std::uint64_t sent = context_.links.wire_bytes_sent();
   Allowance allowance{cap_.allowance(now, context_.rates.uplink_bps, sent),
                       processor_cap_.allowance(now, context_.rates.processor_bps, sent)};
@@ -172,19 +203,23 @@ void Fanout::send(LocalTime now) {
     allowance = {allowance.line - bytes, allowance.processor - bytes};
   }
   next_wake_ = next_seating_;
-  for (const auto& [path, child] : children_) {
-    next_wake_ = std::min(next_wake_, child.next_wake());
-    if (next_wake_ <= turn_for(now, now)) break;
-  }
+  for (const Uplink& uplink : uplinks_) next_wake_ = std::min(next_wake_, uplink.next_wake(now));
   next_wake_ = turn_for(next_wake_, now);
 }
 
 std::vector<const Child*> Fanout::subscribers() const {
   std::vector<const Child*> found;
   for (const auto& [path, child] : children_) {
-    if (child.is_subscribed()) found.push_back(&child);
+    if (child->is_subscribed()) found.push_back(child.get());
   }
   return found;
+}
+
+bool Fanout::leaves_out(LocalTime now, Path path) const {
+  if (!context_.rates.is_bound_by_processor || !uplinks_.at(path.line).is_overloaded())
+    return false;
+  const auto found = children_.find(path);
+  return found == children_.end() || found->second->is_waiting(now);
 }
 
 double Fanout::comfortable_bps() const {
@@ -215,14 +250,18 @@ void Fanout::gather_demand() {
   demand_ = {};
   const auto require = [&](Duration last, Duration reserve) {
     // One that cannot be served in time anyway must not make the hop above costly for nothing.
-    if (last > latency - supply_.age) return;
+    if (last > latency - supply_.usual_age + kReportDelay) return;
     demand_.last = std::max(demand_.last, std::min(last, most));
     demand_.reserve = std::max(demand_.reserve, reserve);
   };
-  for (const Child* child : subscribers()) {
+  const std::vector<const Child*> all = subscribers();
+  size_t firm = 0;
+  for (const Child* child : all) {
     require(child->terms().last_lead, child->terms().reserve_lead);
-    demand_.reserve_is_firm |= child->terms().reserve_is_firm;
+    firm += child->terms().reserve_is_firm ? 1 : 0;
   }
+  // A firm reserve costs the hop above up to half a feed, which is too much for one child's word.
+  demand_.reserve_is_firm = firm > std::max<size_t>(all.size() / 2, 1);
   for (const auto& [path, watcher] : watchers_.all()) {
     // Servers are often each other's backups, and their needs would feed on each other.
     if (watcher.probe.use == Use::kFirstBackup && watcher.role == Role::kEdge) {

@@ -35,6 +35,8 @@ class Fanout {
 
   [[nodiscard]] const Demand& demand() const { return demand_; }
   [[nodiscard]] std::vector<const Child*> subscribers() const;
+  /// Whether this server is past its processor, and has no time to serve that path.
+  [[nodiscard]] bool leaves_out(LocalTime now, Path path) const;
   [[nodiscard]] const std::vector<Uplink>& uplinks() const { return uplinks_; }
   /// What the subscribers would take in comfort.
   [[nodiscard]] double comfortable_bps() const;
@@ -52,19 +54,25 @@ class Fanout {
   [[nodiscard]] bool can_afford_offer(LocalTime now, Path path, size_t bytes);
   void seat_children(LocalTime now);
   void gather_demand();
+  void repeat_announcement(LocalTime now);
 
   TreeContext& context_;
   const Directory& directory_;
   Supply supply_;
-  std::map<Path, Child> children_;
+  FlatMap<Path, std::unique_ptr<Child>> children_;
+  /// Every subscriber has shown that it has the start of this epoch.
+  std::optional<Epoch> known_to_all_;
   /// One for each line.
   std::vector<Uplink> uplinks_;
   /// For this feed's share of the whole host's uplink.
   RateCap cap_;
   RateCap processor_cap_;
+  PeakRate peak_rate_;
   Watchers watchers_;
   Demand demand_;
   SendCounters counters_;
+  std::uint64_t routed_bytes_ = 0;
+  double routed_bps_ = 0;
   bool draining_ = false;
   Duration patience_{};
   LocalTime next_wake_ = kNever;

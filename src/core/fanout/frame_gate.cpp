@@ -15,6 +15,7 @@ constexpr Duration kTimeToJudge = 120ms;
 constexpr Duration kBacklog = 250ms;
 /// Leaves an edge that was cut off 1.2 s to reach its supplier, of the 2 s in which it must play.
 constexpr Duration kWellClear = 800ms;
+/// A feed with keyframes further apart than this cannot wait for them.
 constexpr Duration kLongestGroup = 10s;
 
 }  // namespace
@@ -40,15 +41,17 @@ bool FrameGate::admits(const Stream& stream, Seq seq, const Service& service,
   const Duration group = slot.capture - keyframe_at_;
   if (slot.keyframe) keyframe_at_ = slot.capture;
 
-  if (service.headroom >= kThin || (!slot.keyframe && group > kLongestGroup)) {
+  if (service.headroom >= kThin) {
     open_ = open_ ? !is_stuck : is_clear;
   } else if (slot.keyframe) {
     // The last group's length stands for this one's.
     const double lost_seconds =
         to_seconds(std::min(group, kLongestGroup)) * ((kThin / service.headroom) - 1);
     open_ = is_clear || time_left > from_seconds(lost_seconds) + service.round() + kTooClose;
+  } else if (open_) {
+    open_ = !has_backlog || time_left >= kTooClose;
   } else {
-    open_ = open_ && !is_too_close;
+    open_ = is_clear && group > kLongestGroup;
   }
   return open_;
 }

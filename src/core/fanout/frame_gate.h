@@ -17,6 +17,8 @@ struct Service {
   Terms terms;
   /// What the link can carry, over what its stripe of the feed takes.
   double headroom = kFullPace;
+  /// How long the link takes to carry a byte.
+  std::chrono::duration<double> byte_time{};
   /// It takes the feed all the time, but its orders have stopped.
   bool is_unheard = false;
 

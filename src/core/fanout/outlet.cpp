@@ -1,29 +1,63 @@
 #include "core/fanout/outlet.h"
 
-namespace lockstep {
+#include "core/feed/packing.h"
 
-Bytes& Outlet::start_message(FeedMessage type, const Stream& stream, Seq seq) {
-  thread_local Bytes message;
-  message.clear();
-  Writer writer(message);
-  writer.put(type);
-  writer.put(DataHead{static_cast<std::uint32_t>(++last_number_), stamp_of(now()), stream.tag(),
-                      static_cast<std::uint32_t>(seq)});
-  return message;
+namespace lockstep {
+namespace {
+
+/// What waits for flush(). One outlet is in use at a time, so all share its memory.
+struct Waiting {
+  Bytes heads;
+  std::vector<ByteView> symbols;
+};
+thread_local Waiting waiting;
+
+}  // namespace
+
+DataHead Outlet::next_head(const Stream& stream, Seq seq) {
+  return {++last_number_, stamp_of(now()), stream.tag(), seq};
 }
 
 LinkNumber Outlet::send_symbol(const Stream& stream, Seq seq) {
-  turn_.links.send(turn_.now, path_, start_message(FeedMessage::kData, stream, seq),
-                   stream.symbol(seq));
+  const ByteView symbol = stream.symbol(seq);
+  if (!waiting.symbols.empty() && waiting.symbols.front().size() != symbol.size()) flush();
+  Writer writer(waiting.heads);
+  writer.put(FeedMessage::kData);
+  writer.put(next_head(stream, seq));
+  waiting.symbols.push_back(symbol);
   return last_number_;
 }
 
+void Outlet::flush() {
+  if (waiting.symbols.empty()) return;
+  turn_.links.send_run(turn_.now, path_, {.heads = waiting.heads, .bodies = waiting.symbols});
+  waiting.heads.clear();
+  waiting.symbols.clear();
+}
+
+void Outlet::send_packed(const Stream& stream, std::span<const Seq> symbols,
+                         const std::function<void(Seq, LinkNumber)>& sent) {
+  flush();
+  Packer packer(stream.symbol_bytes(), [&](ByteView body) {
+    turn_.links.send(turn_.now, path_, encode(FeedMessage::kPacked, next_head(stream, symbols[0])),
+                     body);
+  });
+  for (const Seq seq : symbols) {
+    packer.add(seq, stream.symbol(seq));
+    sent(seq, last_number_ + 1);
+  }
+  packer.finish();
+}
+
 void Outlet::send_parity(const Stream& stream, std::span<const Seq> members) {
-  Bytes& message = start_message(FeedMessage::kParity, stream, members.front());
+  thread_local Bytes message;
+  message.clear();
+  Writer writer(message);
+  writer.put(FeedMessage::kParity);
+  writer.put(next_head(stream, members.front()));
   // Rows follow the link number, so that a group's rows differ, and mostly differ from those of
   // another supplier's group with the same members.
   const auto row = static_cast<std::uint8_t>(last_number_);
-  Writer writer(message);
   writer.put(row);
   write_members(writer, members);
 

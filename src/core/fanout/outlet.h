@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
+
+#include "core/fanout/peak_rate.h"
 #include "core/feed/messages.h"
-#include "core/feed/stream.h"
 
 namespace lockstep {
 
@@ -19,6 +21,7 @@ struct SendTurn {
   FeedTime feed_now;
   /// How old a new symbol is when it gets to this node.
   Duration age{};
+  Peak peak;
 };
 
 /// Numbers and sends one child's packets, within an allowance of bytes.
@@ -37,12 +40,17 @@ class Outlet {
     spent_ += static_cast<double>(wire_bytes(kDataHeadBytes + symbol_bytes));
   }
 
+  /// It leaves with the next flush().
   LinkNumber send_symbol(const Stream& stream, Seq seq);
+  void flush();
+  /// Sends short symbols end to end, and tells `sent` which packet each ends in.
+  void send_packed(const Stream& stream, std::span<const Seq> symbols,
+                   const std::function<void(Seq, LinkNumber)>& sent);
   /// Every member is in the stream.
   void send_parity(const Stream& stream, std::span<const Seq> members);
 
  private:
-  Bytes& start_message(FeedMessage type, const Stream& stream, Seq seq);
+  DataHead next_head(const Stream& stream, Seq seq);
 
   const SendTurn& turn_;
   Path path_;

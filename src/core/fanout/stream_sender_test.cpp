@@ -41,7 +41,7 @@ class StreamSenderTest : public testing::Test {
     for (const Bytes& message : std::exchange(child.messages, {})) {
       Reader reader(message);
       const auto type = reader.take<FeedMessage>();
-      const Seq seq = unwrap(reader.take<DataHead>().seq, kFirstCount) - kFirstCount;
+      const Seq seq = reader.take<DataHead>().seq.nearest_to(kFirstCount) - kFirstCount;
       if (type == FeedMessage::kData) {
         sent.symbols.push_back(seq);
       } else {
@@ -67,7 +67,7 @@ class StreamSenderTest : public testing::Test {
   Stream stream{feed.signed_epoch, log};
   StreamSender sender{stream};
   Service service{.terms = {.stripe = kWholeFeed,
-                            .last_lead = Millis16{210},
+                            .last_lead = Millis16{220},
                             .useless_lead = Millis16{185},
                             .round_trip = Millis16{380}}};
   double allowance = 1e9;
@@ -114,19 +114,8 @@ TEST_F(StreamSenderTest, WhatWasSentIntoADropoutIsResentAtTheFirstWordAfterIt) {
   EXPECT_EQ(send_at(510ms).symbols.size(), 10);
 }
 
-TEST_F(StreamSenderTest, WhatAnUnheardChildHasNotConfirmedIsResentOnceBeforeItsLastChance) {
-  send_at(0ms);
-  report({}, 7, 7);
-  service.is_unheard = true;
-  EXPECT_THAT(send_at(800ms).symbols, IsEmpty());
-  EXPECT_THAT(send_at(930ms).symbols, ElementsAre(7, 8, 9));
-  const Sent last_chance = send_at(980ms);
-  EXPECT_THAT(last_chance.symbols, IsEmpty());
-  EXPECT_THAT(last_chance.parity, testing::Contains(ElementsAre(7, 8, 9)));
-}
-
 TEST_F(StreamSenderTest, AReserveAddsALittleParityEarlyAndKeepsTheLastRound) {
-  service.terms.reserve_lead = Millis16{700};
+  service.terms.reserve_lead = Millis16{710};
   service.terms.loss_percent = 10;
   send_at(0ms);
   report({2}, 10);
@@ -135,6 +124,38 @@ TEST_F(StreamSenderTest, AReserveAddsALittleParityEarlyAndKeepsTheLastRound) {
   report({2}, last_number);
   EXPECT_THAT(send_at(880ms).symbols, ElementsAre(2));
   EXPECT_EQ(send_at(980ms).parity.size(), 5);
+}
+
+TEST_F(StreamSenderTest, ALossIsLeftToTheParityThatIsOnItsWay) {
+  service.terms.reserve_lead = Millis16{1000};
+  service.terms.loss_percent = 10;
+  send_at(0ms);
+  const size_t rows = send_at(200ms).parity.size();
+  ASSERT_GE(rows, 2);
+  report({2, 7}, 10);
+  EXPECT_THAT(send_at(390ms).symbols, IsEmpty());
+  report({2}, 10 + rows);
+  EXPECT_THAT(send_at(590ms).symbols, ElementsAre(2));
+}
+
+TEST_F(StreamSenderTest, EarlyParityAlsoCoversOlderSymbolsThatAreNotConfirmed) {
+  service.terms.reserve_lead = Millis16{1000};
+  service.terms.loss_percent = 10;
+  send_at(0ms);
+  send_at(200ms);
+  add_frame(2000);
+  send_at(201ms);
+  EXPECT_THAT(send_at(230ms).parity, testing::Contains(testing::SizeIs(12)));
+}
+
+TEST_F(StreamSenderTest, ALinkThatIsBehindSendsSymbolsInPlaceOfEarlyParity) {
+  service.terms.reserve_lead = Millis16{1000};
+  service.byte_time = 8.0s / 1e6;
+  send_at(0ms);
+  add_frame(11'000);
+  const Sent sent = send_at(200ms);
+  EXPECT_THAT(sent.parity, IsEmpty());
+  EXPECT_EQ(sent.symbols.size(), 10);
 }
 
 TEST_F(StreamSenderTest, ALinkWithLittleHeadroomRationsItsParity) {
@@ -216,13 +237,38 @@ TEST_F(StreamSenderTest, ALinkThatStaysAtTheDeadlineLeavesOutWholeFramesUntilItI
   EXPECT_THAT(send_at(1300ms).symbols, IsEmpty());
 }
 
+TEST_F(StreamSenderTest, AThinLinkWithNoKeyframesToWaitForLeavesOutWholeFramesUntilItIsClear) {
+  service.headroom = 1;
+  for (int frame = 1; frame < 70; ++frame) add_frame(2000);
+  allowance = 11'500;
+  std::vector<Seq> symbols = send_at(870ms).symbols;
+  EXPECT_EQ(symbols.size(), 10);
+  allowance = 2000;
+  service.terms.last_lead = Millis16{190};
+  for (Duration age = 960ms; symbols.size() < 16; age += 20ms) {
+    std::ranges::copy(send_at(age).symbols, std::back_inserter(symbols));
+  }
+  const auto jump =
+      std::ranges::adjacent_find(symbols, [](Seq one, Seq next) { return next > one + 2; });
+  ASSERT_NE(jump, symbols.end());
+  // It goes on from the start of a frame, over half a second of frames later.
+  EXPECT_EQ(jump[1] % 2, 0);
+  EXPECT_GT(jump[1] - jump[0], 2 * 25);
+  // It stops at the end of a frame, leaves out no more than it must, and does not go back.
+  EXPECT_EQ(jump[0] % 2, 1);
+  EXPECT_LT(jump[1] - jump[0], 2 * 35);
+  allowance = 1e9;
+  report({jump[1] - 2, jump[1] - 1}, last_number, feed.symbols.size());
+  EXPECT_THAT(send_at(1300ms).symbols, IsEmpty());
+}
+
 TEST_F(StreamSenderTest, ALinkTooThinForTheFeedLeavesOutAGroupThatItCouldNotFinish) {
   service.headroom = 0.7;
   send_at(0ms);
   for (int frame = 1; frame < 150; ++frame) add_frame(500, frame % 50 == 1);
   // The first group starts fresh. By the second's start the link is 600 ms behind.
   report({}, 10);
-  allowance = 50 * 700;
+  allowance = 50 * 600;
   const std::vector<Seq> first = send_at(30ms).symbols;
   ASSERT_THAT(first, testing::Contains(10));
   allowance = 1e9;

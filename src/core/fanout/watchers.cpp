@@ -30,12 +30,12 @@ void Watchers::rank(NodeId id, Watcher& watcher) {
 }
 
 void Watchers::forget(NodeId peer) {
-  std::erase_if(watchers_, [peer](const auto& entry) { return entry.first.peer == peer; });
+  for (const Path path : possible_paths(peer)) watchers_.erase(path);
 }
 
 void Watchers::take_stock(LocalTime now) {
-  std::erase_if(watchers_,
-                [now](const auto& entry) { return now > entry.second.probed_at + kForgetAfter; });
+  erase_if(watchers_,
+           [now](const auto& entry) { return now > entry.second.probed_at + kForgetAfter; });
   std::vector<std::pair<LocalTime, Path>> by_seniority;
   for (const auto& [path, watcher] : watchers_) by_seniority.emplace_back(watcher.since, path);
   std::ranges::sort(by_seniority);

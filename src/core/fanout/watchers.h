@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "core/base/flat_map.h"
 #include "core/tree/messages.h"
 
 namespace lockstep {
@@ -22,19 +23,19 @@ class Watchers {
     std::uint16_t claims_ahead = 0;
   };
 
-  /// Null if it asks far too often.
+  /// Null if it asks far too often. It is valid until the next call.
   Watcher* handle_probe(LocalTime arrived, Path path, Role role, const Probe& probe);
   void forget(NodeId peer);
   /// Drops the silent, and ranks the rest afresh.
   void take_stock(LocalTime now);
 
   void describe_rivals(Path path, const Watcher& watcher, Room& room) const;
-  [[nodiscard]] const std::map<Path, Watcher>& all() const { return watchers_; }
+  [[nodiscard]] const FlatMap<Path, Watcher>& all() const { return watchers_; }
 
  private:
   void rank(NodeId id, Watcher& watcher);
 
-  std::map<Path, Watcher> watchers_;
+  FlatMap<Path, Watcher> watchers_;
   /// By main supplier, how many would turn to this server first.
   std::map<NodeId, std::uint16_t> claims_;
   /// By site, the edge that first made this server its main supplier.

@@ -3,11 +3,20 @@
 namespace lockstep {
 namespace {
 
-constexpr size_t kMaxStreams = 3;
+constexpr size_t kMaxEpochs = 3;
+/// By then every server that a new node asks has answered.
+constexpr Duration kJoining = 1s;
+/// Longer than a stream of spares goes without a beacon.
+constexpr Duration kSparesStopped = 1200ms;
 
 }  // namespace
 
 Feed::Verdict Feed::offer(LocalTime now, const SignedEpoch& offered) {
+  if (goes_in_front(now, offered) && offered.is_genuine(links_)) {
+    streams_.emplace_front(offered, listener_);
+    return Verdict::kFresher;
+  }
+  if (offered.is_of_spares()) return offer_spares(now, offered);
   const SignedEpoch* own = has_epoch() ? &signed_epoch() : nullptr;
   if (own != nullptr && offered.epoch() == own->epoch()) return offer(now, offered.beacon);
   // A node with an empty disk may have met a revoked source first. No other will move above that.
@@ -21,43 +30,130 @@ Feed::Verdict Feed::offer(LocalTime now, const SignedEpoch& offered) {
   return Verdict::kNewEpoch;
 }
 
+bool Feed::is_joining(LocalTime now) const {
+  return links_.credentials().certificate.role != Role::kSource && now - kJoining <= joined_at_;
+}
+
+bool Feed::goes_in_front(LocalTime now, const SignedEpoch& offered) const {
+  if (!has_epoch() || !is_joining(now) || offered.timeline() != signed_epoch().timeline() ||
+      offered.beacon.body.time < beacon().time - beacon().latency ||
+      std::ranges::count(streams_, tag_of(offered.epoch()), &Stream::tag) > 0) {
+    return false;
+  }
+  const Epoch epoch = offered.epoch_start.body.epoch_of_frames();
+  if (offered.is_of_spares()) return epoch == streams_.front().epoch() && epoch != beacon().epoch;
+  return epoch < streams_.front().epoch_of_frames() && count_epochs() < kMaxEpochs;
+}
+
 Feed::Verdict Feed::offer(LocalTime now, const Signed<Beacon>& offered) {
   if (!has_epoch() || offered.body.epoch != beacon().epoch || offered.body.time <= beacon().time) {
     return Verdict::kStale;
   }
-  if (!offered.is_by(signed_epoch().epoch_start.body.source.key)) return Verdict::kForged;
+  const Certificate& source = signed_epoch().epoch_start.body.source;
+  // A source that has been revoked still needs its own beacons to free its symbols.
+  const bool is_own = source.key == links_.credentials().certificate.key;
+  if ((is_former(source) && !is_own) || !offered.is_by(source.key)) return Verdict::kForged;
   streams_.back().follow(now, offered);
   beacon_rose_at_ = now;
   return Verdict::kFresher;
 }
 
+Feed::Verdict Feed::offer_spares(LocalTime now, const SignedEpoch& offered) {
+  const EpochStart& start = offered.epoch_start.body;
+  if (!has_epoch() || start.stands_in_for != beacon().epoch || start.epoch >= beacon().epoch ||
+      start.timeline != signed_epoch().timeline() || tag_of(start.epoch) == streams_.back().tag())
+    return Verdict::kStale;
+  if (const Stream* held = spares(); held != nullptr && !held->is_void()) {
+    const Certificate& source = held->signed_epoch().epoch_start.body.source;
+    // A source that has restarted may not know the epoch of its earlier spares.
+    const Duration newer_by = offered.beacon.body.time - held->signed_epoch().beacon.body.time;
+    if (start.epoch <= held->epoch() &&
+        newer_by <= (start.epoch == held->epoch() ? 0ms : kSparesStopped)) {
+      return Verdict::kStale;
+    }
+    if (start.epoch > held->epoch() && newer_by < -kSparesStopped / 2) return Verdict::kStale;
+    if (offered.beacon.body.epoch == held->epoch()) {
+      if (is_former(source) || !offered.beacon.is_by(source.key)) return Verdict::kForged;
+      std::prev(streams_.end(), 2)->follow(now, offered.beacon);
+      return Verdict::kFresher;
+    }
+  }
+  if (!offered.is_genuine(links_)) return Verdict::kForged;
+  open_spares(offered);
+  return Verdict::kFresher;
+}
+
+Stream& Feed::open_spares(const SignedEpoch& opened) {
+  if (spares() != nullptr) streams_.erase(std::prev(streams_.end(), 2));
+  return *streams_.emplace(std::prev(streams_.end()), opened, listener_);
+}
+
+Epoch Feed::unused_epoch_above(Epoch epoch, Random& random) const {
+  do {
+    epoch += 1 + random.below(1U << 16U);
+  } while (std::ranges::count(streams_, tag_of(epoch), &Stream::tag) > 0);
+  return epoch;
+}
+
+const Stream* Feed::spares() const {
+  if (streams_.size() < 2) return nullptr;
+  const Stream& stream = *std::prev(streams_.end(), 2);
+  return stream.epoch_of_frames() == streams_.back().epoch() ? &stream : nullptr;
+}
+
 void Feed::open(LocalTime now, const SignedEpoch& opened) {
   std::erase_if(streams_, [&](const Stream& stream) {
     return stream.signed_epoch().timeline() != opened.timeline() ||
-           stream.epoch() > opened.epoch() || stream.tag() == tag_of(opened.epoch());
+           stream.epoch_of_frames() > opened.epoch() || stream.tag() == tag_of(opened.epoch()) ||
+           tag_of(stream.epoch_of_frames()) == tag_of(opened.epoch());
   });
-  if (streams_.size() == kMaxStreams) streams_.pop_front();
+  if (count_epochs() == kMaxEpochs) drop_oldest_epoch();
   streams_.emplace_back(opened, listener_);
   claimed_capture_ = FeedTime{-kForever};
   opened_at_ = beacon_rose_at_ = now;
+  joined_at_ = std::min(joined_at_, now);
 }
 
 void Feed::retire(LocalTime now) {
-  while (streams_.size() > 1 &&
-         now > opened_at_ + streams_.front().signed_epoch().beacon.body.latency + 200ms) {
-    streams_.pop_front();
+  for (Stream& stream : streams_) {
+    if (is_former(stream.signed_epoch().epoch_start.body.source)) stream.wind_up(now);
   }
+  while (count_epochs() > 1 &&
+         now > opened_at_ + streams_.front().signed_epoch().beacon.body.latency + 200ms) {
+    drop_oldest_epoch();
+  }
+}
+
+size_t Feed::count_epochs() const {
+  return std::ranges::count(streams_, false, &Stream::is_of_spares);
+}
+
+void Feed::drop_oldest_epoch() {
+  const Epoch oldest = streams_.front().epoch_of_frames();
+  std::erase_if(streams_, [&](const Stream& stream) { return stream.epoch_of_frames() == oldest; });
+}
+
+FeedTime Feed::expire(FeedTime now) {
+  FeedTime whole{kForever};
+  for (Stream& stream : streams_) {
+    stream.expire(now);
+    if (!stream.is_of_spares()) whole = std::min(whole, stream.whole_until());
+  }
+  return whole;
 }
 
 Frontier Feed::frontier() const {
   if (streams_.empty()) return {};
-  return {beacon().epoch, beacon().time,
-          std::max(streams_.back().newest_capture(), claimed_capture_)};
+  const Stream& stream = streams_.back();
+  if (claimed_capture_ > stream.newest_capture())
+    return {beacon().epoch, beacon().time, claimed_capture_};
+  return {beacon().epoch, beacon().time, stream.newest_capture(), to_millis16(stream.holes()),
+          spares() != nullptr ? spares()->newest_capture() : FeedTime{}};
 }
 
 Stream* Feed::find(StreamTag tag) {
   const auto stream = std::ranges::find(streams_, tag, &Stream::tag);
-  return stream == streams_.end() ? nullptr : &*stream;
+  return stream == streams_.end() || stream->is_void() ? nullptr : &*stream;
 }
 
 }  // namespace lockstep

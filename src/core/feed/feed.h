@@ -2,7 +2,8 @@
 
 // What a node holds of the feed: the epoch that it follows, and the tails of earlier ones. Those
 // are kept until their last deadline, since an edge still has a latency's worth of them to play
-// after a takeover.
+// after a takeover. Beside each there may be a stream of spares: frames of that epoch which the
+// other source has signed (source/understudy.h).
 
 #include <list>
 
@@ -16,14 +17,21 @@ struct Frontier {
   Epoch epoch = 0;
   FeedTime beacon{};
   FeedTime capture{};
+  /// How much of the feed the node lacks, of all that it knows of. Nothing if it is idle.
+  std::optional<Millis16> holes;
+  /// The capture time of the newest spare. The two above are of the leader's stream alone.
+  FeedTime spared{};
 
+  [[nodiscard]] FeedTime newest() const { return std::max(capture, spared); }
   /// Whether this is further on than `other` by more than a few lost packets explain.
   [[nodiscard]] bool is_ahead_of(const Frontier& other) const {
     if (epoch != other.epoch) return epoch > other.epoch;
-    return capture > other.capture + 60ms || beacon > other.beacon + 700ms;
+    return newest() > other.newest() + 60ms || beacon > other.beacon + 700ms;
   }
 
-  static auto fields(auto& self) { return std::tie(self.epoch, self.beacon, self.capture); }
+  static auto fields(auto& self) {
+    return std::tie(self.epoch, self.beacon, self.capture, self.holes, self.spared);
+  }
 };
 
 class Feed {
@@ -44,9 +52,13 @@ class Feed {
   Verdict offer(LocalTime now, const Signed<Beacon>& offered);
   /// Follows a genuine signed epoch, whatever came before.
   void open(LocalTime now, const SignedEpoch& opened);
+  /// Takes a genuine stream of spares for the current epoch, in the place of any other.
+  Stream& open_spares(const SignedEpoch& opened);
+  /// Only a little above, unlike epoch_after().
+  [[nodiscard]] Epoch unused_epoch_above(Epoch epoch, Random& random) const;
   /// An idle relay stands as far on as it would if it drew the feed, so that it can be chosen.
   void claim_capture(FeedTime capture) { claimed_capture_ = capture; }
-  /// Drops earlier epochs once their last frame is past.
+  /// Drops earlier epochs once their last frame is past, and voids those of former sources.
   void retire(LocalTime now);
 
   /// False until the first signed epoch, and true from then on.
@@ -56,22 +68,41 @@ class Feed {
     return streams_.back().signed_epoch();
   }
   [[nodiscard]] const Beacon& beacon() const { return signed_epoch().beacon.body; }
+  [[nodiscard]] const SignedEpoch& oldest_epoch() const {
+    return std::ranges::find(streams_, false, &Stream::is_of_spares)->signed_epoch();
+  }
   [[nodiscard]] Frontier frontier() const;
+  /// Whether it would still take an epoch from before the first that it found.
+  [[nodiscard]] bool is_joining(LocalTime now) const;
   [[nodiscard]] bool is_former(const Certificate& source) const {
     return is_former_source(source, links_);
   }
   [[nodiscard]] LocalTime beacon_rose_at() const { return beacon_rose_at_; }
 
-  /// Oldest first.
+  /// Stops wanting what is due by `now`. Every frame that is due by the time returned is whole, or
+  /// past help. Spares do not count, so they are asked for while the leader's frames are lacking.
+  FeedTime expire(FeedTime now);
+
+  /// Of the current epoch, or null.
+  [[nodiscard]] const Stream* spares() const;
+  /// Oldest first, and an epoch's spares before it.
   std::list<Stream>& streams() { return streams_; }
   [[nodiscard]] const std::list<Stream>& streams() const { return streams_; }
+  /// Null for one that is void.
   Stream* find(StreamTag tag);
 
  private:
+  Verdict offer_spares(LocalTime now, const SignedEpoch& offered);
+  /// Whether it is from just before the epochs that this node found when it joined.
+  [[nodiscard]] bool goes_in_front(LocalTime now, const SignedEpoch& offered) const;
+  [[nodiscard]] size_t count_epochs() const;
+  void drop_oldest_epoch();
+
   const FeedLinks& links_;
   FrameListener& listener_;
   std::list<Stream> streams_;
   FeedTime claimed_capture_{-kForever};
+  LocalTime joined_at_ = kNever;
   LocalTime opened_at_ = kLongAgo;
   LocalTime beacon_rose_at_ = kLongAgo;
 };

@@ -37,7 +37,7 @@ class FrameOutput {
   /// own cues were chosen without knowing of them.
   virtual std::vector<TakenCue> play(LocalTime now, Duration shift, std::vector<Cue> cues) = 0;
 
-  /// Those that its outputs have, but for 0, each once. Every frame is cued for each.
+  /// The distinct non-zero offsets of the outputs. Every frame is cued for each.
   [[nodiscard]] virtual std::span<const Duration> shifts() const { return {}; }
 };
 

@@ -1,5 +1,7 @@
 #include "core/feed/frame_seal.h"
 
+#include "core/feed/shorthand.h"
+
 namespace lockstep {
 namespace {
 
@@ -11,7 +13,8 @@ using TrailerSize = std::uint16_t;
 struct Seal {
   FrameNumber number = 0;
   DatagramNumber first_datagram = 0;
-  RtpPhase rtp_phase;
+  std::uint64_t first_packet = 0;
+  std::uint32_t stamp = 0;
   FeedTime capture{};
   Millis16 latency{};
   UtcTime capture_utc{};
@@ -19,57 +22,90 @@ struct Seal {
   EncoderId encoder{};
   Bytes marks;
   Bytes opening;
+  bool is_in_shorthand = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.number, self.first_datagram, self.rtp_phase, self.capture, self.latency,
-                    self.capture_utc, self.traits, self.encoder, self.marks, self.opening);
+    return std::tie(self.number, self.first_datagram, self.first_packet, self.stamp, self.capture,
+                    self.latency, self.capture_utc, self.traits, self.encoder, self.marks,
+                    self.opening, self.is_in_shorthand);
   }
 };
 
-Bytes signed_text(const std::string& feed, Epoch epoch, FrameStart start, const Seal& seal,
+/// Half of a seal's bytes are zeros. Each eight go as a mask, and those of them that are not.
+Bytes without_zeros(ByteView bytes) {
+  Bytes out;
+  for (size_t at = 0, mask_at = 0; at < bytes.size(); ++at) {
+    if (at % 8 == 0) {
+      mask_at = out.size();
+      out.push_back(0);
+    }
+    if (bytes[at] == 0) continue;
+    out[mask_at] |= 1U << (at % 8);
+    out.push_back(bytes[at]);
+  }
+  return out;
+}
+
+Bytes with_zeros(ByteView bytes) {
+  Bytes out;
+  for (Reader reader(bytes); !reader.rest().empty();) {
+    const unsigned mask = reader.take<std::uint8_t>();
+    for (unsigned place = 0; place < 8; ++place) {
+      out.push_back(((mask >> place) & 1U) != 0 ? reader.take<std::uint8_t>() : 0);
+    }
+  }
+  return out;
+}
+
+/// `seal` is as it travels, so that nobody can write the same seal in another way.
+Bytes signed_text(const std::string& feed, Epoch epoch, FrameStart start, ByteView seal,
                   const Digest& digest) {
-  return encode(feed, epoch, start, seal, digest);
+  Bytes text = encode(feed, epoch, start, digest);
+  Writer(text).raw(seal);
+  return text;
 }
 
 }  // namespace
 
-Bytes seal_frame(const Frame& frame, FrameStart start, const std::string& feed,
+Bytes seal_frame(const Frame& frame, ByteView packed, FrameStart start, const std::string& feed,
                  const SigningKey& key) {
-  const Seal seal{frame.number,
-                  frame.first_datagram,
-                  frame.rtp_phase,
-                  frame.capture,
-                  to_millis16(frame.latency),
-                  frame.capture_utc,
-                  frame.traits,
-                  frame.encoder,
-                  frame.marks,
-                  frame.opening};
-  Bytes trailer = encode(seal, key.sign(kPurpose, signed_text(feed, frame.epoch, start, seal,
-                                                              digest_of(frame.bytes))));
+  const Seal seal{frame.number,      frame.first_datagram, frame.first_packet,
+                  frame.stamp,       frame.capture,        to_millis16(frame.latency),
+                  frame.capture_utc, frame.traits,         frame.encoder,
+                  frame.marks,       frame.opening,        packed.size() != frame.bytes.size()};
+  Bytes trailer = without_zeros(encode(seal));
+  const Bytes text = signed_text(feed, frame.epoch, start, trailer, digest_of(frame.bytes));
+  Writer(trailer).put(key.sign(kPurpose, text));
   Writer(trailer).put(static_cast<TrailerSize>(trailer.size()));
   return trailer;
 }
 
-FramePtr open_frame(Bytes sealed, FrameStart start, const EpochStart& epoch_start) {
+FramePtr open_frame(ByteView sealed, FrameStart start, const EpochStart& epoch_start) {
   if (sealed.size() < sizeof(TrailerSize)) return nullptr;
   const size_t trailer =
-      sizeof(TrailerSize) + Reader(ByteView(sealed).last(sizeof(TrailerSize))).take<TrailerSize>();
-  if (trailer > sealed.size()) return nullptr;
+      sizeof(TrailerSize) + Reader(sealed.last(sizeof(TrailerSize))).take<TrailerSize>();
+  constexpr size_t kEnding = sizeof(Signature) + sizeof(TrailerSize);
+  if (trailer > sealed.size() || trailer < kEnding) return nullptr;
   const size_t size = sealed.size() - trailer;
-  Reader reader(ByteView(sealed).subspan(size));
+  const ByteView written = sealed.subspan(size, trailer - kEnding);
+  const auto signature = Reader(sealed.last(kEnding)).take<Signature>();
+  const Bytes fields = with_zeros(written);
+  Reader reader(fields);
   auto seal = reader.take<Seal>();
-  const auto signature = reader.take<Signature>();
-  if (!reader.ok()) return nullptr;
+  const ByteView packed = sealed.first(size);
+  std::optional<Bytes> bytes =
+      seal.is_in_shorthand ? Shorthand::restore(packed) : Bytes(packed.begin(), packed.end());
+  if (!reader.ok() || !bytes) return nullptr;
 
-  sealed.resize(size);
-  const Digest digest = digest_of(sealed);
-  const Bytes text = signed_text(epoch_start.source.feed, epoch_start.epoch, start, seal, digest);
+  const Digest digest = digest_of(*bytes);
+  const Epoch epoch = epoch_start.epoch_of_frames();
+  const Bytes text = signed_text(epoch_start.source.feed, epoch, start, written, digest);
   if (!verify(epoch_start.source.key, kPurpose, text, signature)) return nullptr;
-  return std::make_shared<const Frame>(Frame{.epoch = epoch_start.epoch,
+  return std::make_shared<const Frame>(Frame{.epoch = epoch,
                                              .number = seal.number,
                                              .first_datagram = seal.first_datagram,
-                                             .rtp_phase = seal.rtp_phase,
+                                             .first_packet = seal.first_packet,
+                                             .stamp = seal.stamp,
                                              .capture = seal.capture,
                                              .latency = seal.latency,
                                              .capture_utc = seal.capture_utc,
@@ -77,8 +113,9 @@ FramePtr open_frame(Bytes sealed, FrameStart start, const EpochStart& epoch_star
                                              .encoder = seal.encoder,
                                              .marks = std::move(seal.marks),
                                              .opening = std::move(seal.opening),
-                                             .bytes = std::move(sealed),
-                                             .digest = digest});
+                                             .bytes = *std::move(bytes),
+                                             .digest = digest,
+                                             .is_spare = epoch_start.stands_in_for.has_value()});
 }
 
 }  // namespace lockstep

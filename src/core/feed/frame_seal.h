@@ -16,11 +16,12 @@ struct FrameStart {
   static auto fields(auto& self) { return std::tie(self.seq, self.keyframe); }
 };
 
-/// What follows `frame.bytes` on the wire. The latency is in whole milliseconds.
-Bytes seal_frame(const Frame& frame, FrameStart start, const std::string& feed,
+/// What follows `packed` on the wire, which is `frame.bytes` in shorthand (shorthand.h). The
+/// latency is in whole milliseconds.
+Bytes seal_frame(const Frame& frame, ByteView packed, FrameStart start, const std::string& feed,
                  const SigningKey& key);
 
 /// The frame in `sealed`, or null unless the epoch's source signed exactly that.
-FramePtr open_frame(Bytes sealed, FrameStart start, const EpochStart& epoch_start);
+FramePtr open_frame(ByteView sealed, FrameStart start, const EpochStart& epoch_start);
 
 }  // namespace lockstep

@@ -1,6 +1,6 @@
 #pragma once
 
-// The messages that carry and repair the feed. Counters travel as their low 32 bits.
+// The messages that carry and repair the feed. Counters travel as their low 24 or 32 bits.
 
 #include "core/feed/signed_epoch.h"
 #include "core/link/message_type.h"
@@ -13,6 +13,8 @@ enum class FeedMessage : std::uint8_t {
   /// DataHead naming the first member, a row, the members, then the parity.
   kParity,
   kOrder,
+  /// DataHead, then several short symbols; see packing.h.
+  kPacked,
 };
 
 /// The low bits of a feed time in milliseconds, from which a child measures each packet's transit.
@@ -26,10 +28,10 @@ constexpr Duration time_since(SendStamp stamp, FeedTime now) {
 }
 
 struct DataHead {
-  std::uint32_t link_number = 0;
+  Low24 link_number;
   SendStamp sent{};
   StreamTag stream{};
-  std::uint32_t seq = 0;
+  Low24 seq;
 
   static auto fields(auto& self) {
     return std::tie(self.link_number, self.sent, self.stream, self.seq);
@@ -64,17 +66,21 @@ void read_losses(const LossReport& report, Seq low, Seq high, std::vector<Seq>& 
 
 /// From a loss to its report leaving, with one report lost.
 inline constexpr Duration kReportDelay = 25ms;
-/// The time to send a long group's parity at a link's pace.
-inline constexpr Duration kGuardTime = 15ms;
+/// The time to send a usual group's parity at a link's pace. A long group's last rows are needed
+/// only in a burst, and have the time by which a frame may be late.
+inline constexpr Duration kGuardTime = 5ms;
 /// The fastest that a child is served, in feeds: enough for a keyframe, a group's parity or
 /// catching up to take little time.
 inline constexpr double kFullPace = 6;
 
-/// What the feed takes on the wire with no loss.
-inline double wire_bps(const Beacon& beacon) { return (1.07 * beacon.bits_per_second) + 50e3; }
-inline double full_pace_bps(const Beacon& beacon) {
-  return std::max(6e6, kFullPace * beacon.bits_per_second);
-}
+/// In feeds: what a line needs for the feed and ordinary repair.
+inline constexpr double kLeastToCarry = 1.15;
+
+/// What a feed takes on the wire with no loss.
+inline double wire_bps(double feed_bps) { return (1.07 * feed_bps) + 50e3; }
+inline double wire_bps(const Beacon& beacon) { return wire_bps(beacon.bits_per_second); }
+inline double full_pace_bps(double feed_bps) { return std::max(6e6, kFullPace * feed_bps); }
+inline double full_pace_bps(const Beacon& beacon) { return full_pace_bps(beacon.full_bps()); }
 
 /// An evenly spread share of all symbols. Stripes that do not overlap share no symbol.
 struct Stripe {
@@ -134,11 +140,16 @@ struct Order {
   std::uint32_t settled = 0;
   /// Nothing has come lately, so no packet that had time to arrive is merely held up in a queue.
   bool quiet = false;
+  /// How much longer than usual this supplier's packets have lately taken.
+  Millis16 queue{};
+  /// How much of them has lately arrived.
+  std::uint32_t received_kbps = 0;
   Terms terms;
   std::vector<LossReport> reports;
 
   static auto fields(auto& self) {
-    return std::tie(self.count, self.settled, self.quiet, self.terms, self.reports);
+    return std::tie(self.count, self.settled, self.quiet, self.queue, self.received_kbps,
+                    self.terms, self.reports);
   }
 };
 

@@ -2,14 +2,16 @@
 
 #include <fmt/core.h>
 
+#include "core/marks/marks.h"
+
 namespace lockstep {
 namespace {
 
 /// Half of the 16.7 ms by which two edges may differ.
 constexpr Duration kShareOfSkew = 8350us;
+/// What the gate leaves where edges can measure only their relays, and are up to 12 ms apart.
+constexpr Duration kLeastRoom = 4ms;
 constexpr Duration kLeastSafeLateness = 2ms;
-/// What the gate leaves where edges can measure only their relays, and are up to 11.7 ms apart.
-constexpr Duration kLeastLatenessInARun = 5ms;
 /// A frame that has just come needs the rest of its window to reach the write.
 constexpr Duration kMostSafeLateness = kLatestWriteStart - 500us;
 constexpr Duration kWriteTimePerByte = 2ns;
@@ -21,8 +23,6 @@ constexpr Duration kDryAfter = 60ms;
 constexpr Duration kSourceUnheard = 700ms;
 /// A new edge first looks for a supplier, and then asks for nothing that is nearly due.
 constexpr Duration kTimeToJoin = 2s;
-/// Longer than a clock takes to lock on a sound path.
-constexpr Duration kTimeToStart = 6s;
 /// How far two sources' times for one picture can differ. Further apart, the input itself repeats.
 constexpr Duration kRepeatsWithin = 1s;
 
@@ -40,8 +40,22 @@ bool cuts_in(const Frame& frame, const Frame& other) {
   return frame.traits.keyframe && frame.encoder != other.encoder;
 }
 
-/// Two sources may give one picture different numbers, and nearly the same capture time.
-bool is_later_picture(const Frame& frame, const Frame& other) {
+/// Whether `frame` shows a later picture than `other`, if both the encoder's time stamps and the
+/// source's say so or deny it. Either alone can go back: in a loop, or after a guess.
+std::optional<bool> has_later_stamps(const Frame& frame, const Frame& other) {
+  const ts::Ticks step = ts::stamp_step(other.bytes, frame.bytes).value_or(0);
+  const auto run = stamps_apart(other.stamp, frame.stamp).count();
+  const bool is_told = frame.encoder == other.encoder &&
+                       std::chrono::abs(ts::to_duration(step)) < kLongestHoldUp && step * run > 0;
+  return is_told ? std::optional(step > 0) : std::nullopt;
+}
+
+/// Two sources may give one picture different numbers, and nearly the same capture time. An
+/// encoder's burst crowds many pictures into less than that difference, so times alone cannot tell.
+bool can_follow(const Frame& frame, const Frame& other) {
+  const std::optional<bool> is_later = has_later_stamps(frame, other);
+  if (is_later || frame.epoch == other.epoch)
+    return is_later != false && frame.deadline() > other.deadline() - kLeastRoom;
   // Another encoder's keyframe is no copy, and passing over it would cost its whole group.
   return frame.deadline() > other.deadline() + (cuts_in(frame, other) ? 0ms : one_moment(other));
 }
@@ -50,6 +64,20 @@ bool is_copy(const Frame& frame, const Frame& other) {
   return frame.digest == other.digest && frame.traits.damaged == other.traits.damaged &&
          frame.encoder == other.encoder &&
          std::chrono::abs(frame.deadline() - other.deadline()) <= one_moment(other);
+}
+
+/// Whether equal bytes in an earlier frame of `epoch` can be a stream that idles. A picture's time
+/// stamp makes it unique.
+bool may_idle(const Frame& frame, Epoch epoch) {
+  return frame.epoch == epoch && !ts::picture_stamp(frame.bytes);
+}
+
+/// Of two frames with one number, the complete one wins.
+bool is_more_complete(const Frame& frame, const Frame& other) {
+  const auto flaws = [](const FrameTraits& traits) {
+    return std::pair(traits.damaged, traits.is_flawed());
+  };
+  return flaws(frame.traits) < flaws(other.traits);
 }
 
 /// A decoder cannot follow one encoder's picture with another's, unless that is a keyframe.
@@ -72,11 +100,23 @@ Playout::Playout(const Feed& feed, const FeedClock& clock, const FreezeWatch& fr
 
 void Playout::follow_epoch() {
   const EpochStart& epoch_start = feed_.signed_epoch().epoch_start.body;
+  const SignedEpoch& oldest = feed_.oldest_epoch();
+  // A node that has just joined may hear of an earlier epoch after the present one.
+  if (!has_played() && oldest.epoch() < first_epoch_ && gaps_.next() <= epoch_start.first_frame) {
+    first_epoch_ = oldest.epoch();
+    gaps_.forget();
+    gaps_.start_from(oldest.beacon.body.oldest_frame);
+    for (const Stream& stream : feed_.streams()) {
+      if (!stream.is_of_spares())
+        gaps_.begin_epoch(stream.epoch(), stream.signed_epoch().epoch_start.body.first_frame);
+    }
+  }
   if (epoch_ == epoch_start.epoch) return;
+  first_epoch_ = std::min(first_epoch_, epoch_start.epoch);
   if (!epoch_ || epoch_start.timeline != timeline_) {
     timeline_ = epoch_start.timeline;
     ready_.clear();
-    if (!has_played()) gaps_.start_from(feed_.beacon().oldest_frame);
+    if (!has_played()) gaps_.start_from(oldest.beacon.body.oldest_frame);
   }
   // A node only moves down from an epoch whose source is revoked.
   std::erase_if(ready_, [&](const auto& entry) { return entry.second->epoch > epoch_start.epoch; });
@@ -112,6 +152,7 @@ void Playout::forget_revoked_source(LocalTime now) {
 
 std::optional<FeedTime> Playout::add(LocalTime now, LocalTime arrived, const FramePtr& frame) {
   follow_epoch();
+  if (frame->traits.discontinuity) restart_ = frame;
   if (frame->number < gaps_.next()) return std::nullopt;
   // One that came in time is kept however late it is read: the host is then the cause of its gap.
   if (clock_.has_mapping() && arrived > due_of(*frame) &&
@@ -123,24 +164,28 @@ std::optional<FeedTime> Playout::add(LocalTime now, LocalTime arrived, const Fra
   FramePtr& held = ready_[frame->number];
   // Playing a later epoch's frame gives up all of the earlier one's, so a mere copy is not worth
   // it.
-  if (!held || (held->epoch < frame->epoch && !covered)) held = frame;
+  if (!held || is_more_complete(*frame, *held) ||
+      (held->epoch < frame->epoch && !covered && !is_more_complete(*held, *frame))) {
+    held = frame;
+  }
   if (clock_.has_mapping() && has_played() && !stalled()) note_time_to_spare(now, *frame);
   return covered;
 }
 
 std::optional<FeedTime> Playout::covered_until(const Frame& frame) const {
-  const auto held = ready_.find(frame.number);
-  if (!has_played() || last_released_->epoch >= frame.epoch || held == ready_.end() ||
-      held->second->epoch >= frame.epoch || !is_copy(frame, *held->second)) {
-    return std::nullopt;
-  }
+  const auto found = ready_.find(frame.number);
+  if (!has_played() || found == ready_.end()) return std::nullopt;
+  const Frame& held = *found->second;
+  const bool is_others =
+      held.epoch == frame.epoch ? held.is_spare != frame.is_spare : held.epoch < frame.epoch;
+  if (!is_others || !is_copy(frame, held)) return std::nullopt;
   std::optional<FeedTime> until;
   for (FrameNumber next = gaps_.next(); const auto& [number, waiting] : ready_) {
-    if (number != next++ || waiting->traits.damaged || waiting->epoch != last_released_->epoch)
+    if (number != next++ || waiting->traits.is_flawed() || waiting->epoch != last_released_->epoch)
       break;
     until = waiting->deadline();
   }
-  return until >= held->second->deadline() ? until : std::nullopt;
+  return until >= held.deadline() ? until : std::nullopt;
 }
 
 void Playout::note_time_to_spare(LocalTime now, const Frame& frame) {
@@ -155,12 +200,12 @@ LocalTime Playout::due_of(const Frame& frame) const {
   return clock_.to_local(frame.deadline() + shift_);
 }
 
-Duration Playout::share_of_skew_left(LocalTime now) const {
-  return kShareOfSkew - (clock_.estimated_error(now) / 3);
+Duration Playout::room_for_lateness(LocalTime now) const {
+  return std::max(kShareOfSkew - clock_.estimated_error(now), kLeastRoom);
 }
 
 Duration Playout::safe_lateness(LocalTime now, const Frame& frame) const {
-  return window_for(frame, std::min(kMostSafeLateness, share_of_skew_left(now)));
+  return window_for(frame, std::min(kMostSafeLateness, room_for_lateness(now)));
 }
 
 bool Playout::awaits_next_frame() const {
@@ -181,6 +226,8 @@ void Playout::advance(LocalTime now, bool in_contact) {
   follow_epoch();
 
   forget_revoked_source(now);
+  // A stolen key could have signed frames for long ahead.
+  if (feed_.streams().back().is_void()) ready_.clear();
   for (bool took = true; took;) {
     std::vector<Cue> cues = next_cues(now);
     next_wake_ = cues.empty() ? kNever : cues.front().due;
@@ -189,7 +236,8 @@ void Playout::advance(LocalTime now, bool in_contact) {
   // Whatever is still here at its time was not to be played.
   while (!ready_.empty() && clock_.has_mapping()) {
     const Frame& first = *ready_.begin()->second;
-    const LocalTime past = due_of(first) + (clock_.locked(now) ? 0ms : kRoughClockAhead);
+    const LocalTime past =
+        std::max(due_of(first), last_due_ + 1us) + (clock_.locked(now) ? 0ms : kRoughClockAhead);
     if (now < past && !is_superseded(first, last_released_.get())) {
       next_wake_ = std::min(next_wake_, past);
       break;
@@ -202,7 +250,7 @@ void Playout::advance(LocalTime now, bool in_contact) {
   if (beacon.oldest_frame > feed_.signed_epoch().epoch_start.body.first_frame && ready_.empty()) {
     gaps_.skip_to(now, beacon.oldest_frame, why_missing(now), beacon.epoch);
   } else if (!clock_.locked(now)) {
-    ready_.erase(ready_.begin(), ready_.lower_bound(beacon.oldest_frame));
+    ready_.erase(ready_.begin(), ready_.lower_bound(feed_.oldest_epoch().beacon.body.oldest_frame));
   }
   gaps_.advance(now);
   watch_for_stall(now);
@@ -216,13 +264,21 @@ FrameNumber Playout::pictures_before(const Frame& frame) const {
   const Frame& last = *last_released_;
   // An encoder's bursts crowd the capture times together, and leave its stamps as they are.
   const std::optional<ts::Ticks> step = ts::stamp_step(last.bytes, frame.bytes);
-  if (frame.encoder == last.encoder && picture_period_ && step > 0 &&
-      ts::to_duration(*step) < frame.capture - last.capture + kLongestHoldUp) {
-    // If both counts run on, the step is a pause of the encoder's.
-    if (frame.number == last.number + 1 &&
-        frame.first_datagram == last.first_datagram + datagrams_for(last.bytes.size())) {
-      return 0;
+  if (frame.encoder == last.encoder && picture_period_) {
+    // A step that is the encoder's own restart or pause holds no pictures.
+    const bool is_restart =
+        step <= 0 || ts::to_duration(*step) >= frame.capture - last.capture + kLongestHoldUp;
+    const bool is_pause =
+        frame.number == last.number + 1 &&
+        (frame.first_datagram == last.first_datagram + datagrams_for(last.bytes.size()) ||
+         decode<Marks>(frame.marks).value_or(Marks{}).skip == Marks::Skip::kUnchecked);
+    // Those that the encoder has made since are counted by their own epoch's numbers.
+    if (is_restart && restart_ && restart_->epoch == frame.epoch &&
+        restart_->number < frame.number && restart_->capture > last.capture &&
+        ts::stamp_step(restart_->bytes, frame.bytes) > 0) {
+      return frame.number - restart_->number;
     }
+    if (is_restart || is_pause) return 0;
     return std::max<std::int64_t>(ts::pictures_between(*step, *picture_period_), 0);
   }
   const Duration hole = frame.capture - last.capture - last.traits.span;
@@ -246,17 +302,16 @@ std::vector<Cue> Playout::next_cues(LocalTime now) const {
   std::vector<Cue> cues;
   if (!clock_.has_mapping()) return cues;
   const Frame* previous = last_released_.get();
+  LocalTime last_due = last_due_;
   bool is_previous_in_time = last_played_ == last_released_;
-  // To skip a frame spoils the picture until the next keyframe, so a poor clock takes less from
-  // one that follows on. After a gap the picture is spoiled already, and skew matters more.
-  const Duration in_a_run =
-      std::clamp(share_of_skew_left(now), kLeastLatenessInARun, kLatestWriteStart);
+  // A frame that follows on has waited here, and needs none of its window to reach the write.
+  const Duration in_a_run = std::min(kLatestWriteStart, room_for_lateness(now));
   for (const auto& [number, frame] : ready_) {
     if (is_superseded(*frame, previous)) continue;
     const LocalTime due = due_of(*frame);
     // Whether it is a repeat can only be told once its like has been released.
     const bool may_repeat = std::ranges::any_of(cues, [&](const Cue& cue) {
-      return cue.frame->epoch != frame->epoch && cue.frame->digest == frame->digest;
+      return cue.frame->digest == frame->digest && !may_idle(*frame, cue.frame->epoch);
     });
     if (due > now + kCueAhead || may_repeat) break;
     if (why_barred(now, *frame, previous)) continue;
@@ -264,7 +319,10 @@ std::vector<Cue> Playout::next_cues(LocalTime now) const {
     const bool follows_on =
         previous != nullptr && number == previous->number + 1 && is_previous_in_time;
     const Duration window = follows_on ? window_for(*frame, in_a_run) : safe_lateness(now, *frame);
-    cues.push_back({frame, due, follows_late_keyframe(*frame) ? kLongAgo : due + window, shift_});
+    // The other source's copy of the frame before may be due a little later.
+    last_due = std::max(last_due + 1us, due);
+    cues.push_back(
+        {frame, last_due, follows_late_keyframe(*frame) ? kLongAgo : due + window, shift_});
     // What may follow another encoder's frame depends on whether that is in time.
     if (frame->encoder != (last_played_ ? last_played_ : cues.front().frame)->encoder) break;
     previous = frame.get();
@@ -312,15 +370,22 @@ bool Playout::is_superseded(const Frame& frame, const Frame* previous) const {
                    [&](const auto& entry) { return entry.second->epoch > frame.epoch; });
   if (successor == ready_.end()) return false;
   const Frame& next = *successor->second;
+  if (has_later_stamps(next, frame) && can_follow(next, frame)) return false;
   // That keyframe will be played however close it comes, so this frame makes way for it.
   return next.deadline() < frame.deadline() + (cuts_in(next, frame) ? one_moment(frame) : 0ms);
 }
 
 bool Playout::is_repeat(const Frame& frame) const {
+  if (!has_played()) return false;
+  if (has_later_stamps(frame, *last_released_) == false) return true;
+  // A short clip that loops has the same bytes again, but the source's stamp runs on through it.
+  const bool runs_on = stamps_apart(last_released_->stamp, frame.stamp).count() > 0;
   for (const Released& earlier : released_) {
-    if (earlier.epoch == frame.epoch) break;
-    if (earlier.digest == frame.digest && frame.deadline() < earlier.deadline + kRepeatsWithin)
+    if (runs_on && earlier.epoch == frame.epoch) continue;
+    if (earlier.digest == frame.digest && frame.deadline() < earlier.deadline + kRepeatsWithin &&
+        !may_idle(frame, earlier.epoch)) {
       return true;
+    }
   }
   return false;
 }
@@ -329,14 +394,15 @@ std::optional<Cause> Playout::why_barred(LocalTime now, const Frame& frame,
                                          const Frame* previous) const {
   if (frame.traits.damaged) return kDamaged;
   if (is_repeat(frame)) return kSourceChanged;
-  if (previous != nullptr && frame.epoch != previous->epoch) {
-    if (!is_later_picture(frame, *previous) || awaits_keyframe(frame, *previous))
-      return kSourceChanged;
-  } else if (previous != nullptr && frame.deadline() <= previous->deadline()) {
-    return kShortened;
+  if (previous != nullptr) {
+    if (frame.latency < previous->latency && frame.deadline() <= previous->deadline())
+      return kShortened;
+    if (!can_follow(frame, *previous) || awaits_keyframe(frame, *previous)) return kSourceChanged;
   }
   // Locking, or a step, can leave a frame overdue.
-  if (!clock_.locked(due_of(frame)) || !clock_.locked(now)) return kUnlocked;
+  const LocalTime due = due_of(frame);
+  if (!clock_.locked(due) || !clock_.locked(std::max(due, now)))
+    return is_thawing(now) ? kTooLate : kUnlocked;
   return std::nullopt;
 }
 
@@ -368,6 +434,7 @@ void Playout::note_released(LocalTime now, const TakenCue& taken) {
     if (step > 0) picture_period_ = std::min(*step, picture_period_.value_or(*step));
   }
   last_released_ = frame;
+  last_due_ = taken.cue.due;
   first_barred_.reset();
 }
 
@@ -389,8 +456,14 @@ bool Playout::is_stalled_by(Cause cause) const {
   return stalled() && std::get<Stalled>(state_).cause == cause;
 }
 
+bool Playout::is_thawing(LocalTime now) const {
+  // After a long freeze the host's links are gone, and it has to join again.
+  const auto [began, ended] = freezes_.last(now);
+  return has_played() && now < ended + std::clamp(ended - began, kSourceUnheard, kTimeToJoin);
+}
+
 Cause Playout::why_missing(LocalTime now) const {
-  if (has_played() && now < freezes_.last(now).ended + kSourceUnheard) return kTooLate;
+  if (is_thawing(now)) return kTooLate;
   if (!in_contact_) return kCutOff;
   if (now > feed_.beacon_rose_at() + kSourceUnheard) return kSourceSilent;
   if (has_played() && last_released_->epoch != feed_.beacon().epoch) return kSourceChanged;
@@ -404,7 +477,7 @@ Cause Playout::why_missing(LocalTime now) const {
 
 std::optional<Cause> Playout::why_stalled(LocalTime now) const {
   const Beacon& beacon = feed_.beacon();
-  if (in_contact_ && now <= feed_.beacon_rose_at() + kSourceUnheard) {
+  if (!is_thawing(now) && in_contact_ && now <= feed_.beacon_rose_at() + kSourceUnheard) {
     if (beacon.input == InputState::kOffAir) return kOffAir;
     if (beacon.input == InputState::kNoInput) return kNoInput;
     // If all that the source has made is here, the network is not why there is nothing to play.
@@ -413,13 +486,11 @@ std::optional<Cause> Playout::why_stalled(LocalTime now) const {
     const bool beacon_would_know =
         has_played() && last_released_->epoch == beacon.epoch &&
         beacon.time > last_released_->capture + last_released_->traits.span + kDryAfter;
-    if (lacks_nothing && beacon_would_know) return gaps_.open_cause().value_or(kNoInput);
+    if (lacks_nothing && beacon_would_know && clock_.locked(now))
+      return gaps_.open_cause().value_or(kNoInput);
   }
   const Cause cause = why_missing(now);
-  const auto* starting = std::get_if<Starting>(&state_);
-  const bool is_starting = starting != nullptr && now < starting->since + kTimeToStart &&
-                           cause != kCutOff && cause != kSourceSilent;
-  return is_starting ? std::nullopt : std::optional(cause);
+  return cause == kJoining ? std::nullopt : std::optional(cause);
 }
 
 bool Playout::is_dry(LocalTime now) {
@@ -445,7 +516,9 @@ void Playout::watch_for_stall(LocalTime now) {
 
   if (std::holds_alternative<Playing>(state_)) ++stalls_;
   state_ = Stalled{*cause};
-  events_.report({cause == kOffAir ? Severity::kInfo : Severity::kError,
+  // Every edge waits for its clock when it starts.
+  const bool is_expected = cause == kOffAir || (cause == kUnlocked && !has_played());
+  events_.report({is_expected ? Severity::kInfo : Severity::kError,
                   "stall",
                   fmt::format("nothing to play: {}", to_string(*cause)),
                   {{"cause", std::string(to_string(*cause))}}});

@@ -12,6 +12,7 @@
 // over is logged afterwards.
 
 #include <deque>
+#include <limits>
 #include <map>
 #include <variant>
 
@@ -35,7 +36,7 @@ class Playout {
   Playout(const Feed& feed, const FeedClock& clock, const FreezeWatch& freezes, EventSink& events,
           FrameOutput& output, Duration shift = {});
 
-  /// The frame's last packet reached the host at `arrived`. If it is a later epoch's copy of one
+  /// The frame's last packet reached the host at `arrived`. If it is the other source's copy of one
   /// that is waiting, returns the last deadline that the epoch now playing meets without a break.
   std::optional<FeedTime> add(LocalTime now, LocalTime arrived, const FramePtr& frame);
   /// `in_contact`: some relay or source is being heard.
@@ -77,13 +78,14 @@ class Playout {
   [[nodiscard]] std::optional<FeedTime> covered_until(const Frame& frame) const;
   void note_time_to_spare(LocalTime now, const Frame& frame);
   [[nodiscard]] LocalTime due_of(const Frame& frame) const;
-  [[nodiscard]] Duration share_of_skew_left(LocalTime now) const;
+  /// What the clock's error leaves of this edge's half of the skew gate.
+  [[nodiscard]] Duration room_for_lateness(LocalTime now) const;
   /// How late `frame` may be, and yet not add too much to the clock's own error.
   [[nodiscard]] Duration safe_lateness(LocalTime now, const Frame& frame) const;
   /// An earlier epoch's frames stand in for their successor's, but never follow or hold up one.
   /// Here and below, `previous` is the frame that is released before it, if any.
   [[nodiscard]] bool is_superseded(const Frame& frame, const Frame* previous) const;
-  /// Whether an earlier epoch has just played the same bytes under another name.
+  /// Whether that picture, or a later one, has just been played under another name.
   [[nodiscard]] bool is_repeat(const Frame& frame) const;
   /// Whether decoders lack its encoder's first keyframe, which was released too late for them.
   [[nodiscard]] bool follows_late_keyframe(const Frame& frame) const;
@@ -104,6 +106,8 @@ class Playout {
   void note_released(LocalTime now, const TakenCue& taken);
   void note_played(LocalTime at, const FramePtr& frame);
 
+  /// Whether a freeze of this host explains whatever is missing now.
+  [[nodiscard]] bool is_thawing(LocalTime now) const;
   [[nodiscard]] Cause why_missing(LocalTime now) const;
   /// Nothing if the edge is merely starting.
   [[nodiscard]] std::optional<Cause> why_stalled(LocalTime now) const;
@@ -123,13 +127,17 @@ class Playout {
   std::map<Epoch, FrameNumber> newest_held_;
   GapLog gaps_;
   std::optional<Epoch> epoch_;
+  Epoch first_epoch_ = std::numeric_limits<Epoch>::max();
   TimelineId timeline_{};
   std::deque<Released> released_;
   FramePtr last_released_;
+  LocalTime last_due_ = kLongAgo;
   /// The last of them that was in time.
   FramePtr last_played_;
   /// The first whole frame of its epoch that was passed over since the last release.
   FramePtr first_barred_;
+  /// The last frame to arrive at which time stamps start afresh, even if its number was used.
+  FramePtr restart_;
   /// The least step between their time stamps.
   std::optional<ts::Ticks> picture_period_;
   /// Who signs the epoch that the node follows, and who signed the one before.

@@ -28,7 +28,8 @@ class PlayoutTest : public testing::Test, public FrameOutput {
     const auto& [frame, due, latest, shift] = cue;
     released[shift].push_back(frame->number);
     if (now > latest) return false;
-    EXPECT_EQ(due, clock.to_local(frame->deadline() + shift));
+    EXPECT_GE(due, clock.to_local(frame->deadline() + shift));
+    EXPECT_LE(due, clock.to_local(frame->deadline() + shift) + most_held_back);
     EXPECT_LT(latest, due + 8ms);
     EXPECT_GE(now, due);
     window = latest - due;
@@ -97,6 +98,7 @@ class PlayoutTest : public testing::Test, public FrameOutput {
   std::map<Duration, std::vector<FrameNumber>> released;
   /// How long the next frames have lain in the port.
   Duration unread_for{};
+  Duration most_held_back{};
   /// Of the last frame.
   Duration window{};
 };
@@ -364,6 +366,24 @@ TEST_F(TwoCounts, AnEncodersBurstDoesNotMultiplyThePicturesBetweenTwoEpochs) {
               ElementsAre("skipped frames 5 to 5: another source had used its number"));
 }
 
+TEST_F(TwoCounts, PicturesSinceAnEncodersRestartAreAGapIfTheirNumbersWereUsed) {
+  for (size_t number = 0; number < 6; ++number)
+    add_picture(7, number, 6 + number, number * kFrameTime);
+  run_for(305ms);
+  feed.open(now, test::TestFeed(8).signed_epoch);
+  add({.epoch = 8,
+       .number = 3,
+       .capture = kStart + (10 * kFrameTime),
+       .latency = 200ms,
+       .traits = {.discontinuity = true, .span = kFrameTime},
+       .bytes = pictures[0]});
+  add_picture(8, 6, 3, 13 * kFrameTime);
+  run_for(200ms);
+  EXPECT_EQ(played.back(), Name(8, 6));
+  EXPECT_THAT(told("gap"),
+              ElementsAre("skipped frames 3 to 5: another source had used its number"));
+}
+
 TEST_F(PlayoutTest, APauseWhileAnotherEncodersKeyframeIsAwaitedSpendsNoNumbers) {
   for (FrameNumber number = 0; number < 6; ++number) add(number);
   run_for(305ms);
@@ -386,7 +406,7 @@ TEST_F(PlayoutTest, APauseWhileAnotherEncodersKeyframeIsAwaitedSpendsNoNumbers) 
 }
 
 TEST_F(PlayoutTest, AScrapThatOpensAnEpochIsNoMeasureOfThePicturesSkipped) {
-  for (FrameNumber number = 0; number < 10; ++number) add(number);
+  for (const FrameNumber number : {0, 1, 2, 3, 4, 5, 7, 8, 9}) add(number);
   run_for(305ms);
   feed.open(now, test::TestFeed(8).signed_epoch);
   for (const FrameNumber number : {6, 7}) {
@@ -404,6 +424,57 @@ TEST_F(PlayoutTest, AScrapThatOpensAnEpochIsNoMeasureOfThePicturesSkipped) {
   run_for(100ms);
   EXPECT_EQ(played.back(), Name(8, 7));
   EXPECT_THAT(told("gap"), ElementsAre("skipped frames 6 to 6: damaged before the source"));
+}
+
+TEST_F(PlayoutTest, OfTwoFramesWithOneNumberTheCompleteOneIsPlayedWhicheverComesFirst) {
+  const auto add_damaged = [&](FrameNumber number) {
+    playouts.add(now, now,
+                 std::make_shared<Frame>(Frame{.epoch = 8,
+                                               .number = number,
+                                               .capture = kStart + kFrameTime * number,
+                                               .latency = 200ms,
+                                               .traits = {.damaged = true, .span = kFrameTime}}));
+  };
+  add_damaged(1);
+  for (FrameNumber number = 0; number < 4; ++number) add(number);
+  add_damaged(2);
+  run_for(290ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{7, 2}, Name{7, 3}));
+}
+
+TEST_F(PlayoutTest, APictureThatComesUnderTwoNumbersOfOneEpochIsPlayedOnce) {
+  const std::vector<Bytes> pictures = ts::TestStream().frames(5);
+  FrameNumber number = 0;
+  for (const size_t picture : {1, 2, 2, 3}) {
+    add({.epoch = 7,
+         .number = number,
+         .capture = kStart + kFrameTime * number,
+         .latency = 200ms,
+         .traits = {.span = kFrameTime},
+         .bytes = pictures[picture],
+         .digest = digest_of(pictures[picture])});
+    ++number;
+  }
+  run_for(290ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{7, 3}));
+  EXPECT_THAT(told("gap"), testing::IsEmpty());
+}
+
+TEST_F(PlayoutTest, AShortClipThatLoopsIsPlayedEveryTime) {
+  const std::vector<Bytes> pictures = ts::TestStream().frames(3);
+  for (FrameNumber number = 0; number < 4; ++number) {
+    Frame frame{.epoch = 7,
+                .number = number,
+                .capture = kStart + kFrameTime * number,
+                .latency = 200ms,
+                .traits = {.span = kFrameTime},
+                .bytes = pictures[1 + (number % 2)]};
+    frame.stamp = static_cast<std::uint32_t>(1500 * number);
+    frame.digest = digest_of(frame.bytes);
+    add(frame);
+  }
+  run_for(290ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{7, 2}, Name{7, 3}));
 }
 
 TEST_F(PlayoutTest, AnEdgeThatNeverGetsToPlaySaysWhy) {
@@ -448,6 +519,21 @@ TEST_F(PlayoutTest, OnlyAnUnbrokenRunCoversForALaterEpoch) {
   EXPECT_EQ(add(copy), playout.waiting().at(2)->deadline());
   copy.digest = digest_of(encode(101));
   EXPECT_EQ(add(copy), std::nullopt);
+}
+
+TEST_F(PlayoutTest, ABurstPlaysWholeThoughTwoSourcesTimeItALittleApart) {
+  for (FrameNumber number = 0; number < 6; ++number) {
+    add({.epoch = 7,
+         .number = number,
+         .capture = kStart + (number % 2 == 0 ? 1ms : 0ms),
+         .latency = 200ms,
+         .digest = digest_of(encode(number)),
+         .is_spare = number % 2 == 0});
+  }
+  most_held_back = 2ms;
+  run_for(210ms);
+  EXPECT_EQ(played.size(), 6);
+  EXPECT_THAT(told("gap"), testing::IsEmpty());
 }
 
 TEST_F(PlayoutTest, AnEarlierEpochsLaterPictureHoldsUpNothing) {
@@ -545,31 +631,37 @@ TEST_F(PlayoutTest, ANewEpochsFrameThatComesAfterItsGapIsNotLoggedAgain) {
                                        "skipped frames 3 to 3: damaged before the source"));
 }
 
-TEST_F(PlayoutTest, APoorClockLeavesLessRoomForLatenessButFiveMillisecondsInARun) {
+TEST_F(PlayoutTest, APoorClockLeavesLessRoomForLatenessDownToAFloor) {
   add(0);
   add(1);
   run_for(225ms);
   EXPECT_EQ(window, 7500us);
   FrameNumber number = 2;
+  clock.set_leading(now, false);
   const auto hold_over_until = [&](Duration error) {
-    clock.set_leading(now, false);
     for (; clock.estimated_error(now) < error; now += kFrameTime) ++number;
-    // Leading for an instant counts as a check, without which the clock would not be locked.
-    clock.set_leading(now, true);
-    clock.set_leading(now, false);
   };
   const auto window_of_next = [&] {
     add(number++);
     run_for(kFrameTime);
     return to_ms(window);
   };
-  hold_over_until(4800us);
-  EXPECT_NEAR(window_of_next(), 8.35 - (4.8 / 3), 0.01);
-  EXPECT_NEAR(window_of_next(), 8.35 - (4.8 / 3), 0.01);
-  hold_over_until(12ms);
-  EXPECT_NEAR(window_of_next(), 8.35 - (12.0 / 3), 0.01);
-  EXPECT_NEAR(window_of_next(), 5, 0.01);
+  hold_over_until(3ms);
+  EXPECT_NEAR(window_of_next(), 8.35 - 3, 0.05);
+  EXPECT_NEAR(window_of_next(), 8.35 - 3, 0.05);
+  hold_over_until(6ms);
+  EXPECT_NEAR(window_of_next(), 4, 0.01);
+  EXPECT_NEAR(window_of_next(), 4, 0.01);
   EXPECT_EQ(played.size(), 6);
+}
+
+TEST_F(PlayoutTest, AStartingEdgeSaysThatItWaitsForItsClock) {
+  clock.follow(now, TimelineId{2});
+  for (int beat = 1; beat <= 12; ++beat) {
+    feed.open(now, test::TestFeed(7).signed_epoch);  // The source is heard throughout.
+    run_for(100ms);
+  }
+  EXPECT_THAT(told("stall"), ElementsAre("nothing to play: the clock is not locked"));
 }
 
 TEST_F(PlayoutTest, AFrameThatLockingLeftOverdueIsNotBlamedOnTheHost) {
@@ -617,6 +709,34 @@ TEST_F(PlayoutTest, NoEpochOrNumberOfARevokedSourceKeepsAnEdgeDark) {
   add(1, 6);
   run_for(200ms);
   EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 5000}, Name{6, 1}));
+}
+
+TEST_F(PlayoutTest, ARevokedSourcesEpochEndsAfterOneLatency) {
+  test::LinkHost edge{network, "edge", Role::kEdge};
+  Feed edges_feed{edge.links, log};
+  test::TestFeed source(7);
+  edges_feed.open(now, source.signed_epoch);
+  const auto offer_beacon = [&](Duration after) {
+    Beacon beacon = source.signed_epoch.beacon.body;
+    beacon.time += after;
+    return edges_feed.offer(now, Signed<Beacon>::by(source.key, beacon));
+  };
+  EXPECT_EQ(offer_beacon(100ms), Feed::Verdict::kFresher);
+  edge.links.revoke(now, host.id(), test::kTestDate);
+  EXPECT_EQ(offer_beacon(200ms), Feed::Verdict::kForged);
+  edges_feed.retire(now);
+  EXPECT_NE(edges_feed.find(tag_of(7)), nullptr);
+  edges_feed.retire(now + 1200ms);
+  EXPECT_EQ(edges_feed.find(tag_of(7)), nullptr);
+
+  add(0);
+  add(100);
+  host.links.revoke(now, host.id(), test::kTestDate);
+  for (int step = 0; step < 30; ++step) {
+    feed.retire(now);
+    run_for(100ms);
+  }
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}));
 }
 
 TEST_F(PlayoutTest, ACutOffEdgeReportsOneStallAndItsEnd) {

@@ -31,7 +31,7 @@ class SeqRing {
 
   /// New values are whatever was there, so buffers are used again.
   void make_room_to(Seq end) {
-    if (end > begin_ + values_.size()) grow(std::bit_ceil(end - begin_));
+    if (end > begin_ + values_.size()) reallocate(std::bit_ceil(end - begin_));
     end_ = std::max(end_, end);
   }
 
@@ -40,8 +40,26 @@ class SeqRing {
     end_ = std::max(end_, begin_);
   }
 
+  /// Asks memory for the values from `first` to `end`, which need not be in the window yet.
+  void prefetch(Seq first, Seq end) const {
+    constexpr size_t kInLine = std::max<size_t>(64 / sizeof(T), 1);
+    end = std::min(end, first + std::min(values_.size(), kLeastKept));
+    for (Seq seq = first; seq < end; seq += kInLine) __builtin_prefetch(&(*this)[seq]);
+  }
+
+  /// Moves the window's start either way, and gives back memory that a backlog took. New values are
+  /// T{}.
+  void start_at(Seq begin) {
+    drop_before(begin);
+    const size_t capacity = std::bit_ceil(std::max<size_t>(end_ - begin, kLeastKept));
+    if (capacity > values_.size() || 4 * capacity <= values_.size()) reallocate(capacity);
+    while (begin_ > begin) (*this)[--begin_] = T{};
+  }
+
  private:
-  void grow(size_t capacity) {
+  static constexpr size_t kLeastKept = 128;
+
+  void reallocate(size_t capacity) {
     std::vector<T> larger(capacity);
     for (Seq seq = begin_; seq < end_; ++seq)
       larger[seq & (capacity - 1)] = std::move((*this)[seq]);

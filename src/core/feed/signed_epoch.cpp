@@ -33,16 +33,7 @@ bool SignedEpoch::numbers_ahead_of(const SignedEpoch& other) const {
   return own.next_frame > theirs.next_frame + frames_in(head_start, own.frames_per_second);
 }
 
-DatagramNumber datagram_beyond(const Beacon& beacon, FrameNumber number) {
-  const auto frames = static_cast<double>(number - std::min(number, beacon.next_frame));
-  // Twice the usual rate and a second more leave room for keyframes and for a rate that varies.
-  const double seconds = 1 + (2 * frames / std::max(beacon.frames_per_second, 1.0F));
-  return beacon.next_datagram + static_cast<DatagramNumber>(frames) +
-         datagrams_for(static_cast<size_t>(seconds * beacon.bits_per_second / 8));
-}
-
 Epoch epoch_after(Epoch floor, Random& random) {
-  constexpr Epoch kGeneration = 1'000'000'000;
   Epoch epoch = 0;
   do {
     epoch = ((floor / kGeneration + 1) * kGeneration) + random.below(kGeneration);

@@ -25,6 +25,21 @@ struct Signed {
   static auto fields(auto& self) { return std::tie(self.body, self.signature); }
 };
 
+/// A frame of a source's input. By it another source finds how the epoch counts and times its
+/// frames, even if none of those gets through.
+struct Landmark {
+  FrameNumber number = 0;
+  FeedTime capture{};
+  std::uint32_t size = 0;
+  std::uint32_t hash = 0;
+  /// Of the counts that RTP and HLS receivers see.
+  std::uint32_t numbers_hash = 0;
+
+  static auto fields(auto& self) {
+    return std::tie(self.number, self.capture, self.size, self.hash, self.numbers_hash);
+  }
+};
+
 /// Opens an epoch.
 struct EpochStart {
   static constexpr std::string_view kPurpose = "lockstep epoch start";
@@ -34,9 +49,16 @@ struct EpochStart {
   FrameNumber first_frame = 0;
   std::uint16_t symbol_bytes = 0;
   Certificate source;
+  /// Set for a follower's stream of spares, whose frames bear this epoch and its numbers.
+  std::optional<Epoch> stands_in_for;
+  /// The frame before the first.
+  std::optional<Landmark> landmark;
+
+  [[nodiscard]] Epoch epoch_of_frames() const { return stands_in_for.value_or(epoch); }
 
   static auto fields(auto& self) {
-    return std::tie(self.epoch, self.timeline, self.first_frame, self.symbol_bytes, self.source);
+    return std::tie(self.epoch, self.timeline, self.first_frame, self.symbol_bytes, self.source,
+                    self.stands_in_for, self.landmark);
   }
 };
 
@@ -55,37 +77,45 @@ struct Beacon {
   Seq oldest_seq = 0;
   FrameNumber next_frame = 0;
   Seq next_seq = 0;
-  DatagramNumber next_datagram = 0;
   Millis16 latency{};
   /// How old a frame can be when its last byte leaves the source.
   Millis16 age{};
   InputState input = InputState::kNoInput;
   /// Of the symbols, headers and seals included; the last known when there is no input.
   float bits_per_second = 0;
+  /// The highest rate that the feed has kept up in the last hours, its padding included.
+  float past_bps = 0;
   float frames_per_second = 0;
-  /// Of the newest frame, so that a successor continues the viewers' numbering.
+  /// Of the newest frame, for a successor to go on from.
   FeedTime newest_capture{};
   EncoderId newest_encoder = EncoderId::kFirst;
-  Bytes newest_marks;
+  /// The RTP and HLS numbers that this source has reached, for other sources (marks/marker.h).
+  Bytes numbers;
   /// The encoder's time stamps run back to feed time 0, in 27 MHz ticks. By this a successor that
   /// has seen no frame can tell that its encoder is another.
   std::optional<std::int64_t> stamp_at_zero;
+  std::optional<Landmark> landmark;
+  /// Its input goes on, but the pictures in it have stopped.
+  bool lacks_pictures = false;
+
+  /// The rate that the feed can return to at any moment, as after a slate. Room is kept for this.
+  [[nodiscard]] double full_bps() const { return std::max(bits_per_second, past_bps); }
 
   /// All that this tells of the newest frame.
   [[nodiscard]] Frame newest_frame() const {
-    return {.capture = newest_capture, .encoder = newest_encoder, .marks = newest_marks};
+    return {.capture = newest_capture, .encoder = newest_encoder};
   }
   void note_newest(const Frame& frame) {
     newest_capture = frame.capture;
     newest_encoder = frame.encoder;
-    newest_marks = frame.marks;
   }
 
   static auto fields(auto& self) {
     return std::tie(self.epoch, self.time, self.utc_offset, self.oldest_frame, self.oldest_seq,
-                    self.next_frame, self.next_seq, self.next_datagram, self.latency, self.age,
-                    self.input, self.bits_per_second, self.frames_per_second, self.newest_capture,
-                    self.newest_encoder, self.newest_marks, self.stamp_at_zero);
+                    self.next_frame, self.next_seq, self.latency, self.age, self.input,
+                    self.bits_per_second, self.past_bps, self.frames_per_second,
+                    self.newest_capture, self.newest_encoder, self.numbers, self.stamp_at_zero,
+                    self.landmark, self.lacks_pictures);
   }
 };
 
@@ -96,6 +126,7 @@ struct SignedEpoch {
 
   [[nodiscard]] Epoch epoch() const { return epoch_start.body.epoch; }
   [[nodiscard]] TimelineId timeline() const { return epoch_start.body.timeline; }
+  [[nodiscard]] bool is_of_spares() const { return epoch_start.body.stands_in_for.has_value(); }
 
   /// Whether a source of this feed signed both.
   [[nodiscard]] bool is_genuine(const FeedLinks& links) const;
@@ -111,12 +142,11 @@ inline FrameNumber frames_in(Duration span, float frames_per_second) {
   return static_cast<FrameNumber>(std::ceil(std::max(0.0, to_seconds(span) * frames_per_second)));
 }
 
-/// A datagram number that the source of `beacon` cannot have reached by the time of frame `number`.
-DatagramNumber datagram_beyond(const Beacon& beacon, FrameNumber number);
-
 /// Revoked or expired: what it has signed binds nobody, and no other source will move above that.
 bool is_former_source(const Certificate& certificate, const FeedLinks& links);
 bool is_source_of_feed(const Certificate& certificate, const FeedLinks& links);
+
+inline constexpr Epoch kGeneration = 1'000'000'000;
 
 /// An epoch above `floor`. Its low digits are random, so that two sources that cannot hear each
 /// other never use the same one.

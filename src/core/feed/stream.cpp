@@ -2,8 +2,6 @@
 
 #include <set>
 
-#include "core/feed/frame_seal.h"
-
 namespace lockstep {
 namespace {
 
@@ -21,18 +19,27 @@ Stream::Stream(SignedEpoch signed_epoch, FrameListener& listener)
       bytes_(slots_.begin_seq()),
       whole_before_(slots_.begin_seq()) {}
 
+void Stream::wind_up(LocalTime now) {
+  const Duration latency = std::min<Duration>(signed_epoch_.beacon.body.latency, kMaxLatency);
+  void_from_ = std::min(void_from_, now + latency);
+  is_void_ = now >= void_from_;
+}
+
 void Stream::follow(LocalTime now, const Signed<Beacon>& beacon) {
   const Beacon before = std::exchange(signed_epoch_.beacon, beacon).body;
-  const Seq oldest = beacon.body.oldest_seq;
-  slots_.drop_before(oldest);
-  held_.drop_before(oldest);
-  bytes_.drop_before(oldest);
-  holes_.erase(holes_.begin(), std::ranges::lower_bound(holes_, oldest));
-  decoder_.drop_before(oldest);
-  suspects_.erase(suspects_.begin(), suspects_.lower_bound(oldest));
+  drop_before(beacon.body.oldest_seq);
   if (beacon.body.next_frame > before.next_frame) {
     reject_unending(now, before.next_seq, beacon.body.next_seq);
   }
+}
+
+void Stream::drop_before(Seq seq) {
+  slots_.drop_before(seq);
+  held_.drop_before(seq);
+  bytes_.drop_before(seq);
+  holes_.erase(holes_.begin(), std::ranges::lower_bound(holes_, seq));
+  decoder_.drop_before(seq);
+  suspects_.erase(suspects_.begin(), suspects_.lower_bound(seq));
 }
 
 bool Stream::in_window(Seq seq) const {
@@ -40,7 +47,8 @@ bool Stream::in_window(Seq seq) const {
   const Beacon& beacon = signed_epoch_.beacon.body;
   const auto ahead = static_cast<Seq>((kMaxFrameBytes + (2 * beacon.bits_per_second / 8)) /
                                       static_cast<double>(symbol_bytes()));
-  return seq >= begin_seq() && seq < beacon.next_seq + ahead && seq < begin_seq() + kMaxWindow;
+  return !is_own_ && seq >= begin_seq() && seq < beacon.next_seq + ahead &&
+         seq < begin_seq() + kMaxWindow;
 }
 
 void Stream::extend_to(Seq end) {
@@ -86,6 +94,25 @@ bool Stream::store(NodeId supplier, Seq seq, ByteView symbol) {
 void Stream::append(ByteView symbol) {
   const Seq seq = end_seq();
   if (store(kNobody, seq, symbol)) slots_[seq].verified = true;
+}
+
+void Stream::append(const Frame& frame, FrameStart start, ByteView bytes, bool is_end) {
+  Bytes symbol;
+  while (!bytes.empty()) {
+    const size_t size = std::min(bytes.size(), symbol_bytes() - SymbolHeader::kBytes);
+    symbol.clear();
+    Writer writer(symbol);
+    SymbolHeader{.payload_bytes = static_cast<std::uint16_t>(size),
+                 .last = is_end && size == bytes.size(),
+                 .keyframe = start.keyframe,
+                 .index = static_cast<std::uint16_t>(end_seq() - start.seq),
+                 .capture = frame.capture,
+                 .latency = to_millis16(frame.latency)}
+        .write(writer);
+    writer.raw(bytes.first(size));
+    append(symbol);
+    bytes = bytes.subspan(size);
+  }
 }
 
 void Stream::add_symbol(const Delivery& delivery, Seq seq, ByteView symbol) {
@@ -175,7 +202,7 @@ void Stream::assemble(const Delivery& delivery, Seq first, Seq end) {
     if (find(seq) != nullptr) Writer(sealed).raw(symbol(seq).subspan(SymbolHeader::kBytes));
   }
   const FrameStart start{first, slots_[first].keyframe};
-  const FramePtr frame = open_frame(std::move(sealed), start, signed_epoch_.epoch_start.body);
+  const FramePtr frame = open_frame(sealed, start, signed_epoch_.epoch_start.body);
   if (!frame || !agrees_with(*frame, first, end)) {
     reject(delivery.now, first, end);
     return;
@@ -258,12 +285,22 @@ void Stream::expire(FeedTime now) {
   for (Seq seq = whole_before_; seq < end_seq(); ++seq) {
     const Slot& slot = slots_[seq];
     if (!slot.verified) continue;
-    if (seq != whole_before_ && slot.deadline() > now) break;
+    // After a cut in the latency, the holes before a frame may be due later than it is.
+    const FeedTime holes_due_by = slot.capture + std::max(slot.latency, whole_latency_);
+    if (seq != whole_before_ && holes_due_by > now) break;
+    whole_latency_ = slot.latency;
     whole_before_ = seq + 1;
     whole_until_ = slot.deadline();
   }
   holes_.erase(holes_.begin(), std::ranges::lower_bound(holes_, whole_before_));
   decoder_.drop_before(whole_before_);
+}
+
+Duration Stream::holes() const {
+  const Beacon& beacon = signed_epoch_.beacon.body;
+  const Seq wanted = holes_.size() + (std::max(beacon.next_seq, end_seq()) - end_seq());
+  return from_seconds(8 * static_cast<double>(wanted * symbol_bytes()) /
+                      std::max(beacon.bits_per_second, 1e3F));
 }
 
 std::vector<Seq> Stream::missing() const {

@@ -10,6 +10,7 @@
 #include <deque>
 #include <map>
 
+#include "core/feed/frame_seal.h"
 #include "core/feed/parity.h"
 #include "core/feed/seq_ring.h"
 #include "core/feed/signed_epoch.h"
@@ -57,6 +58,10 @@ class Stream {
 
   [[nodiscard]] const SignedEpoch& signed_epoch() const { return signed_epoch_; }
   [[nodiscard]] Epoch epoch() const { return signed_epoch_.epoch(); }
+  [[nodiscard]] Epoch epoch_of_frames() const {
+    return signed_epoch_.epoch_start.body.epoch_of_frames();
+  }
+  [[nodiscard]] bool is_of_spares() const { return signed_epoch_.is_of_spares(); }
   [[nodiscard]] StreamTag tag() const { return tag_; }
   [[nodiscard]] size_t symbol_bytes() const { return signed_epoch_.epoch_start.body.symbol_bytes; }
   [[nodiscard]] Seq begin_seq() const { return slots_.begin_seq(); }
@@ -66,6 +71,8 @@ class Stream {
 
   /// Every frame that is due by this is whole, or past help. It rests on signatures alone.
   [[nodiscard]] FeedTime whole_until() const { return whole_until_; }
+  /// How long the feed takes to fill as many symbols as are still wanted.
+  [[nodiscard]] Duration holes() const;
   /// How many symbols have been stored.
   [[nodiscard]] std::uint64_t stored() const { return stored_; }
 
@@ -76,10 +83,21 @@ class Stream {
   [[nodiscard]] bool is_suspect(Seq seq) const { return suspects_.contains(seq); }
   [[nodiscard]] ByteView symbol(Seq seq) const { return bytes_[seq]; }
 
+  /// Its source's key binds nobody now. What is on its way has one latency more, so that a source
+  /// can be revoked in a match at no cost. After that the stream is void.
+  void wind_up(LocalTime now);
+  [[nodiscard]] bool is_void() const { return is_void_; }
+
   /// `beacon` is genuine and newer.
   void follow(LocalTime now, const Signed<Beacon>& beacon);
   /// The source's own next symbol.
   void append(ByteView symbol);
+  /// The next of the source's own frame, cut into symbols. Only its end may leave a short one.
+  void append(const Frame& frame, FrameStart start, ByteView bytes, bool is_end);
+  /// Neither holds nor wants anything before `seq` from now on.
+  void drop_before(Seq seq);
+  /// This node signs the stream, and takes no symbol of it from another.
+  void make_own() { is_own_ = true; }
   void add_symbol(const Delivery& delivery, Seq seq, ByteView symbol);
   void add_parity(const Delivery& delivery, std::span<const Seq> members, std::uint8_t row,
                   ByteView parity);
@@ -131,9 +149,14 @@ class Stream {
   std::map<Seq, Suspect> suspects_;
   FeedTime newest_capture_{};
   FeedTime newest_verified_{};
+  /// Of the last frame that is whole with all before it.
+  Millis16 whole_latency_{};
   Seq whole_before_;
   FeedTime whole_until_{-kForever};
   std::uint64_t stored_ = 0;
+  LocalTime void_from_ = kNever;
+  bool is_void_ = false;
+  bool is_own_ = false;
 };
 
 }  // namespace lockstep

@@ -30,6 +30,27 @@ constexpr std::uint64_t unwrap(std::uint32_t low, std::uint64_t near) {
   return near + static_cast<std::uint64_t>(std::int64_t{step});
 }
 
+/// The low 24 bits of a counter, for the head of every packet. A receiver is never millions behind.
+struct Low24 {
+  Low24() = default;
+  constexpr Low24(std::uint64_t number)
+      : low(static_cast<std::uint16_t>(number)), high(static_cast<std::uint8_t>(number >> 16U)) {}
+
+  /// The number nearest to `near` that ends in them.
+  [[nodiscard]] constexpr std::uint64_t nearest_to(std::uint64_t near) const {
+    const std::uint32_t bits = (std::uint32_t{high} << 16U) | low;
+    const auto step = static_cast<std::int32_t>((bits - static_cast<std::uint32_t>(near)) << 8U);
+    return near + static_cast<std::uint64_t>(std::int64_t{step} / 256);
+  }
+  [[nodiscard]] constexpr Low24 next() const { return nearest_to(0) + 1; }
+
+  std::uint16_t low = 0;
+  std::uint8_t high = 0;
+
+  bool operator==(const Low24&) const = default;
+  static auto fields(auto& self) { return std::tie(self.low, self.high); }
+};
+
 /// Rounds up, and saturates.
 constexpr Millis16 to_millis16(Duration span) {
   return Millis16{static_cast<std::uint16_t>(std::clamp<std::int64_t>(
@@ -79,7 +100,7 @@ struct SymbolHeader {
 };
 
 /// What precedes the symbol in a data message, and at most in a parity message.
-inline constexpr size_t kDataHeadBytes = 13;
+inline constexpr size_t kDataHeadBytes = 11;
 inline constexpr size_t kParityHeadBytes = kDataHeadBytes + 2 + 32;
 
 /// The largest symbol whose parity still fits in an IP packet of `packet_bytes`.

@@ -58,8 +58,8 @@ class TestFeed {
                                                    .latency = 1200ms,
                                                    .bytes = random_bytes(random, size)});
     Bytes sealed = frame.bytes;
-    Writer(sealed).raw(
-        seal_frame(frame, {kFirstCount + symbols.size(), keyframe}, source.certificate.feed, key));
+    Writer(sealed).raw(seal_frame(frame, frame.bytes, {kFirstCount + symbols.size(), keyframe},
+                                  source.certificate.feed, key));
     std::uint16_t index = 0;
     for (ByteView rest = sealed; !rest.empty(); ++index) {
       const size_t taken = std::min(rest.size(), kSymbolBytes - SymbolHeader::kBytes);

@@ -4,13 +4,16 @@
 #include <utility>
 
 #include "core/base/random.h"
-#include "core/ts/picture_stamp.h"
 
 namespace lockstep {
 namespace {
 
 /// Ten times a part of the fastest feed. A larger one is listed as a gap.
 constexpr size_t kLargestPart = size_t{32} << 20U;
+
+/// An edge takes no numbers below its last for so long, which is ample for the sources to hear of
+/// it.
+constexpr Duration kLongestWaitForHigherNumbers = 10s;
 
 /// For a part in which no frame starts, as while a picture stands still.
 Bytes null_packet() {
@@ -23,8 +26,10 @@ Bytes null_packet() {
 /// from what another leader finishes.
 SegmentTag final_tag(const Marks::EndedSegment& ended) {
   if (!ended.ends_at_discontinuity) return ended.tag;
-  return static_cast<SegmentTag>(static_cast<std::uint64_t>(ended.tag) ^ mix(ended.length.count()));
+  return varied(ended.tag, static_cast<std::uint32_t>(mix(ended.length.count())));
 }
+
+std::uint32_t variant_for(std::uint64_t fact) { return static_cast<std::uint32_t>(mix(fact) | 1U); }
 
 /// Adds one part, which ends no later than `end`.
 Part& add_part(Segment& segment, StreamTime end) {
@@ -55,16 +60,15 @@ StreamTime start_of_part(const Marks& marks) {
 }  // namespace
 
 Packager::Step Packager::add(const Frame& frame) {
-  const std::optional<Marks> marks = marks_of(frame);
+  const std::optional<Marks> marks = follow(frame);
   if (!marks) return {};
 
-  check_for_unnumbered_gap(frame);
   Step step;
   auto& segments = playlist_.segments;
   if (in_last_segment(*marks)) {
     segments.back().part_length = marks->part_length;
     if (marks->part() <= segments.back().parts.size()) {
-      extend_part(frame);
+      extend_part(frame, *marks);
       return step;
     }
     step.parts = end_parts(frame, *marks, start_of_part(*marks));
@@ -91,15 +95,68 @@ Packager::Step Packager::add(const Frame& frame) {
   return step;
 }
 
-/// Two leaders may number one picture differently, so across epochs only the stamps show that no
-/// picture is missing.
-void Packager::check_for_unnumbered_gap(const Frame& frame) {
-  LastFrame next{.epoch = frame.epoch, .stamp = ts::picture_stamp(frame.bytes)};
-  if (next.stamp && last_.stamp) next.step = ts::ticks_between(*last_.stamp, *next.stamp);
-  if (next.epoch != last_.epoch && next.step && last_.step) {
-    part_.whole = part_.whole && ts::is_one_picture(next.step, last_.step);
+/// The frame's marks, with whatever its source did not know and this edge does. Nothing if they
+/// would step back.
+std::optional<Marks> Packager::follow(const Frame& frame) {
+  std::optional<Marks> marks = marks_of(frame);
+  if (!marks) return std::nullopt;
+  LastFrame next{frame.epoch, frame.number, frame.capture, frame.stamp, last_ ? last_->step : 0s};
+  if (last_) {
+    const StreamTime step = stamps_apart(last_->stamp, frame.stamp);
+    const bool is_next = frame.number == last_->number + 1 && is_next_picture(step, last_->step);
+    // Two leaders may number one picture differently, so across epochs only the stamps show that no
+    // picture is missing.
+    if (frame.epoch != last_->epoch && !is_next && step > 0s) part_.whole = false;
+    if (is_next) {
+      marks = mend(frame, *marks, step);
+      marks->skip = Marks::Skip::kNone;
+    }
+    // What a discontinuity cuts short is named apart anyway.
+    if (marks->skip == Marks::Skip::kLoss &&
+        marks->discontinuities == last_->marks.discontinuities) {
+      part_.whole = false;
+    }
+    if (marks->skip == Marks::Skip::kUnchecked) {
+      part_.variant += variant_for(last_->stamp + mix(frame.stamp));
+    }
+    if (frame.number == last_->number + 1 && step > 0s) next.step = step;
+    const Marks& last = last_->marks;
+    const bool steps_back =
+        marks->segment < last.segment || (marks->segment == last.segment && last.in_segment() &&
+                                          (marks->tag != last.tag || !marks->in_segment()));
+    if (steps_back && frame.capture < last_->capture + kLongestWaitForHigherNumbers) {
+      return std::nullopt;
+    }
   }
+  next.marks = *marks;
   last_ = next;
+  return marks;
+}
+
+/// What one source lost, this edge may have had from the other.
+Marks Packager::mend(const Frame& frame, const Marks& given, StreamTime step) {
+  const bool was_mended = std::exchange(is_mending_, false);
+  Marks own = last_->marks;
+  if (own.start != Marks::Start::kKnown || given.start == Marks::Start::kAwaited) return given;
+  own.step_by(step);
+  Marks mended = given;
+  if (given.start == Marks::Start::kUnknown && given.tag == own.tag) {
+    mended = own;
+    mended.opening_may_differ = given.opening_may_differ;
+    if (frame.traits.keyframe && given.segment > own.segment) {
+      mended.segment = own.segment + 1;
+      mended.position = {};
+      mended.frame_in_part = 0;
+      mended.date_offset_ms = 0;
+      mended.previous = {own.tag, own.position};
+    }
+    is_mending_ = true;
+  } else if (given.segment == own.segment && given.frame_in_part == Marks::kUncounted) {
+    mended.frame_in_part = own.frame_in_part;
+  } else if (was_mended && given.opens_segment() && given.previous.tag == own.tag) {
+    mended.previous.length = own.position;
+  }
+  return mended.is_sound() ? mended : given;
 }
 
 bool Packager::in_last_segment(const Marks& marks) const {
@@ -121,7 +178,7 @@ std::vector<Packager::WholePart> Packager::end_parts(const Frame& frame, const M
   Segment& segment = playlist_.segments.back();
   // A part is whole only if the frame after its last one is known to start another.
   const bool whole = part_.whole && frame.number - marks.frame_in_part == part_.last_frame + 1 &&
-                     marks.frame_in_part < UINT8_MAX;
+                     marks.frame_in_part != Marks::kUncounted;
   std::vector<WholePart> parts;
   Bytes bytes = std::move(part_.bytes);
   do {
@@ -129,6 +186,7 @@ std::vector<Packager::WholePart> Packager::end_parts(const Frame& frame, const M
     part.gap = !whole;
     part.independent = whole && std::exchange(part_.independent, false);
     if (whole) {
+      segment.set_apart(part_.variant);
       parts.push_back(
           {segment.name_of_part(segment.parts.size() - 1), std::exchange(bytes, null_packet())});
     }
@@ -166,13 +224,20 @@ void Packager::open_part(const Frame& frame, const Marks& marks) {
       .last_frame = frame.number - 1,
       .whole = marks.frame_in_part == 0,
       .independent = marks.opens_segment() && frame.traits.keyframe && !frame.traits.intra_refresh};
-  extend_part(frame);
+  if (marks.opens_segment() && marks.opening_may_differ) {
+    part_.variant = variant_for(stable_hash(text_of(frame.opening)));
+  }
+  extend_part(frame, marks);
 }
 
-void Packager::extend_part(const Frame& frame) {
+void Packager::extend_part(const Frame& frame, const Marks& marks) {
   part_.whole = part_.whole && frame.number == part_.last_frame + 1 && !frame.traits.damaged &&
+                marks.start == Marks::Start::kKnown && marks.frame_in_part != Marks::kUncounted &&
                 part_.bytes.size() + frame.bytes.size() <= kLargestPart;
   part_.last_frame = frame.number;
+  if (marks.skip == Marks::Skip::kUnchecked) part_.variant += variant_for(frame.stamp);
+  // The plain name is for the complete copy, which another source may have had.
+  if (frame.traits.incomplete) part_.variant += variant_for(stable_hash(text_of(frame.bytes)));
   if (part_.whole) part_.bytes.insert(part_.bytes.end(), frame.bytes.begin(), frame.bytes.end());
 }
 

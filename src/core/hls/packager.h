@@ -35,28 +35,36 @@ class Packager {
     FrameNumber last_frame = 0;
     bool whole = false;
     bool independent = false;
+    /// A hash of whatever in it another source may have otherwise; 0 if there is nothing.
+    std::uint32_t variant = 0;
   };
 
   struct LastFrame {
     Epoch epoch = 0;
-    std::optional<ts::Ticks> stamp;
-    /// From the stamp before.
-    std::optional<ts::Ticks> step;
+    FrameNumber number = 0;
+    FeedTime capture{};
+    std::uint32_t stamp = 0;
+    /// Between the last two frames that followed each other.
+    StreamTime step{};
+    Marks marks;
   };
 
-  void check_for_unnumbered_gap(const Frame& frame);
+  std::optional<Marks> follow(const Frame& frame);
+  Marks mend(const Frame& frame, const Marks& given, StreamTime step);
   [[nodiscard]] bool in_last_segment(const Marks& marks) const;
   [[nodiscard]] bool follows_last_segment(const Marks& marks) const;
   std::vector<WholePart> end_parts(const Frame& frame, const Marks& marks, StreamTime end);
   std::vector<WholePart> end_segment(const Frame& frame, const Marks& marks);
   void start_again(const Frame& frame, const Marks& marks);
   void open_part(const Frame& frame, const Marks& marks);
-  void extend_part(const Frame& frame);
+  void extend_part(const Frame& frame, const Marks& marks);
 
   Playlist playlist_;
   /// The next part of the last segment, unless that has ended.
   OpenPart part_;
-  LastFrame last_;
+  std::optional<LastFrame> last_;
+  /// The last frame's source did not know where its segment began.
+  bool is_mending_ = false;
   /// Whether players may be waiting for this playlist to go on.
   bool has_been_ready_ = false;
 };

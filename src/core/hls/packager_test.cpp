@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <ranges>
 #include <regex>
+#include <set>
 
 #include "core/hls/test_reader.h"
 #include "core/hls/test_source.h"
@@ -25,6 +27,7 @@ class Edge {
     if (!step.playlist_changed || !packager.playlist().ready()) return;
     const ReadPlaylist next(text());
     if (listed) expect_continues(*listed, next);
+    targets.insert(next.target);
     for (const auto& segment : next.segments) {
       for (const auto& part : segment.parts) EXPECT_EQ(parts.contains(part.uri), !part.gap);
       if (!segment.uri.empty()) segments.try_emplace(segment.number, segment);
@@ -44,12 +47,13 @@ class Edge {
 
   Packager packager;
   std::optional<ReadPlaylist> listed;
+  std::set<int> targets;
   std::map<std::string, Bytes> parts;
   std::map<std::uint64_t, ReadPlaylist::Segment> segments;
 
  private:
   static void expect_continues(const ReadPlaylist& before, const ReadPlaylist& after) {
-    EXPECT_EQ(after.target, before.target);
+    EXPECT_GE(after.target, before.target);
     EXPECT_GE(after.segments.front().number, before.segments.front().number);
     EXPECT_GE(after.segments.back().number, before.segments.back().number);
     for (const auto& old : before.segments) {
@@ -132,6 +136,7 @@ TEST(Packager, SegmentsStartAtKeyframesForAnyRateAndGroupLength) {
       Edge edge;
       edge.play(source, 800);
       ASSERT_GE(edge.segments.size(), 3);
+      EXPECT_EQ(edge.targets.size(), 1);
       for (const auto& [number, segment] : edge.segments) {
         EXPECT_FALSE(segment.gap);
         EXPECT_TRUE(segment.parts.at(0).independent);
@@ -141,32 +146,62 @@ TEST(Packager, SegmentsStartAtKeyframesForAnyRateAndGroupLength) {
   }
 }
 
-TEST(Packager, ALongerGroupLaterIsCutAndTheTargetStays) {
+bool starts_at_keyframe(const std::pair<const std::uint64_t, ReadPlaylist::Segment>& entry) {
+  return !entry.second.gap && entry.second.parts.at(0).independent;
+}
+
+TEST(Packager, ALongerGroupLaterRaisesTheTargetOnceAndIsNotCut) {
   TestSource source;
   Edge edge;
   edge.play(source, 121);
   source.keyframe_every = 300;
-  edge.play(source, 900);
-  EXPECT_EQ(edge.listed->target, 2);
-  const auto independent = [](const auto& entry) { return entry.second.parts.at(0).independent; };
-  EXPECT_EQ(std::ranges::count_if(edge.segments, independent), 4);
-  EXPECT_GT(edge.segments.size(), 5);
+  edge.play(source, 1800);
+  EXPECT_THAT(edge.targets, testing::ElementsAre(2, 8, 10));
+  EXPECT_GE(edge.segments.size(), 7);
+  EXPECT_TRUE(std::ranges::all_of(edge.segments, starts_at_keyframe));
+}
+
+TEST(Packager, SegmentsGrowShortAgainAfterASlateWithLongGroups) {
+  TestSource source;
+  source.keyframe_every = 300;
+  Edge edge;
+  edge.play(source, 1 + 900);
+  source.keyframe_every = 60;
+  edge.play(source, 90 * 60);
+  EXPECT_EQ(edge.segments.rbegin()->second.seconds, 1);
+  EXPECT_EQ(edge.targets.size(), 1);
+  EXPECT_TRUE(std::ranges::all_of(edge.segments, starts_at_keyframe));
+}
+
+TEST(Packager, KeyframesAtChangesOfSceneLeaveTheTargetAloneAndSkipNoNumber) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    TestSource source;
+    source.keyframe_every = 120;
+    Edge edge;
+    edge.play(source, 1 + 240);
+    source.change_scene_now_and_then(seed);
+    edge.play(source, 6000);
+    EXPECT_THAT(edge.targets, testing::ElementsAre(4)) << seed;
+    EXPECT_EQ(edge.segments.rbegin()->first + 1, edge.segments.size()) << seed;
+    EXPECT_TRUE(std::ranges::all_of(edge.segments, starts_at_keyframe)) << seed;
+  }
 }
 
 TEST(Packager, AFeedWithoutKeyframesIsStillServed) {
   TestSource source;
   Edge edge;
   for (int i = 0; i < 40 * 25; ++i) edge.add(source.sign(Bytes(188, 0x47), {.span = 40ms}));
-  EXPECT_EQ(edge.segments.size(), 2);
+  EXPECT_GT(edge.segments.size(), 25);
+  EXPECT_THAT(edge.targets, testing::ElementsAre(2));
 }
 
 TEST(Packager, ListsAtLeastThreeTargetsAndNoMoreThanItNeeds) {
   TestSource source;
   Edge edge;
   edge.play(source, 1 + (30 * 60) + 1);
-  EXPECT_EQ(edge.listed->segments.size(), 8);
-  EXPECT_TRUE(edge.listed->segments[1].parts.empty());
-  EXPECT_FALSE(edge.listed->segments[2].parts.empty());
+  EXPECT_EQ(edge.listed->segments.size(), 7);
+  EXPECT_TRUE(edge.listed->segments[0].parts.empty());
+  EXPECT_FALSE(edge.listed->segments[1].parts.empty());
 }
 
 TEST(Packager, AnEdgeThatStartsLateSoonHasTheSamePlaylistAtEveryFrame) {
@@ -269,7 +304,7 @@ TEST(Packager, FramesWithoutAPictureAreTimedByThePcrAndBreakNothing) {
     edge.add(source.sign(clock_packet(time), {.span = 1ms}));
   }
   EXPECT_THAT(edge.text(), testing::Not(HasSubstr("#EXT-X-DISCONTINUITY\n")));
-  EXPECT_EQ(edge.packager.playlist().duration(), 2s + 2480ms + 2480ms);
+  EXPECT_EQ(edge.packager.playlist().duration(), 2s + 5s);
 }
 
 TEST(Packager, AnEncoderRestartIsADiscontinuityAndLosesNothing) {
@@ -303,7 +338,8 @@ TEST(Packager, AnEncoderThatRestartsInItsFirstGroupDoesNotSetTheTarget) {
   edge.play(source, 1 + 30);
   source.restart_encoder(1s);
   edge.play(source, 1 + 400);
-  EXPECT_THAT(edge.text(), HasSubstr("#EXT-X-TARGETDURATION:6\n"));
+  EXPECT_THAT(edge.text(), HasSubstr("#EXT-X-TARGETDURATION:12\n"));
+  EXPECT_EQ(edge.targets.size(), 1);
 }
 
 TEST(Packager, AChangeOfTracksIsADiscontinuityAtTheNextKeyframeAndLosesNothing) {
@@ -374,8 +410,8 @@ TEST(Packager, ATakeoverWithOneEncoderChangesNothingAtAnyFrame) {
       undisturbed.add(leader.next());
       const Frame frame = standbys.next();
       edge.add(frame);
-      // The first picture is a discontinuity, which no standby can carry on into.
-      if (i > 0) standbys.hand_over(frame);
+      // Two pictures show how far apart they are, and so that none is missing after them.
+      if (i > 1) standbys.hand_over();
     }
     EXPECT_EQ(edge.text(), undisturbed.text());
     EXPECT_TRUE(edge.parts == undisturbed.parts);
@@ -386,11 +422,9 @@ TEST(Packager, AfterAnyOtherTakeoverThePlaylistGoesOnWithTheFirstPart) {
   TestSource source;
   Edge edge;
   edge.play(source, 170);
-  const Frame known_to_standby = source.next();
-  edge.add(known_to_standby);
-  edge.play(source, 30);
+  edge.play(source, 31);
   const std::uint64_t last_number = edge.listed->segments.back().number;
-  source.take_over(known_to_standby, 300ms);
+  source.cut_in(300ms, 30);
   edge.play(source, 22 + 13);
   ASSERT_EQ(edge.listed->segments.size(), 2);
   EXPECT_TRUE(edge.listed->segments[0].gap);
@@ -421,7 +455,8 @@ TEST(Packager, AfterAJumpInNumbersTheFirstWholeSegmentsAreListedWithoutPartsToo)
   TestSource source;
   Edge edge;
   edge.play(source, 1 + 150);
-  source.take_over(source.next(), 100ms);
+  source.next();
+  source.cut_in(100ms);
   edge.play(source, 23 + 180 + 13);
   ASSERT_EQ(edge.listed->segments.size(), 5);
   EXPECT_TRUE(edge.listed->segments[1].parts.empty());
@@ -429,19 +464,87 @@ TEST(Packager, AfterAJumpInNumbersTheFirstWholeSegmentsAreListedWithoutPartsToo)
   EXPECT_EQ(edge.listed->segments[3].parts.size(), 5);
 }
 
-TEST(Packager, TwoSourcesAtOnceNeverShareAName) {
-  for (const bool has_own_encoder : {false, true}) {
+TEST(Packager, TwoSourcesWithTwoEncodersNeverShareAName) {
+  TestSource source;
+  Edge edge;
+  edge.play(source, 130);
+  TestSource rival = source;
+  rival.cut_in(100ms);
+  Edge other;
+  edge.play(source, 600);
+  other.play(rival, 600);
+  ASSERT_GT(other.parts.size(), 40);
+  for (const auto& [name, bytes] : other.parts) EXPECT_FALSE(edge.parts.contains(name)) << name;
+}
+
+/// Expects that no name has two contents, and that each part of `other`'s has its number at `one`
+/// too. Returns how many have another name there, since a loss hid the tables that go in front of
+/// them.
+size_t count_parts_set_apart(const Edge& one, const Edge& other) {
+  const auto place = [](const std::string& name) { return name.substr(name.find('-')); };
+  std::map<std::string, Bytes> by_place;
+  for (const auto& [name, bytes] : one.parts) by_place[place(name)] = bytes;
+  size_t apart = 0;
+  for (const auto& [name, bytes] : other.parts) {
+    if (one.parts.contains(name)) {
+      EXPECT_TRUE(one.parts.at(name) == bytes) << name;
+      continue;
+    }
+    ++apart;
+    const auto after_tables = std::views::drop(2 * ts::kPacketBytes);
+    EXPECT_TRUE(std::ranges::equal(by_place[place(name)] | after_tables, bytes | after_tables))
+        << name;
+  }
+  return apart;
+}
+
+TEST(Packager, ASourceThatLosesInputOrRestartsNamesAllAsOneThatItCannotHear) {
+  for (std::uint64_t seed = 0; seed < 60 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
     TestSource source;
+    source.fps = seed % 2 == 0 ? 60 / 1.001 : 25;
+    source.keyframe_every = 10 + random.below(110);
     Edge edge;
-    edge.play(source, 130);
+    edge.play(source, 300);
+    if (seed % 3 == 0) source.change_scene_now_and_then(seed);
     TestSource rival = source;
-    rival.take_over(source.next(), 100ms);
-    if (has_own_encoder) rival.restart_encoder(0s);
-    Edge other;
-    edge.play(source, 600);
-    other.play(rival, 600);
-    ASSERT_GT(other.parts.size(), 40);
-    for (const auto& [name, bytes] : other.parts) EXPECT_FALSE(edge.parts.contains(name)) << name;
+    rival.hear(source);
+    Edge other = edge;
+    edge.play(source, 4000);
+    for (int round = 0; round < 3; ++round) {
+      other.play(rival, 300 + static_cast<int>(random.below(200)));
+      const std::uint64_t lost = 1 + random.below(round == 0 ? 5 : 400);
+      rival.lose(lost);
+      if (round == 2) rival.restart(0s, random.below(10));
+    }
+    other.play(rival, 1000);
+    EXPECT_LE(count_parts_set_apart(edge, other), 3);
+    EXPECT_GT(other.parts.size(), 100);
+    EXPECT_GT(other.segments.rbegin()->first, edge.segments.rbegin()->first / 2);
+  }
+}
+
+TEST(Packager, AnEdgeThatHadWhatASourceLostFromTheOtherServesEveryPart) {
+  for (int lost_at = 300; lost_at < 430; lost_at += 3) {
+    for (const std::uint64_t lost : {1, 7, 50, 130}) {
+      SCOPED_TRACE(testing::Message() << lost << " lost at " << lost_at);
+      TestSource source;
+      TestSource lossy;
+      Edge whole;
+      Edge mixed;
+      for (std::uint64_t i = 0; i < 800; ++i) {
+        const Frame frame = source.next();
+        whole.add(frame);
+        const bool is_lost = i - lost_at < lost;
+        if (i == 100) lossy.hear(source);
+        if (is_lost) lossy.lose(1);
+        mixed.add(is_lost ? frame : lossy.next());
+      }
+      ASSERT_LE(count_parts_set_apart(whole, mixed), 1);
+      ASSERT_EQ(mixed.parts.size(), whole.parts.size());
+      ASSERT_EQ(mixed.untagged(), whole.untagged());
+    }
   }
 }
 
@@ -450,7 +553,7 @@ TEST(Packager, TwoLeadersWithTwoEncodersShareNoSequenceNumber) {
   Edge edge;
   edge.play(source, 130);
   TestSource rival = source;
-  rival.take_over(source.next(), 100ms);
+  rival.cut_in(100ms);
   rival.restart_encoder(0s);
   Edge other;
   edge.play(source, 6000);
@@ -468,6 +571,7 @@ TEST(Packager, TwoLeadersWhoseInputsBreakApartGiveNoNameTwoContents) {
     for (int i = 0; i < 500; ++i) {
       const Frame frame = encoder.next();
       edge.add(frame);
+      if (i == 100) rival.hear(encoder);
       if (i >= 140 && i < 140 + unseen) continue;
       FrameTraits traits = frame.traits;
       traits.discontinuity |= i == 140 + unseen;
@@ -518,9 +622,13 @@ std::vector<Frame> troubled_feed(Random& random) {
       source.stream_type ^= 1U;
       source.restart_encoder(silence);
     } else {
-      size_t newest = frames.size() - 1 - random.below(15);
-      while (frames[newest].epoch != frames.back().epoch) ++newest;
-      source.take_over(frames[newest], silence);
+      size_t unheard = random.below(15);
+      while (frames[frames.size() - 1 - unheard].epoch != frames.back().epoch) --unheard;
+      if (random.chance(0.5)) {
+        source.restart(silence, unheard);
+      } else {
+        source.cut_in(silence, unheard);
+      }
     }
   }
   return frames;

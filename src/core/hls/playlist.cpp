@@ -116,9 +116,13 @@ bool Playlist::expects(const MediaName& name) const {
 }
 
 void Playlist::trim() {
+  Duration unlisted{};
+  for (const Segment& segment : segments) {
+    if (!is_listed_whole(segment.number)) unlisted += length_of(segment);
+  }
   while (segments.size() > kMostSegments ||
          (target > 0s && is_listed_whole(segments.front().number + kSegmentsListed) &&
-          duration() - length_of(segments.front()) >= kTargetsListed * target)) {
+          duration() - unlisted - length_of(segments.front()) >= kTargetsListed * target)) {
     segments.pop_front();
   }
 }

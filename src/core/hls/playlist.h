@@ -24,6 +24,10 @@ struct MediaName {
   auto operator<=>(const MediaName&) const = default;
 };
 
+inline SegmentTag varied(SegmentTag tag, std::uint32_t variant) {
+  return static_cast<SegmentTag>(static_cast<std::uint32_t>(tag) ^ variant);
+}
+
 struct Part {
   SegmentTag tag{};
   /// From the start of the segment.
@@ -46,20 +50,26 @@ struct Segment {
   /// It starts within a target duration of the playlist's starting again, so once whole it is
   /// listed without parts. A returning hls.js loads it whole, and stalls if it has parts too.
   bool follows_restart = false;
+  std::uint32_t variant = 0;
 
   [[nodiscard]] StreamTime duration() const { return parts.empty() ? 0s : parts.back().end; }
-  [[nodiscard]] MediaName name() const { return {tag, number}; }
+  [[nodiscard]] MediaName name() const { return {varied(tag, variant), number}; }
   [[nodiscard]] MediaName name_of_part(size_t index) const {
     return {parts[index].tag, number, index};
   }
   [[nodiscard]] bool has_gap() const;
+  /// Names the last part, and with it the segment, apart from those whose bytes may be other.
+  void set_apart(std::uint32_t part_variant) {
+    parts.back().tag = varied(parts.back().tag, part_variant);
+    variant += part_variant;
+  }
 };
 
 /// What an edge lists. The segments' numbers are consecutive, and only the last may be unfinished.
 struct Playlist {
-  /// It lists at least so many target durations, where HLS asks for three, and so many whole
-  /// segments, as Apple asks.
-  static constexpr int kTargetsListed = 4;
+  /// Its whole segments last at least so many target durations, as HLS asks, and are at least so
+  /// many, as Apple asks.
+  static constexpr int kTargetsListed = 3;
   static constexpr size_t kSegmentsListed = 6;
 
   enum class Reload : std::uint8_t { kReady, kWait, kTooFarAhead };

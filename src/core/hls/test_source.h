@@ -34,7 +34,10 @@ class TestSource {
                 .traits = traits};
     frame.bytes = std::move(bytes);
     frame.opening = openings_.add(frame.bytes, traits.keyframe);
+    marker_.add(frame, Break::kNothing, /*is_unchecked=*/true);
+    marker_.commit(frame.number, kRate);
     marker_.mark(frame);
+    news_.push_back(marker_.news());
     const Marks marks = *marks_of(frame);
     if (marks.opens_segment()) tags_[marks.segment] = marks.tag;
     now_ += traits.span;
@@ -49,9 +52,7 @@ class TestSource {
       return sign(bytes, {.span = 1ms});
     }
     const bool first = pictures_ == 0;
-    const bool keyframe = pictures_ % keyframe_every == 0;
-    append_picture(bytes, keyframe);
-    if (++pictures_ % 6 == 0 && repeats_tables) append_tables(bytes);
+    const bool keyframe = make_picture(bytes);
     return sign(bytes,
                 {.keyframe = keyframe, .discontinuity = first, .span = from_seconds(1 / fps)});
   }
@@ -68,29 +69,58 @@ class TestSource {
     now_ += from_seconds(static_cast<double>(pictures) / fps);
   }
 
+  /// From now on a group may end early, as where an encoder sees a change of scene.
+  void change_scene_now_and_then(std::uint64_t seed) { scenes_.emplace(seed); }
+
   void restart_encoder(Duration silence) {
     now_ += silence;
-    pictures_ = 0;
+    pictures_ = group_start_ = 0;
     first_stamp_ = random_.next();
     fresh_encoder_ = true;
   }
 
-  /// A standby with the same encoder carries on directly after `newest`, the last frame signed.
-  void hand_over(const Frame& newest) {
+  /// A standby with the same encoder, which has heard of the last frame, carries on after it.
+  void hand_over() {
     epoch_ += 1 + random_epochs_.below(1000);
-    marker_ = {};
-    marker_.resume(newest);
+    marker_ = Marker();
+    marker_.hear(news_.back(), true);
   }
 
-  /// Another source starts after `silence`, knowing of no frame later than `newest`.
-  void take_over(const Frame& newest, Duration silence) {
-    now_ += silence;
-    pictures_ += static_cast<std::uint64_t>(to_seconds(silence) * fps);
+  /// A source with no input from before starts after `silence`. It has not heard of the last
+  /// `unheard` frames.
+  void restart(Duration silence, size_t unheard = 0) {
+    hold_still(static_cast<std::uint64_t>(to_seconds(silence) * fps));
     number_ += 1000;
-    hand_over(Frame{.capture = newest.capture, .marks = newest.marks});
+    news_.resize(news_.size() - unheard);
+    hand_over();
+  }
+
+  /// The same, but with an encoder of its own.
+  void cut_in(Duration silence, size_t unheard = 0) {
+    restart(silence, unheard);
+    marker_.cut_in();
+  }
+
+  /// As a source that has had the same frames would hear them.
+  void hear(const TestSource& other) { marker_.hear(other.marker_.news(), true); }
+  /// So many pictures never reach the source.
+  void lose(std::uint64_t pictures) {
+    for (Bytes unseen; pictures > 0; --pictures, ++number_) {
+      make_picture(unseen);
+      now_ += from_seconds(1 / fps);
+    }
   }
 
  private:
+  /// Returns whether it is a keyframe.
+  bool make_picture(Bytes& out) {
+    if (scenes_ && scenes_->chance(0.01)) group_start_ = pictures_;
+    const bool keyframe = (pictures_ - group_start_) % keyframe_every == 0;
+    append_picture(out, keyframe);
+    if (++pictures_ % 6 == 0 && repeats_tables) append_tables(out);
+    return keyframe;
+  }
+
   void append_picture(Bytes& out, bool keyframe) {
     const std::uint64_t stamp =
         first_stamp_ + std::llround(static_cast<double>(pictures_) * 9e4 / fps);
@@ -138,7 +168,10 @@ class TestSource {
     return section;
   }
 
+  static constexpr double kRate = 200e3;
+
   Marker marker_;
+  std::vector<Bytes> news_;
   Openings openings_;
   std::map<std::uint64_t, SegmentTag> tags_;
   Random random_{1};
@@ -147,6 +180,8 @@ class TestSource {
   FrameNumber number_ = 0;
   FeedTime now_{};
   std::uint64_t pictures_ = 0;
+  std::uint64_t group_start_ = 0;
+  std::optional<Random> scenes_;
   /// Three seconds short of the wrap.
   std::uint64_t first_stamp_ = (std::uint64_t{1} << 33U) - 270'000;
   std::array<unsigned, 3> counters_{};

@@ -69,8 +69,8 @@ ByteView FeedView::tagged(ByteView head) {
   return scratch_;
 }
 
-bool FeedView::count_sent(bool was_sent, size_t message_bytes) {
-  if (was_sent) wire_bytes_sent_ += message_bytes + kSealBytes + kIpUdpBytes;
+bool FeedView::count_sent(bool was_sent, size_t message_bytes, size_t count) {
+  if (was_sent) wire_bytes_sent_ += count * (message_bytes + kSealBytes + kIpUdpBytes);
   return was_sent;
 }
 
@@ -84,6 +84,12 @@ bool FeedView::send(LocalTime now, Path path, ByteView head, ByteView body) {
   if (!prepare_to_send(now, path.peer)) return false;
   head = tagged(head);
   return count_sent(links_.send(now, path, head, body), head.size() + body.size());
+}
+
+bool FeedView::send_run(LocalTime now, Path path, const MessageRun& run) {
+  if (!prepare_to_send(now, path.peer)) return false;
+  const MessageRun whole{tagged({}), run.heads, run.bodies};
+  return count_sent(links_.send_run(now, path, whole), whole.message_bytes(), run.bodies.size());
 }
 
 LocalTime FeedView::sent_at(NodeId peer) const {

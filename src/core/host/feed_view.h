@@ -5,8 +5,8 @@
 // that publish it, and the edges that have a right to it now.
 
 #include <functional>
-#include <unordered_map>
 
+#include "core/base/flat_map.h"
 #include "core/host/peer_feeds.h"
 
 namespace lockstep {
@@ -22,6 +22,7 @@ class FeedView final : public FeedLinks {
   void dial(LocalTime now, const Address& address, Urgency urgency) override;
   bool send(LocalTime now, NodeId to, ByteView head, ByteView body = {}) override;
   bool send(LocalTime now, Path path, ByteView head, ByteView body = {}) override;
+  bool send_run(LocalTime now, Path path, const MessageRun& run) override;
 
   [[nodiscard]] const Peer* find(NodeId id) const override { return if_member(links_.find(id)); }
   [[nodiscard]] const Peer* find(const Address& address) const override {
@@ -49,6 +50,7 @@ class FeedView final : public FeedLinks {
   [[nodiscard]] bool works(LocalTime now, Path path) const override {
     return links_.works(now, path);
   }
+  [[nodiscard]] bool is_full(Path path) const override { return links_.is_full(path); }
   [[nodiscard]] const std::vector<LineSettings>& lines() const override { return links_.lines(); }
   [[nodiscard]] bool is_revoked(const Certificate& certificate) const override {
     return links_.is_revoked(certificate);
@@ -89,7 +91,7 @@ class FeedView final : public FeedLinks {
   bool prepare_to_send(LocalTime now, NodeId to);
   /// Valid until the next call.
   ByteView tagged(ByteView head);
-  bool count_sent(bool was_sent, size_t message_bytes);
+  bool count_sent(bool was_sent, size_t message_bytes, size_t count = 1);
 
   Links& links_;
   const PeerFeeds& peer_feeds_;
@@ -98,7 +100,7 @@ class FeedView final : public FeedLinks {
   FeedTag tag_;
   Credentials credentials_;
   /// The members that it has sent to.
-  std::unordered_map<NodeId, Contact> contacts_;
+  FlatMap<NodeId, Contact> contacts_;
   /// Packets leave in runs, and one check stands for a whole run.
   std::optional<std::pair<LocalTime, NodeId>> last_cleared_;
   std::uint64_t wire_bytes_sent_ = 0;

@@ -1,6 +1,7 @@
 #include "core/host/hellos.h"
 
 #include "core/base/codec.h"
+#include "core/host/source_date.h"
 #include "core/tree/directory.h"
 
 namespace lockstep {
@@ -30,6 +31,7 @@ void Hellos::send(LocalTime now, const NodeSettings& settings) {
     server.sent_at = now;
     if (peer->role() == Role::kSource) {
       hello.contacts = contacts_for(*peer, servers);
+      hello.date_nearby = median_of(links_.peer_dates(now, peer->id));
       hello.announcement = {.region = settings.region,
                             .public_address = settings.public_address,
                             .source_address = peer->address,
@@ -67,12 +69,21 @@ std::vector<Hello::Contact> Hellos::contacts_for(const Peer& source,
   return contacts;
 }
 
+std::vector<UtcTime> Hellos::dates_nearby(LocalTime now) const {
+  std::vector<UtcTime> dates;
+  for (const auto& [id, server] : servers_) {
+    if (server.date_at_zero) dates.push_back(*server.date_at_zero + now.time_since_epoch());
+  }
+  return dates;
+}
+
 bool Hellos::receive(LocalTime now, const Peer& from, const Hello& hello) {
   if (role() == Role::kEdge || from.role() == Role::kEdge || hello.feeds.size() > kMaxFeeds ||
       !servers_[from.id].received.allow(now)) {
     return false;
   }
   if (role() != Role::kSource) return true;
+  servers_[from.id].date_at_zero = hello.date_nearby - now.time_since_epoch();
   size_t dialled = 0;
   for (const Hello::Contact& contact : hello.contacts) {
     if (links_.find(contact.id) == nullptr && ++dialled <= kContactsDialled) {

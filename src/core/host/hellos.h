@@ -23,12 +23,16 @@ class Hellos {
   /// servers that it names.
   bool receive(LocalTime now, const Peer& from, const Hello& hello);
   void forget(NodeId peer) { servers_.erase(peer); }
+  /// At a source: the date that each server's peers have.
+  [[nodiscard]] std::vector<UtcTime> dates_nearby(LocalTime now) const;
 
  private:
   struct Server {
     LocalTime first_sent_at = kNever;
     LocalTime sent_at = kLongAgo;
     size_t feeds_sent = 0;
+    /// Its `date_nearby`, less local time.
+    std::optional<UtcTime> date_at_zero;
     RateLimit received{100ms, 10};
   };
 

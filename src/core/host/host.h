@@ -47,6 +47,9 @@ class Host {
   /// Takes up what take_unsaved_memory() gave before a restart; see memory.h.
   void restore_memory(ByteView saved);
   std::optional<Bytes> take_unsaved_memory();
+  /// Likewise, but before any feed is open and only on the same boot; see saved_clocks.h.
+  void restore_clocks(LocalTime now, UtcTime date, ByteView saved);
+  Bytes save_clocks(LocalTime now, UtcTime date);
   /// Which feeds get a short line first. Those not listed come last, and equally.
   void set_priority(std::vector<std::string> feeds);
 
@@ -57,8 +60,9 @@ class Host {
   void handle_date(LocalTime now, UtcTime date);
 
   void advance(LocalTime now);
-  /// How long the turn that has just ended took. A server takes on only what it has time for.
-  void note_busy(LocalTime now, Duration busy);
+  /// How long the turn that has just ended took, and for how much of that other programs had the
+  /// core. A server takes on only what it has time for.
+  void note_busy(LocalTime now, Duration busy, Duration preempted = {});
   [[nodiscard]] LocalTime next_wake() const;
   /// How long arriving datagrams may wait, so that they are handled in batches.
   [[nodiscard]] Duration patience() const;
@@ -83,6 +87,8 @@ class Host {
 
   /// The names given to set_feeds(), open or not.
   [[nodiscard]] std::vector<std::string> listed_feeds() const;
+  /// The date by which rights to the feed begin and end.
+  [[nodiscard]] UtcTime rights_date(LocalTime now, const std::string& feed) const;
   [[nodiscard]] bool has_right(LocalTime now, NodeId edge, const std::string& feed) const;
   /// What has arrived of feeds that the sender has named, and that are not open here.
   [[nodiscard]] std::uint64_t stray_bytes() const;

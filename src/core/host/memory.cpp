@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "core/base/codec.h"
 #include "core/host/messages.h"
 
 namespace lockstep {
@@ -16,17 +15,9 @@ constexpr size_t kMaxServers = 11;
 
 }  // namespace
 
-void Memory::restore(ByteView saved) {
-  // The servers come first, so that they outlive a change in the form of signed epochs.
-  Reader reader(saved);
-  servers_ = reader.take<std::vector<Address>>();
-  if (!reader.ok()) servers_.clear();
-  feeds_ = decode<std::vector<Feed>>(reader.rest()).value_or(std::vector<Feed>{});
-}
-
 std::optional<Bytes> Memory::take_unsaved() {
   if (!std::exchange(is_unsaved_, false)) return std::nullopt;
-  return encode(servers_, feeds_);
+  return to_stored(kept_);
 }
 
 bool Memory::review(LocalTime now, const Certificate& own, const OpenFeeds& feeds) {
@@ -49,8 +40,8 @@ bool Memory::review(LocalTime now, const Certificate& own, const OpenFeeds& feed
   for (const auto& [rank, address] : ranked) {
     if (servers.size() < kMaxServers) servers.push_back(address);
   }
-  if (servers.empty() || servers == servers_) return false;
-  servers_ = std::move(servers);
+  if (servers.empty() || servers == kept_.servers) return false;
+  kept_.servers = std::move(servers);
   is_unsaved_ = true;
   return true;
 }
@@ -58,20 +49,20 @@ bool Memory::review(LocalTime now, const Certificate& own, const OpenFeeds& feed
 void Memory::review_epoch(const Node& node) {
   const SignedEpoch* signed_epoch = node.signed_epoch();
   if (signed_epoch == nullptr) return;
-  if (const SignedEpoch* kept = epoch_of(node.feed());
-      kept != nullptr && kept->epoch() == signed_epoch->epoch() &&
-      signed_epoch->beacon.body.time < kept->beacon.body.time + kOldestEpoch) {
+  if (const SignedEpoch* old = epoch_of(node.feed());
+      old != nullptr && old->epoch() == signed_epoch->epoch() &&
+      signed_epoch->beacon.body.time < old->beacon.body.time + kOldestEpoch) {
     return;
   }
-  std::erase_if(feeds_, [&](const Feed& feed) { return feed.name == node.feed(); });
-  if (feeds_.size() >= kMaxFeeds) feeds_.erase(feeds_.begin());
-  feeds_.push_back({node.feed(), *signed_epoch});
+  std::erase_if(kept_.feeds, [&](const Feed& feed) { return feed.name == node.feed(); });
+  if (kept_.feeds.size() >= kMaxFeeds) kept_.feeds.erase(kept_.feeds.begin());
+  kept_.feeds.push_back({node.feed(), *signed_epoch});
   is_unsaved_ = true;
 }
 
 const SignedEpoch* Memory::epoch_of(std::string_view feed) const {
-  const auto found = std::ranges::find(feeds_, feed, &Feed::name);
-  return found == feeds_.end() ? nullptr : &found->signed_epoch;
+  const auto found = std::ranges::find(kept_.feeds, feed, &Feed::name);
+  return found == kept_.feeds.end() ? nullptr : &found->signed_epoch;
 }
 
 }  // namespace lockstep

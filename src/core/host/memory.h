@@ -7,6 +7,7 @@
 // keeps each feed's newest signed epoch, so that it does not take being cut off for being the
 // first.
 
+#include "core/host/memory_format.h"
 #include "core/host/open_feed.h"
 
 namespace lockstep {
@@ -14,29 +15,23 @@ namespace lockstep {
 class Memory {
  public:
   /// Takes up what take_unsaved() gave before a restart. What it cannot read, it leaves.
-  void restore(ByteView saved);
+  void restore(ByteView saved) { kept_ = from_stored(saved); }
   /// What to store, if enough has changed since the last call.
   std::optional<Bytes> take_unsaved();
 
   /// Returns whether the servers changed.
   bool review(LocalTime now, const Certificate& own, const OpenFeeds& feeds);
 
-  [[nodiscard]] const std::vector<Address>& servers() const { return servers_; }
+  [[nodiscard]] const std::vector<Address>& servers() const { return kept_.servers; }
   /// Null if there is none.
   [[nodiscard]] const SignedEpoch* epoch_of(std::string_view feed) const;
 
  private:
-  struct Feed {
-    std::string name;
-    SignedEpoch signed_epoch;
-
-    static auto fields(auto& self) { return std::tie(self.name, self.signed_epoch); }
-  };
+  using Feed = Remembered::Feed;
 
   void review_epoch(const Node& node);
 
-  std::vector<Address> servers_;
-  std::vector<Feed> feeds_;
+  Remembered kept_;
   bool is_unsaved_ = false;
   LocalTime next_review_ = kLongAgo;
 };

@@ -87,8 +87,12 @@ struct Hello {
   std::vector<Contact> contacts;
   /// For a source: how to list the sender among each feed's servers.
   Announcement announcement;
+  /// For a source: the median of the dates of the sender's other peers. See SourceDate.
+  UtcTime date_nearby{};
 
-  static auto fields(auto& self) { return std::tie(self.feeds, self.contacts, self.announcement); }
+  static auto fields(auto& self) {
+    return std::tie(self.feeds, self.contacts, self.announcement, self.date_nearby);
+  }
 };
 
 }  // namespace lockstep

@@ -6,7 +6,8 @@
 // parity, which cost more still. So it has to leave some children out. What a child costs depends
 // on the processor, the feed, the loss and the slack, so nothing is assumed: the bytes sent are
 // divided by the time that they took. A pause of the machine and a lull in the feed can only make
-// that look worse, so the best of the last half second counts.
+// that look worse, so the best of the last half second counts. What the server's feeds cost with no
+// child at all is set aside first.
 
 #include <array>
 #include <optional>
@@ -17,8 +18,16 @@ namespace lockstep {
 
 class ProcessorLoad {
  public:
-  /// The program worked for `busy` since the last call. `bytes_sent` is a running total.
-  void note(LocalTime now, Duration busy, std::uint64_t bytes_sent);
+  struct Work {
+    /// By the clock.
+    Duration busy{};
+    /// The part of it in which other programs had the core.
+    Duration preempted{};
+    bool has_children = true;
+  };
+
+  /// `work` was done since the last call. `bytes_sent` is a running total.
+  void note(LocalTime now, const Work& work, std::uint64_t bytes_sent);
 
   /// What to admit children by. A server with little to do cannot tell, since its fixed costs
   /// hide what a child costs.
@@ -29,6 +38,7 @@ class ProcessorLoad {
 
  private:
   struct Sample {
+    /// Beyond the idle share.
     double busy_share = 0;
     double bits_per_busy_second = 0;
   };
@@ -38,7 +48,8 @@ class ProcessorLoad {
   std::array<Sample, 5> samples_;
   size_t samples_taken_ = 0;
   LocalTime sample_began_ = kLongAgo;
-  Duration busy_{};
+  Work work_{.has_children = false};
+  double idle_share_ = 0;
   std::uint64_t bytes_before_ = 0;
 };
 

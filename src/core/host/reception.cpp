@@ -1,7 +1,6 @@
 #include "core/host/reception.h"
 
 #include "core/base/codec.h"
-#include "core/node/troubles.h"
 
 namespace lockstep {
 namespace {
@@ -24,14 +23,17 @@ Description Description::of(const NodeStatus& status) {
           .troubles = status.troubles};
 }
 
-Reception::Reception(Links& links, std::function<NodeStatus(LocalTime)> status,
+Reception::Reception(Links& links, PlanDesk& desk, std::function<NodeStatus(LocalTime)> status,
                      std::function<std::span<const Router::Server>()> servers)
-    : links_(links), status_(std::move(status)), servers_(std::move(servers)) {
+    : links_(links), desk_(desk), status_(std::move(status)), servers_(std::move(servers)) {
   links.receive_visitors(*this);
 }
 
 void Reception::handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path /*path*/,
                                ByteView message) {
+  if (message[0] >= static_cast<int>(DeskMessage::kTable)) {
+    return desk_.handle_visitor(now, from, message);
+  }
   RateLimit& share = visitors_.try_emplace(from.id, 1ms, 256).first->second;
   if (!share.allow(now) || !answers_.allow(now)) return;
   refresh(now);
@@ -47,8 +49,7 @@ void Reception::refresh(LocalTime now) {
   refreshed_ = now;
   description_ = Description::of(status);
   description_.troubles.clear();
-  feed_age_ = status.lowest_latency;
-  if (feed_age_) *feed_age_ -= kLeastSlack;
+  feed_age_ = status.feed_age;
   date_when_refreshed_ = status.clock.locked ? status.date : std::nullopt;
 }
 

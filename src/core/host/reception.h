@@ -1,11 +1,13 @@
 #pragma once
 
-// What a node tells visitors: `lockstep doctor`, run with any admitted key.
+// What a node tells visitors: `lockstep doctor`, run with any admitted key. It shows `lockstep
+// apply` to the desk.
 
 #include <functional>
 #include <map>
 
 #include "core/base/rate_limit.h"
+#include "core/control/plan_desk.h"
 #include "core/link/message_type.h"
 #include "core/link/router.h"
 #include "core/node/status.h"
@@ -65,7 +67,7 @@ struct TrialPacket {
 
 class Reception final : public LinkListener {
  public:
-  Reception(Links& links, std::function<NodeStatus(LocalTime)> status,
+  Reception(Links& links, PlanDesk& desk, std::function<NodeStatus(LocalTime)> status,
             std::function<std::span<const Router::Server>()> servers);
 
   void peer_up(LocalTime /*now*/, const Peer& /*peer*/) override {}
@@ -78,6 +80,7 @@ class Reception final : public LinkListener {
   [[nodiscard]] Bytes answer(LocalTime arrived, ByteView question) const;
 
   Links& links_;
+  PlanDesk& desk_;
   std::function<NodeStatus(LocalTime)> status_;
   std::function<std::span<const Router::Server>()> servers_;
   // In units of 128 bytes: 1 Mbps for each visitor, and 20 Mbps for all.

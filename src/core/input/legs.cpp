@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kReviewEvery = 100ms;
 constexpr Duration kStoppedAfter = 1s;
+/// As long as the merge waits for a silent leg.
+constexpr Duration kPicturesOverdue = 300ms;
 constexpr Duration kMostApart = 500ms;
 constexpr Duration kLosingFor = 10s;
 constexpr Duration kReportErrorsEvery = 1min;
@@ -26,12 +28,26 @@ void Legs::add(LocalTime now, size_t index, Chunk chunk) {
   if (chunk.join == Join::kNewSender) leg.health.restart();
   leg.health.add(chunk.arrived, chunk.bytes);
   const size_t lost = chunk.join == Join::kAfterLoss ? std::max<size_t>(chunk.lost, 1) : chunk.lost;
-  if (lost > 0) leg.lost_at = now;
+  // What a leg missed while it brought nothing is that fault, and no new one.
+  if (now >= leg.heard + kStoppedAfter) leg.heard_since = now;
+  if (lost > 0 && now >= leg.heard_since + kMostApart) leg.lost_at = now;
   leg.status.lost_datagrams += lost;
   ++leg.status.datagrams;
-  if (now >= leg.heard + kStoppedAfter) leg.heard_since = now;
   leg.heard = now;
+  if (is_outdone(now, leg)) {
+    leg.was_skipped = true;
+    return;
+  }
+  if (std::exchange(leg.was_skipped, false)) chunk.join = Join::kAfterLoss;
   merge_.add(now, index, std::move(chunk));
+}
+
+bool Legs::is_outdone(LocalTime now, const Leg& leg) const {
+  return std::ranges::any_of(legs_, [&](const Leg& other) {
+    const Duration without = other.health.time_without_pictures() + (now - other.heard);
+    return other.health.has_had_pictures() && without < kPicturesOverdue &&
+           leg.health.time_without_pictures() > without + kPicturesOverdue;
+  });
 }
 
 void Legs::advance(LocalTime now, InputSink& sink) {
@@ -62,7 +78,10 @@ void Legs::review(LocalTime now, size_t index) {
   Leg& leg = legs_[index];
   LegStatus& status = leg.status;
   status.receiving = now < leg.heard + kStoppedAfter;
-  status.is_fallback = status.receiving && merge_.is_fallback(now, index);
+  status.lacks_pictures =
+      status.receiving && leg.health.time_without_pictures() > kStoppedAfter &&
+      std::ranges::any_of(legs_, [](const Leg& any) { return any.health.has_had_pictures(); });
+  status.is_fallback = status.receiving && !leg.was_skipped && merge_.is_fallback(now, index);
   status.is_losing = now < leg.lost_at + kLosingFor;
   status.errors = leg.health.errors();
   report_errors(now, leg);

@@ -2,6 +2,9 @@
 
 // A source's input from its legs to one stream: it merges them, and watches each by itself, since a
 // merge that works hides the failure of a leg until the other fails too.
+//
+// A leg is alive only while pictures come. While one leg has them, another that brings only
+// padding, sound or tables is kept from the merge, which then treats it like a silent one.
 
 #include <deque>
 #include <string>
@@ -31,12 +34,15 @@ class Legs {
     /// With no stop since.
     LocalTime heard_since = kLongAgo;
     LocalTime lost_at = kLongAgo;
+    /// Its last chunk was kept from the merge.
+    bool was_skipped = false;
     /// What the log last said of it.
     std::string_view reported_trouble;
     StreamErrors reported_errors{};
     LocalTime errors_reported_at = kLongAgo;
   };
 
+  [[nodiscard]] bool is_outdone(LocalTime now, const Leg& leg) const;
   void hand_over(LocalTime now, const Chunk& chunk, InputSink& sink);
   void review(LocalTime now, size_t index);
   void report_errors(LocalTime now, Leg& leg);

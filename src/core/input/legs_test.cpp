@@ -107,6 +107,15 @@ TEST_P(LossyLegs, LoseNothingThatEitherHas) {
   }
 }
 
+TEST_F(TwoLegs, OneThatComesBackHasNoNewFault) {
+  send(0, frames_, {});
+  send(1, frames_, {.loses = [](size_t, Duration sent) { return sent / 2s == 1; }});
+  EXPECT_THAT(missed(), IsEmpty());
+  EXPECT_EQ(test_.events.count("the leg b brings nothing"), 1);
+  EXPECT_EQ(test_.events.count("the leg b is losing packets"), 0);
+  EXPECT_EQ(test_.events.count("the leg b is whole"), 1);
+}
+
 TEST_F(TwoLegs, ThatAreWholeAddNoWaitAndRaiseNoAlarm) {
   send(0, frames_, {.delay = 150ms});
   send(1, frames_, {});
@@ -189,6 +198,74 @@ TEST_F(TwoLegs, AnotherStreamIsAFallbackThatGivesWayAgain) {
   run_until(13s);
   EXPECT_EQ(test_.having(&FrameTraits::discontinuity).size(), 2);
   EXPECT_NEAR(static_cast<double>(test_.cuts.size()), 600, 2);
+}
+
+/// What is left of a leg whose encoder has lost its signal, and whether it starts so.
+class EmptiedLeg : public TwoLegs, public testing::WithParamInterface<std::tuple<bool, size_t>> {
+ protected:
+  std::vector<Bytes> emptied(std::vector<Bytes> frames, size_t first, size_t end) const {
+    for (Bytes& frame : std::span(frames).subspan(first, end - first)) {
+      for (MutableBytes rest = frame; !rest.empty(); rest = rest.subspan(ts::kPacketBytes)) {
+        if (std::get<0>(GetParam()) && ts::Packet(rest).pid() != 0x100) continue;
+        std::ranges::fill(rest.subspan(1, ts::kPacketBytes - 1), 0xff);
+        rest[1] = rest[3] = 0x1f;
+      }
+    }
+    return frames;
+  }
+  InputStatus input_at(Duration time) {
+    run_until(time);
+    return test_.framer.status(test_.now);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(KeepsSoundAndFromWhen, EmptiedLeg,
+                         testing::Combine(testing::Bool(), testing::Values(0, 100)));
+
+TEST_P(EmptiedLeg, GivesWayToOneWithPicturesIsBlamedAndComesBack) {
+  const std::vector<Bytes> spare = ts::TestStream({.video_type = 0x24, .seed = 2}).frames(600);
+  const size_t first = std::get<1>(GetParam());
+  send(0, emptied(frames_, first, 300), {});
+  send(1, spare, {.delay = 5ms});
+  EXPECT_EQ(input_at((kFrameTime * first) + 1s).format, "HEVC on PID 256");
+  EXPECT_FALSE(input_at(4s).lacks_pictures());
+  EXPECT_EQ(status(0).trouble(), "brings no pictures");
+  EXPECT_EQ(status(1).trouble(), "");
+  EXPECT_EQ(input_at(6500ms).format, "HEVC on PID 256");
+  EXPECT_EQ(input_at(8s).format, "H.264 on PID 256");
+}
+
+TEST_P(EmptiedLeg, OfTheSameEncoderCostsUnderASecondThoughItIsTheFaster) {
+  send(0, emptied(frames_, std::get<1>(GetParam()), 300), {});
+  send(1, frames_, {.delay = 100ms});
+  run_until(13s);
+  const auto is_played = [&](const Bytes& frame) {
+    return std::ranges::count(test_.cuts, frame, &ts::FrameCollector::Cut::bytes) == 1;
+  };
+  EXPECT_GT(std::ranges::count_if(frames_, is_played), 550);
+}
+
+TEST_P(EmptiedLeg, RaisesTheInputsAlarmOnlyWhilePicturesAreMissed) {
+  const size_t first = std::get<1>(GetParam());
+  for (const size_t leg : {0, 1}) send(leg, emptied(frames_, first, 300), {.delay = leg * 100ms});
+  const InputStatus input = input_at(4s);
+  EXPECT_EQ(input.lacks_pictures(), first > 0);
+  EXPECT_TRUE(input.receiving);
+  EXPECT_FALSE(input_at(5500ms).lacks_pictures());
+  EXPECT_EQ(test_.events.count("input_without_pictures"), first > 0 ? 1 : 0);
+}
+
+TEST_F(TwoLegs, SoundAloneIsNoFaultEvenAfterASenderWithPictures) {
+  frames_.resize(120);
+  const auto radio = ts::TestStream({.video_pid = ts::kNullPid, .pcr_pid = 0x1e1}).frames(400);
+  for (const size_t leg : {0, 1}) {
+    send(leg, frames_, {});
+    send(leg, radio, {.first_sequence = 7}, 3s);
+  }
+  run_until(2500ms);
+  heard_ = {};
+  run_until(9s);
+  EXPECT_EQ(test_.events.count("pictures"), 0);
 }
 
 TEST_F(TwoLegs, ASenderThatRenumbersInMidPictureLosesNothing) {

@@ -23,7 +23,8 @@ std::optional<RtpPacket> parse_rtp(ByteView datagram) {
   if (datagram.size() < sizeof(RtpHeader) || datagram[0] >> 6U != 2 || is_rtcp(datagram))
     return std::nullopt;
 
-  size_t start = sizeof(RtpHeader) + (size_t{4} * (datagram[0] & 0x0fU));
+  const size_t fixed = sizeof(RtpHeader) + (size_t{4} * (datagram[0] & 0x0fU));
+  size_t start = fixed;
   if ((datagram[0] & 0x10U) != 0) {
     if (start + 4 > datagram.size()) return std::nullopt;
     start += 4 + (4 * ts::big_endian(datagram.subspan(start + 2, 2)));
@@ -33,6 +34,8 @@ std::optional<RtpPacket> parse_rtp(ByteView datagram) {
   return RtpPacket{.payload_type = static_cast<std::uint8_t>(datagram[1] & 0x7fU),
                    .sequence = static_cast<std::uint16_t>(ts::big_endian(datagram.subspan(2, 2))),
                    .source = static_cast<std::uint32_t>(ts::big_endian(datagram.subspan(8, 4))),
+                   .stamp = static_cast<std::uint32_t>(ts::big_endian(datagram.subspan(4, 4))),
+                   .extension = datagram.subspan(fixed, start - fixed),
                    .payload = datagram.subspan(start, datagram.size() - start - padding)};
 }
 

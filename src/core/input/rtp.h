@@ -15,6 +15,9 @@ struct RtpPacket {
   std::uint8_t payload_type = 0;
   std::uint16_t sequence = 0;
   std::uint32_t source = 0;
+  std::uint32_t stamp = 0;
+  /// With its own header, or empty.
+  ByteView extension;
   ByteView payload;
 
   [[nodiscard]] bool carries_transport_stream() const;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/base/host_name.h"
+
 namespace lockstep {
 namespace {
 
@@ -38,14 +40,15 @@ void Admission::revoke(NodeId node, UtcTime issued) {
   limit = std::max(limit, issued);
 }
 
-bool Admission::is_revoked(NodeId node, UtcTime issued) const {
-  const auto found = revoked_.find(node);
+bool Admission::is_revoked(std::string_view node, UtcTime issued) const {
+  if (revoked_.empty()) return false;
+  const auto found = revoked_.find(node_id(key_name(node)));
   return found != revoked_.end() && issued <= found->second;
 }
 
 std::optional<wire::Reason> Admission::objection(LocalTime now, const Certificate& certificate,
                                                  std::optional<RunningDate> newcomer) const {
-  if (is_revoked(certificate.id(), certificate.issued)) return wire::Reason::kRevoked;
+  if (is_revoked(certificate.name, certificate.issued)) return wire::Reason::kRevoked;
   if (is_expired_source(certificate)) return wire::Reason::kExpired;
   if (source_date_ && source_date_->at(now) > certificate.expires &&
       agreed_date(now, newcomer) > certificate.expires) {

@@ -43,7 +43,7 @@ class Admission {
   [[nodiscard]] std::optional<wire::Reason> objection(
       LocalTime now, const Certificate& certificate,
       std::optional<RunningDate> newcomer = {}) const;
-  [[nodiscard]] bool is_revoked(NodeId node, UtcTime issued) const;
+  [[nodiscard]] bool is_revoked(std::string_view node, UtcTime issued) const;
   /// A source cannot vouch for its own key, since it could set its date back. So that key ends by
   /// the date of most hosts alone, or if this node's key was issued after its end.
   [[nodiscard]] bool is_expired_source(const Certificate& certificate) const;

@@ -231,7 +231,8 @@ void Dialer::finish(LocalTime now, Entry& entry, LineIndex line, wire::Hello hel
                                                      false, broken);
   // What we send next is lost if the finish is, so an urgent one goes twice.
   if (now < dial.urgent_until) endpoint_.transmit({line, address}, datagram);
-  dial.finish = {index, line, std::move(datagram), now, now};
+  dial.finish = {index, line, std::move(datagram),
+                 now,   now,  session->link.peer.role() != Role::kEdge};
   dial.answered_by = session->link.peer.id;
   dial.renew_until = kLongAgo;
   dial.initiate_at = dial.handshakes.allow(now) ? now : now + 500ms;
@@ -254,7 +255,7 @@ void Dialer::handle_cookie(LocalTime now, LineIndex line, wire::Index index, Byt
 void Dialer::handle_refusal(LocalTime now, wire::Index index, ByteView body) {
   const std::optional<wire::Refusal> refusal = decode<wire::Refusal>(body);
   if (!refusal || !endpoint_.indexes.contains(index)) {
-    ++endpoint_.counters.dropped_malformed;
+    ++(refusal ? endpoint_.counters.dropped_stale : endpoint_.counters.dropped_malformed);
     return;
   }
   for (auto& [address, dial] : dials_) {
@@ -262,8 +263,9 @@ void Dialer::handle_refusal(LocalTime now, wire::Index index, ByteView body) {
     if ((dial.finish && dial.finish->index == index) ||
         (dial.attempt && dial.attempt->lease.index() == index && ++dial.attempt->refusals > 2)) {
       endpoint_.note_rejection(now, address, *refusal);
-      if (dial.finish && refusal->reason == wire::Reason::kDuplicate) {
-        endpoint_.note_duplicate(now, Duplicate::kServed);
+      if (dial.finish && dial.finish->is_to_server && refusal->reason == wire::Reason::kDuplicate) {
+        endpoint_.note_duplicate(now, {});
+        endpoint_.name_taken_at = now;
       }
     }
   }

@@ -20,6 +20,8 @@ class Dialer {
   void handle_refusal(LocalTime now, wire::Index index, ByteView body);
   void handle_unknown_session(LocalTime now, const Address& from, wire::Index their_index);
 
+  /// Drops every wish and handshake.
+  void forget_all() { dials_.clear(); }
   void advance(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const { return next_wake_; }
   /// The link to whoever answered at `address`.
@@ -43,6 +45,7 @@ class Dialer {
     Bytes datagram;
     LocalTime started;
     LocalTime repeat_at;
+    bool is_to_server = false;
   };
 
   struct Dial {

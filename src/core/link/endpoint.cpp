@@ -43,7 +43,7 @@ Endpoint::Endpoint(Credentials own, std::string own_region, const SecretSeed& se
 }
 
 void Endpoint::transmit(const Remote& to, ByteView datagram) {
-  std::ranges::copy(datagram, add_datagram(to, datagram.size()).begin());
+  std::ranges::copy(datagram, add_datagrams(to, datagram.size(), 1).begin());
 }
 
 void Endpoint::answer_stranger(LocalTime now, const Remote& to, ByteView datagram) {
@@ -60,10 +60,12 @@ wire::Mac Endpoint::ticket_for(const PublicKey& ephemeral) const {
   return short_mac(prologue, ephemeral);
 }
 
-Bytes Endpoint::hello(LocalTime now, wire::Index index, LineIndex line) const {
+Bytes Endpoint::hello(LocalTime now, wire::Index index, LineIndex line) {
+  first_hello_at = std::min(first_hello_at, now);
   wire::Hello ours{.certificate = credentials.certificate,
                    .region = region,
                    .boot = boot,
+                   .age = now - first_hello_at,
                    .visitor = presence == Presence::kVisitor,
                    .index = index,
                    .lines = {.count = line_count()},

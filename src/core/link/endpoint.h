@@ -3,8 +3,7 @@
 // The dialer, the responder and the table of links all speak for one node. What they share is here,
 // with the limits on what a stranger can make that node send or log.
 
-#include <unordered_map>
-
+#include "core/base/flat_map.h"
 #include "core/base/rate_limit.h"
 #include "core/link/admission.h"
 
@@ -13,7 +12,7 @@ namespace lockstep {
 struct Session;
 
 /// Which session each of our indexes names; null while its handshake lasts.
-using IndexTable = std::unordered_map<wire::Index, Session*>;
+using IndexTable = FlatMap<wire::Index, Session*>;
 
 /// Keeps an index in its table.
 class IndexLease {
@@ -61,12 +60,15 @@ struct Endpoint {
            std::vector<LineSettings> own_lines = {LineSettings{}});
 
   void transmit(const Remote& to, ByteView datagram);
-  MutableBytes add_datagram(const Remote& to, size_t size) {
-    ++counters.packets_sent;
-    counters.bytes_sent += size;
-    ++counters.lines[to.line].packets_sent;
-    counters.lines[to.line].bytes_sent += size;
-    return network.add_datagram(to.line, to.address, size);
+  /// As DatagramSink's.
+  MutableBytes add_datagrams(const Remote& to, size_t size, size_t count) {
+    const MutableBytes room = network.add_datagrams(to.line, to.address, size, count);
+    const size_t packets = room.size() / size;
+    counters.packets_sent += packets;
+    counters.bytes_sent += room.size();
+    counters.lines[to.line].packets_sent += packets;
+    counters.lines[to.line].bytes_sent += room.size();
+    return room;
   }
   /// For answers that anyone can provoke; they are dropped when there are too many.
   void answer_stranger(LocalTime now, const Remote& to, ByteView datagram);
@@ -74,7 +76,7 @@ struct Endpoint {
   void warn(LocalTime now, std::string_view name, std::string message, const Address& address);
 
   [[nodiscard]] wire::Mac ticket_for(const PublicKey& ephemeral) const;
-  [[nodiscard]] Bytes hello(LocalTime now, wire::Index index, LineIndex line) const;
+  [[nodiscard]] Bytes hello(LocalTime now, wire::Index index, LineIndex line);
   [[nodiscard]] LineIndex line_count() const { return static_cast<LineIndex>(lines.size()); }
   [[nodiscard]] wire::LineAddresses line_addresses() const;
   /// Why the author of `theirs`, who proved `identity`, may not link with us, if it may not.
@@ -87,7 +89,7 @@ struct Endpoint {
   void note_rejection(LocalTime now, const Address& address, const wire::Refusal& refusal);
 
   void note_duplicate(LocalTime now, Duplicate seen) {
-    duplicate = seen;
+    duplicate = std::move(seen);
     duplicate_seen_at = now;
   }
 
@@ -98,6 +100,7 @@ struct Endpoint {
   std::vector<LineSettings> lines;
   SecretSource secrets;
   std::uint64_t boot;
+  LocalTime first_hello_at = kNever;
   /// Binds each handshake to the version, the set's name and its admitting key.
   Digest prologue;
   Admission admission;
@@ -107,8 +110,10 @@ struct Endpoint {
   EventSink& events;
   RateLimit stranger_answers{100us, 4096};
   RateLimit warnings{5s, 2};
-  Duplicate duplicate = Duplicate::kRefused;
+  Duplicate duplicate;
   LocalTime duplicate_seen_at = kLongAgo;
+  /// When a server last refused this host because an older one has its name.
+  LocalTime name_taken_at = kLongAgo;
 };
 
 /// A keyed hash of fixed-length input, cheap enough to run on every packet of a flood.

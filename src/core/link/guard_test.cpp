@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "core/link/link.h"
+#include "core/link/link_table.h"
 #include "core/link/test_network.h"
 
 namespace lockstep::test {
@@ -220,6 +220,24 @@ TEST_F(GuardTest, RevocationEndsTheLinkAndALaterKeyIsWelcome) {
   EXPECT_TRUE(connects(edge));
 }
 
+TEST_F(GuardTest, AFullTableRefusesStrangersButNotItsOwnMembers) {
+  Endpoint endpoint(relay.links.credentials(), "region", seed_of("full"), relay, relay,
+                    Presence::kMember);
+  LinkTable table(endpoint, relay);
+  wire::Hello hello{.certificate = edge.links.credentials().certificate};
+  for (int member = 0; !table.objection(network.now, hello, edge.address); ++member) {
+    ASSERT_LE(member, 8192);
+    table.install(
+        network.now,
+        {.lease{endpoint.indexes, endpoint.secrets}, .hello = hello, .started = network.now}, true,
+        false);
+    hello.certificate.name = std::to_string(member);
+  }
+  EXPECT_EQ(table.objection(network.now, hello, edge.address), wire::Reason::kFull);
+  const wire::Hello restarted{.certificate = edge.links.credentials().certificate, .boot = 1};
+  EXPECT_EQ(table.objection(network.now, restarted, edge.address), std::nullopt);
+}
+
 TEST_F(GuardTest, TwoMachinesWithOneKeyAreNamed) {
   LinkHost twin(network, edge.links.credentials());
   edge.dialling = twin.dialling = {relay.address};
@@ -243,13 +261,22 @@ TEST_F(GuardTest, OfTwoHostsWithOneKeyTheFirstKeepsItsLinkUntilItEnds) {
   talk_for(1min);
   EXPECT_EQ(relay.ups, ups);
   EXPECT_EQ(relay.messages, std::vector(6000, Bytes(10, 0x10)));
-  EXPECT_EQ(first->links.duplicate(network.now), Duplicate::kRefused);
-  EXPECT_EQ(edge.links.duplicate(network.now), Duplicate::kServed);
+  EXPECT_FALSE(first->links.is_name_taken(network.now));
+  EXPECT_TRUE(edge.links.is_name_taken(network.now));
 
   first.reset();
   talk_for(20s);
   EXPECT_EQ(relay.links.find(edge.id())->address, edge.address);
-  EXPECT_EQ(edge.links.duplicate(network.now), std::nullopt);
+  EXPECT_FALSE(edge.links.duplicate(network.now));
+}
+
+TEST_F(GuardTest, OnlyTheFewMarksOfAKeysNamePassForIt) {
+  const PublicKey& authority = edge.links.credentials().authority;
+  Certificate certificate = edge.links.credentials().certificate;
+  for (const std::string mark : {"~2", "~3", "~4", "~1", "~", "~2~2", "2"}) {
+    certificate.name = edge.links.credentials().certificate.name + mark;
+    EXPECT_EQ(certificate.is_signed_by(authority), mark == "~2" || mark == "~3") << mark;
+  }
 }
 
 TEST_F(GuardTest, QuickRestartsAreNotTakenForTwoHosts) {
@@ -265,6 +292,52 @@ TEST_F(GuardTest, QuickRestartsAreNotTakenForTwoHosts) {
   }
   EXPECT_TRUE(connects(edge));
   EXPECT_EQ(relay.count_events("duplicate_node"), 0);
+}
+
+/// While it is frozen, what it is sent waits in its socket.
+class FreezingHost : public LinkHost {
+ public:
+  using LinkHost::LinkHost;
+
+  void receive(LocalTime now, LineIndex line, const Address& from, MutableBytes datagram) override {
+    waiting_.push_back({now, line, from, Bytes(datagram.begin(), datagram.end())});
+  }
+  LocalTime advance(LocalTime now) override {
+    if (now < frozen_until) return frozen_until;
+    for (auto& [arrived, line, from, bytes] : std::exchange(waiting_, {})) {
+      links.handle_datagram(now, arrived, line, from, bytes);
+    }
+    return LinkHost::advance(now);
+  }
+
+  LocalTime frozen_until = kLongAgo;
+
+ private:
+  struct Waiting {
+    LocalTime arrived;
+    LineIndex line;
+    Address from;
+    Bytes bytes;
+  };
+  std::vector<Waiting> waiting_;
+};
+
+TEST_F(GuardTest, ARestartWhileAServerIsFrozenIsNotTakenForTwoHosts) {
+  FreezingHost server(network, "server");
+  std::optional<LinkHost> host(std::in_place, network, edge.links.credentials());
+  host->dialling = {server.address};
+  network.run_for(1s);
+  server.frozen_until = network.now + 4s;
+  ASSERT_NE(server.links.find(edge.id()), nullptr);
+  host->links.send(network.now, server.id(), Bytes(10, 0x10));
+  network.run_for(500ms);
+  host.emplace(network, edge.links.credentials());
+  // A run's age counts from when it first meets anyone.
+  host->dialling = {relay.address, server.address};
+  network.run_for(6s);
+  EXPECT_EQ(server.count_events("duplicate_node"), 0);
+  EXPECT_FALSE(host->links.is_name_taken(network.now));
+  EXPECT_EQ(server.links.find(edge.id())->address, host->address);
 }
 
 TEST_F(GuardTest, AKeyWarnsAMonthAheadAndThenExpires) {

@@ -46,4 +46,20 @@ struct Path {
   auto operator<=>(const Path&) const = default;
 };
 
+inline std::array<Path, kMaxLines * kMaxLines> possible_paths(NodeId peer) {
+  std::array<Path, kMaxLines * kMaxLines> paths;
+  for (size_t at = 0; at < paths.size(); ++at) {
+    paths[at] = {peer, static_cast<LineIndex>(at / kMaxLines),
+                 static_cast<LineIndex>(at % kMaxLines)};
+  }
+  return paths;
+}
+
 }  // namespace lockstep
+
+template <>
+struct std::hash<lockstep::Path> {
+  size_t operator()(const lockstep::Path& path) const noexcept {
+    return static_cast<size_t>(path.peer) + (path.line * lockstep::kMaxLines) + path.peer_line;
+  }
+};

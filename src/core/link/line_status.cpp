@@ -47,9 +47,11 @@ std::vector<std::string> link_troubles(LocalTime now, const FeedLinks& links) {
         fmt::format("the line {} is dead{}", line.name, has_spare ? "" : ", so there is no spare"));
   }
   if (const std::optional<Duplicate> duplicate = links.duplicate(now)) {
-    troubles.push_back(
-        fmt::format("another host runs with this node's key, and is {}",
-                    duplicate == Duplicate::kServed ? "served in its place" : "refused"));
+    const auto& hosts = duplicate->hosts;
+    troubles.push_back(hosts.empty()
+                           ? "another host runs with this node's key, and has its name"
+                           : fmt::format("the hosts at {} and {} have one key",
+                                         hosts.front().to_string(), hosts.back().to_string()));
   }
   return troubles;
 }

@@ -101,17 +101,33 @@ Session& Link::add_session(LocalTime now, LinkAgreement agreement, bool confirme
 
 bool Link::seal(Session& session, const Path& path, const Address& to, ByteView head,
                 ByteView body) {
+  return seal(session, path, to, {.heads = head, .bodies = {&body, 1}}, false);
+}
+
+bool Link::seal(Session& session, const Path& path, const Address& to, const MessageRun& run,
+                bool singly) {
   std::uint32_t& sent = session.counts_of(path).sent;
-  if (sent == wire::Counter::kLastNumber) return false;
-  const wire::DataHeader header{{wire::PacketType::kData, session.their_index},
-                                {path.line, path.peer_line, sent++}};
-  const MutableBytes datagram =
-      endpoint_.add_datagram({path.line, to}, head.size() + body.size() + kSealBytes);
-  std::memcpy(datagram.data(), &header, sizeof header);
-  const MutableBytes text = datagram.subspan(sizeof header);
-  // GCC 12 makes a slow loop of std::ranges::copy here, and calls memmove for this.
-  std::copy_n(body.data(), body.size(), std::copy_n(head.data(), head.size(), text.data()));
-  session.sealer.seal(header.counter.word, text);
+  const size_t count = run.bodies.size();
+  if (sent + count > wire::Counter::kLastNumber) return false;
+  const size_t head_bytes = run.head_bytes();
+  const size_t size = run.message_bytes() + kSealBytes;
+  MutableBytes room;
+  for (size_t index = 0; index < count; ++index, room = room.subspan(size)) {
+    if (singly) endpoint_.network.end_run();
+    if (room.empty())
+      room = endpoint_.add_datagrams({path.line, to}, size, singly ? 1 : count - index);
+    const wire::DataHeader header{{wire::PacketType::kData, session.their_index},
+                                  {path.line, path.peer_line, sent++}};
+    std::memcpy(room.data(), &header, sizeof header);
+    const MutableBytes text = room.first(size).subspan(sizeof header);
+    const ByteView body = run.bodies[index];
+    ensure(body.size() == run.bodies.front().size(), "a run's messages are of one size");
+    // GCC 12 makes a slow loop of std::ranges::copy here, and calls memmove for this.
+    std::uint8_t* end = std::copy_n(run.prefix.data(), run.prefix.size(), text.data());
+    end = std::copy_n(run.heads.data() + (index * head_bytes), head_bytes, end);
+    std::copy_n(body.data(), body.size(), end);
+    session.sealer.seal(header.counter.word, text);
+  }
   return true;
 }
 
@@ -121,17 +137,41 @@ bool Link::send(LocalTime now, ByteView head, ByteView body) {
 }
 
 bool Link::send(LocalTime now, const Path& path, ByteView head, ByteView body) {
+  return send(now, path, {.heads = head, .bodies = {&body, 1}});
+}
+
+bool Link::send(LocalTime now, const Path& path, const MessageRun& run) {
   const PathState* state = find(path);
   if (state == nullptr) return false;
   const std::optional<Address>& to = state->address.proved();
   if (!to) return false;
   used_at_ = now;
   unanswered_since_ = std::min(unanswered_since_, now);
-  return seal(*sending_, path, *to, head, body);
+  return seal(*sending_, path, *to, run, state->runs.sends_singly());
 }
 
 void Link::reply(Session& session, const Path& path, ByteView message) {
-  if (const auto& to = find(path)->address.proved()) seal(session, path, *to, message);
+  const PathState& state = *find(path);
+  if (state.runs.sends_singly()) endpoint_.network.end_run();
+  if (const auto& to = state.address.proved()) seal(session, path, *to, message);
+}
+
+void Link::try_runs(LocalTime now, PathState& path) {
+  const std::optional<Address>& to = path.address.proved();
+  if (!to || !endpoint_.network.joins_runs() || !path.runs.begin_trial(now)) return;
+  const Bytes padding(RunTrust::kPaddingBytes);
+  for (const bool in_run : {true, false}) {
+    const Bytes trial = encode(wire::Trial{.in_run = in_run});
+    for (int tries = 0; tries < RunTrust::kTries; ++tries) {
+      endpoint_.network.end_run();
+      // Some drivers pass only the first of a run, so that one proves nothing.
+      if (in_run) {
+        seal(*sending_, path.id, *to, encode(wire::Trial{wire::MessageType::kFiller}), padding);
+      }
+      seal(*sending_, path.id, *to, trial, padding);
+    }
+  }
+  endpoint_.network.end_run();
 }
 
 void Link::hear(LocalTime now, Session& session) {
@@ -164,7 +204,7 @@ bool Link::prune(LocalTime now) {
                         now < session->heard_at + kSupersededLife;
     const bool outdated = session->their_issue != peer.certificate.issued;
     const bool drop = ((!in_use || outdated) && now > newest + kSupersededLife) ||
-                      endpoint_.admission.is_revoked(peer.certificate.id(), session->their_issue);
+                      endpoint_.admission.is_revoked(peer.name(), session->their_issue);
     if (drop && session.get() == sending_) sending_ = nullptr;
     if (drop && session.get() == last_heard_on_) last_heard_on_ = nullptr;
     return drop;

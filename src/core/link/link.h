@@ -3,6 +3,7 @@
 // Everything that is kept for one peer: its sessions, which are keys, and its paths, which are
 // ways to reach it. The two are independent, so any session serves any path.
 
+#include <boost/container/small_vector.hpp>
 #include <memory>
 
 #include "core/link/endpoint.h"
@@ -18,6 +19,7 @@ struct Session {
   /// Each path counts its own packets, or a fast path would push a slow one's out of the window.
   struct Counts {
     std::uint32_t sent = 0;
+    LossWatch loss;
     ReplayWindow received;
   };
 
@@ -38,7 +40,7 @@ struct Session {
   /// The path of the handshake.
   Path first_path;
   /// In the order of Link::paths().
-  std::vector<Counts> counts;
+  boost::container::small_vector<Counts, 1> counts;
 };
 
 /// A link has several sessions while keys change, or when both ends dialled at once: any of them
@@ -54,6 +56,7 @@ class Link {
   bool send(LocalTime now, ByteView head, ByteView body);
   /// False if the path is not open.
   bool send(LocalTime now, const Path& path, ByteView head, ByteView body);
+  bool send(LocalTime now, const Path& path, const MessageRun& run);
   /// Sends to any address, so the caller answers for what goes to one that is not proved.
   bool seal(Session& session, const Path& path, const Address& to, ByteView head,
             ByteView body = {});
@@ -63,12 +66,14 @@ class Link {
   void hear(LocalTime now, Session& session);
 
   void ping(LocalTime now);
+  /// Finds out whether runs get through; see run_trust.h.
+  void try_runs(LocalTime now, PathState& path);
   /// Asks an address to show that the peer receives there.
   void challenge(LocalTime now, Session& session, PathState& path, const Address& candidate);
   void move(LocalTime now, PathState& path, const Address& address);
 
   /// Every pairing of lines, open or not.
-  [[nodiscard]] std::span<PathState> paths() { return paths_; }
+  [[nodiscard]] std::span<PathState> paths() { return {paths_.data(), paths_.size()}; }
   /// Null if either end has no such line.
   [[nodiscard]] PathState* find(const Path& path);
   [[nodiscard]] const Path& main_path() const { return main_->id; }
@@ -93,17 +98,20 @@ class Link {
   std::optional<RunningDate> host_date;
   /// Someone at the peer's address has said that it does not know our session.
   bool doubted = false;
-  /// Boots of this node that were linked before the present one, oldest first.
-  std::vector<std::uint64_t> displaced_boots;
-  /// This boot was displaced and came back, which a process that has ended cannot do. So those
-  /// that displaced it are other hosts with the same key.
-  bool has_duplicates = false;
+  /// This boot of the peer was running by then.
+  LocalTime running_by;
+  /// Of its newest packet. After a freeze of ours, that is long before we heard it.
+  LocalTime last_arrived = kLongAgo;
+  /// That another host has the peer's key has been logged.
+  bool is_known_duplicate = false;
   /// The end that dials opens the paths, since only its packets can open a NAT in front of it.
   LocalTime dialled_at = kLongAgo;
   /// Where the peer says that its lines are. None of it is proved.
   wire::LineAddresses claimed_addresses{};
 
  private:
+  bool seal(Session& session, const Path& path, const Address& to, const MessageRun& run,
+            bool singly);
   void open_paths(LocalTime now);
   void check_paths(LocalTime now);
   void choose_main_path(LocalTime now);
@@ -114,7 +122,7 @@ class Link {
   LocalTime unanswered_since_ = kNever;
   /// Oldest first.
   std::vector<std::unique_ptr<Session>> sessions_;
-  std::vector<PathState> paths_;
+  boost::container::small_vector<PathState, 1> paths_;
   PathState* main_ = nullptr;
   LocalTime used_at_ = kLongAgo;
   LocalTime main_used_at_ = kLongAgo;

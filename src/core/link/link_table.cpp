@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/base/host_name.h"
 #include "core/link/message_type.h"
 
 namespace lockstep {
@@ -12,13 +13,25 @@ namespace {
 constexpr size_t kMaxLinks = 8192;
 constexpr Duration kSilenceLimit = 30s;
 constexpr Duration kTendingInterval = 20ms;
-constexpr size_t kMaxDisplacedBoots = 8;
 /// Longer than an idle link is silent. After it, a second host with the key takes the place.
 constexpr Duration kPlaceKept = 7s;
+/// By how much a host's last packets may trail the hello of its next boot.
+constexpr Duration kLongestJourney = 2s;
 
 NodeId id_of(const wire::Hello& hello) {
   const NodeId id = hello.certificate.id();
   return hello.visitor ? NodeId{mix(~static_cast<std::uint64_t>(id))} : id;
+}
+
+/// The hello's journey can only make this later than the truth.
+LocalTime running_by(LocalTime now, const wire::Hello& hello) {
+  return now - std::max(hello.age, 0ns);
+}
+
+/// Whether `link`'s host still runs, and has been heard well after `other`'s began to.
+bool runs_beside(LocalTime now, const Link& link, const Link& other) {
+  return link.peer.boot != other.peer.boot && now < link.peer.last_heard + kPlaceKept &&
+         link.peer.last_heard > other.running_by + kLongestJourney;
 }
 
 }  // namespace
@@ -28,23 +41,16 @@ LinkTable::Installed LinkTable::install(LocalTime now, LinkAgreement agreement, 
   const wire::Hello& hello = agreement.hello;
   const NodeId id = id_of(hello);
   Link* link = find(id);
-  std::vector<std::uint64_t> displaced;
-  bool came_back = false;
   if (link != nullptr &&
       (link->peer.boot != hello.boot || link->peer.role() != hello.certificate.role ||
        link->peer.lines != hello.lines)) {
     if (agreement.started < link->introduced && confirmed) return {};
-    displaced = std::move(link->displaced_boots);
-    came_back = std::erase(displaced, hello.boot) > 0 && agreement.started > link->introduced;
-    if (displaced.size() == kMaxDisplacedBoots) displaced.erase(displaced.begin());
-    displaced.push_back(link->peer.boot);
     remove(now, *std::exchange(link, nullptr));
   }
   const bool is_new = link == nullptr;
   if (is_new) {
     link = (links_[id] = std::make_unique<Link>(endpoint_, id, agreement)).get();
-    link->displaced_boots = std::move(displaced);
-    link->has_duplicates = came_back && !link->visitor;
+    link->running_by = running_by(now, hello);
   }
   if (link->paths().size() > 1) with_choice_[id] = link;
   PathState& path = *link->find(agreement.path_to(id));
@@ -81,13 +87,17 @@ void LinkTable::handle_data(LocalTime now, LocalTime arrived, const Remote& from
     return;
   }
   Session& session = *named->second;
+  prefetch(session);
   Link& link = session.link;
+  prefetch(link);
+  last_found_ = &link;
   PathState* path = link.find({link.peer.id, from.line, header.counter.sender_line()});
   if (path == nullptr || header.counter.receiver_line() != from.line) {
     ++counters.dropped_stale;
     return;
   }
-  ReplayWindow& window = session.counts_of(path->id).received;
+  Session::Counts& counts = session.counts_of(path->id);
+  ReplayWindow& window = counts.received;
   const std::uint32_t number = header.counter.number();
   if (!window.is_new(number)) {
     ++counters.dropped_replayed;
@@ -100,6 +110,11 @@ void LinkTable::handle_data(LocalTime now, LocalTime arrived, const Remote& from
   const bool newest = window.is_newest(number);
   window.note_seen(number);
   link.hear(now, session);
+  link.last_arrived = std::max(link.last_arrived, arrived);
+  if (counts.loss.note_arrival(number) && endpoint_.network.joins_runs() &&
+      path->loss_reports.allow(now)) {
+    link.reply(session, path->id, encode(wire::MessageType::kLosing));
+  }
 
   const ByteView message = datagram.subspan(sizeof header, datagram.size() - kSealBytes);
   if (channel_of(message[0]) == Channel::kLink) {
@@ -125,8 +140,33 @@ bool LinkTable::handle_link_message(LocalTime now, Session& session, PathState& 
       }
       break;
     case kDuplicate:
-      if (link.peer.role() != Role::kEdge && !link.visitor) {
-        endpoint_.note_duplicate(now, Duplicate::kRefused);
+      if (const auto hosts = decode<std::vector<Address>>(message.subspan(1));
+          hosts && hosts->size() == 2 && link.peer.role() != Role::kEdge && !link.visitor) {
+        endpoint_.note_duplicate(now, {*hosts});
+      }
+      break;
+    case kLosing:
+      link.try_runs(now, path);
+      break;
+    case kTrial:
+      // Alone, or the answers would be lost where this host has the same fault.
+      endpoint_.network.end_run();
+      link.reply(session, path.id,
+                 encode(wire::Trial{kTried, Reader(message).take<wire::Trial>().in_run}));
+      endpoint_.network.end_run();
+      break;
+    case kFiller:
+      break;
+    case kTried:
+      if (const auto trial = decode<wire::Trial>(message);
+          trial && path.runs.note_answer(trial->in_run)) {
+        endpoint_.warn(
+            now, "offload_broken",
+            fmt::format("segmented sends to {} are lost where single datagrams arrive, so it "
+                        "gets single ones, at three times the processor's cost; suspect this "
+                        "host's network driver",
+                        link.peer.name()),
+            link.peer.address);
       }
       break;
     case kCheck:
@@ -189,7 +229,8 @@ void LinkTable::remove(LocalTime now, Link& link) {
   }
   with_choice_.erase(id);
   // The peer stays readable during the call, but can no longer be found.
-  const auto removed = links_.extract(id);
+  const std::unique_ptr<Link> removed = std::move(links_.at(id));
+  links_.erase(id);
   last_found_ = nullptr;
   if (listener != nullptr) listener->peer_down(now, id);
 }
@@ -209,6 +250,9 @@ void LinkTable::sweep(LocalTime now) {
   endpoint_.admission.set_peer_dates(now, std::move(dates));
 
   for (Link* link : links) {
+    for (PathState& path : link->paths()) {
+      if (path.runs.is_retrial_due(now)) link->try_runs(now, path);
+    }
     const Peer& peer = link->peer;
     const auto objection = endpoint_.admission.objection(now, peer.certificate);
     if (objection) {
@@ -217,8 +261,37 @@ void LinkTable::sweep(LocalTime now) {
           fmt::format("ended the link to {} because {}", peer.name(), explain(*objection)),
           peer.address);
     }
-    if (objection || now > peer.last_heard + kSilenceLimit || !link->prune(now)) remove(now, *link);
+    if (objection || now > peer.last_heard + kSilenceLimit || !link->prune(now)) {
+      remove(now, *link);
+    } else {
+      tell_of_duplicates(now, *link);
+    }
   }
+}
+
+void LinkTable::tell_of_duplicates(LocalTime now, Link& link) {
+  const std::string_view key = key_name(link.peer.name());
+  if (key == link.peer.name() || link.visitor) return;
+  for (const NodeId id : ids_with_key_of(key)) {
+    Link* other = find(id);
+    if (other == nullptr || !runs_beside(now, link, *other) || !runs_beside(now, *other, link)) {
+      continue;
+    }
+    const std::vector hosts{other->peer.address, link.peer.address};
+    for (Link* told : {&link, other})
+      told->send(now, encode(wire::MessageType::kDuplicate, hosts), {});
+    if (std::exchange(link.is_known_duplicate, true)) continue;
+    endpoint_.events.report(
+        {Severity::kWarning,
+         "duplicate_node",
+         fmt::format("the hosts at {} and {} both use the key of {}; the second runs as {}",
+                     hosts[0].to_string(), hosts[1].to_string(), key, link.peer.name()),
+         {{"address", hosts[1].to_string()}}});
+  }
+}
+
+void LinkTable::end_all(LocalTime now) {
+  for (Link* link : all()) remove(now, *link);
 }
 
 Link* LinkTable::find(const Address& address) const {
@@ -236,19 +309,23 @@ std::vector<Link*> LinkTable::all() const {
 
 std::optional<wire::Reason> LinkTable::objection(LocalTime now, const wire::Hello& hello,
                                                  const Address& from) {
-  if (links_.size() >= kMaxLinks) return wire::Reason::kFull;
-  // A restart must take its node's place at once, so any new boot does. But two hosts would then
-  // take turns for ever, so the first to come back keeps the place for as long as it is heard.
   Link* link = find(id_of(hello));
-  if (link == nullptr || !link->has_duplicates || now > link->peer.last_heard + kPlaceKept ||
-      hello.boot == link->peer.boot || std::ranges::count(link->displaced_boots, hello.boot) == 0) {
+  // A member that restarts or renews its keys takes no more room.
+  if (link == nullptr && links_.size() >= kMaxLinks) return wire::Reason::kFull;
+  // A restart must take its node's place at once, so a new boot does. But one that was already
+  // running beside the present one is another host, and of those the older stays.
+  if (link == nullptr || link->visitor || hello.boot == link->peer.boot ||
+      now > link->peer.last_heard + kPlaceKept) {
     return std::nullopt;
   }
-  endpoint_.warn(now, "duplicate_node",
-                 fmt::format("the hosts at {} and {} both use the key of {}; the second is refused",
-                             link->peer.address.to_string(), from.to_string(), link->peer.name()),
-                 from);
-  link->send(now, encode(wire::MessageType::kDuplicate), {});
+  const LocalTime since = running_by(now, hello);
+  const LocalTime ran_at = std::max(link->introduced, link->last_arrived - kLongestJourney);
+  if (since >= ran_at || since < link->running_by) return std::nullopt;
+  endpoint_.warn(
+      now, "duplicate_node",
+      fmt::format("the hosts at {} and {} both run as {}; the second must take another name",
+                  link->peer.address.to_string(), from.to_string(), link->peer.name()),
+      from);
   return wire::Reason::kDuplicate;
 }
 

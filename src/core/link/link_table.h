@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <unordered_map>
 
+#include "core/base/prefetch.h"
 #include "core/link/link.h"
 
 namespace lockstep {
@@ -24,6 +26,7 @@ class LinkTable {
   void handle_data(LocalTime now, LocalTime arrived, const Remote& from, MutableBytes datagram);
   /// Ends links that are silent, revoked or expired.
   void sweep(LocalTime now);
+  void end_all(LocalTime now);
   /// Looks after the paths of links that have several.
   void advance(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const {
@@ -33,7 +36,9 @@ class LinkTable {
   [[nodiscard]] Link* find(NodeId id) const {
     if (last_found_ != nullptr && last_found_->peer.id == id) return last_found_;
     const auto found = links_.find(id);
-    return found == links_.end() ? nullptr : last_found_ = found->second.get();
+    if (found == links_.end()) return nullptr;
+    prefetch(*found->second);
+    return last_found_ = found->second.get();
   }
   [[nodiscard]] Link* find(const Address& address) const;
   /// By id.
@@ -52,12 +57,14 @@ class LinkTable {
                    const wire::Echo& echo);
   void move(LocalTime now, Link& link, PathState& path, const Address& address);
   void unlist(const Link& link, const Address& address);
+  /// Tells the peer if another host is linked with its key.
+  void tell_of_duplicates(LocalTime now, Link& link);
   void remove(LocalTime now, Link& link);
 
   Endpoint& endpoint_;
   LinkListener& listener_;
   LinkListener* visitor_listener_ = nullptr;
-  std::unordered_map<NodeId, std::unique_ptr<Link>> links_;
+  FlatMap<NodeId, std::unique_ptr<Link>> links_;
   /// Packets leave in runs to one peer.
   mutable Link* last_found_ = nullptr;
   std::unordered_map<Address, Link*> by_address_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/base/ensure.h"
+#include "core/base/host_name.h"
 #include "core/link/dialer.h"
 #include "core/link/responder.h"
 
@@ -14,6 +15,12 @@ constexpr Duration kDropReportInterval = 10s;
 constexpr Duration kExpiryNotice = 24h * 30;
 /// A host that is refused tries again every few seconds for as long as it runs.
 constexpr Duration kDuplicateMemory = 10s;
+
+/// A source's certificates for its other feeds bear its name too.
+void rename(Credentials& credentials, const std::string& name) {
+  credentials.certificate.name = name;
+  for (Certificate& further : credentials.feeds) further.name = name;
+}
 
 }  // namespace
 
@@ -75,6 +82,7 @@ class Links::State {
   Responder responder;
   Dialer dialer;
   LocalTime next_sweep = kNever;
+  size_t renamings = 0;
 
  private:
   /// Any packet shows the initiator that its finish has arrived.
@@ -169,6 +177,11 @@ bool Links::send(LocalTime now, Path path, ByteView head, ByteView body) {
   return link != nullptr && link->send(now, path, head, body);
 }
 
+bool Links::send_run(LocalTime now, Path path, const MessageRun& run) {
+  Link* link = state_->table.find(path.peer);
+  return link != nullptr && link->send(now, path, run);
+}
+
 std::vector<Path> Links::paths(NodeId peer) const {
   std::vector<Path> open;
   if (Link* link = state_->table.find(peer)) {
@@ -192,6 +205,11 @@ std::optional<Address> Links::address_of(Path path) const {
 bool Links::works(LocalTime now, Path path) const {
   const PathState* found = state_->find(path);
   return found != nullptr && found->works(now);
+}
+
+bool Links::is_full(Path path) const {
+  const std::optional<Address> to = address_of(path);
+  return to && state_->endpoint.network.is_full(path.line, *to);
 }
 
 const std::vector<LineSettings>& Links::lines() const { return state_->endpoint.lines; }
@@ -233,6 +251,16 @@ void Links::set_host_date(LocalTime now, UtcTime date) {
   state_->endpoint.admission.set_host_date(RunningDate::from(now, date));
 }
 
+std::vector<UtcTime> Links::peer_dates(LocalTime now, NodeId except) const {
+  std::vector<UtcTime> dates;
+  for (const Link* link : state_->table.all()) {
+    if (link->host_date && !link->visitor && link->peer.id != except) {
+      dates.push_back(link->host_date->at(now));
+    }
+  }
+  return dates;
+}
+
 std::optional<UtcTime> Links::agreed_date(LocalTime now) const {
   return state_->endpoint.admission.agreed_date(now);
 }
@@ -243,7 +271,7 @@ void Links::revoke(LocalTime now, NodeId node, UtcTime issued) {
 }
 
 bool Links::is_revoked(const Certificate& certificate) const {
-  return state_->endpoint.admission.is_revoked(certificate.id(), certificate.issued);
+  return state_->endpoint.admission.is_revoked(certificate.name, certificate.issued);
 }
 
 bool Links::is_expired_source(const Certificate& certificate) const {
@@ -255,11 +283,12 @@ void Links::replace_credentials(LocalTime now, Credentials credentials) {
   const Certificate& old = endpoint.credentials.certificate;
   const Certificate& fresh = credentials.certificate;
   if (credentials.authority != endpoint.credentials.authority || fresh.feed != old.feed ||
-      fresh.name != old.name || fresh.role != old.role) {
+      fresh.name != key_name(old.name) || fresh.role != old.role) {
     throw std::invalid_argument(
         fmt::format("the new key is not for the {} {} of this feed; that change needs a restart",
                     to_string(old.role), old.name));
   }
+  rename(credentials, old.name);
   if (fresh == old) return;
   if (fresh.issued <= old.issued) {
     throw std::invalid_argument("the new key was not issued later than the one in use");
@@ -268,6 +297,32 @@ void Links::replace_credentials(LocalTime now, Credentials credentials) {
   endpoint.link_key = endpoint.credentials.link_key();
   endpoint.admission.set_own_issue(endpoint.credentials.certificate.issued);
   state_->next_sweep = now;
+}
+
+bool Links::is_name_taken(LocalTime now) const {
+  return now < state_->endpoint.name_taken_at + kDuplicateMemory;
+}
+
+void Links::take_another_name(LocalTime now) {
+  Endpoint& endpoint = state_->endpoint;
+  state_->table.end_all(now);
+  state_->dialer.forget_all();
+  state_->responder.forget_old(kNever);
+  endpoint.name_taken_at = kLongAgo;
+  const std::string old = endpoint.credentials.certificate.name;
+  const std::string key(key_name(old));
+  const size_t held = std::ranges::find(kHostMarks, old.substr(key.size())) - kHostMarks.begin();
+  // Once all names have been tried it goes by chance, or two hosts could move together for ever.
+  const size_t others = kHostMarks.size() - 1;
+  const size_t step =
+      state_->renamings++ < others ? 1 : 1 + (endpoint.secrets.next_number() % others);
+  const std::string name = key + std::string(kHostMarks.at((held + step) % kHostMarks.size()));
+  rename(endpoint.credentials, name);
+  endpoint.events.report(
+      {Severity::kWarning,
+       "renamed",
+       fmt::format("another host runs as {}, so this one goes on as {}", old, name),
+       {{"name", name}}});
 }
 
 void Links::receive_visitors(LinkListener& listener) { state_->table.receive_visitors(listener); }

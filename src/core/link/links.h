@@ -33,6 +33,32 @@ class DatagramSink {
   /// Room for one datagram, which the caller fills before its next call. Datagrams leave in order;
   /// a run of equal sizes to one address is cheapest.
   virtual MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) = 0;
+  /// Room for `count` datagrams of `size` bytes in a row, or for fewer, but for one at least.
+  virtual MutableBytes add_datagrams(LineIndex line, const Address& to, size_t size,
+                                     size_t /*count*/) {
+    return add_datagram(line, to, size);
+  }
+  /// Whether such a run crosses the kernel as one packet, which a faulty driver can lose.
+  [[nodiscard]] virtual bool joins_runs() const { return false; }
+  /// The next datagram does not join the run of the last.
+  virtual void end_run() {}
+  /// Whether earlier datagrams for `to` are still waiting for room in this host's own queues.
+  virtual bool is_full(LineIndex /*line*/, const Address& /*to*/) { return false; }
+};
+
+/// Messages of one size, each a head and then a body. They cross the layers in one call.
+struct MessageRun {
+  /// Before each head.
+  ByteView prefix;
+  /// End to end, and all of one size.
+  ByteView heads;
+  /// At least one.
+  std::span<const ByteView> bodies;
+
+  [[nodiscard]] size_t head_bytes() const { return heads.size() / bodies.size(); }
+  [[nodiscard]] size_t message_bytes() const {
+    return prefix.size() + head_bytes() + bodies.front().size();
+  }
 };
 
 /// What a peer says of its lines.
@@ -118,11 +144,9 @@ struct LinkCounters {
 };
 
 /// What a node knows of another host that runs with its key.
-enum class Duplicate : std::uint8_t {
-  /// A peer keeps to this host, and refuses the other.
-  kRefused,
-  /// A peer keeps to the other host, and refuses this one.
-  kServed,
+struct Duplicate {
+  /// This host and the other, as a server sees them. None if this one was refused in its favour.
+  std::vector<Address> hosts;
 };
 
 enum class Presence : std::uint8_t {
@@ -148,6 +172,8 @@ class FeedLinks {
   virtual bool send(LocalTime now, NodeId to, ByteView head, ByteView body = {}) = 0;
   /// Sends over exactly that path; false unless paths() lists it.
   virtual bool send(LocalTime now, Path path, ByteView head, ByteView body = {}) = 0;
+  /// The same for each message of `run`, which has no prefix yet.
+  virtual bool send_run(LocalTime now, Path path, const MessageRun& run) = 0;
 
   /// In order, the paths over which the peer has proved that it receives. A path that dies stays
   /// listed for as long as the link lasts.
@@ -157,6 +183,10 @@ class FeedLinks {
   [[nodiscard]] virtual std::optional<Address> address_of(Path path) const = 0;
   /// Whether a listed path answers the link's own checks. A link's only path is never checked.
   [[nodiscard]] virtual bool works(LocalTime now, Path path) const = 0;
+  /// Whether this host's own queue for the path is full, as when an interface is stalled or slower
+  /// than what is sent into it. More would wait 100 ms at most, and then be dropped. False proves
+  /// nothing, since a short queue drops packets without filling the socket.
+  [[nodiscard]] virtual bool is_full(Path path) const = 0;
   /// Ours: at least one.
   [[nodiscard]] virtual const std::vector<LineSettings>& lines() const = 0;
 
@@ -195,10 +225,12 @@ class Links final : public FeedLinks {
   void dial(LocalTime now, const Address& address, Urgency urgency) override;
   bool send(LocalTime now, NodeId to, ByteView head, ByteView body = {}) override;
   bool send(LocalTime now, Path path, ByteView head, ByteView body = {}) override;
+  bool send_run(LocalTime now, Path path, const MessageRun& run) override;
   [[nodiscard]] std::vector<Path> paths(NodeId peer) const override;
   [[nodiscard]] std::optional<Path> main_path(NodeId peer) const override;
   [[nodiscard]] std::optional<Address> address_of(Path path) const override;
   [[nodiscard]] bool works(LocalTime now, Path path) const override;
+  [[nodiscard]] bool is_full(Path path) const override;
   [[nodiscard]] const std::vector<LineSettings>& lines() const override;
   void set_line_address(LineIndex line, std::optional<Address> address);
 
@@ -212,6 +244,8 @@ class Links final : public FeedLinks {
   /// this date and most of the hosts' dates, ours and our peers', say so.
   void set_date(LocalTime now, UtcTime date);
   void set_host_date(LocalTime now, UtcTime date);
+  /// What each peer's host takes the date to be, as of their last handshake.
+  [[nodiscard]] std::vector<UtcTime> peer_dates(LocalTime now, NodeId except = {}) const;
   [[nodiscard]] std::optional<UtcTime> agreed_date(LocalTime now) const override;
 
   /// Refuses the node's certificates issued up to `issued`. Its link ends in the next advance().
@@ -221,6 +255,10 @@ class Links final : public FeedLinks {
   /// Moves every link to a new key without losing a packet. Throws std::invalid_argument unless it
   /// is for the same feed, name and role.
   void replace_credentials(LocalTime now, Credentials credentials);
+  /// Whether a server has just refused this host, because an older one runs under its name.
+  [[nodiscard]] bool is_name_taken(LocalTime now) const;
+  /// Ends every link, and goes on under another of its key's names; see base/host_name.h.
+  void take_another_name(LocalTime now);
   /// Visitors go to this listener alone, under ids of their own that only send() knows.
   void receive_visitors(LinkListener& listener);
 

@@ -11,6 +11,7 @@
 #include "core/base/rate_limit.h"
 #include "core/crypto/primitives.h"
 #include "core/link/line.h"
+#include "core/link/run_trust.h"
 
 namespace lockstep {
 
@@ -80,6 +81,8 @@ struct PathState {
   Path id;
   AddressProof address;
   PathChecks checks;
+  RunTrust runs;
+  RateLimit loss_reports{500ms};
 
   [[nodiscard]] bool is_open() const { return address.proved().has_value(); }
   [[nodiscard]] bool works(LocalTime now) const { return is_open() && !checks.has_failed(now); }

@@ -8,7 +8,7 @@
 
 namespace lockstep::wire {
 
-inline constexpr std::uint16_t kVersion = 2;
+inline constexpr std::uint16_t kVersion = 3;
 
 /// No value is one flipped bit from another. In every version kInitiation keeps its value, magic
 /// and version, and kRefusal keeps its value and layout.
@@ -94,6 +94,8 @@ struct Hello {
   Certificate certificate;
   std::string region;
   std::uint64_t boot = 0;
+  /// How long that boot has run, at least.
+  Duration age{};
   std::optional<UtcTime> host_date;
   bool visitor = false;
   /// The sender's. It is in the payload to be authenticated.
@@ -103,13 +105,13 @@ struct Hello {
   LineIndex line = 0;
 
   static auto fields(auto& self) {
-    return std::tie(self.certificate, self.region, self.boot, self.host_date, self.visitor,
-                    self.index, self.lines, self.line);
+    return std::tie(self.certificate, self.region, self.boot, self.age, self.host_date,
+                    self.visitor, self.index, self.lines, self.line);
   }
 };
 
 /// No less than the largest response, so that a forged sender's address gains an attacker nothing.
-inline constexpr size_t kInitiationBytes = 420;
+inline constexpr size_t kInitiationBytes = 430;
 
 enum class Reason : std::uint8_t {
   kOtherVersion,
@@ -135,8 +137,15 @@ enum class MessageType : std::uint8_t {
   /// An Echo. The pong returns the ping's token.
   kPing = 0x01,
   kPong = 0x02,
-  /// The type alone: another host was refused for having the receiver's key.
+  /// The type, and then a list of the addresses of the receiver and of another host with its key.
   kDuplicate = 0x07,
+  /// The type alone: most of what the receiver has lately sent over this path was lost.
+  kLosing = 0x08,
+  /// A Trial and its padding, and then the answer: the Trial alone. See run_trust.h.
+  kTrial = 0x09,
+  kTried = 0x0a,
+  /// Begins a trial's run, and is not answered.
+  kFiller = 0x0b,
   // The rest pass only between nodes that have several paths.
   /// A Check, which comes back over the same path.
   kCheck = 0x03,
@@ -159,6 +168,14 @@ struct Check {
   LocalTime sent;
 
   static auto fields(auto& self) { return std::tie(self.type, self.sent); }
+};
+
+struct Trial {
+  MessageType type = MessageType::kTrial;
+  /// Whether it left as the last of a run, or by itself.
+  bool in_run = false;
+
+  static auto fields(auto& self) { return std::tie(self.type, self.in_run); }
 };
 
 struct LineAddresses {

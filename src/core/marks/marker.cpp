@@ -1,247 +1,274 @@
 #include "core/marks/marker.h"
 
 #include <algorithm>
-#include <array>
-#include <limits>
 
 #include "core/base/codec.h"
-#include "core/base/random.h"
-#include "core/ts/tables.h"
+#include "core/base/ensure.h"
 
 namespace lockstep {
 namespace {
 
-// Under a second, so that a one-second group of pictures is one segment in spite of jitter.
-constexpr StreamTime kShortestSegment = 900ms;
-constexpr std::chrono::seconds kShortestTarget = 2s;
-/// A longer silence of every track counts as a discontinuity.
-constexpr StreamTime kLongestStep = 1500ms;
-/// Whole frames at 25, 30, 50 and 60 fps; at 29.97 and 59.94; at 24 and 48; and at 23.976.
-constexpr std::array kPartLengths{kUsualPartLength, StreamTime{18'018}, StreamTime{18'750},
-                                  StreamTime{18'769}};
-/// More segments than a leader makes in a day.
-constexpr std::uint64_t kOutOfReach = 100'000;
-/// Epochs rise by about a billion, and some players keep a sequence number in 31 bits.
-constexpr std::uint64_t kEpochsInNumber = 1000;
-constexpr ts::Ticks kTicksInDts = ts::kTicksPerSecond / StreamTime::period::den;
+/// A frame that our input has not brought so long after another source had it is not ours.
+constexpr Duration kUsualLag = 400ms;
+/// Beacons from some seconds ago, and frames for longer than any latency.
+constexpr size_t kMostUnmatched = 32;
+constexpr size_t kMostRecent = 1024;
+/// Edges hold a time stamp that would step back, which nobody notices for a frame or two.
+constexpr StreamTime kMostStampHeld = 50ms;
+/// A receiver takes a jump of half the 16-bit sequence for a step back, so margins stay well below.
+constexpr std::uint64_t kWidestMargin = 4000;
+constexpr std::uint64_t kLongestJump = 30'000;
 
-template <class Number>
-Number saturated(std::int64_t value) {
-  return static_cast<Number>(std::clamp<std::int64_t>(value, std::numeric_limits<Number>::min(),
-                                                      std::numeric_limits<Number>::max()));
-}
-
-StreamTime to_step(Duration span) {
-  return std::chrono::round<StreamTime>(std::clamp<Duration>(span, -1h, 1h));
-}
-
-/// As the tables in the frame's opening give it.
-ts::Program program_of(const Frame& frame) {
-  ts::Tables tables;
-  ts::for_each_packet(frame.opening, [&](const ts::Packet& packet) { tables.add(packet); });
-  const ts::Program* program = tables.main_program();
-  return program != nullptr ? *program : ts::Program{};
-}
-
-/// Of the picture with which the frame starts, if it does.
-std::optional<std::uint32_t> dts_of(const Frame& frame) {
-  if (frame.bytes.size() < ts::kPacketBytes) return std::nullopt;
-  const ts::Packet first(frame.bytes);
-  const auto start = ts::pes_start(first);
-  if (!start || !start->dts) return std::nullopt;
-  // Only the tables tell AV1's PES packets from AC-3's.
-  if (!start->is_video() && program_of(frame).video().value_or(ts::Stream{}).pid != first.pid()) {
-    return std::nullopt;
-  }
-  return static_cast<std::uint32_t>(*start->dts / kTicksInDts);
-}
-
-std::optional<ts::Ticks> first_pcr_of(const Frame& frame) {
-  std::optional<ts::Ticks> pcr;
-  ts::for_each_packet(frame.bytes, [&](const ts::Packet& packet) {
-    if (!pcr) pcr = packet.pcr();
+/// Whether the frame holds the PAT and the PMT with which its opening starts.
+bool repeats_tables(const Frame& frame) {
+  std::vector<ts::Pid> awaited;
+  ts::for_each_packet(frame.opening, [&](const ts::Packet& packet) {
+    if (awaited.size() < 2 && packet.starts_unit()) awaited.push_back(packet.pid());
   });
-  return pcr;
+  ts::for_each_packet(frame.bytes,
+                      [&](const ts::Packet& packet) { std::erase(awaited, packet.pid()); });
+  return awaited.empty();
 }
 
-bool starts_any_pes(const Frame& frame) {
-  bool found = false;
-  ts::for_each_packet(frame.bytes, [&](const ts::Packet& packet) {
-    found = found || ts::pes_start(packet).has_value();
-  });
-  return found;
+/// More than a source counts in that time. The rate varies, and each frame's last one is short.
+std::uint64_t most_datagrams(double bits_per_second, Duration time) {
+  const std::uint64_t rate = datagrams_for(static_cast<size_t>(1.25 * bits_per_second / 8)) + 60;
+  return rate * (std::clamp<Duration>(time, 0s, 1h) / 1ms) / 1000;
 }
 
-std::uint16_t tracks_of(const Frame& frame) {
-  const std::vector<ts::Stream> streams = program_of(frame).streams;
-  if (streams.empty()) return 0;
-  // A sum, since their order in the table means nothing.
-  std::uint64_t sum = 0;
-  for (const ts::Stream& stream : streams) sum += mix((stream.pid << 8U) | stream.type);
-  return std::max<std::uint16_t>(sum, 1);
-}
-
-/// The first packet holds the time stamps.
-SegmentTag tag_of_segment_at(const Frame& frame) {
-  const std::string_view first_packet = text_of(frame.bytes).substr(0, ts::kPacketBytes);
-  return static_cast<SegmentTag>(mix(stable_hash(text_of(frame.opening))) ^
-                                 stable_hash(first_packet));
-}
-
-StreamTime part_length_for(StreamTime step) {
-  return std::ranges::min(kPartLengths, {}, [step](StreamTime length) {
-    return std::min(length % step, step - (length % step));
-  });
+bool is_same_frame(const Numbering& theirs, const FrameFacts& frame, const Numbering& own) {
+  // A frame without a time stamp leaves the clock at an earlier frame, perhaps before a silence.
+  const Duration lag = frame.capture - theirs.clock.capture;
+  const bool is_near =
+      lag > -Numbering::kMostLag && (lag < Numbering::kMostLag || !frame.has_time());
+  return frame.fingerprint == theirs.fingerprint &&
+         (is_near || own.clock.stamp == theirs.clock.stamp);
 }
 
 }  // namespace
 
-void Marker::mark(Frame& frame) {
-  if (can_carry_on_with(frame)) {
-    carry_on(frame);
+void Marker::add(const Frame& frame, Break follows, bool is_unchecked) {
+  ensure(recent_.empty() || frame.number > recent_.back().number, "each frame is counted once");
+  if (!recent_.empty() && frame.number != recent_.back().number + 1) follows = Break::kLoss;
+  is_unchecked &= has_peer_ && !frame.traits.discontinuity;
+  if (follows == Break::kSkip && !is_unchecked) follows = Break::kNothing;
+  Entry entry{.number = frame.number,
+              .facts = FrameFacts::of(frame, follows),
+              .begins_group = frame.traits.keyframe};
+  if (!recent_.empty()) {
+    follow_last(entry, is_unchecked);
+  } else if (unmatched_.empty()) {
+    entry.numbers = Numbering::starting_at(entry.facts);
   } else {
-    take_fresh_numbers(frame.epoch);
+    entry.numbers = unmatched_.back().leap_to(entry.facts);
+    may_lack_tables_ = entry.numbers.shortfall.has_value();
   }
-  if (!marks_.in_segment() && (frame.traits.keyframe || marks_.position >= kLongestGroup)) {
-    open_segment(frame);
-  }
-  if (const auto dts = dts_of(frame); dts && !marks_.first_dts) {
-    marks_.first_dts = *dts - marks_.position.count();
-  }
-  marks_.date_offset_ms = saturated<std::int16_t>((date_of(frame) - segment_date_).count());
-  frame.marks = encode(marks_);
+  entry.may_lack_tables = last_heard_ && (may_lack_tables_ || frame.opening.empty());
+  may_lack_tables_ = frame.traits.is_flawed() || (may_lack_tables_ && !repeats_tables(frame));
 
+  if (recent_.size() == kMostRecent) recent_.pop_front();
+  recent_.push_back(std::move(entry));
+  changed_from_ = std::min(changed_from_, frame.number);
+  std::optional<Numbering> matched;
+  for (const Numbering& theirs : unmatched_) {
+    if (count_from(theirs, recent_.size() - 1)) matched = theirs;
+  }
+  if (matched) forget_unmatched_until(*matched);
+}
+
+void Marker::follow_last(Entry& entry, bool is_unchecked) {
+  const Numbering& before = recent_.back().numbers;
   // Where every frame is a keyframe, as in audio, one opening in each segment is enough.
-  const bool begins_group = frame.traits.keyframe && !(last_ && last_->traits.keyframe);
-  if (!marks_.opens_segment() && !begins_group) frame.opening.clear();
-  remember(frame);
+  entry.begins_group &= !recent_.back().facts.traits.keyframe;
+  const Break gap = std::max(before.pending, entry.facts.follows);
+  entry.follows_break = gap != Break::kNothing;
+  entry.numbers = before;
+  may_lack_tables_ |= entry.numbers.advance(entry.facts);
+  const StreamTime step = stamps_apart(before.clock.stamp, entry.numbers.clock.stamp);
+  if (step <= 0s || before.last_step == 0s || is_next_picture(step, before.last_step)) return;
+  if (is_unchecked) entry.skip = Marks::Skip::kUnchecked;
+  if (gap >= Break::kLoss) entry.skip = Marks::Skip::kLoss;
 }
 
-void Marker::resume(const Frame& newest) {
-  const std::optional<Marks> marks = marks_of(newest);
-  if (!marks) return;
-  marks_ = *marks;
-  segment_date_ = date_of(newest) - Milliseconds{marks_.date_offset_ms};
-  remember(newest);
-}
-
-void Marker::remember(const Frame& frame) {
-  last_ = {frame.epoch, frame.number, frame.capture, frame.traits, first_pcr_of(frame)};
-}
-
-bool Marker::can_carry_on_with(const Frame& frame) const {
-  return last_ && (frame.epoch == last_->epoch ||
-                   (frame.number == last_->number + 1 && !frame.traits.discontinuity));
-}
-
-// Players count in the stream's own time, while capture times follow the encoder's uneven output.
-StreamTime Marker::step_to(const Frame& frame) const {
-  if (const auto dts = dts_of(frame); dts && marks_.first_dts) {
-    const StreamTime step{
-        static_cast<std::int32_t>(*dts - *marks_.first_dts - marks_.position.count())};
-    return std::clamp<StreamTime>(step, -1h, 1h);
+void Marker::hear(ByteView news, bool is_another_source) {
+  has_peer_ |= is_another_source;
+  if (std::ranges::equal(news, last_news_)) return;
+  last_news_.assign(news.begin(), news.end());
+  const std::optional<Numbering> theirs = decode<Numbering>(news);
+  if (!theirs || !theirs->is_sound()) return;
+  if (!last_heard_ || theirs->clock.capture >= last_heard_->clock.capture) last_heard_ = theirs;
+  for (size_t index = recent_.size(); index-- > 0;) {
+    if (count_from(*theirs, index)) return forget_unmatched_until(*theirs);
   }
-  if (const auto pcr = first_pcr_of(frame); pcr && last_->pcr) {
-    return to_step(ts::to_duration(ts::ticks_between(*last_->pcr, *pcr)));
+  if (theirs->is_guess) return;
+  unmatched_.push_back(*theirs);
+  if (unmatched_.size() > kMostUnmatched) unmatched_.pop_front();
+}
+
+void Marker::forget_unmatched_until(const Numbering& matched) {
+  std::erase_if(unmatched_, [&](const Numbering& old) {
+    return old.marks.segment <= matched.marks.segment && matched.time_since(old) >= 0s;
+  });
+}
+
+bool Marker::count_from(const Numbering& theirs, size_t index) {
+  const Entry& entry = recent_[index];
+  if (is_same_frame(theirs, entry.facts, entry.numbers)) {
+    const Numbering::Counts before = entry.numbers.counts;
+    is_apart_ &= theirs.counts.datagrams < before.datagrams;
+    carry_on(theirs, index);
+    carry_back(before, index);
+    return true;
   }
-  // The tables that a muxer sends ahead of a picture, after a silence, take no time.
-  if (marks_.first_dts && !starts_any_pes(frame)) return {};
-  return to_step(frame.capture - last_->capture);
+  const bool is_in_hole = entry.follows_break && entry.facts.has_time() && !theirs.is_guess &&
+                          entry.numbers.time_since(theirs) > 0s &&
+                          (index == 0 || theirs.time_since(recent_[index - 1].numbers) > 0s);
+  if (is_in_hole) carry_on(theirs.leap_to(entry.facts), index);
+  return false;
 }
 
-void Marker::take_fresh_numbers(Epoch epoch) {
-  const std::uint64_t unreached = last_ ? marks_.segment + kOutOfReach : 0;
-  marks_ = {.segment = std::max(epoch / kEpochsInNumber, unreached),
-            .discontinuities = last_ ? marks_.discontinuities + 1 : 0,
-            .target_seconds = marks_.target_seconds,
-            // Edges list it as a gap, which gives the discontinuity something to follow.
-            .previous = {.length = 1ms, .ends_at_discontinuity = last_.has_value()}};
-}
-
-void Marker::carry_on(const Frame& frame) {
-  const StreamTime step = step_to(frame);
-  const std::uint16_t tracks = frame.traits.keyframe ? tracks_of(frame) : 0;
-  const bool tracks_changed = tracks != 0 && marks_.tracks != 0 && tracks != marks_.tracks;
-  if (frame.traits.discontinuity || tracks_changed || step < -kLongestStep) {
-    break_off();
-  } else if (step > kLongestStep) {
-    // A pause that lost nothing, as between two slides, needs no keyframe after it.
-    const bool lost_nothing = marks_.in_segment() && !last_->traits.damaged &&
-                              !frame.traits.damaged && frame.number == last_->number + 1;
-    break_off();
-    if (lost_nothing) open_segment(frame);
-  } else if (marks_.in_segment()) {
-    extend_segment(frame, std::max(step, StreamTime{}));
-  } else {
-    marks_.position = std::clamp<StreamTime>(marks_.position + step, 0s, kLongestGroup);
-    marks_.frame_in_part = saturated<std::uint8_t>(marks_.frame_in_part + 1);
-  }
-}
-
-void Marker::extend_segment(const Frame& frame, StreamTime step) {
-  const size_t part = marks_.part();
-  if (step > 0s) last_step_ = step;
-  if (step > 0s && marks_.position == 0s) marks_.part_length = part_length_for(step);
-  // Time stamps that stand still must not make a part without end.
-  const bool part_is_full = marks_.frame_in_part + 1 == std::numeric_limits<std::uint8_t>::max();
-  marks_.position += part_is_full ? std::max(step, marks_.part_length) : step;
-  // A loss may have taken the head of the next part too, which another leader would have whole.
-  const int lost_ahead = last_->traits.damaged || frame.number != last_->number + 1 ? 1 : 0;
-  marks_.frame_in_part = marks_.part() == part ? marks_.frame_in_part + 1 : lost_ahead;
-
-  const bool at_keyframe = frame.traits.keyframe && (marks_.position >= kShortestSegment ||
-                                                     marks_.start != Marks::Start::kAtKeyframe);
-  if (at_keyframe || marks_.position + step > longest_segment()) {
-    choose_target();
-    if (marks_.first_dts) *marks_.first_dts += marks_.position.count();
-    end_segment(/*at_discontinuity=*/false);
-    open_segment(frame);
+void Marker::carry_on(Numbering theirs, size_t index) {
+  changed_from_ = std::min(changed_from_, recent_[index].number);
+  // A damaged frame may hold the end of the next, which we would then count twice.
+  if (theirs.pending != Break::kNothing) theirs.bytes = 0;
+  const Numbering::Trust given = theirs.trust();
+  for (size_t later = index; later < recent_.size(); ++later) {
+    Numbering& own = recent_[later].numbers;
+    if (later > index) theirs.advance(recent_[later].facts);
+    const Numbering before = own;
+    if (theirs.trust() > before.trust()) {
+      own = theirs;
+    } else if (given >= before.trust()) {
+      own.merge(theirs);
+      own.is_guess = before.is_guess;
+      if (!before.shortfall) own.shortfall.reset();
+    }
   }
 }
 
-void Marker::break_off() {
-  if (marks_.in_segment()) {
-    // Nothing says how long the last frame before a break lasted, so it counts as the one before.
-    marks_.position += last_step_;
-    // One break says nothing of the groups' length, but a looped clip may never finish a group.
-    if (marks_.discontinuities > 0) choose_target();
-    end_segment(/*at_discontinuity=*/true);
-    ++marks_.discontinuities;
+/// The frames since our last hole are mended too, since a source that takes over goes back.
+void Marker::carry_back(const Numbering::Counts& before, size_t index) {
+  const Numbering& known = recent_[index].numbers;
+  for (; known.is_certain() && index > 0 && !recent_[index].follows_break; --index) {
+    Entry& entry = recent_[index - 1];
+    if (entry.numbers.is_certain()) break;
+    const Numbering::Counts counts = entry.numbers.counts;
+    if (const Numbering back = known.leap_to(entry.facts);
+        entry.numbers.is_guess && back.marks.tag == known.marks.tag && back.marks.in_segment()) {
+      entry.numbers = back;
+      entry.numbers.is_guess = false;
+    }
+    entry.numbers.counts = {counts.datagrams + known.counts.datagrams - before.datagrams,
+                            counts.packets + known.counts.packets - before.packets};
+    entry.numbers.shortfall.reset();
+    changed_from_ = std::min(changed_from_, entry.number);
   }
-  marks_.start = Marks::Start::kAwaited;
-  marks_.position = {};
-  marks_.frame_in_part = 0;
-  marks_.first_dts.reset();
-  marks_.tracks = 0;
 }
 
-// A playlist may never change its target, so none is served until this is known.
-void Marker::choose_target() {
-  if (marks_.target_seconds != 0) return;
-  const auto needed = std::chrono::ceil<std::chrono::seconds>(marks_.position - (kOverTarget / 2));
-  marks_.target_seconds =
-      static_cast<std::uint8_t>(std::clamp(needed, kShortestTarget, kLongestGroup).count());
+void Marker::commit(FrameNumber first, double bits_per_second, bool is_alone) {
+  const auto entry = std::ranges::lower_bound(recent_, first, {}, &Entry::number);
+  changed_from_ = std::min(changed_from_, first);
+  for (size_t index = entry - recent_.begin(); index < recent_.size(); ++index) {
+    commit_entry(index, bits_per_second, is_alone);
+  }
 }
 
-void Marker::end_segment(bool at_discontinuity) {
-  marks_.previous = {marks_.tag, std::min(marks_.position, longest_segment()), at_discontinuity};
-  ++marks_.segment;
+void Marker::commit_entry(size_t index, double bits_per_second, bool is_alone) {
+  Numbering& own = recent_[index].numbers;
+  if (std::exchange(is_cutting_in_, false) && last_heard_) {
+    take_over_from(*last_heard_, index, /*were_ours_played=*/false);
+    own.counts = beyond(last_heard_->counts, own.time_since(*last_heard_), bits_per_second);
+    unmatched_.clear();
+  }
+  own.is_guess = false;
+  // No edge plays a damaged frame, and only the next will show how much was lost.
+  if (!recent_[index].facts.traits.damaged) move_above_others(index, bits_per_second, is_alone);
+  own.is_signed = true;
+  // The next frame counts on from this one, but for what has been heard of it.
+  if (index + 1 == recent_.size()) return;
+  Entry& next = recent_[index + 1];
+  Numbering carried = own;
+  carried.advance(next.facts);
+  if (!next.numbers.is_guess) carried.merge(next.numbers);
+  next.numbers = carried;
 }
 
-void Marker::open_segment(const Frame& frame) {
-  const std::optional<std::uint32_t> dts = dts_of(frame);
-  if (dts || !marks_.in_segment()) marks_.first_dts = dts;
-  marks_.tag = tag_of_segment_at(frame);
-  marks_.start = frame.traits.keyframe ? Marks::Start::kAtKeyframe : Marks::Start::kElsewhere;
-  marks_.position = {};
-  marks_.frame_in_part = 0;
-  if (frame.traits.keyframe) marks_.tracks = tracks_of(frame);
-  segment_date_ = date_of(frame);
+void Marker::move_above_others(size_t index, double bits_per_second, bool is_alone) {
+  Numbering& own = recent_[index].numbers;
+  Numbering::Counts counts = own.counts;
+  // Another source that is in touch has lent whatever it had.
+  if (own.shortfall && (own.shortfall->is_known || ((has_peer_ || is_apart_) && is_alone))) {
+    const auto lost = std::chrono::duration_cast<Duration>(own.shortfall->time);
+    const bool needs_margin = !std::exchange(is_apart_, true) || own.shortfall->is_known;
+    counts = needs_margin
+                 ? beyond(counts, lost, bits_per_second)
+                 : counts.plus(std::min(most_datagrams(bits_per_second, lost), kLongestJump));
+  }
+  // Edges may have played these, though our input never had their frames.
+  std::erase_if(unmatched_, [&](const Numbering& theirs) {
+    const Duration since = own.time_since(theirs);
+    if (since <= kUsualLag && since >= -kLongestHoldUp) return false;
+    if (theirs.marks.tag != own.marks.tag && theirs.marks.segment >= own.marks.segment) {
+      take_over_from(theirs, index, /*were_ours_played=*/true);
+    }
+    counts.raise_to(beyond(theirs.counts, std::min(since, kUsualLag), bits_per_second));
+    return true;
+  });
+  own.counts = counts;
+  // A frame without a time stamp does not show how long the loss was.
+  if (own.shortfall) own.shortfall.emplace();
+  if (own.pending == Break::kNothing) own.shortfall.reset();
 }
 
-StreamTime Marker::longest_segment() const {
-  const std::chrono::seconds target{marks_.target_seconds};
-  return (target == 0s ? kLongestGroup : target) + kOverTarget;
+/// Starts a new count of segments above theirs, and goes on from their time stamp.
+void Marker::take_over_from(const Numbering& theirs, size_t index, bool were_ours_played) {
+  Numbering& own = recent_[index].numbers;
+  Numbering next = theirs;
+  next.leave_behind(own);
+  // Another encoder's time stamps say nothing of ours, even if they follow the same time code.
+  next.clock = {.stamp = theirs.clock.stamp, .capture = theirs.clock.capture};
+  next.pending = Break::kSeam;
+  next.advance(recent_[index].facts);
+  // Edges that never left our encoder keep its stamps, if those will do for the others too.
+  const StreamTime lead = stamps_apart(next.clock.stamp, own.clock.stamp);
+  if (lead > -kMostStampHeld && (were_ours_played || lead < Numbering::kMostLag))
+    next.clock = own.clock;
+  next.shortfall.reset();
+  next.is_guess = false;
+  own = next;
+  for (size_t later = index + 1; later < recent_.size(); ++later) {
+    recent_[later].numbers.is_guess = true;
+  }
+  // No other source has our names.
+  recent_[index].may_lack_tables = may_lack_tables_ = false;
+}
+
+/// More than a source can have counted `time` later, with a margin. The two sources leave different
+/// margins, so that they do not land on the same numbers if both move.
+Numbering::Counts Marker::beyond(const Numbering::Counts& counts, Duration time,
+                                 double bits_per_second) const {
+  const std::uint64_t margin =
+      is_standby_ ? std::min(most_datagrams(bits_per_second, 8s), 4 * kWidestMargin)
+                  : std::min(most_datagrams(bits_per_second, 1s), kWidestMargin);
+  return counts.plus(std::min(most_datagrams(bits_per_second, time) + margin, kLongestJump));
+}
+
+void Marker::mark(Frame& frame) const {
+  const auto entry = std::ranges::lower_bound(recent_, frame.number, {}, &Entry::number);
+  if (entry == recent_.end() || entry->number != frame.number) return;
+  frame.first_datagram = entry->numbers.counts.datagrams;
+  frame.first_packet = entry->numbers.counts.packets;
+  frame.stamp = entry->numbers.clock.stamp;
+  Marks marks = entry->numbers.marks;
+  marks.opening_may_differ = entry->may_lack_tables;
+  marks.skip = entry->skip;
+  frame.marks = encode(marks);
+  if (!marks.opens_segment() && !entry->begins_group) frame.opening.clear();
+}
+
+Bytes Marker::news() const {
+  if (!recent_.empty()) return encode(recent_.back().numbers);
+  return last_heard_ ? encode(*last_heard_) : Bytes{};
 }
 
 }  // namespace lockstep

@@ -1,55 +1,84 @@
 #pragma once
 
-// Decides, at the source, where every edge cuts the feed into HLS segments and parts.
+// Gives each of a source's frames its RTP and HLS numbers, and keeps them equal to other sources'.
 //
-// The cuts follow from the stream's own time stamps and the last frame's marks. So a standby with
-// the same encoder makes the very cuts that the leader would have made: viewers do not see it take
-// over, and if both lead for a while they agree. A source that cannot carry on from the last frame
-// moves to sequence numbers that the last leader, which may be alive, will not reach.
+// Sources that see the same stream number it alike (numbering.h). One that starts late or loses
+// input needs another's numbers, which it hears every 100 ms or so. It finds their frame among its
+// own, and counts again from there. So a frame's numbers may change until it is committed.
+//
+// A count that may be short is never committed: the source first moves above whatever the other can
+// have reached. Nothing else moves a count, so a follower in trouble never moves a sound leader's.
 
-#include <optional>
+#include <deque>
+#include <utility>
 
-#include "core/marks/marks.h"
-#include "core/ts/packet.h"
+#include "core/marks/numbering.h"
 
 namespace lockstep {
 
 class Marker {
  public:
-  /// For each frame that the source signs, in order, with all its other fields set. Sets its marks,
-  /// and clears its opening unless a viewer may start there.
-  void mark(Frame& frame);
+  explicit Marker(bool is_standby = false) : is_standby_(is_standby) {}
 
-  /// A new epoch goes on from `newest`, of this source or another. If the next frame does not
-  /// follow it directly, only its marks matter.
-  void resume(const Frame& newest);
+  /// For each frame of the source's input, sent or not, in order, with all its other fields set.
+  /// `is_unchecked` if its input can hide a loss, and no other source is there to show one.
+  void add(const Frame& frame, Break follows = Break::kNothing, bool is_unchecked = false);
+  /// The frames from `first` on are about to go to edges, so their numbers may never come down.
+  /// `is_alone` if no other source could have lent what the input has lately lost.
+  void commit(FrameNumber first, double bits_per_second, bool is_alone = true);
+  /// The next frames to be committed take the place of those that were heard of, which were another
+  /// encoder's.
+  void cut_in() { is_cutting_in_ = true; }
+
+  /// Sets the numbers of a frame that was added, and clears its opening unless a viewer may start
+  /// there.
+  void mark(Frame& frame) const;
+  /// The first frame whose numbers have changed since the last call.
+  FrameNumber take_changed() { return std::exchange(changed_from_, UINT64_MAX); }
+
+  /// For the beacon. Before the first frame, it passes on what was last heard.
+  [[nodiscard]] Bytes news() const;
+  /// From a beacon of any other epoch, which may be this source's own from before a restart.
+  void hear(ByteView news, bool is_another_source);
 
  private:
-  /// What the next frame's step is measured from.
-  struct LastFrame {
-    Epoch epoch = 0;
+  struct Entry {
     FrameNumber number = 0;
-    FeedTime capture{};
-    FrameTraits traits;
-    std::optional<ts::Ticks> pcr;
+    FrameFacts facts;
+    Numbering numbers;
+    /// Pictures may be missing just before it.
+    bool follows_break = true;
+    bool begins_group = false;
+    bool may_lack_tables = false;
+    Marks::Skip skip = Marks::Skip::kNone;
   };
 
-  void remember(const Frame& frame);
-  [[nodiscard]] bool can_carry_on_with(const Frame& frame) const;
-  [[nodiscard]] StreamTime step_to(const Frame& frame) const;
-  void take_fresh_numbers(Epoch epoch);
-  void carry_on(const Frame& frame);
-  void extend_segment(const Frame& frame, StreamTime step);
-  void break_off();
-  void choose_target();
-  void end_segment(bool at_discontinuity);
-  void open_segment(const Frame& frame);
-  [[nodiscard]] StreamTime longest_segment() const;
+  void follow_last(Entry& entry, bool is_unchecked);
+  /// Counts again from `theirs` if it is for the entry's frame, or one that our input lost just
+  /// before. Returns whether it is the former.
+  bool count_from(const Numbering& theirs, size_t index);
+  void carry_on(Numbering theirs, size_t index);
+  void carry_back(const Numbering::Counts& before, size_t index);
+  void forget_unmatched_until(const Numbering& matched);
+  void commit_entry(size_t index, double bits_per_second, bool is_alone);
+  void move_above_others(size_t index, double bits_per_second, bool is_alone);
+  void take_over_from(const Numbering& theirs, size_t index, bool were_ours_played);
+  [[nodiscard]] Numbering::Counts beyond(const Numbering::Counts& counts, Duration time,
+                                         double bits_per_second) const;
 
-  Marks marks_;
-  std::optional<LastFrame> last_;
-  StreamTime last_step_{};
-  Milliseconds segment_date_{};
+  bool is_standby_;
+  std::deque<Entry> recent_;
+  FrameNumber changed_from_ = UINT64_MAX;
+  /// Others' numbers for frames that our input has not had, or not yet.
+  std::deque<Numbering> unmatched_;
+  std::optional<Numbering> last_heard_;
+  Bytes last_news_;
+  /// The input has lost something since it last brought the tables.
+  bool may_lack_tables_ = false;
+  bool has_peer_ = false;
+  /// Our count has moved by a margin, and no other source is known to have followed.
+  bool is_apart_ = false;
+  bool is_cutting_in_ = false;
 };
 
 }  // namespace lockstep

@@ -4,16 +4,25 @@
 
 namespace lockstep {
 
-std::optional<Marks> marks_of(const Frame& frame) {
+void Marks::step_by(StreamTime step) {
+  const size_t part_before = part();
+  // Time stamps that stand still must not make a part without end.
+  position += frame_in_part + 1 == kUncounted ? std::max(step, part_length) : step;
+  frame_in_part = part() == part_before ? std::min<int>(frame_in_part + 1, kUncounted) : 0;
+}
+
+bool Marks::is_sound() const {
   const auto fits_in_segment = [](StreamTime time) {
-    return time >= 0s && time <= kLongestGroup + kOverTarget;
+    return time >= 0s && time <= kLongestSegment;
   };
+  return fits_in_segment(position) && fits_in_segment(previous.length) &&
+         part_length >= kUsualPartLength && part_length <= kPartTarget &&
+         target_seconds <= kLongestSegment.count();
+}
+
+std::optional<Marks> marks_of(const Frame& frame) {
   const std::optional<Marks> marks = decode<Marks>(frame.marks);
-  const bool sound = marks && fits_in_segment(marks->position) &&
-                     fits_in_segment(marks->previous.length) &&
-                     marks->part_length >= kUsualPartLength && marks->part_length <= kPartTarget &&
-                     marks->target_seconds <= kLongestGroup.count();
-  return sound ? marks : std::nullopt;
+  return marks && marks->is_sound() ? marks : std::nullopt;
 }
 
 }  // namespace lockstep

@@ -8,7 +8,7 @@ namespace {
 NodeState state_of(LocalTime now, const NodeParts& parts) {
   const Feed& feed = parts.context.feed;
   if (parts.fanout.draining()) return NodeState::kDraining;
-  if (parts.context.duty == Duty::kIdle) return NodeState::kIdle;
+  if (parts.context.duty == Duty::kIdle && parts.context.is_server()) return NodeState::kIdle;
   if (!feed.has_epoch() || (!parts.context.leading && parts.puller.main() == nullptr)) {
     return NodeState::kStarting;
   }
@@ -38,7 +38,8 @@ void describe_suppliers(LocalTime now, const NodeParts& parts, NodeStatus& statu
                                 static_cast<float>(supplier.arrivals.rate().bps(now))});
   }
   if (const Supplier* main = parts.puller.main()) {
-    status.lowest_latency = main->offer.age + main->transit(now) + kLeastSlack;
+    status.feed_age = main->offer.age + main->transit(now);
+    status.lowest_latency = parts.puller.lowest_latency(now);
   }
 }
 

@@ -3,8 +3,7 @@
 // Bounds the work and the answers that one admitted peer can ask of this node, so that a faulty one
 // costs the others nothing. An honest peer uses a fraction of it.
 
-#include <unordered_map>
-
+#include "core/base/flat_map.h"
 #include "core/base/rate_limit.h"
 #include "core/feed/messages.h"
 #include "core/tree/messages.h"
@@ -43,7 +42,7 @@ class MessageBudget {
     }
   }
 
-  std::unordered_map<NodeId, RateLimit> limits_;
+  FlatMap<NodeId, RateLimit> limits_;
 };
 
 }  // namespace lockstep

@@ -20,6 +20,8 @@
 
 namespace lockstep {
 
+class Routes;
+
 /// What a node asks of the host that it is part of.
 class NodeHost : public EventSink {
  public:
@@ -63,7 +65,7 @@ class Node final : public LinkListener {
   /// Shows the services an event of the whole host's.
   void observe(const Event& event);
   /// The host's date at `now`. Call it at the start and a few times a second.
-  void handle_date(LocalTime now, UtcTime date);
+  void handle_date(LocalTime now, UtcTime host_date, UtcTime date_to_sign);
   /// Where a source's input goes.
   InputSink& input();
 
@@ -94,6 +96,7 @@ class Node final : public LinkListener {
   [[nodiscard]] const SignedEpoch* signed_epoch() const;
   /// Tells a source of the newest signed epoch that it held before a restart.
   void recall(const SignedEpoch& signed_epoch);
+  [[nodiscard]] FeedClock& clock();
   /// Whether it draws the feed.
   [[nodiscard]] bool is_wanted() const;
   /// The date in the source's newest beacon, run on to `now`.
@@ -104,6 +107,7 @@ class Node final : public LinkListener {
   /// `service` must outlive the node's last call.
   void attach(Channel channel, NodeService& service);
   Router& router();
+  Routes& routes();
 
  private:
   class State;

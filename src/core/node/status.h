@@ -93,7 +93,9 @@ struct NodeStatus {
   std::uint64_t stalls = 0;
   /// The recent least time between a frame's being whole and its deadline.
   std::optional<Duration> time_to_spare;
-  /// An estimate of the least latency that this node's path could hold.
+  /// How old a frame is when it gets here, repairs aside.
+  std::optional<Duration> feed_age;
+  /// An estimate of the least latency that this node could hold, even if a relay died.
   std::optional<Duration> lowest_latency;
 
   std::uint64_t symbols_sent = 0;

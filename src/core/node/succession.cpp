@@ -1,6 +1,20 @@
 #include "core/node/succession.h"
 
+#include <ranges>
+
 namespace lockstep {
+namespace {
+
+/// In frame numbers, or in the count that RTP outputs go by.
+bool is_ahead(const SignedEpoch& earlier, const SignedEpoch& current) {
+  if (earlier.epoch() == current.epoch()) return false;
+  const auto played = decode<Numbering>(earlier.beacon.body.numbers);
+  const auto reached = decode<Numbering>(current.beacon.body.numbers);
+  return earlier.numbers_ahead_of(current) ||
+         (played && reached && played->counts.datagrams > reached->counts.datagrams);
+}
+
+}  // namespace
 
 Succession::Succession(TreeContext& context, FeedClock& clock, Directory& directory,
                        const Puller& puller, Fanout& fanout, Routes& routes,
@@ -19,6 +33,22 @@ void Succession::peer_up(LocalTime now, const Peer& peer) {
   }
 }
 
+void Succession::handle_probe(LocalTime now, Path path, const Probe& probe) {
+  const Stream* spares = context_.feed.spares();
+  // After a takeover, a node that joins has the last epoch's frames to play first. Any node lacks
+  // frames of a new epoch, and telling them all would fill the line that those frames need.
+  if (probe.is_joining && probe.capture == FeedTime{} && context_.feed.has_epoch()) {
+    for (const Stream& stream : std::views::reverse(context_.feed.streams())) {
+      if (stream.epoch_of_frames() == context_.feed.beacon().epoch) continue;
+      context_.send(now, path, TreeMessage::kShow, stream.signed_epoch());
+    }
+  }
+  if (spares != nullptr &&
+      spares->signed_epoch().beacon.body.time > probe.spares_beacon + lead_for_beacon(probe.use)) {
+    context_.send(now, path, TreeMessage::kShow, spares->signed_epoch());
+  }
+}
+
 void Succession::handle_offer(LocalTime now, NodeId from, const Offer& offer) {
   if (offer.beacon && offer.epoch_start) {
     handle_epoch(now, {*offer.epoch_start, *offer.beacon});
@@ -34,15 +64,19 @@ void Succession::handle_offer(LocalTime now, NodeId from, const Offer& offer) {
 
 void Succession::handle_epoch(LocalTime now, const SignedEpoch& signed_epoch) {
   const Feed::Verdict verdict = context_.feed.offer(now, signed_epoch);
+  if (signed_epoch.is_of_spares()) return;
   if (verdict == Feed::Verdict::kNewEpoch) {
     if (source_) source_->yield(now);
     enter_epoch(now);
     return;
   }
-  const bool outnumbers_ours = context_.leading &&
-                               signed_epoch.epoch() < context_.feed.signed_epoch().epoch() &&
-                               signed_epoch.numbers_ahead_of(context_.feed.signed_epoch()) &&
-                               signed_epoch.is_genuine(context_.links);
+  const bool is_earlier = context_.leading &&
+                          signed_epoch.epoch() < context_.feed.signed_epoch().epoch() &&
+                          signed_epoch.is_genuine(context_.links);
+  // Its source may have died with the only other record of how far edges have counted.
+  if (is_earlier) source_->hear_numbers(signed_epoch);
+  const bool outnumbers_ours =
+      is_earlier && signed_epoch.numbers_ahead_of(context_.feed.signed_epoch());
   if (verdict != Feed::Verdict::kConflict && !outnumbers_ours) return;
   if (source_) source_->handle_conflict(now, signed_epoch);
   if (!context_.leading) object(now, signed_epoch);
@@ -67,11 +101,9 @@ void Succession::enter_epoch(LocalTime now) {
 void Succession::tick(LocalTime now) {
   context_.feed.retire(now);
   // Edges that played a rival epoch's numbers can play nothing until the source is above them.
-  const std::list<Stream>& streams = context_.feed.streams();
-  if (streams.size() > 1 &&
-      streams.front().signed_epoch().numbers_ahead_of(streams.back().signed_epoch())) {
-    object(now, SignedEpoch(streams.front().signed_epoch()));
-  }
+  const Feed& feed = context_.feed;
+  if (feed.has_epoch() && is_ahead(feed.oldest_epoch(), feed.signed_epoch()))
+    object(now, SignedEpoch(feed.oldest_epoch()));
 }
 
 }  // namespace lockstep

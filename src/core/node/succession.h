@@ -17,6 +17,8 @@ class Succession {
   /// Shows the signed epoch to a source, which may have restarted and would need a round trip to
   /// ask.
   void peer_up(LocalTime now, const Peer& peer);
+  /// Shows the asker the streams that offers do not tell of: spares, and earlier epochs.
+  void handle_probe(LocalTime now, Path path, const Probe& probe);
   /// Takes the offer's beacon and epoch start, and shows ours to a server in another epoch.
   void handle_offer(LocalTime now, NodeId from, const Offer& offer);
   void handle_epoch(LocalTime now, const SignedEpoch& signed_epoch);

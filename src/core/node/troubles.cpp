@@ -70,7 +70,7 @@ void find_upstream_troubles(LocalTime now, const NodeParts& parts,
     found.emplace_back("no relay or source has uplink to spare for this node");
   }
   find_thin_lines(situation, parts, found);
-  if (main->offer.age + main->transit(now) + kLeastSlack * 2 / 3 > situation.beacon.latency) {
+  if (main->offer.age + main->transit(now) > situation.beacon.latency) {
     found.push_back(
         fmt::format("the path through {} takes longer than the latency allows", main->name));
   }
@@ -95,6 +95,29 @@ void find_unsigned_claims(const TreeContext& context, std::vector<std::string>& 
   }
 }
 
+void find_input_troubles(LocalTime now, const NodeParts& parts, std::vector<std::string>& found) {
+  const Beacon& beacon = parts.context.feed.beacon();
+  const InputStatus input = parts.source->input_status(now);
+  // A leader's state says so, and at once.
+  if (!input.receiving && !parts.context.leading) found.emplace_back("no input at this source");
+  if (input.receiving && parts.context.leading && parts.context.policy.off_air) {
+    found.emplace_back(
+        "off-air is in force while the feed plays, so a failure of its input would raise no "
+        "alarm: run `lockstep on-air`");
+  }
+  if (input.lacks_pictures()) found.emplace_back("no pictures in this source's input");
+  for (const LegStatus& leg : input.legs) {
+    if (input.legs.size() == 1 || input.lacks_pictures() || leg.trouble().empty()) continue;
+    found.push_back("the leg " + leg.name + " " + std::string(leg.trouble()));
+  }
+  if (parts.source->has_hidden_input_loss(now)) {
+    found.emplace_back("this source's input loses packets, so only the other's protects the feed");
+  }
+  if (parts.context.leading && beacon.age > beacon.latency / 3 && !input.lacks_pictures()) {
+    found.emplace_back("the encoder's own timing eats over a third of the latency");
+  }
+}
+
 std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
   std::vector<std::string> found = link_troubles(now, parts.context.links);
   if (parts.context.duty == Duty::kIdle) return found;
@@ -109,19 +132,7 @@ std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
                            : "the stated uplink leaves too little room for keyframes and repairs");
   }
   if (parts.source != nullptr && beacon.input != InputState::kOffAir) {
-    const InputStatus input = parts.source->input_status(now);
-    if (!input.receiving) found.emplace_back("no input at this source");
-    for (const LegStatus& leg : input.legs) {
-      if (input.legs.size() == 1 || leg.trouble().empty()) continue;
-      found.push_back("the leg " + leg.name + " " + std::string(leg.trouble()));
-    }
-    if (parts.source->has_hidden_input_loss(now)) {
-      found.emplace_back(
-          "this source's input loses packets, so only the other's protects the feed");
-    }
-    if (parts.context.leading && beacon.age > beacon.latency / 3) {
-      found.emplace_back("the encoder's own timing eats over a third of the latency");
-    }
+    find_input_troubles(now, parts, found);
   }
   return found;
 }

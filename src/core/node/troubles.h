@@ -6,9 +6,6 @@
 
 namespace lockstep {
 
-/// With parity alone: time to gather a group, send it and verify the frame.
-inline constexpr Duration kLeastSlack = 90ms;
-
 /// Whether the first backup could take over without the loss of a frame.
 bool survives_parent_death(LocalTime now, const NodeParts& parts);
 

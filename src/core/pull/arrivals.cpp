@@ -20,12 +20,11 @@ constexpr Duration kForgetAfter = 700ms;
 
 }  // namespace
 
-void Arrivals::add(LocalTime arrived, std::uint32_t link_number, size_t message_bytes,
-                   Duration transit) {
+void Arrivals::add(LocalTime arrived, Low24 link_number, size_t message_bytes, Duration transit) {
   while (!gaps_.empty() && gaps_.front().noticed + kLongestReordering < arrived) gaps_.pop_front();
   if (arrived > last_at_ + kForgetAfter) packets_measured_ = 0;
 
-  const LinkNumber number = unwrap(link_number, highest_);
+  const LinkNumber number = link_number.nearest_to(highest_);
   if (number > highest_) {
     const LinkNumber lost = number - highest_ - 1;
     if (lost > 0) {
@@ -60,7 +59,7 @@ Arrivals::Step Arrivals::take_step(LocalTime now, Duration probe_transit) {
 
   const Duration mean = sum / static_cast<int>(step.received);
   usual_transit_.add(now, mean);
-  step.queue = mean - *usual_transit_.get(now);
+  queue_ = step.queue = mean - *usual_transit_.get(now);
   step.longest_queue = longest - *usual_transit_.get(now);
   // Until a figure's memory is full, it is the plain mean. A slow feed cannot wait for as many.
   packets_measured_ += step.sent;

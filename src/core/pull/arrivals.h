@@ -24,7 +24,7 @@ class Arrivals {
     [[nodiscard]] double loss() const { return std::max(0.0, 1 - (received / sent)); }
   };
 
-  void add(LocalTime arrived, std::uint32_t link_number, size_t message_bytes, Duration transit);
+  void add(LocalTime arrived, Low24 link_number, size_t message_bytes, Duration transit);
   [[nodiscard]] double sent_in_step() const { return step_.sent; }
   /// `probe_transit` stands for the usual one until the feed's own packets have shown it.
   Step take_step(LocalTime now, Duration probe_transit);
@@ -42,6 +42,8 @@ class Arrivals {
   [[nodiscard]] double recent_loss() const { return recent_loss_; }
   /// Over the last few seconds.
   [[nodiscard]] double steady_loss() const { return steady_loss_; }
+  /// How much longer than usual the packets of the last step took.
+  [[nodiscard]] Duration queue() const { return queue_; }
   /// Of the last second or two.
   [[nodiscard]] std::optional<Duration> longest_transit(LocalTime now) const {
     return longest_transit_.get(now);
@@ -62,6 +64,7 @@ class Arrivals {
   LocalTime last_at_ = kLongAgo;
   LocalTime last_outage_at_ = kLongAgo;
   Duration reordering_{};
+  Duration queue_{};
   std::uint64_t count_ = 0;
   RateMeter rate_;
   Step step_;

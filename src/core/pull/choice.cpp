@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "core/base/ensure.h"
 #include "core/pull/costs.h"
 
 namespace lockstep {
@@ -10,11 +11,8 @@ namespace {
 constexpr unsigned kProbesForDoubt = 2;
 constexpr unsigned kProbesForDeath = 4;
 constexpr Duration kCutOff = 600ms;
-constexpr Duration kLongestDropout = 2s;
-/// A supplier lags if it has left holes worth this much of the feed, which is more than a burst
-/// does on the longest path.
-constexpr Duration kLag = 150ms;
 constexpr double kLossWorthLeaving = 0.2;
+constexpr double kLossOnFullLine = 0.15;
 constexpr Duration kTimeToAnswer = 150ms;
 constexpr Duration kTallyTime = 700ms;
 constexpr std::uint64_t kLeastToTally = 20;
@@ -48,10 +46,13 @@ std::string_view reason_for_move(const Policy& policy, const Supplier& from, con
   return from.loss() > kLossWorthLeaving ? "the path loses too much" : "a better one is on offer";
 }
 
-Duration gain_of_move(const TreeContext& context, const Situation& situation, const Supplier& from,
-                      const Supplier& to) {
-  if (from.offer.draining) return kForever;
-  return cost_as_main(context, situation, from) - cost_as_main(context, situation, to);
+/// A source loses the lead because nodes lack its frames, so there is no need to find that out
+/// again.
+bool has_lost_the_lead(const Feed& feed, const Supplier& supplier) {
+  const auto is_by_it = [&](const SignedEpoch& signed_epoch) {
+    return signed_epoch.epoch_start.body.source.id() == supplier.id();
+  };
+  return is_by_it(feed.oldest_epoch()) && !is_by_it(feed.signed_epoch());
 }
 
 }  // namespace
@@ -104,6 +105,8 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
     return "its path runs through this node";
   }
   if (current.meter.drops_large()) return "the path drops large packets";
+  if (has_lost_the_lead(context_.feed, current) && !current.rest.holds(now))
+    return "it has lost the lead";
   const bool would_bring_nothing = context_.duty == Duty::kIdle && is_left_behind && is_starved;
   if (!brings_too_little(now) && !would_bring_nothing) return {};
   if (is_starved) return "it has lost the feed";
@@ -114,7 +117,9 @@ MainState Choice::judge_flow(const Situation& situation, bool is_quiet, bool is_
   if (is_quiet && main()->meter.has_missed(situation.now, kProbesForDoubt)) {
     return MainState::kSilent;
   }
-  if (is_left_behind || lags(situation)) return MainState::kBehind;
+  const bool is_held_up = main()->arrivals.queue() > 3 * kLag && !ladder_.backups.empty() &&
+                          is_outrun(situation, *main(), *ladder_.backups.front());
+  if (is_left_behind || is_held_up || lags(situation)) return MainState::kBehind;
   return is_quiet ? MainState::kQuiet : MainState::kSending;
 }
 
@@ -144,7 +149,7 @@ bool Choice::brings_too_little(LocalTime now) {
 bool Choice::is_further_on(const Supplier& other) const {
   // For frames, the main supplier gets credit only for what it has sent.
   Frontier reached = main()->offer.frontier;
-  reached.capture = main()->delivered;
+  reached.capture = reached.spared = main()->delivered;
   // A revoked source may have been in a higher epoch than the one that this node now follows.
   if (reached.epoch > context_.feed.frontier().epoch) reached = {};
   return other.answered_at > main()->arrivals.last_at() + kReportDelay &&
@@ -157,7 +162,8 @@ Supplier* Choice::best_replacement(const Situation& situation) const {
     if (&supplier == main() || supplier.fitness(now, context_) < Fitness::kDistrusted) {
       return std::nullopt;
     }
-    // The first backups of a relay's children are spread over the survivors.
+    // The first backup is preferred. It was chosen so that a dead relay's children do not all turn
+    // to one survivor.
     return cost_as_main(context_, situation, supplier) + cost_of_starving(context_, supplier) -
            (supplier.use == Use::kFirstBackup ? 1s : 0s) + (supplier.rest.holds(now) ? 1s : 0s) +
            (supplier.meter.has_missed(now, kProbesForDoubt) ? 10s : 0s) +
@@ -180,15 +186,24 @@ void Choice::choose_first(const Situation& situation) {
 void Choice::consider_better(const Situation& situation) {
   const LocalTime now = situation.now;
   Supplier& current = *main();
+  // Through a full line every path loses, and a handover would fill it further.
+  const bool is_line_full =
+      situation.line_bps[current.path.line] && current.arrivals.recent_loss() > kLossOnFullLine;
+  if (is_line_full && !current.offer.draining) return;
+  const auto cost_of = [&](const Supplier& supplier) {
+    return cost_as_main(context_, situation, supplier) +
+           cost_of_cover(context_, situation, suppliers_, supplier);
+  };
   Supplier* best = cheapest(suppliers_, [&](const Supplier& supplier) -> std::optional<Duration> {
     if (&supplier == &current || supplier.fitness(now, context_) != Fitness::kFit ||
         supplier.meter.answers() < 3 ||
         cost_of_starving(context_, supplier) > cost_of_starving(context_, current)) {
       return std::nullopt;
     }
-    return cost_as_main(context_, situation, supplier);
+    return cost_of(supplier);
   });
-  const Duration gain = best != nullptr ? gain_of_move(context_, situation, current, *best) : 0ms;
+  Duration gain{};
+  if (best != nullptr) gain = current.offer.draining ? kForever : cost_of(current) - cost_of(*best);
   if (gain < kWorthMoving + (current.meter.distance() / 5)) {
     move_at_.reset();
     return;
@@ -199,10 +214,12 @@ void Choice::consider_better(const Situation& situation) {
   if (!move_at_ || *move_at_ > now + longest_wait) {
     move_at_ = now + from_seconds(context_.random.between(0.2, 1) * to_seconds(longest_wait));
   }
-  if (now < *move_at_) return;
+  // The offer may be that of a relay which has just died.
+  if (now < *move_at_ || best->meter.has_missed(now, kProbesForDoubt)) return;
 
   // Overload ends when the children leave, and must not draw them straight back.
   if (is_pressing && current.loss() > kLossWorthLeaving) current.rest.start(now, kRest);
+  if (current.loss() > kLossWorthLeaving) current.meter.doubt_large(now);
   change_main(now, *best, reason_for_move(context_.policy, current, *best), Severity::kInfo);
   handover_ = {current.path, now + best->round_trip(now) + (2 * kReportDelay)};
 }
@@ -236,7 +253,11 @@ void Choice::choose_rest_of_ladder(const Situation& situation) {
   ladder_.carriers.resize(1);
   ladder_.backups.clear();
   add_carriers(situation);
-  while (ladder_.backups.size() < kBackups && add_backup(situation, false)) {
+  // On a narrow line a second backup would mostly send what the first does.
+  const bool is_narrow =
+      situation.line_bps.size() == 1 &&
+      situation.line_bps[0].value_or(HUGE_VAL) < 2 * comfortable_bps(situation.beacon);
+  while (ladder_.backups.size() < (is_narrow ? 1 : kBackups) && add_backup(situation, false)) {
   }
   // The source is the last rung, in case every relay dies.
   if (!main()->leads() && std::ranges::none_of(ladder_.backups, &Supplier::leads)) {
@@ -245,7 +266,10 @@ void Choice::choose_rest_of_ladder(const Situation& situation) {
   for (auto& [path, supplier] : suppliers_) supplier.use = Use::kCandidate;
   for (Supplier* backup : ladder_.backups) backup->use = Use::kBackup;
   if (!ladder_.backups.empty()) ladder_.backups.front()->use = Use::kFirstBackup;
-  for (Supplier* carrier : ladder_.carriers) carrier->use = Use::kMain;
+  for (Supplier* carrier : ladder_.carriers) {
+    ensure(carrier->use == Use::kCandidate, "a carrier stands on the ladder once");
+    carrier->use = Use::kMain;
+  }
 }
 
 void Choice::add_carriers(const Situation& situation) {
@@ -276,16 +300,11 @@ bool Choice::add_backup(const Situation& situation, bool must_lead) {
   Supplier* best = cheapest(suppliers_, [&](const Supplier& supplier) -> std::optional<Duration> {
     const bool is_taken = std::ranges::count(ladder_.carriers, &supplier) > 0 ||
                           std::ranges::count(ladder_.backups, &supplier) > 0;
-    const Fitness fitness = supplier.fitness(situation.now, context_);
-    // If the silence is this node's own line, the backups should have orders as soon as it returns.
-    const bool may_return = fitness == Fitness::kSilent && supplier.use != Use::kCandidate &&
-                            ladder_.main_state == MainState::kSilent &&
-                            situation.now < supplier.heard_at() + kLongestDropout;
     if (is_taken || (must_lead && !supplier.leads()) ||
-        (fitness < Fitness::kResting && !may_return)) {
+        supplier.fitness(situation.now, context_) < Fitness::kResting) {
       return std::nullopt;
     }
-    return cost_as_backup(context_, situation, supplier, ladder_) + (may_return ? 30s : 0s) -
+    return cost_as_backup(context_, situation, supplier, ladder_) -
            (supplier.use == use ? kWorthChangingBackup : 0ms);
   });
   if (best != nullptr) ladder_.backups.push_back(best);

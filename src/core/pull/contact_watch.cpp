@@ -11,7 +11,8 @@ constexpr unsigned kProbesUnheard = 10;
 }  // namespace
 
 bool ContactWatch::has_contact(LocalTime now, LocalTime answered_at, const Supplier* main) const {
-  const bool was_flowing = main != nullptr && main->answered_at < main->arrivals.last_at() + 1s;
+  const bool was_flowing = main != nullptr && !main->offer.room.turns_away &&
+                           main->answered_at < main->arrivals.last_at() + 1s;
   if (!was_flowing) return now < answered_at + kLostContactWhenIdle;
   // The feed, and answers from far away, go on arriving after this node has ceased to be heard.
   const bool is_unheard =

@@ -1,17 +1,19 @@
 #include "core/pull/costs.h"
 
+#include <ranges>
+
 namespace lockstep {
 namespace {
 
-// In rising order, so that each outweighs those before it.
+// In rising order.
 constexpr Duration kEdgeTier = 10ms;
 constexpr Duration kOtherRegion = 30ms;
 constexpr Duration kRelayTier = 150ms;
 /// A relay that the source has room for belongs there: every tier is another way to fail.
 constexpr Duration kFirstTierBonus = 400ms;
 constexpr Duration kCrowded = 500ms;
-constexpr Duration kSharedWithTwin = 700ms;
 constexpr Duration kFlowsAlways = 800ms;
+constexpr Duration kSharedWithTwin = 900ms;
 constexpr Duration kFailsTogether = 2s;
 constexpr Duration kThinPath = 2s;
 constexpr Duration kCostlyLine = 4s;
@@ -19,9 +21,18 @@ constexpr Duration kCostlyLine = 4s;
 constexpr Duration kEdgeAtSource = 5s;
 constexpr Duration kNoRoom = 6s;
 constexpr Duration kTooLate = 12s;
-constexpr Duration kStarved = 20s;
 constexpr Duration kOperatorsWord = 15s;
+constexpr Duration kStarved = 20s;
 
+/// Where time is short, each millisecond of it costs frames, and so outweighs tiers and regions.
+constexpr int kWeightOfScarceTime = 40;
+/// With no time even for one frame's parity, an edge would rather draw from the source.
+constexpr Duration kTimeForOneFrame = 25ms;
+constexpr int kWeightOfLastTime = 150;
+/// A server that is this busy cannot afford the parity that far children need. They come back only
+/// at a lower load, or they would come and go.
+constexpr int kLoadForFarChildren = 75;
+constexpr int kLoadForNewFarChildren = 50;
 /// Of a dead relay's children, for any one survivor.
 constexpr double kLargestShare = 0.6;
 constexpr Duration kStarvedAfter = 200ms;
@@ -29,6 +40,13 @@ constexpr Duration kStarvedAfter = 200ms;
 /// Grows gently at first, then steeply past `knee`.
 Duration penalty(double value, Duration gentle, double knee, Duration steep) {
   return from_ms((value * to_ms(gentle)) + (std::max(0.0, value - knee) * to_ms(steep)));
+}
+
+Duration cost_of_lateness(const Situation& situation, const Supplier& supplier) {
+  if (!is_in_time(situation, supplier)) return kTooLate;
+  const Duration short_of_a_frame = kTimeForOneFrame - usual_lead(situation, supplier);
+  return std::min(kWeightOfScarceTime * lack_of_slack(situation, supplier), kCostlyLine) +
+         (kWeightOfLastTime * std::max<Duration>(short_of_a_frame, 0ms));
 }
 
 Duration cost_in_any_use(const TreeContext& context, const Situation& situation,
@@ -45,19 +63,26 @@ Duration cost_in_any_use(const TreeContext& context, const Situation& situation,
   if (supplier.role == Role::kSource && situation.is_edge) cost += kEdgeAtSource;
   if (supplier.leads() && !situation.is_edge) cost -= kFirstTierBonus;
   if (const auto limit = situation.path_bps.find(supplier.path);
-      limit != situation.path_bps.end() && limit->second < 1.15 * wire_bps(situation.beacon)) {
+      limit != situation.path_bps.end() &&
+      limit->second < kLeastToCarry * wire_bps(situation.beacon)) {
     cost += kThinPath;
   }
-  if (!is_in_time(situation, supplier)) cost += kTooLate;
+  cost += cost_of_lateness(situation, supplier);
+  if (offer.room.turns_away) cost += kNoRoom;
   if (context.policy.bans(supplier.id())) cost += kOperatorsWord;
   return cost;
+}
+
+/// Nothing outlives the source that leads, but the other source and its other lines.
+bool fail_together(const Supplier& one, const Supplier& other) {
+  return (!one.leads() && other.runs_through(one.id())) ||
+         (!other.leads() && one.runs_through(other.id()));
 }
 
 /// What `supplier` shares with one that is above it on the ladder.
 Duration cost_of_sharing(const Supplier& supplier, const Supplier& above) {
   Duration cost{};
-  // Nothing outlives the source that leads, but the other source and its other lines.
-  if (!above.leads() && supplier.runs_through(above.id())) cost += kFailsTogether;
+  if (fail_together(supplier, above)) cost += kFailsTogether;
   if (supplier.id() == above.id()) {
     if (supplier.path.peer_line == above.path.peer_line) cost += kFailsTogether;
     if (above.role == Role::kRelay) cost += kEdgeAtSource;
@@ -90,11 +115,12 @@ Duration cost_as_backup(const TreeContext& context, const Situation& situation,
   if (supplier.path.line == last.path.line) cost += kFailsTogether + kFlowsAlways;
   if (!ladder.backups.empty()) return cost;
 
-  if (cover_of(situation, supplier, main) != Cover::kOnRequest) {
-    cost += supplier.costly ? kCostlyLine : kFlowsAlways;
+  if (cover_of(situation, supplier, main) == Cover::kOnRequest) {
+    // A node that is short of time keeps the nearest backup, and leaves spreading to the others.
+    cost += std::min<Duration>(3 * shortfall_of(situation, supplier, main), kFlowsAlways);
+  } else {
+    cost += supplier.costly ? kCostlyLine : 2 * kFlowsAlways;
   }
-  // A node that is short of time keeps the nearest backup, and leaves spreading to the others.
-  cost += std::min<Duration>(3 * shortfall_of(situation, supplier, main), kFailsTogether);
   const unsigned ahead = supplier.offer.room.claims_ahead;
   if (!has_room_as_backup(supplier)) {
     cost += 3 * kCrowded;
@@ -102,6 +128,21 @@ Duration cost_as_backup(const TreeContext& context, const Situation& situation,
     cost += kCrowded;
   }
   return cost;
+}
+
+Duration cost_of_cover(const TreeContext& context, const Situation& situation,
+                       const Suppliers& suppliers, const Supplier& main) {
+  if (!situation.is_edge) return {};
+  const int most_load = main.use == Use::kMain ? kLoadForFarChildren : kLoadForNewFarChildren;
+  if (main.offer.room.load_percent > most_load && !could_be_asked(situation, main, main)) {
+    return 2 * kFlowsAlways;
+  }
+  const auto covers = [&](const Supplier& backup) {
+    return backup.role == Role::kRelay && !fail_together(backup, main) &&
+           backup.fitness(situation.now, context) >= Fitness::kResting &&
+           could_be_asked(situation, backup, main);
+  };
+  return std::ranges::any_of(suppliers | std::views::values, covers) ? 0ms : kFlowsAlways;
 }
 
 Duration cost_of_starving(const TreeContext& context, const Supplier& supplier) {

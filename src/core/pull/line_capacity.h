@@ -2,24 +2,31 @@
 
 // Finds out how much one of this node's lines carries.
 //
-// Loss alone proves nothing: a burst takes 30% of packets at any rate, and slowing down would only
-// add to the harm. A line is full when loss comes with a queue, when a queue keeps growing, or when
-// a loss worse than any burst goes on, as behind a policer. Its capacity is then the most that it
-// has lately delivered. Suppliers are held to that, or if it is tight to a little more, so the feed
-// pushes a download aside as far as it needs to, and the figure rises whenever more comes through.
+// The gaps between packets show that long before the line is needed (line_gauge.h). But a policer
+// leaves no gaps, and a network card may hide them, so a line is also watched for being full. Loss
+// alone proves nothing: a burst takes 30% of packets at any rate, and slowing down would only add
+// to the harm. A line is full when loss comes with a queue, or when a
+// loss worse than any burst goes on. Its capacity is then the most that it has lately delivered,
+// and the figure rises whenever more comes through.
 //
-// A full path may as well be full at the server's end. So a limit binds only the path on which it
-// was seen, until another server's packets meet the same queue or the same loss.
+// The narrow place may as well be at the server's end. So a limit that would starve the node binds
+// only the path on which it was seen, until another server's packets meet it too.
 
 #include "core/link/line.h"
 #include "core/pull/arrivals.h"
 
 namespace lockstep {
 
+/// What probes, offers and the clock take of a line's rate.
+inline constexpr double kOtherTrafficBps = 120e3;
+
 class LineCapacity {
  public:
-  /// Where a step's trouble lay, as other servers' packets and probes showed.
-  enum class Blame : std::uint8_t { kUnknown, kLine, kPath };
+  struct Limit {
+    double bps = 0;
+    /// Set while it has been seen on one path alone, and so may lie anywhere along that.
+    std::optional<Path> only_path;
+  };
 
   /// A tenth of a second or so on the line. Its loss and queue are the least of any busy path's,
   /// since trouble that one path has and another lacks is not the line's.
@@ -27,34 +34,33 @@ class LineCapacity {
     Arrivals::Step traffic;
     Duration length{};
     Duration round_trip{};
-    /// One that was busy.
-    Path path;
-    Blame blame = Blame::kUnknown;
+    /// The only path that was busy, unless several were or the line leads to no other server.
+    std::optional<Path> only_path;
+    std::optional<Limit> gauged;
   };
 
   void observe(LocalTime now, const Step& step, double feed_bps);
 
   /// The most that suppliers should send together, if the line has shown a limit.
-  [[nodiscard]] std::optional<double> limit(double feed_bps) const;
+  [[nodiscard]] std::optional<double> limit(double feed_bps, bool is_catching_up = false) const;
   /// Whether other traffic keeps a queue on it.
   [[nodiscard]] bool is_crowded() const { return crowded_ > 0.25; }
-  /// Set while the limit has been seen on one path alone, and so may lie anywhere along that.
   [[nodiscard]] std::optional<Path> only_seen_on() const {
-    return found_ ? found_->only_path : std::nullopt;
+    return binding() ? binding()->only_path : std::nullopt;
   }
 
  private:
-  struct Found {
-    double bps = 0;
-    std::optional<Path> only_path;
-    /// When the suppliers' packets will show that they have slowed down.
-    LocalTime in_force_at{};
-  };
-
-  void note_full(LocalTime now, const Step& step, bool is_queued);
+  [[nodiscard]] const std::optional<Limit>& binding() const;
+  void follow_gauge(const Limit& gauged, double delivered_bps, double feed_bps);
+  void follow_crowd(bool is_queued, bool is_lossy, double bps);
+  void note_full(LocalTime now, const Step& step);
   void grow(LocalTime now, const Step& step, double bps, bool has_swelled);
 
-  std::optional<Found> found_;
+  std::optional<Limit> gauged_;
+  /// What the line delivered when it was last seen to be full.
+  std::optional<Limit> found_;
+  /// When the suppliers' packets will show that they have slowed down to that.
+  LocalTime in_force_at_ = kLongAgo;
   /// By step. Longer than a burst, and than most gaps between keyframes, and a pause ages nothing.
   std::array<double, 14> delivered_{};
   size_t steps_ = 0;
@@ -62,11 +68,9 @@ class LineCapacity {
   Duration last_queue_{};
   /// The median change of the queue from step to step, which is the path's jitter.
   Duration noise_ = 10ms;
-  int rising_steps_ = 0;
   int heavy_steps_ = 0;
   /// About the share of recent steps in which a queue stood that the feed had not made.
   double crowded_ = 0;
-  LocalTime queued_at_ = kLongAgo;
 };
 
 }  // namespace lockstep

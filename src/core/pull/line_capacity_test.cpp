@@ -5,8 +5,6 @@
 namespace lockstep {
 namespace {
 
-using Blame = LineCapacity::Blame;
-
 constexpr double kFeedBps = 8.6e6;
 constexpr Path kPath{node_id("relay")};
 
@@ -15,7 +13,8 @@ class LineCapacityTest : public testing::Test {
   LineCapacityTest() { steps(50, 9, 0.05, 0ms); }
 
   /// Steps of 100 ms in which so many Mbps come through.
-  void steps(int count, double mbps, double loss, Duration queue, Blame blame = Blame::kLine) {
+  void steps(int count, double mbps, double loss, Duration queue,
+             std::optional<Path> only_path = {}) {
     const double received = mbps * 10;
     for (int step = 0; step < count; ++step) {
       now += 100ms;
@@ -23,16 +22,33 @@ class LineCapacityTest : public testing::Test {
                        {{received / (1 - loss), received, mbps * 12'500, queue, queue + 5ms},
                         100ms,
                         50ms,
-                        kPath,
-                        blame},
+                        only_path,
+                        gauged},
                        kFeedBps);
     }
   }
   [[nodiscard]] double limit_mbps() const { return capacity.limit(kFeedBps).value_or(0) / 1e6; }
 
   LocalTime now{};
+  std::optional<LineCapacity::Limit> gauged;
   LineCapacity capacity;
 };
+
+TEST_F(LineCapacityTest, AGaugedLineHasALimitBeforeItIsFull) {
+  gauged = {20e6, kPath};
+  steps(1, 9, 0.05, 0ms);
+  EXPECT_NEAR(limit_mbps(), 20 / 0.95, 0.5);
+  EXPECT_FALSE(capacity.only_seen_on());
+  gauged = {1e9, kPath};
+  steps(1, 9, 0.05, 0ms);
+  EXPECT_EQ(limit_mbps(), 0);
+}
+
+TEST_F(LineCapacityTest, OneServerThatIsGaugedTooThinDoesNotStarveTheOthers) {
+  gauged = {4e6, kPath};
+  steps(1, 4, 0.05, 0ms);
+  EXPECT_EQ(capacity.only_seen_on(), kPath);
+}
 
 TEST_F(LineCapacityTest, ABurstIsNoLimit) {
   steps(8, 7, 0.32, 0ms);
@@ -70,10 +86,10 @@ TEST_F(LineCapacityTest, ALimitIsForgottenWhenTheLineNoLongerShowsIt) {
   EXPECT_EQ(limit_mbps(), 0);
 }
 
-TEST_F(LineCapacityTest, AQueueThatOtherServersDoNotMeetBindsOnlyItsPath) {
-  steps(3, 4, 0.5, 50ms, Blame::kPath);
+TEST_F(LineCapacityTest, ALimitBindsOnlyItsPathUntilAnotherServersPacketsMeetIt) {
+  steps(3, 4, 0.5, 50ms, kPath);
   EXPECT_EQ(capacity.only_seen_on(), kPath);
-  steps(1, 4, 0.5, 50ms, Blame::kLine);
+  steps(1, 4, 0.5, 50ms, Path{node_id("other")});
   EXPECT_EQ(capacity.only_seen_on(), std::nullopt);
 }
 

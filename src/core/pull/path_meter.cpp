@@ -1,6 +1,7 @@
 #include "core/pull/path_meter.h"
 
 #include <cmath>
+#include <utility>
 
 namespace lockstep {
 namespace {
@@ -11,7 +12,6 @@ constexpr Duration kSizeTestEvery = 5s;
 constexpr unsigned kSmallAnswersForProof = 24;
 constexpr unsigned kSmallAnswersForDoubt = 2;
 constexpr int kOutageProbes = 6;
-constexpr Duration kQueue = 15ms;
 constexpr Duration kLateness = 30ms;
 
 }  // namespace
@@ -51,9 +51,6 @@ void PathMeter::answer(LocalTime arrived, const Offer::Echo& echo,
       std::clamp(transit.value_or(round_trip / 2), round_trip / 4, round_trip + 10ms);
   samples_[answers_++ % samples_.size()] = {round_trip, one_way};
   summarize();
-  if (answers_ >= samples_.size() / 2)
-    calmest_transit_.add(arrived, slow_transit_ + (slow_transit_ - fast_transit_));
-  met_queue_ = one_way > calmest_transit_.get(arrived).value_or(kForever) + kQueue;
 }
 
 void PathMeter::summarize() {
@@ -80,6 +77,15 @@ bool PathMeter::drops_large() const { return small_answers_in_test_ >= kSmallAns
 
 bool PathMeter::doubts_large() const {
   return small_answers_in_test_ >= kSmallAnswersForDoubt && !drops_large();
+}
+
+void PathMeter::start_afresh() {
+  const PathMeter old = std::exchange(*this, {});
+  distance_ = old.distance_;
+  round_trip_ = old.round_trip_;
+  slow_transit_ = old.slow_transit_;
+  usual_transit_ = old.usual_transit_;
+  fast_transit_ = old.fast_transit_;
 }
 
 void PathMeter::doubt_large(LocalTime now) {

@@ -29,14 +29,14 @@ class PathMeter {
   [[nodiscard]] Duration slow_transit() const { return slow_transit_; }
   [[nodiscard]] Duration usual_transit() const { return usual_transit_; }
   [[nodiscard]] Duration fast_transit() const { return fast_transit_; }
-  /// Whether the last answer was held up by more than the path's jitter explains.
-  [[nodiscard]] bool met_queue() const { return met_queue_; }
   /// One way, if both ways are alike.
   [[nodiscard]] double loss() const;
   /// Small packets cross, and those of the feed's size do not.
   [[nodiscard]] bool drops_large() const;
-  /// It may be so, and more probes would tell.
+  /// Whether large probes have begun to go missing, so that more should be sent to find out.
   [[nodiscard]] bool doubts_large() const;
+  /// The server has gone. If it comes back, the path will be about as long as it was.
+  void start_afresh();
   /// For a path that has failed to bring the feed, so that the cause can be named.
   void doubt_large(LocalTime now);
 
@@ -60,8 +60,6 @@ class PathMeter {
   std::array<Sample, 12> samples_{};
   std::uint64_t answers_ = 0;
   RecentLeast<Duration> least_round_trip_{30s};
-  RecentLeast<Duration> calmest_transit_{30s};
-  bool met_queue_ = false;
   Duration distance_{};
   Duration round_trip_{};
   Duration slow_transit_{};

@@ -3,18 +3,20 @@
 #include <cmath>
 #include <numeric>
 
+#include "core/base/ensure.h"
+
 namespace lockstep {
 namespace {
 
-/// For jitter beyond what was measured, and a late wake-up at either end.
-constexpr Duration kTransitMargin = 8ms;
 /// The longest dropout of an edge's only line that a reserve is kept for.
 constexpr Duration kDropout = 650ms;
 /// Groups of parity cost far more for each member if there is less time than this to gather them.
 constexpr Duration kGroupTime = 60ms;
+/// But a relay's far children gain more from having its holes filled sooner.
+constexpr Duration kLeastGroupTime = 20ms;
 constexpr double kLeastGroupBytes = 25'000;
 /// A backup's groups may be shorter, since it seldom has to send many.
-constexpr Duration kBackupGroupTime = 25ms;
+constexpr Duration kBackupGroupTime = 5ms;
 /// Orders leave on a tick, and one may be lost.
 constexpr Duration kOrderMargin = 20ms;
 /// One send takes no more than this, so gathering more saves no sends.
@@ -24,15 +26,10 @@ constexpr Duration kTickGathering = 30ms;
 constexpr Duration kLongestGathering = 80ms;
 /// A line with less than this many feeds has no room for bursts.
 constexpr double kWideLine = 4;
-constexpr double kRoomForParity = 2.8;
-/// Under such a loss, even a narrow line spares a backup this much of the feed, which shows whose
-/// fault the loss is.
-constexpr double kSuspectLoss = 0.3;
-constexpr double kLeastForBackup = 0.25;
-/// In feeds: what a carrier needs for the feed and ordinary repair, and the least that a backup is
-/// worth asking for.
-constexpr double kLeastToCarry = 1.15;
+constexpr double kRoomForParity = 1.5;
+/// In feeds: the least that a backup is worth asking for.
 constexpr double kLeastWorthAsking = 0.05;
+constexpr double kMostLossOnLine = 0.4;
 /// Each backup leaves some of the line for the rungs below it.
 constexpr double kBackupsShare = 2.0 / 3;
 constexpr double kNoLimit = 1e12;
@@ -41,18 +38,15 @@ Duration round_of(const Situation& situation, const Supplier& supplier) {
   return supplier.round_trip(situation.now) + kReportDelay;
 }
 
-/// How long before its deadline a symbol is here, when the supplier sends it at once.
+/// How long before its deadline a frame is here at the latest, when the supplier sends it at once.
+/// Parity and requests are timed by this, since they must not come too late.
 Duration lead_on_arrival(const Situation& situation, const Supplier& supplier) {
   return situation.beacon.latency - supplier.offer.age - supplier.transit(situation.now);
 }
 
-bool is_enough(Duration lead, Duration needed_lead) {
-  return lead > needed_lead + (2 * kGuardTime);
-}
-
 /// How long before its deadline a symbol must be asked for at the latest.
 Duration last_chance(Duration needed_lead, Duration round_trip) {
-  return needed_lead + round_trip + kTransitMargin + kGuardTime + kBackupGroupTime;
+  return needed_lead + round_trip + kGuardTime + kBackupGroupTime;
 }
 
 Duration last_chance(const Situation& situation, const Supplier& backup) {
@@ -60,16 +54,16 @@ Duration last_chance(const Situation& situation, const Supplier& backup) {
 }
 
 Terms terms_for(const Situation& situation, const Supplier& supplier, double bps) {
-  const Duration transit = supplier.transit(situation.now) + kTransitMargin;
+  const Duration transit = supplier.transit(situation.now);
   const Duration available = situation.beacon.latency - Duration(supplier.offer.age);
   // Asking for more than there is would only buy many small, costly groups.
-  const Duration most = available - kGuardTime - kGroupTime;
+  const Duration most = available - kGuardTime - kLeastGroupTime;
   return {
       .last_lead = to_millis16(std::max(transit, std::min(situation.demand.last + transit, most))),
       .useless_lead = to_millis16(supplier.meter.fast_transit() - 5ms),
       .round_trip = to_millis16(supplier.round_trip(situation.now)),
       .loss_percent = static_cast<std::uint8_t>(std::lround(100 * supplier.arrivals.recent_loss())),
-      .kbps = static_cast<std::uint32_t>(std::min(bps, full_pace_bps(situation.beacon)) / 1e3)};
+      .kbps = static_cast<std::uint32_t>(bps / 1e3)};
 }
 
 /// Spends a carrier's slack: first on a reserve for a dropout, and what is left on gathering.
@@ -107,7 +101,8 @@ std::vector<Stripe> split_feed(const Situation& situation, const std::vector<Sup
   std::vector<double> parts;
   double left = comfortable_bps(situation.beacon);
   for (const Supplier* carrier : carriers) {
-    parts.push_back(std::min(left, situation.capacity_of(carrier->path).value_or(left)));
+    parts.push_back(
+        std::min(left, std::max(1.0, situation.capacity_of(carrier->path).value_or(left))));
     left -= parts.back();
   }
   const double total = std::reduce(parts.begin(), parts.end());
@@ -134,18 +129,21 @@ struct Draft {
   std::vector<double> left_on_line;
 };
 
-/// The rate that has to be kept free for a carrier. It is none once the carrier has stopped.
+/// The rate that has to be kept free for a carrier. What it loses counts only as far as a full line
+/// explains it, or a throttled relay would keep the line from its backup.
 double claim_on_line(const Situation& situation, const Rung& rung, MainState main_state) {
+  if (main_state == MainState::kSilent) return 0;
+  // After a dropout it will fill the line as soon as it hears what is lacking.
+  if (situation.now < rung.supplier->returned_at + round_of(situation, *rung.supplier) + kLag) {
+    return std::min(rung.terms.kbps * 1e3, full_pace_bps(situation.beacon));
+  }
   const Arrivals& arrivals = rung.supplier->arrivals;
+  const double used = kLeastToCarry * arrivals.rate().bps(situation.now) /
+                      (1 - std::min(arrivals.recent_loss(), kMostLossOnLine));
   const double least = kLeastToCarry * wire_bps(situation.beacon) * rung.terms.stripe.share();
   // On a line that is too thin, a carrier pauses because it leaves out groups of pictures.
   const bool may_be_skipping = rung.terms.kbps * 1e3 < least;
-  const double sent =
-      arrivals.rate().bps(situation.now) / (1 - std::min(arrivals.recent_loss(), 0.5));
-  if (main_state < (may_be_skipping ? MainState::kSilent : MainState::kBehind)) {
-    return std::max(sent, least);
-  }
-  return situation.now > arrivals.last_at() + kReportDelay ? 0 : sent;
+  return main_state < MainState::kBehind || may_be_skipping ? std::max(used, least) : used;
 }
 
 void add_carriers(const Situation& situation, const Ladder& ladder, Draft& draft) {
@@ -161,16 +159,6 @@ void add_carriers(const Situation& situation, const Ladder& ladder, Draft& draft
   }
 }
 
-/// The rate that the first backup may use, out of what is `left` on its line.
-double rate_of_first_backup(const Situation& situation, const Ladder& ladder,
-                            const Supplier& backup, double left) {
-  const double feed_bps = wire_bps(situation.beacon);
-  const double bps = ladder.main_state == MainState::kSending ? left * kBackupsShare : left;
-  const bool is_suspect = ladder.carriers.front()->arrivals.recent_loss() > kSuspectLoss &&
-                          situation.line_bps[backup.path.line] > 1.3 * feed_bps;
-  return is_suspect ? std::max(bps, kLeastForBackup * feed_bps) : bps;
-}
-
 /// A flow that goes on with no fault is worth it only where it has room.
 bool is_worth_it_as_first(const Situation& situation, const Supplier& backup, Cover cover,
                           double bps) {
@@ -178,34 +166,79 @@ bool is_worth_it_as_first(const Situation& situation, const Supplier& backup, Co
                                         bps > 1.5 * wire_bps(situation.beacon));
 }
 
+/// A supplier that hardly has time for parity would not do alone if the other died, so a second
+/// backup flows too.
+bool is_needed_as_second(const Situation& situation, const Draft& draft, const Supplier& backup,
+                         Cover cover) {
+  return draft.rungs.size() == 2 && cover == Cover::kAlways && backup.role == Role::kRelay &&
+         has_room_as_backup(backup) && std::ranges::any_of(draft.rungs, [&](const Rung& rung) {
+           return lack_of_slack(situation, *rung.supplier) > 0ms;
+         });
+}
+
+/// All of a relay's edges depend on it, so it does not leave a change of source to a single try.
+bool is_far_standby(const Situation& situation, const Supplier& backup, const Supplier& main) {
+  return !situation.is_edge && backup.role == Role::kSource && main.leads() &&
+         has_room_as_backup(backup) && shortfall_of(situation, backup, main) > 0ms;
+}
+
+/// The lead at which the main supplier has had a round of repair.
+Duration lead_when_repaired(const Situation& situation, const Rung& carrier) {
+  const Supplier& main = *carrier.supplier;
+  return lead_on_arrival(situation, main) - (3 * Duration(carrier.terms.gathering)) - kOrderMargin -
+         std::max<Duration>(main.offer.repaired_age - main.offer.age, round_of(situation, main));
+}
+
+/// The lead until which the first backup leaves a symbol to the main supplier.
+Duration patience_of(const Situation& situation, const Supplier& backup, const Rung& carrier) {
+  const Duration first_try = lead_on_arrival(situation, *carrier.supplier);
+  const Duration round = round_of(situation, backup);
+  if (is_outrun(situation, *carrier.supplier, backup)) return kMaxLatency;
+  // The main supplier's repairs are not waited for if they would leave the backup only one try.
+  const Duration two_tries = last_chance(situation, backup) + round;
+  const Duration repaired = lead_when_repaired(situation, carrier);
+  return repaired >= two_tries ? repaired
+                               : std::min(first_try - kOrderMargin, two_tries + kOrderMargin);
+}
+
+/// It waits while two rounds still fit, unless the main supplier is known to be failing.
+Duration lead_of_first(const Situation& situation, const Supplier& backup, const Rung& carrier,
+                       MainState main_state) {
+  if (main_state >= MainState::kBehind) return kMaxLatency;
+  const Duration latest = last_chance(situation, backup);
+  const Duration earliest = latest + (2 * round_of(situation, backup));
+  if (main_state == MainState::kQuiet) return earliest;
+  return std::clamp(patience_of(situation, backup, carrier), latest, earliest);
+}
+
 void add_backups(const Situation& situation, const Ladder& ladder, Draft& draft) {
   const Supplier& main = *ladder.carriers.front();
   // Both are leads: how long before a symbol's deadline those above have had their chance.
-  const Duration main_is_done =
-      lead_on_arrival(situation, main) - (3 * Duration(draft.rungs.front().terms.gathering)) -
-      kOrderMargin -
-      std::max<Duration>(main.offer.repaired_age - main.offer.age, round_of(situation, main));
+  const Duration main_is_done = lead_when_repaired(situation, draft.rungs.front());
   Duration above_is_done = ladder.main_state == MainState::kSending ? main_is_done : kMaxLatency;
   for (Supplier* backup : ladder.backups) {
     const bool is_first = draft.rungs.size() == ladder.carriers.size();
     const Duration latest = last_chance(situation, *backup);
     const Cover cover = cover_of(situation, *backup, main);
     double& left = draft.left_on_line[backup->path.line];
-    const double bps =
-        is_first ? rate_of_first_backup(situation, ladder, *backup, left) : left * kBackupsShare;
+    const bool has_taken_over = is_first && ladder.main_state != MainState::kSending;
+    const double bps = has_taken_over ? left : left * kBackupsShare;
     const bool is_worth_it = is_first ? is_worth_it_as_first(situation, *backup, cover, bps)
-                                      : latest < std::max(main_is_done, above_is_done);
+                                      : latest < std::max(main_is_done, above_is_done) ||
+                                            is_needed_as_second(situation, draft, *backup, cover);
     if (!is_worth_it || bps < kLeastWorthAsking * wire_bps(situation.beacon)) continue;
 
     left -= std::min(bps, full_pace_bps(situation.beacon));
     Rung rung{backup, terms_for(situation, *backup, bps)};
     const Duration round = round_of(situation, *backup);
-    // A backup waits while two rounds still fit, unless the main supplier is known to be failing.
-    const Duration earliest = is_first && ladder.main_state >= MainState::kBehind
-                                  ? kMaxLatency
-                                  : latest + ((is_first ? 2 : 1) * round);
-    const Duration lead = std::max(latest, std::min(above_is_done, earliest));
-    ask_from(situation, rung, cover == Cover::kAlways ? kMaxLatency : lead);
+    // Those above it may have died with the main supplier.
+    const int tries = ladder.main_state == MainState::kSilent ? 2 : 1;
+    const Duration lead =
+        is_first ? lead_of_first(situation, *backup, draft.rungs.front(), ladder.main_state)
+                 : std::clamp(above_is_done, latest, latest + (tries * round));
+    const bool flows =
+        cover == Cover::kAlways || (is_first && is_far_standby(situation, *backup, main));
+    ask_from(situation, rung, flows ? kMaxLatency : lead);
     // Nobody waits for a rung that may be dead.
     if (ladder.main_state != MainState::kSilent || backup->has_answered_since(main.heard_at())) {
       above_is_done = lead - round;
@@ -223,22 +256,46 @@ std::optional<double> Situation::capacity_of(Path path) const {
 }
 
 Cover cover_of(const CoverTimes& times) {
-  if (!is_enough(times.backup_lead, times.needed_lead)) return Cover::kNone;
-  // Most symbols are here a frame sooner than the age says, which is that of a frame's last.
+  if (times.backup_lead <= 0ms) return Cover::kNone;
+  // A lead is that of a frame's last symbol, and the others are here sooner.
   return last_chance(times.needed_lead, times.backup_round_trip) < times.main_lead + kGuardTime
              ? Cover::kOnRequest
              : Cover::kAlways;
 }
 
+bool is_outrun(const Situation& situation, const Supplier& main, const Supplier& backup) {
+  return lead_on_arrival(situation, backup) - round_of(situation, backup) >
+         lead_on_arrival(situation, main);
+}
+
+Duration usual_lead(const Situation& situation, const Supplier& supplier) {
+  return situation.beacon.latency - supplier.offer.usual_age - supplier.meter.usual_transit();
+}
+
 bool is_in_time(const Situation& situation, const Supplier& supplier) {
-  return is_enough(lead_on_arrival(situation, supplier), situation.demand.last);
+  return usual_lead(situation, supplier) > 0ms;
+}
+
+Duration lack_of_slack(const Situation& situation, const Supplier& supplier) {
+  return std::max<Duration>(0ms,
+                            situation.demand.last + kGroupTime - usual_lead(situation, supplier));
 }
 
 Cover cover_of(const Situation& situation, const Supplier& backup, const Supplier& main) {
-  return cover_of({.main_lead = lead_on_arrival(situation, main),
-                   .backup_lead = lead_on_arrival(situation, backup),
+  return cover_of({.main_lead = usual_lead(situation, main),
+                   .backup_lead = usual_lead(situation, backup),
                    .backup_round_trip = backup.round_trip(situation.now),
                    .needed_lead = situation.demand.last});
+}
+
+bool could_be_asked(const Situation& situation, const Supplier& backup, const Supplier& main) {
+  // This goes by the probes, since the worst transit wavers. A move needs more time to spare than
+  // staying does.
+  const Duration margin = main.use == Use::kMain ? kOrderMargin / 2 : kReportDelay;
+  return cover_of({.main_lead = usual_lead(situation, main),
+                   .backup_lead = usual_lead(situation, backup),
+                   .backup_round_trip = backup.meter.round_trip() + margin,
+                   .needed_lead = situation.demand.last}) == Cover::kOnRequest;
 }
 
 Duration shortfall_of(const Situation& situation, const Supplier& backup, const Supplier& main) {
@@ -250,12 +307,15 @@ bool has_room_as_backup(const Supplier& backup) {
   return backup.offer.room.claims_ahead < backup.offer.room.spare;
 }
 
-double comfortable_bps(const Beacon& beacon) { return 1.35 * wire_bps(beacon); }
+double comfortable_bps(const Beacon& beacon) { return 1.35 * wire_bps(beacon.full_bps()); }
 
 std::vector<Rung> make_plan(const Situation& situation, const Ladder& ladder) {
   Draft draft;
   for (const auto& bps : situation.line_bps) draft.left_on_line.push_back(bps.value_or(kNoLimit));
   add_carriers(situation, ladder, draft);
+  ensure(draft.rungs.front().terms.stripe.from == 0 &&
+             draft.rungs.back().terms.stripe.to == Stripe::kWhole,
+         "the carriers' stripes make up the whole feed");
   add_backups(situation, ladder, draft);
   return draft.rungs;
 }

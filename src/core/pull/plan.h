@@ -10,6 +10,8 @@
 // With slack, nothing is lacking by then, and backups cost nothing. With less, they fill the holes
 // that the main supplier is still repairing. Where there is no time to ask at all, the first backup
 // sends everything. So the flow is the least that would survive the loss of any one supplier now.
+//
+// All rungs on a line share its rate. The carriers keep what they use, and backups get the rest.
 
 #include <set>
 
@@ -19,6 +21,8 @@ namespace lockstep {
 
 /// For an edge to verify a frame, or a relay to pass a symbol on.
 inline constexpr Duration kHandlingTime = 5ms;
+/// A supplier lags if it has left holes worth this much of the feed.
+inline constexpr Duration kLag = 100ms;
 
 /// What a plan is made from, besides its suppliers.
 struct Situation {
@@ -86,9 +90,22 @@ struct CoverTimes {
 };
 
 [[nodiscard]] Cover cover_of(const CoverTimes& times);
+/// How long before their deadline most frames are here from it. Suppliers are judged by this, since
+/// the worst cases of several hops seldom meet, and one that brings nearly every frame is far
+/// better than none.
+[[nodiscard]] Duration usual_lead(const Situation& situation, const Supplier& supplier);
 [[nodiscard]] bool is_in_time(const Situation& situation, const Supplier& supplier);
+/// Whether `backup` could send a frame and repair it before the first try by `main` is here, as
+/// when that is behind a long queue.
+[[nodiscard]] bool is_outrun(const Situation& situation, const Supplier& main,
+                             const Supplier& backup);
+/// By how much its frames come too late for parity to be gathered in groups of a good size.
+[[nodiscard]] Duration lack_of_slack(const Situation& situation, const Supplier& supplier);
 [[nodiscard]] Cover cover_of(const Situation& situation, const Supplier& backup,
                              const Supplier& main);
+/// Whether `backup` would cover on request, if `main` became or stayed the main supplier.
+[[nodiscard]] bool could_be_asked(const Situation& situation, const Supplier& backup,
+                                  const Supplier& main);
 /// How much longer the latency would have to be for a backup to have a round of repair too.
 [[nodiscard]] Duration shortfall_of(const Situation& situation, const Supplier& backup,
                                     const Supplier& main);

@@ -16,6 +16,7 @@ class PlanTest : public testing::Test {
     made.offer = {.ready = true,
                   .room = {.spare = 100},
                   .age = to_millis16(age),
+                  .usual_age = to_millis16(age),
                   .repaired_age = to_millis16(age)};
     Probe probe;
     made.meter.send(LocalTime{}, probe);
@@ -73,11 +74,11 @@ TEST_F(PlanTest, WithLittleSlackTheBackupIsAskedAtItsLastChance) {
   EXPECT_EQ(plan[0].terms.gathering, 0ms);
   EXPECT_FALSE(flows_always(plan[1]));
   EXPECT_GT(plan[1].asked_from, 220ms);
-  EXPECT_LT(plan[1].asked_from, 500ms - 155ms);
+  EXPECT_LE(plan[1].asked_from, 500ms - 155ms);
 }
 
 TEST_F(PlanTest, WithNoTimeToAskOneBackupSendsEverything) {
-  const std::vector<Rung> plan = plan_at(380ms);
+  const std::vector<Rung> plan = plan_at(370ms);
   ASSERT_EQ(plan.size(), 2);
   EXPECT_TRUE(flows_always(plan[1]));
 }
@@ -85,9 +86,31 @@ TEST_F(PlanTest, WithNoTimeToAskOneBackupSendsEverything) {
 TEST_F(PlanTest, ABackupWithoutRoomOrTooFarIsNotMadeToSendEverything) {
   ladder.backups[0]->offer.room.claims_ahead = 100;
   ladder.backups.resize(1);
-  EXPECT_EQ(plan_at(380ms).size(), 1);
+  EXPECT_EQ(plan_at(370ms).size(), 1);
   ladder.backups = {supplier(250ms, 300ms)};
-  EXPECT_EQ(plan_at(380ms).size(), 1);
+  EXPECT_EQ(plan_at(370ms).size(), 1);
+}
+
+TEST_F(PlanTest, ANearBackupCanBeAskedWhereAFarOneCannot) {
+  beacon.latency = Millis16{380};
+  const Situation situation{LocalTime{1s}, beacon, {kHandlingTime, kHandlingTime}};
+  const Supplier& near = *ladder.carriers[0];
+  const Supplier& far = *ladder.backups[0];
+  EXPECT_FALSE(could_be_asked(situation, far, near));
+  EXPECT_TRUE(could_be_asked(situation, near, far));
+}
+
+TEST_F(PlanTest, ASupplierThatBringsMostFramesJustInTimeIsStillABackup) {
+  ladder.backups = {supplier(200ms, 300ms)};
+  ladder.backups[0]->offer.age += Millis16{40};
+  EXPECT_EQ(plan_at(360ms).size(), 2);
+}
+
+TEST_F(PlanTest, AfterADropoutTheMainSupplierHasTheLineToItself) {
+  line_bps[0] = 20e6;
+  ladder.main_state = MainState::kBehind;
+  ladder.carriers[0]->returned_at = LocalTime{900ms};
+  EXPECT_EQ(plan_at(1200ms).size(), 1);
 }
 
 TEST_F(PlanTest, TwoThinLinesSplitTheFeedByWhatTheyCarry) {

@@ -1,5 +1,7 @@
 #include "core/pull/puller.h"
 
+#include "core/pull/lowest_latency.h"
+
 namespace lockstep {
 namespace {
 
@@ -8,9 +10,7 @@ constexpr Duration kPlanEvery = 50ms;
 constexpr Duration kQuietMargin = 25ms;
 /// A node with nothing starts near the live edge, since it does not know what its line can catch
 /// up.
-constexpr Duration kHeadStart = 700ms;
-/// Catching up any faster would put a queue in the one direction that an edge's clock can lock by.
-constexpr double kGentlePace = 1.15;
+constexpr Duration kHeadStart = 600ms;
 /// A line that has dropped out, as a satellite's does, is expected to do so again.
 constexpr Duration kDropoutsRecurFor = 5min;
 /// A few orders, so that one arrives.
@@ -54,6 +54,7 @@ void Puller::tick(LocalTime now, const Demand& children) {
                               now < main()->arrivals.last_outage_at() + kDropoutsRecurFor;
   }
   const bool is_quiet_now = !context_.leading && is_quiet(now);
+  if (is_quiet_now != quiet_since_.has_value()) next_plan_ = now;
   quiet_since_ = is_quiet_now ? std::optional(quiet_since_.value_or(now)) : std::nullopt;
   const bool searching = is_searching(now);
 
@@ -81,7 +82,8 @@ void Puller::tick(LocalTime now, const Demand& children) {
 
 Situation Puller::situation(LocalTime now) const {
   Situation situation{now, context_.feed.beacon(), demand_, !context_.is_server()};
-  receiver_.describe_lines(situation);
+  const bool is_catching_up = quiet_since_ || now < choice_.main_since() + situation.beacon.latency;
+  receiver_.describe_lines(situation, is_catching_up);
   return situation;
 }
 
@@ -121,8 +123,11 @@ bool Puller::is_quiet(LocalTime now) const {
   const double frames_per_second = std::max(context_.feed.beacon().frames_per_second, 10.0F);
   const LocalTime expected_from =
       std::max(choice_.main_since(), idle_at_) + main()->round_trip(now);
+  // Jitter that keeps packets in order holds them back in clumps.
+  const Duration jitter =
+      std::min(main()->transit(now) - main()->meter.usual_transit(), 2 * kQuietMargin);
   return now > std::max(main()->arrivals.last_at(), expected_from) + plan_.front().terms.gathering +
-                   from_seconds(2 / frames_per_second) + kQuietMargin;
+                   jitter + from_seconds(2 / frames_per_second) + kQuietMargin;
 }
 
 bool Puller::is_searching(LocalTime now) const {
@@ -150,22 +155,27 @@ Duration Puller::lead_after_break(FeedTime now) const {
   }
   if (dry_for <= 0ms) return {};
   const Terms& terms = plan_.front().terms;
-  return std::min(terms.last_lead + std::min<Duration>(terms.round_trip + kReportDelay, dry_for),
-                  (latency - main()->offer.age) * 2 / 3);
+  // Where even a fresh frame has no round of repair, nothing is gained by waiting for one.
+  if (latency - main()->offer.age < terms.last_lead + terms.round_trip + kReportDelay) return {};
+  const Duration lead =
+      std::min(terms.last_lead + std::min<Duration>(terms.round_trip + kReportDelay, dry_for),
+               (latency - main()->offer.age) * 2 / 3);
+  // Behind an upload, the order's wait in that queue has cost frames too.
+  const Duration upload_queue = main()->meter.round_trip() - (2 * main()->meter.slow_transit());
+  return std::max<Duration>(lead - std::max(upload_queue, Duration{}),
+                            std::min<Duration>(lead, terms.last_lead));
 }
 
 FeedTime Puller::whole_until(FeedTime now) {
   const Duration latency = context_.feed.beacon().latency;
-  starts_at_ = std::min(starts_at_, now + std::min(kHeadStart, latency * 2 / 3));
+  // From a near supplier, time for the order and two rounds of repair is enough.
+  const Duration repaired = (3 * (plan_.front().terms.round_trip + kReportDelay)) + kLag;
+  starts_at_ = std::min(starts_at_, now + std::min({kHeadStart, repaired, latency * 2 / 3}));
+  if (held_until_ < now + latency) starts_at_ = std::max(starts_at_, held_until_ - kReportDelay);
   if (const Duration lead = lead_after_break(now); lead > 0ms) {
     starts_at_ = std::max(starts_at_, now + lead - main()->meter.slow_transit());
   }
-  FeedTime whole{kForever};
-  for (Stream& stream : context_.feed.streams()) {
-    stream.expire(std::max(now, starts_at_));
-    whole = std::min(whole, stream.whole_until());
-  }
-  return std::max(whole, starts_at_);
+  return std::max(context_.feed.expire(std::max(now, starts_at_)), starts_at_);
 }
 
 void Puller::place_orders(LocalTime now, FeedTime feed_now) {
@@ -174,6 +184,7 @@ void Puller::place_orders(LocalTime now, FeedTime feed_now) {
   for (auto& [path, supplier] : scout_.suppliers()) {
     const auto planned = std::ranges::find(plan_, &supplier, &Rung::supplier);
     if (planned == plan_.end() && now >= supplier.needed_until) continue;
+    if (supplier.offer.room.turns_away) continue;
     Rung rung = planned != plan_.end() ? *planned : Rung{&supplier, supplier.last_terms};
     if (planned == plan_.end()) {
       rung.terms.stripe = {};
@@ -211,12 +222,10 @@ void Puller::send_order(LocalTime now, FeedTime feed_now, Supplier& supplier, Te
   terms.useless_lead = std::max(
       terms.useless_lead,
       to_millis16(std::max(starts_at_ - feed_now - way_there, lead_after_break(feed_now))));
-  if (!context_.is_server() && context_.clock.needs_clear_line(now)) {
-    const double bps = kGentlePace * wire_bps(context_.feed.beacon());
-    terms.kbps = std::min(terms.kbps, static_cast<std::uint32_t>(bps / 1e3));
-  }
   Order order{.settled = static_cast<std::uint32_t>(supplier.arrivals.settled(now)),
               .quiet = now > supplier.arrivals.last_at() + terms.gathering + 30ms,
+              .queue = to_millis16(supplier.arrivals.queue()),
+              .received_kbps = static_cast<std::uint32_t>(supplier.arrivals.rate().bps(now) / 1e3),
               .terms = terms};
   const auto flush = [&] {
     order.count = ++supplier.order_count;
@@ -225,8 +234,8 @@ void Puller::send_order(LocalTime now, FeedTime feed_now, Supplier& supplier, Te
   };
   size_t bytes = 0;
   for (const Stream& stream : context_.feed.streams()) {
-    // An empty stream ends where this node's beacon begins, which the server might take for having
-    // all before that.
+    // A report says that the node has all that it does not list, up to `end`. So for an empty
+    // stream `end` is put well before anything that the server holds.
     const Seq end =
         stream.end_seq() - (stream.end_seq() == stream.begin_seq() ? Stream::kMaxWindow : 0);
     for (LossReport& report : report_losses(stream.tag(), stream.missing(), end)) {
@@ -244,6 +253,7 @@ void Puller::send_order(LocalTime now, FeedTime feed_now, Supplier& supplier, Te
 
 Duration Puller::probe_interval(LocalTime now, const Supplier& supplier, bool searching) const {
   const bool is_in_use = supplier.use != Use::kCandidate;
+  if (supplier.offer.room.turns_away && !supplier.meter.has_missed(now, 1)) return 1s;
   if (searching) return now > *quiet_since_ + 2s ? 100ms : is_in_use ? 18ms : 48ms;
   // A new supplier is measured quickly, and a doubt about an old one is settled quickly.
   const bool is_open_question =
@@ -263,7 +273,9 @@ Duration Puller::probe_interval(LocalTime now, const Supplier& supplier, bool se
 void Puller::send_probe(LocalTime now, Supplier& supplier) {
   if (context_.links.find(supplier.id()) == nullptr) return;
   const Frontier frontier = context_.feed.frontier();
+  // An edge is idle only until its clock locks, and keeps its place meanwhile.
   const bool depends_on_it =
+      !context_.is_server() ||
       context_.duty >= (supplier.use == Use::kMain ? Duty::kBacking : Duty::kServing);
   Probe probe{.use = depends_on_it ? supplier.use : Use::kCandidate,
               .epoch = frontier.epoch,
@@ -271,7 +283,12 @@ void Puller::send_probe(LocalTime now, Supplier& supplier) {
               .main = context_.parent.value_or(NodeId{}),
               .site = context_.site ? site_id(*context_.site) : SiteId::kNone,
               .heard_ago = to_millis16(now - supplier.heard_at() + supplier.meter.round_trip()),
-              .capture = frontier.capture};
+              .capture = frontier.capture,
+              .holes = frontier.holes,
+              .spared = frontier.spared,
+              .is_joining = context_.feed.is_joining(now)};
+  if (const Stream* spares = context_.feed.spares())
+    probe.spares_beacon = spares->signed_epoch().beacon.body.time;
   if (const auto rung = std::ranges::find(plan_, &supplier, &Rung::supplier); rung != plan_.end()) {
     probe.last_lead = rung->terms.last_lead;
   }
@@ -286,10 +303,15 @@ const Supplier* Puller::backup() const {
   return rung != plan_.end() ? rung->supplier : nullptr;
 }
 
+Duration Puller::lowest_latency(LocalTime now) const {
+  return lockstep::lowest_latency(situation(now), context_, scout_.suppliers(), *main(),
+                                  receiver_.largest_frame_bytes(now));
+}
+
 Supply Puller::supply(LocalTime now) const {
-  if (context_.leading) {
-    const Duration age = context_.feed.beacon().age;
-    return {true, {context_.self}, age, age};
+  if (context_.leading || context_.spare_age) {
+    const Duration age = context_.spare_age.value_or(context_.feed.beacon().age);
+    return {true, {context_.self}, age, age, age};
   }
   if (plan_.empty()) return {};
   const Offer& offer = main()->offer;
@@ -301,10 +323,12 @@ Supply Puller::supply(LocalTime now) const {
   Supply supply{.ready = context_.clock.has_mapping() && now < context_.feed.beacon_rose_at() + 2s,
                 .path = offer.path,
                 .age = offer.age + transit,
+                .usual_age = offer.usual_age + main()->meter.usual_transit(),
                 .repaired_age = std::max<Duration>(repaired, offer.age) + transit};
   supply.path.resize(std::min(supply.path.size(), kMaxDepth - 1));
   supply.path.push_back(context_.self);
   supply.capture_lag = claim_lag_;
+  supply.narrowest_kbps = offer.narrowest_kbps;
   return supply;
 }
 

@@ -12,8 +12,6 @@ constexpr Duration kLongestStep = 500ms;
 constexpr double kLeastPackets = 25;
 /// A path with less of a step's packets tells too little of the line.
 constexpr double kBusyShare = 0.15;
-/// What probes, offers and the clock take of a stated rate.
-constexpr double kOtherTrafficBps = 120e3;
 
 /// Whether a backup has sent a symbol long before it was to. That is mostly a plan that has just
 /// changed. But if such symbols were taken, a lying backup could put one into every frame.
@@ -43,27 +41,40 @@ void Receiver::handle_packet(LocalTime now, LocalTime arrived, Supplier& from, B
   const Duration transit = context_.clock.has_mapping()
                                ? time_since(head.sent, context_.clock.to_feed(arrived))
                                : from.meter.usual_transit();
+  const bool was_dark = arrived > from.heard_at() + kStep;
   from.arrivals.add(arrived, head.link_number, message.size(), transit);
+  if (was_dark && from.arrivals.last_outage_at() == arrived) from.returned_at = now;
+  from.gauge.add(arrived, head, wire_bytes(message.size()));
 
   Stream* stream = context_.feed.find(head.stream);
   if (stream == nullptr || (from.distrust.holds(now) && from.id() != context_.parent)) return;
-  const Seq seq = unwrap(head.seq, stream->end_seq());
+  if (type != FeedMessage::kPacked) return store(now, from, *stream, type, head.seq, reader.rest());
+  from.unpacker.read(head.link_number, reader.rest(), [&](Low24 seq, ByteView symbol) {
+    store(now, from, *stream, FeedMessage::kData, seq, symbol);
+  });
+}
+
+void Receiver::store(LocalTime now, Supplier& from, Stream& stream, FeedMessage type, Low24 low_seq,
+                     ByteView body) {
+  const Seq seq = low_seq.nearest_to(stream.end_seq());
   if (now < in_doubt_until_ && context_.clock.has_mapping() &&
-      is_unasked(from, *stream, seq, context_.clock.to_feed(now))) {
+      is_unasked(from, stream, seq, context_.clock.to_feed(now))) {
     return;
   }
   if (now < in_doubt_until_ && from.id() == context_.parent && is_asking_a_backup(now) &&
-      (type == FeedMessage::kParity || stream->is_suspect(seq))) {
+      (type == FeedMessage::kParity || stream.is_suspect(seq))) {
     return;
   }
   if (type == FeedMessage::kParity) {
+    Reader reader(body);
     const auto row = reader.take<std::uint8_t>();
     const std::vector<Seq> members = read_members(reader, seq);
-    if (reader.ok()) stream->add_parity({now, from.id()}, members, row, reader.rest());
+    if (reader.ok()) stream.add_parity({now, from.id()}, members, row, reader.rest());
   } else if (type == FeedMessage::kData) {
-    stream->add_symbol({now, from.id()}, seq, reader.rest());
-    if (const Stream::Slot* slot = stream->find(seq)) {
-      from.delivered = std::min(std::max(from.delivered, slot->capture), stream->newest_capture());
+    stream.add_symbol({now, from.id()}, seq, body);
+    if (const Stream::Slot* slot = stream.find(seq)) {
+      from.delivered = std::min(std::max(from.delivered, slot->capture), stream.newest_capture());
+      if (slot->last) largest_frame_bytes_.add(now, (slot->index + 1U) * stream.symbol_bytes());
     }
   }
 }
@@ -90,16 +101,17 @@ void Receiver::measure_lines(LocalTime now) {
   }
 }
 
-LineCapacity::Blame Receiver::blame_for_queue(Path path, LocalTime since) const {
-  bool has_others = false;
-  int queued_less_clear = 0;
-  for (const auto& [other, supplier] : suppliers_) {
-    if (other.line != path.line || other.peer == path.peer) continue;
-    has_others = true;
-    if (supplier.answered_at >= since) queued_less_clear += supplier.meter.met_queue() ? 1 : -1;
+std::optional<LineCapacity::Limit> Receiver::gauged(LineIndex line) const {
+  std::optional<LineCapacity::Limit> widest;
+  for (const auto& [path, supplier] : suppliers_) {
+    const bool is_fresh =
+        supplier.gauge.measured_at() + LineGauge::kMemory > lines_[line].step_began;
+    const std::optional<double> bps = supplier.gauge.bps();
+    if (path.line != line || !is_fresh || !bps) continue;
+    widest =
+        widest ? LineCapacity::Limit{std::max(*bps, widest->bps)} : LineCapacity::Limit{*bps, path};
   }
-  if (!has_others || queued_less_clear > 0) return LineCapacity::Blame::kLine;
-  return queued_less_clear < 0 ? LineCapacity::Blame::kPath : LineCapacity::Blame::kUnknown;
+  return widest;
 }
 
 void Receiver::take_step(LocalTime now, LineIndex index) {
@@ -123,17 +135,20 @@ void Receiver::take_step(LocalTime now, LineIndex index) {
     all.queue = std::min(all.queue, one.queue);
     all.longest_queue = std::min(all.longest_queue, one.longest_queue);
     step.round_trip = std::max(step.round_trip, supplier.round_trip(now));
-    step.path = path;
+    step.only_path = path;
     ++busy_paths;
   }
-  step.blame =
-      busy_paths > 1 ? LineCapacity::Blame::kLine : blame_for_queue(step.path, now - step.length);
+  step.gauged = gauged(index);
+  const auto is_elsewhere = [&](const auto& entry) {
+    return entry.first.line == index && entry.first.peer != step.only_path->peer;
+  };
+  if (busy_paths != 1 || std::ranges::none_of(suppliers_, is_elsewhere)) step.only_path.reset();
   if (busy_paths > 0 && sent >= kLeastPackets && step.length < 2 * kLongestStep) {
-    line.capacity.observe(now, step, wire_bps(context_.feed.beacon()));
+    line.capacity.observe(now, step, wire_bps(context_.feed.beacon().full_bps()));
   }
 }
 
-void Receiver::describe_lines(Situation& situation) const {
+void Receiver::describe_lines(Situation& situation, bool is_catching_up) const {
   for (size_t index = 0; index < lines_.size(); ++index) {
     std::optional<double> bps;
     const auto limit_to = [&](double limit) { bps = std::min(bps.value_or(limit), limit); };
@@ -141,7 +156,8 @@ void Receiver::describe_lines(Situation& situation) const {
          {context_.links.lines()[index].downlink_bps, context_.rates.downlink_bps}) {
       if (stated) limit_to(std::max(*stated / 2, (0.99 * *stated) - kOtherTrafficBps));
     }
-    const std::optional<double> found = found_bps(static_cast<LineIndex>(index));
+    const std::optional<double> found =
+        lines_[index].capacity.limit(wire_bps(situation.beacon.full_bps()), is_catching_up);
     if (const std::optional<Path> path = lines_[index].capacity.only_seen_on()) {
       situation.path_bps[*path] = *found;
     } else if (found) {

@@ -19,9 +19,13 @@ class Receiver {
 
   /// Called about every 10 ms.
   void measure_lines(LocalTime now);
-  void describe_lines(Situation& situation) const;
+  /// `is_catching_up`: the node has to make up for a supplier that has failed.
+  void describe_lines(Situation& situation, bool is_catching_up) const;
   [[nodiscard]] std::optional<double> found_bps(LineIndex line) const {
     return lines_.at(line).capacity.limit(wire_bps(context_.feed.beacon()));
+  }
+  [[nodiscard]] double largest_frame_bytes(LocalTime now) const {
+    return static_cast<double>(largest_frame_bytes_.get(now).value_or(0));
   }
 
  private:
@@ -31,13 +35,17 @@ class Receiver {
   };
 
   [[nodiscard]] bool is_asking_a_backup(LocalTime now) const;
-  /// By the probes that other servers have answered over the same line since then.
-  [[nodiscard]] LineCapacity::Blame blame_for_queue(Path path, LocalTime since) const;
+  /// `body` is a symbol, or what follows the head of a parity message.
+  void store(LocalTime now, Supplier& from, Stream& stream, FeedMessage type, Low24 low_seq,
+             ByteView body);
+  /// The widest way in that has lately been measured.
+  [[nodiscard]] std::optional<LineCapacity::Limit> gauged(LineIndex line) const;
   void take_step(LocalTime now, LineIndex index);
 
   TreeContext& context_;
   Suppliers& suppliers_;
   std::vector<Line> lines_;
+  RecentMost<size_t> largest_frame_bytes_{20s};
   /// After a forgery with several suspects, the suppliers take turns, so that the frame either
   /// verifies or has just one: the main supplier while there is time, and then the backups.
   LocalTime in_doubt_until_ = kLongAgo;

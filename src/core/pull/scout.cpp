@@ -63,7 +63,7 @@ void Scout::peer_down(NodeId peer) {
   // If it comes back, it has none of what it offered.
   for (Supplier& supplier : paths_to(suppliers_, peer)) {
     supplier.offer = {.frontier = supplier.offer.frontier};
-    supplier.meter = {};
+    supplier.meter.start_afresh();
     supplier.answered_at = supplier.probed_at = kLongAgo;
   }
 }
@@ -105,7 +105,9 @@ bool Scout::explore(LocalTime now, bool searching) {
 
   // A thousand edges that search at once would take up all of the source's uplink.
   const bool relays_answer = std::ranges::any_of(suppliers_, [&](const auto& entry) {
-    return entry.second.role == Role::kRelay && now < entry.second.answered_at + 500ms;
+    const Supplier& server = entry.second;
+    return server.role == Role::kRelay &&
+           now < server.answered_at + (server.offer.room.turns_away ? 1500ms : 500ms);
   });
   const bool wants_sources = searching && !relays_answer;
   std::vector<NodeId> unwanted;

@@ -25,7 +25,7 @@ Fitness Supplier::fitness(LocalTime now, const TreeContext& context) const {
 Duration Supplier::starved_for(const TreeContext& context) const {
   if (!offer.sent || offer.frontier.epoch != context.feed.frontier().epoch) return kMaxLatency;
   const Duration lag = std::min<Duration>(offer.capture_lag, kLongestCaptureLag);
-  return std::clamp<Duration>(*offer.sent - offer.frontier.capture - offer.age - lag, 0ms,
+  return std::clamp<Duration>(*offer.sent - offer.frontier.newest() - offer.age - lag, 0ms,
                               kMaxLatency);
 }
 

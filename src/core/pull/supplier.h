@@ -5,7 +5,9 @@
 
 #include <map>
 
+#include "core/feed/packing.h"
 #include "core/pull/arrivals.h"
+#include "core/pull/line_gauge.h"
 #include "core/pull/path_meter.h"
 #include "core/tree/context.h"
 
@@ -55,6 +57,8 @@ struct Supplier {
 
   PathMeter meter;
   Arrivals arrivals;
+  LineGauge gauge;
+  Unpacker unpacker;
   Offer offer;
   LocalTime probed_at = kLongAgo;
   /// Its last offer that answered a probe.
@@ -66,6 +70,8 @@ struct Supplier {
   LocalTime needed_until = kLongAgo;
   /// The newest capture time that it has sent.
   FeedTime delivered{};
+  /// When its packets last came again after nothing at all had come from it.
+  LocalTime returned_at = kLongAgo;
   Backoff rest;
   Backoff distrust;
 

@@ -7,11 +7,10 @@ namespace {
 
 /// A frame nearer its deadline than this would only hold up the ones after it.
 constexpr Duration kLeastTimeLeft = 350ms;
-/// Making up for an input that is further behind the leader's would eat too much of the latency.
-constexpr Duration kMostLag = 200ms;
 
 /// One encoder's frames stray from its time stamps by less, on their way to either source.
 constexpr Duration kMostStray = 1s;
+constexpr Duration kLongestBacklog = 3s;
 
 using Place = Shadow::Entries::const_iterator;
 
@@ -60,25 +59,39 @@ ts::Ticks ticks_at(FeedTime capture) {
 /// How far the last source is known to have got.
 struct Numbered {
   FrameNumber next_number = 0;
-  DatagramNumber next_datagram = 0;
   FeedTime until{};
   /// Of the newest picture, which in a pause is from well before `until`.
   std::optional<ts::Ticks> stamp;
   Frame newest;
 };
 
+Numbered numbered_until(const Frame& frame) {
+  return {frame.number + 1, frame.capture, ts::picture_stamp(frame.bytes), frame};
+}
+
+/// The frame before the first that the last source has failed to get here, and is still to play.
+const Frame* last_before_hole(const Shadow& shadow, const Beacon& last, FeedTime now) {
+  const Shadow::Entries& entries = shadow.entries();
+  for (const auto& [number, entry] : entries) {
+    const auto next = entries.upper_bound(number);
+    const bool is_past = next != entries.end() && next->second.frame->deadline() < now;
+    if (entry.frame->epoch == last.epoch && !is_past && number + 1 < last.next_frame &&
+        !entries.contains(number + 1)) {
+      return entry.frame.get();
+    }
+  }
+  return nullptr;
+}
+
 Numbered find_numbered(const Shadow& shadow, const Beacon& last) {
-  Numbered numbered{last.next_frame, last.next_datagram, last.time, std::nullopt,
-                    last.newest_frame()};
+  Numbered numbered{last.next_frame, last.time, std::nullopt, last.newest_frame()};
   // Just after a takeover, a source's newest frame is well behind its beacon.
   if (last.newest_capture > last.time - last.latency) numbered.until = last.newest_capture;
-  if (last.stamp_at_zero)
-    numbered.stamp = (*last.stamp_at_zero + ticks_at(last.newest_capture)) % ts::kTickWrap;
+  if (const std::optional<PictureTime> picture = newest_picture(last))
+    numbered.stamp = picture->stamp;
   const auto newest = shadow.entries().rbegin();
   if (newest == shadow.entries().rend() || newest->first < last.next_frame) return numbered;
-  const Frame& frame = *newest->second.frame;
-  return {frame.number + 1, frame.first_datagram + datagrams_for(frame.bytes.size()), frame.capture,
-          ts::picture_stamp(frame.bytes), frame};
+  return numbered_until(*newest->second.frame);
 }
 
 /// From this capture time on, the last source is not known to have had a frame, and there is time
@@ -115,27 +128,21 @@ std::optional<FrameNumber> frames_by_stamps(const Intake& intake, const Shadow& 
   return std::nullopt;
 }
 
-/// The last source's count of datagrams at our frame `first`, if our input has had its newest
-/// picture and lost nothing between the two.
-std::optional<DatagramNumber> datagram_by_stamps(const Intake& intake, Intake::Serial first,
-                                                 const Numbered& numbered) {
-  DatagramNumber number = numbered.next_datagram;
-  for (Intake::Serial serial = intake.end_serial() - 1; numbered.stamp && intake.holds(serial);
-       --serial) {
-    const Intake::Piece& piece = intake[serial];
-    if (ts::picture_stamp(piece.bytes) == numbered.stamp) {
-      return serial < first ? std::optional(number) : std::nullopt;
-    }
-    if (serial > first) continue;
-    if (piece.traits.damaged || piece.follows_loss || (serial < first && !piece.ended)) break;
-    if (serial < first) number += datagrams_for(piece.bytes.size());
-  }
-  return std::nullopt;
-}
-
 /// How many frames lie between two whose capture times are `span` apart.
 FrameNumber frames_by_time(Duration span, float frames_per_second) {
   return std::max(std::llround(to_seconds(span) * frames_per_second) - 1, 0LL);
+}
+
+/// How many pictures our own input has had after the last numbered one, and before `first`.
+FrameNumber frames_passed_over(const Intake& intake, Intake::Serial first, const Numbered& numbered,
+                               FeedTime input_zero) {
+  FrameNumber count = 0;
+  for (auto serial = first_from(intake, numbered.newest.capture, input_zero); serial < first;
+       ++serial) {
+    const std::optional<ts::Ticks> stamp = ts::picture_stamp(intake[serial].bytes);
+    if (stamp && numbered.stamp && ts::ticks_between(*numbered.stamp, *stamp) > 0) ++count;
+  }
+  return count;
 }
 
 /// The first frame after `serial` that follows a hole whose pictures the intake could not count.
@@ -150,18 +157,6 @@ std::optional<Intake::Serial> find_hole(const Intake& intake, Intake::Serial ser
     if (is_broken && to_seconds(step) * frames_per_second > 1.5) return serial + 1;
   }
   return std::nullopt;
-}
-
-/// The median of the twins' differences, since either input may have come in a burst.
-Duration capture_offset(const Intake& intake, const Shadow& shadow, FeedTime input_zero) {
-  std::vector<Duration> offsets;
-  for (const auto& [number, entry] : shadow.entries()) {
-    if (!entry.twin || !intake.holds(*entry.twin)) continue;
-    offsets.push_back(entry.frame->capture - capture_of(intake[*entry.twin], input_zero));
-  }
-  std::ranges::sort(offsets);
-  const Duration median = offsets.at(offsets.size() / 2);
-  return median < -kMostLag ? 0ms : median;
 }
 
 std::optional<Handover> continue_same_input(const Intake& intake, const Shadow& shadow,
@@ -180,46 +175,42 @@ std::optional<Handover> continue_same_input(const Intake& intake, const Shadow& 
   const FeedTime earliest = earliest_to_send(find_numbered(shadow, last), last, now);
   if (hole && *hole <= first_from(intake, earliest, input_zero)) return std::nullopt;
 
-  Handover handover{
-      .first_serial = *twin + 1,
-      .first_number = frame->number + 1,
-      .first_datagram = frame->first_datagram + datagrams_for(intake[*twin].bytes.size()),
-      .capture_offset = capture_offset(intake, shadow, input_zero),
-      .previous = *frame};
-  for (auto later = std::next(anchor); later != shadow.entries().end(); ++later) {
-    // Where our input lags the leader's, the twin is yet to come. After a loss, numbers mislead.
-    const auto& [later_frame, later_twin] = later->second;
-    if (later_frame->traits.damaged || (later_twin && !is_in_step(*later, *anchor))) break;
-    const bool is_awaited = *twin + (later->first - anchor->first) + 1 >= intake.end_serial();
-    if (later_twin || is_awaited) handover.captures[later->first] = later_frame->capture;
-  }
-  return handover;
+  return Handover{.first_serial = *twin + 1, .first_number = frame->number + 1, .previous = *frame};
 }
 
 Handover start_after_gap(const Intake& intake, const Shadow& shadow, const Beacon& last,
                          FeedTime now, FeedTime input_zero) {
-  const Numbered numbered = find_numbered(shadow, last);
+  const bool needs_keyframe = is_another_encoders(intake, shadow, input_zero);
+  // What a failing leader has numbered beyond a hole is of no use to decoders.
+  const Frame* last_of_use = needs_keyframe ? last_before_hole(shadow, last, now) : nullptr;
+  const Numbered numbered =
+      last_of_use != nullptr ? numbered_until(*last_of_use) : find_numbered(shadow, last);
   const FeedTime earliest = earliest_to_send(numbered, last, now);
   const Intake::Serial first = first_from(intake, earliest, input_zero);
   Handover handover{.first_serial = first,
-                    .needs_keyframe = is_another_encoders(intake, shadow, input_zero),
+                    .needs_keyframe = needs_keyframe,
                     .discontinuity = true,
+                    .counts_skip = true,
                     .previous = numbered.newest};
+  // An input that lags by more than the latency looks like another encoder's.
+  if (numbered.stamp && (!needs_keyframe || shadow.has_shared_encoder()))
+    handover.published = {*numbered.stamp, numbered.newest.capture};
 
   // Numbers are left for the frames that nobody carried, so that edges account for them as a gap.
   const FeedTime start =
       intake.holds(first) ? capture_of(intake[first], input_zero) : std::max(now, earliest);
-  const float rate = last.input == InputState::kReceiving ? last.frames_per_second : 0;
+  // If the last source had no input, the encoder may have paused, so only what we have seen counts.
+  const FrameNumber seen =
+      needs_keyframe ? 0 : frames_passed_over(intake, first, numbered, input_zero);
+  const FrameNumber guessed = last.input == InputState::kReceiving
+                                  ? frames_by_time(start - numbered.until, last.frames_per_second)
+                                  : seen;
   const std::optional<FrameNumber> counted =
       handover.needs_keyframe ? std::nullopt
                               : frames_by_stamps(intake, shadow, first, numbered, input_zero);
-  handover.first_number =
-      numbered.next_number + counted.value_or(frames_by_time(start - numbered.until, rate));
+  handover.first_number = numbered.next_number + counted.value_or(guessed);
   // Another encoder's frames fall between the old ones, and every edge is to log the change.
   if (handover.needs_keyframe) ++handover.first_number;
-  handover.first_datagram =
-      (handover.needs_keyframe ? std::nullopt : datagram_by_stamps(intake, first, numbered))
-          .value_or(datagram_beyond(last, handover.first_number));
   return handover;
 }
 
@@ -256,6 +247,22 @@ bool lacks_keyframe(const Intake& intake, const Shadow& shadow, FeedTime input_z
     if (intake[serial].traits.keyframe) return false;
   }
   return true;
+}
+
+std::optional<PictureTime> newest_picture(const Beacon& beacon) {
+  if (!beacon.stamp_at_zero) return std::nullopt;
+  return PictureTime{(*beacon.stamp_at_zero + ticks_at(beacon.newest_capture)) % ts::kTickWrap,
+                     beacon.newest_capture};
+}
+
+bool is_published(const Handover& handover, const Intake::Piece& piece, FeedTime input_zero) {
+  const std::optional<ts::Ticks> stamp = ts::picture_stamp(piece.bytes);
+  if (!stamp || !handover.published) return false;
+  const Duration step = ts::to_duration(ts::ticks_between(handover.published->stamp, *stamp));
+  // A restarted encoder's stamps fall back too, but by all the time that it had run.
+  const Duration lag = capture_of(piece, input_zero) - handover.published->capture - step;
+  // That source may have gone on beyond what we heard, and edges know a copy only if it is close.
+  return step < (lag > kFarBehind ? kMostStray : kSameMoment) && lag < kLongestBacklog;
 }
 
 std::optional<ts::Ticks> stamp_at_zero(ByteView frame, FeedTime capture) {

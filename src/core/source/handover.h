@@ -4,28 +4,37 @@
 // are in its own input, byte for byte, it counts on from them and edges see nothing. Otherwise it
 // starts with what there is still time to send, and leaves numbers for the pictures in between.
 
-#include <map>
-
 #include "core/feed/signed_epoch.h"
 #include "core/source/shadow.h"
 #include "core/ts/packet.h"
 
 namespace lockstep {
 
+/// An input that lags the last source's by more would bring pictures that edges have played.
+inline constexpr Duration kFarBehind = 500ms;
+
+struct PictureTime {
+  ts::Ticks stamp = 0;
+  FeedTime capture{};
+};
+
+std::optional<PictureTime> newest_picture(const Beacon& beacon);
+
 /// Where a source's new epoch starts in its input, and how it joins on to what came before.
 struct Handover {
   Intake::Serial first_serial = 0;
   FrameNumber first_number = 0;
-  DatagramNumber first_datagram = 0;
   /// The input is not what the last source had, so nothing before a keyframe is of use.
   bool needs_keyframe = false;
   bool discontinuity = false;
+  /// Whether `first_number` allows for any pictures that the stamps skip just before that frame.
+  bool counts_skip = false;
   /// Added to our own capture times to match the last source's.
   Duration capture_offset{};
-  /// Capture times that the last source had already given.
-  std::map<FrameNumber, FeedTime> captures;
-  /// The last frame before the new epoch; at least its capture time and marks are known.
+  /// The last frame before the new epoch; at least its capture time is known.
   std::optional<Frame> previous;
+  /// The last source's newest picture, if our input may yet bring it or earlier ones.
+  std::optional<PictureTime> published;
 };
 
 /// Going back for a frame means sending all after it again. For one that is due sooner than this,
@@ -44,6 +53,10 @@ bool is_another_encoders(const Intake& intake, const Shadow& shadow, FeedTime in
 /// Whether our input is another encoder's, and has had no keyframe since the last source's newest
 /// frame.
 bool lacks_keyframe(const Intake& intake, const Shadow& shadow, FeedTime input_zero);
+
+/// Whether the last source has published the picture already, and our input only brought it late,
+/// as a transport does with its backlog when it connects again.
+bool is_published(const Handover& handover, const Intake::Piece& piece, FeedTime input_zero);
 
 /// For Beacon::stamp_at_zero; nothing unless the frame starts with a picture.
 std::optional<ts::Ticks> stamp_at_zero(ByteView frame, FeedTime capture);

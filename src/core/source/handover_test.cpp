@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/source/capture_offset.h"
 #include "core/ts/test_stream.h"
 
 namespace lockstep {
@@ -42,14 +43,11 @@ class HandoverTest : public testing::Test {
               .frames_per_second = 50};
 };
 
-TEST_F(HandoverTest, TheSameEncoderContinuesFromTheFirstHoleWithTheSameNumbersAndTimes) {
+TEST_F(HandoverTest, TheSameEncoderContinuesFromTheFirstHoleWithTheSameNumbers) {
   for (const int at : {28, 29, 30, 32}) leader_sent(at, at);
   const Handover handover = plan();
   EXPECT_EQ(handover.first_serial, 31);
   EXPECT_EQ(handover.first_number, kFirstNumber + 31);
-  EXPECT_EQ(handover.capture_offset, 3ms);
-  EXPECT_EQ(handover.captures.at(kFirstNumber + 32),
-            shadow.entries().at(kFirstNumber + 32).frame->capture);
   EXPECT_FALSE(handover.needs_keyframe);
   EXPECT_FALSE(handover.discontinuity);
 }
@@ -97,10 +95,36 @@ TEST(Handover, ASourceWithNoFrameInCommonCountsTheGapByStampsThoughTheEncoderIsL
       << "another encoder's stamps count nothing";
 }
 
-TEST_F(HandoverTest, OneFrameThatCameLateDoesNotShiftAllLaterTimes) {
-  intake[30].capture += 15ms;
-  for (const int at : {27, 28, 29, 30}) leader_sent(at, at);
-  EXPECT_EQ(plan().capture_offset, 3ms);
+TEST(Handover, NumbersAreLeftForThePicturesSeenWhileTheLastSourceHadNoInput) {
+  const std::vector<Bytes> frames =
+      ts::TestStream({.frame_ticks = ts::kTicksPerSecond / 50}).frames(80);
+  Intake intake;
+  for (int at = 50; at < 80; ++at) {
+    const LocalTime now{at * kFrameTime};
+    intake.begin_frame(now, now, false);
+    intake.add_bytes(now, frames[at], false);
+    intake.end_frame(now, {});
+  }
+  Beacon last{.time = kZero + (74 * kFrameTime),
+              .next_frame = kFirstNumber + 1,
+              .latency = Millis16{1200},
+              .input = InputState::kNoInput,
+              .frames_per_second = 50};
+  last.newest_capture = kZero;
+  last.stamp_at_zero = stamp_at_zero(frames[0], kZero);
+  const Handover handover = plan_handover(intake, Shadow(intake), last, kZero + 1600ms, kZero);
+  EXPECT_EQ(handover.first_serial, 25);
+  EXPECT_EQ(handover.first_number, last.next_frame + 25);
+}
+
+TEST(CaptureOffset, ABacklogThatCameLateDoesNotShiftAllLaterTimes) {
+  CaptureOffset offset;
+  for (int at = 0; at < 50; ++at) {
+    const Duration sent = at * 100ms;
+    offset.note(LocalTime{sent + (at >= 40 ? 170ms : 0ms)}, kZero + sent + 3ms);
+  }
+  EXPECT_EQ(offset.input_zero(LocalTime{6s}), kZero + 3ms);
+  EXPECT_EQ(offset.input_zero(LocalTime{1min}), std::nullopt);
 }
 
 TEST_F(HandoverTest, AnOldHoleIsNotWorthGoingBackFor) {
@@ -114,16 +138,14 @@ TEST_F(HandoverTest, PicturesThatTheLeaderSkippedUnawaresAreGoneBackFor) {
   const Handover handover = plan();
   EXPECT_EQ(handover.first_serial, 30);
   EXPECT_EQ(handover.first_number, kFirstNumber + 30);
-  EXPECT_TRUE(handover.captures.empty());
 }
 
-TEST_F(HandoverTest, TimesFromBeyondTheLeadersLossAreNotGivenToFramesStillToCome) {
+TEST_F(HandoverTest, ALossOfTheLeadersIsGoneBackForThoughOurInputIsBehind) {
   leader_sent(44, 44);
   leader_sent(45, 48);
   for (const int at : {46, 47, 48, 49, 50}) leader_sent(at, at + 3);
   const Handover handover = plan();
   EXPECT_EQ(handover.first_number, kFirstNumber + 45);
-  EXPECT_TRUE(handover.captures.empty());
 }
 
 TEST_F(HandoverTest, NumbersAreLeftForAHoleInOurOwnInput) {

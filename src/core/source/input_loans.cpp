@@ -12,7 +12,9 @@ constexpr Duration kAskEvery = 10ms;
 /// A loan outlasts its need by this much at each end, so that losses in a row cost one round trip.
 constexpr Duration kLinger = 150ms;
 constexpr Duration kLenderGoneAfter = 4 * kLookEvery;
-/// Legs may be 150 ms apart. After 250 ms the framer would take the wait for the input's end.
+/// Sources speak several times in this, and one that has not is not worth waiting for.
+constexpr Duration kLenderSilentAfter = 2 * kLookEvery;
+/// Legs may be 150 ms apart, and asking takes a round trip.
 constexpr Duration kLongestWait = 230ms;
 /// A longer outage is no mere loss, and a whole feed should not cross between the sources for long.
 constexpr Duration kInputLostAfter = 500ms;
@@ -24,6 +26,7 @@ static_assert((kPacketsInMessage * ts::kPacketBytes) + 40 <= kSafeMessageBytes);
 }  // namespace
 
 void InputLoans::handle_message(LocalTime now, NodeId from, ByteView message) {
+  if (shares_stream_with(from)) lender_->heard_at = now;
   switch (static_cast<SourceMessage>(message[0])) {
     case SourceMessage::kAskForInput:
       if (const auto body = decode<Request>(message.subspan(1))) handle_request(now, from, *body);
@@ -31,6 +34,8 @@ void InputLoans::handle_message(LocalTime now, NodeId from, ByteView message) {
     case SourceMessage::kInput:
       if (auto body = decode<Packets>(message.subspan(1)))
         handle_packets(now, from, *std::move(body));
+      return;
+    default:
       return;
   }
 }
@@ -78,7 +83,7 @@ void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range
 void InputLoans::handle_packets(LocalTime now, NodeId from, Packets packets) {
   if (!lender_) lender_ = Lender{from};
   if (lender_->id != from || !is_whole_packets(packets.bytes)) return;
-  lender_->answered_at = now;
+  lender_->answered_at = lender_->heard_at = now;
   if (!lender_->borrowing || lender_->borrowing->id != packets.loan) return;
 
   Borrowing& loan = *lender_->borrowing;
@@ -119,7 +124,8 @@ void InputLoans::advance(LocalTime now, Duration latency, bool leads) {
   if (lender_ && now > lender_->answered_at + kLenderGoneAfter) lender_.reset();
   if (now >= next_look_) look_for_lenders(now);
 
-  const Duration patience = lender_ ? std::min(latency / 4, kLongestWait) : 0ms;
+  const bool may_answer = lender_ && now < lender_->heard_at + kLenderSilentAfter;
+  const Duration patience = may_answer ? std::min(latency / 4, kLongestWait) : 0ms;
   splicer_.set_patience(now, has_other_source_ ? std::optional(patience) : std::nullopt);
   splicer_.advance(now);
   if (lender_) borrow(now, leads);

@@ -18,6 +18,8 @@ namespace lockstep {
 enum class SourceMessage : std::uint8_t {
   kAskForInput = static_cast<std::uint8_t>(Channel::kSources),
   kInput,
+  /// Marker::news(), which is no part of a loan.
+  kNumbers,
 };
 
 class InputLoans {
@@ -29,6 +31,9 @@ class InputLoans {
   /// A source that does not lead borrows only across a short outage.
   void advance(LocalTime now, Duration latency, bool leads);
 
+  [[nodiscard]] bool shares_stream_with(NodeId source) const {
+    return lender_ && lender_->id == source;
+  }
   /// Whether this source has lived on the other's input for so long that its own counts as dead.
   [[nodiscard]] bool has_lost_input() const;
   /// Whether `source` has, on this one's.
@@ -96,6 +101,7 @@ class InputLoans {
   struct Lender {
     NodeId id{};
     LocalTime answered_at{};
+    LocalTime heard_at{};
     std::optional<Borrowing> borrowing;
   };
 

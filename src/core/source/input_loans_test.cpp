@@ -161,6 +161,30 @@ TEST_P(InputLoansTest, OnlyWhatBothLegsLackIsMissing) {
   }
 }
 
+TEST_P(InputLoansTest, ALoanThatComesAfterItsHoleWasGivenUpIsNotPassedOn) {
+  Splicer& splicer = one.splicer;
+  const auto datagrams = [&](size_t first, size_t count = 1) {
+    return ByteView(one.input).subspan(first * kRtpPayloadBytes, count * kRtpPayloadBytes);
+  };
+  const auto time_of = [&](size_t datagram) { return one.starts_at + (datagram * kDatagramTime); };
+  splicer.set_patience(time_of(0), 100ms);
+  for (size_t at = 0; at < 150; ++at) {
+    if (at == 50) at = 70;
+    if (at == 70 && GetParam()) splicer.handle_loss(time_of(at), 20 * kRtpPayloadBytes);
+    splicer.handle_bytes(time_of(at), time_of(at), datagrams(at));
+    splicer.advance(time_of(at));
+  }
+  for (size_t at = 45; at < 60; ++at)
+    splicer.borrowed().add_datagram(datagrams(at), time_of(at), {}, {});
+  // Our own input pauses, which is when a loan is looked at.
+  splicer.advance(time_of(250));
+
+  Bytes expected;
+  Writer(expected).raw(datagrams(0, 50));
+  Writer(expected).raw(datagrams(70, 80));
+  EXPECT_TRUE(one.output == expected);
+}
+
 TEST_P(InputLoansTest, AnotherEncodersPacketsAreNeverTakenNorWaitedFor) {
   other.input = encode_stream({.first_dts = 77 * ts::kTicksPerSecond, .seed = 2});
   one.is_lost = [](size_t datagram) { return datagram % 500 == 0; };

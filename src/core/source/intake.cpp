@@ -11,6 +11,9 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kStepsKept = 64;
+constexpr Duration kPause = 250ms;
+/// Encoders repeat their tables every 100 ms.
+constexpr Duration kTablesWithin = 120ms;
 /// After longer the feed has stopped, perhaps on purpose, and its pictures are not counted as lost.
 constexpr Duration kLongestLoss = 10s;
 
@@ -18,7 +21,9 @@ constexpr Duration kLongestLoss = 10s;
 
 void Intake::begin_frame(LocalTime now, LocalTime capture, bool follows_loss) {
   newest_at_ = now;
-  open_ = {.capture = capture, .follows_loss = follows_loss};
+  open_ = {.capture = capture,
+           .follows_loss = follows_loss,
+           .follows_pause = capture > last_capture_ + kPause};
 }
 
 void Intake::add_bytes(LocalTime /*now*/, ByteView bytes, bool keyframe) {
@@ -54,6 +59,12 @@ void Intake::count_picture(ts::Ticks stamp) {
   if (last_picture_) {
     const ts::Ticks step = ts::ticks_between(last_picture_->stamp, stamp);
     if (!open_->follows_loss) {
+      const std::optional<ts::Ticks> period = picture_period();
+      if (period && step > 0 && ts::to_duration(step) <= kLongestLoss) {
+        open_->skipped =
+            std::clamp<std::int64_t>(ts::pictures_between(step, *period), 0, UINT16_MAX);
+        open_->follows_pause = open_->skipped > 0;
+      }
       steps_.push_back(step);
       if (steps_.size() > kStepsKept) steps_.pop_front();
     } else if (const auto period = picture_period();
@@ -84,6 +95,14 @@ std::optional<ts::Ticks> Intake::picture_period() const {
   std::erase_if(steps, [median](ts::Ticks step) { return 4 * std::abs(step - median) >= median; });
   if (4 * steps.size() < 3 * steps_.size()) return std::nullopt;
   return std::reduce(steps.begin(), steps.end()) / std::ssize(steps);
+}
+
+std::optional<bool> Intake::shows_loss_from(Serial serial, LocalTime now) const {
+  const LocalTime tables_due = (*this)[serial].capture + kTablesWithin;
+  for (; holds(serial) && (*this)[serial].capture < tables_due; ++serial) {
+    if ((*this)[serial].traits.is_flawed()) return true;
+  }
+  return holds(serial) || now > tables_due + kPause ? std::optional(false) : std::nullopt;
 }
 
 void Intake::drop_before(LocalTime capture, Serial keep) {

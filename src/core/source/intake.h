@@ -21,11 +21,22 @@ class Intake final : public FrameSink {
     FrameTraits traits;
     /// As in begin_frame().
     bool follows_loss = false;
+    /// The time stamps skip pictures, or cannot tell and the input was silent. The encoder may have
+    /// paused, but a loss may also have left no other sign.
+    bool follows_pause = false;
+    std::uint16_t skipped = 0;
     bool ended = false;
     /// None for a picture that never came.
     Bytes bytes;
     /// As in a Frame, once it has ended.
     Bytes opening;
+    /// Without the bytes: the numbers that it is signed with, once the Numberer has come to it.
+    Frame numbered;
+
+    /// Whether another source's input may differ from ours, in it or just before it.
+    [[nodiscard]] bool may_differ() const {
+      return follows_loss || follows_pause || traits.is_flawed() || traits.discontinuity;
+    }
   };
   /// Counts frames since the process started.
   using Serial = std::uint64_t;
@@ -47,6 +58,10 @@ class Intake final : public FrameSink {
 
   /// The usual step between the pictures' time stamps, if they have one.
   [[nodiscard]] std::optional<ts::Ticks> picture_period() const;
+  /// Whether the pictures that the stamps skip before `serial` were lost, or never made. The
+  /// video's counter misses one loss in 16, which those of the tables and the sound then show.
+  /// Nothing if it is too soon to say.
+  [[nodiscard]] std::optional<bool> shows_loss_from(Serial serial, LocalTime now) const;
   [[nodiscard]] LocalTime newest_at() const { return newest_at_; }
   /// When the input last lost something.
   [[nodiscard]] LocalTime damaged_at() const { return damaged_at_; }

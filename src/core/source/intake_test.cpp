@@ -48,6 +48,21 @@ class Input : EventSink {
 
 constexpr size_t kHead = 5 * ts::kPacketBytes;
 
+TEST(Intake, ASkipIsALossOnlyIfSomeCounterShowsItSoon) {
+  for (const bool loses_packets : {false, true}) {
+    Input input;
+    for (int index = 0; index < 5; ++index) input.stream.drop_frame();
+    input.send(input.next_picture());
+    const Intake::Serial skip = input.intake.end_serial() - 1;
+    const LocalTime skipped_at = input.intake[skip].capture;
+    ASSERT_EQ(input.intake[skip].skipped, 5);
+    EXPECT_EQ(input.intake.shows_loss_from(skip, skipped_at), std::nullopt);
+    for (int index = 0; index < 10; ++index) input.send(input.next_picture());
+    input.intake[skip + 3].traits.incomplete = loses_packets;
+    EXPECT_EQ(input.intake.shows_loss_from(skip, skipped_at + 200ms), loses_packets);
+  }
+}
+
 TEST(Intake, EachLostPictureHasAPlace) {
   for (const int lost : {1, 2, 7, 30, 200}) {
     for (const bool has_head : {false, true}) {

@@ -6,10 +6,13 @@ namespace {
 /// The first frames of an epoch, or after a pause, may have to come by way of distant relays.
 constexpr Duration kLongSilence = 680ms;
 constexpr Duration kBeaconsStopped = 1500ms;
+constexpr Duration kLongestProbation = 5s;
 
 }  // namespace
 
 void LeaderWatch::follow(LocalTime now, const Frontier& frontier, bool gave_way) {
+  if (gave_way && peers_.do_most_lack_much(now, following_since_))
+    on_probation_until_ = now + kLongestProbation;
   following_since_ = now;
   furthest_ = frontier;
   leader_ = NewLeader{};
@@ -30,7 +33,8 @@ bool LeaderWatch::note_progress(LocalTime now, const Frontier& frontier) {
   return true;
 }
 
-void LeaderWatch::observe(LocalTime now, const Frontier& frontier) {
+void LeaderWatch::observe(LocalTime now, const Frontier& frontier, bool is_flowing) {
+  if (is_flowing) on_probation_until_ = kLongAgo;
   if (note_progress(now, frontier)) takes_edges_word_ = false;
 }
 
@@ -58,7 +62,19 @@ std::optional<std::string_view> LeaderWatch::reason_to_lead(LocalTime now,
   if (situation.is_locked && situation.could_mend_loss && peers_.is_heard(now)) {
     return "the last source's input lost frames that this one has";
   }
-  for (const auto& lack : {lack_of_frames(now, situation), lack_of_beacons(now, situation)}) {
+  if (situation.is_locked && situation.is_contradicted && peers_.is_heard(now))
+    return "the last source counts or times frames otherwise than their spares";
+  if (situation.is_locked && situation.alone_has_pictures && peers_.is_heard(now))
+    return "the last source's input has no pictures";
+  const bool can_judge = now >= on_probation_until_;
+  // A new leader starts with a backlog, which every node lacks for a while.
+  if (can_judge && situation.is_locked && situation.is_falling_behind &&
+      now < input_at_ + kNewsInterval &&
+      peers_.do_most_lack_much(now, awake_since(situation) + kLongSilence)) {
+    return "too little of the last source's feed gets through";
+  }
+  for (const auto& lack : {can_judge ? lack_of_frames(now, situation) : std::nullopt,
+                           lack_of_beacons(now, situation)}) {
     if (lack && peers_.have_heard_us(now, std::max(lack->since, awake_since(situation)))) {
       return lack->reason;
     }
@@ -77,6 +93,8 @@ bool LeaderWatch::is_first(LocalTime now, const Situation& situation) const {
 std::optional<LeaderWatch::Lack> LeaderWatch::lack_of_frames(LocalTime now,
                                                              const Situation& situation) const {
   if (!unmatched_since_ || !knows_time(now, situation)) return std::nullopt;
+  // That source can go on without a break, and this one may not.
+  if (situation.has_understudy) return std::nullopt;
 
   LocalTime since = *unmatched_since_;
   bool is_urgent = situation.is_own_epoch;
@@ -88,8 +106,11 @@ std::optional<LeaderWatch::Lack> LeaderWatch::lack_of_frames(LocalTime now,
     // It may be waiting for a keyframe, or for distant nodes to come over to it.
     since = std::max(since, beacons_rose_at_);
   }
+  // The other source has what the input brought during our restart, so it goes first.
+  is_urgent &= !(situation.is_own_epoch && situation.hears_other_source);
   // Without a keyframe to send, waiting costs nothing, and the leader may yet come back.
-  const Duration wait = is_urgent && !situation.lacks_keyframe ? kSilence : kLongSilence;
+  const Duration wait =
+      is_urgent && !situation.lacks_keyframe && !situation.signs_spares ? kSilence : kLongSilence;
   if (input_at_ < since + wait) return std::nullopt;
   // Until a little later, the leader's copy of a frame is merely on its way.
   return Lack{

@@ -2,9 +2,10 @@
 
 // Decides when a source that follows should lead.
 //
-// There is one rule. The feed has lacked, for long enough, something that this source could supply:
-// a signed epoch, a frame, or beacons. And a node that lacks it too has heard this source since, or
-// the failure may be this source's own.
+// It leads when the feed has lacked, for long enough, something that it could supply: a signed
+// epoch, frames, or beacons. A node that lacks it too must have heard this source since, or the
+// failure may be this source's own. Where the leader's own words show the fault, such as lost
+// input, it is enough that any node hears this source.
 
 #include <variant>
 
@@ -23,15 +24,27 @@ class LeaderWatch {
     bool remembers_feed = false;
     /// The epoch is this source's own, from before a restart.
     bool is_own_epoch = false;
+    bool hears_other_source = false;
     bool is_locked = false;
     /// It has the feed's time at least roughly, locked or not.
     bool has_time = false;
-    /// Its encoder's time stamps tell it the feed's time, and other nodes' clocks allow that.
+    /// It has worked out the feed's time from its encoder's stamps, and no neighbour's clock
+    /// rules the result out.
     bool has_encoders_time = false;
     /// By its newest beacon.
     bool leader_has_input = false;
     /// It has another encoder, and nothing yet that a decoder could start from.
     bool lacks_keyframe = false;
+    /// It signs whatever frames the leader fails to, so none waits for a takeover.
+    bool signs_spares = false;
+    /// The leader has contradicted those spares.
+    bool is_contradicted = false;
+    /// Another source is doing so just now.
+    bool has_understudy = false;
+    /// The leader's stream comes here so slowly or so late that much of it is lacking.
+    bool is_falling_behind = false;
+    /// The leader's encoder has stopped making pictures, and this source's has not.
+    bool alone_has_pictures = false;
     /// The leader's input has lost frames that this source could still supply.
     bool could_mend_loss = false;
     LocalTime thawed_at = kLongAgo;
@@ -43,8 +56,8 @@ class LeaderWatch {
 
   /// The node has entered another source's epoch. `gave_way`: it led until now.
   void follow(LocalTime now, const Frontier& frontier, bool gave_way);
-  /// How far the feed has come at this node.
-  void observe(LocalTime now, const Frontier& frontier);
+  /// How far the feed has come at this node. `is_flowing`: at the full rate.
+  void observe(LocalTime now, const Frontier& frontier, bool is_flowing = false);
   void hear(LocalTime now, const PeerNews& news);
   void forget(NodeId node) { peers_.forget(node); }
   /// The newest frame of this source's own input began at `at`.
@@ -84,6 +97,9 @@ class LeaderWatch {
   StarvedPeers peers_;
   LocalTime started_at_;
   LocalTime following_since_;
+  /// It gave way because nodes lacked its frames. Its line may still be thin, and then it sees too
+  /// little of its successor to judge that.
+  LocalTime on_probation_until_ = kLongAgo;
   std::variant<NoLeader, NewLeader, Sending> leader_;
 
   /// In the epoch that the node follows, here or at any node whose word counts.

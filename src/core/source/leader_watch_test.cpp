@@ -89,6 +89,43 @@ TEST_F(LeaderWatchTest, TheLeadersOwnProofOfALossNeedsOnlyANodeThatHears) {
   EXPECT_EQ(run(1s, [&] { says(kRelay, behind); }), 0ms);
 }
 
+TEST_F(LeaderWatchTest, LeadsOnceEveryRelayLacksMuchOfAFeedThatGoesOn) {
+  play_for_a_second();
+  situation.is_falling_behind = true;
+  Frontier thin;
+  const auto trickle = [&] {
+    thin = {kEpoch, live().beacon, live().capture, thin.holes.value_or(Millis16{}) + Millis16{5}};
+    watch.observe(now, thin);
+    says(kRelay, thin);
+  };
+  EXPECT_EQ(run(2s, trickle), 510ms);
+}
+
+TEST_F(LeaderWatchTest, DoesNotLeadForALackThatOneRelayDoesNotShare) {
+  play_for_a_second();
+  situation.is_falling_behind = true;
+  EXPECT_FALSE(run(5s, [&] {
+    const Frontier thin{kEpoch, live().beacon, live().capture, Millis16{800}};
+    watch.observe(now, thin);
+    says(NodeId{3}, {kEpoch, thin.beacon, thin.capture, Millis16{}});
+    says(kRelay, thin);
+  }));
+}
+
+TEST_F(LeaderWatchTest, HavingFailedItselfItJudgesNoSuccessorUntilTheFeedFlowsIn) {
+  for (const bool is_flowing : {false, true}) {
+    const auto says_that_it_lacks = [&] {
+      says(kRelay, {kEpoch, live().beacon, live().capture, Millis16{800}});
+    };
+    now += 1s;
+    says_that_it_lacks();
+    watch.follow(now, {kEpoch}, true);
+    watch.observe(now, live(), is_flowing);
+    situation.is_falling_behind = true;
+    EXPECT_EQ(run(10s, says_that_it_lacks), is_flowing ? 700ms : 5s);
+  }
+}
+
 TEST_F(LeaderWatchTest, NeverLeadsWhileNobodyHearsIt) {
   const Frontier last = play_for_a_second();
   const LocalTime muted_at = now;

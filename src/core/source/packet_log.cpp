@@ -10,6 +10,8 @@ namespace {
 
 /// More than two legs can be apart, and a loan can take on top.
 constexpr Duration kKeptFor = 700ms;
+/// A longer pause does not age a log, so two inputs still have a place in common after it.
+constexpr Duration kLongestStep = 100ms;
 /// That long at the highest rate.
 constexpr size_t kMaxEntries = 100'000;
 
@@ -32,6 +34,10 @@ bool may_repeat(const ts::Packet& packet) {
 
 bool is_counted(const ts::Packet& packet) {
   return packet.pid() != ts::kNullPid && packet.has_payload();
+}
+
+Duration step_between(const PacketLog::Entry& earlier, const PacketLog::Entry& later) {
+  return std::clamp<Duration>(later.arrived - earlier.arrived, 0ms, kLongestStep);
 }
 
 }  // namespace
@@ -64,12 +70,13 @@ void PacketLog::add(const Entry& entry) {
     Copies& copies = copies_[entry.fingerprint];
     copies = {end(), copies.count + 1};
   }
+  if (!is_empty()) span_ += step_between(entries_.back(), entry);
   entries_.push_back(entry);
 }
 
-void PacketLog::trim(LocalTime time, Serial keep) {
-  while (begin_ < std::min(keep, end()) &&
-         (entries_.front().arrived < time - kKeptFor || entries_.size() > kMaxEntries)) {
+void PacketLog::trim(Serial keep) {
+  while (begin_ < keep && (span_ > kKeptFor || entries_.size() > kMaxEntries)) {
+    span_ -= step_between(entries_[0], entries_[1]);
     const auto copies = copies_.find(entries_.front().fingerprint);
     if (copies != copies_.end() && --copies->second.count == 0) copies_.erase(copies);
     entries_.pop_front();
@@ -80,6 +87,7 @@ void PacketLog::trim(LocalTime time, Serial keep) {
 void PacketLog::clear() {
   if (is_empty()) return;
   begin_ = end();
+  span_ = {};
   entries_.clear();
   copies_.clear();
 }

@@ -54,8 +54,8 @@ class PacketLog {
   void add_datagram(ByteView packets, LocalTime arrived, Duration doubt,
                     std::optional<Break> before);
   void add(const Entry& entry);
-  /// Forgets what arrived long before `time`, but nothing from `keep` on.
-  void trim(LocalTime time, Serial keep);
+  /// Forgets what arrived long before the newest, but nothing from `keep` on.
+  void trim(Serial keep);
   void clear();
 
   [[nodiscard]] Serial begin() const { return begin_; }
@@ -77,6 +77,8 @@ class PacketLog {
 
   std::deque<Entry> entries_;
   Serial begin_ = 0;
+  /// From the first arrival to the last, less the pauses.
+  Duration span_{};
   std::unordered_map<Fingerprint, Copies> copies_;
 };
 

@@ -1,11 +1,16 @@
 #include "core/source/publisher.h"
 
-#include "core/marks/rtp_phase.h"
+#include "core/base/ensure.h"
+#include "core/source/landmark.h"
 
 namespace lockstep {
 namespace {
 
 constexpr Duration kBeaconEvery = 100ms;
+/// Sources speak to each other five times a second.
+constexpr Duration kInTouch = 250ms;
+/// By then a follower that hears nothing of us has taken the lead.
+constexpr Duration kLongestStandIn = 3s;
 /// Until the input has shown its rate.
 constexpr float kAssumedBps = 10e6;
 /// A predecessor's capture times give way to our own by 1 ms a second.
@@ -14,8 +19,15 @@ constexpr int kOffsetDecay = 1000;
 }  // namespace
 
 Publisher::Publisher(const SourceSettings& settings, TreeContext& context, Intake& intake,
-                     Shadow& shadow, const Framer& framer)
-    : settings_(settings), context_(context), intake_(intake), shadow_(shadow), framer_(framer) {}
+                     Shadow& shadow, Numberer& numberer, const Framer& framer,
+                     CaptureOffset& offset)
+    : settings_(settings),
+      context_(context),
+      intake_(intake),
+      shadow_(shadow),
+      numberer_(numberer),
+      framer_(framer),
+      offset_(offset) {}
 
 FeedTime Publisher::input_zero(LocalTime now) const {
   return context_.clock.to_feed(now) - now.time_since_epoch() - settings_.encoder_delay;
@@ -23,6 +35,20 @@ FeedTime Publisher::input_zero(LocalTime now) const {
 
 Duration Publisher::utc_offset(LocalTime now) const {
   return date(now).time_since_epoch() - context_.clock.to_feed(now).time_since_epoch();
+}
+
+void Publisher::number_input(LocalTime now, const Splicer& splicer,
+                             LocalTime other_source_heard_at) {
+  other_source_heard_at_ = other_source_heard_at;
+  if (other_source_heard_at < now - kInTouch) out_of_touch_at_ = now;
+  numberer_.catch_up({.input_zero = input_zero(now),
+                      .utc_offset = utc_offset(now),
+                      .bits_per_second = context_.feed.beacon().full_bps(),
+                      .is_leading = context_.leading,
+                      .input_may_hide_loss = splicer.may_hide_loss(),
+                      .alone_at = shadow_.has_another_encoder()
+                                      ? kLongAgo
+                                      : std::max(out_of_touch_at_, splicer.gave_up_at())});
 }
 
 Duration Publisher::latency() const {
@@ -47,7 +73,6 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Hand
   shadow_.forget_from(next_.first_number);
   open_.reset();
   recent_.clear();
-  marker_ = {};
   newest_ = next_.previous.value_or(Frame{});
   opened_at_ = now;
   beacon_ = {.epoch = epoch,
@@ -57,20 +82,23 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Hand
              .oldest_seq = kFirstCount,
              .next_frame = next_.first_number,
              .next_seq = kFirstCount,
-             .next_datagram = next_.first_datagram,
              .latency = to_millis16(latency()),
              .input = framer_.status(now).receiving ? InputState::kReceiving : InputState::kNoInput,
              .bits_per_second = rates != nullptr ? rates->bits_per_second : kAssumedBps,
+             .past_bps = rates != nullptr ? rates->past_bps : 0,
              .frames_per_second = rates != nullptr ? rates->frames_per_second : 0,
              .stamp_at_zero = rates != nullptr ? rates->stamp_at_zero : std::nullopt};
-  if (next_.previous) {
-    marker_.resume(*next_.previous);
-    beacon_.note_newest(*next_.previous);
-  }
+  if (next_.previous) beacon_.note_newest(*next_.previous);
+  beacon_.numbers = numberer_.news();
+  beacon_.landmark = landmark(now);
 
-  const EpochStart epoch_start{epoch, timeline, next_.first_number,
+  const EpochStart epoch_start{epoch,
+                               timeline,
+                               next_.first_number,
                                static_cast<std::uint16_t>(symbol_bytes_for(settings_.packet_bytes)),
-                               credentials.certificate};
+                               credentials.certificate,
+                               std::nullopt,
+                               beacon_.landmark};
   context_.feed.open(
       now, {Signed<EpochStart>::by(*key_, epoch_start), Signed<Beacon>::by(*key_, beacon_)});
   // Nodes that saw only this beacon, from before the backlog, would find our numbers behind.
@@ -79,12 +107,11 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Hand
 
 Handover Publisher::position() const {
   Handover position = next_;
-  if (open_) position.captures[next_.first_number] = open_->frame.capture;
   position.previous = newest_;
   return position;
 }
 
-void Publisher::advance(LocalTime now) {
+bool Publisher::advance(LocalTime now) {
   const size_t payload_bytes = stream().symbol_bytes() - SymbolHeader::kBytes;
   while (true) {
     if (!open_ && !find_usable_frame(now)) break;
@@ -93,14 +120,30 @@ void Publisher::advance(LocalTime now) {
     if (open_->bytes_sent == 0) open_->start.keyframe = piece.traits.keyframe;
 
     // A frame's bytes go out as they come in; only a last, partial symbol waits for the seal.
-    for (; piece.bytes.size() - open_->bytes_sent >= payload_bytes;
-         open_->bytes_sent += payload_bytes) {
-      publish_symbol(ByteView(piece.bytes).subspan(open_->bytes_sent, payload_bytes), false);
-    }
+    open_->packer.add(ByteView(piece.bytes).subspan(open_->packer.taken()));
+    const ByteView unsent = open_->packer.packed().subspan(open_->bytes_sent);
+    const size_t size = unsent.size() - (unsent.size() % payload_bytes);
+    stream().append(open_->frame, open_->start, unsent.first(size), /*is_end=*/false);
+    open_->bytes_sent += size;
     if (!piece.ended) break;
+    if (may_clash_with_spares()) return false;
     close_frame(piece);
   }
   if (now >= next_beacon_) sign_beacon(now);
+  return true;
+}
+
+// Within an epoch a name has one picture and one set of numbers. A follower whose input had what
+// ours lacks may have signed the next names already, unless it was in touch and could lend it.
+bool Publisher::may_clash_with_spares() const {
+  const Intake::Piece& piece = intake_[next_.first_serial];
+  if (!numberer_.is_alone()) return false;
+  if (context_.feed.spares() != nullptr) return piece.may_differ();
+  // A follower's spares may be unheard of, and only a hidden loss would shift their names.
+  const bool is_first =
+      next_.first_number == context_.feed.signed_epoch().epoch_start.body.first_frame;
+  return piece.skipped > 0 && !piece.traits.discontinuity &&
+         other_source_heard_at_ > opened_at_ - kLongestStandIn && !(is_first && next_.counts_skip);
 }
 
 bool Publisher::find_usable_frame(LocalTime now) {
@@ -111,46 +154,41 @@ bool Publisher::find_usable_frame(LocalTime now) {
     if (next_.first_serial < intake_.begin_serial()) continue;
     const Intake::Piece& piece = intake_[next_.first_serial];
     if (piece.bytes.empty()) continue;
+    if (is_published(next_, piece, input_zero(now))) {
+      // The last source gave this picture a number, so it must not use up another.
+      --next_.first_number;
+      continue;
+    }
     const bool is_overdue = piece.capture - settings_.encoder_delay + latency() < now;
     if (!is_overdue && (piece.traits.keyframe || !next_.needs_keyframe)) return true;
     // An open frame may yet turn out to be a keyframe.
     if (!piece.ended) break;
-    if (!next_.discontinuity) mark_unsent(now, piece);
-    next_.first_datagram += datagrams_for(piece.bytes.size());
   }
   return false;
-}
-
-// Viewers' cuts then go on as a leader that did send the frame has made them.
-void Publisher::mark_unsent(LocalTime now, const Intake::Piece& piece) {
-  const FeedTime capture = own_capture(now, piece);
-  Frame frame{.epoch = beacon_.epoch,
-              .number = next_.first_number,
-              .capture = capture,
-              .capture_utc = UtcTime{capture.time_since_epoch() + beacon_.utc_offset},
-              .traits = piece.traits,
-              .opening = piece.opening,
-              .bytes = piece.bytes};
-  marker_.mark(frame);
 }
 
 FeedTime Publisher::own_capture(LocalTime now, const Intake::Piece& piece) const {
   return input_zero(now) + piece.capture.time_since_epoch() + next_.capture_offset;
 }
 
+std::optional<Landmark> Publisher::landmark(LocalTime now) const {
+  if (!intake_.holds(next_.first_serial - 1) || next_.first_number == 0) return std::nullopt;
+  const Intake::Piece& piece = intake_[next_.first_serial - 1];
+  const bool leads_to_break =
+      intake_.holds(next_.first_serial) && intake_[next_.first_serial].may_differ();
+  if (!piece.ended || piece.traits.is_flawed() || leads_to_break) return std::nullopt;
+  return landmark_of(piece, next_.first_number - 1, own_capture(now, piece));
+}
+
 void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
-  FeedTime capture = own_capture(now, piece);
-  if (auto given = next_.captures.extract(next_.first_number)) capture = given.mapped();
-  // Edges take a new epoch's first frame for a copy of the last, unless it is clearly later.
-  const std::optional<Frame> previous = std::exchange(next_.previous, std::nullopt);
-  const Duration step = previous ? std::min(previous->traits.span, kSameMoment) : 0ms;
-  capture = std::max(capture, beacon_.newest_capture + std::max<Duration>(step, 1us));
+  const FeedTime capture = std::max(own_capture(now, piece), beacon_.newest_capture + 1us);
   const Duration decay = std::min<Duration>(capture - beacon_.newest_capture, 1s) / kOffsetDecay;
-  next_.capture_offset -= std::clamp(next_.capture_offset, -decay, decay);
+  // Two sources that are parted must not move apart.
+  if (!numberer_.is_alone())
+    next_.capture_offset -= std::clamp(next_.capture_offset, -decay, decay);
 
   open_ = {.frame = {.epoch = beacon_.epoch,
                      .number = next_.first_number,
-                     .first_datagram = next_.first_datagram,
                      .capture = capture,
                      .latency = latency(),
                      .capture_utc = UtcTime{capture.time_since_epoch() + beacon_.utc_offset}},
@@ -158,43 +196,28 @@ void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
   if (beacon_.input == InputState::kNoInput) next_beacon_ = std::min(next_beacon_, now);
 }
 
-void Publisher::publish_symbol(ByteView payload, bool last) {
-  symbol_.clear();
-  Writer writer(symbol_);
-  SymbolHeader{.payload_bytes = static_cast<std::uint16_t>(payload.size()),
-               .last = last,
-               .keyframe = open_->start.keyframe,
-               .index = static_cast<std::uint16_t>(stream().end_seq() - open_->start.seq),
-               .capture = open_->frame.capture,
-               .latency = to_millis16(open_->frame.latency)}
-      .write(writer);
-  writer.raw(payload);
-  stream().append(symbol_);
-}
-
 void Publisher::close_frame(Intake::Piece& piece) {
+  ensure(numberer_.is_committed(next_.first_serial), "a leader signs only committed numbers");
   Frame& frame = open_->frame;
   frame.traits = piece.traits;
   frame.traits.discontinuity |= std::exchange(next_.discontinuity, false);
   frame.bytes = std::move(piece.bytes);
-  frame.opening = piece.opening;
-  marker_.mark(frame);
+  frame.first_datagram = piece.numbered.first_datagram;
+  frame.first_packet = piece.numbered.first_packet;
+  frame.stamp = piece.numbered.stamp;
+  frame.marks = piece.numbered.marks;
+  frame.opening = piece.numbered.opening;
   frame.encoder = *encoder_;
-  frame.rtp_phase = next_rtp_phase(newest_.rtp_phase, frame);
 
-  Bytes tail(frame.bytes.begin() + static_cast<std::ptrdiff_t>(open_->bytes_sent),
-             frame.bytes.end());
-  Writer(tail).raw(
-      seal_frame(frame, open_->start, context_.links.credentials().certificate.feed, *key_));
-  for (ByteView rest = tail; !rest.empty();) {
-    const size_t size = std::min(rest.size(), stream().symbol_bytes() - SymbolHeader::kBytes);
-    publish_symbol(rest.first(size), size == rest.size());
-    rest = rest.subspan(size);
-  }
+  const ByteView packed = open_->packer.packed();
+  Bytes tail(packed.begin() + static_cast<std::ptrdiff_t>(open_->bytes_sent), packed.end());
+  Writer(tail).raw(seal_frame(frame, packed, open_->start,
+                              context_.links.credentials().certificate.feed, *key_));
+  stream().append(frame, open_->start, tail, /*is_end=*/true);
 
   const size_t headers = (stream().end_seq() - open_->start.seq) * SymbolHeader::kBytes;
   recent_.add({frame.first_lost(), open_->start.seq, frame.capture, frame.deadline(),
-               open_->bytes_sent + tail.size() + headers});
+               open_->bytes_sent + tail.size() + headers, open_->packer.padding()});
   beacon_.note_newest(frame);
   if (const auto stamp = stamp_at_zero(frame.bytes, frame.capture)) beacon_.stamp_at_zero = stamp;
   piece.bytes = std::exchange(frame.bytes, {});
@@ -203,7 +226,6 @@ void Publisher::close_frame(Intake::Piece& piece) {
   next_.needs_keyframe = false;
   ++next_.first_serial;
   ++next_.first_number;
-  next_.first_datagram += datagrams_for(piece.bytes.size());
   open_.reset();
 }
 
@@ -214,12 +236,16 @@ void Publisher::sign_beacon(LocalTime now) {
   beacon_.utc_offset = utc_offset(now);
   beacon_.next_frame = next_.first_number;
   beacon_.next_seq = stream().end_seq();
-  beacon_.next_datagram = next_.first_datagram;
+  beacon_.numbers = numberer_.news();
+  beacon_.landmark = landmark(now);
+  if (beacon_.landmark)
+    offset_.note(intake_[next_.first_serial - 1].capture, beacon_.landmark->capture);
   beacon_.latency = to_millis16(latency());
   beacon_.age = to_millis16(input.budget_eaten + settings_.encoder_delay);
   beacon_.input = input.receiving           ? InputState::kReceiving
                   : context_.policy.off_air ? InputState::kOffAir
                                             : InputState::kNoInput;
+  beacon_.lacks_pictures = input.lacks_pictures();
   // The numbers of lost pictures go with the frame after them, which tells edges their cause.
   beacon_.oldest_frame = open_ ? intake_[next_.first_serial].traits.first_lost(next_.first_number)
                                : next_.first_number;

@@ -4,9 +4,12 @@
 // they come in and its signature follows them, so signing adds no wait for the frame's end.
 
 #include "core/feed/frame_seal.h"
-#include "core/marks/marker.h"
+#include "core/feed/shorthand.h"
+#include "core/source/capture_offset.h"
 #include "core/source/handover.h"
+#include "core/source/numberer.h"
 #include "core/source/recent_frames.h"
+#include "core/source/splicer.h"
 #include "core/tree/context.h"
 
 namespace lockstep {
@@ -21,17 +24,21 @@ struct SourceSettings {
 class Publisher {
  public:
   Publisher(const SourceSettings& settings, TreeContext& context, Intake& intake, Shadow& shadow,
-            const Framer& framer);
+            Numberer& numberer, const Framer& framer, CaptureOffset& offset);
 
   /// `rates`: the last beacon of any epoch, if there was one.
   void open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Handover handover,
                   const Beacon* rates);
   /// Where the current epoch has got to, for another of our own to carry on from.
   [[nodiscard]] Handover position() const;
+  void note_skip_counted() { next_.counts_skip = true; }
 
   void handle_date(LocalTime now, UtcTime date) { date_at_zero_ = date - now.time_since_epoch(); }
-  /// Publishes whatever has come in, and a beacon if one is due.
-  void advance(LocalTime now);
+  /// Also while following. The feed must have an epoch, and the clock a mapping.
+  void number_input(LocalTime now, const Splicer& splicer, LocalTime other_source_heard_at);
+  /// Publishes whatever has come in, and a beacon if one is due. Returns false if it has stopped at
+  /// a frame that needs an epoch of its own.
+  [[nodiscard]] bool advance(LocalTime now);
 
   [[nodiscard]] UtcTime date(LocalTime now) const { return date_at_zero_ + now.time_since_epoch(); }
   /// The feed time of a frame captured at LocalTime{}.
@@ -44,17 +51,19 @@ class Publisher {
   struct OpenFrame {
     Frame frame;
     FrameStart start;
+    Shorthand packer;
+    /// Of the packed bytes.
     size_t bytes_sent = 0;
   };
 
   [[nodiscard]] Stream& stream() const { return context_.feed.streams().back(); }
   [[nodiscard]] Duration utc_offset(LocalTime now) const;
   [[nodiscard]] EncoderId name_encoder(Epoch epoch) const;
+  [[nodiscard]] bool may_clash_with_spares() const;
   bool find_usable_frame(LocalTime now);
-  void mark_unsent(LocalTime now, const Intake::Piece& piece);
   [[nodiscard]] FeedTime own_capture(LocalTime now, const Intake::Piece& piece) const;
+  [[nodiscard]] std::optional<Landmark> landmark(LocalTime now) const;
   void open_frame(LocalTime now, const Intake::Piece& piece);
-  void publish_symbol(ByteView payload, bool last);
   void close_frame(Intake::Piece& piece);
   void sign_beacon(LocalTime now);
 
@@ -62,7 +71,9 @@ class Publisher {
   TreeContext& context_;
   Intake& intake_;
   Shadow& shadow_;
+  Numberer& numberer_;
   const Framer& framer_;
+  CaptureOffset& offset_;
   std::optional<SigningKey> key_;
 
   Handover next_;
@@ -71,14 +82,14 @@ class Publisher {
   std::optional<OpenFrame> open_;
   /// The last frame signed, or else the one that the epoch goes on from, without its bytes.
   Frame newest_;
-  Marker marker_;
   RecentFrames recent_;
   Beacon beacon_;
   /// The host's date at LocalTime{}.
   UtcTime date_at_zero_{};
+  LocalTime other_source_heard_at_ = kLongAgo;
+  LocalTime out_of_touch_at_ = kLongAgo;
   LocalTime opened_at_ = kLongAgo;
   LocalTime next_beacon_ = kLongAgo;
-  Bytes symbol_;
 };
 
 }  // namespace lockstep

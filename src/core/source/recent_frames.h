@@ -15,6 +15,8 @@ class RecentFrames {
     FeedTime capture{};
     FeedTime deadline{};
     size_t bytes = 0;
+    /// Besides those, which did not have to travel.
+    size_t padding_bytes = 0;
   };
 
   void add(const Entry& entry) { entries_.push_back(entry); }

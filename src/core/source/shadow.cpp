@@ -42,6 +42,7 @@ void Shadow::drop_past(FeedTime now) {
 
 void Shadow::catch_up() {
   if (shares_encoder_) has_another_encoder_ = false;
+  has_shared_encoder_ |= shares_encoder_;
   compared_until_ = std::max(compared_until_, intake_.begin_serial());
   for (; intake_.holds(compared_until_) && intake_[compared_until_].ended; ++compared_until_) {
     for (auto& [number, entry] : entries_) {
@@ -76,12 +77,13 @@ bool Shadow::holds_more_between(Entries::const_iterator first, Entries::const_it
 Shadow::Entries::const_iterator Shadow::before_loss(Epoch epoch, FeedTime due_after) const {
   auto previous = entries_.end();
   for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
-    if (!entry->second.twin || entry->second.frame->epoch != epoch) continue;
-    if (previous != entries_.end() && entry->second.frame->deadline() > due_after &&
-        holds_more_between(previous, entry)) {
+    if (!entry->second.twin) continue;
+    if (previous != entries_.end() && entry->second.frame->epoch == epoch &&
+        entry->second.frame->deadline() > due_after && holds_more_between(previous, entry)) {
       return previous;
     }
-    previous = entry;
+    // Our own frames, which are kept without bytes, may be what the other source has put right.
+    previous = entry->second.frame->bytes.empty() ? entries_.end() : entry;
   }
   return entries_.end();
 }

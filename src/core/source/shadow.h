@@ -34,6 +34,8 @@ class Shadow {
 
   /// Whether the other source's frames, when last they came, were found in our input.
   [[nodiscard]] bool shares_encoder() const { return shares_encoder_; }
+  /// Whether they ever were.
+  [[nodiscard]] bool has_shared_encoder() const { return has_shared_encoder_; }
   /// Holds until a twin is found, so it outlasts the frames that showed it.
   void note_another_encoder() { has_another_encoder_ = true; }
   [[nodiscard]] bool has_another_encoder() const { return has_another_encoder_; }
@@ -53,6 +55,7 @@ class Shadow {
   Entries entries_;
   Intake::Serial compared_until_ = 0;
   bool shares_encoder_ = false;
+  bool has_shared_encoder_ = false;
   bool has_another_encoder_ = false;
 };
 

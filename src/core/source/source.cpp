@@ -11,6 +11,16 @@ constexpr Duration kCleanFor = 1s;
 constexpr Duration kLossyFor = 10s;
 /// Allows for the error of two clocks.
 constexpr Duration kMostAhead = 200ms;
+/// Making up for an input that is further behind the leader's would eat too much of the latency.
+constexpr Duration kMostLag = 200ms;
+/// A source that has just started does not yet smooth its capture times as the leader does, so its
+/// spares would leave early or late.
+constexpr Duration kTimeToSettle = 2s;
+/// Of the feed's rate. More than this comes from a leader that is only busy with a large keyframe.
+constexpr double kLeastShare = 0.75;
+constexpr Duration kTellNumbersEvery = 100ms;
+/// Long enough for one message of several to get through.
+constexpr Duration kTellPartingFor = 700ms;
 /// Just short of where microseconds wrap on the wire, so that every run crosses it.
 constexpr FeedTime kFirstReading{std::chrono::microseconds(std::int64_t{1} << 32U) - 5s};
 
@@ -26,17 +36,43 @@ Source::Source(SourceSettings settings, TreeContext& context, FeedClock& clock,
       splicer_(framer_),
       loans_(context.links, splicer_),
       shadow_(intake_),
-      publisher_(settings_, context, intake_, shadow_, framer_),
+      publisher_(settings_, context, intake_, shadow_, numberer_, framer_, offset_),
+      understudy_(context, intake_, shadow_, inflow_, offset_),
       watch_(now, settings.standby) {}
 
-void Source::handle_frame(const FramePtr& frame) {
+void Source::handle_frame(LocalTime now, const FramePtr& frame) {
+  understudy_.handle_frame(now, *frame);
   const EpochStart& epoch_start = context_.feed.signed_epoch().epoch_start.body;
   if (frame->epoch == epoch_start.epoch || frame->number < epoch_start.first_frame)
     shadow_.add(frame);
 }
 
 void Source::handle_message(LocalTime now, const Peer& from, ByteView message) {
-  if (from.role() == Role::kSource) loans_.handle_message(now, from.id, message);
+  if (from.role() != Role::kSource) return;
+  other_source_heard_at_ = now;
+  loans_.handle_message(now, from.id, message);
+  if (static_cast<SourceMessage>(message[0]) != SourceMessage::kNumbers) return;
+  if (const auto numbers = decode<Bytes>(message.subspan(1))) {
+    numberer_.hear(*numbers, /*is_another_source=*/true);
+  }
+}
+
+void Source::share_numbers(LocalTime now) {
+  if (context_.feed.has_epoch() && !context_.leading) {
+    numberer_.hear(context_.feed.beacon().numbers, !is_own_epoch());
+  }
+  if (now < next_telling_) return;
+  next_telling_ = now + kTellNumbersEvery;
+  const bool had_one_encoder = shadow_.has_shared_encoder() && !shadow_.has_another_encoder();
+  for (const Peer* peer : context_.links.peers()) {
+    if (peer->role() != Role::kSource) continue;
+    const auto tell = [&](const Bytes& numbers) {
+      context_.links.send(now, peer->id, encode(SourceMessage::kNumbers, numbers));
+    };
+    if (now < parted_at_ + kTellPartingFor) tell(parting_numbers_);
+    // A follower's numbers for another encoder's frames mean nothing.
+    if (had_one_encoder || loans_.shares_stream_with(peer->id)) tell(numberer_.news());
+  }
 }
 
 InputStatus Source::input_status(LocalTime now) const {
@@ -84,11 +120,19 @@ void Source::follow(LocalTime now, std::string_view reason) {
   const bool same_timeline = context_.feed.streams().size() > 1;
   shadow_.forget_from(same_timeline ? context_.feed.signed_epoch().epoch_start.body.first_frame
                                     : 0);
+  if (!same_timeline) offset_.forget();
+  understudy_.stop();
   watch_.follow(now, context_.feed.frontier(), context_.leading);
   if (!std::exchange(context_.leading, false)) return;
+  parting_numbers_ = numberer_.news();
+  parted_at_ = now;
   clock_.set_leading(now, false);
   context_.events.report(
       {Severity::kWarning, "standby", fmt::format("no longer leading: {}", reason)});
+}
+
+void Source::hear_numbers(const SignedEpoch& other) {
+  numberer_.hear(other.beacon.body.numbers, other.epoch_start.body.source.id() != context_.self);
 }
 
 void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
@@ -100,37 +144,50 @@ void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
   const bool is_level = context_.leading && std::chrono::abs(ahead) < kLongestAnswer;
   const bool gives_way = other.timeline() != own.timeline() &&
                          (is_level ? other.timeline() > own.timeline() : ahead > 0ns);
-  // The signed epoch that is kept needs no floor, as every epoch counts on from it. The other's
-  // source may still be running, and numbering as it goes.
+  // Our next epoch must start above the numbers of the one that is dropped, whose source may still
+  // be running and using more.
   const Beacon& dropped = (gives_way ? own : other).beacon.body;
   const FrameNumber unreached = dropped.next_frame + frames_in(1s, dropped.frames_per_second);
   number_floor_ = std::max(number_floor_, unreached);
-  // One that has had no input in its epoch has only set numbers aside, and used no datagram.
-  if (dropped.next_seq != kFirstCount || dropped.input == InputState::kReceiving)
-    datagram_floor_ = std::max(datagram_floor_, datagram_beyond(dropped, unreached));
+  hear_numbers(other);
   if (gives_way) {
     context_.feed.open(now, other);
     yield(now);
     changed_epoch_ = true;
   } else {
     must_move_above_ = context_.leading;
+    if (!context_.leading || !shadow_.has_shared_encoder()) return;
+    const auto lead = lead_of_stamps(intake_, other.beacon.body, publisher_.input_zero(now));
+    if (lead && *lead < -kFarBehind) published_by_rival_ = newest_picture(other.beacon.body);
   }
 }
 
 bool Source::advance(LocalTime now, bool may_lead) {
   loans_.advance(now, publisher_.latency(), context_.leading);
-  framer_.advance(now);
+  // The framer would take a wait for a loan for the input's silence.
+  if (!splicer_.has_own()) framer_.advance(now);
+  if (clock_.locked(now)) first_locked_at_ = std::min(first_locked_at_, now);
+  share_numbers(now);
   if (claim_ && now > claim_->since + kLongestAnswer) withdraw_claim(now);
   if (!context_.leading) {
     if (const auto reason = watch_leader(now); reason && may_lead) take_lead(now, *reason);
   } else if (const EpochStart& epoch_start = context_.feed.signed_epoch().epoch_start.body;
              must_move_above_) {
-    open_epoch(now, epoch_start.timeline, publisher_.position(), "a node holds a newer record");
+    open_epoch(now, next_epoch(), epoch_start.timeline, publisher_.position(),
+               "a node holds a newer record");
   } else if (epoch_start.source.key != context_.links.credentials().certificate.key) {
-    open_epoch(now, epoch_start.timeline, publisher_.position(), "this source has a new key");
+    open_epoch(now, next_epoch(), epoch_start.timeline, publisher_.position(),
+               "this source has a new key");
   }
 
-  if (context_.leading) publisher_.advance(now);
+  if (context_.feed.has_epoch() && clock_.has_mapping())
+    publisher_.number_input(now, splicer_, other_source_heard_at_);
+  if (context_.leading) {
+    publish(now);
+  } else if (context_.feed.has_epoch() && clock_.has_mapping()) {
+    understudy_.advance(now, publisher_.input_zero(now),
+                        may_lead && first_locked_at_ <= now - kTimeToSettle);
+  }
   const LocalTime overdue = now - publisher_.latency() - 500ms;
   if (context_.leading) {
     intake_.drop_before(overdue, publisher_.next_serial());
@@ -145,26 +202,56 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
   shadow_.catch_up();
   if (clock_.has_mapping() && is_another_encoders(intake_, shadow_, publisher_.input_zero(now)))
     shadow_.note_another_encoder();
+  if (context_.feed.has_epoch()) inflow_.note(now, context_.feed.streams().back());
   watch_.note_input(intake_.newest_at());
-  watch_.observe(now, context_.feed.frontier());
+  const bool is_slow = inflow_.is_under(kLeastShare, kSilence);
+  watch_.observe(now, context_.feed.frontier(), /*is_flowing=*/!is_slow);
+
+  // Frames that were stamped now would be played early or late at every site.
+  if (clock_.is_behind_queue(now) && !time_by_encoder(now)) return std::nullopt;
 
   const Feed& feed = context_.feed;
   return watch_.reason_to_lead(
-      now, {.remembers_feed = recalled_.has_value(),
-            .is_own_epoch = is_own_epoch(),
-            .is_locked = clock_.locked(now),
-            .has_time = clock_.has_mapping(),
-            .has_encoders_time = time_by_encoder(now).has_value(),
-            .leader_has_input = feed.has_epoch() && feed.beacon().input == InputState::kReceiving,
-            .lacks_keyframe = clock_.has_mapping() &&
-                              lacks_keyframe(intake_, shadow_, publisher_.input_zero(now)),
-            .could_mend_loss = could_mend_leaders_loss(now),
-            .thawed_at = freezes_.last(now).ended});
+      now,
+      {.remembers_feed = recalled_.has_value(),
+       .is_own_epoch = is_own_epoch(),
+       .hears_other_source = now < other_source_heard_at_ + kSilence,
+       .is_locked = clock_.locked(now),
+       .has_time = clock_.has_mapping(),
+       .has_encoders_time = time_by_encoder(now).has_value(),
+       .leader_has_input = feed.has_epoch() && feed.beacon().input == InputState::kReceiving,
+       .lacks_keyframe =
+           clock_.has_mapping() && lacks_keyframe(intake_, shadow_, publisher_.input_zero(now)),
+       .signs_spares = understudy_.is_ready(),
+       .is_contradicted = understudy_.is_contradicted(),
+       .has_understudy = has_understudy(now),
+       .is_falling_behind = understudy_.is_ready() ? understudy_.is_busy()
+                                                   : feed.frontier().holes >= kSilence && is_slow,
+       .alone_has_pictures = alone_has_pictures(now),
+       .could_mend_loss = could_mend_leaders_loss(now),
+       .thawed_at = freezes_.last(now).ended});
 }
 
 bool Source::is_own_epoch() const {
   return context_.feed.has_epoch() &&
          context_.feed.signed_epoch().epoch_start.body.source.id() == context_.self;
+}
+
+bool Source::alone_has_pictures(LocalTime now) const {
+  if (!context_.feed.has_epoch() || !context_.feed.beacon().lacks_pictures ||
+      !shadow_.has_another_encoder()) {
+    return false;
+  }
+  const InputStatus input = framer_.status(now);
+  return input.receiving && !input.lacks_pictures();
+}
+
+bool Source::has_understudy(LocalTime now) const {
+  const Stream* spares = context_.feed.spares();
+  if (spares == nullptr || !clock_.has_mapping()) return false;
+  const auto& [start, beacon] = spares->signed_epoch();
+  return start.body.source.id() != context_.self && beacon.body.oldest_seq < beacon.body.next_seq &&
+         clock_.to_feed(now) < beacon.body.time + kLongestAnswer;
 }
 
 std::optional<FeedTime> Source::time_by_encoder(LocalTime now) const {
@@ -188,15 +275,19 @@ FeedTime Source::first_reading(LocalTime now) const {
   // A day on is beyond anything that an edge can have seen of the lost timeline.
   if (context_.feed.has_epoch()) return context_.feed.beacon().time + 24h;
   if (!recalled_) return kFirstReading;
-  // A little behind where the date puts it, so that the old timeline wins if it runs on somewhere.
+  // The timeline that is further on wins, so ours starts a little behind where the date puts the
+  // old one, in case that still runs somewhere.
   const Beacon& last = recalled_->beacon.body;
   const FeedTime by_date{publisher_.date(now).time_since_epoch() - last.utc_offset};
   return std::max(last.time, by_date - (2 * kLongestAnswer));
 }
 
 void Source::take_lead(LocalTime now, std::string_view reason) {
-  if (recalled_ && !recalled_->is_genuine(context_.links)) recalled_.reset();
+  if (recalled_ && !is_source_of_feed(recalled_->epoch_start.body.source, context_.links))
+    recalled_.reset();
   if (recalled_) epoch_floor_ = std::max(epoch_floor_, recalled_->epoch());
+  if (recalled_ && !context_.feed.has_epoch())
+    numberer_.hear(recalled_->beacon.body.numbers, false);
   const SignedEpoch* signed_epoch =
       context_.feed.has_epoch() ? &context_.feed.signed_epoch() : nullptr;
   const bool keeps_timeline = signed_epoch != nullptr && clock_.has_mapping();
@@ -204,6 +295,7 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
       keeps_timeline ? signed_epoch->timeline() : TimelineId{context_.random.next()};
   if (!keeps_timeline) {
     shadow_.forget_from(0);
+    offset_.forget();
     clock_.found(now, timeline, first_reading(now));
   }
   if (signed_epoch == nullptr && recalled_) signed_epoch = &*recalled_;
@@ -212,7 +304,10 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
   context_.leading = true;
 
   Handover handover{.first_serial = intake_.begin_serial()};
-  if (signed_epoch != nullptr) {
+  if (keeps_timeline && (understudy_.is_contradicted() ||
+                         (understudy_.is_ready() && !could_mend_leaders_loss(now)))) {
+    handover = *understudy_.position();
+  } else if (signed_epoch != nullptr) {
     handover = plan_handover(intake_, shadow_, signed_epoch->beacon.body, clock_.to_feed(now),
                              publisher_.input_zero(now));
     // Just after a restart there may be no bytes to compare. A mark or the stamps show two
@@ -222,20 +317,49 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
         (handover.previous->encoder != EncoderId::kFirst ||
          has_other_stamps(intake_, signed_epoch->beacon.body, publisher_.input_zero(now)));
   }
+  understudy_.stop();
+  const FeedTime own_zero = publisher_.input_zero(now);
+  const Duration offset = offset_.input_zero(now).value_or(own_zero) - own_zero;
+  if (offset >= -kMostLag) handover.capture_offset = offset;
+  numberer_.publish_from(handover.first_serial, handover.needs_keyframe);
   if (keeps_timeline && handover.needs_keyframe) claim_ = {*signed_epoch, now};
-  open_epoch(now, timeline, std::move(handover), reason);
+  open_epoch(now, next_epoch(), timeline, std::move(handover), reason);
 }
 
-void Source::open_epoch(LocalTime now, TimelineId timeline, Handover handover,
+void Source::publish(LocalTime now) {
+  while (!publisher_.advance(now)) {
+    Handover position = publisher_.position();
+    if (Intake::Piece& piece = intake_[position.first_serial];
+        piece.skipped > 0 && !piece.traits.discontinuity) {
+      const std::optional<bool> is_loss = intake_.shows_loss_from(position.first_serial, now);
+      if (!is_loss) return;
+      if (*is_loss) position.first_number += piece.traits.lost_before = piece.skipped;
+      const bool is_first =
+          position.first_number == context_.feed.signed_epoch().epoch_start.body.first_frame;
+      // An epoch that starts after a mere pause has the right numbers already.
+      if (!std::exchange(position.counts_skip, true) && is_first && !*is_loss) {
+        publisher_.note_skip_counted();
+        continue;
+      }
+    }
+    // Only just above, so as not to unseat a source that has taken over meanwhile.
+    const SignedEpoch& own = context_.feed.signed_epoch();
+    open_epoch(now, context_.feed.unused_epoch_above(own.epoch(), context_.random), own.timeline(),
+               std::move(position), "the input broke while the other source was out of touch");
+  }
+}
+
+Epoch Source::next_epoch() {
+  return epoch_after(std::max(epoch_floor_, context_.feed.frontier().epoch), context_.random);
+}
+
+void Source::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Handover handover,
                         std::string_view reason) {
   if (handover.first_number < number_floor_) {
     handover.first_number = number_floor_;
-    handover.first_datagram = std::max(handover.first_datagram, datagram_floor_);
-    handover.captures.clear();
+    if (published_by_rival_) handover.published = std::exchange(published_by_rival_, std::nullopt);
   }
   const FrameNumber first = handover.first_number;
-  const Epoch epoch =
-      epoch_after(std::max(epoch_floor_, context_.feed.frontier().epoch), context_.random);
   const std::optional<Beacon> rates =
       context_.feed.has_epoch() ? std::optional(context_.feed.beacon()) : std::nullopt;
   publisher_.open_epoch(now, epoch, timeline, std::move(handover), rates ? &*rates : nullptr);

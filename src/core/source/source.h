@@ -11,6 +11,7 @@
 #include "core/source/input_loans.h"
 #include "core/source/leader_watch.h"
 #include "core/source/publisher.h"
+#include "core/source/understudy.h"
 
 namespace lockstep {
 
@@ -34,19 +35,23 @@ class Source : EventSink {
   /// The newest signed epoch that this source held before it restarted.
   void recall(const SignedEpoch& signed_epoch) { recalled_ = signed_epoch; }
   /// A verified frame that came from upstream.
-  void handle_frame(const FramePtr& frame);
+  void handle_frame(LocalTime now, const FramePtr& frame);
   /// Of Channel::kSources.
   void handle_message(LocalTime now, const Peer& from, ByteView message);
   void hear(LocalTime now, const PeerNews& news);
   void peer_down(NodeId peer) { watch_.forget(peer); }
   /// The node has moved to another source's epoch.
   void yield(LocalTime now);
+  /// Of a genuine signed epoch other than ours.
+  void hear_numbers(const SignedEpoch& other);
   /// A genuine signed epoch that ours does not supersede, or whose numbers are ahead of ours.
   void handle_conflict(LocalTime now, const SignedEpoch& other);
 
   /// Takes the lead only if `may_lead`. Returns whether the node's epoch changed.
   bool advance(LocalTime now, bool may_lead);
-  [[nodiscard]] LocalTime next_wake() const { return framer_.next_wake(); }
+  [[nodiscard]] LocalTime next_wake() const {
+    return splicer_.has_own() ? kNever : framer_.next_wake();
+  }
 
  private:
   /// An epoch that brings in another encoder, until some node is heard to follow it.
@@ -57,9 +62,14 @@ class Source : EventSink {
 
   /// Takes the framer's events, which speak as if this source led.
   void report(Event event) override;
+  /// Hears the leader's numbers, and tells other sources ours.
+  void share_numbers(LocalTime now);
   /// Returns the reason to lead, if there is one.
   std::optional<std::string_view> watch_leader(LocalTime now);
   [[nodiscard]] bool is_own_epoch() const;
+  [[nodiscard]] bool alone_has_pictures(LocalTime now) const;
+  /// Whether another source is signing spares just now.
+  [[nodiscard]] bool has_understudy(LocalTime now) const;
   /// After a restart, the feed's time by the encoder's time stamps, which have run on meanwhile.
   /// Nothing if the neighbours' clocks rule that out, as when the encoder has restarted too.
   [[nodiscard]] std::optional<FeedTime> time_by_encoder(LocalTime now) const;
@@ -72,7 +82,11 @@ class Source : EventSink {
   /// had died.
   void withdraw_claim(LocalTime now);
   void follow(LocalTime now, std::string_view reason);
-  void open_epoch(LocalTime now, TimelineId timeline, Handover handover, std::string_view reason);
+  void publish(LocalTime now);
+  /// Above every epoch that this source knows of.
+  Epoch next_epoch();
+  void open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Handover handover,
+                  std::string_view reason);
 
   SourceSettings settings_;
   TreeContext& context_;
@@ -83,15 +97,26 @@ class Source : EventSink {
   Splicer splicer_;
   InputLoans loans_;
   Shadow shadow_;
+  Numberer numberer_{intake_, settings_.standby};
+  CaptureOffset offset_;
   Publisher publisher_;
+  Inflow inflow_;
+  Understudy understudy_;
   LeaderWatch watch_;
 
   std::optional<SignedEpoch> recalled_;
   std::optional<Claim> claim_;
+  LocalTime first_locked_at_ = kNever;
+  LocalTime other_source_heard_at_ = kLongAgo;
   /// The next epoch of ours must be above these.
   Epoch epoch_floor_ = 0;
   FrameNumber number_floor_ = 0;
-  DatagramNumber datagram_floor_ = 0;
+  /// Our numbers as we last gave up the lead, and when that was.
+  Bytes parting_numbers_;
+  LocalTime parted_at_ = kLongAgo;
+  LocalTime next_telling_ = kLongAgo;
+  /// Our input is far behind that source's, and new numbers must not bring its pictures again.
+  std::optional<PictureTime> published_by_rival_;
   bool must_move_above_ = false;
   bool changed_epoch_ = false;
 };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/base/codec.h"
+#include "core/base/ensure.h"
 
 namespace lockstep {
 namespace {
@@ -92,15 +93,20 @@ void Splicer::advance(LocalTime now) {
     const std::optional<Leg> leg = next_leg(now);
     if (!leg || (leg == Leg::kBorrowed && is_borrowed_early(now))) break;
     if (leg == Leg::kOwn) {
+      // A loan that has not reached our own input in time leaves a hole, which counters can miss.
+      const bool has_given_up = now >= own_[own_place_.next].arrived + *patience_;
+      if (has_given_up && patience_ > 0ms) gave_up_at_ = now;
+      if (has_given_up) after_hole_ = passed_.end();
+      if (has_given_up && may_hide_loss_ && own_place_.lacked > 0)
+        output_.handle_loss(now, kUnknownLoss);
       pass_own_run(now);
     } else {
       pass_borrowed_run(now);
     }
   }
-  own_.trim(now, own_place_.next);
-  passed_.trim(now, passed_.end());
-  if (!borrowed_.is_empty())
-    borrowed_.trim(borrowed_[borrowed_.end() - 1].arrived, borrowed_.end());
+  own_.trim(own_place_.next);
+  passed_.trim(passed_.end());
+  borrowed_.trim(borrowed_.end());
 }
 
 std::optional<Splicer::Place> Splicer::place_of(const PacketLog& input) const {
@@ -116,11 +122,17 @@ std::optional<Splicer::Place> Splicer::place_of(const PacketLog& input) const {
 Splicer::Place Splicer::follow_on(const PacketLog& input, Place place) const {
   while (place.next < input.end()) {
     const PacketLog::Entry& entry = input[place.next];
-    // Only a hole whose size the transport has told can be counted across.
     const size_t hole = entry.break_before ? entry.break_before->lost_bytes / ts::kPacketBytes : 0;
-    if (place.lacked <= hole || (entry.break_before && hole == 0)) break;
-    const size_t behind = place.lacked - hole;
-    if (entry.fingerprint != passed_[passed_.end() - behind].fingerprint) break;
+    if (place.lacked <= hole) break;
+    size_t behind = std::min<size_t>(place.lacked - hole, passed_.end() - passed_.begin());
+    // A hole of unknown size ends where the output goes on from a break with the same packet, as
+    // with the tables of a restarted encoder, which mark no place.
+    const bool is_unmeasured = entry.break_before && hole == 0;
+    const auto fits = [&](const PacketLog::Entry& passed) {
+      return passed.fingerprint == entry.fingerprint && (passed.break_before || !is_unmeasured);
+    };
+    while (is_unmeasured && behind > 1 && !fits(passed_[passed_.end() - behind])) --behind;
+    if (!fits(passed_[passed_.end() - behind])) break;
     place = {place.next + 1, behind - 1};
   }
   return place;
@@ -143,10 +155,12 @@ void Splicer::find_borrowed_place() {
 
 std::optional<Splicer::Leg> Splicer::next_leg(LocalTime now) const {
   const std::optional<Place>& theirs = borrowed_place_;
-  if (theirs && theirs->next < borrowed_.end()) {
+  // A loan that is still in a hole which we have given up on would take the output back.
+  if (theirs && theirs->next < borrowed_.end() && passed_.end() > after_hole_ + theirs->lacked) {
     if (!has_own() || goes_straight_on(borrowed_, theirs->next, theirs->lacked))
       return Leg::kBorrowed;
     // Both inputs have a break here, so the one that goes on sooner comes first.
+    if (own_[own_place_.next].fingerprint == borrowed_[theirs->next].fingerprint) return Leg::kOwn;
     const Evidence own = weigh(own_, own_place_, borrowed_[theirs->next].fingerprint);
     const Evidence other = weigh(borrowed_, *theirs, own_[own_place_.next].fingerprint);
     if (other > own) return Leg::kBorrowed;
@@ -178,20 +192,24 @@ void Splicer::pass_own_run(LocalTime now) {
 }
 
 LocalTime Splicer::borrowed_arrival() const {
-  const Serial next = borrowed_place_.value().next;
+  const auto [next, lacked] = borrowed_place_.value();
+  ensure(!passed_.is_empty(), "a loan goes on from a packet that has been passed on");
+  // The step spans any hole in the other's input, so it counts from where that began.
+  const Serial common = passed_.end() - std::min(lacked + 1, passed_.end() - passed_.begin());
   const Duration step = borrowed_[next].arrived - borrowed_[next - 1].arrived;
-  return std::min(passed_arrival_ + step, has_own() ? own_[own_place_.next].arrived : kNever);
+  return std::min((lacked == 0 ? passed_arrival_ : passed_[common].arrived) + step,
+                  has_own() ? own_[own_place_.next].arrived : kNever);
 }
 
 void Splicer::pass_borrowed_run(LocalTime now) {
   Place& theirs = borrowed_place_.value();
   if (const auto& gap = borrowed_[theirs.next].break_before) pass_break(now, *gap, theirs.lacked);
   Serial& next = theirs.next;
-  theirs.lacked = 0;
   bool has_met_own = false;
   do {
     PacketLog::Entry entry = borrowed_[next];
     entry.arrived = borrowed_arrival();
+    theirs.lacked = 0;
     has_met_own = own_.find(entry.fingerprint) >= own_place_.next;
     pass(now, entry);
     ++own_place_.lacked;

@@ -36,15 +36,22 @@ class Splicer final : public InputSink {
 
   /// Whether the output waits, at a break or in a silence, for what another source may have.
   [[nodiscard]] bool can_use_loan(LocalTime now) const {
-    return is_held_up(now) && !passed_.is_empty();
+    return has_own() || (is_silent(now) && now < passed_arrival_ + kLongestSilence);
   }
+  /// Whether packets have come that the output has yet to see.
+  [[nodiscard]] bool has_own() const { return own_place_.next < own_.end(); }
   /// How far the output has gone on since its own input's last packet.
   [[nodiscard]] Duration borrowed_for() const { return passed_arrival_ - last_arrival_; }
+  /// When the output last went on after a break without the loan that it had waited for.
+  [[nodiscard]] LocalTime gave_up_at() const { return gave_up_at_; }
+  [[nodiscard]] bool may_hide_loss() const { return may_hide_loss_; }
   /// When packets that its own input had lost were last replaced.
   [[nodiscard]] LocalTime mended_at() const { return mended_at_; }
 
  private:
   using Serial = PacketLog::Serial;
+  /// By then the other source would have lent something, if the encoder were running.
+  static constexpr Duration kLongestSilence = 700ms;
 
   /// Where one of the two inputs stands to the output.
   struct Place {
@@ -55,7 +62,8 @@ class Splicer final : public InputSink {
   };
 
   enum class Leg : std::uint8_t { kOwn, kBorrowed };
-  /// That an input's next packet comes before the other's, from the weakest to the strongest.
+  /// Reasons to believe that one input's next packet comes before the other's. The last is the
+  /// best.
   enum class Evidence : std::uint8_t {
     kNone,
     kFitsTheCounters,
@@ -66,7 +74,6 @@ class Splicer final : public InputSink {
   void note_pause(LocalTime arrived, Duration pause);
   [[nodiscard]] Duration longest_usual_pause() const;
   [[nodiscard]] bool is_silent(LocalTime now) const;
-  [[nodiscard]] bool has_own() const { return own_place_.next < own_.end(); }
   [[nodiscard]] bool is_held_up(LocalTime now) const { return has_own() || is_silent(now); }
   [[nodiscard]] std::optional<Place> place_of(const PacketLog& input) const;
   /// Moves past the packets that are the same as those passed on since.
@@ -99,6 +106,8 @@ class Splicer final : public InputSink {
   PacketLog passed_;
   Place own_place_;
   std::optional<Place> borrowed_place_;
+  /// In `passed_`, the first packet after the last break that no loan came for.
+  Serial after_hole_ = 0;
   PacketCounters own_counters_;
   PacketCounters passed_counters_;
   /// Comes before the input's next packet.
@@ -109,6 +118,7 @@ class Splicer final : public InputSink {
 
   LocalTime last_arrival_ = kLongAgo;
   LocalTime passed_arrival_ = kLongAgo;
+  LocalTime gave_up_at_ = kLongAgo;
   LocalTime mended_at_ = kLongAgo;
   /// The longest pause of the input in this period, and in each of the three before.
   std::array<Duration, 4> pauses_{};

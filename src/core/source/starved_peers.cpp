@@ -16,7 +16,12 @@ void StarvedPeers::hear(LocalTime now, const PeerNews& news, FeedTime known) {
   if (progress.capture != news.frontier.capture) {
     progress = {news.frontier.capture, now, news.role == Role::kEdge && is_ahead};
   }
-  progress.is_edge = news.role == Role::kEdge;
+  progress.role = news.role;
+  // Spares that come before the leader's frames show a lack too, and that this source can mend it.
+  const auto& [epoch, beacon, capture, holes, spared] = news.frontier;
+  progress.lacks_much = holes ? std::optional(holes >= kSilence || spared > capture) : std::nullopt;
+  progress.heard_at = now;
+  progress.heard_us_at = news.heard_us_at;
   const bool is_stuck = now >= progress.rose_at + kNewsInterval;
   if (is_stuck) progress.is_fed_edge = false;
   // One that is behind and still gaining only lags.
@@ -30,9 +35,28 @@ bool StarvedPeers::have_heard_us(LocalTime now, LocalTime moment) const {
          now <= contact_->until + kSilence;
 }
 
+bool StarvedPeers::do_most_lack_much(LocalTime now, LocalTime moment) const {
+  // An edge's own line is often thin, so edges count only where there is no relay to ask.
+  for (const Role role : {Role::kRelay, Role::kEdge}) {
+    int asked = 0;
+    int lacking = 0;
+    for (const auto& [id, progress] : progress_) {
+      if (progress.role != role || !progress.lacks_much ||
+          now > progress.heard_at + kIdleNewsInterval)
+        continue;
+      ++asked;
+      const bool is_fresh = progress.heard_us_at > std::max(moment, now - kIdleNewsInterval);
+      if (is_fresh && *progress.lacks_much) ++lacking;
+    }
+    if (asked > 0) return 3 * lacking > 2 * asked;
+  }
+  return false;
+}
+
 bool StarvedPeers::is_one_edge() const {
   const auto all = std::views::values(progress_);
-  return !all.empty() && std::ranges::all_of(all, &Progress::is_edge) &&
+  return !all.empty() &&
+         std::ranges::all_of(all, [](const Progress& one) { return one.role == Role::kEdge; }) &&
          std::ranges::count_if(all,
                                [](const Progress& one) { return one.capture != FeedTime{}; }) <= 1;
 }

@@ -36,6 +36,9 @@ class StarvedPeers {
 
   /// Whether this source is in touch now, and a starved node has heard it since `moment`.
   [[nodiscard]] bool have_heard_us(LocalTime now, LocalTime moment) const;
+  /// Whether most relays, or without any most edges, have said since `moment` that they lack much
+  /// of the leader's stream. A leader on a thin line goes on sending, so this is all that shows it.
+  [[nodiscard]] bool do_most_lack_much(LocalTime now, LocalTime moment) const;
   /// Whether any node has heard it just now, starved or not.
   [[nodiscard]] bool is_heard(LocalTime now) const { return now < anyone_heard_us_at_ + kSilence; }
   /// Whether some edge's latest news shows it getting frames beyond those known.
@@ -49,7 +52,11 @@ class StarvedPeers {
     FeedTime capture{};
     LocalTime rose_at = kLongAgo;
     bool is_fed_edge = false;
-    bool is_edge = false;
+    Role role = Role::kEdge;
+    /// By its latest word. Nothing if it draws no symbols.
+    std::optional<bool> lacks_much;
+    LocalTime heard_at = kLongAgo;
+    LocalTime heard_us_at = kLongAgo;
   };
 
   /// The latest unbroken run of news, from anyone.

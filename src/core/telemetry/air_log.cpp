@@ -38,6 +38,7 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, std::vector<Entry>& f
     // The newest frames may be the last, and no site is to be blamed for the moment after them.
     // The encoder does not stop when this process does, so a freeze is time on air.
     extend(kOnAirEntry, has_frames ? std::max(frames_at_, open_->to) : date, finished);
+    open_->frames += status.input->frames - std::min(last.frames, status.input->frames);
     frames_at_ = date;
   } else if (date - frames_at_ > kLongestPause) {
     extend(silence, date, finished);

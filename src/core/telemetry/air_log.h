@@ -19,6 +19,7 @@ class AirLog {
  public:
   void tick(LocalTime now, const NodeStatus& status, std::vector<Entry>& finished);
   void close(std::vector<Entry>& finished);
+  [[nodiscard]] const std::optional<Entry>& growing() const { return open_; }
 
  private:
   void extend(std::string_view kind, UtcTime to, std::vector<Entry>& finished);

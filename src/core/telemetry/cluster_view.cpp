@@ -1,12 +1,16 @@
 #include "core/telemetry/cluster_view.h"
 
 #include <algorithm>
-#include <numeric>
+
+#include "core/base/codec.h"
+#include "core/link/router.h"
 
 namespace lockstep {
 namespace {
 
-constexpr Duration kOverdueAfter = kReportPeriod + 500ms;
+/// Without a word from its parent, a node whose report is this late is silent.
+constexpr Duration kSilentAfter = 4s;
+constexpr size_t kReportsASecond = 1500;
 constexpr Duration kAskEvery = 180ms;
 /// After a short break a node may have no news, and then only a request makes it report soon.
 constexpr Duration kAskSilentEvery = 500ms;
@@ -25,22 +29,34 @@ constexpr Duration kLatestReport = 3s;
 constexpr Duration kKeySharedFor = 10s;
 /// Longer than a day's matches, so that a dead site does not drop off the wall during one.
 constexpr Duration kForgetAfter = 12h;
+/// For a node that should run to find a supplier and be heard.
+constexpr Duration kTimeToAppear = 10s;
+/// News of a node is not repeated to the other sources, so they let this many reports go by.
+constexpr int kLostNews = 12;
+/// An edge's entries overtake each other by no more than this.
+constexpr Duration kDisorder = 1s;
 /// A site's count does not wait longer than this for one host's entries.
 constexpr Duration kLongestLag = 30s;
+/// Twins may date a frame this differently.
+constexpr Duration kDoubt = 200ms;
+/// So that any day's record says who was owed the feed.
+constexpr Duration kClaimEvery = 1h;
+/// It must fit in a page of the log, beside the longest names.
+constexpr size_t kMaxEntryBytes = kRoutedMessageBytes - 160;
 constexpr size_t kMaxEpisodesInAll = 200'000;
 constexpr int kMaxDepth = 16;
 constexpr Duration kWeek = 7 * 24h;
 /// For a source that has lost the lead to find a supplier, by which it can be asked.
 constexpr Duration kTimeToFollow = 1500ms;
 
-/// Keeps an entry, which starts after 1970, from overflowing a sum.
+/// Keeps an entry from overflowing a sum.
 bool is_plausible(const Entry& entry) {
   constexpr std::uint64_t kFramesInAWeek = 1000 * (kWeek / 1s);
-  return entry.from <= entry.to && entry.to < UtcTime{3 * kForever} &&
+  return entry.from >= UtcTime{} && entry.from <= entry.to && entry.to < UtcTime{3 * kForever} &&
          entry.to - entry.from <= 2 * kWeek && entry.frames <= kFramesInAWeek &&
          entry.holes.size() <= kMaxHoles && entry.spoiled >= 0s && entry.spoiled <= kWeek &&
          entry.severity <= Severity::kError && entry.dating.offset >= -kForever &&
-         entry.dating.offset <= 2 * kForever;
+         entry.dating.offset <= 2 * kForever && encode(entry).size() <= kMaxEntryBytes;
 }
 
 Standing standing_by_own_word(const NodeSummary& summary) {
@@ -48,11 +64,8 @@ Standing standing_by_own_word(const NodeSummary& summary) {
   return summary.farewell == Farewell::kLeft ? Standing::kLeft : Standing::kStopped;
 }
 
-std::uint64_t sum_of(const auto& counts) { return std::reduce(counts.begin(), counts.end()); }
-
-void shift(auto& counts) {
-  std::ranges::rotate(counts, counts.end() - 1);
-  counts.front() = 0;
+bool takes_part(const Rights::Host& host, const std::string& feed) {
+  return host.role != Role::kRelay && std::ranges::count(host.feeds, feed) > 0;
 }
 
 }  // namespace
@@ -68,148 +81,223 @@ bool ClusterView::FarDays::admit(LocalTime now, UtcTime date, UtcTime time) {
   return true;
 }
 
-void ClusterView::set_dating(Dating dating) {
-  dating_ = dating;
-  if (dating.timeline != steady_.timeline) steady_ = dating;
+void ClusterView::begin_turn(Viewpoint viewpoint) {
+  const Viewpoint before = std::exchange(here_, std::move(viewpoint));
+  if (here_.date > UtcTime{}) {
+    account_.advance(here_.date - here_.latency, here_.dating, history_limit());
+  } else {
+    here_.dating = before.dating;
+  }
+  if (here_.dating.timeline != before.dating.timeline) {
+    claim_at_ = kLongAgo;
+    for (auto& [id, known] : nodes_) known.told_until.reset();
+  }
+  // While this process was not running it heard nobody, which says nothing about them.
+  if (here_.now > before.now + kOwnFreeze) {
+    for (auto& [id, known] : nodes_) {
+      if (known.standing == Standing::kAnswering) known.heard_at = here_.now;
+      known.suspicion.reset();
+    }
+  }
+  if (here_.leads() && !before.leads()) take_lead(before.leader);
+  if (here_.role == Role::kSource && here_.leader && here_.roll.plan != followed_plan_) {
+    follow_plan();
+  }
 }
 
-std::vector<NodeEntry> ClusterView::accept(LocalTime now, UtcTime date, NodeReport report) {
-  const NodeId id = node_id(report.summary.name);
-  const auto found = nodes_.find(id);
-  if (found == nodes_.end() && (report.entries_only || nodes_.size() >= kMaxViewedNodes)) return {};
+void ClusterView::take_lead(std::optional<NodeId> former) {
+  claim_at_ = kLongAgo;
+  for (auto& [id, known] : nodes_) {
+    if (known.standing != Standing::kAnswering) continue;
+    known.heard_at = std::max(known.heard_at, here_.now - known.period);
+    // A leader has no parent to miss it, so losing the lead is the first sign of its death.
+    if (id != former) continue;
+    known.suspicion = Suspicion{here_.now};
+    known.ask_at = here_.now + kTimeToFollow;
+  }
+}
+
+void ClusterView::follow_plan() {
+  followed_plan_ = here_.roll.plan;
+  if (!followed_plan_ || followed_plan_->hosts.empty()) return;
+  for (auto& [id, known] : nodes_) {
+    known.is_retired = std::exchange(known.is_planned, false) || known.is_retired;
+  }
+  for (const Rights::Host& host : followed_plan_->hosts) {
+    if (!takes_part(host, here_.feed)) continue;
+    Known* known = find_or_add(
+        {.name = host.name, .region = host.region, .given_site = host.site, .role = host.role});
+    if (known == nullptr) continue;
+    known->is_planned = true;
+    known->is_retired = false;
+  }
+}
+
+ClusterView::Known* ClusterView::find_or_add(const NodeSummary& hearsay) {
+  const NodeId id = node_id(hearsay.name);
+  if (const auto found = nodes_.find(id); found != nodes_.end()) return &found->second;
+  if (nodes_.size() >= kMaxViewedNodes) return nullptr;
   Known& known = nodes_[id];
-  if (!known.summary) known.boot = {.id = report.boot, .first_heard_at = now};
-  Boot& sender = boot_of(now, date, known, report.boot);
-  const bool is_newest = &sender == &known.boot && !is_stale(now, date, known, report) &&
-                         (!known.summary || report.sequence > sender.sequence);
+  NodeSummary summary = hearsay;
+  if (summary.given_site == summary.name) summary.given_site.clear();
+  take_summary(known, std::move(summary));
+  return &known;
+}
+
+const NodeSummary* ClusterView::take_report(const NodeReport& report) {
+  NodeSummary summary = report.summary;
+  const auto& allows_site = here_.roll.allows_site;
+  if (allows_site && !allows_site(summary.name, summary.given_site)) summary.given_site.clear();
+  if (report.entries_only && !nodes_.contains(node_id(summary.name))) return nullptr;
+  Known* known = find_or_add(summary);
+  if (known == nullptr || (report.entries_only && !known->was_heard)) return nullptr;
+  const bool is_first = !std::exchange(known->was_heard, true);
+  if (is_first) known->boot = {.id = report.boot, .first_heard_at = here_.now};
+  Boot& sender = boot_of(*known, report.boot);
+  const bool is_newest = &sender == &known->boot && !is_stale(*known, report) &&
+                         (is_first || report.sequence > sender.sequence);
   sender.sequence = std::max(sender.sequence, report.sequence);
-  if (is_newest && !report.entries_only) take_summary(now, date, known, std::move(report.summary));
-  const NodeSummary& summary = *known.summary;
+  if (!is_newest || report.entries_only) return known->summary.get();
 
-  std::vector<NodeEntry> fresh;
-  std::uint64_t number = report.first_entry;
-  for (Entry& entry : report.entries) {
-    if (number++ < sender.next_entry) continue;
-    if (!known.entries.allow(now)) return fresh;
-    sender.next_entry = number;
-    if (entry.from <= UtcTime{}) {
-      entry.from = entry.to = date;
-      entry.dating = dating_;
-    }
-    if (!is_plausible(entry) || (entry.describes_feed() && summary.role != Role::kSource) ||
-        !known.far_days.admit(now, date, entry.from) ||
-        !known.far_days.admit(now, date, entry.to)) {
-      continue;
-    }
-    take_entry(date, known, sender.id, entry);
-    fresh.push_back({.node = summary.name,
-                     .site = summary.site(),
-                     .role = summary.role,
-                     .boot = sender.id,
-                     .number = number - 1,
-                     .entry = std::move(entry)});
+  if (report.growing && is_plausible(*report.growing)) known->growing = report.growing;
+  if (summary.farewell) known->growing.reset();
+  if (summary.role == Role::kSource && node_id(summary.name) == here_.leader) {
+    account_.set_air(report.growing ? known->growing : std::nullopt);
   }
-  if (is_newest && report.complete_until) {
-    const Duration feed_now = date.time_since_epoch() - dating_.offset;
-    const Duration until = std::min(report.complete_until->time_since_epoch(), feed_now);
-    known.complete_until = until > 0s ? UtcTime{until + steady_.offset} : UtcTime{};
-    if (summary.state == NodeState::kLive) known.history.end(kStallEpisode, date);
-  }
-  review_site(now, date, summary.site());
-  return fresh;
+  known->period = as_report_period(report.period_s);
+  take_summary(*known, std::move(summary));
+  return known->summary.get();
 }
 
-bool ClusterView::is_stale(LocalTime now, UtcTime date, const Known& known,
-                           const NodeReport& report) const {
-  if (!report.made_at || report.timeline != dating_.timeline) return false;
+void ClusterView::note_complete(const NodeReport& report) {
+  Known& known = nodes_.at(node_id(report.summary.name));
+  if (report.boot != known.boot.id || report.sequence != known.boot.sequence ||
+      report.entries_only || known.standing != Standing::kAnswering) {
+    return;
+  }
+  if (report.summary.state == NodeState::kLive) known.history.end(kStallEpisode, here_.date);
+  if (report.complete_until > FeedTime{}) {
+    known.told_until = std::min(
+        std::max(report.complete_until, known.told_until.value_or(FeedTime{})), feed_now());
+  }
+  review_site(here_.date, known.summary->site());
+}
+
+bool ClusterView::is_stale(const Known& known, const NodeReport& report) const {
+  if (!report.made_at || report.timeline != here_.dating.timeline) return false;
   if (!known.suspicion && known.standing != Standing::kSilent) return false;
-  const LocalTime doubted_at = known.standing == Standing::kSilent ? known.silenced_at : now;
-  const Duration feed_now = date.time_since_epoch() - dating_.offset;
-  return report.made_at->time_since_epoch() < feed_now - std::max(kLongestWay, now - doubted_at);
+  const LocalTime doubted_at = known.standing == Standing::kSilent ? known.silenced_at : here_.now;
+  return *report.made_at < feed_now() - std::max(kLongestWay, here_.now - doubted_at);
 }
 
-ClusterView::Boot& ClusterView::boot_of(LocalTime now, UtcTime date, Known& known,
-                                        std::uint32_t boot) {
+ClusterView::Boot& ClusterView::boot_of(Known& known, std::uint32_t boot) {
+  const LocalTime now = here_.now;
   if (boot == known.boot.id) return known.boot;
   if (known.earlier_boot && boot == known.earlier_boot->id) {
     if (now > known.boot.first_heard_at + kLatestReport)
       known.key_shared_until = now + kKeySharedFor;
     // The newer process has ended, and the older one never did.
-    if (now < known.heard_at + kOverdueAfter) return *known.earlier_boot;
+    if (now < known.heard_at + known.overdue_after()) return *known.earlier_boot;
     std::swap(known.boot, *known.earlier_boot);
     return known.boot;
   }
+  keep_last_words(known);
   known.earlier_boot = std::exchange(known.boot, {.id = boot, .first_heard_at = now});
-  known.complete_until = {};
-  known.history.end(kStallEpisode, date);
+  known.told_until.reset();
+  known.history.end(kStallEpisode, here_.date);
   const bool had_left = known.standing == Standing::kLeft || known.was_excluded;
   known.was_excluded = false;
-  mark(known, date, had_left ? "rejoined" : "restarted", Severity::kInfo);
+  mark(known, here_.date, had_left ? "rejoined" : "restarted", Severity::kInfo);
   return known.boot;
 }
 
-void ClusterView::take_summary(LocalTime now, UtcTime date, Known& known, NodeSummary summary) {
+// The node may yet tell the whole entry. As another boot's, the two are laid over each other.
+void ClusterView::keep_last_words(Known& known) {
+  std::optional<Entry> growing = std::exchange(known.growing, {});
+  if (!growing || !here_.leads() || growing->to == growing->from) return;
+  const NodeSummary& node = *known.summary;
+  const auto boot = stable_hash(text_of(encode(known.boot.id, growing->to)));
+  findings_.last_words.push_back({.node = node.name,
+                                  .site = node.site(),
+                                  .role = node.role,
+                                  .boot = static_cast<std::uint32_t>(boot),
+                                  .entry = *std::move(growing)});
+}
+
+void ClusterView::take_summary(Known& known, NodeSummary summary) {
   if (!known.summary || known.summary->site() != summary.site()) {
     if (known.summary) leave_site(*known.summary);
     if (summary.role == Role::kEdge) sites_[summary.site()].hosts.insert(node_id(summary.name));
   }
   known.summary = std::make_shared<const NodeSummary>(std::move(summary));
-  known.heard_at = now;
-  known.ask_at = now + (known.owes_entries ? kTimeToAnswer : kOverdueAfter);
+  known.heard_at = here_.now;
+  known.ask_at = here_.now + (known.owes_entries ? kTimeToAnswer : known.overdue_after());
   known.suspicion.reset();
   if (!is_excluded(known.standing)) {
-    set_standing(date, known, standing_by_own_word(*known.summary));
+    set_standing(here_.date, known, standing_by_own_word(*known.summary));
   }
+  review_site(here_.date, known.summary->site());
 }
 
 void ClusterView::set_standing(UtcTime date, Known& known, Standing standing) {
   const Standing before = std::exchange(known.standing, standing);
   if (before == standing) return;
   known.was_excluded = known.was_excluded || is_excluded(standing);
-  if (is_excluded(before) != is_excluded(standing)) {
-    exclusions_.push_back(
-        {.kind = std::string(is_excluded(before) ? kReadmittedEntry : kExcludedEntry),
-         .from = date,
-         .to = date,
-         .subject = known.summary->name,
-         .dating = dating_});
-  }
   known.history.end(kSilentEpisode, date);
-  if (standing == Standing::kSilent) {
+  if (is_unheard(standing)) {
     mark(known, date, kSilentEpisode, Severity::kError);
-  } else if (standing != Standing::kAnswering) {
+  } else if (standing != Standing::kAnswering && known.was_heard) {
     known.history.end(kStallEpisode, date);
     mark(known, date, standing_name(standing), Severity::kInfo);
   }
+  review_site(date, known.summary->site());
 }
 
-// What it last said is from before it was sent away, so it counts as starting until it says more.
-void ClusterView::expect_again(LocalTime now, UtcTime date, Known& known) {
-  NodeSummary summary = *known.summary;
-  summary.state = NodeState::kStarting;
-  summary.farewell.reset();
-  set_standing(date, known, Standing::kAnswering);
-  take_summary(now, date, known, std::move(summary));
+bool ClusterView::has_room_for_entry(NodeId node) {
+  return nodes_.at(node).entries.allow(here_.now);
 }
 
-void ClusterView::take_entry(UtcTime date, Known& known, std::uint32_t boot, Entry entry) {
-  if (entry.describes_feed() || entry.kind == kStalledEntry || !entry.output.empty() ||
-      is_excluded(known.standing))
-    return;
-  const auto site = sites_.find(known.summary->site());
-  if (entry.counts_frames() && site != sites_.end()) {
-    Entry steady = entry;
-    steady.shift(entry.dating.step_to(steady_));
-    site->second.tally.add(node_id(known.summary->name), boot, steady);
-    if (entry.kind == kGapEntry)
-      site->second.newest_gap = std::min(steady.to, date + dating_.step_to(steady_));
+bool ClusterView::take_entry(NodeEntry& named) {
+  Entry& entry = named.entry;
+  if (entry.from <= UtcTime{}) {
+    entry.from = entry.to = here_.date;
+    entry.dating = here_.dating;
   }
-  if (entry.kind == kPlayedEntry) return;
-  if (entry.kind == kGapEntry) known.missed.front() += entry.frames;
-  entry.shift(entry.dating.step_to(dating_));
-  entry.from = std::min(entry.from, date);
-  entry.to = std::min(entry.to, date);
-  known.history.add(entry, history_limit());
+  if (!is_plausible(entry) || (entry.describes_feed() && named.role != Role::kSource)) return false;
+  Known* known = find_or_add({.name = named.node, .given_site = named.site, .role = named.role});
+  if (known == nullptr || !known->far_days.admit(here_.now, here_.date, entry.from) ||
+      !known->far_days.admit(here_.now, here_.date, entry.to)) {
+    return false;
+  }
+  if (entry.kind == kOwedEntry && is_valid_name(entry.subject) && is_valid_name(entry.message)) {
+    find_or_add({.name = entry.subject, .given_site = entry.message});
+  }
+  account_.add(named, node_id(named.node) == here_.self);
+  if (entry.counts_frames() || entry.kind == kStalledEntry) {
+    if (entry.output.empty()) note_frames(*known, named);
+  } else if ((!entry.describes_feed() || entry.kind == kInputFaultEntry) &&
+             entry.kind != kReceivedEntry && !is_excluded(known->standing)) {
+    Entry shown = entry;
+    shown.shift(entry.dating.step_to(here_.dating));
+    shown.from = std::min(shown.from, here_.date);
+    shown.to = std::min(shown.to, here_.date);
+    known->history.add(shown, history_limit());
+  }
+  return true;
+}
+
+// A node with a thin line may never have told all that it has, and its count must still move on.
+void ClusterView::note_frames(Known& known, const NodeEntry& named) {
+  const Entry& entry = named.entry;
+  const auto site = sites_.find(known.summary->site());
+  if (site == sites_.end() || entry.dating.timeline != here_.dating.timeline) return;
+  const FeedTime end =
+      std::min(FeedTime{entry.to.time_since_epoch() - entry.dating.offset}, feed_now());
+  if (entry.kind != kPlayedEntry) site->second.newest_gap = std::max(site->second.newest_gap, end);
+  if (named.boot == known.boot.id) {
+    known.told_until = std::max(end - kDisorder, known.told_until.value_or(FeedTime{}));
+  }
+  review_site(here_.date, site->first);
 }
 
 void ClusterView::mark(Known& known, UtcTime date, std::string_view kind, Severity severity) {
@@ -217,65 +305,58 @@ void ClusterView::mark(Known& known, UtcTime date, std::string_view kind, Severi
                     history_limit());
 }
 
+std::uint8_t ClusterView::report_period_s() const {
+  const size_t seconds = (nodes_.size() * here_.feeds + kReportsASecond - 1) / kReportsASecond;
+  return std::min<size_t>(seconds, kLongestReportPeriod / 1s);
+}
+
+FeedTime ClusterView::feed_now() const {
+  return FeedTime{here_.date.time_since_epoch() - here_.dating.offset};
+}
+
 size_t ClusterView::history_limit() const {
-  return std::min<size_t>(kMaxEpisodesInAll / nodes_.size(), 2000);
+  return std::min<size_t>(kMaxEpisodesInAll / (nodes_.size() + 1), 2000);
 }
 
 void ClusterView::leave_site(const NodeSummary& summary) {
   const auto site = sites_.find(summary.site());
   if (site == sites_.end()) return;
+  account_.forget(site->first, summary.name);
   site->second.hosts.erase(node_id(summary.name));
   if (site->second.hosts.empty()) sites_.erase(site);
 }
 
-void ClusterView::review_site(LocalTime now, UtcTime date, const std::string& name) {
+void ClusterView::review_site(UtcTime date, const std::string& name) {
   const auto found = sites_.find(name);
   if (found == sites_.end()) return;
   Site& site = found->second;
-  UtcTime furthest{};
-  UtcTime slowest = UtcTime::max();
   bool delivers = false;
   bool is_expected = false;
   for (const NodeId id : site.hosts) {
     Known& host = nodes_.at(id);
     const NodeView view{.summary = host.summary, .standing = host.standing};
-    const bool owed = std::exchange(host.owes_entries, site.hosts.size() > 1 && view.delivers() &&
-                                                           host.complete_until < site.newest_gap);
-    if (host.owes_entries != owed) host.ask_at = owed ? host.heard_at + kOverdueAfter : kLongAgo;
+    const bool owed =
+        std::exchange(host.owes_entries, site.hosts.size() > 1 && view.delivers() &&
+                                             host.told_until < site.newest_gap + kDoubt);
+    if (host.owes_entries != owed)
+      host.ask_at = owed ? host.heard_at + host.overdue_after() : kLongAgo;
     delivers = delivers || view.delivers();
     is_expected = is_expected ||
                   (is_expected_to_play(host.standing) && host.summary->state != NodeState::kOffAir);
-    furthest = std::max(furthest, host.complete_until);
-    if (view.answers() && host.complete_until > UtcTime{}) {
-      slowest = std::min(slowest, host.complete_until);
+    // One that plays has entries on their way, even if this source has had none yet.
+    std::optional<FeedTime> told_until = view.answers() ? host.told_until : std::nullopt;
+    if (told_until || view.delivers()) {
+      told_until = std::max(told_until.value_or(FeedTime{}),
+                            site.hosts.size() > 1 ? site.newest_gap - kLongestLag : FeedTime{});
     }
-  }
-  const UtcTime until = std::clamp(slowest, furthest - kLongestLag, furthest);
-  if (until != site.settled_until && site.settlings.allow(now)) {
-    site.settled_until = until;
-    for (Entry& gap : site.tally.settle(until, until == furthest)) {
-      gap.shift(steady_.step_to(dating_));
-      site.missed.front() += gap.frames;
-      site.history.add(gap, history_limit());
-    }
+    account_.expect(name, host.summary->name, told_until);
   }
   site.has_delivered = delivers || (site.has_delivered && is_expected);
-  if (delivers || !site.has_delivered) {
-    site.history.end(kDarkEpisode, date);
-  } else {
-    site.history.add({std::string(kDarkEpisode), date, date, Severity::kError}, history_limit());
-  }
+  const bool is_dark = site.has_delivered && !delivers;
+  account_.set_dark(name, is_dark ? std::optional(date - here_.latency) : std::nullopt);
 }
 
-std::optional<Receipt> ClusterView::receipt(NodeId node, std::uint32_t boot) const {
-  const auto found = nodes_.find(node);
-  if (found == nodes_.end()) return std::nullopt;
-  const Known& known = found->second;
-  const Boot& sender = known.boot.id == boot ? known.boot : known.earlier_boot.value_or(known.boot);
-  return Receipt{.node = node, .boot = sender.id, .next_entry = sender.next_entry};
-}
-
-void ClusterView::suspect(LocalTime now, const QuietChildren& quiet) {
+void ClusterView::suspect(const QuietChildren& quiet) {
   std::set<std::string> servers;
   for (const NodeId child : quiet.children) {
     const auto found = nodes_.find(child);
@@ -283,30 +364,23 @@ void ClusterView::suspect(LocalTime now, const QuietChildren& quiet) {
     Known& known = found->second;
     const std::optional<PathStatus>& parent = known.summary->parent;
     if (known.suspicion || !parent || node_id(parent->name) != quiet.parent) continue;
-    known.suspicion = Suspicion{now};
-    known.ask_at = now;
+    known.suspicion = Suspicion{here_.now};
+    known.ask_at = here_.now;
     if (known.summary->role != Role::kEdge) servers.insert(known.summary->name);
   }
-  suspect_below(now, std::move(servers));
-}
-
-void ClusterView::suspect_former_leader(LocalTime now, NodeId source) {
-  const auto found = nodes_.find(source);
-  if (found == nodes_.end() || found->second.suspicion) return;
-  found->second.suspicion = Suspicion{now};
-  found->second.ask_at = now + kTimeToFollow;
+  suspect_below(std::move(servers));
 }
 
 // Nobody is left to speak for the children of a server that is cut off with them. Those that can
 // move to another parent get the time to do so first.
-void ClusterView::suspect_below(LocalTime now, std::set<std::string> parents) {
+void ClusterView::suspect_below(std::set<std::string> parents) {
   while (!parents.empty()) {
     std::set<std::string> servers;
     for (auto& [id, known] : nodes_) {
       const std::optional<PathStatus>& parent = known.summary->parent;
       if (known.suspicion || !parent || !parents.contains(parent->name)) continue;
-      known.suspicion = Suspicion{now};
-      known.ask_at = std::min(known.ask_at, now + kAgeOfSuspicion);
+      known.suspicion = Suspicion{here_.now};
+      known.ask_at = std::min(known.ask_at, here_.now + kAgeOfSuspicion);
       if (known.summary->role != Role::kEdge) servers.insert(known.summary->name);
     }
     parents = std::move(servers);
@@ -325,84 +399,140 @@ Duration ClusterView::round_trip_from_leader(NodeId node) const {
   return total;
 }
 
-std::optional<Duration> ClusterView::silent_for(LocalTime now, const Known& known,
-                                                NodeId self) const {
-  if (known.standing != Standing::kAnswering) return std::nullopt;
-  if (known.suspicion && known.suspicion->first_asked_at) {
-    const Duration round_trip =
-        round_trip_from_leader(node_id(known.summary->name)) + round_trip_from_leader(self);
-    if (now >= *known.suspicion->first_asked_at + round_trip + kTimeToAnswer) {
-      return now - known.suspicion->since + kAgeOfSuspicion;
-    }
+std::optional<Duration> ClusterView::silent_for(const Known& known) const {
+  const LocalTime now = here_.now;
+  const NodeId id = node_id(known.summary->name);
+  if (known.suspicion && known.suspicion->first_asked_at &&
+      now >= *known.suspicion->first_asked_at + round_trip_from_leader(id) + kTimeToAnswer) {
+    return now - known.suspicion->since + kAgeOfSuspicion;
   }
-  if (now < known.heard_at + kSilentAfter) return std::nullopt;
-  return kSilentAfter - kReportPeriod;
+  const bool hears_it = here_.leads() || id == here_.leader;
+  const Duration patience = known.was_heard ? kSilentAfter : kTimeToAppear - known.period;
+  if (now < known.heard_at + known.period * (hears_it ? 1 : kLostNews) + patience) return {};
+  return now - known.heard_at - (known.was_heard ? known.period : 0s);
 }
 
-void ClusterView::age(LocalTime now) {
-  aged_at_ = now;
-  std::erase_if(nodes_, [&](const auto& node) {
-    const bool is_forgotten = now - node.second.heard_at > kForgetAfter;
-    if (is_forgotten) leave_site(*node.second.summary);
-    return is_forgotten;
-  });
-  for (auto& [id, known] : nodes_) shift(known.missed);
-  for (auto& [name, site] : sites_) shift(site.missed);
+void ClusterView::fall_silent(Known& known, UtcTime since, bool was_heard) {
+  known.silenced_at = here_.now;
+  known.silent_since = since;
+  keep_last_words(known);
+  // A relay that draws nothing may have had no way left to say goodbye.
+  const bool was_idle = known.summary->state == NodeState::kIdle;
+  set_standing(since, known,
+               !was_heard ? Standing::kAbsent
+               : was_idle ? Standing::kLeft
+                          : Standing::kSilent);
+}
+
+void ClusterView::hear_leader() {
+  const auto found = nodes_.find(here_.leader.value());
+  if (found != nodes_.end() && found->second.standing == Standing::kAnswering) {
+    found->second.heard_at = here_.now;
+  }
+}
+
+void ClusterView::take_silence(const Silence& silence) {
+  const auto found = nodes_.find(silence.node);
+  if (found == nodes_.end() || silence.node == here_.self) return;
+  Known& known = found->second;
+  // The leader may never have heard a node that this source has.
+  const bool is_up_to_date =
+      !known.was_heard || here_.now > known.heard_at + known.period + kSilentAfter ||
+      (silence.boot == known.boot.id && silence.sequence >= known.boot.sequence);
+  if (known.standing == Standing::kAnswering && is_up_to_date) {
+    fall_silent(known, std::max(UtcTime{}, std::min(silence.since, here_.date)),
+                known.was_heard || silence.sequence > 0);
+  }
 }
 
 std::optional<Receipt> ClusterView::Known::ask(LocalTime now) {
   const bool answers = standing == Standing::kAnswering;
-  if (now < ask_at || (!answers && now >= silenced_at + kAskSilentFor)) return std::nullopt;
+  if (!was_heard || now < ask_at || (!answers && now >= silenced_at + kAskSilentFor)) return {};
   ask_at = now + (answers ? kAskEvery : kAskSilentEvery);
   if (suspicion && !suspicion->first_asked_at) suspicion->first_asked_at = now;
-  return Receipt{node_id(summary->name), boot.id, boot.next_entry,
-                 owes_entries ? Request::kEntries : Request::kReport};
+  return Receipt{.node = node_id(summary->name),
+                 .boot = boot.id,
+                 .request = owes_entries ? Request::kEntries : Request::kReport};
 }
 
-std::vector<Receipt> ClusterView::chase(LocalTime now, UtcTime date, NodeId self,
-                                        const Exclusion& exclusion) {
-  if (now - aged_at_ >= 10s) age(now);
-  // While this process was not running it heard nobody, which says nothing about them.
-  const bool was_frozen = now > std::exchange(chased_at_, now) + kOwnFreeze;
-  std::vector<Receipt> requests;
-  for (auto& [id, known] : nodes_) {
-    const Standing before = known.standing;
-    const auto excluded = exclusion ? exclusion(now, *known.summary) : std::nullopt;
-    if (excluded) {
-      set_standing(date, known, *excluded);
-    } else if (is_excluded(before)) {
-      expect_again(now, date, known);
-    } else if (was_frozen && before == Standing::kAnswering) {
-      known.heard_at = now;
-      known.suspicion.reset();
-    } else if (const auto silence = silent_for(now, known, self)) {
-      // A relay that draws nothing may have had no way left to say goodbye.
-      known.silenced_at = now;
-      const bool was_idle = known.summary->state == NodeState::kIdle;
-      set_standing(date - *silence, known, was_idle ? Standing::kLeft : Standing::kSilent);
-      review_site(now, date - *silence, known.summary->site());
-    } else if (requests.size() < kMaxAsksAtOnce) {
-      if (const auto request = known.ask(now)) requests.push_back(*request);
-    }
-    if (known.standing != before) review_site(now, date, known.summary->site());
+void ClusterView::review_standing(Known& known) {
+  const auto& exclusion = here_.roll.exclusion;
+  if (const auto excluded = exclusion ? exclusion(*known.summary) : std::nullopt) {
+    set_standing(here_.date, known, *excluded);
+  } else if (is_excluded(known.standing)) {
+    // What it last said is from before it was sent away, so it is starting until it says more.
+    NodeSummary summary = *known.summary;
+    summary.state = NodeState::kStarting;
+    summary.farewell.reset();
+    known.told_until.reset();
+    known.standing = Standing::kAnswering;
+    take_summary(known, std::move(summary));
+  } else if (known.standing != Standing::kAnswering) {
+    if (known.is_retired) set_standing(here_.date, known, Standing::kLeft);
+  } else if (const auto silence = silent_for(known)) {
+    fall_silent(known, here_.date - *silence, known.was_heard);
   }
-  return requests;
 }
 
-ClusterSnapshot ClusterView::snapshot(LocalTime now) const {
-  ClusterSnapshot snapshot;
+void ClusterView::claim(Known& known) {
+  const NodeSummary& node = *known.summary;
+  if (node.role != Role::kEdge || here_.date <= UtcTime{}) return;
+  const std::string site = is_expected_to_play(known.standing) ? node.site() : "";
+  if (std::exchange(known.claimed, site) == site) return;
+  findings_.claims.push_back({.kind = std::string(site.empty() ? kExcludedEntry : kOwedEntry),
+                              .from = here_.date,
+                              .to = here_.date,
+                              .subject = node.name,
+                              .message = site,
+                              .dating = here_.dating});
+}
+
+ClusterView::Findings ClusterView::end_turn() {
+  const LocalTime now = here_.now;
+  if (here_.role == Role::kSource && here_.date > UtcTime{} && !std::exchange(has_started_, true)) {
+    mark(nodes_.at(here_.self), here_.date, kStartedEpisode, Severity::kInfo);
+  }
+  const bool claims_all = now >= claim_at_;
+  if (claims_all) claim_at_ = now + kClaimEvery;
+  const bool tells_all = now >= tell_silences_at_;
+  if (tells_all) tell_silences_at_ = now + kReportPeriod;
+  std::erase_if(nodes_, [&](const auto& node) {
+    const bool is_forgotten = now - node.second.heard_at > kForgetAfter && !node.second.is_planned;
+    if (is_forgotten) leave_site(*node.second.summary);
+    return is_forgotten;
+  });
+  for (auto& [id, known] : nodes_) {
+    review_standing(known);
+    if (!here_.leads()) continue;
+    if (claims_all) known.claimed.reset();
+    claim(known);
+    const bool is_new = now < known.silenced_at + kTimeToAnswer;
+    if (known.silenced_at > known.heard_at && (is_new || tells_all)) {
+      findings_.silences.push_back({id, known.boot.id, known.boot.sequence, known.silent_since});
+    }
+    if (findings_.requests.size() < kMaxAsksAtOnce) {
+      if (const auto request = known.ask(now)) findings_.requests.push_back(*request);
+    }
+  }
+  return std::exchange(findings_, {});
+}
+
+ClusterSnapshot ClusterView::snapshot() {
+  account_.add_up();
+  ClusterSnapshot snapshot{.counted_since = account_.since()};
   std::vector<NodeId> ids;
   snapshot.nodes.reserve(nodes_.size());
   for (const auto& [id, known] : nodes_) {
+    const NodeSummary& node = *known.summary;
     ids.push_back(id);
     snapshot.nodes.push_back(
-        {known.summary, known.standing, now - known.heard_at, sum_of(known.missed),
-         known.summary->key_shared || now < known.key_shared_until, known.history});
+        {known.summary, known.standing, here_.now - known.heard_at,
+         node.key_shared || here_.now < known.key_shared_until, known.history,
+         node.role == Role::kEdge ? account_.of_host(node.site(), node.name) : FrameTally{}});
   }
   snapshot.sites.reserve(sites_.size());
   for (const auto& [name, site] : sites_) {
-    SiteView& view = snapshot.sites.emplace_back(SiteView{
-        name, {}, site.tally.played(), site.tally.missed(), sum_of(site.missed), site.history});
+    SiteView& view = snapshot.sites.emplace_back(SiteView{name, {}, account_.of_site(name)});
     for (const NodeId host : site.hosts) {
       view.hosts.push_back(std::ranges::lower_bound(ids, host) - ids.begin());
     }

@@ -1,61 +1,98 @@
 // What a node knows of one feed's cluster: a source, of every node; any other, of itself.
 //
-// Reports come every two seconds and may be lost, so a node is called silent only after it has been
-// asked and has not answered. The asking starts when its report is overdue, or sooner when its
-// parent, which hears from it many times a second, says that it has gone quiet. A parent's word
-// alone changes nothing that is shown, and nor does a report that was held up on its way, as in a
-// frozen relay's socket. Everything that a node says is kept under its own name, and within a bound
-// of its own.
+// Reports come every few seconds and may be lost, so the leader calls a node silent only after it
+// has asked and had no answer, and the other sources take its word. The asking starts when a report
+// is overdue, or sooner when the node's parent, which hears from it many times a second, says that
+// it has gone quiet. A parent's word alone changes nothing that is shown, and nor does a report
+// that was held up on its way, as in a frozen relay's socket. Everything that a node says is kept
+// under its own name, and within a bound of its own.
 #pragma once
 
-#include <array>
 #include <functional>
 #include <map>
 #include <set>
 
 #include "core/base/rate_limit.h"
+#include "core/control/rights.h"
 #include "core/telemetry/cluster_snapshot.h"
 #include "core/telemetry/messages.h"
-#include "core/telemetry/site_tally.h"
 
 namespace lockstep {
 
 inline constexpr size_t kMaxViewedNodes = 10'000;
-/// Without a word from its parent, a node that has answered nothing for this long is silent.
-inline constexpr Duration kSilentAfter = 6s;
+
+/// What the operator has decided, as of one moment. It shares nothing that changes with the host,
+/// so another thread may use it. Any part may be left empty.
+struct Roll {
+  /// Whether a node is revoked, or has no right to the feed.
+  std::function<std::optional<Standing>(const NodeSummary&)> exclusion;
+  /// Whether an edge may be of the site that it names.
+  std::function<bool(std::string_view edge, std::string_view site)> allows_site;
+  /// Its hosts are those that should run.
+  std::shared_ptr<const Rights> plan;
+};
+
+/// Where the node stands as it collects.
+struct Viewpoint {
+  LocalTime now{};
+  /// Zero if it is unknown.
+  UtcTime date{};
+  Dating dating;
+  Duration latency{};
+  std::string feed;
+  NodeId self{};
+  Role role = Role::kEdge;
+  std::optional<NodeId> leader;
+  /// How many feeds the host has open.
+  size_t feeds = 1;
+  Roll roll;
+
+  [[nodiscard]] bool leads() const { return leader == self; }
+};
 
 class ClusterView {
  public:
-  /// Says whether the operator has revoked a node or withdrawn its right.
-  using Exclusion = std::function<std::optional<Standing>(LocalTime, const NodeSummary&)>;
+  /// What a turn's reports and the passing time have brought about.
+  struct Findings {
+    /// To nodes that are overdue.
+    std::vector<Receipt> requests;
+    /// For the other sources.
+    std::vector<Silence> silences;
+    /// For the record: who is owed the feed and who is not, in this source's name.
+    std::vector<Entry> claims;
+    /// For the record: the growing entries of nodes that did not get to end them.
+    std::vector<NodeEntry> last_words;
+  };
 
-  /// Call it whenever the date is known.
-  void set_dating(Dating dating);
-  /// Returns the report's entries that are new. `date` labels those that have none.
-  std::vector<NodeEntry> accept(LocalTime now, UtcTime date, NodeReport report);
-  /// For the entries that have arrived from a boot that accept() has seen.
-  [[nodiscard]] std::optional<Receipt> receipt(NodeId node, std::uint32_t boot) const;
-  void suspect(LocalTime now, const QuietChildren& quiet);
-  /// A leader has no parent to miss it, so losing the lead is the first sign of its death.
-  void suspect_former_leader(LocalTime now, NodeId source);
-  /// Notes which nodes have fallen silent, and returns requests to those that are overdue. `self`
-  /// is the node that asks.
-  std::vector<Receipt> chase(LocalTime now, UtcTime date, NodeId self, const Exclusion& exclusion);
-  /// For the record: the nodes that chase() has found excluded or readmitted since the last call.
-  std::vector<Entry> take_exclusions() { return std::exchange(exclusions_, {}); }
+  /// All calls until end_turn() are taken to be made at this moment.
+  void begin_turn(Viewpoint viewpoint);
+  /// Takes all but the entries. Returns the node's summary, or null if it has no place in the view.
+  const NodeSummary* take_report(const NodeReport& report);
+  /// Call it once every entry that the node had made by this report has been taken.
+  void note_complete(const NodeReport& report);
+  /// Whether a node that take_report() has seen may tell one more entry now.
+  bool has_room_for_entry(NodeId node);
+  /// Takes each entry once, and dates one that has no date. Returns whether it is fit to be kept.
+  bool take_entry(NodeEntry& named);
+  void suspect(const QuietChildren& quiet);
+  /// At another source: any message of the leader's shows that it is there.
+  void hear_leader();
+  void take_silence(const Silence& silence);
+  Findings end_turn();
 
-  [[nodiscard]] ClusterSnapshot snapshot(LocalTime now) const;
+  /// That nodes are to keep, so that the host's feeds together get no more reports than it can
+  /// spare the time for.
+  [[nodiscard]] std::uint8_t report_period_s() const;
+  [[nodiscard]] const Viewpoint& viewpoint() const { return here_; }
+  ClusterSnapshot snapshot();
 
  private:
   /// One start of a node's process.
   struct Boot {
     std::uint32_t id = 0;
     std::uint32_t sequence = 0;
-    std::uint64_t next_entry = 0;
     LocalTime first_heard_at{};
   };
-  /// Frames missed in each ten seconds of the last minute, the newest first.
-  using RecentMisses = std::array<std::uint64_t, 6>;
   struct Suspicion {
     LocalTime since;
     std::optional<LocalTime> first_asked_at;
@@ -75,63 +112,76 @@ class ClusterView {
   struct Known {
     std::shared_ptr<const NodeSummary> summary;
     Standing standing = Standing::kAnswering;
+    /// Otherwise the summary holds only what others say of it.
+    bool was_heard = false;
+    bool is_planned = false;
+    /// An earlier plan had it, and this one has not.
+    bool is_retired = false;
     /// At some time during `boot`.
     bool was_excluded = false;
     Boot boot;
     std::optional<Boot> earlier_boot;
     LocalTime key_shared_until = kLongAgo;
     LocalTime heard_at{};
+    Duration period = kReportPeriod;
     LocalTime ask_at{};
     LocalTime silenced_at = kLongAgo;
+    UtcTime silent_since{};
     std::optional<Suspicion> suspicion;
-    UtcTime complete_until{};
+    /// Its entries account for all before this. None if this boot has yet to play.
+    std::optional<FeedTime> told_until;
+    std::optional<Entry> growing;
     /// Its site has a gap that this host has yet to account for.
     bool owes_entries = false;
-    RecentMisses missed{};
+    /// What this source last put on record: the site for which it is owed the feed, or "".
+    std::optional<std::string> claimed;
     History history;
     /// Several times what the worst flood of gaps needs. The node repeats what is refused.
     RateLimit entries{20ms, 8192};
     FarDays far_days;
 
+    [[nodiscard]] Duration overdue_after() const { return period + period / 10 + 300ms; }
     /// A request for a report, if one is due.
     std::optional<Receipt> ask(LocalTime now);
   };
   struct Site {
     std::set<NodeId> hosts;
-    SiteTally tally;
-    RecentMisses missed{};
-    History history;
-    UtcTime newest_gap{};
-    UtcTime settled_until{};
-    RateLimit settlings{100ms, 8};
+    FeedTime newest_gap{};
     bool has_delivered = false;
   };
 
-  [[nodiscard]] bool is_stale(LocalTime now, UtcTime date, const Known& known,
-                              const NodeReport& report) const;
-  Boot& boot_of(LocalTime now, UtcTime date, Known& known, std::uint32_t boot);
-  void take_summary(LocalTime now, UtcTime date, Known& known, NodeSummary summary);
-  void take_entry(UtcTime date, Known& known, std::uint32_t boot, Entry entry);
+  /// Adds a node that has not been heard from. Null if there is no room.
+  Known* find_or_add(const NodeSummary& hearsay);
+  void take_lead(std::optional<NodeId> former);
+  void follow_plan();
+  [[nodiscard]] bool is_stale(const Known& known, const NodeReport& report) const;
+  Boot& boot_of(Known& known, std::uint32_t boot);
+  void take_summary(Known& known, NodeSummary summary);
+  void note_frames(Known& known, const NodeEntry& named);
+  void keep_last_words(Known& known);
   void set_standing(UtcTime date, Known& known, Standing standing);
-  void expect_again(LocalTime now, UtcTime date, Known& known);
+  void fall_silent(Known& known, UtcTime since, bool was_heard);
+  void review_standing(Known& known);
+  void claim(Known& known);
   void mark(Known& known, UtcTime date, std::string_view kind, Severity severity);
   void leave_site(const NodeSummary& summary);
-  void review_site(LocalTime now, UtcTime date, const std::string& name);
-  void suspect_below(LocalTime now, std::set<std::string> parents);
-  [[nodiscard]] std::optional<Duration> silent_for(LocalTime now, const Known& known,
-                                                   NodeId self) const;
+  void review_site(UtcTime date, const std::string& name);
+  void suspect_below(std::set<std::string> parents);
+  [[nodiscard]] std::optional<Duration> silent_for(const Known& known) const;
   [[nodiscard]] Duration round_trip_from_leader(NodeId node) const;
+  [[nodiscard]] FeedTime feed_now() const;
   [[nodiscard]] size_t history_limit() const;
-  void age(LocalTime now);
 
-  Dating dating_;
-  /// The first of this timeline. Sites' counts go by it, so that no step of the date upsets them.
-  Dating steady_;
+  Viewpoint here_{.now = kNever};
+  std::shared_ptr<const Rights> followed_plan_;
   std::map<NodeId, Known> nodes_;
   std::map<std::string, Site> sites_;
-  std::vector<Entry> exclusions_;
-  LocalTime aged_at_ = kLongAgo;
-  LocalTime chased_at_ = kNever;
+  LiveAccount account_;
+  Findings findings_;
+  bool has_started_ = false;
+  /// When the leader next says again who is owed the feed, and who is silent.
+  LocalTime claim_at_ = kLongAgo;
+  LocalTime tell_silences_at_ = kLongAgo;
 };
 
 }  // namespace lockstep

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -23,6 +24,8 @@ inline constexpr std::string_view kGapEntry = "gap";
 /// An edge had nothing to play from `from` until `to`. `frames` is a guess by the time, which
 /// stands only if the edge never played again.
 inline constexpr std::string_view kStalledEntry = "stalled";
+/// From `from` until `to` an edge had `bytes` and `least_spare`.
+inline constexpr std::string_view kReceivedEntry = "received";
 /// The leading source had input from `from` until `to`.
 inline constexpr std::string_view kOnAirEntry = "on_air";
 /// It had none, and should have.
@@ -30,8 +33,15 @@ inline constexpr std::string_view kNoInputEntry = "no_input";
 /// It had none, as the operator had announced.
 inline constexpr std::string_view kOffAirEntry = "off_air";
 
-/// From this moment the node named by `subject` was revoked, or had no right to the feed.
+/// The stream that it was given had the faults in `message`, which need not have cost a frame.
+inline constexpr std::string_view kInputFaultEntry = "input_fault";
+
+/// From this moment the edge named by `subject` was revoked, had no right to the feed, or had
+/// given it up.
 inline constexpr std::string_view kExcludedEntry = "excluded";
+/// From this moment it was owed the feed, as a host of the site named by `message`.
+inline constexpr std::string_view kOwedEntry = "owed";
+/// The same in older records, without the site.
 inline constexpr std::string_view kReadmittedEntry = "readmitted";
 
 /// No entry of played frames crosses a multiple of this in UTC.
@@ -84,6 +94,10 @@ struct Entry {
   /// The worst of the node's own estimates.
   Duration clock_error{};
   Dating dating;
+  /// That its host received from other nodes, for all its feeds.
+  std::optional<std::uint64_t> bytes;
+  /// From a frame's being whole until its deadline.
+  std::optional<Duration> least_spare;
 
   /// Stays within the dates that sums can take, whatever a node has claimed.
   void shift(Duration step) {
@@ -93,16 +107,21 @@ struct Entry {
   }
 
   [[nodiscard]] bool counts_frames() const { return kind == kPlayedEntry || kind == kGapEntry; }
+  [[nodiscard]] bool says_who_is_owed() const {
+    return kind == kExcludedEntry || kind == kOwedEntry || kind == kReadmittedEntry;
+  }
   /// Only a source can say these.
   [[nodiscard]] bool describes_feed() const {
     return kind == kOnAirEntry || kind == kNoInputEntry || kind == kOffAirEntry ||
-           kind == kExcludedEntry || kind == kReadmittedEntry;
+           kind == kInputFaultEntry || says_who_is_owed();
   }
   /// A gap of frames that no source had, so that somebody estimated how many there were.
   [[nodiscard]] bool is_guess() const {
     return timed || subject == to_string(Cause::kSourceChanged) ||
            subject == to_string(Cause::kDamaged);
   }
+  /// The source has seen that these pictures were made and lost, even if it had no input meanwhile.
+  [[nodiscard]] bool was_lost_in_transit() const { return subject == to_string(Cause::kDamaged); }
   /// Whether it says exactly which frames it holds.
   [[nodiscard]] bool is_numbered() const {
     return !timed && frames > 0 && last >= first && last < UINT64_MAX &&
@@ -112,7 +131,8 @@ struct Entry {
   static auto fields(auto& self) {
     return std::tie(self.kind, self.from, self.to, self.severity, self.subject, self.message,
                     self.moved_to, self.output, self.epoch, self.first, self.last, self.frames,
-                    self.holes, self.timed, self.spoiled, self.clock_error, self.dating);
+                    self.holes, self.timed, self.spoiled, self.clock_error, self.dating, self.bytes,
+                    self.least_spare);
   }
 };
 
@@ -127,6 +147,11 @@ struct NodeEntry {
   std::uint32_t boot = 0;
   std::uint64_t number = 0;
   Entry entry;
+
+  /// The link that carries it says which feed it is of.
+  static auto fields(auto& self) {
+    return std::tie(self.node, self.site, self.role, self.boot, self.number, self.entry);
+  }
 };
 
 }  // namespace lockstep

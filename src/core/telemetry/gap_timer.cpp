@@ -35,9 +35,13 @@ void GapTimer::note_stall(LocalTime now, Duration latency, std::string cause) {
   if (!last_) return;
   if (due_at(now) < gap_start() + kLag) gap_.stalls.clear();
   // A new cause is about what is being captured now, and the frames that are due are older.
-  const UtcTime from = gap_.stalls.empty() ? gap_start() : due_at(now) + latency;
+  UtcTime from = gap_.stalls.empty() ? gap_start() : due_at(now) + latency;
   if (!gap_.input_stopped_at &&
       (cause == to_string(Cause::kNoInput) || cause == to_string(Cause::kOffAir))) {
+    // An edge that hears the source gets a number for every frame, so there is nothing to guess.
+    if (!gap_.stalls.empty() && gap_.stalls.back().cause == to_string(Cause::kNotReceived)) {
+      from = std::min(from, gap_.counted_until + numbered_time());
+    }
     gap_.input_stopped_at = from;
   }
   gap_.stalls.push_back({std::move(cause), from});
@@ -48,9 +52,11 @@ void GapTimer::note_played(LocalTime not_before, LocalTime now, const PlayedFram
     advance(now, frame.label.capture_utc);
   } else if (const PlayedFrame& last = last_->frame;
              !gap_.stalls.empty() || !gap_.undated.empty()) {
-    // Feed time can leap when a source starts afresh, and no gap is longer than the wait was.
-    const Duration step =
-        std::min(frame.label.capture - last.label.capture, now - last_->not_before + kLag);
+    // Feed time can leap when a source starts afresh, and then no gap is longer than the wait was.
+    // Within an epoch one can be: a shorter latency skips frames, and waits for none.
+    Duration step = frame.label.capture - last.label.capture;
+    if (frame.label.epoch != last.label.epoch)
+      step = std::min(step, now - last_->not_before + kLag);
     const UtcTime until = std::max(last.label.capture_utc + step, gap_.counted_until);
     count(until, room_before(frame, until - gap_start()));
   } else if (length_of(last.label) >= kShortestFrame) {
@@ -133,9 +139,10 @@ void GapTimer::count(UtcTime until, Duration room) {
   room -= frame_time() * static_cast<std::int64_t>(gap_.counted);
   const Duration made = std::clamp<Duration>(
       room, 0s, std::clamp(gap_.input_stopped_at.value_or(until), span.from, span.to) - span.from);
+  const bool had_stopped =
+      gap_.input_stopped_at && !std::ranges::all_of(gap_.undated, &Entry::was_lost_in_transit);
   const bool has_too_many =
-      are_guesses(gap_.undated) &&
-      numbered > (gap_.input_stopped_at ? made : room) + kDoubt + numbered / 100;
+      are_guesses(gap_.undated) && numbered > (had_stopped ? made : room) + kDoubt + numbered / 100;
   if (has_too_many || (blind && !numbers_fill(made))) {
     Entry gap = timed(kGapEntry, (has_too_many ? gap_.undated.front() : *blind).subject, span);
     gap.frames = (made + frame_time() / 2) / frame_time();
@@ -145,6 +152,9 @@ void GapTimer::count(UtcTime until, Duration room) {
     if (gap.frames > 0) finished_.push_back(std::move(gap));
   } else if (numbers_fill(until - gap_.counted_until)) {
     spread_numbers({gap_.counted_until, until});
+  } else if (!blind && due_at(gap_.undated_since) + kLag < until) {
+    // They were logged when they were due, so the pause came after them.
+    spread_numbers({gap_.counted_until, gap_.counted_until + numbered});
   } else {
     spread_numbers(blind && span.to - span.from >= numbered ? span : Span{until - numbered, until});
   }

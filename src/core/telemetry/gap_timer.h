@@ -5,7 +5,8 @@
 // So a gap is counted once, when it is over, and until then the edge only says that it is stalled.
 // Its numbers are the count, unless both the time that passed and the stream's own time stamps show
 // that the encoder made more. Numbers for frames that no source had are only its guess, so they
-// may also be too many. An input that had stopped is not guessed to have started again.
+// may also be too many. An input that had stopped is not guessed to have started again,
+// unless the source has found that its pictures were lost on the way.
 #pragma once
 
 #include <deque>

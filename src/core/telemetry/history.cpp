@@ -12,59 +12,96 @@ constexpr Duration kOneGap = 500ms;
 /// that was frozen dates its stall by its last frame, just before the source missed it.
 constexpr Duration kOneOutage = 2s;
 
-}  // namespace
-
-const Episode* History::find(std::string_view kind) const {
-  for (const auto& episode : std::views::reverse(*episodes_)) {
-    if (episode->entry.kind == kind) return episode.get();
-  }
-  return nullptr;
+/// The newest of this kind, or null.
+auto* newest(auto& list, std::string_view kind) {
+  const auto found = std::find_if(list.rbegin(), list.rend(),
+                                  [kind](const auto& one) { return one->entry.kind == kind; });
+  return found != list.rend() ? &*found : nullptr;
 }
 
-void History::replace(const Episode* old, Episode fresh) {
-  List list = *episodes_;
-  *std::ranges::find(list, old, &List::value_type::get) =
-      std::make_shared<const Episode>(std::move(fresh));
-  episodes_ = std::make_shared<const List>(std::move(list));
+void end_in(std::vector<std::shared_ptr<const Episode>>& list, std::string_view kind,
+            UtcTime date) {
+  auto* open = newest(list, kind);
+  if (open == nullptr || !(*open)->ongoing) return;
+  Episode ended{(*open)->entry};
+  ended.entry.to = std::max(date, ended.entry.from);
+  *open = std::make_shared<const Episode>(std::move(ended));
+}
+
+/// The account tells of these, piece by piece.
+bool comes_in_pieces(const Entry& entry) {
+  return entry.kind == kGapEntry || entry.kind == kUnrecordedEpisode || entry.kind == kDarkEpisode;
+}
+
+bool is_one_outage(const Episode& other, const Entry& entry) {
+  return other.entry.severity != Severity::kInfo &&
+         (other.ongoing ||
+          (entry.kind == kStallEpisode && entry.from > other.entry.from - kOneOutage &&
+           entry.from < other.entry.to + kOneOutage));
+}
+
+}  // namespace
+
+void keep_weightiest(std::vector<std::shared_ptr<const Episode>>& episodes, size_t limit) {
+  // The newest few stay whatever they weigh, or a full list would never show a small gap again.
+  const auto newest_few = static_cast<std::ptrdiff_t>(limit / 4);
+  for (int weight = 0; episodes.size() > limit; ++weight) {
+    size_t excess = episodes.size() - limit;
+    const auto old_end = episodes.end() - newest_few;
+    const auto kept_end = std::remove_if(episodes.begin(), old_end, [&](const auto& episode) {
+      const bool goes = excess > 0 && episode->weight() == weight;
+      excess -= goes ? 1 : 0;
+      return goes;
+    });
+    episodes.erase(kept_end, old_end);
+  }
+}
+
+bool History::is_ongoing(std::string_view kind) const {
+  const auto* found = newest(*episodes_, kind);
+  return found != nullptr && (*found)->ongoing;
 }
 
 void History::end(std::string_view kind, UtcTime date) {
-  const Episode* open = find(kind);
-  if (open == nullptr || !open->ongoing) return;
-  Episode ended{open->entry};
-  ended.entry.to = std::max(date, ended.entry.from);
-  replace(open, std::move(ended));
+  if (!is_ongoing(kind)) return;
+  List list = *episodes_;
+  end_in(list, kind, date);
+  episodes_ = std::make_shared<const List>(std::move(list));
 }
 
-void History::add(const Entry& entry, size_t limit) {
+void History::add_all(std::span<const Entry> entries, size_t limit) {
+  if (entries.empty()) return;
+  List list = *episodes_;
+  for (const Entry& entry : entries) add_to(list, entry);
+  keep_weightiest(list, limit);
+  episodes_ = std::make_shared<const List>(std::move(list));
+}
+
+void History::add_to(List& list, const Entry& entry) {
   // Until a node knows the date, it cannot place anything.
   if (entry.from <= UtcTime{}) return;
-  if (entry.kind == "resume") return end(kStallEpisode, entry.from);
+  if (entry.kind == "resume") return end_in(list, kStallEpisode, entry.from);
 
-  const Episode* last = is_outage(entry) || entry.kind == kGapEntry ? find(entry.kind) : nullptr;
-  if (last != nullptr && last->ongoing) {
+  const bool goes_on = is_outage(entry) && entry.to == entry.from;
+  auto* last = is_outage(entry) || comes_in_pieces(entry) ? newest(list, entry.kind) : nullptr;
+  if (last != nullptr && (*last)->ongoing) {
     // A stall whose cause is renamed is the same outage, unless the feed goes off air or back on.
-    if (last->entry.severity == entry.severity) return;
-    end(entry.kind, entry.from);
-  } else if (last != nullptr && !is_outage(entry) && last->entry.subject == entry.subject &&
-             entry.from >= last->entry.from && entry.from < last->entry.to + kOneGap) {
-    Episode longer = *last;
+    if ((*last)->entry.severity == entry.severity) return;
+    end_in(list, entry.kind, entry.from);
+  } else if (last != nullptr && comes_in_pieces(entry) && (*last)->entry.subject == entry.subject &&
+             (goes_on || entry.from >= (*last)->entry.from) &&
+             entry.from < (*last)->entry.to + kOneGap) {
+    Episode longer{(*last)->entry, goes_on};
     longer.entry.to = std::max(longer.entry.to, entry.to);
     longer.entry.frames += entry.frames;
-    return replace(last, std::move(longer));
+    *last = std::make_shared<const Episode>(std::move(longer));
+    return;
   }
   if (is_outage(entry) && entry.severity != Severity::kInfo) {
-    const Episode* other = find(entry.kind == kStallEpisode ? kSilentEpisode : kStallEpisode);
-    const bool counted = other != nullptr && other->entry.severity != Severity::kInfo &&
-                         (other->ongoing || (entry.kind == kStallEpisode &&
-                                             entry.from > other->entry.from - kOneOutage &&
-                                             entry.from < other->entry.to + kOneOutage));
-    outages_ += counted ? 0 : 1;
+    const auto* other = newest(list, entry.kind == kStallEpisode ? kSilentEpisode : kStallEpisode);
+    outages_ += other != nullptr && is_one_outage(**other, entry) ? 0 : 1;
   }
-  const size_t kept = std::min(episodes_->size(), limit - 1);
-  List list(episodes_->end() - static_cast<std::ptrdiff_t>(kept), episodes_->end());
-  list.push_back(std::make_shared<const Episode>(Episode{entry, is_outage(entry)}));
-  episodes_ = std::make_shared<const List>(std::move(list));
+  list.push_back(std::make_shared<const Episode>(Episode{entry, goes_on}));
 }
 
 }  // namespace lockstep

@@ -1,9 +1,10 @@
-// What has happened to one node, as an operator would tell it: a stall and its resume are one
-// outage with a length, and the pieces of a long gap are one gap. Each node has a history of its
+// What has happened to one node or site, as an operator would tell it: a stall and its resume are
+// one outage with a length, and the pieces of a long gap are one gap. Each has a history of its
 // own, so a node that floods the source with news pushes out nobody else's.
 #pragma once
 
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "core/telemetry/entry.h"
@@ -15,6 +16,10 @@ inline constexpr std::string_view kSilentEpisode = "silent";
 inline constexpr std::string_view kStallEpisode = "stall";
 /// None of a site's hosts delivers.
 inline constexpr std::string_view kDarkEpisode = "dark";
+/// Nobody has accounted for these frames.
+inline constexpr std::string_view kUnrecordedEpisode = "unrecorded";
+/// The source has started, and knows of earlier times only what another source tells it.
+inline constexpr std::string_view kStartedEpisode = "started";
 
 inline bool is_outage(const Entry& entry) {
   return entry.kind == kSilentEpisode || entry.kind == kStallEpisode || entry.kind == kDarkEpisode;
@@ -24,6 +29,12 @@ struct Episode {
   Entry entry;
   /// An outage that is not over, so that `entry.to` means nothing yet.
   bool ongoing = false;
+
+  /// Where there is no room for all, the lightest go first.
+  [[nodiscard]] int weight() const {
+    if (ongoing) return 2;
+    return is_outage(entry) || entry.to >= entry.from + 1s || entry.kind == kStartedEpisode ? 1 : 0;
+  }
 };
 
 /// Oldest first. Neither the list nor its episodes ever change, so other threads can read them.
@@ -31,32 +42,31 @@ using Episodes = std::shared_ptr<const std::vector<std::shared_ptr<const Episode
 
 class History {
  public:
-  /// Keeps the newest `limit` episodes.
-  void add(const Entry& entry, size_t limit);
+  /// Keeps `limit` episodes. An outage that has no length yet goes on until end().
+  void add(const Entry& entry, size_t limit) { add_all({&entry, 1}, limit); }
+  void add_all(std::span<const Entry> entries, size_t limit);
   /// Ends the outage of this kind, if there is one.
   void end(std::string_view kind, UtcTime date);
 
   [[nodiscard]] const Episodes& episodes() const { return episodes_; }
   /// Whether an outage of this kind has begun and not ended.
-  [[nodiscard]] bool is_ongoing(std::string_view kind) const {
-    const Episode* newest = find(kind);
-    return newest != nullptr && newest->ongoing;
-  }
-  /// Stalls and silences, including those that the list has forgotten. One cause may bring both,
+  [[nodiscard]] bool is_ongoing(std::string_view kind) const;
+  /// Including those that the list has forgotten. One cause may bring both a stall and a silence,
   /// and they then count as one.
   [[nodiscard]] std::uint32_t outages() const { return outages_; }
 
  private:
   using List = std::vector<std::shared_ptr<const Episode>>;
 
-  /// The newest of this kind.
-  [[nodiscard]] const Episode* find(std::string_view kind) const;
-  void replace(const Episode* old, Episode fresh);
+  void add_to(List& list, const Entry& entry);
 
   inline static const Episodes kNone = std::make_shared<const List>();
 
   Episodes episodes_ = kNone;
   std::uint32_t outages_ = 0;
 };
+
+/// Drops the lightest of `episodes`, and of those the oldest, until `limit` are left.
+void keep_weightiest(std::vector<std::shared_ptr<const Episode>>& episodes, size_t limit);
 
 }  // namespace lockstep

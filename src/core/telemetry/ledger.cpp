@@ -7,8 +7,10 @@ namespace {
 
 /// How long an entry stays open for more of the same.
 constexpr Duration kLinger = 500ms;
-/// The first piece of a gap is news. The rest of a long one can come in larger pieces.
+/// The first piece of a gap is news. The rest of a long one can come in larger pieces, while it
+/// grows.
 constexpr Duration kLongGapPiece = 5s;
+constexpr Duration kGapAtRest = 1500ms;
 constexpr Duration kLongestFrame = 2s;
 
 auto period_of(UtcTime time) { return time.time_since_epoch() / kEntryPeriod; }
@@ -98,6 +100,7 @@ void Ledger::add_gap(LocalTime now, Entry gap) {
   in_gap_ = true;
   reached_ = feed_time(gap.to, gap);
   awaiting_keyframe_ = true;
+  gap_grew_at_ = now;
   gap.output = output_;
   gap.spoiled = gap.to - gap.from;
 
@@ -122,7 +125,9 @@ void Ledger::finish_played() {
 
 void Ledger::take(LocalTime now, std::vector<Entry>& finished) {
   if (played_ && now >= played_->closes_at) finish_played();
-  const auto is_due = [now](const Growing& gap) { return now >= gap.closes_at; };
+  const auto is_due = [&](const Growing& gap) {
+    return now >= std::min(gap.closes_at, gap_grew_at_ + kGapAtRest);
+  };
   // The frames around a gap go with it, so that a site's loss can be settled without delay.
   if (std::ranges::any_of(gaps_, is_due)) finish_played();
   for (const Growing& gap : gaps_) {

@@ -37,6 +37,10 @@ class Ledger {
 
   /// Every entry about an earlier capture time has been taken.
   [[nodiscard]] FeedTime complete_until() const;
+  /// The run of played frames that has not ended yet.
+  [[nodiscard]] std::optional<Entry> growing() const {
+    return played_ ? std::optional(played_->entry) : std::nullopt;
+  }
 
  private:
   struct Growing {
@@ -52,6 +56,7 @@ class Ledger {
 
   std::optional<FrameNumber> last_played_;
   FeedTime reached_{};
+  LocalTime gap_grew_at_{};
   bool in_gap_ = false;
   bool awaiting_keyframe_ = false;
 };

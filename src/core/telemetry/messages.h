@@ -1,11 +1,12 @@
 #pragma once
 
-// A node repeats each entry until it has a receipt. While there is a standby source, the leader
-// passes reports on to it and only the standby writes receipts, so an entry that a node has let go
-// of is at both sources, and the leader keeps no queue for the standby.
+// A node repeats each entry until the leader has it, and keeps it a little longer, in case the next
+// leader has not. The other sources get entries from the leader's log (shared_log.h), and the rest
+// of each report as news, which the next report makes up for if it is lost.
 
 #include <vector>
 
+#include "core/crypto/credentials.h"
 #include "core/link/message_type.h"
 #include "core/telemetry/entry.h"
 #include "core/telemetry/summary.h"
@@ -13,13 +14,31 @@
 namespace lockstep {
 
 enum class TelemetryMessage : std::uint8_t {
-  /// A Report: from a node to the leader, and from there to the standby.
+  /// A NodeReport: from a node to the leader.
   kReport = static_cast<std::uint8_t>(Channel::kTelemetry),
-  /// A Receipt: from a source, by way of the leader, to a node.
+  /// A Receipt: from the leader to a node.
   kReceipt,
-  /// QuietChildren: from a server whose children have gone quiet. It travels like a report.
+  /// QuietChildren: to the leader, from a server whose children have gone quiet.
   kQuietChildren,
+  // From the leader to each other source, as lists.
+  /// NodeReports without their entries.
+  kNews,
+  kSilences,
+  /// Certificates, so that a source has the keys for every node before it leads.
+  kCertificates,
+  // Either way, between the leader and each other source.
+  kLogState,
+  kLogPage,
 };
+
+/// Between the reports of a node that has no news. Each costs the leader's feed thread some
+/// microseconds, so in a large set it asks for fewer. News goes at once, whatever the period.
+inline constexpr Duration kReportPeriod = 2s;
+inline constexpr Duration kLongestReportPeriod = 8s;
+
+inline Duration as_report_period(std::uint8_t seconds) {
+  return std::clamp<Duration>(seconds * 1s, kReportPeriod, kLongestReportPeriod);
+}
 
 struct NodeReport {
   std::uint32_t boot = 0;
@@ -28,18 +47,26 @@ struct NodeReport {
   NodeSummary summary;
   /// The summary left no room for the entries, so this one has only the name and the role.
   bool entries_only = false;
+  /// It can send again the entries from `oldest_entry` until before `entries_made`.
+  std::uint64_t oldest_entry = 0;
+  std::uint64_t entries_made = 0;
   std::uint64_t first_entry = 0;
   /// The oldest entries without a receipt, numbered from `first_entry`.
   std::vector<Entry> entries;
-  /// If these are all that it has: the capture time up to which an edge has accounted for itself.
-  std::optional<FeedTime> complete_until;
+  /// The capture time up to which all the entries that an edge has made account for it.
+  FeedTime complete_until{};
+  /// The entry that has not ended yet, if there was room. It is recorded if no more is heard.
+  std::optional<Entry> growing;
   /// When it was made, if the node's clock is locked, and on which timeline.
   std::optional<FeedTime> made_at;
   std::uint32_t timeline = 0;
+  /// The period that it keeps.
+  std::uint8_t period_s = 0;
 
   static auto fields(auto& self) {
-    return std::tie(self.boot, self.sequence, self.summary, self.entries_only, self.first_entry,
-                    self.entries, self.complete_until, self.made_at, self.timeline);
+    return std::tie(self.boot, self.sequence, self.summary, self.entries_only, self.oldest_entry,
+                    self.entries_made, self.first_entry, self.entries, self.complete_until,
+                    self.growing, self.made_at, self.timeline, self.period_s);
   }
 };
 
@@ -55,12 +82,14 @@ enum class Request : std::uint8_t {
 struct Receipt {
   NodeId node{};
   std::uint32_t boot = 0;
-  /// Every entry below this number has arrived.
+  /// The first entry that the leader lacks, of those that the node still has.
   std::uint64_t next_entry = 0;
   Request request = Request::kNone;
+  /// The period that the node is to keep, unless this is a request.
+  std::uint8_t period_s = 0;
 
   static auto fields(auto& self) {
-    return std::tie(self.node, self.boot, self.next_entry, self.request);
+    return std::tie(self.node, self.boot, self.next_entry, self.request, self.period_s);
   }
 };
 
@@ -71,6 +100,50 @@ struct QuietChildren {
   static auto fields(auto& self) { return std::tie(self.parent, self.children); }
 };
 
-inline constexpr Duration kReportPeriod = 2s;
+/// The leader has asked a node in vain, since this report of it.
+struct Silence {
+  NodeId node{};
+  std::uint32_t boot = 0;
+  std::uint32_t sequence = 0;
+  UtcTime since{};
+
+  static auto fields(auto& self) {
+    return std::tie(self.node, self.boot, self.sequence, self.since);
+  }
+};
+
+/// Tells one source's log from every other, and from its own before a restart.
+using LogId = std::uint32_t;
+
+/// What one source's log holds, and what it wants of the other's.
+struct LogState {
+  LogId log = 0;
+  /// It has the pages from `begin` until before `end`.
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+  LogId other_log = 0;
+  std::vector<std::uint64_t> wanted;
+
+  static auto fields(auto& self) {
+    return std::tie(self.log, self.begin, self.end, self.other_log, self.wanted);
+  }
+};
+
+/// All that the pages from `first` until before `end` have for the source that asked.
+struct LogPage {
+  LogId log = 0;
+  std::uint64_t first = 0;
+  std::uint64_t end = 0;
+  std::vector<NodeEntry> entries;
+
+  static auto fields(auto& self) { return std::tie(self.log, self.first, self.end, self.entries); }
+};
+
+/// A message for the router.
+struct Outgoing {
+  /// Without it, to the leader.
+  std::optional<NodeId> to;
+  Bytes message;
+};
 
 }  // namespace lockstep

@@ -19,8 +19,10 @@ constexpr Duration kDarkAfter = 1s;
 constexpr std::string_view kStall = "stall";
 
 bool is_notable(const Event& event) {
-  constexpr std::array<std::string_view, 7> kGoodNews{kStall,  "resume",  "playing",   "parent",
-                                                      "epoch", "control", "revocation"};
+  constexpr std::array<std::string_view, 8> kGoodNews{
+      kStall, "resume", "playing", "parent", "epoch", "control", "revocation", "leg_restored"};
+  // These are told again, as a trouble or as a fault of the input.
+  if (event.name == "leg_trouble" || event.name == "input_damaged") return false;
   return event.severity != Severity::kInfo ||
          std::ranges::find(kGoodNews, event.name) != kGoodNews.end();
 }
@@ -105,16 +107,25 @@ void OwnEntries::tick(LocalTime now, const NodeStatus& status,
   settle();
   edge_.take(now, finished_);
   air_.tick(now, status, finished_);
+  input_.tick(now, status, finished_);
+  reception_.tick(status, finished_);
 }
 
 std::vector<Entry> OwnEntries::take() {
-  for (Entry& entry : finished_) {
-    const auto known = timelines_.find(entry.epoch);
-    if (entry.epoch != 0) {
-      entry.dating.timeline = known != timelines_.end() ? known->second : dating_.timeline;
-    }
-  }
+  for (Entry& entry : finished_) name_timeline(entry);
   return std::exchange(finished_, {});
+}
+
+std::optional<Entry> OwnEntries::growing() const {
+  std::optional<Entry> entry = air_.growing() ? air_.growing() : edge_.growing();
+  if (entry) name_timeline(*entry);
+  return entry;
+}
+
+void OwnEntries::name_timeline(Entry& entry) const {
+  if (entry.epoch == 0) return;
+  const auto known = timelines_.find(entry.epoch);
+  entry.dating.timeline = known != timelines_.end() ? known->second : dating_.timeline;
 }
 
 void OwnEntries::sort_in(LocalTime now, Duration latency) {
@@ -204,6 +215,8 @@ void OwnEntries::close() {
   edge_.take(kNever, finished_);
   for (auto& [name, ledger] : outputs_) ledger.take(kNever, finished_);
   air_.close(finished_);
+  input_.close(finished_);
+  reception_.close(finished_);
 }
 
 }  // namespace lockstep

@@ -10,7 +10,9 @@
 #include "core/base/rate_limit.h"
 #include "core/telemetry/air_log.h"
 #include "core/telemetry/gap_timer.h"
+#include "core/telemetry/input_log.h"
 #include "core/telemetry/ledger.h"
+#include "core/telemetry/reception_log.h"
 
 namespace lockstep {
 
@@ -35,6 +37,9 @@ class OwnEntries {
   std::vector<Entry> take();
   /// Every entry about the edge's frames before this capture time is finished.
   [[nodiscard]] FeedTime complete_until() const { return edge_.complete_until(); }
+  /// The entry of played frames, or of time on air, that has not ended yet.
+  [[nodiscard]] std::optional<Entry> growing() const;
+  [[nodiscard]] const std::string& input_faults() const { return input_.recent(); }
   /// Whether the edge plays, and for some time no output has taken anything.
   [[nodiscard]] bool delivers_nothing() const;
 
@@ -55,6 +60,7 @@ class OwnEntries {
   void take_deliveries(std::span<const OutputDeliveries> outputs);
   void settle();
   void note(const Event& event);
+  void name_timeline(Entry& entry) const;
 
   LocalTime now_{};
   std::optional<UtcTime> date_;
@@ -76,6 +82,8 @@ class OwnEntries {
   Ledger edge_;
   std::map<std::string, Ledger> outputs_;
   AirLog air_;
+  InputLog input_;
+  ReceptionLog reception_;
   std::vector<Entry> finished_;
 };
 

@@ -241,7 +241,7 @@ TEST_F(OwnEntriesTest, NumbersThatANewSourcePassesOverCountOnlyAsFarAsFramesWere
   EXPECT_EQ(whole_gap(kStalledEntry).to, kKickOff + 210 * kSpan + 4200ms);
 }
 
-TEST_F(OwnEntriesTest, NumbersForATimeWithNoInputAreNoMissedFrames) {
+TEST_F(OwnEntriesTest, PicturesThatWereLostInATimeWithNoInputAreMissed) {
   play(100);
   stall("no input at the source");
   pass(4s);
@@ -249,8 +249,21 @@ TEST_F(OwnEntriesTest, NumbersForATimeWithNoInputAreNoMissedFrames) {
   next_ += 200;
   pass(200ms);
   play(100);
-  EXPECT_TRUE(entries(kGapEntry).empty());
+  EXPECT_EQ(whole_gap().frames, 200U);
   EXPECT_EQ(whole_gap(kStalledEntry).to, kKickOff + 6200ms);
+}
+
+TEST_F(OwnEntriesTest, FramesThatAShorterLatencySkipsFillTheirTime) {
+  play(100);
+  report_gap(150, "the latency was shortened");
+  own_entries_.observe_frame({.epoch = 7,
+                              .number = 250,
+                              .capture = FeedTime{5s},
+                              .capture_utc = kKickOff + 5s,
+                              .traits = {.span = kSpan}});
+  const Entry gap = whole_gap();
+  EXPECT_EQ(gap.from, kKickOff + 2s);
+  EXPECT_EQ(gap.to, kKickOff + 5s);
 }
 
 TEST_F(OwnEntriesTest, NumbersThatComeEarlyInAStallAreNotCountedAgainByTime) {
@@ -278,6 +291,34 @@ TEST_F(OwnEntriesTest, ASourceThatComesBackWithoutInputLostOnlyWhatWasMadeWhileI
   const Entry gap = whole_gap();
   EXPECT_NEAR(static_cast<double>(gap.frames), 500, 5);
   EXPECT_EQ(gap.subject, "no word from the source");
+}
+
+TEST_F(OwnEntriesTest, AnEdgeThatHearsTheSourceGuessesNoFramesPastTheInputsEnd) {
+  play(100);
+  stall("not received in time");
+  miss(60, "not received in time");
+  stall("no input at the source");
+  pass(10s);
+  EXPECT_EQ(whole_gap().frames, 60U);
+  EXPECT_EQ(whole_gap(kStalledEntry).frames, 60U);
+}
+
+TEST_F(OwnEntriesTest, DatesAFrameThatTheInputsEndDamagedAtThatEnd) {
+  play(100);
+  miss(1, "damaged before the source");
+  stall("no input at the source");
+  pass(15s);
+  play(100);
+  EXPECT_EQ(whole_gap().from, kKickOff + 2s);
+}
+
+TEST_F(OwnEntriesTest, TellsTheEndOfALongGapSoonAfterItHasStoppedGrowing) {
+  play(100);
+  for (int piece = 0; piece < 4; ++piece) miss(25, "not received in time");
+  pass(2s);
+  std::uint64_t told = 0;
+  for (const Entry& entry : own_entries_.take()) told += entry.kind == kGapEntry ? entry.frames : 0;
+  EXPECT_EQ(told, 100U);
 }
 
 TEST_F(OwnEntriesTest, AFrameIsPlayedOnlyIfAnOutputTookIt) {

@@ -47,4 +47,13 @@ inline std::vector<Span> uncovered(const std::vector<Span>& spans,
   return rest;
 }
 
+/// The parts of `spans` that lie in `others`, which are in order and apart.
+inline std::vector<Span> shared_with(const std::vector<Span>& spans,
+                                     const std::vector<Span>& others) {
+  return uncovered(spans, joined(uncovered(spans, others), 0s));
+}
+
+/// Every date that an entry can bear.
+inline constexpr Span kAllTime{UtcTime{}, UtcTime{3 * kForever}};
+
 }  // namespace lockstep

@@ -7,7 +7,7 @@ namespace lockstep {
 namespace {
 
 /// The rest of a routed message is for the report's own fields.
-constexpr size_t kSummaryBytes = kRoutedMessageBytes - 64;
+constexpr size_t kSummaryBytes = kRoutedMessageBytes - 72;
 constexpr size_t kTroubleBytes = 240;
 constexpr size_t kLegNameBytes = 80;
 
@@ -21,7 +21,7 @@ std::string shorten(std::string_view text, size_t limit) {
   return std::string(text.substr(0, end)).append(kEllipsis);
 }
 
-NodeSummary summarize(const NodeStatus& status) {
+NodeSummary summarize(const NodeStatus& status, std::string_view input_faults) {
   NodeSummary summary{.name = status.name,
                       .region = status.region,
                       .given_site = status.site == status.name ? "" : status.site,
@@ -36,12 +36,11 @@ NodeSummary summarize(const NodeStatus& status) {
                       .failovers = static_cast<std::uint32_t>(status.failovers),
                       .children = static_cast<std::uint32_t>(status.children.size()),
                       .spare_children = status.spare_children,
-                      .frames_output = status.frames_output,
-                      .frames_missed = status.frames_missed,
                       .stalls = static_cast<std::uint32_t>(status.stalls),
                       .time_to_spare = status.time_to_spare,
                       .lowest_latency = status.lowest_latency,
-                      .clock = status.clock};
+                      .clock = status.clock,
+                      .input_faults = shorten(input_faults, kLegNameBytes)};
   // What does not fit is left out, the least urgent first.
   size_t bytes = encode(summary).size();
   const auto add = [&bytes](auto& list, auto item) {

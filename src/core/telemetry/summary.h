@@ -43,8 +43,6 @@ struct NodeSummary {
   std::optional<std::uint32_t> spare_children;
   std::optional<std::uint32_t> viewers;
 
-  std::uint64_t frames_output = 0;
-  std::uint64_t frames_missed = 0;
   std::uint32_t stalls = 0;
   std::optional<Duration> time_to_spare;
   std::optional<Duration> lowest_latency;
@@ -53,6 +51,8 @@ struct NodeSummary {
   std::vector<LineStatus> lines;
   /// Of a source's input.
   std::vector<LegStatus> legs;
+  /// What has lately been wrong with the stream that a source is given, such as "3 damaged frames".
+  std::string input_faults;
   std::vector<std::string> troubles;
 
   /// Empty unless it is an edge.
@@ -64,14 +64,14 @@ struct NodeSummary {
     return std::tie(self.name, self.region, self.given_site, self.role, self.state, self.farewell,
                     self.delivers_nothing, self.key_shared, self.key_issued, self.key_expires,
                     self.suppliers, self.parent, self.backup, self.survives_parent_death,
-                    self.failovers, self.children, self.spare_children, self.viewers,
-                    self.frames_output, self.frames_missed, self.stalls, self.time_to_spare,
-                    self.lowest_latency, self.clock, self.lines, self.legs, self.troubles);
+                    self.failovers, self.children, self.spare_children, self.viewers, self.stalls,
+                    self.time_to_spare, self.lowest_latency, self.clock, self.lines, self.legs,
+                    self.input_faults, self.troubles);
   }
 };
 
 /// Always fits in a routed message.
-NodeSummary summarize(const NodeStatus& status);
+NodeSummary summarize(const NodeStatus& status, std::string_view input_faults = {});
 
 /// At most `limit` bytes of `text`, cut between characters.
 std::string shorten(std::string_view text, size_t limit);

@@ -1,13 +1,14 @@
 #include "core/telemetry/telemetry.h"
 
 #include "core/base/codec.h"
+#include "core/base/host_name.h"
 
 namespace lockstep {
 namespace {
 
 /// However often a node is asked, and whatever happens to it, it reports no faster than this.
 constexpr Duration kShortestPause = 180ms;
-/// Longer than a round trip to the standby by way of the leader.
+/// Longer than a round trip to the leader.
 constexpr Duration kRepeatAfter = 1s;
 /// Of news that the wall must have at once, through any loss.
 constexpr int kUrgentCopies = 4;
@@ -17,78 +18,83 @@ constexpr Duration kQuietAfter = 400ms;
 /// The source is told at each tick, for longer than a burst of loss or a change of route lasts.
 constexpr Duration kTellFor = 2500ms;
 constexpr size_t kMaxQuietChildren = 100;
-
-template <class Message>
-std::optional<Message> read(TelemetryMessage type, ByteView message) {
-  if (message.front() != static_cast<std::uint8_t>(type)) return std::nullopt;
-  return decode<Message>(message.subspan(1));
-}
-
-bool is_from(const Sender& sender, const NodeReport& report) {
-  const NodeSummary& summary = report.summary;
-  return node_id(summary.name) == sender.id && summary.role == sender.role &&
-         is_valid_name(summary.name) &&
-         (summary.given_site.empty() || is_valid_name(summary.given_site));
-}
+/// By then the leader has an entry on its disk, and the other sources have copied it.
+constexpr Duration kKeepAfterReceipt = 10s;
+constexpr Duration kIntroduceEvery = 30s;
+/// Several times what 10,000 nodes send in a tick. They repeat what matters.
+constexpr size_t kMaxMessagesInATick = 4096;
 
 std::string_view name_of(const std::optional<PathStatus>& path) {
   return path ? std::string_view(path->name) : std::string_view{};
 }
 
-}  // namespace
+bool is_without_input(NodeState state) {
+  return state == NodeState::kNoInput || state == NodeState::kOffAir;
+}
 
-Lookups lookups_in(Host& host, const std::string& feed) {
-  const auto last_heard = [&host](NodeId node) -> std::optional<LocalTime> {
-    const Peer* peer = host.links().find(node);
-    return peer != nullptr ? std::optional(peer->last_heard) : std::nullopt;
-  };
-  const auto exclusion = [&host, feed](LocalTime now,
-                                       const NodeSummary& node) -> std::optional<Standing> {
-    if (host.links().is_revoked({.name = node.name, .issued = node.key_issued})) {
+Roll roll_of(Host& host, const std::string& feed, LocalTime now) {
+  const Control& control = host.control();
+  auto exclusion = [feed, date = host.rights_date(now, feed), rights = control.rights_index(),
+                    revoked =
+                        control.revocations()](const NodeSummary& node) -> std::optional<Standing> {
+    const NodeId id = node_id(key_name(node.name));
+    if (const auto key = revoked->find(id);
+        key != revoked->end() && node.key_issued <= key->second) {
       return Standing::kRevoked;
     }
-    if (node.role != Role::kEdge || host.has_right(now, node_id(node.name), feed)) return {};
+    if (node.role != Role::kEdge || rights->allows(id, feed, date)) return {};
     return Standing::kNoRight;
   };
-  const auto allows_site = [&host](std::string_view node, std::string_view site) {
-    return host.control().membership().allows_site(node, site_id(site));
+  auto allows_site = [membership = control.policy_for(feed).membership](std::string_view node,
+                                                                        std::string_view site) {
+    return membership->allows_site(node, site_id(site));
   };
-  return {last_heard, exclusion, allows_site};
+  return {std::move(exclusion), std::move(allows_site), control.table()};
+}
+
+}  // namespace
+
+Lookups lookups_in(Host& host, Node& node) {
+  const auto last_heard = [&host](NodeId id) -> std::optional<LocalTime> {
+    const Peer* peer = host.links().find(id);
+    return peer != nullptr ? std::optional(peer->last_heard) : std::nullopt;
+  };
+  return {last_heard, [&host, &node](LocalTime now) { return roll_of(host, node.feed(), now); },
+          &node.routes()};
 }
 
 Telemetry::Telemetry(Router& router, StatusReader read_status, std::uint64_t seed,
-                     EntryListener on_entry, Lookups lookups)
+                     HandOver hand_over, Lookups lookups)
     : router_(router),
       read_status_(std::move(read_status)),
-      on_entry_(std::move(on_entry)),
+      hand_over_(std::move(hand_over)),
       lookups_(std::move(lookups)),
       random_(seed),
       boot_(static_cast<std::uint32_t>(random_.next())) {}
 
 void Telemetry::tick(LocalTime now) {
   read_node(now);
-  update_own_view(now);
   tell_of_quiet_children(now);
-  if (const Certificate* leader = router_.leader()) {
-    const std::optional<NodeId> former = std::exchange(leader_, leader->id());
-    if (leading() && former && former != leader_) view_.suspect_former_leader(now, *former);
-  }
-  if (now >= report_at_ || (urgent_reports_ > 0 && now - reported_at_ >= kShortestPause)) {
-    send_report(now);
-  }
-  for (const Receipt& request : view_.chase(now, date(now), self(), lookups_.exclusion)) {
-    send_receipt(now, request);
-  }
+  hand_over(now);
+  // All the nodes of a large set may have news at once, and for as long as their trouble lasts.
+  const Duration pause = kShortestPause * std::clamp<int>(period_s_, 1, kLongestReportPeriod / 1s);
+  if (now >= report_at_ || (urgent_reports_ > 0 && now - reported_at_ >= pause)) send_report(now);
 }
 
 void Telemetry::read_node(LocalTime now) {
   const NodeStatus before = std::exchange(status_, read_status_(now));
-  status_at_ = now;
+  // An input that is back reaches an edge's outputs a latency later, and until then the edge has
+  // no fault of its own.
+  if (is_without_input(status_.state)) {
+    without_input_at_ = now;
+  } else if (status_.state == NodeState::kStalled && is_without_input(before.state) &&
+             status_.role == Role::kEdge && now < without_input_at_ + status_.latency + 500ms) {
+    status_.state = before.state;
+  }
   const bool delivered_nothing = own_entries_.delivers_nothing();
   own_entries_.tick(
       now, status_,
       lookups_.take_deliveries ? lookups_.take_deliveries() : std::vector<OutputDeliveries>{});
-  if (status_.date) view_.set_dating(dating_of(status_));
   if (status_.state != before.state || name_of(status_.parent) != name_of(before.parent) ||
       own_entries_.delivers_nothing() != delivered_nothing) {
     urgent_reports_ = kUrgentCopies;
@@ -101,17 +107,24 @@ void Telemetry::stop(LocalTime now, Farewell farewell) {
   farewell_ = farewell;
   read_node(now);
   own_entries_.close();
-  update_own_view(now);
+  hand_over(now);
   // There is no time to wait for receipts, so each report goes several times.
-  for (int report = 0; report < kMaxLastReports && (report == 0 || !unsent_.empty()); ++report) {
+  for (int report = 0; report < kMaxLastReports && (report == 0 || first_unsent_ < entries_made());
+       ++report) {
     std::uint64_t sent_until = 0;
     for (int copy = 0; copy < kUrgentCopies; ++copy) sent_until = send_report(now);
-    take_receipt({self(), boot_, sent_until});
+    first_unsent_ = sent_until;
   }
 }
 
 NodeReport Telemetry::blank_report() {
-  NodeReport report{.boot = boot_, .sequence = ++sequence_, .summary = summarize(status_)};
+  NodeReport report{.boot = boot_,
+                    .sequence = ++sequence_,
+                    .summary = summarize(status_, own_entries_.input_faults()),
+                    .oldest_entry = first_kept_,
+                    .entries_made = entries_made(),
+                    .complete_until = own_entries_.complete_until(),
+                    .period_s = period_s_};
   if (status_.date && status_.clock.locked) {
     report.made_at = FeedTime{status_.date->time_since_epoch() - status_.date_offset};
     report.timeline = dating_of(status_).timeline;
@@ -122,20 +135,38 @@ NodeReport Telemetry::blank_report() {
   return report;
 }
 
-void Telemetry::update_own_view(LocalTime now) {
-  NodeReport report = blank_report();
-  report.first_entry = first_unsent_ + unsent_.size();
-  report.entries = own_entries_.take();
-  std::ranges::move(view_.take_exclusions(), std::back_inserter(report.entries));
-  report.complete_until = own_entries_.complete_until();
-  for (const Entry& entry : report.entries) {
+void Telemetry::hand_over(LocalTime now) {
+  std::vector<Entry> fresh = own_entries_.take();
+  for (const Entry& entry : fresh) {
     // Every node ends these at the same instant, so they wait for its next report.
-    const bool is_routine = entry.kind == kPlayedEntry || entry.describes_feed();
+    const bool is_routine =
+        entry.kind == kPlayedEntry || entry.kind == kReceivedEntry || entry.describes_feed();
     if (!is_routine) urgent_reports_ = std::max(urgent_reports_, 1);
-    unsent_.push_back(entry);
+    kept_.push_back(entry);
   }
-  for (; unsent_.size() > kMaxUnsentEntries; ++first_unsent_) unsent_.pop_front();
-  accept(now, std::move(report), false);
+  inbox_.own = blank_report();
+  inbox_.own.first_entry = entries_made() - fresh.size();
+  inbox_.own.entries = std::move(fresh);
+  inbox_.own.growing = own_entries_.growing();
+  if (kept_.size() > kMaxUnsentEntries) forget_before(entries_made() - kMaxUnsentEntries);
+
+  if (status_.role == Role::kSource && lookups_.routes != nullptr) {
+    const Credentials& own = lookups_.routes->credentials();
+    if (std::exchange(handed_key_, own.certificate.link_key) != own.certificate.link_key) {
+      inbox_.credentials = own;
+    }
+  }
+  const Certificate* leader = router_.leader();
+  inbox_.viewpoint = {.now = now,
+                      .date = status_.date.value_or(UtcTime{}),
+                      .dating = dating_of(status_),
+                      .latency = status_.latency,
+                      .feed = status_.feed,
+                      .self = self(),
+                      .role = status_.role,
+                      .leader = leader != nullptr ? std::optional(leader->id()) : std::nullopt,
+                      .roll = lookups_.roll ? lookups_.roll(now) : Roll{}};
+  hand_over_(std::exchange(inbox_, {}));
 }
 
 void Telemetry::tell_of_quiet_children(LocalTime now) {
@@ -153,122 +184,103 @@ void Telemetry::tell_of_quiet_children(LocalTime now) {
   router_.send_to_source(now, encode(TelemetryMessage::kQuietChildren, quiet));
 }
 
-void Telemetry::fill(NodeReport& report) const {
-  report.first_entry = first_unsent_;
-  report.complete_until = own_entries_.complete_until();
+void Telemetry::fill(NodeReport& report, std::uint64_t first_entry) const {
+  report.first_entry = first_entry;
   size_t bytes = encode(TelemetryMessage::kReport, report).size();
-  for (const Entry& entry : unsent_) {
+  const auto fits = [&bytes](const Entry& entry) {
     bytes += encode(entry).size();
-    if (bytes > kRoutedMessageBytes) {
-      report.complete_until.reset();
-      break;
-    }
-    report.entries.push_back(entry);
+    return bytes <= kRoutedMessageBytes;
+  };
+  for (size_t index = first_entry - first_kept_; index < kept_.size(); ++index) {
+    if (!fits(kept_[index])) return;
+    report.entries.push_back(kept_[index]);
+  }
+  if (auto growing = own_entries_.growing(); growing && fits(*growing)) {
+    report.growing = std::move(growing);
   }
 }
 
 std::uint64_t Telemetry::send_report(LocalTime now) {
-  const Duration pause = unsent_.empty() ? kReportPeriod : kRepeatAfter;
+  const bool has_unsent = first_unsent_ < entries_made();
+  reported_period_ = as_report_period(period_s_);
+  const Duration pause = has_unsent ? kRepeatAfter : reported_period_;
   urgent_reports_ = std::max(urgent_reports_ - 1, 0);
   reported_at_ = now;
   // The spread keeps nodes that started together from reporting together.
   report_at_ = now + from_seconds(to_seconds(pause) * random_.between(0.85, 1.1));
 
   NodeReport report = blank_report();
-  fill(report);
+  fill(report, first_unsent_);
   router_.send_to_source(now, encode(TelemetryMessage::kReport, report));
-  if (!report.complete_until && report.entries.empty()) {
-    report = {boot_, ++sequence_, {.name = status_.name, .role = status_.role}, true};
-    fill(report);
+  // A node in trouble has the longest summary, and the most to tell.
+  if (const std::uint64_t next = report.first_entry + report.entries.size();
+      next < entries_made()) {
+    report = {boot_, sequence_,   {.name = status_.name, .role = status_.role},
+              true,  first_kept_, entries_made()};
+    fill(report, next);
     router_.send_to_source(now, encode(TelemetryMessage::kReport, report));
   }
   return report.first_entry + report.entries.size();
 }
 
-void Telemetry::accept(LocalTime now, NodeReport report, bool writes_receipt) {
-  const NodeId node = node_id(report.summary.name);
-  const std::uint32_t boot = report.boot;
-  std::string& site = report.summary.given_site;
-  if (lookups_.allows_site && !lookups_.allows_site(report.summary.name, site)) site.clear();
-  writes_receipt = writes_receipt && !report.entries.empty();
-  for (NodeEntry& entry : view_.accept(now, date(now), std::move(report))) {
-    entry.feed = status_.feed;
-    if (on_entry_) on_entry_(std::move(entry));
-  }
-  if (const auto receipt = view_.receipt(node, boot); receipt && writes_receipt) {
-    send_receipt(now, *receipt);
-  }
-}
-
-bool Telemetry::pass_to_standby(LocalTime now, NodeId sender, ByteView message) {
-  if (sender == standby_ || now - standby_heard_at_ >= kSilentAfter) return false;
-  router_.send_from_source(now, standby_, message);
-  return true;
-}
-
 void Telemetry::handle_from_node(LocalTime now, const Sender& sender, ByteView message) {
-  if (auto report = read<NodeReport>(TelemetryMessage::kReport, message)) {
-    if (!is_from(sender, *report)) return;
-    if (sender.role == Role::kSource && sender.id != self()) {
-      standby_ = sender.id;
-      standby_heard_at_ = report->summary.farewell ? kLongAgo : now;
-    }
-    const bool is_passed_on = pass_to_standby(now, sender.id, message);
-    if (sender.id != self()) {
-      accept(now, std::move(*report), !is_passed_on);
-    } else if (!is_passed_on) {
-      take_receipt({self(), boot_, report->first_entry + report->entries.size()});
-    }
-  } else if (const auto receipt = read<Receipt>(TelemetryMessage::kReceipt, message)) {
-    if (sender.role == Role::kSource) send_receipt(now, *receipt);
-  } else if (const auto quiet = read<QuietChildren>(TelemetryMessage::kQuietChildren, message)) {
-    if (quiet->parent != sender.id) return;
-    pass_to_standby(now, sender.id, message);
-    view_.suspect(now, *quiet);
+  if (inbox_.messages.size() >= kMaxMessagesInATick) return;
+  inbox_.messages.push_back({sender, Bytes(message.begin(), message.end())});
+  if (lookups_.routes == nullptr) return;
+  LocalTime& due = introduce_at_.try_emplace(sender.id, kLongAgo).first->second;
+  if (now < due) return;
+  due = now + from_seconds(to_seconds(kIntroduceEvery) * random_.between(0.5, 1));
+  if (const Certificate* certificate = lookups_.routes->certificate_of(sender.id)) {
+    inbox_.certificates.push_back(*certificate);
   }
 }
 
 void Telemetry::handle_from_source(LocalTime now, ByteView message) {
-  if (const auto receipt = read<Receipt>(TelemetryMessage::kReceipt, message)) {
-    if (receipt->node == self()) take_receipt(*receipt);
-  } else if (status_.role != Role::kSource) {
-    return;
-  } else if (auto report = read<NodeReport>(TelemetryMessage::kReport, message)) {
-    if (report->summary.name != status_.name) accept(now, std::move(*report), true);
-  } else if (const auto quiet = read<QuietChildren>(TelemetryMessage::kQuietChildren, message)) {
-    view_.suspect(now, *quiet);
+  if (message.front() == static_cast<std::uint8_t>(TelemetryMessage::kReceipt)) {
+    const auto receipt = decode<Receipt>(message.subspan(1));
+    if (receipt && receipt->node == self()) take_receipt(now, *receipt);
+  } else if (status_.role == Role::kSource && inbox_.messages.size() < kMaxMessagesInATick) {
+    inbox_.messages.push_back({std::nullopt, Bytes(message.begin(), message.end())});
   }
 }
 
-void Telemetry::send_receipt(LocalTime now, const Receipt& receipt) {
-  if (receipt.node == self()) {
-    take_receipt(receipt);
-  } else if (leading()) {
-    router_.send_from_source(now, receipt.node, encode(TelemetryMessage::kReceipt, receipt));
+void Telemetry::run(LocalTime now, Errand errand) {
+  const auto* outgoing = std::get_if<Outgoing>(&errand);
+  if (outgoing == nullptr) {
+    lookups_.routes->prepare(std::get<RouteSealer>(std::move(errand)));
+  } else if (outgoing->to) {
+    router_.send_from_source(now, *outgoing->to, outgoing->message);
   } else {
-    router_.send_to_source(now, encode(TelemetryMessage::kReceipt, receipt));
+    router_.send_to_source(now, outgoing->message);
   }
 }
 
-void Telemetry::take_receipt(const Receipt& receipt) {
-  const bool is_request = receipt.request != Request::kNone;
-  if (receipt.request == Request::kEntries) own_entries_.finish_played();
-  if (is_request) urgent_reports_ = std::max(urgent_reports_, 1);
-  // The leader's request may be ahead of what the standby holds, so it frees nothing.
-  if (receipt.boot != boot_ || is_request || receipt.next_entry <= first_unsent_) return;
-  for (; !unsent_.empty() && first_unsent_ < receipt.next_entry; ++first_unsent_) {
-    unsent_.pop_front();
+void Telemetry::take_receipt(LocalTime now, const Receipt& receipt) {
+  if (receipt.request != Request::kNone) {
+    if (receipt.request == Request::kEntries) own_entries_.finish_played();
+    urgent_reports_ = std::max(urgent_reports_, 1);
+    report_at_ = std::min(report_at_, reported_at_ + kShortestPause);
+    return;
   }
-  if (unsent_.empty()) {
-    report_at_ = reported_at_ + kReportPeriod;
+  // A new leader may lack what the last one had, so this can go back.
+  const std::uint64_t next = std::clamp(receipt.next_entry, first_kept_, entries_made());
+  if (receipt.boot != boot_) return;
+  period_s_ = receipt.period_s;
+  if (std::exchange(first_unsent_, next) == next) return;
+  receipted_.first = std::min(receipted_.first, next);
+  if (now >= receipted_.second + kKeepAfterReceipt) {
+    forget_before(std::exchange(receipted_, {next, now}).first);
+  }
+  if (next == entries_made()) {
+    report_at_ = reported_at_ + reported_period_;
   } else {
     urgent_reports_ = std::max(urgent_reports_, 1);
   }
 }
 
-bool Telemetry::leading() const {
-  const Certificate* leader = router_.leader();
-  return leader != nullptr && leader->name == status_.name;
+void Telemetry::forget_before(std::uint64_t number) {
+  for (; first_kept_ < number; ++first_kept_) kept_.pop_front();
+  first_unsent_ = std::max(first_unsent_, first_kept_);
 }
 
 }  // namespace lockstep

@@ -22,30 +22,33 @@ class Cluster {
       restart();
     }
     void restart() {
+      collector.emplace(cluster.random_.next());
       telemetry.emplace(
           *this, [this](LocalTime) { return status; }, cluster.random_.next(),
-          [this](NodeEntry entry) { record.push_back(std::move(entry)); },
+          [this](Inbox inbox) {
+            inbox.viewpoint.feeds = cluster.feeds;
+            Harvest harvest = collector->collect(std::move(inbox));
+            std::ranges::move(harvest.entries, std::back_inserter(record));
+            for (Errand& errand : harvest.errands) telemetry->run(cluster.now, std::move(errand));
+          },
           Lookups{.last_heard = [this](NodeId peer) { return cluster.members_.at(peer).heard_at; },
-                  .exclusion =
-                      [this](LocalTime, const NodeSummary& node) {
-                        return node.name == cluster.revoked ? std::optional(Standing::kRevoked)
-                                                            : std::nullopt;
-                      }});
+                  .roll = [this](LocalTime) { return cluster.roll(); }});
     }
+    ClusterSnapshot snapshot() { return collector->snapshot(); }
     void send_to_source(LocalTime /*now*/, ByteView message) override {
       cluster.post(*this, node_id(cluster.leader.name), message, true);
     }
     void send_from_source(LocalTime /*now*/, NodeId to, ByteView message) override {
-      cluster.post(*this, to, message, false);
+      if (status.name == cluster.leader.name) cluster.post(*this, to, message, false);
     }
     [[nodiscard]] std::optional<NodeId> parent() const override { return std::nullopt; }
     [[nodiscard]] const Certificate* leader() const override { return &cluster.leader; }
     [[nodiscard]] const std::vector<Server>& servers() const override { return no_servers; }
 
-    void miss(FrameNumber frame) {
+    void miss(FrameNumber frame, Epoch epoch = 0) {
       telemetry->observe({.severity = Severity::kWarning,
                           .name = "gap",
-                          .fields = {{"first", frame}, {"last", frame}}});
+                          .fields = {{"epoch", epoch}, {"first", frame}, {"last", frame}}});
     }
     [[nodiscard]] std::multiset<FrameNumber> gaps_of(std::string_view site) const {
       std::multiset<FrameNumber> frames;
@@ -61,7 +64,10 @@ class Cluster {
     LocalTime heard_at;
     std::vector<NodeEntry> record;
     std::vector<Server> no_servers;
+    std::optional<Collector> collector;
     std::optional<Telemetry> telemetry;
+    /// As the routes limit what one node may send to the leader.
+    RateLimit upward_messages{10ms, 100};
   };
 
   Member& add(const std::string& name, Role role = Role::kEdge) {
@@ -81,10 +87,20 @@ class Cluster {
     }
   }
 
+  [[nodiscard]] Roll roll() const {
+    const auto exclusion = [name = revoked](const NodeSummary& node) {
+      return node.name == name ? std::optional(Standing::kRevoked) : std::nullopt;
+    };
+    return {.exclusion = exclusion, .plan = plan};
+  }
+
   Certificate leader{.name = "main"};
+  std::shared_ptr<const Rights> plan;
   std::string revoked;
   /// The leader's date.
   Duration wrong_by{};
+  /// That each host is taken to have.
+  size_t feeds = 1;
   double hop_loss = 0;
   size_t bytes_a_hop = 0;
   LocalTime now{1h};
@@ -98,6 +114,7 @@ class Cluster {
     Member& target = members_.at(to);
     if (&from != &target) {
       bytes_a_hop += message.size() + kPacketOverhead;
+      if (upwards && !from.upward_messages.allow(now)) return;
       if (from.cut_off || target.cut_off) return;
       if (random_.chance(hop_loss) || random_.chance(hop_loss)) return;
     }
@@ -119,17 +136,19 @@ class Cluster {
 
 class TelemetryTest : public testing::Test {
  protected:
-  NodeView view(const Cluster::Member& source, std::string_view name) {
-    for (const NodeView& node : source.telemetry->snapshot(cluster_.now).nodes) {
+  NodeView view(Cluster::Member& source, std::string_view name) {
+    for (const NodeView& node : source.snapshot().nodes) {
       if (node.summary->name == name) return node;
     }
     throw std::out_of_range(std::string(name));
   }
-  /// Of all nodes.
-  std::vector<Episode> incidents(const Cluster::Member& source) {
+  /// Of all nodes, but for the source's own start.
+  std::vector<Episode> incidents(Cluster::Member& source) {
     std::vector<Episode> all;
-    for (const NodeView& node : source.telemetry->snapshot(cluster_.now).nodes) {
-      for (const auto& episode : *node.history.episodes()) all.push_back(*episode);
+    for (const NodeView& node : source.snapshot().nodes) {
+      for (const auto& episode : *node.history.episodes()) {
+        if (episode->entry.kind != kStartedEpisode) all.push_back(*episode);
+      }
     }
     return all;
   }
@@ -143,6 +162,28 @@ class TelemetryTest : public testing::Test {
     return missed;
   }
 
+  /// The source makes ten frames a second. `fate` says whether a host plays one, logs it as a gap,
+  /// or does neither.
+  void broadcast(Duration length, const std::vector<Cluster::Member*>& hosts,
+                 const std::function<std::optional<bool>(Cluster::Member&)>& fate = {}) {
+    for (const LocalTime end = cluster_.now + length; cluster_.now < end; ++next_frame_) {
+      main_.status.input = InputStatus{.receiving = true, .frames = next_frame_};
+      const Duration capture = cluster_.now.time_since_epoch();
+      for (Cluster::Member* host : hosts) {
+        const std::optional<bool> plays = fate ? fate(*host) : true;
+        if (plays == false) host->miss(next_frame_, 1);
+        if (plays != true) continue;
+        host->telemetry->observe_frame({.epoch = 1,
+                                        .number = next_frame_,
+                                        .capture = FeedTime{capture},
+                                        .capture_utc = UtcTime{1'800'000'000s + capture},
+                                        .traits = {.span = kTick}});
+      }
+      cluster_.run(kTick);
+    }
+  }
+
+  FrameNumber next_frame_ = 0;
   Cluster cluster_;
   Cluster::Member& main_ = cluster_.add("main", Role::kSource);
   Cluster::Member& edge_ = cluster_.add("edge");
@@ -158,7 +199,7 @@ TEST_F(TelemetryTest, ASourcesOwnFreezeIsNoSilenceOfTheOthers) {
 }
 
 TEST_F(TelemetryTest, BothSourcesGetEveryEntryOnceThroughHeavyLoss) {
-  const auto& backup = cluster_.add("backup", Role::kSource);
+  auto& backup = cluster_.add("backup", Role::kSource);
   cluster_.run(3s);
   cluster_.hop_loss = 0.1;
   const auto missed = miss_one_a_second(0, 200);
@@ -190,7 +231,7 @@ TEST_F(TelemetryTest, KeepsTheNewestEntriesOfAVeryLongCutOff) {
 }
 
 TEST_F(TelemetryTest, TheStandbyLosesNothingWhenItTakesOver) {
-  const auto& backup = cluster_.add("backup", Role::kSource);
+  auto& backup = cluster_.add("backup", Role::kSource);
   cluster_.run(3s);
   auto missed = miss_one_a_second(0, 5);
   main_.cut_off = true;
@@ -204,7 +245,7 @@ TEST_F(TelemetryTest, TheStandbyLosesNothingWhenItTakesOver) {
 }
 
 TEST_F(TelemetryTest, EntriesOnTheOldDateOutlastALeaderWhoseDateIsWeeksOff) {
-  const auto& backup = cluster_.add("backup", Role::kSource);
+  auto& backup = cluster_.add("backup", Role::kSource);
   cluster_.run(3s);
   FrameNumber number = 0;
   for (const Duration wrong_by : {0h, 21 * 24h, -400 * 24h, 0h}) {
@@ -217,8 +258,7 @@ TEST_F(TelemetryTest, EntriesOnTheOldDateOutlastALeaderWhoseDateIsWeeksOff) {
     }
   }
   cluster_.run(5s);
-  for (const auto* record :
-       {&std::as_const(edge_).record, &std::as_const(main_).record, &backup.record}) {
+  for (const auto* record : {&edge_.record, &main_.record, &backup.record}) {
     std::uint64_t played = 0;
     for (const NodeEntry& named : *record) {
       if (named.entry.kind == kPlayedEntry) played += named.entry.frames;
@@ -245,9 +285,9 @@ TEST_F(TelemetryTest, ARestartedEdgeIsNumberedAfresh) {
   edge_.restart();
   missed.merge(miss_one_a_second(3, 3));
   EXPECT_EQ(main_.gaps_of("edge"), missed);
-  EXPECT_EQ(view(main_, "edge").recently_missed, 6U);
+  EXPECT_EQ(view(main_, "edge").tally.recently_missed, 6U);
   cluster_.run(61s);
-  EXPECT_EQ(view(main_, "edge").recently_missed, 0U);
+  EXPECT_EQ(view(main_, "edge").tally.recently_missed, 0U);
 }
 
 TEST_F(TelemetryTest, AChangeOfStateOrAGoodbyeArrivesAtOnce) {
@@ -273,6 +313,29 @@ TEST_F(TelemetryTest, LossAloneSilencesNobodyAndTheBytesAreFew) {
   cluster_.run(300s);
   EXPECT_TRUE(incidents(main_).empty());
   EXPECT_LT(cluster_.bytes_a_hop / 300 / kEdges, 200U);
+}
+
+TEST_F(TelemetryTest, ALargeSetReportsLessOftenAndADeathIsKnownAsSoon) {
+  constexpr int kEdges = 200;
+  auto& backup = cluster_.add("backup", Role::kSource);
+  cluster_.add("relay", Role::kRelay).status.children = {{"edge"}};
+  edge_.status.parent = PathStatus{"relay", 200ms};
+  for (int index = 0; index < kEdges; ++index) cluster_.add(std::to_string(index));
+  cluster_.hop_loss = 0.07;
+  const auto bytes_in_a_minute = [&](size_t feeds) {
+    cluster_.feeds = feeds;
+    cluster_.run(20s);
+    cluster_.bytes_a_hop = 0;
+    cluster_.run(1min);
+    return cluster_.bytes_a_hop;
+  };
+  const size_t of_one_feed = bytes_in_a_minute(1);
+  EXPECT_LT(bytes_in_a_minute(64), of_one_feed / 3);
+  EXPECT_TRUE(incidents(main_).empty());
+  EXPECT_TRUE(incidents(backup).empty());
+  edge_.cut_off = true;
+  cluster_.run(2s);
+  EXPECT_EQ(view(main_, "edge").standing, Standing::kSilent);
 }
 
 TEST_F(TelemetryTest, ARegionThatDiesFallsSilentTogether) {
@@ -310,24 +373,25 @@ TEST_F(TelemetryTest, IgnoresAReportInAnothersNameAndCutMessages) {
     main_.telemetry->handle_from_node(cluster_.now, {node_id("other"), Role::kEdge},
                                       ByteView(message).first(size));
   }
-  EXPECT_EQ(main_.telemetry->snapshot(cluster_.now).nodes.size(), 2U);
+  cluster_.run(kTick);
+  EXPECT_EQ(main_.snapshot().nodes.size(), 2U);
 }
 
 TEST_F(TelemetryTest, ADeadEdgeIsKnownWithinTwoSecondsAtBothSources) {
-  const auto& backup = cluster_.add("backup", Role::kSource);
+  auto& backup = cluster_.add("backup", Role::kSource);
   cluster_.add("relay", Role::kRelay).status.children = {{"edge"}};
   edge_.status.parent = PathStatus{"relay", 200ms};
   cluster_.hop_loss = 0.07;
   for (int death = 0; death < 20; ++death) {
     edge_.cut_off = false;
-    cluster_.run(5s + death * kTick);
+    broadcast(5s + death * kTick, {&edge_});
     ASSERT_TRUE(view(main_, "edge").answers());
     edge_.cut_off = true;
-    cluster_.run(2s);
+    broadcast(2s, {});
     EXPECT_EQ(view(main_, "edge").standing, Standing::kSilent);
     EXPECT_EQ(view(backup, "edge").standing, Standing::kSilent);
   }
-  EXPECT_EQ(main_.telemetry->snapshot(cluster_.now).sites.at(0).history.outages(), 20U);
+  EXPECT_EQ(main_.snapshot().sites.at(0).tally.losses.outages(), 20U);
 }
 
 TEST_F(TelemetryTest, AReportThatWasHeldUpBringsNoDeadEdgeBackToLife) {
@@ -368,7 +432,7 @@ TEST_F(TelemetryTest, ARevokedEdgeIsShownAsThatAndGoesIntoTheRecord) {
   edge_.cut_off = true;
   cluster_.run(20s);
   EXPECT_EQ(view(main_, "edge").standing, Standing::kRevoked);
-  EXPECT_EQ(main_.telemetry->snapshot(cluster_.now).sites.at(0).history.outages(), 0U);
+  EXPECT_EQ(main_.snapshot().sites.at(0).tally.losses.outages(), 0U);
   EXPECT_EQ(main_.record.back().entry.kind, kExcludedEntry);
 }
 
@@ -407,9 +471,9 @@ TEST_F(TelemetryTest, ASiteMissesOnlyTheFramesThatBothHostsMissed) {
     if (number % 5 == 4) cluster_.run(kTick);
   }
   cluster_.run(15s);
-  const SiteView site = main_.telemetry->snapshot(cluster_.now).sites.at(0);
-  EXPECT_EQ(site.frames_missed, both_missed);
-  EXPECT_EQ(site.frames_played, kFrames - both_missed);
+  const SiteView site = main_.snapshot().sites.at(0);
+  EXPECT_EQ(site.tally.frames_missed, both_missed);
+  EXPECT_EQ(site.tally.frames_played, kFrames - both_missed);
 }
 
 TEST_F(TelemetryTest, TwinsThatChangeLeaderAtDifferentFramesCountEachOnceWhateverItsDate) {
@@ -438,9 +502,9 @@ TEST_F(TelemetryTest, TwinsThatChangeLeaderAtDifferentFramesCountEachOnceWhateve
     }
   }
   cluster_.run(15s);
-  const SiteView site = main_.telemetry->snapshot(cluster_.now).sites.at(0);
-  EXPECT_EQ(site.frames_played, number);
-  EXPECT_EQ(site.frames_missed, 0U);
+  const SiteView site = main_.snapshot().sites.at(0);
+  EXPECT_EQ(site.tally.frames_played, number);
+  EXPECT_EQ(site.tally.frames_missed, 0U);
 }
 
 TEST_F(TelemetryTest, OneNodesFloodIsBoundedAndCannotSpeakForTheFeed) {
@@ -461,15 +525,128 @@ TEST_F(TelemetryTest, OneNodesFloodIsBoundedAndCannotSpeakForTheFeed) {
     main_.telemetry->handle_from_node(cluster_.now, {node_id("liar"), Role::kEdge},
                                       encode(TelemetryMessage::kReport, report));
   }
-  EXPECT_EQ(main_.telemetry->snapshot(cluster_.now).sites.size(), 2U);
+  cluster_.run(kTick);
+  EXPECT_EQ(main_.snapshot().sites.size(), 2U);
   EXPECT_LE(incidents(main_).size(), 2000U);
   EXPECT_LT(main_.record.size(), 8192U);
   std::set<UtcTime> far_days;
   for (const NodeEntry& named : main_.record) {
     ASSERT_NE(named.entry.kind, kOffAirEntry);
-    if (named.entry.to != date) far_days.insert(named.entry.to);
+    if (named.node == "liar" && named.entry.to != date) far_days.insert(named.entry.to);
   }
   EXPECT_LE(far_days.size(), 16U);
+}
+
+TEST_F(TelemetryTest, EveryOneOfThreeSourcesGetsTheWholeRecord) {
+  const std::array standbys{&cluster_.add("second", Role::kSource),
+                            &cluster_.add("third", Role::kSource)};
+  cluster_.hop_loss = 0.1;
+  const auto missed = miss_one_a_second(0, 200);
+  cluster_.run(20s);
+  for (const auto* standby : standbys) EXPECT_EQ(standby->gaps_of("edge"), missed);
+}
+
+TEST_F(TelemetryTest, AStandbyKeepsUpWithThousandsOfEdgesAndIsNeverCalledSilent) {
+  auto& backup = cluster_.add("backup", Role::kSource);
+  std::vector<Cluster::Member*> edges{&edge_};
+  while (edges.size() < 2375) edges.push_back(&cluster_.add(fmt::format("e{}", edges.size())));
+  cluster_.hop_loss = 0.025;
+  broadcast(28s, edges);
+  EXPECT_TRUE(incidents(main_).empty());
+  EXPECT_TRUE(incidents(backup).empty());
+  for (Cluster::Member* source : {&main_, &backup}) {
+    const ClusterSnapshot cluster = source->snapshot();
+    EXPECT_EQ(std::ranges::count_if(cluster.sites,
+                                    [](const SiteView& site) {
+                                      return site.tally.frames_played == 200 &&
+                                             site.tally.unrecorded == 0s;
+                                    }),
+              2375);
+  }
+}
+
+TEST_F(TelemetryTest, ASourceThatWasAwayCatchesUpWhetherItFollowsOrLeads) {
+  auto& backup = cluster_.add("backup", Role::kSource);
+  cluster_.hop_loss = 0.1;
+  auto missed = miss_one_a_second(0, 100);
+  for (const char* leader : {"backup", "main"}) {
+    cluster_.leader.name = "backup";
+    main_.cut_off = true;
+    missed.merge(miss_one_a_second(missed.size(), 60));
+    main_.restart();
+    main_.record.clear();
+    main_.cut_off = false;
+    cluster_.leader.name = leader;
+    cluster_.run(20s);
+    EXPECT_EQ(main_.gaps_of("edge"), missed) << leader;
+    EXPECT_EQ(backup.gaps_of("edge"), missed) << leader;
+  }
+}
+
+TEST_F(TelemetryTest, WhatOnlyADeadLeaderHadIsToldAgain) {
+  auto& backup = cluster_.add("backup", Role::kSource);
+  cluster_.run(3s);
+  backup.cut_off = true;
+  const auto missed = miss_one_a_second(0, 5);
+  main_.cut_off = true;
+  backup.cut_off = false;
+  cluster_.leader.name = "backup";
+  cluster_.run(5s);
+  EXPECT_EQ(backup.gaps_of("edge"), missed);
+}
+
+TEST_F(TelemetryTest, ASiteThatNeverCameIsAbsentAndOwedItsFramesUntilThePlanDropsIt) {
+  Rights plan{.hosts = {{"edge", Role::kEdge, "eu", "edge", {""}},
+                        {"lima-1", Role::kEdge, "sa", "lima", {""}},
+                        {"other", Role::kEdge, "sa", "other", {"another feed"}}}};
+  cluster_.plan = std::make_shared<Rights>(plan);
+  broadcast(30s, {&edge_});
+  EXPECT_EQ(view(main_, "lima-1").standing, Standing::kAbsent);
+  const std::vector<SiteView> sites = main_.snapshot().sites;
+  ASSERT_EQ(sites.size(), 2U);
+  EXPECT_EQ(sites[0].tally.frames_unrecorded, 0U);
+  EXPECT_EQ(sites[1].name, "lima");
+  EXPECT_NEAR(sites[1].tally.frames_unrecorded, 200, 3) << "all but its time to join";
+
+  plan.hosts.erase(plan.hosts.begin() + 1);
+  cluster_.plan = std::make_shared<Rights>(plan);
+  broadcast(10s, {&edge_});
+  EXPECT_EQ(view(main_, "lima-1").standing, Standing::kLeft);
+  EXPECT_LE(main_.snapshot().sites[1].tally.frames_unrecorded, 203U);
+}
+
+TEST_F(TelemetryTest, AKilledEdgeIsBlamedForItsTimeDownAndAtMostOneReportMore) {
+  broadcast(18s, {&edge_});
+  edge_.cut_off = true;
+  broadcast(9s, {});
+  EXPECT_NEAR(main_.snapshot().sites.at(0).tally.frames_unrecorded, 101, 11);
+  edge_.restart();
+  edge_.cut_off = false;
+  broadcast(30s, {&edge_});
+  const FrameTally tally = main_.snapshot().sites.at(0).tally;
+  EXPECT_NEAR(tally.frames_unrecorded, 101, 11);
+  EXPECT_EQ(tally.frames_played + tally.frames_unrecorded, 500U);
+  EXPECT_EQ(tally.losses.outages(), 1U);
+}
+
+TEST_F(TelemetryTest, AStalledTwinHoldsUpNoCountOfItsSitesLoss) {
+  auto& twin = cluster_.add("twin");
+  edge_.status.site = twin.status.site = "oslo";
+  broadcast(5s, {&edge_, &twin});
+  twin.status.state = NodeState::kStalled;
+  twin.telemetry->observe({Severity::kError, "stall", "", {{"cause", std::string("cut off")}}});
+  Random random(3);
+  std::uint64_t missed = 0;
+  broadcast(10min, {&edge_}, [&](Cluster::Member&) {
+    const bool plays = !random.chance(0.3);
+    missed += plays ? 0 : 1;
+    return plays;
+  });
+  EXPECT_NEAR(main_.snapshot().sites.at(0).tally.frames_missed, missed, 30);
+  broadcast(20s, {&edge_});
+  const FrameTally tally = main_.snapshot().sites.at(0).tally;
+  EXPECT_EQ(tally.frames_missed, missed);
+  EXPECT_EQ(tally.unrecorded, 0s);
 }
 
 TEST(Shorten, CutsBetweenCharacters) { EXPECT_EQ(shorten("São Paulo", 5), "S..."); }

@@ -11,8 +11,8 @@
 
 namespace lockstep {
 
-/// How much of the feed a node is there for. Only a relay that was merely asked for it is ever less
-/// than serving.
+/// How much of the feed a node is there for. It is less than serving at a relay that was merely
+/// asked for it, and at an edge whose clock needs an idle line.
 enum class Duty : std::uint8_t {
   /// It follows the beacons, keeps its clock and chooses suppliers, but orders nothing.
   kIdle,
@@ -40,10 +40,14 @@ struct TreeContext {
   Policy policy;
   /// This node is the source that makes the feed.
   bool leading = false;
+  /// While this node is a source that signs what the leader fails to: how old its frames leave.
+  std::optional<Duration> spare_age;
   /// The main supplier, through which messages go to the source.
   std::optional<NodeId> parent;
   /// When this node last sent something that is known to have arrived.
   LocalTime was_heard_at = kLongAgo;
+  /// All that it has sent on its way from the source to some node.
+  std::uint64_t routed_bytes = 0;
   /// This node's own last freeze.
   Freeze freeze;
 
@@ -66,10 +70,14 @@ struct Supply {
   std::vector<NodeId> path;
   /// How old a frame is when it gets here, repairs aside.
   Duration age{};
+  /// How old most frames are.
+  Duration usual_age{};
   /// How old it is when nearly all its losses on the way have been repaired.
   Duration repaired_age{};
   /// An idle relay knows of new frames only by its probes. This is how old that word is.
   Duration capture_lag{};
+  /// The least uplink that a server above has for each child.
+  std::uint32_t narrowest_kbps = UINT32_MAX;
 };
 
 /// How long before its deadline a symbol should be at a node, for all the edges that depend on it.

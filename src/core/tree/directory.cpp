@@ -1,11 +1,15 @@
 #include "core/tree/directory.h"
 
+#include <set>
+
 namespace lockstep {
 namespace {
 
 constexpr size_t kMaxServers = 1000;
 /// Leaves room for the source's certificate and signature.
-constexpr size_t kPageBytes = 680;
+constexpr size_t kPageBytes = 665;
+/// As many versions as fit in a request. Pages beyond are sent every time.
+constexpr size_t kMostPagesNamed = 128;
 constexpr Duration kForgetAfter = 10min;
 /// Longer than a link with several paths is ever silent while it works.
 constexpr Duration kSilence = 3s;
@@ -21,6 +25,20 @@ Router::Server with_lines(Router::Server server, std::vector<Address> lines) {
   }
   server.other_addresses = std::move(lines);
   return server;
+}
+
+std::uint64_t checksum_of(const auto& pages) {
+  std::uint64_t sum = 0;
+  for (const auto& [number, page] : pages) {
+    sum += mix(mix(number) + page.body.version.time_since_epoch().count());
+  }
+  return sum;
+}
+
+/// `pages` is not empty.
+const DirectoryPage& newest_of(const auto& pages) {
+  const auto version = [](const auto& entry) { return entry.second.body.version; };
+  return std::ranges::max_element(pages, {}, version)->second.body;
 }
 
 }  // namespace
@@ -84,35 +102,53 @@ void Directory::handle_version(LocalTime now, NodeId from, FeedTime version) {
   // Any server can claim a newer list, so each leaves the others a turn.
   const Duration pause = (pages_.empty() ? 50ms : 500ms) * (from == asked_ ? 2 : 1);
   if (version <= version_ || now < asked_at_ + pause || context_.leading) return;
-  context_.send(now, from, TreeMessage::kAskDirectory, version_);
+  DirectoryRequest request{version_};
+  for (const auto& [number, page] : incoming_) {
+    if (number >= kMostPagesNamed) break;
+    request.pages.resize(number);
+    request.pages.push_back(page.body.version);
+  }
+  context_.send(now, from, TreeMessage::kAskDirectory, request);
   asked_ = from;
   asked_at_ = now;
 }
 
-void Directory::handle_request(LocalTime now, NodeId from, FeedTime their_version) {
-  if (their_version >= version_) return;
-  for (const auto& page : pages_) context_.send(now, from, TreeMessage::kDirectoryPage, page);
+void Directory::handle_request(LocalTime now, NodeId from, const DirectoryRequest& request) {
+  if (request.version >= version_) return;
+  // The newest go first: only they can show the asker that the others are of a newer edition.
+  for (const bool is_newest : {true, false}) {
+    for (const auto& [number, page] : pages_) {
+      const bool has_it =
+          number < request.pages.size() && request.pages[number] == page.body.version;
+      if (!has_it && is_newest == (page.body.version == version_)) {
+        context_.send(now, from, TreeMessage::kDirectoryPage, page);
+      }
+    }
+  }
 }
 
 void Directory::handle_page(const Signed<DirectoryPage>& page) {
   const DirectoryPage& body = page.body;
-  const FeedTime collecting = incoming_.empty() ? version_ : incoming_.begin()->second.body.version;
-  if (context_.leading || body.version <= version_ || body.version < collecting ||
-      body.page >= body.pages || !is_source_of_feed(body.source, context_.links) ||
+  const DirectoryPage* newest = incoming_.empty() ? nullptr : &newest_of(incoming_);
+  const bool fits =
+      newest != nullptr && newest->edition == body.edition && newest->source == body.source;
+  const auto held = incoming_.find(body.page);
+  const bool is_news = fits ? held == incoming_.end() || body.version > held->second.body.version
+                            : newest == nullptr || body.version > newest->version;
+  if (context_.leading || !is_news || !is_source_of_feed(body.source, context_.links) ||
       !page.is_by(body.source.key)) {
     return;
   }
-  if (body.version > collecting) incoming_.clear();
+  if (!fits) incoming_.clear();
   incoming_.insert_or_assign(body.page, page);
-  if (incoming_.size() < body.pages) return;
+  if (newest_of(incoming_).checksum != checksum_of(incoming_)) return;
 
-  version_ = body.version;
-  pages_.clear();
+  pages_ = incoming_;
+  version_ = newest_of(pages_).version;
   // Those that we are linked to stay: the list may be older than they are.
   std::erase_if(servers_, [&](const auto& server) { return !context_.links.find(server.id); });
-  for (auto& [number, received] : std::exchange(incoming_, {})) {
+  for (const auto& [number, received] : pages_) {
     for (const Router::Server& server : received.body.servers) list(kLongAgo, server);
-    pages_.push_back(std::move(received));
   }
   confirmed_at_.clear();
 }
@@ -128,8 +164,13 @@ void Directory::handle_announcement(LocalTime now, const Sender& sender,
                        announcement.line_addresses));
 
   if (announcement.source_address && find(sender.id) != nullptr) {
-    reached_at_[sender.id] = {*announcement.source_address, now};
+    auto& [address, said_at] = reached_at_[sender.id];
+    if (address != *announcement.source_address) recount_at_ = now;
+    address = *announcement.source_address;
+    said_at = now;
   }
+  if (now < recount_at_) return;
+  recount_at_ = now + 1s;
   if (const std::optional<Address> own = public_address_ ? public_address_ : most_reached_at(now)) {
     list(now, with_lines({context_.self, context_.role, context_.region, *own},
                          addresses_of(context_.links.lines())));
@@ -150,13 +191,13 @@ void Directory::forget_version() {
   version_ = {};
   pages_.clear();
   incoming_.clear();
-  changed_ = true;
+  has_own_edition_ = false;
 }
 
 void Directory::tick(LocalTime now, Router& router) {
-  if (context_.leading) {
-    publish(now);
-  } else if (context_.is_server() && router.parent() && now >= next_announcement_) {
+  if (context_.leading) return publish(now);
+  has_own_edition_ = false;
+  if (context_.is_server() && router.parent() && now >= next_announcement_) {
     Announcement announcement{.region = context_.region,
                               .public_address = public_address_,
                               .line_addresses = addresses_of(context_.links.lines())};
@@ -179,23 +220,54 @@ void Directory::publish(LocalTime now) {
     return changed_ = true;
   });
   const Credentials& credentials = context_.links.credentials();
-  if (!changed_ && !pages_.empty() && pages_.front().body.source == credentials.certificate) return;
-  changed_ = false;
+  has_own_edition_ = has_own_edition_ && newest_of(pages_).source == credentials.certificate;
+  if (!std::exchange(changed_, false) && has_own_edition_) return;
 
-  version_ = std::max(version_ + 1ns, context_.clock.to_feed(now));
-  const DirectoryPage blank{.version = version_, .source = credentials.certificate};
-  std::vector<DirectoryPage> pages{blank};
-  for (const Router::Server& server : servers_) {
-    if (encode(pages.back().servers).size() > kPageBytes) pages.push_back(blank);
-    pages.back().servers.push_back(server);
+  const FeedTime version = std::max(version_ + 1ns, context_.clock.to_feed(now));
+  const FeedTime edition = has_own_edition_ ? newest_of(pages_).edition : version;
+  if (!std::exchange(has_own_edition_, true)) pages_.clear();
+  for (std::uint8_t number = 0; std::vector<Router::Server> & servers : lay_out()) {
+    const auto [page, is_new] = pages_.try_emplace(number);
+    if (is_new || encode(page->second.body.servers) != encode(servers)) {
+      page->second.body = {
+          version, edition, 0, number, std::move(servers), credentials.certificate};
+      version_ = version;
+    }
+    ++number;
   }
-  pages_.clear();
   const SigningKey key = credentials.signing_key();
-  for (DirectoryPage& page : pages) {
-    page.page = static_cast<std::uint8_t>(pages_.size());
-    page.pages = static_cast<std::uint8_t>(pages.size());
-    pages_.push_back(Signed<DirectoryPage>::by(key, std::move(page)));
+  const std::uint64_t checksum = checksum_of(pages_);
+  for (auto& [number, page] : pages_) {
+    if (page.body.version != version) continue;
+    page.body.checksum = checksum;
+    page = Signed<DirectoryPage>::by(key, page.body);
   }
+  incoming_ = pages_;
+}
+
+std::vector<std::vector<Router::Server>> Directory::lay_out() const {
+  std::vector<std::vector<Router::Server>> pages(std::max<size_t>(pages_.size(), 1));
+  std::vector<size_t> bytes(pages.size());
+  const auto add = [&](size_t number, const Router::Server& server) {
+    if (bytes[number] > kPageBytes) return false;
+    bytes[number] += encode(server).size();
+    pages[number].push_back(server);
+    return true;
+  };
+  std::set<NodeId> placed;
+  for (const auto& [number, page] : pages_) {
+    for (const Router::Server& listed : page.body.servers) {
+      const Router::Server* server = find(listed.id);
+      if (server != nullptr && add(number, *server)) placed.insert(server->id);
+    }
+  }
+  for (size_t number = 0; const Router::Server& server : servers_) {
+    while (!placed.contains(server.id) && !add(number, server)) {
+      pages.resize(std::max(pages.size(), ++number + 1));
+      bytes.resize(pages.size());
+    }
+  }
+  return pages;
 }
 
 }  // namespace lockstep

@@ -2,7 +2,7 @@
 
 // The list of a feed's relays and sources, by which one address is enough to join. Servers announce
 // themselves to the leading source, which signs the list, so a node can fetch it from any server
-// that has a newer one.
+// that has a newer one. Each page has its own version, so a node fetches only what has changed.
 
 #include <map>
 
@@ -31,7 +31,7 @@ class Directory {
   /// A server is linked to us, so it exists whatever the list says.
   void note(LocalTime now, const Peer& peer);
   void handle_version(LocalTime now, NodeId from, FeedTime version);
-  void handle_request(LocalTime now, NodeId from, FeedTime their_version);
+  void handle_request(LocalTime now, NodeId from, const DirectoryRequest& request);
   void handle_page(const Signed<DirectoryPage>& page);
   void handle_announcement(LocalTime now, const Sender& sender, const Announcement& announcement);
   /// Versions of different timelines do not compare.
@@ -41,21 +41,29 @@ class Directory {
   void tick(LocalTime now, Router& router);
 
  private:
+  using Pages = std::map<std::uint8_t, Signed<DirectoryPage>>;
+
   void list(LocalTime now, Router::Server server);
   /// Where most relays say that they reach this source, which cannot see its own address.
   std::optional<Address> most_reached_at(LocalTime now);
   void publish(LocalTime now);
+  /// The servers of each page, on the page where they were as far as there is room.
+  [[nodiscard]] std::vector<std::vector<Router::Server>> lay_out() const;
 
   TreeContext& context_;
   std::optional<Address> public_address_;
   std::vector<Router::Server> servers_;
   std::map<NodeId, LocalTime> confirmed_at_;
   std::map<NodeId, std::pair<Address, LocalTime>> reached_at_;
+  LocalTime recount_at_ = kLongAgo;
   bool changed_ = false;
+  /// The pages are this node's own, and it has led ever since it made them.
+  bool has_own_edition_ = false;
 
   FeedTime version_{};
-  std::vector<Signed<DirectoryPage>> pages_;
-  std::map<std::uint8_t, Signed<DirectoryPage>> incoming_;
+  /// The last whole list, and the same with the newer pages that have come.
+  Pages pages_;
+  Pages incoming_;
   NodeId asked_{};
   LocalTime asked_at_ = kLongAgo;
   LocalTime next_announcement_ = kLongAgo;

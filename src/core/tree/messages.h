@@ -13,7 +13,7 @@ enum class TreeMessage : std::uint8_t {
   kOffer,
   /// A SignedEpoch that the receiver, or its source, should know of.
   kShow,
-  /// A version: send the directory if yours is newer.
+  /// A DirectoryRequest.
   kAskDirectory,
   kDirectoryPage,
   /// To the source: an Announcement.
@@ -37,6 +37,10 @@ enum class Use : std::uint8_t {
   kMain,
 };
 
+/// How much newer than the asker's a beacon must be for a server to send it. Beacons cost bytes,
+/// and a main supplier normally brings each one first.
+constexpr Duration lead_for_beacon(Use use) { return use == Use::kMain ? 0ms : 400ms; }
+
 /// Measures one path to a relay or source, and asks what it has to offer.
 struct Probe {
   std::uint16_t number = 0;
@@ -56,10 +60,18 @@ struct Probe {
   Millis16 heard_ago{UINT16_MAX};
   /// Of the asker's newest symbol.
   FeedTime capture{};
+  /// As in a Frontier.
+  std::optional<Millis16> holes;
+  FeedTime spared{};
+  /// The asker's newest beacon of the epoch's spares.
+  FeedTime spares_beacon{};
+  /// The asker has only just found the feed, and would still take an earlier epoch.
+  bool is_joining = false;
 
   static auto fields(auto& self) {
     return std::tie(self.number, self.use, self.full_size, self.epoch, self.beacon, self.last_lead,
-                    self.main, self.site, self.heard_ago, self.capture);
+                    self.main, self.site, self.heard_ago, self.capture, self.holes, self.spared,
+                    self.spares_beacon, self.is_joining);
   }
 };
 
@@ -81,10 +93,13 @@ struct Room {
   /// The least time between an asker's messages, so that the server can hear all of its children
   /// even when all are short of the feed at once.
   Millis16 spacing{};
+  /// So many wait already that the asker would get nothing, and hearing it would cost those that
+  /// are served. It should order nothing, and probe seldom.
+  bool turns_away = false;
 
   static auto fields(auto& self) {
     return std::tie(self.spare, self.load_percent, self.children, self.claims_ahead,
-                    self.serves_twin, self.spacing);
+                    self.serves_twin, self.spacing, self.turns_away);
   }
 };
 
@@ -108,8 +123,11 @@ struct Offer {
   Room room;
   /// As in Supply.
   Millis16 age{};
+  Millis16 usual_age{};
   Millis16 repaired_age{};
   Millis16 capture_lag{};
+  /// The least uplink that this server or one above it has for each child.
+  std::uint32_t narrowest_kbps = UINT32_MAX;
   std::vector<NodeId> path;
   FeedTime directory_version{};
   /// Whichever of the two the asker lacks.
@@ -118,8 +136,9 @@ struct Offer {
 
   static auto fields(auto& self) {
     return std::tie(self.echo, self.sent, self.frontier, self.ready, self.draining, self.room,
-                    self.age, self.repaired_age, self.capture_lag, self.path,
-                    self.directory_version, self.epoch_start, self.beacon);
+                    self.age, self.usual_age, self.repaired_age, self.capture_lag,
+                    self.narrowest_kbps, self.path, self.directory_version, self.epoch_start,
+                    self.beacon);
   }
 };
 
@@ -136,18 +155,33 @@ struct Announcement {
   }
 };
 
+/// Asks for the pages of a newer list, but for those that the asker has.
+struct DirectoryRequest {
+  /// Of the last whole list.
+  FeedTime version{};
+  /// The version of each page that it has.
+  std::vector<FeedTime> pages;
+
+  static auto fields(auto& self) { return std::tie(self.version, self.pages); }
+};
+
+/// A server stays on its page, so that a change in the list is a change in one page.
 struct DirectoryPage {
   static constexpr std::string_view kPurpose = "lockstep directory";
 
-  /// When the source made it.
+  /// When the source made this page. A list has the version of its newest page.
   FeedTime version{};
+  /// When the source last made every page. Only pages of one edition go together.
+  FeedTime edition{};
+  /// Of the versions of all pages when this one was made, by which a whole list is known.
+  std::uint64_t checksum = 0;
   std::uint8_t page = 0;
-  std::uint8_t pages = 0;
   std::vector<Router::Server> servers;
   Certificate source;
 
   static auto fields(auto& self) {
-    return std::tie(self.version, self.page, self.pages, self.servers, self.source);
+    return std::tie(self.version, self.edition, self.checksum, self.page, self.servers,
+                    self.source);
   }
 };
 

@@ -37,14 +37,15 @@ RouteSeal RouteSealer::seal(Direction direction, FeedTime feed_now, ByteView mes
 
 bool RouteSealer::accept(Direction direction, FeedTime feed_now, const RouteSeal& seal,
                          ByteView message) {
-  const bool is_forgotten = accepted_.size() == kStampsKept && seal.stamp < *accepted_.begin();
+  const bool is_forgotten = accepted_.size() == kStampsKept && seal.stamp < accepted_.front();
   if (!secret_ || seal.stamp < feed_now - kStale || is_forgotten ||
+      std::ranges::binary_search(accepted_, seal.stamp) ||
       crypto_verify_16(seal.proof.data(), seal_at(direction, seal.stamp, message).proof.data()) !=
-          0 ||
-      !accepted_.insert(seal.stamp).second) {
+          0) {
     return false;
   }
-  if (accepted_.size() > kStampsKept) accepted_.erase(accepted_.begin());
+  if (accepted_.size() == kStampsKept) accepted_.erase(accepted_.begin());
+  accepted_.insert(std::ranges::upper_bound(accepted_, seal.stamp), seal.stamp);
   return true;
 }
 

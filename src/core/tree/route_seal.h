@@ -6,7 +6,7 @@
 // needed. A signature on each message would prove as much, but would cost a source with a thousand
 // nodes a fifth of a core.
 
-#include <set>
+#include <vector>
 
 #include "core/crypto/credentials.h"
 
@@ -47,8 +47,8 @@ class RouteSealer {
   /// Absent if the other's key is a weak one.
   std::optional<SecretSeed> secret_;
   FeedTime last_sent_{-kForever};
-  /// The newest stamps accepted, since messages may pass each other.
-  std::set<FeedTime> accepted_;
+  /// The newest stamps accepted, in order, since messages may pass each other.
+  std::vector<FeedTime> accepted_;
 };
 
 }  // namespace lockstep

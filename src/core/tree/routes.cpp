@@ -69,14 +69,33 @@ void Routes::send_from_source(LocalTime now, NodeId to, ByteView message) {
   const auto found = routes_.find(to);
   if (found == routes_.end() || found->second.way.empty() || !context_.leading) return;
   Route& route = found->second;
+  // A node that has been answered stops saying who it is, so the route must last.
+  route.used_at = now;
   pass_down(now, {route.way, route.sealer.seal(Direction::kFromSource, feed_now(now), message)},
             message);
+}
+
+const Certificate* Routes::certificate_of(NodeId node) const {
+  const auto found = routes_.find(node);
+  return found != routes_.end() ? &found->second.sealer.other() : nullptr;
+}
+
+void Routes::prepare(RouteSealer sealer) {
+  const NodeId node = sealer.other().id();
+  if (prepared_.size() < kMaxRoutes) prepared_.insert_or_assign(node, std::move(sealer));
+}
+
+const RouteSealer* Routes::prepared_for(const Certificate& certificate) const {
+  const auto found = prepared_.find(certificate.id());
+  return found != prepared_.end() && found->second.other() == certificate ? &found->second
+                                                                          : nullptr;
 }
 
 bool Routes::is_admitted(const Certificate& certificate) const {
   if (certificate.role == Role::kSource) return is_source_of_feed(certificate, context_.links);
   return !context_.links.is_revoked(certificate) &&
-         certificate.is_signed_by(context_.links.credentials().authority);
+         (prepared_for(certificate) != nullptr ||
+          certificate.is_signed_by(credentials().authority));
 }
 
 void Routes::handle_up(LocalTime now, const Peer& from, ByteView body) {
@@ -128,7 +147,14 @@ void Routes::deliver_up(LocalTime now, UpHead head, ByteView message, Allowance&
   if (sender == nullptr || context_.links.is_revoked(*sender)) return;
   if (found == routes_.end() || !found->second.sealer.joins(own.certificate, *sender)) {
     if (routes_.size() >= kMaxRoutes) return;
-    found = routes_.insert_or_assign(id, Route{.sealer = {own, *sender}, .used_at = now}).first;
+    const RouteSealer* ready = prepared_for(*sender);
+    if (ready == nullptr || !ready->joins(own.certificate, *sender)) {
+      // Kept for when the route has been forgotten, or this source has lost the lead and regained
+      // it.
+      ready = &prepared_.insert_or_assign(id, RouteSealer(own, *sender)).first->second;
+      ++keys_made_late_;
+    }
+    found = routes_.insert_or_assign(id, Route{.sealer = *ready, .used_at = now}).first;
   }
   Route& route = found->second;
   if (!route.sealer.accept(Direction::kToSource, feed_now(now), head.seal, message)) return;
@@ -160,7 +186,9 @@ void Routes::handle_down(LocalTime now, const Peer& from, ByteView body) {
 void Routes::pass_down(LocalTime now, DownHead head, ByteView message) {
   const NodeId next = head.way.back();
   head.way.pop_back();
-  context_.links.send(now, next, encode(TreeMessage::kDown, head), message);
+  const Bytes encoded = encode(TreeMessage::kDown, head);
+  context_.routed_bytes += wire_bytes(encoded.size() + message.size());
+  context_.links.send(now, next, encoded, message);
 }
 
 void Routes::forget_old(LocalTime now) {

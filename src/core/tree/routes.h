@@ -56,6 +56,16 @@ class Routes final : public Router {
   [[nodiscard]] const Certificate* leader() const override;
   [[nodiscard]] const std::vector<Server>& servers() const override;
 
+  [[nodiscard]] const Credentials& credentials() const { return context_.links.credentials(); }
+  /// At the leading source, of a node that has sent to it; otherwise null.
+  [[nodiscard]] const Certificate* certificate_of(NodeId node) const;
+  /// Takes the keys for a node whose certificate the admitting key has signed. A source that had to
+  /// check and make them all as it took the lead would hold up the feed.
+  void prepare(RouteSealer sealer);
+
+  /// How often this node has had to make a sender's keys as its message came.
+  [[nodiscard]] std::uint64_t keys_made_late() const { return keys_made_late_; }
+
   // Without the type byte.
   void handle_up(LocalTime now, const Peer& from, ByteView body);
   void handle_down(LocalTime now, const Peer& from, ByteView body);
@@ -80,6 +90,8 @@ class Routes final : public Router {
   };
 
   [[nodiscard]] bool is_admitted(const Certificate& certificate) const;
+  /// Null unless prepare() was given just this certificate.
+  [[nodiscard]] const RouteSealer* prepared_for(const Certificate& certificate) const;
   void deliver_up(LocalTime now, UpHead head, ByteView message, Allowance& allowance);
   void pass_down(LocalTime now, DownHead head, ByteView message);
   /// Null while there is no leader.
@@ -91,12 +103,14 @@ class Routes final : public Router {
   const Directory& directory_;
   RoutedListener& listener_;
   std::unordered_map<NodeId, Route> routes_;
+  std::unordered_map<NodeId, RouteSealer> prepared_;
   std::unordered_map<NodeId, Allowance> allowances_;
   std::optional<RouteSealer> to_leader_;
   /// The epoch in which the leader was last heard, and when.
   std::pair<Epoch, LocalTime> answered_{0, kLongAgo};
   /// Of the keys and stamps above.
   TimelineId timeline_{};
+  std::uint64_t keys_made_late_ = 0;
   LocalTime next_sweep_ = kLongAgo;
 };
 

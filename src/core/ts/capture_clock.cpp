@@ -1,6 +1,7 @@
 #include "core/ts/capture_clock.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace lockstep::ts {
 namespace {
@@ -15,11 +16,23 @@ constexpr int kMisfitMemory = 64;
 constexpr Duration kSteadySpread = 2ms;
 constexpr Duration kSteadyTime = 250ms;
 constexpr Duration kStep = 5ms;
-/// A mapping that is this far out is started again.
-constexpr Duration kLost = 1s;
+/// Between these lengths a pause becomes a stop.
+constexpr Duration kLongestPause = 200ms;
+constexpr Duration kShortestStop = 300ms;
+/// After a stop, stamps that seem to carry on may be a restarted encoder's, by chance. Smoothing
+/// waits until a new delay could have shown.
+constexpr Duration kLongestRest = 2 * kSteadyTime;
 constexpr Duration kPerfectFit = 300us;
-constexpr Duration kMisfitToGiveUp = 45ms;
-constexpr Duration kMisfitToResume = 25ms;
+/// Between these delays smoothing is given up: it would spend its whole allowance and hide nothing.
+constexpr Duration kLate = 75ms;
+constexpr Duration kHopelesslyLate = 125ms;
+
+/// How much of the way from `from` to `to` has been covered at `at`.
+double share_of_way(Duration at, Duration from, Duration to) {
+  return std::clamp(to_seconds(at - from) / to_seconds(to - from), 0.0, 1.0);
+}
+
+Duration part_of(Duration whole, double share) { return from_seconds(to_seconds(whole) * share); }
 
 }  // namespace
 
@@ -30,9 +43,7 @@ LocalTime TimelineFit::add(LocalTime arrived, Ticks stamp) {
   const Duration stream_time = seconds_ + to_duration(ticks_);
   const Sample sample{arrived, arrived.time_since_epoch() - stream_time};
 
-  if (samples_ == 0 || std::chrono::abs(sample.offset - offset_) > kLost) {
-    samples_ = 0;
-    earliest_.clear();
+  if (samples_ == 0) {
     offset_ = sample.offset;
     steady_since_ = sample;
     last_arrival_ = arrived;
@@ -64,8 +75,8 @@ void TimelineFit::follow_earliest(Sample sample, Duration elapsed) {
     earliest_.pop_front();
   }
   const Duration least = earliest_.front().offset;
-  const double share = std::clamp(to_seconds(elapsed) / to_seconds(kRiseTime), 0.0, 1.0);
-  offset_ = least < offset_ ? least : offset_ + from_seconds(to_seconds(least - offset_) * share);
+  offset_ =
+      std::min(least, offset_ + part_of(least - offset_, share_of_way(elapsed, 0s, kRiseTime)));
 }
 
 void TimelineFit::follow_step(Sample sample) {
@@ -87,12 +98,16 @@ LocalTime CaptureClock::capture(LocalTime arrived, const Stamps& stamps) {
   choose_timeline(stamps.constant_rate);
 
   const bool use_pcr = follows_pcr_ || (!stamps.dts && !by_dts_.settled());
-  const TimelineFit& fit = use_pcr ? by_pcr_ : by_dts_;
-  // Where neither timeline fits, smoothing would spend its whole allowance and smooth nothing.
-  fits_ = fit.misfit() < (fits_ ? kMisfitToGiveUp : kMisfitToResume);
-  LocalTime smoothed = arrived;
-  if (fit.settled() && fits_) smoothed = use_pcr ? on_pcr : on_dts;
-  last_ = std::max({smoothed, arrived - kMostSmoothing, last_ + 1us});
+  const LocalTime undelayed = use_pcr ? on_pcr : on_dts;
+  const Duration pause = arrived - std::exchange(last_arrival_, arrived);
+  rests_until_ =
+      std::max(rests_until_,
+               arrived + part_of(kLongestRest, share_of_way(pause, kLongestPause, kShortestStop)));
+  const double share = (use_pcr ? by_pcr_ : by_dts_).settled()
+                           ? std::min(share_of_way(arrived - undelayed, kHopelesslyLate, kLate),
+                                      share_of_way(rests_until_ - arrived, kLongestPause, 0s))
+                           : 0;
+  last_ = std::max({undelayed, arrived - part_of(kMostSmoothing, share), last_ + 1us});
   return last_;
 }
 
@@ -119,7 +134,7 @@ void CaptureClock::restart() {
   by_dts_ = {};
   by_pcr_ = {};
   follows_pcr_ = false;
-  fits_ = true;
+  last_arrival_ = kNever;
 }
 
 }  // namespace lockstep::ts

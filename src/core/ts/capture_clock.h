@@ -4,6 +4,9 @@
 // unevenness if capture times were plain arrivals. The stream's own stamps are even, but may stray
 // from real time by hundreds of milliseconds. So arrivals are smoothed along the DTS or the PCR,
 // whichever fits, and only so far.
+//
+// Two sources must give a picture the same time without talking, from arrivals that differ a
+// little. So nothing here depends on a timer or a long past, and a delay takes effect by degrees.
 
 #include <deque>
 #include <optional>
@@ -77,8 +80,9 @@ class CaptureClock {
   TimelineFit by_dts_;
   TimelineFit by_pcr_;
   bool follows_pcr_ = false;
-  bool fits_ = true;
   LocalTime last_ = kLongAgo;
+  LocalTime last_arrival_ = kNever;
+  LocalTime rests_until_ = kLongAgo;
 };
 
 }  // namespace lockstep::ts

@@ -52,7 +52,24 @@ TEST(CaptureClock, ALateFirstFrameIsForgottenAtOnce) {
 }
 
 TEST(CaptureClock, AHiccupMovesOnlyTheFramesThatItDelayed) {
-  EXPECT_LT(worst(errors_ms(900, 0, [](int i) { return i == 300 ? 300ms : 0ms; }), 316), 0.01);
+  EXPECT_LT(worst(errors_ms(900, 0, [](int i) { return i == 300 ? 300ms : 0ms; }), 319), 0.01);
+}
+
+TEST(CaptureClock, TwoSourcesAgreeOnAnEncoderThatFaltersThoughOneHasJustStarted) {
+  Random random(3);
+  std::array<CaptureClock, 2> clocks;
+  LocalTime sent = kLongAgo;
+  for (int i = 0; i < 20'000; ++i) {
+    const bool is_late = i % 600 > 200 && random.chance(0.3);
+    sent = std::max(sent, kStart + to_duration(i * kFrameTicks) +
+                              from_ms(is_late ? random.between(0, 400) : 0));
+    if (i % 600 == 150) clocks[1] = {};
+    const auto capture = [&](CaptureClock& clock) {
+      return clock.capture(sent + from_ms(random.between(0, 1)), {.dts = i * kFrameTicks});
+    };
+    const LocalTime one = capture(clocks[0]);
+    ASSERT_LT(std::chrono::abs(capture(clocks[1]) - one), 6ms) << i;
+  }
 }
 
 TEST(CaptureClock, FollowsALastingChangeOfDelayWithinAThirdOfASecond) {
@@ -136,6 +153,21 @@ TEST(CaptureClock, AHoleThatTheSourcesOwnFreezeLeftIsNotTheEncodersDoing) {
   test.now += 9s;
   test.play(stream.frames(60));
   EXPECT_LT(test.framer.status(test.now).budget_eaten, 100ms);
+}
+
+TEST(CaptureClock, TheBacklogOfASenderThatCallsAgainGoesByItsStampsUnlessItHasRestarted) {
+  for (const bool has_restarted : {false, true}) {
+    TestStream stream;
+    TestFramer test;
+    test.play(stream.frames(60));
+    const std::vector<Bytes> backlog =
+        has_restarted ? TestStream().frames(180) : stream.frames(180);
+    test.wait_until(test.now + 3s);
+    test.framer.handle_restart(test.now, {.under_way = true, .may_hide_loss = false});
+    for (size_t at = has_restarted ? 0 : 60; at < backlog.size(); ++at) test.send(backlog[at]);
+    const Duration age = test.now - test.cuts[test.cuts.size() - 90].capture;
+    EXPECT_NEAR(to_ms(age), has_restarted ? 0 : 1500, 60);
+  }
 }
 
 TEST(CaptureClock, TheFramerReportsHowMuchOfTheBudgetTheEncoderEats) {

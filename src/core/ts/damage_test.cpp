@@ -58,6 +58,13 @@ TEST_F(Damage, ALostTailIsBlamedOnceThoughAudioAndTablesShowItLater) {
   EXPECT_THAT(damaged(), ElementsAre(48));
 }
 
+TEST_F(Damage, LostSoundLeavesAFrameIncompleteAndNotDamaged) {
+  // The middle one of the three packets of audio that end it.
+  erase(frames_[50], frames_[50].size() - (2 * kPacketBytes), kPacketBytes);
+  EXPECT_THAT(damaged(), IsEmpty());
+  EXPECT_THAT(test_.having(&FrameTraits::incomplete), ElementsAre(50));
+}
+
 TEST_F(Damage, ALostHeadCostsOnlyItsOwnFrame) {
   const std::vector<Bytes> sent = frames_;
   erase(frames_[50], 0, 1316);

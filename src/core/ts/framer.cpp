@@ -28,7 +28,7 @@ constexpr Duration kLongestWithoutTables = 5s;
 constexpr Duration kLongestDoubt = 1s;
 /// After a freeze of this process, the rest of the open frame may be waiting to be read.
 constexpr Duration kOverslept = 20ms;
-constexpr Duration kGrace = 10ms;
+constexpr Duration kGrace = 50ms;
 constexpr double kBurstBytes = 4.0 * kMaxFrameBytes;
 
 constexpr std::string_view kLost = "packets were lost or corrupted on the way from the encoder";
@@ -101,6 +101,7 @@ class Framer::State {
     cutter_ = ts::Cutter(sender.may_hide_loss);
     lead_in_.emplace(sender.under_way);
     first_arrival_ = kNever;
+    broke_off_at_ = sender.under_way ? last_arrival_ : kNever;
     seam_ = started_;
   }
 
@@ -148,8 +149,7 @@ class Framer::State {
     const ts::Cutter::Verdict verdict = cutter_.add(piece.arrived, packet);
     seam_ |= verdict.seam;
     const bool in_tail = follow_lead_in(packet, verdict, piece.arrived);
-    // While packets wait here for a loan, the frame before their hole may be ended as if by
-    // silence.
+    // Borrowed packets may come after silence has ended the frame before their hole.
     const bool was_flowing = frame_ || piece.arrived < last_arrival_ + kIdle;
     if (verdict.after_lost_start && was_flowing) begin_lost_frame(piece.arrived);
     if (!frame_ || verdict.starts_frame ||
@@ -203,19 +203,33 @@ class Framer::State {
     frame_->damage = kLost;
   }
 
+  /// When a frame would have come, by its stamps, if it has waited for long where nothing timed it.
+  [[nodiscard]] std::optional<LocalTime> time_in_backlog(const ts::Packet& packet,
+                                                         const ts::Arrivals::Piece& piece,
+                                                         const ts::CaptureClock::Stamps& stamps,
+                                                         bool afresh) const {
+    const std::optional<LocalTime> earlier = clock_.came_earlier(piece.arrived, stamps);
+    if (!earlier) return std::nullopt;
+    if (piece.doubt > kLongestDoubt && !afresh) return std::max(*earlier, piece.earliest());
+    // A sender that calls again opens with what it has held meanwhile. One that has restarted opens
+    // with its tables, and has other stamps.
+    const bool is_held =
+        first_arrival_ - kLongestDoubt > broke_off_at_ && piece.arrived < first_arrival_ + kIdle;
+    const bool is_media =
+        packet.pid() != ts::kNullPid && (!packet.starts_unit() || ts::pes_start(packet));
+    const bool runs_on = stamps.dts ? *earlier > broke_off_at_ : is_media;
+    return is_held && runs_on ? earlier : std::nullopt;
+  }
+
   void begin_frame(const ts::Packet& packet, const ts::Cutter::Verdict& verdict,
                    const ts::Arrivals::Piece& piece, size_t packets_after) {
     // Tables that lead the first picture after a seam are no part of the new timeline yet.
     const bool afresh = seam_ && verdict.starts_frame;
     const auto stamps =
         verdict.starts_frame ? cutter_.stamps(packets_after) : ts::CaptureClock::Stamps{};
-    const std::optional<LocalTime> earlier = piece.doubt > kLongestDoubt && !afresh
-                                                 ? clock_.came_earlier(piece.arrived, stamps)
-                                                 : std::nullopt;
-    // After a stop, stamps that seem to carry on may be a restarted encoder's, by chance.
-    if (afresh || (!frame_ && !earlier)) clock_.restart();
-    const LocalTime capture =
-        clock_.capture(std::max(earlier.value_or(piece.arrived), piece.earliest()), stamps);
+    const std::optional<LocalTime> earlier = time_in_backlog(packet, piece, stamps, afresh);
+    if (afresh && !earlier) clock_.restart();
+    const LocalTime capture = clock_.capture(earlier.value_or(piece.arrived), stamps);
     if (frame_ && !afresh) span_ = capture - frame_->capture;
     // A silence in a backlog passed while no timer could end the frame.
     const bool was_silent = piece.earliest() - last_arrival_ > kLongIdle;
@@ -261,6 +275,7 @@ class Framer::State {
     if (!frame_->refused_for.empty()) frame_->damage = frame_->refused_for;
     const FrameTraits traits{.keyframe = keyframe(),
                              .damaged = !frame_->damage.empty(),
+                             .incomplete = cutter_.pictures().take_any_loss(),
                              .discontinuity = frame_->discontinuity,
                              .span = span_,
                              .intra_refresh = frame_->finder && frame_->finder->is_intra_refresh()};
@@ -294,6 +309,8 @@ class Framer::State {
   /// Until the sender's first picture.
   std::optional<ts::LeadIn> lead_in_{true};
   LocalTime first_arrival_ = kNever;
+  /// The last sender's end, if this one may be the same.
+  LocalTime broke_off_at_ = kNever;
 
   LocalTime now_{};
   /// Of the last packet.

@@ -5,6 +5,7 @@
 // A frame's bytes go on as they come, since waiting for its end would spend the latency that
 // repairs need.
 
+#include <algorithm>
 #include <memory>
 #include <string>
 
@@ -39,6 +40,13 @@ struct InputStatus {
   /// The recent worst from a frame's capture time until it was known to be whole.
   Duration budget_eaten{};
   std::vector<LegStatus> legs;
+
+  /// Bytes come, but the pictures have stopped on every leg.
+  [[nodiscard]] bool lacks_pictures() const {
+    return std::ranges::any_of(legs, &LegStatus::lacks_pictures) &&
+           std::ranges::all_of(
+               legs, [](const LegStatus& leg) { return leg.lacks_pictures || !leg.receiving; });
+  }
 };
 
 /// Cuts a live transport stream into frames and gives each its capture time.

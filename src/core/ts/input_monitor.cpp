@@ -50,6 +50,14 @@ void InputMonitor::note_format(LocalTime now, std::string format) {
   events_.report({Severity::kInfo, "input_format", "the input is MPEG-TS: " + status_.format});
 }
 
+void InputMonitor::note_legs(std::vector<LegStatus> legs) {
+  const bool lacked_pictures = status_.lacks_pictures();
+  status_.legs = std::move(legs);
+  if (lacked_pictures || !status_.lacks_pictures()) return;
+  events_.report({Severity::kWarning, "input_without_pictures",
+                  "the input goes on, but its pictures have stopped; check the encoder's signal"});
+}
+
 void InputMonitor::note_omission(LocalTime now, std::string_view advice) {
   if (now < omission_reported_ + kOmissionReportEvery) return;
   omission_reported_ = now;

@@ -16,7 +16,7 @@ class InputMonitor {
   void note_packets(LocalTime now, size_t bytes);
   void note_junk(LocalTime now, ByteView junk);
   void note_format(LocalTime now, std::string format);
-  void note_legs(std::vector<LegStatus> legs) { status_.legs = std::move(legs); }
+  void note_legs(std::vector<LegStatus> legs);
   /// Something that the encoder leaves out and viewers need. `advice` is a string literal.
   void note_omission(LocalTime now, std::string_view advice);
   /// `damage` is a string literal, or empty.

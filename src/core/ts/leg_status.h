@@ -11,7 +11,8 @@
 
 namespace lockstep {
 
-/// The indicators of ETSI TR 101 290 that a source counts: all of priority 1, and some of 2.
+/// The indicators of ETSI TR 101 290 V1.4.1 that a source counts: those of priorities 1 and 2, but
+/// for PCR accuracy, which only a stream of constant rate has.
 enum class StreamError : std::uint8_t {
   kSyncLoss,
   kSyncByte,
@@ -23,12 +24,14 @@ enum class StreamError : std::uint8_t {
   kCrc,
   kPcrRepetition,
   kPcrDiscontinuity,
+  kPts,
+  kCat,
 };
 
 /// In the order of StreamError, for metrics and logs.
-inline constexpr std::array<std::string_view, 10> kStreamErrorNames{
-    "sync_loss", "sync_byte", "pat", "continuity",     "pmt",
-    "pid",       "transport", "crc", "pcr_repetition", "pcr_discontinuity"};
+inline constexpr std::array<std::string_view, 12> kStreamErrorNames{
+    "sync_loss",      "sync_byte",         "pat", "continuity", "pmt", "pid", "transport", "crc",
+    "pcr_repetition", "pcr_discontinuity", "pts", "cat"};
 
 /// How often each has happened, in that order.
 using StreamErrors = std::array<std::uint64_t, kStreamErrorNames.size()>;
@@ -40,6 +43,9 @@ struct LegStatus {
   bool receiving = false;
   /// It has brought nothing for a second while another leg did.
   bool is_down = false;
+  /// The feed has had pictures, and for a second this leg has brought only padding, sound or
+  /// tables.
+  bool lacks_pictures = false;
   /// It carries another stream than the legs in use, so it cannot fill their holes.
   bool is_fallback = false;
   /// It has lost a datagram in the last ten seconds.
@@ -53,13 +59,14 @@ struct LegStatus {
   /// What to tell the operator after "the leg NAME"; empty if all is well.
   [[nodiscard]] std::string_view trouble() const {
     if (is_down) return "brings nothing";
+    if (lacks_pictures) return "brings no pictures";
     if (is_fallback) return "carries another stream, so it is only a fallback";
     return is_losing ? "is losing packets" : "";
   }
 
   static auto fields(auto& self) {
-    return std::tie(self.name, self.receiving, self.is_down, self.is_fallback, self.is_losing,
-                    self.datagrams, self.lost_datagrams, self.errors);
+    return std::tie(self.name, self.receiving, self.is_down, self.lacks_pictures, self.is_fallback,
+                    self.is_losing, self.datagrams, self.lost_datagrams, self.errors);
   }
 };
 

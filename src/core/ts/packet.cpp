@@ -51,6 +51,17 @@ ByteView Packet::payload() const {
   return bytes_.subspan(std::min(start, kPacketBytes));
 }
 
+bool PesStart::is_video() const {
+  if ((stream_id & 0xf0U) == 0xe0) return true;
+  // AV1, VC-1, JPEG 2000 and JPEG XS share these ids with sound and data, none of which begins as
+  // their pictures do.
+  constexpr std::uint8_t kPrivateId = 0xbd;
+  constexpr std::uint8_t kExtendedId = 0xfd;
+  if ((stream_id != kPrivateId && stream_id != kExtendedId) || data.size() < 8) return false;
+  return big_endian(data.first(3)) == 1 || big_endian(data.first(4)) == 1 ||
+         text_of(data).starts_with("elsm") || text_of(data).substr(4).starts_with("jxes");
+}
+
 std::optional<PesStart> pes_start(const Packet& packet) {
   if (!packet.starts_unit() || packet.scrambled()) return std::nullopt;
   const ByteView payload = packet.payload();

@@ -86,7 +86,8 @@ struct PesStart {
   /// What follows the header in this packet.
   ByteView data;
 
-  [[nodiscard]] bool is_video() const { return (stream_id & 0xf0U) == 0xe0; }
+  /// As far as the packet itself shows, with no tables.
+  [[nodiscard]] bool is_video() const;
 };
 
 /// The head of the PES packet that starts in `packet`, if one does and is not scrambled.

@@ -68,6 +68,7 @@ void PictureCheck::add_other(const Packet& packet, bool is_of_program) {
   if (counter.add(packet) != Counter::Step::kJump || !counter.is_believed()) return;
   const bool is_second = open_.jumped_pid.value_or(packet.pid()) != packet.pid();
   open_.jumped_pid = packet.pid();
+  has_any_loss_ = true;
   if (may_hide_loss_ && unfinished() && (is_of_program || is_second)) note_loss();
 }
 

@@ -12,6 +12,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "core/ts/aligner.h"
 #include "core/ts/counter.h"
@@ -39,7 +40,10 @@ class PictureCheck {
   /// Or this, if it is of another.
   void add_other(const Packet& packet, bool is_of_program);
   /// Up to that many bytes are missing here, of any PID.
-  void note_hole(size_t bytes) { hole_bytes_ += bytes; }
+  void note_hole(size_t bytes) {
+    hole_bytes_ += bytes;
+    has_any_loss_ = true;
+  }
   /// Packets are missing somewhere in the open picture's time, more than its counter can show.
   void note_loss() { blame(Harm::kLoss); }
   /// What lay between the last packet and the next.
@@ -56,6 +60,8 @@ class PictureCheck {
   [[nodiscard]] bool has_harm() const { return harm_ != Harm::kNone; }
   /// What has shown since the last call. A picture's start speaks of the picture before it.
   Harm take_harm();
+  /// Whether a loss has shown since the last call, even one that harms no picture.
+  bool take_any_loss() { return std::exchange(has_any_loss_, false); }
   /// Whether the open picture lost something, so that the rest of it is of no use.
   [[nodiscard]] bool is_broken() const { return open_.is_broken; }
   /// Whether more of the open picture is due, as far as can be told.
@@ -132,6 +138,7 @@ class PictureCheck {
   void learn();
 
   bool may_hide_loss_;
+  bool has_any_loss_ = false;
   Counter counter_;
   std::map<Pid, Counter> other_counters_;
   /// Since the last packet of the video.

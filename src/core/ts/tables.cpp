@@ -28,12 +28,35 @@ ByteView body_of(ByteView section) {
   return section.subspan(kSectionHeaderBytes, section.size() - kSectionHeaderBytes - kCrcBytes);
 }
 
-std::uint32_t registered_format(ByteView descriptors) {
-  constexpr std::uint8_t kRegistration = 5;
-  for (size_t at = 0; at + 6 <= descriptors.size(); at += 2 + size_t{descriptors[at + 1]}) {
-    if (descriptors[at] == kRegistration) return big_endian(descriptors.subspan(at + 2, 4));
+void read_descriptor(Stream& stream, std::uint8_t tag, ByteView body) {
+  constexpr std::uint8_t kRegistration = 0x05;
+  constexpr std::uint8_t kLanguage = 0x0a;
+  constexpr std::uint8_t kExtension = 0x7f;
+  // DVB's for AC-3, E-AC-3, DTS and AAC, and in an extension for DTS-HD, AC-4 and DTS-UHD.
+  constexpr std::array<std::uint8_t, 4> kAudioTags{0x6a, 0x7a, 0x7b, 0x7c};
+  constexpr std::array<std::uint8_t, 3> kAudioExtensions{0x0e, 0x15, 0x21};
+  constexpr std::array<std::string_view, 9> kAudioFormats{"AC-3", "EAC3", "AC-4", "BSSD", "Opus",
+                                                          "DTS1", "DTS2", "DTS3", "DTSH"};
+  if (tag == kRegistration && body.size() >= 4 && stream.format == 0) {
+    stream.format = big_endian(body.first(4));
+    stream.is_audio |= std::ranges::count(kAudioFormats, text_of(body.first(4))) > 0;
   }
-  return 0;
+  if (tag == kLanguage && body.size() >= 4) stream.may_rest = body[3] != 0;
+  stream.is_audio |=
+      std::ranges::count(kAudioTags, tag) > 0 ||
+      (tag == kExtension && !body.empty() && std::ranges::count(kAudioExtensions, body[0]) > 0);
+}
+
+Stream read_stream(Pid pid, std::uint8_t type, ByteView descriptors) {
+  // MPEG-1, MPEG-2, AAC in three wrappings, MPEG-H, and ATSC's AC-3 and E-AC-3.
+  constexpr std::array<std::uint8_t, 8> kAudioTypes{0x03, 0x04, 0x0f, 0x11, 0x1c, 0x2d, 0x81, 0x87};
+  Stream stream{.pid = pid, .type = type, .is_audio = std::ranges::count(kAudioTypes, type) > 0};
+  while (descriptors.size() >= 2) {
+    const size_t size = std::min<size_t>(descriptors[1], descriptors.size() - 2);
+    read_descriptor(stream, descriptors[0], descriptors.subspan(2, size));
+    descriptors = descriptors.subspan(2 + size);
+  }
+  return stream;
 }
 
 bool take_pmt(Program& program, Bytes section) {
@@ -47,9 +70,8 @@ bool take_pmt(Program& program, Bytes section) {
        at += 5 + low_bits(body, at + 3, 12)) {
     const ByteView rest = body.subspan(at + 5);
     const size_t described = std::min<size_t>(rest.size(), low_bits(body, at + 3, 12));
-    program.streams.push_back({.pid = low_bits(body, at + 1, 13),
-                               .type = body[at],
-                               .format = registered_format(rest.first(described))});
+    program.streams.push_back(
+        read_stream(low_bits(body, at + 1, 13), body[at], rest.first(described)));
   }
   program.pmt = std::move(section);
   return true;
@@ -68,6 +90,7 @@ std::uint32_t section_crc(ByteView bytes) {
 
 std::vector<Bytes> SectionReader::add(const Packet& packet) {
   std::vector<Bytes> sections;
+  failed_tables_.clear();
   ByteView ending = packet.payload();
   ByteView starting;
   if (packet.starts_unit() && !ending.empty()) {
@@ -92,11 +115,10 @@ void SectionReader::take_sections(std::vector<Bytes>& sections) {
     if (std::ssize(partial_) < size) return;
     Bytes section(partial_.begin(), partial_.begin() + size);
     partial_.erase(partial_.begin(), partial_.begin() + size);
-    const bool has_crc = (section[1] & 0x80U) != 0;
     if (section_crc(section) == 0) {
       sections.push_back(std::move(section));
-    } else if (has_crc) {
-      ++failures_;
+    } else {
+      failed_tables_.push_back(section[0]);
     }
   }
   if (!partial_.empty() && partial_[0] == kStuffing) partial_.clear();

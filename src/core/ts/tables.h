@@ -21,14 +21,14 @@ class SectionReader {
  public:
   /// The sections that end in this packet and pass their CRC.
   std::vector<Bytes> add(const Packet& packet);
-  /// How many have failed it since the last call.
-  size_t take_failures() { return std::exchange(failures_, 0); }
+  /// The table ids of the others that ended in that packet. Some tables have no CRC.
+  [[nodiscard]] const Bytes& failed_tables() const { return failed_tables_; }
 
  private:
   void take_sections(std::vector<Bytes>& sections);
 
   Bytes partial_;
-  size_t failures_ = 0;
+  Bytes failed_tables_;
 };
 
 enum class VideoCodec : std::uint8_t { kMpeg2, kH264, kHevc, kAv1, kOther };
@@ -40,10 +40,17 @@ struct Stream {
   std::uint8_t type = 0;
   /// The four letters of its registration descriptor, which name a format that has no type.
   std::uint32_t format = 0;
+  /// Its type, format or descriptors say so.
+  bool is_audio = false;
+  /// Sound for a purpose, such as to describe the picture, which is sent only at times.
+  bool may_rest = false;
 
   /// Nothing for a stream that is not video.
   [[nodiscard]] std::optional<VideoCodec> video_codec() const;
-  bool operator==(const Stream&) const = default;
+  /// A change in how it is described does not make it another stream.
+  bool operator==(const Stream& other) const {
+    return pid == other.pid && type == other.type && format == other.format;
+  }
 };
 
 struct Program {

@@ -9,13 +9,41 @@
 
 namespace lockstep {
 
-HttpConnection::HttpConnection(HttpContext& context, FileDescriptor socket, const Address& peer,
-                               bool admitted)
+HttpConnection::HttpConnection(HttpContext& context, FileDescriptor socket, const Address& peer)
     : context_(context),
       socket_(std::move(socket)),
       peer_(peer),
       request_deadline_(context.now + context.timeouts.request),
-      admitted_(admitted) {}
+      standing_(context.lobby.insert(context.lobby.end(), this)) {}
+
+bool HttpConnection::take_seat() {
+  if (!standing_) return true;
+  ConnectionLimit& limit = context_.limit;
+  if (limit.seated++ >= limit.seats || !context_.load.has_room_beside(context_.seated)) {
+    --limit.seated;
+    context_.tallies.refused.add();
+    reply_and_close(
+        {.status = 503, .body = "This server is full.\n", .headers = {{"Retry-After", "1"}}});
+    return false;
+  }
+  leave_seat_or_lobby();
+  ++context_.seated;
+  return true;
+}
+
+void HttpConnection::stand_last() {
+  leave_seat_or_lobby();
+  standing_ = context_.lobby.insert(context_.lobby.end(), this);
+}
+
+void HttpConnection::leave_seat_or_lobby() {
+  if (const auto place = std::exchange(standing_, std::nullopt)) {
+    context_.lobby.erase(*place);
+  } else {
+    --context_.seated;
+    --context_.limit.seated;
+  }
+}
 
 void HttpConnection::reply(const ReadyResponse& response) {
   if (closed()) return;
@@ -26,6 +54,7 @@ void HttpConnection::reply(const ReadyResponse& response) {
     for (const Piece& piece : response.pieces) output_.push_back({piece, deadline});
   }
   state_ = keep_alive_ ? State::kReading : State::kClosing;
+  answered_at_ = context_.now;
   request_deadline_ = context_.now + context_.timeouts.idle;
 }
 
@@ -76,6 +105,9 @@ void HttpConnection::enforce_timeouts() {
     abort();
   } else if (state_ == State::kReading && context_.now > request_deadline_) {
     close();
+  } else if (state_ == State::kReading && !standing_ &&
+             context_.now > answered_at_ + context_.timeouts.seat) {
+    stand_last();
   }
 }
 
@@ -111,11 +143,9 @@ bool HttpConnection::take_request() {
     reply_and_close({.status = 400, .body = "This is not an HTTP/1.1 request.\n"});
   } else if (parsed.state == Parse::kTooLarge) {
     reply_and_close({.status = 413, .body = "A request may have 16 KiB at most.\n"});
-  } else if (!admitted_) {
-    reply_and_close(
-        {.status = 503, .body = "This server is full.\n", .headers = {{"Retry-After", "1"}}});
   } else {
     request.peer = peer_;
+    if (standing_) stand_last();
     context_.service.handle_request(*this, request);
   }
   return true;
@@ -160,6 +190,7 @@ ssize_t HttpConnection::send_front() {
 
 void HttpConnection::close() {
   state_ = State::kClosed;
+  leave_seat_or_lobby();
   output_.clear();
   place_.reset();
   context_.closed.push_back(socket_.get());

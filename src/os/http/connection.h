@@ -2,13 +2,19 @@
 
 // A client is a small state machine with a queue of shared pieces, so it costs no thread and no
 // copy of the feed. Every wait has a time limit, so a slow client holds nothing for long.
+//
+// Connecting earns nothing. A client has a seat only once its service gives it one, and only while
+// it uses it. All others stand in the lobby, where the one that spoke longest ago is closed to make
+// room for a newcomer. So no number of idle connections keeps anyone out.
 
 #include <atomic>
 #include <deque>
+#include <list>
 #include <memory>
 
 #include "core/base/time.h"
 #include "os/http/headcount.h"
+#include "os/http/load_gauge.h"
 #include "os/http/page_lender.h"
 #include "os/http/piece.h"
 
@@ -49,16 +55,33 @@ struct HttpTimeouts {
   Duration request = 5s;
   /// Between requests. Longer than the minute after which proxies give up a connection.
   Duration idle = 75s;
+  /// Between requests, before a seat is given up. A player asks at least once in a segment.
+  Duration seat = 15s;
   /// To take a whole response.
   Duration response = 20s;
   /// To take each piece of a stream.
   Duration stream = 5s;
 };
 
+/// How many clients the loops of one server may have between them.
+struct ConnectionLimit {
+  size_t seats = 0;
+  /// So many more connections are open at most.
+  size_t standing = 256;
+  std::atomic<size_t> seated = 0;
+  std::atomic<size_t> open = 0;
+};
+
 /// What the connections of one loop share.
 struct HttpContext {
   HttpService& service;
   HttpTimeouts timeouts;
+  ConnectionLimit& limit;
+  LoadGauge load;
+  /// Of this loop's connections.
+  size_t seated = 0;
+  /// The others, by when they last spoke.
+  std::list<HttpConnection*> lobby;
   /// When the loop last woke.
   LocalTime now{};
   HttpTallies tallies;
@@ -72,9 +95,10 @@ struct HttpContext {
 /// One client: reads its requests one at a time, and writes what is queued for it.
 class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
  public:
-  /// Unless `admitted`, its first request gets a 503.
-  HttpConnection(HttpContext& context, FileDescriptor socket, const Address& peer, bool admitted);
+  HttpConnection(HttpContext& context, FileDescriptor socket, const Address& peer);
 
+  /// If the server has no seat left, or no time for one more, it answers 503 and returns false.
+  bool take_seat();
   /// Answers the current request.
   void reply(const ReadyResponse& response);
   void reply_and_close(HttpResponse response);
@@ -106,6 +130,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   bool take_request();
   bool flush();
   ssize_t send_front();
+  void stand_last();
+  void leave_seat_or_lobby();
   void close();
 
   HttpContext& context_;
@@ -116,7 +142,9 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   std::string input_;
   std::deque<Queued> output_;
   LocalTime request_deadline_;
-  bool admitted_;
+  LocalTime answered_at_ = kLongAgo;
+  /// Its place in the lobby; none while it has a seat.
+  std::optional<std::list<HttpConnection*>::iterator> standing_;
   bool head_only_ = false;
   bool keep_alive_ = false;
   bool input_ended_ = false;

@@ -16,8 +16,8 @@ constexpr auto kTick = 100ms;
 constexpr Duration kSweep = 1s;
 /// Refusing costs time too. Further clients wait their turn in the kernel's queue, for free.
 constexpr size_t kRefusalsInTick = 100;
-/// So many clients over the limit are told why; any more are just closed.
-constexpr size_t kPoliteRefusals = 256;
+/// So that a flood cannot keep the loop from those that it has.
+constexpr int kAcceptsInTurn = 64;
 constexpr int kLoopNiceness = 5;
 
 }  // namespace
@@ -46,9 +46,10 @@ HttpLoop::HttpLoop(FileDescriptor listener, HttpService& service, ConnectionLimi
                    const HttpTimeouts& timeouts)
     : listener_(std::move(listener)),
       epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
-      limit_(limit),
-      context_{.service = service, .timeouts = timeouts},
-      load_(local_now()) {
+      context_{.service = service,
+               .timeouts = timeouts,
+               .limit = limit,
+               .load = LoadGauge(local_now())} {
   watch(listener_.get(), EPOLLIN);
   watch(wake_.fd(), EPOLLIN);
   thread_ = std::thread([this] { run(); });
@@ -70,15 +71,16 @@ void HttpLoop::run() {
   std::array<epoll_event, 256> events{};
   while (!stopping_) {
     const LocalTime before = local_now();
-    const int count = epoll_wait(epoll_.get(), events.data(), events.size(), kTick.count());
+    const int count =
+        epoll_wait(epoll_.get(), events.data(), events.size(), has_callers_ ? 0 : kTick.count());
     context_.now = local_now();
     // A full batch of events was there already, so fetching it was work.
-    if (count < std::ssize(events)) load_.add_idle(context_.now - before);
-    load_.update(context_.now, connections_.size());
+    if (count < std::ssize(events)) context_.load.add_idle(context_.now - before);
+    context_.load.update(context_.now, context_.seated);
 
     for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
       if (event.data.fd == listener_.get()) {
-        accept_clients();
+        has_callers_ = true;
       } else if (event.data.fd == wake_.fd()) {
         context_.service.handle_wake(context_.now);
       } else if (const auto found = connections_.find(event.data.fd); found != connections_.end()) {
@@ -87,6 +89,7 @@ void HttpLoop::run() {
     }
     if (context_.now >= next_tick_) tick();
     forget_closed();
+    if (has_callers_) accept_clients();
   }
   for (const auto& [descriptor, connection] : connections_) connection->release();
 }
@@ -97,38 +100,58 @@ void HttpLoop::watch(int descriptor, std::uint32_t events) {
   epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event);
 }
 
+// No events are in hand here, so sockets can be closed at once.
 void HttpLoop::accept_clients() {
-  // Bounded, so that a flood cannot keep the loop here; tick() takes up the rest.
-  for (int accepted = 0; accepted < 1024 && refused_this_tick_ < kRefusalsInTick; ++accepted) {
+  // This turn may have been long, and that is when newcomers must be judged by it.
+  context_.now = local_now();
+  context_.load.update(context_.now, context_.seated);
+  for (int accepted = 0; accepted < kAcceptsInTurn; ++accepted) {
+    has_callers_ = context_.tallies.refused.get() < refused_before_tick_ + kRefusalsInTick;
+    if (!has_callers_) return;
     SocketAddress peer;
     socklen_t size = sizeof(sockaddr_in6);
     FileDescriptor socket(
         accept4(listener_.get(), peer.get(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
-    if (!socket) return;
-
-    const size_t others = limit_.open;
-    const bool admitted = others < limit_.most && load_.has_room_beside(connections_.size());
-    if (!admitted) {
-      ++refused_this_tick_;
-      context_.tallies.refused.add();
+    if (!socket) {
+      // Linux says this also when nobody is waiting, so the last descriptor stays free.
+      has_callers_ = (errno == EMFILE || errno == ENFILE) && make_room();
+      return;
     }
-    if (others >= limit_.most + kPoliteRefusals) continue;
-    ++limit_.open;
+    ++context_.limit.open;
+    if (is_crowded()) make_room();
     const int descriptor = socket.get();
     watch(descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP);
-    connections_[descriptor] =
-        std::make_shared<HttpConnection>(context_, std::move(socket), peer.address(), admitted);
+    auto& connection = connections_[descriptor] =
+        std::make_shared<HttpConnection>(context_, std::move(socket), peer.address());
+    // A request that is there already is answered before later arrivals can push it out.
+    connection->handle_events(EPOLLIN);
+    forget_closed();
   }
+}
+
+bool HttpLoop::make_room() {
+  if (context_.lobby.empty()) return false;
+  context_.lobby.front()->abort();
+  forget_closed();
+  return true;
+}
+
+bool HttpLoop::is_crowded() const {
+  const ConnectionLimit& limit = context_.limit;
+  return limit.open > limit.seats + limit.standing;
 }
 
 void HttpLoop::tick() {
   next_tick_ = context_.now + kTick;
-  refused_this_tick_ = 0;
+  refused_before_tick_ = context_.tallies.refused.get();
+  has_callers_ = true;
   if (context_.now >= next_sweep_) {
     next_sweep_ = context_.now + kSweep;
     for (const auto& [descriptor, connection] : connections_) connection->enforce_timeouts();
   }
-  accept_clients();
+  // Another loop may have had nobody to close.
+  while (is_crowded() && make_room()) {
+  }
   context_.service.handle_wake(context_.now);
 }
 
@@ -136,7 +159,7 @@ void HttpLoop::tick() {
 void HttpLoop::forget_closed() {
   for (const int descriptor : context_.closed) {
     connections_.extract(descriptor).mapped()->release();
-    --limit_.open;
+    --context_.limit.open;
   }
   context_.closed.clear();
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-// A thread that serves the clients of one listening socket. Past the limit on connections, or when
+// A thread that serves the clients of one listening socket. Past the limit on seats, or when
 // it has no time for more, it answers new clients with a 503, so that those it has keep their
 // service.
 
@@ -8,7 +8,6 @@
 #include <unordered_map>
 
 #include "os/http/connection.h"
-#include "os/http/load_gauge.h"
 #include "os/net/doorbell.h"
 
 namespace lockstep {
@@ -18,12 +17,6 @@ void become_background_thread(const char* name, int niceness);
 
 /// Raises the process's limit on open files as far as it goes, and returns it.
 size_t raise_open_file_limit();
-
-/// How many clients the loops of one server may have between them.
-struct ConnectionLimit {
-  size_t most = 0;
-  std::atomic<size_t> open = 0;
-};
 
 class HttpLoop {
  public:
@@ -43,19 +36,21 @@ class HttpLoop {
   void run();
   void watch(int descriptor, std::uint32_t events);
   void accept_clients();
+  /// Closes the connection that has stood idle longest, if there is one.
+  bool make_room();
+  [[nodiscard]] bool is_crowded() const;
   void tick();
   void forget_closed();
 
   FileDescriptor listener_;
   FileDescriptor epoll_;
   Doorbell wake_;
-  ConnectionLimit& limit_;
   HttpContext context_;
   std::unordered_map<int, std::shared_ptr<HttpConnection>> connections_;
   LocalTime next_tick_{};
   LocalTime next_sweep_{};
-  LoadGauge load_;
-  size_t refused_this_tick_ = 0;
+  bool has_callers_ = false;
+  std::uint64_t refused_before_tick_ = 0;
   std::atomic<bool> stopping_ = false;
   std::thread thread_;
 };

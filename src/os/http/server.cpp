@@ -37,7 +37,8 @@ class HttpServer::State {
 
  private:
   HandlerService service_;
-  ConnectionLimit limit_{.most = 256};
+  /// The rest of the process needs descriptors too.
+  ConnectionLimit limit_{.standing = std::min<size_t>(256, raise_open_file_limit() / 8)};
   HttpLoop loop_;
 };
 

@@ -7,8 +7,9 @@
 
 namespace lockstep {
 
-/// A small HTTP/1.1 server on a thread of its own, which gives way to playout. It takes 256
-/// connections and requests of 16 KiB, and drops clients that are idle, slow or stuck.
+/// A small HTTP/1.1 server on a thread of its own, which gives way to playout. It keeps the 256
+/// connections that spoke last, takes requests of 16 KiB, and drops clients that are idle, slow or
+/// stuck.
 class HttpServer {
  public:
   /// Runs on the server's thread, one call at a time. An exception becomes a 500.

@@ -76,6 +76,16 @@ TEST_F(HttpServerTest, SurvivesAClientThatLeavesMidResponse) {
   EXPECT_EQ(client.get("/").status, 200);
 }
 
+TEST_F(HttpServerTest, NoCrowdOfIdleClientsKeepsAnotherOut) {
+  raise_open_file_limit();
+  std::list<TestClient> crowd;
+  for (const char* words : {"", "GET / HT", "GET / HTTP/1.1\r\n\r\n"}) {
+    for (int i = 0; i < 300; ++i) crowd.emplace_back(server.address()).send(words);
+    EXPECT_EQ(TestClient(server.address()).get("/").status, 200) << words;
+  }
+  EXPECT_TRUE(crowd.front().read_to_end().empty());
+}
+
 TEST_F(HttpServerTest, ASecondServerCannotTakeTheSamePort) {
   EXPECT_THROW(HttpServer(server.address(), echo), std::system_error);
   EXPECT_THROW(listen_tcp(server.address(), 4), std::system_error);
@@ -88,7 +98,7 @@ std::string make_pattern(const std::string& seed) {
   return text;
 }
 
-/// Each is made once: under a sanitizer, making them again can outlast the response's time limit.
+/// Each is made once, since that takes seconds under a sanitizer.
 const std::string& pattern(const std::string& seed) {
   static const std::string one = make_pattern("1");
   static const std::string two = make_pattern("2");
@@ -99,6 +109,7 @@ class HttpLoopTest : public testing::Test {
  protected:
   class Service final : public HttpService {
     void handle_request(HttpConnection& connection, const HttpRequest& request) override {
+      if (!connection.take_seat()) return;
       if (request.path == "/slow") std::this_thread::sleep_for(4s);
       if (request.path == "/lent") {
         const std::string body = pattern(*request.parameter("seed"));
@@ -110,11 +121,11 @@ class HttpLoopTest : public testing::Test {
   };
 
   Service service;
-  ConnectionLimit limit{.most = 3};
+  ConnectionLimit limit{.seats = 3, .standing = 20};
   HttpLoop loop{std::move(listen_tcp(kAnyLoopbackPort, 1).front()),
                 service,
                 limit,
-                {.request = 2s, .response = 5s}};
+                {.request = 2s, .seat = 3s, .response = 5s}};
 };
 
 TEST_F(HttpLoopTest, TurnsAwayClientsOverTheLimitUntilOneLeaves) {
@@ -125,6 +136,20 @@ TEST_F(HttpLoopTest, TurnsAwayClientsOverTheLimitUntilOneLeaves) {
   clients.pop_back();
   ASSERT_TRUE(eventually([&] { return limit.open == 2; }));
   EXPECT_EQ(TestClient(loop.address()).get("/").status, 200);
+}
+
+TEST_F(HttpLoopTest, IdleClientsTakeNoSeatAndCostNobodyTheirs) {
+  TestClient seated(loop.address());
+  EXPECT_EQ(seated.get("/").status, 200);
+  std::list<TestClient> crowd;
+  for (int i = 0; i < 200; ++i) crowd.emplace_back(loop.address());
+  EXPECT_EQ(TestClient(loop.address()).get("/").status, 200);
+  EXPECT_EQ(seated.get("/").status, 200);
+  EXPECT_LE(limit.open, limit.seats + limit.standing);
+
+  // A seat that is not used is free for another, but the connection stays.
+  EXPECT_TRUE(eventually([&] { return limit.seated == 0; }));
+  EXPECT_EQ(seated.get("/").status, 200);
 }
 
 TEST_F(HttpLoopTest, DropsClientsThatAreSilentOrNeverFinishAsking) {
@@ -144,7 +169,7 @@ TEST_F(HttpLoopTest, ShedsAClientThatDoesNotRead) {
 }
 
 TEST_F(HttpLoopTest, TurnsAwayNewClientsWhileItHasNoTimeToSpare) {
-  ConnectionLimit wide{.most = 1000};
+  ConnectionLimit wide{.seats = 1000};
   const HttpLoop crowded(std::move(listen_tcp(kAnyLoopbackPort, 1).front()), service, wide);
   std::list<TestClient> clients;
   while (clients.size() < 256)
@@ -156,10 +181,12 @@ TEST_F(HttpLoopTest, TurnsAwayNewClientsWhileItHasNoTimeToSpare) {
 }
 
 TEST_F(HttpLoopTest, LentBytesStayRightForSlowClientsAfterTheyAreFreed) {
-  // Makes both, before the server's time limits begin to run.
+  // One client waits for as long as the other reads, which has nothing to do with time limits.
+  const HttpLoop patient(std::move(listen_tcp(kAnyLoopbackPort, 1).front()), service, limit,
+                         {.request = 1h, .idle = 1h, .response = 1h});
   ASSERT_TRUE(pattern("1") != pattern("2"));
-  TestClient one(loop.address());
-  TestClient other(loop.address());
+  TestClient one(patient.address());
+  TestClient other(patient.address());
   one.ask("/lent?seed=1");
   other.ask("/lent?seed=2");
   for (int i = 0; i < 3; ++i) {

@@ -1,7 +1,8 @@
 #pragma once
 
-// A pipe does not say when its bytes were written. This tells its reader which of them may have
-// waited out a freeze, and would be played seconds late if they counted as new.
+// A pipe does not say when its bytes were written, nor does a broken SRT connection. This tells a
+// reader which may have waited out a freeze, and would be played seconds late if they counted as
+// new.
 
 #include "core/base/freeze_watch.h"
 

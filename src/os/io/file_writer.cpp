@@ -36,7 +36,7 @@ class FileWriter : public OutputWriter {
   FileWriter& operator=(const FileWriter&) = delete;
 
   size_t send(const Piece& piece) override {
-    const ByteView bytes = piece.bytes();
+    const ByteView bytes = piece.bytes;
     const ssize_t written = write(file_.get(), bytes.data(), bytes.size());
     if (written < 0 && errno == EAGAIN) return 0;
     checked(written, "cannot write");

@@ -6,6 +6,7 @@
 
 #include "core/base/frame.h"
 #include "core/input/legs.h"
+#include "os/io/own_name.h"
 #include "os/io/readers.h"
 #include "os/net/os_clock.h"
 
@@ -15,8 +16,9 @@ namespace {
 constexpr size_t kMostQueuedBytes = 4 * kMaxFrameBytes;
 
 std::vector<std::string> names_of(const std::vector<StreamUrl>& urls) {
-  std::vector<std::string> names(urls.size());
-  std::ranges::transform(urls, names.begin(), &StreamUrl::name);
+  std::vector<std::string> names;
+  names.reserve(urls.size());
+  for (const StreamUrl& url : urls) names.push_back(io::own_name(url.name, names));
   return names;
 }
 
@@ -41,9 +43,10 @@ class Input::State {
  public:
   State(const std::vector<StreamUrl>& urls, EventSink& events)
       : legs_(names_of(urls), events), dropped_(urls.size(), io::Join::kFollows) {
+    const std::vector<std::string> names = names_of(urls);
     for (const StreamUrl& url : urls) {
       const size_t leg = workers_.size();
-      io::Worker& worker = workers_.emplace_back(io::Worker::Kind::kInput, url.name, events);
+      io::Worker& worker = workers_.emplace_back(io::Worker::Kind::kInput, names[leg], events);
       if (!url.caution.empty()) worker.warn(url.caution);
       worker.start([this, url, leg, &worker] {
         read(url, worker, [this, leg](io::Chunk chunk) { push(leg, std::move(chunk)); });
@@ -54,6 +57,7 @@ class Input::State {
   [[nodiscard]] int fd() const { return doorbell_.fd(); }
 
   void drain(InputSink& sink) {
+    for (io::Worker& worker : workers_) worker.start_if_refused();
     {
       const std::lock_guard lock(mutex_);
       if (!queue_.empty()) doorbell_.clear();
@@ -89,7 +93,7 @@ class Input::State {
 
   io::Legs legs_;
   Doorbell doorbell_;
-  std::mutex mutex_;
+  InheritingMutex mutex_;
   std::vector<std::pair<size_t, io::Chunk>> queue_;
   size_t queued_bytes_ = 0;
   /// For each leg, how its next chunk joins the last one that the queue had room for.

@@ -62,7 +62,7 @@ TEST(UdpInput, HandsOverNothingThatArrivedAfterTheTimeThatItGives) {
 }
 
 TEST(UdpInput, WaitsForItsPortAndTakesAHostName) {
-  auto squatter = std::make_unique<TestSocket>();
+  auto squatter = squat();
   const std::string port = squatter->port();
   TestInput input("udp://localhost:" + port);
   ASSERT_TRUE(input.logs("Address already in use"));

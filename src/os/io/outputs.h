@@ -15,7 +15,7 @@
 namespace lockstep {
 
 struct OutputStatus {
-  /// The URL without its secrets.
+  /// The URL without its secrets, and numbered if another is spelled alike.
   std::string name;
   bool working = false;
   /// What is wrong, or who is connected.
@@ -47,9 +47,10 @@ class Outputs {
   /// Replaces the set. An output that is in both the old set and the new one is not disturbed.
   void set(const std::vector<StreamUrl>& urls);
   /// Sends the frame to unpaced UDP and RTP outputs, in one system call each, and queues it for the
-  /// rest.
+  /// rest, and for any that would keep the caller long.
   void write(const Release& release);
 
+  /// Call it now and then, as it also starts the threads that the host refused before.
   [[nodiscard]] std::vector<OutputStatus> status() const;
   /// For the as-run record: every output, with what it has taken and dropped since the last call.
   std::vector<OutputDeliveries> take_deliveries();

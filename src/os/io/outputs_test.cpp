@@ -2,7 +2,9 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 
+#include "core/base/codec.h"
 #include "core/input/rtp.h"
+#include "core/marks/marks.h"
 #include "os/io/test_tools.h"
 #include "os/io/writer.h"
 #include "os/net/test_network.h"
@@ -34,16 +36,119 @@ TEST(Outputs, AUdpFrameHasLeftWhenWriteReturns) {
   EXPECT_EQ(decoder.received().front().size(), 1316);
 }
 
+TEST(Outputs, ALargeFrameOnManyOutputsIsLeftToTheirThreads) {
+  std::array<TestSocket, 8> decoders;
+  std::vector<std::string> urls(decoders.size());
+  std::ranges::transform(decoders, urls.begin(),
+                         [](const auto& one) { return "udp://" + one.address(); });
+  TestOutputs test(urls);
+  ASSERT_TRUE(test.logs("output_open", urls.size()));
+  const Bytes large = ts::TestStream({.keyframe_bytes = 2'000'000}).next_frame();
+  const FramePtr frame = test.next_frame(large, 0s);
+  const auto processor_time = [] {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return from_timespec(time);
+  };
+  const Duration before = processor_time();
+  test.outputs.write({frame, local_now() + 1min});
+  // Sending them all takes about 50 ms.
+  EXPECT_LT(processor_time() - before, 5ms);
+  for (TestSocket& decoder : decoders) EXPECT_TRUE(gets(decoder, large));
+}
+
 TEST(Outputs, UdpGoesOneByOneWhenTheKernelRefusesToSegment) {
   TestSocket decoder;
-  const auto writer = open_udp_writer(parse_output_url("udp://" + decoder.address()).value());
+  ts::EventCollector events;
+  Worker worker(Worker::Kind::kOutput, "output", events);
+  const auto writer = open_udp_writer(
+      parse_output_url("udp://" + decoder.address() + "?offload=1").value(), worker);
   // Segmentation needs checksums.
   const int on = 1;
   ASSERT_EQ(setsockopt(writer->descriptor(), SOL_SOCKET, SO_NO_CHECK, &on, sizeof on), 0);
   const Frame frame{.bytes = kFrames[0]};
-  EXPECT_EQ(writer->send({&frame, 0, frame.bytes.size()}), frame.bytes.size());
+  EXPECT_EQ(writer->send({frame.bytes}), frame.bytes.size());
   EXPECT_TRUE(gets(decoder, kFrames[0]));
   EXPECT_EQ(decoder.received().front().size(), 1316);
+}
+
+TEST(Outputs, AFrameThatHadBegunIsFinishedAfterAKill) {
+  // The line takes a part of the frame at once, and the sender is killed with the rest in hand.
+  const TestNetwork network("tc qdisc add dev lo root tbf rate 8mbit burst 4k limit 20k");
+  if (!network) GTEST_SKIP() << "needs root and iproute2";
+  TestSocket decoder;
+  const Bytes large = ts::TestStream({.keyframe_bytes = 30'000}).next_frame();
+  const auto send_and_die = [&] {
+    ts::EventCollector events;
+    Worker worker(Worker::Kind::kOutput, "output", events);
+    const auto writer =
+        open_udp_writer(parse_output_url("udp://" + decoder.address()).value(), worker);
+    const auto frame = std::make_shared<Frame>(Frame{.bytes = large});
+    writer->send({.bytes = frame->bytes, .frame = frame});
+    kill(getpid(), SIGKILL);
+  };
+  EXPECT_EXIT(send_and_die(), testing::KilledBySignal(SIGKILL), "");
+  EXPECT_TRUE(gets(decoder, large));
+}
+
+TEST(Outputs, ARefusedDatagramCostsOnlyItself) {
+  const TestNetwork network(
+      "nft 'add table ip t; add chain ip t c { type filter hook output priority 0; }; "
+      "add rule ip t c numgen inc mod 40 { 7, 8 } drop'");
+  if (!network) GTEST_SKIP() << "needs root and nftables";
+  size_t sent = 0;
+  TestSocket decoder;
+  TestOutputs test({"udp://" + decoder.address()});
+  for (const Bytes& frame : kFrames) sent += datagrams_for(frame.size());
+  test.play(kFrames);
+  ASSERT_TRUE(eventually([&] {
+    const OutputStatus status = test.outputs.status()[0];
+    return status.frames + status.dropped_frames == kFrames.size();
+  }));
+  EXPECT_GE(decoder.received().size(), sent - (2 * (1 + (sent / 38))));
+  EXPECT_TRUE(test.logs("cannot send: Operation not permitted"));
+  EXPECT_GT(test.outputs.status()[0].dropped_frames, 0);
+}
+
+TEST(Outputs, PlayAgainWithTheFirstFrameAfterARouteReturnsAndWithOffload) {
+  const TestNetwork network(
+      "ip link add card up type veth peer name far && ip link set far up && "
+      "ip address add 192.0.2.1/24 dev card && ip neighbour add 192.0.2.2 lladdr 2:0:0:0:0:2 dev "
+      "card && "
+      "ip route add blackhole 192.0.2.2");
+  if (!network) GTEST_SKIP() << "needs root and iproute2";
+  TestOutputs test({"udp://192.0.2.2:6000?offload=1"});
+  test.play({kFrames[0]});
+  ASSERT_TRUE(test.logs("output_failed"));
+  ASSERT_TRUE(TestNetwork::run("ip route del blackhole 192.0.2.2"));
+  test.play({kFrames[0]});
+  ASSERT_TRUE(eventually([&] { return test.outputs.status()[0].frames == 1; }));
+  // A veth counts a run as one packet, and the frame is over 45 datagrams.
+  EXPECT_TRUE(TestNetwork::run("awk '/card/ { exit !($10 > 60000 && $11 < 25) }' /proc/net/dev"));
+}
+
+TEST(Outputs, ADriverThatLosesSegmentedSendsCostsNothing) {
+  const TestNetwork network(
+      "nft 'add table ip t; add chain ip t c { type filter hook input priority 0; }; "
+      "add rule ip t c meta length > 1500 drop'");
+  if (!network) GTEST_SKIP() << "needs root and nftables";
+  TestSocket decoder;
+  TestOutputs test({"udp://" + decoder.address()});
+  test.play(kFrames);
+  EXPECT_TRUE(gets(decoder, joined(kFrames)));
+}
+
+TEST(Outputs, OneThatGetsNoThreadSaysSoAndStartsOnceItCan) {
+  pthread_attr_t usual{};
+  pthread_attr_t impossible{};
+  pthread_getattr_default_np(&usual);
+  pthread_getattr_default_np(&impossible);
+  pthread_attr_setstacksize(&impossible, size_t{1} << 60U);
+  pthread_setattr_default_np(&impossible);
+  TestOutputs test({"udp://127.0.0.1:" + free_port()});
+  pthread_setattr_default_np(&usual);
+  EXPECT_EQ(test.events.count("no thread"), 1);
+  EXPECT_TRUE(eventually([&] { return test.outputs.status()[0].working; }));
 }
 
 TEST(Outputs, AFrameLargerThanTheCardsQueueStillLeavesWhole) {
@@ -196,6 +301,21 @@ TEST(Pacing, AFrameThatCannotStartInItsWindowIsSkippedAndNamed) {
       {std::make_shared<Frame>(Frame{.number = 7, .bytes = kFrames[0]}), local_now() - 8ms});
   EXPECT_TRUE(test.logs("skipped frames 7 to 7"));
   EXPECT_TRUE(decoder.received().empty());
+}
+
+TEST(Pacing, AFramesLastPacketsLeaveWithoutTheNextFrameAndFillerFollowsIfAskedFor) {
+  TestSocket plain;
+  TestSocket filled;
+  TestOutputs test(
+      {"udp://" + plain.address() + "?pace=1", "udp://" + filled.address() + "?pace=1&fill=1"});
+  const Bytes ten_packets(kFrames[0].begin(), kFrames[0].begin() + (10 * ts::kPacketBytes));
+  const Marks marks{.pace = Marks::Pace{.packet_time = 27'000 * Marks::Pace::kUnitsInTick}};
+  const Frame frame{.traits{.span = 10ms}, .marks = encode(marks), .bytes = ten_packets};
+  test.outputs.write({std::make_shared<Frame>(frame), local_now() + 200ms});
+  EXPECT_TRUE(gets(plain, ten_packets));
+  ASSERT_TRUE(eventually([&] { return filled.received().size() > 20; }));
+  EXPECT_THAT(filled.received(), testing::Each(testing::SizeIs(1316)));
+  EXPECT_TRUE(text_of(joined(filled.received())).starts_with(text_of(ten_packets)));
 }
 
 TEST(Pacing, SpreadsAFrameOverItsSpan) {

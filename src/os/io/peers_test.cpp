@@ -5,16 +5,15 @@
 
 #include <deque>
 
+#include "os/io/srt_socket.h"
+#include "os/io/srt_tuning.h"
 #include "os/io/test_tools.h"
 #include "os/io/writer.h"
 
 #ifdef __SANITIZE_THREAD__
-// Debian's libsrt and librist are not built for ThreadSanitizer, so their own calls are ignored.
-// Our callbacks on their threads are still checked, but for one: the hand-over of the listener to
-// it happens unseen, inside libsrt.
-extern "C" const char* __tsan_default_suppressions() {
-  return "called_from_lib:libsrt.so\ncalled_from_lib:librist.so\nrace:SrtListener::screen\n";
-}
+// Debian's libsrt is not built for ThreadSanitizer, so its own calls are ignored.
+// Our callbacks on its threads are still checked.
+extern "C" const char* __tsan_default_suppressions() { return "called_from_lib:libsrt.so\n"; }
 #endif
 
 namespace lockstep::io {
@@ -171,7 +170,7 @@ TEST(SrtOutput, DoesNotCountAFrameAsSentToAListenerThatHasGone) {
   ASSERT_TRUE(listener->logs("connected to"));
   listener.reset();
   const Frame frame{.bytes = ts::TestStream().next_frame()};
-  const Piece whole{&frame, 0, frame.bytes.size(), local_now()};
+  const Piece whole{frame.bytes, local_now()};
   EXPECT_THROW(eventually([&] { return writer->send(whole) == 0; }), std::runtime_error);
 }
 
@@ -201,6 +200,19 @@ TEST(Srt, AListenerTakesANewPassphraseOnItsOldPort) {
     test.play(frames);
     EXPECT_TRUE(input.receives(ts::joined(frames)));
   }
+}
+
+TEST(Srt, AListenerOnEveryAddressNoticesATakenPortAndTakesANewPassphrase) {
+  auto squatter = squat();
+  const std::string rest = ":" + squatter->port() + "?passphrase=";
+  TestOutputs test({"srt://" + rest + "correct-horse"});
+  ASSERT_TRUE(test.logs("Address already in use"));
+  squatter.reset();
+  const TestInput first("srt://127.0.0.1" + rest + "correct-horse");
+  ASSERT_TRUE(test.logs("sending to"));
+  test.set({"srt://" + rest + "battery-staple"});
+  TestInput second("srt://127.0.0.1" + rest + "battery-staple");
+  EXPECT_TRUE(second.logs("connected to"));
 }
 
 TEST(SrtInput, TakesAnEncoderThatIsKilledAndCallsAgainTwentyTimes) {
@@ -233,6 +245,40 @@ TEST(Srt, BothEndsSayWhyACallIsRefusedAndKeepTheSecret) {
     EXPECT_TRUE(caller.logs(messages.first)) << options;
     EXPECT_TRUE(input.logs(messages.second)) << options;
     EXPECT_EQ(input.events.count("horse") + caller.events.count("horse"), 0);
+  }
+}
+
+TEST(Srt, AConflictOverFecIsNamedAtBothEnds) {
+  const std::string url = "srt://127.0.0.1:" + free_port() + "?packetfilter=fec,cols:";
+  TestInput input(url + "10&mode=listener");
+  const TestOutputs caller({url + "5"});
+  EXPECT_TRUE(caller.logs("packetfilter options do not agree"));
+  EXPECT_TRUE(input.logs("packetfilter options do not agree"));
+  EXPECT_EQ(input.events.count("passphrase"), 0);
+}
+
+TEST(SrtInput, HoldsAllThatALatencyRaisedByItsSenderNeeds) {
+  const std::string url = "srt://127.0.0.1:" + free_port();
+  TestInput input(url + "?mode=listener");
+  TestOutputs test({url + "?latency=5s&pkt_size=188"});
+  ASSERT_TRUE(test.logs("sending to"));
+  // About 55,000 packets, all sent before the first is released.
+  const std::vector<Bytes> frames =
+      ts::TestStream({.picture_bytes = 34'000, .keyframe_bytes = 34'000}).frames(300);
+  test.play(frames, 10ms);
+  EXPECT_TRUE(input.receives(ts::joined(frames)));
+}
+
+TEST(Srt, EveryNumericOptionReachesLibsrt) {
+  for (const SrtTuning& tuning : kSrtTunings) {
+    const std::int64_t value = std::min(tuning.least + 1001, tuning.most);
+    const std::string more = tuning.key.ends_with("bw") ? "maxbw=0&" : "";
+    const SrtSocket socket(
+        parse_input_url(fmt::format("srt://:9000?{}{}={}", more, tuning.key, value)).value());
+    std::array<std::int32_t, 2> got{};
+    int size = tuning.is_rate() || tuning.option == SRTO_LINGER ? 8 : 4;
+    ASSERT_EQ(srt_getsockflag(socket.id(), tuning.option, got.data(), &size), 0) << tuning.key;
+    EXPECT_EQ(got[0], value / tuning.divisor) << tuning.key;
   }
 }
 

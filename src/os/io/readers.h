@@ -6,6 +6,10 @@
 
 namespace lockstep::io {
 
+inline constexpr std::string_view kHostDrops =
+    "this host dropped input, since its socket was full; raise net.core.rmem_max, or give the node "
+    "more processor time";
+
 // Each opens its kind of input and reads until the worker stops or the input is over. They throw
 // when it fails.
 

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "core/input/rtp.h"
 #include "os/io/test_lossy_path.h"
+#include "os/rist/sent_flow.h"
 
 namespace lockstep::io {
 namespace {
@@ -13,6 +15,7 @@ struct Pairing {
   bool we_listen = true;
   std::string our_options;
   std::string their_options;
+  std::string their_query;
 
   friend void PrintTo(const Pairing& pairing, std::ostream* out) { *out << pairing.name; }
 };
@@ -24,6 +27,8 @@ INSTANTIATE_TEST_SUITE_P(Peers, FromRistsender,
                                          Pairing{"Secret", true, "secret=horse", "-s horse -e 256"},
                                          Pairing{"WeCallWithASecret", false, "secret=horse",
                                                  "-s horse -e 128"},
+                                         Pairing{"ChangingKeys", true, "secret=horse",
+                                                 "-s horse -e 128", "?key-rotation=50"},
                                          Pairing{"Simple", true, "profile=simple", "-p 0"}),
                          [](const auto& pairing) { return pairing.param.name; });
 
@@ -40,7 +45,8 @@ TEST_P(FromRistsender, EveryBytePassesUnderLoss) {
   TestInput input(url(pairing.we_listen) + "?" + pairing.our_options);
   const std::string udp = "127.0.0.1:" + free_port();
   const Command sender(fmt::format("exec ristsender -v -1 -S 0 {} -i udp://{} -o {} 2> /dev/null",
-                                   pairing.their_options, udp, url(!pairing.we_listen)));
+                                   pairing.their_options, udp,
+                                   url(!pairing.we_listen) + pairing.their_query));
   TestOutputs encoder({"udp://" + udp});
   ts::TestStream stream({.picture_bytes = 4000, .keyframe_bytes = 8000});
   const auto play_until = [&](const std::function<bool()>& done, std::vector<Bytes>& sent) {
@@ -108,8 +114,50 @@ TEST(RistInput, ACallerWithASecretTakesNothingThatIsNotEncrypted) {
   }
 }
 
+TEST(RistInput, WithASecretTakesNothingWhateverTheHeaderSaysAndAnswersNobody) {
+  const std::string place = "127.0.0.1:" + free_port();
+  TestInput input("rist://@" + place + "?secret=horse&buffer=1");
+  ASSERT_TRUE(input.logs("listening on"));
+  TestSocket sender;
+  const Bytes frame = ts::TestStream().next_frame();
+  const RtpHeader rtp = rtp_header(1, 0, 6);
+  const Bytes data = ts::joined({{rtp.begin(), rtp.end()}, {frame.begin(), frame.begin() + 1316}});
+  for (std::uint32_t flags = 0; flags < 256; flags += 16) {
+    for (const size_t words : {1, 2, 3, 4}) {
+      Bytes header;
+      rist::append<std::uint32_t>(header, (flags << 24U) | 0x88b6U);
+      for (size_t word = 0; word < words; ++word) rist::append<std::uint32_t>(header, 0);
+      for (const Bytes& packet : {rist::write_report({.source = 6}), data, data}) {
+        sender.send(place, ts::joined({header, packet}), 2000);
+      }
+    }
+  }
+  ASSERT_TRUE(input.logs("refused " + sender.address()));
+  const LocalTime end = local_now() + 300ms;
+  input.run_until([&] { return local_now() > end; });
+  EXPECT_EQ(input.status().bytes, 0);
+  EXPECT_THAT(sender.received(), testing::IsEmpty());
+}
+
+TEST(RistInput, TheSimpleProfileTakesPacketsThatComeBeforeAnyReport) {
+  const std::string place = "127.0.0.1:" + free_port();
+  TestInput input("rist://@" + place + "?profile=simple&buffer=50");
+  ASSERT_TRUE(input.logs("listening on"));
+  const std::vector<Bytes> frames = ts::TestStream().frames(10);
+  const Bytes stream = ts::joined(frames);
+  rist::SentFlow flow(6, 1s, std::nullopt);
+  const TestSocket sender;
+  for (size_t at = 0; at < stream.size(); at += ts::kPacketBytes) {
+    flow.add({}, {}, ByteView(stream).subspan(at, ts::kPacketBytes), [&](ByteView packet) {
+      sender.send(place, packet);
+      return true;
+    });
+  }
+  EXPECT_TRUE(input.receives(stream));
+}
+
 TEST(RistInput, WaitsForItsPort) {
-  auto squatter = std::make_unique<TestSocket>();
+  auto squatter = squat();
   TestInput input("rist://@" + squatter->address());
   ASSERT_TRUE(input.logs("cannot listen on"));
   squatter.reset();

@@ -1,189 +1,239 @@
 #include "os/io/rist_link.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <linux/filter.h>
-#include <linux/sock_diag.h>
-#include <sys/stat.h>
+#include <sys/epoll.h>
 
-#include <array>
-#include <filesystem>
-#include <functional>
-#include <map>
-#include <utility>
+#include <cstring>
+#include <random>
 
-#include "os/io/multicast.h"
-#include "os/net/socket_address.h"
-#include "os/net/udp_socket.h"
+#include "os/net/os_clock.h"
 
 namespace lockstep::io {
 namespace {
 
-/// A second and a half at the highest rate. librist's 1,024 overflow in one keyframe.
-constexpr std::uint32_t kQueuedPackets = 32'768;
-/// librist's own limit on feed and repair together is 100 Mbps.
-constexpr std::uint32_t kMostKbps = 400'000;
+/// librist's, inside the tunnel. Reports use the next ones up.
+constexpr rist::Ports kFeedPorts{1971, 1968};
+constexpr rist::Ports kReportPorts{1972, 1969};
+/// As in SRT.
+constexpr Duration kGoneAfter = 5s;
+constexpr Duration kAnswersWithin = 1s;
+/// So that a flood cannot keep the owner from its other work.
+constexpr int kMostReadAtOnce = 2048;
+constexpr std::string_view kNoAnswer =
+    "the peer does not answer; check its address, profile and secret";
 
-template <size_t kSize>
-void copy_text(const std::string& text, char (&field)[kSize]) {  // NOLINT(*-avoid-c-arrays)
-  field[text.copy(field, kSize - 1)] = '\0';
+Address next_port(Address address) {
+  if (address.port != 0) ++address.port;
+  return address;
 }
 
-rist_peer_config peer_config(const StreamUrl& url, const Address& address) {
-  rist_peer_config config{};
-  rist_peer_config_defaults_set(&config);
-  copy_text(fmt::format("rist://{}{}", url.listener ? "@" : "", address.to_string()),
-            config.address);
-  config.initiate_conn = url.listener ? 0 : 1;
-  config.recovery_length_min = config.recovery_length_max = url.latency / 1ms;
-  config.recovery_maxbitrate = url.rist_kbps.value_or(kMostKbps);
-  copy_text(url.interface, config.miface);
-  copy_text(url.stream_id, config.cname);
-  copy_text(url.passphrase, config.secret);
-  if (!url.passphrase.empty()) config.key_size = 8 * url.key_bytes.value_or(16);
-  return config;
+template <class Value>
+void add_control(msghdr& message, int level, int kind, const Value& value) {
+  message.msg_controllen = CMSG_SPACE(sizeof value);
+  auto* control = static_cast<cmsghdr*>(message.msg_control);
+  *control = {.cmsg_len = CMSG_LEN(sizeof value), .cmsg_level = level, .cmsg_type = kind};
+  std::memcpy(CMSG_DATA(control), &value, sizeof value);
 }
 
-/// The descriptors of this process's blocking UDP sockets, by inode.
-std::map<ino_t, int> blocking_udp_sockets() {
-  std::map<ino_t, int> found;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
-    const int descriptor = std::stoi(entry.path().filename());
-    int protocol = 0;
-    socklen_t size = sizeof protocol;
-    getsockopt(descriptor, SOL_SOCKET, SO_PROTOCOL, &protocol, &size);
-    struct stat about{};
-    if (protocol == IPPROTO_UDP && (fcntl(descriptor, F_GETFL) & O_NONBLOCK) == 0 &&
-        fstat(descriptor, &about) == 0) {
-      found[about.st_ino] = descriptor;
-    }
+/// The default Address as `from` leaves it to the kernel. Returns false if the socket is full.
+bool send_from(const UdpSocket& socket, const Address& from, const Address& to, ByteView bytes) {
+  SocketAddress name(to, socket.family());
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): iovec has no const form.
+  iovec buffer{const_cast<std::uint8_t*>(bytes.data()), bytes.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(in6_pktinfo))> control{};
+  msghdr message{.msg_name = name.get(),
+                 .msg_namelen = name.size(),
+                 .msg_iov = &buffer,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data()};
+  if (from.is_v4()) {
+    in_pktinfo source{};
+    std::memcpy(&source.ipi_spec_dst, &from.ip[12], sizeof source.ipi_spec_dst);
+    add_control(message, IPPROTO_IP, IP_PKTINFO, source);
+  } else if (from != Address{}) {
+    in6_pktinfo source{};
+    std::memcpy(&source.ipi6_addr, from.ip.data(), from.ip.size());
+    add_control(message, IPPROTO_IPV6, IPV6_PKTINFO, source);
   }
-  return found;
+  return sendmsg(socket.descriptor(), &message, MSG_DONTWAIT) >= 0 || errno != EAGAIN;
 }
 
-/// librist does not hand out its socket, so this finds the one that `open` adds to the process.
-/// Our own do not block.
-int socket_opened_by(const std::function<void()>& open) {
-  const std::map<ino_t, int> before = blocking_udp_sockets();
-  open();
-  std::map<ino_t, int> added = blocking_udp_sockets();
-  std::erase_if(added, [&before](const auto& socket) { return before.contains(socket.first); });
-  if (added.size() != 1) throw std::runtime_error("cannot tell which socket is librist's");
-  return added.begin()->second;
-}
-
-/// librist 0.2.7 takes a feed that is not encrypted although it has a secret, so the kernel must
-/// drop what lacks the key bit in its GRE header.
-void refuse_clear_packets(int socket) {
-  constexpr std::uint32_t kUdpHeaderBytes = 8;
-  constexpr std::uint32_t kKeyBit = 0x20;
-  std::array<sock_filter, 4> steps{{{BPF_LD | BPF_B | BPF_ABS, 0, 0, kUdpHeaderBytes},
-                                    {BPF_JMP | BPF_JSET | BPF_K, 0, 1, kKeyBit},
-                                    {BPF_RET | BPF_K, 0, 0, UINT32_MAX},
-                                    {BPF_RET | BPF_K, 0, 0, 0}}};
-  const sock_fprog program{steps.size(), steps.data()};
-  checked(setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program),
-          "cannot keep out senders without the secret");
-  // What came before the filter.
-  while (recv(socket, nullptr, 0, MSG_DONTWAIT) >= 0) {
+std::string_view explain(rist::Refusal refusal) {
+  switch (refusal) {
+    case rist::Refusal::kNotEncrypted:
+      return "has no secret";
+    case rist::Refusal::kEncrypted:
+      return "has a secret while this URL has none";
+    case rist::Refusal::kWrongSecret:
+      return "has another secret";
+    case rist::Refusal::kNotMainProfile:
+      break;
   }
-}
-
-std::uint32_t packets_dropped(int socket) {
-  std::array<std::uint32_t, SK_MEMINFO_VARS> counts{};
-  socklen_t size = sizeof counts;
-  getsockopt(socket, SOL_SOCKET, SO_MEMINFO, counts.data(), &size);
-  return counts[SK_MEMINFO_DROPS];
+  return "does not speak this profile of RIST";
 }
 
 }  // namespace
 
-RistLink::RistLink(const StreamUrl& url, Role role)
-    : logging_{
-          .log_level = RIST_LOG_ERROR, .log_cb = note_log, .log_cb_arg = this, .log_socket = -1} {
-  // What has no context, such as a failed bind, would otherwise break up our log.
-  static rist_logging_settings silence{.log_level = RIST_LOG_DISABLE, .log_socket = -1};
-  [[maybe_unused]] static const int kSilenced = rist_logging_set_global(&silence);
-
-  const Address address = resolve_host(url.host, url.port);
-  description_ = (url.listener ? "listening on " : "calling ") + address.to_string();
-  const rist_profile profile = url.rist_simple ? RIST_PROFILE_SIMPLE : RIST_PROFILE_MAIN;
-  rist_ctx* context = nullptr;
-  check(role == Role::kReceiver ? rist_receiver_create(&context, profile, &logging_)
-                                : rist_sender_create(&context, profile, 0, &logging_),
-        "cannot start librist");
-  context_.reset(context);
-  if (role == Role::kReceiver) {
-    check(rist_receiver_set_output_fifo_size(context, kQueuedPackets), "cannot start librist");
+RistLink::RistLink(const StreamUrl& url, Worker& worker)
+    : url_(url),
+      worker_(worker),
+      place_(worker.locate(url)),
+      id_(std::random_device()() & ~rist::kRepairBit),
+      poller_(checked(epoll_create1(EPOLL_CLOEXEC), "cannot poll")),
+      entry_(url.passphrase, url.key_bytes.value_or(16), url.rist_key_rotation),
+      strangers_(url.passphrase),
+      opened_(local_now()),
+      answered_(opened_) {
+  ports_.emplace_back(url, place_);
+  if (url.rist_simple) {
+    Place for_reports = place_;
+    for_reports.own = next_port(place_.own);
+    ports_.emplace_back(url, for_reports);
   }
-  check(rist_connection_status_callback_set(context, note_connection, this),
-        "cannot start librist");
-
-  // librist leaks a little each time that it cannot bind, and this is tried again every second.
-  if (url.listener) {
-    const UdpSocket trial(address);
-    // A child process that is just starting keeps a copy of it for a moment after we close ours.
-    const int yes = 1;
-    checked(setsockopt(trial.descriptor(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes),
-            "cannot listen on " + address.to_string());
+  for (const Port& port : ports_) {
+    epoll_event readable{.events = EPOLLIN};
+    checked(epoll_ctl(descriptor(), EPOLL_CTL_ADD, port.socket.descriptor(), &readable),
+            "cannot poll");
   }
-  const rist_peer_config config = peer_config(url, address);
-  const auto add_peer = [&] {
-    rist_peer* peer = nullptr;
-    check(rist_peer_create(context, &peer, &config),
-          (url.listener ? "cannot listen on " : "cannot call ") + address.to_string());
-  };
-  static std::mutex one_at_a_time;
-  if (const std::lock_guard lock(one_at_a_time); url.passphrase.empty()) {
-    add_peer();
+}
+
+std::string RistLink::describe() const {
+  return (url_.listener ? "listening on " : "calling ") + place_.address.to_string();
+}
+
+void RistLink::read(Reader& reader) {
+  for (Port& port : ports_) {
+    for (int count = 0; count < kMostReadAtOnce; ++count) {
+      const ReceivedDatagram* datagram = port.receiver.next();
+      if (datagram == nullptr) break;
+      if (!is_caller() || datagram->from.ip == place_.address.ip) take(*datagram, reader);
+    }
+  }
+}
+
+void RistLink::take(const ReceivedDatagram& datagram, Reader& reader) {
+  if (entry_.is_reflection(datagram.bytes)) return;
+  const auto known = peers_.find(datagram.from);
+  Peer* peer = known != peers_.end() ? &known->second : nullptr;
+  rist::TunnelExit& tunnel = peer != nullptr ? peer->tunnel : strangers_;
+  const auto contents = url_.rist_simple ? rist::TunnelExit::Contents{.packet = datagram.bytes}
+                                         : tunnel.unwrap(datagram.arrived, datagram.bytes);
+  if (!contents) return refuse(datagram.from, contents.error());
+  if (contents->packet.empty()) return;
+
+  if (const std::optional<rist::Report> report = rist::parse_report(contents->packet)) {
+    if (peer == nullptr && peers_.size() == kMostPeers) {
+      return worker_.warn(
+          fmt::format("refused {}: the limit is {} peers", datagram.from.to_string(), kMostPeers));
+    }
+    if (!contents->trusted) tunnel.trust();
+    return take_report(datagram, contents->ports, *report, reader);
+  }
+
+  const std::optional<RtpPacket> packet = parse_rtp(contents->packet);
+  const std::uint32_t flow = packet ? packet->source & ~rist::kRepairBit : 0;
+  if (!contents->trusted) {
+    // A sender that has changed its key still names its flow.
+    if (!packet || peer == nullptr || peer->flow != flow) {
+      const bool is_before_report = packet && packet->carries_transport_stream();
+      if (!is_before_report) refuse(datagram.from, rist::Refusal::kWrongSecret);
+      return;
+    }
+    tunnel.trust();
+  }
+  if (!packet) {
+    if (!is_rtcp(contents->packet)) refuse(datagram.from, rist::Refusal::kNotMainProfile);
+    return;
+  }
+  if (peer != nullptr) peer->flow = flow;
+  reader.on_packet(datagram, *packet);
+}
+
+void RistLink::take_report(const ReceivedDatagram& datagram, rist::Ports ports,
+                           const rist::Report& report, Reader& reader) {
+  auto known = peers_.find(datagram.from);
+  if (known == peers_.end()) {
+    Peer newcomer{.address = datagram.from,
+                  .tunnel = std::exchange(strangers_, rist::TunnelExit(url_.passphrase))};
+    known = peers_.emplace(datagram.from, std::move(newcomer)).first;
+    next_report_ = kLongAgo;
+  }
+  Peer& peer = known->second;
+  if (url_.listener && !is_multicast(datagram.to)) peer.calls = datagram.to;
+  peer.heard = answered_ = datagram.arrived;
+  peer.source = report.source & ~rist::kRepairBit;
+  peer.ports = {ports.to, ports.from};
+  if (std::optional<rist::Report::Echo> echo = report.echo_request) {
+    echo->held = local_now() - datagram.arrived;
+    send(peer, {.echo_answer = echo});
+  }
+  if (report.echo_answer && report.echo_answer->source == id_) {
+    const std::uint64_t since =
+        datagram.arrived.time_since_epoch().count() - report.echo_answer->time;
+    if (Duration{since} >= 0s && Duration{since} < kGoneAfter) {
+      const Duration trip = std::max(Duration{since} - report.echo_answer->held, Duration{});
+      peer.round_trip = ((7 * peer.round_trip.value_or(trip)) + trip) / 8;
+    }
+  }
+  reader.on_report(peer, report);
+}
+
+void RistLink::refuse(const Address& from, rist::Refusal refusal) {
+  worker_.warn(fmt::format("refused {}, which {}", from.to_string(), explain(refusal)));
+}
+
+void RistLink::keep_up(const rist::Report& report) {
+  worker_.leave_if_moved();
+  const LocalTime now = local_now();
+  if (now < next_report_) return;
+  next_report_ = now + kReportEvery;
+  std::erase_if(peers_, [now](const auto& peer) { return now - peer.second.heard > kGoneAfter; });
+  // A new call looks the name up again, and passes a NAT by a new port.
+  if (is_caller() && now - answered_ > url_.latency + kGoneAfter) {
+    throw std::runtime_error(std::string(kNoAnswer));
+  }
+  if (url_.listener) {
+    for (const auto& [address, peer] : peers_) send(peer, report);
   } else {
-    guarded_socket_ = socket_opened_by(add_peer);
-    refuse_clear_packets(*guarded_socket_);
-  }
-  check(rist_start(context), "cannot start librist");
-}
-
-void RistLink::check(int result, std::string_view what) {
-  if (result == 0) return;
-  const std::lock_guard lock(mutex_);
-  throw std::runtime_error(fmt::format("{}: {}", what, complaint_));
-}
-
-int RistLink::note_log(void* link, rist_log_level /*level*/, const char* message) {
-  // Each line is "TIME|ID|[LEVEL] TEXT\n".
-  std::string_view text = message;
-  if (const size_t start = text.find("] "); start != std::string_view::npos) {
-    text.remove_prefix(start + 2);
-  }
-  auto& self = *static_cast<RistLink*>(link);
-  const std::lock_guard lock(self.mutex_);
-  if (self.complaint_.empty()) self.complaint_ = text.substr(0, text.find('\n'));
-  return 0;
-}
-
-void RistLink::note_connection(void* link, rist_peer* peer, rist_connection_status status) {
-  auto& self = *static_cast<RistLink*>(link);
-  const std::lock_guard lock(self.mutex_);
-  std::erase(self.peers_, peer);
-  if (status == RIST_CONNECTION_ESTABLISHED || status == RIST_CLIENT_CONNECTED) {
-    self.peers_.push_back(peer);
+    send({.address = url_.rist_simple ? next_port(place_.address) : place_.address,
+          .ports = kReportPorts,
+          .tunnel = rist::TunnelExit({})},
+         report);
   }
 }
 
-bool RistLink::connected() const {
-  const std::lock_guard lock(mutex_);
-  return !peers_.empty();
+bool RistLink::report_if_unanswered() {
+  if (!is_caller() || !peers_.empty()) return false;
+  if (local_now() - opened_ > kAnswersWithin) worker_.report_retry(kNoAnswer);
+  return true;
 }
 
-void RistLink::pass_on_complaints(Worker& worker) {
-  std::unique_lock lock(mutex_);
-  const std::string complaint = std::exchange(complaint_, {});
-  lock.unlock();
-  const std::string_view hint = connected() ? "" : " Do both ends have one profile and one secret?";
-  if (!complaint.empty()) worker.warn(fmt::format("librist says: {}{}", complaint, hint));
-  if (!guarded_socket_ || connected()) return;
-  const std::uint32_t dropped = packets_dropped(*guarded_socket_);
-  if (std::exchange(dropped_, dropped) != dropped) worker.warn("refused a peer that has no secret");
+ByteView RistLink::wrapped(rist::Ports ports, ByteView packet) {
+  return url_.rist_simple ? packet : entry_.wrap(ports, packet);
+}
+
+bool RistLink::send_to_all(ByteView packet) {
+  if (url_.listener && peers_.empty()) return true;
+  const ByteView datagram = wrapped(kFeedPorts, packet);
+  if (!url_.listener) return send_from(ports_.front().socket, {}, place_.address, datagram);
+  // Once one has had it, it keeps its number, and the others can ask for it.
+  bool has_left = false;
+  for (const auto& [address, peer] : peers_) has_left |= send_wrapped(peer, datagram);
+  return has_left;
+}
+
+bool RistLink::send(const Peer& peer, ByteView packet) {
+  return url_.listener ? send_wrapped(peer, wrapped(kFeedPorts, packet)) : send_to_all(packet);
+}
+
+bool RistLink::send(const Peer& peer, rist::Report report) {
+  report.source = id_;
+  report.name = url_.stream_id.empty() ? "lockstep" : url_.stream_id;
+  return send_wrapped(peer, wrapped(peer.ports, rist::write_report(report)));
+}
+
+bool RistLink::send_wrapped(const Peer& peer, ByteView datagram) {
+  return send_from(ports_.back().socket, peer.calls, peer.address, datagram);
 }
 
 }  // namespace lockstep::io

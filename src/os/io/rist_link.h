@@ -1,56 +1,105 @@
 #pragma once
 
-// Owns a running librist context with the URL's one peer, which calls or listens. librist's own
-// threads connect, repair and call again, so this is made once and then only read or written.
+// The sockets of one RIST input or output, and its peers: the one that it calls, or those that call
+// it. It has no thread; its owner calls read() whenever descriptor() is readable.
+//
+// A peer is whoever sends a sound report. With a secret, nothing is taken from or sent to anyone
+// else who calls.
 
-#include <librist/librist.h>
+#include <deque>
+#include <map>
 
-#include <memory>
-#include <mutex>
-#include <optional>
-#include <string>
-#include <vector>
-
-#include "os/io/stream_url.h"
+#include "core/input/rtp.h"
 #include "os/io/worker.h"
+#include "os/net/udp_receiver.h"
+#include "os/rist/report.h"
+#include "os/rist/tunnel.h"
 
 namespace lockstep::io {
 
 class RistLink {
  public:
-  enum class Role : std::uint8_t { kReceiver, kSender };
+  static constexpr size_t kMostPeers = 16;
+  /// The standard asks for a report at least every 100 ms.
+  static constexpr Duration kReportEvery = 80ms;
+
+  struct Peer {
+    Address address;
+    /// Which of our addresses it calls. Its firewall would drop an answer from any other.
+    Address calls;
+    LocalTime heard{};
+    /// The SSRC of its reports, and of its last packet of the feed.
+    std::uint32_t source = 0;
+    std::optional<std::uint32_t> flow;
+    rist::Ports ports;
+    rist::TunnelExit tunnel;
+    std::optional<Duration> round_trip;
+  };
+
+  class Reader {
+   public:
+    virtual ~Reader() = default;
+    virtual void on_packet(const ReceivedDatagram& /*datagram*/, const RtpPacket& /*packet*/) {}
+    virtual void on_report(const Peer& /*peer*/, const rist::Report& /*report*/) {}
+  };
 
   /// Throws if it cannot be opened.
-  RistLink(const StreamUrl& url, Role role);
-  RistLink(const RistLink&) = delete;
-  RistLink& operator=(const RistLink&) = delete;
+  RistLink(const StreamUrl& url, Worker& worker);
 
-  [[nodiscard]] rist_ctx* context() const { return context_.get(); }
-  /// Whether a peer answers.
-  [[nodiscard]] bool connected() const;
+  /// Our SSRC.
+  [[nodiscard]] std::uint32_t id() const { return id_; }
+  [[nodiscard]] int descriptor() const { return poller_.get(); }
+  /// Writable when a send may find room.
+  [[nodiscard]] int sending_descriptor() const { return ports_.front().socket.descriptor(); }
+  [[nodiscard]] const std::map<Address, Peer>& peers() const { return peers_; }
+  /// Whether it needs an answer, as neither a listener nor a sender to a group does.
+  [[nodiscard]] bool is_caller() const { return !url_.listener && !is_multicast(place_.address); }
   /// Such as "listening on 127.0.0.1:9000" or "calling 127.0.0.1:9000".
-  [[nodiscard]] const std::string& describe() const { return description_; }
-  /// Warns of what librist has complained of since the last call. Call it a few times a second.
-  void pass_on_complaints(Worker& worker);
+  [[nodiscard]] std::string describe() const;
+
+  void read(Reader& reader);
+  /// Sends `report` to all if one is due, and drops silent peers. Throws if the link should be
+  /// opened anew, as when a call has long gone unanswered.
+  void keep_up(const rist::Report& report);
+  [[nodiscard]] LocalTime next_report() const { return next_report_; }
+  /// Reports a call that has no answer as a failure. Returns whether it has.
+  bool report_if_unanswered();
+
+  // These return false if the socket is full. Any other failure is a loss, which repair mends.
+
+  bool send_to_all(ByteView packet);
+  bool send(const Peer& peer, ByteView packet);
+  bool send(const Peer& peer, rist::Report report);
 
  private:
-  // These run on librist's threads.
-  static int note_log(void* link, rist_log_level level, const char* message);
-  static void note_connection(void* link, rist_peer* peer, rist_connection_status status);
+  struct Port {
+    Port(const StreamUrl& url, const Place& place) : socket(open_socket(url, place)) {}
 
-  /// Throws with librist's last complaint if `result` is a failure.
-  void check(int result, std::string_view what);
+    UdpSocket socket;
+    UdpReceiver receiver{socket};
+  };
 
-  std::string description_;
-  /// librist's, if it drops what is not encrypted.
-  std::optional<int> guarded_socket_;
-  std::uint32_t dropped_ = 0;
-  mutable std::mutex mutex_;
-  std::string complaint_;
-  std::vector<const rist_peer*> peers_;
-  rist_logging_settings logging_;
-  /// Last, so that no call comes after the rest has gone.
-  std::unique_ptr<rist_ctx, decltype(&rist_destroy)> context_{nullptr, rist_destroy};
+  void take(const ReceivedDatagram& datagram, Reader& reader);
+  void take_report(const ReceivedDatagram& datagram, rist::Ports ports, const rist::Report& report,
+                   Reader& reader);
+  void refuse(const Address& from, rist::Refusal refusal);
+  ByteView wrapped(rist::Ports ports, ByteView packet);
+  bool send_wrapped(const Peer& peer, ByteView datagram);
+
+  StreamUrl url_;
+  Worker& worker_;
+  Place place_;
+  std::uint32_t id_;
+  /// The simple profile has a second for its reports.
+  std::deque<Port> ports_;
+  FileDescriptor poller_;
+  rist::TunnelEntry entry_;
+  /// For all who are not peers yet.
+  rist::TunnelExit strangers_;
+  std::map<Address, Peer> peers_;
+  LocalTime opened_;
+  LocalTime answered_;
+  LocalTime next_report_ = kLongAgo;
 };
 
 }  // namespace lockstep::io

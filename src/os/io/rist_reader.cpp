@@ -1,65 +1,123 @@
-// Reads RIST. librist repairs and orders the packets; what it gives up on shows in their numbers.
+// Reads RIST. Each sender's flow is repaired by itself; what stays lost shows in its chunks.
 
+#include <poll.h>
+
+#include <algorithm>
 #include <map>
-#include <memory>
 #include <utility>
 
 #include "core/input/rtp_unwrapper.h"
 #include "core/input/sender_lock.h"
-#include "os/io/backlog.h"
 #include "os/io/readers.h"
 #include "os/io/rist_link.h"
 #include "os/net/os_clock.h"
+#include "os/net/scheduling.h"
+#include "os/rist/received_flow.h"
 
 namespace lockstep::io {
 namespace {
 
-constexpr size_t kMostFlows = 64;
+constexpr size_t kMostFlows = 8;
+/// As for UDP: without these looks, an encoder's silence would pass for a freeze.
+constexpr Duration kLookEvery = 20ms;
+/// Packets are released this much late at most, and bear their exact times.
+constexpr Duration kWakeGrid = 1ms;
 
-struct FreeBlock {
-  void operator()(rist_data_block* block) const { rist_receiver_data_block_free2(&block); }
-};
-using Block = std::unique_ptr<rist_data_block, FreeBlock>;
+class RistReader : public RistLink::Reader {
+ public:
+  RistReader(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver)
+      : buffer_(url.latency), worker_(worker), link_(url, worker), unwrapper_(deliver) {}
 
-/// Null if none comes for a moment.
-Block read_block(const RistLink& link) {
-  rist_data_block* block = nullptr;
-  if (rist_receiver_data_read2(link.context(), &block, Backlog::kPatience / 1ms) < 0) {
-    throw std::runtime_error("cannot read");
+  void run() {
+    while (!worker_.stopping()) {
+      const LocalTime now = local_now();
+      link_.read(*this);
+      const auto time = static_cast<std::uint64_t>(local_now().time_since_epoch().count());
+      link_.keep_up({.echo_request = rist::Report::Echo{link_.id(), time}});
+      LocalTime wake = std::min(now + kLookEvery, link_.next_report());
+      for (auto& [id, flow] : flows_) {
+        flow.packets.advance(now);
+        request_repairs(now, id, flow);
+        wake = std::min(wake, next_on_grid(flow.packets.next_wake(), kWakeGrid));
+      }
+      lock_.advance(now);
+      unwrapper_.advance(now);
+      report_state();
+      worker_.wait(std::min({wake, lock_.next_wake(), unwrapper_.next_wake()}), link_.descriptor(),
+                   POLLIN);
+    }
   }
-  return Block(block);
-}
+
+ private:
+  struct Flow {
+    rist::ReceivedFlow packets;
+    Address from;
+    LocalTime heard{};
+  };
+
+  void on_packet(const ReceivedDatagram& datagram, const RtpPacket& packet) override {
+    if (std::exchange(drops_, datagram.drops) != datagram.drops) worker_.warn(kHostDrops);
+    const std::uint32_t id = packet.source & ~rist::kRepairBit;
+    auto flow = flows_.find(id);
+    if (flow == flows_.end()) {
+      std::erase_if(flows_, [&](const auto& other) {
+        return other.second.packets.empty() && other.second.heard + 1s < datagram.arrived;
+      });
+      if (flows_.size() == kMostFlows) return;
+      // A flow is one sender, wherever it comes from.
+      const auto deliver = [this, id](Chunk chunk) {
+        lock_.add(Address::v4(id, 0), std::move(chunk));
+      };
+      flow = flows_.emplace(id, Flow{.packets{buffer_, deliver}}).first;
+    }
+    flow->second.from = datagram.from;
+    flow->second.heard = datagram.arrived;
+    flow->second.packets.add(datagram.arrived, datagram.doubt, packet);
+  }
+
+  /// In the simple profile, a sender's reports come from another port than its packets.
+  [[nodiscard]] const RistLink::Peer* sender_of(std::uint32_t id, const Flow& flow) const {
+    const RistLink::Peer* best = nullptr;
+    const auto rank = [&](const RistLink::Peer& peer) {
+      return std::tuple(peer.address == flow.from, peer.source == id, peer.heard);
+    };
+    for (const auto& [address, peer] : link_.peers()) {
+      if (address.ip != flow.from.ip && peer.source != id) continue;
+      if (best == nullptr || rank(peer) > rank(*best)) best = &peer;
+    }
+    return best;
+  }
+
+  void request_repairs(LocalTime now, std::uint32_t id, Flow& flow) {
+    const RistLink::Peer* sender = sender_of(id, flow);
+    const auto round_trip = sender != nullptr ? sender->round_trip : std::nullopt;
+    auto lacking = flow.packets.take_requests(now, round_trip);
+    if (sender == nullptr || lacking.empty()) return;
+    link_.send(*sender, {.lacking = std::move(lacking), .flow = id});
+  }
+
+  void report_state() {
+    if (!link_.report_if_unanswered()) {
+      worker_.report_working(link_.peers().empty() ? link_.describe() : "connected");
+    }
+    if (lock_.take_warning()) worker_.warn("ignoring a second sender while the first sends");
+  }
+
+  Duration buffer_;
+  Worker& worker_;
+  RistLink link_;
+  std::uint32_t drops_ = 0;
+  RtpUnwrapper unwrapper_;
+  SenderLock lock_{[this](Chunk chunk) { unwrapper_.add(std::move(chunk)); }};
+  std::map<std::uint32_t, Flow> flows_;
+};
 
 }  // namespace
 
 void read_rist(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver) {
-  RistLink link(url, RistLink::Role::kReceiver);
-  RtpUnwrapper unwrapper(deliver);
-  SenderLock lock([&unwrapper](Chunk chunk) { unwrapper.add(std::move(chunk)); });
-  std::map<std::uint32_t, std::uint16_t> next_of_flow;
-  Backlog backlog(local_now());
-  while (!worker.stopping()) {
-    const Block block = read_block(link);
-    const LocalTime now = local_now();
-    block ? backlog.note_awake(now) : backlog.note_empty(now);
-    if (block) {
-      const auto* bytes = static_cast<const std::uint8_t*>(block->payload);
-      if (next_of_flow.size() > kMostFlows) next_of_flow.clear();
-      std::uint16_t& next = next_of_flow.try_emplace(block->flow_id, block->seq).first->second;
-      const std::uint16_t lost = block->seq - std::exchange(next, block->seq + 1);
-      // A flow is one run of one sender, wherever it comes from.
-      lock.add(Address::v4(block->flow_id, 0), {.arrived = now,
-                                                .doubt = backlog.doubt(now),
-                                                .bytes{bytes, bytes + block->payload_len},
-                                                .lost = lost,
-                                                .under_way = true});
-    }
-    lock.advance(now);
-    unwrapper.advance(now);
-    worker.report_working(link.connected() ? "connected" : link.describe());
-    if (lock.take_warning()) worker.warn("ignoring a second sender while the first sends");
-    link.pass_on_complaints(worker);
-  }
+  RistReader reader(url, worker, deliver);
+  raise_priority(Priority::kForwarding);
+  reader.run();
 }
 
 }  // namespace lockstep::io

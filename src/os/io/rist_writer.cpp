@@ -1,69 +1,77 @@
-// Writes RIST. librist connects, resends and calls again on its own threads. Each packet bears the
-// time at which it was due, so a receiver releases it its buffer after that, however late it left.
+// Writes RIST. Each packet bears the time at which it was due, so a receiver releases it its buffer
+// after that, however late it left.
+
+#include <fmt/format.h>
 
 #include <algorithm>
 
 #include "os/io/rist_link.h"
 #include "os/io/writer.h"
 #include "os/net/os_clock.h"
+#include "os/rist/sent_flow.h"
 
 namespace lockstep::io {
 namespace {
 
-/// librist's own stamps: CLOCK_MONOTONIC as an NTP time, in seconds and 32 bits of fraction.
-std::uint64_t stamp_of(Duration ago) {
-  constexpr std::uint64_t kNtpSecondsAt1970 = 2'208'988'800;
-  const Duration time = std::chrono::steady_clock::now().time_since_epoch() - ago;
-  const auto fraction = static_cast<std::uint64_t>((time % 1s).count());
-  return ((kNtpSecondsAt1970 + (time / 1s)) << 32U) + ((fraction << 32U) / Duration{1s}.count());
-}
-
-class RistWriter : public OutputWriter {
+class RistWriter : public OutputWriter, RistLink::Reader {
  public:
   RistWriter(const StreamUrl& url, Worker& worker)
-      : url_(url), worker_(worker), link_(url, RistLink::Role::kSender) {}
+      : datagram_bytes_(url.datagram_bytes),
+        buffer_(url.latency),
+        worker_(worker),
+        link_(url, worker),
+        flow_(link_.id(), url.latency, url.rist_kbps) {}
 
+  // Also while nobody answers, since some receivers answer only once they have packets.
   size_t send(const Piece& piece) override {
-    stamp_ = std::max(stamp_, stamp_of(std::max(local_now() - piece.due, Duration{})));
-    for (ByteView rest = piece.bytes(); !rest.empty();) {
-      const size_t size = std::min(rest.size(), url_.datagram_bytes);
-      const rist_data_block block{.payload = rest.data(), .payload_len = size, .ts_ntp = stamp_};
-      if (rist_sender_data_write(link_.context(), &block) < 0) {
-        throw std::runtime_error("librist refuses the packets");
-      }
-      rest = rest.subspan(size);
+    const LocalTime now = local_now();
+    due_ = std::max(due_, std::min(piece.due, now));
+    const auto to_all = [this](ByteView packet) { return link_.send_to_all(packet); };
+    ByteView rest = piece.bytes;
+    while (!rest.empty()) {
+      const ByteView payload = rest.first(std::min(rest.size(), datagram_bytes_));
+      if (!flow_.add(now, due_, payload, to_all)) break;
+      rest = rest.subspan(payload.size());
     }
-    return piece.size;
+    return piece.bytes.size() - rest.size();
   }
 
   void tend() override {
-    link_.pass_on_complaints(worker_);
-    if (can_deliver()) {
-      worker_.report_working(describe());
-    } else if (local_now() > opened_at_ + kAnswersWithin) {
-      worker_.report_failure(link_.describe() + ", which does not answer; check its address, " +
-                             "profile and secret");
-    }
+    link_.read(*this);
+    link_.keep_up({.clock = rist::Report::Clock{utc_now(), rist::stamp_of(local_now())}});
+    if (!link_.report_if_unanswered()) worker_.report_working(describe());
   }
 
+  [[nodiscard]] int descriptor() const override { return link_.sending_descriptor(); }
+  [[nodiscard]] int incoming() const override { return link_.descriptor(); }
+
   /// As with SRT, a listener may have no receivers, but a caller without one has failed.
-  [[nodiscard]] bool can_deliver() const override { return url_.listener || link_.connected(); }
+  [[nodiscard]] bool is_heard() const override {
+    return !link_.is_caller() || !link_.peers().empty();
+  }
 
   /// RIST does not tell a sender its receiver's buffer, so this takes the URL's word for it.
-  [[nodiscard]] Duration stamp_holds_for() const override { return url_.latency; }
+  [[nodiscard]] Duration stamp_holds_for() const override { return buffer_; }
 
   [[nodiscard]] std::string describe() const override {
-    return link_.connected() ? "sending to a receiver" : link_.describe();
+    std::vector<std::string> receivers;
+    for (const auto& [address, peer] : link_.peers()) receivers.push_back(address.to_string());
+    if (receivers.empty()) return link_.describe();
+    return fmt::format("sending to a receiver at {}", fmt::join(receivers, ", and at "));
   }
 
  private:
-  static constexpr Duration kAnswersWithin = 1s;
+  void on_report(const RistLink::Peer& peer, const rist::Report& report) override {
+    flow_.repair(local_now(), report.lacking,
+                 [&](ByteView packet) { return link_.send(peer, packet); });
+  }
 
-  StreamUrl url_;
+  size_t datagram_bytes_;
+  Duration buffer_;
   Worker& worker_;
   RistLink link_;
-  LocalTime opened_at_ = local_now();
-  std::uint64_t stamp_ = 0;
+  rist::SentFlow flow_;
+  LocalTime due_ = kLongAgo;
 };
 
 }  // namespace

@@ -4,8 +4,9 @@
 
 #include "core/input/rtp_unwrapper.h"
 #include "core/input/sender_lock.h"
+#include "os/io/backlog.h"
 #include "os/io/readers.h"
-#include "os/io/srt_socket.h"
+#include "os/io/srt_listener.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep::io {
@@ -19,23 +20,16 @@ constexpr std::uint32_t kSequenceMask = 0x7fffffff;
 class SrtReader {
  public:
   SrtReader(Worker& worker, const ChunkHandler& deliver) : worker_(worker), unwrapper_(deliver) {}
-  ~SrtReader() {
-    if (poller_) srt_epoll_release(*poller_);
-  }
+  ~SrtReader() { srt_epoll_release(poller_); }
   SrtReader(const SrtReader&) = delete;
   SrtReader& operator=(const SrtReader&) = delete;
-
-  void watch(SRTSOCKET socket) {
-    if (!poller_) poller_ = srt_checked(srt_epoll_create(), "cannot poll");
-    const int events = int{SRT_EPOLL_IN} | int{SRT_EPOLL_ERR};
-    srt_checked(srt_epoll_add_usock(*poller_, socket, &events), "cannot poll");
-  }
 
   void add(SrtSocket socket) {
     if (connections_.size() == kMostConnections) {
       connections_.erase(std::ranges::min_element(connections_, {}, &Connection::heard));
     }
-    watch(socket.id());
+    const int events = int{SRT_EPOLL_IN} | int{SRT_EPOLL_ERR};
+    srt_checked(srt_epoll_add_usock(poller_, socket.id(), &events), "cannot poll");
     worker_.report_working("connected to " + socket.describe(SRTO_RCVLATENCY));
     const LocalTime now = local_now();
     const LocalTime settled = now + socket.latency(SRTO_RCVLATENCY) + SenderLock::kSilence;
@@ -51,8 +45,9 @@ class SrtReader {
   /// Waits a moment for something to happen, and reads all that there is.
   void read() {
     SRT_EPOLL_EVENT event{};
-    srt_epoll_uwait(poller_.value_or(-1), &event, 1, kWaitMs);
+    srt_epoll_uwait(poller_, &event, 1, kWaitMs);
     const LocalTime before_reading = local_now();
+    backlog_.note_awake(before_reading);
     for (auto connection = connections_.begin(); connection != connections_.end();) {
       if (read_all(*connection)) {
         ++connection;
@@ -93,7 +88,10 @@ class SrtReader {
       const std::uint32_t first = (last - ((size - 1) / connection.payload_bytes)) & kSequenceMask;
       const size_t lost = (first - connection.next_sequence.value_or(first)) & kSequenceMask;
       connection.next_sequence = (last + 1) & kSequenceMask;
+      // It gives no time for what is left in a connection that has broken, as one does in a freeze.
+      const Duration doubt = about.srctime == 0 ? backlog_.doubt(local_now()) : 0s;
       lock_.add(connection.socket.peer(), {.arrived = connection.heard,
+                                           .doubt = doubt,
                                            .bytes{buffer.begin(), buffer.begin() + size},
                                            .lost = lost,
                                            .under_way = connection.heard < connection.settled});
@@ -103,9 +101,9 @@ class SrtReader {
 
   Worker& worker_;
   RtpUnwrapper unwrapper_;
+  Backlog backlog_{local_now()};
   SenderLock lock_{[this](Chunk chunk) { unwrapper_.add(std::move(chunk)); }};
-  /// Made once libsrt has started.
-  std::optional<int> poller_;
+  int poller_ = open_srt_poller();
   std::vector<Connection> connections_;
 };
 
@@ -120,7 +118,6 @@ void read_srt(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver)
   }
 
   SrtListener listener(url, worker);
-  reader.watch(listener.id());
   while (!worker.stopping()) {
     if (!reader.connected()) worker.report_working(listener.describe());
     reader.read();

@@ -1,43 +1,72 @@
 #include "os/io/srt_socket.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <openssl/crypto.h>
 #include <srt/access_control.h>
 
 #include <algorithm>
+#include <charconv>
+#include <csignal>
 
-#include "os/io/multicast.h"
 #include "os/io/srt_tuning.h"
-#include "os/net/os_clock.h"
 #include "os/net/socket_address.h"
 #include "os/net/udp_socket.h"
 
 namespace lockstep::io {
 namespace {
 
-/// A second and a half at the highest rate. libsrt's 8,192 overflow at 120 Mbps.
-constexpr int kBufferPackets = 32'768;
-constexpr int kBufferBytes = kBufferPackets * 1472;
+/// The fastest feed, in packets of the usual size.
+constexpr int kMostPacketsASecond = 20'000;
+/// A sender may raise the latency after the buffers are made. With this much more for the fastest
+/// feed, an input has room for 8 s at 80 Mbps.
+constexpr Duration kRaisedLatency = 1s;
 /// IP, UDP and SRT, as libsrt counts them.
 constexpr int kHeaderBytes = 44;
-constexpr int kBacklog = 16;
-constexpr Duration kRefusedAfter = 500ms;
+
+/// For the call that this thread of libsrt's is judging.
+thread_local std::function<void(int reason)> on_refusal;
+
+/// libsrt's log would break up ours on standard error. Yet only there does it tell a listener why
+/// it has refused a call.
+void read_log(void* /*unused*/, int /*level*/, const char* /*file*/, int /*line*/,
+              const char* /*area*/, const char* message) {
+  constexpr std::string_view kMark = "rsp(REJECT): ";
+  constexpr int kFirstReason = 1000;
+  const std::string_view text = message;
+  const size_t mark = text.find(kMark);
+  if (mark == std::string_view::npos || !on_refusal) return;
+  int reason = kFirstReason;
+  std::from_chars(text.begin() + mark + kMark.size(), text.end(), reason);
+  std::exchange(on_refusal, {})(reason - kFirstReason);
+}
 
 struct Library {
   Library() {
     // So that OpenSSL is torn down after libsrt's threads, which use it, have ended.
     OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CONFIG, nullptr);
-    // Its own log would break up ours on standard error.
-    srt_setloghandler(nullptr, [](void*, int, const char*, int, const char*, const char*) {});
-    srt_checked(srt_startup(), "cannot start libsrt");
+    srt_setloghandler(nullptr, read_log);
+    // Checking a URL may start its first thread before the program has arranged its signals.
+    sigset_t all{};
+    sigset_t usual{};
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, &usual);
+    const int result = srt_startup();
+    pthread_sigmask(SIG_SETMASK, &usual, nullptr);
+    if (result != SRT_ERROR) return;
+    // Or it would count as started when this is tried again.
+    srt_cleanup();
+    throw std::runtime_error("cannot start libsrt");
   }
   ~Library() { srt_cleanup(); }
   Library(const Library&) = delete;
   Library& operator=(const Library&) = delete;
 };
 
+void start_library() { static const Library kLibrary; }
+
 SRTSOCKET create_socket() {
-  static const Library kLibrary;
+  start_library();
   return srt_checked(srt_create_socket(), "cannot open an SRT socket");
 }
 
@@ -54,6 +83,39 @@ void set_option(SRTSOCKET socket, SRT_SOCKOPT option, const std::string& text) {
   if (!text.empty()) set_option(socket, option, text.data(), text.size());
 }
 
+/// For what the URL says, which libsrt may refuse.
+void set_named(std::string_view name, SRTSOCKET socket, SRT_SOCKOPT option, const void* value,
+               size_t size) {
+  if (srt_setsockflag(socket, option, value, static_cast<int>(size)) == 0) return;
+  throw std::runtime_error(fmt::format("libsrt refuses this {}", name));
+}
+
+void set_tuning(SRTSOCKET socket, const SrtTuning& tuning, std::int64_t value) {
+  const auto set = [&](const auto& typed) {
+    set_named(tuning.key, socket, tuning.option, &typed, sizeof typed);
+  };
+  const auto small = static_cast<std::int32_t>(value / tuning.divisor);
+  if (tuning.option == SRTO_LINGER) return set(linger{.l_onoff = small, .l_linger = small});
+  tuning.is_rate() ? set(value) : set(small);
+}
+
+/// libsrt sets up an input's room between getting a call and noting its time, and all that the
+/// connection carries is late by as long as that took. So room must not be generous.
+void set_buffers(SRTSOCKET socket, const StreamUrl& url) {
+  const auto packets_for = [&url](Duration span) {
+    return std::max(static_cast<int>(kMostPacketsASecond * to_seconds(span + 2s)),
+                    url.srt_least_packets);
+  };
+  const int held = packets_for(url.is_input ? url.latency + kRaisedLatency : 0s);
+  // The window caps the receive buffer, so it comes first.
+  set_option(socket, SRTO_FC, held);
+  set_option(socket, SRTO_RCVBUF, held * kSrtPacketBytes);
+  set_option(socket, SRTO_SNDBUF, packets_for(url.latency) * kSrtPacketBytes);
+  const int socket_bytes = std::max(kSocketBufferBytes, url.srt_least_socket_bytes);
+  set_option(socket, SRTO_UDP_RCVBUF, socket_bytes);
+  set_option(socket, SRTO_UDP_SNDBUF, socket_bytes);
+}
+
 /// 0 once the socket has closed.
 std::int32_t option(SRTSOCKET socket, SRT_SOCKOPT name) {
   std::int32_t value = 0;
@@ -62,17 +124,50 @@ std::int32_t option(SRTSOCKET socket, SRT_SOCKOPT name) {
   return value;
 }
 
-std::string explain_refusal(int reason) {
+/// Tells when a call has been answered or has failed. Its socket's state does not: that reads as
+/// broken for a moment while libsrt takes the answer.
+class CallWatch {
+ public:
+  explicit CallWatch(SRTSOCKET socket) {
+    const int events = int{SRT_EPOLL_OUT} | int{SRT_EPOLL_ERR};
+    if (srt_epoll_add_usock(poller_, socket, &events) == 0) return;
+    srt_epoll_release(poller_);
+    throw std::runtime_error("cannot poll");
+  }
+  ~CallWatch() { srt_epoll_release(poller_); }
+  CallWatch(const CallWatch&) = delete;
+  CallWatch& operator=(const CallWatch&) = delete;
+
+  [[nodiscard]] bool ends_within(Duration wait) const {
+    SRT_EPOLL_EVENT event{};
+    return srt_epoll_uwait(poller_, &event, 1, wait / 1ms) != 0;
+  }
+
+ private:
+  int poller_ = open_srt_poller();
+};
+
+}  // namespace
+
+std::string explain_srt_refusal(int reason) {
   if (reason == SRT_REJ_TIMEOUT || reason == SRT_REJ_UNKNOWN) return "nothing answers";
   if (reason == SRT_REJ_BADSECRET) return "the passphrase is wrong";
   if (reason == SRT_REJ_UNSECURE) return "only one side has a passphrase";
+  if (reason == SRT_REJ_FILTER) return "the two sides' packetfilter options do not agree";
   if (reason == SRT_REJ_PEER || reason >= SRT_REJC_PREDEFINED) {
     return "the listener refuses (check the stream id)";
   }
   return srt_rejectreason_str(reason);
 }
 
-}  // namespace
+int open_srt_poller() {
+  start_library();
+  const int poller = srt_checked(srt_epoll_create(), "cannot poll");
+  srt_epoll_set(poller, SRT_EPOLL_ENABLE_EMPTY);
+  return poller;
+}
+
+void on_srt_refusal(std::function<void(int reason)> handler) { on_refusal = std::move(handler); }
 
 int srt_checked(int result, std::string_view what) {
   if (result != SRT_ERROR) return result;
@@ -87,32 +182,40 @@ int srt_checked(int result, std::string_view what) {
 SrtSocket::SrtSocket(const StreamUrl& url) : SrtSocket(create_socket(), {}) {
   set_option(id_, SRTO_RCVSYN, 0);
   set_option(id_, SRTO_SNDSYN, 0);
-  // The window caps the receive buffer, so it comes first.
-  set_option(id_, SRTO_FC, kBufferPackets);
-  set_option(id_, SRTO_RCVBUF, kBufferBytes);
-  set_option(id_, SRTO_SNDBUF, kBufferBytes);
-  set_option(id_, SRTO_UDP_RCVBUF, kSocketBufferBytes);
-  set_option(id_, SRTO_UDP_SNDBUF, kSocketBufferBytes);
+  set_option(id_, SRTO_IPV6ONLY, 0);
+  set_buffers(id_, url);
   set_option(id_, SRTO_LATENCY, static_cast<std::int32_t>(url.latency / 1ms));
+  if (url.srt_back_latency) {
+    set_option(id_, url.is_input ? SRTO_PEERLATENCY : SRTO_RCVLATENCY,
+               static_cast<std::int32_t>(*url.srt_back_latency / 1ms));
+  }
   set_option(id_, SRTO_PASSPHRASE, url.passphrase);
   if (url.key_bytes) set_option(id_, SRTO_PBKEYLEN, *url.key_bytes);
+  if (url.ttl) set_option(id_, SRTO_IPTTL, *url.ttl);
+  if (url.tos) set_option(id_, SRTO_IPTOS, *url.tos);
   if (!url.listener) set_option(id_, SRTO_STREAMID, url.stream_id);
-  set_option(id_, SRTO_PACKETFILTER, url.srt_packet_filter);
-  if (!HostPort{url.interface}.numeric()) set_option(id_, SRTO_BINDTODEVICE, url.interface);
-  for (const auto& [place, value] : url.srt_tunings) {
-    const SrtTuning& tuning = kSrtTunings.at(place);
-    if (tuning.is_rate()) {
-      set_option(id_, tuning.option, &value, sizeof value);
-    } else {
-      set_option(id_, tuning.option, static_cast<std::int32_t>(value));
-    }
+  const std::string& filter = url.srt_packet_filter;
+  if (!filter.empty()) {
+    set_named("packetfilter; write it as in fec,cols:10,rows:5,layout:even", id_, SRTO_PACKETFILTER,
+              filter.data(), filter.size());
   }
+  const auto payload_bytes = static_cast<std::int32_t>(url.datagram_bytes);
+  set_named("pkt_size", id_, SRTO_PAYLOADSIZE, &payload_bytes, sizeof payload_bytes);
+  for (const auto& [place, value] : url.srt_tunings) set_tuning(id_, kSrtTunings.at(place), value);
 }
 
-void SrtSocket::bind(const Address& address, std::string_view failure) const {
-  if (!address.is_v4()) set_option(id_, SRTO_IPV6ONLY, 0);
-  const SocketAddress name(address);
-  srt_checked(srt_bind(id_, name.get(), static_cast<int>(name.size())), failure);
+void SrtSocket::bind(const Place& place, bool shared, std::string_view failure) const {
+  if (place.interface == 0 && !shared) {
+    // This way several sockets can have one port.
+    const SocketAddress name(place.own);
+    srt_checked(srt_bind(id_, name.get(), static_cast<int>(name.size())), failure);
+    return;
+  }
+  const UdpSocket ours(place.own, shared, place.interface);
+  // libsrt expects it to block, and will close it.
+  checked(fcntl(ours.descriptor(), F_SETFL, 0), failure);
+  const int theirs = checked(fcntl(ours.descriptor(), F_DUPFD_CLOEXEC, 0), failure);
+  srt_checked(srt_bind_acquire(id_, theirs), failure);
 }
 
 SrtSocket::~SrtSocket() {
@@ -125,19 +228,19 @@ SrtSocket& SrtSocket::operator=(SrtSocket other) noexcept {
   return *this;
 }
 
-SrtSocket SrtSocket::call(const StreamUrl& url, const Worker& worker) {
+SrtSocket SrtSocket::call(const StreamUrl& url, Worker& worker) {
   SrtSocket socket(url);
-  socket.peer_ = resolve_host(url.host, url.port);
-  const Address own = sending_address(socket.peer_, url.interface, url.local_port);
-  socket.bind(own, "cannot call from " + own.to_string());
+  const Place place = worker.locate(url);
+  socket.peer_ = place.address;
+  socket.bind(place, /*shared=*/false, "cannot call from " + place.own.to_string());
   const SocketAddress name(socket.peer_);
+  const CallWatch watch(socket.id_);
   srt_checked(srt_connect(socket.id_, name.get(), static_cast<int>(name.size())), "cannot call");
-  while (srt_getsockstate(socket.id_) == SRTS_CONNECTING && !worker.stopping() &&
+  while (!watch.ends_within(10ms) && !worker.stopping() &&
          srt_getrejectreason(socket.id_) == SRT_REJ_UNKNOWN) {
-    worker.sleep_until(local_now() + 10ms);
   }
   if (socket.connected()) return socket;
-  throw std::runtime_error("cannot call: " + explain_refusal(srt_getrejectreason(socket.id_)));
+  throw std::runtime_error("cannot call: " + explain_srt_refusal(srt_getrejectreason(socket.id_)));
 }
 
 Duration SrtSocket::latency(SRT_SOCKOPT latency_option) const {
@@ -151,49 +254,6 @@ size_t SrtSocket::payload_bytes() const {
 std::string SrtSocket::describe(SRT_SOCKOPT latency_option) const {
   return fmt::format("{} with a latency of {} ms", peer_.to_string(),
                      latency(latency_option) / 1ms);
-}
-
-SrtListener::SrtListener(const StreamUrl& url, Worker& worker)
-    : worker_(worker),
-      stream_id_(url.stream_id),
-      address_(resolve_host(url.host, url.port)),
-      socket_(url) {
-  const std::string failure = "cannot listen on " + address_.to_string();
-  socket_.bind(address_, failure);
-  srt_checked(srt_listen_callback(id(), screen, this), failure);
-  srt_checked(srt_listen(id(), kBacklog), failure);
-}
-
-int SrtListener::screen(void* listener, SRTSOCKET caller, int /*version*/, const sockaddr* from,
-                        const char* stream_id) {
-  auto& self = *static_cast<SrtListener*>(listener);
-  const bool right_stream = self.stream_id_.empty() || self.stream_id_ == stream_id;
-  if (!right_stream) srt_setrejectreason(caller, SRT_REJX_FORBIDDEN);
-  const std::lock_guard lock(self.mutex_);
-  if (!self.knock_) self.knock_ = Knock{address_of(*from), local_now(), right_stream};
-  return right_stream ? 0 : -1;
-}
-
-std::optional<SrtSocket> SrtListener::accept() {
-  sockaddr_storage storage{};
-  auto* from = reinterpret_cast<sockaddr*>(&storage);
-  int size = sizeof storage;
-  const SRTSOCKET accepted = srt_accept(id(), from, &size);
-  if (accepted == SRT_INVALID_SOCK && srt_getsockstate(id()) != SRTS_LISTENING) {
-    srt_checked(accepted, "cannot take callers");
-  }
-
-  const std::lock_guard lock(mutex_);
-  if (accepted != SRT_INVALID_SOCK) {
-    if (knock_ && knock_->from == address_of(*from)) knock_.reset();
-    return SrtSocket(accepted, address_of(*from));
-  }
-  if (knock_ && local_now() - knock_->at > kRefusedAfter) {
-    worker_.warn(fmt::format("refused {}, whose {} does not match", knock_->from.to_string(),
-                             knock_->right_stream ? "passphrase" : "stream id"));
-    knock_.reset();
-  }
-  return std::nullopt;
 }
 
 }  // namespace lockstep::io

@@ -5,8 +5,7 @@
 
 #include <srt/srt.h>
 
-#include <mutex>
-#include <optional>
+#include <functional>
 #include <string>
 #include <utility>
 
@@ -28,9 +27,10 @@ class SrtSocket {
   SrtSocket& operator=(SrtSocket other) noexcept;
 
   /// Waits until the call is answered or has failed.
-  static SrtSocket call(const StreamUrl& url, const Worker& worker);
+  static SrtSocket call(const StreamUrl& url, Worker& worker);
 
-  void bind(const Address& address, std::string_view failure) const;
+  /// A `shared` port may be held on every address by another socket.
+  void bind(const Place& place, bool shared, std::string_view failure) const;
 
   [[nodiscard]] SRTSOCKET id() const { return id_; }
   [[nodiscard]] const Address& peer() const { return peer_; }
@@ -46,38 +46,14 @@ class SrtSocket {
   Address peer_;
 };
 
-/// Takes callers that have the URL's passphrase and, if it names one, its stream id.
-class SrtListener {
- public:
-  SrtListener(const StreamUrl& url, Worker& worker);
-  SrtListener(const SrtListener&) = delete;
-  SrtListener& operator=(const SrtListener&) = delete;
+/// One of libsrt's, which waits even while it has no sockets.
+int open_srt_poller();
 
-  [[nodiscard]] SRTSOCKET id() const { return socket_.id(); }
-  [[nodiscard]] std::string describe() const { return "listening on " + address_.to_string(); }
-  /// A caller that is waiting. Call it a few times a second, as it also warns of refused ones.
-  std::optional<SrtSocket> accept();
-
- private:
-  struct Knock {
-    Address from;
-    LocalTime at{};
-    bool right_stream = false;
-  };
-
-  /// Runs on libsrt's thread.
-  static int screen(void* listener, SRTSOCKET caller, int version, const sockaddr* from,
-                    const char* stream_id);
-
-  Worker& worker_;
-  std::string stream_id_;
-  Address address_;
-  std::mutex mutex_;
-  /// A caller that has not been accepted yet. libsrt reports a wrong passphrase in no other way.
-  std::optional<Knock> knock_;
-  /// Last, so that screen() is not called after the rest has gone.
-  SrtSocket socket_;
-};
+/// Has `handler` told why libsrt refuses the call that this thread of libsrt's is judging, if it
+/// does.
+void on_srt_refusal(std::function<void(int reason)> handler);
+/// For a reason that libsrt gives a caller.
+std::string explain_srt_refusal(int reason);
 
 /// Passes on a libsrt call's result, or throws its error.
 int srt_checked(int result, std::string_view what);

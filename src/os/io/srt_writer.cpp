@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "core/ts/packet.h"
-#include "os/io/srt_socket.h"
+#include "os/io/srt_listener.h"
 #include "os/io/writer.h"
 #include "os/net/os_clock.h"
 
@@ -32,7 +32,7 @@ class SrtWriter : public OutputWriter {
   size_t send(const Piece& piece) override {
     const Duration late = std::max(local_now() - piece.due, Duration{});
     source_time_ = std::max(source_time_, srt_time_now() - (late / 1us));
-    const ByteView bytes = piece.bytes();
+    const ByteView bytes = piece.bytes;
     std::erase_if(receivers_, [&](const SrtSocket& receiver) { return !send_to(receiver, bytes); });
     require_connection();
     return bytes.size();

@@ -82,6 +82,19 @@ TEST(RistOutput, ACallerThatNobodyAnswersIsNamedDeliversNothingAndDelaysNoOther)
   EXPECT_EQ(test.events.count("horse"), 0);
 }
 
+TEST(RistOutput, NoticesThatItsReceiverHasDiedAndThatItIsBack) {
+  const std::string place = "127.0.0.1:" + free_port();
+  TestOutputs test({"rist://" + place});
+  std::optional<TestInput> receiver("rist://@" + place);
+  ASSERT_TRUE(test.logs("sending to a receiver"));
+  receiver.reset();
+  ASSERT_TRUE(eventually([&] { return !test.outputs.status()[0].working; }));
+  test.play(ts::TestStream().frames(3));
+  EXPECT_TRUE(eventually([&] { return test.outputs.status()[0].dropped_frames == 3; }));
+  receiver.emplace("rist://@" + place);
+  EXPECT_TRUE(test.logs("sending to a receiver", 2));
+}
+
 /// An SRT or RIST output whose receiver has a buffer of two seconds, and passes all on to
 /// `decoder`.
 class StampedOutput : public testing::TestWithParam<std::string> {

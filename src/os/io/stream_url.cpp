@@ -5,13 +5,15 @@
 #include <algorithm>
 #include <cctype>
 #include <charconv>
+#include <climits>
 #include <regex>
 #include <stdexcept>
 #include <utility>
 
 #include "core/base/percent.h"
 #include "core/ts/packet.h"
-#include "os/io/multicast.h"
+#include "os/io/place.h"
+#include "os/io/srt_socket.h"
 #include "os/io/srt_tuning.h"
 #include "os/net/socket_address.h"
 
@@ -137,6 +139,25 @@ struct Option {
     return from_ms(*ms);
   }
 
+  /// RIST's tools all count in milliseconds.
+  [[nodiscard]] Duration buffer() const {
+    const std::optional<double> ms = milliseconds();
+    if (!ms || !(ms >= 1 && ms <= 30'000))
+      fail("{0} must be from 1 ms to 30 s, as in {0}=1000", key);
+    return from_ms(*ms);
+  }
+
+  /// As 1.4.2, or as the number that libsrt makes of it.
+  [[nodiscard]] std::int64_t version() const {
+    if (value.find('.') == std::string::npos) return number(0, 0xff'ffff);
+    const auto [first, rest] = split(value, '.');
+    std::int64_t packed = 0;
+    for (const std::string_view part : {first, split(rest, '.').first, split(rest, '.').second}) {
+      packed = (256 * packed) + Option{key, std::string(part)}.number(0, 255);
+    }
+    return packed;
+  }
+
   /// An edge counts as dark when no output has taken a frame a second after its deadline.
   [[nodiscard]] Duration offset() const {
     const std::optional<double> ms = milliseconds();
@@ -156,6 +177,7 @@ class Parser {
     if (text.size() > kLongestUrl) fail("a URL may have {} characters at most", kLongestUrl);
     const auto [place, query] = split(text, '?');
     url_.name = place;
+    url_.is_input = input_;
     read_place(place);
     for (std::string_view rest = query; !rest.empty(); rest = split(rest, '&').second) {
       const auto [key, value] = split(split(rest, '&').first, '=');
@@ -165,7 +187,9 @@ class Parser {
       }
     }
     if (url_.port != 0) settle_host();
+    if (url_.fills && !url_.paced) fail("fill needs pace=1");
     if (url_.transport == Transport::kRist) check_rist();
+    if (url_.transport == Transport::kSrt) check_srt();
     return url_;
   }
 
@@ -209,7 +233,7 @@ class Parser {
     const bool has_at = address.find('@') != std::string_view::npos;
     if (has_at) {
       const auto [sender, rest] = split(address, '@');
-      if (!sender.empty() && (!input_ || !is_udp())) {
+      if (!sender.empty() && (!input_ || !url_.is_udp())) {
         fail("only a UDP or RTP input takes SENDER@ before its address");
       }
       url_.sender = unbracketed(sender);
@@ -233,10 +257,7 @@ class Parser {
       fail("SRT cannot use a multicast group");
     if (url_.transport == Transport::kSrt) url_.listener = is_every_address(url_.host);
     if (url_.transport == Transport::kRist) url_.listener = has_at;
-  }
-
-  [[nodiscard]] bool is_udp() const {
-    return url_.transport == Transport::kUdp || url_.transport == Transport::kRtp;
+    if (url_.is_udp()) url_.listener = input_;
   }
 
   void read_option(const Option& option) {
@@ -255,34 +276,63 @@ class Parser {
     // ffmpeg writes -1 for "as the library likes".
     if (option.value == "-1" &&
         is_one_of(key, {"pkt_size", "payload_size", "pbkeylen", "latency", "rcvlatency",
-                        "peerlatency", "ttl", "dscp", "localport"}))
+                        "peerlatency", "ttl", "ipttl", "iptos", "dscp", "localport"}))
       return;
-    if (!input_ && key == "pace") {
-      url_.paced = option.flag();
-    } else if (!input_ && key == "offset") {
-      url_.offset = option.offset();
-    } else if (!input_ && key == "ahead") {
-      if (is_udp()) fail("UDP and RTP do not know their receiver's buffer; write offset=-50ms");
-      url_.ahead = option.flag();
-    } else if (key == "open") {
-      open_ = option.flag();
-    } else if (is_one_of(key, {"pkt_size", "payloadsize", "payload_size"})) {
-      if (!input_) read_datagram_size(option);
-    } else if (is_one_of(key, {"interface", "localaddr", "adapter", "bindtodevice", "miface",
-                               "multicast-iface", "localaddress"})) {
-      url_.interface = unbracketed(option.value);
-    } else if (is_udp()) {
+    if (read_socket_option(option) || (!input_ && read_timing_option(option))) return;
+    if (is_one_of(key, {"pkt_size", "payloadsize", "payload_size"})) {
+      if (!input_ || url_.transport == Transport::kSrt) read_datagram_size(option);
+    } else if (url_.is_udp()) {
       read_udp_option(option);
     } else if (url_.transport == Transport::kSrt) {
-      read_srt_option(option);
+      if (!read_srt_room(option)) read_srt_option(option);
     } else {
       read_rist_option(option);
     }
   }
 
+  // Those that return a bool say whether the option was theirs.
+
+  bool read_socket_option(const Option& option) {
+    const std::string_view key = option.key;
+    if (key == "open") {
+      open_ = option.flag();
+    } else if (is_one_of(key, {"interface", "localaddr", "adapter", "bindtodevice", "miface",
+                               "multicast-iface", "localaddress"})) {
+      url_.interface = unbracketed(option.value);
+    } else if (is_one_of(key, {"localport", "local_port", "localrtpport", "local_rtpport"})) {
+      (input_ && url_.is_udp() ? url_.port : url_.local_port) =
+          option.number<std::uint16_t>(1, 65535);
+    } else if (is_one_of(key, {"ttl", "ipttl"})) {
+      url_.ttl = option.number(1, 255);
+    } else if (is_one_of(key, {"tos", "iptos", "dscp"})) {
+      url_.tos = key == "dscp" ? 4 * option.number(0, 63) : option.number(0, 255);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  bool read_timing_option(const Option& option) {
+    if (option.key == "pace") {
+      url_.paced = option.flag();
+    } else if (option.key == "fill") {
+      url_.fills = option.flag();
+    } else if (option.key == "offset") {
+      url_.offset = option.offset();
+    } else if (option.key == "ahead") {
+      if (url_.is_udp())
+        fail("UDP and RTP do not know their receiver's buffer; write offset=-50ms");
+      url_.ahead = option.flag();
+    } else {
+      return false;
+    }
+    return true;
+  }
+
   void read_datagram_size(const Option& option) {
-    const size_t bytes = option.number<int>(ts::kPacketBytes, is_udp() ? 9000 : 1456);
-    url_.datagram_bytes = bytes - (bytes % ts::kPacketBytes);
+    const size_t bytes = option.number<int>(ts::kPacketBytes, url_.is_udp() ? 9000 : 1456);
+    // An SRT input's size is its sender's, which FEC must know exactly.
+    url_.datagram_bytes = input_ ? bytes : bytes - (bytes % ts::kPacketBytes);
   }
 
   [[noreturn]] void fail_unknown(std::string_view key, std::string_view known) const {
@@ -296,12 +346,8 @@ class Parser {
     if (input_ && is_one_of(key, {"source", "sources"})) {
       if (option.value.find(',') != std::string::npos) fail("{} takes one sender", key);
       url_.sender = unbracketed(option.value);
-    } else if (is_one_of(key, {"localport", "local_port", "localrtpport", "local_rtpport"})) {
-      (input_ ? url_.port : url_.local_port) = option.number<std::uint16_t>(1, 65535);
-    } else if (key == "ttl") {
-      url_.ttl = option.number(1, 255);
-    } else if (is_one_of(key, {"tos", "iptos", "dscp"})) {
-      url_.tos = key == "dscp" ? 4 * option.number(0, 63) : option.number(0, 255);
+    } else if (!input_ && key == "offload") {
+      url_.offload = option.flag();
     } else if (key == "bitrate") {
       url_.paced = option.value != "0";
     } else if (!is_one_of(key, {"buffer_size",
@@ -328,9 +374,26 @@ class Parser {
                                 "localrtcpport",
                                 "local_rtcpport"})) {
       // Those are other programs' tuning, which is not needed here.
-      fail_unknown(key, input_ ? "interface, source or open"
-                               : "pace, offset, pkt_size, ttl, tos, interface or localport");
+      fail_unknown(
+          key, input_ ? "interface, source or open"
+                      : "pace, fill, offset, offload, pkt_size, ttl, tos, interface or localport");
     }
+  }
+
+  bool read_srt_room(const Option& option) {
+    const auto raise = [&option](int& least, int most, int unit) {
+      if (option.value != "-1") least = std::max(least, option.number(1, most) / unit);
+    };
+    if (is_one_of(option.key, {"fc", "ffs"})) {
+      raise(url_.srt_least_packets, io::kMostSrtPackets, 1);
+    } else if (is_one_of(option.key, {"rcvbuf", "sndbuf"})) {
+      raise(url_.srt_least_packets, INT_MAX, io::kSrtPacketBytes);
+    } else if (is_one_of(option.key, {"recv_buffer_size", "send_buffer_size"})) {
+      raise(url_.srt_least_socket_bytes, INT_MAX, 1);
+    } else {
+      return false;
+    }
+    return true;
   }
 
   void read_srt_option(const Option& option) {
@@ -351,7 +414,7 @@ class Parser {
       url_.stream_id = value;
     } else if (is_one_of(key, {"latency", "tsbpddelay", input_ ? "rcvlatency" : "peerlatency"})) {
       url_.latency = option.latency();
-    } else if (is_one_of(key, {"port", "localport"})) {
+    } else if (key == "port") {
       url_.local_port = option.number<std::uint16_t>(1, 65535);
     } else if (key == "bind") {
       const HostPort place = HostPort::parse(value).value_or(HostPort{unbracketed(value)});
@@ -364,27 +427,57 @@ class Parser {
 
   void read_srt_tuning(const Option& option) {
     const auto& [key, value] = option;
-    const auto* tuning = std::ranges::find(io::kSrtTunings, key, &io::SrtTuning::key);
-    if (tuning != io::kSrtTunings.end()) {
+    if (const std::optional<size_t> place = io::find_srt_tuning(key)) {
+      const io::SrtTuning& tuning = io::kSrtTunings.at(*place);
       // ffmpeg writes -1 for "as libsrt likes".
-      if (value == "-1" && tuning->least >= 0) return;
-      url_.srt_tunings[tuning - io::kSrtTunings.begin()] =
-          tuning->most == 1 ? std::int64_t{option.flag()}
-                            : option.number(tuning->least, tuning->most);
+      if (value == "-1" && tuning.least >= 0) return;
+      if (tuning.option == SRTO_MINVERSION) {
+        url_.srt_tunings[*place] = option.version();
+      } else {
+        url_.srt_tunings[*place] = tuning.most == 1 ? std::int64_t{option.flag()}
+                                                    : option.number(tuning.least, tuning.most);
+      }
+    } else if (is_one_of(key, {"rcvlatency", "peerlatency"})) {
+      // This is the other way's, in which no feed goes.
+      url_.srt_back_latency = option.latency();
     } else if (key == "packetfilter") {
       url_.srt_packet_filter = value;
-    } else if (is_one_of(key, {"transtype", "smoother", "congestion"})) {
+    } else {
+      check_fixed_srt_option(option);
+    }
+  }
+
+  /// These can be only as they already are.
+  void check_fixed_srt_option(const Option& option) const {
+    const auto& [key, value] = option;
+    const bool is_default = value == "-1";
+    if (is_one_of(key, {"transtype", "smoother", "congestion"})) {
       if (value != "live") fail("{} must be live, as the feed is", key);
     } else if (is_one_of(key, {"tsbpd", "tsbpdmode", "messageapi"})) {
-      if (!option.flag()) fail("{} must be 1, as it is for any live feed", key);
+      if (!is_default && !option.flag()) fail("{} must be 1, as it is for any live feed", key);
     } else if (is_one_of(key, {"enforced_encryption", "enforcedencryption"})) {
-      if (!option.flag()) fail("{} must be 1: a peer with another passphrase is refused", key);
-    } else if (!is_one_of(key, {"rcvlatency", "peerlatency", "rcvbuf", "sndbuf", "fc", "ffs",
-                                "recv_buffer_size", "send_buffer_size", "timeout", "rw_timeout",
-                                "listen_timeout", "linger", "blocking", "minversion", "ipv6only",
-                                "wait-for-connection", "poll-timeout"})) {
-      // Our buffers are larger, we try again for ever, and the feed goes only one way.
+      if (!is_default && !option.flag())
+        fail("{} must be 1: a peer with another passphrase is refused", key);
+    } else if (is_one_of(key, {"blocking", "wait-for-connection"})) {
+      if (option.flag()) fail("{} must be 0: a live feed waits for no peer", key);
+    } else if (is_one_of(key, {"listen_timeout", "poll-timeout"})) {
+      if (!is_default) fail("remove {}: a node never stops waiting for its peer", key);
+    } else {
       fail_unknown(key, "mode, passphrase, pbkeylen, streamid, latency or libsrt's tuning");
+    }
+  }
+
+  void check_srt() const {
+    for (const std::string_view key : {"inputbw", "mininputbw", "oheadbw"}) {
+      if (io::srt_tuning_of(url_, key) && io::srt_tuning_of(url_, "maxbw") != 0)
+        fail("{} has no effect without maxbw=0", key);
+    }
+    if (url_.srt_tunings.empty() && url_.srt_packet_filter.empty()) return;
+    // Only libsrt knows all that it refuses.
+    try {
+      const io::SrtSocket trial(url_);
+    } catch (const std::runtime_error& error) {
+      fail("{}", error.what());
     }
   }
 
@@ -402,7 +495,9 @@ class Parser {
       if (!is_one_of(value, {"0", "128", "256"})) fail("{} must be 128 or 256", key);
       if (value != "0") url_.key_bytes = option.number(128, 256) / 8;
     } else if (is_one_of(key, {"buffer", "buffer-max", "buffer_size", "latency"})) {
-      url_.latency = option.latency();
+      url_.latency = option.buffer();
+    } else if (key == "key-rotation") {
+      if (value != "0") url_.rist_key_rotation = option.number(100, 1 << 30);
     } else if (key == "bandwidth") {
       url_.rist_kbps = option.number(1, 10'000'000);
     } else if (key == "cname") {
@@ -411,8 +506,8 @@ class Parser {
     } else if (!is_one_of(key, {"buffer-min", "return-bandwidth", "reorder-buffer", "rtt",
                                 "rtt-min", "rtt-max", "weight", "session-timeout",
                                 "keepalive-interval", "congestion-control", "min-retries",
-                                "max-retries", "rtt-multiplier", "key-rotation", "timing-mode",
-                                "fifo_size", "overrun_nonfatal", "verbose-level", "log_level"})) {
+                                "max-retries", "rtt-multiplier", "timing-mode", "fifo_size",
+                                "overrun_nonfatal", "verbose-level", "log_level"})) {
       fail_unknown(key, "profile, secret, aes-type, buffer, bandwidth, cname or open");
     }
   }
@@ -422,14 +517,17 @@ class Parser {
     if (!url_.rist_simple) return;
     if (!url_.passphrase.empty()) fail("the simple profile cannot encrypt; use the main one");
     if (url_.port % 2 != 0) fail("the simple profile needs an even port, and uses the next too");
+    if (url_.local_port == 65535) fail("the simple profile uses the port after localport too");
   }
 
   void settle_host() {
-    const bool listens = is_udp() ? input_ : url_.listener;
-    if (!listens) {
-      if (url_.host.empty() && is_udp()) url_.host = "127.0.0.1";
+    if (!url_.listener) {
+      if (url_.host.empty() && url_.is_udp()) url_.host = "127.0.0.1";
       if (url_.host.empty()) fail("a caller needs a host to call");
       return;
+    }
+    if (url_.local_port != 0 && url_.local_port != url_.port) {
+      fail("a listener has only the port in its address; remove the other");
     }
     if (is_group(url_.host)) return;
     if (is_address(url_.interface)) url_.host = std::exchange(url_.interface, {});
@@ -440,7 +538,7 @@ class Parser {
     if (!is_every_address(url_.host) || guarded || open_) return;
     fail("anyone who can reach this port could {} the feed; {}, or name one address, or add open=1",
          input_ ? "replace" : "take",
-         is_udp()                            ? "name the sender, as in rtp://SENDER@:PORT"
+         url_.is_udp()                       ? "name the sender, as in rtp://SENDER@:PORT"
          : url_.transport == Transport::kSrt ? "add a passphrase"
                                              : "add a secret");
   }

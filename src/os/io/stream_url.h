@@ -1,8 +1,8 @@
 #pragma once
 
 // URLs are pasted from ffmpeg, srt-live-transmit and librist's tools, so their spellings are taken
-// and their tuning is passed over. Anything else is refused: a typo must not become a recording, or
-// an open port.
+// and their tuning of UDP and RIST is passed over. Anything else is honoured or refused: a typo
+// must not become a recording, or an open port.
 
 #include <cstdint>
 #include <filesystem>
@@ -24,12 +24,15 @@ struct StreamUrl {
   /// The URL without its secrets, fit for logs and metrics.
   std::string name;
   Transport transport = Transport::kUdp;
+  bool is_input = false;
   std::string host;
   std::uint16_t port = 0;
   /// Transport-stream bytes in an output's datagram.
   size_t datagram_bytes = 1316;
   /// An output spreads each frame over its span.
   bool paced = false;
+  /// A paced output sends null packets through a gap in a constant-rate feed.
+  bool fills = false;
   /// Moves an output's deadline, later if it is positive.
   Duration offset{};
   /// An SRT or RIST output is sent early by its receiver's buffer, to come out at the deadline.
@@ -41,32 +44,51 @@ struct StreamUrl {
   std::string interface;
   /// What a sender or caller binds to, or 0 for any.
   std::uint16_t local_port = 0;
+  /// It waits at its address, as a UDP or RTP input always does.
+  bool listener = false;
+  std::optional<int> ttl;
+  std::optional<int> tos;
 
   // UDP and RTP.
   /// The only sender that an input takes.
   std::string sender;
-  std::optional<int> ttl;
-  std::optional<int> tos;
+  /// An output leaves it to the kernel or the card to cut a frame into datagrams (UDP_SEGMENT),
+  /// which makes the write four or more times as fast. It is off because some drivers accept such
+  /// sends and lose them, and a decoder never answers to show that. Turn it on for many outputs or
+  /// a very fast feed, once the decoder has been seen to play (journal/outputs-and-the-kernel.md).
+  bool offload = false;
 
   // SRT and RIST.
-  bool listener = false;
   std::string passphrase;
   std::optional<int> key_bytes;
   /// In RIST, the CNAME.
   std::string stream_id;
   /// The receiver's buffer.
   Duration latency = 120ms;
+  /// SRT agrees on one for the way back too.
+  std::optional<Duration> srt_back_latency;
   /// By their places in kSrtTunings.
   std::map<size_t, std::int64_t> srt_tunings;
   std::string srt_packet_filter;
+  /// The least that libsrt is given: packets in flight or held, and bytes of the socket's buffers.
+  int srt_least_packets = 0;
+  int srt_least_socket_bytes = 0;
   /// The simple profile, and not the main one.
   bool rist_simple = false;
   std::optional<int> rist_kbps;
+  /// How many packets one key encrypts.
+  std::uint32_t rist_key_rotation = 1U << 30U;
 
   // Files.
   std::filesystem::path path;
   bool loop = false;
 
+  [[nodiscard]] bool is_udp() const {
+    return transport == Transport::kUdp || transport == Transport::kRtp;
+  }
+  [[nodiscard]] bool has_connection() const {
+    return transport == Transport::kSrt || transport == Transport::kRist;
+  }
   /// From a frame's deadline to when this output is given it.
   [[nodiscard]] Duration shift() const { return ahead ? offset - latency : offset; }
 

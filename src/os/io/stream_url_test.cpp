@@ -71,8 +71,11 @@ TEST(StreamUrl, TakesOtherProgramsTuningAndKeepsWhatMatters) {
       "SRT://:9000?rcvbuf=12058624&ffs=25600&timeout=5000000&smoother=live&pbkeylen=0&"
       "rcvlatency=1.5s&peerlatency=200&maxbw=-1&oheadbw=-1&tlpktdrop=true&iptos=0xb8");
   EXPECT_EQ(srt.latency, 1500ms);
-  EXPECT_THAT(srt.srt_tunings, testing::ElementsAre(testing::Pair(_, -1), testing::Pair(_, 0xb8),
-                                                    testing::Pair(_, 1)));
+  EXPECT_THAT(
+      srt.srt_tunings,
+      testing::ElementsAre(testing::Pair(_, -1), testing::Pair(_, 5'000'000), testing::Pair(_, 1)));
+  EXPECT_EQ(std::tuple(srt.tos, srt.srt_least_packets, srt.srt_back_latency),
+            std::tuple(0xb8, 25'600, 200ms));
   const StreamUrl udp =
       output("udp://192.0.2.1:6000?bitrate=9000000&dscp=46&localport=7&connect=1");
   EXPECT_EQ(std::tuple(udp.paced, udp.tos, udp.local_port), std::tuple(true, 0xb8, 7));
@@ -105,6 +108,7 @@ TEST(StreamUrl, ReadsRistAsItsToolsSpellIt) {
   EXPECT_EQ(std::tuple(url.name, url.listener, url.passphrase, url.key_bytes, url.latency),
             std::tuple("rist://@192.0.2.9:9000", true, "horse", 32, 400ms));
   EXPECT_FALSE(input("rist://192.0.2.9:9000").listener);
+  EXPECT_EQ(input("rist://192.0.2.9:9000?buffer=20000").latency, 20s);
   EXPECT_TRUE(input("rist://192.0.2.9:9000?profile=simple").rist_simple);
 }
 
@@ -162,6 +166,14 @@ TEST(StreamUrl, AMistakeNamesItsCure) {
       {"srt://:9000&passphrase=secretsecret", "srt://HOST:PORT"},
       {"srt://:9000?latency=21s", "under 20 s"},
       {"srt://:9000?transtype=file", "must be live"},
+      {"srt://:9000?packetfilter=fec,col:10", "fec,cols:10"},
+      {"srt://:9000?packetfilter=fec,cols:10,layout:stairs", "fec,cols:10"},
+      {"srt://:9000?packetfilter=fec,cols:10&pkt_size=1456", "refuses this pkt_size"},
+      {"srt://:9000?kmrefreshrate=1000&kmpreannounce=900", "refuses this kmpreannounce"},
+      {"srt://:9000?oheadbw=50", "maxbw=0"},
+      {"srt://:9000?listen_timeout=5000000", "remove listen_timeout"},
+      {"srt://:9000?localport=9002", "only the port in its address"},
+      {"rist://@:9000?buffer=0", "1 ms to 30 s"},
       {"rist://@:9001?profile=simple", "even port"},
       {"rist://@:9000?profile=simple&secret=x", "cannot encrypt"},
       {"rist://:9000", "needs a host"},

@@ -17,6 +17,57 @@ using Leg = std::map<std::uint16_t, Bytes>;
 /// Pictures from one keyframe to the next. A restart leaves a far longer hole.
 constexpr int kGroup = 10;
 
+/// Passes a leg on to a receiver, and keeps a copy. A second output would not do for the copy,
+/// since each output skips frames by itself when its host stalls.
+class Tap {
+ public:
+  explicit Tap(const std::string& port) : receiver_("127.0.0.1:" + port) {}
+
+  [[nodiscard]] std::string url() const { return "rtp://" + socket_.address(); }
+
+  [[nodiscard]] Leg leg() const {
+    const std::lock_guard lock(mutex_);
+    return leg_;
+  }
+  [[nodiscard]] size_t count() const { return count_; }
+
+ private:
+  void run(const std::stop_token& stop) {
+    for (; !stop.stop_requested(); sleep_until(local_now() + 1ms)) {
+      for (const Bytes& datagram : std::span(socket_.received()).subspan(count_)) {
+        socket_.send(receiver_, datagram, datagram.size());
+        const std::lock_guard lock(mutex_);
+        EXPECT_TRUE(leg_.emplace(parse_rtp(datagram).value().sequence, datagram).second);
+        ++count_;
+      }
+    }
+  }
+
+  std::string receiver_;
+  TestSocket socket_;
+  mutable std::mutex mutex_;
+  Leg leg_;
+  std::atomic<size_t> count_ = 0;
+  std::jthread thread_{[this](const std::stop_token& stop) { run(stop); }};
+};
+
+/// The stream that two legs make together. They must be the same wherever both have a datagram.
+Bytes merge(const std::array<Leg, 2>& legs) {
+  Leg merged = legs[0];
+  for (const auto& [sequence, datagram] : legs[1]) {
+    EXPECT_EQ(merged.emplace(sequence, datagram).first->second, datagram) << sequence;
+  }
+  EXPECT_GT(legs[0].size() + legs[1].size() - merged.size(), 300) << "were compared";
+  EXPECT_GT(merged.size(), std::max(legs[0].size(), legs[1].size()));
+  // The last frame may be under way.
+  merged.erase(std::prev(merged.end(), 50), merged.end());
+  Bytes stream;
+  for (const auto& [sequence, datagram] : merged) {
+    stream.insert(stream.end(), datagram.begin() + sizeof(RtpHeader), datagram.end());
+  }
+  return stream;
+}
+
 class Twins : public testing::Test {
  protected:
   /// Sends one clip to both sources, as one encoder.
@@ -42,25 +93,16 @@ class Twins : public testing::Test {
     const std::string options = index == 0 ? "" : "?pace=1";
     // ffmpeg drops a second copy only once a later datagram has come, so one leg must trail.
     const std::string trailing = index == 0 ? "" : "?offset=60ms";
-    nodes.start_edge(kEdges[index], {"rtp://" + taps_[index].address() + options,
-                                     "rtp://127.0.0.1:" + gstreamer_ports[index] + options,
-                                     "rtp://127.0.0.1:" + ffmpeg_port + trailing});
-  }
-
-  Leg leg(size_t index) {
-    Leg numbered;
-    for (const Bytes& datagram : taps_[index].received()) {
-      EXPECT_TRUE(numbered.emplace(parse_rtp(datagram).value().sequence, datagram).second);
-    }
-    return numbered;
+    nodes.start_edge(kEdges[index],
+                     {to_gstreamer[index].url() + options, to_ffmpeg[index].url() + trailing});
   }
 
   /// Waits until each of these twins has sent a hundred more datagrams.
   bool play(const std::vector<size_t>& twins) {
-    const std::array before{taps_[0].received().size(), taps_[1].received().size()};
+    const std::array before{to_gstreamer[0].count(), to_gstreamer[1].count()};
     return eventually([&] {
-      const std::array now{taps_[0].received().size(), taps_[1].received().size()};
-      return std::ranges::all_of(twins, [&](size_t at) { return now[at] > before[at] + 100; });
+      return std::ranges::all_of(
+          twins, [&](size_t at) { return to_gstreamer[at].count() > before[at] + 100; });
     });
   }
 
@@ -78,9 +120,10 @@ class Twins : public testing::Test {
   TestNodes nodes{{"source", "standby-source", kEdges[0], kEdges[1]}};
   std::array<std::string, 2> gstreamer_ports{free_port(), free_port()};
   std::string ffmpeg_port = std::to_string(free_pair());
+  std::array<Tap, 2> to_gstreamer{Tap(gstreamer_ports[0]), Tap(gstreamer_ports[1])};
+  std::array<Tap, 2> to_ffmpeg{Tap(ffmpeg_port), Tap(ffmpeg_port)};
 
  private:
-  std::array<TestSocket, 2> taps_;
   std::jthread encoder_;
 };
 
@@ -121,26 +164,15 @@ TEST_F(Twins, SendTheSameDatagramsAfterALateJoinAGapATakeoverAndARestart) {
   start_twin(0);
   ASSERT_TRUE(play({0, 1}));
 
-  const std::array legs{leg(0), leg(1)};
-  Leg merged = legs[0];
-  for (const auto& [sequence, datagram] : legs[1]) {
-    ASSERT_EQ(merged.emplace(sequence, datagram).first->second, datagram) << sequence;
-  }
-  EXPECT_GT(legs[0].size() + legs[1].size() - merged.size(), 300) << "were compared";
-  EXPECT_GT(merged.size(), std::max(legs[0].size(), legs[1].size()));
-  // The last frame may be under way.
-  merged.erase(std::prev(merged.end(), 50), merged.end());
-  Bytes stream;
-  for (const auto& [sequence, datagram] : merged) {
-    stream.insert(stream.end(), datagram.begin() + sizeof(RtpHeader), datagram.end());
-  }
+  const std::array legs{to_ffmpeg[0].leg(), to_ffmpeg[1].leg()};
+  const Bytes stream = merge({to_gstreamer[0].leg(), to_gstreamer[1].leg()});
 
   // A receiver may have been slower to start than the first twin.
   const std::string_view most = text_of(stream).substr(stream.size() / 8);
   EXPECT_TRUE(eventually(
       [&] { return text_in(nodes.folder / "merged.ts").find(most) != std::string::npos; }));
 
-  save_file(nodes.folder / "legs.ts", stream);
+  save_file(nodes.folder / "legs.ts", merge(legs));
   ASSERT_TRUE(Command(fmt::format(fmt::runtime(decode), "-i " + nodes.folder / "legs.ts",
                                   nodes.folder / "legs.md5"))
                   .succeeds());

@@ -2,10 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
+#include <optional>
 #include <vector>
 
-#include "core/egress/rtp_numbering.h"
-#include "os/io/multicast.h"
+#include "os/io/frame_finisher.h"
 #include "os/io/writer.h"
 #include "os/net/segmentation.h"
 #include "os/net/socket_address.h"
@@ -13,52 +14,43 @@
 namespace lockstep::io {
 namespace {
 
-/// ffmpeg's default. The kernel's is 1, which stops a group at the first router.
-constexpr int kMulticastTtl = 16;
 /// So that a flood of ICMP cannot hold up the thread that plays.
 constexpr int kMostBounces = 16;
 
-/// Unlike UdpSender, it copies nothing and gives the kernel a whole frame in one call.
+/// Unlike UdpSender, it copies no frame, and gives the kernel a whole frame in one call.
 class UdpWriter : public OutputWriter {
  public:
-  explicit UdpWriter(const StreamUrl& url)
-      : to_(resolve_host(url.host, url.port)),
+  UdpWriter(const StreamUrl& url, const Place& place)
+      : to_(place.address),
         name_(to_),
-        socket_(sending_address(to_, url.interface, url.local_port)),
+        socket_(open_socket(url, place)),
         datagram_bytes_(url.datagram_bytes),
         header_bytes_(url.transport == Transport::kRtp ? sizeof(RtpHeader) : 0),
-        numbering_(url.datagram_bytes) {
-    const bool v4 = to_.is_v4();
-    const int level = v4 ? IPPROTO_IP : IPPROTO_IPV6;
-    socket_.set_option(level, v4 ? IP_MULTICAST_TTL : IPV6_MULTICAST_HOPS,
-                       url.ttl.value_or(kMulticastTtl));
-    if (url.ttl) socket_.set_option(level, v4 ? IP_TTL : IPV6_UNICAST_HOPS, *url.ttl);
-    if (url.tos) socket_.set_option(level, v4 ? IP_TOS : IPV6_TCLASS, *url.tos);
+        offload_(url.offload) {
     socket_.set_option(SOL_SOCKET, SO_BROADCAST, 1);
     // Or the kernel reports success for a datagram that the card's queue had no room for.
-    socket_.set_option(level, v4 ? IP_RECVERR : IPV6_RECVERR, 1);
-    send_through(socket_, to_, url.interface);
-
-    const size_t segment = header_bytes_ + datagram_bytes_;
-    if (socket_.set_option(SOL_UDP, UDP_SEGMENT, static_cast<int>(segment))) {
-      datagrams_per_message_ = std::min(kMostSegments, kMostSegmentedBytes / segment);
-    }
+    socket_.set_option(to_.is_v4() ? IPPROTO_IP : IPPROTO_IPV6,
+                       to_.is_v4() ? IP_RECVERR : IPV6_RECVERR, 1);
+    const auto segment = static_cast<std::uint16_t>(header_bytes_ + datagram_bytes_);
+    auto* control = reinterpret_cast<cmsghdr*>(segmenting_.data());
+    *control = {
+        .cmsg_len = CMSG_LEN(sizeof segment), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
+    std::memcpy(CMSG_DATA(control), &segment, sizeof segment);
   }
+
+  /// Throws if the host refuses, and the writer then works without.
+  void start_finisher() { finisher_.emplace(socket_.descriptor()); }
 
   size_t send(const Piece& piece) override {
-    lay_out(piece);
-    const size_t datagrams = send_messages() * datagrams_per_message_;
-    if (datagrams == 0 && datagrams_per_message_ > 1 && refuses_to_segment(error_)) {
-      socket_.set_option(SOL_UDP, UDP_SEGMENT, 0);
-      datagrams_per_message_ = 1;
-      return send(piece);
-    }
-    // An error after the first message is met again by the next call.
-    if (datagrams == 0 && error_ != EAGAIN && error_ != ENOBUFS) {
-      throw std::system_error(error_, std::generic_category(), "cannot send");
-    }
-    return std::min(piece.size, datagrams * datagram_bytes_);
+    const size_t taken = send_all(piece);
+    if (taken < piece.bytes.size()) return taken;
+    if (finisher_) finisher_->watch(nullptr);
+    // While the caller still holds it. Freeing it just before a later frame could make that late.
+    layout_->frame = last_layout_->frame = nullptr;
+    return taken;
   }
+
+  int take_refusal() override { return std::exchange(refusal_, 0); }
 
   /// The kernel does not say when the card's queue has room again.
   [[nodiscard]] int descriptor() const override {
@@ -67,16 +59,55 @@ class UdpWriter : public OutputWriter {
   [[nodiscard]] std::string describe() const override { return "sending to " + to_.to_string(); }
 
  private:
-  /// Returns how many went. One call takes 1,024 at most, and stops silently at an error.
-  size_t send_messages() {
+  /// A piece as the kernel takes it, with all that the messages point into.
+  struct Layout {
+    FramePtr frame;
+    std::vector<RtpHeader> headers;
+    std::vector<iovec> buffers;
+    std::vector<mmsghdr> messages;
+    Batch batch;
+
+    void add_buffer(ByteView bytes) {
+      // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): iovec has no const form.
+      buffers.push_back({const_cast<std::uint8_t*>(bytes.data()), bytes.size()});
+      ++messages.back().msg_hdr.msg_iovlen;
+    }
+  };
+
+  size_t send_all(const Piece& piece) {
+    size_t taken = 0;
+    if (offload_) {
+      const size_t run =
+          std::min(kMostSegments, kMostSegmentedBytes / (header_bytes_ + datagram_bytes_));
+      lay_out(piece, run);
+      taken = std::min(piece.bytes.size(), send_messages(0) * run * datagram_bytes_);
+      if (!is_refused()) return taken;
+    }
+    // Whatever refused a run may take its datagrams, and may take the next frame's runs again.
+    lay_out(piece.after(taken, datagram_bytes_), 1);
+    size_t done = send_messages(0);
+    while (is_refused()) {
+      refusal_ = error_;
+      done = send_messages(done + 1);
+    }
+    return std::min(piece.bytes.size(), taken + (done * datagram_bytes_));
+  }
+
+  [[nodiscard]] bool is_refused() const {
+    return error_ != 0 && error_ != EAGAIN && error_ != ENOBUFS;
+  }
+
+  /// Sends those after the first `done`, up to an error, and returns how many are done then. One
+  /// call takes 1,024 at most, and stops silently at an error.
+  size_t send_messages(size_t done) {
+    std::vector<mmsghdr>& messages = layout_->messages;
     error_ = 0;
-    size_t done = 0;
-    for (int bounces = 0; done < messages_.size() && error_ == 0;) {
+    for (int bounces = 0; done < messages.size() && error_ == 0;) {
       const int sent =
-          sendmmsg(socket_.descriptor(), &messages_[done], messages_.size() - done, MSG_DONTWAIT);
+          sendmmsg(socket_.descriptor(), &messages[done], messages.size() - done, MSG_DONTWAIT);
       const int error = errno;
       done += std::max(sent, 0);
-      if (done == messages_.size()) break;
+      if (done == messages.size()) break;
       // An ICMP answer to some earlier datagram fails the next send, which is worth another try.
       const bool bounced = discard_bounces() || error == ECONNREFUSED;
       if (sent > 0) continue;
@@ -95,32 +126,30 @@ class UdpWriter : public OutputWriter {
                     MSG_ERRQUEUE | MSG_DONTWAIT, nullptr) > 0;
   }
 
-  void lay_out(const Piece& piece) {
-    const size_t datagrams = (piece.size + datagram_bytes_ - 1) / datagram_bytes_;
+  void lay_out(const Piece& piece, size_t run) {
+    const size_t datagrams = (piece.bytes.size() + datagram_bytes_ - 1) / datagram_bytes_;
+    std::swap(layout_, last_layout_);
+    auto& [frame, headers, buffers, messages, batch] = *layout_;
+    frame = piece.frame;
+    headers.assign(piece.headers.begin(), piece.headers.end());
     // Reserved, since the messages point into them.
-    headers_.resize(datagrams);
-    buffers_.clear();
-    buffers_.reserve(2 * datagrams);
-    messages_.clear();
+    buffers.clear();
+    buffers.reserve(2 * datagrams);
+    messages.clear();
     for (size_t i = 0; i < datagrams; ++i) {
-      if (i % datagrams_per_message_ == 0) {
-        messages_.push_back({.msg_hdr{.msg_name = name_.get(),
-                                      .msg_namelen = name_.size(),
-                                      .msg_iov = buffers_.data() + buffers_.size()}});
+      if (i % run == 0) {
+        messages.push_back({.msg_hdr{.msg_name = name_.get(),
+                                     .msg_namelen = name_.size(),
+                                     .msg_iov = buffers.data() + buffers.size(),
+                                     .msg_control = segmenting_.data(),
+                                     .msg_controllen = run > 1 ? segmenting_.size() : 0}});
       }
-      if (header_bytes_ > 0) {
-        headers_[i] = numbering_.header(*piece.frame, piece.offset + (i * datagram_bytes_));
-        add_buffer(headers_[i]);
-      }
-      const ByteView rest = piece.bytes().subspan(i * datagram_bytes_);
-      add_buffer(rest.first(std::min(rest.size(), datagram_bytes_)));
+      if (header_bytes_ > 0) layout_->add_buffer(headers[i]);
+      const ByteView rest = piece.bytes.subspan(i * datagram_bytes_);
+      layout_->add_buffer(rest.first(std::min(rest.size(), datagram_bytes_)));
     }
-  }
-
-  void add_buffer(ByteView bytes) {
-    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): iovec has no const form.
-    buffers_.push_back({const_cast<std::uint8_t*>(bytes.data()), bytes.size()});
-    ++messages_.back().msg_hdr.msg_iovlen;
+    batch = {messages.data(), messages.size(), frame && piece.bytes.size() < frame->bytes.size()};
+    if (finisher_) finisher_->watch(&batch);
   }
 
   Address to_;
@@ -128,19 +157,28 @@ class UdpWriter : public OutputWriter {
   UdpSocket socket_;
   size_t datagram_bytes_;
   size_t header_bytes_;
-  RtpNumbering numbering_;
-  size_t datagrams_per_message_ = 1;
+  bool offload_;
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(std::uint16_t))> segmenting_{};
+  int refusal_ = 0;
   /// The errno that ended the last send, if one did.
   int error_ = 0;
-  std::vector<RtpHeader> headers_;
-  std::vector<iovec> buffers_;
-  std::vector<mmsghdr> messages_;
+  /// The finisher may need the last until the next is complete.
+  std::unique_ptr<Layout> layout_ = std::make_unique<Layout>();
+  std::unique_ptr<Layout> last_layout_ = std::make_unique<Layout>();
+  /// Last, so that it ends before the rest goes.
+  std::optional<FrameFinisher> finisher_;
 };
 
 }  // namespace
 
-std::unique_ptr<OutputWriter> open_udp_writer(const StreamUrl& url) {
-  return std::make_unique<UdpWriter>(url);
+std::unique_ptr<OutputWriter> open_udp_writer(const StreamUrl& url, Worker& worker) {
+  auto writer = std::make_unique<UdpWriter>(url, worker.locate(url));
+  try {
+    if (!url.paced) writer->start_finisher();
+  } catch (const std::system_error& error) {
+    worker.warn(std::string(error.what()) + ", so a kill could leave part of a frame");
+  }
+  return writer;
 }
 
 }  // namespace lockstep::io

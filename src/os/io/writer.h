@@ -3,20 +3,27 @@
 #include <memory>
 
 #include "core/base/frame.h"
+#include "core/input/rtp.h"
 #include "os/io/stream_url.h"
 #include "os/io/worker.h"
 
 namespace lockstep::io {
 
-/// The part of a frame that is to leave next.
+/// What is to leave next.
 struct Piece {
-  const Frame* frame;
-  size_t offset;
-  size_t size;
+  ByteView bytes;
   /// When it should leave.
-  LocalTime due;
+  LocalTime due{};
+  /// On an RTP output, one for each datagram.
+  std::span<const RtpHeader> headers;
+  /// The frame that `bytes` are the rest of, unless the output is paced.
+  FramePtr frame;
 
-  [[nodiscard]] ByteView bytes() const { return ByteView(frame->bytes).subspan(offset, size); }
+  /// Once so many bytes have gone, which fill whole datagrams.
+  [[nodiscard]] Piece after(size_t sent, size_t datagram_bytes) const {
+    return {bytes.subspan(sent), due,
+            headers.subspan(std::min(sent / datagram_bytes, headers.size())), frame};
+  }
 };
 
 /// An open output. Its calls throw when it has failed, and it is then opened anew.
@@ -30,8 +37,13 @@ class OutputWriter {
   [[nodiscard]] virtual int descriptor() const { return -1; }
   /// For a writer with a connection: keeps it up and reports on it. Called many times a second.
   virtual void tend() {}
-  /// Otherwise it is still calling, and frames are dropped.
-  [[nodiscard]] virtual bool can_deliver() const { return true; }
+  /// Becomes readable when tend() has something to answer.
+  [[nodiscard]] virtual int incoming() const { return -1; }
+  /// Otherwise it is still calling, and frames count as dropped.
+  [[nodiscard]] virtual bool is_heard() const { return true; }
+  /// The errno with which the kernel refused some of the bytes that send() took since the last
+  /// call, or 0.
+  virtual int take_refusal() { return 0; }
   /// If it stamps its packets: how late one may leave, and still reach its receivers in time.
   [[nodiscard]] virtual Duration stamp_holds_for() const { return {}; }
   /// Such as "sending to 192.0.2.1:6000".
@@ -40,7 +52,7 @@ class OutputWriter {
 
 // These may block, and throw when the output cannot be opened.
 
-std::unique_ptr<OutputWriter> open_udp_writer(const StreamUrl& url);
+std::unique_ptr<OutputWriter> open_udp_writer(const StreamUrl& url, Worker& worker);
 std::unique_ptr<OutputWriter> open_srt_writer(const StreamUrl& url, Worker& worker);
 std::unique_ptr<OutputWriter> open_rist_writer(const StreamUrl& url, Worker& worker);
 /// A recording, a named pipe or standard output.

@@ -11,7 +11,11 @@ constexpr int kMostDriftOneIn = 1000;
 }  // namespace
 
 void ArrivalClock::handle_read(LocalTime now, UtcTime date, bool emptied) {
-  if (emptied_) empty_ = read_;
+  if (emptied_) {
+    empty_ = read_;
+    before_empty_ = before_read_;
+  }
+  before_read_ = read_;
   read_ = {.time = now, .date = date};
   emptied_ = emptied;
 }
@@ -25,9 +29,15 @@ Duration ArrivalClock::doubt(UtcTime stamp) const {
 }
 
 std::optional<Duration> ArrivalClock::age_of(UtcTime stamp) const {
-  if (empty_.time == kLongAgo) return std::nullopt;
-  const Duration since_empty = read_.time - empty_.time;
-  const Duration moved = std::chrono::abs(read_.date - empty_.date - since_empty);
+  // A freeze may have come between that read and its reading of the clocks, which then hides it.
+  const std::optional<Duration> age = age_since(empty_, stamp);
+  return age ? age : age_since(before_empty_, stamp);
+}
+
+std::optional<Duration> ArrivalClock::age_since(Reading earlier, UtcTime stamp) const {
+  if (earlier.time == kLongAgo) return std::nullopt;
+  const Duration since_empty = read_.time - earlier.time;
+  const Duration moved = std::chrono::abs(read_.date - earlier.date - since_empty);
   // Over a long freeze the two clocks' rates alone part them, and the backlog's age still matters.
   const Duration tolerance = kDateTolerance + (since_empty / kMostDriftOneIn);
   const Duration age = read_.date - stamp;

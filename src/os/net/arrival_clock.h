@@ -20,17 +20,20 @@ class ArrivalClock {
   [[nodiscard]] Duration doubt(UtcTime stamp) const;
 
  private:
-  [[nodiscard]] std::optional<Duration> age_of(UtcTime stamp) const;
-
   struct Reading {
     LocalTime time = kLongAgo;
     UtcTime date{};
   };
 
+  [[nodiscard]] std::optional<Duration> age_of(UtcTime stamp) const;
+  [[nodiscard]] std::optional<Duration> age_since(Reading earlier, UtcTime stamp) const;
+
   Reading read_;
+  Reading before_read_;
   bool emptied_ = false;
   /// The last read before `read_` that left nothing behind.
   Reading empty_;
+  Reading before_empty_;
 };
 
 }  // namespace lockstep

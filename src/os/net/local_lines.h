@@ -22,12 +22,14 @@ struct Origin {
   Address address;
   unsigned interface_index = 0;
 
-  bool operator==(const Origin&) const = default;
+  auto operator<=>(const Origin&) const = default;
 };
 
-/// For each line, where its datagrams may leave from, IPv4 first.
+/// For each line, where its datagrams may leave from: IPv4 first, and then those that reach
+/// furthest and will last.
 using LineOrigins = std::vector<std::vector<Origin>>;
 
+/// Throws std::system_error if the kernel cannot say.
 /// An interface that is down or missing has no origin. The kernel can hold this call up while an
 /// interface changes, so never make it where a frame could be due.
 LineOrigins find_origins(const std::vector<LinePlace>& places);

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <unordered_map>
-
 #include "core/base/address.h"
+#include "core/base/flat_map.h"
 #include "core/base/time.h"
 
 namespace lockstep {
@@ -25,8 +24,8 @@ class ReplyAddresses {
   void keep(const Address& peer, Entry entry);
 
   // Entries in use move to `young_`. When it fills, as under a flood, `old_` is thrown away.
-  std::unordered_map<Address, Entry> young_;
-  std::unordered_map<Address, Entry> old_;
+  FlatMap<Address, Entry> young_;
+  FlatMap<Address, Entry> old_;
 };
 
 }  // namespace lockstep

@@ -37,18 +37,18 @@ std::atomic<bool> realtime_allowed = true;
 
 void forgo_realtime() { realtime_allowed = false; }
 
-bool raise_priority(Priority priority, Inherited inherited) {
+bool raise_priority(Priority priority, Inherited inherited, pid_t other) {
   const bool resets = inherited == Inherited::kNo;
   tighten_timers();
   const sched_param parameters{.sched_priority = static_cast<int>(priority)};
-  if (realtime_allowed &&
-      sched_setscheduler(0, SCHED_FIFO | (resets ? SCHED_RESET_ON_FORK : 0), &parameters) == 0) {
+  if (realtime_allowed && sched_setscheduler(other, SCHED_FIFO | (resets ? SCHED_RESET_ON_FORK : 0),
+                                             &parameters) == 0) {
     return true;
   }
   const SchedulingAttributes attributes{.flags = resets ? kResetOnFork : 0,
                                         .nice = getpriority(PRIO_PROCESS, 0),
                                         .runtime_ns = kShortSlice.count()};
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
+  syscall(SYS_sched_setattr, other, &attributes, 0);
   return false;
 }
 

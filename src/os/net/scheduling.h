@@ -3,6 +3,8 @@
 // A frame may be only 8 ms late, and a busy host holds an ordinary thread up for longer. These ask
 // the kernel for what it will grant; a node runs without any of them.
 
+#include <sys/types.h>
+
 #include <cstddef>
 
 namespace lockstep {
@@ -16,9 +18,9 @@ void forgo_realtime();
 /// Whether the threads that a thread starts, or that a library starts for it, have its priority.
 enum class Inherited : bool { kNo, kYes };
 
-/// Makes the calling thread wake on time on a busy host. Returns whether
+/// Makes the calling thread, or another, wake on time on a busy host. Returns whether
 /// it got real-time priority; if not it asks for short time slices, which helps from Linux 6.12 on.
-bool raise_priority(Priority priority, Inherited inherited = Inherited::kNo);
+bool raise_priority(Priority priority, Inherited inherited = Inherited::kNo, pid_t other = 0);
 
 /// Has malloc reuse memory instead of returning it to the kernel. Mapping and unmapping take a lock
 /// that a preempted background thread can hold for many milliseconds.

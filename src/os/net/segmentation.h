@@ -4,6 +4,8 @@
 
 #include <cerrno>
 #include <cstddef>
+#include <string>
+#include <vector>
 
 namespace lockstep {
 
@@ -18,5 +20,8 @@ inline constexpr size_t kMostSegmentedBytes = 65'487;
 inline bool refuses_to_segment(int error) {
   return error == EIO || error == EINVAL || error == EMSGSIZE;
 }
+
+/// The running interfaces for which the kernel has to cut runs up itself.
+std::vector<std::string> cards_that_do_not_segment();
 
 }  // namespace lockstep

@@ -5,14 +5,19 @@
 #include <algorithm>
 #include <cstring>
 
+#include "core/base/ensure.h"
+#include "os/net/os_clock.h"
 #include "os/net/segmentation.h"
 
 namespace lockstep {
 namespace {
 
 constexpr size_t kMostUnsegmented = 8192;
-/// Sending this much at a time lets the kernel copy it while it is still in the processor's cache.
-constexpr size_t kFlushBytes = size_t{256} << 10U;
+constexpr size_t kMostSidings = 8192;
+/// A refusal or a full socket is believed for this long, since its cause may have ended.
+constexpr Duration kReviewEvery = 5s;
+/// Time for a card to take a burst. What has waited longer would only delay its own repair.
+constexpr Duration kLongestWait = 100ms;
 
 template <class T>
 void add_control(msghdr& header, int level, int type, const T& value) {
@@ -46,75 +51,141 @@ bool UdpSender::Run::can_take(size_t size) const {
 }
 
 UdpSender::UdpSender(const UdpSocket& socket)
-    : socket_(socket.descriptor()),
-      family_(socket.family()),
+    : socket_(socket),
       // A kernel before 4.18 would ignore the request, and send a run as one huge datagram.
       segmenting_(socket.option(SOL_UDP, UDP_SEGMENT) >= 0),
       memory_(std::make_unique_for_overwrite<decltype(memory_)::element_type>()) {}
 
-MutableBytes UdpSender::add(const Address& to, size_t size, const Origin& from) {
+MutableBytes UdpSender::add(const Address& to, size_t size, const Origin& from, size_t most) {
   if (size == 0) return {};
-  if (used_ + size > kQueueBytes) make_room(size);
-  Run* const last = runs_.empty() ? nullptr : &runs_.back();
-  if (last != nullptr && segmenting_ && last->to == to && last->from == from &&
-      last->can_take(size) && (unsegmented_.empty() || !unsegmented_.contains(to))) {
-    last->bytes += size;
+  if (is_run_open_ && runs_.back().to == to && runs_.back().from == from &&
+      runs_.back().can_take(size)) {
+    runs_.back().bytes += size;
   } else {
-    if (used_ >= kFlushBytes && !blocked_) flush();
-    runs_.push_back(
-        {.to = to, .from = from, .offset = used_, .bytes = size, .segment_bytes = size});
+    if (used_ >= kFlushBytes) send_queued();
+    ensure(used_ + size <= kQueueBytes, "a datagram is no larger than UDP allows");
+    const Run run{to, from, memory_->data() + used_, size, size};
+    if (socket_.family() == AF_INET && !to.is_v4()) {
+      count_failure(run, EAFNOSUPPORT);
+      return {run.data, size};
+    }
+    runs_.push_back(run);
+    is_run_open_ = segmenting_ && (unsegmented_.empty() || !unsegmented_.contains(to));
   }
-  used_ += size;
-  const MutableBytes room{memory_->data() + used_ - size, size};
-  if (family_ == AF_INET && !to.is_v4()) {
-    count_failure(runs_.back(), EAFNOSUPPORT);
-    runs_.pop_back();
-    used_ -= size;
+  size_t bytes = size;
+  if (Run& run = runs_.back(); is_run_open_ && size == run.segment_bytes) {
+    const size_t capacity = std::min(kMostSegments * size, kMostSegmentedBytes);
+    const size_t more =
+        std::min(most - 1, (capacity - std::min(capacity, run.bytes)) / size) * size;
+    run.bytes += more;
+    bytes += more;
   }
-  return room;
-}
-
-void UdpSender::make_room(size_t size) {
-  flush();
-  if (runs_.empty()) return;
-  const size_t sent = runs_.front().offset;
-  if (sent >= std::max(size, kFlushBytes)) {
-    used_ -= sent;
-    std::memmove(memory_->data(), memory_->data() + sent, used_);
-    for (Run& run : runs_) run.offset -= sent;
-    return;
-  }
-  for (const Run& run : runs_) count_failure(run, ENOBUFS);
-  runs_.clear();
-  used_ = 0;
+  used_ += bytes;
+  return {memory_->data() + used_ - bytes, bytes};
 }
 
 void UdpSender::flush() {
-  blocked_ = false;
-  if (runs_.empty()) return;
+  if (!sidings_.empty() || !unsegmented_.empty()) {
+    const LocalTime now = local_now();
+    for (auto& [way, siding] : sidings_) send_waiting(now, siding);
+    if (now >= review_at_) {
+      review_at_ = now + kReviewEvery;
+      unsegmented_.clear();
+      close_sidings();
+    }
+  }
+  send_queued();
+}
+
+void UdpSender::send_queued() {
+  if (!sidings_.empty()) {
+    std::erase_if(runs_, [this](const Run& run) {
+      const bool has_siding = sidings_.contains({run.to, run.from});
+      if (has_siding) send_aside(run);
+      return has_siding;
+    });
+  }
+  send(socket_, runs_);
+  for (const Run& run : runs_) send_aside(run);
+  runs_.clear();
+  is_run_open_ = false;
+  used_ = 0;
+}
+
+void UdpSender::send(const UdpSocket& socket, std::vector<Run>& runs) {
   size_t done = 0;
-  while (done < runs_.size() && !blocked_) {
-    const size_t count = std::min(kBatch, runs_.size() - done);
-    for (size_t i = 0; i < count; ++i) messages_[i].msg_hdr = describe(runs_[done + i], slots_[i]);
+  while (done < runs.size()) {
+    const size_t count = std::min(kBatch, runs.size() - done);
+    for (size_t i = 0; i < count; ++i) messages_[i].msg_hdr = describe(runs[done + i], slots_[i]);
     // An error is reported only when it is the first message's, so a short count comes round again.
-    const int sent = sendmmsg(socket_, messages_.data(), count, MSG_DONTWAIT);
+    const int sent = sendmmsg(socket.descriptor(), messages_.data(), count, MSG_DONTWAIT);
     if (sent > 0) {
       done += sent;
     } else if (errno == EAGAIN) {
-      blocked_ = true;
-    } else if (runs_[done].datagrams() > 1 && refuses_to_segment(errno)) {
-      split(done);
+      break;
+    } else if (runs[done].datagrams() > 1 && refuses_to_segment(errno)) {
+      split(runs, done);
     } else {
-      count_failure(runs_[done++], errno);
+      count_failure(runs[done++], errno);
     }
   }
-  runs_.erase(runs_.begin(), runs_.begin() + static_cast<std::ptrdiff_t>(done));
-  if (runs_.empty()) used_ = 0;
+  runs.erase(runs.begin(), runs.begin() + static_cast<std::ptrdiff_t>(done));
+}
+
+void UdpSender::send_aside(const Run& run) {
+  auto found = sidings_.find({run.to, run.from});
+  if (found == sidings_.end()) {
+    if (sidings_.size() == kMostSidings) return count_failure(run, ENOBUFS);
+    try {
+      found = sidings_.try_emplace({run.to, run.from}, Siding{socket_.sending_twin()}).first;
+    } catch (const std::system_error& error) {
+      return count_failure(run, error.code().value());
+    }
+  }
+  Siding& siding = found->second;
+  siding.was_used = true;
+  siding.waiting.push_back(run);
+  if (siding.waiting.size() == 1) send(siding.socket, siding.waiting);
+  for (auto left = siding.waiting.rbegin(); left != siding.waiting.rend() && !left->kept; ++left) {
+    left->kept = std::make_shared<Kept>(Kept{{left->data, left->data + left->bytes}, local_now()});
+    left->data = left->kept->bytes.data();
+  }
+}
+
+void UdpSender::send_waiting(LocalTime now, Siding& siding) {
+  send(siding.socket, siding.waiting);
+  std::erase_if(siding.waiting, [&](const Run& run) {
+    const bool is_stale = now > run.kept->since + kLongestWait;
+    if (is_stale) count_failure(run, ENOBUFS);
+    return is_stale;
+  });
+}
+
+void UdpSender::close_sidings() {
+  const bool shared_has_room = socket_.unsent_bytes() < socket_.option(SOL_SOCKET, SO_SNDBUF) / 2;
+  for (auto entry = sidings_.begin(); entry != sidings_.end();) {
+    Siding& siding = entry->second;
+    const bool is_wanted = std::exchange(siding.was_used, false) &&
+                           (!shared_has_room || siding.socket.unsent_bytes() > 0);
+    entry = is_wanted || !siding.waiting.empty() ? std::next(entry) : sidings_.erase(entry);
+  }
+}
+
+void UdpSender::watch(std::vector<pollfd>& watched) const {
+  for (const auto& [way, siding] : sidings_) {
+    if (siding.waiting.empty()) continue;
+    watched.push_back({.fd = siding.socket.descriptor(), .events = POLLOUT});
+  }
+}
+
+bool UdpSender::is_full(const Address& to, const Origin& from) const {
+  const auto found = sidings_.find({to, from});
+  return found != sidings_.end() && !found->second.waiting.empty();
 }
 
 msghdr UdpSender::describe(const Run& run, Slot& slot) const {
-  slot.to = SocketAddress(run.to, family_);
-  slot.buffer = {.iov_base = memory_->data() + run.offset, .iov_len = run.bytes};
+  slot.to = SocketAddress(run.to, socket_.family());
+  slot.buffer = {.iov_base = run.data, .iov_len = run.bytes};
   msghdr header{.msg_name = slot.to.get(),
                 .msg_namelen = slot.to.size(),
                 .msg_iov = &slot.buffer,
@@ -127,14 +198,14 @@ msghdr UdpSender::describe(const Run& run, Slot& slot) const {
   return header;
 }
 
-void UdpSender::split(size_t index) {
-  const Run run = runs_[index];
+void UdpSender::split(std::vector<Run>& runs, size_t index) {
+  const Run run = runs[index];
   if (unsegmented_.size() >= kMostUnsegmented) unsegmented_.clear();
   unsegmented_.insert(run.to);
-  runs_.insert(runs_.begin() + static_cast<std::ptrdiff_t>(index), run.datagrams() - 1, run);
+  runs.insert(runs.begin() + static_cast<std::ptrdiff_t>(index), run.datagrams() - 1, run);
   for (size_t done = 0; done < run.bytes; done += run.segment_bytes) {
-    Run& single = runs_[index++];
-    single.offset += done;
+    Run& single = runs[index++];
+    single.data += done;
     single.bytes = std::min(run.segment_bytes, run.bytes - done);
   }
 }

@@ -3,15 +3,23 @@
 // Crossing the kernel is most of a relay's cost. So datagrams are queued, and sent in order in few
 // system calls. A run of equal sizes to one address crosses as one packet, where the kernel and the
 // card can split it.
+//
+// Linux charges a packet to its socket until it has left the card, so one stalled interface, or one
+// neighbour that does not answer ARP, can fill a socket that all peers share. A peer that finds it
+// full therefore gets a siding: a socket of its own on the same port. Only the peers whose packets
+// are really stuck then fill theirs, and nothing here needs to know the routes.
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <array>
+#include <map>
 #include <memory>
 #include <unordered_set>
 #include <vector>
 
 #include "core/base/bytes.h"
+#include "core/base/time.h"
 #include "os/net/local_lines.h"
 #include "os/net/socket_address.h"
 #include "os/net/udp_socket.h"
@@ -21,7 +29,7 @@ namespace lockstep {
 /// Datagrams that never left this machine.
 struct SendFailures {
   std::uint64_t datagrams = 0;
-  /// The errno and the destination of the last.
+  /// The errno and the destination of the last. ENOBUFS means that it waited too long for room.
   int error = 0;
   Address to;
 };
@@ -31,32 +39,52 @@ class UdpSender {
   /// `socket` must outlive this.
   explicit UdpSender(const UdpSocket& socket);
 
-  /// Room for one datagram, which the caller fills before its next call.
-  MutableBytes add(const Address& to, size_t size, const Origin& from = {});
+  /// Room for one datagram, or for up to `most` in a row. The caller fills it before its next call.
+  MutableBytes add(const Address& to, size_t size, const Origin& from = {}, size_t most = 1);
+  /// The next datagram does not join the run of the last.
+  void end_run() { is_run_open_ = false; }
 
   /// Sends what the kernel has room for, and never blocks.
   void flush();
-  /// Whether flush() left some behind: call it again when the socket is writable.
-  [[nodiscard]] bool blocked() const { return blocked_; }
+  /// Appends what to wait for before calling flush() again: nothing, unless datagrams are waiting.
+  void watch(std::vector<pollfd>& watched) const;
+  /// Whether datagrams for `to` are waiting for room in the kernel.
+  [[nodiscard]] bool is_full(const Address& to, const Origin& from = {}) const;
+  /// While it is false, so is every is_full().
+  [[nodiscard]] bool has_sidings() const { return !sidings_.empty(); }
 
   /// Since its last call.
   SendFailures take_failures() { return std::exchange(failures_, {}); }
 
  private:
-  /// What may wait for a blocked socket; past this, all of it is dropped as stale.
-  static constexpr size_t kQueueBytes = size_t{4} << 20U;
+  /// Sending this much at a time lets the kernel copy it while it is still in the cache.
+  static constexpr size_t kFlushBytes = size_t{256} << 10U;
+  /// A run that begins below kFlushBytes ends within this.
+  static constexpr size_t kQueueBytes = kFlushBytes + 65'536;
   static constexpr size_t kBatch = 64;
 
+  /// A run's own copy of its bytes, while it waits in a siding.
+  struct Kept {
+    Bytes bytes;
+    LocalTime since;
+  };
   /// Datagrams of `segment_bytes` each, but for the last, which may be shorter.
   struct Run {
     Address to;
     Origin from;
-    size_t offset = 0;
+    std::uint8_t* data = nullptr;
     size_t bytes = 0;
     size_t segment_bytes = 0;
+    std::shared_ptr<Kept> kept;
 
     [[nodiscard]] size_t datagrams() const { return (bytes + segment_bytes - 1) / segment_bytes; }
     [[nodiscard]] bool can_take(size_t size) const;
+  };
+  struct Siding {
+    UdpSocket socket;
+    std::vector<Run> waiting;
+    /// Since the last close_sidings().
+    bool was_used = true;
   };
   struct Slot {
     SocketAddress to;
@@ -64,21 +92,31 @@ class UdpSender {
     alignas(cmsghdr) std::array<char, 64> control{};
   };
 
-  void make_room(size_t size);
+  /// Empties runs_, into the kernel or into sidings.
+  void send_queued();
+  /// Sends from the front of `runs` until the socket is full, and leaves the rest.
+  void send(const UdpSocket& socket, std::vector<Run>& runs);
+  /// Opens the run's siding if it has none.
+  void send_aside(const Run& run);
+  void send_waiting(LocalTime now, Siding& siding);
+  /// Closes those that are no longer needed.
+  void close_sidings();
   msghdr describe(const Run& run, Slot& slot) const;
   /// Turns a run that the kernel would not segment into its datagrams.
-  void split(size_t index);
+  void split(std::vector<Run>& runs, size_t index);
   void count_failure(const Run& run, int error);
 
-  int socket_;
-  int family_;
+  const UdpSocket& socket_;
   bool segmenting_;
-  /// Where the kernel has refused. It depends on the route, so other peers keep the offload.
+  /// Where the kernel has lately refused. It depends on the route, so other peers keep the offload.
   std::unordered_set<Address> unsegmented_;
-  bool blocked_ = false;
   std::unique_ptr<std::array<std::uint8_t, kQueueBytes>> memory_;
   size_t used_ = 0;
   std::vector<Run> runs_;
+  bool is_run_open_ = false;
+  std::map<std::pair<Address, Origin>, Siding> sidings_;
+  /// When refusals are next forgotten, and sidings closed.
+  LocalTime review_at_ = kLongAgo;
   std::array<Slot, kBatch> slots_{};
   std::array<mmsghdr, kBatch> messages_{};
   SendFailures failures_;

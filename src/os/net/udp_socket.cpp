@@ -1,20 +1,28 @@
 #include "os/net/udp_socket.h"
 
+#include <linux/filter.h>
+#include <linux/sockios.h>
+#include <netinet/udp.h>
+#include <sys/ioctl.h>
+
 #include <algorithm>
 
 #include "os/net/socket_address.h"
 
 namespace lockstep {
 
-UdpSocket::UdpSocket(const Address& listen, bool shared)
-    : family_(listening_family(listen)),
+UdpSocket::UdpSocket(int family)
+    : family_(family),
       descriptor_(checked(socket(family_, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                           "cannot open a UDP socket")) {
-  if (shared) set_option(SOL_SOCKET, SO_REUSEADDR, 1);
   if (family_ == AF_INET6) set_option(IPPROTO_IPV6, IPV6_V6ONLY, 0);
   // A narrow tunnel may then fragment a packet, where it would otherwise drop it.
   set_option(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
+}
 
+UdpSocket::UdpSocket(const Address& listen, bool shared, unsigned interface)
+    : UdpSocket(listening_family(listen)) {
+  if (shared) set_option(SOL_SOCKET, SO_REUSEADDR, 1);
   // Only a privileged process may pass net.core.rmem_max and wmem_max.
   if (!set_option(SOL_SOCKET, SO_RCVBUFFORCE, kSocketBufferBytes)) {
     set_option(SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
@@ -22,10 +30,38 @@ UdpSocket::UdpSocket(const Address& listen, bool shared)
   if (!set_option(SOL_SOCKET, SO_SNDBUFFORCE, kSocketBufferBytes)) {
     set_option(SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
   }
+  if (interface != 0 && !set_option(SOL_SOCKET, SO_BINDTOIFINDEX, static_cast<int>(interface))) {
+    checked(-1, "cannot bind a UDP socket to its interface");
+  }
+  bind_to(listen);
+}
 
-  const SocketAddress name(listen, family_);
-  const std::string failure = "cannot listen on UDP " + listen.to_string();
+void UdpSocket::bind_to(const Address& address) const {
+  const SocketAddress name(address, family_);
+  const std::string failure = "cannot listen on UDP " + address.to_string();
   checked(bind(descriptor(), name.get(), name.size()), failure);
+}
+
+UdpSocket UdpSocket::sending_twin() const {
+  UdpSocket twin(family_);
+  // The first socket was bound without this, so a second node on the port is still refused.
+  set_option(SOL_SOCKET, SO_REUSEPORT, 1);
+  twin.set_option(SOL_SOCKET, SO_REUSEPORT, 1);
+  // To decide whether to join arrivals into runs, the kernel asks any one socket of the port.
+  twin.set_option(SOL_UDP, UDP_GRO, option(SOL_UDP, UDP_GRO));
+  twin.bind_to(address());
+  // The program picks the socket for each arrival, and always picks the first.
+  sock_filter first{.code = BPF_RET | BPF_K, .k = 0};
+  const sock_fprog program{.len = 1, .filter = &first};
+  checked(setsockopt(descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program),
+          "cannot share a UDP port");
+  return twin;
+}
+
+int UdpSocket::unsent_bytes() const {
+  int bytes = 0;
+  ioctl(descriptor(), SIOCOUTQ, &bytes);
+  return bytes;
 }
 
 Address UdpSocket::address() const { return local_address(descriptor()); }

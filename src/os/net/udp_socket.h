@@ -13,13 +13,19 @@ class UdpSocket {
  public:
   /// [::] means every IPv4 and IPv6 address. Throws std::system_error.
   /// Other programs may bind a `shared` address too, as the members of a multicast group do.
-  explicit UdpSocket(const Address& listen, bool shared = false);
+  /// With an `interface`'s index, it sends and hears by that one alone.
+  explicit UdpSocket(const Address& listen, bool shared = false, unsigned interface = 0);
 
   [[nodiscard]] int descriptor() const { return descriptor_.get(); }
   [[nodiscard]] int family() const { return family_; }
   [[nodiscard]] Address address() const;
   /// The smaller of the two buffers that the kernel granted.
   [[nodiscard]] int buffer_bytes() const;
+  /// What it has sent that has not yet left the machine, as the kernel charges it.
+  [[nodiscard]] int unsent_bytes() const;
+  /// A socket that sends from the same address and port, with a small buffer of its own. All that
+  /// arrives still comes to this one. Throws std::system_error.
+  [[nodiscard]] UdpSocket sending_twin() const;
 
   /// Whether the kernel accepted the option.
   bool set_option(int level, int name, int value) const;
@@ -27,6 +33,10 @@ class UdpSocket {
   [[nodiscard]] int option(int level, int name) const;
 
  private:
+  /// Not yet bound.
+  explicit UdpSocket(int family);
+  void bind_to(const Address& address) const;
+
   int family_;
   FileDescriptor descriptor_;
 };

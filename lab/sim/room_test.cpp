@@ -1,0 +1,47 @@
+// A server's room and pace: for a feed whose rate steps, and where only some relays fit.
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "lab/sim/simulation.h"
+
+namespace lockstep::lab {
+namespace {
+
+/// In how many of the first `seeds` no frame is missed.
+int clean_runs(int seeds, const std::string& name, std::vector<std::string> overrides) {
+  int clean = 0;
+  overrides.emplace_back();
+  for (int seed = 1; seed <= seeds; ++seed) {
+    overrides.back() = fmt::format("seed={}", seed);
+    const Report report = simulate(
+        World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/" + name + ".toml", overrides)));
+    clean += report.promises_kept() && report.missed == 0 ? 1 : 0;
+  }
+  return clean;
+}
+
+TEST(Room, AKickOffAtARateNeverSeenCostsNoFrameWithLittleSlack) {
+  EXPECT_GE(clean_runs(8, "one-path",
+                       {"seconds=6", "latency_ms=300", "feed.slate={until_s=3, mbps=0.25}"}),
+            7);
+}
+
+TEST(Room, AStillPictureKeepsItsKeyframesOfAMegabyte) {
+  EXPECT_GE(clean_runs(8, "one-path",
+                       {"seconds=12", "latency_ms=500", "feed.keyframe_every=300",
+                        "feed.keyframe_weight=75",
+                        "feed.slate={until_s=60, mbps=0.1, full_keyframes=true}"}),
+            7);
+}
+
+TEST(Room, RelaysThatFittedOnlyInTheSlateCostNoFrameAtKickOff) {
+  EXPECT_GE(clean_runs(5, "found/scarce-kick-off", {}), 4);
+}
+
+TEST(Room, ASickRelayGivesUpTheOnlySeat) {
+  EXPECT_GE(clean_runs(10, "found/sick-relay-keeps-seat", {"seconds=18"}), 7);
+}
+
+}  // namespace
+}  // namespace lockstep::lab

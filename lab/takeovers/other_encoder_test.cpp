@@ -1,0 +1,126 @@
+// Takeovers between sources that each have their own encoder.
+
+#include <gmock/gmock.h>
+
+#include "lab/takeovers/test_site.h"
+
+namespace lockstep::test::races {
+namespace {
+
+TEST(Takeover, AnotherEncoderTakesOverAtAKeyframe) {
+  Site site;
+  site.standby.input = encode_frames(2);
+  site.run_until(kTrouble);
+  site.isolate(site.source);
+  site.finish();
+  const auto cut = std::ranges::adjacent_find(site.edge.played, std::not_equal_to{}, &Frame::epoch);
+  ASSERT_NE(cut, site.edge.played.end());
+  EXPECT_EQ(cut[1]->bytes, site.standby.input[kTrouble + 20]);
+  EXPECT_TRUE(cut[1]->traits.keyframe);
+  EXPECT_TRUE(cut[1]->traits.discontinuity);
+  EXPECT_GT(cut[1]->first_datagram, cut[0]->first_datagram + datagrams_for(cut[0]->bytes.size()));
+}
+
+TEST(Takeover, AnotherEncoderTakesOverFromOneWhosePicturesHaveStoppedUnlessItsOwnHaveToo) {
+  for (const bool both : {false, true}) {
+    Site site;
+    site.standby.input = encode_frames(2);
+    site.run_until(kTrouble);
+    const std::vector<LegStatus> legs{{.receiving = true, .lacks_pictures = true}};
+    site.source.node.feed()->input().handle_legs(legs);
+    if (both) site.standby.node.feed()->input().handle_legs(legs);
+    site.finish();
+    EXPECT_EQ(site.standby.count("epoch"), both ? 0 : 1);
+    EXPECT_EQ(site.source.count("epoch"), 1);
+    EXPECT_EQ(site.edge.played.back()->encoder == EncoderId::kFirst, both);
+  }
+}
+
+TEST(Takeover, AnotherEncoderStartsAtAKeyframeAfterLongOutOfTouch) {
+  Site site;
+  site.standby.input = encode_frames(2);
+  site.run_until(kTrouble - 100);
+  site.isolate(site.standby);
+  site.run_until(kTrouble);
+  site.cuts.clear();
+  site.isolate(site.source);
+  site.finish();
+  const auto cut = std::ranges::adjacent_find(site.edge.played, std::not_equal_to{}, &Frame::epoch);
+  ASSERT_NE(cut, site.edge.played.end());
+  EXPECT_TRUE(cut[1]->traits.keyframe);
+}
+
+TEST(Takeover, AnotherEncoderStartsAtAKeyframeThoughItsInputBeganAfterTheLeadersEnd) {
+  Site site;
+  site.standby.input = encode_frames(2, 11h);
+  site.standby.arrivals = losing([](int frame) { return frame < kTrouble + 25; });
+  site.run_until(kTrouble);
+  site.isolate(site.source);
+  site.finish();
+  const auto cut = std::ranges::adjacent_find(site.edge.played, std::not_equal_to{}, &Frame::epoch);
+  ASSERT_NE(cut, site.edge.played.end());
+  EXPECT_TRUE(cut[1]->traits.keyframe);
+}
+
+/// The edge stays with the source, while the standby leads the relay. Returns the first frame that
+/// the edge plays of the standby's, and the one before.
+std::pair<Frame, Frame> heal_a_split(Site& site, int heals_at) {
+  site.run_until(kTrouble - 100);
+  for (const Machine* one : {&site.source, &site.edge}) {
+    for (const Machine* other : {&site.standby, &site.relay}) site.cuts.emplace_back(one, other);
+  }
+  site.run_until(heals_at);
+  site.cuts.clear();
+  site.finish();
+  const auto cut = std::ranges::adjacent_find(site.edge.played, std::not_equal_to{}, &Frame::epoch);
+  if (cut == site.edge.played.end()) throw std::runtime_error("the edge kept to one epoch");
+  return {*cut[0], *cut[1]};
+}
+
+TEST(Takeover, TheLosingSideOfASplitChangesEncoderAtAKeyframe) {
+  for (int heals_at = kTrouble; heals_at < kTrouble + 60; heals_at += 13) {
+    Site site;
+    site.standby.input = encode_frames(2);
+    const auto [last, first] = heal_a_split(site, heals_at);
+    EXPECT_TRUE(first.traits.keyframe) << heals_at;
+    EXPECT_LT(first.capture - last.capture, 60 * kFrameTime + 10ms) << heals_at;
+    EXPECT_GT(site.edge.count("gap"), 0) << heals_at;
+  }
+}
+
+TEST(Takeover, WithOneEncoderTheLosingSideOfASplitWaitsForNothing) {
+  Site site;
+  const auto [last, first] = heal_a_split(site, kTrouble);
+  EXPECT_FALSE(first.traits.keyframe);
+  EXPECT_EQ(first.number, last.number + 1);
+  EXPECT_EQ(site.finish(), Site::every_frame());
+}
+
+TEST(Takeover, AnotherEncoderThatIsCutOffAsItLeadsUnseatsNobodyOnItsReturn) {
+  Site site;
+  site.standby.input = encode_frames(2);
+  site.run_until(kTrouble + 16);
+  site.source.frozen_until = site.network.now + 400ms;
+  site.drops = [&](const Datagram& sent) {
+    const bool concerns_it = sent.from == site.standby.address || sent.to == site.standby.address;
+    return concerns_it && site.standby.count("epoch") > 0;
+  };
+  site.run_until(kTrouble + 100);
+  site.drops = {};
+  EXPECT_EQ(site.finish(), Site::every_frame());
+  EXPECT_EQ(site.standby.count("epoch"), 1);
+}
+
+TEST(Takeover, AnotherEncoderLetsABriefFailurePassWhileItHasNoKeyframe) {
+  Site site;
+  site.standby.input = encode_frames(2);
+  site.run_until(kTrouble - 8);
+  site.isolate(site.source);
+  site.run_until(kTrouble + 12);
+  site.cuts.clear();
+  EXPECT_EQ(site.finish(), Site::every_frame());
+  EXPECT_EQ(site.standby.count("epoch"), 0);
+}
+
+}  // namespace
+}  // namespace lockstep::test::races

@@ -1,0 +1,350 @@
+// `lockstep apply` first does what `lockstep plan` does, if it has the admitting key. From the list
+// of admitted hosts it then makes each host's part and a new table, and hands those to one server.
+
+#include "app/apply/commands.h"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <future>
+
+#include "app/apply/standing.h"
+#include "app/config/applied_plan.h"
+#include "app/keys/key_file.h"
+#include "app/plan/plan_rights.h"
+#include "app/plan/rights_change.h"
+#include "app/plan/rollout.h"
+#include "core/base/codec.h"
+#include "core/control/part.h"
+#include "os/net/os_clock.h"
+
+namespace lockstep {
+namespace {
+
+namespace fs = std::filesystem;
+using State = HostStanding::State;
+
+constexpr Duration kWaitForServers = 1s;
+constexpr Duration kWaitForReceipts = 3s;
+constexpr Duration kWaitForSpread = 5s;
+
+struct Arguments {
+  fs::path file;
+  fs::path out;
+  fs::path key;
+  std::vector<std::string> via;
+  bool check = false;
+  bool force = false;
+  bool json = false;
+};
+
+fs::path key_file_for(const Arguments& given, const Layout& layout, const fs::path& folder) {
+  if (!given.key.empty()) return given.key;
+  if (exists(layout.admitting_key)) return layout.admitting_key;
+  std::vector<fs::path> keys;
+  std::ranges::copy_if(fs::directory_iterator(folder), std::back_inserter(keys),
+                       [](const fs::path& file) { return file.extension() == ".operator-key"; });
+  if (keys.size() == 1) return keys.front();
+  throw std::runtime_error(fmt::format(
+      "beside the plan there is neither {} nor one operator's key; name one with --key. A new set "
+      "starts with `lockstep plan`",
+      layout.admitting_key.filename().string()));
+}
+
+/// The admitting key cannot shake hands, so it makes itself an operator for one visit.
+Credentials visitor_for(const Signer& signer) {
+  const Authority* authority = std::get_if<Authority>(&signer);
+  if (authority == nullptr) return std::get<Credentials>(signer);
+  const std::string name =
+      fmt::format("{}{:x}", kOperatorMark, SecretSource(random_seed()).next_number());
+  return authority->admit(name, Role::kEdge, random_seed(), utc_now(), utc_now() + (24h * 365));
+}
+
+/// Names that do not resolve are left out, since one server is enough.
+std::vector<Address> addresses_of(const Arguments& given, const Plan& plan) {
+  std::vector<HostPort> places;
+  for (const std::string& text : given.via) places.push_back(HostPort::parse(text).value());
+  for (const PlannedHost& host : plan.hosts) {
+    if (host.role != Role::kEdge) std::ranges::copy(host.addresses, std::back_inserter(places));
+  }
+  std::vector<std::future<std::vector<Address>>> lookups;
+  lookups.reserve(places.size());
+  for (const HostPort& place : places) {
+    lookups.push_back(
+        std::async(place.numeric() ? std::launch::deferred : std::launch::async, [place] {
+          try {
+            return resolve(place);
+          } catch (const std::runtime_error&) {
+            return std::vector<Address>{};
+          }
+        }));
+  }
+  std::vector<Address> addresses;
+  for (auto& lookup : lookups) std::ranges::copy(lookup.get(), std::back_inserter(addresses));
+  return addresses;
+}
+
+class Application {
+ public:
+  Application(const Arguments& given, const Plan& plan, const fs::path& folder)
+      : given_(given),
+        plan_(plan),
+        layout_(layout_of(plan, given.file, given.out)),
+        signer_(load_signer(key_file_for(given, layout_, folder))),
+        admitted_(load_admitted()),
+        visit_(visitor_for(signer_), addresses_of(given, plan)) {
+    read_running_table();
+  }
+
+  /// Returns whether the set matches the plan.
+  bool check() {
+    Standing standing = survey();
+    if (visit_.hand_over(server_, admitted_.revocations, true) > 0) {
+      standing.changes += "  keys are revoked\n";
+    }
+    print(standing, false,
+          standing.matches() ? "The running set matches the plan."
+                             : "The running set does not match the plan. Nothing was changed.");
+    return standing.matches();
+  }
+
+  /// Returns whether every host that answers has taken it.
+  bool apply() {
+    if (!given_.force && has_changed_since()) {
+      if (const Standing standing = survey(); !standing.matches()) {
+        print(
+            standing, false,
+            fmt::format("Nothing was changed, since this folder does not know of the change by {} "
+                        "at {}. Put it in the plan, or add --force to make these changes:",
+                        running_.front().signed_by(), date_text(running_.front().version)));
+        return false;
+      }
+    }
+    const std::string notes = admit();
+    const UtcTime version = publish();
+    const Expectation expectation(plan_, admitted_, visit_.key(), version);
+    const auto receipts = visit_.call_roll(
+        expectation.hosts(), kWaitForSpread, [version](const PlanReceipt& receipt) {
+          return receipt.part_version >= version && receipt.table_version >= version;
+        });
+    const Standing standing{changes(), expectation.judge(receipts)};
+    print(standing, true, fmt::format("Applied {} at {}.", plan_.name, date_text(version)));
+    if (!given_.json) fmt::print("{}", notes);
+    if (!given_.json && standing.has_any(State::kSilent)) {
+      fmt::print("A host that is down gets its part when it returns. A new one needs {}.\n",
+                 layout_.stem_of("NAME").parent_path().string());
+    }
+    return !standing.has_any(State::kRefused) && !standing.has_any(State::kDiffers);
+  }
+
+ private:
+  [[nodiscard]] fs::path list_file() const {
+    return Admissions::file_beside(layout_.admitting_key);
+  }
+
+  [[nodiscard]] Admissions load_admitted() const {
+    const std::optional<Admissions> list = Admissions::load(list_file());
+    if (!list || list->authority != checker_for(signer_).authority) {
+      throw std::runtime_error(
+          fmt::format("{} is missing, or belongs to another key; `lockstep plan` makes it",
+                      list_file().string()));
+    }
+    return *list;
+  }
+
+  /// Chooses the server to deal with: the nearest that has the latest table.
+  void read_running_table() {
+    std::vector<NodeId> servers = visit_.servers();
+    for (const PlannedHost& host : plan_.hosts) {
+      if (host.role != Role::kEdge && admitted_.find(host.name) != nullptr &&
+          std::ranges::count(servers, node_id(host.name)) == 0) {
+        servers.push_back(node_id(host.name));
+      }
+    }
+    std::optional<UtcTime> latest;
+    for (const Duration wait : {kWaitForServers, kWaitForReceipts}) {
+      const DeskVisit::Receipts receipts = visit_.call_roll(servers, wait, any_receipt);
+      for (const NodeId server : visit_.servers()) {
+        if (receipts.contains(server) && receipts.at(server).table_version > latest) {
+          latest = receipts.at(server).table_version;
+          server_ = server;
+        }
+      }
+      if (latest) break;
+    }
+    if (!latest) {
+      throw std::runtime_error("nothing was changed: " + (visit_.refusal().empty()
+                                                              ? "the servers stopped answering"
+                                                              : visit_.refusal()));
+    }
+    if (!admitted_.rights.empty() && admitted_.rights.front().version == *latest) {
+      running_ = admitted_.rights;
+    } else if (*latest != UtcTime{}) {
+      running_ = visit_.table_of(server_);
+    }
+  }
+
+  static bool any_receipt(const PlanReceipt& /*receipt*/) { return true; }
+
+  [[nodiscard]] Rights running_table() const {
+    return Rights::from_pages(running_).value_or(Rights::open_to_all());
+  }
+  [[nodiscard]] std::string changes() const {
+    return describe_plan_changes(running_table(), table_to_sign(plan_));
+  }
+
+  Standing survey() {
+    const Expectation expectation(plan_, admitted_, visit_.key(),
+                                  running_.empty() ? UtcTime{} : running_.front().version);
+    return {changes(), expectation.judge(
+                           visit_.call_roll(expectation.hosts(), kWaitForReceipts, any_receipt))};
+  }
+
+  /// Whether applying the plan could undo something that this folder does not know of.
+  [[nodiscard]] bool has_changed_since() const {
+    if (running_.empty()) return false;
+    std::vector<UtcTime> known = Rights::from_pages(admitted_.rights).value_or(Rights{}).replaces;
+    known.emplace_back();
+    if (!admitted_.rights.empty()) known.push_back(admitted_.rights.front().version);
+    if (std::ranges::count(known, running_.front().version) > 0) return false;
+    // Only rights have changed, and the plan has come to say the same.
+    const Rights running = running_table();
+    return std::ranges::count(known, running.applied_at) == 0 ||
+           !describe_changes(running, table_to_sign(plan_)).empty();
+  }
+
+  /// Makes, renews and revokes keys, if it can do so without shutting a running host out. Returns
+  /// what to tell the operator.
+  std::string admit() {
+    std::string notes;
+    std::string hindrance = "only the admitting key can change that";
+    if (std::holds_alternative<Authority>(signer_) && exists(layout_.admitting_key)) {
+      const Rollout keys = roll_out(plan_, layout_, utc_now(), Writing::kKeys);
+      keeps_folders_ = keys.lost.empty();
+      if (keeps_folders_) {
+        for (const std::string& note : keys.notes) notes += note + "\n";
+        admitted_ = load_admitted();
+      }
+      hindrance = fmt::format(
+          "the key files of {} are missing; put them back, or replace them with "
+          "`lockstep plan`",
+          fmt::join(keys.lost, ", "));
+    }
+    if (const std::string need = need_for_keys(); !need.empty()) {
+      throw std::runtime_error(
+          fmt::format("nothing was changed, since {}, and {}", need, hindrance));
+    }
+    for (const std::string& warning : plan_.warnings) notes += "Warning: " + warning + "\n";
+    return notes;
+  }
+
+  [[nodiscard]] HostPart part_of(const PlannedHost& host) const {
+    HostPart part{settings_in(host.text), *admitted_.find(host.name)};
+    std::ranges::copy_if(admitted_.feeds, std::back_inserter(part.feeds),
+                         [&](const Certificate& key) { return key.name == host.name; });
+    return part;
+  }
+
+  /// Why the keys that are admitted do not fit the plan, or nothing.
+  [[nodiscard]] std::string need_for_keys() const {
+    for (const PlannedHost& host : plan_.hosts) {
+      const Certificate* key = admitted_.find(host.name);
+      if (key == nullptr || key->role != host.role) {
+        return fmt::format("no {} {} is admitted", to_string(host.role), host.name);
+      }
+      const Credentials held{.certificate = *key, .feeds = part_of(host).feeds};
+      for (const std::string& feed : host.feeds) {
+        if (!held.for_feed(feed)) return fmt::format("{} has no key for {}", host.name, feed);
+      }
+    }
+    for (const Certificate& key : admitted_.hosts) {
+      if (std::ranges::count(plan_.hosts, key.name, &PlannedHost::name) == 0) {
+        return key.name + " has left the plan and is not revoked";
+      }
+    }
+    return {};
+  }
+
+  /// Returns the version that it signed.
+  UtcTime publish() {
+    // The table of a revoked operator falls, however late its version.
+    const bool stands = !running_.empty() && !admitted_.has_revoked_signer(running_.front());
+    const std::vector<ControlRecord>& previous = stands ? running_ : admitted_.rights;
+    Rights table = table_to_sign(plan_);
+    const UtcTime version = table.applied_at =
+        Rights::version_after(previous, Rights::version_after(admitted_.rights, utc_now()));
+    std::vector<ControlRecord> parts;
+    for (const PlannedHost& host : plan_.hosts) {
+      const HostPart part = part_of(host);
+      std::ranges::move(seal_part(encode(part), part.certificate, random_seed(), signer_, version),
+                        std::back_inserter(parts));
+    }
+    // It is noted first, so that a run that is cut short does not look like someone else's.
+    admitted_.rights = table.sign_after(previous, signer_, version);
+    admitted_.save(list_file());
+    for (const auto* records : {&admitted_.revocations, &parts, &admitted_.rights}) {
+      if (visit_.hand_over(server_, *records) > 0) {
+        throw std::runtime_error(
+            "the server did not take the plan; someone else may be changing the set, so try "
+            "--check");
+      }
+    }
+    if (keeps_folders_) {
+      roll_out(plan_, layout_, utc_now(), Writing::kFiles);
+      write_inventory(plan_, layout_);
+    }
+    return version;
+  }
+
+  void print(const Standing& standing, bool was_applied, std::string_view headline) const {
+    if (given_.json) {
+      fmt::print(stderr, "{}\n", headline);
+      fmt::print("{}", standing.json(was_applied));
+    } else {
+      fmt::print("{}\n{}", headline, standing.text());
+    }
+  }
+
+  const Arguments& given_;
+  const Plan& plan_;
+  Layout layout_;
+  Signer signer_;
+  Admissions admitted_;
+  DeskVisit visit_;
+  NodeId server_{};
+  /// The pages of that server's table.
+  std::vector<ControlRecord> running_;
+  bool keeps_folders_ = false;
+};
+
+void run_apply(const Arguments& given) {
+  Document document(given.file);
+  const Plan plan = read_plan(document);
+  const FileDescriptor lock = lock_folder(document.folder());
+  Application application(given, plan, document.folder());
+  if (!(given.check ? application.check() : application.apply())) throw CLI::RuntimeError(1);
+}
+
+}  // namespace
+
+void add_apply_command(CLI::App& app) {
+  const auto given = std::make_shared<Arguments>();
+  CLI::App* command = app.add_subcommand("apply", "Put a plan into force on the running hosts");
+  command->add_option("PLAN.toml", given->file, "In the folder where `plan` was run")->required();
+  command->add_flag("--check", given->check, "Change nothing, and fail unless the hosts match it");
+  command->add_flag("--force", given->force, "Even if that undoes someone else's change");
+  command->add_flag("--json", given->json, "Print JSON");
+  command->add_option("--key", given->key,
+                      "An operator's key, if not the admitting key or the one beside the plan");
+  command->add_option("--via", given->via, "A running source or relay that the plan does not list")
+      ->type_name("HOST:PORT")
+      ->allow_extra_args(false)
+      ->check(
+          [](const std::string& text) { return HostPort::parse(text) ? "" : "write HOST:PORT"; });
+  command->add_option("-o,--out", given->out,
+                      "The hosts' folder, by default hosts/ beside the plan");
+  command->callback([given] { run_apply(*given); });
+}
+
+}  // namespace lockstep

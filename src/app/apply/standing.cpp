@@ -1,0 +1,146 @@
+#include "app/apply/standing.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "app/plan/names.h"
+#include "app/plan/rights_change.h"
+
+namespace lockstep {
+namespace {
+
+using State = HostStanding::State;
+
+/// In the order of State.
+constexpr std::array<std::string_view, 5> kLabels{"In force", "Restart", "Refused", "Differs",
+                                                  "No answer"};
+constexpr std::array<std::string_view, 5> kJsonNames{"in_force", "restart", "refused", "differs",
+                                                     "no_answer"};
+
+/// A host's words must not steer the operator's terminal.
+std::string printable(std::string text) {
+  std::ranges::replace_if(
+      text, [](unsigned char letter) { return std::iscntrl(letter) != 0; }, ' ');
+  return text;
+}
+
+}  // namespace
+
+Expectation::Expectation(const Plan& plan, const Admissions& admitted, const Credentials& visitor,
+                         UtcTime table_version)
+    : table_version_(table_version) {
+  for (const PlannedHost& host : plan.hosts) {
+    Expected& expected = expected_[order_.emplace_back(node_id(host.name))];
+    expected.name = host.name;
+    if (const Certificate* key = admitted.find(host.name)) {
+      expected.key_issued = key->issued;
+      expected.settings =
+          settings_proof(visitor, *key, digest_of(bytes_of(settings_in(host.text))));
+    }
+  }
+}
+
+std::vector<NodeId> Expectation::hosts() const { return order_; }
+
+HostStanding Expectation::judge(const PlanReceipt& receipt) const {
+  const Expected& expected = expected_.at(receipt.host);
+  const auto stands = [&](State state, const std::string& detail) {
+    return HostStanding{expected.name, state, printable(detail), printable(receipt.program)};
+  };
+  if (receipt.settings != expected.settings && !receipt.failure.empty()) {
+    return stands(State::kRefused, receipt.failure);
+  }
+  if (receipt.key_issued < expected.key_issued) return stands(State::kDiffers, "its key");
+  if (receipt.settings != expected.settings) return stands(State::kDiffers, "its settings");
+  if (receipt.table_version < table_version_) return stands(State::kDiffers, "its rights");
+  return stands(receipt.for_restart.empty() ? State::kInForce : State::kRestart,
+                receipt.for_restart);
+}
+
+std::vector<HostStanding> Expectation::judge(const DeskVisit::Receipts& receipts) const {
+  std::vector<HostStanding> standings;
+  for (const NodeId host : order_) {
+    const auto receipt = receipts.find(host);
+    standings.push_back(receipt != receipts.end() ? judge(receipt->second)
+                                                  : HostStanding{expected_.at(host).name});
+  }
+  return standings;
+}
+
+bool Standing::has_any(State state) const {
+  return std::ranges::count(hosts, state, &HostStanding::state) > 0;
+}
+
+bool Standing::matches() const {
+  return changes.empty() &&
+         std::ranges::count(hosts, State::kInForce, &HostStanding::state) == std::ssize(hosts);
+}
+
+std::string Standing::text() const {
+  std::map<std::tuple<State, std::string, std::string>, std::vector<std::string>> groups;
+  for (const HostStanding& host : hosts) {
+    groups[{host.state, host.detail, host.program}].push_back(host.name);
+  }
+  std::string text = changes;
+  for (const auto& [group, names] : groups) {
+    const auto& [state, detail, program] = group;
+    text += fmt::format("{}{}{}: {}\n", kLabels.at(static_cast<size_t>(state)),
+                        detail.empty() ? "" : " (" + detail + ")",
+                        program.empty() ? "" : ", version " + program, fmt::join(names, " "));
+  }
+  return text;
+}
+
+std::string Standing::json(bool was_applied) const {
+  using Json = nlohmann::ordered_json;
+  Json all{{"applied", was_applied},
+           {"matches", was_applied ? Standing{"", hosts}.matches() : matches()},
+           {"changes", Json::array()},
+           {"hosts", Json::array()}};
+  for (size_t at = 0; at < changes.size(); at = changes.find('\n', at) + 1) {
+    const size_t start = changes.find_first_not_of(' ', at);
+    all["changes"].push_back(changes.substr(start, changes.find('\n', at) - start));
+  }
+  for (const HostStanding& host : hosts) {
+    all["hosts"].push_back({{"name", host.name},
+                            {"state", kJsonNames.at(static_cast<size_t>(host.state))},
+                            {"detail", host.detail},
+                            {"version", host.program.empty() ? Json() : Json(host.program)}});
+  }
+  return all.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+std::string describe_plan_changes(const Rights& running, const Rights& wanted) {
+  std::string lines = describe_changes(running, wanted);
+  const auto list_lacking = [&](const Rights& from, const Rights& other, std::string_view verb) {
+    for (const std::string& feed : from.feeds) {
+      if (!contains(other.feeds, feed)) lines += fmt::format("  the feed {} is {}\n", feed, verb);
+    }
+    for (const Rights::Match& match : from.matches) {
+      if (other.find_match(match.name) == nullptr)
+        lines += fmt::format("  the match {} is {}\n", match.name, verb);
+    }
+    std::vector<std::string> names;
+    for (const Rights::Host& host : from.hosts) {
+      if (std::ranges::count(other.hosts, host.name, &Rights::Host::name) == 0)
+        names.push_back(host.name);
+    }
+    if (!names.empty()) lines += fmt::format("  hosts {}: {}\n", verb, fmt::join(names, ", "));
+  };
+  for (const Rights::Match& match : wanted.matches) {
+    if (std::ranges::count(running.matches, match) > 0) continue;
+    lines += fmt::format("  the match {} is on {}{}\n", match.name, fmt::join(match.feeds, ", "),
+                         period_text(match.period));
+  }
+  list_lacking(wanted, running, "added");
+  list_lacking(running, wanted, "removed");
+  if (lines.empty() &&
+      (running.hosts != wanted.hosts || !describe_changes(wanted, running).empty())) {
+    lines = "  the hosts' sites, regions, feeds or trusted clocks change\n";
+  }
+  return lines;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,60 @@
+#pragma once
+
+// How the running set stands towards a plan, host by host.
+
+#include "app/apply/visit.h"
+#include "app/plan/admissions.h"
+#include "app/plan/plan.h"
+
+namespace lockstep {
+
+struct HostStanding {
+  enum class State : std::uint8_t { kInForce, kRestart, kRefused, kDiffers, kSilent };
+
+  std::string name;
+  State state = State::kSilent;
+  /// What needs the restart, or why it refused or differs.
+  std::string detail;
+  std::string program;
+};
+
+/// Judges the hosts' receipts.
+class Expectation {
+ public:
+  /// `table_version` is that of the latest table.
+  Expectation(const Plan& plan, const Admissions& admitted, const Credentials& visitor,
+              UtcTime table_version);
+
+  [[nodiscard]] std::vector<NodeId> hosts() const;
+  [[nodiscard]] HostStanding judge(const PlanReceipt& receipt) const;
+  /// In the plan's order.
+  [[nodiscard]] std::vector<HostStanding> judge(const DeskVisit::Receipts& receipts) const;
+
+ private:
+  struct Expected {
+    std::string name;
+    UtcTime key_issued = UtcTime::max();
+    std::uint64_t settings = 0;
+  };
+
+  std::vector<NodeId> order_;
+  std::map<NodeId, Expected> expected_;
+  UtcTime table_version_;
+};
+
+struct Standing {
+  /// What the plan's table would change in the running one, a line each.
+  std::string changes;
+  std::vector<HostStanding> hosts;
+
+  [[nodiscard]] bool has_any(HostStanding::State state) const;
+  [[nodiscard]] bool matches() const;
+  /// A line for each state, detail and program, with its hosts.
+  [[nodiscard]] std::string text() const;
+  [[nodiscard]] std::string json(bool was_applied) const;
+};
+
+/// As describe_changes(), and with the hosts and feeds that come and go.
+std::string describe_plan_changes(const Rights& running, const Rights& wanted);
+
+}  // namespace lockstep

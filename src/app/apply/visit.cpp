@@ -1,0 +1,148 @@
+#include "app/apply/visit.h"
+
+#include <poll.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "app/keys/key_file.h"
+#include "core/base/codec.h"
+#include "core/control/rights.h"
+#include "os/net/os_clock.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kStep = 4ms;
+/// About 20 Mbps.
+constexpr size_t kRecordsPerStep = 10;
+/// Longer than a round trip to the far side of the world.
+constexpr Duration kAskAgain = 500ms;
+constexpr Duration kPatience = 4s;
+constexpr size_t kHostsPerCall = (kSafeMessageBytes - 3) / sizeof(NodeId);
+
+}  // namespace
+
+DeskVisit::DeskVisit(const Credentials& key, std::vector<Address> addresses)
+    : links_(key, "", random_seed(), *this, *this, *this, Presence::kVisitor),
+      addresses_(std::move(addresses)) {
+  if (run(kPatience, [this](LocalTime) { return !servers().empty(); })) return;
+  throw std::runtime_error(
+      refusal_.empty()
+          ? "nothing was changed, since none of the plan's sources and relays answers; if they run "
+            "at other addresses, name one with --via"
+          : "nothing was changed: " + refusal_);
+}
+
+bool DeskVisit::run(Duration limit, const std::function<bool(LocalTime)>& step) {
+  for (LocalTime next = local_now(), end = next + limit; next < end;) {
+    while (const ReceivedDatagram* datagram = receiver_.next()) {
+      links_.handle_datagram(local_now(), datagram->arrived, 0, datagram->from, datagram->bytes);
+    }
+    if (const LocalTime now = local_now(); now >= next) {
+      next = now + kStep;
+      for (const Address& address : addresses_) links_.dial(now, address, Urgency::kBackground);
+      links_.advance(now);
+      if (step(now)) return true;
+    }
+    sender_.flush();
+    pollfd readable{.fd = socket_.descriptor(), .events = POLLIN};
+    const timespec timeout = to_timespec(std::max<Duration>(next - local_now(), 0ns));
+    ppoll(&readable, 1, &timeout, nullptr);
+  }
+  return false;
+}
+
+DeskVisit::Receipts DeskVisit::call_roll(const std::vector<NodeId>& hosts, Duration limit,
+                                         const std::function<bool(const PlanReceipt&)>& is_final) {
+  Receipts heard;
+  std::vector<NodeId> awaited = hosts;
+  std::map<NodeId, LocalTime> ask_at;
+  receipts_.clear();
+  run(limit, [&](LocalTime now) {
+    for (const PlanReceipt& receipt : std::exchange(receipts_, {})) {
+      if (std::ranges::count(awaited, receipt.host) == 0) continue;
+      heard[receipt.host] = receipt;
+      if (is_final(receipt)) std::erase(awaited, receipt.host);
+    }
+    // One server a step, so that their answers do not all come at once.
+    for (const NodeId server : servers()) {
+      if (now < ask_at.try_emplace(server, now).first->second) continue;
+      ask_at[server] = now + kAskAgain;
+      for (std::span rest(awaited); !rest.empty();) {
+        const auto some = rest.first(std::min(rest.size(), kHostsPerCall));
+        links_.send(now, server,
+                    encode(DeskMessage::kRollCall, std::vector(some.begin(), some.end())));
+        rest = rest.subspan(some.size());
+      }
+      break;
+    }
+    return awaited.empty();
+  });
+  return heard;
+}
+
+std::vector<ControlRecord> DeskVisit::table_of(NodeId server) {
+  pages_.clear();
+  LocalTime ask_at = kLongAgo;
+  const bool is_whole = run(kPatience, [&](LocalTime now) {
+    if (now >= ask_at) {
+      links_.send(now, server, encode(DeskMessage::kTable));
+      ask_at = now + kAskAgain;
+    }
+    return !pages_.empty() && pages_.size() == Rights::page_count(pages_.front());
+  });
+  if (!is_whole) throw std::runtime_error("a server stopped answering; try again");
+  return pages_;
+}
+
+size_t DeskVisit::hand_over(NodeId server, std::span<const ControlRecord> records,
+                            bool is_question) {
+  const std::uint32_t first = std::exchange(handovers_, handovers_ + records.size());
+  verdicts_.clear();
+  std::deque<std::pair<LocalTime, std::uint32_t>> due;
+  for (std::uint32_t number = first; number < handovers_; ++number)
+    due.emplace_back(kLongAgo, number);
+  const auto step = [&](LocalTime now) {
+    verdicts_.erase(verdicts_.begin(), verdicts_.lower_bound(first));
+    for (size_t sent = 0; sent < kRecordsPerStep && !due.empty() && due.front().first <= now;) {
+      const std::uint32_t number = due.front().second;
+      due.pop_front();
+      if (verdicts_.contains(number)) continue;
+      links_.send(now, server,
+                  encode(DeskMessage::kHandover,
+                         HandedRecord{number, is_question, records[number - first]}));
+      due.emplace_back(now + kAskAgain, number);
+      ++sent;
+    }
+    return verdicts_.size() >= records.size();
+  };
+  for (size_t before = 0; !run(kPatience, step); before = verdicts_.size()) {
+    if (verdicts_.size() == before)
+      throw std::runtime_error("a server stopped answering; try again");
+  }
+  return std::ranges::count_if(verdicts_, [](const auto& verdict) { return !verdict.second; });
+}
+
+void DeskVisit::handle_message(LocalTime /*now*/, LocalTime /*arrived*/, const Peer& /*from*/,
+                               Path /*path*/, ByteView message) {
+  const auto type = static_cast<DeskMessage>(message[0]);
+  const ByteView body = message.subspan(1);
+  if (type == DeskMessage::kRollCall) {
+    std::ranges::move(decode<std::vector<PlanReceipt>>(body).value_or(std::vector<PlanReceipt>{}),
+                      std::back_inserter(receipts_));
+  } else if (type == DeskMessage::kHandover) {
+    if (const auto verdict = decode<RecordVerdict>(body))
+      verdicts_[verdict->number] = verdict->is_held;
+  } else if (const auto page = decode<ControlRecord>(body);
+             page && page->kind == RecordKind::kRights && page->is_genuine(key())) {
+    if (!pages_.empty() && page->version != pages_.front().version) pages_.clear();
+    if (std::ranges::count(pages_, *page) == 0) pages_.push_back(*page);
+  }
+}
+
+void DeskVisit::report(Event event) {
+  if (event.name == "peer_refused" || event.name == "refused_by_peer") refusal_ = event.message;
+}
+
+}  // namespace lockstep

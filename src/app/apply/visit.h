@@ -1,0 +1,66 @@
+#pragma once
+
+// An operator's visit to the servers' desks. Each call blocks until it is done, and repeats what is
+// not answered.
+
+#include <functional>
+#include <map>
+
+#include "core/control/plan_desk.h"
+#include "os/net/udp_receiver.h"
+#include "os/net/udp_sender.h"
+
+namespace lockstep {
+
+class DeskVisit final : DatagramSink, LinkListener, EventSink {
+ public:
+  using Receipts = std::map<NodeId, PlanReceipt>;
+
+  /// Throws std::runtime_error unless a server answers at one of `addresses`.
+  DeskVisit(const Credentials& key, std::vector<Address> addresses);
+
+  /// Asks each host until its receipt `is_final`, for at most `limit`. Returns the last of each.
+  Receipts call_roll(const std::vector<NodeId>& hosts, Duration limit,
+                     const std::function<bool(const PlanReceipt&)>& is_final);
+  /// The whole table of a server, and so a genuine one. Throws std::runtime_error if none comes.
+  std::vector<ControlRecord> table_of(NodeId server);
+  /// Returns how many of them the server does not hold afterwards. Throws std::runtime_error if it
+  /// stops answering.
+  size_t hand_over(NodeId server, std::span<const ControlRecord> records, bool is_question = false);
+
+  /// In the order in which they answered.
+  [[nodiscard]] const std::vector<NodeId>& servers() const { return servers_; }
+  /// Why the last handshake was turned down, which a server may do after it seemed to succeed.
+  [[nodiscard]] const std::string& refusal() const { return refusal_; }
+  [[nodiscard]] const Credentials& key() const { return links_.credentials(); }
+
+ private:
+  /// Calls `step` every few milliseconds until it returns true, and says whether it did in time.
+  bool run(Duration limit, const std::function<bool(LocalTime)>& step);
+
+  MutableBytes add_datagram(LineIndex /*line*/, const Address& to, size_t size) override {
+    return sender_.add(to, size);
+  }
+  void peer_up(LocalTime /*now*/, const Peer& peer) override {
+    if (peer.role() != Role::kEdge) servers_.push_back(peer.id);
+  }
+  void peer_down(LocalTime /*now*/, NodeId peer) override { std::erase(servers_, peer); }
+  void handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
+                      ByteView message) override;
+  void report(Event event) override;
+
+  UdpSocket socket_{Address{}};
+  UdpReceiver receiver_{socket_};
+  UdpSender sender_{socket_};
+  Links links_;
+  std::vector<Address> addresses_;
+  std::vector<NodeId> servers_;
+  std::string refusal_;
+
+  std::vector<PlanReceipt> receipts_;
+  std::vector<ControlRecord> pages_;
+  std::map<std::uint32_t, bool> verdicts_;
+  std::uint32_t handovers_ = 0;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,140 @@
+#include "app/config/applied_plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "app/config/document.h"
+#include "app/keys/files.h"
+#include "core/base/codec.h"
+
+namespace lockstep {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct PathUse {
+  /// Empty for standard input or output.
+  fs::path path;
+  bool is_written = false;
+
+  bool operator==(const PathUse&) const = default;
+};
+
+std::vector<PathUse> paths_used(const Config& config) {
+  std::vector<PathUse> uses;
+  for (const FeedConfig& feed : config.feeds) {
+    for (const auto* urls : {&feed.inputs, &feed.outputs}) {
+      for (const StreamUrl& url : *urls) {
+        if (url.transport == Transport::kFile || url.transport == Transport::kStandardStream) {
+          uses.push_back({url.path, urls == &feed.outputs});
+        }
+      }
+    }
+  }
+  return uses;
+}
+
+/// Links and ".." are followed first.
+bool is_within(const fs::path& path, const fs::path& folder) {
+  const fs::path way = fs::weakly_canonical(path).lexically_relative(fs::weakly_canonical(folder));
+  return !way.empty() && *way.begin() != "..";
+}
+
+void check_paths(const Config& planned, const Config& own) {
+  const std::vector<PathUse> own_uses = paths_used(own);
+  for (const PathUse& use : paths_used(planned)) {
+    if (std::ranges::count(own_uses, use) > 0) continue;
+    const auto holds_it = [&](const fs::path& folder) { return is_within(use.path, folder); };
+    // Even in an allowed folder, the host's key, file and state are not the plan's to serve or
+    // spoil.
+    const auto is_at_stake = [&](const fs::path& kept) {
+      return is_within(use.path, kept) || is_within(kept, use.path);
+    };
+    if (use.path.empty() || std::ranges::none_of(own.allow_paths, holds_it) ||
+        std::ranges::any_of(std::array{own.key_file, own.file, own.state_dir}, is_at_stake)) {
+      throw std::runtime_error(
+          fmt::format("its own file does not allow {}; see allow_paths",
+                      use.path.empty() ? "standard input or output" : use.path.string()));
+    }
+  }
+}
+
+Credentials renewed(const Credentials& own, const HostPart& part) {
+  const Certificate& fresh = part.certificate;
+  const auto is_genuine = [&](const Certificate& one) { return one.is_signed_by(own.authority); };
+  if (fresh.link_key != own.certificate.link_key || fresh.name != own.certificate.name ||
+      fresh.role != own.certificate.role || fresh.issued <= own.certificate.issued ||
+      !is_genuine(fresh) || !std::ranges::all_of(part.feeds, is_genuine)) {
+    return own;
+  }
+  return {own.authority, fresh, own.secret, part.feeds};
+}
+
+}  // namespace
+
+AppliedPlan AppliedPlan::load(const Config& own) {
+  AppliedPlan applied;
+  try {
+    applied = decode<AppliedPlan>(read_wrapped(file_in(own.state_dir), FileKind::kApplied))
+                  .value_or(AppliedPlan{});
+  } catch (const std::runtime_error&) {
+    applied = {};
+  }
+  applied.review(own);
+  return applied;
+}
+
+void AppliedPlan::review(const Config& own) {
+  const Digest digest = digest_of(encode(own.planned_at, digest_of(bytes_of(own.settings))));
+  if (std::exchange(own_file, digest) == digest) return;
+  part.settings.reset();
+  fallback.reset();
+  failure.clear();
+}
+
+void AppliedPlan::take(HostPart fresh) {
+  if (!fallback) fallback = part;
+  // A plan that crossed with another may not know of a renewal, and a running host cannot undo one.
+  if (fresh.certificate.issued < part.certificate.issued) {
+    part.settings = std::move(fresh.settings);
+  } else {
+    part = std::move(fresh);
+  }
+}
+
+void AppliedPlan::go_back(std::string why) {
+  part = std::exchange(fallback, std::nullopt).value_or(HostPart{});
+  failure = std::move(why);
+}
+
+Config AppliedPlan::config_over(const Config& own) const {
+  const Credentials key = renewed(own.credentials, part);
+  Config config = own;
+  if (part.settings && *part.settings != own.settings) {
+    Document document(own.file.parent_path() / "its part", "key = 'its key'\n" + *part.settings);
+    config = read_config_for(key, document);
+    document.throw_complaints();
+    check_paths(config, own);
+    config.file = own.file;
+    config.key_file = own.key_file;
+    config.state_dir = own.state_dir;
+    config.rights = own.rights;
+    config.revocations = own.revocations;
+  }
+  config.credentials = key;
+  for (const FeedConfig& feed : config.feeds) {
+    if (!key.for_feed(feed.settings.name)) {
+      throw std::runtime_error("the plan has taken away this source's key for " +
+                               feed.settings.name);
+    }
+  }
+  return config;
+}
+
+Config read_running_config(const fs::path& file) {
+  const Config own = read_config(file);
+  return AppliedPlan::load(own).config_over(own);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,56 @@
+#pragma once
+
+// What `lockstep apply` has given this host. It is kept in the state folder, and overrides the
+// host's own file until that file changes. The own file always gives the key and the state folder,
+// and says which other files the host may use.
+
+#include "app/config/config.h"
+
+namespace lockstep {
+
+/// What is sealed to one host.
+struct HostPart {
+  /// As settings_in() gives them. If there are none, those of the own file hold.
+  std::optional<std::string> settings;
+  /// For the secret that the host has: renewed, or for a source with other feeds.
+  Certificate certificate;
+  std::vector<Certificate> feeds;
+
+  static auto fields(auto& self) { return std::tie(self.settings, self.certificate, self.feeds); }
+};
+
+struct AppliedPlan {
+  /// Of the last part that came.
+  UtcTime version{};
+  std::string signed_by;
+  /// Why that one is not in force.
+  std::string failure;
+  HostPart part;
+  /// What to go back to, until the host has run with all of `part` and kept its links.
+  std::optional<HostPart> fallback;
+  Digest own_file{};
+
+  static std::filesystem::path file_in(const std::filesystem::path& state_dir) {
+    return state_dir / "applied";
+  }
+  /// As if nothing was ever applied, if the file is missing or unusable: the set sends it again.
+  static AppliedPlan load(const Config& own);
+
+  /// Gives way to the own file if that has changed.
+  void review(const Config& own);
+  /// Makes `fresh` the part, on trial.
+  void take(HostPart fresh);
+  void go_back(std::string why);
+  /// Throws std::runtime_error if this host cannot, or may not, run with the part.
+  [[nodiscard]] Config config_over(const Config& own) const;
+
+  static auto fields(auto& self) {
+    return std::tie(self.version, self.signed_by, self.failure, self.part, self.fallback,
+                    self.own_file);
+  }
+};
+
+/// What the node with that file runs with.
+Config read_running_config(const std::filesystem::path& file);
+
+}  // namespace lockstep

@@ -1,0 +1,33 @@
+#include "app/ops/stored_match.h"
+
+#include <fmt/format.h>
+
+#include "app/keys/files.h"
+#include "core/base/codec.h"
+#include "core/control/record_set.h"
+
+namespace lockstep {
+
+Rights::Match stored_match(const std::vector<std::filesystem::path>& state_dirs,
+                           const std::string& name) {
+  RecordSet records;
+  for (const std::filesystem::path& state_dir : state_dirs) {
+    if (!exists(state_dir / "controls")) continue;
+    const Bytes saved = read_wrapped(state_dir / "controls", FileKind::kControls);
+    for (const ControlRecord& record :
+         decode<std::vector<ControlRecord>>(saved).value_or(std::vector<ControlRecord>{})) {
+      if (record.kind == RecordKind::kRights && records.is_news(record)) records.add(record);
+    }
+  }
+  const Rights table =
+      Rights::from_pages(records.pages(records.table_version().value_or(UtcTime{})))
+          .value_or(Rights{});
+  if (const Rights::Match* match = table.find_match(name)) return *match;
+  std::vector<std::string> names;
+  std::ranges::transform(table.matches, std::back_inserter(names), &Rights::Match::name);
+  throw std::runtime_error(
+      fmt::format("the stored plan has no match named {}; it has {}", name,
+                  names.empty() ? "none" : fmt::to_string(fmt::join(names, ", "))));
+}
+
+}  // namespace lockstep

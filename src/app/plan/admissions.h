@@ -1,0 +1,38 @@
+#pragma once
+
+// The list beside the admitting key, of what has been signed for a plan. It holds no secret, and
+// with it an operator can apply the plan without that key.
+
+#include <filesystem>
+
+#include "core/crypto/record.h"
+
+namespace lockstep {
+
+struct Admissions {
+  PublicKey authority{};
+  /// Each host's newest.
+  std::vector<Certificate> hosts;
+  std::vector<ControlRecord> revocations;
+  std::vector<ControlRecord> rights;
+  /// The sources' further certificates.
+  std::vector<Certificate> feeds;
+  std::vector<Certificate> operators;
+
+  static std::filesystem::path file_beside(std::filesystem::path admitting_key) {
+    return admitting_key.replace_extension(".admitted");
+  }
+  /// Nothing if there is no such file. Throws std::runtime_error if it is unusable.
+  static std::optional<Admissions> load(const std::filesystem::path& file);
+  void save(const std::filesystem::path& file) const;
+
+  /// Null if it was never admitted.
+  [[nodiscard]] const Certificate* find(std::string_view name) const;
+  /// Up to when the keys of that name are revoked.
+  [[nodiscard]] UtcTime revoked_until(std::string_view name) const;
+  [[nodiscard]] bool has_revoked_signer(const ControlRecord& record) const {
+    return record.issuer && record.issuer->issued <= revoked_until(record.issuer->name);
+  }
+};
+
+}  // namespace lockstep

@@ -1,0 +1,105 @@
+#include "app/plan/rights_change.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+namespace lockstep {
+namespace {
+
+using RightsByEdge = std::map<std::string, std::vector<RightChange>, std::less<>>;
+
+RightsByEdge rights_by_edge(const Rights& table) {
+  RightsByEdge rights;
+  for (const Rights::Grant& grant : table.grants) {
+    for (const std::string& holder : grant.holders) {
+      for (const std::string& edge : table.edges_of(holder)) {
+        rights[edge].push_back({edge, grant.feed, grant.period});
+      }
+    }
+  }
+  return rights;
+}
+
+bool covers(const RightsByEdge& rights, const RightChange& wanted) {
+  const auto is_enough = [&](const RightChange& held) {
+    return (held.feed == kEvery || held.feed == wanted.feed) &&
+           held.period.from <= wanted.period.from && wanted.period.until <= held.period.until;
+  };
+  const auto has_it = [&](std::string_view edge) {
+    const auto held = rights.find(edge);
+    return held != rights.end() && std::ranges::any_of(held->second, is_enough);
+  };
+  return has_it(wanted.edge) || has_it(kEvery);
+}
+
+}  // namespace
+
+std::vector<RightChange> changes_between(const Rights& from, const Rights& to) {
+  const RightsByEdge before = rights_by_edge(from);
+  const RightsByEdge after = rights_by_edge(to);
+  std::vector<RightChange> changes;
+  for (const bool is_gain : {true, false}) {
+    for (const auto& [edge, rights] : is_gain ? after : before) {
+      for (const RightChange& right : rights) {
+        if (!covers(is_gain ? before : after, right)) {
+          changes.push_back({edge, right.feed, right.period, is_gain});
+        }
+      }
+    }
+  }
+  return changes;
+}
+
+std::string describe(std::span<const RightChange> changes) {
+  std::map<std::string, std::vector<std::string>> edges_by_change;
+  for (const RightChange& change : changes) {
+    std::vector<std::string>& edges = edges_by_change[fmt::format(
+        "{}{} is {}", change.feed == kEvery ? "every feed" : change.feed,
+        period_text(change.period), change.is_gain ? "granted to" : "withdrawn from")];
+    const std::string edge = change.edge == kEvery ? "every edge" : change.edge;
+    if (edges.empty() || edges.back() != edge) edges.push_back(edge);
+  }
+  std::string lines;
+  for (const auto& [change, edges] : edges_by_change) {
+    lines += fmt::format("  {} {}\n", change, fmt::join(edges, ", "));
+  }
+  return lines;
+}
+
+std::string describe_changes(const Rights& from, const Rights& to) {
+  std::string lines = describe(changes_between(from, to));
+  for (const Rights::Site& site : from.sites) {
+    // A region is a site only while it has rights, which are described above.
+    if (std::ranges::count(from.hosts, site.name, &Rights::Host::region) > 0) continue;
+    const std::vector<std::string> kept = to.edges_of(site.name);
+    for (const std::string& node : site.nodes) {
+      if (std::ranges::count(kept, node) == 0) {
+        lines += fmt::format("  {} is no longer a host of {}\n", node, site.name);
+      }
+    }
+  }
+  for (const Rights::TrustedClock& clock : from.trusted_clocks) {
+    if (std::ranges::count(to.trusted_clocks, clock) == 0) {
+      lines += fmt::format("  the clock of {} is no longer trusted\n", clock.node);
+    }
+  }
+  return lines;
+}
+
+bool is_same_plan(Rights one, const Rights& other) {
+  one.replaces = other.replaces;
+  one.applied_at = other.applied_at;
+  return one == other;
+}
+
+std::string unforeseen_changes(std::span<const ControlRecord> running,
+                               std::span<const ControlRecord> next) {
+  if (running.empty() || next.empty() || next.front().version <= running.front().version) return {};
+  const Rights table = Rights::from_pages(next).value_or(Rights{});
+  if (std::ranges::count(table.replaces, running.front().version) > 0) return {};
+  return describe_changes(Rights::from_pages(running).value_or(Rights{}), table);
+}
+
+}  // namespace lockstep

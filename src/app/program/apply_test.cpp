@@ -1,0 +1,327 @@
+// `lockstep apply` against real processes on loopback. Each host runs from a copy of its first
+// folder, so whatever else it comes to know has reached it over the network.
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "app/keys/files.h"
+#include "core/base/utc_text.h"
+#include "core/ts/test_stream.h"
+#include "lab/deploy/work_folder.h"
+#include "lab/real/child_process.h"
+#include "lab/real/loopback.h"
+#include "os/net/test_helpers.h"
+
+namespace lockstep {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::AllOf;
+using testing::ContainsRegex;
+using testing::HasSubstr;
+using testing::Not;
+
+class ApplyTest : public testing::Test {
+ protected:
+  ApplyTest() {
+    fs::create_directories(path("desk"));
+    ts::TestStream encoder({.picture_bytes = 500, .keyframe_bytes = 2000});
+    std::ofstream clip(path("clip.ts"));
+    while (encoder.time() < 4s) clip << text_of(encoder.next_frame());
+    clip.close();
+    command("plan cup.toml");
+    for (const char* host : {"main", "north", "oslo", "rome"}) start(host);
+    EXPECT_TRUE(grows("oslo/final.ts") && grows("rome/final.ts"));
+  }
+
+  [[nodiscard]] fs::path path(const std::string& file) const { return folder.path() / file; }
+  void edit(std::string_view from, std::string_view to) {
+    plan.replace(plan.find(from), from.size(), to);
+  }
+
+  /// Runs `lockstep ARGUMENTS` beside the plan, and returns what it printed.
+  std::string command(const std::string& arguments, int exit_code = 0,
+                      const std::string& desk = "desk") {
+    std::ofstream(path(desk) / "cup.toml") << plan;
+    lab::ChildProcess process(shell(desk, arguments + " >../said 2>&1"));
+    EXPECT_EQ(process.wait(), exit_code) << arguments << ": " << text_in(path("said"));
+    return text_in(path("said"));
+  }
+  void start(const std::string& host) {
+    hosts.erase(host);
+    if (!exists(path(host))) fs::copy(path("desk/hosts") / host, path(host));
+    hosts.try_emplace(host, shell(host, "run node.toml 2>>log"));
+  }
+  [[nodiscard]] bool grows(const std::string& file) const {
+    const size_t before = text_in(path(file)).size();
+    return eventually([&] { return text_in(path(file)).size() > before; });
+  }
+  [[nodiscard]] std::string log(const std::string& host) const {
+    return text_in(path(host) / "log");
+  }
+  bool comes_to_match() {
+    return eventually(
+        [&] { return lab::ChildProcess(shell("desk", "apply cup.toml --check")).wait() == 0; });
+  }
+  /// A second operator's folder, with the plan, the list and alice's key.
+  void open_second_desk() {
+    fs::create_directories(path("second"));
+    for (const char* file : {"cup.admitted", "alice.operator-key"}) {
+      fs::copy(path("desk") / file, path("second") / file);
+    }
+  }
+
+  lab::WorkFolder folder;
+  lab::Loopback loopback;
+  std::string plan =
+      fmt::format(R"(name = "cup"
+operators = ["alice"]
+[feeds.final]
+sources = "main"
+input = "file:../clip.ts?loop=1"
+outputs = "file:final.ts"
+[every.source]
+allow_paths = "."
+status.listen = 0
+[every.relay]
+status.listen = 0
+[every.edge]
+status.listen = 0
+allow_paths = "."
+[sources]
+main = {{ address = "{0}", listen = "{0}" }}
+[relays]
+north = {{ address = "{1}", listen = "{1}" }}
+[edges]
+oslo = {{ region = "europe", listen = "127.0.0.1:0" }}
+rome = {{ region = "europe", listen = "127.0.0.1:0" }}
+[[rights]]
+feeds = "final"
+to = "europe"
+)",
+                  loopback.next_host().to_string(), loopback.next_host().to_string());
+  std::map<std::string, lab::ChildProcess> hosts;
+
+ private:
+  [[nodiscard]] lab::Command shell(const std::string& place, const std::string& arguments) const {
+    return {.words = {"sh", "-c",
+                      fmt::format("cd '{}'; exec '" LOCKSTEP_BINARY_DIR "/lockstep' {}",
+                                  path(place).string(), arguments)}};
+  }
+};
+
+TEST_F(ApplyTest, AddsAFeedAndASiteOnAirAndReachesAHostThatWasDown) {
+  EXPECT_THAT(command("apply cup.toml --check"), HasSubstr("matches the plan"));
+  hosts.erase("rome");
+  fs::copy(path("clip.ts"), path("main/studio.ts"));
+  plan += R"([[rights]]
+feeds = "studio"
+to = ["oslo", "rome", "lima"]
+[feeds.studio]
+sources = "main"
+input = "file:studio.ts?loop=1"
+outputs = "file:studio.ts"
+)";
+  edit("rome = {", "lima = { listen = '127.0.0.1:0' }\nrome = {");
+  EXPECT_THAT(command("apply cup.toml --check", 1),
+              AllOf(HasSubstr("studio is granted to lima, oslo, rome"),
+                    HasSubstr("hosts added: lima"), HasSubstr("No answer: lima rome\n"),
+                    ContainsRegex("Differs .its settings.*: main oslo\n")));
+  EXPECT_FALSE(exists(path("desk/hosts/lima")));
+
+  const size_t logged = log("oslo").size();
+  EXPECT_THAT(command("apply cup.toml"),
+              HasSubstr("In force, version " LOCKSTEP_VERSION ": main north oslo\n"));
+  EXPECT_TRUE(grows("oslo/studio.ts"));
+  std::istringstream lines(log("oslo").substr(logged));
+  for (std::string line; std::getline(lines, line);) {
+    const auto event = nlohmann::json::parse(line);
+    EXPECT_FALSE(event["event"] == "gap" && event["feed"] == "final" &&
+                 event["cause"] != "this host woke too late")
+        << line;
+  }
+
+  // The servers keep the parts, and the source its new key, through a restart.
+  for (const char* host : {"main", "north", "rome", "lima"}) start(host);
+  EXPECT_TRUE(grows("rome/studio.ts") && grows("lima/studio.ts") && comes_to_match());
+  EXPECT_THAT(command("plan cup.toml --check"), HasSubstr("No host's files change"));
+}
+
+TEST_F(ApplyTest, ReportsEachSitesAvailabilityInAMatch) {
+  const UtcTime from = utc_now() + 2s;
+  plan += fmt::format("[matches]\nsemi = {{ feeds = 'final', from = {}, until = {} }}\n",
+                      utc_text(from), utc_text(from + 6s));
+  command("apply cup.toml");
+  const auto stop_at = [this](const char* host, UtcTime until) {
+    eventually([&] { return utc_now() > until; });
+    hosts.at(host).signal(SIGTERM);
+    hosts.at(host).wait();
+  };
+  // On time, however long the next commands take.
+  std::jthread stopping_rome(stop_at, "rome", from + 4s);
+  command("grant cup.admitting-key ../main/node.toml semi oslo");
+  EXPECT_THAT(command("withdraw cup.admitting-key ../main/node.toml semi oslo", 1),
+              HasSubstr("not granted to oslo by that name alone"));
+  stopping_rome.join();
+  stop_at("oslo", from + 9s);
+  const std::string said =
+      command("report ../oslo/node.toml ../rome/node.toml --match semi --json");
+  const auto sites = nlohmann::json::parse(said.substr(said.find('{'))).at("sites");
+  ASSERT_EQ(sites.size(), 2);
+  for (const auto& site : sites) {
+    EXPECT_NEAR(site.at("availability_percent"), site.at("frames_played").get<double>() / 3.6, 0.6);
+  }
+  EXPECT_GT(sites[0].at("availability_percent"), 90);
+  EXPECT_LT(sites[1].at("availability_percent"), 70);
+  EXPECT_THAT(command("report ../main/node.toml --match final", 1), HasSubstr("it has semi"));
+}
+
+TEST_F(ApplyTest, AHostRefusesEveryPathThatItsOwnFileDoesNotAllow) {
+  fs::create_directory_symlink(folder.path(), path("oslo/link"));
+  const std::string sound = plan;
+  for (const std::string setting :
+       {"feeds.final.outputs = 'file:../stolen.ts'", "feeds.final.outputs = 'file:link/stolen.ts'",
+        "feeds.final.outputs = 'file:node.key'", "feeds.final.outputs = 'file:node.state/controls'",
+        "feeds.final.outputs = '-'",
+        "allow_paths = '..', feeds.final.outputs = 'file:../stolen.ts'"}) {
+    plan = sound;
+    edit("oslo = {", "oslo = { " + setting + ",");
+    EXPECT_THAT(command("apply cup.toml", 1),
+                ContainsRegex("Refused .its own file does not allow .*: oslo\n"))
+        << setting;
+  }
+  EXPECT_FALSE(exists(path("stolen.ts")));
+  EXPECT_TRUE(grows("oslo/final.ts"));
+}
+
+TEST_F(ApplyTest, ASecretReachesItsHostAlone) {
+  edit("oslo = {", "oslo = { viewers = { listen = '127.0.0.1:0', tokens = '{file:token}' },");
+  EXPECT_THAT(command("apply cup.toml", 1), HasSubstr("cannot read a secret from the file token"));
+  std::ofstream(path("desk/token")) << "only-for-this-test\n";
+  EXPECT_THAT(command("apply cup.toml --json"),
+              ContainsRegex(R"("name": "oslo",\s*"state": "restart",\s*"detail": ".viewers)"));
+  const auto holds_it = [&](const std::string& file, FileKind kind) {
+    return exists(path(file)) &&
+           text_of(read_wrapped(path(file), kind)).find("only-for-this-test") != std::string::npos;
+  };
+  EXPECT_TRUE(eventually([&] { return holds_it("oslo/node.state/applied", FileKind::kApplied); }));
+  EXPECT_FALSE(holds_it("north/node.state/controls", FileKind::kControls));
+  start("oslo");
+  EXPECT_TRUE(comes_to_match());
+}
+
+TEST_F(ApplyTest, AHostThatCannotStartOrLosesTheSetGoesBackAndSaysSo) {
+  const UdpSocket taken(loopback.next_host());
+  edit(R"(rome = { region = "europe", listen = "127.0.0.1:0" })",
+       fmt::format("rome = {{ region = 'europe', listen = '{}' }}", taken.address().to_string()));
+  edit(R"(listen = "127.0.0.1:0")", "lines = 'no-such-line'");
+  EXPECT_THAT(command("apply cup.toml"), ContainsRegex("Restart .listen.*: rome\n"));
+  EXPECT_TRUE(eventually([&] {
+    return exists(path("oslo/node.state/applied")) && exists(path("rome/node.state/applied"));
+  }));
+  start("oslo");
+  start("rome");
+  EXPECT_TRUE(eventually([&] { return testing::Value(log("oslo"), HasSubstr("went back")); }));
+  EXPECT_TRUE(grows("oslo/final.ts") && grows("rome/final.ts"));
+  EXPECT_THAT(command("apply cup.toml --check", 1),
+              AllOf(ContainsRegex("lost the set with it, so it went back.*: oslo\n"),
+                    ContainsRegex("in use, so it went back.*: rome\n")));
+}
+
+TEST_F(ApplyTest, RefusesToUndoAGrantOrAnotherOperatorsPlan) {
+  open_second_desk();
+  command("withdraw alice.operator-key ../main/node.toml final europe", 0, "second");
+  EXPECT_THAT(command("grant alice.operator-key ../main/node.toml final olso", 1, "second"),
+              HasSubstr("did you mean oslo?"));
+  command("grant alice.operator-key ../main/node.toml final oslo", 0, "second");
+  EXPECT_THAT(command("apply cup.toml", 1),
+              AllOf(HasSubstr("the change by @alice"), HasSubstr("final is granted to rome")));
+  edit(R"(to = "europe")", R"(to = "oslo")");
+  command("apply cup.toml");
+
+  command("apply cup.toml", 0, "second");
+  edit("file:final.ts", "file:second.ts");
+  command("apply cup.toml", 0, "second");
+  EXPECT_TRUE(grows("oslo/second.ts"));
+  EXPECT_THAT(log("oslo"), ContainsRegex("plan_applied.*@alice"));
+  edit("file:second.ts", "file:first.ts");
+  EXPECT_THAT(command("apply cup.toml", 1), ContainsRegex("Differs .its settings.*: oslo rome\n"));
+  command("apply cup.toml --force");
+  EXPECT_TRUE(grows("oslo/first.ts"));
+}
+
+TEST_F(ApplyTest, AServerWithAnEmptyDiskDoesNotUndoAGrantWithItsFilesTable) {
+  open_second_desk();
+  command("grant alice.operator-key ../main/node.toml final rome", 0, "second");
+  edit(R"(to = "europe")", R"(to = "oslo")");
+  command("plan cup.toml");
+  hosts.erase("north");
+  fs::remove_all(path("north"));
+  start("north");
+  EXPECT_TRUE(eventually([&] { return log("north").find("are kept") != std::string::npos; }));
+  for (const char* server : {"main", "north"}) {
+    EXPECT_THAT(command(fmt::format("controls ../{}/node.toml", server)),
+                ContainsRegex("final is granted to .*rome"));
+  }
+}
+
+TEST_F(ApplyTest, APlanFromAFolderThatMissedANewFeedAndARevocationUndoesOnlyTheFeed) {
+  fs::copy(path("desk"), path("second"), fs::copy_options::recursive);
+  const std::string earlier = plan;
+  fs::copy(path("clip.ts"), path("main/studio.ts"));
+  plan += "[feeds.studio]\nsources = 'main'\ninput = 'file:studio.ts?loop=1'\n";
+  edit("rome = {", "# rome = {");
+  command("apply cup.toml");
+  plan = earlier;
+  edit("file:final.ts", "file:second.ts");
+  EXPECT_THAT(command("apply cup.toml --force", 0, "second"),
+              HasSubstr(": main north oslo\nNo answer: rome\n"));
+  EXPECT_TRUE(grows("oslo/second.ts"));
+  EXPECT_THAT(log("rome"), HasSubstr("revoked"));
+}
+
+TEST_F(ApplyTest, AnOperatorAdmitsNoHostAndCanBeRevoked) {
+  open_second_desk();
+  const std::string sound = plan;
+  edit("rome = {", "lima = {}\nrome = {");
+  EXPECT_THAT(command("apply cup.toml", 1, "second"), HasSubstr("no edge lima is admitted"));
+  plan = sound;
+  edit("file:final.ts", "file:alice.ts");
+  command("apply cup.toml", 0, "second");
+  plan = sound;
+  edit(R"(["alice"])", "[]");
+  EXPECT_THAT(command("apply cup.toml --force"), HasSubstr("alice's key is revoked"));
+  EXPECT_TRUE(grows("oslo/final.ts"));
+  EXPECT_THAT(command("apply cup.toml --force", 1, "second"), HasSubstr("revoked"));
+  EXPECT_THAT(log("oslo"), Not(HasSubstr("no_right")));
+}
+
+TEST_F(ApplyTest, AHostsOwnFileHoldsAgainOnceItIsChangedAndMissingKeysShutNobodyOut) {
+  edit("file:final.ts", "file:applied.ts");
+  command("apply cup.toml");
+  EXPECT_TRUE(grows("oslo/applied.ts"));
+  edit("file:applied.ts", "file:pushed.ts");
+  command("plan cup.toml");
+  for (const std::string host : {"oslo", "rome"}) {
+    fs::copy(path("desk/hosts") / host, path(host),
+             fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+  }
+  command("reload ../oslo/node.toml");
+  // With an empty disk it is sent the earlier part again.
+  hosts.erase("rome");
+  fs::remove_all(path("rome/node.state"));
+  start("rome");
+  EXPECT_TRUE(grows("oslo/pushed.ts") && grows("rome/pushed.ts") && comes_to_match());
+
+  fs::remove_all(path("desk/hosts"));
+  edit("file:pushed.ts", "file:last.ts");
+  command("apply cup.toml");
+  EXPECT_TRUE(grows("oslo/last.ts") && grows("rome/last.ts"));
+}
+
+}  // namespace
+}  // namespace lockstep

@@ -1,0 +1,128 @@
+#include "core/clock/estimate.h"
+
+#include <gmock/gmock.h>
+
+#include "core/clock/votes.h"
+
+namespace lockstep {
+namespace {
+
+class EstimateTest : public testing::Test, public EventSink {
+ protected:
+  void report(Event event) override { told.emplace_back(event.name); }
+
+  [[nodiscard]] Measurement says(Duration offset, Duration error = 1ms) const {
+    return {.mapping = {now, offset, 0}, .error = error, .guaranteed_error = error, .drift = 0};
+  }
+  [[nodiscard]] Vote edge_says(Duration offset) const { return {says(offset)}; }
+  [[nodiscard]] Vote parent_says(Duration offset) const { return {says(offset), true, true}; }
+  void offer(const Measurement& measured) {
+    estimate.weigh(now, measured, "a test");
+    now += 10ms;
+  }
+  [[nodiscard]] Duration target() const { return estimate.output().target().offset; }
+
+  LocalTime now{10s};
+  std::vector<std::string> told;
+  Estimate estimate{*this};
+};
+
+TEST_F(EstimateTest, OnlyASmallErrorLocks) {
+  offer(says(20ms, 21ms));
+  EXPECT_TRUE(estimate.has_mapping());
+  EXPECT_FALSE(estimate.locked(now));
+  offer(says(3ms, 5ms));
+  EXPECT_TRUE(estimate.locked(now));
+  EXPECT_EQ(target(), 3ms);
+}
+
+TEST_F(EstimateTest, TheParentIsEnoughToLockButOneEdgeIsNot) {
+  offer(count_votes({edge_says(1s)}));
+  EXPECT_FALSE(estimate.locked(now));
+  offer(count_votes({parent_says(2s)}));
+  EXPECT_TRUE(estimate.locked(now));
+  EXPECT_EQ(target(), 2s);
+}
+
+TEST_F(EstimateTest, NeighboursThatDisagreeLockNobody) {
+  offer(count_votes({parent_says(0s), edge_says(10ms)}));
+  EXPECT_FALSE(estimate.locked(now));
+}
+
+TEST_F(EstimateTest, OnlyAMajorityMovesALockedNode) {
+  offer(says(0ms));
+  offer(count_votes({edge_says(350ms), edge_says(350ms), edge_says(0ms), edge_says(0ms)}));
+  EXPECT_EQ(target(), 0ms);
+  offer(count_votes({edge_says(5ms), edge_says(5ms), edge_says(0ms)}));
+  EXPECT_EQ(target(), 5ms);
+}
+
+TEST_F(EstimateTest, AMeasurementThatMayBeAsWrongAsItDiffersMovesNothing) {
+  offer(says(0ms));
+  offer(says(20ms, 45ms));
+  EXPECT_TRUE(estimate.locked(now));
+  EXPECT_EQ(target(), 0ms);
+}
+
+TEST_F(EstimateTest, AGuessIsNoLockWhetherItLeadsOrGivesWay) {
+  offer(says(0ms, 200ms));
+  for (const bool leading : {true, false}) {
+    estimate.set_leading(leading);
+    estimate.review(now += 1s);
+    EXPECT_FALSE(estimate.locked(now));
+    EXPECT_GE(estimate.known(now).error, 200ms);
+  }
+}
+
+TEST_F(EstimateTest, ALeadersGuessGivesWayOnlyToProofOrToALock) {
+  offer(says(0ms, 30ms));
+  estimate.set_leading(true);
+  offer(says(16ms, 13ms));
+  EXPECT_EQ(target(), 0ms);
+  offer(says(100ms, 13ms));
+  EXPECT_EQ(target(), 100ms);
+  offer(says(103ms, 5ms));
+  EXPECT_EQ(target(), 103ms);
+}
+
+TEST_F(EstimateTest, ItHoldsOverForAsLongAsPeersBearItOut) {
+  offer(says(0ms));
+  for (int second = 0; second < 300; ++second) estimate.check(now += 1s, says(50ms, 100ms));
+  EXPECT_TRUE(estimate.locked(now + 15s));
+  EXPECT_FALSE(estimate.locked(now + 30s));
+  now += 30s;
+  offer(says(50ms, 100ms));
+  EXPECT_FALSE(estimate.locked(now));
+}
+
+TEST_F(EstimateTest, ARelockDoesNotCoverTheTimeBeforeIt) {
+  offer(says(0ms));
+  const LocalTime lapsed = now += 40s;
+  offer(says(0ms));
+  EXPECT_TRUE(estimate.locked(now));
+  EXPECT_FALSE(estimate.locked(lapsed - 1ms));
+}
+
+TEST_F(EstimateTest, ALargeStepBackWaitsForFeedTimeToCatchUp) {
+  offer(says(0ms));
+  const FeedTime reached = estimate.output().to_feed(now);
+  estimate.weigh(now, says(-40ms), "a test");
+  EXPECT_FALSE(estimate.locked(now + 39ms));
+  EXPECT_TRUE(estimate.locked(now + 40ms));
+  EXPECT_EQ(estimate.output().to_feed(now + 40ms), reached);
+}
+
+TEST_F(EstimateTest, AnOscillatorThatKeepsJumpingIsNotPlayedByUntilItIsSteady) {
+  for (int jump = 0; jump < 2; ++jump) {
+    estimate.refute(now += 2s);
+    offer(says(0ms));
+  }
+  EXPECT_FALSE(estimate.locked(now));
+  EXPECT_THAT(told, testing::Contains("clock_unsteady"));
+  now += 10s;
+  offer(says(0ms));
+  EXPECT_TRUE(estimate.locked(now));
+}
+
+}  // namespace
+}  // namespace lockstep

@@ -1,0 +1,129 @@
+#include "core/control/plan_desk.h"
+
+#include "core/base/codec.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kRollCallLasts = 3s;
+constexpr size_t kLongestText = 300;
+
+struct ReceiptQuestion {
+  /// As the server knows it.
+  NodeId visitor{};
+  Certificate certificate;
+
+  static auto fields(auto& self) { return std::tie(self.visitor, self.certificate); }
+};
+
+}  // namespace
+
+std::uint64_t settings_proof(const Credentials& own, const Certificate& other,
+                             const Digest& settings) {
+  const SecretSeed agreed = own.link_key().agree(other.link_key).value_or(SecretSeed{});
+  const SecretSeed proof = keyed_digest(agreed, encode(std::string("lockstep settings"), settings));
+  return Reader(proof).take<std::uint64_t>();
+}
+
+void PlanDesk::set_receipt(PlanReceipt receipt, const Digest& settings) {
+  receipt_ = std::move(receipt);
+  for (std::string* text : {&receipt_.for_restart, &receipt_.failure}) {
+    text->resize(std::min(text->size(), kLongestText));
+  }
+  settings_ = settings;
+}
+
+PlanReceipt PlanDesk::receipt_for(const Certificate& visitor) const {
+  const Credentials& own = links_.credentials();
+  PlanReceipt receipt = receipt_;
+  receipt.host = own.certificate.id();
+  receipt.key_issued = own.certificate.issued;
+  receipt.table_version = records_.table_version().value_or(UtcTime{});
+  receipt.settings = settings_proof(own, visitor, settings_);
+  return receipt;
+}
+
+void PlanDesk::handle_visitor(LocalTime now, const Peer& from, ByteView message) {
+  const bool is_server = links_.credentials().certificate.role != Role::kEdge;
+  if (!is_server || !is_operator(from.name()) || !work_.allow(now)) return;
+  const auto type = static_cast<DeskMessage>(message[0]);
+  const ByteView body = message.subspan(1);
+  if (type == DeskMessage::kHandover) {
+    if (const auto handover = decode<HandedRecord>(body)) take(now, from, *handover);
+  } else if (type == DeskMessage::kRollCall) {
+    if (const auto hosts = decode<std::vector<NodeId>>(body)) call_roll(now, from, *hosts);
+  } else if (type == DeskMessage::kTable && records_.table_version()) {
+    for (const ControlRecord& page : records_.pages(*records_.table_version())) {
+      links_.send(now, from.id, encode(type, page));
+      work_.charge(1);
+    }
+  }
+}
+
+void PlanDesk::take(LocalTime now, const Peer& from, const HandedRecord& handover) {
+  const ControlRecord& record = handover.record;
+  if (!handover.is_question && records_.is_news(record)) offer_(now, record);
+  const ControlRecord* held = records_.find(record);
+  const bool is_held =
+      held != nullptr &&
+      (record.kind == RecordKind::kRevocation ? held->version >= record.version : *held == record);
+  links_.send(now, from.id,
+              encode(DeskMessage::kHandover, RecordVerdict{handover.number, is_held}));
+}
+
+void PlanDesk::call_roll(LocalTime now, const Peer& from, const std::vector<NodeId>& hosts) {
+  calls_[from.id].asked_at = now;
+  const Bytes question =
+      encode(DeskMessage::kAskReceipt, ReceiptQuestion{from.id, from.certificate});
+  for (const NodeId host : hosts) {
+    if (host == links_.credentials().certificate.id()) {
+      pass_on(now, from.id, receipt_for(from.certificate));
+    } else if (links_.find(host) != nullptr) {
+      links_.send(now, host, question);
+      work_.charge(1);
+    }
+  }
+}
+
+void PlanDesk::handle_message(LocalTime now, const Peer& from, ByteView message) {
+  Reader reader(message);
+  const auto type = reader.take<DeskMessage>();
+  if (type == DeskMessage::kReceipt) {
+    const auto visitor = reader.take<NodeId>();
+    const auto receipt = reader.take<PlanReceipt>();
+    if (reader.ok() && receipt.host == from.id && calls_.contains(visitor) &&
+        receipts_in_.allow(now)) {
+      pass_on(now, visitor, receipt);
+    }
+  } else if (type == DeskMessage::kAskReceipt && from.role() != Role::kEdge &&
+             receipts_asked_.allow(now)) {
+    const auto [visitor, certificate] = reader.take<ReceiptQuestion>();
+    if (is_operator(certificate.name) && certificate.is_signed_by(links_.credentials().authority) &&
+        !links_.is_revoked(certificate)) {
+      links_.send(now, from.id, encode(DeskMessage::kReceipt, visitor, receipt_for(certificate)));
+    }
+  }
+}
+
+void PlanDesk::pass_on(LocalTime now, NodeId visitor, PlanReceipt receipt) {
+  constexpr size_t kRoom = kSafeMessageBytes - 3;
+  RollCall& call = calls_.at(visitor);
+  const size_t bytes = encode(receipt).size();
+  if (bytes > kRoom) return;
+  if (call.unsent_bytes + bytes > kRoom) flush(now, visitor, call);
+  call.unsent_bytes += bytes;
+  call.unsent.push_back(std::move(receipt));
+}
+
+void PlanDesk::flush(LocalTime now, NodeId visitor, RollCall& call) {
+  if (std::exchange(call.unsent_bytes, 0) == 0) return;
+  links_.send(now, visitor, encode(DeskMessage::kRollCall, std::exchange(call.unsent, {})));
+}
+
+void PlanDesk::tick(LocalTime now) {
+  for (auto& [visitor, call] : calls_) flush(now, visitor, call);
+  std::erase_if(calls_,
+                [now](const auto& call) { return now > call.second.asked_at + kRollCallLasts; });
+}
+
+}  // namespace lockstep

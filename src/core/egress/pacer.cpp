@@ -1,0 +1,148 @@
+#include "core/egress/pacer.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "core/egress/rtp_numbering.h"
+#include "core/ts/packet.h"
+
+namespace lockstep {
+namespace {
+
+/// How long a frame's last packets wait for the next frame. The source leaves room after a pause of
+/// half of this, so the rest of their datagram never comes later.
+constexpr Duration kLongestWait = 2 * Marks::Pace::kPause;
+/// A frame may begin this late, so filler keeps behind the feed's own time.
+constexpr Duration kFillerLag = kOutputWindow + 2ms;
+/// Filler that is later than this is left out, rather than sent in a burst.
+constexpr Duration kMostFillerAtOnce = 50ms;
+/// A twin that had the frame before sends this datagram whole, and should be first with it.
+constexpr Duration kShortDatagramWaits = 6ms;
+
+std::uint64_t round_up(std::uint64_t count, std::uint64_t step) {
+  return (count + step - 1) / step * step;
+}
+
+Bytes null_packet() {
+  Bytes packet(ts::kPacketBytes, 0xff);
+  std::ranges::copy(std::array<std::uint8_t, 4>{ts::kSyncByte, 0x1f, 0xff, 0x10}, packet.begin());
+  return packet;
+}
+
+}  // namespace
+
+Pacer::Pacer(const Settings& settings)
+    : settings_(settings), packets_in_datagram_(settings.datagram_bytes / ts::kPacketBytes) {}
+
+std::vector<Pacer::Datagram> Pacer::cut(const Frame& frame, LocalTime due) {
+  const std::optional<Marks::Pace> pace = marks_of(frame).value_or(Marks{}).pace;
+  // While a source counts too low, or after too much filler, this counts on by itself.
+  std::uint64_t first = std::max(frame.first_packet, feed_place_);
+  if (!pace) first = round_up(first, kRtpPackets);
+  Place begins = place_ + (first - feed_place_);
+  if (!pace) begins = round_up(begins, packets_in_datagram_);
+  move_to(begins, due);
+
+  pace_ = pace.value_or(Marks::Pace{.stamp = frame.stamp});
+  pace_.stamp += std::chrono::floor<StreamTime>(frame.latency).count();
+  frame_begins_ = begins;
+  begins_at_ = due;
+  const Duration span = std::clamp<Duration>(frame.traits.span, 0s, 1s);
+  const std::int64_t packets = std::ssize(frame.bytes) / std::int64_t{ts::kPacketBytes};
+  // Where the rate varies, a datagram leaves at the time of its first packet, or else its PCR.
+  std::optional<LocalTime> leaves;
+  for (std::int64_t index = 0; index < packets; ++index) {
+    const ByteView packet =
+        ByteView(frame.bytes).subspan(index * ts::kPacketBytes, ts::kPacketBytes);
+    const LocalTime time = due + (span * index / packets);
+    const bool has_pcr = !pace && ts::Packet(packet).pcr();
+    if (has_pcr && !settings_.is_rtp) close_datagram(leaves.value_or(time));
+    if (pace || open_.empty() || (has_pcr && leaves != due)) leaves = time;
+    add(packet, leaves.value_or(time));
+  }
+  feed_place_ = first + packets;
+  if (!pace) {
+    close_datagram(leaves.value_or(due));
+    feed_place_ = round_up(first + packets, kRtpPackets);
+  }
+  frame_ends_ = place_;
+  ends_at_ = due + span;
+  return std::exchange(ready_, {});
+}
+
+void Pacer::move_to(Place place, LocalTime now) {
+  const auto skipped = static_cast<std::int64_t>(std::min<Place>(place - place_, INT32_MAX));
+  const bool can_fill = settings_.fills && pace_.packet_time != 0;
+  if (can_fill && time_of(skipped) <= kMostFillerAtOnce) add_nulls(place, now);
+  const Place datagram_begins = place - (place % packets_in_datagram_);
+  if (datagram_begins > place_) {
+    if (can_fill) add_nulls(round_up(place_, packets_in_datagram_), now);
+    close_datagram(now);
+    place_ = datagram_begins;
+  }
+  if (settings_.fills) add_nulls(place, now);
+  place_ = place;
+}
+
+void Pacer::add(ByteView packet, LocalTime time) {
+  open_.insert(open_.end(), packet.begin(), packet.end());
+  if (++place_ % packets_in_datagram_ != 0) return;
+  const bool is_short = open_.size() < settings_.datagram_bytes;
+  close_datagram(is_short && settings_.is_rtp ? std::max(time, begins_at_ + kShortDatagramWaits)
+                                              : time);
+}
+
+void Pacer::add_nulls(Place until, LocalTime time) {
+  static const Bytes kNull = null_packet();
+  while (place_ < until) add(kNull, time);
+}
+
+void Pacer::close_datagram(LocalTime time) {
+  if (open_.empty()) return;
+  place_ = round_up(place_, packets_in_datagram_);
+  const Place begins = place_ - packets_in_datagram_;
+  std::uint32_t stamp = pace_.stamp_at(static_cast<std::int64_t>(begins - frame_begins_));
+  if (last_stamp_ && stamps_apart(*last_stamp_, stamp) < 0s) stamp = *last_stamp_;
+  last_stamp_ = stamp;
+  ready_.push_back({.due = time,
+                    .header = io::rtp_header(begins / packets_in_datagram_, stamp, kRtpSource),
+                    .bytes = std::exchange(open_, {})});
+}
+
+Duration Pacer::time_of(std::int64_t packets) const {
+  return from_seconds(static_cast<double>(packets) * pace_.packet_time /
+                      (Marks::Pace::kUnitsInTick * ts::kTicksPerSecond));
+}
+
+LocalTime Pacer::next_wake() const {
+  if (!settings_.fills || pace_.packet_time == 0) {
+    return open_.empty() ? kNever : ends_at_ + kLongestWait;
+  }
+  const Place full = round_up(place_ + 1, packets_in_datagram_);
+  return ends_at_ + kFillerLag + time_of(static_cast<std::int64_t>(full - frame_ends_));
+}
+
+std::vector<Pacer::Datagram> Pacer::go_without_frame(LocalTime now) {
+  if (now < next_wake()) return {};
+  if (!settings_.fills || pace_.packet_time == 0) return finish(now);
+  const Place before = place_;
+  while (next_wake() <= now) {
+    const LocalTime due = next_wake();
+    const Place full = round_up(place_ + 1, packets_in_datagram_);
+    if (open_.empty() && now - due > kMostFillerAtOnce) place_ = full;
+    add_nulls(full, due);
+  }
+  feed_place_ += place_ - before;
+  return std::exchange(ready_, {});
+}
+
+std::vector<Pacer::Datagram> Pacer::finish(LocalTime now) {
+  // The place stays, so that this never counts ahead of a twin that did not have to wait.
+  const Place place = place_;
+  close_datagram(now);
+  place_ = place;
+  return std::exchange(ready_, {});
+}
+
+}  // namespace lockstep

@@ -1,0 +1,74 @@
+#pragma once
+
+// Spreads each frame evenly over its span, for decoders that recover their clock from when
+// datagrams arrive.
+//
+// A constant-rate feed is cut by the source's count of packets and not at the frames' ends, so
+// every datagram is full (SMPTE ST 2022-2) and twins cut alike. A datagram leaves at its last
+// packet's time, so a frame's last few packets leave with the next frame's first. Only beside a gap
+// is one short. Any other feed is cut afresh for each frame, and the source's count skips the room
+// left.
+
+#include <optional>
+#include <vector>
+
+#include "core/input/rtp.h"
+#include "core/marks/marks.h"
+
+namespace lockstep {
+
+class Pacer {
+ public:
+  struct Settings {
+    size_t datagram_bytes = kRtpPayloadBytes;
+    /// Without RTP's numbers, a feed whose rate varies is also cut before each PCR, which then
+    /// leaves on time.
+    bool is_rtp = false;
+    /// Sends null packets at the last constant rate while no frame comes.
+    bool fills = false;
+  };
+  struct Datagram {
+    LocalTime due{};
+    io::RtpHeader header{};
+    Bytes bytes;
+  };
+
+  explicit Pacer(const Settings& settings);
+
+  /// Frames come in order. The datagrams are in order too, though their times may not be.
+  std::vector<Datagram> cut(const Frame& frame, LocalTime due);
+  /// When to call go_without_frame(), if no frame has come by then.
+  [[nodiscard]] LocalTime next_wake() const;
+  std::vector<Datagram> go_without_frame(LocalTime now);
+  /// The packets that were waiting for the next frame.
+  std::vector<Datagram> finish(LocalTime now);
+
+ private:
+  /// Counts packets. It is the source's count, but for the room that another size of datagram
+  /// needs.
+  using Place = std::uint64_t;
+
+  void move_to(Place place, LocalTime now);
+  void add(ByteView packet, LocalTime time);
+  void add_nulls(Place until, LocalTime time);
+  void close_datagram(LocalTime time);
+  [[nodiscard]] Duration time_of(std::int64_t packets) const;
+
+  Settings settings_;
+  size_t packets_in_datagram_;
+  /// Of the next packet, and the source's count there.
+  Place place_ = 0;
+  std::uint64_t feed_place_ = 0;
+  Bytes open_;
+  /// Where the last frame began and ended, and when.
+  Place frame_begins_ = 0;
+  Place frame_ends_ = 0;
+  LocalTime begins_at_{};
+  LocalTime ends_at_ = kNever;
+  /// The last frame's, with the latency in its stamp.
+  Marks::Pace pace_;
+  std::optional<std::uint32_t> last_stamp_;
+  std::vector<Datagram> ready_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,186 @@
+
+#include <gtest/gtest.h>
+
+#include "core/hls/test_source.h"
+#include "core/ts/test_stream.h"
+
+namespace lockstep {
+namespace {
+
+TEST(Marker, AFollowerInTroubleNeverMovesASoundLeadersNumbers) {
+  TestSource encoder;
+  Marker alone;
+  Marker leader;
+  Marker follower(/*is_standby=*/true);
+  const auto marked = [&](Marker& marker, Frame frame) {
+    marker.add(frame);
+    if (&marker != &follower) marker.commit(frame.number, 200e3);
+    marker.mark(frame);
+    return std::tuple(frame.first_datagram, frame.stamp, marks_of(frame).value().segment);
+  };
+  for (int index = 0; index < 600; ++index) {
+    Frame frame = encoder.next();
+    const auto right = marked(alone, frame);
+    ASSERT_EQ(marked(leader, frame), right) << index;
+
+    // The follower's host is starved. It loses input, hears nothing, and reads the rest late.
+    if (index >= 200 && index < 260) continue;
+    const bool is_late = index >= 260 && index < 300;
+    if (is_late) frame.capture += 700ms;
+    frame.traits.discontinuity |= index == 260;
+    const auto followed = marked(follower, frame);
+    if (index > 310) {
+      ASSERT_EQ(followed, right) << index;
+    }
+    if (!is_late) follower.hear(leader.news(), true);
+    leader.hear(follower.news(), true);
+  }
+}
+
+TEST(Marker, ASourceWhoseInputLagsCountsOnUnbrokenWhenTheOtherFallsSilent) {
+  TestSource encoder;
+  Marker leader;
+  Marker follower(/*is_standby=*/true);
+  std::vector<Frame> frames;
+  std::vector<Bytes> news;
+  for (int index = 0; index < 300; ++index) {
+    Frame& frame = frames.emplace_back(encoder.next());
+    leader.add(frame);
+    leader.commit(frame.number, 200e3);
+    leader.mark(frame);
+    news.push_back(leader.news());
+  }
+  for (size_t index = 0; index < frames.size(); ++index) {
+    // The beacon is heard again after newer numbers, and both are ahead of the follower's input.
+    if (index < 200 && index % 6 == 0) {
+      for (const size_t ahead : {6, 9, 6}) follower.hear(news[index + ahead], true);
+    }
+    Frame frame = frames[index];
+    follower.add(frame);
+    if (index >= 200) follower.commit(frame.number, 200e3);
+    follower.mark(frame);
+    if (index > 20) {
+      ASSERT_EQ(frame.first_datagram, frames[index].first_datagram) << index;
+    }
+  }
+}
+
+TEST(Marker, ASourceThatRestartsAtAnyPacketKeepsTheEncodersStampsAndSegments) {
+  ts::TestStream stream({.picture_bytes = 1000, .keyframe_bytes = 3000});
+  Marker first;
+  std::vector<Frame> frames;
+  Bytes last_news;
+  for (FrameNumber number = 0; number < 500; ++number) {
+    Frame& frame = frames.emplace_back(Frame{.number = number,
+                                             .capture = FeedTime{stream.time()},
+                                             .traits = {.keyframe = number % 30 == 0},
+                                             .bytes = stream.next_frame()});
+    first.add(frame);
+    first.commit(number, 1e6);
+    first.mark(frame);
+    if (number == 200) last_news = first.news();
+  }
+  for (size_t cut = ts::kPacketBytes; cut < frames[400].bytes.size(); cut += ts::kPacketBytes) {
+    Marker restarted;
+    restarted.hear(last_news, false);
+    Frame frame;
+    for (size_t index = 400; index < frames.size(); ++index) {
+      frame = frames[index];
+      frame.capture += 3ms;
+      frame.traits.damaged = index == 400;
+      if (index == 400)
+        frame.bytes = Bytes(frame.bytes.begin() + std::ptrdiff_t(cut), frame.bytes.end());
+      restarted.add(frame);
+    }
+    restarted.commit(400, 1e6);
+    restarted.mark(frame);
+    ASSERT_EQ(frame.stamp, frames.back().stamp) << cut;
+    ASSERT_EQ(marks_of(frame).value().segment, marks_of(frames.back()).value().segment) << cut;
+  }
+}
+
+/// One encoder's frames as a sound leader numbers them, and a standby that is given them by hand.
+struct TwoSources : testing::Test {
+  static constexpr double kRate = 200e3;
+  /// Half a second of the feed, for which a receiver that merges two legs remembers numbers.
+  static constexpr DatagramNumber kMergeWindow = 30;
+
+  TwoSources() {
+    TestSource encoder;
+    Marker leader;
+    for (int index = 0; index < 600; ++index) {
+      Frame& frame = frames.emplace_back(encoder.next());
+      leader.add(frame);
+      leader.commit(frame.number, kRate);
+      leader.mark(frame);
+      news.push_back(leader.news());
+    }
+    add(0, 200);
+    standby.hear(news[199], true);
+  }
+
+  void add(size_t first, size_t end) {
+    for (size_t index = first; index < end; ++index) standby.add(frames[index]);
+  }
+  [[nodiscard]] Frame standbys(size_t index) const {
+    Frame frame = frames[index];
+    standby.mark(frame);
+    return frame;
+  }
+
+  std::vector<Frame> frames;
+  std::vector<Bytes> news;
+  Marker standby{/*is_standby=*/true};
+};
+
+TEST_F(TwoSources, TheFirstFrameAfterALossThatNobodyCouldMendIsFarAboveTheOthersCount) {
+  add(203, 240);
+  standby.commit(203, kRate);
+  EXPECT_GT(standbys(203).first_datagram, frames[203].first_datagram + kMergeWindow);
+  EXPECT_EQ(standbys(239).first_datagram, standbys(203).first_datagram + 36);
+  EXPECT_EQ(standbys(203).stamp, frames[203].stamp);
+}
+
+TEST_F(TwoSources, ALossThatTheOtherSourceSharesMovesNoCount) {
+  add(203, 240);
+  standby.commit(203, kRate, /*is_alone=*/false);
+  EXPECT_EQ(standbys(203).first_datagram, frames[200].first_datagram);
+}
+
+TEST_F(TwoSources, ACopyThatLostSoundDoesNotBearTheCompleteOnesNumbers) {
+  frames[200].traits.incomplete = true;
+  add(200, 201);
+  standby.commit(200, kRate);
+  EXPECT_GT(standbys(200).first_datagram, frames[200].first_datagram + kMergeWindow);
+}
+
+TEST_F(TwoSources, WhatIsHeardOfALaterFrameMendsAllSinceTheLoss) {
+  add(230, 260);
+  standby.hear(news[250], true);
+  standby.commit(230, kRate);
+  for (size_t index = 230; index < 260; ++index) {
+    ASSERT_EQ(standbys(index).first_datagram, frames[index].first_datagram) << index;
+  }
+}
+
+TEST_F(TwoSources, ANewSenderThatBringsTheSameStreamLateMovesNoStampAndNoSegment) {
+  for (size_t index = 260; index < frames.size(); ++index) frames[index].capture += 3s;
+  frames[260].traits.discontinuity = true;
+  add(260, 600);
+  standby.commit(260, kRate);
+  EXPECT_EQ(standbys(599).stamp, frames[599].stamp);
+  EXPECT_EQ(marks_of(standbys(599)).value().segment, marks_of(frames[599]).value().segment);
+}
+
+TEST_F(TwoSources, ASkipThatMayHideALossKeepsTheSegmentsNumbers) {
+  for (size_t index = 350; index < frames.size(); ++index) {
+    frames[index].number -= 150;
+    standby.add(frames[index], index == 350 ? Break::kSkip : Break::kNothing, true);
+  }
+  standby.commit(200, kRate);
+  EXPECT_GT(standbys(350).first_datagram, frames[350].first_datagram + kMergeWindow);
+  EXPECT_EQ(marks_of(standbys(599)).value().segment, marks_of(frames[599]).value().segment);
+}
+
+}  // namespace
+}  // namespace lockstep

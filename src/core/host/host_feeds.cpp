@@ -1,0 +1,258 @@
+// The part of a Host that opens, drives and closes its feeds.
+
+#include "core/base/host_name.h"
+#include "core/host/host_state.h"
+#include "core/host/shares.h"
+
+namespace lockstep {
+namespace {
+
+/// A multiple of the feeds' own tick, so that it needs no wake-up of its own.
+constexpr Duration kTick = 100ms;
+constexpr Duration kShareEvery = 20ms;
+/// Feeds whose source a relay has no link to. Anyone can make up their names, so they are few.
+constexpr size_t kMostUnproved = 8;
+/// Longer than an encoder is tried out for.
+constexpr Duration kBackOnAir = 30s;
+/// Time for the servers to find out that another host has this one's name.
+constexpr Duration kNewFor = 5s;
+
+}  // namespace
+
+void Host::State::follow_rights(LocalTime now) {
+  for (const FeedSettings& listed : listed_) {
+    const OpenFeed* open_feed = find(listed.name);
+    if (!own_rights_.review(now, listed.name)) {
+      close_if(now, [&](const OpenFeed& feed) { return &feed == open_feed; });
+    } else if (open_feed == nullptr) {
+      open(now, listed);
+    }
+  }
+}
+
+OpenFeed* Host::State::find(std::string_view name) const {
+  const auto found = feeds_.find(name);
+  return found == feeds_.end() ? nullptr : found->second.get();
+}
+
+OpenFeed* Host::State::foremost() const {
+  for (const FeedSettings& listed : listed_) {
+    if (OpenFeed* feed = find(listed.name)) return feed;
+  }
+  return feeds_.empty() ? nullptr : feeds_.begin()->second.get();
+}
+
+bool Host::State::is_listed(const std::string& name) const {
+  return std::ranges::count(listed_, name, &FeedSettings::name) > 0;
+}
+
+OpenFeed* Host::State::find_or_open(LocalTime now, const std::string& name) {
+  if (OpenFeed* feed = find(name)) return feed;
+  if (role() != Role::kRelay || draining_) return nullptr;
+  const auto unproved = static_cast<size_t>(std::ranges::count_if(feeds_, [&](const auto& entry) {
+    return !entry.second->node.signed_date(now) && !peer_feeds_.has_publisher(entry.first);
+  }));
+  const bool has_room = peer_feeds_.has_publisher(name) ? feeds_.size() - unproved < kMaxFeeds
+                                                        : unproved < kMostUnproved;
+  return has_room ? &open(now, {.name = name, .on_demand = true}) : nullptr;
+}
+
+OpenFeed& Host::State::open(LocalTime now, const FeedSettings& settings) {
+  FeedTag tag = FeedTag::kSetsOwn;
+  const auto is_taken = [&](const auto& entry) { return entry.second->view.tag() == tag; };
+  while (settings.name != links_.feed() &&
+         (tag == FeedTag::kSetsOwn || std::ranges::any_of(feeds_, is_taken))) {
+    tag = static_cast<FeedTag>(++feeds_opened_ & static_cast<unsigned>(FeedTag::kLast));
+  }
+  FrameOutput* output = role() == Role::kEdge ? &platform_.output_for(settings.name) : nullptr;
+  auto opened = std::make_unique<OpenFeed>(
+      OpenFeed::Shared{settings_, links_, peer_feeds_, control_, platform_}, settings, tag,
+      secrets_.next(), output, now);
+  OpenFeed& feed = *(feeds_[settings.name] = std::move(opened));
+  feed.wanted_at = next_sharing_ = now;
+  reschedule();
+  feed.node.set_policy(policy_for(settings.name));
+  remind(feed.node);
+  clocks_.remind(feed.node);
+  platform_.feed_opened(now, feed.node);
+  for (const Peer* peer : feed.view.peers()) feed.node.peer_up(now, *peer);
+  return feed;
+}
+
+void Host::State::close_if(LocalTime now, const std::function<bool(const OpenFeed&)>& is_done) {
+  const size_t closed = std::erase_if(feeds_, [&](const auto& entry) {
+    if (!is_done(*entry.second)) return false;
+    platform_.feed_closing(now, entry.second->node);
+    return true;
+  });
+  if (closed > 0) reschedule();
+}
+
+void Host::State::reschedule() {
+  schedule_.clear();
+  for (const auto& [name, feed] : feeds_) {
+    feed->place = schedule_.size();
+    schedule_.push_back({feed.get()});
+  }
+}
+
+void Host::State::obey_controls() {
+  for (const auto& [name, feed] : feeds_) feed->node.set_policy(policy_for(name));
+  // Feeds are closed there, since this may be called from within one.
+  next_tick_ = kLongAgo;
+}
+
+std::vector<Address> Host::State::contacts() const {
+  std::vector<Address> addresses = settings_.join;
+  for (const Address& address : memory_.servers()) {
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+  }
+  return addresses;
+}
+
+void Host::State::remind(Node& node) const {
+  node.set_join(contacts());
+  if (const SignedEpoch* signed_epoch = memory_.epoch_of(node.feed())) node.recall(*signed_epoch);
+}
+
+void Host::State::advance(LocalTime now) {
+  if (now >= next_sharing_) share_rates(now);
+  for (Scheduled& entry : schedule_) {
+    // A source's input goes straight to its nodes.
+    if (now < entry.wake && role() != Role::kSource) continue;
+    Node& node = entry.feed->node;
+    node.advance(now);
+    entry = {entry.feed, node.next_wake(), node.patience()};
+  }
+  if (now >= next_tick_) tick(now);
+  links_.advance(now);
+}
+
+void Host::State::tick(LocalTime now) {
+  ticked_at_ = now;
+  next_tick_ = next_on_grid(now, kTick);
+  give_up_name_if_taken(now);
+  control_.tick(now);
+  // A source whose date is early must not keep expired keys alive for the others' feeds.
+  std::optional<UtcTime> latest;
+  for (const auto& [name, feed] : feeds_) {
+    if (feed->node.has_fresh_beacon(now)) {
+      latest = std::max(latest, feed->node.signed_date(now));
+      dates_.note(now, feed_id(name), *feed->node.signed_date(now));
+    }
+    if (is_listed(name)) feed->wanted_at = now;
+    if (role() == Role::kSource) review_air(now, *feed);
+  }
+  if (latest) links_.set_date(now, *latest);
+  if (latest || !peer_feeds_.published().empty()) drop_presumed_feed(now);
+  close_if(now, [&](const OpenFeed& feed) { return now >= feed.wanted_at + kKeptUnwanted; });
+
+  dates_.forget_old(now);
+  if (role() == Role::kEdge) {
+    follow_rights(now);
+    own_rights_.ask_dates(now, listed_, !feeds_.empty());
+  } else {
+    hellos_.send(now, settings_);
+  }
+  if (memory_.review(now, links_.credentials().certificate, feeds_)) {
+    for (const auto& [name, feed] : feeds_) feed->node.set_join(contacts());
+  }
+  // Each open feed does this for itself.
+  if (!feeds_.empty()) return;
+  for (const Address& address : contacts()) links_.dial(now, address, Urgency::kBackground);
+}
+
+// Matches begin and end. A feed without any is on air again once its encoder is back, or an
+// `off-air` that was forgotten would silence the next failure.
+void Host::State::review_air(LocalTime now, OpenFeed& feed) {
+  const std::string& name = feed.view.feed();
+  const Policy policy = policy_for(name);
+  feed.node.set_policy(policy);
+  if (!policy.off_air || control_.has_matches(name)) return feed.rested_at.reset();
+  if (const NodeState state = feed.node.status(now).state; state == NodeState::kOffAir) {
+    feed.rested_at = now;
+  } else if (state == NodeState::kLive && feed.rested_at && now > *feed.rested_at + kBackOnAir) {
+    feed.rested_at.reset();
+    try {
+      control_.issue(now, dates_.best(now, feed_id(name)),
+                     {.kind = RecordKind::kOffAir, .in_force = false}, name);
+    } catch (const std::runtime_error& error) {
+      report({Severity::kWarning, "control_refused", error.what()});
+    }
+  }
+}
+
+// That takes a fresh start of every feed, which one server's word must not cost a host on air.
+void Host::State::give_up_name_if_taken(LocalTime now) {
+  if (!links_.is_name_taken(now)) return;
+  const auto is_dark = [now](const auto& entry) {
+    const NodeState state = entry.second->node.status(now).state;
+    return state == NodeState::kStarting || state == NodeState::kStalled ||
+           state == NodeState::kIdle;
+  };
+  const bool has_nothing_to_lose =
+      now < started_at_ + kNewFor || std::ranges::all_of(feeds_, is_dark);
+  if (!has_nothing_to_lose || !renamings_.allow(now)) return;
+  // The links end first, so that no farewell is said in the other host's name.
+  links_.take_another_name(now);
+  close_if(now, [](const OpenFeed& /*feed*/) { return true; });
+  if (role() == Role::kEdge) return follow_rights(now);
+  for (const FeedSettings& feed : listed_) open(now, feed);
+}
+
+// Called once some feed is known to have a source. If the presumed one turns up after all, it is
+// drawn on demand like the others.
+void Host::State::drop_presumed_feed(LocalTime now) {
+  const auto presumed = std::ranges::find(listed_, true, &FeedSettings::presumed);
+  const OpenFeed* open_feed = presumed != listed_.end() ? find(presumed->name) : nullptr;
+  if (open_feed == nullptr || open_feed->node.signed_date(now) ||
+      peer_feeds_.has_publisher(presumed->name))
+    return;
+  listed_.erase(presumed);
+  close_if(now, [&](const OpenFeed& feed) { return &feed == open_feed; });
+}
+
+void Host::State::share_rates(LocalTime now) {
+  next_sharing_ = next_on_grid(now, kShareEvery);
+  const auto parts_of = [&](std::optional<double> whole_bps, auto need_of, auto part) {
+    std::vector<std::optional<double>> parts(feeds_.size());
+    if (!whole_bps) return parts;
+    std::vector<Claim> claims;
+    for (const auto& [name, feed] : feeds_) {
+      const auto rank = std::ranges::find(priority_, name) - priority_.begin();
+      claims.push_back({static_cast<size_t>(rank), std::invoke(need_of, feed->node)});
+    }
+    std::ranges::transform(divide(*whole_bps, claims), parts.begin(), part);
+    return parts;
+  };
+  has_children_ = std::ranges::any_of(
+      feeds_, [](const auto& entry) { return entry.second->node.uplink_need() > 0; });
+  const std::optional<double> stated = settings_.uplink_bps;
+  const std::optional<double> capacity = tighter(stated, processor_.capacity_bps());
+  const auto up = parts_of(stated, &Node::uplink_need, &RateShare::bps);
+  const auto work = parts_of(processor_.limit_bps(), &Node::uplink_need, &RateShare::bps);
+  const auto ceilings = parts_of(capacity, &Node::uplink_need, &RateShare::ceiling_bps);
+  const auto down = parts_of(settings_.downlink_bps, &Node::downlink_need, &RateShare::bps);
+  for (size_t index = 0; const auto& [name, feed] : feeds_) {
+    feed->node.set_rates(
+        {up[index], ceilings[index], down[index], work[index], capacity != stated});
+    ++index;
+  }
+}
+
+NodeStatus Host::State::status(LocalTime now, std::string_view name) const {
+  if (const OpenFeed* feed = name.empty() ? foremost() : find(name)) return feed->node.status(now);
+  const Certificate& own = links_.credentials().certificate;
+  return {.feed = std::string(name),
+          .name = own.name,
+          .region = settings_.region,
+          .site = own.role == Role::kEdge ? settings_.site.value_or(std::string(key_name(own.name)))
+                                          : "",
+          .role = own.role,
+          .state = draining_                 ? NodeState::kDraining
+                   : own_rights_.lacks_any() ? NodeState::kNoRight
+                                             : NodeState::kIdle,
+          .key_expires = own.expires};
+}
+
+}  // namespace lockstep

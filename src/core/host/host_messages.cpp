@@ -1,0 +1,144 @@
+// The part of a Host that answers its peers, and hands each feed the messages that are for it.
+
+#include "core/base/codec.h"
+#include "core/host/host_state.h"
+#include "core/tree/messages.h"
+
+namespace lockstep {
+namespace {
+
+/// An edge whose right has ended has yet to say what it played last.
+constexpr Duration kReportsAfterRight = 5s;
+
+}  // namespace
+
+void Host::State::peer_up(LocalTime now, const Peer& peer) {
+  peer_feeds_.peer_up(peer);
+  for (const auto& [name, feed] : feeds_) {
+    if (feed->view.is_member(peer)) feed->node.peer_up(now, peer);
+  }
+  control_.peer_up(now, peer);
+}
+
+void Host::State::peer_down(LocalTime now, NodeId peer) {
+  for (const auto& [name, feed] : feeds_) {
+    feed->node.peer_down(now, peer);
+    feed->view.forget(peer);
+  }
+  peer_feeds_.forget(peer);
+  hellos_.forget(peer);
+  answers_.erase(peer);
+}
+
+void Host::State::handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
+                                 ByteView message) {
+  if (channel_of(message[0]) == Channel::kControl) {
+    return control_.handle_message(now, from, message);
+  }
+  if (channel_of(message[0]) == Channel::kHost) return handle_host_message(now, from, message);
+
+  const FeedTag tag = take_tag(message);
+  const std::string* name = message.empty() ? nullptr : peer_feeds_.name_of(now, from.id, tag);
+  OpenFeed* feed = name != nullptr ? find(*name) : nullptr;
+  const bool is_from_edge = from.role() == Role::kEdge;
+  if (feed == nullptr && name != nullptr && is_from_edge &&
+      control_.rights().allows(from.id, *name, dates_.of(now, feed_id(*name), kKeptUnwanted))) {
+    feed = find_or_open(now, *name);
+  }
+  if (feed == nullptr && name != nullptr) stray_bytes_ += message.size();
+  if (feed == nullptr) return;
+  const bool is_last_report = is_from_edge && message[0] == static_cast<int>(TreeMessage::kUp) &&
+                              now < feed->view.sent_at(from.id) + kReportsAfterRight;
+  if (!is_last_report && !feed->view.admits(now, from)) return;
+  // A relay that lacks some revocation or right is not even told where the feed stands.
+  if (from.role() == Role::kRelay && channel_of(message[0]) == Channel::kTree &&
+      role() != Role::kEdge && !control_.may_feed(now, from)) {
+    return;
+  }
+  // Nor does it take that from an edge, which cannot tell whether it has caught up.
+  const auto type = static_cast<TreeMessage>(message[0]);
+  feed->has_been_answered |= type == TreeMessage::kOffer && from.role() == Role::kSource;
+  if (type == TreeMessage::kShow && role() == Role::kRelay && !feed->has_been_answered &&
+      !feed->node.signed_date(now))
+    return;
+  if (is_from_edge) feed->wanted_at = now;
+  schedule_[feed->place].wake = kLongAgo;
+  feed->node.handle_message(now, arrived, from, path, message);
+}
+
+void Host::State::handle_host_message(LocalTime now, const Peer& from, ByteView message) {
+  const ByteView body = message.subspan(1);
+  switch (static_cast<HostMessage>(message[0])) {
+    case HostMessage::kIntroduction:
+      if (const auto read = decode<Introduction>(body)) handle_introduction(now, from, *read);
+      return;
+    case HostMessage::kAskTag:
+      for (const auto tag = decode<FeedTag>(body); const auto& [name, feed] : feeds_) {
+        if (feed->view.tag() == tag && may_answer(now, from)) feed->view.introduce(now, from.id);
+      }
+      return;
+    case HostMessage::kHello:
+      if (const auto read = decode<Hello>(body)) handle_hello(now, from, *read);
+      return;
+    case HostMessage::kAskDates:
+      if (role() != Role::kEdge && may_answer(now, from)) tell_dates(now, from);
+      return;
+    case HostMessage::kDates:
+      if (role() != Role::kEdge || from.role() == Role::kEdge) return;
+      if (const auto read = decode<std::vector<FeedDate>>(body)) hear_dates(now, *read);
+      return;
+  }
+}
+
+void Host::State::handle_introduction(LocalTime now, const Peer& from,
+                                      const Introduction& introduction) {
+  const bool is_new_source = peer_feeds_.learn(now, from, introduction);
+  OpenFeed* feed = find(introduction.feed);
+  if (feed == nullptr) return;
+  if (is_new_source) feed->node.peer_up(now, from);
+  if (role() == Role::kSource && !introduction.publisher && may_answer(now, from)) {
+    feed->view.introduce(now, from.id);
+  }
+}
+
+void Host::State::handle_hello(LocalTime now, const Peer& from, const Hello& hello) {
+  if (!hellos_.receive(now, from, hello)) return;
+  for (const Hello::Feed& listed : hello.feeds) {
+    const std::string* name = peer_feeds_.name_of(now, from.id, listed.tag);
+    if (name == nullptr || from.role() != Role::kRelay || listed.unwanted_for >= kKeptUnwanted) {
+      continue;
+    }
+    if (OpenFeed* feed = find_or_open(now, *name)) {
+      feed->wanted_at = std::max(feed->wanted_at, now - listed.unwanted_for);
+    }
+  }
+  if (role() != Role::kSource || from.role() != Role::kRelay) return;
+  for (const auto& [name, feed] : feeds_) {
+    feed->node.list_relay(now, from, hello.announcement);
+  }
+}
+
+void Host::State::tell_dates(LocalTime now, const Peer& edge) {
+  std::vector<FeedDate> dates;
+  for (const std::string& name :
+       role() == Role::kSource ? links_.credentials().published_feeds() : peer_feeds_.published()) {
+    if (!control_.rights().depends_on_date(edge.id, name) || dates.size() == kMaxFeeds) continue;
+    if (const std::optional<UtcTime> date = dates_.of(now, feed_id(name))) {
+      dates.push_back({feed_id(name), *date});
+    } else {
+      find_or_open(now, name);
+    }
+  }
+  links_.send(now, edge.id, encode(HostMessage::kDates, dates));
+}
+
+void Host::State::hear_dates(LocalTime now, const std::vector<FeedDate>& dates) {
+  for (const FeedSettings& listed : listed_) {
+    const auto told = std::ranges::find(dates, feed_id(listed.name), &FeedDate::feed);
+    const OpenFeed* feed = find(listed.name);
+    const bool knows_better = feed != nullptr && feed->node.has_fresh_beacon(now);
+    if (told != dates.end() && !knows_better) own_rights_.hear_date(now, listed.name, told->date);
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,113 @@
+#pragma once
+
+// What a Host holds. host_messages.cpp takes what its peers say, and host_feeds.cpp opens, drives
+// and closes its feeds.
+
+#include "core/host/hellos.h"
+#include "core/host/host.h"
+#include "core/host/memory.h"
+#include "core/host/own_rights.h"
+#include "core/host/processor_load.h"
+#include "core/host/reception.h"
+#include "core/host/saved_clocks.h"
+#include "core/host/source_date.h"
+
+namespace lockstep {
+
+class Host::State final : LinkListener, EventSink {
+ public:
+  State(NodeSettings settings, const Credentials& credentials, const SecretSeed& seed,
+        Platform& platform, LocalTime now);
+
+ private:
+  friend class Host;
+
+  /// A site that is cut off for less than this finds its relay ready when it returns.
+  static constexpr Duration kKeptUnwanted = 60s;
+
+  /// What a feed asked for when it last advanced. Most turns concern few feeds, and asking all the
+  /// others again would cost a host with many more than the work itself.
+  struct Scheduled {
+    OpenFeed* feed = nullptr;
+    LocalTime wake = kLongAgo;
+    Duration patience{};
+  };
+
+  void peer_up(LocalTime now, const Peer& peer) override;
+  void peer_down(LocalTime now, NodeId peer) override;
+  void handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
+                      ByteView message) override;
+  void report(Event event) override;
+
+  void handle_host_message(LocalTime now, const Peer& from, ByteView message);
+  void handle_introduction(LocalTime now, const Peer& from, const Introduction& introduction);
+  void handle_hello(LocalTime now, const Peer& from, const Hello& hello);
+
+  bool may_answer(LocalTime now, const Peer& peer) {
+    return answers_.try_emplace(peer.id, 10ms, 2 * kMaxFeeds).first->second.allow(now);
+  }
+  void tell_dates(LocalTime now, const Peer& edge);
+  void hear_dates(LocalTime now, const std::vector<FeedDate>& dates);
+
+  [[nodiscard]] OpenFeed* find(std::string_view name) const;
+  [[nodiscard]] OpenFeed* foremost() const;
+  [[nodiscard]] bool is_listed(const std::string& name) const;
+  /// At a relay, opens the feed if it is not open and there is room.
+  OpenFeed* find_or_open(LocalTime now, const std::string& name);
+  OpenFeed& open(LocalTime now, const FeedSettings& settings);
+  void close_if(LocalTime now, const std::function<bool(const OpenFeed&)>& is_done);
+
+  void reschedule();
+  void advance(LocalTime now);
+  void tick(LocalTime now);
+  void review_air(LocalTime now, OpenFeed& feed);
+  void give_up_name_if_taken(LocalTime now);
+  void drop_presumed_feed(LocalTime now);
+  void share_rates(LocalTime now);
+  void obey_controls();
+  [[nodiscard]] Policy policy_for(const std::string& feed) const {
+    return control_.policy_for(feed, dates_.best(ticked_at_, feed_id(feed)));
+  }
+  /// The addresses in its file, and those that it remembers.
+  [[nodiscard]] std::vector<Address> contacts() const;
+  /// Gives a feed what the host remembers.
+  void remind(Node& node) const;
+  /// Opens and closes an edge's feeds as its rights begin and end.
+  void follow_rights(LocalTime now);
+  [[nodiscard]] NodeStatus status(LocalTime now, std::string_view name) const;
+  [[nodiscard]] Role role() const { return links_.credentials().certificate.role; }
+
+  NodeSettings settings_;
+  Platform& platform_;
+  SecretSource secrets_;
+  Links links_;
+  PeerFeeds peer_feeds_{links_};
+  Control control_;
+  Reception reception_;
+  OpenFeeds feeds_;
+  std::vector<Scheduled> schedule_;
+  Memory memory_;
+  SavedClocks clocks_;
+  Hellos hellos_;
+  FeedDates dates_;
+  SourceDate source_date_{platform_};
+  ProcessorLoad processor_;
+  bool has_children_ = false;
+  OwnRights own_rights_{links_, control_, dates_, platform_};
+
+  std::vector<FeedSettings> listed_;
+  std::vector<std::string> priority_;
+  unsigned feeds_opened_ = 0;
+  bool draining_ = false;
+  LocalTime ticked_at_;
+  LocalTime started_at_;
+  /// With more hosts than a key has names, the last go on trying.
+  RateLimit renamings_{3s, 2};
+  LocalTime next_tick_;
+  LocalTime next_sharing_;
+  /// For each peer's questions.
+  std::unordered_map<NodeId, RateLimit> answers_;
+  std::uint64_t stray_bytes_ = 0;
+};
+
+}  // namespace lockstep

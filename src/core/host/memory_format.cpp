@@ -1,0 +1,68 @@
+#include "core/host/memory_format.h"
+
+namespace lockstep {
+namespace {
+
+// The file holds the servers and then one list of feeds for each form, of which only the newest is
+// ever filled. So an older release that reads it finds the servers, and no feed.
+
+/// As release 2 of the wire encoded a signed epoch. What is of no use any more is passed over.
+Remembered::Feed read_first_form(Reader& reader) {
+  Remembered::Feed feed{.name = reader.take<std::string>()};
+  EpochStart& start = feed.signed_epoch.epoch_start.body;
+  Beacon& beacon = feed.signed_epoch.beacon.body;
+  const auto get = [&](auto&... fields) { (reader.get(fields), ...); };
+  Signature signature;
+  std::uint64_t next_datagram = 0;
+  Bytes marks;
+  get(start.epoch, start.timeline, start.first_frame, start.symbol_bytes, start.source, signature);
+  get(beacon.epoch, beacon.time, beacon.utc_offset, beacon.oldest_frame, beacon.oldest_seq,
+      beacon.next_frame, beacon.next_seq, next_datagram, beacon.latency, beacon.age, beacon.input,
+      beacon.bits_per_second, beacon.frames_per_second, beacon.newest_capture,
+      beacon.newest_encoder, marks, beacon.stamp_at_zero, signature);
+  return feed;
+}
+
+/// Never change these; add a form.
+auto second_form(auto& feed) {
+  auto& start = feed.signed_epoch.epoch_start.body;
+  auto& beacon = feed.signed_epoch.beacon.body;
+  return std::tie(feed.name, start.source, start.epoch, start.timeline, beacon.time,
+                  beacon.utc_offset, beacon.next_frame, beacon.latency, beacon.input,
+                  beacon.frames_per_second, beacon.newest_capture, beacon.newest_encoder,
+                  beacon.stamp_at_zero, beacon.numbers);
+}
+
+Remembered::Feed read_second_form(Reader& reader) {
+  Remembered::Feed feed;
+  std::apply([&](auto&... fields) { (reader.get(fields), ...); }, second_form(feed));
+  feed.signed_epoch.beacon.body.epoch = feed.signed_epoch.epoch();
+  return feed;
+}
+
+}  // namespace
+
+Bytes to_stored(const Remembered& remembered) {
+  Bytes stored = encode(remembered.servers, std::uint16_t{0},
+                        static_cast<std::uint16_t>(remembered.feeds.size()));
+  Writer writer(stored);
+  for (const Remembered::Feed& feed : remembered.feeds) {
+    std::apply([&](const auto&... fields) { (writer.put(fields), ...); }, second_form(feed));
+  }
+  return stored;
+}
+
+Remembered from_stored(ByteView stored) {
+  Reader reader(stored);
+  Remembered remembered{.servers = reader.take<std::vector<Address>>()};
+  if (!reader.ok()) return {};
+  for (const auto read : {read_first_form, read_second_form}) {
+    for (auto left = reader.take<std::uint16_t>(); left > 0 && reader.ok(); --left) {
+      Remembered::Feed feed = read(reader);
+      if (reader.ok()) remembered.feeds.push_back(std::move(feed));
+    }
+  }
+  return remembered;
+}
+
+}  // namespace lockstep

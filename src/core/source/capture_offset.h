@@ -1,0 +1,56 @@
+#pragma once
+
+// One encoder's stream may take longer to reach one source than the other, and a picture must still
+// have one deadline. So a source keeps the difference between the feed's capture times and its own.
+// That belongs to the two inputs and not to an epoch: just after a takeover there are few frames to
+// measure it by, and those are the ones that a failure has disturbed.
+
+#include <algorithm>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "core/base/time.h"
+
+namespace lockstep {
+
+class CaptureOffset {
+ public:
+  /// The leader, which may be this source, has given `capture` to the frame that we took at `own`.
+  void note(LocalTime own, FeedTime capture) {
+    if (!samples_.empty() && samples_.back().own == own) return;
+    samples_.push_back({own, capture - own.time_since_epoch()});
+    if (samples_.size() > kKept) samples_.pop_front();
+  }
+  /// Feed time has begun afresh.
+  void forget() { samples_.clear(); }
+
+  /// The feed's capture time for a frame that we took at LocalTime{}, if that is known. It goes by
+  /// local time, so a step of our own feed clock does not move it.
+  [[nodiscard]] std::optional<FeedTime> input_zero(LocalTime now) const {
+    std::vector<FeedTime> zeros;
+    for (const Sample& sample : samples_) {
+      if (sample.own > now - kStaleAfter) zeros.push_back(sample.zero);
+    }
+    if (zeros.empty()) return std::nullopt;
+    // The median, since either input may have come in a burst.
+    const auto middle = zeros.begin() + (std::ssize(zeros) / 2);
+    std::ranges::nth_element(zeros, middle);
+    return *middle;
+  }
+
+ private:
+  /// Three seconds of beacons.
+  static constexpr size_t kKept = 31;
+  /// Two oscillators are 2 ms apart by then, at worst.
+  static constexpr Duration kStaleAfter = 20s;
+
+  struct Sample {
+    LocalTime own;
+    FeedTime zero;
+  };
+
+  std::deque<Sample> samples_;
+};
+
+}  // namespace lockstep

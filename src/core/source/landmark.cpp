@@ -1,0 +1,24 @@
+#include "core/source/landmark.h"
+
+#include "core/marks/marks.h"
+
+namespace lockstep {
+namespace {
+
+std::uint32_t hash_of(ByteView bytes) { return Reader(digest_of(bytes)).take<std::uint32_t>(); }
+
+}  // namespace
+
+Landmark landmark_of(const Intake::Piece& piece, FrameNumber number, FeedTime capture) {
+  const Frame& frame = piece.numbered;
+  // The other marks may differ between sound sources, as a date does by its rounding.
+  const Marks marks = decode<Marks>(frame.marks).value_or(Marks{});
+  return {.number = number,
+          .capture = capture,
+          .size = static_cast<std::uint32_t>(piece.bytes.size()),
+          .hash = hash_of(piece.bytes),
+          .numbers_hash = hash_of(encode(frame.first_datagram, frame.first_packet, frame.stamp,
+                                         marks.segment, marks.tag))};
+}
+
+}  // namespace lockstep

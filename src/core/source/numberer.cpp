@@ -1,0 +1,51 @@
+#include "core/source/numberer.h"
+
+namespace lockstep {
+namespace {
+
+/// A source that has just come back in touch cannot lend at once.
+constexpr Duration kTimeToBorrow = 250ms;
+
+}  // namespace
+
+void Numberer::catch_up(const Conditions& conditions) {
+  is_alone_ = conditions.alone_at > last_whole_ - kTimeToBorrow;
+  next_ = std::max(next_, intake_.begin_serial());
+  for (; intake_.holds(next_) && intake_[next_].ended; ++next_) {
+    if (!intake_[next_].bytes.empty()) add_next(conditions);
+  }
+  if (conditions.is_leading && uncommitted_ < next_) {
+    marker_.commit(std::exchange(uncommitted_, next_), conditions.bits_per_second, is_alone_);
+  }
+  for (auto serial = std::max(marker_.take_changed(), intake_.begin_serial()); serial < next_;
+       ++serial) {
+    Intake::Piece& piece = intake_[serial];
+    piece.numbered.number = serial;
+    piece.numbered.opening = piece.opening;
+    marker_.mark(piece.numbered);
+  }
+}
+
+void Numberer::add_next(const Conditions& conditions) {
+  Intake::Piece& piece = intake_[next_];
+  const FeedTime capture = conditions.input_zero + piece.capture.time_since_epoch();
+  Frame frame{.number = next_,
+              .capture = capture,
+              .capture_utc = UtcTime{capture.time_since_epoch() + conditions.utc_offset},
+              .traits = piece.traits,
+              .opening = piece.opening,
+              .bytes = std::move(piece.bytes)};
+  // One skip after another is a lower frame rate.
+  const bool skips =
+      piece.skipped > 0 && !(intake_.holds(next_ - 1) && intake_[next_ - 1].skipped > 0);
+  const Break skip = skips ? Break::kSkip : Break::kNothing;
+  // A leader borrows whatever a source in touch has had, but a follower does not.
+  const bool is_checked = conditions.is_leading && !is_alone_;
+  marker_.add(frame, piece.follows_loss ? Break::kLoss : skip,
+              conditions.input_may_hide_loss && !is_checked);
+  piece.bytes = std::exchange(frame.bytes, {});
+  piece.numbered = std::move(frame);
+  if (!piece.traits.damaged) last_whole_ = piece.capture;
+}
+
+}  // namespace lockstep

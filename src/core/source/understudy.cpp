@@ -1,0 +1,257 @@
+#include "core/source/understudy.h"
+
+#include "core/feed/frame_seal.h"
+#include "core/feed/shorthand.h"
+#include "core/source/landmark.h"
+
+namespace lockstep {
+namespace {
+
+/// A way from the leader that has grown longer is accepted by 50 ms a second.
+constexpr int kLagRise = 20;
+constexpr int kFramesOfJitter = 64;
+/// Half of the longest round trip on earth, a relay, and time for parity.
+constexpr Duration kWayToEdges = 400ms;
+/// A second's worth, or more than two inputs can be apart.
+constexpr size_t kLandmarksKept = 10;
+constexpr Duration kBeaconEvery = 400ms;
+constexpr Duration kIdleBeaconEvery = 1s;
+/// With the time that a beacon can take on its way.
+constexpr Duration kMostClockError = 2s;
+
+}  // namespace
+
+void Understudy::handle_frame(LocalTime now, const Frame& frame) {
+  if (frame.is_spare || !context_.clock.has_mapping()) return;
+  const Duration lag = context_.clock.to_feed(now) - frame.capture - frame.traits.span;
+  const Duration elapsed = std::min<Duration>(now - std::exchange(lag_seen_at_, now), 2s);
+  least_lag_ = std::min(lag, least_lag_ + (elapsed / kLagRise));
+  jitter_ += (lag - least_lag_ - jitter_) / kFramesOfJitter;
+
+  const auto spare = std::ranges::find(spares_, frame.number, &Spare::number);
+  if (spare == spares_.end() || frame.traits.is_flawed() ||
+      frame.epoch != context_.feed.beacon().epoch) {
+    return;
+  }
+  spare->is_needless = lag < slack() * 2 / 3;
+  is_contradicted_ |=
+      frame.bytes.size() != spare->size || frame.deadline() > spare->deadline + (2 * kSameMoment);
+}
+
+void Understudy::stop() {
+  next_.reset();
+  landmarks_.clear();
+  last_landmark_.reset();
+  has_found_landmark_ = false;
+  spares_.clear();
+  share_of_spares_ = 0;
+  is_contradicted_ = false;
+  signed_until_ = 0;
+  spares_in_a_row_ = 0;
+  context_.spare_age.reset();
+}
+
+Duration Understudy::slack() const {
+  return std::max<Duration>(context_.feed.beacon().latency - kWayToEdges, 0ms);
+}
+
+void Understudy::advance(LocalTime now, FeedTime input_zero, bool may_sign) {
+  const Beacon& leader = context_.feed.beacon();
+  // A source that has restarted must not stand in for itself, in the place of a true follower.
+  if (context_.feed.signed_epoch().epoch_start.body.source.id() == context_.self) return;
+  // Just after a start the clock can be hours out. Nodes read symbols' times by our beacons'.
+  const FeedTime feed_now = context_.clock.to_feed(now);
+  const FeedTime by_beacon = leader.time + (now - context_.feed.beacon_rose_at());
+  if (std::chrono::abs(feed_now - by_beacon) > kMostClockError) return stop();
+  follow_landmarks(input_zero);
+  const std::optional<FeedTime> leaders_zero = offset_.input_zero(now);
+  Stream* stream = may_sign && has_found_landmark_ && leaders_zero ? own_stream(now) : nullptr;
+  if (stream == nullptr) return next_.reset();
+
+  const Duration wait = patience();
+  sign_overdue(*stream, *leaders_zero, feed_now, wait);
+
+  context_.spare_age.reset();
+  if (next_ && spares_in_a_row_ > 1) context_.spare_age = leader.age + wait;
+  forget_spares(*stream, feed_now);
+  if (feed_now >=
+      beacon_.time + (beacon_.next_seq == stream->end_seq() ? kIdleBeaconEvery : kBeaconEvery))
+    sign_beacon(now, *stream);
+}
+
+void Understudy::sign_overdue(Stream& stream, FeedTime input_zero, FeedTime feed_now,
+                              Duration wait) {
+  const Beacon& leader = context_.feed.beacon();
+  while (next_ && intake_.holds(next_->first_serial) && intake_[next_->first_serial].ended) {
+    const Intake::Piece& piece = intake_[next_->first_serial];
+    if (piece.may_differ()) {
+      broke_at_ = next_->first_serial;
+      next_.reset();
+      break;
+    }
+    Frame& previous = next_->previous.value();
+    const auto theirs = shadow_.entries().find(next_->first_number);
+    if (theirs != shadow_.entries().end() && !is_contradicted_ &&
+        !theirs->second.frame->traits.is_flawed()) {
+      previous = {.capture = theirs->second.frame->capture,
+                  .traits = piece.traits,
+                  .encoder = previous.encoder};
+      spares_in_a_row_ = 0;
+    } else {
+      const FeedTime capture =
+          std::max(input_zero + piece.capture.time_since_epoch(), previous.capture + 1us);
+      if (feed_now < capture + piece.traits.span + wait) break;
+      const EncoderId encoder = previous.encoder;
+      previous = piece.numbered;
+      previous.epoch = leader.epoch;
+      previous.number = next_->first_number;
+      previous.capture = capture;
+      previous.latency = leader.latency;
+      previous.capture_utc = UtcTime{capture.time_since_epoch() + leader.utc_offset};
+      previous.encoder = encoder;
+      if (previous.deadline() > feed_now) sign_frame(stream, previous);
+      ++spares_in_a_row_;
+    }
+    share_of_spares_ += std::min(to_seconds(piece.traits.span), 0.1) *
+                        (std::min(spares_in_a_row_, 1) - share_of_spares_);
+    ++next_->first_serial;
+    ++next_->first_number;
+  }
+  if (next_ && next_->first_serial < intake_.begin_serial()) next_.reset();
+}
+
+Stream* Understudy::own_stream(LocalTime now) {
+  Feed& feed = context_.feed;
+  const Credentials& credentials = context_.links.credentials();
+  const Stream* held = feed.spares();
+  const FeedTime feed_now = context_.clock.to_feed(now);
+  if (held != nullptr) {
+    const Certificate& signer = held->signed_epoch().epoch_start.body.source;
+    if (held->epoch() == beacon_.epoch && signer.key == credentials.certificate.key)
+      return feed.find(held->tag());
+    const FeedTime stale_from = held->signed_epoch().beacon.body.time + (3 * kIdleBeaconEvery);
+    if (signer.id() != context_.self && feed_now < stale_from) return nullptr;
+  }
+  key_ = credentials.signing_key();
+  EpochStart start = feed.signed_epoch().epoch_start.body;
+  start.stands_in_for = start.epoch;
+  start.source = credentials.certificate;
+  // Above any earlier spares, and below the leader's.
+  start.epoch = feed.unused_epoch_above(
+      held != nullptr ? held->epoch() : start.epoch - std::min(start.epoch, kGeneration),
+      context_.random);
+  beacon_ = {.epoch = start.epoch,
+             .time = feed_now,
+             .oldest_seq = kFirstCount,
+             .next_seq = kFirstCount,
+             .latency = feed.beacon().latency,
+             .bits_per_second = feed.beacon().bits_per_second};
+  Stream& opened =
+      feed.open_spares({Signed<EpochStart>::by(*key_, start), Signed<Beacon>::by(*key_, beacon_)});
+  opened.make_own();
+  spares_.clear();
+  return &opened;
+}
+
+std::optional<Intake::Serial> Understudy::find(const Landmark& landmark,
+                                               FeedTime input_zero) const {
+  // An idle stream can repeat its bytes, so the nearest in time is the one.
+  std::optional<Intake::Serial> found;
+  Duration nearest = kForever;
+  for (auto serial = std::max(intake_.begin_serial(), broke_at_); intake_.holds(serial); ++serial) {
+    const Intake::Piece& piece = intake_[serial];
+    const Duration apart =
+        std::chrono::abs(input_zero + piece.capture.time_since_epoch() - landmark.capture);
+    if (piece.ended && piece.bytes.size() == landmark.size && apart < nearest &&
+        landmark_of(piece, 0, {}).hash == landmark.hash) {
+      std::tie(found, nearest) = std::pair(serial, apart);
+    }
+  }
+  return found;
+}
+
+void Understudy::follow_landmarks(FeedTime input_zero) {
+  const auto& [start, beacon] = context_.feed.signed_epoch();
+  bool has_news = std::exchange(searched_until_, intake_.end_serial()) != intake_.end_serial();
+  for (const std::optional<Landmark>& landmark : {start.body.landmark, beacon.body.landmark}) {
+    if (!landmark || landmark->number <= last_landmark_) continue;
+    last_landmark_ = landmark->number;
+    landmarks_.push_back(*landmark);
+    if (landmarks_.size() > kLandmarksKept) landmarks_.pop_front();
+    has_news = true;
+  }
+  if (!has_news) return;
+  std::erase_if(landmarks_, [&](const Landmark& landmark) {
+    const std::optional<Intake::Serial> serial = find(landmark, input_zero);
+    if (serial) take_place(landmark, *serial);
+    return serial.has_value();
+  });
+}
+
+void Understudy::take_place(const Landmark& landmark, Intake::Serial serial) {
+  const Intake::Piece& piece = intake_[serial];
+  const bool is_in_step =
+      next_ && next_->first_serial - serial == next_->first_number - landmark.number;
+  is_contradicted_ |= next_ && !is_in_step && !spares_.empty();
+  if (is_contradicted()) return;
+  offset_.note(piece.capture, landmark.capture);
+  has_found_landmark_ = true;
+  if (!is_in_step) {
+    // Once placed, our unbroken input counts truly, even if the leader's loses something.
+    if (landmark_of(piece, 0, {}).numbers_hash != landmark.numbers_hash) return next_.reset();
+    // A number that we have signed must not go to another picture.
+    if (landmark.number + 1 < signed_until_) return next_.reset();
+    next_ = {.first_serial = serial + 1,
+             .first_number = landmark.number + 1,
+             .previous = Frame{.capture = landmark.capture, .traits = piece.traits}};
+  }
+  next_->previous->encoder = context_.feed.beacon().newest_encoder;
+}
+
+// A needless spare costs bytes on every line below, so slack goes into waiting out jitter. A leader
+// whose stream flows gets time for repairs too.
+Duration Understudy::patience() const {
+  const Beacon& leader = context_.feed.beacon();
+  const Duration margin = Duration(leader.latency) / 16;
+  const Duration frame_time = from_seconds(1 / std::max(leader.frames_per_second, 10.0F));
+  const bool has_all_but_stopped = inflow_.is_under(0.5, margin + frame_time);
+  return least_lag_ + std::min(2 * jitter_, slack() / 4) +
+         (has_all_but_stopped ? margin : 4 * margin);
+}
+
+void Understudy::sign_frame(Stream& stream, Frame frame) {
+  ensure(frame.number >= signed_until_, "a number is signed for one spare only");
+  frame.bytes = intake_[next_->first_serial].bytes;
+  const FrameStart start{stream.end_seq(), frame.traits.keyframe};
+  Shorthand packer;
+  packer.add(frame.bytes);
+  Bytes sealed(packer.packed().begin(), packer.packed().end());
+  Writer(sealed).raw(seal_frame(frame, packer.packed(), start,
+                                context_.links.credentials().certificate.feed, *key_));
+  stream.append(frame, start, sealed, /*is_end=*/true);
+  spares_.push_back(
+      {frame.number, frame.deadline(), frame.bytes.size(), start.seq, stream.end_seq()});
+  signed_until_ = frame.number + 1;
+}
+
+void Understudy::forget_spares(Stream& stream, FeedTime now) {
+  while (!spares_.empty() && spares_.front().deadline < now) spares_.pop_front();
+  is_contradicted_ &= !spares_.empty();
+  // A node that asks from now on gets the leader's copy alone. Those that have ours keep it.
+  for (const Spare& spare : spares_) {
+    if (!spare.is_needless) break;
+    stream.drop_before(spare.end_seq);
+  }
+}
+
+void Understudy::sign_beacon(LocalTime now, Stream& stream) {
+  beacon_.time = context_.clock.to_feed(now);
+  beacon_.next_frame = signed_until_;
+  beacon_.next_seq = stream.end_seq();
+  beacon_.oldest_seq = spares_.empty() ? beacon_.next_seq : spares_.front().first_seq;
+  beacon_.latency = context_.feed.beacon().latency;
+  beacon_.bits_per_second = context_.feed.beacon().bits_per_second;
+  stream.follow(now, Signed<Beacon>::by(*key_, beacon_));
+}
+
+}  // namespace lockstep

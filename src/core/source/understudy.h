@@ -1,0 +1,104 @@
+#pragma once
+
+// What a follower with the leader's encoder does for the feed: it signs its own copy of each frame
+// that the leader's stream lacks, a spare, under the leader's epoch and number.
+//
+// Spares form a second stream, which is empty while the leader does its job. Nodes draw it by the
+// same ladder as any other, so the follower is one more rung, and no frame waits for an election.
+// It asks nobody first, since a spare that was not needed harms nobody: if the fault is the
+// follower's own, nodes have the leader's frames and do not ask.
+
+#include <deque>
+
+#include "core/source/capture_offset.h"
+#include "core/source/handover.h"
+#include "core/source/inflow.h"
+#include "core/tree/context.h"
+
+namespace lockstep {
+
+class Understudy {
+ public:
+  Understudy(TreeContext& context, const Intake& intake, const Shadow& shadow, const Inflow& inflow,
+             CaptureOffset& offset)
+      : context_(context), intake_(intake), shadow_(shadow), inflow_(inflow), offset_(offset) {}
+
+  /// A verified frame that came from upstream.
+  void handle_frame(LocalTime now, const Frame& frame);
+  /// While following, with a clock that has a mapping. `input_zero` is as in plan_handover().
+  void advance(LocalTime now, FeedTime input_zero, bool may_sign);
+  /// This source leads now.
+  void stop();
+
+  /// Whether it could sign the leader's next frame.
+  [[nodiscard]] bool is_ready() const { return next_.has_value(); }
+  /// Whether it has been signing much of the feed for a while.
+  [[nodiscard]] bool is_busy() const { return share_of_spares_ > 1.0 / 3; }
+  /// Whether the leader has come back with other pictures or later times under names that spares
+  /// bear. Only a new epoch ends that.
+  [[nodiscard]] bool is_contradicted() const { return is_ready() && is_contradicted_; }
+  /// Where an epoch of our own would go on, after all that either source has signed.
+  [[nodiscard]] const std::optional<Handover>& position() const { return next_; }
+
+ private:
+  struct Spare {
+    FrameNumber number = 0;
+    FeedTime deadline{};
+    size_t size = 0;
+    Seq first_seq = 0;
+    Seq end_seq = 0;
+    /// The leader's own copy has come after all, in time to go everywhere.
+    bool is_needless = false;
+  };
+
+  /// What the latency leaves beyond the way to the farthest edges.
+  [[nodiscard]] Duration slack() const;
+  /// Null if another follower's spares are the ones that nodes take.
+  Stream* own_stream(LocalTime now);
+  /// Takes our place in the leader's count from its landmarks that our input has had.
+  void follow_landmarks(FeedTime input_zero);
+  void take_place(const Landmark& landmark, Intake::Serial serial);
+  [[nodiscard]] std::optional<Intake::Serial> find(const Landmark& landmark,
+                                                   FeedTime input_zero) const;
+  /// How long after its end a frame of the leader's is overdue.
+  [[nodiscard]] Duration patience() const;
+  /// Moves past the frames that the leader has sent, and signs those that are `wait` overdue.
+  void sign_overdue(Stream& stream, FeedTime input_zero, FeedTime feed_now, Duration wait);
+  void sign_frame(Stream& stream, Frame frame);
+  void forget_spares(Stream& stream, FeedTime now);
+  void sign_beacon(LocalTime now, Stream& stream);
+
+  TreeContext& context_;
+  const Intake& intake_;
+  const Shadow& shadow_;
+  const Inflow& inflow_;
+  CaptureOffset& offset_;
+  std::optional<SigningKey> key_;
+  /// Of our stream of spares.
+  Beacon beacon_;
+
+  /// The first frame that neither source is known to have signed.
+  std::optional<Handover> next_;
+  /// Our input broke here, so the leader may count the frames after it differently.
+  Intake::Serial broke_at_ = 0;
+  /// Those that our input has yet to reach, and the last that came.
+  std::deque<Landmark> landmarks_;
+  std::optional<FrameNumber> last_landmark_;
+  Intake::Serial searched_until_ = 0;
+  /// With another encoder, none is ever found.
+  bool has_found_landmark_ = false;
+  FrameNumber signed_until_ = 0;
+  int spares_in_a_row_ = 0;
+  bool is_contradicted_ = false;
+  /// How long after its end a frame of the leader's can be here, and when that was last seen.
+  Duration least_lag_{};
+  LocalTime lag_seen_at_ = kLongAgo;
+  /// How much later than that it is, on average.
+  Duration jitter_{};
+  /// The spares that are not yet due.
+  std::deque<Spare> spares_;
+  /// Of the last second's frames, roughly.
+  double share_of_spares_ = 0;
+};
+
+}  // namespace lockstep

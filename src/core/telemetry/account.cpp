@@ -1,0 +1,451 @@
+#include "core/telemetry/account.h"
+
+#include <ranges>
+
+#include "core/feed/cause.h"
+
+namespace lockstep {
+namespace {
+
+using Spell = FeedRecord::Spell;
+
+/// Two hosts may date a frame inside an entry this differently.
+constexpr Duration kDoubt = 200ms;
+/// The times of missed frames are estimates, so seams shorter than this mean nothing.
+constexpr Duration kSeam = 250ms;
+/// Longer than an edge takes to find a supplier and lock its clock.
+constexpr Duration kTimeToJoin = 10s;
+/// Steady play is held in runs this long, or a match at a thousand sites would fill the memory.
+constexpr Duration kLongestRun = 5min;
+
+bool runs_on(const Entry& run, const Entry& next) {
+  return run.is_numbered() && next.is_numbered() && next.epoch == run.epoch &&
+         next.first == run.last + 1 && next.spoiled == 0s && run.spoiled == 0s &&
+         next.dating.timeline == run.dating.timeline &&
+         std::chrono::abs(next.dating.offset - run.dating.offset) < 2ms &&
+         std::chrono::abs(next.from - run.to) < kSeam && next.to < run.from + kLongestRun;
+}
+
+void add_within(BootRecord& boot, const Entry& entry, const Span& span) {
+  Coverage& coverage = boot.frames;
+  Coverage runs;
+  runs.add(entry);
+  for (const Entry& whole : runs.played) {
+    Entry run = cut(whole, span.from, span.to);
+    if (run.frames == 0) continue;
+    if (coverage.played.size() <= boot.closed_runs || !runs_on(coverage.played.back(), run)) {
+      coverage.played.push_back(std::move(run));
+      continue;
+    }
+    Entry& longer = coverage.played.back();
+    longer.to = run.to;
+    longer.last = run.last;
+    longer.frames += run.frames;
+    longer.clock_error = std::max(longer.clock_error, run.clock_error);
+  }
+  for (const Entry& whole : runs.gaps) {
+    Entry gap = cut(whole, span.from, span.to);
+    if (gap.frames > 0) coverage.gaps.push_back(std::move(gap));
+  }
+}
+
+bool is_rest_of(const Entry& gap, const Entry& piece) {
+  if (piece.subject != gap.subject) return false;
+  if (gap.is_numbered() && piece.is_numbered()) {
+    return piece.epoch == gap.epoch && piece.first == gap.last + 1;
+  }
+  return gap.timed && piece.timed && std::chrono::abs(piece.from - gap.to) < 1ms;
+}
+
+/// A long gap is recorded in pieces.
+std::vector<Entry> whole_gaps(std::vector<Entry> pieces) {
+  std::vector<Entry> gaps;
+  for (Entry& piece : pieces) {
+    if (gaps.empty() || !is_rest_of(gaps.back(), piece)) {
+      if (piece.frames > 0 || piece.to > piece.from) gaps.push_back(std::move(piece));
+      continue;
+    }
+    Entry& gap = gaps.back();
+    gap.last = piece.last;
+    gap.to = piece.to;
+    gap.frames += piece.frames;
+    gap.spoiled += piece.spoiled;
+  }
+  return gaps;
+}
+
+Span span_of(const Entry& entry) { return {entry.from, entry.to}; }
+
+std::vector<Span> spans_of(const Coverage& coverage) {
+  std::vector<Span> spans;
+  std::ranges::transform(coverage.played, std::back_inserter(spans), span_of);
+  std::ranges::transform(coverage.gaps, std::back_inserter(spans), span_of);
+  return joined(std::move(spans), kSeam);
+}
+
+/// The parts of `entries` that lie outside `spans`.
+std::vector<Entry> outside(const std::vector<Entry>& entries, const std::vector<Span>& spans) {
+  std::vector<Entry> rest;
+  for (const Entry& entry : entries) {
+    // Frames that came in a burst may take no time.
+    if (entry.from == entry.to && entry.frames > 0) rest.push_back(entry);
+    for (const Span& span : uncovered(span_of(entry), spans)) {
+      rest.push_back(cut(entry, span.from, span.to));
+    }
+  }
+  return rest;
+}
+
+void append(auto& list, const auto& more) { list.insert(list.end(), more.begin(), more.end()); }
+
+Spell spell_of(const Entry& entry, const Span& within) {
+  const auto frames =
+      static_cast<std::int64_t>(std::clamp<std::uint64_t>(entry.frames, 1, INT64_MAX));
+  return {.span = {std::max(entry.from, within.from), std::min(entry.to, within.to)},
+          .dating = entry.dating,
+          .first = entry.first,
+          .last = entry.last,
+          .frame = (entry.to - entry.from) / frames};
+}
+
+bool reaches_into(const Entry& entry, const Span& span) {
+  return entry.from < span.to && entry.to > span.from;
+}
+
+/// The pieces of one spell become one again.
+void add_piece(std::vector<Spell>& spells, const Spell& piece) {
+  if (!spells.empty() && spells.back().dating.timeline == piece.dating.timeline &&
+      spells.back().dating.offset == piece.dating.offset &&
+      spells.back().span.to == piece.span.from) {
+    spells.back().span.to = piece.span.to;
+  } else {
+    spells.push_back(piece);
+  }
+}
+
+/// `entry` as far as it lies in `span`. One that lies wholly inside is not rounded.
+Entry clipped(const Entry& entry, const Span& span) {
+  return entry.from >= span.from && entry.to <= span.to ? entry : cut(entry, span.from, span.to);
+}
+
+/// The parts of `spans` that `covered` lacks, but for seams.
+std::vector<Span> holes_in(const std::vector<Span>& spans, const std::vector<Span>& covered) {
+  std::vector<Span> holes = uncovered(spans, covered);
+  std::erase_if(holes, [](const Span& hole) { return hole.to - hole.from <= kSeam; });
+  return holes;
+}
+
+Duration total_of(const std::vector<Span>& spans) {
+  Duration total{};
+  for (const Span& span : spans) total += span.to - span.from;
+  return total;
+}
+
+/// From each of `starts` until the edge played, or should have.
+std::vector<Span> time_to_join(const std::vector<UtcTime>& starts, const Coverage& edge) {
+  std::vector<Span> spans;
+  for (const UtcTime start : starts) {
+    const auto run = std::ranges::find_if(edge.played, [&](auto& one) { return one.to > start; });
+    const UtcTime played = run != edge.played.end() ? run->from : kAllTime.to;
+    spans.push_back({start, std::clamp(played, start, start + kTimeToJoin)});
+  }
+  return joined(std::move(spans), 0s);
+}
+
+}  // namespace
+
+void FeedRecord::add_from_source(const Entry& entry, const Span& within) {
+  if (entry.says_who_is_owed()) claims[entry.subject].push_back(entry);
+  if (!reaches_into(entry, within)) return;
+  if (entry.kind == kOnAirEntry) add_piece(on_air, spell_of(entry, within));
+  if (entry.kind == kNoInputEntry) add_piece(no_input, spell_of(entry, within));
+  if (entry.kind == kOffAirEntry) add_piece(off_air, spell_of(entry, within));
+}
+
+void FeedRecord::add_from_edge(const Entry& entry, const Span& within) {
+  if (!entry.output.empty() || !reaches_into(entry, within)) return;
+  if (entry.kind == kPlayedEntry) played.push_back(spell_of(entry, within));
+  if (entry.kind == kStalledEntry && entry.subject == to_string(Cause::kNoInput)) {
+    add_piece(no_input, spell_of(entry, within));
+  }
+}
+
+void SupplyFigures::add(const SupplyFigures& more) {
+  if (more.bytes_received) bytes_received = bytes_received.value_or(0) + *more.bytes_received;
+  if (more.least_spare) least_spare = std::min(least_spare.value_or(kForever), *more.least_spare);
+}
+
+void HostRecord::add(std::uint32_t boot, const Entry& entry, const Span& within) {
+  if (entry.kind == kReceivedEntry) {
+    const Entry bytes{
+        .from = entry.from, .to = entry.to, .frames = entry.bytes.value_or(0), .timed = true};
+    if (reaches_into(entry, within)) supply.add({clipped(bytes, within).frames, entry.least_spare});
+    return;
+  }
+  if (!first_told || entry.from + entry.dating.step_to(first_told->second) < first_told->first) {
+    first_told = {entry.from, entry.dating};
+  }
+  if (entry.from >= within.to || entry.to < within.from) return;
+  BootRecord& record = (entry.output.empty() ? boots : outputs[entry.output])[boot];
+  if (entry.kind == kStalledEntry) {
+    record.stalls.push_back(cut(entry, within.from, within.to));
+  } else {
+    add_within(record, entry, within);
+  }
+}
+
+Accountant::Accountant(const FeedRecord& feed, std::vector<Span> unsettled)
+    : feed_(feed), unsettled_(std::move(unsettled)) {
+  Spells spells = feed.on_air;
+  append(spells, feed.played);
+  for (const Spell& spell : spells) datings_.emplace(spell.dating.timeline, spell.dating);
+  no_input_ = joined(steady(feed.no_input, {}), 0s);
+  off_air_ = steady(feed.off_air, {});
+  on_air_ = steady(spells, unsettled_);
+  const std::vector<Span> all_on_air = joined(steady(spells, {}), kSeam);
+  // An edge that is shut down after the last frame is not absent from anything.
+  for (const Span& span : steady(feed.no_input, unsettled_)) {
+    if (!all_on_air.empty() && span.to <= all_on_air.back().to) on_air_.push_back(span);
+  }
+  if (!feed.on_air.empty()) {
+    std::vector<Span> told = steady(feed.on_air, {});
+    lost_by_sources_ = uncovered(all_on_air, joined(told, kSeam));
+    // Without a source's record, a time when a site had no right would look like an absence.
+    append(on_air_, steady(between_runs(feed.played), unsettled_));
+    append(told, no_input_);
+    append(told, off_air_);
+    told = joined(std::move(told), kSeam);
+    untold_by_sources_ = uncovered(all_on_air, told);
+    if (!told.empty())
+      append(untold_by_sources_, uncovered(Span{told.front().from, told.back().to}, told));
+    untold_by_sources_ = joined(std::move(untold_by_sources_), 0s);
+  }
+  on_air_ = joined(std::move(on_air_), kSeam);
+}
+
+SiteReport Accountant::site(const SiteRecord& hosts, UtcTime from) const {
+  SiteReport site;
+  std::vector<Span> on_air = forgotten_by_sources(hosts);
+  append(on_air, on_air_);
+  on_air = joined(std::move(on_air), kSeam);
+  std::vector<Coverage> whole_hosts;
+  std::vector<Entry> site_stalls;
+  Debt site_debt;
+  std::vector<Span> unknown;
+  UtcTime slowest = kAllTime.to;
+  UtcTime furthest{};
+  for (const auto& [name, host] : hosts) {
+    const Excuses excuses = excuses_of(name, host);
+    std::vector<Entry> stalls;
+    const Coverage& whole =
+        whole_hosts.emplace_back(overlay(parts_of(host.boots, excuses.spans, stalls)));
+    const std::vector<Span> due =
+        shared_with(uncovered(on_air, excuses.spans), {{from, std::max(from, host.told_until)}});
+    const std::vector<Span> joining = time_to_join(excuses.owed_from, whole);
+    const Debt debt{uncovered(due, joining), shared_with(due, joining)};
+    const Span counted{from, kAllTime.to};
+    HostReport& report =
+        site.hosts.emplace_back(HostReport{name, account(whole, stalls, debt, counted)});
+    report.supply = host.supply;
+    for (const auto& [output, boots] : host.outputs) {
+      // What the edge never had, its output lacks too.
+      std::vector<Coverage> parts = parts_of(boots, excuses.spans, stalls);
+      parts.push_back({.gaps = whole.gaps});
+      report.outputs[output] = account(overlay(std::move(parts)), stalls, debt, counted);
+    }
+    append(site_debt.owed, debt.owed);
+    append(site_debt.joining, debt.joining);
+    append(site_stalls, stalls);
+    append(unknown, uncovered(lost_by_sources_, spans_of(whole)));
+    slowest = std::min(slowest, host.told_until);
+    furthest = std::max(furthest, host.told_until);
+  }
+  // A host with no entries was down, unless the sources have lost theirs too. Then it may have
+  // played what its twin missed.
+  unknown = holes_in(joined(std::move(unknown), 0s), {});
+  Coverage whole = overlay(std::move(whole_hosts));
+  if (hosts.size() > 1) {
+    whole.gaps = outside(whole.gaps, unknown);
+    site_stalls = outside(site_stalls, unknown);
+  }
+  // What one host lacks is the site's loss only once the others have had their say.
+  const UtcTime until = std::max(from, slowest < furthest ? slowest - kDoubt : slowest);
+  site_debt.owed = shared_with(joined(std::move(site_debt.owed), 0s), {{from, until}});
+  site_debt.joining = uncovered(joined(std::move(site_debt.joining), 0s), site_debt.owed);
+  site.account = account(std::move(whole), std::move(site_stalls), site_debt,
+                         {from, hosts.size() > 1 ? until : kAllTime.to});
+  return site;
+}
+
+Duration Accountant::step_of(const Dating& dating) const {
+  const auto found = datings_.find(dating.timeline);
+  return found != datings_.end() ? dating.step_to(found->second) : 0s;
+}
+
+Entry Accountant::steady(Entry entry) const {
+  entry.shift(step_of(entry.dating));
+  return entry;
+}
+
+Span Accountant::steady(const Span& span, const Dating& dating) const {
+  return span_of(steady({.from = span.from, .to = span.to, .dating = dating}));
+}
+
+std::vector<Span> Accountant::steady(const Spells& spells,
+                                     const std::vector<Span>& left_out) const {
+  std::vector<Span> spans;
+  for (const Spell& spell : spells) {
+    for (const Span& span : uncovered(spell.span, left_out)) {
+      spans.push_back(steady(span, spell.dating));
+    }
+  }
+  return spans;
+}
+
+// Every record of a time may have gone with its disk. But numbers run on through a timeline, so
+// those that lie between two runs of played frames show how much was on air between them.
+Accountant::Spells Accountant::between_runs(Spells runs) const {
+  std::erase_if(runs, [](const Spell& run) { return run.dating.timeline == 0; });
+  std::ranges::sort(runs, {}, [&](const Spell& run) {
+    return std::pair(run.dating.timeline, steady(run.span, run.dating));
+  });
+  Spells spells;
+  const Spell* latest = nullptr;
+  for (const Spell& run : runs) {
+    if (latest == nullptr || latest->dating.timeline != run.dating.timeline) latest = &run;
+    const Span span = steady(run.span, run.dating);
+    const UtcTime reached = steady(latest->span, latest->dating).to;
+    const Duration frame = std::max(latest->frame, run.frame);
+    if (span.from > reached && run.first > latest->last && frame > 0s) {
+      const auto room = static_cast<std::uint64_t>((span.from - reached) / frame);
+      const auto frames = static_cast<std::int64_t>(std::min(run.first - latest->last - 1, room));
+      spells.push_back({{latest->span.to, latest->span.to + frames * frame}, latest->dating});
+    }
+    if (span.to > reached) latest = &run;
+  }
+  return spells;
+}
+
+// A source that is back with an old disk has a hole in its record, and so in each site's. The
+// site's own numbers show whether the feed ran on meanwhile, and that can harm no other site.
+std::vector<Span> Accountant::forgotten_by_sources(const SiteRecord& hosts) const {
+  if (untold_by_sources_.empty()) return {};
+  Spells runs;
+  for (const auto& [name, host] : hosts) {
+    for (const auto& [id, boot] : host.boots) {
+      for (const Entry& run : boot.frames.played) runs.push_back(spell_of(run, kAllTime));
+    }
+  }
+  return shared_with(steady(between_runs(std::move(runs)), unsettled_), untold_by_sources_);
+}
+
+Accountant::Excuses Accountant::excuses_of(const std::string& name, const HostRecord& host) const {
+  std::map<UtcTime, bool> is_owed_from;
+  if (const auto found = feed_.claims.find(name); found != feed_.claims.end()) {
+    for (const Entry& claim : found->second) {
+      is_owed_from[steady(claim).from] = claim.kind != kExcludedEntry;
+    }
+  }
+  Excuses excuses{off_air_};
+  // Nothing is owed to an edge that no source knows of, and that has yet to play. But a source
+  // whose record is lost may have known of it.
+  std::optional<UtcTime> excused_from;
+  if (!is_owed_from.empty()) {
+    const UtcTime known = is_owed_from.begin()->first;
+    const UtcTime told =
+        host.first_told
+            ? steady({host.first_told->first, host.first_told->first}, host.first_told->second).from
+            : known;
+    if (told < known) is_owed_from[told] = true;
+    excused_from = kAllTime.from;
+  }
+  const UtcTime first_claim = is_owed_from.empty() ? kAllTime.from : is_owed_from.begin()->first;
+  for (const auto& [from, is_owed] : is_owed_from) {
+    if (is_owed && excused_from) {
+      excuses.spans.push_back({*std::exchange(excused_from, {}), from});
+      excuses.owed_from.push_back(from);
+    } else if (!is_owed && !excused_from) {
+      // The feed stops a moment before the source notes it, and what is lost is a latency older.
+      excused_from = from - 2s;
+    }
+  }
+  if (excused_from) excuses.spans.push_back({*excused_from, kAllTime.to});
+  excuses.spans = uncovered(joined(std::move(excuses.spans), 0s),
+                            shared_with(untold_by_sources_, {{kAllTime.from, first_claim}}));
+  return excuses;
+}
+
+std::vector<Coverage> Accountant::parts_of(const HostRecord::Boots& boots,
+                                           const std::vector<Span>& excused,
+                                           std::vector<Entry>& stalls) const {
+  std::vector<Coverage> parts;
+  for (const auto& [id, boot] : boots) {
+    Coverage& part = parts.emplace_back();
+    UtcTime counted_until{};
+    for (const Entry& played : boot.frames.played) {
+      counted_until = std::max(counted_until, part.played.emplace_back(steady(played)).to);
+    }
+    for (const Entry& gap : boot.frames.gaps) {
+      counted_until = std::max(counted_until, steady(gap).to);
+      add_gap(steady(gap), excused, part.gaps);
+    }
+    for (const Entry& dated : boot.stalls) {
+      Entry stall = steady(dated);
+      stall.kind = kGapEntry;
+      stall.spoiled = stall.to - stall.from;
+      // A silence that has only just begun may be the end of the match.
+      const UtcTime end = uncovered(span_of(dated), unsettled_) == std::vector{span_of(dated)}
+                              ? stall.to
+                              : std::min(stall.to, counted_until);
+      add_gap(cut(stall, counted_until, end), excused, part.gaps);
+      stall.frames = 0;
+      append(stalls, outside({cut(stall, stall.from, end)}, excused));
+    }
+  }
+  return parts;
+}
+
+// An edge that goes by a guess may not have heard that there were no frames.
+void Accountant::add_gap(const Entry& gap, const std::vector<Span>& excused,
+                         std::vector<Entry>& gaps) const {
+  if (!gap.is_guess()) return gaps.push_back(gap);
+  std::vector<Entry> pieces = outside({gap}, excused);
+  if (!gap.was_lost_in_transit()) pieces = outside(pieces, no_input_);
+  std::ranges::copy_if(pieces, std::back_inserter(gaps),
+                       [](const Entry& piece) { return piece.frames > 0; });
+}
+
+Account Accountant::account(Coverage coverage, std::vector<Entry> stalls, const Debt& debt,
+                            const Span& counted) const {
+  Account account;
+  for (const Entry& whole : coverage.played) {
+    const Entry run = clipped(whole, {counted.from, kAllTime.to});
+    account.frames_played += run.frames;
+    if (run.frames > 0) account.played += run.to - run.from;
+    account.spoiled += run.spoiled;
+    account.worst_clock_error = std::max(account.worst_clock_error, run.clock_error);
+  }
+  const std::vector<Span> with_frames = spans_of(coverage);
+  std::ranges::sort(stalls, {}, span_of);
+  UtcTime stalled_until{};
+  for (const Entry& stall : stalls) {
+    append(coverage.gaps, outside({cut(stall, stalled_until, stall.to)}, with_frames));
+    stalled_until = std::max(stalled_until, stall.to);
+  }
+  const std::vector<Span> recorded = spans_of(coverage);
+  account.unrecorded_spans = holes_in(debt.owed, recorded);
+  account.unrecorded = total_of(account.unrecorded_spans);
+  account.joining = total_of(holes_in(debt.joining, recorded));
+  std::ranges::stable_sort(coverage.gaps, {}, span_of);
+  for (Entry& gap : coverage.gaps) gap = clipped(gap, counted);
+  account.gaps = whole_gaps(std::move(coverage.gaps));
+  for (Entry& gap : account.gaps) {
+    account.frames_missed += gap.frames;
+    account.spoiled += gap.spoiled;
+    if (gap.subject == to_string(Cause::kNoInput)) account.without_input += gap.to - gap.from;
+    gap.shift(-step_of(gap.dating));
+  }
+  return account;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,168 @@
+// The one account of what was owed and what was delivered. Every second in which a feed was on air
+// is, for each site, each of its hosts and each of their outputs, one of these: played, a gap with
+// its cause, unrecorded, or not owed. The report adds up the entries on disk with it, and the wall,
+// `status` and the metrics the same entries as they arrive (live_account.h).
+//
+// Dates only choose the span and label the gaps. A change of leader can move them by weeks, so the
+// sums first put all entries of a timeline on one `Dating`.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "core/telemetry/coverage.h"
+#include "core/telemetry/spans.h"
+
+namespace lockstep {
+
+/// What was delivered during a span of capture time.
+struct Account {
+  std::uint64_t frames_played = 0;
+  std::uint64_t frames_missed = 0;
+  /// How long the played frames last.
+  Duration played{};
+  Duration spoiled{};
+  /// The feed was owed, and neither frames nor gaps were recorded: the edge was down, or has not
+  /// been heard since, or the record of that time is lost.
+  Duration unrecorded{};
+  /// From when the edge or its right began until it played, as far as that takes any edge.
+  Duration joining{};
+  /// The source had no input, unannounced, and found no sign that frames were made meanwhile.
+  Duration without_input{};
+  Duration worst_clock_error{};
+  // Cut to the span, and in order of time.
+  std::vector<Entry> gaps;
+  std::vector<Span> unrecorded_spans;
+};
+
+/// What delivering took, where the record says. A minute that the span cuts counts in part.
+struct SupplyFigures {
+  /// For all the feeds of the host, or of the site's hosts.
+  std::optional<std::uint64_t> bytes_received;
+  std::optional<Duration> least_spare;
+
+  void add(const SupplyFigures& more);
+};
+
+struct HostReport {
+  std::string name;
+  Account account;
+  std::map<std::string, Account> outputs;
+  SupplyFigures supply;
+};
+
+struct SiteReport {
+  std::string feed;
+  std::string site;
+  /// A frame counts as played if any host played it.
+  Account account;
+  std::vector<HostReport> hosts;
+};
+
+/// The entries that say what was owed.
+struct FeedRecord {
+  struct Spell {
+    Span span;
+    Dating dating;
+    /// If an edge played it: its frames' numbers, and the length of one.
+    FrameNumber first = 0;
+    FrameNumber last = 0;
+    Duration frame{};
+  };
+
+  /// Takes what lies `within` of a source's entry.
+  void add_from_source(const Entry& entry, const Span& within);
+  /// An edge's entry shows what was on air too, but only to those who trust that edge.
+  void add_from_edge(const Entry& entry, const Span& within);
+
+  /// By a source's word, and by the frames that edges played.
+  std::vector<Spell> on_air;
+  std::vector<Spell> played;
+  std::vector<Spell> no_input;
+  std::vector<Spell> off_air;
+  /// For each edge, the entries that say from when it was owed the feed, or was not.
+  std::map<std::string, std::vector<Entry>> claims;
+};
+
+/// From one start of a process: its own entries, or those of one of its outputs.
+struct BootRecord {
+  Coverage frames;
+  std::vector<Entry> stalls;
+  /// So many of the played runs take no more frames.
+  size_t closed_runs = 0;
+};
+
+/// The entries that say what one edge delivered.
+struct HostRecord {
+  using Boots = std::map<std::uint32_t, BootRecord>;
+
+  /// Takes what lies `within` of an entry of frames, of a stall or of bytes, which it must be given
+  /// once.
+  void add(std::uint32_t boot, const Entry& entry, const Span& within);
+
+  Boots boots;
+  std::map<std::string, Boots> outputs;
+  SupplyFigures supply;
+  /// Where its earliest entry of frames or of a stall starts, even outside the span.
+  std::optional<std::pair<UtcTime, Dating>> first_told;
+  /// Its entries for later times are still on their way, so nobody is blamed for those.
+  UtcTime told_until = kAllTime.to;
+};
+
+/// By the names of the hosts.
+using SiteRecord = std::map<std::string, HostRecord>;
+
+/// Turns one feed's records into accounts.
+class Accountant {
+ public:
+  /// `feed` must outlive it. Anyone's entries for the `unsettled` dates may be on their way.
+  explicit Accountant(const FeedRecord& feed, std::vector<Span> unsettled = {});
+
+  /// Leaves out all before `from`.
+  [[nodiscard]] SiteReport site(const SiteRecord& hosts, UtcTime from = {}) const;
+  /// The times on air, or between two entries of the sources, of which they have no word.
+  [[nodiscard]] const std::vector<Span>& untold_by_sources() const { return untold_by_sources_; }
+
+ private:
+  using Spells = std::vector<FeedRecord::Spell>;
+  /// When one edge, or any host of a site, should have played.
+  struct Debt {
+    std::vector<Span> owed;
+    std::vector<Span> joining;
+  };
+  /// When an edge had nothing to deliver, whatever it may have thought, and when that ended.
+  struct Excuses {
+    std::vector<Span> spans;
+    std::vector<UtcTime> owed_from;
+  };
+
+  /// From one of `dating`'s dates to the date that the sums go by.
+  [[nodiscard]] Duration step_of(const Dating& dating) const;
+  [[nodiscard]] Entry steady(Entry entry) const;
+  [[nodiscard]] Span steady(const Span& span, const Dating& dating) const;
+  [[nodiscard]] std::vector<Span> steady(const Spells& spells,
+                                         const std::vector<Span>& left_out) const;
+  [[nodiscard]] Spells between_runs(Spells runs) const;
+  [[nodiscard]] std::vector<Span> forgotten_by_sources(const SiteRecord& hosts) const;
+  [[nodiscard]] Excuses excuses_of(const std::string& name, const HostRecord& host) const;
+  /// Adds to `stalls` the boots' stalls, as gaps of no frames.
+  [[nodiscard]] std::vector<Coverage> parts_of(const HostRecord::Boots& boots,
+                                               const std::vector<Span>& excused,
+                                               std::vector<Entry>& stalls) const;
+  void add_gap(const Entry& gap, const std::vector<Span>& excused, std::vector<Entry>& gaps) const;
+  [[nodiscard]] Account account(Coverage coverage, std::vector<Entry> stalls, const Debt& debt,
+                                const Span& counted) const;
+
+  const FeedRecord& feed_;
+  std::vector<Span> unsettled_;
+  /// For each timeline. Only those who can vouch for time on air have a say.
+  std::map<std::uint32_t, Dating> datings_;
+  std::vector<Span> on_air_;
+  /// On air, and in none of the sources' records that were named.
+  std::vector<Span> lost_by_sources_;
+  std::vector<Span> untold_by_sources_;
+  std::vector<Span> no_input_;
+  std::vector<Span> off_air_;
+};
+
+}  // namespace lockstep

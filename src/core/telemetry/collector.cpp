@@ -1,0 +1,227 @@
+#include "core/telemetry/collector.h"
+
+#include "core/base/codec.h"
+#include "core/base/host_name.h"
+
+namespace lockstep {
+namespace {
+
+/// For each tick. The leader takes only 100 messages a second from any node, reports included.
+constexpr size_t kPagesFromLeader = 40;
+constexpr size_t kPagesToLeader = 4;
+/// News goes twice while there is little, or each loss would leave a standby's wall a report
+/// behind.
+constexpr size_t kMostRepeated = 16;
+// Also for each tick. They leave by the feed's uplink, and a large set that starts or stalls as one
+// would fill it. A thousand nodes at rest need less, and a node repeats what has no receipt.
+constexpr size_t kMostReceipts = 200;
+constexpr size_t kMostNews = 60;
+constexpr size_t kMostCertificates = 30;
+
+template <class Message>
+std::optional<Message> read(TelemetryMessage type, ByteView message) {
+  if (message.front() != static_cast<std::uint8_t>(type)) return std::nullopt;
+  return decode<Message>(message.subspan(1));
+}
+
+template <class Item>
+std::vector<Item> read_list(TelemetryMessage type, ByteView message) {
+  return read<std::vector<Item>>(type, message).value_or(std::vector<Item>{});
+}
+
+/// Adds as few messages as hold all the items.
+template <class Item>
+void write_lists(TelemetryMessage type, const std::vector<Item>& items, std::vector<Bytes>& out) {
+  constexpr size_t kHeadBytes = 3;
+  Bytes body;
+  std::uint16_t count = 0;
+  const auto finish = [&] {
+    if (count > 0) Writer(out.emplace_back(encode(type, std::exchange(count, 0)))).raw(body);
+    body.clear();
+  };
+  for (const Item& item : items) {
+    const Bytes encoded = encode(item);
+    if (kHeadBytes + encoded.size() > kRoutedMessageBytes) continue;
+    if (kHeadBytes + body.size() + encoded.size() > kRoutedMessageBytes) finish();
+    Writer(body).raw(encoded);
+    ++count;
+  }
+  finish();
+}
+
+bool are_valid(std::string_view node, std::string_view site, Role role) {
+  return is_valid_name(key_name(node)) && (site.empty() || is_valid_name(site)) &&
+         role <= Role::kEdge;
+}
+
+bool is_valid(const NodeSummary& node) { return are_valid(node.name, node.given_site, node.role); }
+
+}  // namespace
+
+Harvest Collector::collect(Inbox inbox) {
+  if (inbox.credentials) {
+    credentials_ = std::move(inbox.credentials);
+    prepared_.clear();
+  }
+  view_.begin_turn(std::move(inbox.viewpoint));
+  take_report(inbox.own);
+  for (const auto& [sender, bytes] : inbox.messages) {
+    if (sender) {
+      take_from_node(*sender, bytes);
+    } else {
+      take_from_leader(bytes);
+    }
+  }
+  ClusterView::Findings findings = view_.end_turn();
+  const std::vector<Silence> silences = std::move(findings.silences);
+  act_on(std::move(findings), inbox.own.summary.name);
+  tell_sources(silences, inbox.certificates);
+  return std::exchange(harvest_, {});
+}
+
+void Collector::take_from_node(const Sender& sender, ByteView message) {
+  if (auto report = read<NodeReport>(TelemetryMessage::kReport, message)) {
+    const NodeSummary& node = report->summary;
+    if (node_id(node.name) != sender.id || node.role != sender.role || !is_valid(node)) return;
+    const bool has_entries = !report->entries.empty();
+    const std::optional<std::uint64_t> lacking = take_report(*report);
+    const std::uint8_t period_s = view_.report_period_s();
+    const bool keeps_period = as_report_period(report->period_s) == as_report_period(period_s);
+    if (lacking && (has_entries || *lacking < report->first_entry || !keeps_period) &&
+        harvest_.errands.size() < kMostReceipts) {
+      send(sender.id, encode(TelemetryMessage::kReceipt,
+                             Receipt{sender.id, report->boot, *lacking, Request::kNone, period_s}));
+    }
+    if (node.role != Role::kSource) report->growing.reset();
+    if (lacking && !report->entries_only) news_.put(sender.id, *std::move(report));
+  } else if (const auto quiet = read<QuietChildren>(TelemetryMessage::kQuietChildren, message)) {
+    if (quiet->parent == sender.id) view_.suspect(*quiet);
+  } else if (sender.role == Role::kSource) {
+    take_from_source(sender.id, message);
+  }
+}
+
+void Collector::take_from_leader(ByteView message) {
+  const Viewpoint& here = view_.viewpoint();
+  if (!here.leader || here.leads()) return;
+  view_.hear_leader();
+  for (NodeReport& report : read_list<NodeReport>(TelemetryMessage::kNews, message)) {
+    if (is_valid(report.summary) && node_id(report.summary.name) != here.self) take_report(report);
+  }
+  for (const Silence& silence : read_list<Silence>(TelemetryMessage::kSilences, message)) {
+    view_.take_silence(silence);
+  }
+  for (const Certificate& node : read_list<Certificate>(TelemetryMessage::kCertificates, message)) {
+    prepare_keys(node);
+  }
+  take_from_source(*here.leader, message);
+}
+
+void Collector::take_from_source(NodeId source, ByteView message) {
+  const Viewpoint& here = view_.viewpoint();
+  if (const auto state = read<LogState>(TelemetryMessage::kLogState, message)) {
+    std::vector<Bytes> pages;
+    log_.take_state(here.now, source, *state, pages);
+    for (Bytes& page : pages) {
+      send(here.leads() ? std::optional(source) : std::nullopt, std::move(page));
+    }
+  } else if (auto page = read<LogPage>(TelemetryMessage::kLogPage, message)) {
+    const LogId origin = page->log;
+    for (NodeEntry& named : log_.take_page(source, *std::move(page))) {
+      if (are_valid(named.node, named.site, named.role)) keep(std::move(named), origin);
+    }
+  }
+}
+
+std::optional<std::uint64_t> Collector::take_report(NodeReport& report) {
+  const NodeSummary* node = view_.take_report(report);
+  if (node == nullptr) return std::nullopt;
+  const NodeId id = node_id(node->name);
+  NodeEntry named{.node = node->name,
+                  .site = node->site(),
+                  .role = node->role,
+                  .boot = report.boot,
+                  .number = report.first_entry};
+  for (Entry& entry : std::exchange(report.entries, {})) {
+    if (arrived_.first_lacking(id, report.boot, named.number) == named.number) {
+      if (id != view_.viewpoint().self && !view_.has_room_for_entry(id)) break;
+      named.entry = std::move(entry);
+      keep(named, log_.id());
+    }
+    ++named.number;
+  }
+  const std::uint64_t lacking = arrived_.first_lacking(id, report.boot, report.oldest_entry);
+  if (lacking >= report.entries_made) view_.note_complete(report);
+  return lacking;
+}
+
+void Collector::prepare_keys(const Certificate& node) {
+  const auto known = prepared_.find(node.id());
+  if (!credentials_ || (known != prepared_.end() && known->second == node.signature) ||
+      !node.is_signed_by(credentials_->authority)) {
+    return;
+  }
+  prepared_[node.id()] = node.signature;
+  harvest_.errands.emplace_back(RouteSealer(*credentials_, node));
+}
+
+void Collector::send(std::optional<NodeId> to, Bytes message) {
+  harvest_.errands.emplace_back(Outgoing{to, std::move(message)});
+}
+
+void Collector::keep(NodeEntry named, LogId origin) {
+  if (!arrived_.add(node_id(named.node), named.boot, named.number) || !view_.take_entry(named)) {
+    return;
+  }
+  if (view_.viewpoint().role == Role::kSource) log_.append(named, origin);
+  named.feed = view_.viewpoint().feed;
+  harvest_.entries.push_back(std::move(named));
+}
+
+void Collector::act_on(ClusterView::Findings findings, const std::string& name) {
+  for (const Receipt& request : findings.requests) {
+    send(request.node, encode(TelemetryMessage::kReceipt, request));
+  }
+  for (NodeEntry& named : findings.last_words) keep(std::move(named), log_.id());
+  for (Entry& claim : findings.claims) {
+    keep({.node = name,
+          .role = Role::kSource,
+          .boot = log_.id(),
+          .number = claims_made_++,
+          .entry = std::move(claim)},
+         log_.id());
+  }
+}
+
+void Collector::tell_sources(const std::vector<Silence>& silences,
+                             const std::vector<Certificate>& certificates) {
+  const Viewpoint& here = view_.viewpoint();
+  for (const Certificate& certificate : certificates)
+    certificates_.put(certificate.id(), certificate);
+  std::vector<NodeReport> news = news_.take(kMostNews);
+  std::ranges::copy(
+      std::exchange(last_news_, news.size() <= kMostRepeated ? news : decltype(news){}),
+      std::back_inserter(news));
+  const std::vector<Certificate> introduced = certificates_.take(kMostCertificates);
+  if (here.role != Role::kSource || !here.leader) return;
+  const auto tell_state = [&](NodeId source, std::optional<NodeId> to, size_t most_pages) {
+    // Without the date, it could not place what it copied.
+    if (auto state = log_.state_for(here.now, source, here.date > UtcTime{} ? most_pages : 0)) {
+      send(to, encode(TelemetryMessage::kLogState, *state));
+    }
+  };
+  if (!here.leads()) return tell_state(*here.leader, std::nullopt, kPagesFromLeader);
+
+  const std::vector<NodeId> sources = log_.others(here.now);
+  if (sources.empty()) return;
+  std::vector<Bytes> messages;
+  write_lists(TelemetryMessage::kSilences, silences, messages);
+  write_lists(TelemetryMessage::kNews, news, messages);
+  write_lists(TelemetryMessage::kCertificates, introduced, messages);
+  for (const NodeId source : sources) {
+    for (const Bytes& message : messages) send(source, message);
+    tell_state(source, source, kPagesToLeader);
+  }
+}
+
+}  // namespace lockstep

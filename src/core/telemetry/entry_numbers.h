@@ -1,0 +1,62 @@
+// An entry can reach a source by several ways and in any order, and must count once.
+#pragma once
+
+#include <algorithm>
+#include <list>
+#include <map>
+#include <unordered_map>
+
+#include "core/base/identity.h"
+
+namespace lockstep {
+
+/// Which entries have arrived, of each node's recent boots.
+class EntryNumbers {
+ public:
+  /// The first number from `number` on that has not arrived.
+  std::uint64_t first_lacking(NodeId node, std::uint32_t boot, std::uint64_t number) {
+    const Runs& runs = runs_of(node, boot);
+    const auto after = runs.upper_bound(number);
+    return after == runs.begin() ? number : std::max(number, std::prev(after)->second);
+  }
+
+  /// Returns whether it is new.
+  bool add(NodeId node, std::uint32_t boot, std::uint64_t number) {
+    if (number == UINT64_MAX || first_lacking(node, boot, number) != number) return false;
+    Runs& runs = runs_of(node, boot);
+    const auto run = runs.emplace(number, number + 1).first;
+    if (std::next(run) != runs.end() && std::next(run)->first == run->second) join(runs, run);
+    if (run != runs.begin() && std::prev(run)->second == number) join(runs, std::prev(run));
+    if (runs.size() > kMaxRuns) join(runs, runs.begin());
+    return true;
+  }
+
+ private:
+  /// From the first number of each run to the one after its last.
+  using Runs = std::map<std::uint64_t, std::uint64_t>;
+  static constexpr size_t kMaxRuns = 32;
+  static constexpr size_t kMaxBoots = 32;
+
+  static void join(Runs& runs, Runs::iterator run) {
+    run->second = std::next(run)->second;
+    runs.erase(std::next(run));
+  }
+
+  Runs& runs_of(NodeId node, std::uint32_t boot) {
+    auto& boots = nodes_[node];
+    const auto found = std::ranges::find(boots, boot, &Boots::value_type::first);
+    if (found != boots.end()) {
+      boots.splice(boots.begin(), boots, found);
+    } else {
+      boots.emplace_front(boot, Runs{});
+      if (boots.size() > kMaxBoots) boots.pop_back();
+    }
+    return boots.front().second;
+  }
+
+  /// The last used first.
+  using Boots = std::list<std::pair<std::uint32_t, Runs>>;
+  std::unordered_map<NodeId, Boots> nodes_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,106 @@
+#include "core/telemetry/live_account.h"
+
+#include <gtest/gtest.h>
+
+#include "core/base/random.h"
+
+namespace lockstep {
+namespace {
+
+constexpr UtcTime kStart{1'800'000'000s};
+constexpr Duration kFrame = 20ms;
+
+/// The site "oslo", with the hosts "a" and "b".
+struct Twins {
+  Twins() {
+    live.advance(kStart, {1}, 100);
+    for (const char* host : {"a", "b"}) live.expect("oslo", host, std::nullopt);
+  }
+  void add(const std::string& host, std::string_view kind, Epoch epoch, FrameNumber first,
+           FrameNumber end, Span span) {
+    const Entry entry{.kind = std::string(kind),
+                      .from = span.from,
+                      .to = span.to,
+                      .epoch = epoch,
+                      .first = first,
+                      .last = end - 1,
+                      .frames = end - first,
+                      .dating = {1}};
+    live.add({.node = host, .site = "oslo", .entry = entry}, false);
+    whole[host].add(0, entry, kAllTime);
+  }
+  FrameTally tally() {
+    live.add_up();
+    return live.of_site("oslo");
+  }
+
+  LiveAccount live;
+  SiteRecord whole;
+};
+
+TEST(LiveAccount, TwinsThatChangeSourceAtDifferentFramesCountEachOnce) {
+  for (const Duration lag : std::vector<Duration>{0s, 15ms, -15ms, 300ms, -300ms}) {
+    for (const bool first_host_is_early : {true, false}) {
+      SCOPED_TRACE(testing::Message() << lag / 1ms << " ms, " << first_host_is_early);
+      Twins site;
+      const auto date = [&](Epoch epoch, FrameNumber number) {
+        return kStart + kFrame * static_cast<int>(number) + (epoch == 8 ? lag : 0s);
+      };
+      const auto add = [&](bool is_early, std::string_view kind, Epoch epoch, FrameNumber first,
+                           FrameNumber end) {
+        site.add(is_early == first_host_is_early ? "a" : "b", kind, epoch, first, end,
+                 {date(epoch, first), date(epoch, end)});
+      };
+      add(true, kPlayedEntry, 7, 0, 200);
+      add(true, kPlayedEntry, 8, 200, 210);
+      add(true, kGapEntry, 8, 210, 220);
+      add(true, kPlayedEntry, 8, 220, 500);
+      add(false, kPlayedEntry, 7, 0, 250);
+      site.tally();
+      add(false, kPlayedEntry, 8, 250, 500);
+      EXPECT_EQ(site.tally().frames_played, 500U);
+      EXPECT_EQ(site.tally().frames_missed, 0U);
+    }
+  }
+}
+
+TEST(LiveAccount, ListsASiteWhenTheDateIsTheFirstSecondOf1970) {
+  Twins site;
+  site.live.advance(UtcTime{-1s}, {1}, 100);
+  site.tally();
+  EXPECT_EQ(site.live.of_host("oslo", "a").frames_played, 0U);
+}
+
+TEST(LiveAccount, GivesTheReportsFiguresHoweverOftenItFolds) {
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    Random random(seed);
+    constexpr FrameNumber kFrames = 20'000;
+    std::vector<UtcTime> captures;
+    for (FrameNumber number = 0; number <= kFrames; ++number) {
+      captures.push_back(kStart + kFrame * static_cast<int>(number) +
+                         from_ms(random.between(0, 15)));
+    }
+    Twins site;
+    std::array<FrameNumber, 2> reached{};
+    std::vector<bool> is_played(kFrames);
+    while (std::min(reached[0], reached[1]) < kFrames) {
+      const size_t host = reached[0] <= reached[1] ? 0 : 1;
+      const bool plays = random.chance(0.6);
+      const FrameNumber first = reached[host];
+      const auto length = static_cast<FrameNumber>(random.between(1, plays ? 300 : 40));
+      const FrameNumber end = reached[host] = std::min(first + length, kFrames);
+      for (FrameNumber number = first; plays && number < end; ++number) is_played[number] = true;
+      site.add(host == 0 ? "a" : "b", plays ? kPlayedEntry : kGapEntry, 1, first, end,
+               {captures[first], captures[end]});
+    }
+    const FeedRecord feed;
+    const SiteReport report = Accountant(feed).site(site.whole);
+    EXPECT_EQ(report.account.frames_played, std::ranges::count(is_played, true));
+    EXPECT_EQ(site.tally().frames_played, report.account.frames_played) << seed;
+    EXPECT_EQ(site.tally().frames_missed, report.account.frames_missed) << seed;
+    EXPECT_EQ(site.live.of_host("oslo", "b").frames_missed, report.hosts[1].account.frames_missed);
+  }
+}
+
+}  // namespace
+}  // namespace lockstep

@@ -1,0 +1,16 @@
+#pragma once
+
+// Questions to the kernel's routing table, as `ip route get` asks them.
+
+#include <optional>
+
+#include "core/base/address.h"
+
+namespace lockstep::io {
+
+/// The index of the interface by which a packet would leave, if there is a route.
+std::optional<int> interface_towards(const Address& address);
+/// Through the interface with that index, or any if it is 0.
+bool has_route(const Address& address, int interface);
+
+}  // namespace lockstep::io

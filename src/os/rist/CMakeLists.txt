@@ -1,0 +1,1 @@
+lockstep_module(rist lockstep_input OpenSSL::Crypto)

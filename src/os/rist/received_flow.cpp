@@ -1,0 +1,162 @@
+#include "os/rist/received_flow.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lockstep::rist {
+namespace {
+
+constexpr Duration kPeriod = 5s;
+/// A copy that comes by a second path is at most this much behind.
+constexpr Duration kMostPathSkew = 2s;
+/// Older ones can no longer be named.
+constexpr std::int64_t kMostBehind = 65'000;
+/// Twice the fastest feed.
+constexpr size_t kMostBytesASecond = 50'000'000;
+/// Twice as many packets as the fastest feed has may go missing, and kMostBehind at once. Wilder
+/// numbers are not asked for, since keeping track of them could take the whole processor.
+constexpr Duration kMissingCosts = 25us;
+/// Six years. Stamps that keep leaping start again here, long before they would overflow.
+constexpr Ticks kStampsWrap{std::int64_t{1} << 44U};
+/// The standard's defaults spread seven requests over the buffer.
+constexpr int kBlindRequests = 7;
+constexpr Duration kReordering = 5ms;
+constexpr Duration kRequestsGrid = 5ms;
+
+size_t cost_of(const io::Chunk& chunk) { return chunk.bytes.size() + (2 * sizeof chunk); }
+
+/// A sender may leave out null packets, and mark their places among seven in an extension.
+Bytes whole_payload(const io::RtpPacket& packet) {
+  const ByteView extension = packet.extension;
+  ByteView rest = packet.payload;
+  if (extension.size() != 8 || !text_of(extension).starts_with("RI") || extension[4] < 0x80) {
+    return {rest.begin(), rest.end()};
+  }
+  const size_t size = (extension[5] & 0x80U) != 0 ? 204 : ts::kPacketBytes;
+  Bytes whole;
+  for (unsigned place = 0x40; place != 0; place >>= 1U) {
+    if ((extension[5] & place) != 0) {
+      append<std::uint32_t>(whole, 0x471f'ff10);
+      whole.resize(whole.size() + size - 4, 0xff);
+    } else if (rest.size() >= size) {
+      whole.insert(whole.end(), rest.begin(), rest.begin() + static_cast<int>(size));
+      rest = rest.subspan(size);
+    }
+  }
+  whole.insert(whole.end(), rest.begin(), rest.end());
+  return whole;
+}
+
+}  // namespace
+
+void ReceivedFlow::add(LocalTime arrived, Duration doubt, const io::RtpPacket& packet) {
+  const Ticks stamp =
+      latest_stamp_ + Ticks{static_cast<std::int32_t>(packet.stamp - latest_stamp_.count())};
+  const auto behind = static_cast<std::uint16_t>(newest_sequence_.value_or(0) - packet.sequence);
+  const auto ahead = static_cast<std::int16_t>(-behind);
+  io::Chunk chunk{
+      .arrived = arrived, .doubt = doubt, .bytes = whole_payload(packet), .under_way = true};
+
+  const bool is_repair = (packet.source & kRepairBit) != 0;
+  if (is_repair || (newest_sequence_ && ahead <= 0)) {
+    const bool is_old = stamp <= latest_stamp_ && latest_stamp_ - stamp < buffer_ + kMostPathSkew;
+    if ((is_repair || is_old) && missing_.erase(newest_ - behind) > 0) {
+      return hold(newest_ - behind, std::move(chunk), stamp);
+    }
+    if (is_repair || is_old) return;
+  }
+
+  const bool follows = newest_sequence_ && ahead > 0;
+  if (!follows) {
+    // The sender has started again under its old name.
+    if (newest_sequence_) chunk.join = io::Join::kRenumbered;
+    missing_.clear();
+  }
+  if (!follows || stamp > latest_stamp_ || latest_stamp_ - stamp > buffer_) {
+    latest_stamp_ = stamp % kStampsWrap;
+  }
+  newest_sequence_ = packet.sequence;
+  add_newest(newest_ + (follows ? ahead : 1), arrived, stamp);
+  hold(newest_, std::move(chunk), stamp);
+}
+
+void ReceivedFlow::add_newest(Place place, LocalTime arrived, Ticks stamp) {
+  const LocalTime paid_until =
+      std::max(missing_paid_until_, arrived) + ((place - newest_ - 1) * kMissingCosts);
+  if (paid_until <= arrived + (kMostBehind * kMissingCosts)) {
+    missing_paid_until_ = paid_until;
+  } else {
+    newest_ = place - 1;
+  }
+  while (++newest_ < place) {
+    missing_.try_emplace(missing_.end(), newest_, Missing{arrived});
+    next_request_ = std::min(next_request_, arrived + kReordering);
+  }
+  missing_.erase(missing_.begin(), missing_.lower_bound(newest_ - kMostBehind));
+
+  if (arrived >= period_ends_) {
+    quickest_before_ = std::exchange(quickest_, kForever);
+    period_ends_ = arrived + kPeriod;
+  }
+  const Duration trip = arrived.time_since_epoch() - std::chrono::floor<Duration>(stamp);
+  quickest_ = std::min(quickest_, trip);
+  // The stamps have stepped back, or the path has grown longer.
+  if (trip - quickest_trip() > buffer_) quickest_ = quickest_before_ = trip;
+}
+
+void ReceivedFlow::hold(Place place, io::Chunk chunk, Ticks stamp) {
+  const LocalTime due{std::chrono::floor<Duration>(stamp) + quickest_trip() + buffer_};
+  chunk.arrived = std::clamp(due, chunk.arrived, chunk.arrived + buffer_);
+  held_bytes_ += cost_of(chunk);
+  held_.emplace(place, std::move(chunk));
+  while (held_bytes_ > kMostBytesASecond * (1 + (buffer_ / 1s))) {
+    held_.begin()->second.arrived = released_at_;
+    release_first();
+  }
+}
+
+void ReceivedFlow::advance(LocalTime now) {
+  while (!held_.empty() && held_.begin()->second.arrived <= now) release_first();
+}
+
+void ReceivedFlow::release_first() {
+  auto first = held_.extract(held_.begin());
+  io::Chunk& chunk = first.mapped();
+  held_bytes_ -= cost_of(chunk);
+  chunk.lost = first.key() - std::exchange(released_, first.key()) - 1;
+  chunk.arrived = released_at_ = std::max(released_at_, chunk.arrived);
+  missing_.erase(missing_.begin(), missing_.lower_bound(released_));
+  deliver_(std::move(chunk));
+}
+
+std::vector<Report::Run> ReceivedFlow::take_requests(LocalTime now,
+                                                     std::optional<Duration> round_trip) {
+  if (now < next_request_) return {};
+  const Duration patience = round_trip ? (*round_trip * 5 / 4) + 10ms : buffer_ / kBlindRequests;
+  std::vector<Report::Run> runs;
+  next_request_ = kNever;
+  for (auto& [place, missing] : missing_) {
+    const auto sequence =
+        static_cast<std::uint16_t>(newest_sequence_.value_or(0) - (newest_ - place));
+    if (missing.since + (missing.asked ? patience : kReordering) <= now) {
+      if (!runs.empty() && runs.back().first + runs.back().count == sequence) {
+        ++runs.back().count;
+      } else if (runs.size() < kMostRunsInReport) {
+        runs.push_back({sequence});
+      } else {
+        next_request_ = now;
+        return runs;
+      }
+      missing = {now, true};
+    }
+    const LocalTime again = missing.since + (missing.asked ? patience : kReordering);
+    next_request_ = std::min(next_request_, std::max(again, now + kRequestsGrid));
+  }
+  return runs;
+}
+
+LocalTime ReceivedFlow::next_wake() const {
+  return std::min(next_request_, held_.empty() ? kNever : held_.begin()->second.arrived);
+}
+
+}  // namespace lockstep::rist

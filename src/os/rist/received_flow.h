@@ -1,0 +1,68 @@
+#pragma once
+
+// The receiving end of a flow. It holds each packet until its stamp plus the buffer, and meanwhile
+// asks for what is missing before it.
+//
+// Stamps are tied to our clock by the quickest trip of the last few seconds, which takes out the
+// path's jitter and follows the sender's drift. Whatever a stamp says, no packet is held for longer
+// than the buffer, or dropped for being late.
+
+#include <map>
+#include <optional>
+
+#include "core/input/chunk.h"
+#include "core/input/rtp.h"
+#include "os/rist/report.h"
+
+namespace lockstep::rist {
+
+class ReceivedFlow {
+ public:
+  ReceivedFlow(Duration buffer, io::ChunkHandler deliver)
+      : buffer_(buffer), deliver_(std::move(deliver)) {}
+
+  void add(LocalTime arrived, Duration doubt, const io::RtpPacket& packet);
+  /// Delivers what is due.
+  void advance(LocalTime now);
+  /// What it is time to ask for, as much as fits one report.
+  std::vector<Report::Run> take_requests(LocalTime now, std::optional<Duration> round_trip);
+  [[nodiscard]] LocalTime next_wake() const;
+  [[nodiscard]] bool empty() const { return held_.empty(); }
+
+ private:
+  /// A sequence number that does not wrap.
+  using Place = std::int64_t;
+
+  void add_newest(Place place, LocalTime arrived, Ticks stamp);
+  void hold(Place place, io::Chunk chunk, Ticks stamp);
+  void release_first();
+  [[nodiscard]] Duration quickest_trip() const { return std::min(quickest_, quickest_before_); }
+
+  Duration buffer_;
+  io::ChunkHandler deliver_;
+
+  /// Each bears the time at which it is due.
+  std::map<Place, io::Chunk> held_;
+  size_t held_bytes_ = 0;
+  /// With when each was last asked for, or else found to be missing.
+  struct Missing {
+    LocalTime since{};
+    bool asked = false;
+  };
+  std::map<Place, Missing> missing_;
+  LocalTime missing_paid_until_ = kLongAgo;
+  LocalTime next_request_ = kNever;
+
+  Place newest_ = 0;
+  std::optional<std::uint16_t> newest_sequence_;
+  Ticks latest_stamp_{};
+  Place released_ = 0;
+  LocalTime released_at_ = kLongAgo;
+
+  /// Arrival less stamp, in this period and the one before.
+  Duration quickest_ = kForever;
+  Duration quickest_before_ = kForever;
+  LocalTime period_ends_ = kLongAgo;
+};
+
+}  // namespace lockstep::rist

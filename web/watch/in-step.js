@@ -1,0 +1,265 @@
+// Plays an edge's HLS so that every screen shows the same picture at the same moment.
+//
+// Left alone, a player stays wherever it started, and falls back at each hiccup. Here the edge says
+// which date belongs on the screen, and the playlist says which picture has that date. A player
+// that is far from it seeks or waits, and one that is near changes its speed until it is there.
+//
+// Some encoders send sound a third of a second after its pictures, which may leave it no time to
+// arrive, and any encoder may do so once. So a muted screen does without the sound and stays in step.
+// One with sound waits for it.
+//
+// Times in the media are in seconds, and dates and timers in ms.
+
+import { FeedClock } from "./feed-clock.js";
+
+/** @typedef {import("hls.js").default} Hls */
+
+const STEER_EVERY_MS = 20;
+/** Later than this it seeks, and earlier than this it waits. */
+const SEEK_WHEN_LATE = 0.15;
+const WAIT_WHEN_EARLY = 0.08;
+/** On a slow device a seek itself makes it late, so speed must make up for that. */
+const SEEK_EVERY_MS = 1500;
+/** The speed is set to make up the difference in this time. */
+const CATCH_UP_IN = 0.3;
+const LATES_AVERAGED = 8;
+const MOST_SPEED_CHANGE = 0.25;
+/** A change of speed can be heard, so it begins only outside the first, and ends inside the second. */
+const [LOOSE, TIGHT] = [0.005, 0.0015];
+/** From an edge to the loudspeaker: a part's length, two round trips, and what a browser reads ahead. */
+const SOUND_NEEDS = 0.43;
+/** hls.js is started afresh if it brings nothing for so long. */
+const REOPEN_AFTER_MS = 4000;
+
+/** The feed does not wait, so a request is repeated soon, however often it has failed. */
+function insistent(/** @type {number} */ patience) {
+  const retry = { maxNumRetry: 24, retryDelayMs: 20, maxRetryDelayMs: 300 };
+  return { default: { maxTimeToFirstByteMs: patience, maxLoadTimeMs: 20_000, timeoutRetry: retry, errorRetry: retry } };
+}
+
+/** hls.js has no setting for this, so the sound is taken out of the events that carry it to the buffers. */
+function leaveOutSound(/** @type {Hls} */ hls, /** @type {typeof import("hls.js").Events} */ events) {
+  const trigger = hls.trigger.bind(hls);
+  let hasPictures = false;
+  let header = "";
+  hls.trigger = (event, /** @type {any} */ data) => {
+    if (event === events.BUFFER_CODECS && data.video) [data, hasPictures] = [{ video: data.video }, true];
+    if (!hasPictures) return trigger(event, data);
+    // When sound first turns up, the pictures' header is sent again, and they would then wait for a keyframe.
+    if (event === events.BUFFER_RESET) header = "";
+    if (event === events.BUFFER_APPENDING && data.type === "video" && String.fromCharCode(...data.data.subarray(4, 8)) === "ftyp") {
+      if (header === data.data.join()) return true;
+      header = data.data.join();
+    }
+    if (event === events.FRAG_PARSED) for (const piece of [data.frag, data.part ?? data.frag]) piece.elementaryStreams.audio = null;
+    return (event === events.BUFFER_APPENDING && data.type === "audio") || trigger(event, data);
+  };
+}
+
+/** By how much a feed's sound has come after its pictures, in the last half minute. */
+class SoundLag {
+  most = 0;
+  /** @type {number[]} */
+  #lags = [];
+  #pictureEnd = NaN;
+  #soundEnd = NaN;
+
+  /**
+   * For each part in turn. Some have no sound at all.
+   * @param {{startPTS: number, endPTS: number}} pictures
+   * @param {{endPTS: number} | null} sound
+   */
+  note(pictures, sound) {
+    const follows = Math.abs(pictures.startPTS - this.#pictureEnd) < 0.15;
+    this.#pictureEnd = pictures.endPTS;
+    this.#soundEnd = sound?.endPTS ?? (follows ? this.#soundEnd : NaN);
+    const lag = this.#pictureEnd - this.#soundEnd;
+    // More is a hole in the sound, which no waiting fills.
+    if (!(lag < 1)) return;
+    this.#lags = [...this.#lags.slice(-150), lag];
+    this.most = Math.max(...this.#lags);
+  }
+}
+
+export class InStep {
+  /** @type {Hls | undefined} */
+  hls;
+  /** How far the picture is behind where it should be, in seconds. */
+  late = 0;
+
+  #Hls;
+  #video;
+  #url;
+  #clock;
+  #timer;
+  /** Where each segment's first picture is in the media, and its date. Oldest first. @type {{time: number, date: number}[]} */
+  #anchors = [];
+  #soundLag = new SoundLag();
+  #hasSound = false;
+  #reopenAt = 0;
+  /** @type {number[]} */
+  #lates = [];
+  #soughtAt = -Infinity;
+  #movedAt = -Infinity;
+  #lastTime = 0;
+
+  /**
+   * @param {typeof import("hls.js").default} Hls
+   * @param {HTMLVideoElement} video It is played, paused and sought from here on. Mute it, or it may not start.
+   * @param {string} url An edge's `live.m3u8`, also through a CDN.
+   */
+  constructor(Hls, video, url) {
+    this.#Hls = Hls;
+    this.#video = video;
+    this.#url = new URL(url, location.href);
+    this.#clock = new FeedClock(new URL("time", this.#url));
+    this.#timer = setInterval(() => this.#steer(), STEER_EVERY_MS);
+  }
+
+  /** @returns {"playing" | "waiting" | "refused"} */
+  get state() {
+    if (performance.now() < this.#movedAt + 1500) return "playing";
+    return this.#clock.refused ? "refused" : "waiting";
+  }
+
+  stop() {
+    clearInterval(this.#timer);
+    this.#clock.stop();
+    this.hls?.destroy();
+  }
+
+  /** By how much a screen with sound must be later than the others. */
+  get waitForSound() {
+    return Math.max(0, this.#soundLag.most + SOUND_NEEDS - this.#clock.delay / 1000);
+  }
+
+  #open() {
+    this.hls?.destroy();
+    this.#anchors = [];
+    this.#reopenAt = performance.now() + REOPEN_AFTER_MS;
+    const hls = (this.hls = new this.#Hls({
+      liveSyncDuration: this.#clock.delay / 1000,
+      liveSyncOnStallIncrease: 0,
+      backBufferLength: 10,
+      manifestLoadPolicy: insistent(1500),
+      playlistLoadPolicy: insistent(1500),
+      fragLoadPolicy: insistent(1500),
+    }));
+    const { Events } = this.#Hls;
+    if (!this.#hasSound) leaveOutSound(hls, Events);
+    // Parts that are already there are loaded in a row, and only the last of them is reported parsed.
+    let opensSegment = false;
+    hls.on(Events.FRAG_LOADING, (_, { part }) => (opensSegment = !part?.index));
+    hls.on(Events.FRAG_PARSED, (_, { frag, part }) => this.#study(frag, part, opensSegment));
+    hls.on(Events.FRAG_BUFFERED, () => (this.#reopenAt = performance.now() + REOPEN_AFTER_MS));
+    hls.on(Events.ERROR, (_, { fatal }) => {
+      if (fatal) this.#reopenAt = Math.min(this.#reopenAt, performance.now() + 300);
+    });
+    hls.loadSource(this.#url.href);
+    hls.attachMedia(this.#video);
+  }
+
+  /**
+   * hls.js's own `playingDate` counts from a segment's first sound or picture, whichever it has seen.
+   * @param {import("hls.js").Fragment} segment
+   * @param {import("hls.js").Part | null} part
+   * @param {boolean} opensSegment
+   */
+  #study(segment, part, opensSegment) {
+    const { video, audio } = (part ?? segment).elementaryStreams;
+    if (video) this.#soundLag.note(video, audio);
+    const first = segment.elementaryStreams.video ?? segment.elementaryStreams.audio;
+    const date = segment.programDateTime;
+    if (!first || date === null || !opensSegment) return;
+    // To fill a small hole, hls.js moves the picture after it back.
+    const moved = part ? first.endDTS - first.startDTS - (part.fragOffset + part.duration) : 0;
+    const time = first.startPTS + (moved > 0.05 ? moved : 0);
+    this.#anchors = [...this.#anchors.filter((older) => older.date < date).slice(-100), { time, date }];
+  }
+
+  /** Where in the media `date` is. In a pause of the feed, that is where it goes on. */
+  #timeOf(/** @type {number} */ date) {
+    const next = this.#anchors.findIndex((anchor) => anchor.date > date);
+    const anchor = this.#anchors.at(next === 0 ? 0 : Math.max(next, 0) - 1);
+    if (!anchor) return undefined;
+    return Math.min(anchor.time + (date - anchor.date) / 1000, next > 0 ? this.#anchors[next].time : Infinity);
+  }
+
+  /** The buffered stretch that holds `time`, or else the first after it. */
+  #stretchFrom(/** @type {number} */ time) {
+    const { buffered } = this.#video;
+    for (let index = 0; index < buffered.length; ++index) {
+      if (buffered.end(index) > time) return { start: buffered.start(index), end: buffered.end(index) };
+    }
+    return undefined;
+  }
+
+  #steer() {
+    const video = this.#video;
+    const now = performance.now();
+    const date = this.#clock.dateAt(now);
+    if (date === undefined) return;
+    if (now >= this.#reopenAt || video.muted === this.#hasSound) {
+      this.#hasSound = !video.muted;
+      this.#open();
+    }
+    const time = video.currentTime;
+    if (time !== this.#lastTime) [this.#lastTime, this.#movedAt] = [time, now];
+    const wanted = this.#timeOf(date - (this.#hasSound ? 1000 * this.waitForSound : 0));
+    if (wanted === undefined) return;
+    this.late = wanted - time;
+
+    const stretch = this.#stretchFrom(wanted);
+    if (!stretch) return this.#skipAhead(wanted);
+    const isElsewhere = time < stretch.start - 0.01 || time > stretch.end;
+    const isLate = this.late > (now > this.#soughtAt + SEEK_EVERY_MS ? SEEK_WHEN_LATE : 1);
+    if (isElsewhere || isLate || this.late < -1) {
+      this.#seek(Math.max(stretch.start, wanted));
+      this.#soughtAt = now;
+    } else if (this.late < (video.paused ? -0.02 : -WAIT_WHEN_EARLY)) {
+      video.pause();
+    } else if (video.paused) {
+      // If the browser refuses, it is asked again at the next turn.
+      video.play().catch(() => {});
+    } else {
+      return this.#setSpeed();
+    }
+    this.#lates = [];
+  }
+
+  /**
+   * With nothing to show, it goes to the keyframe that is needed first. hls.js would load all that
+   * lies between, and after a gap it would wait for a whole segment.
+   * @param {number} wanted
+   */
+  #skipAhead(wanted) {
+    const time = this.#video.currentTime;
+    const loadedUntil = this.#stretchFrom(time)?.end ?? time;
+    const keyframes = (this.hls?.latestLevelDetails?.partList ?? [])
+      .filter((part) => part.independent && !part.gap && part.start > loadedUntil + 0.1);
+    const next = keyframes.findLast((part) => part.start <= wanted) ?? keyframes.at(0);
+    const target = next && next.start + 0.05;
+    if (target === undefined || Math.abs(target - time) < 0.01) return;
+    this.#video.pause();
+    this.#seek(target);
+    // Once it has met a gap, a seek alone does not get it to load. Its public startLoad() would also
+    // put off the next playlist by a whole segment.
+    /** @type {any} */ (this.hls).streamController.startLoad(target, true);
+    this.#reopenAt = performance.now() + REOPEN_AFTER_MS;
+  }
+
+  #seek(/** @type {number} */ time) {
+    if (Math.abs(time - this.#video.currentTime) > 0.01) this.#video.currentTime = time;
+  }
+
+  #setSpeed() {
+    const video = this.#video;
+    // Firefox gives its time in steps of 40 ms, so only a mean tells how late it is.
+    this.#lates = [...this.#lates.slice(1 - LATES_AVERAGED), this.late];
+    const mean = this.#lates.reduce((sum, one) => sum + one) / this.#lates.length;
+    const isInStep = Math.abs(mean) < (video.playbackRate === 1 ? LOOSE : TIGHT);
+    const change = Math.min(MOST_SPEED_CHANGE, Math.ceil((100 * Math.abs(mean)) / CATCH_UP_IN) / 100);
+    const speed = isInStep ? 1 : 1 + Math.sign(mean) * change;
+    if (speed !== video.playbackRate) video.playbackRate = speed;
+  }
+}
