@@ -105,3 +105,5 @@ thaws first has its late frames played at their first times, and so sooner after
 
 In `mixed` 3752 a restarted encoder's random stamps happened to carry on from the old ones, less one frame. That was no seam, so
 the old fit smoothed them 33 ms early until 250 ms of steady arrivals moved it. The fit now starts afresh after any stop (233bba3).
+
+That restart and the switch at 45 ms of misfit made two sources disagree, and one-deadline.md replaces both.

@@ -66,3 +66,53 @@ The linter was the largest cost, and four fifths of it went on matching system h
 `Nodes.StallsCostOnly...` passed, and then LeakSanitizer found 24 bytes from a `strdup` in librist: the length of a listener's URL, which librist leaks when it
 cannot bind. We try the port first for that very reason. But a child process that was starting in another thread held a copy of the trial socket just after we had closed it.
 With four threads starting children, 12 of 300 listeners failed to bind. The trial socket now allows reuse once it has bound, and none fails. A suppression would have hidden that.
+
+## An SRT caller that hung up on an answer
+
+`Srt.AListenerTakesANewPassphraseOnItsOldPort` failed under TSan beside a report of a race, and we first took the failure for the
+report's own stall. But it also failed without one: 4 of 150 runs, at a load of about 65. Both ends' logs showed the listener
+sending to a caller that had just said "nothing answers". The caller polled its socket's state, and libsrt 1.5.1 calls a socket
+broken while it is neither connecting nor connected, which it briefly is as it takes the answer. So a real input or output could
+drop a good call and lose the time until its next try. The caller now waits for libsrt's event, and 420 of 420 runs passed.
+
+## A race that came and went with TSan's memory
+
+TSan said that a listener was freed after a thread of libsrt's had read it. It said so in 4 of 4 processes with its usual history, and in
+none of 4 with the longest. libsrt orders the two by a lock that TSan cannot see, and our suppression named the callback, so it
+stopped matching whenever TSan had forgotten that stack. A longer history would only have made that rarer.
+
+Reading showed a true fault next to it. The handler for refusals pointed at the listener, and stayed on libsrt's thread, which the
+next listener on the port inherits. Those threads now hold only a key, and look it up under a lock of ours (`srt_screen.h`). The
+suppression of the callback is gone.
+
+## Two tests that raced their own work
+
+Each failed once under a sanitizer, and we found the causes by reading. The test of lent bytes left one client waiting while
+another read 15 MB, on a server that sheds a client after 5 s. It now has a server without that limit, which has its own test. The
+test of a match's availability stopped an edge 4 s into the match, but only after two commands had ended. It measured 82%, which is a stop 0.9 s
+late. A thread now stops the edge on time. Neither test's assertions changed.
+
+## A copy that was not a copy
+
+A later run of CI failed on two tests under TSan. The test of twins gave each edge three RTP outputs: one to compare, one for GStreamer and
+one for ffmpeg. Its log showed that the first had skipped frame 291 in a stall, while the other twin was dead, and that GStreamer's had not.
+So GStreamer rightly wrote a frame more than the test expected. Each receiver now gets its legs through a tap, and is held to what
+passed that tap. Both pairs of legs are compared byte for byte, where one was before.
+
+The other waited 30 s for an SRT listener to take a port that had been freed. It kept no log, and passed 300 times in a row afterwards, so
+its cause is not proved. It was one of three tests that still freed a port of the kernel's choice, which any test beside it may then
+be lent. They now use claimed ports, and inputs and outputs print their events when a test fails.
+
+## A seat given on an old load
+
+Repeating the suites at a load of 40 to 55 showed one more, once in three passes under TSan: a server that had just been busy for 4 s gave a
+newcomer a seat. It measured its load at the start of each turn, and took newcomers at the end, so one that called just as a long turn
+ended was judged by the time before it. That was the product's fault. It now measures again first.
+
+## A wall that was right
+
+Under ASan, the wall said that a region's cut had cost 649 frames, and the test wanted the decoders' 650. The wall had told the other one by itself: an edge had woken
+late, ten seconds before the cut. The test now wants the cut and any such incidents to add up to the decoders' count exactly. Its reviewer saw that a wall
+could then pass by blaming the host for the cut, so those incidents may hold three frames at most.
+
+The test of a thin line failed twice in five passes, with a wall that was two frames short of the report. That one was the product's fault (23748ca).

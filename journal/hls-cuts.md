@@ -1,5 +1,7 @@
 # Who cuts the HLS stream, and what a gap looks like
 
+The numbering here was replaced by [numbers from the stream](numbers-from-the-stream.md).
+
 **Problem.** A CDN or player may change edge between any two requests, so a name must have one content
 everywhere, and a media sequence number one name. Edges start at different times and miss different frames.
 

@@ -1,5 +1,7 @@
 # HLS through a takeover, a split and a restart
 
+The numbering here was replaced by [numbers from the stream](numbers-from-the-stream.md).
+
 **Problem.** With one encoder a takeover cost UDP nothing, but HLS got a gap and a discontinuity. While two sources led, one
 sequence number had two names. A restarted edge held requests that its twin could have answered. All three showed with hls.js
 behind the example nginx.

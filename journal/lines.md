@@ -39,6 +39,7 @@ A restart must take its node's place at once, and looks just like a second host.
 every restart. But a process that has ended never comes back, so a displaced boot that shakes hands again proves the duplicate, and
 keeps the place from then on. The first host loses its link once, for a few round trips. Each server decides alone, so the two hosts
 may each hold a different relay; no agreement between servers was tried.
+That left sites dark, and was [replaced](one-key-two-hosts.md).
 
 ## What a core dump opens
 

@@ -36,3 +36,51 @@ time (paced jitter at p99: 9.8 ms at 8 Mbps, 43 at 1 Mbps); at 5 ms it slips whe
 
 An edge could re-time such a feed by its PCR alone, behind a buffer of its own. I did not build it:
 each edge would settle on an offset that depends on when it joined, so sites would no longer agree.
+
+## Full datagrams, each with its own stamp (56ee7f2)
+
+Hardware decoders often take only seven packets to a datagram (SMPTE ST 2022-2). Cutting each frame afresh left 4 to 11% of them short,
+and all of a frame's datagrams bore one RTP stamp.
+
+| option | why not, or why |
+| --- | --- |
+| pad each frame's last datagram with null packets | Not built. It adds about 2.6% to the rate, spoils the PCRs' accuracy, and changes the bytes |
+| always cut by the count of packets | Not built. A slate of two packets a frame would wait three frames for its datagram |
+| let each edge judge the rate from the PCRs | Not built. A twin that has just joined, or missed a frame, would cut and stamp otherwise |
+| **the source judges the rate, and signs each frame's packet times** | 1 byte a frame, or 9 at a constant rate |
+
+One count serves both kinds of feed: where the rate varies, the source rounds its count of packets up to a whole datagram after each
+frame. The stamps come from the PCR, because the DTS is up to a second from when a packet is sent, and capture times differ between sources.
+
+Real processes on loopback, on a shared machine at a load of about 35; one run each. A 6 Mbps MPEG-2 multiplex from ffmpeg, 16 s:
+
+| | result |
+| --- | --- |
+| short datagrams; equal stamps | 0 and 0 of 9,128, and the bytes are the input's |
+| arrival less stamp, p1 to p99 | 0.37 ms |
+| a twin that joined late and missed 35 frames | 3 of 7,442 datagrams differ: the short ones at its start and at each end of the gap |
+| the same with `fill=1` | none short, numbers rise by one, the longest silence is 12 ms, and it ends on its twin's numbers |
+
+`bench/pacing.py`, 30 s, PCR jitter in ms at p99:
+
+| feed | f0c82e3 | now, played out at the feed's rate | now, by the datagram's arrival |
+| --- | --- | --- | --- |
+| 8 Mbps | 0.58 | 0.52 | 0.63 |
+| 1 Mbps | 0.57 | 0.38 | 4.66 |
+
+The last column is the price: a PCR no longer leads its datagram, so a decoder that ignores its place there sees up to six packets of
+jitter. That is true of any ST 2022-2 sender. A frame's first byte also leaves up to six packets after its deadline, which is over 8 ms
+below 1.1 Mbps.
+
+**Beside a gap, whole frames and equal twins conflict.** The datagram at each end holds packets of a frame that this edge lacks. Leaving
+it out would cut a frame that the edge does have, so it goes short under the same number, and at least 6 ms late so that the twin's whole
+one is first. If that twin's path is more than about 5 ms slower, the merge loses up to six packets.
+
+**A wrong guess.** At first every new stream counted as constant until its PCRs said otherwise. ffmpeg sends a PCR only every 100 ms or
+so, and by then the count had drifted for good from an unpaced twin's; `Twins.SendTheSameDatagrams...` caught it. Now the first picture
+must look padded, and a small difference is taken back when the rate turns out to vary. At a constant rate, a paced and an unpaced output
+cannot agree.
+
+**Filler** runs 10 ms behind the feed's own time, since a frame may begin 7.5 ms late, and takes the numbers of the packets that it stands
+for. When the encoder itself pauses, nothing counted those packets, so the output counts on by itself and parts from its twin. Hence the
+warning. A feed whose rate varies has no rate to keep, and gets no filler.

@@ -135,3 +135,32 @@ So the simulated gain did not carry over to real processes, and we do not know w
 
 **The audit got only 28 machines** this time, so it cannot be set beside the table above. One edge broke 99.9% there, mostly after its own restart. On one machine,
 the runs that still break a promise are those in which both sources freeze in turn, 2.5 s apart: the edge has not yet caught up from the first.
+
+## A thousand machines, with twins and a standby
+
+`field` with `thousand-twins.toml`, once, at `c98d93f`. Edges had one core, relays three and sources four. Each pair of regions had the middle of the scenario's round trips
+and losses, the same both ways, with up to 4 ms of jitter and no bursts. One of the fifteen pairs, `sa` and `af`, was not confirmed by every machine when it was set.
+The rehearsal was `sixty-twins.toml` at `878ce64`. Its sites were clean, and two of its hosts wrote four frames late in stalls.
+
+| | the rehearsal | a thousand |
+| --- | --- | --- |
+| missed by sites | 0 of 263,910 | 1 of 4,123,200 |
+| missed by hosts; by the worst | 38 of 527,820; 20 | 4,684 of 8,246,400; 352 |
+| late at sites; at hosts | 0; 4 | 1; 229, at 86 hosts |
+| worst skew of sites | 3.0 ms | 7.6 ms |
+| skew of hosts: steady, p99, worst | 0.8, 4.8, 8.0 ms | 1.2, 8.1, 27.7 ms |
+| failovers that lost nothing: the relay; the source | 26 of 26; 60 of 60 | 86 of 87; 948 of 948 |
+| the region played again after, at worst | 433 ms | 1,964 ms; 347 at the median |
+| wire; the source's feeds | 1.257; 4.8 | 1.129; 9.2 |
+| the busier source's CPU | 19% | 40% |
+| stalls over 8 ms; the longest | 155; 45 ms | 18,833; 139 ms |
+| true time good to, at the worst machine | 1.7 ms | 2.2 ms |
+
+The target was at most 1 per million at sites, none late, and skew inside the gate. The first and last are met, and one frame was late at both hosts of a site.
+
+**No frame that was owed was lost to the network.** Every gap outside the cut region says that the host woke too late, and 20 hosts hold two thirds of them. The one frame that a site
+missed is counted against the relay's death, which came 2.6 s before it. But both of `na-edge-98`'s hosts logged a late waking for it. In the simulator, where
+no host stalls, the same faults cost no host a frame.
+
+The slowest return was 36 ms inside the promise, where the simulator gives 400 to 430 ms. We first blamed these machines' tunnels, which delay the first packet
+to a peer. But the three slowest hosts logged that they played again after 300 to 410 ms. They then woke late, and the checker dates a return from the last hole.

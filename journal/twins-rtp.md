@@ -1,5 +1,7 @@
 # The same RTP from any two edges
 
+The numbering here was replaced by [numbers from the stream](numbers-from-the-stream.md).
+
 At f25bca8 an RTP output drew its SSRC and first sequence number at random, stamped with its own clock, and when paced
 cut a datagram before each PCR. No two legs could be merged. Since c5f6de8 all of it follows from the signed frame.
 
