@@ -27,7 +27,7 @@ std::optional<double> median_delay_ms(const NodeRecord& edge, size_t begin, size
 }
 
 /// How long before its sending each frame was captured. Where the encoder leaves that open, the
-/// middle edge tells.
+/// middle edge tells: of two, the earlier, since a host that stalls can only make a frame late.
 std::vector<Duration> capture_leads(const Record& record) {
   std::vector<Duration> leads(record.slots.size());
   std::vector<Duration> delays;
@@ -39,7 +39,9 @@ std::vector<Duration> capture_leads(const Record& record) {
       if (node.has(slot)) delays.push_back(node.outputs[slot].delay());
     }
     if (delays.empty()) continue;
-    leads[slot] = std::clamp(record.latency() - quantile(delays, 0.5), Duration{}, slack);
+    const auto middle = delays.begin() + ((std::ssize(delays) - 1) / 2);
+    std::ranges::nth_element(delays, middle);
+    leads[slot] = std::clamp(record.latency() - *middle, Duration{}, slack);
   }
   return leads;
 }

@@ -14,7 +14,7 @@ bool is_excused(int frames, const std::vector<HostStall>& stalls,
       fmt::format(R"({{"event": "gap", "first": 1, "last": {}, "cause": "{}", )"
                   R"("time": "1970-01-01T00:00:10.000Z", "level": "warning"}})",
                   frames, cause);
-  const MissedFrames missed = judge_gaps(line, 20ms, stalls, processors);
+  const MissedFrames missed = judge_gaps(line, {20ms}, stalls, processors);
   EXPECT_EQ(missed.excused, missed.unexcused.empty() ? frames : 0);
   return missed.unexcused.empty();
 }
@@ -42,6 +42,28 @@ TEST(JudgeGaps, WantsAStallAtEveryDeadline) {
   EXPECT_TRUE(is_excused(10, {{kLogged - 200ms, kLogged - 12ms}}));
   EXPECT_FALSE(is_excused(10, {{kLogged - 100ms, kLogged - 12ms}}));
   EXPECT_TRUE(is_excused(2, {{kLogged - 40ms, kLogged - 32ms}, {kLogged - 20ms, kLogged - 12ms}}));
+}
+
+TEST(JudgeGaps, FramesAreCrowdedOnlyByAsMuchAsTheMachineStalledAtTheirCapture) {
+  const HostStall at_deadlines{kLogged - 30ms, kLogged - 12ms};
+  const auto with_stall_at = [&](Duration before, Duration length) {
+    return is_excused(5, {{kLogged - before - length, kLogged - before}, at_deadlines});
+  };
+  EXPECT_TRUE(with_stall_at(1220ms, 80ms));
+  EXPECT_FALSE(with_stall_at(1220ms, 20ms));
+  EXPECT_FALSE(with_stall_at(800ms, 80ms));
+  EXPECT_FALSE(with_stall_at(1600ms, 80ms));
+  EXPECT_FALSE(is_excused(1, {{kLogged - 1300ms, kLogged - 1220ms}}));
+}
+
+TEST(JudgeGaps, ALineIsLateOnlyByAStallThatHeldItUp) {
+  const HostStall stall{kLogged - 80ms, kLogged - 72ms};
+  const auto held_up = [&](const HostStall& of_logger) {
+    return is_excused(1, {stall, stall, of_logger}, "this host woke too late", 2);
+  };
+  EXPECT_TRUE(held_up({kLogged - 55ms, kLogged - 1ms}));
+  EXPECT_FALSE(held_up({kLogged - 55ms, kLogged - 10ms}));
+  EXPECT_FALSE(held_up({kLogged - 20ms, kLogged - 1ms}));
 }
 
 TEST(JudgeGaps, DoesNotAddUpBriefStallsThatLieApart) {

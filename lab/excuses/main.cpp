@@ -18,7 +18,7 @@ int main(int argc, char** argv) try {
   bool clean = true;
   for (const std::string& path : std::span(words).subspan(1)) {
     if (!std::filesystem::exists(path)) throw std::runtime_error("there is no " + path);
-    const auto missed = judge.judge(lockstep::text_in(path), frame_span);
+    const auto missed = judge.judge(lockstep::text_in(path), {frame_span});
     fmt::print("{}: the machine's own stalls cost {} frames\n", path, missed.excused);
     for (const std::string& line : missed.unexcused) fmt::print("no excuse for {}\n", line);
     clean = clean && missed.unexcused.empty();

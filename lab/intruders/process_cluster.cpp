@@ -280,7 +280,7 @@ std::vector<nlohmann::json> ProcessCluster::events(const std::string& name,
 }
 
 std::vector<std::string> ProcessCluster::gaps(const std::string& edge) {
-  return gap_judge_.judge(log(edge), Duration{1s} / 60).unexcused;
+  return gap_judge_.judge(log(edge), {Duration{1s} / 60, {1200ms, 1500ms, 800ms}}).unexcused;
 }
 
 }  // namespace lockstep::test

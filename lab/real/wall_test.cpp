@@ -6,6 +6,7 @@
 #include "app/ops/as_run.h"
 #include "app/ops/as_run_file.h"
 #include "app/ops/status_client.h"
+#include "lab/excuses/rig_witness.h"
 #include "lab/real/rig.h"
 
 namespace lockstep::lab {
@@ -33,7 +34,7 @@ constexpr std::string_view kEncoderStops = "{at_s=20, do='stop_encoder', node='s
 struct Watched {
   explicit Watched(const std::vector<std::string>& changes)
       : world(parse_scenario(kTwoRegions, "wall", changes)) {
-    Rig rig(world, {.keep = folder.path()});
+    Rig rig(world, {.keep = folder.path(), .on_log = witness.listener()});
     rig.agenda().every(1s, kMeasuredStart,
                        [&] { walls.push_back(fetch_status(rig.places()[0].feed)); });
     rig.agenda().at(world.measured_end(), [&] {
@@ -76,6 +77,7 @@ struct Watched {
 
   WorkFolder folder;
   World world;
+  RigWitness witness{world};
   std::vector<Json> walls;
   std::map<std::string, Json> own_walls;
   std::map<std::string, EdgeProgress> decoders;
@@ -83,8 +85,8 @@ struct Watched {
 };
 
 TEST(RealWall, ARegionThatIsCutOffIsToldOnceWithTheDecodersCount) {
-  const Watched run({fmt::format(
-      "fault=[{{at_s=4, do='cut', node='Europe', peer='*', for_s=8}}, {}]", kEncoderStops)});
+  Watched run({fmt::format("fault=[{{at_s=4, do='cut', node='Europe', peer='*', for_s=8}}, {}]",
+                           kEncoderStops)});
   run.expect_one_account();
   EXPECT_EQ(run.walls.at(10)["headline"], "Europe is cut off");
   EXPECT_EQ(run.walls.at(10)["seen_by_viewers"], true);
@@ -101,7 +103,12 @@ TEST(RealWall, ARegionThatIsCutOffIsToldOnceWithTheDecodersCount) {
       if (entry.key().starts_with("Europe")) woke_late += entry.value().get<std::uint64_t>();
     }
   }
-  EXPECT_LE(woke_late, 3) << "or the wall may be blaming the host for the cut";
+  std::uint64_t excused = 0;
+  for (NodeIndex edge = run.world.first_edge(); edge < run.world.size(); ++edge) {
+    if (run.world.nodes()[edge].name.starts_with("Europe"))
+      excused += run.witness.missed_at(edge).excused;
+  }
+  EXPECT_LE(woke_late, excused) << "or the wall may be blaming the host for the cut";
   skipped -= woke_late;
   std::vector<std::string> of_europe;
   for (const Json& incident : run.walls.at(19)["timeline"]) {
