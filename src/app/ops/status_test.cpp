@@ -217,6 +217,26 @@ TEST(Timeline, ARegionThatIsCutOffIsToldOnceWithItsLengthAndItsCost) {
   EXPECT_EQ(timeline[0]["text"], "eu was cut off for 10.0 s: 12 sites missed 7200 frames in all");
 }
 
+TEST(Timeline, FramesThatAHostSleptThroughJustAfterACutAreNoPartOfIt) {
+  Snapshot snapshot = healthy_cluster(5, 60);
+  cut_off_europe(snapshot, 10s);
+  const UtcTime after = kTestDate - 1min + 12s;
+  const Entry late{.kind = std::string(kGapEntry),
+                   .from = after,
+                   .to = after + 100ms,
+                   .severity = Severity::kWarning,
+                   .subject = "this host woke too late",
+                   .frames = 6};
+  for (SiteView& site : snapshot.cluster.sites) {
+    if (site.name == "edge-1") site.tally.losses.add(late, 100);
+  }
+  change(snapshot, "edge-1").tally.losses.add(late, 100);
+  const Json timeline = status_json(snapshot)["timeline"];
+  ASSERT_EQ(timeline.size(), 2U) << timeline;
+  EXPECT_EQ(timeline[0]["text"], "edge-1 missed 6 frames (this host woke too late)");
+  EXPECT_EQ(timeline[1]["text"], "eu was cut off for 10.0 s: 12 sites missed 7200 frames in all");
+}
+
 TEST(Timeline, ANodeThatDoesNotComeBackWithItsRegionProlongsNoCut) {
   Snapshot snapshot = healthy_cluster(5, 60);
   cut_off_europe(snapshot, 10s);

@@ -6,6 +6,7 @@
 #include <set>
 #include <unordered_set>
 
+#include "core/feed/cause.h"
 #include "core/telemetry/coverage.h"
 
 namespace lockstep {
@@ -73,6 +74,11 @@ Span around(const Incident& cut) {
   return {cut.first().from - kAroundCut, cut.end(kAllTime.to) + kAroundCut};
 }
 
+/// A host's own late waking is no part of a cut, however near to it.
+bool is_hosts_own(const Entry& entry) {
+  return entry.kind == kGapEntry && entry.subject == to_string(Cause::kTooLate);
+}
+
 /// Whether the node went on answering from `from` until the first of the others was back.
 bool was_left_whole(const NodeView& node, UtcTime from, UtcTime first_back) {
   if (!node.answers()) return false;
@@ -94,6 +100,7 @@ Incident::Cut cost_of(const Incident& incident, const std::string& region,
     if (host.summary->region != region || !is_expected_to_play(host.standing)) continue;
     ++cut.sites;
     for (const auto& loss : *site.tally.losses.episodes()) {
+      if (is_hosts_own(loss->entry)) continue;
       const std::uint64_t frames = lockstep::cut(loss->entry, time.from, time.to).frames;
       (loss->entry.kind == kGapEntry ? cut.frames_missed : cut.frames_unrecorded) += frames;
     }
@@ -111,7 +118,7 @@ void leave_to(const Incident& cut, std::vector<Incident::Member>& members) {
     const Entry& entry = member.episode->entry;
     const bool outlasts_it = member.episode->ongoing && !is_ongoing;
     return entry.from >= time.from && entry.from <= time.to && !outlasts_it &&
-           (names.contains(*member.name) || names.contains(entry.subject));
+           !is_hosts_own(entry) && (names.contains(*member.name) || names.contains(entry.subject));
   });
 }
 

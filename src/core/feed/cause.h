@@ -24,6 +24,12 @@ enum class Cause : std::uint8_t {
   kTooLate,
 };
 
+/// Whether it lies with this edge or its line, so that other edges may be playing.
+constexpr bool is_local(Cause cause) {
+  return cause == Cause::kCutOff || cause == Cause::kNotReceived || cause == Cause::kJoining ||
+         cause == Cause::kUnlocked || cause == Cause::kTooLate;
+}
+
 constexpr std::string_view to_string(Cause cause) {
   switch (cause) {
     case Cause::kOffAir:

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/base/frame.h"
+#include "core/feed/cause.h"
 
 namespace lockstep {
 
@@ -36,6 +37,9 @@ class FrameOutput {
   /// and output each in order as its time comes. If it has, the next call only returns those: its
   /// own cues were chosen without knowing of them.
   virtual std::vector<TakenCue> play(LocalTime now, Duration shift, std::vector<Cue> cues) = 0;
+
+  /// The outputs that leave at `shift` have run dry, or their reason has changed.
+  virtual void note_stall(Duration /*shift*/, Cause /*cause*/) {}
 
   /// The distinct non-zero offsets of the outputs. Every frame is cued for each.
   [[nodiscard]] virtual std::span<const Duration> shifts() const { return {}; }

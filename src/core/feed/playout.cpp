@@ -457,6 +457,8 @@ bool Playout::is_stalled_by(Cause cause) const {
 }
 
 bool Playout::is_thawing(LocalTime now) const {
+  // A freeze does not explain an outage that had begun before it.
+  if (is_stalled_by(kCutOff) || is_stalled_by(kSourceSilent)) return false;
   // After a long freeze the host's links are gone, and it has to join again.
   const auto [began, ended] = freezes_.last(now);
   return has_played() && now < ended + std::clamp(ended - began, kSourceUnheard, kTimeToJoin);
@@ -516,6 +518,7 @@ void Playout::watch_for_stall(LocalTime now) {
 
   if (std::holds_alternative<Playing>(state_)) ++stalls_;
   state_ = Stalled{*cause};
+  output_.note_stall(shift_, *cause);
   // Every edge waits for its clock when it starts.
   const bool is_expected = cause == kOffAir || (cause == kUnlocked && !has_played());
   events_.report({is_expected ? Severity::kInfo : Severity::kError,

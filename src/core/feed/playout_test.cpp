@@ -739,6 +739,17 @@ TEST_F(PlayoutTest, ARevokedSourcesEpochEndsAfterOneLatency) {
   EXPECT_THAT(played, ElementsAre(Name{7, 0}));
 }
 
+TEST_F(PlayoutTest, AFreezeDuringACutDoesNotTakeTheBlameForIt) {
+  add(0);
+  run_for(300ms, false);
+  now += 70ms;
+  run_for(30ms, false);
+  add(11);
+  run_for(30ms);
+  EXPECT_THAT(told("stall"), ElementsAre("nothing to play: cut off from the feed"));
+  EXPECT_THAT(told("gap"), ElementsAre("skipped frames 1 to 10: cut off from the feed"));
+}
+
 TEST_F(PlayoutTest, ACutOffEdgeReportsOneStallAndItsEnd) {
   add(0);
   run_for(300ms, false);
