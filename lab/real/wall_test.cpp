@@ -84,6 +84,10 @@ struct Watched {
   Report verdict;
 };
 
+bool woke_too_late(const Json& incident) {
+  return incident["kind"] == "gap" && incident["subject"] == "this host woke too late";
+}
+
 TEST(RealWall, ARegionThatIsCutOffIsToldOnceWithTheDecodersCount) {
   Watched run({fmt::format("fault=[{{at_s=4, do='cut', node='Europe', peer='*', for_s=8}}, {}]",
                            kEncoderStops)});
@@ -98,7 +102,7 @@ TEST(RealWall, ARegionThatIsCutOffIsToldOnceWithTheDecodersCount) {
   // A frame that a stall of this machine cost is an incident of its own, and no part of the cut.
   std::uint64_t woke_late = 0;
   for (const Json& incident : run.walls.back()["timeline"]) {
-    if (incident["kind"] != "gap" || incident["subject"] != "this host woke too late") continue;
+    if (!woke_too_late(incident)) continue;
     for (const auto& entry : incident["frames_missed"].items()) {
       if (entry.key().starts_with("Europe")) woke_late += entry.value().get<std::uint64_t>();
     }
@@ -112,7 +116,8 @@ TEST(RealWall, ARegionThatIsCutOffIsToldOnceWithTheDecodersCount) {
   skipped -= woke_late;
   std::vector<std::string> of_europe;
   for (const Json& incident : run.walls.at(19)["timeline"]) {
-    const bool is_fault = incident["severity"] != "info" && incident["duration_ms"] > 500;
+    const bool is_fault =
+        incident["severity"] != "info" && incident["duration_ms"] > 500 && !woke_too_late(incident);
     if (is_fault && incident.dump().find("Europe") != std::string::npos) {
       of_europe.push_back(incident["text"]);
     }

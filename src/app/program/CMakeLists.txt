@@ -9,6 +9,6 @@ target_link_libraries(lockstep PRIVATE lockstep_app)
 add_dependencies(programs lockstep)
 
 if(BUILD_TESTING)
-  target_link_libraries(app_test PRIVATE lockstep_real)
+  target_link_libraries(app_test PRIVATE lockstep_excuses)
   add_dependencies(app_test lockstep)
 endif()
