@@ -1,6 +1,6 @@
 # Promises that are new or changed since f0c82e3
 
-Drawn by t-ops from `git diff f0c82e3 55013e2 -- README.md docs CHANGELOG.md`, in the style of promises.md. "Was X" names the line of that list which this replaces. docs/results.md is drawn on only through the README.
+Drawn from `git diff f0c82e3 55013e2 -- README.md docs CHANGELOG.md` by a model that wrote none of it. It extends the list that the independent checks of `f0c82e3` used; "Was X" names the line of that list which it replaces. docs/results.md is drawn on only through the README.
 
 ## Apply, the plan and matches
 - **NEW-1** `lockstep apply` puts a plan into force on all running hosts, with the admitting key or an operator's, from wherever a server's UDP port can be reached. It does `plan` and `push` without logins. [docs/operations.md, Changing the tournament; docs/guide.md, 6; CHANGELOG.md, New]
