@@ -257,7 +257,9 @@ class ConfigReader {
       const auto url = read_url(item, parse);
       if (!url) continue;
       const auto has_it = [&](const std::vector<StreamUrl>& list) {
-        return std::ranges::count(list, *url) > 0;
+        return std::ranges::any_of(list, [&url](const StreamUrl& other) {
+          return other == *url || (!url->is_input && other.mixes_with(*url));
+        });
       };
       if (has_it(urls) || std::ranges::any_of(config_.feeds, has_it, of_feed)) {
         item.complain(url->name + " is listed twice; remove one");

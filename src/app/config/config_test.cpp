@@ -175,5 +175,30 @@ TEST(Units, RefuseWhatTheyWouldHaveToGuess) {
   }
 }
 
+TEST_F(ConfigTest, RefusesOneDestinationUnderTwoSpellings) {
+  const auto outputs = [this](const std::string& list) {
+    return complaint(edge_file + "outputs = [" + list + "]");
+  };
+  for (const char* list : {"'match.ts', './match.ts'", "'./a//match.ts', 'file:a/./match.ts'",
+                           "'udp://:6000', 'rtp://127.0.0.1:6000?ttl=3'"}) {
+    EXPECT_THAT(outputs(list), HasSubstr("listed twice")) << list;
+  }
+  EXPECT_EQ(outputs("'rtp://239.1.1.1:6?interface=red', 'rtp://239.1.1.1:6?interface=blue', "
+                    "'srt://cdn:9?streamid=a', 'srt://cdn:9?streamid=b', 'a.ts', 'b.ts'"),
+            "accepted");
+}
+
+TEST_F(ConfigTest, RefusesAKeyThatIsTooDeepToParse) {
+  std::string key = "a";
+  for (int part = 0; part < 100'000; ++part) key += part % 2 == 0 ? ".a" : ". \"=\"";
+  for (const std::string& text : {key + " = 1", "[" + key + "]", "x = { " + key + " = 1 }",
+                                  "x = { y = '''z'''', " + key + " = 1 }"}) {
+    EXPECT_THAT(complaint(edge_file + text), HasSubstr(":3: a key may have 12 parts"));
+  }
+  const std::string dots(50, '.');
+  EXPECT_EQ(complaint(edge_file + "# it's " + dots + "\nstate_dir = \"\\\"" + dots + "\""),
+            "accepted");
+}
+
 }  // namespace
 }  // namespace lockstep

@@ -12,6 +12,7 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kMaxFileBytes = size_t{1} << 20U;
+constexpr size_t kMostKeyParts = 12;
 
 std::string read_text(const std::filesystem::path& path) {
   std::ifstream file(path, std::ios::binary);
@@ -40,6 +41,36 @@ std::string_view syntax_cure(std::string_view description) {
   if (mentions("escape")) return "Write paths with /, or between single quotes";
   if (mentions("redefine")) return "Keep one of the two";
   return R"(Write key = "value", with straight quotes around text, addresses and units)";
+}
+
+/// Where the string that begins at `at` ends.
+size_t end_of_string(std::string_view text, size_t at) {
+  const char quote = text[at];
+  const std::string mark(text.substr(at).starts_with(std::string(3, quote)) ? 3 : 1, quote);
+  for (at += mark.size(); at < text.size() && !text.substr(at).starts_with(mark); ++at) {
+    if (quote == '"' && text[at] == '\\') ++at;
+  }
+  // A long string may end in quotes of its own.
+  return mark.size() == 1 ? at + 1 : text.find_first_not_of(quote, at);
+}
+
+/// The line of the first key with too many parts, or 0. toml++ bounds the nesting of values, but
+/// overflows its stack on such a key.
+size_t line_of_deep_key(std::string_view text) {
+  size_t dots = 0;
+  for (size_t at = 0; at < text.size();) {
+    const char letter = text[at];
+    if (letter == '.' && ++dots == kMostKeyParts) {
+      return 1 + std::ranges::count(text.substr(0, at), '\n');
+    }
+    if (letter == '=' || letter == ',' || letter == '\n') dots = 0;
+    if (letter == '"' || letter == '\'') {
+      at = end_of_string(text, at);
+    } else {
+      at = letter == '#' ? text.find('\n', at) : at + 1;
+    }
+  }
+  return 0;
 }
 
 size_t edit_distance(std::string_view from, std::string_view to) {
@@ -72,6 +103,11 @@ Document::Document(const std::filesystem::path& path) : Document(path, read_text
 
 Document::Document(const std::filesystem::path& path, std::string_view text)
     : name_(path.string()), folder_(std::filesystem::absolute(path).parent_path()), text_(text) {
+  if (const size_t line = line_of_deep_key(text); line != 0) {
+    complain(line,
+             fmt::format("a key may have {} parts at most; put text in quotes", kMostKeyParts));
+    throw_complaints();
+  }
   try {
     root_ = toml::parse(text);
   } catch (const toml::parse_error& error) {

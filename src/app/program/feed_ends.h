@@ -25,7 +25,10 @@ class FeedEnds {
   FeedEnds(const FeedEnds&) = delete;
   FeedEnds& operator=(const FeedEnds&) = delete;
 
+  /// Takes from the host what the new feeds of `config` need, or throws and changes nothing.
+  void prepare(const Config& config);
   /// Sets up what is new in `config`, and gives running feeds their new inputs, outputs and tokens.
+  /// It follows prepare(), and does not throw.
   void add(const Config& config);
   /// Takes down the feeds that `config` lacks. The host must have closed them.
   void remove_all_but(const Config& config);
@@ -43,14 +46,8 @@ class FeedEnds {
  private:
   struct Ends {
     FeedEvents events;
-    std::vector<StreamUrl> legs;
-    /// Null while another is taking its place.
-    std::unique_ptr<Input> input;
-    std::future<std::unique_ptr<Input>> next_input;
+    std::optional<Input> input;
     std::optional<Destinations> destinations;
-
-    ~Ends();
-    void set_input(HelperThreads& helpers, const std::vector<StreamUrl>& fresh);
   };
 
   HelperThreads& helpers_;
@@ -58,6 +55,8 @@ class FeedEnds {
   std::optional<ViewerServer> viewers_;
   std::optional<BackupPlayout> backup_;
   std::map<std::string, std::unique_ptr<Ends>> feeds_;
+  /// Between prepare() and add().
+  std::map<std::string, std::unique_ptr<Ends>> prepared_;
   /// An input or output may take a while to close.
   std::list<std::future<void>> closing_;
 };

@@ -43,9 +43,13 @@ void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<Se
                     const Reply& reply) {
   const Config& fresh = reading.config;
   try {
+    ends_.prepare(fresh);
     host_.replace_credentials(local_now(), fresh.credentials);
   } catch (const std::invalid_argument& error) {
     refuse_reload(fmt::format("{}: {}", fresh.key_file.string(), error.what()), part, reply);
+    return;
+  } catch (const std::system_error& error) {
+    refuse_reload(error.what(), part, reply);
     return;
   }
   ends_.add(fresh);

@@ -43,6 +43,7 @@ std::vector<Pacer::Datagram> Pacer::cut(const Frame& frame, LocalTime due) {
   Place begins = place_ + (first - feed_place_);
   if (!pace) begins = round_up(begins, packets_in_datagram_);
   move_to(begins, due);
+  if (due - begins_at_ > kStampsCompareFor) last_stamp_.reset();
 
   pace_ = pace.value_or(Marks::Pace{.stamp = frame.stamp});
   pace_.stamp += std::chrono::floor<StreamTime>(frame.latency).count();
@@ -135,6 +136,13 @@ std::vector<Pacer::Datagram> Pacer::go_without_frame(LocalTime now) {
   }
   feed_place_ += place_ - before;
   return std::exchange(ready_, {});
+}
+
+void Pacer::go_on(bool fills, Duration later) {
+  settings_.fills = fills;
+  if (ends_at_ == kNever) return;
+  begins_at_ += later;
+  ends_at_ += later;
 }
 
 std::vector<Pacer::Datagram> Pacer::finish(LocalTime now) {

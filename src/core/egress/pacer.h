@@ -42,6 +42,8 @@ class Pacer {
   std::vector<Datagram> go_without_frame(LocalTime now);
   /// The packets that were waiting for the next frame.
   std::vector<Datagram> finish(LocalTime now);
+  /// From here on frames are due so much `later`, as after a reload.
+  void go_on(bool fills, Duration later);
 
  private:
   /// Counts packets. It is the source's count, but for the room that another size of datagram

@@ -10,13 +10,15 @@ RtpNumbering::Numbered RtpNumbering::number(const Frame& frame) const {
   DatagramNumber first = frame.first_datagram;
   DatagramNumber sent_first = first;
   if (last_) {
-    if (stamps_apart(last_->stamp, stamp) < 0s) stamp = last_->stamp;
+    const bool is_recent = frame.capture - last_->capture <= kStampsCompareFor;
+    if (is_recent && stamps_apart(last_->stamp, stamp) < 0s) stamp = last_->stamp;
     if (first < last_->feed_end) first = std::max(first + last_->shift, last_->feed_end);
     // At the usual size the two counts stay equal.
     sent_first = last_->sent_end + (first - last_->feed_end);
   }
   return {.epoch = frame.epoch,
           .number = frame.number,
+          .capture = frame.capture,
           .stamp = stamp,
           .shift = first - frame.first_datagram,
           .feed_end = first + datagrams_for(frame.bytes.size()),

@@ -21,6 +21,8 @@ namespace lockstep {
 
 /// The SSRC, "LOCK". A new one at each takeover would make receivers start afresh.
 inline constexpr std::uint32_t kRtpSource = 0x4c4f'434b;
+/// Stamps wrap, so one that is seven hours later seems to be earlier.
+inline constexpr Duration kStampsCompareFor = 3h;
 
 class RtpNumbering {
  public:
@@ -35,6 +37,7 @@ class RtpNumbering {
   struct Numbered {
     Epoch epoch = 0;
     FrameNumber number = 0;
+    FeedTime capture{};
     std::uint32_t stamp = 0;
     /// How far the source's count was too low. Twins keep it alike, whatever they miss meanwhile.
     DatagramNumber shift = 0;

@@ -1,6 +1,8 @@
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "os/io/recording.h"
 #include "os/io/writer.h"
 
 namespace lockstep::io {
@@ -18,9 +20,18 @@ int open_output(const StreamUrl& url) {
   return file;
 }
 
+/// Links give a file many names, and only this shows that two are one. It locks a byte that no file
+/// reaches, since some shares keep readers out of what is locked.
+void claim(int file) {
+  struct flock byte{.l_type = F_WRLCK, .l_start = off_t{1} << 62U, .l_len = 1};
+  if (fcntl(file, F_OFD_SETLK, &byte) != 0 && (errno == EAGAIN || errno == EACCES)) {
+    throw FileInUse("another output or node is writing to this file");
+  }
+}
+
 class FileWriter : public OutputWriter {
  public:
-  explicit FileWriter(const StreamUrl& url)
+  FileWriter(const StreamUrl& url, Worker& worker)
       : file_(checked(open_output(url), "cannot open it")), flags_(fcntl(file_.get(), F_GETFL)) {
     if (isatty(file_.get()) != 0) {
       throw std::runtime_error("it is a terminal, so pipe it to a player or a file");
@@ -28,6 +39,10 @@ class FileWriter : public OutputWriter {
     struct stat about{};
     checked(fstat(file_.get(), &about), "cannot open it");
     recording_ = S_ISREG(about.st_mode);
+    const bool is_named = url.transport == Transport::kFile;
+    if (is_named && (recording_ || S_ISFIFO(about.st_mode))) claim(file_.get());
+    keeps_notes_ = recording_ && (flags_ & O_APPEND) != 0;
+    if (keeps_notes_) mend(worker);
     fcntl(file_.get(), F_SETFL, flags_ | O_NONBLOCK);
     if (S_ISFIFO(about.st_mode)) fcntl(file_.get(), F_SETPIPE_SZ, kPipeBytes);
   }
@@ -37,6 +52,10 @@ class FileWriter : public OutputWriter {
 
   size_t send(const Piece& piece) override {
     const ByteView bytes = piece.bytes;
+    if (keeps_notes_) {
+      const off_t end = lseek(file_.get(), 0, SEEK_END);
+      keeps_notes_ = note_write(file_.get(), end, end + std::ssize(bytes));
+    }
     const ssize_t written = write(file_.get(), bytes.data(), bytes.size());
     if (written < 0 && errno == EAGAIN) return 0;
     checked(written, "cannot write");
@@ -54,15 +73,26 @@ class FileWriter : public OutputWriter {
   }
 
  private:
+  void mend(Worker& worker) const {
+    try {
+      const off_t removed = remove_cut_frame(file_.get());
+      if (removed == 0) return;
+      worker.warn(fmt::format("removed {} bytes from its end, of a frame that was cut", removed));
+    } catch (const std::system_error& error) {
+      worker.warn(error.what());
+    }
+  }
+
   FileDescriptor file_;
   int flags_;
   bool recording_ = false;
+  bool keeps_notes_ = false;
 };
 
 }  // namespace
 
-std::unique_ptr<OutputWriter> open_file_writer(const StreamUrl& url) {
-  return std::make_unique<FileWriter>(url);
+std::unique_ptr<OutputWriter> open_file_writer(const StreamUrl& url, Worker& worker) {
+  return std::make_unique<FileWriter>(url, worker);
 }
 
 }  // namespace lockstep::io

@@ -1,7 +1,7 @@
 #include "os/io/input.h"
 
 #include <algorithm>
-#include <deque>
+#include <list>
 #include <utility>
 
 #include "core/base/frame.h"
@@ -14,13 +14,6 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kMostQueuedBytes = 4 * kMaxFrameBytes;
-
-std::vector<std::string> names_of(const std::vector<StreamUrl>& urls) {
-  std::vector<std::string> names;
-  names.reserve(urls.size());
-  for (const StreamUrl& url : urls) names.push_back(io::own_name(url.name, names));
-  return names;
-}
 
 void read(const StreamUrl& url, io::Worker& worker, const io::ChunkHandler& deliver) {
   switch (url.transport) {
@@ -41,23 +34,31 @@ void read(const StreamUrl& url, io::Worker& worker, const io::ChunkHandler& deli
 
 class Input::State {
  public:
-  State(const std::vector<StreamUrl>& urls, EventSink& events)
-      : legs_(names_of(urls), events), dropped_(urls.size(), io::Join::kFollows) {
-    const std::vector<std::string> names = names_of(urls);
-    for (const StreamUrl& url : urls) {
-      const size_t leg = workers_.size();
-      io::Worker& worker = workers_.emplace_back(io::Worker::Kind::kInput, names[leg], events);
-      if (!url.caution.empty()) worker.warn(url.caution);
-      worker.start([this, url, leg, &worker] {
-        read(url, worker, [this, leg](io::Chunk chunk) { push(leg, std::move(chunk)); });
-      });
+  explicit State(EventSink& events) : events_(events) {}
+  ~State() {
+    for (Leg& leg : open_) leg.worker.request_stop();
+  }
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+
+  void set(const std::vector<StreamUrl>& urls) {
+    if (urls == urls_) return;
+    urls_ = urls;
+    std::vector<std::string> names(urls.size());
+    keep_or_close(names);
+    for (size_t index = 0; index < urls.size(); ++index) {
+      if (!names[index].empty()) continue;
+      names[index] = io::own_name(urls[index].name, names);
+      open(index, names[index]);
     }
+    legs_.emplace(names, events_);
   }
 
   [[nodiscard]] int fd() const { return doorbell_.fd(); }
 
   void drain(InputSink& sink) {
-    for (io::Worker& worker : workers_) worker.start_if_refused();
+    open_.remove_if([](const Leg& leg) { return !leg.index && leg.worker.finished(); });
+    for (Leg& leg : open_) leg.worker.start_if_refused();
     {
       const std::lock_guard lock(mutex_);
       if (!queue_.empty()) doorbell_.clear();
@@ -66,16 +67,67 @@ class Input::State {
     }
     // Read only now, since the sink takes no chunk to have arrived after it.
     const LocalTime now = local_now();
-    for (auto& [leg, chunk] : draining_) legs_.add(now, leg, std::move(chunk));
+    if (!legs_) return;
+    for (auto& [leg, chunk] : draining_) legs_->add(now, leg, std::move(chunk));
     draining_.clear();
-    legs_.advance(now, sink);
+    legs_->advance(now, sink);
   }
 
  private:
-  void push(size_t leg, io::Chunk chunk) {
+  struct Leg {
+    Leg(StreamUrl its_url, size_t its_index, const std::string& its_name, EventSink& events)
+        : url(std::move(its_url)),
+          name(its_name),
+          index(its_index),
+          worker(io::Worker::Kind::kInput, its_name, events) {}
+
+    StreamUrl url;
+    std::string name;
+    // These two need the lock.
+    /// Its place in the list, until it is closed.
+    std::optional<size_t> index;
+    /// How its next chunk joins the last one that the queue kept.
+    io::Join dropped = io::Join::kFollows;
+    io::Worker worker;
+  };
+
+  /// Fills in the names of the legs that stay.
+  void keep_or_close(std::vector<std::string>& names) {
+    const std::lock_guard lock(mutex_);
+    doorbell_.clear();
+    queue_.clear();
+    queued_bytes_ = 0;
+    for (Leg& leg : open_) {
+      const size_t index = std::ranges::find(urls_, leg.url) - urls_.begin();
+      if (leg.index && index < urls_.size() && names[index].empty()) {
+        names[index] = leg.name;
+        leg.index = index;
+        leg.dropped = io::Join::kNewSender;
+      } else {
+        leg.index.reset();
+        leg.worker.request_stop();
+      }
+    }
+  }
+
+  void open(size_t index, const std::string& name) {
+    const StreamUrl& url = urls_[index];
+    std::vector<io::Worker::Running> in_the_way;
+    for (const Leg& old : open_) {
+      if (!old.index && old.url.may_collide(url)) in_the_way.push_back(old.worker.running());
+    }
+    Leg& leg = open_.emplace_back(url, index, name, events_);
+    if (!url.caution.empty()) leg.worker.warn(url.caution);
+    const io::ChunkHandler deliver = [this, &leg](io::Chunk chunk) { push(leg, std::move(chunk)); };
+    leg.worker.start([&leg, deliver] { read(leg.url, leg.worker, deliver); },
+                     std::move(in_the_way));
+  }
+
+  void push(Leg& leg, io::Chunk chunk) {
     const size_t cost = chunk.bytes.size() + sizeof chunk;
     const std::lock_guard lock(mutex_);
-    io::Join& dropped = dropped_[leg];
+    if (!leg.index) return;
+    io::Join& dropped = leg.dropped;
     if (queued_bytes_ + cost > kMostQueuedBytes) {
       const bool is_new = chunk.join == io::Join::kNewSender || dropped == io::Join::kNewSender;
       dropped = is_new ? io::Join::kNewSender : io::Join::kAfterLoss;
@@ -88,24 +140,28 @@ class Input::State {
     dropped = io::Join::kFollows;
     if (queue_.empty()) doorbell_.ring();
     queued_bytes_ += cost;
-    queue_.emplace_back(leg, std::move(chunk));
+    queue_.emplace_back(*leg.index, std::move(chunk));
   }
 
-  io::Legs legs_;
+  EventSink& events_;
+  std::vector<StreamUrl> urls_;
+  std::optional<io::Legs> legs_;
   Doorbell doorbell_;
   InheritingMutex mutex_;
   std::vector<std::pair<size_t, io::Chunk>> queue_;
   size_t queued_bytes_ = 0;
-  /// For each leg, how its next chunk joins the last one that the queue had room for.
-  std::vector<io::Join> dropped_;
   std::vector<std::pair<size_t, io::Chunk>> draining_;
-  /// Last, so that their threads end before the rest goes.
-  std::deque<io::Worker> workers_;
+  /// With those that are still closing. Last, so that their threads end before the rest goes.
+  std::list<Leg> open_;
 };
 
 Input::Input(const std::vector<StreamUrl>& legs, EventSink& events)
-    : state_(std::make_unique<State>(legs, events)) {}
+    : state_(std::make_unique<State>(events)) {
+  set(legs);
+}
 Input::~Input() = default;
+
+void Input::set(const std::vector<StreamUrl>& legs) { state_->set(legs); }
 
 int Input::fd() const { return state_->fd(); }
 void Input::drain(InputSink& sink) { state_->drain(sink); }

@@ -20,6 +20,10 @@ class Input {
   Input(const Input&) = delete;
   Input& operator=(const Input&) = delete;
 
+  /// Replaces the legs, which counts as a restart of the encoder. One that is in both lists stays
+  /// open, and none waits for an old one unless it needs its port. Never blocks.
+  void set(const std::vector<StreamUrl>& legs);
+
   /// Readable while drain() has something to hand over. Never changes.
   [[nodiscard]] int fd() const;
   /// Hands over what has arrived, with its arrival times. Never blocks. Call it every 10 ms or so

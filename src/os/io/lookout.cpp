@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "os/net/helper_threads.h"
+#include "os/net/os_clock.h"
 #include "os/net/socket_address.h"
 
 namespace lockstep::io {
@@ -9,20 +11,45 @@ namespace {
 
 constexpr Duration kLookEvery = 500ms;
 constexpr Duration kLookUpNamesEvery = 10s;
+/// How long a name is waited for, when there is an earlier answer to go by.
+constexpr Duration kPatience = 300ms;
+
+bool has_names(const StreamUrl& url) {
+  return !HostPort{url.host}.numeric() || !HostPort{url.sender}.numeric();
+}
 
 bool can_move(const StreamUrl& url, const Place& place) {
-  return !HostPort{url.host}.numeric() || !HostPort{url.sender}.numeric() ||
-         !url.interface.empty() || is_multicast(place.address);
+  return has_names(url) || !url.interface.empty() || is_multicast(place.address);
 }
 
 }  // namespace
 
+void Lookout::ask_for_names(const StreamUrl& url) {
+  if (answer_.valid()) return;
+  std::packaged_task<Names()> task([url] { return look_up(url); });
+  std::future<Names> answer = task.get_future();
+  has_names(url) ? std::thread(std::move(task)).detach() : task();
+  answer_ = std::move(answer);
+}
+
+void Lookout::await_names(const StreamUrl& url) {
+  const bool has_earlier = !names_.hosts.empty();
+  const LocalTime until = has_earlier ? local_now() + kPatience : kNever;
+  try {
+    ask_for_names(url);
+    while (answer_.wait_for(10ms) != std::future_status::ready) {
+      if (has_given_up_ || local_now() > until) throw std::runtime_error("no name server answers");
+    }
+    names_ = answer_.get();
+  } catch (const std::runtime_error&) {
+    if (!has_earlier) throw;
+  }
+}
+
 Place Lookout::locate(const StreamUrl& url) {
-  // After a move the names are at hand, and frames are waiting.
-  const std::optional<Names> fresh = moved_ ? std::nullopt : std::optional(look_up(url));
   const std::scoped_lock lock(mutex_);
-  moved_ = false;
-  if (fresh) names_ = *fresh;
+  // After a move the names are at hand, and frames are waiting.
+  if (!moved_.exchange(false)) await_names(url);
   const std::vector<Place> places = places_of(url, names_);
   if (url.has_connection() && !url.listener && !is_multicast(places.front().address)) {
     return places[calls_++ % places.size()];
@@ -51,9 +78,9 @@ void Lookout::watch(const std::stop_token& stop, const StreamUrl& url) {
 }
 
 void Lookout::look(const StreamUrl& url, bool at_names_too) {
-  const std::optional<Names> fresh = at_names_too ? std::optional(look_up(url)) : std::nullopt;
   const std::scoped_lock lock(mutex_);
-  if (fresh) names_ = *fresh;
+  if (at_names_too) ask_for_names(url);
+  if (is_done(answer_)) names_ = answer_.get();
   const std::vector<Place> places = places_of(url, names_);
   const auto is_present = [this](Place place) {
     place.has_route = place_.has_route;

@@ -44,13 +44,15 @@ class Outputs {
   Outputs(const Outputs&) = delete;
   Outputs& operator=(const Outputs&) = delete;
 
-  /// Replaces the set. An output that is in both the old set and the new one is not disturbed.
+  /// Replaces the set. An output that is in both the old set and the new one is not disturbed,
+  /// and a new one goes on from where an earlier one to the same receiver ended.
   void set(const std::vector<StreamUrl>& urls);
   /// Sends the frame to unpaced UDP and RTP outputs, in one system call each, and queues it for the
   /// rest, and for any that would keep the caller long.
   void write(const Release& release);
 
-  /// Call it now and then, as it also starts the threads that the host refused before.
+  /// Call it now and then, as it also starts the threads that the host refused before, and finds
+  /// those that are stuck.
   [[nodiscard]] std::vector<OutputStatus> status() const;
   /// For the as-run record: every output, with what it has taken and dropped since the last call.
   std::vector<OutputDeliveries> take_deliveries();

@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 #include <srt/access_control.h>
 
+#include <mutex>
+
 #include "os/io/srt_tuning.h"
+#include "os/net/os_clock.h"
 
 namespace lockstep::io {
 namespace {
@@ -24,26 +27,64 @@ std::string explain_own_refusal(int reason) {
   return reason == SRT_REJ_FILTER ? explain_srt_refusal(reason) : srt_rejectreason_str(reason);
 }
 
+/// libsrt keeps a socket for some seconds after it is closed. The next listener on that port must
+/// not take it for a stranger's, nor leave it the calls.
+class ClosedSockets {
+ public:
+  void add(const Address& address) {
+    const std::lock_guard lock(mutex_);
+    closed_at_[address] = local_now();
+  }
+
+  std::vector<Address> on(std::uint16_t port) {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(closed_at_, [](const auto& one) { return one.second + kKeptFor < local_now(); });
+    std::vector<Address> addresses;
+    for (const auto& [address, time] : closed_at_) {
+      if (address.port == port) addresses.push_back(address);
+    }
+    return addresses;
+  }
+
+ private:
+  static constexpr Duration kKeptFor = 6s;
+
+  std::mutex mutex_;
+  std::map<Address, LocalTime> closed_at_;
+};
+
+ClosedSockets closed_sockets;
+
 }  // namespace
 
-SrtListener::Door::Door(const Place& place) : socket(place.own, false, place.interface) {
+SrtListener::Door::Door(const Place& place, bool shared)
+    : socket(place.own, shared, place.interface) {
   // Only now, so that a port that is taken is still noticed.
   socket.set_option(SOL_SOCKET, SO_REUSEADDR, 1);
 }
 
 SrtListener::SrtListener(const StreamUrl& url, Worker& worker)
     : url_(url), worker_(worker), place_(worker.locate(url)) {
-  if (is_every_address(place_.own)) {
-    door_.emplace(place_);
-  } else {
+  const std::vector<Address> former = closed_sockets.on(place_.own.port);
+  shares_port_ = !former.empty();
+  if (!is_every_address(place_.own)) {
     listen_on(place_.own);
+    return;
   }
+  door_.emplace(place_, std::exchange(shares_port_, true));
+  for (const Address& address : former) {
+    if (address.is_v4() || !place_.own.is_v4()) open_address(address);
+  }
+}
+
+SrtListener::~SrtListener() {
+  for (const auto& [address, socket] : sockets_) closed_sockets.add(address);
 }
 
 void SrtListener::listen_on(const Address& address) {
   const std::string failure = "cannot listen on " + address.to_string();
   SrtSocket socket(url_);
-  socket.bind({.own = address, .interface = place_.interface}, door_.has_value(), failure);
+  socket.bind({.own = address, .interface = place_.interface}, shares_port_, failure);
   screen_.guard(socket.id(), failure);
   srt_checked(srt_listen(socket.id(), kBacklog), failure);
   sockets_.emplace(address, std::move(socket));
@@ -53,17 +94,20 @@ void SrtListener::open_called_addresses(Door& door) {
   for (int knocks = 0; knocks < kMostKnocksAtOnce; ++knocks) {
     const ReceivedDatagram* knock = door.receiver.next();
     if (knock == nullptr) return;
-    const Address called{knock->to.ip, place_.own.port};
-    if (sockets_.contains(called) || sockets_.size() == kMostAddresses || is_multicast(called) ||
-        (called.is_v4() && takes_only_ipv6(url_))) {
-      continue;
-    }
-    try {
-      listen_on(called);
-    } catch (const std::runtime_error& error) {
-      // Those who are connected at other addresses play on.
-      worker_.warn(error.what());
-    }
+    open_address({knock->to.ip, place_.own.port});
+  }
+}
+
+void SrtListener::open_address(const Address& called) {
+  if (sockets_.contains(called) || sockets_.size() == kMostAddresses || is_multicast(called) ||
+      (called.is_v4() && takes_only_ipv6(url_))) {
+    return;
+  }
+  try {
+    listen_on(called);
+  } catch (const std::runtime_error& error) {
+    // Those who are connected at other addresses play on.
+    worker_.warn(error.what());
   }
 }
 

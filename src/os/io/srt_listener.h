@@ -18,6 +18,7 @@ namespace lockstep::io {
 class SrtListener {
  public:
   SrtListener(const StreamUrl& url, Worker& worker);
+  ~SrtListener();
   SrtListener(const SrtListener&) = delete;
   SrtListener& operator=(const SrtListener&) = delete;
 
@@ -30,7 +31,7 @@ class SrtListener {
 
  private:
   struct Door {
-    explicit Door(const Place& place);
+    Door(const Place& place, bool shared);
 
     UdpSocket socket;
     UdpReceiver receiver{socket};
@@ -38,11 +39,14 @@ class SrtListener {
 
   void listen_on(const Address& address);
   void open_called_addresses(Door& door);
+  void open_address(const Address& called);
   void warn_of_refusal();
 
   StreamUrl url_;
   Worker& worker_;
   Place place_;
+  /// The port may be held by another of our sockets.
+  bool shares_port_ = false;
   std::optional<Door> door_;
   SrtScreen screen_{url_.stream_id};
   std::map<Address, SrtSocket> sockets_;

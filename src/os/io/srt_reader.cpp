@@ -15,6 +15,10 @@ namespace {
 /// An encoder that reconnects leaves its old connection behind for five seconds.
 constexpr size_t kMostConnections = 8;
 constexpr int kWaitMs = 20;
+constexpr Duration kLookAtTailEvery = 1ms;
+constexpr Duration kTailSlack = 100ms;
+constexpr Duration kCallEvery = 100ms;
+constexpr const char* kEnded = "the connection has ended";
 constexpr std::uint32_t kSequenceMask = 0x7fffffff;
 
 class SrtReader {
@@ -32,27 +36,40 @@ class SrtReader {
     srt_checked(srt_epoll_add_usock(poller_, socket.id(), &events), "cannot poll");
     worker_.report_working("connected to " + socket.describe(SRTO_RCVLATENCY));
     const LocalTime now = local_now();
-    const LocalTime settled = now + socket.latency(SRTO_RCVLATENCY) + SenderLock::kSilence;
+    const Duration latency = socket.latency(SRTO_RCVLATENCY);
+    const LocalTime settled = now + latency + SenderLock::kSilence;
     const size_t payload_bytes = socket.payload_bytes();
+    // An encoder that calls from a fixed port is a new sender each time.
+    Address sender = socket.peer();
+    while (std::ranges::count(connections_, sender, &Connection::sender) > 0) ++sender.port;
     connections_.push_back({.socket = std::move(socket),
+                            .sender = sender,
+                            .latency = latency,
                             .payload_bytes = payload_bytes,
                             .heard = now,
                             .settled = settled});
   }
 
-  [[nodiscard]] bool connected() const { return !connections_.empty(); }
+  [[nodiscard]] bool connected() const {
+    return !std::ranges::all_of(connections_, &Connection::has_ended);
+  }
+  /// Whether a connection that has ended still holds something.
+  [[nodiscard]] bool has_tail() const {
+    return std::ranges::any_of(connections_, &Connection::has_ended);
+  }
 
   /// Waits a moment for something to happen, and reads all that there is.
   void read() {
     SRT_EPOLL_EVENT event{};
-    srt_epoll_uwait(poller_, &event, 1, kWaitMs);
+    if (has_tail()) worker_.wait(local_now() + kLookAtTailEvery);
+    srt_epoll_uwait(poller_, &event, 1, has_tail() ? 0 : kWaitMs);
     const LocalTime before_reading = local_now();
     backlog_.note_awake(before_reading);
     for (auto connection = connections_.begin(); connection != connections_.end();) {
-      if (read_all(*connection)) {
+      if (read_all(*connection) || awaits_tail(*connection, before_reading)) {
         ++connection;
       } else {
-        lock_.release(connection->socket.peer());
+        lock_.release(connection->sender);
         connection = connections_.erase(connection);
       }
     }
@@ -64,12 +81,31 @@ class SrtReader {
  private:
   struct Connection {
     SrtSocket socket;
+    /// The peer's address, unless another connection has that.
+    Address sender;
+    Duration latency{};
     size_t payload_bytes = 0;
     LocalTime heard{};
     /// A stream that was under way when the connection was made has shown by this time.
     LocalTime settled{};
     std::optional<std::uint32_t> next_sequence;
+    LocalTime ended = kNever;
+
+    [[nodiscard]] bool has_ended() const { return ended != kNever; }
   };
+
+  /// When its sender hangs up, a connection holds a latency's worth of packets, which the sender
+  /// knows to have arrived. libsrt gives each only when it is due, and no longer says when that is.
+  bool awaits_tail(Connection& connection, LocalTime now) {
+    if (!connection.has_ended()) {
+      connection.ended = now;
+      srt_epoll_remove_usock(poller_, connection.socket.id());
+    }
+    if (!connection.socket.holds_packets()) return false;
+    if (now < connection.ended + connection.latency + kTailSlack) return true;
+    worker_.warn("its sender hung up before a lost packet was repaired, so what followed is lost");
+    return false;
+  }
 
   /// Returns whether the connection is still there.
   bool read_all(Connection& connection) {
@@ -90,11 +126,11 @@ class SrtReader {
       connection.next_sequence = (last + 1) & kSequenceMask;
       // It gives no time for what is left in a connection that has broken, as one does in a freeze.
       const Duration doubt = about.srctime == 0 ? backlog_.doubt(local_now()) : 0s;
-      lock_.add(connection.socket.peer(), {.arrived = connection.heard,
-                                           .doubt = doubt,
-                                           .bytes{buffer.begin(), buffer.begin() + size},
-                                           .lost = lost,
-                                           .under_way = connection.heard < connection.settled});
+      lock_.add(connection.sender, {.arrived = connection.heard,
+                                    .doubt = doubt,
+                                    .bytes{buffer.begin(), buffer.begin() + size},
+                                    .lost = lost,
+                                    .under_way = connection.heard < connection.settled});
     }
     return true;
   }
@@ -107,15 +143,28 @@ class SrtReader {
   std::vector<Connection> connections_;
 };
 
+/// Calls again while the last connection's tail plays out, so that neither costs the other.
+void read_as_caller(const StreamUrl& url, Worker& worker, SrtReader& reader) {
+  reader.add(SrtSocket::call(url, worker));
+  LocalTime next_call = kLongAgo;
+  while ((reader.connected() || reader.has_tail()) && !worker.stopping()) {
+    reader.read();
+    if (reader.connected() || !reader.has_tail() || local_now() < next_call) continue;
+    worker.report_retry(kEnded);
+    try {
+      reader.add(SrtSocket::call(url, worker, [&reader] { reader.read(); }));
+    } catch (const std::runtime_error&) {
+      next_call = local_now() + kCallEvery;
+    }
+  }
+  throw std::runtime_error(kEnded);
+}
+
 }  // namespace
 
 void read_srt(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver) {
   SrtReader reader(worker, deliver);
-  if (!url.listener) {
-    reader.add(SrtSocket::call(url, worker));
-    while (reader.connected() && !worker.stopping()) reader.read();
-    throw std::runtime_error("the connection has ended");
-  }
+  if (!url.listener) return read_as_caller(url, worker, reader);
 
   SrtListener listener(url, worker);
   while (!worker.stopping()) {

@@ -212,6 +212,8 @@ void SrtSocket::bind(const Place& place, bool shared, std::string_view failure) 
     return;
   }
   const UdpSocket ours(place.own, shared, place.interface);
+  // Only now, so that a port that is taken is still noticed, but this holds up no successor.
+  ours.set_option(SOL_SOCKET, SO_REUSEADDR, 1);
   // libsrt expects it to block, and will close it.
   checked(fcntl(ours.descriptor(), F_SETFL, 0), failure);
   const int theirs = checked(fcntl(ours.descriptor(), F_DUPFD_CLOEXEC, 0), failure);
@@ -228,7 +230,8 @@ SrtSocket& SrtSocket::operator=(SrtSocket other) noexcept {
   return *this;
 }
 
-SrtSocket SrtSocket::call(const StreamUrl& url, Worker& worker) {
+SrtSocket SrtSocket::call(const StreamUrl& url, Worker& worker,
+                          const std::function<void()>& meanwhile) {
   SrtSocket socket(url);
   const Place place = worker.locate(url);
   socket.peer_ = place.address;
@@ -236,8 +239,9 @@ SrtSocket SrtSocket::call(const StreamUrl& url, Worker& worker) {
   const SocketAddress name(socket.peer_);
   const CallWatch watch(socket.id_);
   srt_checked(srt_connect(socket.id_, name.get(), static_cast<int>(name.size())), "cannot call");
-  while (!watch.ends_within(10ms) && !worker.stopping() &&
+  while (!watch.ends_within(meanwhile ? 0ms : 10ms) && !worker.stopping() &&
          srt_getrejectreason(socket.id_) == SRT_REJ_UNKNOWN) {
+    if (meanwhile) meanwhile();
   }
   if (socket.connected()) return socket;
   throw std::runtime_error("cannot call: " + explain_srt_refusal(srt_getrejectreason(socket.id_)));
@@ -246,6 +250,8 @@ SrtSocket SrtSocket::call(const StreamUrl& url, Worker& worker) {
 Duration SrtSocket::latency(SRT_SOCKOPT latency_option) const {
   return option(id_, latency_option) * 1ms;
 }
+
+bool SrtSocket::holds_packets() const { return option(id_, SRTO_RCVDATA) > 0; }
 
 size_t SrtSocket::payload_bytes() const {
   return std::max(option(id_, SRTO_MSS) - kHeaderBytes, 1);

@@ -26,8 +26,9 @@ class SrtSocket {
       : id_(std::exchange(other.id_, SRT_INVALID_SOCK)), peer_(other.peer_) {}
   SrtSocket& operator=(SrtSocket other) noexcept;
 
-  /// Waits until the call is answered or has failed.
-  static SrtSocket call(const StreamUrl& url, Worker& worker);
+  /// Waits until the call is answered or has failed. `meanwhile` takes the place of a short sleep.
+  static SrtSocket call(const StreamUrl& url, Worker& worker,
+                        const std::function<void()>& meanwhile = {});
 
   /// A `shared` port may be held on every address by another socket.
   void bind(const Place& place, bool shared, std::string_view failure) const;
@@ -37,6 +38,8 @@ class SrtSocket {
   [[nodiscard]] bool connected() const { return srt_getsockstate(id_) == SRTS_CONNECTED; }
   /// As agreed for one direction: the peer may have raised it.
   [[nodiscard]] Duration latency(SRT_SOCKOPT latency_option) const;
+  /// Whether packets have come that are not due yet.
+  [[nodiscard]] bool holds_packets() const;
   /// What one packet carries, by the smaller `mss` of the two ends. libsrt splits a longer message.
   [[nodiscard]] size_t payload_bytes() const;
   [[nodiscard]] std::string describe(SRT_SOCKOPT latency_option) const;

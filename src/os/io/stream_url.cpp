@@ -517,6 +517,12 @@ class Parser {
     if (!url_.rist_simple) return;
     if (!url_.passphrase.empty()) fail("the simple profile cannot encrypt; use the main one");
     if (url_.port % 2 != 0) fail("the simple profile needs an even port, and uses the next too");
+    if (url_.listener != input_) {
+      fail("in the simple profile the sender calls and the receiver listens; use the main one");
+    }
+    if (url_.host.find(':') != std::string::npos) {
+      fail("librist's simple profile does not work over IPv6; use the main one");
+    }
     if (url_.local_port == 65535) fail("the simple profile uses the port after localport too");
   }
 
@@ -558,7 +564,51 @@ tl::expected<StreamUrl, std::string> parse(std::string_view text, Direction dire
   }
 }
 
+bool is_same_host(const std::string& one, const std::string& other) {
+  if (!is_address(one)) return lower_case(one) == lower_case(other);
+  return HostPort{one}.numeric() == HostPort{other}.numeric();
+}
+
+/// Behind a link, ".." leads elsewhere than its spelling says.
+bool is_same_path(const std::filesystem::path& one, const std::filesystem::path& other) {
+  const auto steps = [](const std::filesystem::path& path) {
+    std::vector<std::filesystem::path> kept(path.begin(), path.end());
+    std::erase(kept, ".");
+    return kept;
+  };
+  return steps(one) == steps(other);
+}
+
 }  // namespace
+
+bool StreamUrl::may_share_peer(const StreamUrl& other) const {
+  if (port != other.port || (transport != other.transport && !(is_udp() && other.is_udp()))) {
+    return false;
+  }
+  if (port == 0) return path.lexically_normal() == other.path.lexically_normal();
+  // A name may stand for any address.
+  return listener || other.listener || !is_address(host) || !is_address(other.host) ||
+         is_same_host(host, other.host);
+}
+
+bool StreamUrl::may_collide(const StreamUrl& other) const {
+  // The simple profile of RIST takes the next port too.
+  const auto bound = [](const StreamUrl& url) {
+    const int first = url.listener ? url.port : url.local_port;
+    return std::pair(first, first + (url.rist_simple ? 1 : 0));
+  };
+  const auto [first, last] = bound(*this);
+  const auto [others_first, others_last] = bound(other);
+  return may_share_peer(other) ||
+         (first != 0 && others_first != 0 && first <= others_last && others_first <= last);
+}
+
+bool StreamUrl::mixes_with(const StreamUrl& other) const {
+  if (!may_share_peer(other) || has_connection()) return false;
+  if (port == 0) return is_same_path(path, other.path);
+  return is_same_host(host, other.host) && interface == other.interface &&
+         local_port == other.local_port && offset == other.offset;
+}
 
 tl::expected<StreamUrl, std::string> parse_input_url(std::string_view url,
                                                      const std::filesystem::path& folder) {

@@ -92,6 +92,13 @@ struct StreamUrl {
   /// From a frame's deadline to when this output is given it.
   [[nodiscard]] Duration shift() const { return ahead ? offset - latency : offset; }
 
+  /// Whether the two may have one decoder, encoder or file at their other end.
+  [[nodiscard]] bool may_share_peer(const StreamUrl& other) const;
+  /// Whether the one must be closed before the other is opened.
+  [[nodiscard]] bool may_collide(const StreamUrl& other) const;
+  /// Whether two outputs would surely mix their bytes, however they are spelled.
+  [[nodiscard]] bool mixes_with(const StreamUrl& other) const;
+
   bool operator==(const StreamUrl&) const = default;
 };
 

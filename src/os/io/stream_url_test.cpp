@@ -109,7 +109,7 @@ TEST(StreamUrl, ReadsRistAsItsToolsSpellIt) {
             std::tuple("rist://@192.0.2.9:9000", true, "horse", 32, 400ms));
   EXPECT_FALSE(input("rist://192.0.2.9:9000").listener);
   EXPECT_EQ(input("rist://192.0.2.9:9000?buffer=20000").latency, 20s);
-  EXPECT_TRUE(input("rist://192.0.2.9:9000?profile=simple").rist_simple);
+  EXPECT_TRUE(input("rist://@192.0.2.9:9000?profile=simple").rist_simple);
 }
 
 TEST(StreamUrl, AnOutputIsShiftedByItsOffsetAndAheadByItsBuffer) {
@@ -184,6 +184,14 @@ TEST(StreamUrl, AMistakeNamesItsCure) {
     EXPECT_THAT(url.error(), HasSubstr(cure));
     EXPECT_THAT(url.error(), Not(HasSubstr("secret")));
   }
+}
+
+TEST(StreamUrl, RefusesWhatTheSimpleProfileOfRistCannotDo) {
+  EXPECT_THAT(parse_output_url("rist://@127.0.0.1:9000?profile=simple").error(),
+              HasSubstr("the sender calls"));
+  EXPECT_THAT(parse_input_url("rist://127.0.0.1:9000?profile=simple").error(),
+              HasSubstr("the sender calls"));
+  EXPECT_THAT(parse_output_url("rist://[::1]:9000?profile=simple").error(), HasSubstr("IPv6"));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <stdexcept>
 
 #include "core/base/frame.h"
 #include "core/input/rtp.h"
@@ -50,12 +51,17 @@ class OutputWriter {
   [[nodiscard]] virtual std::string describe() const = 0;
 };
 
+/// Another output or node is writing to the file, and has the frames that were waiting for it.
+struct FileInUse : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // These may block, and throw when the output cannot be opened.
 
 std::unique_ptr<OutputWriter> open_udp_writer(const StreamUrl& url, Worker& worker);
 std::unique_ptr<OutputWriter> open_srt_writer(const StreamUrl& url, Worker& worker);
 std::unique_ptr<OutputWriter> open_rist_writer(const StreamUrl& url, Worker& worker);
 /// A recording, a named pipe or standard output.
-std::unique_ptr<OutputWriter> open_file_writer(const StreamUrl& url);
+std::unique_ptr<OutputWriter> open_file_writer(const StreamUrl& url, Worker& worker);
 
 }  // namespace lockstep::io

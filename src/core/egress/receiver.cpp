@@ -1,0 +1,74 @@
+#include "core/egress/receiver.h"
+
+namespace lockstep {
+namespace {
+
+/// After so long, a lower number is a new count, as when a source is revoked.
+constexpr Duration kMostDoubt = 1s;
+
+}  // namespace
+
+bool LastGiven::covers(const Frame& other, LocalTime its_deadline) const {
+  if (its_deadline > deadline + kMostDoubt) return false;
+  // Two sources may give one picture different numbers.
+  return other.number <= frame.number ||
+         (other.epoch != frame.epoch && other.capture < frame.capture + kSameMoment);
+}
+
+bool Cutter::Settings::cuts_like(const Settings& other) const {
+  return paced == other.paced && datagrams.datagram_bytes == other.datagrams.datagram_bytes &&
+         datagrams.is_rtp == other.datagrams.is_rtp;
+}
+
+Cutter::Cutter(const Settings& settings)
+    : settings_(settings),
+      pacer_(settings.datagrams),
+      numbering_(settings.datagrams.datagram_bytes) {}
+
+void Cutter::hand_to(const Settings& settings) {
+  const size_t datagram_bytes = settings.datagrams.datagram_bytes;
+  if (settings.cuts_like(settings_)) {
+    pacer_.go_on(settings.datagrams.fills, settings.shift - settings_.shift);
+  } else {
+    pacer_ = Pacer(settings.datagrams);
+    numbering_ = RtpNumbering(datagram_bytes);
+    seam_.begin(/*has_twins=*/datagram_bytes == kRtpPayloadBytes);
+  }
+  settings_ = settings;
+}
+
+std::vector<io::RtpHeader> Cutter::headers(const Frame& frame) {
+  std::vector<io::RtpHeader> headers;
+  const size_t step = settings_.datagrams.datagram_bytes;
+  for (size_t offset = 0; offset < frame.bytes.size(); offset += step) {
+    headers.push_back(numbering_.header(frame, offset));
+  }
+  seam_.pass(headers);
+  return headers;
+}
+
+std::vector<Pacer::Datagram> Cutter::cut(const Frame& frame, LocalTime due) {
+  return joined(pacer_.cut(frame, due));
+}
+
+std::vector<Pacer::Datagram> Cutter::go_without_frame(LocalTime now) {
+  return joined(pacer_.go_without_frame(now));
+}
+
+std::vector<Pacer::Datagram> Cutter::finish(LocalTime now) {
+  std::vector<Pacer::Datagram> last = joined(pacer_.finish(now));
+  // The rest of that datagram would have its number again.
+  if (!last.empty()) seam_.begin(settings_.datagrams.datagram_bytes == kRtpPayloadBytes);
+  return last;
+}
+
+std::vector<Pacer::Datagram> Cutter::joined(std::vector<Pacer::Datagram> datagrams) {
+  if (!settings_.datagrams.is_rtp) return datagrams;
+  std::vector<io::RtpHeader> headers(datagrams.size());
+  std::ranges::transform(datagrams, headers.begin(), &Pacer::Datagram::header);
+  seam_.pass(headers);
+  for (size_t i = 0; i < headers.size(); ++i) datagrams[i].header = headers[i];
+  return datagrams;
+}
+
+}  // namespace lockstep

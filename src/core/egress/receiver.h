@@ -1,0 +1,63 @@
+#pragma once
+
+// What one decoder or recording has had. A reload replaces an output whenever any of its options
+// changes, but the receiver at the other end stays, and must see no frame twice and no number that
+// steps back. So this outlasts the outputs, and each hands it on to the next.
+
+#include <optional>
+#include <vector>
+
+#include "core/base/delivery.h"
+#include "core/egress/pacer.h"
+#include "core/egress/rtp_numbering.h"
+#include "core/egress/rtp_seam.h"
+
+namespace lockstep {
+
+/// The last frame that a receiver was given.
+struct LastGiven {
+  FrameLabel frame;
+  /// Without its output's shift.
+  LocalTime deadline{};
+
+  /// Whether a frame with that deadline is this one, or came before it.
+  [[nodiscard]] bool covers(const Frame& other, LocalTime its_deadline) const;
+};
+
+/// Cuts and numbers a receiver's datagrams. Only one output may use it at a time.
+class Cutter {
+ public:
+  struct Settings {
+    Pacer::Settings datagrams;
+    bool paced = false;
+    /// From a frame's deadline to when it leaves.
+    Duration shift{};
+
+    /// Whether the one can go on in the middle of a datagram of the other's.
+    [[nodiscard]] bool cuts_like(const Settings& other) const;
+  };
+
+  explicit Cutter(const Settings& settings);
+
+  /// Another output takes over.
+  void hand_to(const Settings& settings);
+
+  /// For an RTP output that is not paced. Frames must come in order.
+  std::vector<io::RtpHeader> headers(const Frame& frame);
+
+  // For a paced output, as in Pacer.
+  std::vector<Pacer::Datagram> cut(const Frame& frame, LocalTime due);
+  [[nodiscard]] LocalTime next_wake() const { return pacer_.next_wake(); }
+  std::vector<Pacer::Datagram> go_without_frame(LocalTime now);
+  std::vector<Pacer::Datagram> finish(LocalTime now);
+
+ private:
+  std::vector<Pacer::Datagram> joined(std::vector<Pacer::Datagram> datagrams);
+
+  Settings settings_;
+  Pacer pacer_;
+  RtpNumbering numbering_;
+  RtpSeam seam_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,121 @@
+#include "core/egress/receiver.h"
+
+#include <gmock/gmock.h>
+
+#include "core/marks/marker.h"
+#include "core/ts/test_stream.h"
+
+namespace lockstep {
+namespace {
+
+using Headers = std::vector<io::RtpHeader>;
+
+std::vector<Frame> feed_at(std::optional<double> bps) {
+  std::vector<Frame> feed;
+  Marker marker;
+  ts::TestStream stream({.picture_bytes = 3000, .keyframe_bytes = 9000, .mux_bps = bps});
+  for (FrameNumber number = 1; number <= 200; ++number) {
+    const Duration begins = stream.time();
+    Frame frame{.number = number, .capture = FeedTime{begins}, .bytes = stream.next_frame()};
+    frame.traits.span = stream.time() - begins;
+    marker.add(frame);
+    marker.mark(frame);
+    feed.push_back(std::move(frame));
+  }
+  return feed;
+}
+
+/// The headers that a receiver gets, if a reload changes its output half way.
+Headers play(const std::vector<Frame>& feed, const Cutter::Settings& first,
+             const Cutter::Settings& second) {
+  Headers sent;
+  const auto send = [&sent](const std::vector<Pacer::Datagram>& datagrams) {
+    for (const Pacer::Datagram& datagram : datagrams) sent.push_back(datagram.header);
+  };
+  Cutter cutter(first);
+  const Cutter::Settings* settings = &first;
+  for (const Frame& frame : feed) {
+    const LocalTime deadline{frame.deadline().time_since_epoch()};
+    if (frame.number == feed.size() / 2) {
+      if (!second.cuts_like(first)) send(cutter.finish(deadline));
+      cutter.hand_to(second);
+      settings = &second;
+    }
+    const LocalTime due = deadline + settings->shift;
+    send(cutter.go_without_frame(due));
+    if (settings->paced) {
+      send(cutter.cut(frame, due));
+    } else {
+      std::ranges::copy(cutter.headers(frame), std::back_inserter(sent));
+    }
+  }
+  return sent;
+}
+
+std::vector<Cutter::Settings> all_settings() {
+  std::vector<Cutter::Settings> all;
+  for (const size_t bytes : {188, 940, 1316, 8836}) {
+    for (const bool paced : {false, true}) {
+      all.push_back({.datagrams{.datagram_bytes = bytes, .is_rtp = true}, .paced = paced});
+    }
+  }
+  return all;
+}
+
+void expect_only_forward(const Headers& sent) {
+  for (size_t i = 1; i < sent.size(); ++i) {
+    const io::RtpPacket last = io::parse_rtp(sent[i - 1]).value();
+    const io::RtpPacket next = io::parse_rtp(sent[i]).value();
+    ASSERT_GT(static_cast<std::int16_t>(next.sequence - last.sequence), 0) << i;
+    ASSERT_GE(stamps_apart(last.stamp, next.stamp), 0s) << i;
+  }
+}
+
+TEST(Cutter, NoChangeOfSizeOrPaceTurnsANumberBackAndTwinsComeToAgree) {
+  for (const std::vector<Frame>& feed : {feed_at(std::nullopt), feed_at(8e6)}) {
+    for (const Cutter::Settings& first : all_settings()) {
+      for (const Cutter::Settings& second : all_settings()) {
+        const Headers sent = play(feed, first, second);
+        ASSERT_NO_FATAL_FAILURE(expect_only_forward(sent));
+        if (second.datagrams.datagram_bytes != kRtpPayloadBytes) continue;
+        ASSERT_EQ(sent.back(), play(feed, second, second).back());
+      }
+    }
+  }
+}
+
+TEST(Cutter, AnotherOffsetChangesNoHeader) {
+  const std::vector<Frame> feed = feed_at(8e6);
+  for (const Cutter::Settings& first : all_settings()) {
+    Cutter::Settings later = first;
+    later.shift = 700ms;
+    EXPECT_TRUE(play(feed, first, later) == play(feed, first, first));
+  }
+}
+
+TEST(Cutter, StampsGoOnAfterANightWithoutFrames) {
+  for (const bool paced : {false, true}) {
+    Cutter cutter({.datagrams{.is_rtp = true}, .paced = paced});
+    for (const Duration time : {0h, 8h}) {
+      const Frame frame{.number = static_cast<FrameNumber>(time / 20ms),
+                        .stamp = static_cast<std::uint32_t>(time / 1ms * 90),
+                        .capture = FeedTime{time},
+                        .bytes = ts::TestStream().next_frame()};
+      const io::RtpHeader header =
+          paced ? cutter.cut(frame, LocalTime{time})[0].header : cutter.headers(frame)[0];
+      EXPECT_EQ(io::parse_rtp(header).value().stamp, frame.stamp);
+    }
+  }
+}
+
+TEST(LastGiven, CoversAPictureUnderAnotherSourcesNumberButNotANewCount) {
+  const LastGiven last{label_of({.epoch = 1, .number = 50, .capture = FeedTime{1s}}), {}};
+  EXPECT_TRUE(last.covers({.epoch = 1, .number = 50}, {}));
+  EXPECT_FALSE(last.covers({.epoch = 1, .number = 51, .capture = FeedTime{1001ms}}, {}));
+  EXPECT_TRUE(last.covers({.epoch = 2, .number = 90, .capture = FeedTime{1001ms}}, {}));
+  EXPECT_FALSE(last.covers({.epoch = 2, .number = 91, .capture = FeedTime{1017ms}}, {}));
+  EXPECT_FALSE(last.covers({.epoch = 0, .number = 3}, LocalTime{5s}));
+}
+
+}  // namespace
+}  // namespace lockstep

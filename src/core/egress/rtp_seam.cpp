@@ -1,0 +1,43 @@
+#include "core/egress/rtp_seam.h"
+
+#include "core/egress/rtp_numbering.h"
+#include "core/marks/marks.h"
+
+namespace lockstep {
+namespace {
+
+/// A receiver takes a jump of half the circle for a step back.
+constexpr std::uint16_t kLongestJump = 30'000;
+/// Paced and unpaced stamps differ by a decoder's buffer at most. One that seems further behind has
+/// wrapped.
+constexpr Duration kLongestHold = 10s;
+
+}  // namespace
+
+void RtpSeam::begin(bool has_twins) {
+  is_open_ = holds_stamp_ = last_.has_value();
+  has_twins_ = has_twins;
+}
+
+void RtpSeam::pass(std::span<io::RtpHeader> headers) {
+  for (io::RtpHeader& header : headers) {
+    const io::RtpPacket own = io::parse_rtp(header).value_or(io::RtpPacket{});
+    Numbers numbers{own.sequence, own.stamp};
+    if (last_ && is_open_ && &header == headers.data()) {
+      const auto jump = static_cast<std::uint16_t>(own.sequence - last_->sequence - 1);
+      is_open_ = has_twins_ && jump > kLongestJump;
+      shift_ = is_open_ ? kLongestJump - jump : 0;
+      if (!has_twins_) shift_ = -jump;
+    }
+    if (last_ && holds_stamp_) {
+      const StreamTime behind = stamps_apart(own.stamp, last_->stamp);
+      holds_stamp_ = behind > 0s && behind < kLongestHold;
+      if (holds_stamp_) numbers.stamp = last_->stamp;
+    }
+    numbers.sequence += shift_;
+    header = io::rtp_header(numbers.sequence, numbers.stamp, kRtpSource);
+    last_ = numbers;
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,36 @@
+#pragma once
+
+// A reload can change how an output cuts and counts its datagrams, while its receiver stays. That
+// one drops all that seems older than what it has had, for up to 32,768 datagrams. So the new
+// numbers are joined to the old ones here.
+
+#include <optional>
+#include <span>
+
+#include "core/input/rtp.h"
+
+namespace lockstep {
+
+class RtpSeam {
+ public:
+  /// What follows is another output's. If it `has_twins` it must come to its own numbers, and gets
+  /// there by jumping forward, in several goes if need be. Otherwise it counts on from the last.
+  void begin(bool has_twins);
+  /// Every header passes through here, in order, and a frame's together.
+  void pass(std::span<io::RtpHeader> headers);
+
+ private:
+  struct Numbers {
+    std::uint16_t sequence = 0;
+    std::uint32_t stamp = 0;
+  };
+
+  std::optional<Numbers> last_;
+  bool is_open_ = false;
+  bool has_twins_ = false;
+  /// The new stamps have not yet caught up.
+  bool holds_stamp_ = false;
+  std::uint16_t shift_ = 0;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,251 @@
+// What happens to inputs and outputs when they are replaced, opened again, or left by their peers.
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+
+#include "core/input/rtp.h"
+#include "os/io/test_tools.h"
+#include "os/io/worker.h"
+
+namespace lockstep::io {
+namespace {
+
+using ts::joined;
+
+std::vector<Bytes> some_frames(size_t count, std::uint64_t seed = 1) {
+  return ts::TestStream({.picture_bytes = 2000, .keyframe_bytes = 8000, .seed = seed})
+      .frames(count);
+}
+
+TEST(Reload, AnotherOffsetRepeatsNoFrameAndRtpCountsOn) {
+  TestSocket decoder;
+  const std::string url = "rtp://" + decoder.address() + "?pkt_size=940&offset=";
+  TestOutputs test({url + "-200ms"});
+  const std::vector<Bytes> bytes = some_frames(20);
+  std::vector<FramePtr> frames(bytes.size());
+  std::ranges::transform(bytes, frames.begin(),
+                         [&](const Bytes& one) { return test.next_frame(one, 20ms); });
+  const LocalTime start = local_now() + 1min;
+  const auto release = [&](size_t from, size_t to, Duration shift) {
+    for (size_t i = from; i < to; ++i) {
+      test.outputs.write({frames[i], start + (i * 20ms) + shift, shift});
+    }
+  };
+  release(0, 12, -200ms);
+  test.set({url + "-50ms"});
+  release(5, 20, -50ms);
+
+  Bytes payloads;
+  ASSERT_TRUE(eventually([&] {
+    payloads.clear();
+    for (const Bytes& datagram : decoder.received()) {
+      payloads.insert(payloads.end(), datagram.begin() + sizeof(RtpHeader), datagram.end());
+    }
+    return text_of(payloads).ends_with(text_of(bytes.back()));
+  }));
+  EXPECT_TRUE(payloads == joined(bytes));
+  std::uint16_t sequence = parse_rtp(decoder.received().front()).value().sequence;
+  for (const Bytes& datagram : decoder.received()) {
+    ASSERT_EQ(parse_rtp(datagram).value().sequence, sequence++);
+  }
+}
+
+TEST(Reload, AnEarlierOffsetLogsWhatItLeapsOver) {
+  const std::string url = "udp://127.0.0.1:" + free_port();
+  TestOutputs test({url + "?offset=100ms"});
+  const Bytes bytes = some_frames(1)[0];
+  const LocalTime due = local_now() + 1min;
+  test.outputs.write({test.next_frame(bytes, 20ms), due, 100ms});
+  test.set({url});
+  for (int skipped = 0; skipped < 5; ++skipped) test.next_frame(bytes, 20ms);
+  test.outputs.write({test.next_frame(bytes, 20ms), due + 20ms});
+  EXPECT_TRUE(test.logs("skipped frames 2 to 6"));
+}
+
+TEST(Reload, AWorkerBeginsOnlyWhenThoseThatItReplacesHaveEnded) {
+  TestEvents events;
+  std::atomic<bool> old_has_ended = false;
+  std::atomic<int> saw_it_ended = -1;
+  Worker old(Worker::Kind::kOutput, "old", events);
+  Worker fresh(Worker::Kind::kOutput, "new", events);
+  old.start([&] {
+    old.sleep_until(kNever);
+    sleep_until(local_now() + 50ms);
+    old_has_ended = true;
+  });
+  fresh.start([&] { saw_it_ended = old_has_ended ? 1 : 0; }, {old.running()});
+  old.request_stop();
+  ASSERT_TRUE(eventually([&] { return fresh.finished(); }));
+  EXPECT_EQ(saw_it_ended, 1);
+}
+
+TEST(Reload, AnSrtListenerNeverFindsItsPortTakenByItsFormerSelf) {
+  const std::string rest = ":" + free_port() + "?passphrase=correct-horse-";
+  TestOutputs test({});
+  std::deque<TestInput> receivers;
+  for (size_t change = 1; change <= 3; ++change) {
+    test.set({fmt::format("srt://{}{}", rest, change)});
+    TestInput& receiver = receivers.emplace_back(fmt::format("srt://127.0.0.1{}{}", rest, change));
+    ASSERT_TRUE(receiver.logs("connected to"));
+  }
+  EXPECT_EQ(test.events.count("already in use"), 0);
+}
+
+TEST(Reload, AnOutputThatGetsNoDescriptorSaysSoAndStartsOnceItCan) {
+  const StreamUrl url = parse_output_url("udp://127.0.0.1:" + free_port()).value();
+  TestOutputs test({});
+  // A sanitizer needs descriptors when it first meets a type, so the same is done once with them.
+  for (const bool is_short : {false, true}) {
+    test.set({});
+    rlimit usual{};
+    getrlimit(RLIMIT_NOFILE, &usual);
+    const rlimit none{.rlim_cur = is_short ? 0 : usual.rlim_cur, .rlim_max = usual.rlim_max};
+    setrlimit(RLIMIT_NOFILE, &none);
+    EXPECT_NO_THROW(test.outputs.set({url}));
+    setrlimit(RLIMIT_NOFILE, &usual);
+    EXPECT_EQ(test.events.count("no more files"), is_short ? 1 : 0);
+    EXPECT_TRUE(eventually([&] { return test.outputs.status()[0].working; }));
+  }
+}
+
+TEST(Reload, ALegThatStaysIsNotClosed) {
+  const std::string kept = "127.0.0.1:" + free_port();
+  TestInput input("udp://127.0.0.1:" + free_port(), "udp://" + kept);
+  ASSERT_TRUE(input.logs("input_open", 2));
+  input.set("udp://" + kept);
+  const Bytes stream = joined(some_frames(10));
+  TestSocket().send(kept, stream);
+  EXPECT_TRUE(input.receives(stream));
+  EXPECT_EQ(input.events.count("input_open"), 2);
+}
+
+/// What a recording holds once an edge has started and added a frame.
+Bytes after_restart(const std::string& path, const Bytes& added) {
+  TestOutputs test({path});
+  test.play({added});
+  eventually([&] { return test.outputs.status()[0].frames == 1; });
+  return bytes_in_file(path);
+}
+
+TEST(Recording, LosesOnlyAFrameThatWasCut) {
+  const TestFolder folder;
+  const std::vector<Bytes> frames = some_frames(4);
+  const Bytes whole = joined({frames[0], frames[1]});
+  for (const std::ptrdiff_t cut_at : {0, 189, 1000}) {
+    const std::string path = folder / fmt::format("{}.ts", cut_at);
+    save_file(path, joined({whole, {frames[2].begin(), frames[2].begin() + cut_at}}));
+    EXPECT_TRUE(after_restart(path, frames[3]) == joined({whole, frames[3]})) << cut_at;
+  }
+}
+
+TEST(Recording, FindsACutThatFallsOnTheGridOfPackets) {
+  const TestFolder folder;
+  const std::vector<Bytes> frames = ts::TestStream({.keyframe_bytes = 400'000}).frames(2);
+  const Bytes& large = frames[0];
+  const std::string path = folder / "match.ts";
+  after_restart(path, frames[1]);
+  if (getxattr(path.c_str(), "user.lockstep.last-write", nullptr, 0) < 0 && errno == ENOTSUP) {
+    GTEST_SKIP() << "this disk keeps no notes on files";
+  }
+  after_restart(path, large);
+  std::filesystem::resize_file(path, size_t{47} * 4096);
+  EXPECT_TRUE(after_restart(path, frames[1]) == joined({frames[1], frames[1]}));
+}
+
+TEST(Recording, NeverShortensAFileOfAnotherKind) {
+  const TestFolder folder;
+  const Bytes notes(1000, 'x');
+  const Bytes frame = some_frames(1)[0];
+  save_file(folder / "notes", notes);
+  EXPECT_TRUE(after_restart(folder / "notes", frame) == joined({notes, frame}));
+}
+
+TEST(Recording, UnderTwoNamesHoldsEachFrameOnce) {
+  const TestFolder folder;
+  std::filesystem::create_symlink("match.ts", folder / "link.ts");
+  TestOutputs test({folder / "match.ts"});
+  ASSERT_TRUE(test.logs("output_open"));
+  test.set({folder / "match.ts", folder / "link.ts"});
+  ASSERT_TRUE(test.logs("another output or node is writing"));
+  const std::vector<Bytes> frames = some_frames(5);
+  test.play({frames.begin(), frames.end() - 1});
+  test.set({folder / "link.ts"});
+  ASSERT_TRUE(test.logs("link.ts: recording"));
+  test.play({frames.back()});
+  EXPECT_TRUE(eventually([&] { return bytes_in_file(folder / "match.ts") == joined(frames); }));
+}
+
+TEST(FileInput, SaysThatItsLoopedClipWasEmptiedAndPlaysItAgainOnceItIsBack) {
+  const TestFolder folder;
+  save_file(folder / "clip.ts", joined(some_frames(5)));
+  TestInput input(folder / "clip.ts?loop=1");
+  ASSERT_TRUE(input.logs("playing in a loop"));
+  save_file(folder / "clip.ts", {});
+  ASSERT_TRUE(input.logs("holds no MPEG-TS packets"));
+  save_file(folder / "clip.ts", joined(some_frames(5)));
+  EXPECT_TRUE(input.logs("playing in a loop", 2));
+}
+
+TEST(PipeInput, OneWithoutANameEndsWithItsWriter) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe2(ends.data(), O_CLOEXEC), 0);
+  const FileDescriptor reading(ends[0]);
+  FileDescriptor writing(ends[1]);
+  TestInput input(fmt::format("/dev/fd/{}", reading.get()));
+  ASSERT_TRUE(input.logs("input_open"));
+  writing = {};
+  EXPECT_TRUE(input.logs("come to its end"));
+}
+
+TEST(PipeInput, FindsOneThatIsMadeAgain) {
+  const TestFolder folder;
+  ASSERT_EQ(mkfifo((folder / "pipe").c_str(), S_IRUSR | S_IWUSR), 0);
+  TestInput input(folder / "pipe");
+  ASSERT_TRUE(input.logs("input_open"));
+  std::filesystem::remove(folder / "pipe");
+  ASSERT_EQ(mkfifo((folder / "pipe").c_str(), S_IRUSR | S_IWUSR), 0);
+  const Bytes stream = joined(some_frames(10));
+  save_file(folder / "clip.ts", stream);
+  const Command encoder("cat " + folder / "clip.ts" + " > " + folder / "pipe");
+  EXPECT_TRUE(input.receives(stream));
+}
+
+TEST(SrtInput, PlaysWhatItHoldsWhenItsSenderHangsUp) {
+  for (const bool listens : {true, false}) {
+    const std::string url = "srt://127.0.0.1:" + free_port() + "?latency=3000&linger=10&mode=";
+    TestInput input(url + (listens ? "listener" : "caller"));
+    const std::vector<Bytes> frames = some_frames(10);
+    {
+      TestOutputs sender({url + (listens ? "caller" : "listener")});
+      ASSERT_TRUE(input.logs("connected to") && sender.logs("sending to"));
+      sender.play(frames);
+      ASSERT_TRUE(eventually([&] { return sender.outputs.status()[0].frames == frames.size(); }));
+      sleep_until(local_now() + 1s);
+    }
+    EXPECT_TRUE(input.receives(joined(frames))) << listens;
+  }
+}
+
+TEST(SrtInput, TellsTwoConnectionsFromOnePortApart) {
+  const std::string url = "srt://127.0.0.1:" + free_port() + "?latency=500&";
+  TestInput input(url + "mode=listener");
+  const std::string calling = url + "localport=" + free_port();
+  const std::array<std::vector<Bytes>, 2> lives{some_frames(10, 1), some_frames(10, 2)};
+  std::optional<TestOutputs> first(std::in_place, std::vector{calling});
+  ASSERT_TRUE(first->logs("sending to"));
+  first->play(lives[0]);
+  ASSERT_TRUE(input.receives(joined(lives[0])));
+  // The first stays, as that of a killed encoder does for five seconds.
+  TestOutputs second({calling});
+  ASSERT_TRUE(second.logs("sending to"));
+  second.play(lives[1]);
+  EXPECT_TRUE(input.receives(joined({joined(lives[0]), joined(lives[1])})));
+  EXPECT_EQ(input.having(&FrameTraits::discontinuity).size(), 1);
+  first.reset();
+  EXPECT_THAT(input.having(&FrameTraits::damaged), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace lockstep::io
