@@ -5,6 +5,7 @@
 
 #include "app/ops/as_run.h"
 #include "app/ops/as_run_file.h"
+#include "app/ops/as_run_reader.h"
 #include "app/ops/status_client.h"
 #include "lab/excuses/rig_witness.h"
 #include "lab/real/rig.h"

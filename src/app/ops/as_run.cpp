@@ -41,7 +41,8 @@ void AsRun::add(const NodeEntry& named, bool first_hand) {
 std::vector<SiteReport> AsRun::sites(UtcTime now) const {
   std::vector<SiteReport> reports;
   for (const auto& [feed_name, feed] : feeds_) {
-    const Accountant accountant(feed.owed, {{now - kStillOnItsWay, now + kStillOnItsWay}});
+    const Accountant accountant(feed.owed, {{now - kStillOnItsWay, now + kStillOnItsWay}},
+                                Accountant(feed.owed).timelines_apart(feed.sites));
     for (const auto& [name, hosts] : feed.sites) {
       // A host goes by its own name until it has heard that it may use its site's.
       const bool is_alias = feed.hosts_of_sites.contains(name) && hosts.size() == 1 &&
@@ -69,7 +70,7 @@ std::vector<std::string> AsRun::remarks(const std::vector<SiteReport>& sites) co
       if (site.feed != name) continue;
       std::ranges::copy(site.account.unrecorded_spans, std::back_inserter(unrecorded));
     }
-    const Accountant accountant(feed.owed);
+    const Accountant accountant(feed.owed, {}, Accountant(feed.owed).timelines_apart(feed.sites));
     for (const Span& span :
          shared_with(accountant.untold_by_sources(), joined(std::move(unrecorded), 0s))) {
       if (span.to < span.from + 1s) continue;

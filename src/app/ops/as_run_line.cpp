@@ -1,5 +1,6 @@
 #include "app/ops/as_run_line.h"
 
+#include "app/ops/as_run_seal.h"
 #include "app/ops/json.h"
 
 namespace lockstep {
@@ -45,7 +46,8 @@ NodeEntry entry_of(const Json& line) {
                                                     : std::nullopt,
                     .least_spare = line.contains("spare_us")
                                        ? std::optional(microseconds_at(line, "spare_us"))
-                                       : std::nullopt}};
+                                       : std::nullopt,
+                    .untold = microseconds_at(line, "untold_us")}};
 }
 
 }  // namespace
@@ -75,6 +77,7 @@ std::string as_run_line(const NodeEntry& named) {
   add("offset_us", entry.dating.offset / 1us);
   if (entry.bytes) line["bytes"] = *entry.bytes;
   if (entry.least_spare) line["spare_us"] = *entry.least_spare / 1us;
+  add("untold_us", entry.untold / 1us);
   add("subject", entry.subject);
   add("message", entry.message);
   return json_text(line);
@@ -90,7 +93,9 @@ std::optional<NodeEntry> parse_as_run_line(std::string_view text) {
 
 AsRunLines::Line* AsRunLines::next() {
   const auto parse = [](std::vector<Line> lines) {
-    for (Line& line : lines) line.entry = parse_as_run_line(line.text);
+    for (Line& line : lines) {
+      if (!looks_like_stamp(line.text)) line.entry = parse_as_run_line(line.text);
+    }
     return lines;
   };
   while (taken_ == block_.size()) {

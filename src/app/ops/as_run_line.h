@@ -20,7 +20,7 @@ class AsRunLines {
  public:
   struct Line {
     std::string text;
-    /// Nothing if the line is damaged.
+    /// Nothing if the line is damaged, or is a stamp.
     std::optional<NodeEntry> entry;
   };
 

@@ -1,7 +1,10 @@
 #include "app/ops/as_run_seal.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 
+#include <algorithm>
+#include <charconv>
 #include <fstream>
 #include <sstream>
 
@@ -13,19 +16,42 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kPurpose = "lockstep as-run seal";
+constexpr std::string_view kVersion2Purpose = "lockstep as-run seal";
+constexpr std::string_view kSealPurpose = "lockstep as-run seal 3";
+constexpr std::string_view kStampPurpose = "lockstep as-run stamp";
+constexpr std::string_view kInheritancePurpose = "lockstep as-run inheritance";
+constexpr std::string_view kInheritanceSuffix = ".inherited";
+constexpr std::string_view kStampStart = R"({"kind":"stamp","signature":")";
+constexpr size_t kDayLetters = std::string_view("2027-06-14").size();
 
-struct StoredSeal {
+/// A small file that says who signed it, and holds only under its own name.
+template <class Body>
+struct SignedFile {
+  Body body;
+  /// Kept as bytes, so that a certificate can gain fields.
+  Bytes signer;
+  PublicKey authority{};
+  Signature signature{};
+
+  [[nodiscard]] Bytes signed_part(const fs::path& named) const {
+    return encode(named.filename().string(), body, signer, authority);
+  }
+
+  static auto fields(auto& self) {
+    return std::tie(self.body, self.signer, self.authority, self.signature);
+  }
+};
+
+struct Version2Seal {
   FileMark written;
   FileMark intended;
-  /// Kept as bytes, so that a certificate can gain fields.
   Bytes signer;
   PublicKey authority{};
   bool is_continued = false;
   Signature signature{};
 
-  [[nodiscard]] Bytes signed_part(const fs::path& file) const {
-    return encode(file.filename().string(), written, intended, signer, authority, is_continued);
+  [[nodiscard]] Bytes signed_part(const fs::path& named) const {
+    return encode(named.filename().string(), written, intended, signer, authority, is_continued);
   }
 
   static auto fields(auto& self) {
@@ -33,6 +59,69 @@ struct StoredSeal {
                     self.signature);
   }
 };
+
+template <class Body>
+void write_signed(const fs::path& path, const fs::path& named, std::string_view purpose,
+                  const Body& body, const Credentials& signer) {
+  SignedFile<Body> stored{body, encode(signer.certificate), signer.authority};
+  stored.signature = signer.signing_key().sign(purpose, stored.signed_part(named));
+  const fs::path draft = fs::path(path) += ".new";
+  write_durably(draft, 0, text_of(encode(stored)));
+  fs::rename(draft, path);
+  const std::string what = "cannot write " + path.parent_path().string();
+  const FileDescriptor folder(
+      checked(open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC), what));
+  checked(fsync(folder.get()), what);
+}
+
+template <class Stored>
+std::optional<std::pair<Stored, Certificate>> read_stored(const fs::path& path,
+                                                          const fs::path& named,
+                                                          std::string_view purpose) {
+  const std::ifstream in(path);
+  const std::string bytes = (std::ostringstream() << in.rdbuf()).str();
+  const auto stored = decode<Stored>(bytes_of(bytes));
+  const auto signer = stored ? decode<Certificate>(stored->signer) : std::nullopt;
+  if (!signer || !signer->is_signed_by(stored->authority) ||
+      !verify(signer->key, purpose, stored->signed_part(named), stored->signature)) {
+    return std::nullopt;
+  }
+  return std::pair(*stored, *signer);
+}
+
+template <class Body>
+std::optional<Body> read_signed(const fs::path& path, const fs::path& named,
+                                std::string_view purpose) {
+  auto read = read_stored<SignedFile<Body>>(path, named, purpose);
+  if (!read) return std::nullopt;
+  auto& [stored, signer] = *read;
+  stored.body.signer = signer;
+  stored.body.authority = stored.authority;
+  return stored.body;
+}
+
+/// Its files followed each other by their numbers alone.
+std::optional<AsRunSeal> read_version_2_seal(const fs::path& file) {
+  const auto read = read_stored<Version2Seal>(seal_path(file), file, kVersion2Purpose);
+  if (!read) return std::nullopt;
+  const auto& [stored, signer] = *read;
+  const AsRunName name(file);
+  const auto numbered = [&](unsigned number) {
+    return fmt::format("{}.{}.v2.jsonl", name.day, number);
+  };
+  AsRunSeal seal{.written = stored.written,
+                 .intended = stored.intended,
+                 .is_closed = true,
+                 .signer = signer,
+                 .authority = stored.authority};
+  if (name.number > 1) seal.earlier = EarlierFile{numbered(name.number - 1)};
+  if (stored.is_continued) seal.later = numbered(name.number + 1);
+  return seal;
+}
+
+std::string stamp_with(const Signature& signature) {
+  return fmt::format("{}{:02x}\"}}", kStampStart, fmt::join(signature, ""));
+}
 
 }  // namespace
 
@@ -43,7 +132,85 @@ void FileMark::add_line(std::string_view line) {
   length += line.size() + 1;
 }
 
+AsRunName::AsRunName(const fs::path& file) {
+  const std::string name = file.filename();
+  day = name.substr(0, kDayLetters);
+  std::from_chars(name.data() + std::min(name.size(), kDayLetters + 1), name.data() + name.size(),
+                  number);
+  for (const int known : {1, 2, 3}) {
+    if (name.ends_with(fmt::format(".v{}.jsonl", known))) version = known;
+  }
+}
+
+std::set<fs::path> as_run_files_in(const fs::path& folder) {
+  std::set<fs::path> files;
+  for (fs::path path : fs::directory_iterator(folder)) {
+    if (path.extension() == ".seal") path.replace_extension(".jsonl");
+    if (path.extension() == ".jsonl") files.insert(path);
+  }
+  return files;
+}
+
 fs::path seal_path(const fs::path& file) { return fs::path(file).replace_extension(".seal"); }
+
+void write_seal(const fs::path& file, const AsRunSeal& seal, const Credentials& signer) {
+  write_signed(seal_path(file), file, kSealPurpose, seal, signer);
+}
+
+std::optional<AsRunSeal> read_seal(const fs::path& file) {
+  if (AsRunName(file).version == 2) return read_version_2_seal(file);
+  return read_signed<AsRunSeal>(seal_path(file), file, kSealPurpose);
+}
+
+std::string stamp_line(const fs::path& file, const FileMark& before, const Credentials& signer) {
+  return stamp_with(
+      signer.signing_key().sign(kStampPurpose, encode(file.filename().string(), before)));
+}
+
+bool looks_like_stamp(std::string_view line) {
+  static const size_t kLetters = stamp_with({}).size();
+  return line.size() == kLetters && line.starts_with(kStampStart);
+}
+
+bool is_stamp(std::string_view line, const fs::path& file, const FileMark& before,
+              const Certificate& signer) {
+  if (!looks_like_stamp(line)) return false;
+  Signature signature{};
+  const char* digits = line.data() + kStampStart.size();
+  for (std::uint8_t& byte : signature) {
+    std::from_chars(digits, digits + 2, byte, 16);
+    digits += 2;
+  }
+  return line == stamp_with(signature) &&
+         verify(signer.key, kStampPurpose, encode(file.filename().string(), before), signature);
+}
+
+bool Inheritance::holds(const fs::path& file, const AsRunSeal& seal) const {
+  const auto found = std::ranges::find(files, file.filename().string(), &File::name);
+  return found != files.end() && found->sealed == seal.intended && size_of(file) <= found->size;
+}
+
+void write_inheritance(const fs::path& folder, const Inheritance& inheritance,
+                       const Credentials& signer) {
+  const fs::path path =
+      folder / fmt::format("{:02x}{}",
+                           fmt::join(std::span(signer.certificate.signature).first(8), ""),
+                           kInheritanceSuffix);
+  write_signed(path, path, kInheritancePurpose, inheritance, signer);
+}
+
+std::vector<Inheritance> read_inheritances(const fs::path& folder) {
+  std::vector<Inheritance> all;
+  for (const fs::path& path : fs::directory_iterator(folder)) {
+    if (path.extension() != kInheritanceSuffix) continue;
+    if (auto one = read_signed<Inheritance>(path, path, kInheritancePurpose)) {
+      all.push_back(*std::move(one));
+    }
+  }
+  return all;
+}
+
+std::uint64_t size_of(const fs::path& file) { return fs::exists(file) ? fs::file_size(file) : 0; }
 
 void write_durably(const fs::path& path, std::uint64_t offset, std::string_view bytes) {
   const std::string what = "cannot write " + path.string();
@@ -55,31 +222,6 @@ void write_durably(const fs::path& path, std::uint64_t offset, std::string_view 
     bytes.remove_prefix(checked(write(file.get(), bytes.data(), bytes.size()), what));
   }
   checked(fdatasync(file.get()), what);
-}
-
-void write_seal(const fs::path& file, const FileMark& written, const FileMark& intended,
-                const Credentials& signer, bool is_continued) {
-  StoredSeal seal{written, intended, encode(signer.certificate), signer.authority, is_continued};
-  seal.signature = signer.signing_key().sign(kPurpose, seal.signed_part(file));
-  const fs::path draft = seal_path(file) += ".new";
-  write_durably(draft, 0, text_of(encode(seal)));
-  fs::rename(draft, seal_path(file));
-  const std::string what = "cannot write " + file.parent_path().string();
-  const FileDescriptor folder(
-      checked(open(file.parent_path().c_str(), O_RDONLY | O_CLOEXEC), what));
-  checked(fsync(folder.get()), what);
-}
-
-std::optional<AsRunSeal> read_seal(const fs::path& file) {
-  const std::ifstream in(seal_path(file));
-  const std::string bytes = (std::ostringstream() << in.rdbuf()).str();
-  const auto seal = decode<StoredSeal>(bytes_of(bytes));
-  const auto signer = seal ? decode<Certificate>(seal->signer) : std::nullopt;
-  if (!signer || !signer->is_signed_by(seal->authority) ||
-      !verify(signer->key, kPurpose, seal->signed_part(file), seal->signature)) {
-    return std::nullopt;
-  }
-  return AsRunSeal{seal->written, seal->intended, *signer, seal->authority, seal->is_continued};
 }
 
 }  // namespace lockstep

@@ -66,7 +66,7 @@ class AsRunTest : public testing::Test {
                                  std::initializer_list<const char*> folders = {"one"}) {
     AsRun as_run(kStart + from, kStart + to);
     for (const char* folder : folders) {
-      reading_ = read_entries(root_ / folder, kStart + from, kStart + to, key_.authority,
+      reading_ = read_entries(root_ / folder, kStart + from, kStart + to, trust_,
                               [&](const NodeEntry& named, bool own) { as_run.add(named, own); });
     }
     return as_run.sites(now_);
@@ -74,6 +74,26 @@ class AsRunTest : public testing::Test {
 
   void write(const char* folder, std::span<const NodeEntry> entries) {
     AsRunFiles(root_ / folder, key_).append(entries);
+  }
+  /// `start` is the day and the number.
+  fs::path file_of(const char* folder, const std::string& start) {
+    for (const fs::path& file : as_run_files_in(root_ / folder)) {
+      if (file.filename().string().starts_with(start + ".")) return file;
+    }
+    throw std::out_of_range(start);
+  }
+  /// As `cp` does.
+  void copy(const char* from, const char* to, std::string_view ending = "") {
+    fs::create_directories(root_ / to);
+    for (const fs::path& file : fs::directory_iterator(root_ / from)) {
+      if (file.string().ends_with(ending)) {
+        fs::copy(file, root_ / to, fs::copy_options::overwrite_existing);
+      }
+    }
+  }
+  Credentials key_of(const std::string& name, Role role, Duration issued) {
+    return authority_.admit(name, role, digest_of(bytes_of(name + std::to_string(issued.count()))),
+                            UtcTime{issued}, kStart + 24h);
   }
   Account total(Duration from, Duration to) { return report(from, to).at(0).account; }
   Proof proof() {
@@ -87,6 +107,7 @@ class AsRunTest : public testing::Test {
   Authority authority_{"final", digest_of(bytes_of("1"))};
   Credentials key_ =
       authority_.admit("main", Role::kSource, digest_of(bytes_of("2")), {}, kStart + 24h);
+  Trust trust_{{key_.authority}};
   UtcTime now_ = kStart + 1h;
 };
 
@@ -141,12 +162,11 @@ TEST_F(AsRunTest, MergesOverlappingRecordsWithoutCountingTwice) {
 
 TEST_F(AsRunTest, APowerCutInMidWriteCostsOnlyThatWriteAndIsNoEdit) {
   write("one", std::vector{entry("lima", kPlayedEntry, 0s, 5s)});
-  const fs::path file = root_ / "one/2027-06-14.1.v2.jsonl";
-  const FileMark written = read_seal(file).value().written;
-  FileMark intended = written;
+  const fs::path file = file_of("one", "2027-06-14.1");
+  AsRunSeal seal = read_seal(file).value();
   const std::string line = as_run_line(entry("lima", kPlayedEntry, 10s, 15s));
-  intended.add_line(line);
-  write_seal(file, written, intended, key_);
+  seal.intended.add_line(line);
+  write_seal(file, seal, key_);
   std::ofstream(file, std::ios::app) << line.substr(0, 20);
   write("one", std::vector{entry("lima", kPlayedEntry, 5s, 10s)});
   EXPECT_EQ(total(0s, 1h).frames_played, 500U);
@@ -154,25 +174,27 @@ TEST_F(AsRunTest, APowerCutInMidWriteCostsOnlyThatWriteAndIsNoEdit) {
 }
 
 TEST_F(AsRunTest, EveryKindOfEditShows) {
-  const fs::path file = root_ / "one/2027-06-14.1.v2.jsonl";
+  fs::path file;
   const auto rewrite = [&](auto edit) {
     std::string text = (std::ostringstream() << std::ifstream(file).rdbuf()).str();
     edit(text);
     std::ofstream(file) << text;
   };
   const auto reseal = [&](const Credentials& key) {
-    const FileMark mark = read_seal(file).value().written;
-    write_seal(file, mark, mark, key);
+    write_seal(file, read_seal(file).value(), key);
   };
   const auto remove_newest = [&] {
-    fs::remove(root_ / "one/2027-06-14.2.v2.jsonl");
-    fs::remove(root_ / "one/2027-06-14.2.v2.seal");
+    const fs::path newest = file_of("one", "2027-06-14.2");
+    fs::remove(newest);
+    fs::remove(seal_path(newest));
   };
   const std::vector<std::function<void()>> edits{
       [&] { rewrite([](auto& text) { text[text.find("\"frames\":500") + 9] = '6'; }); },
       [&] { rewrite([](auto& text) { text.erase(0, text.find('\n') + 1); }); },
       [&] { rewrite([](auto& text) { text.erase(text.rfind('\n', text.size() - 2) + 1); }); },
       [&] { rewrite([](auto& text) { text += text.substr(0, text.find('\n') + 1); }); },
+      [&] { rewrite([](auto& text) { text += text; }); },
+      [&] { rewrite([](auto& text) { text.clear(); }); },
       [&] { fs::remove(file); },
       [&] { fs::remove(seal_path(file)); },
       [&] { fs::remove(file) && fs::remove(seal_path(file)); },
@@ -186,14 +208,158 @@ TEST_F(AsRunTest, EveryKindOfEditShows) {
             "main", Role::kSource, digest_of(bytes_of("2")), {}, kStart));
       },
       [&] { reseal(authority_.admit("lima", Role::kEdge, digest_of(bytes_of("3")), {}, kStart)); }};
-  for (size_t index = 0; index < edits.size(); ++index) {
-    fs::remove_all(root_);
-    write("one", match());
-    write("one", match());
-    ASSERT_EQ(proof(), Proof::kSealed);
-    edits[index]();
-    EXPECT_EQ(proof(), Proof::kEdited) << index;
+  // A file that nothing follows has only its own seal to go by, and cannot be missed.
+  for (const bool is_followed : {true, false}) {
+    for (size_t index = 0; index < edits.size(); ++index) {
+      if (!is_followed && index >= 8 && index <= 10) continue;
+      fs::remove_all(root_);
+      write("one", match());
+      if (is_followed) write("one", match());
+      file = file_of("one", "2027-06-14.1");
+      ASSERT_EQ(proof(), Proof::kSealed);
+      edits[index]();
+      EXPECT_EQ(proof(), Proof::kEdited) << index << is_followed;
+    }
   }
+}
+
+TEST_F(AsRunTest, ARecordThatIsRestoredBesideARunningNodeStaysWholeAndSoDoesItsOwn) {
+  write("saved",
+        std::vector{entry("lima", kPlayedEntry, 0s, 4s), entry("lima", kGapEntry, 4s, 5s)});
+  AsRunFiles running(root_ / "one", key_);
+  running.append(std::vector{entry("lima", kPlayedEntry, 10s, 12s)});
+  copy("saved", "one");
+  running.append(std::vector{entry("lima", kPlayedEntry, 12s, 15s)});
+  write("one", std::vector{entry("lima", kPlayedEntry, 15s, 16s)});
+  EXPECT_EQ(total(0s, 1h).frames_played, 500U);
+  EXPECT_EQ(total(0s, 1h).frames_missed, 50U);
+  EXPECT_EQ(reading_.proof, Proof::kSealed);
+}
+
+TEST_F(AsRunTest, TheManualsBackupAndRestoreWorkBesideARunningNode) {
+  std::vector<std::string> lines;
+  std::ifstream manual(LOCKSTEP_SOURCE_DIR "/docs/operations.md");
+  for (std::string line; std::getline(manual, line);) {
+    if (line.starts_with("cp "))
+      lines.push_back(fmt::format("cd '{}' && {}", root_.string(), line));
+  }
+  ASSERT_EQ(lines.size(), 2U);
+  fs::create_directories(root_ / "BACKUP");
+  write("STATE/as-run", std::vector{entry("lima", kPlayedEntry, 0s, 2s)});
+  AsRunFiles running(root_ / "STATE/as-run", key_);
+  running.append(std::vector{entry("lima", kPlayedEntry, 2s, 4s)});
+  // NOLINTBEGIN(cert-env33-c,concurrency-mt-unsafe,bugprone-command-processor)
+  ASSERT_EQ(std::system(lines[0].c_str()), 0);
+  running.append(std::vector{entry("lima", kPlayedEntry, 4s, 6s)});
+  const fs::path lost = file_of("STATE/as-run", "2027-06-14.1");
+  ASSERT_TRUE(fs::remove(lost) && fs::remove(seal_path(lost)));
+  EXPECT_NE(std::system(lines[1].c_str()), -1);
+  // NOLINTEND(cert-env33-c,concurrency-mt-unsafe,bugprone-command-processor)
+  running.append(std::vector{entry("lima", kPlayedEntry, 6s, 8s)});
+  for (const auto& [folder, frames] : {std::pair{"BACKUP/as-run", 200U}, {"STATE/as-run", 400U}}) {
+    EXPECT_EQ(report(0s, 1h, {folder}).at(0).account.frames_played, frames);
+    EXPECT_EQ(reading_.proof, Proof::kSealed);
+  }
+}
+
+TEST_F(AsRunTest, AnOlderCopyOverTheFileThatIsBeingWrittenDoesNotPassAsWhole) {
+  AsRunFiles running(root_ / "one", key_);
+  running.append(std::vector{entry("lima", kPlayedEntry, 0s, 2s)});
+  copy("one", "saved");
+  running.append(std::vector{entry("lima", kGapEntry, 2s, 4s)});
+  copy("saved", "one");
+  running.append(std::vector{entry("lima", kPlayedEntry, 4s, 6s)});
+  EXPECT_EQ(total(0s, 1h).frames_played, 200U);
+  EXPECT_EQ(reading_.proof, Proof::kUnchecked);
+}
+
+TEST_F(AsRunTest, ACopyOfARunningNodesFolderIsSealedAsFarAsItReaches) {
+  AsRunFiles running(root_ / "live", key_);
+  running.append(std::vector{entry("lima", kPlayedEntry, -100s, -50s)});
+  copy("live", "one", ".seal");
+  copy("live", "two", ".jsonl");
+  running.append(std::vector{entry("lima", kPlayedEntry, -50s, 0s)});
+  copy("live", "one", ".jsonl");
+  copy("live", "two", ".seal");
+  EXPECT_EQ(total(-1h, 1h).frames_played, 5000U);
+  EXPECT_EQ(reading_.proof, Proof::kSealed);
+  EXPECT_EQ(report(-1h, 1h, {"two"}).at(0).account.frames_played, 2500U);
+  EXPECT_EQ(reading_.proof, Proof::kUnchecked);
+  EXPECT_THAT(reading_.remarks, testing::ElementsAre(HasSubstr("sealed until")));
+  // A node that starts with either as its record makes it no worse.
+  for (const auto& [folder, until] : {std::pair{"one", 100s}, {"two", -80s}}) {
+    write(folder, std::vector{entry("lima", kPlayedEntry, 5s, 10s)});
+    report(-1h, until, {folder});
+    EXPECT_EQ(reading_.proof, Proof::kSealed) << folder;
+  }
+  running.close();
+  copy("live", "two", ".seal");
+  report(-1h, 1h, {"two"});
+  EXPECT_EQ(reading_.proof, Proof::kEdited) << "a finished file cannot be caught halfway";
+}
+
+TEST_F(AsRunTest, AnotherNodesFileIsNoPartOfANodesRecord) {
+  write("one", match());
+  AsRunFiles(root_ / "two", key_of("lima", Role::kEdge, 0h))
+      .append(std::vector{entry("lima", kPlayedEntry, 19s, 21s)});
+  copy("two", "one");
+  EXPECT_EQ(proof(), Proof::kSealed) << "a folder may gather several nodes' files";
+  trust_.node = key_.certificate;
+  write("one", match());
+  EXPECT_EQ(proof(), Proof::kEdited);
+}
+
+TEST_F(AsRunTest, AnUnsealedFileNeverSpeaksForATimeThatIsSealed) {
+  write("one", match());
+  std::ofstream(root_ / "one/2027-06-14.v1.jsonl")
+      << as_run_line(entry("lima", kPlayedEntry, -100s, -90s)) << '\n';
+  EXPECT_EQ(total(0s, 1h).frames_played, 1400U);
+  EXPECT_EQ(reading_.proof, Proof::kSealed) << "a match before the upgrade is outside the span";
+  std::ofstream(root_ / "one/2027-06-14.v1.jsonl", std::ios::app)
+      << as_run_line(entry("lima", kPlayedEntry, 19s, 21s)) << '\n';
+  EXPECT_EQ(total(-1h, 1h).frames_played, 1900U);
+  EXPECT_EQ(total(-1h, 1h).frames_missed, 100U);
+  EXPECT_EQ(reading_.proof, Proof::kUnsealed);
+}
+
+TEST_F(AsRunTest, ARevokedKeysSealCountsOnlyForWhatItsSuccessorFound) {
+  const Credentials stolen = key_;
+  {
+    AsRunWriter writer(root_ / "one", stolen);
+    writer.add(entry("lima", kPlayedEntry, 0s, 2s));
+    while (writer.stored() == 0) std::this_thread::sleep_for(20ms);
+    writer.change_key(key_ = key_of("main", Role::kSource, 1h));
+    writer.add(entry("lima", kGapEntry, 2s, 4s));
+  }
+  trust_.revoked["main"] = stolen.certificate.issued;
+  EXPECT_EQ(proof(), Proof::kSealed);
+  EXPECT_EQ(read_seal(file_of("one", "2027-06-14.2")).value().signer, key_.certificate);
+
+  copy("one", "thief");
+  AsRunFiles(root_ / "thief", stolen)
+      .append(
+          std::vector{entry("lima", kPlayedEntry, 2s, 4s), entry("lima", kPlayedEntry, 8s, 9s)});
+  copy("thief", "one");
+  for (const Duration issued : {1h, 2h}) {
+    key_ = key_of("main", Role::kSource, issued);
+    write("one", std::vector{entry("lima", kPlayedEntry, 10s, 11s)});
+    EXPECT_EQ(total(0s, 1h).frames_missed, 100U);
+    EXPECT_EQ(reading_.proof, Proof::kUnchecked);
+  }
+}
+
+TEST_F(AsRunTest, ANewAdmittingKeyMakesNoEditOfWhatWasSealedUnderTheOldOne) {
+  write("one", std::vector{entry("lima", kPlayedEntry, 0s, 5s)});
+  const PublicKey old_authority = key_.authority;
+  authority_ = {"final", digest_of(bytes_of("new"))};
+  key_ = key_of("main", Role::kSource, 1h);
+  trust_ = {{key_.authority}, key_.certificate};
+  write("one", std::vector{entry("lima", kPlayedEntry, 10s, 15s)});
+  report(8s, 1h);
+  EXPECT_EQ(reading_.proof, Proof::kSealed);
+  EXPECT_EQ(proof(), Proof::kUnchecked);
+  trust_.authorities.insert(old_authority);
+  EXPECT_EQ(proof(), Proof::kSealed);
 }
 
 // testdata/record-v1 holds a source's record and its two reports, as release 0.1 made them. One
@@ -225,7 +391,7 @@ TEST_F(AsRunTest, AnEarlierSealedRecordGivesTheFiguresThatItGaveThen) {
   const PublicKey authority = read_seal(folder / "2027-01-06.1.v2.jsonl").value().authority;
   AsRun as_run(UtcTime{}, kStart);
   const AsRunReading reading =
-      read_entries(folder, UtcTime{}, kStart, authority,
+      read_entries(folder, UtcTime{}, kStart, {{authority}},
                    [&](const NodeEntry& named, bool own) { as_run.add(named, own); });
   const Report report{as_run.sites(kStart), reading};
   EXPECT_EQ(reading.proof, Proof::kSealed);
@@ -234,6 +400,27 @@ TEST_F(AsRunTest, AnEarlierSealedRecordGivesTheFiguresThatItGaveThen) {
                                    {"outputs.csv", outputs_csv(report)}}) {
     EXPECT_EQ(text, (std::ostringstream() << std::ifstream(folder / name).rdbuf()).str());
   }
+}
+
+TEST_F(AsRunTest, ANodeGoesOnBesideTheRecordsOfEarlierReleases) {
+  const fs::path stored = LOCKSTEP_SOURCE_DIR "/src/app/ops/testdata";
+  fs::create_directories(root_ / "one");
+  for (const char* release : {"record-v1", "record-v2"}) {
+    fs::copy(stored / release, root_ / "one",
+             fs::copy_options::recursive | fs::copy_options::skip_existing);
+  }
+  trust_.authorities.insert(read_seal(root_ / "one/2027-01-06.1.v2.jsonl").value().authority);
+  const Duration day = *parse_utc("2027-01-06") - kStart;
+  const std::string before = sites_csv({report(day - 24h, day + 24h)});
+  write("one", std::vector{entry("lima", "note", day + 1s, day + 1s)});
+  trust_.node = key_.certificate;
+  std::vector<SiteReport> sites = report(day - 24h, day + 24h);
+  std::erase_if(sites,
+                [](const SiteReport& site) { return site.feed == "final" && site.site == "lima"; });
+  EXPECT_EQ(sites_csv({sites}), before);
+  EXPECT_THAT(reading_.remarks, testing::IsEmpty());
+  report(day, day + 24h);
+  EXPECT_EQ(reading_.proof, Proof::kSealed);
 }
 
 TEST_F(AsRunTest, OldRecordsOfTwoFeedsAreRefusedAndThoseOfOneAreMerged) {
@@ -373,6 +560,69 @@ TEST_F(AsRunTest, TwoMatchesWhoseFeedTimesAreAlikeStayApart) {
   write("one", entries);
   EXPECT_EQ(total(-48h, 1h).frames_played, 700U);
   EXPECT_EQ(total(-48h, 1h).unrecorded, 6s);
+}
+
+TEST_F(AsRunTest, ADateThatIsPutRightAtARestartOfAllNodesTakesNothingFromTheSums) {
+  for (const Duration fast_by : {0s, 6s, 15s, 22s, 30s}) {
+    std::vector entries{entry("main", kOnAirEntry, 0s, 20s), entry("lima", kPlayedEntry, 0s, 20s),
+                        entry("oslo", kPlayedEntry, 0s, 5s), entry("main", kOnAirEntry, 22s, 40s),
+                        entry("lima", kGapEntry, 22s, 23s),  entry("lima", kPlayedEntry, 23s, 40s)};
+    AsRun as_run(kStart - 1h, kStart + 1h);
+    for (size_t index = 0; index < entries.size(); ++index) {
+      NodeEntry& named = entries[index];
+      named.entry.epoch = named.entry.dating.timeline = named.boot = index < 3 ? 1 : 2;
+      if (index < 3) step_date(named, fast_by);
+      as_run.add(named, named.role == Role::kSource);
+    }
+    const std::vector<SiteReport> sites = as_run.sites(now_);
+    EXPECT_EQ(sites.at(0).account.frames_played, 1850U) << to_seconds(fast_by);
+    EXPECT_EQ(sites.at(0).account.unrecorded, 0s);
+    EXPECT_EQ(sites.at(0).account.gaps.at(0).from, kStart + 22s);
+    EXPECT_EQ(sites.at(1).account.unrecorded, 33s);
+  }
+}
+
+TEST_F(AsRunTest, AnEdgesBeliefThatThereIsNoInputExcusesNobodyWhileASourceIsOnAir) {
+  // The input stops from 10 s to 20 s. "lima" is cut off before that, and "oslo" during it.
+  std::vector entries{entry("main", kOnAirEntry, 0s, 10s),   entry("main", kOnAirEntry, 10s, 20s),
+                      entry("main", kOnAirEntry, 20s, 40s),  entry("lima", kPlayedEntry, 0s, 5s),
+                      entry("lima", kStalledEntry, 5s, 40s), entry("oslo", kPlayedEntry, 0s, 10s),
+                      entry("oslo", kStalledEntry, 10s, 40s)};
+  entries[1].entry.kind = kNoInputEntry;
+  entries[4].entry.timed = entries[6].entry.timed = true;
+  entries[6].entry.frames = 0;
+  for (const Cause cause : {Cause::kNoInput, Cause::kCutOff}) {
+    entries[6].entry.subject = to_string(cause);
+    for (const Duration from : {0s, 25s}) {
+      AsRun as_run(kStart + from, kStart + 1h);
+      for (const NodeEntry& named : entries) as_run.add(named);
+      const std::vector<SiteReport> sites = as_run.sites(now_);
+      EXPECT_EQ(sites.at(0).account.frames_missed, from == 0s ? 1250U : 750U);
+      EXPECT_EQ(sites.at(1).account.unrecorded, from == 0s ? 20s : 15s);
+    }
+  }
+}
+
+TEST_F(AsRunTest, WhatAKilledHostMayHavePlayedIsNotMissedByItsSite) {
+  std::vector entries{entry("main", kOnAirEntry, 0s, 30s), entry("a", kPlayedEntry, 0s, 10s),
+                      entry("b", kGapEntry, 0s, 30s)};
+  for (NodeEntry& named : entries) named.site = "lima";
+  entries[1].entry.untold = 11s;
+  write("one", entries);
+  EXPECT_EQ(total(0s, 1h).frames_missed, 450U);
+  EXPECT_EQ(total(0s, 1h).unrecorded, 11s);
+  EXPECT_EQ(total(15s, 1h).unrecorded, 6s);
+
+  // The leader had heard more, and then the host is back.
+  entries = {entry("a", kPlayedEntry, 10s, 16s), entry("a", kPlayedEntry, 25s, 30s)};
+  entries[0].entry.untold = 2s;
+  for (NodeEntry& named : entries) {
+    named.site = "lima";
+    named.boot = named.number;
+  }
+  write("one", entries);
+  EXPECT_EQ(total(0s, 1h).frames_missed, 350U);
+  EXPECT_EQ(total(0s, 1h).unrecorded, 2s);
 }
 
 TEST_F(AsRunTest, AStallsGuessCountsOnlyUntilItsGapIsKnown) {
@@ -529,7 +779,7 @@ TEST_F(AsRunTest, KeepsEntriesUntilTheDiskTakesThem) {
 
 TEST_F(AsRunTest, RefusesANewerFormat) {
   write("one", match());
-  std::ofstream(root_ / "one/2027-06-14.v3.jsonl") << "{}\n";
+  std::ofstream(root_ / "one/2027-06-14.v4.jsonl") << "{}\n";
   EXPECT_THROW(report(0s, 10s), std::runtime_error);
 }
 

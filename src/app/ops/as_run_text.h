@@ -3,7 +3,7 @@
 #pragma once
 
 #include "app/ops/as_run.h"
-#include "app/ops/as_run_file.h"
+#include "app/ops/as_run_reader.h"
 
 namespace lockstep {
 

@@ -15,19 +15,30 @@ namespace lockstep {
 
 class AsRunWriter {
  public:
-  AsRunWriter(std::filesystem::path folder, Credentials signer);
+  AsRunWriter(std::filesystem::path folder, const Credentials& signer);
 
-  void add(NodeEntry entry);
+  /// Returns how many entries have been taken, with this one.
+  std::uint64_t add(NodeEntry entry);
+  /// So many of those are on disk.
+  [[nodiscard]] std::uint64_t stored() const;
+  /// Whether others had better keep their entries for now.
+  [[nodiscard]] bool is_behind() const;
+  /// From the next write on. A key that has been replaced may soon be revoked.
+  void change_key(const Credentials& signer);
   /// Why entries are not reaching the disk, if they are not.
   [[nodiscard]] std::optional<std::string> trouble() const;
 
  private:
   void run(const std::stop_token& stop);
 
+  std::filesystem::path folder_;
   /// Only the thread uses it.
   AsRunFiles files_;
   mutable std::mutex mutex_;
   std::deque<NodeEntry> waiting_;
+  std::uint64_t taken_ = 0;
+  std::uint64_t stored_ = 0;
+  std::optional<Credentials> next_key_;
   std::optional<std::string> trouble_;
   /// Last, so that it has written what is waiting before the rest is destroyed.
   std::jthread thread_;

@@ -30,6 +30,7 @@ void CollectorThread::Work::take(Work& later) {
   }
   move_to(inboxes, later.inboxes);
   move_to(closed, later.closed);
+  if (later.key) key = std::exchange(later.key, {});
   if (!later.snapshots.empty()) snapshots = std::exchange(later.snapshots, {});
 }
 
@@ -85,6 +86,7 @@ void CollectorThread::run(const std::stop_token& stop) {
     Work work = std::exchange(passed_, {});
     lock.unlock();
 
+    if (work.key) writer_.change_key(*work.key);
     Errands errands;
     for (auto& [desk, inbox] : work.inboxes) collect_now(desk, std::move(inbox), errands);
     std::optional<std::string> trouble = writer_.trouble();
@@ -104,11 +106,14 @@ void CollectorThread::collect_now(Desk desk, Inbox inbox, Errands& errands) {
   }
   Feed& feed = feeds_.at(desk);
   inbox.viewpoint.feeds = feeds_.size();
+  feed.unstored.erase(feed.unstored.begin(),
+                      std::ranges::upper_bound(feed.unstored, writer_.stored()));
+  inbox.disk = {.unstored = feed.unstored.size(), .is_behind = writer_.is_behind()};
   Harvest harvest = feed.collector.collect(std::move(inbox));
   for (Errand& errand : harvest.errands) errands.emplace_back(desk, std::move(errand));
   for (NodeEntry& named : harvest.entries) {
     if (named.entry.from <= UtcTime{}) named.entry.from = named.entry.to = utc_now();
-    writer_.add(std::move(named));
+    feed.unstored.push_back(writer_.add(std::move(named)));
   }
 }
 

@@ -29,6 +29,8 @@ class CollectorThread {
   Desk open();
   void collect(Desk desk, Inbox inbox);
   void close(Desk desk);
+  /// The record is sealed with this key from now on.
+  void change_key(const Credentials& own) { unpassed_.key = own; }
   /// Each snapshot gets the cluster that its desk sees, if it has one, and they become latest().
   void publish(std::vector<std::pair<Desk, Snapshot>> feeds);
   /// Passes on the calls above, and gives `run` a few of the errands that have come of earlier
@@ -48,15 +50,18 @@ class CollectorThread {
     std::vector<Desk> closed;
     /// Only the newest are worth making.
     std::vector<std::pair<Desk, Snapshot>> snapshots;
+    std::optional<Credentials> key;
 
     [[nodiscard]] bool empty() const {
-      return inboxes.empty() && closed.empty() && snapshots.empty();
+      return inboxes.empty() && closed.empty() && snapshots.empty() && !key;
     }
     void take(Work& later);
   };
   struct Feed {
     Collector collector;
     std::shared_ptr<Charts> charts;
+    /// The writer's numbers for those of its entries that are not yet on disk.
+    std::deque<std::uint64_t> unstored;
   };
 
   void run(const std::stop_token& stop);

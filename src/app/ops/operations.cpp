@@ -66,8 +66,11 @@ class FeedWatch {
 
 class Operations::State {
  public:
-  State(const StatusSettings& settings, const std::filesystem::path& state_dir, Host& host)
+  State(const StatusSettings& settings, const std::filesystem::path& state_dir, Host& host,
+        EventSink& events)
       : host_(host),
+        events_(events),
+        sealing_key_(host.links().credentials().certificate.signature),
         collector_(as_run_folder(state_dir), host.links().credentials()),
         site_(settings) {}
 
@@ -109,7 +112,22 @@ class Operations::State {
     });
   }
 
+  void watch_record() {
+    const Credentials& own = host_.links().credentials();
+    if (std::exchange(sealing_key_, own.certificate.signature) != own.certificate.signature) {
+      collector_.change_key(own);
+    }
+    const std::optional<std::string>& trouble = collector_.trouble();
+    if (std::exchange(record_is_failing_, trouble.has_value()) == trouble.has_value()) return;
+    events_.report(trouble
+                       ? Event{Severity::kError, "record_failed", *trouble}
+                       : Event{Severity::kInfo, "record_kept", "the as-run record is kept again"});
+  }
+
   Host& host_;
+  EventSink& events_;
+  Signature sealing_key_;
+  bool record_is_failing_ = false;
   CollectorThread collector_;
   std::map<const Node*, std::unique_ptr<FeedWatch>> feeds_;
   std::map<Desk, FeedWatch*> by_desk_;
@@ -122,7 +140,7 @@ class Operations::State {
 
 Operations::Operations(const StatusSettings& settings, const std::filesystem::path& state_dir,
                        Host& host, EventSink& events)
-    : state_(std::make_unique<State>(settings, state_dir, host)) {
+    : state_(std::make_unique<State>(settings, state_dir, host, events)) {
   try {
     const Address address = state_->listen(settings.listen.value_or(kDefaultStatusAddress));
     const std::string url = "http://" + address.to_string() + "/";
@@ -157,6 +175,7 @@ void Operations::advance(LocalTime now) {
     state_->publish_at_ = now + kSnapshotEvery;
     state_->publish(now);
   }
+  state_->watch_record();
   state_->exchange(now);
 }
 

@@ -7,6 +7,7 @@
 
 #include "app/config/config.h"
 #include "app/keys/key_file.h"
+#include "app/ops/as_run_file.h"
 #include "app/ops/as_run_text.h"
 #include "app/ops/print.h"
 #include "app/ops/stored_match.h"
@@ -25,7 +26,7 @@ struct ReportOptions {
   std::vector<std::string> sites;
   std::vector<std::string> feeds;
   std::string match;
-  std::string key;
+  std::vector<std::string> keys;
   bool json = false;
   bool gaps = false;
   bool outputs = false;
@@ -43,7 +44,7 @@ struct Folder {
   fs::path path;
   /// For the entries of a release that did not name their feed.
   std::optional<std::string> feed;
-  std::optional<PublicKey> authority;
+  Trust trust;
   /// Otherwise `feed` is taken from the records named beside it.
   bool names_feed = false;
 };
@@ -52,8 +53,9 @@ Folder find_folder(const fs::path& path) {
   Folder folder{path};
   if (!fs::is_directory(path)) {
     const Config config = read_config(path);
-    folder = {as_run_folder(config.state_dir), config.credentials.certificate.feed,
-              config.credentials.authority};
+    const Credentials& own = config.credentials;
+    folder = {
+        as_run_folder(config.state_dir), own.certificate.feed, {{own.authority}, own.certificate}};
   } else if (fs::exists(as_run_folder(path))) {
     folder.path = as_run_folder(path);
   }
@@ -100,6 +102,21 @@ void refuse_mixed_feeds(const std::vector<Folder>& folders, UtcTime from, UtcTim
   }
 }
 
+/// One node's revocations count in every folder.
+std::map<std::string, UtcTime> revocations_beside(const std::vector<Folder>& folders) {
+  std::map<std::string, UtcTime> revoked;
+  for (const Folder& folder : folders) {
+    try {
+      for (const auto& [name, until] : stored_revocations(folder.path / "..")) {
+        revoked[name] = std::max(revoked[name], until);
+      }
+    } catch (const std::runtime_error& error) {
+      fmt::print(stderr, "Seals are not checked against these revocations: {}\n", error.what());
+    }
+  }
+  return revoked;
+}
+
 /// A bare folder is taken to belong with the nodes whose files are named beside it, if they agree.
 std::vector<Folder> find_folders(const ReportOptions& options) {
   std::vector<Folder> folders;
@@ -108,12 +125,17 @@ std::vector<Folder> find_folders(const ReportOptions& options) {
   for (const std::string& path : options.paths) {
     const Folder& folder = folders.emplace_back(find_folder(path));
     if (folder.feed) feeds.insert(*folder.feed);
-    if (folder.authority) authorities.insert(*folder.authority);
+    authorities.insert(folder.trust.authorities.begin(), folder.trust.authorities.end());
   }
+  const std::map<std::string, UtcTime> revoked = revocations_beside(folders);
   for (Folder& folder : folders) {
     if (!folder.feed && feeds.size() == 1) folder.feed = *feeds.begin();
-    if (!folder.authority && authorities.size() == 1) folder.authority = *authorities.begin();
-    if (!options.key.empty()) folder.authority = load_credentials(options.key).authority;
+    Trust& trust = folder.trust;
+    if (!trust.node && authorities.size() == 1) trust.authorities = authorities;
+    for (const std::string& key : options.keys) {
+      trust.authorities.insert(load_credentials(key).authority);
+    }
+    trust.revoked = revoked;
   }
   return folders;
 }
@@ -162,12 +184,11 @@ void show_report(const ReportOptions& options) {
   Report report;
   refuse_mixed_feeds(folders, from, to);
   for (const Folder& folder : folders) {
-    AsRunReading reading = read_entries(folder.path, from, to, folder.authority,
-                                        [&](NodeEntry entry, bool first_hand) {
-                                          if (entry.feed.empty())
-                                            entry.feed = folder.feed.value_or("");
-                                          as_run.add(entry, first_hand);
-                                        });
+    AsRunReading reading =
+        read_entries(folder.path, from, to, folder.trust, [&](NodeEntry entry, bool first_hand) {
+          if (entry.feed.empty()) entry.feed = folder.feed.value_or("");
+          as_run.add(entry, first_hand);
+        });
     report.record.proof = std::max(report.record.proof, reading.proof);
     std::ranges::move(reading.signers, std::back_inserter(report.record.signers));
     std::ranges::move(reading.remarks, std::back_inserter(report.record.remarks));
@@ -212,7 +233,8 @@ void add_report_command(CLI::App& app) {
       ->allow_extra_args(false);
   report->add_option("--feed", span->feeds, "Only this feed; may be repeated")
       ->allow_extra_args(false);
-  report->add_option("--key", span->key, "Any node's key file, to check a copied folder's seals");
+  report->add_option("--key", span->keys, "Any node's key file, to check seals by; may be repeated")
+      ->allow_extra_args(false);
   CLI::Option* gaps = report->add_flag("--gaps", span->gaps, "A row for each gap");
   report->add_flag("--outputs", span->outputs, "A row for each host and each output")
       ->excludes(gaps);

@@ -7,18 +7,35 @@
 #include "core/control/record_set.h"
 
 namespace lockstep {
+namespace {
 
-Rights::Match stored_match(const std::vector<std::filesystem::path>& state_dirs,
-                           const std::string& name) {
+RecordSet stored(const std::vector<std::filesystem::path>& state_dirs, RecordKind kind) {
   RecordSet records;
   for (const std::filesystem::path& state_dir : state_dirs) {
     if (!exists(state_dir / "controls")) continue;
     const Bytes saved = read_wrapped(state_dir / "controls", FileKind::kControls);
     for (const ControlRecord& record :
          decode<std::vector<ControlRecord>>(saved).value_or(std::vector<ControlRecord>{})) {
-      if (record.kind == RecordKind::kRights && records.is_news(record)) records.add(record);
+      if (record.kind == kind && records.is_news(record)) records.add(record);
     }
   }
+  return records;
+}
+
+}  // namespace
+
+std::map<std::string, UtcTime> stored_revocations(const std::filesystem::path& state_dir) {
+  std::map<std::string, UtcTime> revoked;
+  const RecordSet records = stored({state_dir}, RecordKind::kRevocation);
+  for (const auto& [key, entry] : records.entries()) {
+    revoked[entry.record.subject] = entry.record.version;
+  }
+  return revoked;
+}
+
+Rights::Match stored_match(const std::vector<std::filesystem::path>& state_dirs,
+                           const std::string& name) {
+  const RecordSet records = stored(state_dirs, RecordKind::kRights);
   const Rights table =
       Rights::from_pages(records.pages(records.table_version().value_or(UtcTime{})))
           .value_or(Rights{});

@@ -15,6 +15,10 @@ constexpr Duration kDoubt = 200ms;
 constexpr Duration kSeam = 250ms;
 /// Longer than an edge takes to find a supplier and lock its clock.
 constexpr Duration kTimeToJoin = 10s;
+/// A source takes a shorter pause in its input for time on air.
+constexpr Duration kUnseenPause = 2s;
+/// A source dates its input as it comes, which is later than its capture by up to this.
+constexpr Duration kLongestEncoderDelay = 10s;
 /// Steady play is held in runs this long, or a match at a thousand sites would fill the memory.
 constexpr Duration kLongestRun = 5min;
 
@@ -141,6 +145,20 @@ Duration total_of(const std::vector<Span>& spans) {
   return total;
 }
 
+/// The parts of `breaks` in which a source had input after all. Whoever is cut off or frozen in a
+/// break does not hear of its end.
+std::vector<Span> disproved(const std::vector<Span>& breaks, const std::vector<Span>& on_air) {
+  std::vector<Span> spans;
+  for (const Span& pause : breaks) {
+    for (const Span& span : shared_with({pause}, on_air)) {
+      const bool leads_in = span.from == pause.from && span.to < pause.to;
+      if (span.to - span.from > (leads_in ? kLongestEncoderDelay : kUnseenPause))
+        spans.push_back(span);
+    }
+  }
+  return spans;
+}
+
 /// From each of `starts` until the edge played, or should have.
 std::vector<Span> time_to_join(const std::vector<UtcTime>& starts, const Coverage& edge) {
   std::vector<Span> spans;
@@ -185,8 +203,14 @@ void HostRecord::add(std::uint32_t boot, const Entry& entry, const Span& within)
   if (!first_told || entry.from + entry.dating.step_to(first_told->second) < first_told->first) {
     first_told = {entry.from, entry.dating};
   }
-  if (entry.from >= within.to || entry.to < within.from) return;
+  if (entry.from >= within.to || entry.to + entry.untold < within.from) return;
   BootRecord& record = (entry.output.empty() ? boots : outputs[entry.output])[boot];
+  std::optional<Spell>& untold = record.untold;
+  if (entry.kind == kPlayedEntry &&
+      (!untold || entry.to + entry.dating.step_to(untold->dating) > untold->span.from)) {
+    untold = Spell{{entry.to, entry.to + entry.untold}, entry.dating};
+  }
+  if (entry.to < within.from) return;
   if (entry.kind == kStalledEntry) {
     record.stalls.push_back(cut(entry, within.from, within.to));
   } else {
@@ -194,12 +218,15 @@ void HostRecord::add(std::uint32_t boot, const Entry& entry, const Span& within)
   }
 }
 
-Accountant::Accountant(const FeedRecord& feed, std::vector<Span> unsettled)
+Accountant::Accountant(const FeedRecord& feed, std::vector<Span> unsettled, const Delays& delays)
     : feed_(feed), unsettled_(std::move(unsettled)) {
   Spells spells = feed.on_air;
   append(spells, feed.played);
   for (const Spell& spell : spells) datings_.emplace(spell.dating.timeline, spell.dating);
+  for (const auto& [timeline, delay] : delays) datings_.at(timeline).offset += delay;
+  on_air_by_sources_ = joined(steady(feed.on_air, {}), kSeam);
   no_input_ = joined(steady(feed.no_input, {}), 0s);
+  no_input_ = uncovered(no_input_, disproved(no_input_, on_air_by_sources_));
   off_air_ = steady(feed.off_air, {});
   on_air_ = steady(spells, unsettled_);
   const std::vector<Span> all_on_air = joined(steady(spells, {}), kSeam);
@@ -208,8 +235,8 @@ Accountant::Accountant(const FeedRecord& feed, std::vector<Span> unsettled)
     if (!all_on_air.empty() && span.to <= all_on_air.back().to) on_air_.push_back(span);
   }
   if (!feed.on_air.empty()) {
-    std::vector<Span> told = steady(feed.on_air, {});
-    lost_by_sources_ = uncovered(all_on_air, joined(told, kSeam));
+    std::vector<Span> told = on_air_by_sources_;
+    lost_by_sources_ = uncovered(all_on_air, told);
     // Without a source's record, a time when a site had no right would look like an absence.
     append(on_air_, steady(between_runs(feed.played), unsettled_));
     append(told, no_input_);
@@ -221,6 +248,61 @@ Accountant::Accountant(const FeedRecord& feed, std::vector<Span> unsettled)
     untold_by_sources_ = joined(std::move(untold_by_sources_), 0s);
   }
   on_air_ = joined(std::move(on_air_), kSeam);
+}
+
+Accountant::Times Accountant::times_played_by(const HostRecord& host) const {
+  Times times;
+  for (const auto& [id, boot] : host.boots) {
+    for (const Entry& run : boot.frames.played) {
+      times[run.dating.timeline].push_back(steady(span_of(run), run.dating));
+    }
+  }
+  for (auto& [timeline, spans] : times) spans = joined(std::move(spans), kSeam);
+  return times;
+}
+
+Accountant::Delays Accountant::timelines_apart(
+    const std::map<std::string, SiteRecord>& sites) const {
+  if (datings_.size() < 2) return {};
+  std::map<std::uint32_t, Span> whole;
+  const auto reach = [&](std::uint32_t timeline, const Span& span) {
+    Span& all = whole.try_emplace(timeline, span).first->second;
+    all = {std::min(all.from, span.from), std::max(all.to, span.to)};
+  };
+  for (const Spells* spells : {&feed_.on_air, &feed_.played, &feed_.no_input, &feed_.off_air}) {
+    for (const Spell& spell : *spells)
+      reach(spell.dating.timeline, steady(spell.span, spell.dating));
+  }
+  std::vector<Times> played;
+  for (const auto& [site, hosts] : sites) {
+    for (const auto& [name, host] : hosts) played.push_back(times_played_by(host));
+  }
+  for (const Times& times : played) {
+    for (const auto& [timeline, spans] : times)
+      reach(timeline, {spans.front().from, spans.back().to});
+  }
+  const auto follow_each_other = [&](std::uint32_t one, std::uint32_t other) {
+    return std::ranges::any_of(played, [&](const Times& times) {
+      return times.contains(one) && times.contains(other) &&
+             total_of(shared_with(times.at(one), times.at(other))) > kSeam;
+    });
+  };
+  std::vector<std::pair<Span, std::uint32_t>> in_order;
+  for (const auto& [timeline, span] : whole) {
+    if (timeline != 0 && datings_.contains(timeline)) in_order.emplace_back(span, timeline);
+  }
+  std::ranges::sort(in_order);
+  // One that is moved takes all later ones with it.
+  Delays delays;
+  Duration delay{};
+  for (const auto& [span, timeline] : in_order) {
+    for (const auto& [earlier, its_delay] : delays) {
+      if (!follow_each_other(earlier, timeline)) continue;
+      delay = std::max(delay, whole.at(earlier).to + its_delay + kUnseenPause - span.from);
+    }
+    delays[timeline] = delay;
+  }
+  return delays;
 }
 
 SiteReport Accountant::site(const SiteRecord& hosts, UtcTime from) const {
@@ -257,11 +339,12 @@ SiteReport Accountant::site(const SiteRecord& hosts, UtcTime from) const {
     append(site_debt.joining, debt.joining);
     append(site_stalls, stalls);
     append(unknown, uncovered(lost_by_sources_, spans_of(whole)));
+    append(unknown, untold_by(host, whole, stalls));
     slowest = std::min(slowest, host.told_until);
     furthest = std::max(furthest, host.told_until);
   }
-  // A host with no entries was down, unless the sources have lost theirs too. Then it may have
-  // played what its twin missed.
+  // A host with no entries was down, unless it had no time to make them or the sources have lost
+  // theirs too. Then it may have played what its twin missed.
   unknown = holes_in(joined(std::move(unknown), 0s), {});
   Coverage whole = overlay(std::move(whole_hosts));
   if (hosts.size() > 1) {
@@ -339,6 +422,22 @@ std::vector<Span> Accountant::forgotten_by_sources(const SiteRecord& hosts) cons
   return shared_with(steady(between_runs(std::move(runs)), unsettled_), untold_by_sources_);
 }
 
+std::vector<Span> Accountant::untold_by(const HostRecord& host, const Coverage& told,
+                                        const std::vector<Entry>& stalls) const {
+  std::vector<Span> recorded = spans_of(told);
+  std::ranges::transform(stalls, std::back_inserter(recorded), span_of);
+  recorded = joined(std::move(recorded), kSeam);
+  std::vector<Span> spans;
+  for (const auto& [id, boot] : host.boots) {
+    if (!boot.untold) continue;
+    const Span span = steady(boot.untold->span, boot.untold->dating);
+    const auto next = std::ranges::upper_bound(recorded, span.from + kSeam, {}, &Span::to);
+    const UtcTime until = next != recorded.end() ? std::min(next->from, span.to) : span.to;
+    if (until > span.from) spans.push_back({span.from, until});
+  }
+  return spans;
+}
+
 Accountant::Excuses Accountant::excuses_of(const std::string& name, const HostRecord& host) const {
   std::map<UtcTime, bool> is_owed_from;
   if (const auto found = feed_.claims.find(name); found != feed_.claims.end()) {
@@ -389,6 +488,12 @@ std::vector<Coverage> Accountant::parts_of(const HostRecord::Boots& boots,
       counted_until = std::max(counted_until, steady(gap).to);
       add_gap(steady(gap), excused, part.gaps);
     }
+    std::vector<Span> breaks;
+    for (const Entry& dated : boot.stalls) {
+      if (dated.frames == 0) breaks.push_back(span_of(steady(dated)));
+    }
+    const std::vector<Span> unknown =
+        disproved(joined(std::move(breaks), kSeam), on_air_by_sources_);
     for (const Entry& dated : boot.stalls) {
       Entry stall = steady(dated);
       stall.kind = kGapEntry;
@@ -399,7 +504,7 @@ std::vector<Coverage> Accountant::parts_of(const HostRecord::Boots& boots,
                               : std::min(stall.to, counted_until);
       add_gap(cut(stall, counted_until, end), excused, part.gaps);
       stall.frames = 0;
-      append(stalls, outside({cut(stall, stall.from, end)}, excused));
+      append(stalls, outside(outside({cut(stall, stall.from, end)}, excused), unknown));
     }
   }
   return parts;

@@ -90,6 +90,8 @@ struct BootRecord {
   std::vector<Entry> stalls;
   /// So many of the played runs take no more frames.
   size_t closed_runs = 0;
+  /// From the end of its last played entry, for as long as it may have played on unrecorded.
+  std::optional<FeedRecord::Spell> untold;
 };
 
 /// The entries that say what one edge delivered.
@@ -115,8 +117,16 @@ using SiteRecord = std::map<std::string, HostRecord>;
 /// Turns one feed's records into accounts.
 class Accountant {
  public:
+  /// How much later than its dates each timeline is taken to lie.
+  using Delays = std::map<std::uint32_t, Duration>;
+
   /// `feed` must outlive it. Anyone's entries for the `unsettled` dates may be on their way.
-  explicit Accountant(const FeedRecord& feed, std::vector<Span> unsettled = {});
+  explicit Accountant(const FeedRecord& feed, std::vector<Span> unsettled = {},
+                      const Delays& delays = {});
+
+  /// When a fast date is put right, a new timeline bears dates that the last one had. No host plays
+  /// two at once, which tells that from two that really ran side by side.
+  [[nodiscard]] Delays timelines_apart(const std::map<std::string, SiteRecord>& sites) const;
 
   /// Leaves out all before `from`.
   [[nodiscard]] SiteReport site(const SiteRecord& hosts, UtcTime from = {}) const;
@@ -125,6 +135,8 @@ class Accountant {
 
  private:
   using Spells = std::vector<FeedRecord::Spell>;
+  /// By timeline.
+  using Times = std::map<std::uint32_t, std::vector<Span>>;
   /// When one edge, or any host of a site, should have played.
   struct Debt {
     std::vector<Span> owed;
@@ -142,8 +154,11 @@ class Accountant {
   [[nodiscard]] Span steady(const Span& span, const Dating& dating) const;
   [[nodiscard]] std::vector<Span> steady(const Spells& spells,
                                          const std::vector<Span>& left_out) const;
+  [[nodiscard]] Times times_played_by(const HostRecord& host) const;
   [[nodiscard]] Spells between_runs(Spells runs) const;
   [[nodiscard]] std::vector<Span> forgotten_by_sources(const SiteRecord& hosts) const;
+  [[nodiscard]] std::vector<Span> untold_by(const HostRecord& host, const Coverage& told,
+                                            const std::vector<Entry>& stalls) const;
   [[nodiscard]] Excuses excuses_of(const std::string& name, const HostRecord& host) const;
   /// Adds to `stalls` the boots' stalls, as gaps of no frames.
   [[nodiscard]] std::vector<Coverage> parts_of(const HostRecord::Boots& boots,
@@ -158,6 +173,7 @@ class Accountant {
   /// For each timeline. Only those who can vouch for time on air have a say.
   std::map<std::uint32_t, Dating> datings_;
   std::vector<Span> on_air_;
+  std::vector<Span> on_air_by_sources_;
   /// On air, and in none of the sources' records that were named.
   std::vector<Span> lost_by_sources_;
   std::vector<Span> untold_by_sources_;

@@ -55,6 +55,7 @@ bool is_plausible(const Entry& entry) {
   return entry.from >= UtcTime{} && entry.from <= entry.to && entry.to < UtcTime{3 * kForever} &&
          entry.to - entry.from <= 2 * kWeek && entry.frames <= kFramesInAWeek &&
          entry.holes.size() <= kMaxHoles && entry.spoiled >= 0s && entry.spoiled <= kWeek &&
+         entry.untold >= 0s && entry.untold <= 2 * kEntryPeriod &&
          entry.severity <= Severity::kError && entry.dating.offset >= -kForever &&
          entry.dating.offset <= 2 * kForever && encode(entry).size() <= kMaxEntryBytes;
 }
@@ -216,6 +217,7 @@ void ClusterView::keep_last_words(Known& known) {
   std::optional<Entry> growing = std::exchange(known.growing, {});
   if (!growing || !here_.leads() || growing->to == growing->from) return;
   const NodeSummary& node = *known.summary;
+  if (growing->kind == kPlayedEntry) growing->untold = known.overdue_after();
   const auto boot = stable_hash(text_of(encode(known.boot.id, growing->to)));
   findings_.last_words.push_back({.node = node.name,
                                   .site = node.site(),

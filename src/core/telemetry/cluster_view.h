@@ -30,6 +30,7 @@ struct Roll {
   std::function<bool(std::string_view edge, std::string_view site)> allows_site;
   /// Its hosts are those that should run.
   std::shared_ptr<const Rights> plan;
+  bool is_off_air = false;
 };
 
 /// Where the node stands as it collects.

@@ -63,6 +63,11 @@ Harvest Collector::collect(Inbox inbox) {
     credentials_ = std::move(inbox.credentials);
     prepared_.clear();
   }
+  for (; unstored_.size() > inbox.disk.unstored; unstored_.pop_front()) {
+    const auto& [node, boot, number] = unstored_.front();
+    stored_.add(node, boot, number);
+  }
+  disk_is_behind_ = inbox.disk.is_behind;
   view_.begin_turn(std::move(inbox.viewpoint));
   take_report(inbox.own);
   for (const auto& [sender, bytes] : inbox.messages) {
@@ -89,8 +94,11 @@ void Collector::take_from_node(const Sender& sender, ByteView message) {
     const bool keeps_period = as_report_period(report->period_s) == as_report_period(period_s);
     if (lacking && (has_entries || *lacking < report->first_entry || !keeps_period) &&
         harvest_.errands.size() < kMostReceipts) {
-      send(sender.id, encode(TelemetryMessage::kReceipt,
-                             Receipt{sender.id, report->boot, *lacking, Request::kNone, period_s}));
+      const Receipt receipt{
+          sender.id, report->boot,
+          *lacking,  Request::kNone,
+          period_s,  stored_.first_lacking(sender.id, report->boot, report->oldest_entry)};
+      send(sender.id, encode(TelemetryMessage::kReceipt, receipt));
     }
     if (node.role != Role::kSource) report->growing.reset();
     if (lacking && !report->entries_only) news_.put(sender.id, *std::move(report));
@@ -144,7 +152,7 @@ std::optional<std::uint64_t> Collector::take_report(NodeReport& report) {
                   .number = report.first_entry};
   for (Entry& entry : std::exchange(report.entries, {})) {
     if (arrived_.first_lacking(id, report.boot, named.number) == named.number) {
-      if (id != view_.viewpoint().self && !view_.has_room_for_entry(id)) break;
+      if (id != view_.viewpoint().self && (disk_is_behind_ || !view_.has_room_for_entry(id))) break;
       named.entry = std::move(entry);
       keep(named, log_.id());
     }
@@ -170,9 +178,13 @@ void Collector::send(std::optional<NodeId> to, Bytes message) {
 }
 
 void Collector::keep(NodeEntry named, LogId origin) {
-  if (!arrived_.add(node_id(named.node), named.boot, named.number) || !view_.take_entry(named)) {
+  const NodeId id = node_id(named.node);
+  if (!arrived_.add(id, named.boot, named.number)) return;
+  if (!view_.take_entry(named)) {
+    stored_.add(id, named.boot, named.number);
     return;
   }
+  unstored_.emplace_back(id, named.boot, named.number);
   if (view_.viewpoint().role == Role::kSource) log_.append(named, origin);
   named.feed = view_.viewpoint().feed;
   harvest_.entries.push_back(std::move(named));
@@ -206,7 +218,8 @@ void Collector::tell_sources(const std::vector<Silence>& silences,
   if (here.role != Role::kSource || !here.leader) return;
   const auto tell_state = [&](NodeId source, std::optional<NodeId> to, size_t most_pages) {
     // Without the date, it could not place what it copied.
-    if (auto state = log_.state_for(here.now, source, here.date > UtcTime{} ? most_pages : 0)) {
+    const bool can_take = here.date > UtcTime{} && !disk_is_behind_;
+    if (auto state = log_.state_for(here.now, source, can_take ? most_pages : 0)) {
       send(to, encode(TelemetryMessage::kLogState, *state));
     }
   };

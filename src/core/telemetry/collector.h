@@ -3,6 +3,7 @@
 // out, so the program runs it on a thread of its own, and the simulator in line.
 #pragma once
 
+#include <deque>
 #include <variant>
 
 #include "core/link/router.h"
@@ -22,6 +23,14 @@ struct Inbox {
     Bytes bytes;
   };
 
+  /// How far the record lags behind the harvests.
+  struct Disk {
+    /// So many of the newest entries that were harvested are not on it yet.
+    size_t unstored = 0;
+    /// No more can wait for it, so other nodes are left to keep theirs.
+    bool is_behind = false;
+  };
+
   Viewpoint viewpoint;
   NodeReport own;
   std::vector<Message> messages;
@@ -29,6 +38,7 @@ struct Inbox {
   std::vector<Certificate> certificates;
   /// A source's own, when they are new.
   std::optional<Credentials> credentials;
+  Disk disk;
 };
 
 /// A message to send, or the keys for a node that will report to this source if it comes to lead.
@@ -65,6 +75,11 @@ class Collector {
 
   ClusterView view_;
   EntryNumbers arrived_;
+  /// Those that are on disk, or were not fit to be kept.
+  EntryNumbers stored_;
+  /// The node, boot and number of each harvested entry that is not, the oldest first.
+  std::deque<std::tuple<NodeId, std::uint32_t, std::uint64_t>> unstored_;
+  bool disk_is_behind_ = false;
   SharedLog log_;
   /// The entries that the collector makes count as those of a boot that has the log's id.
   std::uint64_t claims_made_ = 0;

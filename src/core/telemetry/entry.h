@@ -98,6 +98,8 @@ struct Entry {
   std::optional<std::uint64_t> bytes;
   /// From a frame's being whole until its deadline.
   std::optional<Duration> least_spare;
+  /// If this is a host's last word, it may have played so much longer before it was killed.
+  Duration untold{};
 
   /// Stays within the dates that sums can take, whatever a node has claimed.
   void shift(Duration step) {
@@ -132,7 +134,7 @@ struct Entry {
     return std::tie(self.kind, self.from, self.to, self.severity, self.subject, self.message,
                     self.moved_to, self.output, self.epoch, self.first, self.last, self.frames,
                     self.holes, self.timed, self.spoiled, self.clock_error, self.dating, self.bytes,
-                    self.least_spare);
+                    self.least_spare, self.untold);
   }
 };
 

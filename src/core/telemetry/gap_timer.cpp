@@ -24,6 +24,11 @@ bool are_guesses(const std::vector<Entry>& gaps) {
   return !gaps.empty() && std::ranges::all_of(gaps, &Entry::is_guess);
 }
 
+/// The nearest rates that encoders use, 24 and 25 a second, are 4% apart.
+bool is_other_rate(Duration one, Duration other) {
+  return std::chrono::abs(one - other) > other / 32;
+}
+
 }  // namespace
 
 void GapTimer::note_missed(LocalTime now, Entry gap) {
@@ -58,17 +63,32 @@ void GapTimer::note_played(LocalTime not_before, LocalTime now, const PlayedFram
     if (frame.label.epoch != last.label.epoch)
       step = std::min(step, now - last_->not_before + kLag);
     const UtcTime until = std::max(last.label.capture_utc + step, gap_.counted_until);
+    // The rate may have fallen during the gap, or just before. Numbers then fill it at the new one.
+    if (const Duration length = length_of(frame.label);
+        length > frame_time() && is_other_rate(length, frame_time()) && !gap_.undated.empty()) {
+      const Duration at_old_rate = numbered_time();
+      const Duration waited = until - gap_.counted_until;
+      if (std::ranges::none_of(gap_.undated, &Entry::is_guess) && at_old_rate < waited &&
+          waited <= length * (at_old_rate / frame_time()) + kDoubt) {
+        sampled_ = {waited, at_old_rate / frame_time()};
+      }
+    }
     count(until, room_before(frame, until - gap_start()));
   } else if (length_of(last.label) >= kShortestFrame) {
     // The tables that open a stream may be a frame of no length, which would spoil the mean.
-    sampled_time_ += length_of(last.label);
-    if (++sampled_frames_ == kMaxSampledFrames) {
-      sampled_time_ /= 2;
-      sampled_frames_ /= 2;
-    }
+    sample(length_of(last.label));
   }
   last_ = LastPlayed{frame, not_before, now};
   gap_ = {.counted_until = gap_start()};
+}
+
+void GapTimer::sample(Duration length) {
+  for (Sample* sample : {&sampled_, &latest_})
+    *sample = {sample->time + length, sample->frames + 1};
+  if (sampled_.frames == kMaxSampledFrames) sampled_ = {sampled_.time / 2, sampled_.frames / 2};
+  if (latest_.time < 1s) return;
+  const Sample latest = std::exchange(latest_, {});
+  if (is_other_rate(latest.mean(), sampled_.mean())) sampled_ = latest;
 }
 
 Duration GapTimer::room_before(const PlayedFrame& frame, Duration waited) const {
@@ -203,7 +223,7 @@ UtcTime GapTimer::gap_start() const {
 }
 
 Duration GapTimer::frame_time() const {
-  const Duration mean = sampled_frames_ > 0 ? sampled_time_ / sampled_frames_
+  const Duration mean = sampled_.frames > 0 ? sampled_.mean()
                         : last_             ? length_of(last_->frame.label)
                                             : 20ms;
   return std::max<Duration>(mean, kShortestFrame);

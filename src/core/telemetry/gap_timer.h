@@ -40,6 +40,7 @@ class GapTimer {
   void advance(LocalTime now, UtcTime due);
   void close(LocalTime now);
 
+  [[nodiscard]] bool is_stalled() const { return !gap_.stalls.empty(); }
   /// Gaps and stalls, each kind in order.
   std::vector<Entry> take() { return std::exchange(finished_, {}); }
 
@@ -67,6 +68,15 @@ class GapTimer {
     std::optional<UtcTime> input_stopped_at;
   };
 
+  /// The mean length of some frames.
+  struct Sample {
+    Duration time{};
+    std::int64_t frames = 0;
+
+    [[nodiscard]] Duration mean() const { return time / frames; }
+  };
+
+  void sample(Duration length);
   void tell_stalls(UtcTime until);
   /// `room` is how much of the stream there can be between the last frame played and `until`.
   void count(UtcTime until, Duration room);
@@ -82,8 +92,9 @@ class GapTimer {
   OpenGap gap_;
   std::vector<Entry> finished_;
 
-  Duration sampled_time_{};
-  std::int64_t sampled_frames_ = 0;
+  /// Since the frame rate last changed, and of the last second.
+  Sample sampled_;
+  Sample latest_;
 };
 
 }  // namespace lockstep

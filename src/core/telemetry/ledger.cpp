@@ -12,6 +12,8 @@ constexpr Duration kLinger = 500ms;
 constexpr Duration kLongGapPiece = 5s;
 constexpr Duration kGapAtRest = 1500ms;
 constexpr Duration kLongestFrame = 2s;
+/// From the end of an entry until it is stored.
+constexpr Duration kWayToDisk = 1500ms;
 
 auto period_of(UtcTime time) { return time.time_since_epoch() / kEntryPeriod; }
 
@@ -119,11 +121,21 @@ void Ledger::add_gap(LocalTime now, Entry gap) {
 }
 
 void Ledger::finish_played() {
+  if (played_ && output_.empty()) {
+    const UtcTime end = played_->entry.to;
+    played_->entry.untold =
+        UtcTime{(period_of(end + kLinger) + 1) * kEntryPeriod} + kWayToDisk - end;
+  }
+  end_played();
+}
+
+void Ledger::end_played() {
   if (played_) finished_.push_back(std::move(played_->entry));
   played_.reset();
 }
 
 void Ledger::take(LocalTime now, std::vector<Entry>& finished) {
+  if (now == kNever) end_played();
   if (played_ && now >= played_->closes_at) finish_played();
   const auto is_due = [&](const Growing& gap) {
     return now >= std::min(gap.closes_at, gap_grew_at_ + kGapAtRest);

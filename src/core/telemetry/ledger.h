@@ -32,7 +32,8 @@ class Ledger {
   void add_gap(LocalTime now, Entry gap);
   /// Ends the run of played frames early.
   void finish_played();
-  /// Moves the entries that have stopped growing by `now` to `finished`.
+  /// Moves the entries that have stopped growing by `now` to `finished`. With kNever nothing more
+  /// will be played.
   void take(LocalTime now, std::vector<Entry>& finished);
 
   /// Every entry about an earlier capture time has been taken.
@@ -47,6 +48,8 @@ class Ledger {
     Entry entry;
     LocalTime closes_at;
   };
+
+  void end_played();
 
   std::string output_;
   std::optional<Growing> played_;

@@ -1,8 +1,9 @@
 #pragma once
 
-// A node repeats each entry until the leader has it, and keeps it a little longer, in case the next
-// leader has not. The other sources get entries from the leader's log (shared_log.h), and the rest
-// of each report as news, which the next report makes up for if it is lost.
+// A node repeats each entry until the leader has it. It keeps it until the leader has it on disk,
+// and a little longer, in case the next leader has not. The other sources get entries from the
+// leader's log (shared_log.h), and the rest of each report as news, which the next report makes up
+// for if it is lost.
 
 #include <vector>
 
@@ -87,9 +88,12 @@ struct Receipt {
   Request request = Request::kNone;
   /// The period that the node is to keep, unless this is a request.
   std::uint8_t period_s = 0;
+  /// The first of those entries that is not on the leader's disk.
+  std::uint64_t first_unstored = 0;
 
   static auto fields(auto& self) {
-    return std::tie(self.node, self.boot, self.next_entry, self.request, self.period_s);
+    return std::tie(self.node, self.boot, self.next_entry, self.request, self.period_s,
+                    self.first_unstored);
   }
 };
 

@@ -27,6 +27,12 @@ bool is_notable(const Event& event) {
          std::ranges::find(kGoodNews, event.name) != kGoodNews.end();
 }
 
+/// With these causes an edge cannot tell whether there is anything to play.
+bool is_unheard(std::string_view cause) {
+  return cause == to_string(Cause::kSourceSilent) || cause == to_string(Cause::kCutOff) ||
+         cause == to_string(Cause::kUnlocked);
+}
+
 std::string text_of(const Event& event, std::string_view key) {
   const auto* text = event.field<std::string>(key);
   return text != nullptr ? shorten(*text, kSubjectBytes) : "";
@@ -138,11 +144,20 @@ void OwnEntries::sort_in(LocalTime now, Duration latency) {
       entry.dating = dating_;
       gaps_.note_missed(now, std::move(entry));
     } else {
-      gaps_.note_stall(now, latency, std::move(entry.subject));
+      stall_cause_ = std::move(entry.subject);
+      note_stall(now, latency);
     }
   }
+  if (gaps_.is_stalled() && is_unheard(stall_cause_) && stall_is_off_air_ != is_off_air_)
+    note_stall(now, latency);
   gaps_.advance(now, date_ ? *date_ - latency : UtcTime{});
   take_gaps();
+}
+
+void OwnEntries::note_stall(LocalTime now, Duration latency) {
+  stall_is_off_air_ = is_off_air_ && is_unheard(stall_cause_);
+  gaps_.note_stall(now, latency,
+                   stall_is_off_air_ ? std::string(to_string(Cause::kOffAir)) : stall_cause_);
 }
 
 void OwnEntries::take_gaps() {

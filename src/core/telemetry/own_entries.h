@@ -28,6 +28,9 @@ class OwnEntries {
   /// judged by its playout alone.
   void tick(LocalTime now, const NodeStatus& status,
             std::span<const OutputDeliveries> outputs = {});
+  /// Whether the operator or the plan has the feed off air. Silence is then no stall, even if the
+  /// source is not there to say so.
+  void set_off_air(bool is_off_air) { is_off_air_ = is_off_air; }
   /// Ends the edge's run of played frames early.
   void finish_played() { edge_.finish_played(); }
   /// Ends the entries that are still growing.
@@ -56,6 +59,7 @@ class OwnEntries {
   };
 
   void sort_in(LocalTime now, Duration latency);
+  void note_stall(LocalTime now, Duration latency);
   void take_gaps();
   void take_deliveries(std::span<const OutputDeliveries> outputs);
   void settle();
@@ -73,6 +77,10 @@ class OwnEntries {
   /// Since the last tick: frames played, gaps, and stalls.
   std::vector<std::variant<PlayedFrame, Entry>> unsorted_;
   GapTimer gaps_;
+  bool is_off_air_ = false;
+  /// Of the last stall: its cause as playout gave it, and whether it was taken as time off air.
+  std::string stall_cause_;
+  bool stall_is_off_air_ = false;
   std::deque<std::variant<Waiting, Entry>> waiting_;
   /// An output may have its say before playout has told of the frame.
   std::map<FrameNumber, Answers> answers_;

@@ -40,16 +40,16 @@ class OwnEntriesTest : public testing::Test {
                         .number = next_,
                         .capture = FeedTime{elapsed_},
                         .capture_utc = kKickOff + elapsed_ + date_step_,
-                        .traits = {.keyframe = next_ % 50 == 0, .span = kSpan},
+                        .traits = {.keyframe = next_ % 50 == 0, .span = span_},
                         .bytes = picture_at(elapsed_ - held_back_)};
       own_entries_.observe_frame(frame);
       for (auto& [name, deliveries] : outputs_)
         deliveries.push_back({label_of(frame), name == "good"});
-      pass(kSpan);
+      pass(span_);
     }
   }
   void miss(FrameNumber frames, const std::string& cause) {
-    pass(kSpan * frames);
+    pass(span_ * frames);
     report_gap(frames, cause);
     next_ += frames;
   }
@@ -91,6 +91,7 @@ class OwnEntriesTest : public testing::Test {
   OwnEntries own_entries_;
   NodeStatus status_{.state = NodeState::kLive, .latency = kLatency};
   Duration elapsed_{};
+  Duration span_ = kSpan;
   Duration date_step_{};
   /// How far the stream's time stamps have fallen behind.
   Duration held_back_{};
@@ -211,6 +212,50 @@ TEST_F(OwnEntriesTest, NoInputSpoilsItsTimeAndOffAirDoesNot) {
   const Entry stalled = whole_gap(kStalledEntry);
   EXPECT_EQ(stalled.frames, 0U);
   EXPECT_EQ(stalled.to - stalled.from, 5s);
+}
+
+TEST_F(OwnEntriesTest, ASourceThatIsDownWhileTheFeedIsOffAirSpoilsNothing) {
+  own_entries_.set_off_air(true);
+  play(100);
+  stall("no word from the source");
+  pass(30s);
+  report_gap(1500, "the source restarted or changed");
+  next_ += 1500;
+  play(100);
+  stall("off air", Severity::kInfo);
+  pass(10s);
+  stall("cut off from the feed");
+  pass(30s);
+  own_entries_.set_off_air(false);
+  pass(10s);
+  EXPECT_TRUE(entries(kGapEntry).empty());
+  const Entry stalled = whole_gap(kStalledEntry);
+  EXPECT_EQ(stalled.subject, "cut off from the feed");
+  EXPECT_NEAR(to_seconds(stalled.to - stalled.from), 8, 0.5) << "but for the time on air";
+}
+
+TEST_F(OwnEntriesTest, AnOutageIsCountedAtTheRateOfItsOwnTime) {
+  std::uint64_t expected = 0;
+  for (const int before_the_cut : {250, 10, 0}) {
+    span_ = kSpan;
+    play(5000);
+    span_ = 2 * kSpan;
+    play(before_the_cut);
+    stall("cut off from the feed");
+    miss(300, "cut off from the feed");
+    play(10);
+    expected += 300;
+  }
+  std::uint64_t missed = 0;
+  for (const Entry& gap : entries(kGapEntry)) missed += gap.frames;
+  EXPECT_EQ(missed, expected);
+}
+
+TEST_F(OwnEntriesTest, OnlyTheLastEntryOfAnEdgeThatStopsSaysThatNothingFollowed) {
+  play(600);
+  const auto played = entries(kPlayedEntry);
+  EXPECT_GE(played.at(0).untold, 10s);
+  EXPECT_EQ(played.at(1).untold, 0s);
 }
 
 TEST_F(OwnEntriesTest, FramesThatTheEncoderHeldBackDuringAStallAreNotMissed) {

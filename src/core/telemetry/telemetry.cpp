@@ -18,7 +18,7 @@ constexpr Duration kQuietAfter = 400ms;
 /// The source is told at each tick, for longer than a burst of loss or a change of route lasts.
 constexpr Duration kTellFor = 2500ms;
 constexpr size_t kMaxQuietChildren = 100;
-/// By then the leader has an entry on its disk, and the other sources have copied it.
+/// By then the other sources have copied an entry that the leader has on its disk.
 constexpr Duration kKeepAfterReceipt = 10s;
 constexpr Duration kIntroduceEvery = 30s;
 /// Several times what 10,000 nodes send in a tick. They repeat what matters.
@@ -49,7 +49,8 @@ Roll roll_of(Host& host, const std::string& feed, LocalTime now) {
                                                                         std::string_view site) {
     return membership->allows_site(node, site_id(site));
   };
-  return {std::move(exclusion), std::move(allows_site), control.table()};
+  return {std::move(exclusion), std::move(allows_site), control.table(),
+          control.policy_for(feed, host.rights_date(now, feed)).off_air};
 }
 
 }  // namespace
@@ -91,6 +92,8 @@ void Telemetry::read_node(LocalTime now) {
              status_.role == Role::kEdge && now < without_input_at_ + status_.latency + 500ms) {
     status_.state = before.state;
   }
+  roll_ = lookups_.roll ? lookups_.roll(now) : Roll{};
+  own_entries_.set_off_air(roll_.is_off_air);
   const bool delivered_nothing = own_entries_.delivers_nothing();
   own_entries_.tick(
       now, status_,
@@ -165,7 +168,7 @@ void Telemetry::hand_over(LocalTime now) {
                       .self = self(),
                       .role = status_.role,
                       .leader = leader != nullptr ? std::optional(leader->id()) : std::nullopt,
-                      .roll = lookups_.roll ? lookups_.roll(now) : Roll{}};
+                      .roll = std::exchange(roll_, {})};
   hand_over_(std::exchange(inbox_, {}));
 }
 
@@ -267,9 +270,10 @@ void Telemetry::take_receipt(LocalTime now, const Receipt& receipt) {
   if (receipt.boot != boot_) return;
   period_s_ = receipt.period_s;
   if (std::exchange(first_unsent_, next) == next) return;
-  receipted_.first = std::min(receipted_.first, next);
+  const std::uint64_t stored = std::min(receipt.first_unstored, next);
+  receipted_.first = std::min(receipted_.first, stored);
   if (now >= receipted_.second + kKeepAfterReceipt) {
-    forget_before(std::exchange(receipted_, {next, now}).first);
+    forget_before(std::exchange(receipted_, {stored, now}).first);
   }
   if (next == entries_made()) {
     report_at_ = reported_at_ + reported_period_;

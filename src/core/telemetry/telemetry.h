@@ -78,6 +78,7 @@ class Telemetry : public NodeService {
   std::uint32_t boot_;
 
   NodeStatus status_;
+  Roll roll_;
   /// When the source last had nothing to send.
   LocalTime without_input_at_ = kLongAgo;
   std::optional<std::uint32_t> viewers_;
@@ -90,7 +91,7 @@ class Telemetry : public NodeService {
   std::deque<Entry> kept_;
   std::uint64_t first_kept_ = 0;
   std::uint64_t first_unsent_ = 0;
-  /// The leader had the entries below this number at that time.
+  /// The leader had the entries below this number on its disk at that time.
   std::pair<std::uint64_t, LocalTime> receipted_{0, kLongAgo};
   std::uint32_t sequence_ = 0;
   /// As the leader last asked, and as the last report said.

@@ -27,6 +27,7 @@ class Cluster {
           *this, [this](LocalTime) { return status; }, cluster.random_.next(),
           [this](Inbox inbox) {
             inbox.viewpoint.feeds = cluster.feeds;
+            if (on_disk) inbox.disk = {record.size() - *on_disk, is_far_behind};
             Harvest harvest = collector->collect(std::move(inbox));
             std::ranges::move(harvest.entries, std::back_inserter(record));
             for (Errand& errand : harvest.errands) telemetry->run(cluster.now, std::move(errand));
@@ -61,6 +62,9 @@ class Cluster {
     Cluster& cluster;
     NodeStatus status;
     bool cut_off = false;
+    /// Set while its disk takes no more than this much of `record`.
+    std::optional<size_t> on_disk;
+    bool is_far_behind = false;
     LocalTime heard_at;
     std::vector<NodeEntry> record;
     std::vector<Server> no_servers;
@@ -436,6 +440,16 @@ TEST_F(TelemetryTest, ARevokedEdgeIsShownAsThatAndGoesIntoTheRecord) {
   EXPECT_EQ(main_.record.back().entry.kind, kExcludedEntry);
 }
 
+TEST_F(TelemetryTest, ARestartedLeaderSaysThatAnEdgeIsOwedTheFeedAgain) {
+  cluster_.revoked = "edge";
+  cluster_.run(3s);
+  ASSERT_EQ(main_.record.back().entry.kind, kExcludedEntry);
+  main_.restart();
+  cluster_.revoked.clear();
+  cluster_.run(5s);
+  EXPECT_EQ(main_.record.back().entry.kind, kOwedEntry);
+}
+
 TEST_F(TelemetryTest, TwoHostsWithOneKeyAreNamedAndARestartIsNot) {
   cluster_.run(3s);
   edge_.restart();
@@ -581,6 +595,29 @@ TEST_F(TelemetryTest, ASourceThatWasAwayCatchesUpWhetherItFollowsOrLeads) {
     EXPECT_EQ(main_.gaps_of("edge"), missed) << leader;
     EXPECT_EQ(backup.gaps_of("edge"), missed) << leader;
   }
+}
+
+TEST_F(TelemetryTest, WhatALeaderCouldNotStoreIsToldAgainAfterItsRestart) {
+  auto missed = miss_one_a_second(0, 5);
+  const size_t stored = main_.record.size();
+  main_.on_disk = stored;
+  missed.merge(miss_one_a_second(5, 60));
+  main_.on_disk.reset();
+  main_.record.resize(stored);
+  main_.restart();
+  cluster_.run(20s);
+  const auto told = main_.gaps_of("edge");
+  EXPECT_EQ(std::set(told.begin(), told.end()), std::set(missed.begin(), missed.end()));
+}
+
+TEST_F(TelemetryTest, ALeaderWhoseDiskIsFarBehindLeavesEntriesWithTheirNodes) {
+  main_.on_disk = 0;
+  main_.is_far_behind = true;
+  const auto missed = miss_one_a_second(0, 30);
+  EXPECT_TRUE(main_.gaps_of("edge").empty());
+  main_.on_disk.reset();
+  cluster_.run(10s);
+  EXPECT_EQ(main_.gaps_of("edge"), missed);
 }
 
 TEST_F(TelemetryTest, WhatOnlyADeadLeaderHadIsToldAgain) {

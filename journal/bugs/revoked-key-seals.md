@@ -1,0 +1,17 @@
+# A record made with revoked keys was sealed
+
+**Found by** an independent check of earlier leads.
+
+**Showed.** Two hosts ran apart with replaced and revoked keys. Their files, copied into the source's folder, gave 476 played frames at a
+site that was stopped, `sealed`. A running node also went on sealing with its old key after a renewal.
+
+**Cause.** Only the admitting key was compared, and the writer copied the node's key once.
+
+**Fix.** The writer follows a renewal. When a key first comes to a folder it signs a list of the files that are there. A revoked key's file
+that is not on its successor's list is `unchecked`, and never counts for a time that a sealed file covers. Going by dates was considered,
+but a thief chooses those; refusing every revoked key would void the honest past at each renewal.
+
+**Test.** `AsRunTest.ARevokedKeysSealCountsOnlyForWhatItsSuccessorFound`.
+
+**Left.** A node whose last key is revoked has no successor to vouch, and its own folder stays `sealed`. A bare copy of `as-run/` has no
+revocations beside it.
