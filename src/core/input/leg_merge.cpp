@@ -18,14 +18,19 @@ constexpr size_t kMostRemembered = 32'768;
 /// How many datagrams a new leader may have lost at its very start.
 constexpr std::int64_t kRoomBeforeFirst = 64;
 
-/// Padding and tables recur, so they cannot show where a leg is.
-bool is_distinctive(const Chunk& chunk) {
-  return 2 * std::ranges::count(chunk.bytes, chunk.bytes.back()) < std::ssize(chunk.bytes);
+bool find_anchor(ts::Anchors& anchors, ByteView bytes) {
+  bool has_anchor = false;
+  ts::for_each_packet(bytes, [&](const ts::Packet& packet) {
+    if (packet.bytes()[0] != ts::kSyncByte) return;
+    anchors.note(packet);
+    has_anchor |= anchors.is_anchor(packet);
+  });
+  return has_anchor;
 }
 
 }  // namespace
 
-LegMerge::LegMerge(size_t legs) : legs_(legs) {
+LegMerge::LegMerge(size_t legs) : legs_(legs), anchors_(legs) {
   ensure(legs >= 1 && legs <= kMostLegs, "an input has from one to four legs");
 }
 
@@ -45,41 +50,50 @@ void LegMerge::add(LocalTime now, size_t index, Chunk chunk) {
   }
   leg.count += 1 + static_cast<std::int64_t>(chunk.lost);
   const size_t hash = ts::hash_of(chunk.bytes);
-  Datagram datagram{leg.count, hash, std::move(chunk)};
+  if (chunk.join == Join::kNewSender) anchors_[index] = {};
+  const bool has_anchor = find_anchor(anchors_[index], chunk.bytes);
+  Datagram datagram{leg.count, hash, has_anchor, std::move(chunk)};
 
-  // Content goes before count, since a raw leg's count slips at each loss.
-  const auto same = numbers_.find(hash);
-  if (same != numbers_.end() && (known_.at(same->second).legs & (1U << index)) == 0) {
-    line_up(now, index, same->second - leg.count);
-  }
-  if (leg.offset && !place(now, index, datagram)) {
-    leg.offset.reset();
-    leg.waits_whole = false;
-  }
-  if (leg.offset) {
+  if (leg.offset && place(now, leg, datagram)) {
     line_up_others_at(now, hash, leg.count + *leg.offset);
-  } else {
-    keep_waiting(now, leg, std::move(datagram));
+    return;
   }
+  if (std::exchange(leg.offset, std::nullopt)) leg.waits_whole = false;
+  keep_waiting(now, leg, std::move(datagram));
+  if (const auto same = numbers_.find(hash); same != numbers_.end())
+    line_up(now, leg, leg.count, same->second);
 }
 
-bool LegMerge::place(LocalTime now, size_t leg, Datagram& datagram) {
-  const std::int64_t number = datagram.count + legs_[leg].offset.value();
+bool LegMerge::place(LocalTime now, Leg& leg, Datagram& datagram) {
+  const std::int64_t number = datagram.count + leg.offset.value();
   if (const auto known = known_.find(number); known != known_.end()) {
-    if (known->second.hash != datagram.hash) return false;
-    known->second.legs |= 1U << leg;
-    return true;
+    leg.is_confirmed = known->second.hash == datagram.hash;
+    for (Datagram& filler : std::exchange(leg.fillers, {})) {
+      const std::int64_t place = filler.count + *leg.offset;
+      if (leg.is_confirmed && place >= next_ && !known_.contains(place))
+        hold(now, place, std::move(filler));
+    }
+    return leg.is_confirmed;
   }
   if (number < next_) return !known_.empty() && number > known_.begin()->first;
-  known_.emplace(number, Known{datagram.hash, now, 1U << leg});
-  if (is_distinctive(datagram.chunk)) numbers_[datagram.hash] = number;
+  const bool fills_hole = held_.upper_bound(number) != held_.end();
+  if (!fills_hole || !datagram.chunk.may_hide_loss) {
+    hold(now, number, std::move(datagram));
+  } else if (leg.is_confirmed) {
+    leg.fillers.push_back(std::move(datagram));
+  }
+  return true;
+}
+
+void LegMerge::hold(LocalTime now, std::int64_t number, Datagram datagram) {
+  known_.emplace(number, Known{datagram.hash, now});
+  if (datagram.has_anchor) numbers_[datagram.hash] = number;
   // The stream had got this far when the next one came, so a repair does not move its times.
   LocalTime& arrived = datagram.chunk.arrived;
   if (const auto later = held_.upper_bound(number); later != held_.end()) {
     arrived = std::min(arrived, later->second.arrived);
   }
   held_.emplace(number, std::move(datagram.chunk));
-  return true;
 }
 
 void LegMerge::keep_waiting(LocalTime now, Leg& leg, Datagram datagram) {
@@ -87,7 +101,7 @@ void LegMerge::keep_waiting(LocalTime now, Leg& leg, Datagram datagram) {
   if (leg.waiting.empty() || arrived > leg.waiting.back().chunk.arrived + kSilence) {
     leg.waiting_since = now;
   }
-  if (is_distinctive(datagram.chunk)) leg.waiting_counts[datagram.hash] = datagram.count;
+  if (datagram.has_anchor) leg.waiting_counts[datagram.hash] = datagram.count;
   leg.waiting.push_back(std::move(datagram));
   while (leg.waiting.size() > kMostRemembered ||
          leg.waiting.front().chunk.arrived < arrived - kMemory) {
@@ -97,19 +111,24 @@ void LegMerge::keep_waiting(LocalTime now, Leg& leg, Datagram datagram) {
   }
 }
 
-void LegMerge::line_up(LocalTime now, size_t index, std::int64_t offset) {
-  Leg& leg = legs_[index];
-  leg.offset = offset;
+void LegMerge::line_up(LocalTime now, Leg& leg, std::int64_t count, std::int64_t number) {
+  leg.offset = number - count;
+  leg.is_confirmed = false;
+  leg.fillers.clear();
   leg.waiting_counts.clear();
-  for (Datagram& datagram : std::exchange(leg.waiting, {})) place(now, index, datagram);
+  for (Datagram& datagram : std::exchange(leg.waiting, {})) {
+    // Before the anchor, a raw leg may differ by a loss. After it, the legs have parted again.
+    if (leg.offset && (place(now, leg, datagram) || datagram.count < count)) continue;
+    leg.offset.reset();
+    leg.waits_whole = false;
+    keep_waiting(now, leg, std::move(datagram));
+  }
 }
 
 void LegMerge::line_up_others_at(LocalTime now, size_t hash, std::int64_t number) {
-  for (size_t index = 0; index < legs_.size(); ++index) {
-    const auto& counts = legs_[index].waiting_counts;
-    if (const auto same = counts.find(hash); same != counts.end()) {
-      line_up(now, index, number - same->second);
-    }
+  for (Leg& leg : legs_) {
+    if (const auto same = leg.waiting_counts.find(hash); same != leg.waiting_counts.end())
+      line_up(now, leg, same->second, number);
   }
 }
 
@@ -144,7 +163,7 @@ void LegMerge::lead_with(LocalTime now, size_t index) {
   known_.clear();
   numbers_.clear();
   for (Leg& other : legs_) other.offset.reset();
-  line_up(now, index, next_ + kRoomBeforeFirst - leg.waiting.front().count);
+  line_up(now, leg, leg.waiting.front().count, next_ + kRoomBeforeFirst);
   // A copy, since the others may add to it.
   for (const auto& [hash, number] : std::unordered_map(numbers_))
     line_up_others_at(now, hash, number);
@@ -169,7 +188,7 @@ bool LegMerge::may_yet_fill(LocalTime now, std::int64_t before) const {
          std::ranges::any_of(
              legs_,
              [before](const Leg& leg) {
-               return !leg.offset || leg.count + *leg.offset < before - 1;
+               return !leg.offset || !leg.fillers.empty() || leg.count + *leg.offset < before - 1;
              });
 }
 

@@ -2,11 +2,12 @@
 
 // Makes one stream of several legs from the encoder.
 //
-// Legs are lined up by content: when two have brought the same datagram, their counts are tied
-// together. From then on each datagram has one number whichever leg brings it, and the first copy
-// goes on at once. That covers SMPTE 2022-7, RTP legs that number differently, SRT and RIST alike.
-// A hole that one leg reports is held open for the others. Raw UDP reports none, so a second leg
-// covers its outages but not its stray losses.
+// Legs are lined up by content: when two have brought the same datagram with an anchor in it
+// (ts::Anchors), their counts are tied together, until they differ under one number. From then on
+// each datagram has one number whichever leg brings it, and the first copy goes on at once. That
+// covers SMPTE 2022-7, RTP legs that number differently, SRT and RIST alike. A hole that one leg
+// reports is held open for the others. Raw UDP reports none, so a second leg covers its outages but
+// not its stray losses.
 //
 // A leg that matches no other, such as a second encoder's, is a fallback: it takes over when the
 // others fall silent, and gives way when an earlier one in the list is back.
@@ -18,6 +19,7 @@
 #include <vector>
 
 #include "core/input/chunk.h"
+#include "core/ts/anchors.h"
 
 namespace lockstep::io {
 
@@ -42,6 +44,7 @@ class LegMerge {
     /// In its leg's own count.
     std::int64_t count = 0;
     size_t hash = 0;
+    bool has_anchor = false;
     Chunk chunk;
   };
   struct Leg {
@@ -49,7 +52,12 @@ class LegMerge {
     /// What turns its count into the common number, while it is lined up.
     std::optional<std::int64_t> offset;
     LocalTime heard = kLongAgo;
-    /// What it has brought lately while it was not lined up, and their counts by hash.
+    /// Its last datagram is known to be where its count says.
+    bool is_confirmed = false;
+    /// What it has for a hole since then. A raw leg's count slips at each loss, so these wait until
+    /// it is confirmed at the hole's other end too.
+    std::vector<Datagram> fillers;
+    /// What it has brought lately while it was not lined up, and the counts of its anchors by hash.
     std::deque<Datagram> waiting;
     std::unordered_map<size_t, std::int64_t> waiting_counts;
     LocalTime waiting_since{};
@@ -63,14 +71,14 @@ class LegMerge {
   struct Known {
     size_t hash = 0;
     LocalTime since{};
-    /// A bit for each leg that has brought it.
-    unsigned legs = 0;
   };
 
   /// Returns false if its number belongs to something else.
-  bool place(LocalTime now, size_t leg, Datagram& datagram);
+  bool place(LocalTime now, Leg& leg, Datagram& datagram);
+  void hold(LocalTime now, std::int64_t number, Datagram datagram);
   void keep_waiting(LocalTime now, Leg& leg, Datagram datagram);
-  void line_up(LocalTime now, size_t index, std::int64_t offset);
+  /// The leg's datagram with that count has that number.
+  void line_up(LocalTime now, Leg& leg, std::int64_t count, std::int64_t number);
   void line_up_others_at(LocalTime now, size_t hash, std::int64_t number);
   void choose_leader(LocalTime now);
   void lead_with(LocalTime now, size_t index);
@@ -79,6 +87,7 @@ class LegMerge {
   void forget(LocalTime now);
 
   std::vector<Leg> legs_;
+  std::vector<ts::Anchors> anchors_;
   /// The number that goes on next, and those after it that have come.
   std::int64_t next_ = 0;
   std::map<std::int64_t, Chunk> held_;
@@ -86,7 +95,7 @@ class LegMerge {
   std::optional<FirstJoin> first_join_;
   std::deque<Chunk> ready_;
   LocalTime last_arrival_ = kLongAgo;
-  /// What the recent numbers stand for, and the other way round.
+  /// What the recent numbers stand for, and the numbers of those with anchors.
   std::map<std::int64_t, Known> known_;
   std::unordered_map<size_t, std::int64_t> numbers_;
 };

@@ -107,6 +107,50 @@ TEST_P(LossyLegs, LoseNothingThatEitherHas) {
   }
 }
 
+TEST_P(LossyLegs, AreNotMisledByContentThatRecurs) {
+  const auto [skew_ms, numbered_alike, padded] = GetParam();
+  frames_ = ts::TestStream({.keyframe_every = 1000,
+                            .mux_bps = padded ? std::optional(5e6) : std::nullopt,
+                            .sound_period = 4,
+                            .is_still = true})
+                .frames(600);
+  for (const size_t leg : {0, 1}) {
+    send(leg, frames_,
+         {.delay = std::max(leg == 0 ? -skew_ms : skew_ms, 0) * 1ms,
+          .first_sequence = static_cast<std::uint16_t>(numbered_alike ? 1 : leg),
+          .loses = [leg](size_t place, Duration) { return Random(place).below(50) == leg; }});
+  }
+  EXPECT_THAT(missed(), IsEmpty());
+}
+
+TEST_F(TwoLegs, AChangeToOneThatIsFarBehindRepeatsNoPicture) {
+  send(0, frames_, {.loses = [](size_t, Duration sent) { return sent > 5s; }});
+  send(1, frames_, {.delay = 1500ms});
+  EXPECT_THAT(missed(), IsEmpty());
+}
+
+TEST_F(TwoLegs, OfTwoEncodersAreNotTiedByTheirCommonSound) {
+  const auto in_pieces = [](std::uint64_t seed) {
+    std::vector<Bytes> frames = ts::TestStream({.seed = seed, .sound_period = 1000}).frames(600);
+    // The sound begins a datagram of its own.
+    for (Bytes& frame : frames) {
+      auto end = frame.begin();
+      while (end != frame.end() &&
+             ts::Packet({end, frame.end()}).pid() != ts::TestStream::kAudioPid)
+        end += ts::kPacketBytes;
+      while (end != frame.end() && (end - frame.begin()) % 1316 != 0) {
+        std::array<std::uint8_t, ts::kPacketBytes> null{ts::kSyncByte, 0x1f, 0xff, 0x10};
+        end = frame.insert(end, null.begin(), null.end()) + ts::kPacketBytes;
+      }
+    }
+    return frames;
+  };
+  frames_ = in_pieces(1);
+  send(0, frames_, {.delay = 5ms}, -5ms);
+  send(1, in_pieces(2), {.loses = [](size_t, Duration sent) { return sent < 1s; }}, -50ms);
+  EXPECT_THAT(missed(), IsEmpty());
+}
+
 TEST_F(TwoLegs, OneThatComesBackHasNoNewFault) {
   send(0, frames_, {});
   send(1, frames_, {.loses = [](size_t, Duration sent) { return sent / 2s == 1; }});

@@ -21,7 +21,7 @@ constexpr Duration kInputLostAfter = 500ms;
 constexpr size_t kPacketsInMessage = 6;
 constexpr size_t kMaxMissingRanges = 32;
 constexpr size_t kMaxEarlyMessages = 10'000;
-static_assert((kPacketsInMessage * ts::kPacketBytes) + 40 <= kSafeMessageBytes);
+static_assert((kPacketsInMessage * ts::kPacketBytes) + 49 <= kSafeMessageBytes);
 
 }  // namespace
 
@@ -45,7 +45,7 @@ void InputLoans::handle_request(LocalTime now, NodeId from, const Request& reque
       known == lending_.end() || known->second.id != request.loan) {
     std::optional<Serial> place;
     for (const Fingerprint landmark : request.landmarks) {
-      place = std::max(place, splicer_.own().find(landmark));
+      place = std::max(place, splicer_.own().find_trail(landmark));
     }
     if (!place) return;
     if (!request.loan) {
@@ -66,10 +66,11 @@ void InputLoans::handle_request(LocalTime now, NodeId from, const Request& reque
 void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range) {
   const PacketLog& own = splicer_.own();
   for (Serial next = std::max(range.first, own.begin()); next < range.end;) {
-    Packets packets{loan.id, loan.start, next, own[next].arrived};
+    Packets packets{loan.id, loan.start, next, own.trail_before(next), own[next].arrived};
     if (const auto& gap = own[next].break_before) {
       packets.lost_bytes_before =
           static_cast<std::uint32_t>(gap->new_sender ? InputSink::kUnknownLoss : gap->lost_bytes);
+      packets.is_loss_exact = gap->is_exact;
     }
     do {
       Writer(packets.bytes).raw(own[next++].bytes);
@@ -107,7 +108,9 @@ bool InputLoans::take_datagram(Borrowing& loan) {
     if (!part.ends_datagram) continue;
     const Packets& head = loan.early.begin()->second;
     std::optional<PacketLog::Break> gap;
-    if (head.lost_bytes_before) gap = {.lost_bytes = *head.lost_bytes_before};
+    if (head.lost_bytes_before)
+      gap = {.lost_bytes = *head.lost_bytes_before, .is_exact = head.is_loss_exact};
+    splicer_.borrowed().go_on_from(head.trail);
     splicer_.borrowed().add_datagram(datagram, head.arrived, {}, gap);
     loan.next += datagram.size() / ts::kPacketBytes;
     return true;
@@ -138,8 +141,9 @@ void InputLoans::look_for_lenders(LocalTime now) {
   for (const Peer* peer : links_.peers()) {
     if (peer->role() != Role::kSource) continue;
     has_other_source_ = true;
-    links_.send(now, peer->id,
-                encode(SourceMessage::kAskForInput, Request{.landmarks = splicer_.landmarks()}));
+    links_.send(
+        now, peer->id,
+        encode(SourceMessage::kAskForInput, Request{.landmarks = splicer_.proofs_of_stream()}));
   }
 }
 

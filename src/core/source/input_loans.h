@@ -68,15 +68,18 @@ class InputLoans {
     /// In the lender's log: where the loan begins, and where these packets do.
     Serial start = 0;
     Serial first = 0;
+    /// Of the packet before these.
+    Fingerprint trail = 0;
     /// By the lender's clock.
     LocalTime arrived{};
     std::optional<std::uint32_t> lost_bytes_before;
+    bool is_loss_exact = false;
     bool ends_datagram = true;
     Bytes bytes;
 
     static auto fields(auto& self) {
-      return std::tie(self.loan, self.start, self.first, self.arrived, self.lost_bytes_before,
-                      self.ends_datagram, self.bytes);
+      return std::tie(self.loan, self.start, self.first, self.trail, self.arrived,
+                      self.lost_bytes_before, self.is_loss_exact, self.ends_datagram, self.bytes);
     }
   };
 

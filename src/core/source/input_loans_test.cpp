@@ -44,6 +44,15 @@ class SourceHost final : public test::LinkHost, InputSink {
   Splicer splicer{*this};
   InputLoans loans{links, splicer};
 
+  [[nodiscard]] Bytes what_came() const {
+    Bytes came;
+    for (size_t at = 0; at < kDatagrams; ++at) {
+      if (at < kFirstLossy || at >= kEndLossy || !is_lost(at))
+        Writer(came).raw(ByteView(input).subspan(at * kRtpPayloadBytes, kRtpPayloadBytes));
+    }
+    return came;
+  }
+
  private:
   void handle_message(LocalTime now, LocalTime /*arrived*/, const Peer& from, Path /*path*/,
                       ByteView message) override {
@@ -191,6 +200,57 @@ TEST_P(InputLoansTest, AnotherEncodersPacketsAreNeverTakenNorWaitedFor) {
   run();
   EXPECT_EQ(one.output.size(), one.input.size() - (7 * kRtpPayloadBytes));
   EXPECT_EQ(one.longest_wait, 0ms);
+}
+
+TEST_P(InputLoansTest, ASoundTrackInCommonDoesNotMakeTwoEncodersOne) {
+  one.input = encode_stream({.sound_period = 1000});
+  other.input = encode_stream({.seed = 2, .sound_period = 1000});
+  one.is_lost = [](size_t datagram) { return datagram % 50 == 0; };
+  run();
+  EXPECT_TRUE(one.output == one.what_came());
+  EXPECT_EQ(one.longest_wait, 0ms);
+}
+
+TEST_P(InputLoansTest, ContentThatRecursIsJoinedAtTheRightPlace) {
+  for (SourceHost* source : {&one, &other})
+    source->input = encode_stream({.keyframe_every = 1000, .sound_period = 16, .is_still = true});
+  one.is_lost = [](size_t datagram) { return datagram % 200 < 1 + (datagram / 200); };
+  other.is_lost = [](size_t datagram) { return (datagram + 100) % 200 < 1 + (datagram / 200); };
+  other.starts_at += 60ms;
+  expect_both_whole();
+}
+
+TEST_P(InputLoansTest, PaddingAfterAHoleIsPassedOnOnceAndInItsPlace) {
+  one.input = other.input = encode_stream({.mux_bps = 5e6});
+  // On raw UDP only a loss of video shows at once.
+  one.is_lost = [&](size_t datagram) {
+    const ts::Packet first(ByteView(one.input).subspan(datagram * kRtpPayloadBytes));
+    return draw(datagram) < 5 && first.pid() == 0x100;
+  };
+  expect_both_whole();
+}
+
+TEST_P(InputLoansTest, NoLossAnywhereMakesTheOutputGoBack) {
+  network.loss = 0.3;
+  const auto drops_out = [](size_t salt) {
+    return [=](size_t datagram) {
+      return draw((datagram / 25) + salt) < 20 || draw(datagram + salt) < 2;
+    };
+  };
+  for (SourceHost* source : {&one, &other}) source->input = encode_stream({.sound_period = 16});
+  one.is_lost = drops_out(10'000);
+  other.is_lost = drops_out(20'000);
+  other.starts_at += 80ms;
+  run();
+  for (const SourceHost* source : {&one, &other}) {
+    auto next = source->input.begin();
+    for (ByteView rest = source->output; !rest.empty(); rest = rest.subspan(ts::kPacketBytes)) {
+      next = std::search(next, source->input.end(), rest.begin(), rest.begin() + ts::kPacketBytes);
+      ASSERT_TRUE(next != source->input.end());
+      next += ts::kPacketBytes;
+    }
+    EXPECT_GT(source->output.size(), source->what_came().size());
+  }
 }
 
 TEST_P(InputLoansTest, NullPacketsKeepTheirPlaces) {

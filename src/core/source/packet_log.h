@@ -1,16 +1,16 @@
 #pragma once
 
 // Two sources share no numbering of their encoder's packets: raw UDP and SRT bring none. So they
-// find their places in each other's input by content. Null packets, filler and tables repeat, and
-// only a packet that is the sole one of its kind in a log can mark a place there.
+// find their places in each other's input by content. A packet's trail is a hash of it and of all
+// before it, back to the last anchor (ts::Anchors). Equal trails are the same place.
 
 #include <array>
 #include <deque>
 #include <optional>
 #include <unordered_map>
 
+#include "core/ts/anchors.h"
 #include "core/ts/input_sink.h"
-#include "core/ts/packet.h"
 
 namespace lockstep {
 
@@ -29,6 +29,8 @@ class PacketCounters {
 /// The last second or so of one transport stream, in order.
 class PacketLog {
  public:
+  explicit PacketLog(const ts::Anchors& anchors) : anchors_(anchors) {}
+
   /// Counts packets since the log was made.
   using Serial = std::uint64_t;
 
@@ -36,12 +38,20 @@ class PacketLog {
   struct Break {
     /// At most, by the transport's word. It is 0 if only a counter or a pause hints at a loss.
     size_t lost_bytes = 0;
+    /// No less is missing either.
+    bool is_exact = false;
     std::optional<InputSender> new_sender;
   };
 
   struct Entry {
     std::array<std::uint8_t, ts::kPacketBytes> bytes{};
-    Fingerprint fingerprint = 0;
+    /// Of its payload, since a still picture recurs under other counters.
+    Fingerprint content = 0;
+    /// 0 until there has been an anchor.
+    Fingerprint trail = 0;
+    bool is_anchor = false;
+    /// It may show where a copy goes on after a hole, if it is the only one of its kind.
+    bool is_telling = false;
     LocalTime arrived{};
     Duration doubt{};
     std::optional<Break> break_before;
@@ -53,7 +63,10 @@ class PacketLog {
   /// `packets` are whole.
   void add_datagram(ByteView packets, LocalTime arrived, Duration doubt,
                     std::optional<Break> before);
-  void add(const Entry& entry);
+  /// Works out its trail afresh.
+  void add(Entry entry);
+  /// The next packet follows one with that trail, which this log has not had.
+  void go_on_from(Fingerprint trail) { trail_ = trail; }
   /// Forgets what arrived long before the newest, but nothing from `keep` on.
   void trim(Serial keep);
   void clear();
@@ -63,23 +76,43 @@ class PacketLog {
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   const Entry& operator[](Serial serial) const { return entries_.at(serial - begin_); }
 
-  /// Where the packet is, if it is here exactly once.
-  [[nodiscard]] std::optional<Serial> find(Fingerprint fingerprint) const;
-  [[nodiscard]] bool marks_a_place(Serial serial) const {
-    return find((*this)[serial].fingerprint).has_value();
+  [[nodiscard]] Fingerprint trail_before(Serial serial) const {
+    return serial > begin_ ? (*this)[serial - 1].trail : trail_before_;
   }
 
+  /// Where that trail ends, if it is here exactly once.
+  [[nodiscard]] std::optional<Serial> find_trail(Fingerprint trail) const {
+    return trails_.find(trail);
+  }
+  /// Where a telling packet of another log is, if nothing else here is like it.
+  [[nodiscard]] std::optional<Serial> find_packet(const Entry& entry) const;
+
  private:
-  struct Copies {
-    Serial newest = 0;
-    size_t count = 0;
+  class Index {
+   public:
+    void add(Fingerprint key, Serial serial);
+    void remove_oldest(Fingerprint key);
+    [[nodiscard]] std::optional<Serial> find(Fingerprint key) const;
+
+   private:
+    struct Copies {
+      Serial newest = 0;
+      size_t count = 0;
+    };
+
+    std::unordered_map<Fingerprint, Copies> copies_;
   };
 
+  const ts::Anchors& anchors_;
   std::deque<Entry> entries_;
   Serial begin_ = 0;
   /// From the first arrival to the last, less the pauses.
   Duration span_{};
-  std::unordered_map<Fingerprint, Copies> copies_;
+  /// Of the packets just before the first and the next.
+  Fingerprint trail_before_ = 0;
+  Fingerprint trail_ = 0;
+  Index trails_;
+  Index contents_;
 };
 
 /// Whether `bytes` are nothing but whole transport packets.

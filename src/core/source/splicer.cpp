@@ -5,6 +5,7 @@
 
 #include "core/base/codec.h"
 #include "core/base/ensure.h"
+#include "core/base/frame.h"
 
 namespace lockstep {
 namespace {
@@ -12,9 +13,20 @@ namespace {
 constexpr Duration kPausePeriod = 250ms;
 /// A host's own scheduling makes shorter pauses in any input.
 constexpr Duration kShortestSilence = 20ms;
+/// Longer than from one picture to the next.
+constexpr Duration kLongestUnvouched = 50ms;
+/// An input that has lost something is likely to do so again.
+constexpr Duration kLossyFor = 10s;
+/// After the wait for a loan, for a picture from which it is safe to go on.
+constexpr Duration kLongestWaitForAnchor = 300ms;
+/// A sender that has filled so many has filled the ones that were lost.
+constexpr size_t kFullByHabit = 100;
+/// Two encoders' pictures may begin alike, with their headers, but not for so many packets.
+constexpr size_t kPacketsThatProve = 32;
+constexpr size_t kMostProofs = 16;
 
-bool goes_straight_on(const PacketLog& input, PacketLog::Serial next, size_t lacked) {
-  return lacked == 0 && !input[next].break_before;
+bool goes_straight_on(const PacketLog& input, CopyPlace place) {
+  return place.lacked == 0 && !input[place.next].break_before;
 }
 
 }  // namespace
@@ -29,26 +41,51 @@ void Splicer::handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Dur
   // A counter misses one loss in 16, but a loss that long nearly always leaves a pause.
   const bool is_late = pause > longest_usual_pause();
   bool jumps = false;
+  bool has_video = false;
+  bool is_padding = true;
   ts::for_each_packet(bytes, [&](const ts::Packet& packet) {
     jumps |= !own_counters_.is_followed_by(packet);
     own_counters_.note(packet);
+    anchors_.note(packet);
+    has_video |= anchors_.is_anchored(packet);
+    is_padding &= packet.pid() == ts::kNullPid || !packet.has_payload();
   });
+  full_datagrams_in_a_row_ = bytes.size() == kRtpPayloadBytes ? full_datagrams_in_a_row_ + 1 : 0;
   if (!jumps && !break_) note_pause(arrived, pause);
   if ((jumps || is_late) && may_hide_loss_ && !break_) break_ = PacketLog::Break{};
+  if (jumps) jumped_at_ = arrived;
+  const bool is_in_doubt = is_padding || (!has_video && arrived < jumped_at_ + kLossyFor);
+  if (may_hide_loss_ && is_in_doubt && !break_ && patience_ > 0ms) {
+    unvouched_.push_back({{bytes.begin(), bytes.end()}, arrived, doubt});
+    return;
+  }
+  const bool was_clear = !has_own();
+  log_unvouched(jumps && !is_late);
+  if (break_ && full_datagrams_in_a_row_ < kFullByHabit) break_->is_exact = false;
   if (!bytes.empty()) own_.add_datagram(bytes, arrived, doubt, std::exchange(break_, {}));
   // Behind a break there is nothing to do for each datagram that advance() cannot do for all.
-  if (own_place_.next + (bytes.size() / ts::kPacketBytes) == own_.end()) advance(now);
+  if (was_clear) advance(now);
+}
+
+void Splicer::log_unvouched(bool follows_break) {
+  for (const auto& [bytes, arrived, doubt] : std::exchange(unvouched_, {})) {
+    own_.add_datagram(bytes, arrived, doubt,
+                      follows_break ? std::optional(PacketLog::Break{}) : std::nullopt);
+  }
 }
 
 void Splicer::handle_loss(LocalTime now, size_t most_bytes) {
   if (!break_) break_ = PacketLog::Break{};
   break_->lost_bytes = std::min(break_->lost_bytes + most_bytes, kUnknownLoss);
+  break_->is_exact = break_->lost_bytes < kUnknownLoss && !break_->new_sender;
   if (!patience_) stand_aside(now);
 }
 
 void Splicer::handle_restart(LocalTime now, InputSender sender) {
+  log_unvouched(false);
   break_ = {.new_sender = sender};
   may_hide_loss_ = sender.may_hide_loss;
+  if (!sender.under_way) anchors_ = {};
   if (!patience_) stand_aside(now);
 }
 
@@ -58,12 +95,14 @@ void Splicer::set_patience(LocalTime now, std::optional<Duration> patience) {
 }
 
 void Splicer::stand_aside(LocalTime now) {
+  log_unvouched(false);
   if (!own_.is_empty() || !passed_.is_empty()) {
-    while (has_own()) pass_own_run(now);
+    for (find_own_place(now); has_own(); find_own_place(now)) pass_own_run(now);
     for (PacketLog* log : {&own_, &borrowed_, &passed_}) log->clear();
     own_counters_ = passed_counters_ = {};
+    borrowed_place_.reset();
   }
-  if (break_) pass_break(now, *std::exchange(break_, {}), 0);
+  if (break_) pass_break(now, *std::exchange(break_, {}));
 }
 
 void Splicer::note_pause(LocalTime arrived, Duration pause) {
@@ -82,9 +121,13 @@ Duration Splicer::longest_usual_pause() const {
 bool Splicer::is_silent(LocalTime now) const { return now > last_arrival_ + longest_usual_pause(); }
 
 void Splicer::advance(LocalTime now) {
+  if (!unvouched_.empty() &&
+      (is_silent(now) || now >= unvouched_.front().arrived + kLongestUnvouched)) {
+    log_unvouched(false);
+  }
   while (patience_) {
     find_own_place(now);
-    if (has_own() && goes_straight_on(own_, own_place_.next, own_place_.lacked)) {
+    if (has_own() && goes_straight_on(own_, own_place_)) {
       pass_own_run(now);
       continue;
     }
@@ -93,12 +136,7 @@ void Splicer::advance(LocalTime now) {
     const std::optional<Leg> leg = next_leg(now);
     if (!leg || (leg == Leg::kBorrowed && is_borrowed_early(now))) break;
     if (leg == Leg::kOwn) {
-      // A loan that has not reached our own input in time leaves a hole, which counters can miss.
-      const bool has_given_up = now >= own_[own_place_.next].arrived + *patience_;
-      if (has_given_up && patience_ > 0ms) gave_up_at_ = now;
-      if (has_given_up) after_hole_ = passed_.end();
-      if (has_given_up && may_hide_loss_ && own_place_.lacked > 0)
-        output_.handle_loss(now, kUnknownLoss);
+      if (now >= own_[own_place_.next].arrived + *patience_ && patience_ > 0ms) gave_up_at_ = now;
       pass_own_run(now);
     } else {
       pass_borrowed_run(now);
@@ -109,82 +147,81 @@ void Splicer::advance(LocalTime now) {
   borrowed_.trim(borrowed_.end());
 }
 
-std::optional<Splicer::Place> Splicer::place_of(const PacketLog& input) const {
-  if (input.is_empty()) return std::nullopt;
-  for (Serial matched = passed_.end(); matched > passed_.begin(); --matched) {
-    const std::optional<Serial> found = input.find(passed_[matched - 1].fingerprint);
-    if (!found || !passed_.marks_a_place(matched - 1)) continue;
-    return follow_on(input, {*found + 1, passed_.end() - matched});
-  }
-  return std::nullopt;
-}
-
-Splicer::Place Splicer::follow_on(const PacketLog& input, Place place) const {
-  while (place.next < input.end()) {
-    const PacketLog::Entry& entry = input[place.next];
-    const size_t hole = entry.break_before ? entry.break_before->lost_bytes / ts::kPacketBytes : 0;
-    if (place.lacked <= hole) break;
-    size_t behind = std::min<size_t>(place.lacked - hole, passed_.end() - passed_.begin());
-    // A hole of unknown size ends where the output goes on from a break with the same packet, as
-    // with the tables of a restarted encoder, which mark no place.
-    const bool is_unmeasured = entry.break_before && hole == 0;
-    const auto fits = [&](const PacketLog::Entry& passed) {
-      return passed.fingerprint == entry.fingerprint && (passed.break_before || !is_unmeasured);
-    };
-    while (is_unmeasured && behind > 1 && !fits(passed_[passed_.end() - behind])) --behind;
-    if (!fits(passed_[passed_.end() - behind])) break;
-    place = {place.next + 1, behind - 1};
-  }
-  return place;
-}
-
 void Splicer::find_own_place(LocalTime now) {
   if (own_place_.lacked == 0 || !has_own()) return;
-  const std::optional<Place> found = place_of(own_);
-  if (!found || found->next <= own_place_.next) return;
-  if (own_place_.lacked > found->lacked + (found->next - own_place_.next)) mended_at_ = now;
-  own_place_ = *found;
+  const CopyPlace found = find_place(own_, passed_, own_place_).value();
+  if (own_place_.lacked > found.lacked + (found.next - own_place_.next)) mended_at_ = now;
+  own_place_ = found;
 }
 
 void Splicer::find_borrowed_place() {
   if (borrowed_place_ && borrowed_place_->next <= borrowed_.begin()) borrowed_place_.reset();
-  if (borrowed_place_ && borrowed_place_->lacked == 0) return;
-  const std::optional<Place> found = place_of(borrowed_);
-  if (found && (!borrowed_place_ || found->next > borrowed_place_->next)) borrowed_place_ = found;
+  borrowed_place_ = find_place(borrowed_, passed_, borrowed_place_);
 }
 
 std::optional<Splicer::Leg> Splicer::next_leg(LocalTime now) const {
-  const std::optional<Place>& theirs = borrowed_place_;
-  // A loan that is still in a hole which we have given up on would take the output back.
-  if (theirs && theirs->next < borrowed_.end() && passed_.end() > after_hole_ + theirs->lacked) {
-    if (!has_own() || goes_straight_on(borrowed_, theirs->next, theirs->lacked))
-      return Leg::kBorrowed;
-    // Both inputs have a break here, so the one that goes on sooner comes first.
-    if (own_[own_place_.next].fingerprint == borrowed_[theirs->next].fingerprint) return Leg::kOwn;
-    const Evidence own = weigh(own_, own_place_, borrowed_[theirs->next].fingerprint);
-    const Evidence other = weigh(borrowed_, *theirs, own_[own_place_.next].fingerprint);
-    if (other > own) return Leg::kBorrowed;
-    if (own > Evidence::kNone) return Leg::kOwn;
+  const std::optional<CopyPlace>& theirs = borrowed_place_;
+  const Duration overdue =
+      has_own() ? now - own_[own_place_.next].arrived - patience_.value() : -kForever;
+  if (borrowed_start()) {
+    if (!has_own() || goes_straight_on(borrowed_, *theirs)) return Leg::kBorrowed;
+    // Both inputs have a break here, so the one that goes on sooner comes first. Counters fit by
+    // chance too, so they count only when nothing better has come in time.
+    const Evidence own = weigh(own_, own_place_, borrowed_, theirs->next);
+    const Evidence other = weigh(borrowed_, *theirs, own_, own_place_.next);
+    if (other > own && (other == Evidence::kIsProven || overdue >= 0ms)) return Leg::kBorrowed;
+    const bool are_level = own_[own_place_.next].bytes == borrowed_[theirs->next].bytes;
+    if ((own == Evidence::kIsProven || are_level) && first_ahead(own_, passed_, own_place_))
+      return Leg::kOwn;
   }
-  if (has_own() && now >= own_[own_place_.next].arrived + patience_.value()) return Leg::kOwn;
-  return std::nullopt;
+  const bool gives_up = overdue >= kLongestWaitForAnchor || (overdue >= 0ms && own_start());
+  return gives_up ? std::optional(Leg::kOwn) : std::nullopt;
 }
 
-Splicer::Evidence Splicer::weigh(const PacketLog& input, Place place, Fingerprint rival) const {
-  if (input.find(rival) >= place.next) return Evidence::kReachesTheOther;
+std::optional<Splicer::Serial> Splicer::borrowed_start() const {
+  if (!borrowed_place_ || borrowed_place_->next == borrowed_.end()) return std::nullopt;
+  const CopyPlace place = *borrowed_place_;
+  // Without a break of its own, a loan that lacks some of the output has fallen behind it.
+  if (!borrowed_[place.next].break_before)
+    return place.lacked == 0 ? std::optional(place.next) : std::nullopt;
+  const std::optional<Serial> first = first_ahead(borrowed_, passed_, place);
+  if (!first || has_own() || fits_counters(borrowed_, *first)) return first;
+  // The rest of a broken picture is of no use, and our own input may yet come with its start.
+  return first_new_picture(borrowed_, passed_, *first);
+}
+
+std::optional<Splicer::Serial> Splicer::own_start() const {
+  const std::optional<Serial> first = first_ahead(own_, passed_, own_place_);
+  return first ? first : first_new_picture(own_, passed_, own_place_.next);
+}
+
+Splicer::Evidence Splicer::weigh(const PacketLog& input, CopyPlace place, const PacketLog& rival,
+                                 Serial rivals_next) const {
+  if (comes_first(input, place.next, rival, rivals_next)) return Evidence::kIsProven;
+  if (!fits_counters(input, place.next)) return Evidence::kNone;
+  return place.lacked > 0 ? Evidence::kFitsAfterItsHole : Evidence::kFitsTheCounters;
+}
+
+bool Splicer::fits_counters(const PacketLog& input, Serial next) const {
   PacketCounters counters = passed_counters_;
-  for (Serial serial = place.next; serial < input.end(); ++serial) {
-    if (!counters.is_followed_by(input[serial].packet())) return Evidence::kNone;
+  for (Serial serial = next; serial < input.end(); ++serial) {
+    if (!counters.is_followed_by(input[serial].packet())) return false;
     counters.note(input[serial].packet());
     if (input[serial].ends_datagram) break;
   }
-  return place.lacked > 0 ? Evidence::kFitsAfterItsHole : Evidence::kFitsTheCounters;
+  return true;
 }
 
 void Splicer::pass_own_run(LocalTime now) {
   Serial& next = own_place_.next;
-  if (const auto& gap = own_[next].break_before) pass_break(now, *gap, own_place_.lacked);
-  own_place_.lacked = 0;
+  // With no picture to go on from, the newest packet is the least likely to have been passed on.
+  const Serial first = own_start().value_or(own_.end() - 1);
+  // A loan that has not reached our own input in time leaves a hole, which counters can miss.
+  const bool falls_short =
+      own_place_.lacked > 0 && now >= own_[next].arrived + patience_.value_or(0ms);
+  const size_t told = own_[next].break_before.value_or(PacketLog::Break{}).lost_bytes;
+  cross_break(now, own_, own_place_, first,
+              falls_short && told < own_place_.lacked * ts::kPacketBytes);
   do {
     pass(now, own_[next++]);
     if (borrowed_place_) ++borrowed_place_->lacked;
@@ -202,30 +239,52 @@ LocalTime Splicer::borrowed_arrival() const {
 }
 
 void Splicer::pass_borrowed_run(LocalTime now) {
-  Place& theirs = borrowed_place_.value();
-  if (const auto& gap = borrowed_[theirs.next].break_before) pass_break(now, *gap, theirs.lacked);
+  CopyPlace& theirs = borrowed_place_.value();
   Serial& next = theirs.next;
-  bool has_met_own = false;
-  do {
-    PacketLog::Entry entry = borrowed_[next];
-    entry.arrived = borrowed_arrival();
-    theirs.lacked = 0;
-    has_met_own = own_.find(entry.fingerprint) >= own_place_.next;
+  LocalTime arrived = borrowed_arrival();
+  // The framer looks for the weaker signs of a loss only if our own transport can hide one.
+  const auto& gap = borrowed_[next].break_before;
+  cross_break(now, borrowed_, theirs, borrowed_start().value(),
+              gap && gap->lost_bytes == 0 && !may_hide_loss_);
+  while (true) {
+    PacketLog::Entry entry = borrowed_[next++];
+    entry.arrived = arrived;
     pass(now, entry);
     ++own_place_.lacked;
-    ++next;
-  } while (next < borrowed_.end() && !borrowed_[next].break_before && !has_met_own &&
-           !is_borrowed_early(now));
+    const bool has_met_own = own_.find_trail(entry.trail) >= own_place_.next ||
+                             own_.find_packet(entry) >= own_place_.next;
+    if (next == borrowed_.end() || borrowed_[next].break_before || has_met_own ||
+        is_borrowed_early(now)) {
+      break;
+    }
+    arrived = borrowed_arrival();
+  }
   flush(now);
 }
 
-void Splicer::pass_break(LocalTime now, const PacketLog::Break& gap, size_t filled_packets) {
+void Splicer::cross_break(LocalTime now, const PacketLog& input, CopyPlace& place, Serial first,
+                          bool may_lack_more) {
+  if (goes_straight_on(input, place)) return;
+  PacketLog::Break gap = input[place.next].break_before.value_or(PacketLog::Break{});
+  gap.lost_bytes -= std::min(gap.lost_bytes, place.lacked * ts::kPacketBytes);
+  for (; place.next < first; ++place.next) {
+    if (const auto& later = input[place.next + 1].break_before; later && later->new_sender)
+      gap.new_sender = later->new_sender;
+    may_lack_more = true;
+  }
+  if (may_lack_more) gap.lost_bytes = kUnknownLoss;
+  place.lacked = 0;
+  pass_break(now, gap);
+  if (!gap.is_exact || gap.lost_bytes > 0) passed_break_ = gap;
+}
+
+void Splicer::pass_break(LocalTime now, const PacketLog::Break& gap) {
   if (gap.new_sender) output_.handle_restart(now, *gap.new_sender);
-  const size_t filled = filled_packets * ts::kPacketBytes;
-  if (gap.lost_bytes > filled) output_.handle_loss(now, gap.lost_bytes - filled);
+  if (gap.lost_bytes > 0) output_.handle_loss(now, gap.lost_bytes);
 }
 
 void Splicer::pass(LocalTime now, PacketLog::Entry entry) {
+  entry.break_before = std::exchange(passed_break_, {});
   passed_arrival_ = entry.arrived = std::max(passed_arrival_, entry.arrived);
   passed_.add(entry);
   passed_counters_.note(entry.packet());
@@ -242,11 +301,28 @@ void Splicer::flush(LocalTime now) {
 std::vector<Fingerprint> Splicer::landmarks() const {
   std::vector<Fingerprint> found;
   for (Serial back = 1; back <= passed_.end() - passed_.begin(); ++back) {
-    if (!passed_.marks_a_place(passed_.end() - back)) continue;
-    found.push_back(passed_[passed_.end() - back].fingerprint);
+    found.push_back(passed_[passed_.end() - back].trail);
     back = (2 * back) + 6;
   }
   return found;
+}
+
+std::vector<Fingerprint> Splicer::proofs_of_stream() const {
+  std::vector<Fingerprint> found;
+  // Of the packets since the last anchor, those that are part of its picture.
+  size_t packets = 0;
+  for (Serial serial = passed_.begin(); serial < passed_.end(); ++serial) {
+    const PacketLog::Entry& entry = passed_[serial];
+    if (entry.is_anchor && packets < kPacketsThatProve)
+      found.push_back(passed_.trail_before(serial));
+    if (entry.is_anchor) packets = 0;
+    if (entry.is_telling && ++packets == kPacketsThatProve) found.push_back(entry.trail);
+  }
+  // An input that lags has only the older ones.
+  std::vector<Fingerprint> spread;
+  for (size_t at = 0; at < found.size(); at += 1 + (found.size() / kMostProofs))
+    spread.push_back(found[at]);
+  return spread;
 }
 
 }  // namespace lockstep

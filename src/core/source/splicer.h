@@ -5,11 +5,12 @@
 // While its own input runs unbroken, it passes straight through. At a break, or in a silence, the
 // output goes on along the other source's packets from the same place, until it meets its own input
 // again. The framer sees one stream that lacks only what both inputs lack, and it is still the
-// framer that judges whether a frame is whole.
+// framer that judges whether a frame is whole. Where a copy's place is not proven, the output goes
+// on only with what is proven to be new, and the framer is told of a loss.
 
 #include <vector>
 
-#include "core/source/packet_log.h"
+#include "core/source/copy_place.h"
 
 namespace lockstep {
 
@@ -31,8 +32,10 @@ class Splicer final : public InputSink {
   [[nodiscard]] const PacketLog& own() const { return own_; }
   /// The other source's packets go here, with times of arrival by its own clock.
   PacketLog& borrowed() { return borrowed_; }
-  /// Of packets that were passed on, the newest first and then ever further apart.
+  /// Trails of packets that were passed on, the newest first and then ever further apart.
   [[nodiscard]] std::vector<Fingerprint> landmarks() const;
+  /// Trails that only a source with the same encoder has: those of whole pictures, or nearly.
+  [[nodiscard]] std::vector<Fingerprint> proofs_of_stream() const;
 
   /// Whether the output waits, at a break or in a silence, for what another source may have.
   [[nodiscard]] bool can_use_loan(LocalTime now) const {
@@ -53,12 +56,10 @@ class Splicer final : public InputSink {
   /// By then the other source would have lent something, if the encoder were running.
   static constexpr Duration kLongestSilence = 700ms;
 
-  /// Where one of the two inputs stands to the output.
-  struct Place {
-    /// Its first packet that has not been passed on.
-    Serial next = 0;
-    /// How many packets have been passed on since the last one that it has.
-    size_t lacked = 0;
+  struct Datagram {
+    Bytes bytes;
+    LocalTime arrived{};
+    Duration doubt{};
   };
 
   enum class Leg : std::uint8_t { kOwn, kBorrowed };
@@ -68,22 +69,27 @@ class Splicer final : public InputSink {
     kNone,
     kFitsTheCounters,
     kFitsAfterItsHole,
-    kReachesTheOther,
+    kIsProven,
   };
 
   void note_pause(LocalTime arrived, Duration pause);
   [[nodiscard]] Duration longest_usual_pause() const;
   [[nodiscard]] bool is_silent(LocalTime now) const;
   [[nodiscard]] bool is_held_up(LocalTime now) const { return has_own() || is_silent(now); }
-  [[nodiscard]] std::optional<Place> place_of(const PacketLog& input) const;
-  /// Moves past the packets that are the same as those passed on since.
-  [[nodiscard]] Place follow_on(const PacketLog& input, Place place) const;
+  /// `follows_break`: one has shown just after them, so it may lie before any of them.
+  void log_unvouched(bool follows_break);
   void find_own_place(LocalTime now);
   void find_borrowed_place();
   /// Nothing if it is too soon to say.
   [[nodiscard]] std::optional<Leg> next_leg(LocalTime now) const;
-  /// `rival` is the other input's next packet.
-  [[nodiscard]] Evidence weigh(const PacketLog& input, Place place, Fingerprint rival) const;
+  /// Where our own input goes on if no loan leads up to it.
+  [[nodiscard]] std::optional<Serial> own_start() const;
+  /// Where the loan goes on, if it has anything that is proven to be new.
+  [[nodiscard]] std::optional<Serial> borrowed_start() const;
+  /// Whether the datagram at `next` could follow the output, by its continuity counters.
+  [[nodiscard]] bool fits_counters(const PacketLog& input, Serial next) const;
+  [[nodiscard]] Evidence weigh(const PacketLog& input, CopyPlace place, const PacketLog& rival,
+                               Serial rivals_next) const;
   /// When the next borrowed packet would have come on our own input.
   [[nodiscard]] LocalTime borrowed_arrival() const;
   /// The other's input may be ahead of ours. Passed on at once, its frames would be captured early.
@@ -92,7 +98,10 @@ class Splicer final : public InputSink {
   }
   void pass_own_run(LocalTime now);
   void pass_borrowed_run(LocalTime now);
-  void pass_break(LocalTime now, const PacketLog::Break& gap, size_t filled_packets);
+  /// Moves `place` on to `first`, and tells the output what may be missing before that.
+  void cross_break(LocalTime now, const PacketLog& input, CopyPlace& place, Serial first,
+                   bool may_lack_more);
+  void pass_break(LocalTime now, const PacketLog::Break& gap);
   void pass(LocalTime now, PacketLog::Entry entry);
   void flush(LocalTime now);
   /// Passes on what waits, and forgets the past.
@@ -101,23 +110,29 @@ class Splicer final : public InputSink {
   InputSink& output_;
   std::optional<Duration> patience_;
 
-  PacketLog own_;
-  PacketLog borrowed_;
-  PacketLog passed_;
-  Place own_place_;
-  std::optional<Place> borrowed_place_;
-  /// In `passed_`, the first packet after the last break that no loan came for.
-  Serial after_hole_ = 0;
+  ts::Anchors anchors_;
+  PacketLog own_{anchors_};
+  PacketLog borrowed_{anchors_};
+  PacketLog passed_{anchors_};
+  CopyPlace own_place_;
+  std::optional<CopyPlace> borrowed_place_;
+  /// Raw datagrams without video, which wait for the video's counter to show that no hole is before
+  /// them. Once passed on, they would be in the way of a loan.
+  std::vector<Datagram> unvouched_;
+  size_t full_datagrams_in_a_row_ = 0;
   PacketCounters own_counters_;
   PacketCounters passed_counters_;
   /// Comes before the input's next packet.
   std::optional<PacketLog::Break> break_;
+  /// Comes before the output's next packet.
+  std::optional<PacketLog::Break> passed_break_;
   bool may_hide_loss_ = true;
   /// The packets of one datagram, which the output takes together.
   Bytes datagram_;
 
   LocalTime last_arrival_ = kLongAgo;
   LocalTime passed_arrival_ = kLongAgo;
+  LocalTime jumped_at_ = kLongAgo;
   LocalTime gave_up_at_ = kLongAgo;
   LocalTime mended_at_ = kLongAgo;
   /// The longest pause of the input in this period, and in each of the three before.

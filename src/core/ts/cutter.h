@@ -39,6 +39,8 @@ class Cutter {
   [[nodiscard]] std::optional<VideoCodec> codec() const;
   [[nodiscard]] bool has_tables() const { return !streams_.empty(); }
   [[nodiscard]] bool lacks_video() const { return video_pid_ == kNullPid && has_tables(); }
+  /// The video's, or with none the first stream's; kNullPid until either is known.
+  [[nodiscard]] Pid main_pid() const { return lacks_video() ? streams_.front().pid : video_pid_; }
   /// When to cut by arrival time, because the content has offered no cut.
   [[nodiscard]] Duration longest_frame(LocalTime now) const;
   [[nodiscard]] std::string describe() const;

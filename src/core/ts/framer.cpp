@@ -10,6 +10,7 @@
 #include "core/ts/input_monitor.h"
 #include "core/ts/keyframe_finder.h"
 #include "core/ts/lead_in.h"
+#include "core/ts/repeat_guard.h"
 
 namespace lockstep {
 namespace {
@@ -92,6 +93,7 @@ class Framer::State {
       aligner_.reset();
     }
     cutter_.pictures().note_hole(most_bytes);
+    repeats_.note_break();
   }
 
   void handle_restart(LocalTime now, InputSender sender) {
@@ -103,6 +105,7 @@ class Framer::State {
     first_arrival_ = kNever;
     broke_off_at_ = sender.under_way ? last_arrival_ : kNever;
     seam_ = started_;
+    repeats_.note_break();
   }
 
   void handle_legs(std::vector<LegStatus> legs) { monitor_.note_legs(std::move(legs)); }
@@ -138,7 +141,13 @@ class Framer::State {
     ts::for_each_packet(packets, [&](const ts::Packet& packet) {
       end += ts::kPacketBytes;
       const ts::Arrivals::Piece& piece = arrivals_.reaching(end);
-      take_packet(packet, piece, (piece.end - end) / aligner_.stride());
+      const bool was_dropping = repeats_.is_dropping();
+      if (repeats_.admits(piece.arrived, packet, cutter_.main_pid())) {
+        take_packet(packet, piece, (piece.end - end) / aligner_.stride());
+      } else if (!was_dropping) {
+        end_frame(Ending::kSilence);
+        cutter_.pictures().note_hole(kUnknownLoss);
+      }
       last_arrival_ = piece.arrived;
     });
     pass_on();
@@ -304,6 +313,7 @@ class Framer::State {
   ts::Aligner aligner_{[this](ByteView packets) { take_packets(packets); },
                        [this](ByteView junk) { monitor_.note_junk(now_, junk); }};
   ts::Arrivals arrivals_;
+  ts::RepeatGuard repeats_;
   ts::Cutter cutter_{true};
   ts::CaptureClock clock_;
   /// Until the sender's first picture.

@@ -163,9 +163,11 @@ TEST_F(HiddenLoss, PicturesThatComeLateOrTwiceAreNotPlayedOutOfOrder) {
 TEST_F(HiddenLoss, AnOldHeadThatFitsTheCountBreaksThePictureThatItInterrupts) {
   const size_t kept = to_hide(size_of(47) + size_of(48));
   const Bytes head(frames_[47].begin(), frames_[47].begin() + 1316);
+  const std::vector<Bytes> sent = frames_;
   frames_[49].insert(frames_[49].begin() + static_cast<std::ptrdiff_t>(kept * kPacketBytes),
                      head.begin(), head.end());
-  EXPECT_THAT(damaged(), ElementsAre(49, 50));
+  EXPECT_THAT(damaged(), ElementsAre(49));
+  EXPECT_THAT(test_.missed_of(sent), ElementsAre(49));
 }
 
 TEST_F(HiddenLoss, APictureThatTheEncoderDroppedCostsNoOther) {

@@ -32,6 +32,10 @@ struct TestStreamShape {
   bool lists_private_pid = true;
   bool states_pes_length = false;
   std::uint64_t seed = 1;
+  /// The sound is the same whatever the seed, and repeats itself after so many pieces.
+  std::optional<int> sound_period;
+  /// Every picture holds the same data, as with bars in an intra-only codec.
+  bool is_still = false;
 };
 
 /// A muxer of made-up pictures with B-frame time stamps, audio, a private PID and tables.
@@ -55,7 +59,7 @@ class TestStream {
     if (shape.pcr_pid != shape.video_pid) add_packet(shape.pcr_pid, {}, false, true);
     if (shape.has_tables && number_ % 6 == 0) add_tables();
     if (shape.several_programs) add_picture(0x50, dts + kTicksPerSecond * 500, key);
-    if (number_ % 2 == 0) add_pes(kAudioPid, 0xc0, dts, noise(500));
+    if (number_ % 2 == 0) add_pes(kAudioPid, 0xc0, dts, sound());
     if (number_ % 20 == 0) add_section(kPrivatePid, 0xfc, 0, noise(20));
     ++number_;
     while (shape.mux_bps && clock() < number_ * shape.frame_ticks) {
@@ -91,10 +95,16 @@ class TestStream {
   }
 
   /// Without a zero, so that it holds no start code.
-  Bytes noise(size_t size) {
+  static Bytes noise(size_t size, Random& random) {
     Bytes bytes(size);
-    for (std::uint8_t& byte : bytes) byte = 1 + random_.below(255);
+    for (std::uint8_t& byte : bytes) byte = 1 + random.below(255);
     return bytes;
+  }
+  Bytes noise(size_t size) { return noise(size, random_); }
+
+  Bytes sound() {
+    Random tone(number_ / 2 % shape.sound_period.value_or(1));
+    return noise(500, shape.sound_period ? tone : random_);
   }
 
   static void put(Bytes& out, std::uint64_t value, unsigned size) {
@@ -114,7 +124,9 @@ class TestStream {
       put(data, key ? 0x000001'6588 : 0x000001'419a, 5);
     }
     const size_t mean = key ? shape.keyframe_bytes : shape.picture_bytes;
-    const Bytes rest = noise(mean - random_.below((mean / 4) + 1));
+    Random still(shape.seed);
+    Random& random = shape.is_still ? still : random_;
+    const Bytes rest = noise(mean - random.below((mean / 4) + 1), random);
     data.insert(data.end(), rest.begin(), rest.end());
     add_pes(pid, shape.video_type == kAv1Type ? 0xbd : 0xe0, dts, data);
   }

@@ -1,0 +1,37 @@
+#pragma once
+
+// Where one copy of the encoder's stream stands to what a splicer has passed on. A place is proven
+// by a common trail, and is then carried forward, never back. Nothing here guesses: a copy whose
+// place is not proven stays where it was.
+
+#include "core/source/packet_log.h"
+
+namespace lockstep {
+
+struct CopyPlace {
+  /// The copy's first packet that is not known to have been passed on.
+  PacketLog::Serial next = 0;
+  /// How many packets have been passed on since the one before that.
+  size_t lacked = 0;
+};
+
+/// The furthest place that can be proven, given the one that was `known`.
+std::optional<CopyPlace> find_place(const PacketLog& copy, const PacketLog& passed,
+                                    std::optional<CopyPlace> known);
+
+/// The first packet from `place` on that is proven to come after all that was passed on, if the
+/// copy has one yet.
+std::optional<PacketLog::Serial> first_ahead(const PacketLog& copy, const PacketLog& passed,
+                                             CopyPlace place);
+
+/// The first anchor from `from` on that is later than those that were passed on, or of another
+/// stream.
+std::optional<PacketLog::Serial> first_new_picture(const PacketLog& copy, const PacketLog& passed,
+                                                   PacketLog::Serial from);
+
+/// Whether `copy`, from `next` on, has what `other` goes on with at `other_next`, or an earlier
+/// picture.
+bool comes_first(const PacketLog& copy, PacketLog::Serial next, const PacketLog& other,
+                 PacketLog::Serial other_next);
+
+}  // namespace lockstep

@@ -1,0 +1,30 @@
+#include "core/ts/anchors.h"
+
+namespace lockstep::ts {
+namespace {
+
+constexpr Duration kLongestWithoutVideo = 1s;
+
+}  // namespace
+
+void Anchors::note(const Packet& packet) {
+  if (const std::optional<PesStart> start = pes_start(packet); start && start->dts) {
+    if (start->is_video() && !has_had_video_) pids_.reset();
+    has_had_video_ |= start->is_video();
+    if (!first_stamp_) first_stamp_ = start->dts;
+    const Duration run = to_duration(ticks_between(*first_stamp_, *start->dts));
+    goes_by_sound_ =
+        !has_had_video_ && (goes_by_sound_ || std::chrono::abs(run) > kLongestWithoutVideo);
+  }
+  if (is_anchor(packet)) pids_[packet.pid()] = true;
+}
+
+bool Anchors::is_anchor(const Packet& packet) const {
+  if (!packet.starts_unit() || packet.has_error()) return false;
+  // Its stamp cannot be read, but makes it unique all the same.
+  if (packet.scrambled()) return true;
+  const std::optional<PesStart> start = pes_start(packet);
+  return start && start->dts && (start->is_video() || goes_by_sound_);
+}
+
+}  // namespace lockstep::ts

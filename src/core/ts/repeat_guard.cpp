@@ -1,0 +1,76 @@
+#include "core/ts/repeat_guard.h"
+
+#include <algorithm>
+
+#include "core/ts/picture_stamp.h"
+
+namespace lockstep::ts {
+namespace {
+
+/// Longer than the buffers of SRT and RIST that live feeds use.
+constexpr Duration kMemory = 10s;
+constexpr size_t kMostRemembered = 2048;
+/// A sender that starts again may lose this much while it connects.
+constexpr Duration kOpening = 500ms;
+/// B-frames in a stream without DTS step back by less.
+constexpr Duration kMostReordering = 200ms;
+
+}  // namespace
+
+bool RepeatGuard::admits(LocalTime arrived, const Packet& packet, Pid pid) {
+  if (pid != kNullPid && pid != pid_) {
+    *this = {};
+    pid_ = pid;
+  }
+  const PesStart start = pes_start(packet).value_or(PesStart{});
+  const std::optional<Ticks> stamp = start.dts;
+  while (!recent_.empty() &&
+         (recent_.front().arrived < arrived - kMemory || recent_.size() > kMostRemembered)) {
+    recent_.pop_front();
+  }
+  // Pictures on the old PID may never come again.
+  is_dropping_ &=
+      !recent_.empty() && (packet.pid() == pid_ || !start.is_video() || pids_[packet.pid()]);
+  if (start.is_video()) pids_[packet.pid()] = true;
+  if (packet.pid() != pid_ || !stamp || packet.has_error()) return !is_dropping_;
+
+  const Picture picture{arrived, *stamp, hash_of(packet.payload())};
+  const Verdict verdict = judge(picture);
+  is_dropping_ = verdict == Verdict::kBehind;
+  if (is_dropping_) return false;
+  if (verdict == Verdict::kStartsAfresh) {
+    recent_.clear();
+    first_stamp_ = *stamp;
+  }
+  recent_.push_back(picture);
+  has_break_ = false;
+  return true;
+}
+
+RepeatGuard::Verdict RepeatGuard::judge(const Picture& picture) const {
+  if (recent_.empty()) return Verdict::kStartsAfresh;
+  const Duration step = to_duration(ticks_between(recent_.back().stamp, picture.stamp));
+  const bool has_passed = std::ranges::count(recent_, picture.hash, &Picture::hash) > 0;
+  // A muxer may send a packet twice, or never move its stamps.
+  if (step == 0s)
+    return has_passed && (has_break_ || is_dropping_) ? Verdict::kBehind : Verdict::kNext;
+  if (!has_passed && step >= (is_dropping_ ? 0ms : -kMostReordering)) return Verdict::kNext;
+  if (!has_passed && !lacks(picture.stamp)) return Verdict::kStartsAfresh;
+  const Duration into_run = to_duration(ticks_between(first_stamp_, picture.stamp));
+  const bool opens = into_run == 0s || (into_run > 0s && into_run < kOpening && step < -kOpening);
+  return opens && !is_dropping_ ? Verdict::kStartsAfresh : Verdict::kBehind;
+}
+
+bool RepeatGuard::lacks(Ticks stamp) const {
+  std::optional<Ticks> period;
+  std::optional<Ticks> step_across;
+  for (size_t at = 1; at < recent_.size(); ++at) {
+    const Ticks step = ticks_between(recent_[at - 1].stamp, recent_[at].stamp);
+    const Ticks into = ticks_between(recent_[at - 1].stamp, stamp);
+    if (step > 0) period = std::min(step, period.value_or(step));
+    if (into > 0 && into < step) step_across = step;
+  }
+  return step_across && !is_one_picture(step_across, period);
+}
+
+}  // namespace lockstep::ts

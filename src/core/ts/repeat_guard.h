@@ -1,0 +1,49 @@
+#pragma once
+
+// The last check before pictures are cut into frames and signed: none passes twice.
+//
+// A slower leg, a sender's backlog or a second sender of one stream all take the input back to
+// pictures that it has brought. Those are dropped until the first new one. An encoder that
+// restarts, or a clip that loops, goes back too, but to its beginning, and that passes.
+
+#include <bitset>
+#include <deque>
+
+#include "core/ts/packet.h"
+
+namespace lockstep::ts {
+
+class RepeatGuard {
+ public:
+  /// Takes every packet. `pid` is the one that frames are cut by, or kNullPid if that is not known.
+  [[nodiscard]] bool admits(LocalTime arrived, const Packet& packet, Pid pid);
+  /// The transport tells of a loss or a new sender.
+  void note_break() { has_break_ = true; }
+  [[nodiscard]] bool is_dropping() const { return is_dropping_; }
+
+ private:
+  struct Picture {
+    LocalTime arrived;
+    Ticks stamp;
+    /// Of its first packet's payload, since a sender may write the counter and the PCR anew.
+    size_t hash;
+  };
+
+  enum class Verdict : std::uint8_t { kNext, kBehind, kStartsAfresh };
+
+  [[nodiscard]] Verdict judge(const Picture& picture) const;
+  /// Whether a picture with that stamp is missing among the recent ones.
+  [[nodiscard]] bool lacks(Ticks stamp) const;
+
+  Pid pid_ = kNullPid;
+  /// All that have had pictures, in any program.
+  std::bitset<kNullPid + 1> pids_;
+  /// Those that have passed lately, since the stream last started afresh.
+  std::deque<Picture> recent_;
+  Ticks first_stamp_ = 0;
+  /// Since the last of them began.
+  bool has_break_ = false;
+  bool is_dropping_ = false;
+};
+
+}  // namespace lockstep::ts

@@ -1,0 +1,72 @@
+// An input that goes back to pictures that it has brought, as seen in the framer's frames.
+
+#include <gmock/gmock.h>
+
+#include "core/ts/test_stream.h"
+
+namespace lockstep::ts {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class GoingBack : public testing::Test {
+ protected:
+  void play(size_t first, size_t end) {
+    test_.play({frames_.begin() + std::ptrdiff_t(first), frames_.begin() + std::ptrdiff_t(end)});
+  }
+  void change_sender() { test_.framer.handle_restart(test_.now, {.under_way = true}); }
+  std::vector<size_t> missed() {
+    test_.finish();
+    return test_.missed_of(frames_);
+  }
+
+  std::vector<Bytes> frames_ = TestStream().frames(400);
+  TestFramer test_;
+};
+
+TEST_F(GoingBack, ByAnyStepRepeatsNothingAndLosesNothing) {
+  size_t end = 200;
+  play(0, end);
+  for (const size_t step : {1, 2, 7, 20, 150}) {
+    change_sender();
+    play(end - step, end + 40);
+    end += 40;
+  }
+  EXPECT_THAT(missed(), IsEmpty());
+}
+
+TEST_F(GoingBack, WithNoWordFromTheTransportRepeatsNothing) {
+  play(0, 200);
+  play(140, 400);
+  EXPECT_THAT(missed(), IsEmpty());
+}
+
+TEST_F(GoingBack, DoesNotBringAPictureThatWasLostEarlier) {
+  play(0, 140);
+  play(142, 200);
+  change_sender();
+  play(140, 400);
+  EXPECT_THAT(missed(), ElementsAre(140, 141));
+}
+
+TEST_F(GoingBack, ToTheBeginningIsALoopAndPlays) {
+  frames_.resize(120);
+  for (int loop = 0; loop < 3; ++loop) play(0, 120);
+  test_.finish();
+  EXPECT_EQ(test_.cuts.size() - test_.having(&FrameTraits::damaged).size(), 360);
+}
+
+TEST_F(GoingBack, WithOtherPicturesIsANewEncoderAndPlays) {
+  play(0, 200);
+  change_sender();
+  frames_ = TestStream({.seed = 2}).frames(400);
+  test_.finish();
+  test_.cuts.clear();
+  frames_.erase(frames_.begin(), frames_.begin() + 150);
+  play(0, 250);
+  EXPECT_THAT(missed(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace lockstep::ts
