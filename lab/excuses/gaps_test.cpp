@@ -66,6 +66,23 @@ TEST(JudgeGaps, ALineIsLateOnlyByAStallThatHeldItUp) {
   EXPECT_FALSE(held_up({kLogged - 20ms, kLogged - 1ms}));
 }
 
+TEST(JudgeGaps, PassesOverFramesThatLongStallsKeptFromAnEdgeThatWasJoining) {
+  const auto is_passed_over = [](std::string_view began, Duration stalled) {
+    const std::string log =
+        fmt::format(R"({{"event": "playing", "time": "1970-01-01T00:00:{}Z"}})"
+                    "\n"
+                    R"({{"event": "gap", "first": 1, "last": 1, "cause": "not received in time", )"
+                    R"("time": "1970-01-01T00:00:10.000Z", "level": "warning"}})",
+                    began);
+    const MissedFrames missed = judge_gaps(log, {20ms}, {{kLogged - stalled, kLogged}}, 1);
+    EXPECT_EQ(missed.excused, 0);
+    return missed.unexcused.empty();
+  };
+  EXPECT_TRUE(is_passed_over("09.000", 100ms));
+  EXPECT_FALSE(is_passed_over("09.000", 90ms));
+  EXPECT_FALSE(is_passed_over("08.700", 500ms));
+}
+
 TEST(JudgeGaps, DoesNotAddUpBriefStallsThatLieApart) {
   EXPECT_FALSE(is_excused(1, {{kLogged - 35ms, kLogged - 31ms}, {kLogged - 9ms, kLogged - 5ms}}));
 }

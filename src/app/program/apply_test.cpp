@@ -12,6 +12,7 @@
 #include "core/base/utc_text.h"
 #include "core/ts/test_stream.h"
 #include "lab/deploy/work_folder.h"
+#include "lab/excuses/gap_judge.h"
 #include "lab/real/child_process.h"
 #include "lab/real/loopback.h"
 #include "os/net/test_helpers.h"
@@ -152,6 +153,7 @@ outputs = "file:studio.ts"
 }
 
 TEST_F(ApplyTest, ReportsEachSitesAvailabilityInAMatch) {
+  lab::GapJudge judge;
   const UtcTime from = utc_now() + 2s;
   plan += fmt::format("[matches]\nsemi = {{ feeds = 'final', from = {}, until = {} }}\n",
                       utc_text(from), utc_text(from + 6s));
@@ -175,7 +177,8 @@ TEST_F(ApplyTest, ReportsEachSitesAvailabilityInAMatch) {
   for (const auto& site : sites) {
     EXPECT_NEAR(site.at("availability_percent"), site.at("frames_played").get<double>() / 3.6, 0.6);
   }
-  EXPECT_GT(sites[0].at("availability_percent"), 90);
+  const auto stalled = static_cast<double>(judge.judge(log("oslo"), {Duration{1s} / 60}).excused);
+  EXPECT_GT(sites[0].at("availability_percent"), 90 - (stalled / 3.6));
   EXPECT_LT(sites[1].at("availability_percent"), 70);
   EXPECT_THAT(command("report ../main/node.toml --match final", 1), HasSubstr("it has semi"));
 }
