@@ -114,8 +114,10 @@ TEST(Audience, ComesAndGoesAndMovesOffAnEdgeThatDies) {
   const ViewerSettings settings{.listen = kAnyLoopbackPort, .access = {.open = true}, .threads = 1};
   ViewerServer lasting(settings);
   std::optional<ViewerServer> dying(settings);
-  ViewerFeed lasting_feed(lasting, "feed", true);
-  std::optional<ViewerFeed> dying_feed(std::in_place, *dying, "feed", true);
+  lasting.set_default_feed("feed");
+  dying->set_default_feed("feed");
+  ViewerFeed lasting_feed(lasting, "feed");
+  std::optional<ViewerFeed> dying_feed(std::in_place, *dying, "feed");
   Audience audience({.edges = {{dying->address(), 20}, {lasting.address(), 10}},
                      .stream_share = 0.5,
                      .rush = 500ms,

@@ -15,6 +15,7 @@
 #include "lab/real/child_process.h"
 #include "lab/real/loopback.h"
 #include "lab/viewers/shell.h"
+#include "os/http/listener.h"
 #include "os/http/server.h"
 #include "os/http/test_client.h"
 #include "os/net/os_clock.h"
@@ -78,10 +79,12 @@ struct Edge {
   explicit Edge(const Address& address = kAnyLoopbackPort)
       : server({.listen = address,
                 .access = {.tokens = {kToken}, .signing_keys = {kSigningKey}},
-                .threads = 1}) {}
+                .threads = 1}) {
+    server.set_default_feed("feed");
+  }
 
   ViewerServer server;
-  ViewerFeed feed{server, "feed", true};
+  ViewerFeed feed{server, "feed"};
 };
 
 void restart(std::optional<Edge>& edge) { edge.emplace(edge->server.address()); }
@@ -171,6 +174,12 @@ class Players : public testing::Test {
     return output_of(fmt::format("cat '{}/error.log'", std::string(folder_.path())));
   }
 
+  /// The kernel still takes its connections, as it does for a process that is stopped.
+  void hang_first_edge() {
+    first_.reset();
+    hung_ = listen_tcp(first_address_, 1);
+  }
+
   void send_codec_headers_once() { clip_.send_codec_headers_once(); }
 
   /// Plays so many frames at once, of which the first edge misses one.
@@ -214,6 +223,7 @@ class Players : public testing::Test {
   std::optional<Edge> first_{std::in_place};
   std::optional<Edge> second_{std::in_place};
   const Address first_address_ = first_->server.address();
+  std::vector<FileDescriptor> hung_;
   WorkFolder folder_;
   Loopback loopback_;
   std::optional<ChildProcess> nginx_;
@@ -321,6 +331,35 @@ TEST_F(Players, NginxSharesItsCacheAmongSignedTokensAndChecksEach) {
   EXPECT_THAT(head("feed~4000000000", kToken), HasSubstr("HTTP/2 401"));
   EXPECT_THAT(output_of("curl -ks -m 3 -D - -X OPTIONS " + proxy + "live.m3u8"),
               HasSubstr("access-control-allow-headers"));
+}
+
+TEST_F(Players, NginxGivesThePlaylistOfTheEdgeThatHasMissedNothing) {
+  if (!has_nginx()) GTEST_SKIP() << "needs nginx";
+  const std::string proxy = start_nginx();
+  play_at_once(100, 32);
+  const auto playlist = [](const std::string& address) {
+    return output_of("curl -ks '" + address + "'");
+  };
+  const std::string whole = "live.m3u8?_HLS_msn=1&";
+  ASSERT_TRUE(eventually([&] { return playlist(url(whole)).find("GAP") != std::string::npos; }));
+  wait_for_playlists();
+  // Each query makes a new entry in the cache, so one of these starts at the edge with the gap.
+  for (const char* query : {"a", "b", "c"}) {
+    EXPECT_THAT(playlist(fmt::format("{}{}/{}{}", proxy, kToken, whole, query)),
+                testing::AllOf(HasSubstr("#EXTINF"), testing::Not(HasSubstr("GAP"))));
+  }
+}
+
+TEST_F(Players, NginxPassesOverAnEdgeThatTakesRequestsAndAnswersNone) {
+  if (!has_nginx()) GTEST_SKIP() << "needs nginx";
+  const std::string proxy = start_nginx();
+  play_at_once(100, 100);
+  wait_for_playlists();
+  hang_first_edge();
+  for (const char* query : {"?a", "?b", "?c"}) {
+    EXPECT_THAT(output_of(fmt::format("curl -ks -m 15 {}{}/live.m3u8{}", proxy, kToken, query)),
+                HasSubstr("#EXTINF"));
+  }
 }
 
 TEST_F(Players, NginxCachesKeepsTheTokenRuleAndFindsAPartAtAnotherEdge) {

@@ -164,7 +164,7 @@ export class Rig {
   #startNginx() {
     const { host, folder } = this;
     const example = readFileSync(new URL("../../examples/nginx.conf", import.meta.url), "utf8")
-      .replace("192.0.2.11:8080", `${host}:8081`).replace(/server 192.0.2.12.*/, "").replace("listen 443", `listen ${host}:8443`)
+      .replaceAll("192.0.2.11:8080", `${host}:8081`).replaceAll(/server 192.0.2.12.*/g, "").replace("listen 443", `listen ${host}:8443`)
       .replaceAll(/\/var\/cache|\/etc\/ssl\/lockstep/g, folder);
     const temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((use) => `${use}_temp_path t;`).join("");
     writeFileSync(`${folder}/nginx.conf`, `daemon off; master_process off; pid pid; events {} http {${temporary}\n${example}}`);

@@ -60,12 +60,12 @@ void Destinations::set_outputs(const std::vector<StreamUrl>& outputs) {
   outputs_.set(outputs);
 }
 
-void Destinations::set_viewers(ViewerServer& server, const std::string& feed, bool is_default) {
-  serving_ = {&server, feed, is_default};
+void Destinations::set_viewers(ViewerServer& server, const std::string& feed) {
+  serving_ = {&server, feed};
 }
 
 void Destinations::open() {
-  if (serving_) viewers_feed_.emplace(*serving_->server, serving_->feed, serving_->is_default);
+  if (serving_) viewers_feed_.emplace(*serving_->server, serving_->feed);
 }
 
 void Destinations::close() {
@@ -77,6 +77,10 @@ std::vector<TakenCue> Destinations::play(LocalTime now, Duration shift, std::vec
   const auto output_cue = [this](const Cue& cue) { return output(cue); };
   if (backup_ == nullptr) return play_due(now, cues, output_cue);
   return lanes_.try_emplace(shift, *backup_, output_cue).first->second.play(now, std::move(cues));
+}
+
+void Destinations::note_stall(Duration shift, Cause cause) {
+  if (viewers_feed_ && shift == 0s) viewers_feed_->note_stall(cause);
 }
 
 bool Destinations::output(const Cue& cue) {

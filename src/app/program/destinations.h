@@ -25,7 +25,7 @@ class Destinations final : public FrameOutput {
   /// Leaves the outputs that have not changed undisturbed.
   void set_outputs(const std::vector<StreamUrl>& outputs);
   /// Where to serve the feed from the next open() on.
-  void set_viewers(ViewerServer& server, const std::string& feed, bool is_default);
+  void set_viewers(ViewerServer& server, const std::string& feed);
 
   // Outputs stay connected while the feed is closed, as for want of a right, but viewers get
   // nothing.
@@ -33,6 +33,7 @@ class Destinations final : public FrameOutput {
   void close();
 
   std::vector<TakenCue> play(LocalTime now, Duration shift, std::vector<Cue> cues) override;
+  void note_stall(Duration shift, Cause cause) override;
   [[nodiscard]] std::span<const Duration> shifts() const override { return shifts_; }
 
   [[nodiscard]] HostStatus status() const;
@@ -50,7 +51,6 @@ class Destinations final : public FrameOutput {
   struct Serving {
     ViewerServer* server;
     std::string feed;
-    bool is_default;
   };
   std::optional<Serving> serving_;
   std::optional<ViewerFeed> viewers_feed_;

@@ -42,9 +42,11 @@ void FeedEnds::add(const Config& config) {
     if (ends->input) ends->input->set(feed.inputs);
     if (!ends->destinations) continue;
     ends->destinations->set_outputs(feed.outputs);
-    if (viewers_)
-      ends->destinations->set_viewers(*viewers_, name, name == set || config.feeds.size() == 1);
+    if (viewers_) ends->destinations->set_viewers(*viewers_, name);
   }
+  // By the file alone, so that a reload, a restart and a twin all answer alike.
+  const bool has_one_feed = config.feeds.size() == 1;
+  if (viewers_) viewers_->set_default_feed(has_one_feed ? config.feeds[0].settings.name : set);
 }
 
 void FeedEnds::remove_all_but(const Config& config) {

@@ -31,6 +31,7 @@ std::string token_for(const std::string& names, std::int64_t until = kNow + 600)
 class ViewerAccessTest : public testing::Test {
  protected:
   ViewerAccessTest() {
+    server.set_default_feed("hd");
     for (int count = 0; count < 130; ++count) play(kNow);
     EXPECT_TRUE(eventually([&] {
       return hd.status().has_playlist && sd.status().has_playlist && semi.status().has_playlist;
@@ -53,9 +54,9 @@ class ViewerAccessTest : public testing::Test {
                       .delay = 800ms};
   TestSource source;
   ViewerServer server{{.listen = kAnyLoopbackPort, .access = access, .threads = 1}};
-  ViewerFeed hd{server, "hd", true};
-  ViewerFeed sd{server, "sd", false};
-  ViewerFeed semi{server, "semi", false};
+  ViewerFeed hd{server, "hd"};
+  ViewerFeed sd{server, "sd"};
+  ViewerFeed semi{server, "semi"};
 };
 
 TEST_F(ViewerAccessTest, ATokenThatOpensslSignedIsTaken) {

@@ -37,32 +37,31 @@ Cataloguer::Prepared Cataloguer::add(const Frame& frame) {
   const Packager::Step step = packager_.add(frame);
   Prepared prepared{.frame = stream_frame(frame)};
   for (const Packager::WholePart& part : step.parts) add_part(part);
+  if (!step.parts.empty()) forget_old_media();
   // While a playlist starts again, players are better served by the old one than by none.
   has_playlist_ |= packager_.playlist().ready();
   if (step.playlist_changed && packager_.playlist().ready() == has_playlist_) {
-    forget_old_media();
-    prepared.catalog = catalog();
+    prepared.catalog = newest_ = catalog();
+  } else if (reach() != newest_->reach) {
+    auto old = std::make_shared<Catalog>(*newest_);
+    old->reach = reach();
+    prepared.catalog = newest_ = old;
   }
   return prepared;
 }
 
-StreamFrame Cataloguer::stream_frame(const Frame& frame) {
-  if (!last_stream_start_) last_stream_start_ = frame.capture;
-  if (!frame.opening.empty()) newest_opening_ = frame.opening;
-  const bool start_is_overdue = frame.capture - *last_stream_start_ > kLongestGroup;
-  const auto [epoch, number] = next_in_stream_;
-  const bool follows =
-      frame.number == number && (frame.epoch == epoch || !frame.traits.discontinuity);
-  // A browser's decoder stops for good at a picture whose reference is missing.
-  if (!frame.traits.keyframe && !start_is_overdue && !follows) return {};
-  next_in_stream_ = {frame.epoch, frame.number + 1};
+PlaylistReach Cataloguer::reach() const {
+  if (has_playlist_ && !packager_.playlist().lacks_past) return PlaylistReach::kFull;
+  return newest_->reach == PlaylistReach::kNotYet ? PlaylistReach::kNotYet
+                                                  : PlaylistReach::kNotAgainYet;
+}
 
+StreamFrame Cataloguer::stream_frame(const Frame& frame) {
+  const StreamGate::Verdict verdict = gate_.admit(frame);
+  if (verdict == StreamGate::Verdict::kLeaveOut) return {};
   StreamFrame streamed{.bytes = frames_.add({}, frame.bytes)};
-  // Only the frame's own opening has the right counters, but a feed may have no tables at all.
-  if (start_is_overdue || (frame.traits.keyframe && frame.opening == newest_opening_)) {
-    last_stream_start_ = frame.capture;
-    streamed.opening = Piece::of(std::string(text_of(newest_opening_)));
-  }
+  if (verdict == StreamGate::Verdict::kStart)
+    streamed.opening = Piece::of(std::string(text_of(gate_.opening())));
   return streamed;
 }
 
@@ -112,8 +111,8 @@ void Cataloguer::forget_old_media() {
 }
 
 std::shared_ptr<const Catalog> Cataloguer::catalog() const {
-  auto catalog = std::make_shared<Catalog>(
-      Catalog{.made_at = local_now(), .playlist = packager_.playlist(), .media = media_});
+  auto catalog = std::make_shared<Catalog>(Catalog{
+      .made_at = local_now(), .playlist = packager_.playlist(), .reach = reach(), .media = media_});
   if (catalog->playlist.ready()) {
     const std::string text = catalog->playlist.render();
     const std::string gzipped = gzip(text);

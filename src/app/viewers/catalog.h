@@ -7,8 +7,12 @@
 
 #include "app/viewers/responses.h"
 #include "core/hls/packager.h"
+#include "core/hls/stream_gate.h"
 
 namespace lockstep {
+
+/// Whether a playlist reaches as far back as other edges' players may be.
+enum class PlaylistReach : std::uint8_t { kNotYet, kFull, kNotAgainYet };
 
 /// Every HLS response of one moment, ready to send. Threads share it, so it never changes.
 struct Catalog {
@@ -22,6 +26,8 @@ struct Catalog {
 
   LocalTime made_at{};
   Playlist playlist;
+  /// Of the playlist that is being made, which need not be this one yet.
+  PlaylistReach reach = PlaylistReach::kNotYet;
   /// Empty unless the playlist is ready. The answer to a blocking reload may be cached longer.
   PlaylistResponses newest;
   PlaylistResponses reloaded;
@@ -51,7 +57,8 @@ class Cataloguer {
   /// Throws std::bad_alloc if memory runs out.
   Prepared add(const Frame& frame);
 
-  [[nodiscard]] bool has_playlist() const { return has_playlist_; }
+  [[nodiscard]] bool has_playlist() const { return newest_->reach != PlaylistReach::kNotYet; }
+  [[nodiscard]] size_t kept_bytes() const { return part_bytes_; }
 
  private:
   StreamFrame stream_frame(const Frame& frame);
@@ -59,13 +66,12 @@ class Cataloguer {
   void add_segment(const Segment& segment);
   void forget_old_media();
   [[nodiscard]] std::shared_ptr<const Catalog> catalog() const;
+  [[nodiscard]] PlaylistReach reach() const;
 
   Packager packager_;
   bool has_playlist_ = false;
-  /// The frame that would follow the last one streamed.
-  std::pair<Epoch, FrameNumber> next_in_stream_;
-  std::optional<FeedTime> last_stream_start_;
-  Bytes newest_opening_;
+  std::shared_ptr<const Catalog> newest_ = std::make_shared<const Catalog>();
+  StreamGate gate_;
   std::map<MediaName, Catalog::Media> media_;
   /// Media age by this and not by the clock, since the playlist stands still in a pause.
   Duration listed_{};

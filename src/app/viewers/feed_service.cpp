@@ -33,13 +33,14 @@ void FeedService::handle_request(HttpConnection& connection, const HttpRequest& 
   if (!wanted.media) {
     if (target.file != "live.m3u8") return connection.reply(refusals().not_found);
     wanted.gzip = accepts_gzip(request);
+    wanted.refuses_gaps = request.header("lockstep-gaps") == "refuse";
     if (!read_number(request, "_HLS_msn", wanted.segment) ||
         !read_number(request, "_HLS_part", wanted.part) || (wanted.part && !wanted.segment)) {
       return connection.reply(refusals().bad_reload);
     }
   }
   // Another thread may have served the first playlist already, before this one was woken for it.
-  if (!known_.catalog->playlist.ready()) known_.catalog = served_->copy().catalog;
+  if (known_.catalog->reach != PlaylistReach::kFull) known_.catalog = served_->copy().catalog;
   if (const ReadyResponse* response = answer(wanted)) return connection.reply(*response);
   held_.push_back({connection.shared_from_this(), std::string(target.token), wanted,
                    now_ + (kTargetsToHold * known_.catalog->playlist.target)});
@@ -79,7 +80,18 @@ const ReadyResponse* FeedService::answer(const Wanted& wanted) const {
     const Playlist::Reload reload = playlist.reload(*wanted.segment, wanted.part);
     if (reload == Playlist::Reload::kWait) return nullptr;
     if (reload == Playlist::Reload::kTooFarAhead) return &refusals().bad_reload;
+  } else if (catalog.reach == PlaylistReach::kNotYet) {
+    // Whoever asks an edge that has just started is new, or has come from another edge.
+    return &refusals().no_playlist;
+  } else if ((served_->is_cut_off || catalog.reach != PlaylistReach::kFull) && stands_still()) {
+    return &refusals().no_feed;
   }
+  // A player skips what is tagged as a gap or is not listed, and never asks whether another edge
+  // has it. But a refusal would end the players of an edge that stands alone, so a proxy must ask
+  // for it.
+  if (wanted.refuses_gaps && (catalog.reach != PlaylistReach::kFull ||
+                              std::ranges::any_of(playlist.segments, &Segment::has_gap)))
+    return &refusals().has_gaps;
   const PlaylistResponses& responses = wanted.segment ? catalog.reloaded : catalog.newest;
   return &(wanted.gzip ? responses.gzipped : responses.plain).of(wanted.sharing);
 }
@@ -88,10 +100,12 @@ const ReadyResponse* FeedService::answer(const Wanted& wanted) const {
 // has seen another edge's playlist go on.
 bool FeedService::has_fallen_behind(std::uint64_t segment,
                                     std::optional<std::uint64_t> part) const {
-  const Catalog& catalog = *known_.catalog;
-  const MediaName next = catalog.playlist.next_part();
-  return now_ > catalog.made_at + catalog.playlist.target &&
-         std::tie(segment, part) > std::tie(next.segment, next.part);
+  const MediaName next = known_.catalog->playlist.next_part();
+  return stands_still() && std::tie(segment, part) > std::tie(next.segment, next.part);
+}
+
+bool FeedService::stands_still() const {
+  return now_ > known_.catalog->made_at + known_.catalog->playlist.target;
 }
 
 void FeedService::answer_held() {

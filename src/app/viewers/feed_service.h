@@ -34,6 +34,8 @@ class FeedService {
     std::optional<std::uint64_t> segment;
     std::optional<std::uint64_t> part;
     bool gzip = false;
+    /// A proxy asks so while it has other edges to try.
+    bool refuses_gaps = false;
   };
   struct Held {
     std::shared_ptr<HttpConnection> connection;
@@ -46,6 +48,7 @@ class FeedService {
   [[nodiscard]] const ReadyResponse* answer(const Wanted& wanted) const;
   [[nodiscard]] bool has_fallen_behind(std::uint64_t segment,
                                        std::optional<std::uint64_t> part) const;
+  [[nodiscard]] bool stands_still() const;
   void answer_held();
 
   std::shared_ptr<const ServedFeed> served_;

@@ -8,11 +8,11 @@ Lineup::Selection Lineup::select(const ViewerTarget& target) const {
   Selection selected;
   const auto add = [&](std::string_view name) {
     const auto served = feeds.find(name);
-    selected.names.push_back(served == feeds.end() ? name : std::string_view(served->second->name));
+    selected.names.push_back(name);
     if (served != feeds.end()) selected.feeds.push_back(served->second);
   };
   if (target.programme.empty()) {
-    add(target.feed);
+    add(target.feed.empty() ? default_feed : target.feed);
   } else if (const auto found = access.programmes.find(target.programme);
              found != access.programmes.end()) {
     std::ranges::for_each(found->second, add);

@@ -28,7 +28,8 @@ struct Lineup {
   [[nodiscard]] Selection select(const ViewerTarget& target) const;
 
   ViewerAccess access;
-  /// By name. The default feed is there under the empty name as well.
+  /// Answers URLs that name no feed.
+  std::string default_feed;
   std::map<std::string, std::shared_ptr<const ServedFeed>, std::less<>> feeds;
 };
 

@@ -143,8 +143,9 @@ const Refusals& refusals() {
           ready(404, "This edge serves no such feed. Name one, as in /TOKEN/feeds/NAME/live.m3u8."),
       .bad_reload =
           ready(400, "_HLS_msn and _HLS_part must name a segment and part that are due soon."),
-      .no_playlist = ready(503, "This edge has no playlist until it has played a whole segment."),
-      .no_feed = ready(503, "This edge has no feed now.")};
+      .no_playlist = ready(503, "This edge has not yet played enough for a playlist."),
+      .no_feed = ready(503, "This edge has no feed now."),
+      .has_gaps = ready(503, "This edge's playlist has gaps.")};
   return all;
 }
 

@@ -64,6 +64,7 @@ struct Refusals {
   ReadyResponse bad_reload;
   ReadyResponse no_playlist;
   ReadyResponse no_feed;
+  ReadyResponse has_gaps;
 };
 const Refusals& refusals();
 

@@ -3,6 +3,7 @@
 // Where the serving threads find the newest frames and catalog of one feed. Playout never takes
 // its lock, so that cannot hold playout up.
 
+#include <atomic>
 #include <mutex>
 
 #include "app/viewers/catalog.h"
@@ -50,6 +51,8 @@ class ServedFeed {
 
   const std::string name;
   PlayedDates time;
+  /// For a reason of this edge's own, until a frame plays again.
+  std::atomic<bool> is_cut_off = false;
   /// Connections that last asked for this feed, other than monitors.
   Headcount viewers;
   Headcount streams;

@@ -79,11 +79,12 @@ class ViewerServer::State {
     preparer_.join();
   }
 
-  void add(const std::shared_ptr<QueuedFeed>& feed, const std::string& name, bool is_default) {
-    change_lineup([&](Lineup& lineup) {
-      lineup.feeds[name] = feed->served;
-      if (is_default) lineup.feeds[""] = feed->served;
-    });
+  void set_default_feed(const std::string& name) {
+    change_lineup([&](Lineup& lineup) { lineup.default_feed = name; });
+  }
+
+  void add(const std::shared_ptr<QueuedFeed>& feed) {
+    change_lineup([&](Lineup& lineup) { lineup.feeds[feed->served->name] = feed->served; });
     const std::scoped_lock lock(feeds_mutex_);
     feeds_.push_back(feed);
   }
@@ -160,22 +161,27 @@ ViewerServer::~ViewerServer() = default;
 
 void ViewerServer::set_access(const ViewerAccess& access) { state_->set_access(access); }
 
+void ViewerServer::set_default_feed(const std::string& name) { state_->set_default_feed(name); }
+
 ViewerCounters ViewerServer::counters() const { return state_->counters(); }
 
 Address ViewerServer::address() const { return state_->address(); }
 
-ViewerFeed::ViewerFeed(ViewerServer& server, const std::string& name, bool is_default)
+ViewerFeed::ViewerFeed(ViewerServer& server, const std::string& name)
     : server_(*server.state_), feed_(std::make_shared<QueuedFeed>(name)) {
-  server_.add(feed_, name, is_default);
+  server_.add(feed_);
 }
 
 ViewerFeed::~ViewerFeed() { server_.remove(feed_); }
 
 void ViewerFeed::publish(const FramePtr& frame, LocalTime due) {
+  feed_->served->is_cut_off = false;
   feed_->served->time.note(*frame, due);
   if (!feed_->queue.push(frame)) ++feed_->frames_dropped;
   server_.wake_preparer();
 }
+
+void ViewerFeed::note_stall(Cause cause) { feed_->served->is_cut_off = is_local(cause); }
 
 ViewerFeedStatus ViewerFeed::status() const {
   return {.viewers = feed_->served->viewers.get(),

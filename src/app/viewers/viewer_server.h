@@ -9,6 +9,7 @@
 
 #include "app/viewers/settings.h"
 #include "core/base/frame.h"
+#include "core/feed/cause.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -40,6 +41,9 @@ class ViewerServer {
   /// From any thread. Streams whose token has gone are closed. Throws as the constructor does.
   void set_access(const ViewerAccess& access);
 
+  /// From any thread. That feed also answers URLs that name none; if `name` is empty, none does.
+  void set_default_feed(const std::string& name);
+
   /// From any thread; takes no lock.
   [[nodiscard]] ViewerCounters counters() const;
   [[nodiscard]] Address address() const;
@@ -65,8 +69,8 @@ struct QueuedFeed;
 /// is gone. The server must outlive it.
 class ViewerFeed {
  public:
-  /// It is served under /feeds/NAME/. The default feed also answers URLs that name no feed.
-  ViewerFeed(ViewerServer& server, const std::string& name, bool is_default);
+  /// It is served under /feeds/NAME/.
+  ViewerFeed(ViewerServer& server, const std::string& name);
   ~ViewerFeed();
   ViewerFeed(const ViewerFeed&) = delete;
   ViewerFeed& operator=(const ViewerFeed&) = delete;
@@ -74,6 +78,8 @@ class ViewerFeed {
   /// For each frame, in order, when it is `due` or any time after, from one thread at a time. Takes
   /// no lock and never blocks. Gaps need no call.
   void publish(const FramePtr& frame, LocalTime due = local_now());
+  /// Says why the edge has nothing to play, which holds until the next frame.
+  void note_stall(Cause cause);
 
   /// From any thread; takes no lock.
   [[nodiscard]] ViewerFeedStatus status() const;

@@ -22,6 +22,8 @@ ViewerSettings settings() {
 
 class ViewerServerTest : public testing::Test {
  protected:
+  ViewerServerTest() { server.set_default_feed("final"); }
+
   /// Returns the frames' bytes. All are made first, since no client reads until this returns, and
   /// the server sheds one that has not read for five seconds.
   std::string play(int count) {
@@ -54,7 +56,7 @@ class ViewerServerTest : public testing::Test {
 
   TestSource source;
   ViewerServer server{settings()};
-  std::optional<ViewerFeed> feed{std::in_place, server, "final", true};
+  std::optional<ViewerFeed> feed{std::in_place, server, "final"};
   TestClient client{server.address()};
 };
 
@@ -252,6 +254,63 @@ TEST_F(ViewerServerTest, AnEdgeThatHasFallenBehindDoesNotBlameThePlayer) {
   EXPECT_EQ(status_of(kPath + "live.m3u8?_HLS_msn=9"), 503);
 }
 
+TEST_F(ViewerServerTest, APlaylistThatStandsStillIsRefusedOnlyIfOtherEdgesMayBePlaying) {
+  start_feed();
+  feed->note_stall(Cause::kCutOff);
+  EXPECT_TRUE(eventually([&] { return status_of(kPath + "live.m3u8") == 503; }));
+  feed->note_stall(Cause::kNoInput);
+  EXPECT_EQ(status_of(kPath + "live.m3u8"), 200);
+  feed->note_stall(Cause::kCutOff);
+  play(1);
+  EXPECT_EQ(status_of(kPath + "live.m3u8"), 200);
+}
+
+TEST_F(ViewerServerTest, AnEdgeThatStartsInMidFeedGivesThePlainPlaylistOnceItIsAsLongAsOthers) {
+  for (int missed = 0; missed <= 5 * 60; ++missed) source.next();
+  play(3 * 60);
+  ASSERT_TRUE(
+      eventually([&] { return status_of(kPath + "live.m3u8?_HLS_msn=7&_HLS_part=0") == 200; }));
+  EXPECT_EQ(status_of(kPath + "live.m3u8"), 503);
+  play(5 * 60);
+  ASSERT_TRUE(eventually([&] { return status_of(kPath + "live.m3u8") == 200; }));
+  EXPECT_GE(ReadPlaylist(client.get(kPath + "live.m3u8").body).segments.size(), 6);
+}
+
+TEST_F(ViewerServerTest, AnEdgeThatReturnsFromACutKeepsItsShortPlaylistOnlyFromAProxy) {
+  const std::string picky = "Lockstep-Gaps: refuse\r\n";
+  start_feed();
+  for (int missed = 0; missed < 5 * 60; ++missed) source.next();
+  play(3 * 60);
+  ASSERT_TRUE(
+      eventually([&] { return status_of(kPath + "live.m3u8?_HLS_msn=9&_HLS_part=0") == 200; }));
+  EXPECT_EQ(status_of(kPath + "live.m3u8"), 200);
+  EXPECT_EQ(status_of(kPath + "live.m3u8", picky), 503);
+  play(5 * 60);
+  EXPECT_TRUE(eventually([&] { return status_of(kPath + "live.m3u8", picky) == 200; }));
+}
+
+TEST_F(ViewerServerTest, AProxyThatHasOtherEdgesIsGivenNoPlaylistWithAGap) {
+  const std::string picky = "Lockstep-Gaps: refuse\r\n";
+  start_feed();
+  EXPECT_EQ(status_of(kPath + "live.m3u8", picky), 200);
+  source.next();
+  play(72);
+  EXPECT_THAT(client.get(kPath + "live.m3u8?_HLS_msn=2").body, HasSubstr("#EXT-X-GAP"));
+  EXPECT_EQ(status_of(kPath + "live.m3u8?_HLS_msn=2", picky), 503);
+  EXPECT_EQ(status_of(kPath + "live.m3u8", picky), 503);
+}
+
+TEST_F(ViewerServerTest, TheDefaultFeedChangesWithoutClosingAStream) {
+  start_feed();
+  ASSERT_EQ(client.get(kPath + "live.ts").status, 200);
+  server.set_default_feed("");
+  EXPECT_TRUE(eventually([&] { return status_of(kPath + "live.m3u8") == 404; }));
+  play(120);
+  EXPECT_EQ(client.read(188).size(), 188);
+  server.set_default_feed("final");
+  EXPECT_TRUE(eventually([&] { return status_of(kPath + "live.m3u8") == 200; }));
+}
+
 TEST_F(ViewerServerTest, AReloadIsHeldAcrossARestartOfTheSource) {
   start_feed();
   client.ask(kPath + "live.m3u8?_HLS_msn=2&_HLS_part=1");
@@ -299,7 +358,7 @@ TEST_F(ViewerServerTest, MonitorsAreServedButNotCounted) {
 
 TEST_F(ViewerServerTest, EachFeedHasItsOwnUrlsAndGoesAlone) {
   start_feed();
-  std::optional<ViewerFeed> other(std::in_place, server, "semi", false);
+  std::optional<ViewerFeed> other(std::in_place, server, "semi");
   TestSource other_source;
   other_source.keyframe_every = 120;
   for (int i = 0; i < 140; ++i) other->publish(std::make_shared<Frame>(other_source.next()));

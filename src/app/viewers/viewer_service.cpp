@@ -43,7 +43,7 @@ void ViewerService::handle_request(HttpConnection& connection, const HttpRequest
   if (!target.programme.empty()) return list_renditions(connection, target, selected, sharing);
   const std::shared_ptr<const ServedFeed>& served = selected.feeds.front();
   if (!target.is_monitor) connection.take_place(served->viewers.place());
-  FeedService& service = feeds_.try_emplace(std::string(target.feed), served).first->second;
+  FeedService& service = feeds_.try_emplace(served->name, served).first->second;
   service.handle_request(connection, request, target, sharing, until);
 }
 
@@ -58,7 +58,7 @@ void ViewerService::list_renditions(HttpConnection& connection, const ViewerTarg
   std::string renditions;
   for (const auto& feed : selected.feeds) {
     const std::shared_ptr<const Catalog> catalog = feed->copy().catalog;
-    if (!catalog->playlist.ready()) continue;
+    if (catalog->reach == PlaylistReach::kNotYet) continue;
     renditions += fmt::format("#EXT-X-STREAM-INF:BANDWIDTH={}\n{}../../feeds/{}/{}live.m3u8\n",
                               catalog->peak_bps(), target.is_monitor ? "../" : "", feed->name,
                               target.is_monitor ? "~monitor/" : "");

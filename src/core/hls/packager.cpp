@@ -60,12 +60,14 @@ StreamTime start_of_part(const Marks& marks) {
 }  // namespace
 
 Packager::Step Packager::add(const Frame& frame) {
+  has_missed_ |= last_ && frame.epoch == last_->epoch && frame.first_lost() > last_->number + 1;
   const std::optional<Marks> marks = follow(frame);
   if (!marks) return {};
 
   Step step;
   auto& segments = playlist_.segments;
   if (in_last_segment(*marks)) {
+    has_missed_ = false;
     segments.back().part_length = marks->part_length;
     if (marks->part() <= segments.back().parts.size()) {
       extend_part(frame, *marks);
@@ -83,6 +85,7 @@ Packager::Step Packager::add(const Frame& frame) {
     const bool follows_restart = segments.empty() ? has_been_ready_
                                                   : segments.back().follows_restart &&
                                                         playlist_.duration() < playlist_.target;
+    has_missed_ = false;
     segments.push_back(segment_of(frame, *marks));
     segments.back().follows_restart = follows_restart;
     add_gaps(segments.back(), start_of_part(*marks));
@@ -206,6 +209,7 @@ std::vector<Packager::WholePart> Packager::end_segment(const Frame& frame, const
 /// new one, because hls.js can stick for good in a playlist that opens with a run of gaps.
 void Packager::start_again(const Frame& frame, const Marks& marks) {
   playlist_.segments.clear();
+  playlist_.lacks_past = has_missed_ && marks.previous.length > 0s;
   if (!has_been_ready_ || marks.segment == 0 || !marks.previous.ends_at_discontinuity) return;
   Segment before = segment_of(frame, marks);
   before.tag = final_tag(marks.previous);

@@ -67,6 +67,8 @@ class Packager {
   bool is_mending_ = false;
   /// Whether players may be waiting for this playlist to go on.
   bool has_been_ready_ = false;
+  /// Since it last listed a frame, this edge has missed some that the source had.
+  bool has_missed_ = true;
 };
 
 }  // namespace lockstep

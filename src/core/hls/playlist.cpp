@@ -125,6 +125,7 @@ void Playlist::trim() {
           duration() - unlisted - length_of(segments.front()) >= kTargetsListed * target)) {
     segments.pop_front();
   }
+  if (target > 0s && duration() >= kTargetsListed * target) lacks_past = false;
 }
 
 std::string Playlist::render() const {

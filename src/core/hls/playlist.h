@@ -77,6 +77,9 @@ struct Playlist {
   /// 0 while the source has not chosen it.
   std::chrono::seconds target{};
   std::deque<Segment> segments;
+  /// It began after segments that other edges list, and does not yet reach as far back as their
+  /// players may be. Those would skip what lies between.
+  bool lacks_past = false;
 
   [[nodiscard]] Duration duration() const;
   /// Whether it can be served: it has a target and a whole segment.
