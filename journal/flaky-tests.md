@@ -116,3 +116,26 @@ late, ten seconds before the cut. The test now wants the cut and any such incide
 could then pass by blaming the host for the cut, so those incidents may hold three frames at most.
 
 The test of a thin line failed twice in five passes, with a wall that was two frames short of the report. That one was the product's fault (23748ca).
+
+## A machine that stalls nearly half of the time
+
+CI failed four tests at once while its machine stalled 7,337 times for over 8 ms in 19 s. A program that takes every processor for about 25 ms, 45% of the
+time, gives the same figures, so each test in real time was run under it. The product lost only the frames that were due in the stalls. The causes:
+
+| test | cause | now |
+| --- | --- | --- |
+| every user of the judge | It took a gap's deadlines for evenly spaced. A stalled encoder crowds them, and a stalled thread logs late | Each may be off by as much as a processor was seen to stall one latency earlier. With no such stall the rule is as it was |
+| the site's rig | The edge was killed after a gap had ended and before its line was written. No log that never holds up playout can prevent that | Forgiven for a kill within 300 ms, if no later gap was logged |
+| | A stall at an end of measured time moved frames across it | The count may differ by the frames of a stall that was seen there |
+| | Of two twins, the checker took the later for the truth, so one that stalled in its write made the other early | It takes the earlier. A skew counts with its late frame |
+| both rigs | A joining edge has little time to fetch its first frames, and stalls took it | Passed over in the first latency of playing, if 100 ms of stalls were seen. That is warm-up, in which nothing is owed |
+| ffmpeg's rig | It wanted 60 pictures in a row, whatever was excused | It decodes every picture that has its references, and ffmpeg's count must be exactly that |
+| `Nodes.EveryOutput` | The decoder's framer stands a null packet in for a lost frame, and one output's excuses covered another's | Each output has its own, over 180 frames where it had 30 |
+| `Nodes.AnOffset` | It waited for one of the last two frames, and a stall could cost both | It waits for any of the last twelve, and compares 36 where it compared 20 |
+| the region's wall | A cap of three late wakings; and [a fault of the wall](bugs/cut-takes-late-wakings.md) | The witness sets the cap, which is none on a quiet machine |
+| a reload's input; a match's availability | They took the first stall for the input's, and wanted 90% whatever the machine did | They allow what the witness saw |
+
+Left as they are: the `hosts` tests want half a second unbroken, and wait two minutes for it, so they fail only if such stalls last that long. One test of the
+kernel's networks failed once, on a frame lost in a stall that was measured at just under the 7 ms that excuses one. The limit was not moved.
+
+Each pass in real time now starts after ten seconds without a stall, and says how much time the host took.
