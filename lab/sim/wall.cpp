@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "app/ops/charts.h"
 #include "os/net/os_clock.h"
 

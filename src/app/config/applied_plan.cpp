@@ -134,7 +134,9 @@ Config AppliedPlan::config_over(const Config& own) const {
 
 Config read_running_config(const fs::path& file) {
   const Config own = read_config(file);
-  return AppliedPlan::load(own).config_over(own);
+  Config config = AppliedPlan::load(own).config_over(own);
+  config.look_up_listen_names();
+  return config;
 }
 
 }  // namespace lockstep

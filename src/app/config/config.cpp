@@ -23,6 +23,19 @@ void assign(Field& field, std::optional<Value> value) {
   if (value) field = std::move(*value);
 }
 
+/// A name goes to `name`, and only its port into the address.
+Address take_listen(const std::optional<HostPort>& place, std::optional<HostPort>& name) {
+  if (!place) return {};
+  if (!place->numeric()) name = place;
+  return place->numeric().value_or(Address{.port = place->port});
+}
+
+/// A name is compared as it is written, whatever it has come to stand for.
+template <class Listen>
+auto as_written(const Listen& address, const std::optional<HostPort>& name) {
+  return std::pair(name ? Listen{} : address, name);
+}
+
 class ConfigReader {
  public:
   /// `remote_key` is null for a file of this host's.
@@ -114,13 +127,12 @@ class ConfigReader {
   void read_network() {
     if (role_ != Role::kEdge) config_.listen.port = kDefaultPort;
     if (const auto setting = top_.find("listen", R"(":7000")")) {
-      assign(config_.listen, read_listen(*setting));
+      config_.listen = take_listen(read_listen(*setting), config_.listen_names.node);
     }
     if (const auto setting =
             find_for({Role::kSource, Role::kRelay}, "public_address", R"("203.0.113.7:7000")")) {
       config_.public_name = read_peer(*setting);
-      if (config_.public_name && remote_key_ == nullptr)
-        config_.node.public_address = look_up(*setting, *config_.public_name);
+      if (config_.public_name) config_.node.public_address = config_.public_name->numeric();
     }
     if (const auto setting = top_.find("uplink", R"("1 Gbps")")) {
       config_.node.uplink_bps = read_bit_rate(*setting);
@@ -136,7 +148,8 @@ class ConfigReader {
     config_.lines = read_lines(setting);
     config_.node.lines.clear();
     for (const LineConfig& line : config_.lines) config_.node.lines.push_back(line.settings);
-    if (config_.listen.ip != Address{}.ip && config_.listen.ip != Address::v4(0, 0).ip) {
+    if (config_.listen_names.node ||
+        (config_.listen.ip != Address{}.ip && config_.listen.ip != Address::v4(0, 0).ip)) {
       setting.complain(R"(they need listen to be a port alone, such as ":7000")");
     }
     if (config_.public_name) {
@@ -305,7 +318,7 @@ class ConfigReader {
     Section section(table);
     ViewerSettings& viewers = config_.viewers.emplace();
     if (const auto setting = section.require("listen", R"(":8080")")) {
-      assign(viewers.listen, read_listen(*setting));
+      viewers.listen = take_listen(read_listen(*setting), config_.listen_names.viewers);
     }
     const auto tokens = section.find("tokens", R"(["16-or-more-random-letters"])");
     for (const Setting& item : tokens ? tokens->items() : std::vector<Setting>{}) {
@@ -354,7 +367,8 @@ class ConfigReader {
   void read_status(const Setting& table) {
     Section section(table);
     if (const auto setting = section.find("listen", R"("127.0.0.1:7080")")) {
-      config_.status.listen = read_listen(*setting, "127.0.0.1");
+      config_.status.listen =
+          take_listen(read_listen(*setting, "127.0.0.1"), config_.listen_names.status);
     }
     // The player is built in now, but older files name a folder for it.
     std::ignore = section.find("players", R"("node_modules")");
@@ -386,6 +400,14 @@ class ConfigReader {
 };
 
 }  // namespace
+
+void Config::look_up_listen_names() {
+  if (listen_names.node) listen = look_up("listen", *listen_names.node);
+  if (listen_names.status) status.listen = look_up("[status] listen", *listen_names.status);
+  if (listen_names.viewers && viewers) {
+    viewers->listen = look_up("[viewers] listen", *listen_names.viewers);
+  }
+}
 
 const FeedConfig* Config::find_feed(std::string_view feed) const {
   const auto found = std::ranges::find(
@@ -423,18 +445,23 @@ std::vector<std::string> keys_needing_restart(const Config& running, const Confi
   const auto compare = [&](std::string_view key, const auto& one, const auto& other) {
     if (one != other) keys.emplace_back(key);
   };
-  const auto server = [](const std::optional<ViewerSettings>& viewers) {
-    const ViewerSettings held = viewers.value_or(ViewerSettings{});
-    return std::tuple{viewers.has_value(), held.listen, held.threads, held.max_connections};
+  const auto server = [](const Config& config) {
+    const ViewerSettings held = config.viewers.value_or(ViewerSettings{});
+    return std::tuple{config.viewers.has_value(),
+                      as_written(held.listen, config.listen_names.viewers), held.threads,
+                      held.max_connections};
   };
-  const auto page = [](const StatusSettings& status) {
+  const auto page = [](const Config& config) {
+    const StatusSettings& status = config.status;
     std::vector<std::pair<std::string, std::string>> monitors;
     for (const Monitor& monitor : status.monitors) monitors.emplace_back(monitor.name, monitor.url);
-    return std::tuple{status.listen, status.names, status.others, monitors};
+    return std::tuple{as_written(status.listen, config.listen_names.status), status.names,
+                      status.others, monitors};
   };
   compare("region", running.node.region, fresh.node.region);
   compare("site", running.node.site, fresh.node.site);
-  compare("listen", running.listen, fresh.listen);
+  compare("listen", as_written(running.listen, running.listen_names.node),
+          as_written(fresh.listen, fresh.listen_names.node));
   compare("lines", running.lines, fresh.lines);
   compare("public_address", running.public_name, fresh.public_name);
   compare("uplink", running.node.uplink_bps, fresh.node.uplink_bps);
@@ -455,9 +482,8 @@ std::vector<std::string> keys_needing_restart(const Config& running, const Confi
     compare(table + "packet_size", held->settings.packet_bytes, feed.settings.packet_bytes);
     compare(table + "standby", held->settings.standby, feed.settings.standby);
   }
-  compare("[viewers] listen, threads and max_connections", server(running.viewers),
-          server(fresh.viewers));
-  compare("[status]", page(running.status), page(fresh.status));
+  compare("[viewers] listen, threads and max_connections", server(running), server(fresh));
+  compare("[status]", page(running), page(fresh));
   return keys;
 }
 

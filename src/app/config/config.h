@@ -2,6 +2,8 @@
 
 // A node's file is read whole, and checked, before anything starts or changes. So one run lists
 // every mistake, and a bad file on a reload leaves the running node as it was.
+//
+// Reading looks up no name, so that commands and reloads work while name servers do not.
 
 #include <filesystem>
 #include <optional>
@@ -46,9 +48,13 @@ struct Config {
   /// Its `join` is left empty, since names are looked up while the node runs.
   NodeSettings node;
   std::vector<HostPort> join;
-  /// What `node.public_address` was looked up from.
+  /// `node.public_address` as it is written. A name is looked up while the node runs.
   std::optional<HostPort> public_name;
   Address listen;
+  /// Each `listen` that is a name. Its address has only the port until look_up_listen_names().
+  struct {
+    std::optional<HostPort> node, viewers, status;
+  } listen_names;
   /// Empty unless the file lists them.
   std::vector<LineConfig> lines;
   bool realtime = true;
@@ -62,6 +68,8 @@ struct Config {
   std::optional<ViewerSettings> viewers;
   StatusSettings status;
 
+  /// May block. Throws std::runtime_error if a name is unknown.
+  void look_up_listen_names();
   [[nodiscard]] const std::string& name() const { return credentials.certificate.name; }
   /// Null if the file does not list it.
   [[nodiscard]] const FeedConfig* find_feed(std::string_view feed) const;

@@ -200,5 +200,21 @@ TEST_F(ConfigTest, RefusesAKeyThatIsTooDeepToParse) {
             "accepted");
 }
 
+TEST_F(ConfigTest, ReadingLooksUpNoName) {
+  const Config config =
+      read(source_file + "listen = 'own.invalid:7000'\npublic_address = 'far.invalid:7000'\n" +
+           "status.listen = 'wall.invalid:80'");
+  EXPECT_EQ(config.public_name.value().host, "far.invalid");
+  EXPECT_EQ(config.node.public_address, std::nullopt);
+
+  const std::string local = source_file + "listen = 'localhost:7000'";
+  Config running = read(local);
+  running.look_up_listen_names();
+  EXPECT_EQ(running.listen, Address::parse("127.0.0.1:7000"));
+  EXPECT_THAT(keys_needing_restart(running, read(local)), testing::IsEmpty());
+  EXPECT_THAT(keys_needing_restart(running, read(source_file + "listen = 'own.invalid:7000'")),
+              testing::ElementsAre("listen"));
+}
+
 }  // namespace
 }  // namespace lockstep

@@ -39,27 +39,26 @@ std::optional<HostPort> read_peer(const Setting& setting) {
   return std::nullopt;
 }
 
-std::optional<Address> look_up(const Setting& setting, const HostPort& place) {
+Address look_up(std::string_view key, const HostPort& place) {
   try {
     const std::vector<Address> addresses = resolve(place);
     const auto v4 = std::ranges::find_if(addresses, &Address::is_v4);
     return v4 == addresses.end() ? addresses.front() : *v4;
   } catch (const std::runtime_error& error) {
-    setting.complain(fmt::format("{}; check the name, or give the address", error.what()));
-    return std::nullopt;
+    throw std::runtime_error(
+        fmt::format("{}: {}; check the name, or give the address", key, error.what()));
   }
 }
 
-std::optional<Address> read_listen(const Setting& setting, std::string_view default_host) {
+std::optional<HostPort> read_listen(const Setting& setting, std::string_view default_host) {
   std::string text = setting.node().value_or(std::string{});
   if (const auto port = setting.node().value_exact<std::int64_t>()) text = std::to_string(*port);
-  const auto place = HostPort::parse(
+  auto place = HostPort::parse(
       text.find(':') == std::string::npos ? fmt::format("{}:{}", default_host, text) : text);
   if (!place) {
     setting.reject(R"(a port up to 65535 or "HOST:PORT", with an IPv6 address in brackets)");
-    return std::nullopt;
   }
-  return look_up(setting, *place);
+  return place;
 }
 
 }  // namespace lockstep

@@ -13,9 +13,10 @@ std::optional<Duration> read_duration(const Setting& setting, Duration least, Du
 std::optional<double> read_bit_rate(const Setting& setting);
 /// Another node's host and port, not looked up.
 std::optional<HostPort> read_peer(const Setting& setting);
-/// Looks a name up, and prefers IPv4.
-std::optional<Address> look_up(const Setting& setting, const HostPort& place);
 /// "HOST:PORT", or a port alone, which means `default_host`.
-std::optional<Address> read_listen(const Setting& setting, std::string_view default_host = "");
+std::optional<HostPort> read_listen(const Setting& setting, std::string_view default_host = "");
+
+/// Prefers IPv4. May block, and throws std::runtime_error with the `key` that has the name.
+Address look_up(std::string_view key, const HostPort& place);
 
 }  // namespace lockstep

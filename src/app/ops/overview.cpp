@@ -2,8 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <condition_variable>
 #include <map>
+#include <mutex>
+#include <thread>
 
 #include "app/ops/status_client.h"
 #include "app/ops/wording.h"
@@ -99,34 +100,37 @@ Json fetch_feeds(const Address& port, Duration patience) {
   throw std::runtime_error(port.to_string() + " gave no list of feeds");
 }
 
-OtherPorts::OtherPorts(const std::vector<HostPort>& ports) {
-  for (const HostPort& port : ports) views_.push_back({port.to_string()});
-  for (size_t index = 0; index < ports.size(); ++index) {
-    threads_.emplace_back([this, port = ports[index], index](const std::stop_token& stop) {
-      ask(stop, port, index);
-    });
-  }
-}
+struct OtherPorts::State {
+  std::mutex mutex;
+  std::vector<PortView> views;
 
-void OtherPorts::ask(const std::stop_token& stop, const HostPort& port, size_t index) {
-  std::condition_variable_any sleeper;
-  while (!stop.stop_requested()) {
-    std::optional<Json> feeds;
-    try {
-      feeds = fetch_feeds(resolve(port).front(), kPatience);
-    } catch (const std::runtime_error&) {
-      feeds.reset();
+  static void ask(const std::weak_ptr<State>& owner, const HostPort& port, size_t index) {
+    for (; !owner.expired(); std::this_thread::sleep_for(kAskEvery)) {
+      std::optional<Json> feeds;
+      try {
+        feeds = fetch_feeds(resolve(port).front(), kPatience);
+      } catch (const std::runtime_error&) {
+        feeds.reset();
+      }
+      const std::shared_ptr<State> state = owner.lock();
+      if (!state) return;
+      const std::lock_guard lock(state->mutex);
+      state->views[index].answers = feeds.has_value();
+      if (feeds) state->views[index].feeds = std::move(*feeds);
     }
-    std::unique_lock lock(mutex_);
-    views_[index].answers = feeds.has_value();
-    if (feeds) views_[index].feeds = std::move(*feeds);
-    sleeper.wait_for(lock, stop, kAskEvery, [] { return false; });
+  }
+};
+
+OtherPorts::OtherPorts(const std::vector<HostPort>& ports) : state_(std::make_shared<State>()) {
+  for (const HostPort& port : ports) state_->views.push_back({port.to_string()});
+  for (size_t index = 0; index < ports.size(); ++index) {
+    std::thread(State::ask, std::weak_ptr(state_), ports[index], index).detach();
   }
 }
 
 std::vector<PortView> OtherPorts::views() const {
-  const std::lock_guard lock(mutex_);
-  return views_;
+  const std::lock_guard lock(state_->mutex);
+  return state_->views;
 }
 
 }  // namespace lockstep

@@ -3,8 +3,7 @@
 // already scrapes them. Nothing is added to the feeds' own paths, and any node can do the asking.
 #pragma once
 
-#include <mutex>
-#include <thread>
+#include <memory>
 
 #include "app/ops/json.h"
 #include "os/net/socket_address.h"
@@ -27,6 +26,7 @@ Json overview_json(const std::vector<PortView>& ports);
 Json fetch_feeds(const Address& port, Duration patience);
 
 /// Asks other status ports twice a second, each on its own thread, so that a dead one delays none.
+/// Nothing waits for the threads at the end, since neither a look-up nor a call can be cut short.
 class OtherPorts {
  public:
   explicit OtherPorts(const std::vector<HostPort>& ports);
@@ -34,12 +34,9 @@ class OtherPorts {
   [[nodiscard]] std::vector<PortView> views() const;
 
  private:
-  void ask(const std::stop_token& stop, const HostPort& port, size_t index);
-
-  mutable std::mutex mutex_;
-  std::vector<PortView> views_;
-  /// Last, so that they end before the rest goes.
-  std::vector<std::jthread> threads_;
+  struct State;
+  /// The threads hold it only while they write to it.
+  std::shared_ptr<State> state_;
 };
 
 }  // namespace lockstep

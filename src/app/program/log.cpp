@@ -98,4 +98,9 @@ Log::~Log() {
 
 void Log::report(Event event) { state_->report(std::move(event)); }
 
+void Log::end_process(int code) {
+  state_->close();
+  _exit(code);
+}
+
 }  // namespace lockstep

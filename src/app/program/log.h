@@ -19,6 +19,8 @@ class Log : public EventSink {
   Log& operator=(const Log&) = delete;
 
   void report(Event event) override;
+  /// Ends the process once what is queued is written, or after a second. Nothing is destroyed.
+  [[noreturn]] void end_process(int code);
 
  private:
   class State;

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "app/config/secrets.h"
+#include "app/config/values.h"
 #include "app/keys/key_file.h"
 #include "app/program/log.h"
 #include "app/program/runtime.h"
@@ -13,18 +14,39 @@
 namespace lockstep {
 namespace {
 
+constexpr Duration kLongestWaitForState = 3s;
+
+/// A node runs without its state folder, and so also while that does not answer.
+AppliedPlan load_applied_plan(const Config& own, Log& log) {
+  auto loading = HelperThreads().run([own] { return AppliedPlan::load(own); });
+  if (loading.wait_for(kLongestWaitForState) == std::future_status::ready) return loading.get();
+  log.report({Severity::kWarning, "state_unusable",
+              fmt::format("the disk of {} does not answer; the node starts from its own file",
+                          own.state_dir.string())});
+  return {};
+}
+
 /// Returns whether to start again, with the settings from before the last plan.
 bool run_once(const std::string& file, AppliedPlan& applied, const Signals& signals, Log& log) {
   const Config own = read_config(file);
   applied.review(own);
   std::optional<Config> config;
   std::string why = "this host lost the set with it";
+  std::atomic<bool> was_told_to_stop = false;
+  ExitTimer exit_timer([&](const char* awaited) {
+    log.report({Severity::kWarning, "stop_cut_short",
+                fmt::format("ending without waiting longer for {}", awaited)});
+    // The service starts a node again only if it has failed.
+    log.end_process(was_told_to_stop ? 0 : 1);
+  });
   try {
     config = applied.config_over(own);
+    config->look_up_listen_names();
     if (!config->realtime) forgo_realtime();
-    Runtime runtime(*config, applied, signals, log);
+    Runtime runtime(*config, applied, signals, exit_timer, log);
     runtime.run();
-    if (!runtime.has_lost_set()) return false;
+    was_told_to_stop = !runtime.has_lost_set();
+    if (was_told_to_stop) return false;
   } catch (const std::exception& error) {
     // With settings that have worked before, the fault is the host's.
     if (config && !applied.fallback) throw;
@@ -40,7 +62,7 @@ void run_node(const std::string& file) {
   const Signals signals;
   Log log(STDERR_FILENO);
   try {
-    AppliedPlan applied = AppliedPlan::load(read_config(file));
+    AppliedPlan applied = load_applied_plan(read_config(file), log);
     if (const auto warning = keep_secrets_private(file)) log.report(*warning);
     for (bool again = true; again;) again = run_once(file, applied, signals, log);
   } catch (const std::exception& error) {
@@ -50,7 +72,9 @@ void run_node(const std::string& file) {
 }
 
 void check_node(const std::string& file) {
-  const Config config = read_config(file);
+  Config config = read_config(file);
+  config.look_up_listen_names();
+  if (config.public_name) look_up("public_address", *config.public_name);
   fmt::print("{} is valid: {}\n", file, describe(config.credentials.certificate));
   for (const FeedConfig& feed : config.feeds) {
     for (const auto* urls : {&feed.inputs, &feed.outputs}) {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <fstream>
@@ -248,6 +249,22 @@ TEST_F(ProgramTest, TakesCommandsWheneverItsStateFolderCanBeUsed) {
     EXPECT_TRUE(eventually(answers)) << gone;
     fs::remove_all(folder.path() / "gone");
   }
+}
+
+// A named pipe that nobody writes to holds its reader as a dead disk does.
+TEST_F(ProgramTest, AReloadThatHangsIsGivenUpAndHoldsUpNoOther) {
+  const fs::path file = configure("node", Role::kEdge, joining("127.0.0.1:9"));
+  Program node(file);
+  node.await("started");
+  fs::rename(file, folder.path() / "kept");
+  ASSERT_EQ(mkfifo(file.c_str(), S_IRUSR | S_IWUSR), 0);
+  node.signal(SIGHUP);
+  EXPECT_THAT(node.await("reload_failed"), HasSubstr("does not answer"));
+  fs::rename(folder.path() / "kept", file);
+  node.signal(SIGHUP);
+  node.await("reloaded");
+  node.signal(SIGTERM);
+  EXPECT_EQ(node.exit_code(), 0);
 }
 
 TEST_F(ProgramTest, SaysWhyItCannotStart) {

@@ -8,8 +8,18 @@
 #include "os/net/os_clock.h"
 
 namespace lockstep {
+namespace {
+
+// Together they are less than a command waits for its answer.
+constexpr Duration kLongestWaitInLine = 2s;
+constexpr Duration kLongestReading = 7s;
+/// Each that hangs keeps a thread.
+constexpr size_t kMostReadings = 32;
+
+}  // namespace
 
 void Runtime::follow_plan(LocalTime now) {
+  give_up_slow_reload(now);
   if (!reloading_ && plan_.new_part()) reload([](bool /*done*/, std::string_view /*text*/) {});
   plan_.tick(now);
   if (plan_.has_lost_set()) stop_at_ = std::min(stop_at_, now);
@@ -22,21 +32,41 @@ void Runtime::reload(const Reply& reply) {
     next_reload_ = reply;
     return;
   }
-  const auto read = [this, reply, file = config_.file, applied = plan_.applied(),
-                     part = plan_.new_part()]() -> Mailbox::Task {
+  if (readings_ == kMostReadings) {
+    refuse_reload("too many earlier readings still wait for their disk", plan_.new_part(), reply);
+    return;
+  }
+  ++readings_;
+  reloading_ = {++reloads_, local_now(), plan_.new_part(), reply};
+  const auto read = [this, file = config_.file, applied = plan_.applied(),
+                     part = reloading_->part]() -> std::function<void(const Reloading&)> {
     try {
-      return [this, reply, part, fresh = PlanFollower::read(file, applied, part),
-              warning = keep_secrets_private(file)] {
+      return [this, fresh = PlanFollower::read(file, applied, part),
+              warning = keep_secrets_private(file)](const Reloading& asked) {
         if (warning) report(*warning);
-        apply(fresh, part, reply);
+        apply(fresh, asked.part, asked.reply);
       };
     } catch (const std::exception& error) {
-      return
-          [this, reply, part, why = std::string(error.what())] { refuse_reload(why, part, reply); };
+      return [this, why = std::string(error.what())](const Reloading& asked) {
+        refuse_reload(why, asked.part, asked.reply);
+      };
     }
   };
-  mailbox_.run_aside(read);
-  reloading_ = true;
+  mailbox_.run_aside([this, read, number = reloads_]() -> Mailbox::Task {
+    return [this, number, take_up = read()] {
+      --readings_;
+      if (reloading_ && reloading_->number == number) take_up(Reloading(*reloading_));
+    };
+  });
+}
+
+void Runtime::give_up_slow_reload(LocalTime now) {
+  const Duration limit = next_reload_ ? kLongestWaitInLine : kLongestReading;
+  if (!reloading_ || now < reloading_->began + limit) return;
+  const Reloading asked = *reloading_;
+  refuse_reload(fmt::format("{}, or a file that it names, is on a disk that does not answer",
+                            config_.file.string()),
+                asked.part, asked.reply);
 }
 
 void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<SealedPart>& part,
@@ -89,7 +119,7 @@ void Runtime::refuse_reload(const std::string& why, const std::optional<SealedPa
 }
 
 void Runtime::finish_reload() {
-  reloading_ = false;
+  reloading_.reset();
   if (const Reply next = std::exchange(next_reload_, nullptr)) reload(next);
 }
 

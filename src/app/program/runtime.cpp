@@ -22,10 +22,14 @@ constexpr Duration kLongestReceive = 100ms;
 constexpr int kReceivingPerSending = 2;
 /// A relay stops after this even if some child has nowhere else to go.
 constexpr Duration kLongestDrain = 10s;
+/// At a stop. A slow disk must still get the record.
+constexpr Duration kLongestSaving = 8s;
+constexpr Duration kLongestClosing = 2s;
 
 }  // namespace
 
-Runtime::Runtime(Config config, AppliedPlan& applied, const Signals& signals, EventSink& log)
+Runtime::Runtime(Config config, AppliedPlan& applied, const Signals& signals, ExitTimer& exit_timer,
+                 EventSink& log)
     : config_(std::move(config)),
       signals_(signals),
       log_(log),
@@ -34,11 +38,13 @@ Runtime::Runtime(Config config, AppliedPlan& applied, const Signals& signals, Ev
       host_(config_.node, config_.credentials, random_seed(), *this, local_now()),
       address_book_(mailbox_, log, host_, config_),
       line_watch_(mailbox_, log, port_, host_.links(), config_.lines),
+      closing_ends_(exit_timer, kLongestClosing, "an input or output"),
       operations_(config_.status, config_.state_dir, host_, log),
       console_(config_.state_dir, host_, helpers_, log,
                {.reload = std::bind_front(&Runtime::reload, this),
                 .drain = std::bind_front(&Runtime::drain, this)}),
-      plan_(applied, config_, host_, helpers_, log) {
+      plan_(applied, config_, host_, helpers_, log),
+      saving_state_(exit_timer, kLongestSaving, "the disk of its state folder") {
   host_.handle_date(local_now(), utc_now());
   issue_filed_records(config_, host_.control(), log);
   instruct_host(config_);

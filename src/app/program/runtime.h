@@ -10,6 +10,7 @@
 #include "app/console/console.h"
 #include "app/ops/operations.h"
 #include "app/program/address_book.h"
+#include "app/program/exit_timer.h"
 #include "app/program/feed_ends.h"
 #include "app/program/host_troubles.h"
 #include "app/program/line_watch.h"
@@ -22,8 +23,9 @@ namespace lockstep {
 
 class Runtime final : private Platform {
  public:
-  /// Throws std::runtime_error if a port is taken.
-  Runtime(Config config, AppliedPlan& applied, const Signals& signals, EventSink& log);
+  /// Throws std::runtime_error if a port is taken. Its destruction starts `exit_timer`.
+  Runtime(Config config, AppliedPlan& applied, const Signals& signals, ExitTimer& exit_timer,
+          EventSink& log);
 
   /// Returns when a signal has stopped the node, or a plan has lost it the set.
   void run();
@@ -61,6 +63,15 @@ class Runtime final : private Platform {
   void refuse_reload(const std::string& why, const std::optional<SealedPart>& part,
                      const Reply& reply);
   void finish_reload();
+  /// A reading that hangs is left behind, and whatever it brings later is ignored.
+  void give_up_slow_reload(LocalTime now);
+
+  struct Reloading {
+    std::uint64_t number = 0;
+    LocalTime began{};
+    std::optional<SealedPart> part;
+    Reply reply;
+  };
 
   Config config_;
   const Signals& signals_;
@@ -73,9 +84,12 @@ class Runtime final : private Platform {
   Host host_;
   AddressBook address_book_;
   LineWatch line_watch_;
+  /// What follows is destroyed first, so the record and the controls are saved by then.
+  ExitTimer::Stage closing_ends_;
   Operations operations_;
   Console console_;
   PlanFollower plan_;
+  ExitTimer::Stage saving_state_;
 
   Duration suspended_{};
   LocalTime chores_at_ = kLongAgo;
@@ -87,7 +101,10 @@ class Runtime final : private Platform {
   /// The recent longest that a turn took after its arrivals.
   Duration sending_time_{};
   bool input_ready_ = false;
-  bool reloading_ = false;
+  std::optional<Reloading> reloading_;
+  std::uint64_t reloads_ = 0;
+  /// Those that have not come back, whether or not they are still wanted.
+  size_t readings_ = 0;
   /// Who waits for the reload after this one.
   Reply next_reload_;
   std::vector<pollfd> watched_;

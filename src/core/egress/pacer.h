@@ -39,6 +39,8 @@ class Pacer {
   std::vector<Datagram> cut(const Frame& frame, LocalTime due);
   /// When to call go_without_frame(), if no frame has come by then.
   [[nodiscard]] LocalTime next_wake() const;
+  /// Whether some packets wait for the next frame.
+  [[nodiscard]] bool holds_packets() const { return !open_.empty(); }
   std::vector<Datagram> go_without_frame(LocalTime now);
   /// The packets that were waiting for the next frame.
   std::vector<Datagram> finish(LocalTime now);

@@ -48,6 +48,7 @@ class Cutter {
   // For a paced output, as in Pacer.
   std::vector<Pacer::Datagram> cut(const Frame& frame, LocalTime due);
   [[nodiscard]] LocalTime next_wake() const { return pacer_.next_wake(); }
+  [[nodiscard]] bool holds_packets() const { return pacer_.holds_packets(); }
   std::vector<Pacer::Datagram> go_without_frame(LocalTime now);
   std::vector<Pacer::Datagram> finish(LocalTime now);
 

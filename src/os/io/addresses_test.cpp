@@ -47,6 +47,13 @@ class EachTransport : public testing::TestWithParam<std::string> {
     for (const std::string& address : addresses) hosts << address << " decoder.test\n";
   }
 
+  /// From now on a name that the hosts file lacks takes minutes.
+  [[nodiscard]] std::unique_ptr<TestSocket> silence_name_servers() const {
+    std::ofstream(folder_ / "resolv") << "nameserver 127.0.0.1\noptions timeout:30 attempts:5\n";
+    mount((folder_ / "resolv").c_str(), "/etc/resolv.conf", nullptr, MS_BIND, nullptr);
+    return std::make_unique<TestSocket>(Address::v4(INADDR_LOOPBACK, 53));
+  }
+
   static bool has_connection() { return GetParam() == "srt" || GetParam() == "rist"; }
   static std::string calling(const std::string& host, const std::string& options = "") {
     return fmt::format("{}://{}:5000?{}", GetParam(), host, options);
@@ -121,6 +128,26 @@ TEST_P(EachTransport, FollowsANameThatMoves) {
   old.reset();
   name_decoder({"127.0.0.3"});
   EXPECT_TRUE(flows(output, fresh));
+}
+
+TEST_P(EachTransport, KeepsItsLastAddressAndStopsWhileNameServersAreSilent) {
+  name_decoder({"127.0.0.2"});
+  std::optional<TestOutputs> output(std::in_place, std::vector{calling("decoder.test")});
+  std::optional<TestInput> input(listening("127.0.0.2"));
+  ASSERT_TRUE(flows(*output, *input));
+  const auto name_server = silence_name_servers();
+  name_decoder({});
+  std::optional<TestOutputs> waiting(std::in_place, std::vector{calling("other.test")});
+  input.reset();
+  if (has_connection()) {
+    ASSERT_TRUE(output->logs("output_failed"));
+  }
+  input.emplace(listening("127.0.0.2"));
+  EXPECT_TRUE(flows(*output, *input));
+  const LocalTime began = local_now();
+  output.reset();
+  waiting.reset();
+  EXPECT_LT(local_now() - began, 30s);
 }
 
 TEST_P(EachTransport, ListensWhereItsNameMovesTo) {

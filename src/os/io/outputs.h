@@ -35,6 +35,9 @@ struct Release {
   bool is_late = false;
 };
 
+/// For a frame whose write ended so long after its time.
+Event late_event(const FrameLabel& frame, Duration late);
+
 class Outputs {
  public:
   /// `events` is called from the outputs' own threads too.

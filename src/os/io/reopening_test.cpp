@@ -1,6 +1,8 @@
 // What happens to inputs and outputs when they are replaced, opened again, or left by their peers.
 
 #include <gmock/gmock.h>
+#include <sched.h>
+#include <sys/mount.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
@@ -121,6 +123,32 @@ TEST(Reload, ALegThatStaysIsNotClosed) {
   EXPECT_EQ(input.events.count("input_open"), 2);
 }
 
+TEST(Pacing, AFrameWhoseLastPartLeavesLateIsLogged) {
+  TestSocket decoder;
+  TestOutputs test({"udp://" + decoder.address() + "?pace=1"});
+  ASSERT_TRUE(test.logs("output_open"));
+  // A handler that sleeps holds the output's thread up as a freeze of the host would.
+  struct sigaction stall{};
+  stall.sa_handler = [](int) { poll(nullptr, 0, 300); };
+  sigaction(SIGUSR1, &stall, nullptr);
+  const Bytes bytes = ts::TestStream({.keyframe_bytes = 70'000}).next_frame();
+  EXPECT_TRUE(eventually([&] {
+    const size_t before = decoder.received().size();
+    const OutputStatus was = test.outputs.status()[0];
+    const auto is_over = [&] {
+      const OutputStatus now = test.outputs.status()[0];
+      return now.frames + now.dropped_frames > was.frames + was.dropped_frames;
+    };
+    test.outputs.write({test.next_frame(bytes, 200ms), local_now()});
+    eventually([&] { return decoder.received().size() > before || is_over(); });
+    for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+      if (text_in(task.path() / "comm") != "output\n") continue;
+      tgkill(getpid(), std::stoi(task.path().filename()), SIGUSR1);
+    }
+    return eventually(is_over) && test.events.count("stalled while a frame") > 0;
+  }));
+}
+
 /// What a recording holds once an edge has started and added a frame.
 Bytes after_restart(const std::string& path, const Bytes& added) {
   TestOutputs test({path});
@@ -175,6 +203,30 @@ TEST(Recording, UnderTwoNamesHoldsEachFrameOnce) {
   ASSERT_TRUE(test.logs("link.ts: recording"));
   test.play({frames.back()});
   EXPECT_TRUE(eventually([&] { return bytes_in_file(folder / "match.ts") == joined(frames); }));
+}
+
+TEST(Recording, OnADiskThatDoesNotAnswerIsNamedAndCountsAsFailing) {
+  // Mounts belong to one thread, and to those that it starts.
+  std::jthread([] {
+    const TestFolder folder;
+    const std::string share = folder / "share";
+    std::filesystem::create_directory(share);
+    // Nothing serves this disk, and closing the device fails all who wait for it.
+    FileDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
+    const std::string options =
+        fmt::format("fd={},rootmode=40000,user_id=0,group_id=0", device.get());
+    if (!device || unshare(CLONE_NEWNS) != 0 ||
+        mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+        mount("share", share.c_str(), "fuse", 0, options.c_str()) != 0) {
+      GTEST_SKIP() << "needs root and FUSE";
+    }
+    TestOutputs test({share + "/match.ts"});
+    EXPECT_TRUE(eventually([&] {
+      return !test.outputs.status()[0].working && test.events.count("disk does not answer") == 1;
+    }));
+    device = {};
+    umount2(share.c_str(), MNT_DETACH);
+  }).join();
 }
 
 TEST(FileInput, SaysThatItsLoopedClipWasEmptiedAndPlaysItAgainOnceItIsBack) {

@@ -10,7 +10,8 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kFirstThreads = 2;
-constexpr size_t kMostThreads = 64;
+/// More than a node has names to look up and files to read.
+constexpr size_t kMostThreads = 128;
 
 }  // namespace
 

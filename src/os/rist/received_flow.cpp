@@ -9,6 +9,10 @@ namespace {
 constexpr Duration kPeriod = 5s;
 /// A copy that comes by a second path is at most this much behind.
 constexpr Duration kMostPathSkew = 2s;
+/// A source smooths as much out of its capture times.
+constexpr Duration kMostOverdue = 50ms;
+/// No sender keeps a packet so long, so the stamps have leapt.
+constexpr Duration kLongestKept = 1min;
 /// Older ones can no longer be named.
 constexpr std::int64_t kMostBehind = 65'000;
 /// Twice the fastest feed.
@@ -61,6 +65,8 @@ void ReceivedFlow::add(LocalTime arrived, Duration doubt, const io::RtpPacket& p
   if (is_repair || (newest_sequence_ && ahead <= 0)) {
     const bool is_old = stamp <= latest_stamp_ && latest_stamp_ - stamp < buffer_ + kMostPathSkew;
     if ((is_repair || is_old) && missing_.erase(newest_ - behind) > 0) {
+      const Duration overdue = arrived - due_of(stamp);
+      if (overdue > kMostOverdue && overdue < kLongestKept) return;
       return hold(newest_ - behind, std::move(chunk), stamp);
     }
     if (is_repair || is_old) return;
@@ -104,9 +110,12 @@ void ReceivedFlow::add_newest(Place place, LocalTime arrived, Ticks stamp) {
   if (trip - quickest_trip() > buffer_) quickest_ = quickest_before_ = trip;
 }
 
+LocalTime ReceivedFlow::due_of(Ticks stamp) const {
+  return LocalTime{std::chrono::floor<Duration>(stamp) + quickest_trip() + buffer_};
+}
+
 void ReceivedFlow::hold(Place place, io::Chunk chunk, Ticks stamp) {
-  const LocalTime due{std::chrono::floor<Duration>(stamp) + quickest_trip() + buffer_};
-  chunk.arrived = std::clamp(due, chunk.arrived, chunk.arrived + buffer_);
+  chunk.arrived = std::clamp(due_of(stamp), chunk.arrived, chunk.arrived + buffer_);
   held_bytes_ += cost_of(chunk);
   held_.emplace(place, std::move(chunk));
   while (held_bytes_ > kMostBytesASecond * (1 + (buffer_ / 1s))) {

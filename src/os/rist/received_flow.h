@@ -5,7 +5,8 @@
 //
 // Stamps are tied to our clock by the quickest trip of the last few seconds, which takes out the
 // path's jitter and follows the sender's drift. Whatever a stamp says, no packet is held for longer
-// than the buffer, or dropped for being late.
+// than the buffer. A repair that comes after its time stays lost, since its picture would play
+// late.
 
 #include <map>
 #include <optional>
@@ -36,6 +37,7 @@ class ReceivedFlow {
   void add_newest(Place place, LocalTime arrived, Ticks stamp);
   void hold(Place place, io::Chunk chunk, Ticks stamp);
   void release_first();
+  [[nodiscard]] LocalTime due_of(Ticks stamp) const;
   [[nodiscard]] Duration quickest_trip() const { return std::min(quickest_, quickest_before_); }
 
   Duration buffer_;

@@ -113,6 +113,22 @@ TEST(Flow, CountsWhatAnOutageLongerThanTheBufferCosts) {
   EXPECT_LT(path.got.size(), 3100);
 }
 
+TEST(Flow, ReleasesNothingLateThatASenderWithALongerBufferRepairsAfterACut) {
+  Path path;
+  path.sender = SentFlow(6, 5s, std::nullopt);
+  path.play(1s);
+  path.loss = 1;
+  path.play(3s);
+  path.finish();
+  size_t place = 0;
+  for (const io::Chunk& chunk : path.got) {
+    place += chunk.lost;
+    ASSERT_EQ(chunk.bytes, payload_numbered(place));
+    ASSERT_LT(chunk.arrived - path.sent_at[place++], Path::kBuffer + 80ms);
+  }
+  EXPECT_GT(path.got.size(), 1500) << "what could be repaired in time was";
+}
+
 TEST(Flow, ACopyByASecondPathIsNoRestart) {
   Path path{.second_path = 700ms, .loss = 0};
   path.play(3s);
