@@ -197,7 +197,7 @@ TEST_F(ControlsTest, ASourceWithAnEmptyDiskSendsNoFrameAtItsOldLatency) {
   EXPECT_EQ(std::ranges::count(edge.played, 2s, &VirtualNode::Played::latency), edge.played.size());
 }
 
-TEST_F(ControlsTest, ARelayThatCannotTakeARecordIsFedInTheEnd) {
+TEST_F(ControlsTest, ARelayIsFedOnlyOnceItHasEveryRevocation) {
   cluster.order(ControlRecord::revocation(test_authority(), "stranger", kTestDate));
   VirtualNode& west = cluster.add("west", Role::kRelay, {.join = {cluster.source.address}});
   cluster.tamper = [&](Datagram& datagram) {
@@ -207,12 +207,14 @@ TEST_F(ControlsTest, ARelayThatCannotTakeARecordIsFedInTheEnd) {
     return datagram.to != west.address || std::ranges::none_of(cluster.nodes, is_other);
   };
   constexpr std::uint8_t kRecord = 0x53;
-  cluster.tap(cluster.source, west).as_upper.rewrite = [](Bytes& message) {
+  Tap& tap = cluster.tap(cluster.source, west);
+  tap.as_upper.rewrite = [](Bytes& message) {
     if (message[0] == kRecord) message.clear();
   };
-  network.run_for(3s);
+  network.run_for(23s);
   EXPECT_EQ(west.parent(), "");
-  network.run_for(20s);
+  tap.as_upper.rewrite = nullptr;
+  network.run_for(5s);
   EXPECT_EQ(west.parent(), "source");
 }
 

@@ -349,6 +349,30 @@ TEST_F(FeedsTest, ARightHoldsBetweenItsTimesWhateverTheHostsDatesSay) {
   EXPECT_EQ(rome.status().state, NodeState::kNoRight);
 }
 
+TEST_F(FeedsTest, ATimedRightBeginsBelowARelayThatHasNoPathToTheSource) {
+  network.tamper = [&](const Datagram& datagram) {
+    const auto is_between = [&](const Station& one, const Station& other) {
+      return std::minmax(datagram.from, datagram.to) == std::minmax(one.address, other.address);
+    };
+    return !is_between(south, lyon) && !is_between(rome, lyon) && !is_between(rome, north);
+  };
+  rome.date_error = -24h;
+  for (Station* relay : {&north, &south}) relay->node.set_feeds(network.now, feeds_named({"a"}));
+  state_rights({.grants = {{"a", {"rome"}, {.from = date() + 15s}}}});
+  network.run_for(20s);
+  EXPECT_TRUE(plays(rome, "a")) << rome.log();
+}
+
+TEST_F(FeedsTest, ADrainedRelayServesNoFeedThatItIsGivenLater) {
+  settle();
+  south.node.drain(network.now);
+  south.node.set_feeds(network.now, feeds_named({"a-low"}));
+  oslo.node.set_feeds(network.now, feeds_named({"a-low"}));
+  network.run_for(10s);
+  EXPECT_EQ(south.of("a-low").state, NodeState::kDraining);
+  EXPECT_NE(oslo.of("a-low").parent.value().name, "south");
+}
+
 TEST_F(FeedsTest, ASourcesWrongDateMovesNoRight) {
   nice.date_error = 3h;
   const Period present{date(), date() + 1h};

@@ -162,12 +162,16 @@ class Application {
         servers.push_back(node_id(host.name));
       }
     }
-    std::optional<UtcTime> latest;
+    std::optional<PlanReceipt> latest;
+    const auto knowledge = [](const PlanReceipt& receipt) {
+      return std::pair(receipt.table_version, receipt.table_records);
+    };
     for (const Duration wait : {kWaitForServers, kWaitForReceipts}) {
       const DeskVisit::Receipts receipts = visit_.call_roll(servers, wait, any_receipt);
       for (const NodeId server : visit_.servers()) {
-        if (receipts.contains(server) && receipts.at(server).table_version > latest) {
-          latest = receipts.at(server).table_version;
+        if (receipts.contains(server) &&
+            (!latest || knowledge(receipts.at(server)) > knowledge(*latest))) {
+          latest = receipts.at(server);
           server_ = server;
         }
       }
@@ -178,10 +182,11 @@ class Application {
                                                               ? "the servers stopped answering"
                                                               : visit_.refusal()));
     }
-    if (!admitted_.rights.empty() && admitted_.rights.front().version == *latest) {
-      running_ = admitted_.rights;
-    } else if (*latest != UtcTime{}) {
-      running_ = visit_.table_of(server_);
+    running_ = without_overruling(admitted_.rights);
+    if (running_.size() != latest->table_records ||
+        (!running_.empty() && running_.front().version != latest->table_version)) {
+      running_ =
+          latest->table_records > 0 ? visit_.table_of(*latest) : std::vector<ControlRecord>{};
     }
   }
 
@@ -204,13 +209,13 @@ class Application {
   /// Whether applying the plan could undo something that this folder does not know of.
   [[nodiscard]] bool has_changed_since() const {
     if (running_.empty()) return false;
-    std::vector<UtcTime> known = Rights::from_pages(admitted_.rights).value_or(Rights{}).replaces;
-    known.emplace_back();
-    if (!admitted_.rights.empty()) known.push_back(admitted_.rights.front().version);
-    if (std::ranges::count(known, running_.front().version) > 0) return false;
+    const SignedRights own =
+        SignedRights::together(without_overruling(admitted_.rights)).value_or(SignedRights{});
+    const auto is_known = [&](const SignedRights& table) { return own.is_or_lists(table.version); };
+    if (std::ranges::all_of(SignedRights::standing(running_), is_known)) return false;
     // Only rights have changed, and the plan has come to say the same.
     const Rights running = running_table();
-    return std::ranges::count(known, running.applied_at) == 0 ||
+    return !own.is_or_lists(running.applied_at) || !own.is_or_lists(running.planned_at) ||
            !describe_changes(running, table_to_sign(plan_)).empty();
   }
 
@@ -235,7 +240,29 @@ class Application {
       throw std::runtime_error(
           fmt::format("nothing was changed, since {}, and {}", need, hindrance));
     }
+    notes += revoke_the_unlisted();
     for (const std::string& warning : plan_.warnings) notes += "Warning: " + warning + "\n";
+    return notes;
+  }
+
+  /// A folder that came back from a copy has never heard of the hosts that were added since.
+  std::string revoke_the_unlisted() {
+    std::string notes;
+    for (const Rights running = running_table(); const Rights::Host& host : running.hosts) {
+      if (std::ranges::count(plan_.hosts, host.name, &PlannedHost::name) > 0 ||
+          admitted_.revoked_until(host.name) != UtcTime{}) {
+        continue;
+      }
+      const Authority* authority = std::get_if<Authority>(&signer_);
+      if (authority == nullptr) {
+        throw std::runtime_error(fmt::format(
+            "nothing was changed, since {} would leave the plan, and only the admitting key can "
+            "revoke it",
+            host.name));
+      }
+      admitted_.revoke(*authority, host.name, Rights::version_after(running_, utc_now()));
+      notes += fmt::format("{} is not in this plan, so its key is revoked.\n", host.name);
+    }
     return notes;
   }
 
@@ -269,11 +296,12 @@ class Application {
   /// Returns the version that it signed.
   UtcTime publish() {
     // The table of a revoked operator falls, however late its version.
-    const bool stands = !running_.empty() && !admitted_.has_revoked_signer(running_.front());
-    const std::vector<ControlRecord>& previous = stands ? running_ : admitted_.rights;
+    std::vector<ControlRecord> previous = running_;
+    const size_t fallen = std::erase_if(
+        previous, [this](const ControlRecord& page) { return admitted_.has_revoked_signer(page); });
+    std::ranges::copy(without_overruling(admitted_.rights), std::back_inserter(previous));
     Rights table = table_to_sign(plan_);
-    const UtcTime version = table.applied_at =
-        Rights::version_after(previous, Rights::version_after(admitted_.rights, utc_now()));
+    const UtcTime version = table.applied_at = Rights::version_after(previous, utc_now());
     std::vector<ControlRecord> parts;
     for (const PlannedHost& host : plan_.hosts) {
       const HostPart part = part_of(host);
@@ -281,7 +309,9 @@ class Application {
                         std::back_inserter(parts));
     }
     // It is noted first, so that a run that is cut short does not look like someone else's.
-    admitted_.rights = table.sign_after(previous, signer_, version);
+    admitted_.rights = table.sign_after(
+        previous, signer_, version,
+        given_.force || fallen > 0 ? Rights::Others::kOverruled : Rights::Others::kMerged);
     admitted_.save(list_file());
     for (const auto* records : {&admitted_.revocations, &parts, &admitted_.rights}) {
       if (visit_.hand_over(server_, *records) > 0) {

@@ -3,7 +3,7 @@
 // How the running set stands towards a plan, host by host.
 
 #include "app/apply/visit.h"
-#include "app/plan/admissions.h"
+#include "app/keys/admissions.h"
 #include "app/plan/plan.h"
 
 namespace lockstep {

@@ -82,17 +82,20 @@ DeskVisit::Receipts DeskVisit::call_roll(const std::vector<NodeId>& hosts, Durat
   return heard;
 }
 
-std::vector<ControlRecord> DeskVisit::table_of(NodeId server) {
+std::vector<ControlRecord> DeskVisit::table_of(const PlanReceipt& receipt) {
   pages_.clear();
   LocalTime ask_at = kLongAgo;
   const bool is_whole = run(kPatience, [&](LocalTime now) {
     if (now >= ask_at) {
-      links_.send(now, server, encode(DeskMessage::kTable));
+      links_.send(now, receipt.host, encode(DeskMessage::kTable));
       ask_at = now + kAskAgain;
     }
-    return !pages_.empty() && pages_.size() == Rights::page_count(pages_.front());
+    return pages_.size() >= receipt.table_records && Rights::from_pages(pages_);
   });
   if (!is_whole) throw std::runtime_error("a server stopped answering; try again");
+  std::ranges::sort(pages_, std::greater{}, [](const ControlRecord& page) {
+    return std::pair(page.kind == RecordKind::kRights, page.version);
+  });
   return pages_;
 }
 
@@ -135,8 +138,7 @@ void DeskVisit::handle_message(LocalTime /*now*/, LocalTime /*arrived*/, const P
     if (const auto verdict = decode<RecordVerdict>(body))
       verdicts_[verdict->number] = verdict->is_held;
   } else if (const auto page = decode<ControlRecord>(body);
-             page && page->kind == RecordKind::kRights && page->is_genuine(key())) {
-    if (!pages_.empty() && page->version != pages_.front().version) pages_.clear();
+             page && page->is_of_rights() && page->is_genuine(key())) {
     if (std::ranges::count(pages_, *page) == 0) pages_.push_back(*page);
   }
 }

@@ -22,8 +22,9 @@ class DeskVisit final : DatagramSink, LinkListener, EventSink {
   /// Asks each host until its receipt `is_final`, for at most `limit`. Returns the last of each.
   Receipts call_roll(const std::vector<NodeId>& hosts, Duration limit,
                      const std::function<bool(const PlanReceipt&)>& is_final);
-  /// The whole table of a server, and so a genuine one. Throws std::runtime_error if none comes.
-  std::vector<ControlRecord> table_of(NodeId server);
+  /// The whole tables of a server that gave `receipt`, the latest first. Throws std::runtime_error
+  /// if they do not come.
+  std::vector<ControlRecord> table_of(const PlanReceipt& receipt);
   /// Returns how many of them the server does not hold afterwards. Throws std::runtime_error if it
   /// stops answering.
   size_t hand_over(NodeId server, std::span<const ControlRecord> records, bool is_question = false);

@@ -11,10 +11,21 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// A viewer's token comes before the rest of the path, and a password before the host.
+bool is_web_address_with_secret(std::string_view text) {
+  if (!text.starts_with("http://") && !text.starts_with("https://")) return false;
+  text.remove_prefix(text.find("//") + 2);
+  const std::string_view host = text.substr(0, text.find('/'));
+  const std::string_view path = text.substr(std::min(host.size() + 1, text.size()));
+  return host.find('@') != host.npos || path.find('?') != path.npos ||
+         (path.find('/') != path.npos && !path.starts_with("feeds/"));
+}
+
 bool is_url_with_secret(std::string_view text) {
-  return std::ranges::any_of(
-      std::initializer_list<const char*>{"passphrase=", "secret=", "password=", "token="},
-      [text](const char* option) { return text.find(option) != text.npos; });
+  return is_web_address_with_secret(text) ||
+         std::ranges::any_of(
+             std::initializer_list<const char*>{"passphrase=", "secret=", "password=", "token="},
+             [text](const char* option) { return text.find(option) != text.npos; });
 }
 
 bool holds_secret(const toml::table& root) {

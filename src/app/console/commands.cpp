@@ -9,7 +9,6 @@
 #include "app/console/issue.h"
 #include "app/console/rights_commands.h"
 #include "app/keys/key_file.h"
-#include "os/net/os_clock.h"
 
 namespace lockstep {
 namespace {
@@ -27,8 +26,10 @@ struct Arguments {
 
 void issue_control(const Arguments& given, ControlRecord control) {
   if (!given.admitting_key.empty()) {
-    control.version = utc_now();
-    control.sign_as(load_signer(given.admitting_key));
+    const Signer signer = load_signer(given.admitting_key);
+    control.version =
+        ask_node_for<UtcTime>(given.state_dir(), {.verb = Verb::kGetVersion, .records = {control}});
+    control.sign_as(signer);
   }
   issue(given.state_dir(), {control}, given.feed);
 }

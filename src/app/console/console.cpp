@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "app/console/orders.h"
 #include "app/keys/files.h"
 #include "core/base/codec.h"
 #include "os/net/os_clock.h"
@@ -116,19 +117,28 @@ void Console::serve(LocalTime now, UtcTime date) {
 
 void Console::handle(LocalTime now, UtcTime date, const NodeCommand& request, const Reply& reply) {
   switch (request.verb) {
-    case Verb::kIssue:
-      for (const ControlRecord& record : request.records)
-        control_.issue(now, date, record, request.feed);
-      reply(true, request.records.empty() ? "" : remark_on(request.records.front()));
+    case Verb::kIssue: {
+      const std::string remark = take_order(host_, now, date, request);
+      save(now);
+      issued_content_ = controls_file_.last_taken();
+      reply(true, remark);
+      return;
+    }
+    case Verb::kGetProgress: {
+      Progress progress = progress_of(host_, now, request);
+      progress.is_stored = controls_file_.last_stored() >= issued_content_;
+      progress.disk_trouble = controls_file_.trouble();
+      reply(true, text_of(encode(progress)));
+      return;
+    }
+    case Verb::kGetVersion:
+      reply(true, text_of(encode(version_for_order(host_, now, date, request))));
       return;
     case Verb::kGetRights:
       reply(true, text_of(encode(control_.rights_pages())));
       return;
     case Verb::kList:
       reply(true, control_.listing());
-      return;
-    case Verb::kCountPeersBehind:
-      reply(true, text_of(encode(control_.peers_behind(), host_.links().peers().size())));
       return;
     case Verb::kDescribe:
       reply(true, text_of(encode(Description::of(host_.status(now)))));
@@ -141,34 +151,6 @@ void Console::handle(LocalTime now, UtcTime date, const NodeCommand& request, co
       return;
   }
   reply(false, "the node's release does not know this command");
-}
-
-std::string Console::remark_on(const ControlRecord& record) const {
-  if (record.kind == RecordKind::kRevocation) {
-    const Peer* peer = host_.links().find(node_id(record.subject));
-    if (peer == nullptr) {
-      return fmt::format(
-          "No {} is linked to this node; `lockstep status` at the source shows "
-          "whether it goes dark.\n",
-          record.subject);
-    }
-    if (peer->certificate.issued <= record.version) return "Its link to this node has ended.\n";
-    return fmt::format("The key that {} uses now was issued later, {}, and stays valid.\n",
-                       record.subject, date_text(peer->certificate.issued));
-  }
-  if (record.kind == RecordKind::kRights &&
-      std::ranges::count(control_.rights_pages(), record) == 0) {
-    throw std::runtime_error(
-        "nothing was changed, since this node holds rights that were signed later");
-  }
-  const bool is_pin = record.kind == RecordKind::kPin;
-  if (!record.in_force || (!is_pin && record.kind != RecordKind::kBan)) return {};
-  const std::string& relay = is_pin ? record.argument : record.subject;
-  for (Node* feed : host_.feeds()) {
-    if (std::ranges::count(feed->router().servers(), node_id(relay), &Router::Server::id) > 0)
-      return {};
-  }
-  return fmt::format("No relay named {} is running now; check the spelling.\n", relay);
 }
 
 void Console::save(LocalTime now) {

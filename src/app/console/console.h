@@ -43,7 +43,6 @@ class Console {
   /// Opens the folder again whenever commands cannot find the socket in it.
   void watch_folder(LocalTime now);
   void handle(LocalTime now, UtcTime date, const NodeCommand& request, const Reply& reply);
-  [[nodiscard]] std::string remark_on(const ControlRecord& record) const;
   void save(LocalTime now);
   void warn(const std::exception& error, std::string_view consequence);
 
@@ -52,6 +51,8 @@ class Console {
   StateFile controls_file_;
   StateFile memory_file_;
   StateFile clocks_file_;
+  /// The content of that file which holds what the last command issued.
+  std::uint64_t issued_content_ = 0;
   std::string boot_id_;
   LocalTime save_clocks_at_;
   Host& host_;

@@ -21,20 +21,30 @@ std::string issue_filed_records(const Config& config, Control& control, EventSin
     }
   };
   std::ranges::for_each(config.revocations, issue);
-  const std::string changes =
-      control.has_whole_table() ? unforeseen_changes(control.rights_pages(), config.rights) : "";
-  if (changes.empty()) {
-    const auto decide = [config, &control, &events] {
-      issue_filed_records(config, control, events);
-    };
-    if (!control.presume(local_now(), config.rights, decide)) {
-      std::ranges::for_each(config.rights, issue);
-    }
-  } else {
+  const FiledRights filed = FiledRights::of(
+      control.has_whole_table() ? control.rights_pages() : std::vector<ControlRecord>{},
+      config.rights);
+  if (filed.kind == FiledRights::Kind::kOvertaken) {
+    refuse(fmt::format(
+        "the rights in force are kept. The file's are from an earlier run of the plan, and would "
+        "change them:\n{}Copy the plan's present files here; or to go back, run `lockstep apply "
+        "--force`",
+        filed.changes));
+  } else if (!filed.changes.empty()) {
     refuse(fmt::format(
         "the rights in force are kept. The file's were not made from them, and would change "
         "them:\n{}If that is meant, hand the file over with `lockstep rights --force`",
-        changes));
+        filed.changes));
+  } else {
+    // A file that says just what is in force takes its place, so that the next follows from it.
+    const std::vector<ControlRecord> pages = without_overruling(config.rights);
+    const auto decide = [config, &control, &events] {
+      issue_filed_records(config, control, events);
+    };
+    if (!control.presume(local_now(), pages, decide)) {
+      std::ranges::for_each(filed.kind == FiledRights::Kind::kUnforeseen ? config.rights : pages,
+                            issue);
+    }
   }
   return refusals;
 }

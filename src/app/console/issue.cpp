@@ -2,35 +2,68 @@
 
 #include <fmt/format.h>
 
-#include "core/base/codec.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
 namespace {
 
+/// A neighbour that has died stays on the list for a while, and is not waited for any longer.
 constexpr Duration kWaitForPeers = 5s;
+constexpr Duration kWaitForEffect = 10s;
+constexpr Duration kWaitForDisk = 20s;
+
+Progress await_progress(const std::filesystem::path& state_dir, NodeCommand request) {
+  request.verb = Verb::kGetProgress;
+  bool has_reached_source = false;
+  for (const LocalTime start = local_now();;) {
+    auto progress = ask_node_for<Progress>(state_dir, request);
+    has_reached_source |= progress.has_reached_source;
+    progress.has_reached_source = has_reached_source;
+    const bool is_in_force = progress.hindrance.empty() && progress.has_reached_source;
+    const Duration patience = !progress.is_stored && progress.disk_trouble.empty() ? kWaitForDisk
+                              : !is_in_force                                       ? kWaitForEffect
+                              : !progress.is_stored || progress.peers_behind > 0   ? kWaitForPeers
+                                                                                   : 0ns;
+    if (progress.is_overtaken || local_now() >= start + patience) return progress;
+  }
+}
+
+/// Empty if all is done.
+std::string shortfall_of(const Progress& progress) {
+  if (!progress.hindrance.empty()) return progress.hindrance + "\n";
+  std::string text;
+  if (!progress.has_reached_source) {
+    text +=
+        "This node obeys it, but no source has confirmed it, so sites may go on as before. It is "
+        "passed on once one can be reached; or run this again beside a source.\n";
+  }
+  if (!progress.is_stored) {
+    text += fmt::format(
+        "It is not stored, so a restart may lose it: {}. The node keeps trying.\n",
+        progress.disk_trouble.empty() ? "the disk does not answer" : progress.disk_trouble);
+  }
+  return text;
+}
 
 }  // namespace
 
 void issue(const std::filesystem::path& state_dir, const std::vector<ControlRecord>& records,
            const std::string& feed) {
-  const std::string remark =
-      ask_node(state_dir, {.verb = Verb::kIssue, .records = records, .feed = feed});
-  fmt::print("Done: {}.\n{}", describe(records.front()), remark);
-  size_t behind = 1;
-  size_t peers = 0;
-  for (const LocalTime end = local_now() + kWaitForPeers; behind > 0 && local_now() < end;) {
-    const std::string answer = ask_node(state_dir, {.verb = Verb::kCountPeersBehind});
-    Reader reader(bytes_of(answer));
-    reader.get(behind);
-    reader.get(peers);
+  NodeCommand request{.verb = Verb::kIssue, .records = records, .feed = feed};
+  const std::string remark = ask_node(state_dir, request);
+  // One page speaks for its table.
+  request.records = {records.front(), records.back()};
+  const Progress progress = await_progress(state_dir, request);
+  const std::string spread =
+      progress.peers == 0
+          ? "This node is linked to no other yet, and will pass it on when it is."
+          : fmt::format("{} of this node's {} neighbours have confirmed it, and pass it on.",
+                        progress.peers - progress.peers_behind, progress.peers);
+  if (const std::string shortfall = shortfall_of(progress); !shortfall.empty()) {
+    throw std::runtime_error(fmt::format("not done: {}.\n{}{}", describe(records.front()),
+                                         shortfall, progress.hindrance.empty() ? spread : ""));
   }
-  if (peers == 0) {
-    fmt::print("This node is linked to no other yet, and will pass it on when it is.\n");
-  } else {
-    fmt::print("{} of this node's {} neighbours have confirmed it, and pass it on.\n",
-               peers - behind, peers);
-  }
+  fmt::print("Done: {}.\n{}{}\n", describe(records.front()), remark, spread);
 }
 
 }  // namespace lockstep

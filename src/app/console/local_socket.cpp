@@ -10,8 +10,6 @@
 
 #include <memory>
 
-#include "core/base/codec.h"
-
 namespace lockstep {
 namespace {
 

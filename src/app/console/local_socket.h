@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <functional>
 
+#include "core/base/codec.h"
 #include "core/crypto/record.h"
 #include "os/net/file_descriptor.h"
 
@@ -14,23 +15,45 @@ namespace lockstep {
 enum class Verb : std::uint8_t {
   kIssue,
   kList,
-  kCountPeersBehind,
+  kGetProgress,
   kDescribe,
   kReload,
   kDrain,
-  kGetRights
+  kGetRights,
+  /// For a control that is to be signed for all feeds.
+  kGetVersion
 };
 
 struct NodeCommand {
-  std::uint8_t version = 2;
+  std::uint8_t version = 3;
   Verb verb = Verb::kList;
-  /// For kIssue: one control, or the pages of the rights.
+  /// One control, or the pages of the rights.
   std::vector<ControlRecord> records;
   /// If empty, kIssue is for each of the source's feeds.
   std::string feed;
 
   static auto fields(auto& self) {
     return std::tie(self.version, self.verb, self.records, self.feed);
+  }
+};
+
+/// How far the records of a kIssue have come.
+struct Progress {
+  /// Why they are not in force at this node, if they are not.
+  std::string hindrance;
+  /// Nothing later can put them into force.
+  bool is_overtaken = false;
+  bool is_stored = false;
+  /// Why the node's writes fail, if they do.
+  std::string disk_trouble;
+  /// They are where the feeds come from, so no site can get one past them.
+  bool has_reached_source = false;
+  std::uint32_t peers = 0;
+  std::uint32_t peers_behind = 0;
+
+  static auto fields(auto& self) {
+    return std::tie(self.hindrance, self.is_overtaken, self.is_stored, self.disk_trouble,
+                    self.has_reached_source, self.peers, self.peers_behind);
   }
 };
 
@@ -66,5 +89,12 @@ struct NotRunning : std::runtime_error {
 
 /// The node's answer. Throws NotRunning, or std::runtime_error with the node's reason.
 std::string ask_node(const std::filesystem::path& state_dir, const NodeCommand& request);
+
+template <class Answer>
+Answer ask_node_for(const std::filesystem::path& state_dir, const NodeCommand& request) {
+  std::optional<Answer> answer = decode<Answer>(bytes_of(ask_node(state_dir, request)));
+  if (!answer) throw std::runtime_error("the node's answer is too long to be read");
+  return *std::move(answer);
+}
 
 }  // namespace lockstep

@@ -16,7 +16,6 @@
 #include "app/plan/names.h"
 #include "app/plan/rights_change.h"
 #include "app/plan/rollout.h"
-#include "core/base/codec.h"
 #include "core/base/utc_text.h"
 #include "core/control/rights.h"
 #include "os/net/os_clock.h"
@@ -85,10 +84,10 @@ void resolve_holder(const RightsArguments& given, Rights& rights, const std::str
 
 std::vector<ControlRecord> present_pages(const std::filesystem::path& target) {
   if (target.extension() != ".toml") {
-    return exists(target) ? load_rights(target) : std::vector<ControlRecord>{};
+    return exists(target) ? without_overruling(load_rights(target)) : std::vector<ControlRecord>{};
   }
-  const std::string answer = ask_node(read_config(target).state_dir, {.verb = Verb::kGetRights});
-  return decode<std::vector<ControlRecord>>(bytes_of(answer)).value();
+  return ask_node_for<std::vector<ControlRecord>>(read_config(target).state_dir,
+                                                  {.verb = Verb::kGetRights});
 }
 
 void edit_rights(const RightsArguments& given, const std::function<void(Rights&)>& edit) {
@@ -102,11 +101,11 @@ void edit_rights(const RightsArguments& given, const std::function<void(Rights&)
   // Starting from nothing would cut every other site off.
   Rights rights = Rights::from_pages(present).value_or(Rights::open_to_all());
   edit(rights);
-  const std::vector<ControlRecord> pages = rights.sign_after(present, signer, utc_now());
   if (given.target.extension() == ".toml") {
-    issue(read_config(given.target).state_dir, pages);
+    issue(read_config(given.target).state_dir, rights.sign_after(present, signer, utc_now()));
   } else {
-    save_rights(given.target, pages);
+    save_rights(given.target,
+                rights.sign_after(present, signer, utc_now(), Rights::Others::kMayBeOverruled));
     fmt::print(
         "Wrote {0}. It takes effect once you run, beside any running source or relay: lockstep "
         "rights NODE.toml {0}\n",
@@ -141,11 +140,14 @@ void grant(const RightsArguments& given) {
   });
 }
 
-/// Whether a site, or a node, would have the feed by any grant.
-bool still_has(const Rights& rights, const std::string& feed, const std::string& holder) {
+/// Whether a site, or a node, would have the feed by any grant, at any time in `period`.
+bool still_has(const Rights& rights, const std::string& feed, const std::string& holder,
+               Period period = {}) {
+  // That ends "every feed for everyone", and is meant to leave what was granted by name.
+  if (feed == kEvery && holder == kEvery) return false;
   const RightsIndex index(rights);
   return std::ranges::any_of(rights.edges_of(holder), [&](const std::string& node) {
-    return index.allows(node_id(node), feed, std::nullopt);
+    return index.allows_some(node_id(node), feed, period);
   });
 }
 
@@ -158,13 +160,13 @@ void withdraw_match(const RightsArguments& given, const Rights::Match& match, Ri
         removed += std::erase(held.holders, holder);
       }
     }
-    const RightsIndex index(rights);
-    const auto still_has_it = [&](const std::string& edge) {
-      return std::ranges::any_of(match.feeds, [&](const std::string& feed) {
-        return index.allows(node_id(edge), feed, match.period.from);
-      });
+    // The right to the next match begins a little before this one may end.
+    const Period during{match.period.from,
+                        match.period.until - (match.period.from - match.right().from)};
+    const auto still_has_it = [&](const std::string& feed) {
+      return still_has(rights, feed, holder, during);
     };
-    if (removed == 0 || std::ranges::any_of(rights.edges_of(holder), still_has_it)) {
+    if (removed == 0 || std::ranges::any_of(match.feeds, still_has_it)) {
       throw std::runtime_error(fmt::format(
           "nothing was changed, since {} is not granted to {} by that name alone; the rest is:\n{}",
           match.name, holder, rights.listing()));
@@ -186,7 +188,7 @@ void withdraw(const RightsArguments& given) {
       throw std::runtime_error(
           fmt::format("nothing was changed, since {} would still have {} by a grant of '*', to "
                       "'*', or to its site or node; these are the others:\n{}",
-                      holder, given.name, rights.listing()));
+                      holder, given.name == kEvery ? "some feed" : given.name, rights.listing()));
     }
     if (!unknown.empty()) {
       throw std::runtime_error(
@@ -203,6 +205,13 @@ void define_site(const RightsArguments& given) {
     }
     const Rights before = rights;
     std::erase_if(rights.sites, [&](const Rights::Site& site) { return site.name == given.name; });
+    std::string moves;
+    for (const std::string& edge : given.members) {
+      for (const std::string& site : rights.leave_sites(edge)) {
+        moves += fmt::format("  {} is no longer a host of {}, and loses its rights\n", edge, site);
+      }
+    }
+    refuse_unless_forced(given, "a host can be at only one site", moves);
     rights.sites.push_back({given.name, given.members});
     std::vector<RightChange> changes = changes_between(before, rights);
     std::erase_if(changes,
@@ -234,10 +243,17 @@ void hand_over(const RightsArguments& given) {
   } catch (const std::runtime_error&) {
     if (!given.is_forced) throw;
   }
-  refuse_unless_forced(given,
-                       "the file was not made from the rights in force, and would change them",
-                       unforeseen_changes(running, pages));
-  issue(config.state_dir, pages);
+  const FiledRights filed = FiledRights::of(running, pages);
+  if (filed.kind == FiledRights::Kind::kUnforeseen) {
+    refuse_unless_forced(given,
+                         "the file was not made from the rights in force, and would change them",
+                         filed.changes);
+  } else if (filed.kind != FiledRights::Kind::kSuccessor && running.front() != pages.front()) {
+    throw std::runtime_error(
+        "nothing was changed, since this node holds rights that have replaced the file's");
+  }
+  const bool overrules = given.is_forced || filed.kind == FiledRights::Kind::kUnforeseen;
+  issue(config.state_dir, overrules ? pages : without_overruling(pages));
 }
 
 }  // namespace

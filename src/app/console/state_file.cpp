@@ -14,22 +14,27 @@ Bytes StateFile::read() const {
 }
 
 void StateFile::save(LocalTime now, std::optional<Bytes> content) {
-  if (content) unsaved_ = std::move(content);
+  if (content) {
+    unsaved_ = std::move(content);
+    ++last_taken_;
+  }
   if (now < save_at_) return;
   if (saving_.valid()) {
     if (!is_done(saving_)) return;
     try {
       saving_.get();
-      is_failing_ = false;
-    } catch (const std::runtime_error&) {
+      last_stored_ = last_begun_;
+      trouble_.clear();
+    } catch (const std::runtime_error& error) {
       if (!unsaved_) unsaved_ = std::move(saving_content_);
       save_at_ = now + kSaveRetry;
-      if (!std::exchange(is_failing_, true)) throw;
+      if (std::exchange(trouble_, error.what()).empty()) throw;
       return;
     }
   }
   if (!unsaved_) return;
   saving_content_ = *std::exchange(unsaved_, std::nullopt);
+  last_begun_ = last_taken_;
   saving_ = helpers_.run(
       [this] { write_wrapped(path_, kind_, remark_, saving_content_, IfExists::kReplace); });
 }

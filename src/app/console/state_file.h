@@ -24,6 +24,11 @@ class StateFile {
   /// Takes the new content, if there is any, and starts a write when none is under way. It never
   /// blocks. Throws std::runtime_error when writes begin to fail, and keeps trying.
   void save(LocalTime now, std::optional<Bytes> content);
+  /// Contents are numbered from 1, in the order in which save() took them.
+  [[nodiscard]] std::uint64_t last_taken() const { return last_taken_; }
+  [[nodiscard]] std::uint64_t last_stored() const { return last_stored_; }
+  /// Why the last write failed, if it did.
+  [[nodiscard]] const std::string& trouble() const { return trouble_; }
   /// Waits for the write that is under way, so that the next save() starts one at once.
   void wait();
 
@@ -38,7 +43,10 @@ class StateFile {
   Bytes saving_content_;
   std::future<void> saving_;
   LocalTime save_at_ = kLongAgo;
-  bool is_failing_ = false;
+  std::uint64_t last_taken_ = 0;
+  std::uint64_t last_begun_ = 0;
+  std::uint64_t last_stored_ = 0;
+  std::string trouble_;
 };
 
 }  // namespace lockstep

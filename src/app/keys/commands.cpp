@@ -5,6 +5,8 @@
 #include <CLI/CLI.hpp>
 #include <set>
 
+#include "app/keys/admissions.h"
+#include "app/keys/key_dates.h"
 #include "app/keys/key_file.h"
 #include "core/control/rights.h"
 #include "os/net/os_clock.h"
@@ -58,6 +60,44 @@ Role role_named(std::string_view name) {
   return name == to_string(Role::kRelay) ? Role::kRelay : Role::kEdge;
 }
 
+/// The latest dates that the files beside the admitting key know for a name.
+struct Known {
+  UtcTime issued{};
+  UtcTime revoked{};
+};
+
+Known known_of(const Arguments& arguments, const Authority& authority) {
+  const KeyDates dates(arguments.admitting_key);
+  Known known{dates.latest_key(arguments.name), dates.revoked_until(arguments.name)};
+  if (const auto list = Admissions::load(Admissions::file_beside(arguments.admitting_key))) {
+    const Certificate* key = list->find(arguments.name);
+    if (key != nullptr) known.issued = std::max(known.issued, key->issued);
+    known.revoked = std::max(known.revoked, list->revoked_until(arguments.name));
+  }
+  // Earlier releases kept no dates.
+  for (const fs::path& folder : {fs::path(arguments.admitting_key).parent_path(), fs::path()}) {
+    try {
+      const fs::path file = folder / (arguments.name + ".key");
+      known.issued =
+          std::max(known.issued, load_key_of(file, authority, arguments.name).certificate.issued);
+    } catch (const std::runtime_error&) {
+      continue;
+    }
+  }
+  return known;
+}
+
+/// The admitting key may lie on a disk that is only read.
+void note_dates(const Arguments& arguments, const Known& known) {
+  try {
+    KeyDates(arguments.admitting_key).note(arguments.name, known.issued, known.revoked);
+  } catch (const std::runtime_error& error) {
+    fmt::print(
+        "Warning: {}; so this machine's date must be right when {} is next admitted or revoked\n",
+        error.what(), arguments.name);
+  }
+}
+
 void admit(const Arguments& arguments) {
   const Authority authority = load_authority(arguments.admitting_key);
   const std::string file = arguments.out_or(".key");
@@ -68,13 +108,14 @@ void admit(const Arguments& arguments) {
         "only a source takes --feed; `lockstep grant` gives an edge its feeds");
   }
   std::set<std::string> feeds(arguments.feeds.begin(), arguments.feeds.end());
-  UtcTime issued = now;
+  const Known known = known_of(arguments, authority);
+  UtcTime issued = std::max({now, known.issued + 1ns, known.revoked + 1ns});
   if (fs::exists(file)) {
     const Credentials old = load_key_of(file, authority, arguments.name);
     if (!arguments.replace) {
       throw std::runtime_error(file + " exists already; add --replace to renew it");
     }
-    issued = std::max(now, old.certificate.issued + 1ns);
+    issued = std::max(issued, old.certificate.issued + 1ns);
     if (feeds.empty() && old.certificate.role == Role::kSource) {
       std::ranges::copy(old.published_feeds(), std::inserter(feeds, feeds.end()));
     }
@@ -86,6 +127,7 @@ void admit(const Arguments& arguments) {
           ? authority.admit_source(arguments.name, std::vector(feeds.begin(), feeds.end()),
                                    random_seed(), issued, expires)
           : authority.admit(arguments.name, role, random_seed(), issued, expires);
+  note_dates(arguments, {.issued = issued});
   save_credentials(file, credentials, arguments.replace ? IfExists::kReplace : IfExists::kRefuse);
   fmt::print("Wrote {}: {}\n", file, describe(credentials));
 }
@@ -94,11 +136,12 @@ void revoke(const Arguments& arguments) {
   const Authority authority = load_authority(arguments.admitting_key);
   const UtcTime limit =
       arguments.keep.empty()
-          ? utc_now()
+          ? std::max(utc_now(), known_of(arguments, authority).issued)
           : load_key_of(arguments.keep, authority, arguments.name).certificate.issued - 1ns;
   const ControlRecord revocation = ControlRecord::revocation(authority, arguments.name, limit);
   const std::string file = arguments.out_or(".revocation");
   save_revocation(file, revocation);
+  note_dates(arguments, {.revoked = limit});
   fmt::print(
       "Wrote {0}: {1}\nIt takes effect once you run, beside any running source or relay: "
       "lockstep revoke NODE.toml {0}\n",

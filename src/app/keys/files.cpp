@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sodium.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -10,17 +11,16 @@
 
 #include "core/base/codec.h"
 #include "core/crypto/primitives.h"
-#include "os/net/file_descriptor.h"
 
 namespace lockstep {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array<std::string_view, 9> kTitles{
+constexpr std::array<std::string_view, 11> kTitles{
     "admitting key",   "node key",      "revocation",          "list of controls",
     "table of rights", "node's memory", "list of revocations", "list of admitted hosts",
-    "part of a plan"};
+    "part of a plan",  "list of steps", "list of keys' dates"};
 constexpr std::string_view kFormat = "1";
 constexpr size_t kLargestFile = size_t{16} << 20U;
 constexpr size_t kLineBytes = 54;
@@ -142,6 +142,13 @@ Bytes read_wrapped(const fs::path& file, FileKind kind) {
   const auto digest = reader.take<Digest>();
   if (!reader.ok() || digest != digest_of(reader.rest())) refuse(file, "is damaged or cut short");
   return {reader.rest().begin(), reader.rest().end()};
+}
+
+FileDescriptor lock_folder(const fs::path& folder) {
+  const std::string what = "cannot lock the folder " + folder.string();
+  FileDescriptor lock(checked(open(folder.c_str(), O_RDONLY | O_CLOEXEC), what));
+  checked(flock(lock.get(), LOCK_EX), what);
+  return lock;
 }
 
 FileKind kind_of(const fs::path& file) { return read_file(file).kind; }

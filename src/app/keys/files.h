@@ -7,6 +7,7 @@
 #include <string>
 
 #include "core/base/bytes.h"
+#include "os/net/file_descriptor.h"
 
 namespace lockstep {
 
@@ -20,7 +21,9 @@ enum class FileKind : std::uint8_t {
   kMemory,
   kRevocations,
   kAdmissions,
-  kApplied
+  kApplied,
+  kSteps,
+  kKeyDates
 };
 
 enum class IfExists : std::uint8_t { kRefuse, kReplace };
@@ -36,6 +39,10 @@ void write_wrapped(const std::filesystem::path& file, FileKind kind, std::string
 /// Throws std::runtime_error, which never quotes the file, if it is of another kind or version,
 /// damaged, or a key that others may read.
 Bytes read_wrapped(const std::filesystem::path& file, FileKind kind);
+
+/// Held while the folder of an admitting key is changed: two runs at once could each make an
+/// admitting key, or forget the other's hosts.
+FileDescriptor lock_folder(const std::filesystem::path& folder);
 
 FileKind kind_of(const std::filesystem::path& file);
 

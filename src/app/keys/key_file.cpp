@@ -22,7 +22,8 @@ T load(const std::filesystem::path& file, FileKind kind) {
 std::vector<ControlRecord> genuine(std::vector<ControlRecord> records, RecordKind kind,
                                    const std::filesystem::path& file, const Credentials& node) {
   if (!std::ranges::all_of(records, [&](const ControlRecord& record) {
-        return record.kind == kind && record.is_genuine(node);
+        const RecordKind counts_as = record.is_of_rights() ? RecordKind::kRights : record.kind;
+        return counts_as == kind && record.is_genuine(node);
       })) {
     throw std::runtime_error(fmt::format("{} was not signed with the admitting key of {}",
                                          file.string(), node.certificate.feed));

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "app/keys/commands.h"
+#include "app/keys/key_dates.h"
 #include "app/keys/key_file.h"
 #include "os/net/test_helpers.h"
 
@@ -68,7 +69,7 @@ TEST_F(KeysTest, NeverOverwritesAKeyByAccident) {
     EXPECT_THROW(run(command), std::runtime_error) << command;
   }
   EXPECT_EQ(text_in("cup.admitting-key") + text_in("oslo.key"), before);
-  EXPECT_EQ(std::distance(fs::directory_iterator("."), {}), 2);
+  EXPECT_EQ(std::distance(fs::directory_iterator("."), {}), 3) << "two keys and their dates";
 }
 
 TEST_F(KeysTest, RevokesAllKeysOrAllButTheNewOne) {
@@ -81,6 +82,24 @@ TEST_F(KeysTest, RevokesAllKeysOrAllButTheNewOne) {
   EXPECT_LT(load_revocation("oslo.revocation").version, second.certificate.issued);
   run("revoke cup.admitting-key oslo");
   EXPECT_GE(load_revocation("oslo.revocation").version, second.certificate.issued);
+}
+
+TEST_F(KeysTest, ADateThatIsBehindMissesNoKeyAndSpoilsNone) {
+  // As if this machine's date had been a day later when rome was admitted, and its key has left.
+  const UtcTime tomorrow = load_credentials("oslo.key").certificate.issued + 24h;
+  KeyDates("cup.admitting-key").note("rome", tomorrow, {});
+  run("revoke cup.admitting-key rome");
+  EXPECT_GE(load_revocation("rome.revocation").version, tomorrow);
+  run("admit cup.admitting-key edge rome -o new.key");
+  const UtcTime issued = load_credentials("new.key").certificate.issued;
+  EXPECT_GT(issued, load_revocation("rome.revocation").version);
+  run("revoke cup.admitting-key rome");
+  EXPECT_GE(load_revocation("rome.revocation").version, issued);
+
+  save_credentials("lima.key", load_authority("cup.admitting-key")
+                                   .admit("lima", Role::kEdge, random_seed(), tomorrow, tomorrow));
+  run("revoke cup.admitting-key lima");
+  EXPECT_GE(load_revocation("lima.revocation").version, tomorrow);
 }
 
 TEST_F(KeysTest, RefusesBadArguments) {

@@ -19,15 +19,7 @@ struct Arguments {
   bool check = false;
 };
 
-void run_plan(const Arguments& given) {
-  Document document(given.file);
-  const Plan plan = read_plan(document);
-  const Layout layout = layout_of(plan, given.file, given.out);
-  const FileDescriptor lock = lock_folder(document.folder());
-  const Rollout rollout =
-      roll_out(plan, layout, utc_now(), given.check ? Writing::kNothing : Writing::kFiles);
-  if (!given.check) write_inventory(plan, layout);
-
+void print(const Arguments& given, const Plan& plan, const Layout& layout, const Rollout& rollout) {
   const auto count = [](auto number, std::string_view noun) {
     return fmt::format("{} {}{}", number, noun, number == 1 ? "" : "s");
   };
@@ -41,6 +33,19 @@ void run_plan(const Arguments& given) {
                                        layout.stem_of("NAME").parent_path().string()),
              rollout.text());
   for (const std::string& warning : plan.warnings) fmt::print("Warning: {}\n", warning);
+  checked(std::fflush(stdout), "cannot print the steps");
+}
+
+void run_plan(const Arguments& given) {
+  Document document(given.file);
+  const Plan plan = read_plan(document);
+  const Layout layout = layout_of(plan, given.file, given.out);
+  const FileDescriptor lock = lock_folder(document.folder());
+  roll_out(plan, layout, utc_now(), given.check ? Writing::kNothing : Writing::kFiles,
+           [&](const Rollout& rollout) {
+             if (!given.check) write_inventory(plan, layout);
+             print(given, plan, layout, rollout);
+           });
 }
 
 }  // namespace

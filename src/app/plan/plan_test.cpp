@@ -2,7 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+
+#include "app/keys/admissions.h"
 #include "app/keys/key_file.h"
+#include "app/plan/rights_change.h"
 #include "app/plan/rollout.h"
 #include "core/base/utc_text.h"
 #include "lab/deploy/work_folder.h"
@@ -50,12 +54,13 @@ class PlanTest : public testing::Test {
   void edit(std::string_view from, std::string_view to) {
     text.replace(text.find(from), from.size(), to);
   }
-  std::string run(Writing writing = Writing::kFiles) {
+  std::string run(Writing writing = Writing::kFiles,
+                  const std::function<void(const Rollout&)>& tell = {}) {
     Document document("cup.toml", text);
     now += 1s;
     return roll_out(read_plan(document),
                     {admitting_key, [&](const std::string& host) { return hosts / host / "node"; }},
-                    now, writing)
+                    now, writing, tell)
         .text();
   }
   [[nodiscard]] Config node(const std::string& host) const {
@@ -130,6 +135,61 @@ TEST_F(PlanTest, RevokesARemovedHostEvenIfItsFilesAreGoneAndAdmitsItAfresh) {
   EXPECT_EQ(run(), "Reload (rights): north south relay-1 relay-2\nStart: lima\n");
   EXPECT_TRUE(is_revoked(key));
   EXPECT_FALSE(is_revoked(node("lima").credentials.certificate));
+}
+
+TEST_F(PlanTest, AListFromACopyForgetsNeitherAHostNorARevocation) {
+  run();
+  const fs::path list = folder.path() / "cup.admitted";
+  fs::copy(list, folder.path() / "copy");
+  edit("lima =", "rome = {}\nparis = {}\nlima =");
+  run();
+  const std::array keys{node("rome").credentials.certificate,
+                        node("paris").credentials.certificate};
+  edit("paris = {}", "");
+  run();
+  fs::rename(folder.path() / "copy", list);
+  edit("rome = {}", "");
+  EXPECT_THAT(run(), testing::ContainsRegex("Stop .*: rome\n"));
+  for (const Certificate& key : keys) EXPECT_TRUE(is_revoked(key)) << key.name;
+}
+
+TEST_F(PlanTest, TheRightsOfAFolderFromACopyAreKnownToBeOvertaken) {
+  run();
+  const std::vector<ControlRecord> copy = node("north").rights;
+  edit(R"(to = "europe")", R"(to = "lima")");
+  run();
+  const FiledRights filed = FiledRights::of(without_overruling(node("north").rights), copy);
+  EXPECT_EQ(filed.kind, FiledRights::Kind::kOvertaken);
+  EXPECT_THAT(filed.changes, HasSubstr("withdrawn from lima"));
+}
+
+TEST_F(PlanTest, ARunThatIsCutShortLeavesItsStepsToTheNextAndRevokesNoSoundKey) {
+  run();
+  const Certificate sound = node("south").credentials.certificate;
+  edit("lima =", "rome = {}\nparis = {}\n# lima =");
+  edit(R"(sources = "south")", R"(sources = "north")");
+  const std::string steps = run(Writing::kNothing);
+  // The second new key cannot be written, and then the steps cannot be printed.
+  std::ofstream(hosts / "paris") << "in the way";
+  EXPECT_THROW(run(), std::runtime_error);
+  fs::remove(hosts / "paris");
+  EXPECT_THROW(run(Writing::kFiles, [](const Rollout&) { throw std::runtime_error("cut"); }),
+               std::runtime_error);
+  EXPECT_EQ(run(), steps);
+  EXPECT_FALSE(is_revoked(sound));
+  EXPECT_EQ(run(), "No host's files change.\n");
+}
+
+TEST_F(PlanTest, RefusesARevocationThatNoNodeHasRoomFor) {
+  run();
+  const fs::path file = Admissions::file_beside(admitting_key);
+  Admissions list = Admissions::load(file).value();
+  const Authority authority = load_authority(admitting_key);
+  for (int host = 0; host < 2048; ++host) list.revoke(authority, std::to_string(host), now);
+  list.save(file);
+  edit("lima =", "# lima =");
+  EXPECT_THAT([&] { run(); }, refuses("lima cannot be revoked"));
+  EXPECT_TRUE(exists(hosts / "lima/node.key"));
 }
 
 TEST_F(PlanTest, RevokesEveryKeyThatItReplacesForBeingMissing) {

@@ -34,6 +34,17 @@ bool covers(const RightsByEdge& rights, const RightChange& wanted) {
   return has_it(wanted.edge) || has_it(kEvery);
 }
 
+/// A plan revokes only the hosts that its own folder knows of.
+std::string describe_replacement(const Rights& from, const Rights& to) {
+  std::string lines = describe_changes(from, to);
+  for (const Rights::Host& host : from.hosts) {
+    if (to.hosts.empty() || std::ranges::count(to.hosts, host.name, &Rights::Host::name) > 0)
+      continue;
+    lines += fmt::format("  {} leaves the plan; revoke its key, if that is not done\n", host.name);
+  }
+  return lines;
+}
+
 }  // namespace
 
 std::vector<RightChange> changes_between(const Rights& from, const Rights& to) {
@@ -89,17 +100,27 @@ std::string describe_changes(const Rights& from, const Rights& to) {
 }
 
 bool is_same_plan(Rights one, const Rights& other) {
-  one.replaces = other.replaces;
+  one.planned_at = other.planned_at;
   one.applied_at = other.applied_at;
   return one == other;
 }
 
-std::string unforeseen_changes(std::span<const ControlRecord> running,
-                               std::span<const ControlRecord> next) {
-  if (running.empty() || next.empty() || next.front().version <= running.front().version) return {};
-  const Rights table = Rights::from_pages(next).value_or(Rights{});
-  if (std::ranges::count(table.replaces, running.front().version) > 0) return {};
-  return describe_changes(Rights::from_pages(running).value_or(Rights{}), table);
+FiledRights FiledRights::of(std::span<const ControlRecord> running,
+                            const std::vector<ControlRecord>& file) {
+  const std::optional<SignedRights> held = SignedRights::together(running);
+  const std::optional<SignedRights> next = SignedRights::together(without_overruling(file));
+  if (!next) return {Kind::kNothingNew};
+  if (!held) return {Kind::kSuccessor};
+  if (held->is_or_covers(next->version)) {
+    const Rights& filed = next->rights;
+    std::string changes = filed.is_complete && filed.planned_at < held->rights.planned_at
+                              ? describe_replacement(held->rights, filed)
+                              : "";
+    return {changes.empty() ? Kind::kNothingNew : Kind::kOvertaken, std::move(changes)};
+  }
+  const auto is_known = [&](const SignedRights& table) { return next->is_or_lists(table.version); };
+  if (std::ranges::all_of(SignedRights::standing(running), is_known)) return {Kind::kSuccessor};
+  return {Kind::kUnforeseen, describe_replacement(held->rights, next->rights)};
 }
 
 }  // namespace lockstep

@@ -54,13 +54,25 @@ TEST(RightsChange, OnlyATableThatWasNotMadeFromTheRunningOneIsUnforeseen) {
   const auto next = Rights{}.sign_after(running, test_authority(), kTestDate - 1h);
   const auto last = Rights::open_to_all().sign_after(next, test_authority(), kTestDate + 1h);
   EXPECT_GT(next[0].version, running[0].version);
-  EXPECT_EQ(unforeseen_changes(running, last), "");
-  EXPECT_EQ(unforeseen_changes(running, first.sign(test_authority(), kTestDate + 1h)), "");
-  EXPECT_EQ(
-      unforeseen_changes(running, Rights::open_to_all().sign(test_authority(), kTestDate + 1h)),
-      "  every feed is granted to every edge\n");
-  EXPECT_EQ(unforeseen_changes(running, Rights{}.sign(test_authority(), kTestDate + 1h)),
+  const auto changes = [&](const std::vector<ControlRecord>& file) {
+    return FiledRights::of(running, file).changes;
+  };
+  EXPECT_EQ(changes(last), "");
+  EXPECT_EQ(changes(first.sign(test_authority(), kTestDate + 1h)), "");
+  EXPECT_EQ(changes(Rights::open_to_all().sign(test_authority(), kTestDate + 1h)),
+            "  every feed is granted to every edge\n");
+  EXPECT_EQ(changes(Rights{}.sign(test_authority(), kTestDate + 1h)),
             "  a is withdrawn from oslo\n");
+}
+
+TEST(RightsChange, APlanIsUnforeseenAlsoAfterAGrantWithAFastDate) {
+  const auto first = Rights{}.sign_after({}, test_authority(), kTestDate);
+  const auto running =
+      Rights{.grants = {{"a", {"oslo"}}}}.sign_after(first, test_authority(), kTestDate + 1h);
+  EXPECT_EQ(FiledRights::of(running, Rights{}.sign_after(first, test_authority(), kTestDate + 1s))
+                .changes,
+            "  a is withdrawn from oslo\n");
+  EXPECT_EQ(FiledRights::of(running, first).kind, FiledRights::Kind::kNothingNew);
 }
 
 }  // namespace

@@ -1,15 +1,15 @@
 #include "app/plan/rollout.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
 
 #include <algorithm>
 #include <fstream>
+#include <set>
 #include <sstream>
 
+#include "app/keys/admissions.h"
+#include "app/keys/key_dates.h"
 #include "app/keys/key_file.h"
-#include "app/plan/admissions.h"
 #include "app/plan/names.h"
 #include "app/plan/plan_rights.h"
 #include "app/plan/rights_change.h"
@@ -21,6 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kStamp = "planned_at = ";
+constexpr std::string_view kFromThePlan = ", from the plan ";
 constexpr Duration kKeyLife = 24h * 365;
 /// So that a key outlasts any tournament that begins after this run.
 constexpr Duration kLeastLifeLeft = 24h * 60;
@@ -38,6 +39,16 @@ std::string text_of(const fs::path& file) {
   std::ostringstream text;
   text << std::ifstream(file).rdbuf();
   return text.str();
+}
+
+/// What is damaged is written anew, or is no key of this plan's.
+template <class Load>
+auto or_nothing(Load load) -> decltype(load()) {
+  try {
+    return load();
+  } catch (const std::runtime_error&) {
+    return {};
+  }
 }
 
 /// The line that says when a node's settings were last changed, if its text has one.
@@ -63,6 +74,7 @@ class Roller {
   Roller(const Plan& plan, const Layout& layout, UtcTime now)
       : plan_(plan), layout_(layout), now_(now) {
     open_authority();
+    take_in_files();
     for (const PlannedHost& host : plan.hosts) {
       const Credentials& key = keys_.emplace_back(key_for(host)).credentials;
       next_.hosts.push_back(key.certificate);
@@ -83,10 +95,39 @@ class Roller {
     for (size_t index = 0; index < plan_.hosts.size(); ++index) compare_files(index);
   }
 
+  /// Adds what a run that was cut short did not get to say.
+  void recall_untold() {
+    if (!is_there(untold_file())) return;
+    const Bytes content = read_wrapped(untold_file(), FileKind::kSteps);
+    Reader reader(content);
+    for (const HostChange& untold : reader.take<std::vector<HostChange>>()) {
+      const auto change = std::ranges::find(rollout.changes, untold.host, &HostChange::host);
+      if (change == rollout.changes.end()) {
+        if (untold.step == Step::kStop) rollout.changes.push_back(untold);
+      } else if (untold.step != Step::kStop && untold.step >= change->step) {
+        *change = untold;
+      }
+    }
+    for (std::string& note : reader.take<std::vector<std::string>>()) {
+      if (!contains(rollout.notes, note)) rollout.notes.push_back(std::move(note));
+    }
+  }
+
+  void keep_until_told() const {
+    write_wrapped(untold_file(), FileKind::kSteps, "Run `lockstep plan` again to see them.",
+                  encode(rollout.changes, rollout.notes), IfExists::kReplace);
+  }
+  [[nodiscard]] fs::path untold_file() const { return list_file().replace_extension(".steps"); }
+
   void write() const {
     if (is_first_run_) save_authority(layout_.admitting_key, authority_, IfExists::kRefuse);
-    next_.save(list_file());
+    // A key that is listed and not there counts as lost, so the new ones are listed last.
+    Admissions meanwhile = last_;
+    meanwhile.revocations = next_.revocations;
+    meanwhile.rights = next_.rights;
+    meanwhile.save(list_file());
     for (const auto& write_one : writes_) write_one();
+    next_.save(list_file());
   }
 
   Rollout rollout;
@@ -141,13 +182,57 @@ class Roller {
     next_.operators.clear();
   }
 
-  void revoke(const Certificate& key) {
-    std::erase_if(next_.revocations, [&](const auto& held) { return held.subject == key.name; });
-    next_.revocations.push_back(
-        ControlRecord::revocation(authority_, key.name, std::max(now_, key.issued)));
+  /// The list may have come back from a copy, and be older than the hosts' files beside it.
+  void take_in_files() {
+    const Credentials any_node = checker_for(authority_);
+    for (const std::string& name : names_with_files()) {
+      const bool is_planned = std::ranges::count(plan_.hosts, name, &PlannedHost::name) > 0;
+      if (const fs::path file = file_of(name, ".revocations"); is_there(file)) {
+        for (const ControlRecord& record : or_nothing([&] { return load_revocations(file); })) {
+          if (record.version > next_.revoked_until(record.subject) && record.is_genuine(any_node)) {
+            next_.revoke(authority_, record.subject, record.version);
+          }
+        }
+      }
+      if (is_planned || is_admitted_by_hand(name)) continue;
+      const Credentials key = or_nothing([&] { return load_credentials(file_of(name, ".key")); });
+      if (key.authority != last_.authority || key.certificate.name != name) continue;
+      const auto listed = std::ranges::find(last_.hosts, name, &Certificate::name);
+      if (listed == last_.hosts.end()) {
+        last_.hosts.push_back(key.certificate);
+      } else if (key.certificate.issued > listed->issued) {
+        *listed = key.certificate;
+      }
+    }
   }
 
-  /// Whether `key` still fits `host`. It may cover feeds that have left the plan.
+  [[nodiscard]] std::set<std::string> names_with_files() const {
+    std::set<std::string> names;
+    const fs::path stem = layout_.stem_of("NAME");
+    const bool has_own_folder = stem.filename() != "NAME";
+    const fs::path folder = has_own_folder ? stem.parent_path().parent_path() : stem.parent_path();
+    std::error_code no_folder_yet;
+    for (const auto& entry : fs::directory_iterator(folder, no_folder_yet)) {
+      names.insert(has_own_folder ? entry.path().filename() : entry.path().stem());
+    }
+    return names;
+  }
+
+  [[nodiscard]] bool is_admitted_by_hand(const std::string& name) const {
+    const std::string text = text_of(file_of(name, ".toml"));
+    return !text.empty() && text.find(kFromThePlan) == std::string::npos;
+  }
+
+  void revoke(const Certificate& key) {
+    next_.revoke(authority_, key.name, std::max({now_, key.issued, by_hand_.latest_key(key.name)}));
+  }
+
+  [[nodiscard]] UtcTime revoked_until(const std::string& name) const {
+    return std::max(next_.revoked_until(name), by_hand_.revoked_until(name));
+  }
+
+  /// Whether `key` still fits `host`. It may cover feeds that have left the plan, and one that was
+  /// revoked by hand is not replaced unasked.
   [[nodiscard]] bool fits(const Credentials& key, const PlannedHost& host) const {
     const Certificate& own = key.certificate;
     return own.role == host.role && own.issued > next_.revoked_until(host.name) &&
@@ -176,15 +261,17 @@ class Roller {
     if (is_lost || (before != nullptr && before->role != host.role)) revoke(*before);
     if (held && !is_lost && fits(*held, host)) return {*held};
     if (held && host.role == Role::kSource) note_lost_feeds(*held, host);
-    const UtcTime issued = std::max({now_, next_.revoked_until(host.name) + 1ns,
-                                     before != nullptr ? before->issued + 1ns : now_});
+    const UtcTime issued = std::max(
+        {now_, revoked_until(host.name) + 1ns, before != nullptr ? before->issued + 1ns : now_});
     // A host that keeps its secret can be sent its new certificate by `lockstep apply`.
-    const bool is_sound = held && held->certificate.issued > next_.revoked_until(host.name);
+    const bool is_sound = held && held->certificate.issued > revoked_until(host.name);
     const SecretSeed secret = is_sound ? held->secret : random_seed();
+    // On a machine whose date is behind, the new key must not end before the old one.
+    const UtcTime expires = std::max(now_ + kKeyLife, before != nullptr ? before->expires : now_);
     const Credentials key =
         host.role == Role::kSource
-            ? authority_.admit_source(host.name, host.feeds, secret, issued, now_ + kKeyLife)
-            : authority_.admit(host.name, host.role, secret, issued, now_ + kKeyLife);
+            ? authority_.admit_source(host.name, host.feeds, secret, issued, expires)
+            : authority_.admit(host.name, host.role, secret, issued, expires);
     writes_.emplace_back([file, key] {
       fs::create_directories(file.parent_path());
       save_credentials(file, key);
@@ -251,10 +338,13 @@ class Roller {
 
   /// Running nodes hold on to a table until a later one replaces it.
   void sign_rights() {
-    const Rights wanted = table_to_sign(plan_);
-    std::optional<Rights> last = Rights::from_pages(last_.rights);
+    Rights wanted = table_to_sign(plan_);
+    const std::vector<ControlRecord> previous = without_overruling(last_.rights);
+    const std::optional<Rights> last = Rights::from_pages(previous);
     if (last && is_same_plan(*last, wanted) && !next_.has_revoked_signer(last_.rights[0])) return;
-    next_.rights = wanted.sign_after(last_.rights, authority_, now_);
+    wanted.planned_at = Rights::version_after(previous, now_);
+    next_.rights =
+        wanted.sign_after(previous, authority_, wanted.planned_at, Rights::Others::kMayBeOverruled);
     if (!plan_.rights && last && last->grants != wanted.grants)
       rollout.notes.emplace_back("With no [[rights]], every edge has every feed.");
   }
@@ -280,9 +370,9 @@ class Roller {
     std::vector<std::string> changed;
     if (key.is_new) changed.emplace_back("new key");
     std::string text = fmt::format(
-        "# The {} {}, from the plan {}. Edit that: its next run replaces this file.\nkey = "
+        "# The {} {}{}{}. Edit that: its next run replaces this file.\nkey = "
         "\"{}\"\n",
-        to_string(host.role), host.name, plan_.name, key_file.filename().string());
+        to_string(host.role), host.name, kFromThePlan, plan_.name, key_file.filename().string());
     text += add_records(host, "rights", FileKind::kRights, next_.rights, save_rights, changed);
     text += add_records(host, "revocations", FileKind::kRevocations, next_.revocations,
                         save_revocations, changed);
@@ -319,6 +409,7 @@ class Roller {
   UtcTime now_;
   bool is_first_run_ = false;
   Authority authority_;
+  KeyDates by_hand_{layout_.admitting_key};
   Admissions last_;
   Admissions next_;
   /// One for each of the plan's hosts.
@@ -364,23 +455,26 @@ void write_inventory(const Plan& plan, const Layout& layout) {
               IfExists::kReplace);
 }
 
-FileDescriptor lock_folder(const fs::path& folder) {
-  const std::string what = "cannot lock the folder " + folder.string();
-  FileDescriptor lock(checked(open(folder.c_str(), O_RDONLY | O_CLOEXEC), what));
-  checked(flock(lock.get(), LOCK_EX), what);
-  return lock;
-}
-
 std::vector<ControlRecord> planned_rights(const fs::path& admitting_key) {
-  return Admissions::load(Admissions::file_beside(admitting_key)).value_or(Admissions{}).rights;
+  return without_overruling(
+      Admissions::load(Admissions::file_beside(admitting_key)).value_or(Admissions{}).rights);
 }
 
-Rollout roll_out(const Plan& plan, const Layout& layout, UtcTime now, Writing writing) {
+Rollout roll_out(const Plan& plan, const Layout& layout, UtcTime now, Writing writing,
+                 const std::function<void(const Rollout&)>& tell) {
   Roller roller(plan, layout, now);
-  if (writing != Writing::kKeys) roller.compare_files();
-  if (writing == Writing::kFiles || (writing == Writing::kKeys && roller.rollout.lost.empty())) {
+  if (writing == Writing::kKeys) {
+    if (roller.rollout.lost.empty()) roller.write();
+    return roller.rollout;
+  }
+  roller.compare_files();
+  roller.recall_untold();
+  if (writing == Writing::kFiles) {
+    roller.keep_until_told();
     roller.write();
   }
+  if (tell) tell(roller.rollout);
+  if (writing == Writing::kFiles) fs::remove(roller.untold_file());
   return roller.rollout;
 }
 

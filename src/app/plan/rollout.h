@@ -3,12 +3,12 @@
 // Brings the hosts' files in line with a plan, and says what that means for each host.
 //
 // Beside the admitting key lies the list of hosts that the plan has admitted. A host that is on
-// that list but no longer in the plan is revoked, even if its files are gone. Everything is worked
-// out before anything is written, and the list is written before the keys, so a run that fails
-// halfway forgets no host.
+// that list or has a key among the hosts' files, but is no longer in the plan, is revoked.
+// Everything is worked out before anything is written. The revocations and the operator's steps are
+// written first, so a run that fails halfway forgets neither.
 
+#include "app/keys/files.h"
 #include "app/plan/plan.h"
-#include "os/net/file_descriptor.h"
 
 namespace lockstep {
 
@@ -22,10 +22,6 @@ struct Layout {
 /// Hosts' folders in `out`, or else in hosts/ beside the plan's file.
 Layout layout_of(const Plan& plan, const std::filesystem::path& file, std::filesystem::path out);
 
-/// Held while a plan's folder is changed: two runs at once could each make an admitting key, or
-/// forget the other's hosts.
-FileDescriptor lock_folder(const std::filesystem::path& folder);
-
 enum class Step : std::uint8_t { kNone, kReload, kRestart, kStart, kStop };
 
 struct HostChange {
@@ -33,6 +29,8 @@ struct HostChange {
   Step step = Step::kNone;
   /// In a few words, such as "uplink" or "new key".
   std::string reason;
+
+  static auto fields(auto& self) { return std::tie(self.host, self.step, self.reason); }
 };
 
 struct Rollout {
@@ -59,6 +57,8 @@ void write_inventory(const Plan& plan, const Layout& layout);
 std::vector<ControlRecord> planned_rights(const std::filesystem::path& admitting_key);
 
 /// Throws std::runtime_error. It never replaces an admitting key, nor a key that another one made.
-Rollout roll_out(const Plan& plan, const Layout& layout, UtcTime now, Writing writing);
+/// Until `tell` has returned, each later run repeats this one's steps and notes.
+Rollout roll_out(const Plan& plan, const Layout& layout, UtcTime now, Writing writing,
+                 const std::function<void(const Rollout&)>& tell = {});
 
 }  // namespace lockstep

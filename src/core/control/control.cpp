@@ -51,7 +51,7 @@ void Control::issue(LocalTime now, UtcTime date, const ControlRecord& record,
         fmt::format("only a source can sign a control, and {} is not one; run this beside a source",
                     own.certificate.name));
   }
-  for (const std::string& name : feed.empty() ? own.published_feeds() : std::vector{feed}) {
+  for (const std::string& name : feeds_meant(feed)) {
     const std::optional<Credentials> signer = own.for_feed(name);
     if (!signer) {
       throw std::runtime_error(
@@ -61,6 +61,41 @@ void Control::issue(LocalTime now, UtcTime date, const ControlRecord& record,
     sign(date, control, *signer);
     issue_signed(now, control);
   }
+}
+
+std::vector<std::string> Control::feeds_meant(const std::string& feed) const {
+  return feed.empty() ? links_.credentials().published_feeds() : std::vector{feed};
+}
+
+UtcTime Control::version_for(const ControlRecord& control, UtcTime date) const {
+  UtcTime version = std::clamp(date, UtcTime{}, UtcTime{kForever});
+  for (const ControlRecord* held : records_.alike(control)) {
+    version = std::max(version, held->version + 1ns);
+  }
+  return version;
+}
+
+bool Control::holds(const ControlRecord& record, const std::string& feed) const {
+  const auto is_made_from_it = [&](const auto& table) {
+    return table.first == record.version || table.second.lists(record.version);
+  };
+  const auto says_the_same = [&](const ControlRecord* held) {
+    return held != nullptr && describe(*held) == describe(record);
+  };
+  if (record.kind == RecordKind::kRights) {
+    return std::ranges::any_of(records_.tables(), is_made_from_it);
+  }
+  if (record.kind == RecordKind::kOverruling) {
+    return std::ranges::all_of(records_.tables(), is_made_from_it);
+  }
+  const ControlRecord* held = records_.find(record);
+  if (!record.is_control()) return held != nullptr && held->version >= record.version;
+  const auto holds_in = [&](const std::string& name) {
+    return says_the_same(records_.control_for(record.kind, record.subject, name));
+  };
+  if (record.signature == Signature{}) return std::ranges::all_of(feeds_meant(feed), holds_in);
+  return says_the_same(held) &&
+         std::ranges::all_of(records_.alike(record), holds_in, &ControlRecord::feed);
 }
 
 void Control::issue_signed(LocalTime now, const ControlRecord& record) {
@@ -76,12 +111,20 @@ void Control::issue_signed(LocalTime now, const ControlRecord& record) {
   if (is_revocation && record.subject == key_name(own.name) && own.issued <= record.version) {
     throw std::runtime_error("it revokes this very node; hand it to another");
   }
+  if (const ControlRecord* held = records_.find(record);
+      record.kind == RecordKind::kRights && held != nullptr && held->argument != record.argument) {
+    throw std::runtime_error("other rights were signed at the same instant; try again");
+  }
+  if (record.is_control() && record.feed().empty() &&
+      record.version < version_for(record, UtcTime{})) {
+    throw std::runtime_error("nothing was changed, since a later control has overtaken it");
+  }
   if (records_.is_news(record)) {
     accept(now, record);
   } else if (!record.feed().empty()) {
     throw std::runtime_error("this source's key is revoked, or a stolen one has yet to be");
-  } else if (!is_revocation && record.kind != RecordKind::kRights) {
-    throw std::runtime_error("a control with a later date is in force; check this host's date");
+  } else if (record.is_control()) {
+    throw std::runtime_error("the key that signed it is revoked");
   }
 }
 
@@ -103,7 +146,7 @@ void Control::offer(LocalTime now, const ControlRecord& record) {
     return;
   }
   const bool genuine = record.is_genuine(links_.credentials());
-  if (genuine && records_.has_room_for(record)) {
+  if (genuine && records_.can_learn(record)) {
     accept(now, record);
   } else if (complaints_.allow(now)) {
     events_.report({Severity::kWarning, "control_refused",
@@ -125,6 +168,9 @@ void Control::accept(LocalTime now, const ControlRecord& record) {
     log(record);
   }
   for (const ControlRecord& fallen : records_.add(record)) {
+    if (fallen.is_control() && links_.credentials().certificate.role == Role::kSource) {
+      fallen_.push_back(fallen);
+    }
     if (!fallen.in_force || fallen.is_page() || !log_lines_.allow(now)) continue;
     events_.report({Severity::kWarning, "control_lapsed",
                     "a revoked key signed this, so it no longer holds: " + describe(fallen)});
@@ -154,8 +200,13 @@ void Control::review_rights(LocalTime now) {
   }
   const std::optional<UtcTime> version = records_.table_version();
   if (!presumed_.empty() && version < table_version_) return;
-  if (version && (!table_ || *version != table_version_))
-    put_into_force(now, records_.pages(*version));
+  const auto is_in_force = [&](const auto& table) {
+    return tables_described_.contains(table.first);
+  };
+  if (version && (records_.tables().size() != tables_described_.size() ||
+                  !std::ranges::all_of(records_.tables(), is_in_force))) {
+    put_into_force(now, records_.table_pages());
+  }
 }
 
 bool Control::presume(LocalTime now, const std::vector<ControlRecord>& pages,
@@ -183,30 +234,36 @@ void Control::review_presumed(LocalTime now) {
 void Control::put_into_force(LocalTime now, const std::vector<ControlRecord>& pages) {
   ensure(!pages.empty(), "a table that comes into force has its pages");
   const UtcTime version = pages.front().version;
-  // A table that cannot be read allows nothing either.
-  Rights table = Rights::from_pages(pages).value_or(Rights{});
+  SignedRights table = SignedRights::together(pages).value_or(SignedRights{});
   note_crossing(now, table, pages.front());
-  table_ = std::make_shared<Rights>(std::move(table));
+  table_ = std::make_shared<Rights>(std::move(table.rights));
   table_version_ = version;
-  table_described_ = fmt::format("{} at {}", pages.front().signed_by(), date_text(version));
+  tables_described_.clear();
+  for (const ControlRecord& page : pages) {
+    if (page.kind != RecordKind::kRights || tables_described_.contains(page.version)) continue;
+    tables_described_[page.version] =
+        fmt::format("{} at {}", page.signed_by(), date_text(page.version));
+  }
   rights_ = std::make_shared<RightsIndex>(*table_);
   membership_ = std::make_shared<Membership>(table_->membership());
   events_.report(
       {.name = "rights",
-       .message = describe(pages.front()) + " are in force",
+       .message = describe(pages.front()) + " are in force" +
+                  (tables_described_.size() > 1 ? ", with the changes that crossed with them" : ""),
        .fields = {{"signed_by", pages.front().signed_by()}, {"signed_at", date_text(version)}}});
 }
 
-void Control::note_crossing(LocalTime now, const Rights& winner, const ControlRecord& page) {
-  // A table that is older than all that the winner lists may be an ancestor that it has forgotten.
-  if (winner.replaces.empty() || table_version_ < winner.replaces.front() ||
-      std::ranges::count(winner.replaces, table_version_) > 0) {
-    return;
+void Control::note_crossing(LocalTime now, const SignedRights& winner, const ControlRecord& page) {
+  const std::vector<UtcTime>& known = winner.lineage.replaces;
+  for (const auto& [version, described] : tables_described_) {
+    // A table that is older than all that the winner lists may be an ancestor that it has
+    // forgotten.
+    if (known.empty() || version < known.front() || winner.is_or_lists(version)) continue;
+    lost_change_ = fmt::format("the change by {} was undone: it crossed with that by {} at {}",
+                               described, page.signed_by(), date_text(page.version));
+    change_lost_at_ = now;
+    events_.report({Severity::kWarning, "change_lost", lost_change_});
   }
-  lost_change_ = fmt::format("the change by {} was undone: it crossed with that by {} at {}",
-                             table_described_, page.signed_by(), date_text(page.version));
-  change_lost_at_ = now;
-  events_.report({Severity::kWarning, "change_lost", lost_change_});
 }
 
 Policy Control::policy_for(const std::string& feed, UtcTime date) const {
@@ -263,7 +320,7 @@ std::vector<ControlRecord> Control::rights_pages() const {
         "this node has only part of the rights; try again, or hand it a whole file with `lockstep "
         "rights --force`");
   }
-  return records_.pages(records_.table_version().value_or(UtcTime{}));
+  return records_.table_pages();
 }
 
 void Control::log(const ControlRecord& record) {
@@ -303,18 +360,59 @@ void Control::renew_own_controls(LocalTime now) {
   if (outdated.empty()) renewed_for_ = own.issued;
 }
 
+void Control::fill_places_of_fallen(LocalTime now) {
+  const Credentials& own = links_.credentials();
+  for (size_t signed_now = 0; !fallen_.empty() && signed_now < kRenewalsPerTick;) {
+    const ControlRecord fallen = std::move(fallen_.back());
+    fallen_.pop_back();
+    // A stolen key may have signed any date.
+    const UtcTime version =
+        std::min(fallen.version, links_.agreed_date(now).value_or(fallen.issuer->expires));
+    for (const std::string& feed : feeds_meant(fallen.feed())) {
+      const ControlRecord* held = records_.control_for(fallen.kind, fallen.subject, feed);
+      const std::optional<Credentials> signer = own.for_feed(feed);
+      if (!signer || (held != nullptr && held->version >= version)) continue;
+      ControlRecord record =
+          held != nullptr
+              ? *held
+              : ControlRecord{.kind = fallen.kind, .subject = fallen.subject, .in_force = false};
+      record.version = version;
+      record.sign_as(*signer);
+      ++signed_now;
+      if (records_.is_news(record) && records_.has_room_for(record)) accept(now, record);
+    }
+  }
+}
+
+std::string Control::line_for(const ControlRecord& record) const {
+  std::string line = describe(record);
+  if (record.is_control()) {
+    const auto holds_in = [&](const std::string& feed) {
+      return records_.control_for(record.kind, record.subject, feed) == &record;
+    };
+    if (!holds_in(record.feed())) return {};
+    std::vector<std::string> others;
+    for (const ControlRecord* other : records_.alike(record)) {
+      if (record.feed().empty() && !holds_in(other->feed())) others.push_back(other->feed());
+    }
+    if (table_ && !table_->feeds.empty() && !others.empty() &&
+        std::ranges::none_of(table_->feeds, holds_in)) {
+      return {};
+    }
+    if (!others.empty()) line += fmt::format(" in all feeds but {}", fmt::join(others, ", "));
+  }
+  if (record.issuer) {
+    const bool is_sets_own = record.feed().empty() || record.feed() == links_.feed();
+    line += fmt::format(" ({}by {}, {})", is_sets_own ? "" : "in " + record.feed() + ", ",
+                        record.issuer->name, date_text(record.version));
+  }
+  return line + '\n';
+}
+
 std::string Control::listing() const {
   std::string lines;
   for (const auto& [key, entry] : records_.entries()) {
-    const ControlRecord& record = entry.record;
-    if (!record.in_force || record.is_page()) continue;
-    lines += describe(record);
-    if (record.issuer) {
-      const bool is_sets_own = record.feed().empty() || record.feed() == links_.feed();
-      lines += fmt::format(" ({}by {}, {})", is_sets_own ? "" : "in " + record.feed() + ", ",
-                           record.issuer->name, date_text(record.version));
-    }
-    lines += '\n';
+    if (entry.record.in_force && !entry.record.is_page()) lines += line_for(entry.record);
   }
   if (table_) {
     lines += table_->listing();
@@ -344,6 +442,7 @@ void Control::peer_up(LocalTime now, const Peer& peer) {
 void Control::tick(LocalTime now) {
   is_revoked_ = links_.is_revoked(links_.credentials().certificate);
   renew_own_controls(now);
+  fill_places_of_fallen(now);
   review_presumed(now);
   gossip_.tick(now);
   parts_.tick(now);

@@ -29,6 +29,11 @@ class Control {
   void issue(LocalTime now, UtcTime date, const ControlRecord& record,
              const std::string& feed = {});
 
+  /// A version with which `control`, signed for all feeds, replaces every such control here.
+  [[nodiscard]] UtcTime version_for(const ControlRecord& control, UtcTime date) const;
+  /// Whether what issue() was given is in force here, and has not been overtaken.
+  [[nodiscard]] bool holds(const ControlRecord& record, const std::string& feed = {}) const;
+
   /// For the genuine table in a node's file. A node that has not heard from the others cannot know
   /// what that would undo. It then goes by the table without passing it on, returns true, and calls
   /// `decide` once it has caught up.
@@ -51,13 +56,13 @@ class Control {
   /// The table in force, or null.
   [[nodiscard]] const std::shared_ptr<const Rights>& table() const { return table_; }
   [[nodiscard]] UtcTime table_version() const { return table_version_; }
-  /// Its pages; none if no rights were ever stated. Throws std::runtime_error if some were, and
-  /// this node has only part of them.
+  /// Its pages, the latest first; none if no rights were ever stated. Throws std::runtime_error if
+  /// some were, and this node has only part of them.
   [[nodiscard]] std::vector<ControlRecord> rights_pages() const;
 
   [[nodiscard]] bool has_whole_table() const { return records_.table_version().has_value(); }
-  /// For ten minutes after this node's table has lost to one that was made without knowing of it:
-  /// that, in words.
+  /// For ten minutes after this node's table has been overruled by one that was made without
+  /// knowing of it: that, in words.
   [[nodiscard]] std::optional<std::string> lost_change(LocalTime now) const;
   /// This host's part of the plan, once the table that was signed with it, or a later one, is here.
   /// The table is handed in last, so a plan that was handed in only partly changes no host.
@@ -67,6 +72,7 @@ class Control {
   /// What is in force, a line each.
   [[nodiscard]] std::string listing() const;
   [[nodiscard]] size_t peers_behind() const { return gossip_.peers_behind(); }
+  [[nodiscard]] bool is_behind(const Peer& peer) const { return gossip_.is_behind(peer); }
 
   void peer_up(LocalTime now, const Peer& peer);
   bool may_feed(LocalTime now, const Peer& peer) {
@@ -81,16 +87,23 @@ class Control {
  private:
   void offer(LocalTime now, const ControlRecord& record);
   void accept(LocalTime now, const ControlRecord& record);
-  /// Puts the newest table into force, once all its pages are here.
+  /// Puts the tables that stand into force, once all their pages are here.
   void review_rights(LocalTime now);
   void put_into_force(LocalTime now, const std::vector<ControlRecord>& pages);
   void review_presumed(LocalTime now);
-  void note_crossing(LocalTime now, const Rights& winner, const ControlRecord& page);
+  void note_crossing(LocalTime now, const SignedRights& winner, const ControlRecord& page);
   void log(const ControlRecord& record);
   void issue_signed(LocalTime now, const ControlRecord& record);
   void sign(UtcTime date, ControlRecord& control, const Credentials& source) const;
   /// Signs this source's controls again with its new key, so that they outlive the old one.
   void renew_own_controls(LocalTime now);
+  /// A control that falls with its key leaves nothing to keep out the older one that it replaced,
+  /// which some disk may still hold. So a source signs what holds now in its place.
+  void fill_places_of_fallen(LocalTime now);
+  /// The feeds that a source's control is for.
+  [[nodiscard]] std::vector<std::string> feeds_meant(const std::string& feed) const;
+  /// Its line in listing(), or nothing if it holds nowhere.
+  [[nodiscard]] std::string line_for(const ControlRecord& record) const;
 
   Links& links_;
   EventSink& events_;
@@ -105,7 +118,9 @@ class Control {
   std::shared_ptr<const Membership> membership_ = std::make_shared<Membership>();
   std::shared_ptr<const Rights> table_;
   UtcTime table_version_{};
-  std::string table_described_;
+  /// Who signed each of the tables in force and when, by version.
+  std::map<UtcTime, std::string> tables_described_;
+  std::vector<ControlRecord> fallen_;
   std::vector<ControlRecord> presumed_;
   std::function<void()> decide_;
   /// Some rights have been stated, though their table may not be here.

@@ -6,44 +6,12 @@
 #include <deque>
 
 #include "core/base/host_name.h"
-#include "core/link/test_network.h"
+#include "core/control/test_member.h"
 
 namespace lockstep::test {
 namespace {
 
 using ::testing::ElementsAreArray;
-
-class Member final : public LinkHost {
- public:
-  using LinkHost::LinkHost;
-
-  void peer_up(LocalTime now, const Peer& peer) override {
-    LinkHost::peer_up(now, peer);
-    control.peer_up(now, peer);
-  }
-  void handle_message(LocalTime now, LocalTime /*arrived*/, const Peer& from, Path /*path*/,
-                      ByteView message) override {
-    ++control_messages;
-    control.handle_message(now, from, message);
-  }
-  LocalTime advance(LocalTime now) override {
-    if (now >= tick_at_) {
-      tick_at_ = now + 100ms;
-      control.tick(now);
-    }
-    return std::min(tick_at_, LinkHost::advance(now));
-  }
-  void issue(const ControlRecord& record, UtcTime date = kTestDate) {
-    control.issue(network.now, date, record);
-  }
-
-  Policy policy;
-  Control control{links, *this, [this] { policy = control.policy_for("cup"); }};
-  int control_messages = 0;
-
- private:
-  LocalTime tick_at_ = kLongAgo;
-};
 
 ControlRecord revocation_of(const std::string& name) {
   return ControlRecord::revocation(test_authority(), name, kTestDate);
@@ -60,10 +28,6 @@ std::vector<ControlRecord> table_for(const std::string& holder, size_t pages, Ut
     rights.grants[0].holders.push_back(fmt::format("edge-{:07}", other));
   }
   return rights.sign(test_authority(), version);
-}
-
-bool allows(const Member& server, const std::string& edge) {
-  return server.control.rights().allows(node_id(edge), "cup", kTestDate);
 }
 
 class ControlTest : public ::testing::Test {
@@ -203,6 +167,53 @@ TEST_F(ControlTest, ControlsFallWithAStolenKeyButOutliveARenewedOne) {
   }
 }
 
+TEST_F(ControlTest, AnUndoneControlStaysUndoneWhenTheKeyThatUndidItIsRevoked) {
+  source.issue(latency_of(2500ms));
+  const Bytes old_disk = source.control.take_unsaved().value();
+  network.run_for(1s);
+  standby.issue({.kind = RecordKind::kLatency, .in_force = false}, kTestDate + 1s);
+  network.run_for(1s);
+  source.issue(revocation_of("standby"));
+  network.run_for(1s);
+  Member spare(network, "spare", Role::kEdge);
+  spare.control.restore(network.now, old_disk);
+  spare.dialling = {relay->address};
+  network.run_for(5s);
+  for (const Member* member : {&source, &edge, &spare})
+    EXPECT_EQ(member->policy.latency, std::nullopt);
+}
+
+TEST_F(ControlTest, AControlForAllFeedsReplacesEachFeedsOwnOrIsRefused) {
+  source.issue(latency_of(2500ms), kTestDate + 2min);
+  network.run_for(1s);
+  ControlRecord for_all = latency_of(800ms);
+  for_all.version = kTestDate;
+  for_all.sign_as(test_authority());
+  EXPECT_THROW(relay->issue(for_all), std::runtime_error);
+  for_all.version = relay->control.version_for(for_all, kTestDate);
+  for_all.sign_as(test_authority());
+  relay->issue(for_all);
+  network.run_for(1s);
+  EXPECT_EQ(edge.policy.latency, 800ms);
+  EXPECT_EQ(edge.control.listing(), "the latency is 800 ms\n");
+  EXPECT_TRUE(relay->control.holds(for_all));
+
+  source.issue({.kind = RecordKind::kLatency, .in_force = false});
+  network.run_for(1s);
+  EXPECT_EQ(edge.control.listing(), "the latency is 800 ms in all feeds but cup\n");
+  EXPECT_FALSE(relay->control.holds(for_all));
+}
+
+TEST_F(ControlTest, TwoFullSetsComeToHoldEachOthersRevocations) {
+  Member apart(network, "apart");
+  for (size_t i = 0; i < RecordSet::kCapacity; ++i) source.issue(revocation_of(std::to_string(i)));
+  apart.issue(revocation_of("thief"));
+  apart.dialling = {source.address};
+  network.run_for(30s);
+  EXPECT_EQ(apart.control.listing(), source.control.listing());
+  EXPECT_TRUE(edge.links.is_revoked(test_credentials("thief", Role::kEdge).certificate));
+}
+
 TEST_F(ControlTest, AFullSetIsRelearnedAndOneMoreIsRefused) {
   for (size_t i = 0; i < RecordSet::kCapacity; ++i) source.issue(revocation_of(std::to_string(i)));
   EXPECT_THROW(source.issue(revocation_of("one-more")), std::runtime_error);
@@ -317,15 +328,16 @@ TEST_F(ControlTest, AnOperatorSignsRightsUntilExpiredOrRevokedAndNothingOpensThe
   EXPECT_TRUE(allows(source, "other") && allows(*relay, "other"));
 }
 
-TEST_F(ControlTest, TwoChangesThatCrossSettleOnOneAndTheLoserIsNamed) {
+TEST_F(ControlTest, AChangeThatOverrulesOneThatItCrossedWithNamesTheLoser) {
   const auto first = table_for("edge", 1, kTestDate);
   source.issue(first.at(0));
   network.run_for(1s);
   network.loss = 1;
   const Credentials alice = test_credentials("@alice", Role::kEdge);
   standby.issue(Rights{.grants = {{"cup", {"a"}}}}.sign_after(first, alice, kTestDate + 1s).at(0));
-  source.issue(
-      Rights{.grants = {{"cup", {"b"}}}}.sign_after(first, test_authority(), kTestDate + 2s).at(0));
+  source.issue(Rights{.grants = {{"cup", {"b"}}}}
+                   .sign_after(first, test_authority(), kTestDate + 2s, Rights::Others::kOverruled)
+                   .at(0));
   network.run_for(1s);
   network.tamper = [&](Datagram& datagram) {
     if (datagram.from == standby.address) datagram.delay += 500ms;

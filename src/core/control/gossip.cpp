@@ -45,8 +45,6 @@ constexpr Duration kQuickAsk = 200ms;
 constexpr Duration kSlowAsk = 5s;
 /// A child asks for the feed every 40 ms or sooner.
 constexpr Duration kBreakInFeed = 500ms;
-/// Such a peer cannot take some record, as when its set is full, and must not go without the feed.
-constexpr int kHopelessAnswers = 100;
 /// For a handshake with the far side of the world.
 constexpr Duration kFirstLinks = 1s;
 constexpr Duration kEstablishedAfter = 10s;
@@ -84,9 +82,6 @@ void Gossip::spread(LocalTime now, const ControlRecord& record) {
     const Peer* host = links_.find(node_id(record.subject.substr(0, record.subject.find('/'))));
     if (host != nullptr) send_record(now, *host, record);
     return;
-  }
-  if (record.feed().empty()) {
-    for (auto& [id, known] : neighbours_) known.fruitless_answers = 0;
   }
   if (record.feed().empty() || links_.credentials().for_feed(record.feed())) learned_at_ = now;
   for (const Peer* peer : links_.peers()) {
@@ -133,8 +128,7 @@ bool Gossip::may_feed(LocalTime now, const Peer& peer) {
   // An edge passes nothing on, and a new record must not cost a running child a frame.
   if (peer.role() == Role::kEdge) return true;
   Neighbour& known = neighbour(now, peer);
-  if (known.binding_sum == records_.binding_sum() || now < known.fed_at + kBreakInFeed ||
-      known.fruitless_answers >= kHopelessAnswers) {
+  if (known.binding_sum == records_.binding_sum() || now < known.fed_at + kBreakInFeed) {
     known.fed_at = now;
     return true;
   }
@@ -193,11 +187,14 @@ void Gossip::tick(LocalTime now) {
   }
 }
 
+bool Gossip::is_behind(const Peer& peer) const {
+  const auto known = neighbours_.find(peer.id);
+  return (known == neighbours_.end() ? RecordSet::Sums{} : known->second.sums) != sums_for(peer);
+}
+
 size_t Gossip::peers_behind() const {
-  return std::ranges::count_if(links_.peers(), [this](const Peer* peer) {
-    const auto known = neighbours_.find(peer->id);
-    return (known == neighbours_.end() ? RecordSet::Sums{} : known->second.sums) != sums_for(*peer);
-  });
+  return std::ranges::count_if(links_.peers(),
+                               [this](const Peer* peer) { return is_behind(*peer); });
 }
 
 void Gossip::handle_message(LocalTime now, const Peer& from, ByteView message) {
@@ -224,15 +221,12 @@ void Gossip::handle_sums(LocalTime now, const Peer& from, ByteView body, bool is
   for (size_t bucket = 0, next = 0; bucket < RecordSet::kBuckets; ++bucket) {
     if (((told->buckets >> bucket) & 1U) != 0) sums[bucket] = told->sums[next++];
   }
-  const std::uint64_t binding_sum = told->binding_sum;
   Neighbour& known = neighbour(now, from);
   known.has_told_sums = true;
   known.is_established = told->is_established;
   if (std::exchange(known.sums, sums) != sums) known.stirred = look_at_ = now;
-  if (std::exchange(known.binding_sum, binding_sum) != binding_sum) known.fruitless_answers = 0;
+  known.binding_sum = told->binding_sum;
   if (is_answer) {
-    if (binding_sum != records_.binding_sum() && known.fruitless_answers < kHopelessAnswers)
-      ++known.fruitless_answers;
     if (!may_lead_) review_awaited(now);
     return;
   }

@@ -40,7 +40,8 @@ class Gossip {
   [[nodiscard]] bool may_lead() const { return may_lead_; }
   /// Whether this node holds what some peer does. It asks those that have not said.
   bool has_caught_up(LocalTime now);
-  /// How many peers have not yet said that their records equal ours.
+  /// Whether `peer` has yet to say that its records equal ours.
+  [[nodiscard]] bool is_behind(const Peer& peer) const;
   [[nodiscard]] size_t peers_behind() const;
 
  private:
@@ -53,8 +54,6 @@ class Gossip {
     bool has_told_sums = false;
     /// It has been among other nodes for long enough to hold all that they do.
     bool is_established = false;
-    /// Answers that have differed from our binding sum since either side's last changed.
-    int fruitless_answers = 0;
     LocalTime met_at = kLongAgo;
     LocalTime stirred = kLongAgo;
     LocalTime asked_at = kLongAgo;

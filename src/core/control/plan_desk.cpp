@@ -39,6 +39,7 @@ PlanReceipt PlanDesk::receipt_for(const Certificate& visitor) const {
   receipt.host = own.certificate.id();
   receipt.key_issued = own.certificate.issued;
   receipt.table_version = records_.table_version().value_or(UtcTime{});
+  receipt.table_records = static_cast<std::uint16_t>(records_.table_pages().size());
   receipt.settings = settings_proof(own, visitor, settings_);
   return receipt;
 }
@@ -52,8 +53,8 @@ void PlanDesk::handle_visitor(LocalTime now, const Peer& from, ByteView message)
     if (const auto handover = decode<HandedRecord>(body)) take(now, from, *handover);
   } else if (type == DeskMessage::kRollCall) {
     if (const auto hosts = decode<std::vector<NodeId>>(body)) call_roll(now, from, *hosts);
-  } else if (type == DeskMessage::kTable && records_.table_version()) {
-    for (const ControlRecord& page : records_.pages(*records_.table_version())) {
+  } else if (type == DeskMessage::kTable) {
+    for (const ControlRecord& page : records_.table_pages()) {
       links_.send(now, from.id, encode(type, page));
       work_.charge(1);
     }
@@ -62,7 +63,8 @@ void PlanDesk::handle_visitor(LocalTime now, const Peer& from, ByteView message)
 
 void PlanDesk::take(LocalTime now, const Peer& from, const HandedRecord& handover) {
   const ControlRecord& record = handover.record;
-  if (!handover.is_question && records_.is_news(record)) offer_(now, record);
+  if (!handover.is_question && records_.is_news(record) && records_.has_room_for(record))
+    offer_(now, record);
   const ControlRecord* held = records_.find(record);
   const bool is_held =
       held != nullptr &&

@@ -49,6 +49,8 @@ struct PlanReceipt {
   NodeId host{};
   UtcTime key_issued{};
   UtcTime table_version{};
+  /// With those of other tables that hold together with it.
+  std::uint16_t table_records = 0;
   /// Of the last part that it has considered.
   UtcTime part_version{};
   /// See settings_proof().
@@ -60,8 +62,8 @@ struct PlanReceipt {
   std::string failure;
 
   static auto fields(auto& self) {
-    return std::tie(self.host, self.key_issued, self.table_version, self.part_version,
-                    self.settings, self.program, self.for_restart, self.failure);
+    return std::tie(self.host, self.key_issued, self.table_version, self.table_records,
+                    self.part_version, self.settings, self.program, self.for_restart, self.failure);
   }
 };
 

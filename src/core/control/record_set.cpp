@@ -5,10 +5,12 @@
 #include "core/base/codec.h"
 #include "core/base/ensure.h"
 #include "core/base/host_name.h"
-#include "core/control/rights.h"
 
 namespace lockstep {
 namespace {
+
+/// Of kCapacity. All of them still fit the count in a stored list.
+constexpr size_t kSlackForMerging = 4;
 
 /// Records of one class share their room, so that no feed's source can crowd out another's.
 std::pair<RecordKind, std::string> class_of(const ControlRecord& record) {
@@ -33,12 +35,49 @@ const ControlRecord* RecordSet::find(const ControlRecord& record) const {
   return found == entries_.end() ? nullptr : &found->second.record;
 }
 
+RecordSet::Range RecordSet::page_entries(UtcTime version) const {
+  return {entries_.lower_bound({RecordKind::kRights, version, {}, {}}),
+          entries_.lower_bound({RecordKind::kRights, version + 1ns, {}, {}})};
+}
+
 std::vector<ControlRecord> RecordSet::pages(UtcTime version) const {
   std::vector<ControlRecord> found;
-  const auto end = entries_.lower_bound({RecordKind::kRights, version + 1ns, {}, {}});
-  for (auto page = entries_.lower_bound({RecordKind::kRights, version, {}, {}}); page != end;
-       ++page) {
-    found.push_back(page->second.record);
+  for (const auto& [key, entry] : page_entries(version)) found.push_back(entry.record);
+  return found;
+}
+
+std::vector<ControlRecord> RecordSet::table_pages() const {
+  std::vector<ControlRecord> found;
+  for (const auto& [version, lineage] : std::views::reverse(tables_)) {
+    std::ranges::move(pages(version), std::back_inserter(found));
+  }
+  const ControlRecord* overruling = find(RecordKind::kOverruling, {});
+  if (overruling != nullptr && !found.empty()) found.push_back(*overruling);
+  return found;
+}
+
+bool RecordSet::is_replaced(UtcTime table_version) const {
+  const ControlRecord* overruling = find(RecordKind::kOverruling, {});
+  return (overruling != nullptr && table_version < overruling->version) ||
+         std::ranges::any_of(tables_, [&](const auto& table) {
+           return table.first > table_version && table.second.covers(table_version);
+         });
+}
+
+const ControlRecord* RecordSet::control_for(RecordKind kind, const std::string& subject,
+                                            const std::string& feed) const {
+  const ControlRecord* own = find(kind, subject, feed);
+  const ControlRecord* for_all = find(kind, subject);
+  return own == nullptr || (for_all != nullptr && for_all->version > own->version) ? for_all : own;
+}
+
+std::vector<const ControlRecord*> RecordSet::alike(const ControlRecord& control) const {
+  std::vector<const ControlRecord*> found;
+  for (auto entry = entries_.lower_bound({control.kind, {}, control.subject, {}});
+       entry != entries_.end() && entry->second.record.kind == control.kind &&
+       entry->second.record.subject == control.subject;
+       ++entry) {
+    found.push_back(&entry->second.record);
   }
   return found;
 }
@@ -56,17 +95,26 @@ bool RecordSet::has_revoked_issuer(const ControlRecord& record) const {
 }
 
 bool RecordSet::is_news(const ControlRecord& record) const {
-  if (record.kind == RecordKind::kRights && record.version < table_version_) return false;
+  if (record.kind == RecordKind::kRights && is_replaced(record.version)) return false;
   const ControlRecord* held = find(record);
   return !has_revoked_issuer(record) &&
          (held == nullptr ||
           std::tie(record.version, record.signature) > std::tie(held->version, held->signature));
 }
 
-bool RecordSet::has_room_for(const ControlRecord& record) const {
-  const auto alike = counts_.find(class_of(record));
+bool RecordSet::fits(const ControlRecord& record, size_t times_capacity) const {
+  const auto count = counts_.find(class_of(record));
   const size_t capacity = record.kind == RecordKind::kPart ? kPartCapacity : kCapacity;
-  return alike == counts_.end() || alike->second < capacity || find(record) != nullptr;
+  return count == counts_.end() || count->second < times_capacity * capacity ||
+         find(record) != nullptr;
+}
+
+bool RecordSet::has_room_for(const ControlRecord& record) const { return fits(record, 1); }
+
+bool RecordSet::can_learn(const ControlRecord& record) const {
+  // The feed waits until two servers agree on these.
+  const bool is_binding = record.feed().empty() && record.kind != RecordKind::kPart;
+  return fits(record, is_binding ? kSlackForMerging : 1);
 }
 
 std::vector<ControlRecord> RecordSet::add(const ControlRecord& record) {
@@ -78,15 +126,13 @@ std::vector<ControlRecord> RecordSet::add(const ControlRecord& record) {
 
   std::vector<ControlRecord> fallen;
   if (is_new) ++counts_[class_of(record)];
-  if (record.kind == RecordKind::kRights) review_table(record);
+  if (record.is_of_rights()) review_tables(record);
   if (record.kind != RecordKind::kRevocation) return fallen;
   for (auto control = entries_.lower_bound({RecordKind::kPin, {}, {}, {}});
        control != entries_.end();) {
     if (has_revoked_issuer(control->second.record)) {
       fallen.push_back(control->second.record);
-      if (fallen.back().kind == RecordKind::kRights && fallen.back().version == table_version_) {
-        table_version_.reset();
-      }
+      if (fallen.back().kind == RecordKind::kRights) tables_.erase(fallen.back().version);
       control = erase(control);
     } else {
       ++control;
@@ -95,13 +141,23 @@ std::vector<ControlRecord> RecordSet::add(const ControlRecord& record) {
   return fallen;
 }
 
-void RecordSet::review_table(const ControlRecord& page) {
-  const auto first = entries_.lower_bound({page.kind, page.version, {}, {}});
-  const auto end = entries_.lower_bound({page.kind, page.version + 1ns, {}, {}});
-  if (std::cmp_not_equal(std::distance(first, end), Rights::page_count(page))) return;
-  table_version_ = page.version;
-  for (auto old = entries_.lower_bound({page.kind, UtcTime::min(), {}, {}}); old != first;) {
-    old = erase(old);
+void RecordSet::review_tables(const ControlRecord& record) {
+  if (record.kind == RecordKind::kRights) {
+    const auto count = std::ranges::distance(page_entries(record.version));
+    if (std::cmp_not_equal(count, Rights::page_count(record))) return;
+    const std::optional<SignedRights> table = SignedRights::together(pages(record.version));
+    if (!table) return;
+    tables_[record.version] = table->lineage;
+  }
+  for (auto page = entries_.lower_bound({RecordKind::kRights, UtcTime::min(), {}, {}});
+       page != entries_.end() && page->second.record.kind == RecordKind::kRights;) {
+    const UtcTime version = page->second.record.version;
+    if (is_replaced(version)) {
+      tables_.erase(version);
+      page = erase(page);
+    } else {
+      ++page;
+    }
   }
 }
 
@@ -135,11 +191,7 @@ RecordSet::Sums RecordSet::sums(Lot lot, std::string_view host) const {
 
 Policy RecordSet::policy_for(const std::string& node, const std::string& feed) const {
   const auto in_force = [&](RecordKind kind, const std::string& subject) {
-    const ControlRecord* record = find(kind, subject, feed);
-    const ControlRecord* for_all = find(kind, subject);
-    if (record == nullptr || (for_all != nullptr && for_all->version > record->version)) {
-      record = for_all;
-    }
+    const ControlRecord* record = control_for(kind, subject, feed);
     return record != nullptr && record->in_force ? record : nullptr;
   };
   Policy policy;

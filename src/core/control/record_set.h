@@ -4,13 +4,13 @@
 // they can spread by any path, with no node in charge.
 //
 // A table of rights takes several records, and stands only whole. So its pages give way only to a
-// later table of which every page is here.
+// table that replaces it, and of which every page is here; see signed_rights.h.
 
 #include <map>
 #include <ranges>
 
 #include "core/control/policy.h"
-#include "core/crypto/record.h"
+#include "core/control/signed_rights.h"
 
 namespace lockstep {
 
@@ -44,7 +44,10 @@ class RecordSet {
 
   /// Whether `record`, if genuine, would change anything.
   [[nodiscard]] bool is_news(const ControlRecord& record) const;
+  /// For a record that an operator hands to this node.
   [[nodiscard]] bool has_room_for(const ControlRecord& record) const;
+  /// For one that the set has taken. Nodes that were apart may each have filled their room.
+  [[nodiscard]] bool can_learn(const ControlRecord& record) const;
   /// Takes genuine news. Returns the controls that fell because it revoked their issuer.
   std::vector<ControlRecord> add(const ControlRecord& record);
 
@@ -52,10 +55,22 @@ class RecordSet {
                                           const std::string& feed = {}) const;
   /// The record that `record` would replace.
   [[nodiscard]] const ControlRecord* find(const ControlRecord& record) const;
+  /// Of a feed's own control and that for all feeds, the later. It may be an undoing.
+  [[nodiscard]] const ControlRecord* control_for(RecordKind kind, const std::string& subject,
+                                                 const std::string& feed) const;
+  /// The controls of one kind and subject: that for all feeds first, and then each feed's.
+  [[nodiscard]] std::vector<const ControlRecord*> alike(const ControlRecord& control) const;
+
   /// The pages of one table, as far as they are here.
   [[nodiscard]] std::vector<ControlRecord> pages(UtcTime version) const;
-  /// Of the latest whole table.
-  [[nodiscard]] std::optional<UtcTime> table_version() const { return table_version_; }
+  /// The records of the whole tables that stand, the latest first.
+  [[nodiscard]] std::vector<ControlRecord> table_pages() const;
+  /// Those tables, by version.
+  [[nodiscard]] const std::map<UtcTime, Lineage>& tables() const { return tables_; }
+  /// Of the latest of them.
+  [[nodiscard]] std::optional<UtcTime> table_version() const {
+    return tables_.empty() ? std::nullopt : std::optional(tables_.rbegin()->first);
+  }
   [[nodiscard]] const std::map<Key, Entry>& entries() const { return entries_; }
   using Range = std::ranges::subrange<std::map<Key, Entry>::const_iterator>;
   /// Of the parts, only those of `host` if it is named.
@@ -63,17 +78,19 @@ class RecordSet {
   [[nodiscard]] Sums sums(Lot lot, std::string_view host = {}) const;
   /// Of what is signed for all feeds, parts aside, which no source can keep changing.
   [[nodiscard]] std::uint64_t binding_sum() const { return binding_sum_; }
-  /// Of a feed's own control and that for all feeds, the later holds.
   [[nodiscard]] Policy policy_for(const std::string& node, const std::string& feed) const;
 
  private:
   [[nodiscard]] bool has_revoked_issuer(const ControlRecord& record) const;
   void toggle_in_sums(const Entry& entry);
   std::map<Key, Entry>::iterator erase(std::map<Key, Entry>::iterator entry);
-  void review_table(const ControlRecord& page);
+  [[nodiscard]] bool fits(const ControlRecord& record, size_t times_capacity) const;
+  [[nodiscard]] Range page_entries(UtcTime version) const;
+  [[nodiscard]] bool is_replaced(UtcTime table_version) const;
+  void review_tables(const ControlRecord& record);
 
   std::map<Key, Entry> entries_;
-  std::optional<UtcTime> table_version_;
+  std::map<UtcTime, Lineage> tables_;
   /// By lot.
   std::array<Sums, 2> sums_{};
   std::uint64_t binding_sum_ = 0;

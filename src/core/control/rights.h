@@ -6,6 +6,7 @@
 // out of a new table is withdrawn, no source's revocation can lift a restriction, and a relay with
 // an empty disk needs a few packets to catch up. It travels as control records, a page in each.
 
+#include <set>
 #include <span>
 #include <unordered_map>
 
@@ -90,30 +91,40 @@ struct Rights {
   std::vector<std::string> feeds;
   std::vector<Host> hosts;
   std::vector<Match> matches;
-  /// The versions of the tables that this one was made from, oldest first. Whoever made it has seen
-  /// no others, and may undo them unawares.
-  std::vector<UtcTime> replaces;
   /// The version of the table with which the hosts last got their parts of the plan.
   UtcTime applied_at{};
+  /// That of the last table that `lockstep plan` signed.
+  UtcTime planned_at{};
+
+  /// What becomes of earlier tables that a new one was not made from; see signed_rights.h.
+  enum class Others : std::uint8_t {
+    kMerged,
+    /// Merged too, unless the further record after the pages is issued.
+    kMayBeOverruled,
+    kOverruled,
+  };
 
   /// What holds while no table has been signed.
   static Rights open_to_all();
-  /// Reads the newest table of which `records` has every page. It checks no signature.
+  /// What the whole tables in `records` say together. It checks no signature.
   static std::optional<Rights> from_pages(std::span<const ControlRecord> records);
   /// How many pages the table has, of which this is one.
   static size_t page_count(const ControlRecord& page);
-  /// The whole table with the highest `version` stands. Throws std::runtime_error if it is too
-  /// large.
+  /// It replaces every table of a lower `version`. Throws std::runtime_error if it is too large.
   [[nodiscard]] std::vector<ControlRecord> sign(const Signer& signer, UtcTime version) const;
-  /// A version that is later than that of the table in `previous`, which may be empty.
+  /// A version that is later than those in `previous`, which may be empty.
   static UtcTime version_after(std::span<const ControlRecord> previous, UtcTime now);
-  /// Signs it as the successor of the table in `previous`, which may be empty.
+  /// Signs it as the successor of the tables in `previous`, which may be empty.
   [[nodiscard]] std::vector<ControlRecord> sign_after(std::span<const ControlRecord> previous,
-                                                      const Signer& signer, UtcTime now) const;
+                                                      const Signer& signer, UtcTime now,
+                                                      Others others = Others::kMerged) const;
 
   void grant(const std::string& feed, const std::string& holder, Period period);
   /// Takes `holder` out of the grants of `feed`, or of all grants. Returns whether it was in any.
   bool withdraw(const std::string& feed, const std::string& holder);
+
+  /// Takes `edge` out of every site, and returns their names. A region is no site here.
+  std::vector<std::string> leave_sites(const std::string& edge);
 
   /// Null if there is none of that name.
   [[nodiscard]] const Match* find_match(std::string_view name) const;
@@ -136,8 +147,12 @@ class RightsIndex {
 
   /// Without a date, whether it may at any time.
   [[nodiscard]] bool allows(NodeId edge, std::string_view feed, std::optional<UtcTime> date) const;
+  /// Whether it may at some time in `period`. kEvery stands for any feed.
+  [[nodiscard]] bool allows_some(NodeId edge, std::string_view feed, Period period = {}) const;
   /// Whether the answer to allows() needs a date.
   [[nodiscard]] bool depends_on_date(NodeId edge, std::string_view feed) const;
+  /// Those that its rights name for only some time.
+  [[nodiscard]] std::set<std::string> timed_feeds(NodeId edge) const;
 
  private:
   struct Right {
@@ -145,7 +160,7 @@ class RightsIndex {
     Period period;
   };
 
-  [[nodiscard]] bool has_any(NodeId edge, std::string_view feed, auto suits) const;
+  [[nodiscard]] bool has_any(NodeId edge, std::optional<std::string_view> feed, auto suits) const;
 
   std::vector<Right> of_all_;
   std::unordered_map<NodeId, std::vector<Right>> by_edge_;

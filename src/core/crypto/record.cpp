@@ -80,6 +80,7 @@ std::string describe(const ControlRecord& record) {
     case RecordKind::kOffAir:
       return on ? "the feed is off air" : "the feed is on air";
     case RecordKind::kRights:
+    case RecordKind::kOverruling:
       return "the rights signed " + date_text(record.version) +
              (record.issuer ? " by " + record.issuer->name : "");
     case RecordKind::kPart:

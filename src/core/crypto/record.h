@@ -10,7 +10,17 @@
 
 namespace lockstep {
 
-enum class RecordKind : std::uint8_t { kRevocation, kPin, kBan, kLatency, kOffAir, kRights, kPart };
+enum class RecordKind : std::uint8_t {
+  kRevocation,
+  kPin,
+  kBan,
+  kLatency,
+  kOffAir,
+  kRights,
+  /// The table of rights with this version replaces all earlier ones, even unknown to its maker.
+  kOverruling,
+  kPart
+};
 
 /// The longest argument of a page, of the rights or of a host's part of the plan. With it, a record
 /// that the admitting key signed fits in a packet. An operator's certificate takes some of the
@@ -55,9 +65,12 @@ struct ControlRecord {
   [[nodiscard]] std::string feed() const {
     return issuer && !is_operator(issuer->name) ? issuer->feed : std::string();
   }
-  [[nodiscard]] bool is_page() const {
-    return kind == RecordKind::kRights || kind == RecordKind::kPart;
+  [[nodiscard]] bool is_of_rights() const {
+    return kind == RecordKind::kRights || kind == RecordKind::kOverruling;
   }
+  [[nodiscard]] bool is_page() const { return is_of_rights() || kind == RecordKind::kPart; }
+  /// A pin, ban, latency or off-air, or the undoing of one.
+  [[nodiscard]] bool is_control() const { return kind != RecordKind::kRevocation && !is_page(); }
   [[nodiscard]] std::string signed_by() const {
     return issuer ? issuer->name : "the admitting key";
   }

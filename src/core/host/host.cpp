@@ -164,6 +164,8 @@ std::vector<std::string> Host::listed_feeds() const {
   return names;
 }
 
+Duration Host::least_latency(const std::string& feed) const { return state_->least_latency(feed); }
+
 UtcTime Host::rights_date(LocalTime now, const std::string& feed) const {
   return state_->dates_.best(now, feed_id(feed));
 }

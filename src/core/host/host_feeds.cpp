@@ -72,6 +72,7 @@ OpenFeed& Host::State::open(LocalTime now, const FeedSettings& settings) {
   feed.wanted_at = next_sharing_ = now;
   reschedule();
   feed.node.set_policy(policy_for(settings.name));
+  if (draining_) feed.node.drain(now);
   remind(feed.node);
   clocks_.remind(feed.node);
   platform_.feed_opened(now, feed.node);
@@ -100,6 +101,19 @@ void Host::State::obey_controls() {
   for (const auto& [name, feed] : feeds_) feed->node.set_policy(policy_for(name));
   // Feeds are closed there, since this may be called from within one.
   next_tick_ = kLongAgo;
+}
+
+Duration Host::State::least_latency(const std::string& feed) const {
+  const auto listed = std::ranges::find(listed_, feed, &FeedSettings::name);
+  return role() == Role::kSource && listed != listed_.end() ? listed->encoder_delay + kMinLatency
+                                                            : 0ns;
+}
+
+Policy Host::State::policy_for(const std::string& feed) const {
+  Policy policy = control_.policy_for(feed, dates_.best(ticked_at_, feed_id(feed)));
+  // No frame could meet it, so every site would go dark.
+  if (policy.latency < least_latency(feed)) policy.latency.reset();
+  return policy;
 }
 
 std::vector<Address> Host::State::contacts() const {

@@ -120,8 +120,14 @@ void Host::State::handle_hello(LocalTime now, const Peer& from, const Hello& hel
 
 void Host::State::tell_dates(LocalTime now, const Peer& edge) {
   std::vector<FeedDate> dates;
-  for (const std::string& name :
-       role() == Role::kSource ? links_.credentials().published_feeds() : peer_feeds_.published()) {
+  std::set<std::string> names;
+  std::ranges::copy(
+      role() == Role::kSource ? links_.credentials().published_feeds() : peer_feeds_.published(),
+      std::inserter(names, names.end()));
+  // A relay may have no link to a feed's source, and draw it through another.
+  for (const auto& [name, feed] : feeds_) names.insert(name);
+  if (role() == Role::kRelay) names.merge(control_.rights().timed_feeds(edge.id));
+  for (const std::string& name : names) {
     if (!control_.rights().depends_on_date(edge.id, name) || dates.size() == kMaxFeeds) continue;
     if (const std::optional<UtcTime> date = dates_.of(now, feed_id(name))) {
       dates.push_back({feed_id(name), *date});

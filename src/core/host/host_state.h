@@ -65,9 +65,8 @@ class Host::State final : LinkListener, EventSink {
   void drop_presumed_feed(LocalTime now);
   void share_rates(LocalTime now);
   void obey_controls();
-  [[nodiscard]] Policy policy_for(const std::string& feed) const {
-    return control_.policy_for(feed, dates_.best(ticked_at_, feed_id(feed)));
-  }
+  [[nodiscard]] Policy policy_for(const std::string& feed) const;
+  [[nodiscard]] Duration least_latency(const std::string& feed) const;
   /// The addresses in its file, and those that it remembers.
   [[nodiscard]] std::vector<Address> contacts() const;
   /// Gives a feed what the host remembers.

@@ -15,22 +15,33 @@ RunningDate reached_by_most(std::vector<RunningDate> hosts) {
 
 }  // namespace
 
-void Admission::set_peer_dates(LocalTime now, std::vector<RunningDate> dates) {
-  peer_dates_ = dates;
-  if (host_date_) dates.push_back(*host_date_);
-  hosts_date_ = dates.size() > 1 ? reached_by_most(std::move(dates)).at(now) : UtcTime{};
+void Admission::set_peer_dates(LocalTime now, std::vector<HostDate> dates) {
+  peer_dates_ = std::move(dates);
+  std::vector<RunningDate> hosts;
+  for (const auto& [id, date] : peer_dates_) hosts.push_back(date);
+  if (host_date_) hosts.push_back(*host_date_);
+  hosts_date_ = hosts.size() > 1 ? reached_by_most(std::move(hosts)).at(now) : UtcTime{};
+}
+
+void Admission::set_host_date(LocalTime now, UtcTime date) {
+  host_date_ = RunningDate::from(now, date);
+  host_has_reached_ = date;
 }
 
 bool Admission::is_expired_source(const Certificate& certificate) const {
-  return certificate.role == Role::kSource &&
-         std::max(hosts_date_, own_issue_) > certificate.expires;
+  // The machine that made this node's key may have had a wrong date too.
+  const UtcTime own_date = std::min(own_issue_, host_has_reached_);
+  return certificate.role == Role::kSource && std::max(hosts_date_, own_date) > certificate.expires;
 }
 
 std::optional<UtcTime> Admission::agreed_date(LocalTime now,
-                                              std::optional<RunningDate> newcomer) const {
+                                              std::optional<HostDate> newcomer) const {
   if (!source_date_) return std::nullopt;
-  std::vector<RunningDate> hosts = peer_dates_;
-  if (newcomer) hosts.push_back(*newcomer);
+  std::vector<RunningDate> hosts;
+  for (const auto& [id, date] : peer_dates_) {
+    if (!newcomer || id != newcomer->first) hosts.push_back(date);
+  }
+  if (newcomer) hosts.push_back(newcomer->second);
   hosts.push_back(host_date_.value_or(*source_date_));
   return std::min(*source_date_, reached_by_most(std::move(hosts))).at(now);
 }
@@ -50,10 +61,10 @@ std::optional<wire::Reason> Admission::objection(LocalTime now, const Certificat
                                                  std::optional<RunningDate> newcomer) const {
   if (is_revoked(certificate.name, certificate.issued)) return wire::Reason::kRevoked;
   if (is_expired_source(certificate)) return wire::Reason::kExpired;
-  if (source_date_ && source_date_->at(now) > certificate.expires &&
-      agreed_date(now, newcomer) > certificate.expires) {
-    return wire::Reason::kExpired;
-  }
+  if (!source_date_ || source_date_->at(now) <= certificate.expires) return std::nullopt;
+  const auto its_word =
+      newcomer ? std::optional(HostDate(certificate.id(), *newcomer)) : std::nullopt;
+  if (agreed_date(now, its_word) > certificate.expires) return wire::Reason::kExpired;
   return std::nullopt;
 }
 

@@ -122,7 +122,7 @@ TEST_F(GuardTest, NoAnswerIsLargerThanItsRequestEvenWithTheLongestNames) {
   const Credentials credentials =
       Authority{longest, seed_of("a")}.admit(longest, Role::kRelay, seed_of("b"), {}, {});
   Endpoint endpoint(credentials, longest, seed_of("c"), relay, relay, Presence::kMember);
-  endpoint.admission.set_host_date({});
+  endpoint.admission.set_host_date({}, {});
   EXPECT_LE(sizeof(wire::Header) + NoiseHandshake::kResponseOverhead +
                 endpoint.hello(network.now, 1, 0).size(),
             wire::kInitiationBytes);
@@ -371,6 +371,44 @@ TEST_F(GuardTest, ASourceCannotKeepItsKeyAliveBySettingItsDateBack) {
     EXPECT_EQ(relay.links.find(source.id()), nullptr);
     EXPECT_TRUE(relay.links.is_expired_source(source.links.credentials().certificate));
   }
+}
+
+TEST_F(GuardTest, AKeyThatWasMadeInAWrongYearEndsNoSourcesKey) {
+  LinkHost source(network, "source", Role::kSource);
+  LinkHost site(network, test_credentials("site", Role::kEdge, kTestDate + (2 * kYear)));
+  for (LinkHost* host : {&source, &site}) host->links.set_host_date(network.now, kTestDate);
+  site.dialling = {source.address};
+  network.run_for(5s);
+  EXPECT_NE(site.links.find(source.id()), nullptr);
+}
+
+TEST_F(GuardTest, AWrongDateCountsOnceWhenItsHostRestarts) {
+  const UtcTime wrong = kTestDate + (2 * kYear);
+  const Address address = network.new_address();
+  edge.links.set_host_date(network.now, kTestDate);
+  edge.links.set_date(network.now, wrong);
+  for (int boot = 1; boot <= 2; ++boot) {
+    LinkHost source(network, test_credentials("source", Role::kSource), address);
+    source.links.set_host_date(network.now, wrong);
+    source.dialling = {edge.address};
+    network.run_for(3s);
+    EXPECT_EQ(edge.ups, boot);
+  }
+}
+
+TEST_F(GuardTest, AnExpiredOrRevokedKeyReplacesNoneButCanBeReplacedByAnyGoodOne) {
+  const auto key = [](Duration issued, Duration expires) {
+    return test_authority().admit("edge", Role::kEdge, seed_of("edge"), kTestDate + issued,
+                                  kTestDate + expires);
+  };
+  const Credentials first = edge.links.credentials();
+  edge.links.set_host_date(network.now, kTestDate + 1h);
+  EXPECT_THROW(edge.links.replace_credentials(network.now, key(1s, 2s)), std::invalid_argument);
+  edge.links.replace_credentials(network.now, key(1s, 1h + 5s));
+  network.run_for(10s);
+  edge.links.replace_credentials(network.now, first);
+  edge.links.revoke(network.now, edge.id(), kTestDate + 2s);
+  EXPECT_THROW(edge.links.replace_credentials(network.now, key(2s, kYear)), std::invalid_argument);
 }
 
 TEST_F(GuardTest, OneWrongDateEndsNoKey) {

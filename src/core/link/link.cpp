@@ -16,7 +16,9 @@ constexpr Duration kSettling = 1s;
 constexpr std::uint32_t kRekeyPackets = 1U << 24U;
 /// A key in memory opens what was sealed with it, so this bounds what a core dump gives away.
 constexpr Duration kRekeyAge = 4min;
-constexpr Duration kRekeySpread = 40s;
+constexpr Duration kRekeySpread = 20s;
+/// A peer that cannot or will not renew its keys loses the link. Links are pruned each second.
+constexpr Duration kLongestKeyLife = 5min - 2s;
 
 }  // namespace
 
@@ -204,6 +206,7 @@ bool Link::prune(LocalTime now) {
                         now < session->heard_at + kSupersededLife;
     const bool outdated = session->their_issue != peer.certificate.issued;
     const bool drop = ((!in_use || outdated) && now > newest + kSupersededLife) ||
+                      now > session->created + kLongestKeyLife ||
                       endpoint_.admission.is_revoked(peer.name(), session->their_issue);
     if (drop && session.get() == sending_) sending_ = nullptr;
     if (drop && session.get() == last_heard_on_) last_heard_on_ = nullptr;

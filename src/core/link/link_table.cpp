@@ -243,9 +243,9 @@ void LinkTable::advance(LocalTime now) {
 
 void LinkTable::sweep(LocalTime now) {
   const std::vector<Link*> links = all();
-  std::vector<RunningDate> dates;
+  std::vector<Admission::HostDate> dates;
   for (const Link* link : links) {
-    if (link->host_date && !link->visitor) dates.push_back(*link->host_date);
+    if (link->host_date && !link->visitor) dates.emplace_back(link->peer.id, *link->host_date);
   }
   endpoint_.admission.set_peer_dates(now, std::move(dates));
 

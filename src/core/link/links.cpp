@@ -131,11 +131,12 @@ class Links::State {
 
   void warn_of_expiry(LocalTime now) {
     const Certificate& own = endpoint.credentials.certificate;
-    std::optional<UtcTime> date = endpoint.admission.agreed_date(now);
-    if (const auto& host = endpoint.admission.host_date(); host && !date) date = host->at(now);
+    const std::optional<UtcTime> date = endpoint.admission.likeliest_date(now);
     if (!date) return;
     const Duration left = own.expires - *date;
-    if (left > std::min<Duration>(kExpiryNotice, (own.expires - own.issued) / 3) ||
+    // A key that follows one from a wrong year bears that year as its issue.
+    const Duration life = own.issued < own.expires ? own.expires - own.issued : kForever;
+    if (left > std::min<Duration>(kExpiryNotice, life / 3) ||
         now < warned_of_expiry_ + (left > 24h ? 24h : 1h)) {
       return;
     }
@@ -248,7 +249,7 @@ void Links::set_date(LocalTime now, UtcTime date) {
 }
 
 void Links::set_host_date(LocalTime now, UtcTime date) {
-  state_->endpoint.admission.set_host_date(RunningDate::from(now, date));
+  state_->endpoint.admission.set_host_date(now, date);
 }
 
 std::vector<UtcTime> Links::peer_dates(LocalTime now, NodeId except) const {
@@ -290,7 +291,13 @@ void Links::replace_credentials(LocalTime now, Credentials credentials) {
   }
   rename(credentials, old.name);
   if (fresh == old) return;
-  if (fresh.issued <= old.issued) {
+  const std::optional<UtcTime> date = endpoint.admission.likeliest_date(now);
+  if (date > fresh.expires && fresh.expires < old.expires) {
+    throw std::invalid_argument("the new key expired at " + date_text(fresh.expires));
+  }
+  if (is_revoked(fresh)) throw std::invalid_argument("the new key is revoked");
+  // Peers go by a node's latest key, for as long as they accept that.
+  if (fresh.issued <= old.issued && date <= old.expires) {
     throw std::invalid_argument("the new key was not issued later than the one in use");
   }
   endpoint.credentials = std::move(credentials);

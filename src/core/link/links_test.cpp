@@ -227,6 +227,16 @@ TEST_F(LinksTest, KeysAreRenewedWithinFiveMinutesWithoutLoss) {
   EXPECT_EQ(edge.ups + relay->ups, 2);
 }
 
+TEST_F(LinksTest, KeysThatCannotBeRenewedEndWithinFiveMinutes) {
+  connect();
+  network.tamper = [](Datagram& datagram) {
+    return wire::PacketType{datagram.bytes[0]} == wire::PacketType::kData;
+  };
+  EXPECT_EQ(lost_in(4min + 40s), 0);
+  lost_in(20s);
+  EXPECT_EQ(relay->links.find(edge.id()), nullptr);
+}
+
 TEST_F(LinksTest, EitherEndReplacesItsKeyWithoutLoss) {
   network.one_way = 190ms;
   connect();

@@ -26,6 +26,10 @@ struct Admissions {
   static std::optional<Admissions> load(const std::filesystem::path& file);
   void save(const std::filesystem::path& file) const;
 
+  /// Never takes back what is revoked already. Throws std::runtime_error if nodes would have no
+  /// room for it.
+  void revoke(const Authority& key, const std::string& name, UtcTime issued_up_to);
+
   /// Null if it was never admitted.
   [[nodiscard]] const Certificate* find(std::string_view name) const;
   /// Up to when the keys of that name are revoked.

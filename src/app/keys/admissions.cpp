@@ -1,9 +1,12 @@
-#include "app/plan/admissions.h"
+#include "app/keys/admissions.h"
+
+#include <fmt/format.h>
 
 #include <algorithm>
 
 #include "app/keys/files.h"
 #include "core/base/codec.h"
+#include "core/control/record_set.h"
 
 namespace lockstep {
 
@@ -30,6 +33,19 @@ void Admissions::save(const std::filesystem::path& file) const {
                 "Keep it with the plan: it is how a removed host is known. It holds no secret.",
                 encode(authority, hosts, revocations, rights, feeds, operators),
                 IfExists::kReplace);
+}
+
+void Admissions::revoke(const Authority& key, const std::string& name, UtcTime issued_up_to) {
+  if (issued_up_to <= revoked_until(name)) return;
+  const size_t replaced =
+      std::erase_if(revocations, [&](const auto& held) { return held.subject == name; });
+  if (replaced == 0 && revocations.size() >= RecordSet::kCapacity) {
+    throw std::runtime_error(fmt::format(
+        "nothing was written, since {} cannot be revoked: a set holds at most {} revocations. Keep "
+        "it in the plan with no rights, or give all hosts keys from a new admitting key",
+        name, RecordSet::kCapacity));
+  }
+  revocations.push_back(ControlRecord::revocation(key, name, issued_up_to));
 }
 
 const Certificate* Admissions::find(std::string_view name) const {

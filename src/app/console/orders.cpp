@@ -1,0 +1,132 @@
+#include "app/console/orders.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "core/base/host_name.h"
+
+namespace lockstep {
+namespace {
+
+std::string remark_on(Host& host, const ControlRecord& record) {
+  if (record.kind == RecordKind::kRevocation) {
+    const Peer* peer = host.links().find(node_id(record.subject));
+    if (peer == nullptr) {
+      return fmt::format(
+          "No {} is linked to this node; `lockstep status` at the source shows "
+          "whether it goes dark.\n",
+          record.subject);
+    }
+    if (peer->certificate.issued <= record.version) return "Its link to this node has ended.\n";
+    return fmt::format("The key that {} uses now was issued later, {}, and stays valid.\n",
+                       record.subject, date_text(peer->certificate.issued));
+  }
+  const bool is_pin = record.kind == RecordKind::kPin;
+  if (!record.in_force || (!is_pin && record.kind != RecordKind::kBan)) return {};
+  const std::string& relay = is_pin ? record.argument : record.subject;
+  for (Node* feed : host.feeds()) {
+    if (std::ranges::count(feed->router().servers(), node_id(relay), &Router::Server::id) > 0)
+      return {};
+  }
+  return fmt::format("No relay named {} is running now; check the spelling.\n", relay);
+}
+
+/// The date that the sources sign, which no one host's clock moves.
+UtcTime date_of_set(const Host& host, LocalTime now, UtcTime own) {
+  for (const Node* feed : host.feeds()) {
+    if (const std::optional<UtcTime> date = feed->signed_date(now)) return *date;
+  }
+  return own;
+}
+
+bool sets_latency(const NodeCommand& order, const ControlRecord& record, const std::string& feed) {
+  return record.kind == RecordKind::kLatency && record.in_force &&
+         (order.feed.empty() || order.feed == feed);
+}
+
+bool has_reached_source(Host& host, LocalTime now) {
+  const Control& control = host.control();
+  const Certificate& own = host.links().credentials().certificate;
+  const std::vector<const Peer*> peers = host.links().peers();
+  if (own.role == Role::kSource && peers.empty()) {
+    return !control.table() || std::ranges::none_of(control.table()->hosts, [&](const auto& other) {
+      return other.role == Role::kSource && other.name != key_name(own.name);
+    });
+  }
+  const auto has_revoked_source = [&](const Node* feed) {
+    const SignedEpoch* epoch = feed->signed_epoch();
+    return epoch != nullptr && host.links().is_revoked(epoch->epoch_start.body.source);
+  };
+  // A revoked source confirms nothing, and it is enough that all others turn it away.
+  if (!peers.empty() && control.peers_behind() == 0 &&
+      std::ranges::any_of(host.feeds(), has_revoked_source)) {
+    return true;
+  }
+  // Records go wherever the feed comes from. An edge with no feed open cannot tell more than that a
+  // relay has them.
+  const bool hears_source = (own.role == Role::kEdge && host.feeds().empty()) ||
+                            std::ranges::any_of(host.feeds(), [&](const Node* feed) {
+                              return feed->has_fresh_beacon(now);
+                            });
+  return std::ranges::any_of(peers, [&](const Peer* peer) {
+    return !control.is_behind(*peer) &&
+           (own.role == Role::kSource || peer->role() == Role::kSource ||
+            (peer->role() == Role::kRelay && hears_source));
+  });
+}
+
+}  // namespace
+
+std::string take_order(Host& host, LocalTime now, UtcTime date, const NodeCommand& order) {
+  if (order.records.empty()) return {};
+  const ControlRecord& first = order.records.front();
+  for (const std::string& feed : host.listed_feeds()) {
+    const Duration least = host.least_latency(feed);
+    if (sets_latency(order, first, feed) && first.latency < least) {
+      throw std::runtime_error(fmt::format(
+          "nothing was changed, since the encoder_delay of {} needs a latency of at least {} ms",
+          feed, to_ms(least)));
+    }
+  }
+  for (const ControlRecord& record : order.records) {
+    host.control().issue(now, date_of_set(host, now, date), record, order.feed);
+  }
+  return remark_on(host, first);
+}
+
+UtcTime version_for_order(Host& host, LocalTime now, UtcTime date, const NodeCommand& order) {
+  if (order.records.empty()) throw std::runtime_error("no control was named");
+  return host.control().version_for(order.records.front(), date_of_set(host, now, date));
+}
+
+Progress progress_of(Host& host, LocalTime now, const NodeCommand& order) {
+  const Control& control = host.control();
+  Progress progress{.has_reached_source = has_reached_source(host, now),
+                    .peers = static_cast<std::uint32_t>(host.links().peers().size()),
+                    .peers_behind = static_cast<std::uint32_t>(control.peers_behind())};
+  for (const ControlRecord& record : order.records) {
+    if (!control.holds(record, order.feed)) {
+      progress.is_overtaken = true;
+      progress.hindrance =
+          record.kind == RecordKind::kOverruling
+              ? "Rights that were signed at a later date hold together with the file's. `lockstep "
+                "controls` lists the outcome; `lockstep apply --force` replaces it."
+              : "Another command has overtaken it; `lockstep controls` lists what is in force.";
+      break;
+    }
+    // Only its source knows how little latency a feed can have.
+    for (const Node* feed : host.feeds()) {
+      const Duration latency = feed->status(now).latency;
+      if (sets_latency(order, record, feed->feed()) && feed->has_fresh_beacon(now) &&
+          latency != record.latency) {
+        progress.hindrance = fmt::format(
+            "The feed {} stays at {} ms. Its source's encoder_delay may leave too little.",
+            feed->feed(), to_ms(latency));
+      }
+    }
+  }
+  return progress;
+}
+
+}  // namespace lockstep

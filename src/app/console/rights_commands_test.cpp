@@ -1,0 +1,61 @@
+#include "app/console/rights_commands.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <CLI/CLI.hpp>
+
+#include "app/keys/key_file.h"
+#include "core/control/rights.h"
+#include "core/link/test_network.h"
+#include "lab/deploy/work_folder.h"
+
+namespace lockstep::test {
+namespace {
+
+class RightsCommands : public testing::Test {
+ protected:
+  RightsCommands() {
+    save_authority(folder.path() / "key", test_authority());
+    run("withdraw", "* *");
+  }
+
+  void run(const std::string& verb, const std::string& words) {
+    CLI::App app;
+    add_rights_commands(app);
+    app.parse(fmt::format("{0} {1}/key {1}/rights {2}", verb, folder.path().string(), words));
+  }
+  auto refuses(const std::string& verb, const std::string& words, const std::string& reason) {
+    EXPECT_THAT([&] { run(verb, words); },
+                testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr(reason)));
+  }
+  [[nodiscard]] bool may_have(const std::string& edge) const {
+    return RightsIndex(Rights::from_pages(load_rights(folder.path() / "rights")).value())
+        .allows(node_id(edge), "final", kTestDate);
+  }
+
+  lab::WorkFolder folder;
+};
+
+TEST_F(RightsCommands, WithdrawingEveryFeedFailsWhileAnyWouldBeLeft) {
+  run("grant", "studio rome");
+  run("site", "italy rome");
+  for (const std::string way : {"*", "italy"}) {
+    run("grant", "final " + way);
+    refuses("withdraw", "* rome", "rome would still have some feed");
+    run("withdraw", "final " + way);
+  }
+  run("withdraw", "* rome");
+}
+
+TEST_F(RightsCommands, AHostThatIsMovedLosesItsOldSitesFeeds) {
+  run("site", "oslo oslo-1 spare");
+  run("grant", "final oslo");
+  refuses("site", "rome rome-1 spare", "spare is no longer a host of oslo");
+  run("site", "rome rome-1 spare --force");
+  EXPECT_TRUE(may_have("oslo-1"));
+  EXPECT_FALSE(may_have("spare"));
+}
+
+}  // namespace
+}  // namespace lockstep::test

@@ -1,0 +1,357 @@
+#include "core/control/signed_rights.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "core/base/codec.h"
+#include "core/base/random.h"
+
+namespace lockstep {
+namespace {
+
+/// Room for 1,000 hosts, and about 10,000 pairs of a holder and a feed.
+constexpr size_t kMostPages = 180;
+constexpr size_t kMostReplaced = 100;
+const std::vector kAllFeeds{std::string(kEvery)};
+
+/// A record's argument. Its subject is the page's number.
+struct Page {
+  std::uint16_t number = 0;
+  std::uint16_t count = 0;
+  std::string text;
+
+  static auto fields(auto& self) { return std::tie(self.number, self.count, self.text); }
+};
+
+/// What many hosts have in common. It is stored once, since every node is sent the table.
+struct HostKind {
+  Role role = Role::kEdge;
+  std::string region;
+  std::vector<std::string> feeds;
+
+  bool operator==(const HostKind&) const = default;
+  static auto fields(auto& self) { return std::tie(self.role, self.region, self.feeds); }
+};
+
+struct StoredHost {
+  std::string name;
+  /// Empty if it is the host's own name.
+  std::string site;
+  std::uint16_t kind = 0;
+
+  static auto fields(auto& self) { return std::tie(self.name, self.site, self.kind); }
+};
+
+/// Statements that follow each other, and have stood since one table.
+struct Run {
+  UtcTime stated_at{};
+  std::uint32_t count = 0;
+
+  static auto fields(auto& self) { return std::tie(self.stated_at, self.count); }
+};
+
+/// The least that an edit can add or take out.
+struct Statement {
+  enum class Kind : std::uint8_t { kHostOfSite, kGrant, kTrustedClock };
+
+  Kind kind = Kind::kGrant;
+  /// The site, feed or region.
+  std::string group;
+  /// The host or holder. A site also has an empty one, so that it outlasts its last host.
+  std::string member;
+  UtcTime from{};
+  UtcTime until{};
+
+  auto operator<=>(const Statement&) const = default;
+};
+
+std::vector<Statement> statements_of(const Rights& table) {
+  using enum Statement::Kind;
+  std::vector<Statement> all;
+  for (const Rights::Site& site : table.sites) {
+    all.push_back({kHostOfSite, site.name});
+    for (const std::string& node : site.nodes) all.push_back({kHostOfSite, site.name, node});
+  }
+  for (const Rights::Grant& grant : table.grants) {
+    for (const std::string& holder : grant.holders) {
+      all.push_back({kGrant, grant.feed, holder, grant.period.from, grant.period.until});
+    }
+  }
+  for (const Rights::TrustedClock& clock : table.trusted_clocks) {
+    all.push_back({kTrustedClock, clock.region, clock.node});
+  }
+  return all;
+}
+
+/// `statement` is new to `table`.
+void add(Rights& table, const Statement& statement) {
+  if (statement.kind == Statement::Kind::kTrustedClock) {
+    table.trusted_clocks.push_back({statement.member, statement.group});
+  } else if (statement.kind == Statement::Kind::kGrant) {
+    const Period period{statement.from, statement.until};
+    auto grant = std::ranges::find_if(table.grants, [&](const Rights::Grant& held) {
+      return held.feed == statement.group && held.period == period;
+    });
+    if (grant == table.grants.end())
+      grant = table.grants.insert(grant, {statement.group, {}, period});
+    grant->holders.push_back(statement.member);
+  } else {
+    auto site = std::ranges::find(table.sites, statement.group, &Rights::Site::name);
+    if (site == table.sites.end()) site = table.sites.insert(site, {statement.group});
+    if (!statement.member.empty()) site->nodes.push_back(statement.member);
+  }
+}
+
+using Dates = std::map<Statement, UtcTime>;
+
+Dates dates_of(const SignedRights& table) {
+  Dates dates;
+  for (size_t index = 0; Statement & statement : statements_of(table.rights)) {
+    dates[std::move(statement)] = table.stated_at[index++];
+  }
+  return dates;
+}
+
+/// What `earlier` lacks is stated by `table` itself.
+void date_statements(SignedRights& table, const Dates& earlier) {
+  table.stated_at.clear();
+  for (const Statement& statement : statements_of(table.rights)) {
+    const auto found = earlier.find(statement);
+    table.stated_at.push_back(found != earlier.end() ? found->second : table.version);
+  }
+}
+
+SignedRights before_any_table() { return {.rights = Rights::open_to_all(), .stated_at = {{}}}; }
+
+/// A table that names no predecessor, and replaces all that were signed before it.
+SignedRights standing_alone(Rights rights, UtcTime version) {
+  SignedRights table{version, std::move(rights), {.covers_before = version}};
+  date_statements(table, dates_of(before_any_table()));
+  return table;
+}
+
+// Tables are stored as they were signed, so fields may only be added at the end.
+Bytes encode_table(const SignedRights& whole) {
+  const Rights& table = whole.rights;
+  std::vector<HostKind> kinds;
+  std::vector<StoredHost> hosts;
+  for (const Rights::Host& host : table.hosts) {
+    const HostKind kind{host.role, host.region, host.feeds == table.feeds ? kAllFeeds : host.feeds};
+    const auto index = std::ranges::find(kinds, kind) - kinds.begin();
+    if (index == std::ssize(kinds)) kinds.push_back(kind);
+    hosts.push_back(
+        {host.name, host.site == host.name ? "" : host.site, static_cast<std::uint16_t>(index)});
+  }
+  std::vector<Run> runs;
+  for (const UtcTime date : whole.stated_at) {
+    if (runs.empty() || runs.back().stated_at != date) runs.push_back({date});
+    ++runs.back().count;
+  }
+  return encode(table.sites, table.grants, table.trusted_clocks, table.is_complete,
+                whole.lineage.replaces, table.feeds, kinds, hosts, table.applied_at, table.matches,
+                table.planned_at, whole.lineage.covers_before, runs);
+}
+
+std::optional<SignedRights> decode_table(ByteView bytes, UtcTime version) {
+  Reader reader(bytes);
+  SignedRights whole{version};
+  Rights& table = whole.rights;
+  reader.get(table.sites);
+  reader.get(table.grants);
+  reader.get(table.trusted_clocks);
+  reader.get(table.is_complete);
+  if (reader.ok() && reader.rest().empty()) return standing_alone(std::move(table), version);
+  reader.get(whole.lineage.replaces);
+  reader.get(table.feeds);
+  const auto kinds = reader.take<std::vector<HostKind>>();
+  for (const StoredHost& host : reader.take<std::vector<StoredHost>>()) {
+    if (host.kind >= kinds.size()) return std::nullopt;
+    const HostKind& kind = kinds[host.kind];
+    table.hosts.push_back({host.name, kind.role, kind.region,
+                           host.site.empty() && kind.role == Role::kEdge ? host.name : host.site,
+                           kind.feeds == kAllFeeds ? table.feeds : kind.feeds});
+  }
+  reader.get(table.applied_at);
+  reader.get(table.matches);
+  reader.get(table.planned_at);
+  reader.get(whole.lineage.covers_before);
+  const size_t statements = statements_of(table).size();
+  for (const Run& run : reader.take<std::vector<Run>>()) {
+    if (run.count > statements - whole.stated_at.size()) return std::nullopt;
+    whole.stated_at.insert(whole.stated_at.end(), run.count, run.stated_at);
+  }
+  // No table replaces a later one, so the latest always stands.
+  const std::vector<UtcTime>& replaces = whole.lineage.replaces;
+  const bool is_sound = reader.ok() && whole.stated_at.size() == statements &&
+                        whole.lineage.covers_before <= version &&
+                        std::ranges::is_sorted(replaces) &&
+                        (replaces.empty() || replaces.back() < version);
+  return is_sound ? std::optional(std::move(whole)) : std::nullopt;
+}
+
+std::vector<ControlRecord> pages_of(const SignedRights& table, const Signer& signer) {
+  const size_t room = page_room(signer) - (3 * sizeof(std::uint16_t));
+  const std::string whole(text_of(encode_table(table)));
+  const size_t count = (whole.size() + room - 1) / room;
+  if (count > kMostPages) {
+    throw std::runtime_error(fmt::format("the rights take {} KB, and may take at most {} KB",
+                                         whole.size() / 1000, kMostPages * room / 1000));
+  }
+  std::vector<ControlRecord> records;
+  for (size_t number = 0; number < count; ++number) {
+    const Page page{static_cast<std::uint16_t>(number), static_cast<std::uint16_t>(count),
+                    whole.substr(number * room, room)};
+    records.push_back({.kind = RecordKind::kRights,
+                       .subject = std::to_string(number),
+                       .version = table.version,
+                       .argument = std::string(text_of(encode(page)))});
+    records.back().sign_as(signer);
+  }
+  return records;
+}
+
+Rights with_dates_that_travel(Rights table) {
+  for (Rights::Grant& held : table.grants) {
+    held.period = {std::clamp(held.period.from, Period{}.from, Period{}.until),
+                   std::clamp(held.period.until, Period{}.from, Period{}.until)};
+  }
+  return table;
+}
+
+/// The lineage of a table that is made from all of `tables`.
+Lineage lineage_after(std::span<const SignedRights> tables) {
+  Lineage lineage;
+  for (const SignedRights& table : tables) {
+    lineage.covers_before = std::max(lineage.covers_before, table.lineage.covers_before);
+    std::ranges::copy(table.lineage.replaces, std::back_inserter(lineage.replaces));
+    lineage.replaces.push_back(table.version);
+  }
+  std::ranges::sort(lineage.replaces);
+  lineage.replaces.erase(std::ranges::unique(lineage.replaces).begin(), lineage.replaces.end());
+  if (lineage.replaces.size() > kMostReplaced) {
+    lineage.replaces.erase(lineage.replaces.begin(), lineage.replaces.end() - kMostReplaced);
+    lineage.covers_before = std::max(lineage.covers_before, lineage.replaces.front());
+  }
+  return lineage;
+}
+
+/// `tables` has the latest first.
+SignedRights merge(std::span<const SignedRights> tables) {
+  // What only a plan says comes from the latest plan.
+  SignedRights merged = std::ranges::max(tables, {}, [](const SignedRights& table) {
+    return std::max(table.rights.planned_at, table.rights.applied_at);
+  });
+  merged.version = tables.front().version;
+  merged.lineage = lineage_after(tables);
+  merged.lineage.replaces.pop_back();
+  merged.rights.sites.clear();
+  merged.rights.grants.clear();
+  merged.rights.trusted_clocks.clear();
+
+  std::vector<Dates> held;
+  std::ranges::transform(tables, std::back_inserter(held), dates_of);
+  const auto was_taken_out = [&](const Statement& statement, UtcTime stated_at) {
+    for (size_t index = 0; index < tables.size(); ++index) {
+      if (tables[index].is_or_covers(stated_at) && !held[index].contains(statement)) return true;
+    }
+    return false;
+  };
+  Dates kept;
+  for (const Dates& dates : held) {
+    for (const auto& [statement, stated_at] : dates) {
+      if (was_taken_out(statement, stated_at)) continue;
+      kept[statement] = std::max(kept[statement], stated_at);
+    }
+  }
+  for (const auto& [statement, stated_at] : kept) add(merged.rights, statement);
+  date_statements(merged, kept);
+  return merged;
+}
+
+}  // namespace
+
+std::vector<SignedRights> SignedRights::standing(std::span<const ControlRecord> records) {
+  std::map<UtcTime, std::map<std::uint16_t, Page>, std::greater<>> pages_by_version;
+  UtcTime overruling{};
+  for (const ControlRecord& record : records) {
+    if (record.kind == RecordKind::kOverruling) {
+      overruling = std::max(overruling, record.version);
+    } else if (const std::optional<Page> page = decode<Page>(bytes_of(record.argument))) {
+      pages_by_version[record.version][page->number] = *page;
+    }
+  }
+  std::vector<SignedRights> tables;
+  for (const auto& [version, pages] : pages_by_version) {
+    const auto replaces_it = [at = version](const SignedRights& later) {
+      return later.lineage.covers(at);
+    };
+    if (version < overruling || pages.size() != pages.begin()->second.count ||
+        std::ranges::any_of(tables, replaces_it)) {
+      continue;
+    }
+    std::string whole;
+    for (const auto& [number, page] : pages) whole += page.text;
+    // A table that cannot be read allows nothing.
+    SignedRights& table = tables.emplace_back(
+        decode_table(bytes_of(whole), version).value_or(standing_alone({}, version)));
+    if (table.is_or_covers(overruling)) {
+      table.lineage.covers_before = std::max(table.lineage.covers_before, overruling);
+    }
+  }
+  return tables;
+}
+
+std::optional<SignedRights> SignedRights::together(std::span<const ControlRecord> records) {
+  std::vector<SignedRights> tables = standing(records);
+  if (tables.empty()) return std::nullopt;
+  return tables.size() == 1 ? std::move(tables.front()) : merge(tables);
+}
+
+std::vector<ControlRecord> without_overruling(std::vector<ControlRecord> records) {
+  std::erase_if(records, [](const auto& record) { return record.kind == RecordKind::kOverruling; });
+  return records;
+}
+
+std::optional<Rights> Rights::from_pages(std::span<const ControlRecord> records) {
+  std::optional<SignedRights> table = SignedRights::together(records);
+  return table ? std::optional(std::move(table->rights)) : std::nullopt;
+}
+
+size_t Rights::page_count(const ControlRecord& page) {
+  return decode<Page>(bytes_of(page.argument)).value_or(Page{}).count;
+}
+
+UtcTime Rights::version_after(std::span<const ControlRecord> previous, UtcTime now) {
+  const UtcTime latest = previous.empty()
+                             ? UtcTime{}
+                             : std::ranges::max(previous, {}, &ControlRecord::version).version;
+  // Two operators whose dates are both behind must not give their tables one version.
+  const Duration step(mix(now.time_since_epoch().count()) % Duration(100ms).count());
+  return now > latest ? now : latest + 1ns + step;
+}
+
+std::vector<ControlRecord> Rights::sign(const Signer& signer, UtcTime version) const {
+  return pages_of(standing_alone(with_dates_that_travel(*this), version), signer);
+}
+
+std::vector<ControlRecord> Rights::sign_after(std::span<const ControlRecord> previous,
+                                              const Signer& signer, UtcTime now,
+                                              Others others) const {
+  const SignedRights last = SignedRights::together(previous).value_or(before_any_table());
+  SignedRights table{version_after(previous, now), with_dates_that_travel(*this)};
+  table.rights.applied_at = std::max(applied_at, last.rights.applied_at);
+  table.rights.planned_at = std::max(planned_at, last.rights.planned_at);
+  if (last.version != UtcTime{}) table.lineage = lineage_after({&last, 1});
+  if (others == Others::kOverruled) table.lineage.covers_before = table.version;
+  date_statements(table, dates_of(last));
+  std::vector<ControlRecord> records = pages_of(table, signer);
+  if (others == Others::kMayBeOverruled) {
+    records.push_back({.kind = RecordKind::kOverruling, .version = table.version});
+    records.back().sign_as(signer);
+  }
+  return records;
+}
+
+}  // namespace lockstep

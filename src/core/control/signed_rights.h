@@ -1,0 +1,57 @@
+#pragma once
+
+// A table of rights as it is signed: in pages, and with what its maker knew.
+//
+// Any node may be behind, so a table replaces only those that it was made from, whatever its date.
+// Tables that were made without knowing of each other all stand, and hold together: what one of
+// them has added holds, and what one has taken out does not. For that, each says since which table
+// each of its statements has stood, as an observed-remove set does.
+
+#include "core/control/rights.h"
+
+namespace lockstep {
+
+/// The tables that one was made from, directly or not.
+struct Lineage {
+  /// Their versions, oldest first.
+  std::vector<UtcTime> replaces;
+  /// It also takes the place of all tables before this.
+  UtcTime covers_before{};
+
+  [[nodiscard]] bool covers(UtcTime version) const {
+    return version < covers_before || lists(version);
+  }
+  /// Version zero is the set's state before any table, from which all descend.
+  [[nodiscard]] bool lists(UtcTime version) const {
+    return version == UtcTime{} || std::ranges::binary_search(replaces, version);
+  }
+};
+
+struct SignedRights {
+  /// Of the latest, if several hold together.
+  UtcTime version{};
+  Rights rights;
+  Lineage lineage;
+  /// Since which table each statement has stood: each site's hosts, the holders, the clocks.
+  std::vector<UtcTime> stated_at;
+
+  /// The whole tables in `records` that no other replaces, the latest first. It checks no
+  /// signature.
+  static std::vector<SignedRights> standing(std::span<const ControlRecord> records);
+  /// What those say together. Nothing if there is none.
+  static std::optional<SignedRights> together(std::span<const ControlRecord> records);
+
+  [[nodiscard]] bool is_or_covers(UtcTime other) const {
+    return other == version || lineage.covers(other);
+  }
+  /// Whether its maker knew of that table.
+  [[nodiscard]] bool is_or_lists(UtcTime other) const {
+    return other == version || lineage.lists(other);
+  }
+};
+
+/// A file may carry the record by which its table overrules all earlier ones. That is issued only
+/// when it is meant, so this is the file without it.
+std::vector<ControlRecord> without_overruling(std::vector<ControlRecord> records);
+
+}  // namespace lockstep

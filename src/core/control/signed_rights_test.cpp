@@ -1,0 +1,184 @@
+#include "core/control/signed_rights.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "core/control/test_member.h"
+
+namespace lockstep::test {
+namespace {
+
+using Records = std::vector<ControlRecord>;
+
+Records edited(const Records& present, UtcTime date, const std::function<void(Rights&)>& edit,
+               Rights::Others others = Rights::Others::kMerged) {
+  Rights rights = Rights::from_pages(present).value_or(Rights::open_to_all());
+  edit(rights);
+  return rights.sign_after(present, test_authority(), date, others);
+}
+
+auto granting(const std::string& holder) {
+  return [holder](Rights& rights) { rights.grant("cup", holder, {}); };
+}
+auto withdrawing(const std::string& holder) {
+  return [holder](Rights& rights) { rights.withdraw("cup", holder); };
+}
+
+/// What a node lists that is given them in this order, and in the opposite one.
+std::string outcome_of(std::vector<Records> tables) {
+  std::array<std::string, 2> listings;
+  for (std::string& listing : listings) {
+    RecordSet set;
+    for (const Records& table : tables) {
+      for (const ControlRecord& record : table) {
+        if (set.is_news(record)) set.add(record);
+      }
+    }
+    listing = Rights::from_pages(set.table_pages()).value().listing();
+    std::ranges::reverse(tables);
+  }
+  EXPECT_EQ(listings[0], listings[1]);
+  return listings[0];
+}
+
+const Rights kFirst{.grants = {{"cup", {"oslo", "rome"}}}};
+
+TEST(CrossedTables, AGrantFromAStaleOrEmptyDiskAddsOnlyWhatItNames) {
+  const Records first = kFirst.sign(test_authority(), kTestDate);
+  const Records withdrawal = edited(first, kTestDate + 1h, withdrawing("rome"));
+  for (const Records& known : {first, Records{}}) {
+    for (const UtcTime date : {kTestDate + 1min, kTestDate + 2h}) {
+      EXPECT_EQ(outcome_of({first, withdrawal, edited(known, date, granting("paris"))}),
+                "the feed cup is granted to oslo, paris\n");
+    }
+  }
+}
+
+TEST(CrossedTables, APlanThatReachesAStaleNodeUndoesAWithdrawalOnlyIfItIsForced) {
+  const Records first = kFirst.sign_after({}, test_authority(), kTestDate);
+  const Records withdrawal = edited(first, kTestDate + 1h, withdrawing("rome"));
+  const Records plan =
+      edited(first, kTestDate + 2h, granting("paris"), Rights::Others::kMayBeOverruled);
+  EXPECT_EQ(outcome_of({withdrawal, without_overruling(plan)}),
+            "the feed cup is granted to oslo, paris\n");
+  EXPECT_EQ(outcome_of({withdrawal, plan}), "the feed cup is granted to oslo, rome, paris\n");
+}
+
+TEST(CrossedTables, WhatWasOverruledComesBackNeitherFromAnOldDiskNorInAnEditOfIt) {
+  const Records first = kFirst.sign_after({}, test_authority(), kTestDate);
+  const Records by_hand = edited(first, kTestDate + 1h, granting("lima"));
+  const Records forced =
+      edited(first, kTestDate + 2h, withdrawing("rome"), Rights::Others::kMayBeOverruled);
+  const Records next = edited(without_overruling(forced), kTestDate + 3h, granting("paris"));
+  EXPECT_EQ(outcome_of({forced, next, by_hand, edited(by_hand, kTestDate + 4h, granting("quito"))}),
+            "the feed cup is granted to oslo, paris, quito\n");
+}
+
+TEST(CrossedTables, ATableStaysReplacedWhenTheListOfPredecessorsHasForgottenIt) {
+  const Records first = kFirst.sign_after({}, test_authority(), kTestDate);
+  Records last = edited(first, kTestDate, withdrawing("rome"));
+  for (int edit = 0; edit < 150; ++edit) last = edited(last, kTestDate, granting("paris"));
+  EXPECT_EQ(outcome_of({first, last, edited({}, kTestDate + 1h, granting("lima"))}),
+            "the feed cup is granted to lima, oslo, paris\n");
+}
+
+/// Hosts that are split, killed and given old or empty disks, while operators with any date give
+/// commands beside any of them.
+class RandomCommands : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  static constexpr size_t kServers = 5;
+  /// The others are edges, which keep their disks. What one of them has is confirmed.
+  static constexpr size_t kHosts = 8;
+
+  RandomCommands() {
+    network.loss = 0.05;
+    for (size_t index = 0; index < kHosts; ++index) addresses.push_back(network.new_address());
+    for (size_t index = 0; index < kHosts; ++index) start(index, {});
+    network.tamper = [this](const Datagram& datagram) {
+      return cut_off.contains(datagram.from) == cut_off.contains(datagram.to);
+    };
+  }
+
+  void start(size_t index, const Bytes& disk) {
+    const Role role = index < 2 ? Role::kSource : index < kServers ? Role::kRelay : Role::kEdge;
+    Member& host = hosts.at(index).emplace(
+        network, test_credentials(fmt::format("host-{}", index), role), addresses[index]);
+    host.control.restore(network.now, disk);
+    host.dialling.assign(addresses.begin(),
+                         addresses.begin() + std::ptrdiff_t(std::min(index, kServers)));
+  }
+
+  /// Returns whether it is confirmed.
+  bool command(Member& host, const std::function<void(Rights&)>& edit) {
+    const UtcTime date = kTestDate + network.now.time_since_epoch() +
+                         (random.chance(0.3) ? 24h * (random.chance(0.5) ? 400 : -400) : 0h);
+    const Records pages = edited(host.control.rights_pages(), date, edit);
+    for (const ControlRecord& page : pages) host.issue(page);
+    network.run_for(500ms);
+    return std::ranges::any_of(std::span(hosts).subspan(kServers),
+                               [&](const auto& edge) { return edge->control.holds(pages[0]); });
+  }
+
+  void disturb() {
+    if (random.chance(0.4)) {
+      cut_off.clear();
+      for (const Address& address : addresses) {
+        if (random.chance(0.3)) cut_off.insert(address);
+      }
+    }
+    const size_t index = random.below(kServers);
+    std::vector<Bytes>& own = disks.at(index);
+    if (std::optional<Bytes> saved = hosts.at(index)->control.take_unsaved()) own.push_back(*saved);
+    if (random.chance(0.4)) {
+      const size_t copy = random.below(own.size() + 1);
+      start(index, copy < own.size() ? own[copy] : Bytes{});
+    }
+    network.run_for(100ms * random.below(10));
+  }
+
+  void heal() {
+    cut_off.clear();
+    network.run_for(40s);
+  }
+
+  TestNetwork network{GetParam()};
+  Random random{GetParam()};
+  std::vector<Address> addresses;
+  std::array<std::optional<Member>, kHosts> hosts;
+  std::array<std::vector<Bytes>, kServers> disks;
+  std::set<Address> cut_off;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomCommands, testing::Range<std::uint64_t>(1, 41));
+
+TEST_P(RandomCommands, NoConfirmedCommandIsUndoneAndNobodyGainsWhatNoneNamed) {
+  network.run_for(2s);
+  command(*hosts[0], [](Rights& rights) { rights.withdraw("*", "*"); });
+  heal();
+  // Nothing for a site whose last command was not confirmed.
+  std::map<std::string, std::optional<bool>> has_right{{"stranger", false}};
+  for (int step = 0; step < 40; ++step) {
+    disturb();
+    Member& host = *hosts.at(random.below(kHosts));
+    std::string site = fmt::format("site-{}", random.below(step + 1));
+    const bool withdraws = host.control.table() && has_right.contains(site) &&
+                           Rights(*host.control.table()).withdraw("cup", site);
+    if (!withdraws) site = fmt::format("site-{}", step);
+    const bool is_confirmed =
+        withdraws ? command(host, withdrawing(site)) : command(host, granting(site));
+    has_right[site] = is_confirmed ? std::optional(!withdraws) : std::nullopt;
+    EXPECT_FALSE(allows(*hosts.back(), "stranger"));
+  }
+  heal();
+  for (const std::optional<Member>& host : hosts) {
+    EXPECT_EQ(host->control.listing(), hosts[0]->control.listing());
+    for (const auto& [site, expected] : has_right) {
+      EXPECT_EQ(allows(*host, site), expected.value_or(allows(*host, site))) << site;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace lockstep::test
