@@ -114,7 +114,13 @@ TEST(RealWall, ARegionThatIsCutOffIsToldOnceWithTheDecodersCount) {
       excused += run.witness.missed_at(edge).excused;
   }
   EXPECT_LE(woke_late, excused) << "or the wall may be blaming the host for the cut";
-  skipped -= woke_late;
+  // A decoder cannot see what a stall cost it after its last frame.
+  std::uint64_t missed = 0;
+  for (const SiteReport& site : run.report()) {
+    if (site.site.starts_with("Europe")) missed += site.account.frames_missed;
+  }
+  EXPECT_LE(missed - skipped, woke_late);
+  skipped = missed - woke_late;
   std::vector<std::string> of_europe;
   for (const Json& incident : run.walls.at(19)["timeline"]) {
     const bool is_fault =
