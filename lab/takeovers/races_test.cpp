@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/marks/marks.h"
 #include "lab/takeovers/test_site.h"
 
 namespace lockstep::test::races {
@@ -56,6 +57,28 @@ TEST(Memory, ASourceThatRestartsCutOffResumesItsTimeline) {
     EXPECT_GT(next.first_datagram, last.first_datagram);
     EXPECT_NEAR(to_seconds(next.capture - last.capture), 10, 2);
   }
+}
+
+TEST(Memory, NumbersDoNotFallWhenAllRestartSoonAfterTheInputBegan) {
+  TestNetwork network;
+  auto source = std::make_unique<Machine>(network, "source", Role::kSource);
+  auto edge = std::make_unique<Machine>(network, "edge", Role::kEdge);
+  edge->join({source->address});
+  source->input = encode_frames(1);
+  source->arrivals = [](int frame) { return *on_time(frame) + 4s; };
+  network.run_for(9s);
+  const Frame last = *edge->played.back();
+
+  source = restart(std::move(source), "source");
+  source->input = encode_frames(2);
+  edge = restart(std::move(edge), "edge");
+  edge->join({source->address});
+  network.run_for(7s);
+
+  const Frame& next = *edge->played.at(0);
+  EXPECT_GT(next.number, last.number);
+  EXPECT_GT(next.first_datagram, last.first_datagram);
+  EXPECT_GT(marks_of(next).value().segment, marks_of(last).value().segment);
 }
 
 TEST(Takeover, ASourceThatHasJustGivenWayCanCarryOnFromItsOwnFrames) {

@@ -8,10 +8,17 @@ namespace lockstep {
 namespace {
 
 constexpr Duration kReviewEvery = 1s;
-/// The date tells how far an epoch has come since its beacon, so that need not be fresh.
 constexpr Duration kOldestEpoch = 60s;
 /// With a `join` address, as many as a node dials in two rounds.
 constexpr size_t kMaxServers = 11;
+
+/// A source that restarts works out from the date how far its epoch had come since the beacon that
+/// it kept. So that beacon need not be fresh, but only for as long as this would come out right.
+bool foretells(const Beacon& old, const Beacon& fresh) {
+  const Duration age = fresh.time - old.time;
+  return old.epoch == fresh.epoch && old.input == fresh.input && age < kOldestEpoch &&
+         fresh.next_frame <= old.next_frame + frames_in(age + kReviewEvery, old.frames_per_second);
+}
 
 }  // namespace
 
@@ -49,11 +56,8 @@ bool Memory::review(LocalTime now, const Certificate& own, const OpenFeeds& feed
 void Memory::review_epoch(const Node& node) {
   const SignedEpoch* signed_epoch = node.signed_epoch();
   if (signed_epoch == nullptr) return;
-  if (const SignedEpoch* old = epoch_of(node.feed());
-      old != nullptr && old->epoch() == signed_epoch->epoch() &&
-      signed_epoch->beacon.body.time < old->beacon.body.time + kOldestEpoch) {
-    return;
-  }
+  const SignedEpoch* old = epoch_of(node.feed());
+  if (old != nullptr && foretells(old->beacon.body, signed_epoch->beacon.body)) return;
   std::erase_if(kept_.feeds, [&](const Feed& feed) { return feed.name == node.feed(); });
   if (kept_.feeds.size() >= kMaxFeeds) kept_.feeds.erase(kept_.feeds.begin());
   kept_.feeds.push_back({node.feed(), *signed_epoch});
