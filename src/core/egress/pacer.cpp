@@ -19,6 +19,9 @@ constexpr Duration kFillerLag = kOutputWindow + 2ms;
 constexpr Duration kMostFillerAtOnce = 50ms;
 /// A twin that had the frame before sends this datagram whole, and should be first with it.
 constexpr Duration kShortDatagramWaits = 6ms;
+constexpr Duration kMostSkew = 17ms;
+/// A source's stamps run on through so much of a pause, and filler must not get ahead of them.
+constexpr Duration kLongestStampedPause = 2h;
 
 std::uint64_t round_up(std::uint64_t count, std::uint64_t step) {
   return (count + step - 1) / step * step;
@@ -103,7 +106,9 @@ void Pacer::close_datagram(LocalTime time) {
   if (open_.empty()) return;
   place_ = round_up(place_, packets_in_datagram_);
   const Place begins = place_ - packets_in_datagram_;
-  std::uint32_t stamp = pace_.stamp_at(static_cast<std::int64_t>(begins - frame_begins_));
+  const auto packets = static_cast<std::int64_t>(begins - frame_begins_);
+  std::uint32_t stamp = time_of(packets) < kLongestStampedPause ? pace_.stamp_at(packets)
+                                                                : last_stamp_.value_or(pace_.stamp);
   if (last_stamp_ && stamps_apart(*last_stamp_, stamp) < 0s) stamp = *last_stamp_;
   last_stamp_ = stamp;
   ready_.push_back({.due = time,
@@ -136,6 +141,12 @@ std::vector<Pacer::Datagram> Pacer::go_without_frame(LocalTime now) {
   }
   feed_place_ += place_ - before;
   return std::exchange(ready_, {});
+}
+
+LocalTime Pacer::after_twins(LocalTime now) const {
+  if (!settings_.is_rtp || open_.empty()) return now;
+  const Duration filling = time_of(static_cast<std::int64_t>(packets_in_datagram_));
+  return std::clamp(ends_at_ + filling + kMostSkew, now, now + kLongestWait);
 }
 
 void Pacer::go_on(bool fills, Duration later) {

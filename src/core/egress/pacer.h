@@ -44,6 +44,8 @@ class Pacer {
   std::vector<Datagram> go_without_frame(LocalTime now);
   /// The packets that were waiting for the next frame.
   std::vector<Datagram> finish(LocalTime now);
+  /// When to finish() at a stop. A twin that plays on sends that datagram whole, and must be first.
+  [[nodiscard]] LocalTime after_twins(LocalTime now) const;
   /// From here on frames are due so much `later`, as after a reload.
   void go_on(bool fills, Duration later);
 

@@ -50,6 +50,7 @@ class Cutter {
   [[nodiscard]] LocalTime next_wake() const { return pacer_.next_wake(); }
   [[nodiscard]] bool holds_packets() const { return pacer_.holds_packets(); }
   std::vector<Pacer::Datagram> go_without_frame(LocalTime now);
+  [[nodiscard]] LocalTime after_twins(LocalTime now) const { return pacer_.after_twins(now); }
   std::vector<Pacer::Datagram> finish(LocalTime now);
 
  private:

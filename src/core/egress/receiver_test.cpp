@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/base/codec.h"
 #include "core/marks/marker.h"
 #include "core/ts/test_stream.h"
 
@@ -106,6 +107,48 @@ TEST(Cutter, StampsGoOnAfterANightWithoutFrames) {
       EXPECT_EQ(io::parse_rtp(header).value().stamp, frame.stamp);
     }
   }
+}
+
+TEST(Cutter, FillerLeavesStampsRoomToGoOnAfterALongBreak) {
+  std::vector<Frame> feed = feed_at(2e6);
+  Cutter cutter({.datagrams{.is_rtp = true, .fills = true}, .paced = true});
+  std::vector<Pacer::Datagram> sent;
+  for (Frame& frame : feed) {
+    if (frame.number > 100) {
+      Marks marks = marks_of(frame).value();
+      marks.pace.value().stamp += std::chrono::floor<StreamTime>(Duration{2h}).count();
+      frame.marks = encode(marks);
+      frame.capture += 150min;
+    }
+    const LocalTime due{frame.deadline().time_since_epoch()};
+    while (cutter.next_wake() < due)
+      cutter.go_without_frame(std::min(cutter.next_wake() + 1s, due));
+    sent = cutter.cut(frame, due);
+  }
+  EXPECT_GT(stamps_apart(io::parse_rtp(sent.front().header).value().stamp,
+                         io::parse_rtp(sent.back().header).value().stamp),
+            0s);
+}
+
+TEST(Cutter, TheShortDatagramOfATwinThatStopsComesAfterTheWholeOne) {
+  const std::vector<Frame> feed = feed_at(4e6);
+  const Cutter::Settings settings{.datagrams{.is_rtp = true}, .paced = true};
+  Cutter steady(settings);
+  std::vector<Pacer::Datagram> last;
+  size_t compared = 0;
+  for (const Frame& frame : feed) {
+    const std::vector<Pacer::Datagram> sent =
+        steady.cut(frame, LocalTime{frame.deadline().time_since_epoch()});
+    if (!last.empty()) {
+      ASSERT_EQ(io::parse_rtp(last[0].header).value().sequence,
+                io::parse_rtp(sent[0].header).value().sequence);
+      ASSERT_GT(last[0].due, sent[0].due + 10ms);
+      ++compared;
+    }
+    Cutter stopping = steady;
+    last = stopping.finish(stopping.after_twins(sent.back().due));
+  }
+  EXPECT_GT(compared, 100);
 }
 
 TEST(LastGiven, CoversAPictureUnderAnotherSourcesNumberButNotANewCount) {

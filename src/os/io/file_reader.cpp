@@ -7,6 +7,7 @@
 #include "core/ts/aligner.h"
 #include "core/ts/replay_schedule.h"
 #include "os/io/backlog.h"
+#include "os/io/pipe_queue.h"
 #include "os/io/readers.h"
 #include "os/net/os_clock.h"
 
@@ -14,8 +15,6 @@ namespace lockstep::io {
 namespace {
 
 constexpr size_t kReadBytes = 65536;
-/// A pipe that gets this far ahead of its own time stamps is not live, and is held to their pace.
-constexpr Duration kMostPipeLead = 2s;
 constexpr size_t kHeldBackReadBytes = 7 * ts::kPacketBytes;
 /// After a longer stall the file goes on from where it was, as there is no catching up in time.
 constexpr Duration kMostFileLag = 500ms;
@@ -57,52 +56,64 @@ bool is_named_pipe(int descriptor, const struct stat& about) {
          (fstatfs(descriptor, &disk) != 0 || disk.f_type != PIPEFS_MAGIC);
 }
 
-/// Waits until `resume` and then for something to read, and never rests long enough to seem frozen.
-/// Returns false if the pipe is silent and another has its path.
-bool watch_pipe(int descriptor, const std::filesystem::path& path, LocalTime resume,
-                const Worker& worker, Backlog& backlog) {
-  LocalTime look_at = std::max(resume, local_now()) + kLookAtPathEvery;
-  for (bool readable = false; !readable && !worker.stopping();) {
-    const LocalTime now = local_now();
-    if (now < resume) {
-      worker.wait(std::min(resume, now + Backlog::kPatience));
-      backlog.note_awake(local_now());
-      continue;
-    }
-    readable = worker.wait(now + Backlog::kPatience, descriptor, POLLIN);
-    readable ? backlog.note_awake(local_now()) : backlog.note_empty(local_now());
-    if (readable || now < look_at) continue;
-    if (is_replaced(descriptor, path)) return false;
-    look_at = now + kLookAtPathEvery;
-  }
-  return true;
-}
+class PipeReader {
+ public:
+  PipeReader(int descriptor, Worker& worker) : descriptor_(descriptor), worker_(worker) {}
 
-void pass_pipe(int descriptor, const std::filesystem::path& path, Worker& worker,
-               const ChunkHandler& deliver) {
-  Duration stream_time{};
-  ts::ReplaySchedule schedule([&](Duration at, ByteView /*packets*/) { stream_time = at; });
-  ts::Aligner aligner(into(schedule), [](ByteView /*junk*/) {});
-  Bytes buffer(kReadBytes);
-  size_t read_bytes = kReadBytes;
-  std::optional<LocalTime> start;
-  LocalTime resume = kLongAgo;
-  Backlog backlog(local_now());
-  while (watch_pipe(descriptor, path, resume, worker, backlog)) {
-    const ByteView bytes = read_some(descriptor, MutableBytes(buffer).first(read_bytes), worker);
-    if (bytes.empty()) return;
-    const LocalTime now = local_now();
-    deliver({.arrived = now,
-             .doubt = backlog.doubt(now),
-             .bytes{bytes.begin(), bytes.end()},
-             .join = start ? Join::kFollows : Join::kNewSender});
-    start = start.value_or(now);
-    aligner.add(bytes);
-    // A little fast, so that a live encoder's clock can never run ahead of it.
-    resume = *start + stream_time - (stream_time / 2000) - kMostPipeLead;
-    if (resume > now) read_bytes = kHeldBackReadBytes;
+  /// Returns when the pipe has ended, or is silent and another has its path.
+  void run(const std::filesystem::path& path, const ChunkHandler& deliver) {
+    LocalTime look_at = kLongAgo;
+    for (bool has_ended = false; !worker_.stopping();) {
+      // Another writer may come before the queue is empty, so an end is tried again.
+      const bool readable = wait(!has_ended && queue_.has_room());
+      has_ended = readable && !read_once();
+      if (has_ended && queue_.empty()) return;
+      const LocalTime now = local_now();
+      queue_.advance(now, deliver);
+      const bool is_silent = !readable && queue_.empty();
+      if (is_silent && now < look_at) continue;
+      if (is_silent && is_replaced(descriptor_, path)) return;
+      look_at = now + kLookAtPathEvery;
+    }
   }
-}
+
+ private:
+  /// Never rests long enough to seem frozen. Returns whether there is something to read.
+  bool wait(bool for_bytes) {
+    const LocalTime until = std::min(queue_.next_wake(), local_now() + Backlog::kPatience);
+    const bool readable = worker_.wait(until, for_bytes ? descriptor_ : -1, POLLIN);
+    const bool is_empty = for_bytes && !readable && queue_.empty();
+    is_empty ? backlog_.note_empty(local_now()) : backlog_.note_awake(local_now());
+    return readable;
+  }
+
+  /// Returns false if it has no writer.
+  bool read_once() {
+    if (!queue_.empty()) buffer_.resize(kHeldBackReadBytes);
+    const ssize_t size = read(descriptor_, buffer_.data(), buffer_.size());
+    if (size < 0 && (errno == EAGAIN || errno == EINTR)) return true;
+    const ByteView bytes = ByteView(buffer_).first(checked(size, "cannot read"));
+    if (bytes.empty()) return false;
+    const LocalTime now = local_now();
+    aligner_.add(bytes);
+    queue_.add({.arrived = now,
+                .doubt = backlog_.doubt(now),
+                .bytes{bytes.begin(), bytes.end()},
+                .join = std::exchange(join_, Join::kFollows)},
+               stream_time_);
+    return true;
+  }
+
+  int descriptor_;
+  Worker& worker_;
+  Bytes buffer_ = Bytes(kReadBytes);
+  Duration stream_time_{};
+  ts::ReplaySchedule schedule_{[this](Duration at, ByteView /*packets*/) { stream_time_ = at; }};
+  ts::Aligner aligner_{into(schedule_), [](ByteView /*junk*/) {}};
+  PipeQueue queue_;
+  Backlog backlog_{local_now()};
+  Join join_ = Join::kNewSender;
+};
 
 void play_file(int descriptor, bool loop, Worker& worker, const ChunkHandler& deliver) {
   LocalTime start = local_now();
@@ -157,7 +168,7 @@ void read_file(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver
       play_file(file.get(), url.loop, worker, deliver);
     } else {
       worker.report_working("reading");
-      pass_pipe(file.get(), url.path, worker, deliver);
+      PipeReader(file.get(), worker).run(url.path, deliver);
     }
     // A named pipe outlasts its writers.
     again = named && is_named_pipe(file.get(), about);

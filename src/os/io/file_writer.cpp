@@ -29,6 +29,14 @@ void claim(int file) {
   }
 }
 
+/// Whether the file has been removed, or another has its path.
+bool has_left(int file, const std::filesystem::path& path) {
+  struct stat open{};
+  struct stat named{};
+  if (stat(path.c_str(), &named) != 0) return errno == ENOENT;
+  return fstat(file, &open) == 0 && (open.st_dev != named.st_dev || open.st_ino != named.st_ino);
+}
+
 class FileWriter : public OutputWriter {
  public:
   FileWriter(const StreamUrl& url, Worker& worker)
@@ -49,6 +57,10 @@ class FileWriter : public OutputWriter {
   ~FileWriter() override { fcntl(file_.get(), F_SETFL, flags_); }
   FileWriter(const FileWriter&) = delete;
   FileWriter& operator=(const FileWriter&) = delete;
+
+  [[nodiscard]] bool is_lost(const StreamUrl& url) const {
+    return recording_ && url.transport == Transport::kFile && has_left(file_.get(), url.path);
+  }
 
   size_t send(const Piece& piece) override {
     const ByteView bytes = piece.bytes;
@@ -89,10 +101,33 @@ class FileWriter : public OutputWriter {
   bool keeps_notes_ = false;
 };
 
+/// Writes to whichever file has the path, so that a recording can be moved away or deleted on air.
+class PathWriter : public OutputWriter {
+ public:
+  PathWriter(const StreamUrl& url, Worker& worker)
+      : url_(url), worker_(worker), file_(std::make_unique<FileWriter>(url, worker)) {}
+
+  size_t send(const Piece& piece) override {
+    if (file_->is_lost(url_)) {
+      file_ = std::make_unique<FileWriter>(url_, worker_);
+      worker_.warn("its file was moved or deleted, so it goes on in a new one");
+    }
+    return file_->send(piece);
+  }
+
+  [[nodiscard]] int descriptor() const override { return file_->descriptor(); }
+  [[nodiscard]] std::string describe() const override { return file_->describe(); }
+
+ private:
+  StreamUrl url_;
+  Worker& worker_;
+  std::unique_ptr<FileWriter> file_;
+};
+
 }  // namespace
 
 std::unique_ptr<OutputWriter> open_file_writer(const StreamUrl& url, Worker& worker) {
-  return std::make_unique<FileWriter>(url, worker);
+  return std::make_unique<PathWriter>(url, worker);
 }
 
 }  // namespace lockstep::io

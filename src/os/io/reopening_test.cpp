@@ -205,6 +205,18 @@ TEST(Recording, UnderTwoNamesHoldsEachFrameOnce) {
   EXPECT_TRUE(eventually([&] { return bytes_in_file(folder / "match.ts") == joined(frames); }));
 }
 
+TEST(Recording, GoesOnInANewFileWhenItsOwnIsTakenAway) {
+  const TestFolder folder;
+  const std::vector<Bytes> frames = some_frames(2);
+  TestOutputs test({folder / "match.ts"});
+  for (const Bytes& frame : frames) {
+    test.play({frame});
+    ASSERT_TRUE(eventually([&] { return bytes_in_file(folder / "match.ts") == frame; }));
+    std::filesystem::remove(folder / "match.ts");
+  }
+  EXPECT_TRUE(test.logs("moved or deleted"));
+}
+
 TEST(Recording, OnADiskThatDoesNotAnswerIsNamedAndCountsAsFailing) {
   // Mounts belong to one thread, and to those that it starts.
   std::jthread([] {
