@@ -15,6 +15,7 @@ namespace {
 /// An estimate that nothing has checked is good for about twice as long.
 constexpr Duration kSaveClocksEvery = 8s;
 constexpr Duration kLookEvery = 1s;
+constexpr Duration kLongestFirstLook = 2s;
 
 }  // namespace
 
@@ -34,14 +35,28 @@ Console::Console(const std::filesystem::path& state_dir, Host& host, HelperThrea
       events_(events),
       hooks_(std::move(hooks)),
       control_(host.control()) {
-  take_up(local_now(), open_folder());
+  look_ = helpers_.run([this] { return std::optional(open_folder()); });
+  read_memory_ = helpers_.run([this] { return memory_file_.read(); });
+  read_clocks_ = helpers_.run([this] { return clocks_file_.read(); });
+  const auto limit = std::chrono::steady_clock::now() + kLongestFirstLook;
+  const auto comes = [limit](const auto& work) {
+    return work.wait_until(limit) == std::future_status::ready;
+  };
+  if (comes(look_)) {
+    take_up(local_now(), look_.get().value_or(OpenedFolder{}));
+  } else {
+    take_up(local_now(), {.problem = fmt::format(
+                              "the disk of {} does not answer; until it does, commands cannot "
+                              "reach this node, and it stores no revocations",
+                              state_dir.string())});
+  }
   try {
-    host.restore_memory(memory_file_.read());
+    if (comes(read_memory_)) host.restore_memory(read_memory_.get());
   } catch (const std::runtime_error& error) {
     warn(error, "the node starts from its `join` addresses alone");
   }
   try {
-    const Bytes saved = clocks_file_.read();
+    const Bytes saved = comes(read_clocks_) ? read_clocks_.get() : Bytes{};
     Reader reader(saved);
     if (!boot_id_.empty() && reader.take<std::string>() == boot_id_)
       host.restore_clocks(local_now(), utc_now(), reader.rest());
@@ -52,6 +67,8 @@ Console::Console(const std::filesystem::path& state_dir, Host& host, HelperThrea
 
 Console::~Console() {
   if (look_.valid()) look_.wait();
+  if (read_memory_.valid()) read_memory_.wait();
+  if (read_clocks_.valid()) read_clocks_.wait();
   controls_file_.wait();
   memory_file_.wait();
   clocks_file_.wait();

@@ -65,6 +65,9 @@ class Console {
   /// Gives nothing if the listener is still in its place.
   std::future<std::optional<OpenedFolder>> look_;
   LocalTime next_look_ = kLongAgo;
+  /// Of use only at the start, but a disk that hangs keeps them for longer.
+  std::future<Bytes> read_memory_;
+  std::future<Bytes> read_clocks_;
 };
 
 }  // namespace lockstep

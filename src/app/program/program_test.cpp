@@ -18,6 +18,7 @@
 #include "lab/world/encoder.h"
 #include "os/http/test_client.h"
 #include "os/net/os_clock.h"
+#include "os/net/test_disk.h"
 #include "os/net/test_helpers.h"
 #include "os/net/udp_receiver.h"
 
@@ -265,6 +266,21 @@ TEST_F(ProgramTest, AReloadThatHangsIsGivenUpAndHoldsUpNoOther) {
   node.await("reloaded");
   node.signal(SIGTERM);
   EXPECT_EQ(node.exit_code(), 0);
+}
+
+TEST_F(ProgramTest, PlaysAndStopsWhileTheDiskOfItsStateDoesNotAnswer) {
+  const HungDisk disk(folder.path() / "share");
+  if (!disk) GTEST_SKIP() << "needs root and FUSE";
+  Program source(configure_source());
+  Decoder decoder;
+  Program edge(configure("edge", Role::kEdge,
+                         joining(source.await("started", "listen")) +
+                             "state_dir = 'share/state'\noutputs = '" + decoder.url() + "'"));
+  EXPECT_THAT(edge.await("state_unusable"), HasSubstr("does not answer"));
+  EXPECT_TRUE(decoder.is_fed());
+  edge.signal(SIGTERM);
+  EXPECT_THAT(edge.await("stop_cut_short"), HasSubstr("state folder"));
+  EXPECT_EQ(edge.exit_code(), 0);
 }
 
 TEST_F(ProgramTest, SaysWhyItCannotStart) {

@@ -13,7 +13,7 @@ constexpr Duration kReportsAfterRight = 5s;
 }  // namespace
 
 void Host::State::peer_up(LocalTime now, const Peer& peer) {
-  peer_feeds_.peer_up(peer);
+  peer_feeds_.learn_from_key(peer);
   for (const auto& [name, feed] : feeds_) {
     if (feed->view.is_member(peer)) feed->node.peer_up(now, peer);
   }
@@ -32,6 +32,10 @@ void Host::State::peer_down(LocalTime now, NodeId peer) {
 
 void Host::State::handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                                  ByteView message) {
+  // A source that is given that feed changes its key, while its links stay up.
+  if (peer_feeds_.learn_from_key(from)) {
+    if (OpenFeed* own = find(links_.feed())) own->node.peer_up(now, from);
+  }
   if (channel_of(message[0]) == Channel::kControl) {
     return control_.handle_message(now, from, message);
   }

@@ -30,10 +30,9 @@ const std::string* PeerFeeds::name_of(LocalTime now, NodeId peer, FeedTag tag) {
   return nullptr;
 }
 
-void PeerFeeds::peer_up(const Peer& peer) {
-  if (peer.role() == Role::kSource && peer.certificate.can_sign()) {
-    publishers_[links_.feed()].insert(peer.id);
-  }
+bool PeerFeeds::learn_from_key(const Peer& peer) {
+  return peer.role() == Role::kSource && peer.certificate.can_sign() &&
+         publishers_[links_.feed()].insert(peer.id).second;
 }
 
 void PeerFeeds::forget(NodeId peer) {

@@ -19,7 +19,9 @@ class PeerFeeds {
   bool learn(LocalTime now, const Peer& from, const Introduction& introduction);
   /// Asks the peer, and returns null, if it has yet to say.
   const std::string* name_of(LocalTime now, NodeId peer, FeedTag tag);
-  void peer_up(const Peer& peer);
+  /// A source's own certificate is its proof for the feed that bears the set's name. Returns
+  /// whether it is news that it publishes that.
+  bool learn_from_key(const Peer& peer);
   void forget(NodeId peer);
 
   [[nodiscard]] bool publishes(const Peer& peer, const std::string& feed) const;

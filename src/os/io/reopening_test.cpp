@@ -1,8 +1,6 @@
 // What happens to inputs and outputs when they are replaced, opened again, or left by their peers.
 
 #include <gmock/gmock.h>
-#include <sched.h>
-#include <sys/mount.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
@@ -10,6 +8,7 @@
 #include "core/input/rtp.h"
 #include "os/io/test_tools.h"
 #include "os/io/worker.h"
+#include "os/net/test_disk.h"
 
 namespace lockstep::io {
 namespace {
@@ -218,27 +217,14 @@ TEST(Recording, GoesOnInANewFileWhenItsOwnIsTakenAway) {
 }
 
 TEST(Recording, OnADiskThatDoesNotAnswerIsNamedAndCountsAsFailing) {
-  // Mounts belong to one thread, and to those that it starts.
-  std::jthread([] {
-    const TestFolder folder;
-    const std::string share = folder / "share";
-    std::filesystem::create_directory(share);
-    // Nothing serves this disk, and closing the device fails all who wait for it.
-    FileDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
-    const std::string options =
-        fmt::format("fd={},rootmode=40000,user_id=0,group_id=0", device.get());
-    if (!device || unshare(CLONE_NEWNS) != 0 ||
-        mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
-        mount("share", share.c_str(), "fuse", 0, options.c_str()) != 0) {
-      GTEST_SKIP() << "needs root and FUSE";
-    }
-    TestOutputs test({share + "/match.ts"});
-    EXPECT_TRUE(eventually([&] {
-      return !test.outputs.status()[0].working && test.events.count("disk does not answer") == 1;
-    }));
-    device = {};
-    umount2(share.c_str(), MNT_DETACH);
-  }).join();
+  const TestFolder folder;
+  HungDisk disk(folder / "share");
+  if (!disk) GTEST_SKIP() << "needs root and FUSE";
+  TestOutputs test({folder / "share/match.ts"});
+  EXPECT_TRUE(eventually([&] {
+    return !test.outputs.status()[0].working && test.events.count("disk does not answer") == 1;
+  }));
+  disk.release();
 }
 
 TEST(FileInput, SaysThatItsLoopedClipWasEmptiedAndPlaysItAgainOnceItIsBack) {

@@ -164,5 +164,35 @@ TEST(RistInput, WaitsForItsPort) {
   EXPECT_TRUE(input.logs("listening on"));
 }
 
+TEST(RistInput, TheSimpleProfileWaitsForItsSecondPortToo) {
+  const std::uint16_t port = free_pair();
+  std::optional<TestSocket> squatter(Address::v4(INADDR_LOOPBACK, port + 1));
+  TestInput input(fmt::format("rist://@127.0.0.1:{}?profile=simple", port));
+  ASSERT_TRUE(input.logs("cannot listen on"));
+  squatter.reset();
+  EXPECT_TRUE(input.logs("listening on"));
+}
+
+TEST(RistInput, TheSimpleProfileTellsSendersApartAndLosesNothingOfOneThatFollows) {
+  const std::string place = "127.0.0.1:" + free_port();
+  TestInput input("rist://@" + place + "?profile=simple&buffer=50");
+  ASSERT_TRUE(input.logs("listening on"));
+  const TestSocket sender;
+  Bytes sent;
+  // Both count from the same number, and send from one port.
+  for (const std::uint32_t life : {2, 4}) {
+    const Bytes stream = ts::joined(ts::TestStream({.seed = life}).frames(10));
+    rist::SentFlow flow(life, 1s, std::nullopt);
+    for (size_t at = 0; at < stream.size(); at += ts::kPacketBytes) {
+      flow.add({}, {}, ByteView(stream).subspan(at, ts::kPacketBytes), [&](ByteView packet) {
+        sender.send(place, packet);
+        return true;
+      });
+    }
+    sent = ts::joined({sent, stream});
+    ASSERT_TRUE(input.receives(sent)) << life;
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::io
