@@ -17,6 +17,20 @@ HostRecord& AsRun::Feed::host(const std::string& site, const std::string& name) 
   return sites[site][name];
 }
 
+bool AsRun::Feed::is_alias(const std::string& site) const {
+  const auto found = sites.find(site);
+  return hosts_of_sites.contains(site) && found != sites.end() && found->second.size() == 1 &&
+         found->second.contains(site) && found->second.at(site).boots.empty();
+}
+
+FeedRecord AsRun::owed_by(const Feed& feed, UtcTime now) const {
+  FeedRecord owed = feed.owed;
+  owed.expect_where_untold(span_);
+  if (feed.has_match && now > span_.from)
+    owed.expected.push_back({{span_.from, std::min(span_.to, now)}});
+  return owed;
+}
+
 void AsRun::add(const NodeEntry& named, bool first_hand) {
   const Entry& entry = named.entry;
   Feed& feed = feeds_[named.feed];
@@ -41,14 +55,15 @@ void AsRun::add(const NodeEntry& named, bool first_hand) {
 std::vector<SiteReport> AsRun::sites(UtcTime now) const {
   std::vector<SiteReport> reports;
   for (const auto& [feed_name, feed] : feeds_) {
-    const Accountant accountant(feed.owed, {{now - kStillOnItsWay, now + kStillOnItsWay}},
-                                Accountant(feed.owed).timelines_apart(feed.sites));
+    const FeedRecord owed = owed_by(feed, now);
+    const Accountant accountant(owed, {{now - kStillOnItsWay, now + kStillOnItsWay}},
+                                Accountant(owed).timelines_apart(feed.sites));
     for (const auto& [name, hosts] : feed.sites) {
-      // A host goes by its own name until it has heard that it may use its site's.
-      const bool is_alias = feed.hosts_of_sites.contains(name) && hosts.size() == 1 &&
-                            hosts.contains(name) && hosts.at(name).boots.empty();
-      if (is_alias) continue;
-      SiteReport& report = reports.emplace_back(accountant.site(hosts));
+      if (feed.is_alias(name)) continue;
+      const auto is_other = [&own = name, &all = feed](const std::string& site) {
+        return site != own && !all.is_alias(site);
+      };
+      SiteReport& report = reports.emplace_back(accountant.site(hosts, {}, is_other));
       report.feed = feed_name;
       report.site = name;
     }
@@ -70,7 +85,8 @@ std::vector<std::string> AsRun::remarks(const std::vector<SiteReport>& sites) co
       if (site.feed != name) continue;
       std::ranges::copy(site.account.unrecorded_spans, std::back_inserter(unrecorded));
     }
-    const Accountant accountant(feed.owed, {}, Accountant(feed.owed).timelines_apart(feed.sites));
+    const FeedRecord owed = owed_by(feed, kAllTime.to);
+    const Accountant accountant(owed, {}, Accountant(owed).timelines_apart(feed.sites));
     for (const Span& span :
          shared_with(accountant.untold_by_sources(), joined(std::move(unrecorded), 0s))) {
       if (span.to < span.from + 1s) continue;

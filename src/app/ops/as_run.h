@@ -18,6 +18,9 @@ class AsRun {
   /// operator named. Otherwise one edge could make all the others look absent.
   void add(const NodeEntry& named, bool first_hand = true);
 
+  /// The plan has `feed` on air for all of the span, so no record is needed to show that.
+  void expect_match(const std::string& feed) { feeds_[feed].has_match = true; }
+
   /// In order of feed and name. Entries for the last moments before `now` are still on their way,
   /// so nobody is blamed for those.
   [[nodiscard]] std::vector<SiteReport> sites(UtcTime now) const;
@@ -34,8 +37,14 @@ class AsRun {
     std::map<std::string, std::unordered_set<std::uint64_t>> seen;
     std::vector<NodeEntry> input_faults;
 
+    bool has_match = false;
+
     HostRecord& host(const std::string& site, const std::string& name);
+    /// A host goes by its own name until it has heard that it may use its site's.
+    [[nodiscard]] bool is_alias(const std::string& site) const;
   };
+
+  [[nodiscard]] FeedRecord owed_by(const Feed& feed, UtcTime now) const;
 
   Span span_;
   std::map<std::string, Feed> feeds_;

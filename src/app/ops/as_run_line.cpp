@@ -47,7 +47,9 @@ NodeEntry entry_of(const Json& line) {
                     .least_spare = line.contains("spare_us")
                                        ? std::optional(microseconds_at(line, "spare_us"))
                                        : std::nullopt,
-                    .untold = microseconds_at(line, "untold_us")}};
+                    .untold = microseconds_at(line, "untold_us"),
+                    .is_planned = line.value("planned", false),
+                    .is_repeated = line.value("repeated", false)}};
 }
 
 }  // namespace
@@ -78,6 +80,8 @@ std::string as_run_line(const NodeEntry& named) {
   if (entry.bytes) line["bytes"] = *entry.bytes;
   if (entry.least_spare) line["spare_us"] = *entry.least_spare / 1us;
   add("untold_us", entry.untold / 1us);
+  add("planned", entry.is_planned);
+  add("repeated", entry.is_repeated);
   add("subject", entry.subject);
   add("message", entry.message);
   return json_text(line);

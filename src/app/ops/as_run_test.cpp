@@ -54,6 +54,15 @@ class AsRunTest : public testing::Test {
                       .spoiled = gap ? to - from : 0s,
                       .clock_error = gap ? 0s : to / 10'000}};
   }
+  /// A source's word on `host`, which is owed the feed at `site` if that is named.
+  NodeEntry claim(std::string_view kind, Duration at, const char* host = "",
+                  const char* site = "") {
+    NodeEntry named = entry("main", kOnAirEntry, at, at);
+    named.entry.kind = kind;
+    named.entry.subject = host;
+    named.entry.message = site;
+    return named;
+  }
   /// "lima" plays 30 s with a gap over midnight, and "oslo" dies after 10 s.
   std::vector<NodeEntry> match() {
     std::vector entries{entry("lima", kPlayedEntry, 0s, 10s), entry("lima", kPlayedEntry, 10s, 19s),
@@ -674,12 +683,9 @@ TEST_F(AsRunTest, NumbersLeftForATimeWithNoInputAreMissedOnlyIfThePicturesWereLo
 
 TEST_F(AsRunTest, ASiteIsNotTakenForNewBecauseTheSourcesHaveLostTheirRecords) {
   AsRun as_run(kStart, kStart + 1h);
-  NodeEntry claim = entry("main", kOnAirEntry, 30s, 30s);
-  claim.entry.kind = kOwedEntry;
-  claim.entry.subject = claim.entry.message = "lima";
   for (const NodeEntry& named :
-       {claim, entry("main", kOnAirEntry, 30s, 40s), entry("lima", kPlayedEntry, 30s, 40s),
-        entry("oslo", kPlayedEntry, 0s, 40s)}) {
+       {claim(kOwedEntry, 30s, "lima", "lima"), entry("main", kOnAirEntry, 30s, 40s),
+        entry("lima", kPlayedEntry, 30s, 40s), entry("oslo", kPlayedEntry, 0s, 40s)}) {
     as_run.add(named);
   }
   const std::vector<SiteReport> sites = as_run.sites(now_);
@@ -722,9 +728,7 @@ TEST_F(AsRunTest, OneEdgesClaimsMakeNoOtherLookAbsent) {
 TEST_F(AsRunTest, ASiteIsOwedNothingBeforeItExistsAndHasARowIfItNeverCame) {
   std::vector entries{entry("main", kOnAirEntry, 0s, 60s), entry("lima", kPlayedEntry, 33s, 60s)};
   for (const auto& [site, from] : {std::pair{"lima", 30s}, {"oslo", 0s}}) {
-    Entry& claim = entries.emplace_back(entry("main", kOnAirEntry, from, from)).entry;
-    claim.kind = kOwedEntry;
-    claim.subject = claim.message = site;
+    entries.push_back(claim(kOwedEntry, from, site, site));
   }
   write("one", entries);
   const std::vector<SiteReport> sites = report(0s, 1h);
@@ -733,6 +737,75 @@ TEST_F(AsRunTest, ASiteIsOwedNothingBeforeItExistsAndHasARowIfItNeverCame) {
   EXPECT_EQ(sites[0].account.joining, 3s);
   EXPECT_EQ(sites[1].account.unrecorded, 50s);
   EXPECT_EQ(sites[1].account.joining, 10s);
+}
+
+TEST_F(AsRunTest, ASiteThatWasOwedTheFeedBeforeTheRecordBeginsHasNoTimeToJoin) {
+  std::vector entries{entry("main", kOnAirEntry, 20s, 50s), claim(kOwedEntry, 21s, "lima", "lima"),
+                      entry("lima", kPlayedEntry, 40s, 50s)};
+  entries[1].entry.is_repeated = true;
+  write("one", entries);
+  EXPECT_EQ(total(0s, 1h).unrecorded, 20s);
+}
+
+TEST_F(AsRunTest, AHostIsOwedTheFeedAtOneSiteAtATime) {
+  std::vector entries{entry("main", kOnAirEntry, 0s, 90s), claim(kOwedEntry, 0s, "rome", "rome"),
+                      entry("rome", kPlayedEntry, 0s, 30s), claim(kOwedEntry, 30s, "rome", "italy"),
+                      entry("rome", kPlayedEntry, 30s, 70s)};
+  entries[4].site = "italy";
+  write("one", entries);
+  const std::vector<SiteReport> sites = report(0s, 1h);
+  EXPECT_EQ(sites.at(0).account.unrecorded, 20s);
+  EXPECT_EQ(sites.at(1).account.unrecorded, 0s);
+}
+
+TEST_F(AsRunTest, ARollCallEndsTheDebtOfThoseWhomThePlanHasDroppedAndOfNoOther) {
+  std::vector entries{claim(kOwedEntry, 0s, "dropped", "dropped"),
+                      claim(kOwedEntry, 0s, "kept", "kept"),
+                      claim(kOwedEntry, 30s, "kept", "kept"),
+                      claim(kOwedEntry, 0s, "unplanned", "unplanned"),
+                      claim(kRollCallEntry, 0s),
+                      claim(kRollCallEntry, 30s),
+                      entry("main", kOnAirEntry, 40s, 60s)};
+  for (NodeEntry& named : std::span(entries).first(3)) named.entry.is_planned = true;
+  write("one", entries);
+  const std::vector<SiteReport> sites = report(0s, 1h);
+  EXPECT_EQ(sites.at(0).account.unrecorded, 0s);
+  EXPECT_EQ(sites.at(1).account.unrecorded, 20s);
+  EXPECT_EQ(sites.at(2).account.unrecorded, 20s);
+}
+
+TEST_F(AsRunTest, ASiteIsNotOwedWhatWasStillToPlayWhenItsRightEnded) {
+  std::vector entries{entry("main", kOnAirEntry, 0s, 30s), entry("lima", kPlayedEntry, 0s, 12s),
+                      claim(kOwedEntry, 0s, "lima", "lima"), claim(kExcludedEntry, 20s, "lima")};
+  entries[3].entry.untold = 8s;
+  write("one", entries);
+  EXPECT_EQ(total(0s, 1h).unrecorded, 0s);
+}
+
+TEST_F(AsRunTest, TheTimeInWhichASourceThatWasOnAirIsDownIsOwed) {
+  for (const bool was_off_air : {false, true}) {
+    std::vector entries{entry("main", kOnAirEntry, 0s, 10s), entry("lima", kPlayedEntry, 0s, 10s),
+                        claim(kOwedEntry, 0s, "lima", "lima"),
+                        claim(kOwedEntry, 40s, "lima", "lima")};
+    entries[0].entry.untold = was_off_air ? 0s : kEntryPeriod;
+    fs::remove_all(root_);
+    write("one", entries);
+    EXPECT_EQ(total(0s, 1h).unrecorded, was_off_air ? 0s : 30s);
+    EXPECT_EQ(total(15s, 25s).unrecorded, was_off_air ? 0s : 10s);
+  }
+}
+
+TEST_F(AsRunTest, AllOfAMatchIsOwedThoughNoSourceTellsOfIt) {
+  AsRun as_run(kStart, kStart + 1min);
+  for (const NodeEntry& named :
+       {claim(kOwedEntry, -1min, "lima", "lima"), entry("main", kOnAirEntry, 12s, 40s),
+        entry("lima", kPlayedEntry, 12s, 40s)}) {
+    as_run.add(named);
+  }
+  as_run.expect_match("final");
+  const std::vector<SiteReport> sites = as_run.sites(now_);
+  EXPECT_EQ(sites.at(0).account.unrecorded, 32s);
+  EXPECT_EQ(as_run.remarks(sites).size(), 2U);
 }
 
 TEST_F(AsRunTest, ASourceBackWithAnOldDiskSaysWhatItDoesNotKnow) {

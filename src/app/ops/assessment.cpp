@@ -17,7 +17,6 @@ using enum Severity;
 
 /// More than this in a minute at 60 fps is under 99.9%.
 constexpr std::uint64_t kTolerableMisses = 3;
-constexpr Duration kKeyNotice = 14 * 24h;
 constexpr Duration kFrozenAfter = 1s;
 
 /// Something wrong at one node or site. Those with the same `of_many` share an alarm.
@@ -110,6 +109,11 @@ void judge_losses(const FrameTally& tally, std::vector<Finding>& findings) {
   }
 }
 
+Finding expiring_key(UtcTime expires) {
+  return {kWarning, " has a key that expires on " + utc_text(expires).substr(0, 10),
+          " have keys that expire within two weeks"};
+}
+
 std::vector<Finding> judge(const NodeView& node, const NodeStatus& own, bool is_on_air) {
   // All that such a node last said is out of date.
   if (auto finding = judge_standing(node)) return {std::move(*finding)};
@@ -134,9 +138,7 @@ std::vector<Finding> judge(const NodeView& node, const NodeStatus& own, bool is_
   }
   judge_losses(node.tally, findings);
   if (own.date && summary.key_expires > UtcTime{} && summary.key_expires < *own.date + kKeyNotice) {
-    findings.push_back({kWarning,
-                        " has a key that expires on " + utc_text(summary.key_expires).substr(0, 10),
-                        " have keys that expire within two weeks"});
+    findings.push_back(expiring_key(summary.key_expires));
   }
   if (summary.role == Role::kEdge && summary.state == NodeState::kLive) {
     judge_live_edge(summary, own.latency, findings);
@@ -288,6 +290,15 @@ void add_alarms_of_input(const Snapshot& snapshot, std::vector<Alarm>& alarms) {
                                 to_string(worst->tally.last_upstream_cause))});
 }
 
+void add_alarm_of_other_keys(const ClusterSnapshot& cluster, std::vector<Alarm>& alarms) {
+  const auto& keys = cluster.other_expiring_keys;
+  if (keys.empty()) return;
+  const Finding finding = expiring_key(keys.begin()->second);
+  alarms.push_back({kWarning, keys.size() == 1
+                                  ? keys.begin()->first + finding.of_one
+                                  : counted(keys.size(), "waiting node") + finding.of_many});
+}
+
 /// A relay's death is only protection gone, unless a node that it fed has found no other supplier.
 void soften_if_harmless(const NodeView& node, const ClusterSnapshot& cluster, Finding& finding) {
   if (node.summary->role != Role::kRelay || node.standing != Standing::kSilent) return;
@@ -333,6 +344,7 @@ std::vector<Alarm> gather_alarms(const Snapshot& snapshot, Cuts cuts) {
       if (!cuts.explains(node, finding)) alarms.add(*node.summary, finding);
     }
   }
+  add_alarm_of_other_keys(cluster, cuts.alarms);
   return alarms.worst_first(std::move(cuts.alarms));
 }
 
@@ -489,7 +501,9 @@ std::optional<std::string> unhealthy(const Snapshot& snapshot, LocalTime now) {
   if (frozen(snapshot, now)) return "frozen";
   const NodeView* self = snapshot.own_view();
   if (state != NodeState::kLive || self == nullptr) return std::nullopt;
-  if (self->summary->delivers_nothing) return std::string(state_name(*self));
+  // Viewers could still be served, and a balancer that sent none would keep it so.
+  if (self->summary->delivers_nothing && !self->summary->viewers)
+    return std::string(state_name(*self));
   return snapshot.lacks_playlist ? std::optional("no playlist yet") : std::nullopt;
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <set>
 #include <unordered_set>
 
 #include "app/ops/assessment.h"
@@ -92,16 +93,18 @@ void add_legs(Exposition& out, const std::vector<LegStatus>& legs) {
   }
 }
 
+void add_key_expiry(Exposition& out, UtcTime expires) {
+  out.add("key_expiry_timestamp_seconds", "When the node's key expires.",
+          expires.time_since_epoch());
+}
+
 void add_summary(Exposition& out, const NodeView& view) {
   const NodeSummary& node = *view.summary;
   out.add("stalled", "1 while the feed is not reaching the node.",
           node.state == NodeState::kStalled);
   out.add("troubles", "How many things the node says stand in the way of the promises.",
           node.troubles.size());
-  if (node.key_expires > UtcTime{}) {
-    out.add("key_expiry_timestamp_seconds", "When the node's key expires.",
-            node.key_expires.time_since_epoch());
-  }
+  if (node.key_expires > UtcTime{}) add_key_expiry(out, node.key_expires);
   out.add("clock_locked", "1 while the node's clock is sure enough to play by.", node.clock.locked);
   out.add("clock_trusted", "1 while the node's trusted clock is in force.",
           node.clock.using_trusted_clock);
@@ -182,14 +185,24 @@ void add_own(Exposition& out, const Snapshot& snapshot) {
 }
 
 void add_nodes(Exposition& out, const Snapshot& snapshot) {
+  std::set<std::string> twins;
+  for (const SiteView& site : snapshot.cluster.sites) {
+    if (site.hosts.size() > 1) twins.insert(site.name);
+  }
+  for (const auto& [name, expires] : snapshot.cluster.other_expiring_keys) {
+    out.select("lockstep_site_", label("feed", snapshot.own.feed) + ',' + label("site", name));
+    add_key_expiry(out, expires);
+  }
   for (const NodeView& node : snapshot.cluster.nodes) {
     if (!node.answers() && !is_unheard(node.standing)) continue;
     const NodeSummary& summary = *node.summary;
+    // One of a site's hosts may bear the site's name.
+    const bool is_host = !summary.given_site.empty() || twins.contains(summary.site());
     out.select(
         "lockstep_site_",
         fmt::format("{},{},{},{}{}", label("feed", snapshot.own.feed), label("site", summary.name),
                     label("role", to_string(summary.role)), label("region", summary.region),
-                    summary.given_site.empty() ? "" : ',' + label("host_of", summary.site())));
+                    is_host ? ',' + label("host_of", summary.site()) : ""));
     out.add("up", "1 while the node answers the source.", node.answers());
     if (!node.answers()) continue;
     out.add("key_shared", "1 while two hosts run with the node's key.", node.key_shared);

@@ -194,6 +194,8 @@ void show_report(const ReportOptions& options) {
     std::ranges::move(reading.remarks, std::back_inserter(report.record.remarks));
   }
   for (const std::string& remark : report.record.remarks) fmt::print(stderr, "{}\n", remark);
+  for (const std::string& feed : match ? match->feeds : std::vector<std::string>{})
+    as_run.expect_match(feed);
   report.sites = as_run.sites(utc_now());
   if (match) {
     report.match_length = to - from;

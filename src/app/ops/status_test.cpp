@@ -464,6 +464,29 @@ TEST(Metrics, ASourceSpeaksForEverySiteAndAnEdgeForItself) {
   EXPECT_THAT(metrics_text(only(snapshot)), Not(HasSubstr("lockstep_site_")));
 }
 
+TEST(Metrics, AHostThatBearsItsSitesNameIsStillOneOfItsHosts) {
+  Snapshot snapshot = healthy_cluster(2, 3);
+  make_twins(snapshot, "edge-0", "edge-0", "edge-1");
+  change(snapshot, "edge-0", [](NodeSummary& edge) { edge.given_site.clear(); });
+  EXPECT_THAT(metrics_text(only(snapshot)),
+              HasSubstr(R"(site="edge-0",role="edge",region="na",host_of="edge-0"} 1)"));
+}
+
+TEST(Metrics, GiveTheKeyOfANodeThatIsWaitingForItsRight) {
+  Snapshot snapshot = healthy_cluster(2, 3);
+  snapshot.cluster.other_expiring_keys["rome"] = kTestDate + 72h;
+  EXPECT_THAT(metrics_text(only(snapshot)),
+              HasSubstr(R"(lockstep_site_key_expiry_timestamp_seconds{feed="final",site="rome"})"));
+  EXPECT_THAT(assess(snapshot).alarms.at(0).text, HasSubstr("rome has a key that expires"));
+}
+
+TEST(Metrics, ASiteThatWasShutDownIsStillDark) {
+  Snapshot snapshot = healthy_cluster(2, 3);
+  change(snapshot, "edge-0").standing = Standing::kStopped;
+  EXPECT_THAT(metrics_text(only(snapshot)),
+              HasSubstr(R"(lockstep_delivery_hosts_delivering{feed="final",site="edge-0"} 0)"));
+}
+
 TEST(Metrics, PassPromtool) {
   if (!succeeds("command -v promtool")) GTEST_SKIP() << "needs promtool";
   for (const char* name : {"main", "edge-2"}) {

@@ -107,7 +107,9 @@ bool Destinations::output(const Cue& cue) {
 std::vector<OutputDeliveries> Destinations::take_deliveries() {
   const std::scoped_lock lock(writing_);
   std::vector<OutputDeliveries> all = outputs_.take_deliveries();
-  if (viewers_feed_) all.push_back({"viewers", std::exchange(given_to_viewers_, {})});
+  if (viewers_feed_)
+    all.push_back(
+        {"viewers", std::exchange(given_to_viewers_, {}), !viewers_feed_->take_was_watched()});
   return all;
 }
 

@@ -56,6 +56,8 @@ class ServedFeed {
   /// Connections that last asked for this feed, other than monitors.
   Headcount viewers;
   Headcount streams;
+  /// Set by each viewer's request, as its connection may be too short to be counted.
+  mutable std::atomic<bool> was_asked = false;
 
  private:
   static constexpr size_t kFramesKept = 300;

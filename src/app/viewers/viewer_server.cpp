@@ -183,6 +183,10 @@ void ViewerFeed::publish(const FramePtr& frame, LocalTime due) {
 
 void ViewerFeed::note_stall(Cause cause) { feed_->served->is_cut_off = is_local(cause); }
 
+bool ViewerFeed::take_was_watched() {
+  return feed_->served->was_asked.exchange(false) || feed_->served->viewers.get() > 0;
+}
+
 ViewerFeedStatus ViewerFeed::status() const {
   return {.viewers = feed_->served->viewers.get(),
           .streams = feed_->served->streams.get(),

@@ -83,6 +83,8 @@ class ViewerFeed {
 
   /// From any thread; takes no lock.
   [[nodiscard]] ViewerFeedStatus status() const;
+  /// Whether it has had a viewer since the last call.
+  bool take_was_watched();
 
  private:
   ViewerServer::State& server_;

@@ -42,7 +42,10 @@ void ViewerService::handle_request(HttpConnection& connection, const HttpRequest
   }
   if (!target.programme.empty()) return list_renditions(connection, target, selected, sharing);
   const std::shared_ptr<const ServedFeed>& served = selected.feeds.front();
-  if (!target.is_monitor) connection.take_place(served->viewers.place());
+  if (!target.is_monitor) {
+    connection.take_place(served->viewers.place());
+    if (!served->was_asked) served->was_asked = true;
+  }
   FeedService& service = feeds_.try_emplace(served->name, served).first->second;
   service.handle_request(connection, request, target, sharing, until);
 }

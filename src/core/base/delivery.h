@@ -34,6 +34,10 @@ struct FrameFate {
 struct OutputDeliveries {
   std::string output;
   std::vector<FrameFate> frames;
+  /// It only offers the frames, and nobody has asked for any since the last time.
+  bool is_unwatched = false;
+  /// A reload has taken it away, so it is given no more.
+  bool is_closing = false;
 };
 
 /// An output that nobody asks stops noting deliveries at this many.

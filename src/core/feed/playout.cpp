@@ -23,6 +23,8 @@ constexpr Duration kDryAfter = 60ms;
 constexpr Duration kSourceUnheard = 700ms;
 /// A new edge first looks for a supplier, and then asks for nothing that is nearly due.
 constexpr Duration kTimeToJoin = 2s;
+/// From an edge's start, with a handshake on a long and lossy path.
+constexpr Duration kTimeToFindFeed = 3s;
 /// How far two sources' times for one picture can differ. Further apart, the input itself repeats.
 constexpr Duration kRepeatsWithin = 1s;
 
@@ -221,7 +223,7 @@ std::optional<Duration> Playout::time_to_spare() const {
 void Playout::advance(LocalTime now, bool in_contact) {
   in_contact_ = in_contact;
   next_wake_ = kNever;
-  if (!feed_.has_epoch()) return;
+  if (!feed_.has_epoch()) return wait_for_feed(now);
   if (std::holds_alternative<Waiting>(state_)) state_ = Starting{now};
   follow_epoch();
 
@@ -446,7 +448,8 @@ void Playout::note_played(LocalTime at, const FramePtr& frame) {
                     fmt::format("playing from frame {}", frame->number),
                     {{"epoch", frame->epoch}, {"number", frame->number}}});
   }
-  if (stalled()) events_.report({Severity::kInfo, "resume", "playing again"});
+  if (std::exchange(first_stall_, {}) || stalled())
+    events_.report({Severity::kInfo, "resume", "playing again"});
   state_ = Playing{at};
   last_played_ = frame;
   ++frames_output_;
@@ -519,12 +522,25 @@ void Playout::watch_for_stall(LocalTime now) {
   if (std::holds_alternative<Playing>(state_)) ++stalls_;
   state_ = Stalled{*cause};
   output_.note_stall(shift_, *cause);
+  report_stall(*cause);
+}
+
+void Playout::wait_for_feed(LocalTime now) {
+  auto* waiting = std::get_if<Waiting>(&state_);
+  if (waiting == nullptr) return;
+  waiting->since = std::min(waiting->since, now);
+  if (now < waiting->since + kTimeToFindFeed) return;
+  const Cause cause = in_contact_ ? kSourceSilent : kCutOff;
+  if (std::exchange(first_stall_, cause) != cause) report_stall(cause);
+}
+
+void Playout::report_stall(Cause cause) {
   // Every edge waits for its clock when it starts.
   const bool is_expected = cause == kOffAir || (cause == kUnlocked && !has_played());
   events_.report({is_expected ? Severity::kInfo : Severity::kError,
                   "stall",
-                  fmt::format("nothing to play: {}", to_string(*cause)),
-                  {{"cause", std::string(to_string(*cause))}}});
+                  fmt::format("nothing to play: {}", to_string(cause)),
+                  {{"cause", std::string(to_string(cause))}}});
 }
 
 }  // namespace lockstep

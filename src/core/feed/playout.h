@@ -59,7 +59,10 @@ class Playout {
   };
 
   /// No source has been heard of.
-  struct Waiting {};
+  /// For the feed's first word.
+  struct Waiting {
+    LocalTime since;
+  };
   struct Starting {
     LocalTime since;
   };
@@ -114,6 +117,8 @@ class Playout {
   [[nodiscard]] bool is_stalled_by(Cause cause) const;
   bool is_dry(LocalTime now);
   void watch_for_stall(LocalTime now);
+  void wait_for_feed(LocalTime now);
+  void report_stall(Cause cause);
 
   const Feed& feed_;
   const FeedClock& clock_;
@@ -143,7 +148,9 @@ class Playout {
   /// Who signs the epoch that the node follows, and who signed the one before.
   std::optional<Certificate> source_;
   std::optional<Certificate> previous_source_;
-  std::variant<Waiting, Starting, Playing, Stalled> state_;
+  std::variant<Waiting, Starting, Playing, Stalled> state_ = Waiting{kNever};
+  /// Logged while it was waiting. The frames that it then finds past are still no loss.
+  std::optional<Cause> first_stall_;
   bool in_contact_ = false;
   LocalTime next_wake_ = kNever;
   std::uint64_t frames_output_ = 0;

@@ -762,5 +762,20 @@ TEST_F(PlayoutTest, ACutOffEdgeReportsOneStallAndItsEnd) {
   EXPECT_THAT(told("gap"), ElementsAre("skipped frames 1 to 10: cut off from the feed"));
 }
 
+TEST_F(PlayoutTest, AnEdgeThatNeverHearsOfTheFeedLogsAStall) {
+  const Feed unheard{host.links, log};
+  Playouts starting{unheard, clock, freezes, host, *this};
+  const auto wait = [&](Duration span, bool in_contact) {
+    for (const LocalTime end = now + span; now < end; now += 100ms)
+      starting.advance(now, in_contact);
+  };
+  wait(2s, false);
+  EXPECT_THAT(told("stall"), testing::IsEmpty());
+  wait(10s, false);
+  wait(10s, true);
+  EXPECT_THAT(told("stall"), ElementsAre("nothing to play: cut off from the feed",
+                                         "nothing to play: no word from the source"));
+}
+
 }  // namespace
 }  // namespace lockstep

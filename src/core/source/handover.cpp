@@ -179,7 +179,7 @@ std::optional<Handover> continue_same_input(const Intake& intake, const Shadow& 
 }
 
 Handover start_after_gap(const Intake& intake, const Shadow& shadow, const Beacon& last,
-                         FeedTime now, FeedTime input_zero) {
+                         FeedTime now, FeedTime input_zero, Duration encoder_delay) {
   const bool needs_keyframe = is_another_encoders(intake, shadow, input_zero);
   // What a failing leader has numbered beyond a hole is of no use to decoders.
   const Frame* last_of_use = needs_keyframe ? last_before_hole(shadow, last, now) : nullptr;
@@ -197,8 +197,9 @@ Handover start_after_gap(const Intake& intake, const Shadow& shadow, const Beaco
     handover.published = {*numbered.stamp, numbered.newest.capture};
 
   // Numbers are left for the frames that nobody carried, so that edges account for them as a gap.
+  // If none that is here will do, the next to come is sent, however little time it has.
   const FeedTime start =
-      intake.holds(first) ? capture_of(intake[first], input_zero) : std::max(now, earliest);
+      intake.holds(first) ? capture_of(intake[first], input_zero) : now - encoder_delay;
   // If the last source had no input, the encoder may have paused, so only what we have seen counts.
   const FrameNumber seen =
       needs_keyframe ? 0 : frames_passed_over(intake, first, numbered, input_zero);
@@ -286,9 +287,10 @@ bool has_other_stamps(const Intake& intake, const Beacon& last, FeedTime input_z
 }
 
 Handover plan_handover(const Intake& intake, const Shadow& shadow, const Beacon& last, FeedTime now,
-                       FeedTime input_zero) {
+                       FeedTime input_zero, Duration encoder_delay) {
   std::optional<Handover> same = continue_same_input(intake, shadow, last, now, input_zero);
-  return same ? *std::move(same) : start_after_gap(intake, shadow, last, now, input_zero);
+  return same ? *std::move(same)
+              : start_after_gap(intake, shadow, last, now, input_zero, encoder_delay);
 }
 
 }  // namespace lockstep

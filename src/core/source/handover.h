@@ -72,6 +72,6 @@ bool has_other_stamps(const Intake& intake, const Beacon& last, FeedTime input_z
 /// `input_zero` is the feed time of a frame captured at LocalTime{}. If the shadow's frames are
 /// found in the intake, both sources have the same encoder and the numbers simply continue.
 Handover plan_handover(const Intake& intake, const Shadow& shadow, const Beacon& last, FeedTime now,
-                       FeedTime input_zero);
+                       FeedTime input_zero, Duration encoder_delay = {});
 
 }  // namespace lockstep

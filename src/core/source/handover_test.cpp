@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "core/source/capture_offset.h"
+#include "core/source/recent_frames.h"
 #include "core/ts/test_stream.h"
 
 namespace lockstep {
@@ -93,6 +94,34 @@ TEST(Handover, ASourceWithNoFrameInCommonCountsTheGapByStampsThoughTheEncoderIsL
   EXPECT_EQ(first_number(stamp_at_zero(frames[0], kZero)), kFirstNumber + 18);
   EXPECT_EQ(first_number(stamp_at_zero(frames[0], kZero + 1min)), kFirstNumber + 61)
       << "another encoder's stamps count nothing";
+}
+
+TEST(Handover, ASourceWithLittleTimeToSendLeavesNumbersOnlyUpToItsNextFrame) {
+  const Intake intake;
+  for (const auto& [latency, delay] : {std::pair{1200, 1000ms}, {200, 0ms}}) {
+    const Beacon last{.time = kZero + delay,
+                      .next_frame = kFirstNumber + 1,
+                      .latency = Millis16(latency),
+                      .input = InputState::kReceiving,
+                      .frames_per_second = 50};
+    Beacon beacon = last;
+    beacon.newest_capture = kZero;
+    const FeedTime now = kZero + delay + (20 * kFrameTime);
+    EXPECT_EQ(plan_handover(intake, Shadow(intake), beacon, now, kZero, delay).first_number,
+              kFirstNumber + 20);
+  }
+}
+
+TEST(Handover, TheRateThatCountsAGapIsNotTakenFromWithinOneBurst) {
+  RecentFrames recent;
+  Beacon beacon{.input = InputState::kReceiving};
+  for (int frame = 0; frame < 900; ++frame) {
+    beacon.time = kZero + (frame / 90 * 1800ms) + (frame % 90 * 100us);
+    recent.add({.capture = beacon.time, .deadline = beacon.time + 3s});
+    if (frame % 90 == 89) recent.describe(beacon);
+  }
+  EXPECT_LE(beacon.frames_per_second, 101);
+  EXPECT_GE(beacon.frames_per_second, 50);
 }
 
 TEST(Handover, NumbersAreLeftForThePicturesSeenWhileTheLastSourceHadNoInput) {

@@ -6,6 +6,8 @@ namespace {
 /// Several keyframes long, so that the rate does not ripple with them.
 constexpr Duration kRateWindow = 4s;
 constexpr Duration kLeastRateWindow = 950ms;
+constexpr Duration kLongestBurst = 300ms;
+constexpr float kMostFramesASecond = 250;
 /// Added to a short span, so that a few large frames in a row do not pass for a faster feed.
 constexpr Duration kSurgeDoubt = 100ms;
 /// A past rate halves in two hours. So it outlasts a half-time, and in the end gives way to an
@@ -50,7 +52,14 @@ void RecentFrames::describe(Beacon& beacon) {
   }
   if (frames == 0) return;
   const double seconds = to_seconds(newest - start);
-  beacon.frames_per_second = static_cast<float>(frames / seconds);
+  // An encoder that sends in bursts has no rate to show within one.
+  const Duration all = newest - entries_.front().capture;
+  if (newest - start >= std::min(kLongestBurst, all)) {
+    beacon.frames_per_second = static_cast<float>(frames / seconds);
+  } else if (beacon.frames_per_second > kMostFramesASecond) {
+    beacon.frames_per_second =
+        static_cast<float>(static_cast<double>(entries_.size() - 1) / to_seconds(all));
+  }
   if (newest - start >= kLeastRateWindow)
     beacon.bits_per_second = static_cast<float>(bits / seconds);
   beacon.bits_per_second = std::max(beacon.bits_per_second, static_cast<float>(surge_bps));

@@ -309,7 +309,7 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
     handover = *understudy_.position();
   } else if (signed_epoch != nullptr) {
     handover = plan_handover(intake_, shadow_, signed_epoch->beacon.body, clock_.to_feed(now),
-                             publisher_.input_zero(now));
+                             publisher_.input_zero(now), settings_.encoder_delay);
     // Just after a restart there may be no bytes to compare. A mark or the stamps show two
     // encoders.
     handover.needs_keyframe |=

@@ -19,6 +19,10 @@ constexpr Duration kTimeToJoin = 10s;
 constexpr Duration kUnseenPause = 2s;
 /// A source dates its input as it comes, which is later than its capture by up to this.
 constexpr Duration kLongestEncoderDelay = 10s;
+/// Older records do not say what it was.
+constexpr Duration kUsualLatency = 1200ms;
+/// From an edge's letting go of the feed until a source notes that its right has ended.
+constexpr Duration kNotedWithin = 800ms;
 /// Steady play is held in runs this long, or a match at a thousand sites would fill the memory.
 constexpr Duration kLongestRun = 5min;
 
@@ -109,7 +113,8 @@ Spell spell_of(const Entry& entry, const Span& within) {
           .dating = entry.dating,
           .first = entry.first,
           .last = entry.last,
-          .frame = (entry.to - entry.from) / frames};
+          .frame = (entry.to - entry.from) / frames,
+          .goes_on = entry.kind == kOnAirEntry && entry.untold > 0s};
 }
 
 bool reaches_into(const Entry& entry, const Span& span) {
@@ -122,6 +127,7 @@ void add_piece(std::vector<Spell>& spells, const Spell& piece) {
       spells.back().dating.offset == piece.dating.offset &&
       spells.back().span.to == piece.span.from) {
     spells.back().span.to = piece.span.to;
+    spells.back().goes_on = piece.goes_on;
   } else {
     spells.push_back(piece);
   }
@@ -174,6 +180,10 @@ std::vector<Span> time_to_join(const std::vector<UtcTime>& starts, const Coverag
 
 void FeedRecord::add_from_source(const Entry& entry, const Span& within) {
   if (entry.says_who_is_owed()) claims[entry.subject].push_back(entry);
+  const bool tells_air =
+      entry.kind == kOnAirEntry || entry.kind == kNoInputEntry || entry.kind == kOffAirEntry;
+  if (tells_air && entry.to <= within.from && (!before || entry.to > before->span.to))
+    before = spell_of(entry, kAllTime);
   if (!reaches_into(entry, within)) return;
   if (entry.kind == kOnAirEntry) add_piece(on_air, spell_of(entry, within));
   if (entry.kind == kNoInputEntry) add_piece(no_input, spell_of(entry, within));
@@ -185,6 +195,36 @@ void FeedRecord::add_from_edge(const Entry& entry, const Span& within) {
   if (entry.kind == kPlayedEntry) played.push_back(spell_of(entry, within));
   if (entry.kind == kStalledEntry && entry.subject == to_string(Cause::kNoInput)) {
     add_piece(no_input, spell_of(entry, within));
+  }
+}
+
+void FeedRecord::expect_where_untold(const Span& within) {
+  const auto in_feed_time = [](UtcTime date, const Dating& dating) { return date - dating.offset; };
+  // By timeline: the times of which a source tells. One that takes the lead names the edges.
+  std::map<std::uint32_t, std::vector<Span>> told;
+  for (const auto* spells : {&on_air, &no_input, &off_air}) {
+    for (const Spell& spell : *spells) {
+      told[spell.dating.timeline].push_back(
+          {in_feed_time(spell.span.from, spell.dating), in_feed_time(spell.span.to, spell.dating)});
+    }
+  }
+  for (const auto& [name, its_claims] : claims) {
+    for (const Entry& claim : its_claims) {
+      const UtcTime at = in_feed_time(claim.from, claim.dating);
+      if (!claim.is_repeated) told[claim.dating.timeline].push_back({at, at});
+    }
+  }
+  for (auto& [timeline, spans] : told) spans = joined(std::move(spans), 0s);
+  std::vector<Spell> ends = on_air;
+  if (before) ends.push_back(*before);
+  for (const Spell& spell : ends) {
+    const std::vector<Span>& spans = told[spell.dating.timeline];
+    const auto next =
+        std::ranges::upper_bound(spans, in_feed_time(spell.span.to, spell.dating), {}, &Span::to);
+    if (!spell.goes_on || next == spans.end()) continue;
+    const Span span{std::max(spell.span.to, within.from),
+                    std::min(next->from + spell.dating.offset, within.to)};
+    if (span.to > span.from + kUnseenPause) expected.push_back({span, spell.dating});
   }
 }
 
@@ -228,15 +268,17 @@ Accountant::Accountant(const FeedRecord& feed, std::vector<Span> unsettled, cons
   no_input_ = joined(steady(feed.no_input, {}), 0s);
   no_input_ = uncovered(no_input_, disproved(no_input_, on_air_by_sources_));
   off_air_ = steady(feed.off_air, {});
+  const std::vector<Span> known_on_air = joined(steady(spells, {}), kSeam);
+  append(spells, feed.expected);
   on_air_ = steady(spells, unsettled_);
   const std::vector<Span> all_on_air = joined(steady(spells, {}), kSeam);
   // An edge that is shut down after the last frame is not absent from anything.
   for (const Span& span : steady(feed.no_input, unsettled_)) {
     if (!all_on_air.empty() && span.to <= all_on_air.back().to) on_air_.push_back(span);
   }
-  if (!feed.on_air.empty()) {
+  if (!feed.on_air.empty() || !feed.expected.empty()) {
     std::vector<Span> told = on_air_by_sources_;
-    lost_by_sources_ = uncovered(all_on_air, told);
+    lost_by_sources_ = uncovered(known_on_air, told);
     // Without a source's record, a time when a site had no right would look like an absence.
     append(on_air_, steady(between_runs(feed.played), unsettled_));
     append(told, no_input_);
@@ -305,7 +347,7 @@ Accountant::Delays Accountant::timelines_apart(
   return delays;
 }
 
-SiteReport Accountant::site(const SiteRecord& hosts, UtcTime from) const {
+SiteReport Accountant::site(const SiteRecord& hosts, UtcTime from, const IsOther& is_other) const {
   SiteReport site;
   std::vector<Span> on_air = forgotten_by_sources(hosts);
   append(on_air, on_air_);
@@ -317,7 +359,7 @@ SiteReport Accountant::site(const SiteRecord& hosts, UtcTime from) const {
   UtcTime slowest = kAllTime.to;
   UtcTime furthest{};
   for (const auto& [name, host] : hosts) {
-    const Excuses excuses = excuses_of(name, host);
+    const Excuses excuses = excuses_of(name, host, is_other);
     std::vector<Entry> stalls;
     const Coverage& whole =
         whole_hosts.emplace_back(overlay(parts_of(host.boots, excuses.spans, stalls)));
@@ -438,13 +480,36 @@ std::vector<Span> Accountant::untold_by(const HostRecord& host, const Coverage& 
   return spans;
 }
 
-Accountant::Excuses Accountant::excuses_of(const std::string& name, const HostRecord& host) const {
-  std::map<UtcTime, bool> is_owed_from;
-  if (const auto found = feed_.claims.find(name); found != feed_.claims.end()) {
-    for (const Entry& claim : found->second) {
-      is_owed_from[steady(claim).from] = claim.kind != kExcludedEntry;
+std::map<UtcTime, bool> Accountant::changes_for(const std::string& name,
+                                                const IsOther& is_other) const {
+  std::map<UtcTime, const Entry*> claims;
+  // A roll call has the date of the claims that it follows, and gives way to them.
+  for (const std::string& subject : {std::string(), name}) {
+    const auto found = feed_.claims.find(subject);
+    if (found == feed_.claims.end()) continue;
+    for (const Entry& claim : found->second) claims[steady(claim).from] = &claim;
+  }
+  std::map<UtcTime, bool> changes;
+  bool is_planned = false;
+  for (const auto& [at, claim] : claims) {
+    if (claim->kind == kRollCallEntry && !is_planned) continue;
+    is_planned = claim->is_planned;
+    const bool is_owed = claim->kind != kExcludedEntry && claim->kind != kRollCallEntry &&
+                         (claim->message.empty() || !is_other || !is_other(claim->message));
+    if (is_owed) {
+      changes[changes.empty() && claim->is_repeated ? kAllTime.from : at] = true;
+    } else if (changes.empty() || changes.rbegin()->second) {
+      // The feed stops a moment before the source notes it, and what is lost is a latency older.
+      const UtcTime from = at - std::max(kUsualLatency, claim->untold) - kNotedWithin;
+      changes[changes.empty() ? from : std::max(from, changes.rbegin()->first)] = false;
     }
   }
+  return changes;
+}
+
+Accountant::Excuses Accountant::excuses_of(const std::string& name, const HostRecord& host,
+                                           const IsOther& is_other) const {
+  std::map<UtcTime, bool> is_owed_from = changes_for(name, is_other);
   Excuses excuses{off_air_};
   // Nothing is owed to an edge that no source knows of, and that has yet to play. But a source
   // whose record is lost may have known of it.
@@ -464,8 +529,7 @@ Accountant::Excuses Accountant::excuses_of(const std::string& name, const HostRe
       excuses.spans.push_back({*std::exchange(excused_from, {}), from});
       excuses.owed_from.push_back(from);
     } else if (!is_owed && !excused_from) {
-      // The feed stops a moment before the source notes it, and what is lost is a latency older.
-      excused_from = from - 2s;
+      excused_from = from;
     }
   }
   if (excused_from) excuses.spans.push_back({*excused_from, kAllTime.to});

@@ -7,6 +7,7 @@
 // sums first put all entries of a timeline on one `Dating`.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -68,6 +69,8 @@ struct FeedRecord {
     FrameNumber first = 0;
     FrameNumber last = 0;
     Duration frame{};
+    /// Time on air that nothing had called to an end.
+    bool goes_on = false;
   };
 
   /// Takes what lies `within` of a source's entry.
@@ -75,12 +78,21 @@ struct FeedRecord {
   /// An edge's entry shows what was on air too, but only to those who trust that edge.
   void add_from_edge(const Entry& entry, const Span& within);
 
+  /// Takes the feed to have been on air where the sources' record breaks off in mid-air, until a
+  /// source leads the same timeline again. Call it once, with the span that entries were cut to.
+  void expect_where_untold(const Span& within);
+
+  /// Should have been on air, whoever has a record of it.
+  std::vector<Spell> expected;
+  /// The sources' last word before the span.
+  std::optional<Spell> before;
   /// By a source's word, and by the frames that edges played.
   std::vector<Spell> on_air;
   std::vector<Spell> played;
   std::vector<Spell> no_input;
   std::vector<Spell> off_air;
-  /// For each edge, the entries that say from when it was owed the feed, or was not.
+  /// For each edge, the entries that say from when it was owed the feed, or was not. Roll calls
+  /// have no name.
   std::map<std::string, std::vector<Entry>> claims;
 };
 
@@ -128,8 +140,12 @@ class Accountant {
   /// two at once, which tells that from two that really ran side by side.
   [[nodiscard]] Delays timelines_apart(const std::map<std::string, SiteRecord>& sites) const;
 
+  /// Whether a site that a claim names is another than the one in hand. A host is then not owed
+  /// here.
+  using IsOther = std::function<bool(const std::string& site)>;
   /// Leaves out all before `from`.
-  [[nodiscard]] SiteReport site(const SiteRecord& hosts, UtcTime from = {}) const;
+  [[nodiscard]] SiteReport site(const SiteRecord& hosts, UtcTime from = {},
+                                const IsOther& is_other = {}) const;
   /// The times on air, or between two entries of the sources, of which they have no word.
   [[nodiscard]] const std::vector<Span>& untold_by_sources() const { return untold_by_sources_; }
 
@@ -159,7 +175,11 @@ class Accountant {
   [[nodiscard]] std::vector<Span> forgotten_by_sources(const SiteRecord& hosts) const;
   [[nodiscard]] std::vector<Span> untold_by(const HostRecord& host, const Coverage& told,
                                             const std::vector<Entry>& stalls) const;
-  [[nodiscard]] Excuses excuses_of(const std::string& name, const HostRecord& host) const;
+  /// From which moments a host was owed the feed here, and from which it was not.
+  [[nodiscard]] std::map<UtcTime, bool> changes_for(const std::string& name,
+                                                    const IsOther& is_other) const;
+  [[nodiscard]] Excuses excuses_of(const std::string& name, const HostRecord& host,
+                                   const IsOther& is_other) const;
   /// Adds to `stalls` the boots' stalls, as gaps of no frames.
   [[nodiscard]] std::vector<Coverage> parts_of(const HostRecord::Boots& boots,
                                                const std::vector<Span>& excused,

@@ -18,7 +18,8 @@ bool has_jumped(const Dating& from, const Dating& to) {
 
 }  // namespace
 
-void AirLog::tick(LocalTime now, const NodeStatus& status, std::vector<Entry>& finished) {
+void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
+                  std::vector<Entry>& finished) {
   if (!status.input || !status.date) return;
   const UtcTime date = *status.date;
   const Tick last = std::exchange(last_tick_, Tick{now, status.input->frames}).value_or(Tick{now});
@@ -44,6 +45,7 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, std::vector<Entry>& f
     extend(silence, date, finished);
   }
   if (has_frames) frames_at_ = date;
+  if (open_) open_->untold = open_->kind == kOnAirEntry && !is_off_air ? kEntryPeriod : 0s;
 }
 
 void AirLog::extend(std::string_view kind, UtcTime to, std::vector<Entry>& finished) {

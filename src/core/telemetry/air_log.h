@@ -17,7 +17,7 @@ inline Dating dating_of(const NodeStatus& status) {
 /// Divides a source's time in the lead, from its first frame, into on air, no input and off air.
 class AirLog {
  public:
-  void tick(LocalTime now, const NodeStatus& status, std::vector<Entry>& finished);
+  void tick(LocalTime now, const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
   void close(std::vector<Entry>& finished);
   [[nodiscard]] const std::optional<Entry>& growing() const { return open_; }
 

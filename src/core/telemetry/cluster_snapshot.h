@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -10,6 +11,9 @@
 #include "core/telemetry/summary.h"
 
 namespace lockstep {
+
+/// Operators are told this long before a key expires.
+inline constexpr Duration kKeyNotice = 14 * 24h;
 
 /// Whether a node's own summary can be taken as current, and if not, why.
 enum class Standing : std::uint8_t {
@@ -78,6 +82,8 @@ struct ClusterSnapshot {
   std::vector<SiteView> sites;
   /// The tallies hold nothing earlier.
   std::optional<UtcTime> counted_since;
+  /// Of nodes that run without this feed, such as an edge whose right has yet to begin.
+  std::map<std::string, UtcTime> other_expiring_keys;
 };
 
 }  // namespace lockstep

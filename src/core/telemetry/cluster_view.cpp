@@ -10,6 +10,10 @@ namespace {
 
 /// Without a word from its parent, a node whose report is this late is silent.
 constexpr Duration kSilentAfter = 4s;
+/// So many greetings are not lost in a row by chance.
+constexpr Duration kSpareSilentAfter = 8s;
+/// Servers repeat it several times in this.
+constexpr Duration kExpiryToldFor = 1min;
 constexpr size_t kReportsASecond = 1500;
 constexpr Duration kAskEvery = 180ms;
 /// After a short break a node may have no news, and then only a request makes it report soon.
@@ -39,7 +43,7 @@ constexpr Duration kDisorder = 1s;
 constexpr Duration kLongestLag = 30s;
 /// Twins may date a frame this differently.
 constexpr Duration kDoubt = 200ms;
-/// So that any day's record says who was owed the feed.
+/// In case a record lacks the first claim.
 constexpr Duration kClaimEvery = 1h;
 /// It must fit in a page of the log, beside the longest names.
 constexpr size_t kMaxEntryBytes = kRoutedMessageBytes - 160;
@@ -89,12 +93,16 @@ void ClusterView::begin_turn(Viewpoint viewpoint) {
   } else {
     here_.dating = before.dating;
   }
+  // Each day's record must say who is owed the feed, as the day before may be removed.
+  if (here_.date.time_since_epoch() / 24h != before.date.time_since_epoch() / 24h)
+    claim_at_ = kLongAgo;
   if (here_.dating.timeline != before.dating.timeline) {
     claim_at_ = kLongAgo;
     for (auto& [id, known] : nodes_) known.told_until.reset();
   }
   // While this process was not running it heard nobody, which says nothing about them.
   if (here_.now > before.now + kOwnFreeze) {
+    thawed_at_ = here_.now;
     for (auto& [id, known] : nodes_) {
       if (known.standing == Standing::kAnswering) known.heard_at = here_.now;
       known.suspicion.reset();
@@ -109,6 +117,7 @@ void ClusterView::begin_turn(Viewpoint viewpoint) {
 void ClusterView::take_lead(std::optional<NodeId> former) {
   claim_at_ = kLongAgo;
   for (auto& [id, known] : nodes_) {
+    known.claimed.reset();
     if (known.standing != Standing::kAnswering) continue;
     known.heard_at = std::max(known.heard_at, here_.now - known.period);
     // A leader has no parent to miss it, so losing the lead is the first sign of its death.
@@ -121,6 +130,7 @@ void ClusterView::take_lead(std::optional<NodeId> former) {
 void ClusterView::follow_plan() {
   followed_plan_ = here_.roll.plan;
   if (!followed_plan_ || followed_plan_->hosts.empty()) return;
+  claim_at_ = kLongAgo;
   for (auto& [id, known] : nodes_) {
     known.is_retired = std::exchange(known.is_planned, false) || known.is_retired;
   }
@@ -426,6 +436,13 @@ void ClusterView::fall_silent(Known& known, UtcTime since, bool was_heard) {
                           : Standing::kSilent);
 }
 
+void ClusterView::note_key(const Certificate& key) {
+  if (expiring_.size() >= kMaxViewedNodes) return;
+  const auto held = expiring_.find(key.name);
+  if (held == expiring_.end() || held->second.first <= key.expires)
+    expiring_[key.name] = {key.expires, here_.now};
+}
+
 void ClusterView::hear_leader() {
   const auto found = nodes_.find(here_.leader.value());
   if (found != nodes_.end() && found->second.standing == Standing::kAnswering) {
@@ -476,17 +493,52 @@ void ClusterView::review_standing(Known& known) {
   }
 }
 
-void ClusterView::claim(Known& known) {
+void ClusterView::claim(Known& known, bool even_if_repeated) {
   const NodeSummary& node = *known.summary;
   if (node.role != Role::kEdge || here_.date <= UtcTime{}) return;
   const std::string site = is_expected_to_play(known.standing) ? node.site() : "";
-  if (std::exchange(known.claimed, site) == site) return;
+  const bool is_repeated = std::exchange(known.claimed, site) == site;
+  if (is_repeated && !even_if_repeated) return;
   findings_.claims.push_back({.kind = std::string(site.empty() ? kExcludedEntry : kOwedEntry),
                               .from = here_.date,
                               .to = here_.date,
                               .subject = node.name,
                               .message = site,
+                              .dating = here_.dating,
+                              .untold = site.empty() ? here_.latency : 0s,
+                              .is_planned = known.is_planned,
+                              .is_repeated = is_repeated});
+}
+
+// A source that has restarted cannot name those whom the plan dropped while it was down.
+void ClusterView::call_roll() {
+  if (!here_.leads() || here_.date <= UtcTime{} || !followed_plan_ || followed_plan_->hosts.empty())
+    return;
+  findings_.claims.push_back({.kind = std::string(kRollCallEntry),
+                              .from = here_.date,
+                              .to = here_.date,
                               .dating = here_.dating});
+}
+
+// A relay that draws nothing has no way to report, but it greets every source each second.
+void ClusterView::watch_spare_relays() {
+  for (const LinkedRelay& relay : here_.relays) {
+    const bool is_quiet = here_.now > std::max(relay.last_heard, thawed_at_) + kSpareSilentAfter;
+    const auto found = nodes_.find(node_id(relay.name));
+    if (is_quiet && (found == nodes_.end() || found->second.standing == Standing::kLeft)) {
+      Known* known = find_or_add({.name = relay.name,
+                                  .region = relay.region,
+                                  .role = Role::kRelay,
+                                  .state = NodeState::kIdle});
+      if (known == nullptr) continue;
+      known->is_silent_spare = true;
+      set_standing(here_.date - (here_.now - relay.last_heard), *known, Standing::kSilent);
+    } else if (!is_quiet && found != nodes_.end() &&
+               std::exchange(found->second.is_silent_spare, false) &&
+               found->second.standing == Standing::kSilent) {
+      set_standing(here_.date, found->second, Standing::kLeft);
+    }
+  }
 }
 
 ClusterView::Findings ClusterView::end_turn() {
@@ -506,8 +558,7 @@ ClusterView::Findings ClusterView::end_turn() {
   for (auto& [id, known] : nodes_) {
     review_standing(known);
     if (!here_.leads()) continue;
-    if (claims_all) known.claimed.reset();
-    claim(known);
+    claim(known, claims_all);
     const bool is_new = now < known.silenced_at + kTimeToAnswer;
     if (known.silenced_at > known.heard_at && (is_new || tells_all)) {
       findings_.silences.push_back({id, known.boot.id, known.boot.sequence, known.silent_since});
@@ -516,6 +567,10 @@ ClusterView::Findings ClusterView::end_turn() {
       if (const auto request = known.ask(now)) findings_.requests.push_back(*request);
     }
   }
+  watch_spare_relays();
+  std::erase_if(expiring_,
+                [now](const auto& key) { return now > key.second.second + kExpiryToldFor; });
+  if (claims_all) call_roll();
   return std::exchange(findings_, {});
 }
 
@@ -531,6 +586,13 @@ ClusterSnapshot ClusterView::snapshot() {
         {known.summary, known.standing, here_.now - known.heard_at,
          node.key_shared || here_.now < known.key_shared_until, known.history,
          node.role == Role::kEdge ? account_.of_host(node.site(), node.name) : FrameTally{}});
+  }
+  for (const auto& [name, key] : expiring_) {
+    const auto known = nodes_.find(node_id(name));
+    if (known == nodes_.end() || known->second.standing != Standing::kAnswering ||
+        !known->second.was_heard) {
+      snapshot.other_expiring_keys[name] = key.first;
+    }
   }
   snapshot.sites.reserve(sites_.size());
   for (const auto& [name, site] : sites_) {

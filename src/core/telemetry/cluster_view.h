@@ -33,6 +33,13 @@ struct Roll {
   bool is_off_air = false;
 };
 
+/// A relay that a source has a link to, whether or not it has the feed.
+struct LinkedRelay {
+  std::string name;
+  std::string region;
+  LocalTime last_heard{};
+};
+
 /// Where the node stands as it collects.
 struct Viewpoint {
   LocalTime now{};
@@ -47,6 +54,8 @@ struct Viewpoint {
   /// How many feeds the host has open.
   size_t feeds = 1;
   Roll roll;
+  /// At a source, every so often.
+  std::vector<LinkedRelay> relays;
 
   [[nodiscard]] bool leads() const { return leader == self; }
 };
@@ -76,6 +85,8 @@ class ClusterView {
   /// Takes each entry once, and dates one that has no date. Returns whether it is fit to be kept.
   bool take_entry(NodeEntry& named);
   void suspect(const QuietChildren& quiet);
+  /// A server has a link to the holder of this key, which is genuine and expires soon.
+  void note_key(const Certificate& key);
   /// At another source: any message of the leader's shows that it is there.
   void hear_leader();
   void take_silence(const Silence& silence);
@@ -120,6 +131,8 @@ class ClusterView {
     bool is_retired = false;
     /// At some time during `boot`.
     bool was_excluded = false;
+    /// It is a relay without the feed, and only its link says that it is silent.
+    bool is_silent_spare = false;
     Boot boot;
     std::optional<Boot> earlier_boot;
     LocalTime key_shared_until = kLongAgo;
@@ -163,7 +176,9 @@ class ClusterView {
   void set_standing(UtcTime date, Known& known, Standing standing);
   void fall_silent(Known& known, UtcTime since, bool was_heard);
   void review_standing(Known& known);
-  void claim(Known& known);
+  void claim(Known& known, bool even_if_repeated);
+  void call_roll();
+  void watch_spare_relays();
   void mark(Known& known, UtcTime date, std::string_view kind, Severity severity);
   void leave_site(const NodeSummary& summary);
   void review_site(UtcTime date, const std::string& name);
@@ -177,6 +192,10 @@ class ClusterView {
   std::shared_ptr<const Rights> followed_plan_;
   std::map<NodeId, Known> nodes_;
   std::map<std::string, Site> sites_;
+  /// By name: when the key expires, and when that was last told.
+  std::map<std::string, std::pair<UtcTime, LocalTime>> expiring_;
+  /// When this process last ran again after a freeze.
+  LocalTime thawed_at_ = kLongAgo;
   LiveAccount account_;
   Findings findings_;
   bool has_started_ = false;

@@ -104,6 +104,9 @@ void Collector::take_from_node(const Sender& sender, ByteView message) {
     if (lacking && !report->entries_only) news_.put(sender.id, *std::move(report));
   } else if (const auto quiet = read<QuietChildren>(TelemetryMessage::kQuietChildren, message)) {
     if (quiet->parent == sender.id) view_.suspect(*quiet);
+  } else if (const auto key = read<Certificate>(TelemetryMessage::kExpiringKey, message)) {
+    if (sender.role != Role::kEdge && credentials_ && key->is_signed_by(credentials_->authority))
+      view_.note_key(*key);
   } else if (sender.role == Role::kSource) {
     take_from_source(sender.id, message);
   }

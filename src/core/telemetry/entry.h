@@ -41,7 +41,9 @@ inline constexpr std::string_view kInputFaultEntry = "input_fault";
 inline constexpr std::string_view kExcludedEntry = "excluded";
 /// From this moment it was owed the feed, as a host of the site named by `message`.
 inline constexpr std::string_view kOwedEntry = "owed";
-/// The same in older records, without the site.
+/// The leader has just named every edge that the plan has.
+inline constexpr std::string_view kRollCallEntry = "roll_call";
+/// As kOwedEntry in older records, without the site.
 inline constexpr std::string_view kReadmittedEntry = "readmitted";
 
 /// No entry of played frames crosses a multiple of this in UTC.
@@ -98,8 +100,12 @@ struct Entry {
   std::optional<std::uint64_t> bytes;
   /// From a frame's being whole until its deadline.
   std::optional<Duration> least_spare;
-  /// If this is a host's last word, it may have played so much longer before it was killed.
+  /// If this is a node's last word, it may have gone on so much longer before it was killed. Of an
+  /// exclusion: the frames of so long before it were still to be played.
   Duration untold{};
+  // Of a claim that an edge is owed the feed: the plan has it, and this source has said so before.
+  bool is_planned = false;
+  bool is_repeated = false;
 
   /// Stays within the dates that sums can take, whatever a node has claimed.
   void shift(Duration step) {
@@ -110,7 +116,8 @@ struct Entry {
 
   [[nodiscard]] bool counts_frames() const { return kind == kPlayedEntry || kind == kGapEntry; }
   [[nodiscard]] bool says_who_is_owed() const {
-    return kind == kExcludedEntry || kind == kOwedEntry || kind == kReadmittedEntry;
+    return kind == kExcludedEntry || kind == kOwedEntry || kind == kReadmittedEntry ||
+           kind == kRollCallEntry;
   }
   /// Only a source can say these.
   [[nodiscard]] bool describes_feed() const {
@@ -134,7 +141,7 @@ struct Entry {
     return std::tie(self.kind, self.from, self.to, self.severity, self.subject, self.message,
                     self.moved_to, self.output, self.epoch, self.first, self.last, self.frames,
                     self.holes, self.timed, self.spoiled, self.clock_error, self.dating, self.bytes,
-                    self.least_spare, self.untold);
+                    self.least_spare, self.untold, self.is_planned, self.is_repeated);
   }
 };
 

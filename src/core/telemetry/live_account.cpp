@@ -58,6 +58,10 @@ void take_off_counts(FrameTally& tally, const Account& account) {
 
 }  // namespace
 
+SiteReport LiveAccount::Site::report(const Accountant& accountant) const {
+  return accountant.site(record, from, [this](const std::string& other) { return other != name; });
+}
+
 void LiveAccount::advance(UtcTime due, Dating dating, size_t history_limit) {
   history_limit_ = history_limit;
   if (dating.timeline != steady_.timeline) {
@@ -95,10 +99,13 @@ void LiveAccount::add(const NodeEntry& named, bool is_own) {
 }
 
 void LiveAccount::add_from_source(const Entry& entry) {
+  // The view itself excludes whom the plan drops.
+  if (entry.kind == kRollCallEntry) return;
   if (entry.says_who_is_owed()) {
     // The leader says it again every hour.
     std::vector<Entry>& claims = feed_.claims[entry.subject];
-    if (claims.empty() || claims.back().kind != entry.kind || entry.from < claims.back().from) {
+    if (claims.empty() || claims.back().kind != entry.kind ||
+        claims.back().message != entry.message || entry.from < claims.back().from) {
       claims.push_back(entry);
     }
     keep_newest(claims);
@@ -121,6 +128,7 @@ void LiveAccount::add_from_source(const Entry& entry) {
 void LiveAccount::expect(const std::string& site, const std::string& host,
                          std::optional<FeedTime> told_until) {
   Site& held = sites_[site];
+  held.name = site;
   const UtcTime until =
       told_until ? UtcTime{told_until->time_since_epoch() + steady_.offset} : kAllTime.to;
   const auto [record, is_new] = held.record.try_emplace(host);
@@ -181,7 +189,7 @@ void LiveAccount::fold(Site& site, UtcTime until) {
   FeedRecord feed = owed();
   for (const auto& [name, host] : site.record) feed.claims[name] = feed_.claims[name];
   const Accountant accountant(feed);
-  const SiteReport before = accountant.site(site.record, site.from);
+  const SiteReport before = site.report(accountant);
   for_each_list(site.record, [until](const std::string& /*host*/, std::vector<Entry>& list) {
     std::erase_if(list, [until](const Entry& entry) { return entry.to <= until; });
   });
@@ -194,7 +202,7 @@ void LiveAccount::fold(Site& site, UtcTime until) {
   }
   site.from = std::max(site.from, until);
   site.stale_at = {};
-  const SiteReport after = accountant.site(site.record, site.from);
+  const SiteReport after = site.report(accountant);
   const auto carry = [&](Page& page, const Account& with, const Account& without, bool is_site) {
     add_counts(page.folded.tally, with);
     take_off_counts(page.folded.tally, without);
@@ -251,7 +259,7 @@ void LiveAccount::add_up() {
 }
 
 void LiveAccount::add_up(Site& site, const Accountant& accountant) {
-  const SiteReport report = accountant.site(site.record, site.from);
+  const SiteReport report = site.report(accountant);
   const auto renew = [this](Page& page, const Account& account, bool is_site) {
     const FrameTally last = std::exchange(page.all, page.folded).tally;
     FrameTally& tally = page.all.tally;

@@ -71,6 +71,9 @@ class LiveAccount {
     Sums all;
   };
   struct Site {
+    [[nodiscard]] SiteReport report(const Accountant& accountant) const;
+
+    std::string name;
     SiteRecord record;
     /// All before this is folded.
     UtcTime from{};

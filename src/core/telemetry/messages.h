@@ -21,6 +21,8 @@ enum class TelemetryMessage : std::uint8_t {
   kReceipt,
   /// QuietChildren: to the leader, from a server whose children have gone quiet.
   kQuietChildren,
+  /// A Certificate: to the leader, from a server, of a peer whose key expires soon.
+  kExpiringKey,
   // From the leader to each other source, as lists.
   /// NodeReports without their entries.
   kNews,

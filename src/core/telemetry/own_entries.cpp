@@ -16,6 +16,8 @@ constexpr size_t kOutputBytes = 160;
 constexpr Duration kLongestWait = 6s;
 constexpr size_t kMaxEpochs = 64;
 constexpr Duration kDarkAfter = 1s;
+/// Longer than a player waits between two requests.
+constexpr Duration kWatchedFor = 10s;
 constexpr std::string_view kStall = "stall";
 
 bool is_notable(const Event& event) {
@@ -112,7 +114,7 @@ void OwnEntries::tick(LocalTime now, const NodeStatus& status,
   take_deliveries(outputs);
   settle();
   edge_.take(now, finished_);
-  air_.tick(now, status, finished_);
+  air_.tick(now, status, is_off_air_, finished_);
   input_.tick(now, status, finished_);
   reception_.tick(status, finished_);
 }
@@ -139,7 +141,7 @@ void OwnEntries::sort_in(LocalTime now, Duration latency) {
     if (const auto* frame = std::get_if<PlayedFrame>(&item)) {
       gaps_.note_played(now_, now, *frame);
       take_gaps();
-      waiting_.emplace_back(Waiting{frame->label, now, outputs_.size()});
+      waiting_.emplace_back(Waiting{frame->label, now, open_outputs_});
     } else if (auto& entry = std::get<Entry>(item); entry.kind == kGapEntry) {
       entry.dating = dating_;
       gaps_.note_missed(now, std::move(entry));
@@ -172,7 +174,12 @@ void OwnEntries::take_gaps() {
 
 void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
   std::map<std::string, Ledger> present;
-  for (const auto& [name, deliveries] : outputs) {
+  open_outputs_ = std::ranges::count(outputs, false, &OutputDeliveries::is_closing);
+  if (std::ranges::none_of(outputs, &OutputDeliveries::is_unwatched)) watched_at_ = now_;
+  for (const auto& [name, deliveries, is_unwatched, is_closing] : outputs) {
+    // Frames that are only on offer must not hide that the site's decoder gets none.
+    const bool speaks_for_edge =
+        !is_unwatched || open_outputs_ == 1 || now_ < watched_at_ + kWatchedFor;
     auto kept = outputs_.extract(name);
     Ledger& ledger = kept ? present.insert(std::move(kept)).position->second
                           : present.try_emplace(name, shorten(name, kOutputBytes)).first->second;
@@ -183,8 +190,8 @@ void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
         ledger.add_gap(now_, gap_of(frame, kOutputFailed));
       }
       Answers& answers = answers_[frame.number];
-      answers.taken = answers.taken || taken;
-      answers.drops += taken ? 0 : 1;
+      answers.taken = answers.taken || (taken && speaks_for_edge);
+      answers.drops += taken && speaks_for_edge ? 0 : 1;
       if (answers_.size() > kMaxUnreadDeliveries) answers_.erase(answers_.begin());
     }
     ledger.take(now_, finished_);
@@ -201,7 +208,7 @@ void OwnEntries::settle() {
       continue;
     }
     const Answers answers = answers_[waiting->frame.number];
-    if (answers.taken || outputs_.empty()) {
+    if (answers.taken || open_outputs_ == 0) {
       edge_.add_played(now_, waiting->frame, clock_error_);
       untaken_since_.reset();
     } else {

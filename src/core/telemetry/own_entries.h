@@ -89,6 +89,9 @@ class OwnEntries {
 
   Ledger edge_;
   std::map<std::string, Ledger> outputs_;
+  /// Those of them that are given frames.
+  size_t open_outputs_ = 0;
+  LocalTime watched_at_ = kLongAgo;
   AirLog air_;
   InputLog input_;
   ReceptionLog reception_;

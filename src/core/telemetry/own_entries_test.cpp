@@ -43,8 +43,9 @@ class OwnEntriesTest : public testing::Test {
                         .traits = {.keyframe = next_ % 50 == 0, .span = span_},
                         .bytes = picture_at(elapsed_ - held_back_)};
       own_entries_.observe_frame(frame);
-      for (auto& [name, deliveries] : outputs_)
-        deliveries.push_back({label_of(frame), name == "good"});
+      for (OutputDeliveries& one : outputs_) {
+        if (!one.is_closing) one.frames.push_back({label_of(frame), one.output == "good"});
+      }
       pass(span_);
     }
   }
@@ -379,6 +380,21 @@ TEST_F(OwnEntriesTest, AFrameIsPlayedOnlyIfAnOutputTookIt) {
   EXPECT_EQ(entries(kPlayedEntry).back().last, 149U);
   EXPECT_EQ(entries(kPlayedEntry, "good").at(0).frames, 50U);
   EXPECT_TRUE(entries(kPlayedEntry, "bad").empty());
+}
+
+TEST_F(OwnEntriesTest, FramesThatNobodyWatchesDoNotHideADeadDecoder) {
+  outputs_ = {{.output = "good", .is_unwatched = true}};
+  play(100);
+  outputs_.push_back({"bad"});
+  play(100);
+  EXPECT_TRUE(own_entries_.delivers_nothing());
+  outputs_[0].is_unwatched = false;
+  play(5);
+  outputs_[0].is_unwatched = true;
+  play(95);
+  EXPECT_FALSE(own_entries_.delivers_nothing());
+  EXPECT_NEAR(static_cast<double>(whole_gap().frames), 100, 5);
+  EXPECT_EQ(entries(kPlayedEntry, "good").at(0).frames, 300U);
 }
 
 TEST_F(OwnEntriesTest, CountsEveryFrameOfAFloodOfGapsInFewEntries) {

@@ -21,6 +21,8 @@ constexpr size_t kMaxQuietChildren = 100;
 /// By then the other sources have copied an entry that the leader has on its disk.
 constexpr Duration kKeepAfterReceipt = 10s;
 constexpr Duration kIntroduceEvery = 30s;
+constexpr Duration kReviewPeersEvery = 2s;
+constexpr size_t kKeysInAReview = 8;
 /// Several times what 10,000 nodes send in a tick. They repeat what matters.
 constexpr size_t kMaxMessagesInATick = 4096;
 
@@ -60,8 +62,11 @@ Lookups lookups_in(Host& host, Node& node) {
     const Peer* peer = host.links().find(id);
     return peer != nullptr ? std::optional(peer->last_heard) : std::nullopt;
   };
-  return {last_heard, [&host, &node](LocalTime now) { return roll_of(host, node.feed(), now); },
-          &node.routes()};
+  return {last_heard,
+          [&host, &node](LocalTime now) { return roll_of(host, node.feed(), now); },
+          &node.routes(),
+          {},
+          [&host] { return host.links().peers(); }};
 }
 
 Telemetry::Telemetry(Router& router, StatusReader read_status, std::uint64_t seed,
@@ -76,6 +81,7 @@ Telemetry::Telemetry(Router& router, StatusReader read_status, std::uint64_t see
 void Telemetry::tick(LocalTime now) {
   read_node(now);
   tell_of_quiet_children(now);
+  review_peers(now);
   hand_over(now);
   // All the nodes of a large set may have news at once, and for as long as their trouble lasts.
   const Duration pause = kShortestPause * std::clamp<int>(period_s_, 1, kLongestReportPeriod / 1s);
@@ -168,7 +174,8 @@ void Telemetry::hand_over(LocalTime now) {
                       .self = self(),
                       .role = status_.role,
                       .leader = leader != nullptr ? std::optional(leader->id()) : std::nullopt,
-                      .roll = std::exchange(roll_, {})};
+                      .roll = std::exchange(roll_, {}),
+                      .relays = std::exchange(relays_, {})};
   hand_over_(std::exchange(inbox_, {}));
 }
 
@@ -185,6 +192,28 @@ void Telemetry::tell_of_quiet_children(LocalTime now) {
   }
   if (quiet.children.empty()) return;
   router_.send_to_source(now, encode(TelemetryMessage::kQuietChildren, quiet));
+}
+
+// A node that has no feed open cannot report, so those who have links to it speak for it.
+void Telemetry::review_peers(LocalTime now) {
+  if (!lookups_.peers || status_.role == Role::kEdge || now < review_peers_at_) return;
+  review_peers_at_ = now + kReviewPeersEvery;
+  std::map<NodeId, const Certificate*> expiring;
+  for (const Peer* peer : lookups_.peers()) {
+    if (status_.role == Role::kSource && peer->role() == Role::kRelay) {
+      relays_.push_back({peer->name(), peer->region, peer->last_heard});
+    }
+    if (status_.date && peer->certificate.expires < *status_.date + kKeyNotice &&
+        !children_.contains(peer->id)) {
+      expiring[peer->id] = &peer->certificate;
+    }
+  }
+  auto next = expiring.upper_bound(last_key_told_);
+  for (size_t told = 0; told < std::min(expiring.size(), kKeysInAReview); ++told, ++next) {
+    if (next == expiring.end()) next = expiring.begin();
+    last_key_told_ = next->first;
+    router_.send_to_source(now, encode(TelemetryMessage::kExpiringKey, *next->second));
+  }
 }
 
 void Telemetry::fill(NodeReport& report, std::uint64_t first_entry) const {

@@ -26,6 +26,8 @@ struct Lookups {
   Routes* routes = nullptr;
   /// Every output of an edge, with what it has taken and dropped since the last call.
   std::function<std::vector<OutputDeliveries>()> take_deliveries;
+  /// All that the host has links to, whatever their feeds.
+  std::function<std::vector<const Peer*>()> peers;
 };
 
 /// The lookups that the host can answer, for one of its feeds.
@@ -60,6 +62,7 @@ class Telemetry : public NodeService {
   void read_node(LocalTime now);
   void hand_over(LocalTime now);
   void tell_of_quiet_children(LocalTime now);
+  void review_peers(LocalTime now);
   /// Returns the number of the first entry that it had no room for.
   std::uint64_t send_report(LocalTime now);
   /// Adds as many of the entries from `first_entry` on as fit.
@@ -102,6 +105,11 @@ class Telemetry : public NodeService {
   /// How many reports are to go out as fast as they may.
   int urgent_reports_ = 0;
 
+  LocalTime review_peers_at_ = kLongAgo;
+  /// Each review tells of the next few keys after this node's.
+  NodeId last_key_told_{};
+  /// At a source, from a review until they are handed over.
+  std::vector<LinkedRelay> relays_;
   /// At a server: when each recent child was last being fed.
   std::map<NodeId, LocalTime> children_;
   /// At the leader: when each node's certificate is next passed on.

@@ -28,12 +28,14 @@ class Cluster {
           [this](Inbox inbox) {
             inbox.viewpoint.feeds = cluster.feeds;
             if (on_disk) inbox.disk = {record.size() - *on_disk, is_far_behind};
+            inbox.credentials = Credentials{.authority = cluster.authority};
             Harvest harvest = collector->collect(std::move(inbox));
             std::ranges::move(harvest.entries, std::back_inserter(record));
             for (Errand& errand : harvest.errands) telemetry->run(cluster.now, std::move(errand));
           },
           Lookups{.last_heard = [this](NodeId peer) { return cluster.members_.at(peer).heard_at; },
-                  .roll = [this](LocalTime) { return cluster.roll(); }});
+                  .roll = [this](LocalTime) { return cluster.roll(); },
+                  .peers = [this] { return peers; }});
     }
     ClusterSnapshot snapshot() { return collector->snapshot(); }
     void send_to_source(LocalTime /*now*/, ByteView message) override {
@@ -68,6 +70,7 @@ class Cluster {
     LocalTime heard_at;
     std::vector<NodeEntry> record;
     std::vector<Server> no_servers;
+    std::vector<const Peer*> peers;
     std::optional<Collector> collector;
     std::optional<Telemetry> telemetry;
     /// As the routes limit what one node may send to the leader.
@@ -101,6 +104,7 @@ class Cluster {
   Certificate leader{.name = "main"};
   std::shared_ptr<const Rights> plan;
   std::string revoked;
+  PublicKey authority{};
   /// The leader's date.
   Duration wrong_by{};
   /// That each host is taken to have.
@@ -448,6 +452,66 @@ TEST_F(TelemetryTest, ARestartedLeaderSaysThatAnEdgeIsOwedTheFeedAgain) {
   cluster_.revoked.clear();
   cluster_.run(5s);
   EXPECT_EQ(main_.record.back().entry.kind, kOwedEntry);
+}
+
+TEST_F(TelemetryTest, ASpareRelayIsSilentWhenItsLinkIsAndNoFaultOnceItIsBack) {
+  auto& idle = cluster_.add("idle", Role::kRelay);
+  idle.status.state = NodeState::kIdle;
+  std::array links{Peer{.certificate = {.name = "idle", .role = Role::kRelay}},
+                   Peer{.certificate = {.name = "never asked", .role = Role::kRelay}}};
+  for (const Peer& link : links) main_.peers.push_back(&link);
+  const auto greet_for = [&](int seconds) {
+    for (; seconds > 0; --seconds) {
+      for (Peer& link : links) link.last_heard = cluster_.now;
+      cluster_.run(1s);
+    }
+  };
+  greet_for(3);
+  idle.cut_off = true;
+  greet_for(20);
+  EXPECT_EQ(view(main_, "idle").standing, Standing::kLeft);
+  cluster_.run(11s);
+  for (const Peer& link : links) EXPECT_EQ(view(main_, link.name()).standing, Standing::kSilent);
+  greet_for(3);
+  for (const Peer& link : links) EXPECT_EQ(view(main_, link.name()).standing, Standing::kLeft);
+}
+
+TEST_F(TelemetryTest, ARelayTellsOfTheExpiringKeyOfAnEdgeThatTakesNoFeed) {
+  cluster_.run(kTick);
+  const auto peer = [&](const char* name, const char* admitted_by, Duration left) {
+    const Credentials key = Authority{"cup", digest_of(bytes_of(admitted_by))}.admit(
+        name, Role::kEdge, digest_of(bytes_of(name)), {}, *main_.status.date + left);
+    cluster_.authority = key.authority;
+    return Peer{node_id(name), key.certificate};
+  };
+  const std::array links{peer("made-up", "a liar", 72h), peer("waiting", "us", 72h),
+                         peer("sound", "us", 720h)};
+  auto& relay = cluster_.add("relay", Role::kRelay);
+  for (const Peer& link : links) relay.peers.push_back(&link);
+  cluster_.run(5s);
+  EXPECT_EQ(main_.snapshot().other_expiring_keys,
+            (std::map<std::string, UtcTime>{{"waiting", links[1].certificate.expires}}));
+  relay.peers.clear();
+  cluster_.run(2min);
+  EXPECT_TRUE(main_.snapshot().other_expiring_keys.empty());
+}
+
+TEST_F(TelemetryTest, EachDaysRecordSaysWhoIsOwedTheFeed) {
+  cluster_.plan =
+      std::make_shared<Rights>(Rights{.hosts = {{"edge", Role::kEdge, "eu", "edge", {""}}}});
+  cluster_.run(kTick);
+  const UtcTime midnight = std::chrono::ceil<std::chrono::days>(*main_.status.date);
+  cluster_.wrong_by = midnight - *main_.status.date - 5s;
+  cluster_.run(10s);
+  std::vector<Entry> claims;
+  for (const NodeEntry& named : main_.record) {
+    if (named.entry.says_who_is_owed() && named.entry.from >= midnight)
+      claims.push_back(named.entry);
+  }
+  ASSERT_EQ(claims.size(), 2U);
+  EXPECT_TRUE(claims[0].is_repeated && claims[0].is_planned);
+  EXPECT_EQ(claims[1].kind, kRollCallEntry);
+  EXPECT_EQ(claims[1].from, claims[0].from);
 }
 
 TEST_F(TelemetryTest, TwoHostsWithOneKeyAreNamedAndARestartIsNot) {
