@@ -139,3 +139,6 @@ Left as they are: the `hosts` tests want half a second unbroken, and wait two mi
 kernel's networks failed once, on a frame lost in a stall that was measured at just under the 7 ms that excuses one. The limit was not moved.
 
 Each pass in real time now starts after ten seconds without a stall, and says how much time the host took.
+
+A later pass under the same stalls found one of the product's: a viewer's request that came just after a feed was added got a 404, since its thread had not yet been woken for the change.
+A token that had just been withdrawn could pass in the same way. Each request now reads the newest list.

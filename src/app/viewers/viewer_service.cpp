@@ -18,15 +18,17 @@ void ViewerService::handle_request(HttpConnection& connection, const HttpRequest
     return connection.reply_and_close(refusal(405, "Use GET."));
   }
   const ViewerTarget target = ViewerTarget::of(request);
-  const Lineup::Selection selected = lineup_->select(target);
+  // A request can come before this thread has been woken for a change.
+  const std::shared_ptr<const Lineup> lineup = shared_.get();
+  const Lineup::Selection selected = lineup->select(target);
   const UtcTime date = selected.date(local_now()).value_or(utc_now());
-  const UtcTime until = lineup_->access.admits_until(target.token, selected.names);
+  const UtcTime until = lineup->access.admits_until(target.token, selected.names);
   if (until <= date) {
     unauthorized_.add();
     return connection.reply_and_close(refusal(
         401, "Give a valid token, as in /TOKEN/live.m3u8 or \"Authorization: Bearer TOKEN\"."));
   }
-  const bool by_token = target.token_is_in_header && !lineup_->access.open;
+  const bool by_token = target.token_is_in_header && !lineup->access.open;
   const Sharing sharing = by_token ? Sharing::kByToken : Sharing::kByUrl;
   if (target.file == "access") {
     const auto left =
