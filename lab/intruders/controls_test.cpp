@@ -149,6 +149,17 @@ TEST_F(ControlsTest, EveryKeyIsReplacedAndTheOldOnesRevokedWithoutAGap) {
   EXPECT_FALSE(newcomer.played.empty());
 }
 
+TEST_F(ControlsTest, ASourceThatIsRenewedWithItsOldSecretOutlastsItsOldCertificate) {
+  const SecretSeed secret = cluster.source.node.links().credentials().secret;
+  cluster.source.node.replace_credentials(
+      network.now, test_authority().admit("source", Role::kSource, secret, kTestDate + 1s,
+                                          kTestDate + (24h * 365)));
+  network.run_for(5s);
+  revoke(cluster.source);
+  network.run_for(10s);
+  expect_no_frame_lost();
+}
+
 TEST_F(ControlsTest, ARevokedEdgeGoesDark) {
   revoke(edge);
   network.run_for(2500ms);

@@ -349,6 +349,17 @@ TEST_F(FeedsTest, ARightHoldsBetweenItsTimesWhateverTheHostsDatesSay) {
   EXPECT_EQ(rome.status().state, NodeState::kNoRight);
 }
 
+TEST_F(FeedsTest, ARightToAMatchLastsUntilItsLastFrameHasPlayedAndNoLonger) {
+  const Rights::Match match{"final", {"a"}, {date() + 15s, date() + 25s}};
+  state_rights({.grants = {{"a", {"rome"}, match.right()}}, .matches = {match}});
+  network.run_for(5s);
+  lyon.node.control().issue(network.now, date(), {.kind = RecordKind::kLatency, .latency = 3s});
+  network.run_for(30s);
+  ASSERT_FALSE(rome.played["a"].empty());
+  EXPECT_GT(rome.played["a"].back()->capture_utc, match.period.until - 17ms);
+  EXPECT_LT(rome.played["a"].back()->capture_utc, match.period.until + 300ms);
+}
+
 TEST_F(FeedsTest, ATimedRightBeginsBelowARelayThatHasNoPathToTheSource) {
   network.tamper = [&](const Datagram& datagram) {
     const auto is_between = [&](const Station& one, const Station& other) {

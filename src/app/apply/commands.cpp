@@ -28,6 +28,8 @@ using State = HostStanding::State;
 constexpr Duration kWaitForServers = 1s;
 constexpr Duration kWaitForReceipts = 3s;
 constexpr Duration kWaitForSpread = 5s;
+/// One host's word must not push versions past the end of an operator's key.
+constexpr Duration kFurthestStamp = 24h;
 
 struct Arguments {
   fs::path file;
@@ -103,6 +105,9 @@ class Application {
     if (visit_.hand_over(server_, admitted_.revocations, true) > 0) {
       standing.changes += "  keys are revoked\n";
     }
+    if (const std::string need = need_for_operators(); !need.empty()) {
+      standing.changes += "  " + need + "\n";
+    }
     print(standing, false,
           standing.matches() ? "The running set matches the plan."
                              : "The running set does not match the plan. Nothing was changed.");
@@ -111,13 +116,12 @@ class Application {
 
   /// Returns whether every host that answers has taken it.
   bool apply() {
-    if (!given_.force && has_changed_since()) {
-      if (const Standing standing = survey(); !standing.matches()) {
-        print(
-            standing, false,
-            fmt::format("Nothing was changed, since this folder does not know of the change by {} "
-                        "at {}. Put it in the plan, or add --force to make these changes:",
-                        running_.front().signed_by(), date_text(running_.front().version)));
+    if (const Standing standing = survey(); !given_.force && !standing.matches()) {
+      if (const std::string change = unknown_change(standing); !change.empty()) {
+        print(standing, false,
+              fmt::format("Nothing was changed, since this folder does not know of {}. Put it in "
+                          "the plan, or add --force to make these changes:",
+                          change));
         return false;
       }
     }
@@ -202,8 +206,26 @@ class Application {
   Standing survey() {
     const Expectation expectation(plan_, admitted_, visit_.key(),
                                   running_.empty() ? UtcTime{} : running_.front().version);
-    return {changes(), expectation.judge(
-                           visit_.call_roll(expectation.hosts(), kWaitForReceipts, any_receipt))};
+    receipts_ = visit_.call_roll(expectation.hosts(), kWaitForReceipts, any_receipt);
+    return {changes(), expectation.judge(receipts_)};
+  }
+
+  /// What applying the plan would undo unawares, or nothing.
+  [[nodiscard]] std::string unknown_change(const Standing& standing) const {
+    if (has_changed_since()) {
+      return fmt::format("the change by {} at {}", running_.front().signed_by(),
+                         date_text(running_.front().version));
+    }
+    for (const HostStanding& host : standing.hosts) {
+      if (host.state != State::kDiffers || host.detail != kSettingsDiffer) continue;
+      const PlanReceipt& receipt = receipts_.at(node_id(host.name));
+      if (!receipt.file_stamp) continue;
+      const UtcTime stamp = *receipt.file_stamp;
+      const bool is_own = stamp == UtcTime{} || std::ranges::binary_search(admitted_.stamps, stamp);
+      // A file that has set a later part aside has been edited.
+      if (!is_own || stamp < receipt.part_version) return "a change to the file of " + host.name;
+    }
+    return {};
   }
 
   /// Whether applying the plan could undo something that this folder does not know of.
@@ -211,11 +233,15 @@ class Application {
     if (running_.empty()) return false;
     const SignedRights own =
         SignedRights::together(without_overruling(admitted_.rights)).value_or(SignedRights{});
-    const auto is_known = [&](const SignedRights& table) { return own.is_or_lists(table.version); };
-    if (std::ranges::all_of(SignedRights::standing(running_), is_known)) return false;
+    const auto is_known = [&](UtcTime version) {
+      return own.is_or_lists(version) || version == admitted_.unconfirmed;
+    };
+    if (std::ranges::all_of(SignedRights::standing(running_), is_known, &SignedRights::version)) {
+      return false;
+    }
     // Only rights have changed, and the plan has come to say the same.
     const Rights running = running_table();
-    return !own.is_or_lists(running.applied_at) || !own.is_or_lists(running.planned_at) ||
+    return !is_known(running.applied_at) || !is_known(running.planned_at) ||
            !describe_changes(running, table_to_sign(plan_)).empty();
   }
 
@@ -229,7 +255,7 @@ class Application {
       keeps_folders_ = keys.lost.empty();
       if (keeps_folders_) {
         for (const std::string& note : keys.notes) notes += note + "\n";
-        admitted_ = load_admitted();
+        notes += note_renewals(std::exchange(admitted_, load_admitted()));
       }
       hindrance = fmt::format(
           "the key files of {} are missing; put them back, or replace them with "
@@ -243,6 +269,19 @@ class Application {
     notes += revoke_the_unlisted();
     for (const std::string& warning : plan_.warnings) notes += "Warning: " + warning + "\n";
     return notes;
+  }
+
+  [[nodiscard]] std::string note_renewals(const Admissions& before) const {
+    std::vector<std::string> hosts;
+    for (const Certificate& old : before.hosts) {
+      const Certificate* key = admitted_.find(old.name);
+      if (key != nullptr && *key != old) hosts.push_back(old.name);
+    }
+    if (hosts.empty()) return {};
+    return fmt::format(
+        "The keys of {} are renewed. A host that may not write its key file keeps the renewal in "
+        "its state folder, so copy the new file there too.\n",
+        fmt::join(hosts, ", "));
   }
 
   /// A folder that came back from a copy has never heard of the hosts that were added since.
@@ -290,6 +329,16 @@ class Application {
         return key.name + " has left the plan and is not revoked";
       }
     }
+    return need_for_operators();
+  }
+
+  [[nodiscard]] std::string need_for_operators() const {
+    for (const Certificate& key : admitted_.operators) {
+      if (std::ranges::count(plan_.operators, key.name.substr(1)) == 0) {
+        return fmt::format("the operator {} has left the plan and is not revoked",
+                           key.name.substr(1));
+      }
+    }
     return {};
   }
 
@@ -301,7 +350,13 @@ class Application {
         previous, [this](const ControlRecord& page) { return admitted_.has_revoked_signer(page); });
     std::ranges::copy(without_overruling(admitted_.rights), std::back_inserter(previous));
     Rights table = table_to_sign(plan_);
-    const UtcTime version = table.applied_at = Rights::version_after(previous, utc_now());
+    // A host takes no part that is older than its file.
+    UtcTime date = admitted_.after_stamps(std::max(utc_now(), admitted_.unconfirmed + 1ns));
+    for (const auto& [host, receipt] : receipts_) {
+      const UtcTime stamp = receipt.file_stamp.value_or(UtcTime{});
+      if (stamp < date + kFurthestStamp) date = std::max(date, stamp + 1ns);
+    }
+    const UtcTime version = table.applied_at = Rights::version_after(previous, date);
     std::vector<ControlRecord> parts;
     for (const PlannedHost& host : plan_.hosts) {
       const HostPart part = part_of(host);
@@ -309,17 +364,20 @@ class Application {
                         std::back_inserter(parts));
     }
     // It is noted first, so that a run that is cut short does not look like someone else's.
-    admitted_.rights = table.sign_after(
+    admitted_.unconfirmed = version;
+    std::vector<ControlRecord> pages = table.sign_after(
         previous, signer_, version,
         given_.force || fallen > 0 ? Rights::Others::kOverruled : Rights::Others::kMerged);
     admitted_.save(list_file());
-    for (const auto* records : {&admitted_.revocations, &parts, &admitted_.rights}) {
+    for (const auto* records : {&admitted_.revocations, &parts, &pages}) {
       if (visit_.hand_over(server_, *records) > 0) {
         throw std::runtime_error(
             "the server did not take the plan; someone else may be changing the set, so try "
             "--check");
       }
     }
+    admitted_.rights = std::move(pages);
+    admitted_.save(list_file());
     if (keeps_folders_) {
       roll_out(plan_, layout_, utc_now(), Writing::kFiles);
       write_inventory(plan_, layout_);
@@ -345,6 +403,8 @@ class Application {
   NodeId server_{};
   /// The pages of that server's table.
   std::vector<ControlRecord> running_;
+  /// From the last survey().
+  DeskVisit::Receipts receipts_;
   bool keeps_folders_ = false;
 };
 

@@ -53,7 +53,7 @@ HostStanding Expectation::judge(const PlanReceipt& receipt) const {
     return stands(State::kRefused, receipt.failure);
   }
   if (receipt.key_issued < expected.key_issued) return stands(State::kDiffers, "its key");
-  if (receipt.settings != expected.settings) return stands(State::kDiffers, "its settings");
+  if (receipt.settings != expected.settings) return stands(State::kDiffers, kSettingsDiffer);
   if (receipt.table_version < table_version_) return stands(State::kDiffers, "its rights");
   return stands(receipt.for_restart.empty() ? State::kInForce : State::kRestart,
                 receipt.for_restart);

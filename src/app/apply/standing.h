@@ -8,6 +8,8 @@
 
 namespace lockstep {
 
+inline constexpr const char* kSettingsDiffer = "its settings";
+
 struct HostStanding {
   enum class State : std::uint8_t { kInForce, kRestart, kRefused, kDiffers, kSilent };
 

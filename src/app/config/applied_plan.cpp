@@ -89,12 +89,17 @@ void AppliedPlan::review(const Config& own) {
   const Digest digest = digest_of(encode(own.planned_at, digest_of(bytes_of(own.settings))));
   if (std::exchange(own_file, digest) == digest) return;
   part.settings.reset();
+  owners_settings.reset();
   fallback.reset();
   failure.clear();
 }
 
 void AppliedPlan::take(HostPart fresh) {
-  if (!fallback) fallback = part;
+  if (!fallback) {
+    fallback = part;
+    may_cut_off = false;
+  }
+  if (!signer_issued) owners_settings = fresh.settings;
   // A plan that crossed with another may not know of a renewal, and a running host cannot undo one.
   if (fresh.certificate.issued < part.certificate.issued) {
     part.settings = std::move(fresh.settings);
@@ -104,8 +109,23 @@ void AppliedPlan::take(HostPart fresh) {
 }
 
 void AppliedPlan::go_back(std::string why) {
-  part = std::exchange(fallback, std::nullopt).value_or(HostPart{});
+  // A renewed key is given up only if the host cannot run with it either.
+  if (fallback) {
+    part.settings = std::exchange(fallback, std::nullopt)->settings;
+  } else {
+    part = {};
+  }
   failure = std::move(why);
+}
+
+void AppliedPlan::drop_part(const Config& own) {
+  const bool is_change =
+      part.settings.value_or(own.settings) != owners_settings.value_or(own.settings);
+  failure = is_change ? fmt::format("the key of {}, who applied it, is revoked", signed_by) : "";
+  part.settings = owners_settings;
+  fallback.reset();
+  version = {};
+  signer_issued.reset();
 }
 
 Config AppliedPlan::config_over(const Config& own) const {

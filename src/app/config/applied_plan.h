@@ -23,11 +23,18 @@ struct AppliedPlan {
   /// Of the last part that came.
   UtcTime version{};
   std::string signed_by;
+  std::optional<UtcTime> signer_issued;
   /// Why that one is not in force.
   std::string failure;
   HostPart part;
   /// What to go back to, until the host has run with all of `part` and kept its links.
   std::optional<HostPart> fallback;
+  /// Some change since then is to how the host reaches the set.
+  bool may_cut_off = false;
+  /// It went back for that, and has not heard the set since.
+  bool has_lost_set = false;
+  /// Those of the last part that the admitting key signed. They outlast any operator.
+  std::optional<std::string> owners_settings;
   Digest own_file{};
 
   static std::filesystem::path file_in(const std::filesystem::path& state_dir) {
@@ -41,11 +48,14 @@ struct AppliedPlan {
   /// Makes `fresh` the part, on trial.
   void take(HostPart fresh);
   void go_back(std::string why);
+  /// The key of the operator who signed the part is revoked.
+  void drop_part(const Config& own);
   /// Throws std::runtime_error if this host cannot, or may not, run with the part.
   [[nodiscard]] Config config_over(const Config& own) const;
 
   static auto fields(auto& self) {
-    return std::tie(self.version, self.signed_by, self.failure, self.part, self.fallback,
+    return std::tie(self.version, self.signed_by, self.signer_issued, self.failure, self.part,
+                    self.fallback, self.may_cut_off, self.has_lost_set, self.owners_settings,
                     self.own_file);
   }
 };

@@ -20,7 +20,10 @@ std::string issue_filed_records(const Config& config, Control& control, EventSin
       refuse(fmt::format("one of the file's rights or revocations was refused: {}", error.what()));
     }
   };
-  std::ranges::for_each(config.revocations, issue);
+  for (const ControlRecord& revocation : config.revocations) {
+    if (!is_operator(revocation.subject)) issue(revocation);
+  }
+  const std::vector<ControlRecord> pages = without_overruling(config.rights);
   const FiledRights filed = FiledRights::of(
       control.has_whole_table() ? control.rights_pages() : std::vector<ControlRecord>{},
       config.rights);
@@ -36,14 +39,25 @@ std::string issue_filed_records(const Config& config, Control& control, EventSin
         "them:\n{}If that is meant, hand the file over with `lockstep rights --force`",
         filed.changes));
   } else {
-    // A file that says just what is in force takes its place, so that the next follows from it.
-    const std::vector<ControlRecord> pages = without_overruling(config.rights);
     const auto decide = [config, &control, &events] {
       issue_filed_records(config, control, events);
     };
-    if (!control.presume(local_now(), pages, decide)) {
-      std::ranges::for_each(filed.kind == FiledRights::Kind::kUnforeseen ? config.rights : pages,
-                            issue);
+    if (control.presume(local_now(), pages, decide)) return refusals;
+    // A file that says just what is in force takes its place, so that the next follows from it.
+    std::ranges::for_each(filed.kind == FiledRights::Kind::kUnforeseen ? config.rights : pages,
+                          issue);
+  }
+  // What an operator has signed falls with their key, and older rights would then come back.
+  for (const ControlRecord& revocation : config.revocations) {
+    if (!is_operator(revocation.subject)) continue;
+    if (control.would_void_rights(revocation)) {
+      refuse(
+          fmt::format("the key of {} is not revoked yet, since it has signed the rights in force. "
+                      "Replace those "
+                      "and reload again, or run `lockstep apply --force`",
+                      revocation.subject));
+    } else {
+      issue(revocation);
     }
   }
   return refusals;

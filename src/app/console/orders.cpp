@@ -81,6 +81,13 @@ bool has_reached_source(Host& host, LocalTime now) {
 std::string take_order(Host& host, LocalTime now, UtcTime date, const NodeCommand& order) {
   if (order.records.empty()) return {};
   const ControlRecord& first = order.records.front();
+  if (first.kind == RecordKind::kRevocation && host.control().would_void_rights(first)) {
+    throw std::runtime_error(fmt::format(
+        "nothing was changed, since {} has signed the rights in force, and older ones would come "
+        "back. First sign them anew, by any `grant` or `withdraw` with the admitting key; or take "
+        "the operator out of the plan, and run `lockstep apply --force`",
+        first.subject));
+  }
   for (const std::string& feed : host.listed_feeds()) {
     const Duration least = host.least_latency(feed);
     if (sets_latency(order, first, feed) && first.latency < least) {

@@ -151,9 +151,27 @@ bool still_has(const Rights& rights, const std::string& feed, const std::string&
   });
 }
 
+bool is_granted(const Rights& rights, const Rights::Match& match, const std::string& holder) {
+  return std::ranges::all_of(match.feeds, [&](const std::string& feed) {
+    return std::ranges::any_of(rights.grants, [&](const Rights::Grant& held) {
+      return held.feed == feed && held.period == match.right() && contains(held.holders, holder);
+    });
+  });
+}
+
 /// Takes back what was granted as that match, and leaves the same feeds' other matches.
 void withdraw_match(const RightsArguments& given, const Rights::Match& match, Rights& rights) {
   for (const std::string& holder : given.members) {
+    // A grant does not say which match it came from.
+    std::string losses;
+    for (const Rights::Match& other : rights.matches) {
+      if (other.name != match.name && other.period == match.period &&
+          std::ranges::find_first_of(other.feeds, match.feeds) != other.feeds.end() &&
+          is_granted(rights, other, holder)) {
+        losses += fmt::format("  {} would lose a feed of {}\n", holder, other.name);
+      }
+    }
+    refuse_unless_forced(given, "another match shares a feed and its times", losses);
     size_t removed = 0;
     for (Rights::Grant& held : rights.grants) {
       if (held.period == match.right() && contains(match.feeds, held.feed)) {

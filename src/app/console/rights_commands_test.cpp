@@ -48,6 +48,19 @@ TEST_F(RightsCommands, WithdrawingEveryFeedFailsWhileAnyWouldBeLeft) {
   run("withdraw", "* rome");
 }
 
+TEST_F(RightsCommands, WithdrawingAMatchTakesNoFeedOfAnotherAtTheSameTime) {
+  const Period evening{kTestDate, kTestDate + 2h};
+  const Rights table{
+      .matches = {{"a", {"one", "final"}, evening}, {"b", {"two", "final"}, evening}}};
+  save_rights(folder.path() / "rights", table.sign(test_authority(), kTestDate));
+  run("grant", "a oslo rome");
+  run("grant", "b oslo");
+  refuses("withdraw", "a oslo", "oslo would lose a feed of b");
+  run("withdraw", "a rome");
+  EXPECT_TRUE(may_have("oslo"));
+  EXPECT_FALSE(may_have("rome"));
+}
+
 TEST_F(RightsCommands, AHostThatIsMovedLosesItsOldSitesFeeds) {
   run("site", "oslo oslo-1 spare");
   run("grant", "final oslo");

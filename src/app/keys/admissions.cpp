@@ -23,16 +23,19 @@ std::optional<Admissions> Admissions::load(const std::filesystem::path& file) {
   if (!reader.rest().empty()) {
     reader.get(list.feeds);
     reader.get(list.operators);
+    reader.get(list.stamps);
+    reader.get(list.unconfirmed);
   }
   if (!reader.ok()) throw std::runtime_error(file.string() + " is damaged");
   return list;
 }
 
 void Admissions::save(const std::filesystem::path& file) const {
-  write_wrapped(file, FileKind::kAdmissions,
-                "Keep it with the plan: it is how a removed host is known. It holds no secret.",
-                encode(authority, hosts, revocations, rights, feeds, operators),
-                IfExists::kReplace);
+  write_wrapped(
+      file, FileKind::kAdmissions,
+      "Keep it with the plan: it is how a removed host is known. It holds no secret.",
+      encode(authority, hosts, revocations, rights, feeds, operators, stamps, unconfirmed),
+      IfExists::kReplace);
 }
 
 void Admissions::revoke(const Authority& key, const std::string& name, UtcTime issued_up_to) {

@@ -18,6 +18,10 @@ struct Admissions {
   /// The sources' further certificates.
   std::vector<Certificate> feeds;
   std::vector<Certificate> operators;
+  /// Those that this folder has put in hosts' files, oldest first.
+  std::vector<UtcTime> stamps;
+  /// Of a table that `lockstep apply` began to hand in, and that the set may or may not have.
+  UtcTime unconfirmed{};
 
   static std::filesystem::path file_beside(std::filesystem::path admitting_key) {
     return admitting_key.replace_extension(".admitted");
@@ -30,6 +34,10 @@ struct Admissions {
   /// room for it.
   void revoke(const Authority& key, const std::string& name, UtcTime issued_up_to);
 
+  /// Later than `date` and than all stamps.
+  [[nodiscard]] UtcTime after_stamps(UtcTime date) const {
+    return stamps.empty() ? date : std::max(date, stamps.back() + 1ns);
+  }
   /// Null if it was never admitted.
   [[nodiscard]] const Certificate* find(std::string_view name) const;
   /// Up to when the keys of that name are revoked.

@@ -132,14 +132,31 @@ void admit(const Arguments& arguments) {
   fmt::print("Wrote {}: {}\n", file, describe(credentials));
 }
 
-void revoke(const Arguments& arguments) {
+/// The plan names an operator as it would a node, but their key bears a mark.
+std::string name_in_key(const Arguments& given) {
+  const std::string marked = kOperatorMark + given.name;
+  const Admissions list =
+      Admissions::load(Admissions::file_beside(given.admitting_key)).value_or(Admissions{});
+  const fs::path file =
+      fs::path(given.admitting_key).replace_filename(given.name + ".operator-key");
+  const bool is_operators = list.find(marked) != nullptr || exists(file);
+  if (is_operators && list.find(given.name) != nullptr) {
+    fmt::print("This is for the host {}. For the operator, write {}.\n", given.name, marked);
+    return given.name;
+  }
+  return is_operators ? marked : given.name;
+}
+
+void revoke(const Arguments& given) {
+  Arguments arguments = given;
+  arguments.name = name_in_key(given);
   const Authority authority = load_authority(arguments.admitting_key);
   const UtcTime limit =
       arguments.keep.empty()
           ? std::max(utc_now(), known_of(arguments, authority).issued)
           : load_key_of(arguments.keep, authority, arguments.name).certificate.issued - 1ns;
   const ControlRecord revocation = ControlRecord::revocation(authority, arguments.name, limit);
-  const std::string file = arguments.out_or(".revocation");
+  const std::string file = given.out_or(".revocation");
   save_revocation(file, revocation);
   note_dates(arguments, {.revoked = limit});
   fmt::print(
@@ -189,8 +206,10 @@ void add_key_commands(CLI::App& app) {
   const auto add_name = [&](CLI::App* command, const char* label, const char* default_file) {
     command->add_option(label, arguments->name, std::string(kNameRule))
         ->required()
-        ->check([](const std::string& name) {
-          return is_valid_name(name) ? "" : fmt::format("a name has {}", kNameRule);
+        ->check([may_be_marked = command->get_name() == "revoke"](const std::string& name) {
+          const bool is_valid =
+              is_valid_name(name.substr(may_be_marked && is_operator(name) ? 1 : 0));
+          return is_valid ? "" : fmt::format("a name has {}", kNameRule);
         });
     command->add_option("-o,--out", arguments->out,
                         fmt::format("The file to write, by default {}{}", label, default_file));

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <fstream>
 
+#include "app/keys/admissions.h"
 #include "app/keys/commands.h"
 #include "app/keys/key_dates.h"
 #include "app/keys/key_file.h"
@@ -100,6 +101,14 @@ TEST_F(KeysTest, ADateThatIsBehindMissesNoKeyAndSpoilsNone) {
                                    .admit("lima", Role::kEdge, random_seed(), tomorrow, tomorrow));
   run("revoke cup.admitting-key lima");
   EXPECT_GE(load_revocation("lima.revocation").version, tomorrow);
+}
+
+TEST_F(KeysTest, RevokesAnOperatorUnderEitherName) {
+  Admissions{.operators = {{.name = "@anna"}}}.save("cup.admitted");
+  for (const std::string name : {"anna", "@anna"}) {
+    run("revoke cup.admitting-key " + name);
+    EXPECT_EQ(load_revocation(name + ".revocation").subject, "@anna");
+  }
 }
 
 TEST_F(KeysTest, RefusesBadArguments) {

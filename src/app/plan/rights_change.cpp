@@ -113,9 +113,11 @@ FiledRights FiledRights::of(std::span<const ControlRecord> running,
   if (!held) return {Kind::kSuccessor};
   if (held->is_or_covers(next->version)) {
     const Rights& filed = next->rights;
-    std::string changes = filed.is_complete && filed.planned_at < held->rights.planned_at
-                              ? describe_replacement(held->rights, filed)
-                              : "";
+    // A plan that is applied is meant to override the hosts' files.
+    const bool is_overtaken =
+        filed.is_complete &&
+        std::max(filed.planned_at, held->rights.applied_at) < held->rights.planned_at;
+    std::string changes = is_overtaken ? describe_replacement(held->rights, filed) : "";
     return {changes.empty() ? Kind::kNothingNew : Kind::kOvertaken, std::move(changes)};
   }
   const auto is_known = [&](const SignedRights& table) { return next->is_or_lists(table.version); };

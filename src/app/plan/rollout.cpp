@@ -22,6 +22,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kStamp = "planned_at = ";
 constexpr std::string_view kFromThePlan = ", from the plan ";
+constexpr size_t kMostStamps = 10'000;
 constexpr Duration kKeyLife = 24h * 365;
 /// So that a key outlasts any tournament that begins after this run.
 constexpr Duration kLeastLifeLeft = 24h * 60;
@@ -125,6 +126,7 @@ class Roller {
     Admissions meanwhile = last_;
     meanwhile.revocations = next_.revocations;
     meanwhile.rights = next_.rights;
+    meanwhile.stamps = next_.stamps;
     meanwhile.save(list_file());
     for (const auto& write_one : writes_) write_one();
     next_.save(list_file());
@@ -341,7 +343,14 @@ class Roller {
     Rights wanted = table_to_sign(plan_);
     const std::vector<ControlRecord> previous = without_overruling(last_.rights);
     const std::optional<Rights> last = Rights::from_pages(previous);
-    if (last && is_same_plan(*last, wanted) && !next_.has_revoked_signer(last_.rights[0])) return;
+    // An operator who leaves may have signed the rights in force, which then need a successor.
+    const bool has_operator_left = std::ranges::any_of(
+        last_.operators,
+        [this](const Certificate& key) { return next_.find(key.name) == nullptr; });
+    if (last && is_same_plan(*last, wanted) && !has_operator_left &&
+        !next_.has_revoked_signer(last_.rights[0])) {
+      return;
+    }
     wanted.planned_at = Rights::version_after(previous, now_);
     next_.rights =
         wanted.sign_after(previous, authority_, wanted.planned_at, Rights::Others::kMayBeOverruled);
@@ -362,6 +371,15 @@ class Roller {
     return fmt::format("{} = \"{}\"\n", key, file.filename().string());
   }
 
+  /// By it, a host knows that an earlier part is outdated, and another folder that it is behind.
+  UtcTime new_stamp() {
+    if (next_.stamps == last_.stamps) {
+      next_.stamps.push_back(next_.after_stamps(std::max(now_, next_.rights[0].version)));
+      if (next_.stamps.size() > kMostStamps) next_.stamps.erase(next_.stamps.begin());
+    }
+    return next_.stamps.back();
+  }
+
   void compare_files(size_t index) {
     const PlannedHost& host = plan_.hosts[index];
     const HostKey& key = keys_[index];
@@ -379,7 +397,7 @@ class Roller {
     const std::string old_text = text_of(file);
     text += old_text.ends_with(host.text) && settings_in(old_text) == settings_in(host.text)
                 ? stamp_in(old_text)
-                : fmt::format("{}{}\n", kStamp, next_.rights[0].version.time_since_epoch().count());
+                : fmt::format("{}{}\n", kStamp, new_stamp().time_since_epoch().count());
     text += host.text;
     if (text != old_text) {
       if (!old_text.ends_with(host.text) || changed.empty()) changed.emplace_back("its file");

@@ -57,6 +57,12 @@ class ApplyTest : public testing::Test {
     if (!exists(path(host))) fs::copy(path("desk/hosts") / host, path(host));
     hosts.try_emplace(host, shell(host, "run node.toml 2>>log"));
   }
+  /// Copies a host's folder to it, and reloads it.
+  void push(const std::string& host) {
+    fs::copy(path("desk/hosts") / host, path(host),
+             fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+    command(fmt::format("reload ../{}/node.toml", host));
+  }
   [[nodiscard]] bool grows(const std::string& file) const {
     const size_t before = text_in(path(file)).size();
     return eventually([&] { return text_in(path(file)).size() > before; });
@@ -285,6 +291,42 @@ TEST_F(ApplyTest, APlanFromAFolderThatMissedANewFeedAndARevocationUndoesOnlyTheF
               HasSubstr(": main north oslo\nNo answer: rome\n"));
   EXPECT_TRUE(grows("oslo/second.ts"));
   EXPECT_THAT(log("rome"), HasSubstr("revoked"));
+}
+
+TEST_F(ApplyTest, RefusesToUndoAPushedFileOrToKeepAnOperatorWhoHasLeft) {
+  open_second_desk();
+  const std::string earlier = plan;
+  edit("file:final.ts", "file:pushed.ts");
+  command("plan cup.toml");
+  push("oslo");
+  plan = earlier;
+  EXPECT_THAT(command("apply cup.toml", 1, "second"), HasSubstr("a change to the file of oslo"));
+  edit(R"(["alice"])", "[]");
+  EXPECT_THAT(command("apply cup.toml --force", 1, "second"), HasSubstr("alice has left the plan"));
+}
+
+TEST_F(ApplyTest, WhatARevokedOperatorHasAppliedEnds) {
+  edit("file:final.ts", "file:owner.ts");
+  command("apply cup.toml");
+  open_second_desk();
+  const std::string sound = plan;
+  edit("file:owner.ts", "file:alice.ts");
+  command("apply cup.toml", 0, "second");
+  EXPECT_TRUE(grows("oslo/alice.ts"));
+  plan = sound;
+  edit(R"(["alice"])", "[]");
+  command("plan cup.toml");
+  push("main");
+  EXPECT_TRUE(grows("oslo/owner.ts"));
+}
+
+TEST_F(ApplyTest, AHostThatLosesItsDiskComesBackWithAllThatWasApplied) {
+  edit("oslo = {", "oslo = { downlink = '100 Mbps',");
+  EXPECT_THAT(command("apply cup.toml"), ContainsRegex("Restart .downlink.*: oslo\n"));
+  hosts.erase("oslo");
+  fs::remove_all(path("oslo/node.state"));
+  start("oslo");
+  EXPECT_TRUE(comes_to_match());
 }
 
 TEST_F(ApplyTest, AnOperatorAdmitsNoHostAndCanBeRevoked) {

@@ -9,6 +9,7 @@
 #include "app/keys/key_file.h"
 #include "app/program/log.h"
 #include "app/program/runtime.h"
+#include "os/net/os_clock.h"
 #include "os/net/scheduling.h"
 
 namespace lockstep {
@@ -26,7 +27,8 @@ AppliedPlan load_applied_plan(const Config& own, Log& log) {
   return {};
 }
 
-/// Returns whether to start again, with the settings from before the last plan.
+/// Returns whether to start again, with a plan that it had missed or the settings from before the
+/// last.
 bool run_once(const std::string& file, AppliedPlan& applied, const Signals& signals, Log& log) {
   const Config own = read_config(file);
   applied.review(own);
@@ -45,6 +47,7 @@ bool run_once(const std::string& file, AppliedPlan& applied, const Signals& sign
     if (!config->realtime) forgo_realtime();
     Runtime runtime(*config, applied, signals, exit_timer, log);
     runtime.run();
+    if (runtime.must_start_again()) return true;
     was_told_to_stop = !runtime.has_lost_set();
     if (was_told_to_stop) return false;
   } catch (const std::exception& error) {
@@ -75,7 +78,17 @@ void check_node(const std::string& file) {
   Config config = read_config(file);
   config.look_up_listen_names();
   if (config.public_name) look_up("public_address", *config.public_name);
-  fmt::print("{} is valid: {}\n", file, describe(config.credentials.certificate));
+  const Certificate& own = config.credentials.certificate;
+  const Certificate renewed = AppliedPlan::load(config).part.certificate;
+  const UtcTime expires =
+      renewed.link_key == own.link_key ? std::max(own.expires, renewed.expires) : own.expires;
+  if (expires < utc_now()) {
+    throw std::runtime_error(fmt::format(
+        "{} expired at {}, by this host's date; renew it with `lockstep plan` or `lockstep keys "
+        "admit --replace`",
+        config.key_file.string(), date_text(expires)));
+  }
+  fmt::print("{} is valid: {}\n", file, describe(own));
   for (const FeedConfig& feed : config.feeds) {
     for (const auto* urls : {&feed.inputs, &feed.outputs}) {
       for (const StreamUrl& url : *urls) {

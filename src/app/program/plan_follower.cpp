@@ -1,5 +1,10 @@
 #include "app/program/plan_follower.h"
 
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "app/keys/key_file.h"
 #include "core/base/codec.h"
 #include "os/net/os_clock.h"
 
@@ -9,6 +14,31 @@ namespace {
 /// Far longer than it takes to look up names and shake hands.
 constexpr Duration kLostAfter = 10s;
 constexpr Duration kTrial = 15s;
+/// A plan that revokes an operator is handed in after the revocation.
+constexpr Duration kWaitForSuccessor = 5s;
+
+bool bears_on_links(const std::string& key) {
+  return key == "listen" || key == "lines" || key == "public_address";
+}
+
+/// Without its state folder a host has only that file, and an expired key fetches no part.
+void keep_renewed_key(const Config& own, const Credentials& key) {
+  struct stat file{};
+  const auto is_covered = [&](const FeedConfig& feed) {
+    return key.for_feed(feed.settings.name).has_value();
+  };
+  if (key.certificate.expires <= own.credentials.certificate.expires ||
+      !std::ranges::all_of(own.feeds, is_covered) || lstat(own.key_file.c_str(), &file) != 0 ||
+      !S_ISREG(file.st_mode) || file.st_uid != geteuid()) {
+    return;
+  }
+  try {
+    save_credentials(own.key_file, key);
+  } catch (const std::runtime_error&) {
+    // `lockstep apply` tells the operator to copy the file to such a host.
+    return;
+  }
+}
 
 }  // namespace
 
@@ -20,38 +50,55 @@ PlanFollower::PlanFollower(AppliedPlan& applied, const Config& config, Host& hos
       file_(helpers, AppliedPlan::file_in(config.state_dir), FileKind::kApplied,
             "Secret: what `lockstep apply` gave this host. It overrides the host's own file."),
       settings_(digest_of(bytes_of(config.settings))),
-      trial_began_(local_now()) {
+      join_(config.join),
+      file_stamp_(config.planned_at),
+      started_at_(local_now()),
+      started_on_(utc_now()),
+      trial_began_(applied.may_cut_off ? started_at_ : kLongAgo) {
   update_receipt();
-  save(trial_began_, applied_.version != UtcTime{});
+  save(started_at_, applied_.version != UtcTime{});
 }
 
 PlanFollower::Reading PlanFollower::read(const std::filesystem::path& file, AppliedPlan applied,
                                          const std::optional<SealedPart>& part) {
   const Config own = read_config(file);
   applied.review(own);
-  if (part) {
+  if (part && part->box.empty()) {
+    applied.drop_part(own);
+  } else if (part) {
     applied.version = part->version;
     applied.signed_by = part->signed_by;
+    applied.signer_issued = part->signer_issued;
     applied.failure.clear();
   }
-  if (part && part->version > own.planned_at) {
+  if (part && applied.version > own.planned_at) {
     auto content = decode<HostPart>(part->open(own.credentials).value_or(Bytes{}));
     if (!content) throw std::runtime_error("it is for another key; give this host its new folder");
     applied.take(*std::move(content));
   }
-  return {applied.config_over(own), applied};
+  Config config = applied.config_over(own);
+  keep_renewed_key(own, config.credentials);
+  return {std::move(config), std::move(applied)};
+}
+
+bool PlanFollower::has_revoked_signer() const {
+  if (!applied_.signer_issued) return false;
+  const Control::Revocations& revoked = *host_.control().revocations();
+  const auto found = revoked.find(node_id(applied_.signed_by));
+  return found != revoked.end() && *applied_.signer_issued <= found->second;
 }
 
 std::optional<SealedPart> PlanFollower::new_part() const {
   std::optional<SealedPart> part = host_.control().own_part();
-  if (!part || part->version == applied_.version) return std::nullopt;
-  // An earlier one is news too, where the later may have fallen with its operator's key.
-  const bool has_fallen = host_.control().revocations()->contains(node_id(applied_.signed_by));
-  return part->version > applied_.version || has_fallen ? part : std::nullopt;
+  if (!has_revoked_signer()) return part && part->version > applied_.version ? part : std::nullopt;
+  // An earlier one is news too, since the later has fallen with its operator's key.
+  if (part) return part;
+  const Duration wait = host_.control().has_pages_of_part() ? kTrial : kWaitForSuccessor;
+  return local_now() - wait > signer_revoked_at_ ? std::optional(SealedPart{}) : std::nullopt;
 }
 
 void PlanFollower::note_reload(const Reading& reading, const std::optional<SealedPart>& part,
-                               std::string for_restart) {
+                               const std::vector<std::string>& for_restart) {
   const LocalTime now = local_now();
   const Digest settings = digest_of(bytes_of(reading.config.settings));
   const bool is_change = std::exchange(settings_, settings) != settings;
@@ -59,21 +106,32 @@ void PlanFollower::note_reload(const Reading& reading, const std::optional<Seale
   applied_ = reading.applied;
   // A host that had no set cannot lose it.
   if (!was_on_trial && (!is_change || now > heard_at_ + kLostAfter)) applied_.fallback.reset();
-  if (part && is_change) {
+  if (std::exchange(join_, reading.config.join) != reading.config.join && part) {
     trial_began_ = now;
+    applied_.may_cut_off = true;
+  }
+  applied_.may_cut_off |= std::ranges::any_of(for_restart, bears_on_links);
+  must_start_again_ = part && !for_restart.empty() && part->version < started_on_ &&
+                      now - kLostAfter < first_heard_at_;
+  file_stamp_ = reading.config.planned_at;
+  if (part && is_change && !part->box.empty()) {
     events_.report(
         {.name = "plan_applied",
          .message = "took this host's part of the plan",
          .fields = {{"signed_by", part->signed_by}, {"signed_at", date_text(part->version)}}});
   }
-  for_restart_ = std::move(for_restart);
+  for_restart_ = fmt::to_string(fmt::join(for_restart, ", "));
   update_receipt();
-  save(now, applied_.version != UtcTime{});
+  save(now, part || applied_.version != UtcTime{});
 }
 
 void PlanFollower::note_refusal(const SealedPart& part, const std::string& why) {
   applied_.version = part.version;
-  applied_.signed_by = part.signed_by;
+  // The settings that stay still fall with the key that signed them.
+  if (!applied_.signer_issued || has_revoked_signer()) {
+    applied_.signed_by = part.signed_by;
+    applied_.signer_issued = part.signer_issued;
+  }
   applied_.failure = why;
   events_.report({Severity::kError, "plan_refused", "the plan is not in force here: " + why});
   update_receipt();
@@ -85,18 +143,32 @@ void PlanFollower::tick(LocalTime now) {
   for (const Peer* peer : host_.links().peers()) {
     if (is_source || peer->role() != Role::kEdge) heard_at_ = std::max(heard_at_, peer->last_heard);
   }
+  signer_revoked_at_ = has_revoked_signer() ? std::min(signer_revoked_at_, now) : kNever;
+  const bool has_changed =
+      heard_at_ != kLongAgo && first_heard_at_ == kNever && note_first_contact(now);
   const bool is_on_trial = applied_.fallback && now < trial_began_ + kTrial;
   has_lost_set_ |= is_on_trial && now > std::max(heard_at_, trial_began_) + kLostAfter;
+  applied_.has_lost_set |= has_lost_set_;
   const bool has_passed =
       applied_.fallback && !is_on_trial && !has_lost_set_ && for_restart_.empty();
   if (has_passed) applied_.fallback.reset();
-  save(now, has_passed);
+  save(now, has_passed || has_changed);
+}
+
+bool PlanFollower::note_first_contact(LocalTime now) {
+  first_heard_at_ = now;
+  if (!std::exchange(applied_.has_lost_set, false)) return false;
+  // The set was as far away with the old settings, so the part is not to blame.
+  if (now > started_at_ + (kLostAfter / 2)) applied_.version = {};
+  return true;
 }
 
 std::vector<std::string> PlanFollower::troubles(LocalTime now) const {
   std::vector<std::string> found;
   if (!applied_.failure.empty())
     found.push_back("the plan is not in force here: " + applied_.failure);
+  if (applied_.part.settings && !for_restart_.empty())
+    found.push_back("the plan needs a restart here, for " + for_restart_);
   // Every edge on the losing side knows it too, and would only repeat it.
   const bool is_server = host_.links().credentials().certificate.role != Role::kEdge;
   if (auto lost = host_.control().lost_change(now); lost && is_server)
@@ -105,11 +177,13 @@ std::vector<std::string> PlanFollower::troubles(LocalTime now) const {
 }
 
 void PlanFollower::update_receipt() {
-  host_.control().desk().set_receipt({.part_version = applied_.version,
-                                      .program = LOCKSTEP_VERSION,
-                                      .for_restart = for_restart_,
-                                      .failure = applied_.failure},
-                                     settings_);
+  host_.control().desk().set_receipt(
+      {.part_version = applied_.version,
+       .file_stamp = applied_.part.settings ? std::nullopt : std::optional(file_stamp_),
+       .program = LOCKSTEP_VERSION,
+       .for_restart = for_restart_,
+       .failure = applied_.failure},
+      settings_);
 }
 
 void PlanFollower::save(LocalTime now, bool has_changed) {

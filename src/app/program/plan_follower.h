@@ -1,8 +1,9 @@
 #pragma once
 
-// A running host's side of `lockstep apply`. A part that changes its settings is on trial: if the
-// host loses the set just after taking it, or just after the restart that it needs, nobody could
-// send it a better one. So it goes back to what it had.
+// A running host's side of `lockstep apply`. A part that changes how it reaches the set is on
+// trial: if the host loses the set just after taking it, or just after the restart that it needs,
+// nobody could send it a better one. So it goes back to what it had, and tries the part again if
+// that did not help either.
 
 #include "app/config/applied_plan.h"
 #include "app/console/state_file.h"
@@ -26,20 +27,26 @@ class PlanFollower {
                       const std::optional<SealedPart>& part);
 
   [[nodiscard]] const AppliedPlan& applied() const { return applied_; }
-  /// One that the host has not yet taken or refused.
+  /// One that the host has not yet taken or refused. An empty one takes back what a revoked
+  /// operator has applied.
   [[nodiscard]] std::optional<SealedPart> new_part() const;
   /// The host now runs with `reading`, but for the settings in `for_restart`.
   void note_reload(const Reading& reading, const std::optional<SealedPart>& part,
-                   std::string for_restart);
+                   const std::vector<std::string>& for_restart);
   void note_refusal(const SealedPart& part, const std::string& why);
 
   /// Call it a few times a second.
   void tick(LocalTime now);
   [[nodiscard]] bool has_lost_set() const { return has_lost_set_; }
+  /// It has just started from older settings, and only a start takes up those that it has missed.
+  [[nodiscard]] bool must_start_again() const { return must_start_again_; }
   /// In plain words, for the wall.
   [[nodiscard]] std::vector<std::string> troubles(LocalTime now) const;
 
  private:
+  [[nodiscard]] bool has_revoked_signer() const;
+  /// Returns whether `applied_` has changed.
+  bool note_first_contact(LocalTime now);
   void update_receipt();
   void save(LocalTime now, bool has_changed);
 
@@ -49,7 +56,14 @@ class PlanFollower {
   StateFile file_;
   Digest settings_;
   std::string for_restart_;
+  std::vector<HostPort> join_;
+  UtcTime file_stamp_;
+  LocalTime started_at_;
+  UtcTime started_on_;
   LocalTime trial_began_;
+  LocalTime first_heard_at_ = kNever;
+  LocalTime signer_revoked_at_ = kNever;
+  bool must_start_again_ = false;
   LocalTime heard_at_ = kLongAgo;
   bool has_lost_set_ = false;
 };

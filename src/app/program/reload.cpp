@@ -22,7 +22,7 @@ void Runtime::follow_plan(LocalTime now) {
   give_up_slow_reload(now);
   if (!reloading_ && plan_.new_part()) reload([](bool /*done*/, std::string_view /*text*/) {});
   plan_.tick(now);
-  if (plan_.has_lost_set()) stop_at_ = std::min(stop_at_, now);
+  if (plan_.has_lost_set() || plan_.must_start_again()) stop_at_ = std::min(stop_at_, now);
 }
 
 void Runtime::reload(const Reply& reply) {
@@ -90,7 +90,7 @@ void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<Se
   if (!part) report({.name = "reloaded", .message = "read " + config_.file.string() + " again"});
   std::string remark;
   const std::vector<std::string> waiting = keys_needing_restart(config_, fresh);
-  plan_.note_reload(reading, part, fmt::to_string(fmt::join(waiting, ", ")));
+  plan_.note_reload(reading, part, waiting);
   if (!waiting.empty()) {
     remark = fmt::format("only a restart changes {}", fmt::join(waiting, ", "));
     report({.severity = Severity::kWarning, .name = "restart_needed", .message = remark});

@@ -30,6 +30,7 @@ class Runtime final : private Platform {
   /// Returns when a signal has stopped the node, or a plan has lost it the set.
   void run();
   [[nodiscard]] bool has_lost_set() const { return plan_.has_lost_set(); }
+  [[nodiscard]] bool must_start_again() const { return plan_.must_start_again(); }
 
  private:
   MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override;

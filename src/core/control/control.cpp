@@ -111,6 +111,10 @@ void Control::issue_signed(LocalTime now, const ControlRecord& record) {
   if (is_revocation && record.subject == key_name(own.name) && own.issued <= record.version) {
     throw std::runtime_error("it revokes this very node; hand it to another");
   }
+  // A reload may bring a new key together with the revocation of the old one.
+  for (bool has_more = is_revocation && record.subject == key_name(own.name); has_more;) {
+    has_more = renew_own_controls(now);
+  }
   if (const ControlRecord* held = records_.find(record);
       record.kind == RecordKind::kRights && held != nullptr && held->argument != record.argument) {
     throw std::runtime_error("other rights were signed at the same instant; try again");
@@ -244,7 +248,7 @@ void Control::put_into_force(LocalTime now, const std::vector<ControlRecord>& pa
     tables_described_[page.version] =
         fmt::format("{} at {}", page.signed_by(), date_text(page.version));
   }
-  rights_ = std::make_shared<RightsIndex>(*table_);
+  rights_ = std::make_shared<RightsIndex>(*table_, latencies_);
   membership_ = std::make_shared<Membership>(table_->membership());
   events_.report(
       {.name = "rights",
@@ -287,6 +291,24 @@ Policy Control::policy_for(const std::string& feed, UtcTime date) const {
   return policy;
 }
 
+void Control::note_latency(const std::string& feed, Duration latency) {
+  if (std::exchange(latencies_[feed], latency) != latency && has_matches(feed)) {
+    rights_ = std::make_shared<RightsIndex>(*table_, latencies_);
+  }
+}
+
+bool Control::would_void_rights(const ControlRecord& revocation) const {
+  return is_operator(revocation.subject) &&
+         std::ranges::any_of(records_.table_pages(), [&](const ControlRecord& page) {
+           return page.kind == RecordKind::kRights && page.signed_by() == revocation.subject &&
+                  page.issuer->issued <= revocation.version;
+         });
+}
+
+bool Control::has_pages_of_part() const {
+  return !records_.entries(Lot::kParts, key_name(links_.credentials().certificate.name)).empty();
+}
+
 bool Control::has_matches(const std::string& feed) const {
   return table_ && std::ranges::any_of(table_->matches, [&](const Rights::Match& match) {
            return std::ranges::count(match.feeds, feed) > 0;
@@ -300,7 +322,7 @@ std::optional<std::string> Control::lost_change(LocalTime now) const {
 std::optional<SealedPart> Control::own_part() const {
   auto part = SealedPart::from_pages(
       records_.entries(Lot::kParts, key_name(links_.credentials().certificate.name)));
-  return part && part->version <= records_.table_version() ? part : std::nullopt;
+  return part && table_ && part->version <= table_->applied_at ? part : std::nullopt;
 }
 
 const std::shared_ptr<const Control::Revocations>& Control::revocations() const {
@@ -339,9 +361,9 @@ void Control::log(const ControlRecord& record) {
   events_.report(std::move(event));
 }
 
-void Control::renew_own_controls(LocalTime now) {
+bool Control::renew_own_controls(LocalTime now) {
   const Certificate& own = links_.credentials().certificate;
-  if (own.role != Role::kSource || renewed_for_ == own.issued) return;
+  if (own.role != Role::kSource || renewed_for_ == own.issued) return false;
   std::vector<ControlRecord> outdated;
   for (const auto& [key, entry] : records_.entries()) {
     const ControlRecord& record = entry.record;
@@ -351,13 +373,17 @@ void Control::renew_own_controls(LocalTime now) {
       outdated.push_back(record);
     }
   }
+  bool has_renewed = false;
   for (ControlRecord& record : outdated) {
     // It keeps its place among the controls for all feeds.
     record.version += 1ns;
     record.sign_as(*links_.credentials().for_feed(record.feed()));
-    if (records_.is_news(record)) accept(now, record);
+    if (!records_.is_news(record)) continue;
+    accept(now, record);
+    has_renewed = true;
   }
   if (outdated.empty()) renewed_for_ = own.issued;
+  return has_renewed;
 }
 
 void Control::fill_places_of_fallen(LocalTime now) {

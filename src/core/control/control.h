@@ -46,6 +46,9 @@ class Control {
 
   [[nodiscard]] bool has_matches(const std::string& feed) const;
 
+  /// The latency that the feed's source signs, on which the end of a right to a match depends.
+  void note_latency(const std::string& feed, Duration latency);
+
   [[nodiscard]] const RightsIndex& rights() const { return *rights_; }
   /// Never null. A change makes a new one, here and below, so other threads may keep these.
   [[nodiscard]] const std::shared_ptr<const RightsIndex>& rights_index() const { return rights_; }
@@ -60,13 +63,18 @@ class Control {
   /// some were, and this node has only part of them.
   [[nodiscard]] std::vector<ControlRecord> rights_pages() const;
 
+  /// Whether it covers an operator who has signed rights that are in force.
+  [[nodiscard]] bool would_void_rights(const ControlRecord& revocation) const;
   [[nodiscard]] bool has_whole_table() const { return records_.table_version().has_value(); }
   /// For ten minutes after this node's table has been overruled by one that was made without
   /// knowing of it: that, in words.
   [[nodiscard]] std::optional<std::string> lost_change(LocalTime now) const;
-  /// This host's part of the plan, once the table that was signed with it, or a later one, is here.
-  /// The table is handed in last, so a plan that was handed in only partly changes no host.
+  /// This host's part of the plan, once the table that was signed with it, or one made from that,
+  /// is here. The table is handed in last, so a plan that was handed in only partly changes no
+  /// host.
   [[nodiscard]] std::optional<SealedPart> own_part() const;
+  /// Whether some of a part is here, which may be waiting for its table.
+  [[nodiscard]] bool has_pages_of_part() const;
   PlanDesk& desk() { return desk_; }
 
   /// What is in force, a line each.
@@ -96,7 +104,8 @@ class Control {
   void issue_signed(LocalTime now, const ControlRecord& record);
   void sign(UtcTime date, ControlRecord& control, const Credentials& source) const;
   /// Signs this source's controls again with its new key, so that they outlive the old one.
-  void renew_own_controls(LocalTime now);
+  /// Does some of them, and says whether it did.
+  bool renew_own_controls(LocalTime now);
   /// A control that falls with its key leaves nothing to keep out the older one that it replaced,
   /// which some disk may still hold. So a source signs what holds now in its place.
   void fill_places_of_fallen(LocalTime now);
@@ -118,6 +127,7 @@ class Control {
   std::shared_ptr<const Membership> membership_ = std::make_shared<Membership>();
   std::shared_ptr<const Rights> table_;
   UtcTime table_version_{};
+  RightsIndex::Latencies latencies_;
   /// Who signed each of the tables in force and when, by version.
   std::map<UtcTime, std::string> tables_described_;
   std::vector<ControlRecord> fallen_;

@@ -167,6 +167,20 @@ TEST_F(ControlTest, ControlsFallWithAStolenKeyButOutliveARenewedOne) {
   }
 }
 
+TEST_F(ControlTest, ControlsOutliveAKeyThatIsReplacedAndRevokedInOneStep) {
+  for (int other = 0; other < 40; ++other) {
+    source.issue({.kind = RecordKind::kBan, .subject = fmt::format("relay-{}", other)});
+  }
+  source.issue(latency_of(1500ms));
+  source.links.replace_credentials(network.now,
+                                   test_credentials("source", Role::kSource, kTestDate + 1h));
+  source.issue(revocation_of("source"));
+  EXPECT_EQ(source.policy.latency, 1500ms);
+  network.run_for(10s);
+  EXPECT_EQ(source.policy.latency, 1500ms);
+  EXPECT_EQ(edge.policy.latency, 1500ms);
+}
+
 TEST_F(ControlTest, AnUndoneControlStaysUndoneWhenTheKeyThatUndidItIsRevoked) {
   source.issue(latency_of(2500ms));
   const Bytes old_disk = source.control.take_unsaved().value();
@@ -293,7 +307,10 @@ TEST_F(ControlTest, APartOpensOnlyAtItsHostAndOnlyWithItsTable) {
     }
     network.run_for(1s);
     EXPECT_EQ(part_at(edge), "");
-    source.issue(table_for("edge", 1, version).at(0));
+    source.issue(table_for("edge", 1, version + 1ms).at(0));
+    network.run_for(1s);
+    EXPECT_EQ(part_at(edge), "") << "a grant completes no plan that was handed in only partly";
+    source.issue(Rights{.applied_at = version}.sign(test_authority(), version + 2ms).at(0));
     network.run_for(1s);
     EXPECT_EQ(part_at(edge), text);
     EXPECT_EQ(standby.control.own_part().value().open(relay->links.credentials()), std::nullopt);
@@ -382,6 +399,7 @@ TEST_P(PlanAtScale, EachOfAThousandHostsHasItsPartWithinSeconds) {
   std::deque<Member> members;
   members.emplace_back(network, "source", Role::kSource);
   Rights rights = Rights::open_to_all();
+  rights.applied_at = kTestDate;
   for (size_t i = 1; i < 1000; ++i) {
     const bool is_relay = i <= relays;
     const std::string name = fmt::format("host-number-{}", i);

@@ -55,6 +55,7 @@ std::optional<SealedPart> SealedPart::from_pages(RecordSet::Range pages) {
   if (pages.empty() || pages.front().second.record.argument.empty()) return std::nullopt;
   const ControlRecord& first = pages.front().second.record;
   SealedPart part{first.version, first.signed_by()};
+  if (first.issuer) part.signer_issued = first.issuer->issued;
   int count = 0;
   // A longer part that came before leaves pages behind.
   for (const auto& [key, entry] : pages) {

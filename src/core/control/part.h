@@ -11,6 +11,8 @@ struct SealedPart {
   UtcTime version{};
   std::string signed_by;
   Bytes box;
+  /// Of the operator's key, if one signed it.
+  std::optional<UtcTime> signer_issued;
 
   /// Nothing if it was sealed to another key.
   [[nodiscard]] std::optional<Bytes> open(const Credentials& host) const;

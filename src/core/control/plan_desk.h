@@ -53,6 +53,8 @@ struct PlanReceipt {
   std::uint16_t table_records = 0;
   /// Of the last part that it has considered.
   UtcTime part_version{};
+  /// If the host runs by its own file and not by a part, when the plan wrote that.
+  std::optional<UtcTime> file_stamp;
   /// See settings_proof().
   std::uint64_t settings = 0;
   std::string program;
@@ -63,7 +65,8 @@ struct PlanReceipt {
 
   static auto fields(auto& self) {
     return std::tie(self.host, self.key_issued, self.table_version, self.table_records,
-                    self.part_version, self.settings, self.program, self.for_restart, self.failure);
+                    self.part_version, self.file_stamp, self.settings, self.program,
+                    self.for_restart, self.failure);
   }
 };
 

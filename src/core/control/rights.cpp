@@ -3,11 +3,16 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
 
 #include "core/base/host_name.h"
 
 namespace lockstep {
+namespace {
+
+/// An edge lets go of a feed up to 250 ms before its right ends.
+constexpr Duration kAfterLastFrame = 300ms;
+
+}  // namespace
 std::string period_text(const Period& period) {
   std::string text;
   if (period.from != Period{}.from) text += " from " + date_text(period.from);
@@ -46,6 +51,12 @@ std::vector<std::string> Rights::leave_sites(const std::string& edge) {
     if (!is_region && std::erase(site.nodes, edge) > 0) left.push_back(site.name);
   }
   return left;
+}
+
+bool Rights::is_for_a_match(const Grant& grant) const {
+  return std::ranges::any_of(matches, [&](const Match& match) {
+    return match.right() == grant.period && std::ranges::count(match.feeds, grant.feed) > 0;
+  });
 }
 
 const Rights::Match* Rights::find_match(std::string_view name) const {
@@ -89,11 +100,15 @@ std::string Rights::listing() const {
   return grants.empty() ? lines + "no feed is granted to anyone\n" : lines;
 }
 
-RightsIndex::RightsIndex(const Rights& rights) {
+RightsIndex::RightsIndex(const Rights& rights, const Latencies& latencies) {
   std::map<std::string_view, const Rights::Site*> sites;
   for (const Rights::Site& site : rights.sites) sites[site.name] = &site;
   for (const Rights::Grant& grant : rights.grants) {
-    const Right right{grant.feed, grant.period};
+    Right right{grant.feed, grant.period};
+    if (const auto latency = latencies.find(grant.feed);
+        latency != latencies.end() && rights.is_for_a_match(grant)) {
+      right.period.until += latency->second + kAfterLastFrame;
+    }
     const auto give = [&](const std::string& node) {
       for (const NodeId id : ids_with_key_of(node)) by_edge_[id].push_back(right);
     };

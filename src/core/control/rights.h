@@ -6,6 +6,7 @@
 // out of a new table is withdrawn, no source's revocation can lift a restriction, and a relay with
 // an empty disk needs a few packets to catch up. It travels as control records, a page in each.
 
+#include <map>
 #include <set>
 #include <span>
 #include <unordered_map>
@@ -126,6 +127,7 @@ struct Rights {
   /// Takes `edge` out of every site, and returns their names. A region is no site here.
   std::vector<std::string> leave_sites(const std::string& edge);
 
+  [[nodiscard]] bool is_for_a_match(const Grant& grant) const;
   /// Null if there is none of that name.
   [[nodiscard]] const Match* find_match(std::string_view name) const;
   /// The edges that a grant to `holder` is for.
@@ -143,7 +145,12 @@ std::string period_text(const Period& period);
 /// The table as it is consulted for each packet.
 class RightsIndex {
  public:
-  explicit RightsIndex(const Rights& rights = Rights::open_to_all());
+  /// By feed.
+  using Latencies = std::map<std::string, Duration, std::less<>>;
+
+  /// A match is a span of capture times, so a right to one lasts until its last frame has played.
+  explicit RightsIndex(const Rights& rights = Rights::open_to_all(),
+                       const Latencies& latencies = {});
 
   /// Without a date, whether it may at any time.
   [[nodiscard]] bool allows(NodeId edge, std::string_view feed, std::optional<UtcTime> date) const;

@@ -153,6 +153,7 @@ void Host::State::tick(LocalTime now) {
     if (feed->node.has_fresh_beacon(now)) {
       latest = std::max(latest, feed->node.signed_date(now));
       dates_.note(now, feed_id(name), *feed->node.signed_date(now));
+      control_.note_latency(name, feed->node.signed_epoch()->beacon.body.latency);
     }
     if (is_listed(name)) feed->wanted_at = now;
     if (role() == Role::kSource) review_air(now, *feed);

@@ -175,7 +175,7 @@ bool Source::advance(LocalTime now, bool may_lead) {
              must_move_above_) {
     open_epoch(now, next_epoch(), epoch_start.timeline, publisher_.position(),
                "a node holds a newer record");
-  } else if (epoch_start.source.key != context_.links.credentials().certificate.key) {
+  } else if (epoch_start.source.signature != context_.links.credentials().certificate.signature) {
     open_epoch(now, next_epoch(), epoch_start.timeline, publisher_.position(),
                "this source has a new key");
   }
