@@ -256,9 +256,10 @@ class ConfigReader {
   static void warn_of_filler(std::vector<StreamUrl>& outputs) {
     for (StreamUrl& url : outputs) {
       if (!url.fills || url.transport != Transport::kRtp) continue;
+      url.is_merged = true;
       url.caution =
           "where a decoder merges this with a twin's output, filler can beat the twin's real "
-          "datagrams and shift their numbers; leave out fill=1 there";
+          "datagrams; leave out fill=1 there";
     }
   }
 

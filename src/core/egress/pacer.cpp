@@ -13,8 +13,6 @@ namespace {
 /// How long a frame's last packets wait for the next frame. The source leaves room after a pause of
 /// half of this, so the rest of their datagram never comes later.
 constexpr Duration kLongestWait = 2 * Marks::Pace::kPause;
-/// A frame may begin this late, so filler keeps behind the feed's own time.
-constexpr Duration kFillerLag = kOutputWindow + 2ms;
 /// Filler that is later than this is left out, rather than sent in a burst.
 constexpr Duration kMostFillerAtOnce = 50ms;
 /// A twin that had the frame before sends this datagram whole, and should be first with it.
@@ -41,7 +39,7 @@ Pacer::Pacer(const Settings& settings)
 std::vector<Pacer::Datagram> Pacer::cut(const Frame& frame, LocalTime due) {
   const std::optional<Marks::Pace> pace = marks_of(frame).value_or(Marks{}).pace;
   // While a source counts too low, or after too much filler, this counts on by itself.
-  std::uint64_t first = std::max(frame.first_packet, feed_place_);
+  std::uint64_t first = std::max(place_of(frame), feed_place_);
   if (!pace) first = round_up(first, kRtpPackets);
   Place begins = place_ + (first - feed_place_);
   if (!pace) begins = round_up(begins, packets_in_datagram_);
@@ -66,6 +64,9 @@ std::vector<Pacer::Datagram> Pacer::cut(const Frame& frame, LocalTime due) {
     add(packet, leaves.value_or(time));
   }
   feed_place_ = first + packets;
+  source_ends_ = frame.first_packet + packets;
+  room_ = place_of(frame) - frame.first_packet;
+  has_filled_ = false;
   if (!pace) {
     close_datagram(leaves.value_or(due));
     feed_place_ = round_up(first + packets, kRtpPackets);
@@ -73,6 +74,17 @@ std::vector<Pacer::Datagram> Pacer::cut(const Frame& frame, LocalTime due) {
   frame_ends_ = place_;
   ends_at_ = due + span;
   return std::exchange(ready_, {});
+}
+
+std::uint64_t Pacer::place_of(const Frame& frame) const {
+  const std::optional<Marks::Pace> pace = marks_of(frame).value_or(Marks{}).pace;
+  return frame.first_packet + (settings_.fills && pace ? pace->room : 0);
+}
+
+bool Pacer::has_outrun(const Frame& frame) const {
+  const bool is_counted_too_low = frame.first_packet < source_ends_;
+  const bool has_less_room = place_of(frame) - frame.first_packet < room_;
+  return !is_counted_too_low && place_of(frame) < feed_place_ && (has_filled_ || has_less_room);
 }
 
 void Pacer::move_to(Place place, LocalTime now) {
@@ -126,7 +138,8 @@ LocalTime Pacer::next_wake() const {
     return open_.empty() ? kNever : ends_at_ + kLongestWait;
   }
   const Place full = round_up(place_ + 1, packets_in_datagram_);
-  return ends_at_ + kFillerLag + time_of(static_cast<std::int64_t>(full - frame_ends_));
+  return ends_at_ + Marks::Pace::kFillerLag +
+         time_of(static_cast<std::int64_t>(full - frame_ends_));
 }
 
 std::vector<Pacer::Datagram> Pacer::go_without_frame(LocalTime now) {
@@ -140,6 +153,7 @@ std::vector<Pacer::Datagram> Pacer::go_without_frame(LocalTime now) {
     add_nulls(full, due);
   }
   feed_place_ += place_ - before;
+  has_filled_ = true;
   return std::exchange(ready_, {});
 }
 
@@ -149,8 +163,7 @@ LocalTime Pacer::after_twins(LocalTime now) const {
   return std::clamp(ends_at_ + filling + kMostSkew, now, now + kLongestWait);
 }
 
-void Pacer::go_on(bool fills, Duration later) {
-  settings_.fills = fills;
+void Pacer::go_on(Duration later) {
   if (ends_at_ == kNever) return;
   begins_at_ += later;
   ends_at_ += later;

@@ -37,6 +37,9 @@ class Pacer {
 
   /// Frames come in order. The datagrams are in order too, though their times may not be.
   std::vector<Datagram> cut(const Frame& frame, LocalTime due);
+  /// Whether filler has taken numbers that are this frame's. The source leaves room for what its
+  /// input lacked, but not for a longer latency, and forgets the room if the rate comes to vary.
+  [[nodiscard]] bool has_outrun(const Frame& frame) const;
   /// When to call go_without_frame(), if no frame has come by then.
   [[nodiscard]] LocalTime next_wake() const;
   /// Whether some packets wait for the next frame.
@@ -47,13 +50,15 @@ class Pacer {
   /// When to finish() at a stop. A twin that plays on sends that datagram whole, and must be first.
   [[nodiscard]] LocalTime after_twins(LocalTime now) const;
   /// From here on frames are due so much `later`, as after a reload.
-  void go_on(bool fills, Duration later);
+  void go_on(Duration later);
 
  private:
   /// Counts packets. It is the source's count, but for the room that another size of datagram
   /// needs.
   using Place = std::uint64_t;
 
+  /// Where the source's count puts it.
+  [[nodiscard]] std::uint64_t place_of(const Frame& frame) const;
   void move_to(Place place, LocalTime now);
   void add(ByteView packet, LocalTime time);
   void add_nulls(Place until, LocalTime time);
@@ -65,6 +70,11 @@ class Pacer {
   /// Of the next packet, and the source's count there.
   Place place_ = 0;
   std::uint64_t feed_place_ = 0;
+  /// Of the last frame: the source's count at its end, and the room for filler before it.
+  std::uint64_t source_ends_ = 0;
+  std::uint64_t room_ = 0;
+  /// Since the last frame.
+  bool has_filled_ = false;
   Bytes open_;
   /// Where the last frame began and ended, and when.
   Place frame_begins_ = 0;

@@ -17,7 +17,7 @@ bool LastGiven::covers(const Frame& other, LocalTime its_deadline) const {
 
 bool Cutter::Settings::cuts_like(const Settings& other) const {
   return paced == other.paced && datagrams.datagram_bytes == other.datagrams.datagram_bytes &&
-         datagrams.is_rtp == other.datagrams.is_rtp;
+         datagrams.is_rtp == other.datagrams.is_rtp && datagrams.fills == other.datagrams.fills;
 }
 
 Cutter::Cutter(const Settings& settings)
@@ -28,7 +28,7 @@ Cutter::Cutter(const Settings& settings)
 void Cutter::hand_to(const Settings& settings) {
   const size_t datagram_bytes = settings.datagrams.datagram_bytes;
   if (settings.cuts_like(settings_)) {
-    pacer_.go_on(settings.datagrams.fills, settings.shift - settings_.shift);
+    pacer_.go_on(settings.shift - settings_.shift);
   } else {
     pacer_ = Pacer(settings.datagrams);
     numbering_ = RtpNumbering(datagram_bytes);
@@ -48,7 +48,15 @@ std::vector<io::RtpHeader> Cutter::headers(const Frame& frame) {
 }
 
 std::vector<Pacer::Datagram> Cutter::cut(const Frame& frame, LocalTime due) {
-  return joined(pacer_.cut(frame, due));
+  const bool has_twins = settings_.is_merged && settings_.datagrams.is_rtp &&
+                         settings_.datagrams.datagram_bytes == kRtpPayloadBytes;
+  if (!has_twins || !pacer_.has_outrun(frame)) return joined(pacer_.cut(frame, due));
+  // The jumps cost the receiver a moment, but numbers that are not the twin's would spoil all.
+  std::vector<Pacer::Datagram> datagrams = joined(pacer_.finish(due));
+  pacer_ = Pacer(settings_.datagrams);
+  seam_.begin(has_twins);
+  std::ranges::move(joined(pacer_.cut(frame, due)), std::back_inserter(datagrams));
+  return datagrams;
 }
 
 std::vector<Pacer::Datagram> Cutter::go_without_frame(LocalTime now) {

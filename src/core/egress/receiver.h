@@ -32,6 +32,8 @@ class Cutter {
     bool paced = false;
     /// From a frame's deadline to when it leaves.
     Duration shift{};
+    /// Its receiver merges it with another edge's, so it must keep to the feed's numbers.
+    bool is_merged = false;
 
     /// Whether the one can go on in the middle of a datagram of the other's.
     [[nodiscard]] bool cuts_like(const Settings& other) const;

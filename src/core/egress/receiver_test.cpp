@@ -151,6 +151,64 @@ TEST(Cutter, TheShortDatagramOfATwinThatStopsComesAfterTheWholeOne) {
   EXPECT_GT(compared, 100);
 }
 
+/// The encoder stops for `pause` after every 60 frames, of which the last is damaged.
+std::vector<Frame> feed_with_pauses(Duration pause) {
+  std::vector<Frame> feed;
+  Marker marker;
+  ts::TestStream stream({.picture_bytes = 1000, .keyframe_bytes = 9000, .mux_bps = 3e6});
+  for (FrameNumber number = 0; number < 230; ++number) {
+    const Duration begins = stream.time() + (pause * (number / 60));
+    Frame frame{.number = number + 1, .capture = FeedTime{begins}, .bytes = stream.next_frame()};
+    frame.traits.span = stream.time() + (pause * (number / 60)) - begins;
+    frame.traits.damaged = number % 60 == 59;
+    if (frame.traits.damaged) frame.bytes.resize(ts::kPacketBytes);
+    marker.add(frame);
+    marker.mark(frame);
+    if (!frame.traits.damaged) feed.push_back(std::move(frame));
+  }
+  return feed;
+}
+
+Headers play_filled(std::span<const Frame> feed, bool is_merged) {
+  const Cutter::Settings settings{
+      .datagrams{.is_rtp = true, .fills = true}, .paced = true, .is_merged = is_merged};
+  Headers sent;
+  Cutter cutter(settings);
+  const auto send = [&sent](const std::vector<Pacer::Datagram>& datagrams) {
+    for (const Pacer::Datagram& datagram : datagrams) sent.push_back(datagram.header);
+  };
+  for (const Frame& frame : feed) {
+    const LocalTime due{frame.deadline().time_since_epoch()};
+    // The frame is handed over as late as it may be.
+    while (cutter.next_wake() < due + kLatestWriteStart) {
+      send(cutter.go_without_frame(cutter.next_wake()));
+    }
+    send(cutter.cut(frame, due));
+  }
+  return sent;
+}
+
+TEST(Cutter, AfterFillerItCountsByOnesAndAsAnEdgeThatHasJustStarted) {
+  for (const Duration pause : {0ms, 15ms, 60ms, 2000ms, 20'000ms}) {
+    const std::vector<Frame> feed = feed_with_pauses(pause);
+    const Headers sent = play_filled(feed, false);
+    ASSERT_NO_FATAL_FAILURE(expect_only_forward(sent));
+    const std::uint16_t last = io::parse_rtp(sent.back()).value().sequence;
+    const std::uint16_t first = io::parse_rtp(sent.front()).value().sequence;
+    EXPECT_EQ(last, static_cast<std::uint16_t>(first + sent.size() - 1));
+    const Headers late = play_filled(std::span(feed).last(5), false);
+    EXPECT_EQ(last, io::parse_rtp(late.back()).value().sequence) << to_ms(pause);
+  }
+}
+
+TEST(Cutter, ATwinThatHasFilledALongerLatencyComesBackToTheFeedsNumbers) {
+  std::vector<Frame> feed = feed_at(3e6);
+  for (Frame& frame : std::span(feed).last(50)) frame.latency = 800ms;
+  const Headers sent = play_filled(feed, true);
+  expect_only_forward(sent);
+  EXPECT_EQ(sent.back(), play_filled(std::span(feed).last(5), true).back());
+}
+
 TEST(LastGiven, CoversAPictureUnderAnotherSourcesNumberButNotANewCount) {
   const LastGiven last{label_of({.epoch = 1, .number = 50, .capture = FeedTime{1s}}), {}};
   EXPECT_TRUE(last.covers({.epoch = 1, .number = 50}, {}));

@@ -8,6 +8,8 @@ namespace {
 
 /// A receiver takes a jump of half the circle for a step back.
 constexpr std::uint16_t kLongestJump = 30'000;
+/// So that twins which start a little apart land alike.
+constexpr std::uint16_t kGrid = 4096;
 /// Paced and unpaced stamps differ by a decoder's buffer at most. One that seems further behind has
 /// wrapped.
 constexpr Duration kLongestHold = 10s;
@@ -26,7 +28,7 @@ void RtpSeam::pass(std::span<io::RtpHeader> headers) {
     if (last_ && is_open_ && &header == headers.data()) {
       const auto jump = static_cast<std::uint16_t>(own.sequence - last_->sequence - 1);
       is_open_ = has_twins_ && jump > kLongestJump;
-      shift_ = is_open_ ? kLongestJump - jump : 0;
+      shift_ = is_open_ ? -((((jump - kLongestJump) / kGrid) + 1) * kGrid) : 0;
       if (!has_twins_) shift_ = -jump;
     }
     if (last_ && holds_stamp_) {

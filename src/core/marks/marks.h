@@ -67,18 +67,23 @@ struct Marks {
     static constexpr std::int64_t kLongestPacketTime = 162'432 * kUnitsInTick;
     /// After a longer one between two frames, the second begins a datagram.
     static constexpr Duration kPause = 100ms;
+    /// A frame may begin this late, so filler keeps behind the feed's own time.
+    static constexpr Duration kFillerLag = kOutputWindow + 2ms;
 
     /// Of the frame's first packet, at 90 kHz.
     std::uint32_t stamp = 0;
     /// In parts of the PCR's tick. 0 until two PCRs have shown it.
     std::uint32_t packet_time = 0;
+    /// How many packets would have fitted the pauses and losses of the input so far. An output that
+    /// fills gaps has sent that many, and numbers the frame so much higher.
+    std::uint64_t room = 0;
 
     /// `packets` after the frame's first, or before it.
     [[nodiscard]] std::uint32_t stamp_at(std::int64_t packets) const {
       const std::int64_t bounded = std::clamp<std::int64_t>(packets, INT32_MIN, INT32_MAX);
       return stamp + (bounded * packet_time / kUnitsInStamp);
     }
-    static auto fields(auto& self) { return std::tie(self.stamp, self.packet_time); }
+    static auto fields(auto& self) { return std::tie(self.stamp, self.packet_time, self.room); }
   };
   /// Stands in `frame_in_part` when the source has lost pictures of the part, and cannot count
   /// them.

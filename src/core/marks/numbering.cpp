@@ -28,6 +28,8 @@ constexpr std::array kPartLengths{kUsualPartLength, StreamTime{18'018}, StreamTi
 constexpr std::uint32_t kOutOfReach = 100'000;
 /// Once in so many segments, slots that are twice too long are shortened.
 constexpr std::uint32_t kReviewEvery = 8;
+/// Only so that the count cannot overflow.
+constexpr Duration kLongestFilled = 1000h;
 /// What full datagrams save in the few frames that it takes to find that the rate varies.
 constexpr std::uint64_t kMostGuessedPackets = 32 * kRtpPackets;
 
@@ -50,6 +52,23 @@ StreamTime slot_for(StreamTime group) {
 std::uint8_t target_for(StreamTime length) {
   const auto needed = std::chrono::ceil<std::chrono::seconds>(length - kOverTarget);
   return static_cast<std::uint8_t>(std::clamp(needed, kShortestTarget, kLongestSegment).count());
+}
+
+/// Edges fill the pause before a frame, and the whole time of one that they skip as damaged.
+std::uint64_t room_for(const FrameFacts& frame, const Marks::Pace& pace, FeedTime last_ended) {
+  const auto packets_in = [&pace](Duration time) -> std::uint64_t {
+    if (pace.packet_time == 0) return 0;
+    // Whole datagrams, and no fewer than an edge sends whose clock runs fast.
+    const double packets = 1.0005 * to_seconds(std::clamp<Duration>(time, 0s, kLongestFilled)) *
+                           Marks::Pace::kUnitsInTick * ts::kTicksPerSecond / pace.packet_time;
+    return (static_cast<std::uint64_t>(packets / kRtpPackets) + 1) * kRtpPackets;
+  };
+  const Duration pause = frame.capture - last_ended;
+  const std::uint64_t room = pause > Marks::Pace::kFillerLag ? packets_in(pause) : 0;
+  if (!frame.traits.damaged) return room;
+  const std::uint64_t filled = packets_in(frame.traits.span);
+  const std::uint64_t counted = frame.bytes / kRtpPayloadBytes * kRtpPackets;
+  return room + filled - std::min(filled, counted);
 }
 
 }  // namespace
@@ -308,7 +327,9 @@ void Numbering::finish(const FrameFacts& frame) {
 
 void Numbering::keep_pace(const FrameFacts& frame) {
   const bool runs_on = marks.pace && frame.capture - ends <= Marks::Pace::kPause;
+  const Marks::Pace before = marks.pace.value_or(Marks::Pace{});
   marks.pace = rate.advance(frame, clock.stamp);
+  if (marks.pace) marks.pace->room = before.room + room_for(frame, before, ends);
   ends = frame.capture + frame.traits.span;
   if (runs_on && marks.pace) return;
   counts.packets += (kRtpPackets - (counts.packets % kRtpPackets)) % kRtpPackets;
@@ -346,10 +367,13 @@ void Numbering::merge(const Numbering& other) {
   counts.raise_to(loser.counts);
   bytes = std::max(bytes, loser.bytes);
   if (stamps_apart(clock.stamp, loser.clock.stamp) > 0s) clock = loser.clock;
+  const std::uint64_t room = std::max(marks.pace.value_or(Marks::Pace{}).room,
+                                      loser.marks.pace.value_or(Marks::Pace{}).room);
   if (loser.has_better_pace_than(*this)) {
     rate = loser.rate;
     marks.pace = loser.marks.pace;
   }
+  if (marks.pace) marks.pace->room = room;
   marks.discontinuities = std::max(marks.discontinuities, loser.marks.discontinuities);
   marks.target_seconds = std::max(marks.target_seconds, loser.marks.target_seconds);
 }

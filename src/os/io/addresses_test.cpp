@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <sys/mount.h>
 
+#include "os/io/lookout.h"
 #include "os/io/test_tools.h"
 #include "os/net/test_network.h"
 
@@ -165,6 +166,19 @@ TEST_P(EachTransport, ACallerTriesEachAddressOfAName) {
   TestInput input(listening("[::1]"));
   TestOutputs output({calling("decoder.test")});
   EXPECT_TRUE(flows(output, input));
+}
+
+TEST_P(EachTransport, ACallerGoesBackFirstToTheAddressThatAnswered) {
+  if (!has_connection()) GTEST_SKIP() << "only a call is answered";
+  name_decoder({"127.0.0.2", "::1"});
+  const StreamUrl url = parse_output_url(calling("decoder.test")).value();
+  Lookout lookout([] {});
+  const Address first = lookout.locate(url).address;
+  lookout.note_answer();
+  EXPECT_EQ(lookout.locate(url).address, first);
+  EXPECT_NE(lookout.locate(url).address, first);
+  EXPECT_TRUE(lookout.is_trying_another());
+  EXPECT_EQ(lookout.locate(url).address, first);
 }
 
 TEST_P(EachTransport, AListenerAnswersFromTheAddressThatWasCalled) {

@@ -46,13 +46,35 @@ void Lookout::await_names(const StreamUrl& url) {
   }
 }
 
+Place Lookout::next_call(std::vector<Place> places) {
+  const size_t call = calls_++;
+  Place place = places[call % places.size()];
+  const auto known =
+      std::ranges::find_if(places, [this](const Place& one) { return one.address == answered_; });
+  is_trying_another_ = known != places.end() && places.size() > 1 && call % 2 == 1;
+  if (is_trying_another_) {
+    places.erase(known);
+    place = places[call / 2 % places.size()];
+  } else if (known != places.end()) {
+    place = *known;
+  }
+  called_ = place.address;
+  return place;
+}
+
+void Lookout::note_answer() {
+  answered_ = called_;
+  calls_ = 0;
+  is_trying_another_ = false;
+}
+
 Place Lookout::locate(const StreamUrl& url) {
   const std::scoped_lock lock(mutex_);
   // After a move the names are at hand, and frames are waiting.
   if (!moved_.exchange(false)) await_names(url);
   const std::vector<Place> places = places_of(url, names_);
   if (url.has_connection() && !url.listener && !is_multicast(places.front().address)) {
-    return places[calls_++ % places.size()];
+    return next_call(places);
   }
   place_ = places.front();
   if (!thread_.joinable() && can_move(url, place_)) {

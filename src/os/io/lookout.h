@@ -25,9 +25,13 @@ class Lookout {
   /// `on_move` is called from that thread.
   explicit Lookout(std::function<void()> on_move) : on_move_(std::move(on_move)) {}
 
-  /// Where to open the URL, which is always the same one. A caller gets each place in turn. May
-  /// block, and throws.
+  /// Where to open the URL, which is always the same one. A caller gets each place in turn, and the
+  /// one that last answered every second time. May block, and throws.
   Place locate(const StreamUrl& url);
+  /// The caller has been answered at the place that it was last given.
+  void note_answer();
+  /// Whether another place answered before than the one that the caller was last given.
+  [[nodiscard]] bool is_trying_another() const { return is_trying_another_; }
   /// From now on locate() waits for no name.
   void give_up() { has_given_up_ = true; }
   /// Ends the watching, which may take a moment.
@@ -41,9 +45,13 @@ class Lookout {
   // These need the lock.
   void ask_for_names(const StreamUrl& url);
   void await_names(const StreamUrl& url);
+  Place next_call(std::vector<Place> places);
 
   std::function<void()> on_move_;
   size_t calls_ = 0;
+  Address called_;
+  std::optional<Address> answered_;
+  bool is_trying_another_ = false;
   std::mutex mutex_;
   Names names_;
   std::future<Names> answer_;

@@ -157,6 +157,7 @@ void RistLink::take_report(const ReceivedDatagram& datagram, rist::Ports ports,
                   .tunnel = std::exchange(strangers_, rist::TunnelExit(url_.passphrase))};
     known = peers_.emplace(datagram.from, std::move(newcomer)).first;
     next_report_ = kLongAgo;
+    if (is_caller()) worker_.note_answer();
   }
   Peer& peer = known->second;
   if (url_.listener && !is_multicast(datagram.to)) peer.calls = datagram.to;
@@ -189,7 +190,9 @@ void RistLink::keep_up(const rist::Report& report) {
   next_report_ = now + kReportEvery;
   std::erase_if(peers_, [now](const auto& peer) { return now - peer.second.heard > kGoneAfter; });
   // A new call looks the name up again, and passes a NAT by a new port.
-  if (is_caller() && now - answered_ > url_.latency + kGoneAfter) {
+  const Duration patience =
+      worker_.is_trying_another() ? kAnswersWithin : url_.latency + kGoneAfter;
+  if (is_caller() && now - answered_ > patience) {
     throw std::runtime_error(std::string(kNoAnswer));
   }
   if (url_.listener) {

@@ -243,8 +243,12 @@ SrtSocket SrtSocket::call(const StreamUrl& url, Worker& worker,
          srt_getrejectreason(socket.id_) == SRT_REJ_UNKNOWN) {
     if (meanwhile) meanwhile();
   }
-  if (socket.connected()) return socket;
-  throw std::runtime_error("cannot call: " + explain_srt_refusal(srt_getrejectreason(socket.id_)));
+  if (!socket.connected()) {
+    throw std::runtime_error("cannot call: " +
+                             explain_srt_refusal(srt_getrejectreason(socket.id_)));
+  }
+  worker.note_answer();
+  return socket;
 }
 
 Duration SrtSocket::latency(SRT_SOCKOPT latency_option) const {

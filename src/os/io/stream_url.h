@@ -33,6 +33,8 @@ struct StreamUrl {
   bool paced = false;
   /// A paced output sends null packets through a gap in a constant-rate feed.
   bool fills = false;
+  /// The edge has a twin, whose output a receiver may merge with this one. The URL does not say so.
+  bool is_merged = false;
   /// Moves an output's deadline, later if it is positive.
   Duration offset{};
   /// An SRT or RIST output is sent early by its receiver's buffer, to come out at the deadline.
