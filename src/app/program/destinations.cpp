@@ -95,11 +95,7 @@ bool Destinations::output(const Cue& cue) {
   if (is_late) return false;
   // The host can stop between the reading above and the write, and nothing can prevent that.
   if (const Duration late = local_now() - due; late > kOutputWindow) {
-    events_.report(
-        {.severity = Severity::kWarning,
-         .name = "late",
-         .message = "the host stalled while a frame was being written",
-         .fields = {{"epoch", frame->epoch}, {"number", frame->number}, {"late_ms", to_ms(late)}}});
+    events_.report(late_event(label_of(*frame), late));
   }
   return true;
 }
