@@ -65,6 +65,16 @@ TEST(Restart, AfterABreakAnEdgeOnANarrowLineDoesNotChaseTheDeadline) {
   }
 }
 
+TEST(Restart, AnEdgeIsBackInTimeAfterItsLineHasBeenSlow) {
+  for (const std::string mbps : {"0.22", "0.6"}) {
+    expect_kept_in_most_seeds(
+        "input-outages.toml",
+        {"path.*.rtt_ms=60", "seconds=12",
+         "fault=[{at_s=1, do='throttle', node='af-edge-0', queue_ms=200, for_s=6, mbps=" + mbps +
+             "}]"});
+  }
+}
+
 #ifdef __SANITIZE_ADDRESS__
 /// A world costs 15 times as much, so one is run, and the optimised build judges the rate.
 constexpr bool kJudgesRates = false;

@@ -13,6 +13,7 @@
 
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "core/base/identity.h"
 #include "core/base/time.h"
@@ -38,6 +39,8 @@ struct Bound {
 
   Duration offset{};
   Before before = Before::kNoQueue;
+  /// The mean wait that the peer remembers of the path.
+  Duration jitter{};
 };
 
 /// What the two packets of an exchange say.
@@ -59,6 +62,9 @@ class Bracket {
     Fix gap;
     /// The end of the gap that has proved clear, or else the gap.
     Fix fix;
+    /// Where the truth would lie if a direction that had no queue has none now, or if the route has
+    /// grown evenly. These are no judgement, and only serve to check other evidence.
+    std::vector<Duration> likely;
   };
 
   /// `bounds` are on this node's offset from feed time.

@@ -102,6 +102,24 @@ TEST_F(BracketTest, HeavyJitterDoesNotPassAnUploadOffAsAClearDirection) {
   }
 }
 
+TEST_F(BracketTest, JitterOnALongerRouteDoesNotMakeOneDirectionClear) {
+  jitter = 0.3;
+  for (const double most_ms : {5, 10, 20}) {
+    int wrong = 0;
+    for (std::uint64_t restart = 0; restart < 300; ++restart) {
+      // The line's own jitter is the same on all paths, and lasts for a few probes.
+      const auto longer = [&](std::uint64_t way) -> Wait {
+        return [=](double second, int) {
+          const auto turn = static_cast<std::uint64_t>(second * 12);
+          return 30 + Random(mix(mix((2 * restart) + way) + turn)).between(0, most_ms);
+        };
+      };
+      wrong += probe(longer(0), longer(1), 3s) ? 1 : 0;
+    }
+    EXPECT_EQ(wrong, 0) << most_ms;
+  }
+}
+
 TEST_F(BracketTest, AShortDipOfTheQueueIsEnough) {
   const Wait dipping = [](double second, int) { return second > 0.2 && second < 0.3 ? 0 : 40; };
   EXPECT_NEAR(probe(dipping, steady(0), 400ms).value_or(99), 0, 2);

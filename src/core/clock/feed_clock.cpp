@@ -15,6 +15,8 @@ constexpr Duration kUnlockedChooseEvery = 200ms;
 constexpr Duration kUnsolvedReportEvery = 350ms;
 constexpr Duration kRouteEventEvery = 30s;
 constexpr Duration kHoldoverAfter = 6s;
+/// An older estimate may have drifted too far to lock.
+constexpr Duration kRecalledFor = 20s;
 /// What the peers that a bracket rests on may be wrong by.
 constexpr Duration kErrorOfPeers = 1ms;
 
@@ -73,12 +75,31 @@ void FeedClock::handle_from_source(LocalTime now, ByteView message) {
 void FeedClock::follow(LocalTime now, TimelineId timeline) {
   if (own_.timeline == timeline) return;
   change_timeline(now, timeline);
-  if (const auto saved = std::exchange(recalled_, std::nullopt);
-      saved && saved->timeline == timeline && is_plausible(saved->known) &&
-      saved->known.mapping.at <= now) {
-    estimate_.take(now, saved->known, "what it knew before it restarted");
-  }
   review(now);
+}
+
+// A machine that is restored from a snapshot keeps its boot's name, and its date may have lost just
+// as much time as its oscillator. Only another machine can show that.
+void FeedClock::check_recalled(LocalTime now) {
+  if (!recalled_ || !own_.timeline) return;
+  const Measurement& saved = recalled_->known;
+  if (recalled_->timeline != own_.timeline || !is_plausible(saved) || saved.mapping.at > now ||
+      now > saved.mapping.at + kRecalledFor || locked(now)) {
+    return recalled_.reset();
+  }
+  const auto agrees = [&](Duration offset) {
+    return abs(offset - saved.mapping.offset_at(now)) <= kLockWithin;
+  };
+  std::vector<Vote> votes = neighbours_.votes(now);
+  // A path whose floors are remembered speaks through the bracket, which allows for a queue.
+  std::erase_if(votes, [](const Vote& vote) {
+    return !vote.peer_is_sure || vote.measured.unevenness > Duration{};
+  });
+  if (bracket_ ? std::ranges::any_of(bracket_->likely, agrees)
+               : !votes.empty() && agrees(count_votes(std::move(votes)).mapping.offset)) {
+    estimate_.take(now, saved, "what it knew before it restarted");
+    recalled_.reset();
+  }
 }
 
 std::optional<SavedClock> FeedClock::save(LocalTime now) const {
@@ -254,6 +275,7 @@ void FeedClock::review(LocalTime now) {
   own_.parent = router_.parent();
   estimate_.review(now);
   bracket_ = neighbours_.bracket().read(now, own_.parent);
+  check_recalled(now);
   consult_neighbours(now);
   report_holdover(now);
   report_wait(now);

@@ -17,7 +17,7 @@ struct ClockSettings {
   bool trusted = false;
 };
 
-/// What a process that restarts on the same boot of its host needs, to be locked at once.
+/// What a process that restarts on the same boot of its host needs, to lock without measuring.
 struct SavedClock {
   TimelineId timeline{};
   Measurement known;
@@ -48,7 +48,7 @@ class FeedClock {
 
   /// Nothing unless it is locked.
   [[nodiscard]] std::optional<SavedClock> save(LocalTime now) const;
-  /// Keeps `saved` for follow(), which takes it if the feed is still on the same timeline.
+  /// The clock takes `saved` once a peer bears it out, if the feed is still on the same timeline.
   void recall(const SavedClock& saved) { recalled_ = saved; }
   /// The host has been suspended. The oscillator counts that time, but only roughly.
   void handle_suspension(LocalTime now);
@@ -93,6 +93,7 @@ class FeedClock {
   void change_timeline(LocalTime now, TimelineId timeline);
   void begin_era(LocalTime now);
   void review(LocalTime now);
+  void check_recalled(LocalTime now);
   void consult_neighbours(LocalTime now);
   void report_holdover(LocalTime now);
   void report_wait(LocalTime now);

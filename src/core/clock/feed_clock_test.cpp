@@ -84,6 +84,29 @@ class FeedClockTest : public testing::TestWithParam<std::uint64_t> {
     cluster->kill(name);
     cluster->start(name);
   }
+  /// Restarts `name` with its saved estimate, on an oscillator that has lost `lost` meanwhile.
+  void restart_process(const std::string& name, Duration down, Duration lost, TimelineId timeline) {
+    SavedClock saved = host(name).clock.save(host(name).local()).value();
+    saved.timeline = timeline;
+    const Duration ahead = host(name).local() - cluster->network.now;
+    const LocalTime stopped_at = cluster->network.now;
+    const double drift = host(name).drift();
+    cluster->kill(name);
+    cluster->run(down + abs(lost));
+    cluster->start(name);
+    ClockHost& again = host(name);
+    const Duration drifted = from_seconds(drift * to_seconds(cluster->network.now - stopped_at));
+    again.jump(cluster->network.now + ahead + drifted - lost - again.local());
+    again.set_drift(drift);
+    again.clock.recall(saved);
+  }
+  /// Both directions of the line of `name` take `longer`, and up to `jitter` more.
+  void lengthen_route(const std::string& name, Duration longer, Duration jitter) {
+    cluster->fault = [=, this](const Site& from, const Site& to) -> Duration {
+      if (from.id() != node_id(name) && to.id() != node_id(name)) return 0ns;
+      return longer + from_ms(cluster->network.random.between(0, to_ms(jitter)));
+    };
+  }
 
   std::unique_ptr<ClockCluster> cluster;
 };
@@ -365,20 +388,54 @@ TEST_P(FeedClockTest, AnOscillatorAtTheLimitOfWhatCanBeFollowedStaysInsideTheGat
   EXPECT_TRUE(cluster->all_locked());
 }
 
-TEST_P(FeedClockTest, ASavedEstimateLocksAtOnceUnlessItIsOldOrOfAnotherTimeline) {
-  start({.edges_per_region = 2, .unevenness = 0});
-  ClockHost& edge = host("edge-1-1");
-  const SavedClock saved = edge.clock.save(edge.local()).value();
+TEST_P(FeedClockTest, ASavedEstimateLocksOnceAPeerBearsItOutUnlessItIsOldOrOfAnotherTimeline) {
   const auto is_locked_after = [&](Duration down, TimelineId timeline) {
-    FeedClock clock({}, 1, edge.links, edge, edge);
-    const LocalTime now = edge.local() + down;
-    clock.recall(saved);
-    clock.follow(now, timeline);
-    return clock.locked(now + 10ms) && abs(clock.to_feed(now) - edge.clock.to_feed(now)) < 1ms;
+    start({.edges_per_region = 2, .unevenness = 0});
+    // On this route, nothing else could lock it for many seconds.
+    restart_process("edge-1-1", down, 0s, timeline);
+    lengthen_route("edge-1-1", 60ms, 0ms);
+    return locks_within("edge-1-1", 1500ms) && std::abs(ms_between("edge-1-1", "edge-0-0")) < 1;
   };
   EXPECT_TRUE(is_locked_after(10s, ClockCluster::kTimeline));
   EXPECT_FALSE(is_locked_after(60s, ClockCluster::kTimeline));
   EXPECT_FALSE(is_locked_after(1s, TimelineId{5}));
+}
+
+TEST_P(FeedClockTest, ASavedEstimateFromAnOscillatorThatHasLostTimeIsNeverPlayedBy) {
+  for (const Duration lost : {25ms, -127ms, 300ms, 1100ms}) {
+    start({.edges_per_region = 2, .unevenness = 0});
+    fill_line("edge-1-1", 0ms, 300ms);
+    cluster->run(5s);
+    for (const std::string name : {"edge-1-1", "relay-0", "relay-2"})
+      restart_process(name, 0s, lost, ClockCluster::kTimeline);
+    EXPECT_LT(cluster->run(10s), 4) << to_ms(lost);
+    expect_undisturbed();
+  }
+}
+
+TEST_P(FeedClockTest, AnEdgeThatRebootsOnALongerRouteLocksWhenNoQueueCouldHaveRestedSoLong) {
+  for (const auto& [longer, within] : {std::pair(15ms, 5s), {40ms, 11s}, {150ms, 24s}}) {
+    start({.edges_per_region = 3, .unevenness = 0});
+    restart("edge-1-1");
+    lengthen_route("edge-1-1", longer, 0ms);
+    EXPECT_LT(cluster->run(within), 4) << to_ms(longer);
+    EXPECT_TRUE(host("edge-1-1").locked()) << to_ms(longer);
+    EXPECT_LT(cluster->run(30s), 4) << to_ms(longer);
+    expect_undisturbed();
+  }
+}
+
+TEST_P(FeedClockTest, ALongerRouteWithMoreJitterKeepsNoEdgeWaitingForGood) {
+  for (const bool reboots : {true, false}) {
+    start({.edges_per_region = 3, .unevenness = 0});
+    if (reboots) restart("edge-1-1");
+    lengthen_route("edge-1-1", 30ms, 20ms);
+    EXPECT_LT(cluster->run(25s), kGateMs / 2) << reboots;
+    EXPECT_TRUE(host("edge-1-1").locked()) << reboots;
+    EXPECT_LT(cluster->run(3min), kGateMs / 2) << reboots;
+    EXPECT_FALSE(host("edge-1-1").status().holdover) << reboots;
+    expect_undisturbed();
+  }
 }
 
 TEST_P(FeedClockTest, ASourceThatWakesFromASuspensionTakesTheTimeFromItsOneEdge) {

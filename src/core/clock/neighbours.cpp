@@ -353,7 +353,8 @@ std::vector<Vote> Neighbours::votes(LocalTime now) const {
     votes.push_back(
         {.measured = measured,
          .from_server = neighbour.role != Role::kEdge,
-         .from_parent = entry->first.peer == own_.parent || neighbour.role == Role::kSource});
+         .from_parent = entry->first.peer == own_.parent || neighbour.role == Role::kSource,
+         .peer_is_sure = reading->error <= to_seconds(kLockWithin)});
   }
   return votes;
 }

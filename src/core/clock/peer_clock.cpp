@@ -33,23 +33,24 @@ constexpr double kMostUnevenness = 1.0 / 6;
 /// Queues fill and drain faster than this many seconds a second.
 constexpr double kSlowestQueue = 500e-6;
 
-/// Traffic never holds a queue at one length for this long, so such a delay belongs to the route.
-/// After as long a silence, an oscillator may have changed its rate and strayed past any floor.
-constexpr Duration kRouteAfter = 20s;
+/// A sender fills a queue by a packet or so in each round trip through it, so a short queue cannot
+/// rest for long. One is taken for a route when it has rested for this many times its length.
+constexpr double kLongestRest = 100;
+constexpr Duration kQuickestRoute = 1500ms;
 /// A link's report counts as a measurement for this long after a direction was last clear.
 constexpr Duration kFreshFor = 3 * kBatchEvery;
 
 /// Of the quickest exchange.
 double round_trip_of(std::span<const Exchange> exchanges) {
   double quickest = INFINITY;
-  for (const Exchange& one : exchanges)
-    quickest = std::min(quickest, to_seconds(one.outward + one.back));
+  for (const Exchange& one : exchanges) quickest = std::min(quickest, one.round_trip());
   return quickest;
 }
 
 }  // namespace
 
 bool PeerClock::add(const Exchange& exchange, std::optional<Duration> expected) {
+  // In so long a silence, an oscillator may have changed its rate and strayed past any floor.
   if (exchange.arrived - last_exchange_ > kRouteAfter) forget_clock();
   last_exchange_ = exchange.arrived;
   ++exchanges_;
@@ -61,6 +62,8 @@ bool PeerClock::add(const Exchange& exchange, std::optional<Duration> expected) 
     quickest_ = exchange;
   }
   if (!filter_) filter_.emplace(Line{exchange.arrived, (exchange.outward - exchange.back) / 2});
+  route_.add(exchange);
+  const bool is_rerouted = find_route(expected);
 
   if (state_ == State::kSearching) {
     while (batch_.size() == kMostSearched ||
@@ -69,16 +72,44 @@ bool PeerClock::add(const Exchange& exchange, std::optional<Duration> expected) 
     }
     batch_.push_back(exchange);
     search(expected);
-    return false;
+    return is_rerouted;
   }
   check(exchange);
   if (batch_.size() >= kLeastToFind) note_queues();
-  if (batch_.size() < batch_size()) return false;
+  if (batch_.size() < batch_size()) return is_rerouted;
   const bool had_detour = path_.detour.has_value();
   track();
   if (state_ == State::kSearching) search(expected);
   if (state_ == State::kTracking) batch_.clear();
-  return path_.detour && !had_detour;
+  return is_rerouted || (path_.detour && !had_detour);
+}
+
+bool PeerClock::find_route(std::optional<Duration> expected) {
+  if (!has_floors_ || batch_.empty() || state_ == State::kChecking || is_crowded()) return false;
+  // A line that runs is in no hurry, and a queue that was there before is likely to be there still.
+  const double rise = least_of(batch_).sum() - floors().sum();
+  const bool is_urged = !is_tracking() && !path_.outward_queued && !path_.back_queued;
+  const Duration span =
+      is_urged ? std::clamp(from_seconds(kLongestRest * rise), kQuickestRoute, kRouteAfter)
+               : kRouteAfter;
+  const std::optional<RouteWatch::Route> route = route_.steady_for(span, line());
+  if (!route) return false;
+
+  // What the line's offset lacks.
+  const Delays risen = route->floors - floors();
+  double error = is_tracking() ? 0 : (risen.outward - risen.back) / 2;
+  if (expected && !is_tracking()) error = lack_of_line(*expected);
+  path_.detour = {route->floors.outward - error, route->floors.back + error};
+  path_.jitter = route->jitter;
+  path_.was_busy = is_busy_;
+  path_.outward_queued = path_.back_queued = false;
+  route_ = {};
+  unsettled_ = 0;
+  return true;
+}
+
+double PeerClock::lack_of_line(Duration expected) const {
+  return to_seconds(expected - path_.bias.value_or(Duration{}) - line().offset_at(last_exchange_));
 }
 
 // For a restart, which may come at any moment.
@@ -96,9 +127,6 @@ void PeerClock::search(std::optional<Duration> expected) {
   filter_ = filter_->at(last_exchange_);
   const size_t count = batch_.size();
   const Delays least = least_of(batch_);
-  // A route that changed while nobody measured it is a new path.
-  if (count >= batch_size() && watch_level(least_of(std::span(batch_).last(batch_size()))))
-    has_floors_ = false;
   if (has_floors_) lower_floors();
   if (!has_floors_) {
     path_ = {.floors = Delays::even(least.sum()),
@@ -107,7 +135,7 @@ void PeerClock::search(std::optional<Duration> expected) {
   }
 
   std::optional<double> predicted;
-  if (expected) predicted = to_seconds(*expected - path_.bias.value_or(Duration{}) - line().offset);
+  if (expected) predicted = lack_of_line(*expected);
   const auto correction = count < kLeastToFind ? std::nullopt : read_batch(predicted);
   if (!correction) {
     // A queue on a node's own line misleads all of its links alike, so they cannot average it. Nor
@@ -230,6 +258,7 @@ std::optional<PeerClock::Correction> PeerClock::read_batch(std::optional<double>
   const double middle = (heights.outward - heights.back) / 2;
   const auto clear = [this](Correction correction) {
     last_clear_ = last_exchange_;
+    route_ = {};
     return correction;
   };
   if (heights.sum() <= tolerance(count) + (is_tracking() ? 0 : kNearFloor))
@@ -311,6 +340,7 @@ void PeerClock::forget_clock() {
   batch_.clear();
   filter_.reset();
   trend_.reset();
+  route_ = {};
   last_clear_ = kLongAgo;
   unsettled_ = 0;
   calm_batches_ = 0;
@@ -372,8 +402,9 @@ Bounds PeerClock::bounds_from(const Exchange& exchange) const {
     if (queued) return Bound::Before::kQueued;
     return other_queued && same_queue ? Bound::Before::kTheClearOne : Bound::Before::kNoQueue;
   };
-  return Bounds{{least, before(path_.back_queued, path_.outward_queued)},
-                {most, before(path_.outward_queued, path_.back_queued)}};
+  const Duration jitter = from_seconds(path_.jitter);
+  return Bounds{{least, before(path_.back_queued, path_.outward_queued), jitter},
+                {most, before(path_.outward_queued, path_.back_queued), jitter}};
 }
 
 bool PeerClock::met_queue(const Exchange& exchange) const {
@@ -409,23 +440,8 @@ LinkReport PeerClock::report(LocalTime now) const {
       .fresh = is_vouched() && now - last_clear_ < kFreshFor};
 }
 
-Delays PeerClock::least_of(std::span<const Exchange> exchanges) const {
-  Delays least{INFINITY, INFINITY};
-  for (const Exchange& one : exchanges) {
-    least.outward = std::min(least.outward, to_seconds(one.outward - line().offset_at(one.sent)));
-    least.back = std::min(least.back, to_seconds(one.back + line().offset_at(one.arrived)));
-  }
-  return least;
-}
-
 double PeerClock::jitter_of_batch() const {
-  const Delays least = least_of(batch_);
-  const double count = std::max(1.0, 0.8 * (std::ssize(batch_) - 1.0));
-  Delays waited;
-  for (const Exchange& one : batch_) {
-    const Delays heights = least_of({&one, 1}) - least;
-    waited = {waited.outward + (heights.outward / count), waited.back + (heights.back / count)};
-  }
+  const Delays waited = mean_waits(batch_, line());
   return std::min(waited.outward, waited.back);
 }
 

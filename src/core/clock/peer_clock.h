@@ -10,6 +10,7 @@
 //   one on its floor                  that one gives the time, however long the other's queue is
 //   both calm, and as far above       the route is longer, and both still give the time
 //   both calm at other heights        the oscillator says what the new route's floors are
+//   steady for long, in any jitter    a new route; with no time to go by, it is taken to be even
 //   otherwise                         the oscillator runs on alone
 //
 // A round trip does not depend on either clock, so the floors' sum is known exactly, and is what
@@ -22,21 +23,9 @@
 
 #include "core/clock/bracket.h"
 #include "core/clock/drift_filter.h"
-#include "core/clock/messages.h"
+#include "core/clock/route_watch.h"
 
 namespace lockstep {
-
-/// One probe and its answer.
-struct Exchange {
-  LocalTime sent{};
-  LocalTime arrived{};
-  /// The outward delay plus the peer's offset.
-  Duration outward{};
-  /// The return delay less the peer's offset.
-  Duration back{};
-  /// The path carries the feed.
-  bool is_busy = false;
-};
 
 class PeerClock {
  public:
@@ -108,6 +97,10 @@ class PeerClock {
     bool rising = false;
   };
 
+  /// Takes up a route on which neither direction meets the floors. Returns whether it has.
+  bool find_route(std::optional<Duration> expected);
+  /// What the line's offset lacks, if the two nodes' mappings are right.
+  [[nodiscard]] double lack_of_line(Duration expected) const;
   void search(std::optional<Duration> expected);
   void check(const Exchange& exchange);
   void note_queues();
@@ -121,7 +114,9 @@ class PeerClock {
   bool watch_level(const Delays& least);
 
   /// The least delay each way, by the line.
-  [[nodiscard]] Delays least_of(std::span<const Exchange> exchanges) const;
+  [[nodiscard]] Delays least_of(std::span<const Exchange> exchanges) const {
+    return least_delays(exchanges, line());
+  }
   /// The mean wait of the calmer direction, since the other may be behind a queue.
   [[nodiscard]] double jitter_of_batch() const;
   [[nodiscard]] const Delays& floors() const { return path_.detour ? *path_.detour : path_.floors; }
@@ -151,6 +146,8 @@ class PeerClock {
   LocalTime last_clear_ = kLongAgo;
   LocalTime stepped_at_ = kLongAgo;
   std::optional<Trend> trend_;
+  /// Since a direction was last clear.
+  RouteWatch route_;
 
   PathMemory path_;
   /// All exchanges that this end has had on the path.

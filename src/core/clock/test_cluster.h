@@ -40,6 +40,7 @@ class ClockHost : public LinkHost, public Router {
   [[nodiscard]] FeedTime feed_time() const { return clock.to_feed(local()); }
   [[nodiscard]] bool locked() const { return clock.locked(local()); }
   [[nodiscard]] ClockStatus status() const { return clock.status(local()); }
+  [[nodiscard]] double drift() const { return drift_; }
   void jump(Duration by) { offset_ += by; }
   void set_drift(double drift) {
     offset_ = local() - network.now;

@@ -15,6 +15,8 @@ struct Vote {
   bool from_server = false;
   /// The neighbour is a source or this node's supplier, whose vote is enough by itself.
   bool from_parent = false;
+  /// The neighbour's own clock is good enough to lock.
+  bool peer_is_sure = false;
 };
 
 /// The middle of the surest votes, with an error that covers most of those. There must be some.

@@ -21,15 +21,23 @@ constexpr double kEase = 0.9;
 constexpr double kPushInCrowd = 1.6;
 constexpr double kMostLossAllowedFor = 0.1;
 constexpr double kGrowthWhenUsed = 0.12;
+constexpr double kMostGrowth = 2;
 constexpr double kGrowthASecond = 0.1;
+/// Jitter does not move the gauge this many times.
+constexpr double kWidened = 2;
+constexpr Duration kGaugeLasts = 500ms;
+
+bool starves(const std::optional<LineCapacity::Limit>& limit, double feed_bps) {
+  return limit && limit->bps < kLeastToCarry * feed_bps;
+}
 
 }  // namespace
 
 void LineCapacity::observe(LocalTime now, const Step& step, double feed_bps) {
   const Arrivals::Step& traffic = step.traffic;
-  const double bps = 8 * traffic.wire_bytes / to_seconds(step.length);
+  const double bps = step.bps();
   delivered_[steps_++ % delivered_.size()] = bps;
-  if (step.gauged) follow_gauge(*step.gauged, bps, feed_bps);
+  follow_gauge(now, step, feed_bps);
 
   const Duration rise = traffic.queue - std::exchange(last_queue_, traffic.queue);
   noise_ += (std::chrono::abs(rise) > noise_ ? 1 : -1) * ((noise_ / 16) + 100us);
@@ -53,10 +61,16 @@ void LineCapacity::observe(LocalTime now, const Step& step, double feed_bps) {
     note_full(now, step);
   } else {
     if (!has_swelled) usual_loss_ += (traffic.loss() - usual_loss_) / 20;
-    if (found_) grow(now, step, bps, has_swelled);
+    if (found_) grow(now, step, feed_bps, has_swelled);
     if (found_ && has_swelled && !step.only_path) found_->only_path.reset();
   }
   if (found_ && found_->bps > kFullPace * feed_bps) found_.reset();
+}
+
+void LineCapacity::observe_trickle(LocalTime now, const Step& step, double feed_bps) {
+  if (!starves(binding(), feed_bps)) return;
+  follow_gauge(now, step, feed_bps);
+  if (found_) grow(now, step, feed_bps, step.traffic.longest_queue > 2 * (kQueue + (4 * noise_)));
 }
 
 void LineCapacity::follow_crowd(bool is_queued, bool is_lossy, double bps) {
@@ -66,8 +80,18 @@ void LineCapacity::follow_crowd(bool is_queued, bool is_lossy, double bps) {
   crowded_ += ((is_queued && leaves_room ? 1 : 0) - crowded_) / 30;
 }
 
-void LineCapacity::follow_gauge(const Limit& gauged, double delivered_bps, double feed_bps) {
-  const double bps = std::max(gauged.bps - kOtherTrafficBps, delivered_bps);
+void LineCapacity::follow_gauge(LocalTime now, const Step& step, double feed_bps) {
+  if (!step.gauged) {
+    if (starves(gauged_, feed_bps) && now > gauged_at_ + kGaugeLasts) gauged_.reset();
+    // A very thin line lets no pair through whole.
+    if (found_) narrowest_bps_ = std::min(narrowest_bps_, found_->bps);
+    return;
+  }
+  const Limit& gauged = *step.gauged;
+  gauged_at_ = now;
+  if (starves(found_, feed_bps) && gauged.bps > kWidened * narrowest_bps_) found_.reset();
+  narrowest_bps_ = found_ ? std::min(narrowest_bps_, gauged.bps) : gauged.bps;
+  const double bps = std::max(gauged.bps - kOtherTrafficBps, step.bps());
   const auto is_lines = [&](const std::optional<Limit>& known) {
     return known && !known->only_path && known->bps < kEnough * bps;
   };
@@ -87,15 +111,21 @@ const std::optional<LineCapacity::Limit>& LineCapacity::binding() const {
 void LineCapacity::note_full(LocalTime now, const Step& step) {
   const bool is_new_path = found_ && found_->only_path != step.only_path;
   found_ = {std::ranges::max(delivered_), is_new_path ? std::nullopt : step.only_path};
+  full_bps_ = found_->bps;
   in_force_at_ = now + step.round_trip + step.length;
   heavy_steps_ = 0;
 }
 
-void LineCapacity::grow(LocalTime now, const Step& step, double bps, bool has_swelled) {
+void LineCapacity::grow(LocalTime now, const Step& step, double feed_bps, bool has_swelled) {
+  const double bps = step.bps();
   found_->bps *= 1 + (kGrowthASecond * to_seconds(step.length));
   const bool took_all = bps > 0.72 * found_->bps && !has_swelled;
   if (took_all && now >= in_force_at_ + step.length) {
-    found_->bps *= 1 + kGrowthWhenUsed;
+    // A line that keeps taking more has changed, and the node is dark until the limit has caught
+    // up.
+    const double gained = (found_->bps / full_bps_) - 1;
+    found_->bps *= 1 + (starves(found_, feed_bps) ? std::clamp(gained, kGrowthWhenUsed, kMostGrowth)
+                                                  : kGrowthWhenUsed);
     in_force_at_ = now + step.round_trip - step.length;
   }
   found_->bps = std::max(found_->bps, bps);

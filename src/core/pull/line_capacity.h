@@ -9,8 +9,13 @@
 // loss worse than any burst goes on. Its capacity is then the most that it has lately delivered,
 // and the figure rises whenever more comes through.
 //
+// A limit that starves the node also stops the traffic that could refute it. So it goes as soon as
+// the gaps show that the line has widened, and it ages whether or not packets come.
+//
 // The narrow place may as well be at the server's end. So a limit that would starve the node binds
 // only the path on which it was seen, until another server's packets meet it too.
+
+#include <cmath>
 
 #include "core/link/line.h"
 #include "core/pull/arrivals.h"
@@ -37,9 +42,14 @@ class LineCapacity {
     /// The only path that was busy, unless several were or the line leads to no other server.
     std::optional<Path> only_path;
     std::optional<Limit> gauged;
+
+    [[nodiscard]] double bps() const { return 8 * traffic.wire_bytes / to_seconds(length); }
   };
 
   void observe(LocalTime now, const Step& step, double feed_bps);
+  /// For a step with too few packets to tell of loss. A low limit allows no other kind, so these
+  /// must be able to lift it.
+  void observe_trickle(LocalTime now, const Step& step, double feed_bps);
 
   /// The most that suppliers should send together, if the line has shown a limit.
   [[nodiscard]] std::optional<double> limit(double feed_bps, bool is_catching_up = false) const;
@@ -51,14 +61,19 @@ class LineCapacity {
 
  private:
   [[nodiscard]] const std::optional<Limit>& binding() const;
-  void follow_gauge(const Limit& gauged, double delivered_bps, double feed_bps);
+  void follow_gauge(LocalTime now, const Step& step, double feed_bps);
   void follow_crowd(bool is_queued, bool is_lossy, double bps);
   void note_full(LocalTime now, const Step& step);
-  void grow(LocalTime now, const Step& step, double bps, bool has_swelled);
+  void grow(LocalTime now, const Step& step, double feed_bps, bool has_swelled);
 
   std::optional<Limit> gauged_;
+  LocalTime gauged_at_ = kLongAgo;
+  /// The least that the gauge has read while `found_` has held.
+  double narrowest_bps_ = INFINITY;
   /// What the line delivered when it was last seen to be full.
   std::optional<Limit> found_;
+  /// That figure, before it grew.
+  double full_bps_ = 0;
   /// When the suppliers' packets will show that they have slowed down to that.
   LocalTime in_force_at_ = kLongAgo;
   /// By step. Longer than a burst, and than most gaps between keyframes, and a pause ages nothing.

@@ -86,6 +86,26 @@ TEST_F(LineCapacityTest, ALimitIsForgottenWhenTheLineNoLongerShowsIt) {
   EXPECT_EQ(limit_mbps(), 0);
 }
 
+TEST_F(LineCapacityTest, ALimitThatStarvesTheFeedGoesWhenTheGapsShowAWiderLine) {
+  gauged = {0.5e6, kPath};
+  steps(20, 0.4, 0.9, 200ms);
+  ASSERT_LT(limit_mbps(), 0.6);
+  gauged = {1e9, kPath};
+  steps(1, 0.4, 0, 0ms);
+  EXPECT_EQ(limit_mbps(), 0);
+}
+
+TEST_F(LineCapacityTest, ALimitThatLetsTooLittleThroughToMeasureStillAges) {
+  gauged = {0.15e6, kPath};
+  steps(20, 0.1, 0.9, 200ms);
+  ASSERT_LT(limit_mbps(), 0.2);
+  for (int step = 0; step < 12 && limit_mbps() > 0; ++step) {
+    const double bytes = limit_mbps() * 1e6 / 16;
+    capacity.observe_trickle(now += 500ms, {{5, 5, bytes, 0ms, 0ms}, 500ms, 50ms}, kFeedBps);
+  }
+  EXPECT_TRUE(limit_mbps() == 0 || limit_mbps() > 8) << limit_mbps();
+}
+
 TEST_F(LineCapacityTest, ALimitBindsOnlyItsPathUntilAnotherServersPacketsMeetIt) {
   steps(3, 4, 0.5, 50ms, kPath);
   EXPECT_EQ(capacity.only_seen_on(), kPath);

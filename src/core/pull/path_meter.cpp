@@ -17,15 +17,17 @@ constexpr Duration kLateness = 30ms;
 }  // namespace
 
 void PathMeter::send(LocalTime now, Probe& probe) {
-  probe.number = ++next_number_;
+  probe.number = static_cast<std::uint16_t>(++next_number_);
   probe.full_size = probe.epoch != 0 && now >= next_size_test_ && probe.number % 2 == 0;
-  outstanding_[probe.number % outstanding_.size()] = {now, probe.number, probe.full_size};
+  outstanding_[probe.number % outstanding_.size()] = {now, next_number_, probe.full_size};
 }
 
 void PathMeter::answer(LocalTime arrived, const Offer::Echo& echo,
                        std::optional<Duration> transit) {
   Outstanding& probe = outstanding_[echo.number % outstanding_.size()];
-  if (probe.number != echo.number || probe.sent == kLongAgo || probe.answered) return;
+  if (static_cast<std::uint16_t>(probe.number) != echo.number || probe.sent == kLongAgo ||
+      probe.answered)
+    return;
   const Duration round_trip = std::max(arrived - probe.sent - echo.held, Duration{});
   probe.answered = true;
   least_round_trip_.add(arrived, round_trip);
@@ -39,11 +41,11 @@ void PathMeter::answer(LocalTime arrived, const Offer::Echo& echo,
   }
 
   // A long silence is an outage, which says nothing of the loss after it.
-  if (const auto step = static_cast<std::int16_t>(echo.number - last_answered_); step > 0) {
-    const int lost = step > kOutageProbes || answers_ == 0 ? 0 : step - 1;
+  if (const Count step = probe.number - last_answered_; step > 0) {
+    const Count lost = step > kOutageProbes || answers_ == 0 ? 0 : step - 1;
     unanswered_share_ = 1 - ((1 - unanswered_share_) * std::pow(1 - kLossWeight, lost));
     unanswered_share_ *= 1 - kLossWeight;
-    last_answered_ = echo.number;
+    last_answered_ = probe.number;
   }
 
   // Beyond these limits it is a clock that is wrong, not the path that is uneven.
@@ -65,7 +67,7 @@ void PathMeter::summarize() {
 }
 
 bool PathMeter::has_missed(LocalTime now, unsigned count) const {
-  const auto waiting = static_cast<std::uint16_t>(next_number_ - last_answered_);
+  const auto waiting = static_cast<size_t>(next_number_ - last_answered_);
   if (waiting < count) return false;
   const Outstanding& last = outstanding_[(last_answered_ + count) % outstanding_.size()];
   return waiting >= outstanding_.size() || now > last.sent + round_trip_ + kLateness;

@@ -41,9 +41,11 @@ class PathMeter {
   void doubt_large(LocalTime now);
 
  private:
+  /// A probe bears only the low bits, which a long silence would run through.
+  using Count = std::int64_t;
   struct Outstanding {
     LocalTime sent = kLongAgo;
-    std::uint16_t number = 0;
+    Count number = 0;
     bool full_size = false;
     bool answered = false;
   };
@@ -55,8 +57,8 @@ class PathMeter {
   void summarize();
 
   std::array<Outstanding, 64> outstanding_{};
-  std::uint16_t next_number_ = kFirstShortCount;
-  std::uint16_t last_answered_ = kFirstShortCount;
+  Count next_number_ = kFirstShortCount;
+  Count last_answered_ = kFirstShortCount;
   std::array<Sample, 12> samples_{};
   std::uint64_t answers_ = 0;
   RecentLeast<Duration> least_round_trip_{30s};

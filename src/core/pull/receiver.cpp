@@ -143,8 +143,12 @@ void Receiver::take_step(LocalTime now, LineIndex index) {
     return entry.first.line == index && entry.first.peer != step.only_path->peer;
   };
   if (busy_paths != 1 || std::ranges::none_of(suppliers_, is_elsewhere)) step.only_path.reset();
-  if (busy_paths > 0 && sent >= kLeastPackets && step.length < 2 * kLongestStep) {
-    line.capacity.observe(now, step, wire_bps(context_.feed.beacon().full_bps()));
+  if (step.length >= 2 * kLongestStep) return;
+  const double feed_bps = wire_bps(context_.feed.beacon().full_bps());
+  if (busy_paths > 0 && sent >= kLeastPackets) {
+    line.capacity.observe(now, step, feed_bps);
+  } else {
+    line.capacity.observe_trickle(now, step, feed_bps);
   }
 }
 

@@ -1,0 +1,39 @@
+#pragma once
+
+// Tells a new route from a queue, on a path whose packets no longer meet its floors.
+//
+// Both add delay. But a route's least delay stays where it is, and what jitter adds to one packet
+// says nothing of the next, while a queue climbs and falls. Nothing that was known of the old route
+// is used, since the new one may have any jitter.
+
+#include <optional>
+#include <vector>
+
+#include "core/clock/exchange.h"
+#include "core/clock/line.h"
+#include "core/clock/messages.h"
+
+namespace lockstep {
+
+/// Traffic never holds a queue at one length for this long, so such a delay belongs to the route.
+inline constexpr Duration kRouteAfter = 20s;
+
+class RouteWatch {
+ public:
+  struct Route {
+    /// By the line that was given.
+    Delays floors;
+    double jitter = 0;
+  };
+
+  void add(const Exchange& exchange);
+  /// The route that the latest exchanges show, if they have been steady for `least` or longer.
+  [[nodiscard]] std::optional<Route> steady_for(Duration least, const Line& line) const;
+
+ private:
+  [[nodiscard]] std::optional<Route> steady_over(Duration span, const Line& line) const;
+
+  std::vector<Exchange> exchanges_;
+};
+
+}  // namespace lockstep
