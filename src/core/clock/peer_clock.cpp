@@ -55,7 +55,8 @@ bool PeerClock::add(const Exchange& exchange, std::optional<Duration> expected) 
   last_exchange_ = exchange.arrived;
   ++exchanges_;
   if (!filter_) stepped_at_ = last_exchange_;
-  is_busy_ = exchange.is_busy;
+  // In heavy jitter the feed makes a path look longer than it is.
+  if (std::exchange(is_busy_, exchange.is_busy) != exchange.is_busy || is_crowded()) route_ = {};
   unsettled_ = state_ == State::kTracking && is_vouched() ? 0 : unsettled_ + 1;
   if (!filter_ || last_exchange_ - quickest_.arrived > kBatchEvery ||
       exchange.outward + exchange.back < quickest_.outward + quickest_.back) {
@@ -85,7 +86,7 @@ bool PeerClock::add(const Exchange& exchange, std::optional<Duration> expected) 
 }
 
 bool PeerClock::find_route(std::optional<Duration> expected) {
-  if (!has_floors_ || batch_.empty() || state_ == State::kChecking || is_crowded()) return false;
+  if (!has_floors_ || batch_.empty() || state_ == State::kChecking) return false;
   // A line that runs is in no hurry, and a queue that was there before is likely to be there still.
   const double rise = least_of(batch_).sum() - floors().sum();
   const bool is_urged = !is_tracking() && !path_.outward_queued && !path_.back_queued;
@@ -94,6 +95,11 @@ bool PeerClock::find_route(std::optional<Duration> expected) {
                : kRouteAfter;
   const std::optional<RouteWatch::Route> route = route_.steady_for(span, line());
   if (!route) return false;
+  if (is_busy_ && route->jitter > kShortestQueue && !is_tracking() && !expected) {
+    // Now the node knows that it needs an idle line.
+    path_.jitter = route->jitter;
+    return false;
+  }
 
   // What the line's offset lacks.
   const Delays risen = route->floors - floors();
