@@ -21,3 +21,7 @@ not back within 2 s**: 15 ms more each way take about 4 s, and 40 ms about 9. A 
 | A reboot: the wait, median; longest | 93 never played | 8.7; 23.7 s |
 | A cut of 5 to 40 s: waits over 5 s | 28 | 9 |
 | No new route, but a reboot behind a TCP flow: wrong locks; waits over 2 s | 0; 3 | 0; 2 |
+
+**Wrong guesses.** The first version took the feed's own wait in heavy jitter for a route, and then a short TCP queue, whose sawtooth is lost in such jitter: 7 of 120 worlds with
+8 to 28 ms of jitter broke the skew gate. Now neither counts, and none does. So an edge whose line had heavy jitter *before* still waits without limit after a reboot on a route that
+is longer by less than ten times that jitter.

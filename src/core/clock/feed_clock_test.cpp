@@ -425,6 +425,23 @@ TEST_P(FeedClockTest, AnEdgeThatRebootsOnALongerRouteLocksWhenNoQueueCouldHaveRe
   }
 }
 
+TEST_P(FeedClockTest, AShortQueueInHeavyJitterIsNotTakenForARoute) {
+  start({.edges_per_region = 2, .unevenness = 0});
+  const auto with_queue = [this](Duration longest) {
+    cluster->fault = [=, this](const Site& from, const Site& to) -> Duration {
+      const bool leaves = from.id() == node_id("edge-1-1");
+      if (!leaves && to.id() != node_id("edge-1-1")) return 0ns;
+      return from_ms(cluster->network.random.exponential(20)) +
+             (leaves ? sawtooth(longest, 900ms) : 0ns);
+    };
+  };
+  with_queue(0ms);
+  cluster->run(60s);
+  restart("edge-1-1");
+  with_queue(60ms);
+  EXPECT_LT(cluster->run(60s), kGateMs / 2);
+}
+
 TEST_P(FeedClockTest, ALongerRouteWithMoreJitterKeepsNoEdgeWaitingForGood) {
   for (const bool reboots : {true, false}) {
     start({.edges_per_region = 3, .unevenness = 0});

@@ -36,6 +36,8 @@ constexpr double kSlowestQueue = 500e-6;
 /// A sender fills a queue by a packet or so in each round trip through it, so a short queue cannot
 /// rest for long. One is taken for a route when it has rested for this many times its length.
 constexpr double kLongestRest = 100;
+/// A queue typically strays from its mean by this share of its length.
+constexpr double kSwingOfQueue = 0.1;
 constexpr Duration kQuickestRoute = 1500ms;
 /// A link's report counts as a measurement for this long after a direction was last clear.
 constexpr Duration kFreshFor = 3 * kBatchEvery;
@@ -95,11 +97,10 @@ bool PeerClock::find_route(std::optional<Duration> expected) {
                : kRouteAfter;
   const std::optional<RouteWatch::Route> route = route_.steady_for(span, line());
   if (!route) return false;
-  if (is_busy_ && route->jitter > kShortestQueue && !is_tracking() && !expected) {
-    // Now the node knows that it needs an idle line.
-    path_.jitter = route->jitter;
-    return false;
-  }
+  // A queue's rise and fall is lost in heavy jitter. But no queue brings such jitter to both ways.
+  const bool may_be_queue = route->jitter > std::max(kShortestQueue, rise * kSwingOfQueue) &&
+                            route->jitter < 2 * path_.jitter;
+  if (may_be_queue && !is_tracking() && !expected) return false;
 
   // What the line's offset lacks.
   const Delays risen = route->floors - floors();
