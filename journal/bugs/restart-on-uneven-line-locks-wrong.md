@@ -7,7 +7,9 @@ Found by an independent check of the core. Later work had made it rarer: one edg
 **Fix.** Unless the peers remember a queue, the other direction must move as a queue does: three times as far as the calm one, and as its own steps. A direction with
 more jitter than the peers remember needs three times the proof.
 
-**Test.** `BracketTest.JitterOnALongerRouteDoesNotMakeOneDirectionClear`. It cost nothing that we could measure in 100 simulated reboots behind TCP flows.
+**Test.** `BracketTest.JitterOnALongerRouteDoesNotMakeOneDirectionClear`. No lock was wrong in 200 simulated worlds of this kind.
+
+**Cost.** Of 300 simulated reboots behind a TCP flow in 2 to 8 ms of jitter, 38 took over 2 s against 28, and the worst skew was 12 ms against 10.
 
 **Wrong guess.** The first rule alone left 1 world in 100 wrong, and so did judging jitter by the median wait. Ten slots are little evidence.
 
