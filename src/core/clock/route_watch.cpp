@@ -52,7 +52,7 @@ std::optional<RouteWatch::Route> RouteWatch::steady_over(Duration span, const Li
   const LocalTime from = exchanges_.back().arrived - span;
   if (exchanges_.front().arrived > from) return std::nullopt;
   const auto after = [&](int parts) {
-    return std::partition_point(exchanges_.begin(), exchanges_.end(), [&](const Exchange& one) {
+    return std::ranges::partition_point(exchanges_, [&](const Exchange& one) {
       return one.arrived <= from + (span * parts / kParts) + 1ns;
     });
   };
