@@ -151,6 +151,17 @@ TEST_P(EachTransport, KeepsItsLastAddressAndStopsWhileNameServersAreSilent) {
   EXPECT_LT(local_now() - began, 30s);
 }
 
+TEST_P(EachTransport, KeepsItsLastAddressThroughAReloadWhileNameServersAreSilent) {
+  name_decoder({"127.0.0.2"});
+  TestInput input(listening("127.0.0.2"));
+  TestOutputs output({calling("decoder.test")});
+  ASSERT_TRUE(flows(output, input));
+  const auto name_server = silence_name_servers();
+  name_decoder({});
+  output.set({calling("decoder.test", "ttl=9")});
+  EXPECT_TRUE(eventually([&] { return output.outputs.status()[0].working; }));
+}
+
 TEST_P(EachTransport, ListensWhereItsNameMovesTo) {
   name_decoder({"127.0.0.2"});
   TestInput input(listening("decoder.test"));

@@ -1,6 +1,7 @@
 #include "os/io/lookout.h"
 
 #include <algorithm>
+#include <map>
 
 #include "os/net/helper_threads.h"
 #include "os/net/os_clock.h"
@@ -22,6 +23,38 @@ bool can_move(const StreamUrl& url, const Place& place) {
   return has_names(url) || !url.interface.empty() || is_multicast(place.address);
 }
 
+/// A reload that changes an option makes a new input or output, which must not need name servers.
+class LeftNames {
+ public:
+  using Asked = std::pair<std::string, std::string>;
+
+  void add(const Asked& asked, const Names& names) {
+    const std::scoped_lock lock(mutex_);
+    forget_old();
+    left_[asked] = {names, local_now()};
+  }
+
+  /// Empty if there are none.
+  Names find(const Asked& asked, std::uint16_t port) {
+    const std::scoped_lock lock(mutex_);
+    forget_old();
+    const auto found = left_.find(asked);
+    Names names = found != left_.end() ? found->second.first : Names{};
+    for (Address& host : names.hosts) host.port = port;
+    return names;
+  }
+
+ private:
+  void forget_old() {
+    std::erase_if(left_, [](const auto& one) { return one.second.second + 1min < local_now(); });
+  }
+
+  std::mutex mutex_;
+  std::map<Asked, std::pair<Names, LocalTime>> left_;
+};
+
+LeftNames left_names;
+
 }  // namespace
 
 void Lookout::ask_for_names(const StreamUrl& url) {
@@ -33,17 +66,28 @@ void Lookout::ask_for_names(const StreamUrl& url) {
 }
 
 void Lookout::await_names(const StreamUrl& url) {
-  const bool has_earlier = !names_.hosts.empty();
-  const LocalTime until = has_earlier ? local_now() + kPatience : kNever;
+  asked_ = {url.host, url.sender};
+  const auto has_earlier = [&] {
+    if (names_.hosts.empty()) names_ = left_names.find(asked_, url.port);
+    return !names_.hosts.empty();
+  };
+  const LocalTime until = local_now() + kPatience;
   try {
     ask_for_names(url);
     while (answer_.wait_for(10ms) != std::future_status::ready) {
-      if (has_given_up_ || local_now() > until) throw std::runtime_error("no name server answers");
+      if (has_given_up_ || (local_now() > until && has_earlier())) {
+        throw std::runtime_error("no name server answers");
+      }
     }
     names_ = answer_.get();
   } catch (const std::runtime_error&) {
-    if (!has_earlier) throw;
+    if (!has_earlier()) throw;
   }
+}
+
+void Lookout::end() {
+  thread_ = {};
+  if (!names_.hosts.empty()) left_names.add(asked_, names_);
 }
 
 Place Lookout::next_call(std::vector<Place> places) {

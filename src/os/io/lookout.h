@@ -34,8 +34,8 @@ class Lookout {
   [[nodiscard]] bool is_trying_another() const { return is_trying_another_; }
   /// From now on locate() waits for no name.
   void give_up() { has_given_up_ = true; }
-  /// Ends the watching, which may take a moment.
-  void end() { thread_ = {}; }
+  /// Ends the watching, which may take a moment, and leaves its names to any that takes its place.
+  void end();
   /// Whether locate() has a better answer than its last.
   [[nodiscard]] bool has_moved() const { return moved_; }
 
@@ -53,6 +53,8 @@ class Lookout {
   std::optional<Address> answered_;
   bool is_trying_another_ = false;
   std::mutex mutex_;
+  /// The URL's host and sender, and what they stand for.
+  std::pair<std::string, std::string> asked_;
   Names names_;
   std::future<Names> answer_;
   std::atomic<bool> has_given_up_ = false;

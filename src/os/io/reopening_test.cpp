@@ -86,8 +86,9 @@ TEST(Reload, AnSrtListenerNeverFindsItsPortTakenByItsFormerSelf) {
   const std::string rest = ":" + free_port() + "?passphrase=correct-horse-";
   TestOutputs test({});
   std::deque<TestInput> receivers;
-  for (size_t change = 1; change <= 3; ++change) {
-    test.set({fmt::format("srt://{}{}", rest, change)});
+  for (const char* host : {"127.0.0.1", "127.0.0.1", "", "", "127.0.0.1"}) {
+    const size_t change = receivers.size() + 1;
+    test.set({fmt::format("srt://{}{}{}&mode=listener&ttl={}", host, rest, change, change)});
     TestInput& receiver = receivers.emplace_back(fmt::format("srt://127.0.0.1{}{}", rest, change));
     ASSERT_TRUE(receiver.logs("connected to"));
   }

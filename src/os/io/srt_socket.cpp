@@ -205,12 +205,6 @@ SrtSocket::SrtSocket(const StreamUrl& url) : SrtSocket(create_socket(), {}) {
 }
 
 void SrtSocket::bind(const Place& place, bool shared, std::string_view failure) const {
-  if (place.interface == 0 && !shared) {
-    // This way several sockets can have one port.
-    const SocketAddress name(place.own);
-    srt_checked(srt_bind(id_, name.get(), static_cast<int>(name.size())), failure);
-    return;
-  }
   const UdpSocket ours(place.own, shared, place.interface);
   // Only now, so that a port that is taken is still noticed, but this holds up no successor.
   ours.set_option(SOL_SOCKET, SO_REUSEADDR, 1);
@@ -235,7 +229,14 @@ SrtSocket SrtSocket::call(const StreamUrl& url, Worker& worker,
   SrtSocket socket(url);
   const Place place = worker.locate(url);
   socket.peer_ = place.address;
-  socket.bind(place, /*shared=*/false, "cannot call from " + place.own.to_string());
+  const std::string failure = "cannot call from " + place.own.to_string();
+  if (place.interface == 0) {
+    // This way several callers can have one port.
+    const SocketAddress own(place.own);
+    srt_checked(srt_bind(socket.id_, own.get(), static_cast<int>(own.size())), failure);
+  } else {
+    socket.bind(place, /*shared=*/false, failure);
+  }
   const SocketAddress name(socket.peer_);
   const CallWatch watch(socket.id_);
   srt_checked(srt_connect(socket.id_, name.get(), static_cast<int>(name.size())), "cannot call");

@@ -30,7 +30,8 @@ class SrtSocket {
   static SrtSocket call(const StreamUrl& url, Worker& worker,
                         const std::function<void()>& meanwhile = {});
 
-  /// A `shared` port may be held on every address by another socket.
+  /// Binds a socket of ours, which will not keep a successor from its port while libsrt holds on to
+  /// it. A `shared` port may be held by another such socket.
   void bind(const Place& place, bool shared, std::string_view failure) const;
 
   [[nodiscard]] SRTSOCKET id() const { return id_; }
