@@ -5,4 +5,4 @@
 - **Cause.** A source proves that feed by its link's own certificate, which was looked at only when the link came up. A reload changes the
   key while the link stays up.
 - **Fix.** The certificate counts whenever the source is heard.
-- **Tests.** `FeedsTest.TheSetsOwnFeedPlaysWhenAReloadAddsIt`, which also has the standby take over.
+- **Test.** `AddedFeed.PlaysAndHasItsStandbyEvenIfItIsNamedLikeTheSet`.
