@@ -14,6 +14,8 @@ namespace {
 /// Room for 1,000 hosts, and about 10,000 pairs of a holder and a feed.
 constexpr size_t kMostPages = 180;
 constexpr size_t kMostReplaced = 100;
+/// Four pages.
+constexpr size_t kMostRemovals = 250;
 const std::vector kAllFeeds{std::string(kEvery)};
 
 /// A record's argument. Its subject is the page's number.
@@ -64,6 +66,10 @@ struct Statement {
   UtcTime from{};
   UtcTime until{};
 
+  /// The same for all periods.
+  [[nodiscard]] std::uint64_t subject() const {
+    return stable_hash(text_of(encode(kind, group, member)));
+  }
   auto operator<=>(const Statement&) const = default;
 };
 
@@ -123,6 +129,13 @@ void date_statements(SignedRights& table, const Dates& earlier) {
   }
 }
 
+void keep_latest(std::vector<Removal>& removals) {
+  std::ranges::sort(removals);
+  removals.erase(std::ranges::unique(removals).begin(), removals.end());
+  if (removals.size() > kMostRemovals)
+    removals.erase(removals.begin(), removals.end() - kMostRemovals);
+}
+
 SignedRights before_any_table() { return {.rights = Rights::open_to_all(), .stated_at = {{}}}; }
 
 /// A table that names no predecessor, and replaces all that were signed before it.
@@ -151,7 +164,7 @@ Bytes encode_table(const SignedRights& whole) {
   }
   return encode(table.sites, table.grants, table.trusted_clocks, table.is_complete,
                 whole.lineage.replaces, table.feeds, kinds, hosts, table.applied_at, table.matches,
-                table.planned_at, whole.lineage.covers_before, runs);
+                table.planned_at, whole.lineage.covers_before, runs, whole.removals);
 }
 
 std::optional<SignedRights> decode_table(ByteView bytes, UtcTime version) {
@@ -182,6 +195,7 @@ std::optional<SignedRights> decode_table(ByteView bytes, UtcTime version) {
     if (run.count > statements - whole.stated_at.size()) return std::nullopt;
     whole.stated_at.insert(whole.stated_at.end(), run.count, run.stated_at);
   }
+  reader.get(whole.removals);
   // No table replaces a later one, so the latest always stands.
   const std::vector<UtcTime>& replaces = whole.lineage.replaces;
   const bool is_sound = reader.ok() && whole.stated_at.size() == statements &&
@@ -252,19 +266,29 @@ SignedRights merge(std::span<const SignedRights> tables) {
 
   std::vector<Dates> held;
   std::ranges::transform(tables, std::back_inserter(held), dates_of);
-  const auto was_taken_out = [&](const Statement& statement, UtcTime stated_at) {
+  const auto was_taken_out = [&](const SignedRights& holder, const Statement& statement,
+                                 UtcTime stated_at) {
     for (size_t index = 0; index < tables.size(); ++index) {
-      if (tables[index].is_or_covers(stated_at) && !held[index].contains(statement)) return true;
+      if (held[index].contains(statement)) continue;
+      const auto crosses_it = [&, subject = statement.subject()](const Removal& removal) {
+        return removal.subject == subject && !holder.is_or_covers(removal.version);
+      };
+      if (tables[index].is_or_covers(stated_at) ||
+          std::ranges::any_of(tables[index].removals, crosses_it)) {
+        return true;
+      }
     }
     return false;
   };
   Dates kept;
-  for (const Dates& dates : held) {
-    for (const auto& [statement, stated_at] : dates) {
-      if (was_taken_out(statement, stated_at)) continue;
+  for (size_t index = 0; index < tables.size(); ++index) {
+    for (const auto& [statement, stated_at] : held[index]) {
+      if (was_taken_out(tables[index], statement, stated_at)) continue;
       kept[statement] = std::max(kept[statement], stated_at);
     }
+    std::ranges::copy(tables[index].removals, std::back_inserter(merged.removals));
   }
+  keep_latest(merged.removals);
   for (const auto& [statement, stated_at] : kept) add(merged.rights, statement);
   date_statements(merged, kept);
   return merged;
@@ -345,7 +369,14 @@ std::vector<ControlRecord> Rights::sign_after(std::span<const ControlRecord> pre
   table.rights.planned_at = std::max(planned_at, last.rights.planned_at);
   if (last.version != UtcTime{}) table.lineage = lineage_after({&last, 1});
   if (others == Others::kOverruled) table.lineage.covers_before = table.version;
-  date_statements(table, dates_of(last));
+  const Dates earlier = dates_of(last);
+  date_statements(table, earlier);
+  table.removals = last.removals;
+  for (const Dates present = dates_of(table); const auto& [statement, stated_at] : earlier) {
+    if (!present.contains(statement))
+      table.removals.push_back({table.version, statement.subject()});
+  }
+  keep_latest(table.removals);
   std::vector<ControlRecord> records = pages_of(table, signer);
   if (others == Others::kMayBeOverruled) {
     records.push_back({.kind = RecordKind::kOverruling, .version = table.version});

@@ -5,7 +5,8 @@
 // Any node may be behind, so a table replaces only those that it was made from, whatever its date.
 // Tables that were made without knowing of each other all stand, and hold together: what one of
 // them has added holds, and what one has taken out does not. For that, each says since which table
-// each of its statements has stood, as an observed-remove set does.
+// each of its statements has stood, as an observed-remove set does. Where one adds what another has
+// taken out meanwhile, the withdrawal wins.
 
 #include "core/control/rights.h"
 
@@ -27,6 +28,16 @@ struct Lineage {
   }
 };
 
+/// A holder or host that a table has taken out of a feed, site or region.
+struct Removal {
+  UtcTime version{};
+  /// A hash of the two names.
+  std::uint64_t subject = 0;
+
+  auto operator<=>(const Removal&) const = default;
+  static auto fields(auto& self) { return std::tie(self.version, self.subject); }
+};
+
 struct SignedRights {
   /// Of the latest, if several hold together.
   UtcTime version{};
@@ -34,6 +45,8 @@ struct SignedRights {
   Lineage lineage;
   /// Since which table each statement has stood: each site's hosts, the holders, the clocks.
   std::vector<UtcTime> stated_at;
+  /// The latest ones of this table and its lineage, oldest first.
+  std::vector<Removal> removals;
 
   /// The whole tables in `records` that no other replaces, the latest first. It checks no
   /// signature.

@@ -56,6 +56,16 @@ TEST(CrossedTables, AGrantFromAStaleOrEmptyDiskAddsOnlyWhatItNames) {
   }
 }
 
+TEST(CrossedTables, AGrantThatWasRepeatedElsewhereAndWithdrawnDoesNotComeBack) {
+  const Records first = kFirst.sign_after({}, test_authority(), kTestDate);
+  const Records cut_off = edited(first, kTestDate + 1h, granting("paris"));
+  const Records withdrawn = edited(edited(first, kTestDate + 2h, granting("paris")), kTestDate + 3h,
+                                   withdrawing("paris"));
+  EXPECT_EQ(outcome_of({cut_off, withdrawn}), "the feed cup is granted to oslo, rome\n");
+  EXPECT_EQ(outcome_of({cut_off, edited(withdrawn, kTestDate + 4h, granting("paris"))}),
+            "the feed cup is granted to oslo, paris, rome\n");
+}
+
 TEST(CrossedTables, APlanThatReachesAStaleNodeUndoesAWithdrawalOnlyIfItIsForced) {
   const Records first = kFirst.sign_after({}, test_authority(), kTestDate);
   const Records withdrawal = edited(first, kTestDate + 1h, withdrawing("rome"));
@@ -159,13 +169,16 @@ TEST_P(RandomCommands, NoConfirmedCommandIsUndoneAndNobodyGainsWhatNoneNamed) {
   heal();
   // Nothing for a site whose last command was not confirmed.
   std::map<std::string, std::optional<bool>> has_right{{"stranger", false}};
+  std::set<std::string> withdrawn;
   for (int step = 0; step < 40; ++step) {
     disturb();
     Member& host = *hosts.at(random.below(kHosts));
     std::string site = fmt::format("site-{}", random.below(step + 1));
     const bool withdraws = host.control.table() && has_right.contains(site) &&
                            Rights(*host.control.table()).withdraw("cup", site);
-    if (!withdraws) site = fmt::format("site-{}", step);
+    // A grant that this host has missed is given again, unless a withdrawal would overrule it.
+    if (!withdraws && withdrawn.contains(site)) site = fmt::format("site-{}", step);
+    if (withdraws) withdrawn.insert(site);
     const bool is_confirmed =
         withdraws ? command(host, withdrawing(site)) : command(host, granting(site));
     has_right[site] = is_confirmed ? std::optional(!withdraws) : std::nullopt;
