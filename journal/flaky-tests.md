@@ -124,11 +124,11 @@ time, gives the same figures, so each test in real time was run under it. The pr
 
 | test | cause | now |
 | --- | --- | --- |
-| every user of the judge | It took a gap's deadlines for evenly spaced. A stalled encoder crowds them, and a stalled thread logs late | Each may be off by as much as a processor was seen to stall one latency earlier. With no such stall the rule is as it was |
+| every user of the judge | It took a gap's deadlines for evenly spaced. A stalled encoder crowds them, and a stalled thread logs late | A frame that was to be captured in a stall may be due as late as that stall's end allows. With no such stall the rule is as it was |
 | the site's rig | The edge was killed after a gap had ended and before its line was written. No log that never holds up playout can prevent that | Forgiven for a kill within 300 ms, if no later gap was logged |
 | | A stall at an end of measured time moved frames across it | The count may differ by the frames of a stall that was seen there |
 | | Of two twins, the checker took the later for the truth, so one that stalled in its write made the other early | It takes the earlier. A skew counts with its late frame |
-| both rigs | A joining edge has little time to fetch its first frames, and stalls took it | Passed over in the first latency of playing, if 100 ms of stalls were seen. That is warm-up, in which nothing is owed |
+| both rigs | A joining edge has little time to fetch its first frames, and stalls took it | Passed over in the first latency of playing, if stalls were seen for as long as those frames last, and 100 ms at least. That is warm-up, in which nothing is owed |
 | ffmpeg's rig | It wanted 60 pictures in a row, whatever was excused | It decodes every picture that has its references, and ffmpeg's count must be exactly that |
 | `Nodes.EveryOutput` | The decoder's framer stands a null packet in for a lost frame, and one output's excuses covered another's | Each output has its own, over 180 frames where it had 30 |
 | `Nodes.AnOffset` | It waited for one of the last two frames, and a stall could cost both | It waits for any of the last twelve, and compares 36 where it compared 20 |
@@ -142,3 +142,9 @@ Each pass in real time now starts after ten seconds without a stall, and says ho
 
 A later pass under the same stalls found one of the product's: a viewer's request that came just after a feed was added got a 404, since its thread had not yet been woken for the change.
 A token that had just been withdrawn could pass in the same way. Each request now reads the newest list.
+
+An independent check of these changes found the first version too lax in three places, and showed one: every frame could slip both ways by the longest stall near its capture, so a
+stall of 10 ms excused a freeze of 200. Frames now move only later, and only if the stall held them. A late or skewed frame now needs a stall at its own time, where one anywhere in
+the run had done, and a joining edge's frames are bounded. Freezing the edge alone failed in its trials, at 30 to 1,000 ms.
+The stricter rule then failed two tests on a machine that was both stalled and busy: an encoder of normal priority is held up for longer than any processor. The tests
+now tell the judge when their own encoder was late.

@@ -53,6 +53,11 @@ TEST(JudgeGaps, FramesAreCrowdedOnlyByAsMuchAsTheMachineStalledAtTheirCapture) {
   EXPECT_FALSE(with_stall_at(1220ms, 20ms));
   EXPECT_FALSE(with_stall_at(800ms, 80ms));
   EXPECT_FALSE(with_stall_at(1600ms, 80ms));
+  // A stall that ended before these frames were captured moved none of them.
+  EXPECT_FALSE(with_stall_at(1290ms, 200ms));
+  // Nor can any move a frame to before its time.
+  EXPECT_FALSE(
+      is_excused(5, {{kLogged - 1300ms, kLogged - 1220ms}, {kLogged - 130ms, kLogged - 112ms}}));
   EXPECT_FALSE(is_excused(1, {{kLogged - 1300ms, kLogged - 1220ms}}));
 }
 
@@ -67,19 +72,20 @@ TEST(JudgeGaps, ALineIsLateOnlyByAStallThatHeldItUp) {
 }
 
 TEST(JudgeGaps, PassesOverFramesThatLongStallsKeptFromAnEdgeThatWasJoining) {
-  const auto is_passed_over = [](std::string_view began, Duration stalled) {
+  const auto is_passed_over = [](std::string_view began, Duration stalled, int frames = 1) {
     const std::string log =
         fmt::format(R"({{"event": "playing", "time": "1970-01-01T00:00:{}Z"}})"
                     "\n"
-                    R"({{"event": "gap", "first": 1, "last": 1, "cause": "not received in time", )"
+                    R"({{"event": "gap", "first": 1, "last": {}, "cause": "not received in time", )"
                     R"("time": "1970-01-01T00:00:10.000Z", "level": "warning"}})",
-                    began);
+                    began, frames);
     const MissedFrames missed = judge_gaps(log, {20ms}, {{kLogged - stalled, kLogged}}, 1);
     EXPECT_EQ(missed.excused, 0);
     return missed.unexcused.empty();
   };
   EXPECT_TRUE(is_passed_over("09.000", 100ms));
   EXPECT_FALSE(is_passed_over("09.000", 90ms));
+  EXPECT_FALSE(is_passed_over("09.000", 100ms, 6));
   EXPECT_FALSE(is_passed_over("08.700", 500ms));
 }
 

@@ -1,24 +1,33 @@
 #pragma once
 
 #include "lab/excuses/gap_judge.h"
-#include "lab/world/world.h"
+#include "lab/real/rig.h"
 
 namespace lockstep::lab {
 
 /// A GapJudge for a rig's run: it keeps the nodes' logs, and knows their cadence and wrong dates.
 class RigWitness {
  public:
-  explicit RigWitness(const World& world) : world_(world), logs_(world.size()) {}
+  explicit RigWitness(const World& world)
+      : world_(world),
+        logs_(world.size()),
+        cadence_{from_seconds(1 / world.scenario().feed.fps), {world.scenario().latency}} {}
 
-  /// For RigOptions::on_log.
-  auto listener() {
-    return [this](NodeIndex node, std::string_view line) { (logs_[node] += line) += '\n'; };
+  /// The same options, with what this needs to hear.
+  RigOptions watching(RigOptions options) {
+    options.on_log = [this](NodeIndex node, std::string_view line) {
+      (logs_[node] += line) += '\n';
+    };
+    options.on_frame_sent = [this, next = std::optional<UtcTime>()](UtcTime sent) mutable {
+      if (next && sent > *next + kIdleTimerPeriod) cadence_.hold_ups.push_back({*next, sent});
+      next = sent + cadence_.frame_span;
+    };
+    return options;
   }
 
+  /// Once the run has ended.
   [[nodiscard]] MissedFrames missed_at(NodeIndex edge) {
-    const Scenario& scenario = world_.scenario();
-    return judge.judge(logs_[edge], {from_seconds(1 / scenario.feed.fps), {scenario.latency}},
-                       world_.clock(edge, 0).date_offset);
+    return judge.judge(logs_[edge], cadence_, world_.clock(edge, 0).date_offset);
   }
 
   GapJudge judge;
@@ -26,6 +35,7 @@ class RigWitness {
  private:
   const World& world_;
   std::vector<std::string> logs_;
+  Cadence cadence_;
 };
 
 }  // namespace lockstep::lab

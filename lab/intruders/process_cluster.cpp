@@ -234,6 +234,8 @@ void ProcessCluster::take_output(Site& edge, ByteView bytes) {
 void ProcessCluster::take_turn() {
   constexpr size_t kDatagramBytes = 1316;
   const LocalTime now = local_now();
+  if (const Duration late = now - (started_ + encoder_.time()); late > lab::kIdleTimerPeriod)
+    hold_ups_.push_back({utc_now() - late, utc_now()});
   while (now >= started_ + encoder_.time()) {
     const Bytes frame = encoder_.next_frame();
     encoded_.insert(encoded_.end(), frame.begin(), frame.end());
@@ -280,7 +282,8 @@ std::vector<nlohmann::json> ProcessCluster::events(const std::string& name,
 }
 
 std::vector<std::string> ProcessCluster::gaps(const std::string& edge) {
-  return gap_judge_.judge(log(edge), {Duration{1s} / 60, {1200ms, 1500ms, 800ms}}).unexcused;
+  return gap_judge_.judge(log(edge), {Duration{1s} / 60, {1200ms, 1500ms, 800ms}, hold_ups_})
+      .unexcused;
 }
 
 }  // namespace lockstep::test

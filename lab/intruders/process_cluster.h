@@ -107,6 +107,7 @@ class ProcessCluster {
   lab::WorkFolder folder_;
   Bytes encoded_;
   lab::GapJudge gap_judge_;
+  std::vector<lab::HostStall> hold_ups_;
   lab::Loopback loopback_;
   std::map<std::string, Site> sites_;
   Address input_;

@@ -181,6 +181,8 @@ void Rig::start_feeder(size_t feed, std::uint32_t encoder) {
     }
   }
   plan.on_frame = [this, feed, encoder](const Sighting& frame, Duration slack) {
+    if (options_.on_frame_sent && feed == 0 && encoder == 0)
+      options_.on_frame_sent(clock_.date(frame.first_byte));
     checker_.tell([=, this](Checker& checker) {
       checker.frame_sent(frame, slack, encoder, feed);
       if (feed == 0 && !frames_sent_.empty()) frames_sent_[encoder].push_back(frame);

@@ -54,6 +54,8 @@ struct RigOptions {
   std::function<void(NodeIndex, ByteView)> on_output;
   /// Each line of each node's log.
   std::function<void(NodeIndex, std::string_view)> on_log;
+  /// The date at which the first encoder began to send a frame, on that encoder's thread.
+  std::function<void(UtcTime)> on_frame_sent;
   /// Each fault once aimed, as it begins and as it ends.
   std::function<void(const Fault&, bool ended)> on_fault;
   Emulator::Observer on_packet;

@@ -35,7 +35,7 @@ constexpr std::string_view kEncoderStops = "{at_s=20, do='stop_encoder', node='s
 struct Watched {
   explicit Watched(const std::vector<std::string>& changes)
       : world(parse_scenario(kTwoRegions, "wall", changes)) {
-    Rig rig(world, {.keep = folder.path(), .on_log = witness.listener()});
+    Rig rig(world, witness.watching({.keep = folder.path()}));
     rig.agenda().every(1s, kMeasuredStart,
                        [&] { walls.push_back(fetch_status(rig.places()[0].feed)); });
     rig.agenda().at(world.measured_end(), [&] {
