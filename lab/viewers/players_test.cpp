@@ -66,6 +66,7 @@ class Clip final : FrameSink, EventSink {
 enum class Trouble : std::uint8_t {
   kNone,
   kFirstEdgeMissesAFrame,
+  kEdgesMissAFrame,
   kEdgesAreCutOff,
   kFirstEdgeRestarts,
   kSecondEdgeRestarts,
@@ -183,9 +184,10 @@ class Players : public testing::Test {
   void send_codec_headers_once() { clip_.send_codec_headers_once(); }
 
   /// Plays so many frames at once, of which the first edge misses one.
-  void play_at_once(size_t frames, size_t missed) {
+  void play_at_once(size_t frames, size_t missed,
+                    Trouble trouble = Trouble::kFirstEdgeMissesAFrame) {
     for (size_t next = 0; next < frames; ++next) {
-      play_frame(kLongAgo, next, next == missed ? Trouble::kFirstEdgeMissesAFrame : Trouble::kNone);
+      play_frame(kLongAgo, next, next == missed ? trouble : Trouble::kNone);
     }
   }
 
@@ -213,6 +215,7 @@ class Players : public testing::Test {
     sign(next);
     sleep_until(zero + newest_.capture.time_since_epoch());
     const auto frame = std::make_shared<const Frame>(newest_);
+    if (trouble == Trouble::kEdgesMissAFrame) return;
     if (trouble != Trouble::kFirstEdgeMissesAFrame) first_->feed.publish(frame);
     second_->feed.publish(frame);
   }
@@ -353,7 +356,8 @@ TEST_F(Players, NginxGivesThePlaylistOfTheEdgeThatHasMissedNothing) {
 TEST_F(Players, NginxPassesOverAnEdgeThatTakesRequestsAndAnswersNone) {
   if (!has_nginx()) GTEST_SKIP() << "needs nginx";
   const std::string proxy = start_nginx();
-  play_at_once(100, 100);
+  // Both have a gap, so the first pass finds nothing.
+  play_at_once(100, 32, Trouble::kEdgesMissAFrame);
   wait_for_playlists();
   hang_first_edge();
   for (const char* query : {"?a", "?b", "?c"}) {

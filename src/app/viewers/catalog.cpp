@@ -40,6 +40,11 @@ Cataloguer::Prepared Cataloguer::add(const Frame& frame) {
   if (!step.parts.empty()) forget_old_media();
   // While a playlist starts again, players are better served by the old one than by none.
   has_playlist_ |= packager_.playlist().ready();
+  if (has_playlist_) {
+    first_ready_ = first_ready_.value_or(frame.capture);
+    is_new_ &=
+        abs(frame.capture - *first_ready_) < Playlist::kTargetsListed * packager_.playlist().target;
+  }
   if (step.playlist_changed && packager_.playlist().ready() == has_playlist_) {
     prepared.catalog = newest_ = catalog();
   } else if (reach() != newest_->reach) {
@@ -52,8 +57,8 @@ Cataloguer::Prepared Cataloguer::add(const Frame& frame) {
 
 PlaylistReach Cataloguer::reach() const {
   if (has_playlist_ && !packager_.playlist().lacks_past) return PlaylistReach::kFull;
-  return newest_->reach == PlaylistReach::kNotYet ? PlaylistReach::kNotYet
-                                                  : PlaylistReach::kNotAgainYet;
+  return is_new_ && newest_->reach == PlaylistReach::kNotYet ? PlaylistReach::kNotYet
+                                                             : PlaylistReach::kNotAgainYet;
 }
 
 StreamFrame Cataloguer::stream_frame(const Frame& frame) {

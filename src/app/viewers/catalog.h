@@ -70,6 +70,9 @@ class Cataloguer {
 
   Packager packager_;
   bool has_playlist_ = false;
+  std::optional<FeedTime> first_ready_;
+  /// On a line that keeps failing the playlist never gets long, and viewers must not wait for that.
+  bool is_new_ = true;
   std::shared_ptr<const Catalog> newest_ = std::make_shared<const Catalog>();
   StreamGate gate_;
   std::map<MediaName, Catalog::Media> media_;

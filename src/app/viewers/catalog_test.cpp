@@ -23,5 +23,18 @@ TEST(Cataloguer, ForgetsOldMediaThoughItsPlaylistIsNeverReadyAgain) {
   EXPECT_LT(bytes_after(120), settled * 11 / 10);
 }
 
+TEST(Cataloguer, AnEdgeThatStartsOnALineThatKeepsFailingStillComesToHaveAPlaylist) {
+  TestSource source;
+  Cataloguer cataloguer;
+  for (int frame = 0; frame < 20 * 60; ++frame) {
+    const Frame next = source.next();
+    if (frame % (7 * 60) > 3 * 60) cataloguer.add(next);
+    if (frame == 7 * 60) {
+      EXPECT_FALSE(cataloguer.has_playlist());
+    }
+  }
+  EXPECT_TRUE(cataloguer.has_playlist());
+}
+
 }  // namespace
 }  // namespace lockstep

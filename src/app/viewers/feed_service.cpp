@@ -75,6 +75,7 @@ const ReadyResponse* FeedService::answer(const Wanted& wanted) const {
     return is_due ? nullptr : &refusals().not_found;
   }
   if (!playlist.ready()) return &refusals().no_playlist;
+  if (wanted.refuses_gaps && served_->is_cut_off) return &refusals().no_feed;
   if (wanted.segment) {
     if (has_fallen_behind(*wanted.segment, wanted.part)) return &refusals().no_feed;
     const Playlist::Reload reload = playlist.reload(*wanted.segment, wanted.part);
@@ -83,7 +84,8 @@ const ReadyResponse* FeedService::answer(const Wanted& wanted) const {
   } else if (catalog.reach == PlaylistReach::kNotYet) {
     // Whoever asks an edge that has just started is new, or has come from another edge.
     return &refusals().no_playlist;
-  } else if ((served_->is_cut_off || catalog.reach != PlaylistReach::kFull) && stands_still()) {
+  } else if ((served_->is_cut_off || catalog.reach != PlaylistReach::kFull) &&
+             stands_still(kTargetsToHold)) {
     return &refusals().no_feed;
   }
   // A player skips what is tagged as a gap or is not listed, and never asks whether another edge
@@ -101,11 +103,11 @@ const ReadyResponse* FeedService::answer(const Wanted& wanted) const {
 bool FeedService::has_fallen_behind(std::uint64_t segment,
                                     std::optional<std::uint64_t> part) const {
   const MediaName next = known_.catalog->playlist.next_part();
-  return stands_still() && std::tie(segment, part) > std::tie(next.segment, next.part);
+  return stands_still(1) && std::tie(segment, part) > std::tie(next.segment, next.part);
 }
 
-bool FeedService::stands_still() const {
-  return now_ > known_.catalog->made_at + known_.catalog->playlist.target;
+bool FeedService::stands_still(int targets) const {
+  return now_ > known_.catalog->made_at + (targets * known_.catalog->playlist.target);
 }
 
 void FeedService::answer_held() {

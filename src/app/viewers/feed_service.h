@@ -48,7 +48,8 @@ class FeedService {
   [[nodiscard]] const ReadyResponse* answer(const Wanted& wanted) const;
   [[nodiscard]] bool has_fallen_behind(std::uint64_t segment,
                                        std::optional<std::uint64_t> part) const;
-  [[nodiscard]] bool stands_still() const;
+  /// Whether the playlist has not changed for so many target durations.
+  [[nodiscard]] bool stands_still(int targets) const;
   void answer_held();
 
   std::shared_ptr<const ServedFeed> served_;

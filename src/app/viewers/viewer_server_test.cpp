@@ -255,9 +255,13 @@ TEST_F(ViewerServerTest, AnEdgeThatHasFallenBehindDoesNotBlameThePlayer) {
 }
 
 TEST_F(ViewerServerTest, APlaylistThatStandsStillIsRefusedOnlyIfOtherEdgesMayBePlaying) {
+  const auto began = std::chrono::steady_clock::now();
   start_feed();
   feed->note_stall(Cause::kCutOff);
+  EXPECT_EQ(status_of(kPath + "live.m3u8?_HLS_msn=2&_HLS_part=0", "Lockstep-Gaps: refuse\r\n"),
+            503);
   EXPECT_TRUE(eventually([&] { return status_of(kPath + "live.m3u8") == 503; }));
+  EXPECT_GE(std::chrono::steady_clock::now() - began, 5s);
   feed->note_stall(Cause::kNoInput);
   EXPECT_EQ(status_of(kPath + "live.m3u8"), 200);
   feed->note_stall(Cause::kCutOff);
