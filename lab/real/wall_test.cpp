@@ -109,9 +109,12 @@ TEST(RealWall, ARegionThatIsCutOffIsToldOnceWithTheDecodersCount) {
     }
   }
   std::uint64_t excused = 0;
+  std::uint64_t while_joining = 0;
   for (NodeIndex edge = run.world.first_edge(); edge < run.world.size(); ++edge) {
-    if (run.world.nodes()[edge].name.starts_with("Europe"))
-      excused += run.witness.missed_at(edge).excused;
+    if (!run.world.nodes()[edge].name.starts_with("Europe")) continue;
+    const MissedFrames seen = run.witness.missed_at(edge);
+    excused += seen.excused;
+    while_joining += seen.while_joining;
   }
   EXPECT_LE(woke_late, excused) << "or the wall may be blaming the host for the cut";
   // A decoder cannot see what a stall cost it after its last frame.
@@ -120,7 +123,7 @@ TEST(RealWall, ARegionThatIsCutOffIsToldOnceWithTheDecodersCount) {
     if (site.site.starts_with("Europe")) missed += site.account.frames_missed;
   }
   EXPECT_LE(missed - skipped, woke_late);
-  skipped = missed - woke_late;
+  skipped = missed - woke_late - while_joining;
   std::vector<std::string> of_europe;
   for (const Json& incident : run.walls.at(19)["timeline"]) {
     const bool is_fault =
