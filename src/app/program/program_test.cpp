@@ -271,6 +271,8 @@ TEST_F(ProgramTest, AReloadThatHangsIsGivenUpAndHoldsUpNoOther) {
 TEST_F(ProgramTest, PlaysAndStopsWhileTheDiskOfItsStateDoesNotAnswer) {
   const HungDisk disk(folder.path() / "share");
   if (!disk) GTEST_SKIP() << "needs root and FUSE";
+  // The edge is meant to end without joining its threads.
+  setenv("TSAN_OPTIONS", "report_thread_leaks=0", 0);
   Program source(configure_source());
   Decoder decoder;
   Program edge(configure("edge", Role::kEdge,
