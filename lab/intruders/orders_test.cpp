@@ -47,6 +47,15 @@ TEST_F(OrdersTest, AnOrderIsNotDoneWhileOnlyNodesThatAreCutOffHaveIt) {
   EXPECT_TRUE(give(cluster.north, revocation).has_reached_source);
 }
 
+TEST_F(OrdersTest, AnEdgeWithNoFeedOpenDoesNotTakeARelaysWordForASources) {
+  edge.node.set_feeds(network.now, {});
+  cluster.tamper = [&](const Datagram& datagram) {
+    return datagram.from != cluster.source.address && datagram.to != cluster.source.address;
+  };
+  EXPECT_FALSE(give(edge, ControlRecord::revocation(test_authority(), "thief", kTestDate))
+                   .has_reached_source);
+}
+
 TEST_F(OrdersTest, RevokingTheOnlySourceNeedsNoWordFromIt) {
   EXPECT_TRUE(give(cluster.north, ControlRecord::revocation(test_authority(), "source", kTestDate))
                   .has_reached_source);

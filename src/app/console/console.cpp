@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "app/console/issue.h"
 #include "app/console/orders.h"
 #include "app/keys/files.h"
 #include "core/base/codec.h"
@@ -152,7 +153,7 @@ void Console::handle(LocalTime now, UtcTime date, const NodeCommand& request, co
       reply(true, text_of(encode(version_for_order(host_, now, date, request))));
       return;
     case Verb::kGetRights:
-      reply(true, text_of(encode(control_.rights_pages())));
+      reply(true, text_of(rights_answer(control_.rights_pages(), request)));
       return;
     case Verb::kList:
       reply(true, control_.listing());

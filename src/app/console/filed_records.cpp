@@ -43,9 +43,13 @@ std::string issue_filed_records(const Config& config, Control& control, EventSin
       issue_filed_records(config, control, events);
     };
     if (control.presume(local_now(), pages, decide)) return refusals;
-    // A file that says just what is in force takes its place, so that the next follows from it.
-    std::ranges::for_each(filed.kind == FiledRights::Kind::kUnforeseen ? config.rights : pages,
-                          issue);
+    // To overrule would also void tables that this node has missed. That is risked only to be rid
+    // of the table of an operator who leaves.
+    const bool overrules =
+        filed.kind == FiledRights::Kind::kUnforeseen &&
+        std::ranges::any_of(config.revocations,
+                            std::bind_front(&Control::would_void_rights, &control));
+    std::ranges::for_each(overrules ? config.rights : pages, issue);
   }
   // What an operator has signed falls with their key, and older rights would then come back.
   for (const ControlRecord& revocation : config.revocations) {

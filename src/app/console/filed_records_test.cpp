@@ -9,6 +9,33 @@ namespace {
 
 using testing::HasSubstr;
 
+TEST(FiledRecords, AFileThatAStaleNodeAgreesWithUndoesNoWithdrawalAndTheNextFollowsFromIt) {
+  TestNetwork network;
+  Member source(network, "source", Role::kSource);
+  Member relay(network, "relay");
+  relay.dialling = {source.address};
+  const auto after = [](const std::vector<ControlRecord>& previous,
+                        std::vector<std::string> holders, Duration date) {
+    return Rights{.grants = {{"cup", std::move(holders)}}}.sign_after(
+        without_overruling(previous), test_authority(), kTestDate + date,
+        Rights::Others::kMayBeOverruled);
+  };
+  const auto first = after({}, {"rome"}, 0s);
+  const auto by_hand = after(first, {"rome", "paris"}, 1s);
+  source.issue(by_hand.at(0));
+  network.run_for(1s);
+  network.loss = 1;
+  source.issue(after(by_hand, {"paris"}, 2s).at(0));
+  Config config;
+  config.rights = after(first, {"rome", "paris"}, 3s);
+  EXPECT_EQ(issue_filed_records(config, relay.control, relay), "");
+  config.rights = after(config.rights, {"rome", "lima"}, 4s);
+  EXPECT_EQ(issue_filed_records(config, relay.control, relay), "");
+  network.loss = 0;
+  network.run_for(10s);
+  EXPECT_EQ(source.control.listing(), "the feed cup is granted to lima\n");
+}
+
 TEST(FiledRecords, AnOperatorsRevocationBringsBackNoRightThatTheyWithdrew) {
   TestNetwork network;
   Member source(network, "source", Role::kSource);

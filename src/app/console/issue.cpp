@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/control/rights.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -11,6 +12,7 @@ namespace {
 constexpr Duration kWaitForPeers = 5s;
 constexpr Duration kWaitForEffect = 10s;
 constexpr Duration kWaitForDisk = 20s;
+constexpr size_t kRecordsInAnAnswer = 150;
 
 Progress await_progress(const std::filesystem::path& state_dir, NodeCommand request) {
   request.verb = Verb::kGetProgress;
@@ -46,6 +48,28 @@ std::string shortfall_of(const Progress& progress) {
 }
 
 }  // namespace
+
+Bytes rights_answer(std::span<const ControlRecord> records, const NodeCommand& request) {
+  records = records.subspan(std::min<size_t>(request.skipped, records.size()));
+  records = records.first(std::min(records.size(), kRecordsInAnAnswer));
+  return encode(std::vector(records.begin(), records.end()));
+}
+
+std::vector<ControlRecord> ask_for_rights(const std::filesystem::path& state_dir) {
+  std::vector<ControlRecord> records;
+  for (size_t count = kRecordsInAnAnswer; count == kRecordsInAnAnswer;) {
+    const auto more = ask_node_for<std::vector<ControlRecord>>(
+        state_dir,
+        {.verb = Verb::kGetRights, .skipped = static_cast<std::uint32_t>(records.size())});
+    records.insert(records.end(), more.begin(), more.end());
+    count = more.size();
+  }
+  // A table that comes meanwhile may be missed, which is safe, since an edit is merged with it.
+  if (!records.empty() && !Rights::from_pages(records)) {
+    throw std::runtime_error("the rights changed while they were read; try again");
+  }
+  return records;
+}
 
 void issue(const std::filesystem::path& state_dir, const std::vector<ControlRecord>& records,
            const std::string& feed) {

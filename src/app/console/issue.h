@@ -8,4 +8,9 @@ namespace lockstep {
 void issue(const std::filesystem::path& state_dir, const std::vector<ControlRecord>& records,
            const std::string& feed = {});
 
+/// The records of the rights in force. Tables that have crossed may take several answers.
+std::vector<ControlRecord> ask_for_rights(const std::filesystem::path& state_dir);
+/// The node's side of that.
+Bytes rights_answer(std::span<const ControlRecord> records, const NodeCommand& request);
+
 }  // namespace lockstep

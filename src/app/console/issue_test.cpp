@@ -5,6 +5,7 @@
 #include <future>
 
 #include "app/console/state_file.h"
+#include "core/control/rights.h"
 #include "lab/deploy/work_folder.h"
 
 namespace lockstep {
@@ -36,6 +37,24 @@ TEST(Issue, IsDoneOnlyOnceItIsStoredAndAtASource) {
   EXPECT_THAT(
       [] { issue_to_node({{.disk_trouble = "the disk is full", .has_reached_source = true}}); },
       testing::ThrowsMessage<std::runtime_error>(HasSubstr("the disk is full")));
+}
+
+TEST(Issue, RightsThatFillSeveralAnswersAreReadWhole) {
+  const Authority key{"cup"};
+  const Rights table{.grants = {{"cup", std::vector<std::string>(3000, std::string(30, 'x'))}}};
+  std::vector<ControlRecord> crossed;
+  for (const Duration date : {1h, 2h, 3h}) {
+    std::ranges::copy(table.sign_after({}, key, UtcTime{date}), std::back_inserter(crossed));
+  }
+  const lab::WorkFolder folder;
+  LocalListener listener(folder.path());
+  auto command = std::async(std::launch::async, ask_for_rights, folder.path());
+  while (command.wait_for(1ms) != std::future_status::ready) {
+    listener.serve([&](const NodeCommand& request, const Reply& reply) {
+      reply(true, text_of(rights_answer(crossed, request)));
+    });
+  }
+  EXPECT_TRUE(command.get() == crossed);
 }
 
 TEST(StateFile, CountsAContentAsStoredOnlyOnceItsWriteHasSucceeded) {

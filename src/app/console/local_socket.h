@@ -31,9 +31,11 @@ struct NodeCommand {
   std::vector<ControlRecord> records;
   /// If empty, kIssue is for each of the source's feeds.
   std::string feed;
+  /// For kGetRights: how many records the caller has already.
+  std::uint32_t skipped = 0;
 
   static auto fields(auto& self) {
-    return std::tie(self.version, self.verb, self.records, self.feed);
+    return std::tie(self.version, self.verb, self.records, self.feed, self.skipped);
   }
 };
 

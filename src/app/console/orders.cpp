@@ -63,12 +63,9 @@ bool has_reached_source(Host& host, LocalTime now) {
       std::ranges::any_of(host.feeds(), has_revoked_source)) {
     return true;
   }
-  // Records go wherever the feed comes from. An edge with no feed open cannot tell more than that a
-  // relay has them.
-  const bool hears_source = (own.role == Role::kEdge && host.feeds().empty()) ||
-                            std::ranges::any_of(host.feeds(), [&](const Node* feed) {
-                              return feed->has_fresh_beacon(now);
-                            });
+  // Records go wherever the feed comes from.
+  const bool hears_source = std::ranges::any_of(
+      host.feeds(), [&](const Node* feed) { return feed->has_fresh_beacon(now); });
   return std::ranges::any_of(peers, [&](const Peer* peer) {
     return !control.is_behind(*peer) &&
            (own.role == Role::kSource || peer->role() == Role::kSource ||

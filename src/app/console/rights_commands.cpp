@@ -86,8 +86,7 @@ std::vector<ControlRecord> present_pages(const std::filesystem::path& target) {
   if (target.extension() != ".toml") {
     return exists(target) ? without_overruling(load_rights(target)) : std::vector<ControlRecord>{};
   }
-  return ask_node_for<std::vector<ControlRecord>>(read_config(target).state_dir,
-                                                  {.verb = Verb::kGetRights});
+  return ask_for_rights(read_config(target).state_dir);
 }
 
 void edit_rights(const RightsArguments& given, const std::function<void(Rights&)>& edit) {
@@ -270,8 +269,7 @@ void hand_over(const RightsArguments& given) {
     throw std::runtime_error(
         "nothing was changed, since this node holds rights that have replaced the file's");
   }
-  const bool overrules = given.is_forced || filed.kind == FiledRights::Kind::kUnforeseen;
-  issue(config.state_dir, overrules ? pages : without_overruling(pages));
+  issue(config.state_dir, given.is_forced ? pages : without_overruling(pages));
 }
 
 }  // namespace

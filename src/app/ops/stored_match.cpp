@@ -16,7 +16,9 @@ RecordSet stored(const std::vector<std::filesystem::path>& state_dirs, RecordKin
     const Bytes saved = read_wrapped(state_dir / "controls", FileKind::kControls);
     for (const ControlRecord& record :
          decode<std::vector<ControlRecord>>(saved).value_or(std::vector<ControlRecord>{})) {
-      if (record.kind == kind && records.is_news(record)) records.add(record);
+      if ((record.is_of_rights() ? RecordKind::kRights : record.kind) == kind &&
+          records.is_news(record))
+        records.add(record);
     }
   }
   return records;
@@ -36,9 +38,7 @@ std::map<std::string, UtcTime> stored_revocations(const std::filesystem::path& s
 Rights::Match stored_match(const std::vector<std::filesystem::path>& state_dirs,
                            const std::string& name) {
   const RecordSet records = stored(state_dirs, RecordKind::kRights);
-  const Rights table =
-      Rights::from_pages(records.pages(records.table_version().value_or(UtcTime{})))
-          .value_or(Rights{});
+  const Rights table = Rights::from_pages(records.table_pages()).value_or(Rights{});
   if (const Rights::Match* match = table.find_match(name)) return *match;
   std::vector<std::string> names;
   std::ranges::transform(table.matches, std::back_inserter(names), &Rights::Match::name);

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "app/keys/admissions.h"
+#include "app/keys/key_dates.h"
 #include "app/keys/key_file.h"
 #include "app/plan/rights_change.h"
 #include "app/plan/rollout.h"
@@ -151,6 +152,16 @@ TEST_F(PlanTest, AListFromACopyForgetsNeitherAHostNorARevocation) {
   edit("rome = {}", "");
   EXPECT_THAT(run(), testing::ContainsRegex("Stop .*: rome\n"));
   for (const Certificate& key : keys) EXPECT_TRUE(is_revoked(key)) << key.name;
+}
+
+TEST_F(PlanTest, LeavesAHostThatWasAdmittedByHandAmongItsOwn) {
+  run();
+  fs::copy(hosts / "lima", hosts / "spare");
+  save_credentials(
+      hosts / "spare/node.key",
+      load_authority(admitting_key).admit("spare", Role::kEdge, random_seed(), now, now + 24h));
+  KeyDates(admitting_key).note("spare", now, {});
+  EXPECT_EQ(run(), "No host's files change.\n");
 }
 
 TEST_F(PlanTest, TheRightsOfAFolderFromACopyAreKnownToBeOvertaken) {

@@ -120,8 +120,22 @@ FiledRights FiledRights::of(std::span<const ControlRecord> running,
     std::string changes = is_overtaken ? describe_replacement(held->rights, filed) : "";
     return {changes.empty() ? Kind::kNothingNew : Kind::kOvertaken, std::move(changes)};
   }
-  const auto is_known = [&](const SignedRights& table) { return next->is_or_lists(table.version); };
-  if (std::ranges::all_of(SignedRights::standing(running), is_known)) return {Kind::kSuccessor};
+  // Tables that its maker did not know of are harmless if they add nothing to those that it did,
+  // and take nothing from the file's.
+  std::vector<ControlRecord> known;
+  std::ranges::copy_if(running, std::back_inserter(known), [&](const ControlRecord& record) {
+    return record.kind == RecordKind::kOverruling || next->is_or_lists(record.version);
+  });
+  if (known.size() == running.size()) return {Kind::kSuccessor};
+  std::vector<ControlRecord> all = without_overruling(file);
+  all.insert(all.end(), running.begin(), running.end());
+  const auto says_the_same = [](const std::optional<Rights>& one, const Rights& other) {
+    return one && describe_changes(*one, other).empty() && describe_changes(other, *one).empty();
+  };
+  if (says_the_same(Rights::from_pages(known), held->rights) &&
+      says_the_same(Rights::from_pages(all), next->rights)) {
+    return {Kind::kSuccessor};
+  }
   return {Kind::kUnforeseen, describe_replacement(held->rights, next->rights)};
 }
 

@@ -198,7 +198,9 @@ class Roller {
       }
       if (is_planned || is_admitted_by_hand(name)) continue;
       const Credentials key = or_nothing([&] { return load_credentials(file_of(name, ".key")); });
-      if (key.authority != last_.authority || key.certificate.name != name) continue;
+      if (key.authority != last_.authority || key.certificate.name != name ||
+          key.certificate.issued == by_hand_.latest_key(name))
+        continue;
       const auto listed = std::ranges::find(last_.hosts, name, &Certificate::name);
       if (listed == last_.hosts.end()) {
         last_.hosts.push_back(key.certificate);
