@@ -1,5 +1,8 @@
 #include "core/source/leader_watch.h"
 
+#include <algorithm>
+#include <ranges>
+
 namespace lockstep {
 namespace {
 
@@ -45,10 +48,21 @@ void LeaderWatch::hear(LocalTime now, const PeerNews& news) {
   if (news.role != Role::kEdge || takes_edges_word_) note_progress(now, news.frontier);
 }
 
-void LeaderWatch::note_input(LocalTime at) {
+void LeaderWatch::note_input(LocalTime at, bool is_behind) {
   if (at == input_at_) return;
-  if (!unmatched_since_ || at > input_at_ + kSilence) unmatched_since_ = at;
+  if (!unmatched_since_ || at > input_at_ + kSilence + (2 * usual_pause())) unmatched_since_ = at;
+  if (at > input_at_ + kSilence && input_at_ != kLongAgo) {
+    std::ranges::rotate(pauses_, pauses_.begin() + 1);
+    pauses_.back() = {at, at - input_at_};
+  }
+  if (is_behind) unmatched_since_.reset();
   input_at_ = at;
+}
+
+Duration LeaderWatch::usual_pause() const {
+  const Duration shortest = std::ranges::min(pauses_ | std::views::values);
+  // They must have filled most of the time since the first of them.
+  return input_at_ < pauses_.front().first + (4 * shortest) ? shortest : 0ms;
 }
 
 std::optional<std::string_view> LeaderWatch::reason_to_lead(LocalTime now,
@@ -111,7 +125,7 @@ std::optional<LeaderWatch::Lack> LeaderWatch::lack_of_frames(LocalTime now,
   // Without a keyframe to send, waiting costs nothing, and the leader may yet come back.
   const Duration wait =
       is_urgent && !situation.lacks_keyframe && !situation.signs_spares ? kSilence : kLongSilence;
-  if (input_at_ < since + wait) return std::nullopt;
+  if (input_at_ < since + wait + usual_pause()) return std::nullopt;
   // Until a little later, the leader's copy of a frame is merely on its way.
   return Lack{
       situation.is_own_epoch ? "resuming after a restart" : "the last source's frames have stopped",

@@ -7,6 +7,7 @@
 // failure may be this source's own. Where the leader's own words show the fault, such as lost
 // input, it is enough that any node hears this source.
 
+#include <array>
 #include <variant>
 
 #include "core/source/starved_peers.h"
@@ -60,8 +61,8 @@ class LeaderWatch {
   void observe(LocalTime now, const Frontier& frontier, bool is_flowing = false);
   void hear(LocalTime now, const PeerNews& news);
   void forget(NodeId node) { peers_.forget(node); }
-  /// The newest frame of this source's own input began at `at`.
-  void note_input(LocalTime at);
+  /// The newest frame of this source's own input began at `at`. `is_behind`: the feed has had it.
+  void note_input(LocalTime at, bool is_behind = false);
 
   /// Nothing if the source should go on following.
   [[nodiscard]] std::optional<std::string_view> reason_to_lead(LocalTime now,
@@ -90,6 +91,8 @@ class LeaderWatch {
   /// Whether its clock is as good as waiting can make it.
   [[nodiscard]] bool knows_time(LocalTime now, const Situation& situation) const;
   [[nodiscard]] LocalTime awake_since(const Situation& situation) const;
+  /// How long the input rests by habit, if it comes in lumps. The leader's is taken to do the same.
+  [[nodiscard]] Duration usual_pause() const;
   /// Returns whether the frames have come further.
   bool note_progress(LocalTime now, const Frontier& frontier);
 
@@ -106,6 +109,9 @@ class LeaderWatch {
   Frontier furthest_;
   LocalTime beacons_rose_at_ = kLongAgo;
   LocalTime input_at_ = kLongAgo;
+  /// The input's last few pauses that were longer than kSilence, with their ends, oldest first.
+  std::array<std::pair<LocalTime, Duration>, 3> pauses_{
+      {{kLongAgo, {}}, {kLongAgo, {}}, {kLongAgo, {}}}};
   /// The first frame of the input's unbroken run since the leader's frames last rose.
   std::optional<LocalTime> unmatched_since_;
   /// It gave way to the leader, and has had no frame from it since.

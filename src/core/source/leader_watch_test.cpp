@@ -63,6 +63,26 @@ TEST_F(LeaderWatchTest, LeadsSoonAfterTheFramesStopAtAnotherNodeToo) {
   EXPECT_EQ(run(1s, [&] { says(kRelay, last); }), 260ms);
 }
 
+TEST_F(LeaderWatchTest, AnInputThatComesInLumpsLeadsOnlyWhenTheLeadersLumpsStop) {
+  for (const Duration apart : {280ms, 350ms, 1000ms}) {
+    watch = LeaderWatch(now, false);
+    watch.follow(now, {kEpoch}, false);
+    Frontier last;
+    const LocalTime start = now;
+    const LocalTime stops = start + 20s;
+    for (; now < stops + 10s && !watch.reason_to_lead(now, situation); now += kStep) {
+      if ((now - start) % apart == 0ms) watch.note_input(now);
+      // Two encoders' lumps drift past each other.
+      if (now < stops && (now - start) % (apart + (2 * kStep)) == 0ms) last = live();
+      last.beacon = live().beacon;
+      watch.observe(now, last);
+      says(kRelay, last);
+    }
+    EXPECT_GT(now, stops);
+    EXPECT_LT(now, stops + 700ms + (3 * apart));
+  }
+}
+
 TEST_F(LeaderWatchTest, ASourceThatRemembersTheFeedDoesNotStartAfreshWhileCutOff) {
   watch = LeaderWatch(now, false);
   situation = {.remembers_feed = true};

@@ -26,25 +26,11 @@ Fingerprint fingerprint_of(ByteView rest) {
   return sum;
 }
 
-bool is_counted(const ts::Packet& packet) {
-  return packet.pid() != ts::kNullPid && packet.has_payload();
-}
-
 Duration step_between(const PacketLog::Entry& earlier, const PacketLog::Entry& later) {
   return std::clamp<Duration>(later.arrived - earlier.arrived, 0ms, kLongestStep);
 }
 
 }  // namespace
-
-bool PacketCounters::is_followed_by(const ts::Packet& packet) const {
-  if (!is_counted(packet)) return true;
-  const std::optional<std::uint8_t> last = last_.at(packet.pid());
-  return !last || packet.counter() == ((*last + 1U) & 0x0fU);
-}
-
-void PacketCounters::note(const ts::Packet& packet) {
-  if (is_counted(packet)) last_.at(packet.pid()) = static_cast<std::uint8_t>(packet.counter());
-}
 
 void PacketLog::add_datagram(ByteView packets, LocalTime arrived, Duration doubt,
                              std::optional<Break> before) {

@@ -16,16 +16,6 @@ namespace lockstep {
 
 using Fingerprint = std::uint64_t;
 
-/// The continuity counters that a run of packets has reached.
-class PacketCounters {
- public:
-  [[nodiscard]] bool is_followed_by(const ts::Packet& packet) const;
-  void note(const ts::Packet& packet);
-
- private:
-  std::array<std::optional<std::uint8_t>, ts::kNullPid> last_;
-};
-
 /// The last second or so of one transport stream, in order.
 class PacketLog {
  public:

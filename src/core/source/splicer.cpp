@@ -203,7 +203,7 @@ Splicer::Evidence Splicer::weigh(const PacketLog& input, CopyPlace place, const 
 }
 
 bool Splicer::fits_counters(const PacketLog& input, Serial next) const {
-  PacketCounters counters = passed_counters_;
+  ts::PacketCounters counters = passed_counters_;
   for (Serial serial = next; serial < input.end(); ++serial) {
     if (!counters.is_followed_by(input[serial].packet())) return false;
     counters.note(input[serial].packet());

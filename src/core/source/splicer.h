@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "core/source/copy_place.h"
+#include "core/ts/counter.h"
 
 namespace lockstep {
 
@@ -120,8 +121,8 @@ class Splicer final : public InputSink {
   /// them. Once passed on, they would be in the way of a loan.
   std::vector<Datagram> unvouched_;
   size_t full_datagrams_in_a_row_ = 0;
-  PacketCounters own_counters_;
-  PacketCounters passed_counters_;
+  ts::PacketCounters own_counters_;
+  ts::PacketCounters passed_counters_;
   /// Comes before the input's next packet.
   std::optional<PacketLog::Break> break_;
   /// Comes before the output's next packet.

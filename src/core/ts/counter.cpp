@@ -9,6 +9,8 @@ constexpr unsigned kMemory = 256;
 constexpr unsigned kStepsToEarnTrust = 8;
 constexpr unsigned kCounts = 16;
 
+bool is_counted(const Packet& packet) { return packet.pid() != kNullPid && packet.has_payload(); }
+
 }  // namespace
 
 void Counter::Share::add(bool happened) {
@@ -49,6 +51,16 @@ Counter::Step Counter::judge(const Packet& packet, unsigned advance) {
 
 bool Counter::is_believed() const {
   return jumps_.total >= kStepsToEarnTrust && 3 * jumps_.count < jumps_.total;
+}
+
+bool PacketCounters::is_followed_by(const Packet& packet) const {
+  if (!is_counted(packet)) return true;
+  const std::optional<std::uint8_t> last = last_.at(packet.pid());
+  return !last || packet.counter() == ((*last + 1U) & 0x0fU);
+}
+
+void PacketCounters::note(const Packet& packet) {
+  if (is_counted(packet)) last_.at(packet.pid()) = static_cast<std::uint8_t>(packet.counter());
 }
 
 }  // namespace lockstep::ts

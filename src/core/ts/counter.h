@@ -3,6 +3,7 @@
 // Follows one PID's continuity counter. Real muxers count in several wrong ways, and a loss may
 // cost a frame, so a counter is believed only as far as it has earned it.
 
+#include <array>
 #include <optional>
 
 #include "core/ts/packet.h"
@@ -45,6 +46,18 @@ class Counter {
   bool counts_empty_packets_ = true;
   Share jumps_;
   Share jumps_at_starts_;
+};
+
+/// The continuity counters that a run of packets has reached.
+class PacketCounters {
+ public:
+  [[nodiscard]] bool is_followed_by(const Packet& packet) const;
+  /// Whether it has seen a packet of that PID, so that is_followed_by() says something.
+  [[nodiscard]] bool knows(Pid pid) const { return pid != kNullPid && last_.at(pid); }
+  void note(const Packet& packet);
+
+ private:
+  std::array<std::optional<std::uint8_t>, kNullPid> last_;
 };
 
 }  // namespace lockstep::ts

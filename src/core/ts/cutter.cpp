@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kTimedCut = 20ms;
 constexpr Duration kLongestFrame = 1s;
+constexpr Duration kLongestSlide = 3s;
 constexpr Duration kLongestFrameWithoutVideo = 400ms;
 /// Without video for this long, by the PCR, frames are cut by time.
 constexpr Duration kVideoSilence = 300ms;
@@ -186,9 +187,16 @@ std::optional<VideoCodec> Cutter::codec() const {
   return video_pid_ == kNullPid ? std::nullopt : std::optional(codec_);
 }
 
+Duration Cutter::longest_picture() const {
+  const Duration step = to_duration(dts_series_.step());
+  const bool may_be_cut = pictures_.may_hide_loss() && step != 0s;
+  return std::clamp<Duration>(step * 5 / 4, may_be_cut ? PictureCheck::kLongSilence : kLongestFrame,
+                              kLongestSlide);
+}
+
 Duration Cutter::longest_frame(LocalTime now) const {
   const bool has_video = now - video_arrived_ < kLongestFrameWithoutVideo;
-  if (has_video || pictures_.unfinished()) return kLongestFrame;
+  if (has_video || pictures_.unfinished()) return std::max(kLongestFrame, longest_picture());
   return video_pid_ != kNullPid || pcr_pid_ != kNullPid ? kLongestFrameWithoutVideo : kTimedCut;
 }
 

@@ -41,6 +41,9 @@ class Cutter {
   [[nodiscard]] bool lacks_video() const { return video_pid_ == kNullPid && has_tables(); }
   /// The video's, or with none the first stream's; kNullPid until either is known.
   [[nodiscard]] Pid main_pid() const { return lacks_video() ? streams_.front().pid : video_pid_; }
+  /// How long the rest of a picture is waited for. A pipe's writer pauses anywhere, and a sender of
+  /// full datagrams holds the last packets until the next picture.
+  [[nodiscard]] Duration longest_picture() const;
   /// When to cut by arrival time, because the content has offered no cut.
   [[nodiscard]] Duration longest_frame(LocalTime now) const;
   [[nodiscard]] std::string describe() const;

@@ -17,10 +17,8 @@ namespace {
 
 /// A frame's end shows only when the next begins, so silence has to end the last one.
 constexpr Duration kIdle = 250ms;
-/// In mid-picture, and for audio, which muxers send in lumps.
+/// For audio, which muxers send in lumps.
 constexpr Duration kLongIdle = 400ms;
-/// In mid-picture, where the transport would tell of a loss: a pipe's writer pauses anywhere.
-constexpr Duration kLongestIdle = 1s;
 /// A stream without pictures has opened by then.
 constexpr Duration kLongestLeadIn = 1s;
 constexpr Duration kLongestWithoutTables = 5s;
@@ -128,9 +126,8 @@ class Framer::State {
 
  private:
   [[nodiscard]] Duration patience() {
-    if (cutter_.pictures().unfinished() || aligner_.held_bytes() > 0) {
-      return cutter_.pictures().may_hide_loss() ? kLongIdle : kLongestIdle;
-    }
+    if (cutter_.pictures().unfinished() || aligner_.held_bytes() > 0)
+      return cutter_.longest_picture();
     return cutter_.lacks_video() ? kLongIdle : kIdle;
   }
 
@@ -141,6 +138,7 @@ class Framer::State {
     ts::for_each_packet(packets, [&](const ts::Packet& packet) {
       end += ts::kPacketBytes;
       const ts::Arrivals::Piece& piece = arrivals_.reaching(end);
+      if (std::exchange(piece_end_, piece.end) != piece.end) cutter_.pictures().note_datagram();
       const bool was_dropping = repeats_.is_dropping();
       if (repeats_.admits(piece.arrived, packet, cutter_.main_pid())) {
         take_packet(packet, piece, (piece.end - end) / aligner_.stride());
@@ -325,6 +323,7 @@ class Framer::State {
   LocalTime now_{};
   /// Of the last packet.
   LocalTime last_arrival_ = kLongAgo;
+  std::uint64_t piece_end_ = 0;
   LocalTime idle_at_ = kNever;
   bool graced_ = false;
   /// Bytes that may still come before the input counts as too fast.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "core/ts/test_stream.h"
 
 namespace lockstep::ts {
@@ -168,6 +170,79 @@ TEST_F(HiddenLoss, AnOldHeadThatFitsTheCountBreaksThePictureThatItInterrupts) {
                      head.begin(), head.end());
   EXPECT_THAT(damaged(), ElementsAre(49));
   EXPECT_THAT(test_.missed_of(sent), ElementsAre(49));
+}
+
+TEST_F(HiddenLoss, AnEarlierPauseOfTheEncodersHidesNoLoss) {
+  TestStream stream(kShape);
+  test_.framer.handle_restart(test_.now, {.may_hide_loss = false});
+  test_.play(stream.frames(30));
+  for (int skipped = 0; skipped < 20; ++skipped) stream.drop_frame();
+  test_.wait_until(test_.now + 333ms);
+  test_.play(stream.frames(11));
+
+  // Three whole pictures, of which the transport tells.
+  test_.wait_until(test_.now + 50ms);
+  test_.framer.handle_loss(test_.now, joined(stream.frames(3)).size());
+  test_.play(stream.frames(10));
+  EXPECT_THAT(test_.having(kDamaged), ElementsAre(41));
+}
+
+TEST_F(HiddenLoss, NorOneBeforeTheTransportThatJoinsTwoPictures) {
+  TestStream stream(kShape);
+  test_.framer.handle_restart(test_.now, {.may_hide_loss = false});
+  test_.play(stream.frames(30));
+  for (int skipped = 0; skipped < 20; ++skipped) stream.drop_frame();
+  test_.wait_until(test_.now + 333ms);
+  test_.play(stream.frames(10));
+
+  frames_ = stream.frames(20);
+  size_t lost = size_of(0) - 7;
+  for (size_t frame = 1; frame < 16; ++frame) lost += size_of(frame);
+  test_.send(ByteView(frames_[0]).first(7 * kPacketBytes));
+  test_.wait_until(test_.now + 267ms);
+  Bytes tail;
+  for (const size_t at : video_in(frames_[16]) | std::views::drop(to_hide(lost)))
+    tail.insert(tail.end(), &frames_[16][at], &frames_[16][at] + kPacketBytes);
+  test_.play({tail, frames_[17], frames_[18]});
+  EXPECT_THAT(test_.having(kDamaged), ElementsAre(40));
+}
+
+TEST_F(HiddenLoss, SoundThatTheMuxerLackedCostsNoPicture) {
+  // Of the sound's three packets the middle one is missing, and the others lie inside the picture.
+  const auto interleave = [](Bytes& frame, std::ptrdiff_t apart) {
+    constexpr auto kSize = static_cast<std::ptrdiff_t>(kPacketBytes);
+    const auto sound = frame.end() - (3 * kSize);
+    std::rotate(frame.begin() + kSize, sound, sound + kSize);
+    std::rotate(frame.begin() + ((1 + apart) * kSize), frame.end() - kSize, frame.end());
+    frame.resize(frame.size() - kPacketBytes);
+  };
+  interleave(frames_[50], 1);
+  EXPECT_THAT(damaged(), IsEmpty());
+
+  TestFramer with_lengths;
+  frames_ = TestStream({.states_pes_length = true}).frames(100);
+  interleave(frames_[50], 20);
+  with_lengths.play(frames_);
+  EXPECT_THAT(with_lengths.having(kDamaged), IsEmpty());
+}
+
+TEST_F(HiddenLoss, SlowPicturesWhoseEndsComeWithTheNextAreWhole) {
+  for (const Duration period : {500ms, 900ms}) {
+    TestFramer test;
+    test.framer.handle_restart(test.now, {});
+    frames_ = TestStream({.frame_ticks = kTicksPerSecond * (period / 1ms) / 1000}).frames(20);
+    Bytes held;
+    for (const Bytes& frame : frames_) {
+      for (const size_t at : video_in(frame))
+        held.insert(held.end(), &frame[at], &frame[at] + kPacketBytes);
+      const size_t full = held.size() - (held.size() % 1316);
+      test.send(ByteView(held).first(full));
+      held.erase(held.begin(), held.begin() + static_cast<std::ptrdiff_t>(full));
+      test.wait_until(test.now + period);
+    }
+    EXPECT_THAT(test.having(kDamaged), IsEmpty());
+    EXPECT_GE(test.cuts.size(), 19);
+  }
 }
 
 TEST_F(HiddenLoss, APictureThatTheEncoderDroppedCostsNoOther) {

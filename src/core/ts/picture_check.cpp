@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <utility>
+#include <vector>
 
 namespace lockstep::ts {
 namespace {
@@ -16,6 +17,14 @@ constexpr Duration kSameBurst = 500us;
 constexpr Duration kStampRounding = 1ms;
 /// An encoder may drop a picture too seldom for the recent ones to show it.
 constexpr Duration kSkipMemory = 10min;
+
+/// The longest but for the longest eighth.
+Duration longest_common(std::vector<Duration> all) {
+  if (all.empty()) return {};
+  const auto chosen = all.end() - 1 - (std::ssize(all) / 8);
+  std::ranges::nth_element(all, chosen);
+  return *chosen;
+}
 
 /// Three classes to each doubling.
 long size_class(Duration step) { return std::lround(3 * std::log2(to_seconds(step))); }
@@ -65,11 +74,17 @@ PictureCheck::Place PictureCheck::add(const Packet& packet, bool keyframe) {
 // from the middle of a picture, it is datagrams that were lost, and those held video too.
 void PictureCheck::add_other(const Packet& packet, bool is_of_program) {
   Counter& counter = other_counters_[packet.pid()];
+  const bool is_same_datagram =
+      std::exchange(last_datagrams_[packet.pid()], datagrams_) == datagrams_;
   if (counter.add(packet) != Counter::Step::kJump || !counter.is_believed()) return;
   const bool is_second = open_.jumped_pid.value_or(packet.pid()) != packet.pid();
   open_.jumped_pid = packet.pid();
   has_any_loss_ = true;
-  if (may_hide_loss_ && unfinished() && (is_of_program || is_second)) note_loss();
+  // A picture that states its length will show by itself whether it lacks anything.
+  const bool has_length = open_.bytes_due && is_settled() && !habits_.falls_short;
+  if (may_hide_loss_ && unfinished() && (is_of_program || is_second) && !is_same_datagram &&
+      !has_length)
+    note_loss();
 }
 
 PictureCheck::Break PictureCheck::judge_step(Counter::Step step) {
@@ -178,17 +193,19 @@ void PictureCheck::begin_picture(const Packet& packet) {
 
 bool PictureCheck::hides_loss() const {
   if (is_stray() || (open_.jumped_pid && skips(open_.step))) return true;
+  if (may_hide_loss_ && open_.silence > kLongSilence && (skips(open_.step) || !had_tail_held()))
+    return true;
   if (!is_odd()) return false;
   if (goes_back(open_.step)) return true;
   // Chance makes a picture odd now and then, so that needs a skip which is not the encoder's.
   const auto last = sound_steps_.find(size_class(open_.step.value_or(kForever)));
   const bool is_familiar = last != sound_steps_.end() && arrived_ - last->second < kSkipMemory;
-  return skips(open_.step) && (runs_on() || !is_familiar);
+  return skips(open_.step) && (runs_on() || stopped_for_skip() || !is_familiar);
 }
 
 // With 3:2 pulldown the longer step is half as long again, and a skip two thirds more than that.
 bool PictureCheck::skips(std::optional<Duration> step) const {
-  return habits_.longest_step > 0s && step > habits_.longest_step * 8 / 5;
+  return habits_.usual_step > 0s && step > habits_.usual_step * 8 / 5;
 }
 
 bool PictureCheck::goes_back(std::optional<Duration> step) const {
@@ -205,17 +222,17 @@ bool PictureCheck::is_odd() const {
   if (!is_settled()) return false;
   const bool ends_oddly = open_.bytes_due ? *open_.bytes_due != 0 && !habits_.falls_short
                                           : !open_.ends_padded && habits_.pads_ends();
-  const bool stopped = skips(open_.step) && stopped_for(*open_.step - habits_.longest_step);
-  return ends_oddly || stopped || runs_on();
+  return ends_oddly || stopped_for_skip() || runs_on();
 }
 
-bool PictureCheck::stopped_for(Duration skipped) const {
-  // A sender that sends only full datagrams holds a picture's tail back until the next picture.
-  if (arrived_ - open_.silence_ended < kSameBurst) return false;
+bool PictureCheck::stopped_for_skip() const {
+  if (!skips(open_.step) || had_tail_held()) return false;
   // The loss may have begun late in one picture's time, and ended early in another's.
-  return open_.silence >
-         std::max(skipped - habits_.longest_step, (2 * habits_.longest_silence) + kLeastSilence);
+  return open_.silence > std::max(*open_.step - (2 * habits_.usual_step),
+                                  (2 * habits_.usual_silence) + kLeastSilence);
 }
+
+bool PictureCheck::had_tail_held() const { return arrived_ - open_.silence_ended < kSameBurst; }
 
 // It has come before, or belongs in a hole that was left earlier.
 bool PictureCheck::is_stray() const {
@@ -237,17 +254,22 @@ void PictureCheck::learn() {
   recent_.push_back(open_);
   if (recent_.size() > kMemory) recent_.pop_front();
   habits_ = {};
+  std::vector<Duration> steps;
+  std::vector<Duration> silences;
   for (const Picture& picture : recent_) {
     if (picture.is_broken) continue;
     ++habits_.pictures;
     habits_.padded_ends += picture.ends_padded ? 1 : 0;
     habits_.pads_inside |= picture.padded_inside;
     habits_.falls_short |= picture.is_short();
-    habits_.longest_silence = std::max(habits_.longest_silence, picture.silence);
+    silences.push_back(picture.silence);
     if (!picture.step) continue;
+    steps.push_back(*picture.step);
     habits_.shortest_step = std::min(habits_.shortest_step, *picture.step);
     habits_.longest_step = std::max(habits_.longest_step, *picture.step);
   }
+  habits_.usual_step = longest_common(std::move(steps));
+  habits_.usual_silence = longest_common(std::move(silences));
 }
 
 bool PictureCheck::unfinished() const {

@@ -21,6 +21,9 @@ namespace lockstep::ts {
 
 class PictureCheck {
  public:
+  /// On raw UDP, a picture that breaks off for so long is more likely cut than held up.
+  static constexpr Duration kLongSilence = 400ms;
+
   enum class Harm : std::uint8_t { kNone, kLoss, kCutShort };
   enum class Place : std::uint8_t {
     /// The packet has no payload, or has come before.
@@ -33,6 +36,8 @@ class PictureCheck {
   /// `may_hide_loss`: the transport would not tell of one, so weaker signs count too.
   explicit PictureCheck(bool may_hide_loss) : may_hide_loss_(may_hide_loss) {}
 
+  /// The next packet is the first of its datagram. Only there can a transport have lost any.
+  void note_datagram() { ++datagrams_; }
   /// Takes every packet's arrival, of any PID.
   void note_arrival(LocalTime arrived);
   /// Then takes it, if it is of the video's PID. `keyframe`: one starts in it, or may.
@@ -98,9 +103,11 @@ class PictureCheck {
     size_t padded_ends = 0;
     bool pads_inside = false;
     bool falls_short = false;
-    Duration longest_silence{};
     Duration shortest_step = kForever;
     Duration longest_step{};
+    /// The longest of those that are common. A pause or a loss must not hide the next one.
+    Duration usual_step{};
+    Duration usual_silence{};
 
     [[nodiscard]] bool pads_ends() const { return 2 * padded_ends >= pictures; }
   };
@@ -131,7 +138,10 @@ class PictureCheck {
   [[nodiscard]] bool runs_on() const {
     return open_.padded_inside && !habits_.pads_inside && open_.bytes_due != 0;
   }
-  [[nodiscard]] bool stopped_for(Duration skipped) const;
+  /// Whether the picture's packets stopped for as long as the stamps skip after it.
+  [[nodiscard]] bool stopped_for_skip() const;
+  /// A sender that sends only full datagrams holds a picture's tail back until the next picture.
+  [[nodiscard]] bool had_tail_held() const;
   [[nodiscard]] bool is_stray() const;
   void blame(Harm harm);
   void distrust_the_past();
@@ -141,6 +151,9 @@ class PictureCheck {
   bool has_any_loss_ = false;
   Counter counter_;
   std::map<Pid, Counter> other_counters_;
+  std::uint64_t datagrams_ = 0;
+  /// Which of them brought each other PID's last packet.
+  std::map<Pid, std::uint64_t> last_datagrams_;
   /// Since the last packet of the video.
   size_t hole_bytes_ = 0;
   bool last_packet_was_video_ = false;

@@ -4,6 +4,7 @@
 // arrival times, and the source must play it as an encoder would have sent it.
 
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "core/ts/packet.h"
@@ -23,6 +24,10 @@ class ReplaySchedule {
   void flush();
 
  private:
+  void take(const Packet& packet);
+  /// Whether another PID's stamps have now run on for so long that the clock's PID must be gone.
+  bool shows_clock_gone(const Packet& packet);
+  void forget_clock();
   std::optional<Ticks> stamp_of(const Packet& packet);
   void hand_over(Duration span);
 
@@ -31,6 +36,11 @@ class ReplaySchedule {
   Duration at_{};
   std::optional<Ticks> last_stamp_;
   Duration last_step_ = 20ms;
+  /// Of all that has been timed by stamps.
+  size_t stamped_bytes_ = 0;
+  Duration stamped_time_{};
+  /// Each other PID's first PCR, or first DTS, since the clock's last stamp.
+  std::map<std::pair<Pid, bool>, Ticks> rivals_;
   /// Its PCR sets the pace, or its DTS while the stream has shown no PCR.
   Pid clock_pid_ = kNullPid;
   bool has_pcr_ = false;

@@ -39,5 +39,23 @@ TEST(ReplaySchedule, KeepsTheFrameRateAcrossTheWrapAndALoop) {
   }
 }
 
+TEST(ReplaySchedule, FollowsTheClockToAnotherPid) {
+  const std::vector<Bytes> second =
+      TestStream({.video_pid = 0x200, .pcr_pid = 0x200, .first_dts = 0, .seed = 2}).frames(200);
+  const Bytes first = joined(TestStream().frames(60));
+  const std::map<size_t, double> times = schedule_of(joined({first, joined(second)}));
+  size_t offset = first.size();
+  for (size_t i = 0; i < second.size(); offset += second[i++].size()) {
+    ASSERT_NEAR(times.at(offset), static_cast<double>(60 + i) * 1000 / 60, 0.01) << i;
+  }
+}
+
+TEST(ReplaySchedule, KeepsTheRateThroughPaddingWithoutStamps) {
+  Bytes stream = joined(TestStream({.mux_bps = 24e6}).frames(60));
+  const std::array<std::uint8_t, kPacketBytes> null{kSyncByte, 0x1f, 0xff, 0x10};
+  while (stream.size() < 15'000'000) stream.insert(stream.end(), null.begin(), null.end());
+  EXPECT_NEAR(schedule_of(stream).rbegin()->second, 5000, 10);
+}
+
 }  // namespace
 }  // namespace lockstep::ts
