@@ -128,6 +128,54 @@ TEST(InputLoss, EdgesLogEachLostPictureOnceAndBlameTheInput) {
   }
 }
 
+TEST(InputLoss, ARawDropoutIsLoggedEvenIfTheVideosCounterFits) {
+  for (int lost = 2; lost <= 24; ++lost) {
+    Site site;
+    site.standby.input.clear();
+    site.isolate(site.standby);
+    site.source.arrivals =
+        losing([=](int frame) { return frame >= kTrouble && frame < kTrouble + lost; });
+    site.finish();
+    EXPECT_EQ(logged_gaps(site.edge), lost);
+  }
+}
+
+TEST(InputLoss, AStandbyWithoutInputHidesNoOutage) {
+  Site site;
+  site.standby.input.clear();
+  site.run_until(150);
+  site.isolate(site.source);
+  site.source.frozen_until = kNever;
+  site.run_until(450);
+  Machine spare(site.network, "spare", Role::kSource);
+  spare.join({site.standby.address, site.relay.address});
+  spare.input = ts::TestStream({.first_dts = 19 * ts::kTicksPerSecond,
+                                .frame_ticks = ts::kTicksPerSecond / 50,
+                                .picture_bytes = 1500})
+                    .frames(300);
+  site.run_until(750, 2s);
+  const auto missed =
+      750 - std::ssize(site.edge.played) - static_cast<int>(site.edge.played.front()->number);
+  EXPECT_GE(missed, 300);
+  EXPECT_NEAR(logged_gaps(site.edge), missed, 2);
+}
+
+TEST(InputLoss, AStandbyThatLedWithoutInputCostsTheOtherSideNothingOnItsReturn) {
+  Site site;
+  site.standby.input.clear();
+  Machine far_edge(site.network, "far", Role::kEdge);
+  far_edge.join({site.standby.address});
+  site.run_until(150);
+  for (const Machine* near : {&site.source, &site.relay, &site.edge}) {
+    for (const Machine* far : {&site.standby, &far_edge}) site.cuts.emplace_back(near, far);
+  }
+  site.run_until(kTrouble + 20);
+  ASSERT_EQ(site.standby.count("epoch"), 1);
+  site.cuts.clear();
+  EXPECT_EQ(site.finish(), Site::every_frame());
+  EXPECT_EQ(logged_gaps(site.edge), 0);
+}
+
 TEST(InputLoss, AnHlsNameHasOneContentWhateverALeadersInputLost) {
   const auto parts_with_loss = [](int first, int count) {
     Site site;

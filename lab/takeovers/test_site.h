@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "core/ts/test_stream.h"
+#include "lab/check/log_line.h"
 #include "lab/virtual/test_node.h"
 
 namespace lockstep::test::races {
@@ -151,6 +152,17 @@ inline std::unique_ptr<Machine> restart(std::unique_ptr<Machine> before, const s
   auto after = std::make_unique<Machine>(network, name, role, address);
   after->node.restore_memory(memory);
   return after;
+}
+
+/// The frames in the gaps that it has logged since it first played.
+inline int logged_gaps(const Machine& edge) {
+  int frames = 0;
+  for (const Event& event : edge.events) {
+    const lab::LogLine line = lab::LogLine::from(event);
+    if (line.event == "gap" && event.severity != Severity::kInfo)
+      frames += static_cast<int>(line.last - line.first + 1);
+  }
+  return frames;
 }
 
 inline size_t spares_played(const Machine& edge) {

@@ -1,23 +1,39 @@
 #include "core/feed/signed_epoch.h"
 
 namespace lockstep {
+namespace {
+
+bool was_admitted_as_source(const Certificate& certificate, const FeedLinks& links) {
+  return certificate.role == Role::kSource && certificate.feed == links.feed() &&
+         certificate.is_signed_by(links.credentials().authority);
+}
+
+bool is_signed_by_its_source(const SignedEpoch& signed_epoch) {
+  const auto& [start, beacon] = signed_epoch;
+  const EpochStart& terms = start.body;
+  return terms.epoch == beacon.body.epoch && terms.symbol_bytes > SymbolHeader::kBytes &&
+         terms.symbol_bytes <= symbol_bytes_for(kMaxPacketBytes) && start.is_by(terms.source.key) &&
+         beacon.is_by(terms.source.key);
+}
+
+}  // namespace
 
 bool is_former_source(const Certificate& certificate, const FeedLinks& links) {
   return links.is_revoked(certificate) || links.is_expired_source(certificate);
 }
 
 bool is_source_of_feed(const Certificate& certificate, const FeedLinks& links) {
-  const Credentials& own = links.credentials();
-  return certificate.role == Role::kSource && certificate.feed == links.feed() &&
-         !is_former_source(certificate, links) && certificate.is_signed_by(own.authority);
+  return !is_former_source(certificate, links) && was_admitted_as_source(certificate, links);
 }
 
 bool SignedEpoch::is_genuine(const FeedLinks& links) const {
-  const EpochStart& terms = epoch_start.body;
-  return terms.epoch == beacon.body.epoch && terms.symbol_bytes > SymbolHeader::kBytes &&
-         terms.symbol_bytes <= symbol_bytes_for(kMaxPacketBytes) &&
-         is_source_of_feed(terms.source, links) && epoch_start.is_by(terms.source.key) &&
-         beacon.is_by(terms.source.key);
+  return is_source_of_feed(epoch_start.body.source, links) && is_signed_by_its_source(*this);
+}
+
+bool SignedEpoch::is_of_former_source(const FeedLinks& links) const {
+  const Certificate& source = epoch_start.body.source;
+  return is_former_source(source, links) && was_admitted_as_source(source, links) &&
+         is_signed_by_its_source(*this);
 }
 
 bool SignedEpoch::supersedes(const SignedEpoch& other) const {

@@ -97,6 +97,9 @@ struct Beacon {
   std::optional<Landmark> landmark;
   /// Its input goes on, but the pictures in it have stopped.
   bool lacks_pictures = false;
+  /// It has had no frame since it took over from a source that had input, so the encoder may be
+  /// running on unseen. Numbers have been left for its frames until then.
+  std::optional<FeedTime> unseen_since;
 
   /// The rate that the feed can return to at any moment, as after a slate. Room is kept for this.
   [[nodiscard]] double full_bps() const { return std::max(bits_per_second, past_bps); }
@@ -115,7 +118,7 @@ struct Beacon {
                     self.next_frame, self.next_seq, self.latency, self.age, self.input,
                     self.bits_per_second, self.past_bps, self.frames_per_second,
                     self.newest_capture, self.newest_encoder, self.numbers, self.stamp_at_zero,
-                    self.landmark, self.lacks_pictures);
+                    self.landmark, self.lacks_pictures, self.unseen_since);
   }
 };
 
@@ -130,6 +133,8 @@ struct SignedEpoch {
 
   /// Whether a source of this feed signed both.
   [[nodiscard]] bool is_genuine(const FeedLinks& links) const;
+  /// Whether one did that has since been revoked or has expired.
+  [[nodiscard]] bool is_of_former_source(const FeedLinks& links) const;
   /// Whether a node can move here from `other` with epochs and feed time still rising.
   [[nodiscard]] bool supersedes(const SignedEpoch& other) const;
   /// Whether this has used frame numbers that `other` has yet to reach.

@@ -70,6 +70,7 @@ void Succession::handle_epoch(LocalTime now, const SignedEpoch& signed_epoch) {
     enter_epoch(now);
     return;
   }
+  if (verdict == Feed::Verdict::kForged && source_) source_->hear_predecessor(signed_epoch);
   const bool is_earlier = context_.leading &&
                           signed_epoch.epoch() < context_.feed.signed_epoch().epoch() &&
                           signed_epoch.is_genuine(context_.links);

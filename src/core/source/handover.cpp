@@ -10,7 +10,6 @@ constexpr Duration kLeastTimeLeft = 350ms;
 
 /// One encoder's frames stray from its time stamps by less, on their way to either source.
 constexpr Duration kMostStray = 1s;
-constexpr Duration kLongestBacklog = 3s;
 
 using Place = Shadow::Entries::const_iterator;
 
@@ -87,6 +86,7 @@ Numbered find_numbered(const Shadow& shadow, const Beacon& last) {
   Numbered numbered{last.next_frame, last.time, std::nullopt, last.newest_frame()};
   // Just after a takeover, a source's newest frame is well behind its beacon.
   if (last.newest_capture > last.time - last.latency) numbered.until = last.newest_capture;
+  if (last.unseen_since) numbered.until = *last.unseen_since;
   if (const std::optional<PictureTime> picture = newest_picture(last))
     numbered.stamp = picture->stamp;
   const auto newest = shadow.entries().rbegin();
@@ -126,11 +126,6 @@ std::optional<FrameNumber> frames_by_stamps(const Intake& intake, const Shadow& 
     return frames;
   }
   return std::nullopt;
-}
-
-/// How many frames lie between two whose capture times are `span` apart.
-FrameNumber frames_by_time(Duration span, float frames_per_second) {
-  return std::max(std::llround(to_seconds(span) * frames_per_second) - 1, 0LL);
 }
 
 /// How many pictures our own input has had after the last numbered one, and before `first`.
@@ -203,9 +198,10 @@ Handover start_after_gap(const Intake& intake, const Shadow& shadow, const Beaco
   // If the last source had no input, the encoder may have paused, so only what we have seen counts.
   const FrameNumber seen =
       needs_keyframe ? 0 : frames_passed_over(intake, first, numbered, input_zero);
-  const FrameNumber guessed = last.input == InputState::kReceiving
-                                  ? frames_by_time(start - numbered.until, last.frames_per_second)
-                                  : seen;
+  const bool encoder_ran_on = last.input == InputState::kReceiving || last.unseen_since;
+  if (encoder_ran_on && !intake.holds(intake.begin_serial())) handover.unseen_since = start;
+  const FrameNumber guessed =
+      encoder_ran_on ? frames_by_time(start - numbered.until, last.frames_per_second) : seen;
   const std::optional<FrameNumber> counted =
       handover.needs_keyframe ? std::nullopt
                               : frames_by_stamps(intake, shadow, first, numbered, input_zero);
@@ -215,7 +211,29 @@ Handover start_after_gap(const Intake& intake, const Shadow& shadow, const Beaco
   return handover;
 }
 
+bool is_far_behind(const Shadow& shadow, FeedTime input_zero) {
+  return shadow.lag(input_zero) > kFarBehind;
+}
+
+/// Goes on after the last source's newest picture, once our input has come so far. Edges pause.
+Handover wait_for_input(const Intake& intake, const Shadow& shadow, const Beacon& last,
+                        FeedTime input_zero) {
+  const Numbered numbered = find_numbered(shadow, last);
+  const Duration lag = shadow.lag(input_zero).value();
+  Handover handover{
+      .first_serial = first_from(intake, numbered.newest.capture + lag - kMostStray, input_zero),
+      .first_number = numbered.next_number,
+      .catches_up_by = numbered.newest.capture + lag + kLongestHoldUp,
+      .previous = numbered.newest};
+  if (numbered.stamp) handover.published = {*numbered.stamp, numbered.newest.capture};
+  return handover;
+}
+
 }  // namespace
+
+FrameNumber frames_by_time(Duration span, float frames_per_second) {
+  return std::max(std::llround(to_seconds(span) * frames_per_second) - 1, 0LL);
+}
 
 Intake::Serial oldest_needed(const Intake& intake, const Shadow& shadow) {
   const auto twin = newest_twin(shadow);
@@ -224,7 +242,7 @@ Intake::Serial oldest_needed(const Intake& intake, const Shadow& shadow) {
 
 bool is_another_encoders(const Intake& intake, const Shadow& shadow, FeedTime input_zero) {
   const Shadow::Entries& entries = shadow.entries();
-  if (shadow.shares_encoder()) return false;
+  if (shadow.shares_encoder() || is_far_behind(shadow, input_zero)) return false;
   auto unmatched = entries.end();
   while (unmatched != entries.begin() && !std::prev(unmatched)->second.twin) --unmatched;
   if (unmatched == entries.end()) return false;
@@ -256,14 +274,20 @@ std::optional<PictureTime> newest_picture(const Beacon& beacon) {
                      beacon.newest_capture};
 }
 
-bool is_published(const Handover& handover, const Intake::Piece& piece, FeedTime input_zero) {
+bool is_published(const Handover& handover, const Shadow& shadow, const Intake::Piece& piece,
+                  FeedTime input_zero) {
   const std::optional<ts::Ticks> stamp = ts::picture_stamp(piece.bytes);
+  const bool is_catching_up = capture_of(piece, input_zero) < handover.catches_up_by;
+  if (is_catching_up && ((!stamp && handover.published) || shadow.past().covers(piece.bytes)))
+    return true;
   if (!stamp || !handover.published) return false;
   const Duration step = ts::to_duration(ts::ticks_between(handover.published->stamp, *stamp));
+  // Its last frames may not have reached us. Any beyond them get the numbers that it gave them.
+  if (is_catching_up) return step <= 0s && step > -kLongestHoldUp;
   // A restarted encoder's stamps fall back too, but by all the time that it had run.
   const Duration lag = capture_of(piece, input_zero) - handover.published->capture - step;
   // That source may have gone on beyond what we heard, and edges know a copy only if it is close.
-  return step < (lag > kFarBehind ? kMostStray : kSameMoment) && lag < kLongestBacklog;
+  return step < (lag > kFarBehind ? kMostStray : kSameMoment) && lag < handover.longest_lag;
 }
 
 std::optional<ts::Ticks> stamp_at_zero(ByteView frame, FeedTime capture) {
@@ -288,6 +312,7 @@ bool has_other_stamps(const Intake& intake, const Beacon& last, FeedTime input_z
 
 Handover plan_handover(const Intake& intake, const Shadow& shadow, const Beacon& last, FeedTime now,
                        FeedTime input_zero, Duration encoder_delay) {
+  if (is_far_behind(shadow, input_zero)) return wait_for_input(intake, shadow, last, input_zero);
   std::optional<Handover> same = continue_same_input(intake, shadow, last, now, input_zero);
   return same ? *std::move(same)
               : start_after_gap(intake, shadow, last, now, input_zero, encoder_delay);

@@ -10,8 +10,9 @@
 
 namespace lockstep {
 
-/// An input that lags the last source's by more would bring pictures that edges have played.
-inline constexpr Duration kFarBehind = 500ms;
+/// A difference between two inputs that is larger is not kept up. An input that is further behind
+/// would eat too much of the latency, and one further ahead would play needlessly late.
+inline constexpr Duration kMostLag = 200ms;
 
 struct PictureTime {
   ts::Ticks stamp = 0;
@@ -31,10 +32,19 @@ struct Handover {
   bool counts_skip = false;
   /// Added to our own capture times to match the last source's.
   Duration capture_offset{};
+  /// That is over kMostLag, or has been.
+  bool sheds_offset = false;
+  /// Our input is far behind, and what it brings before this capture time of its own may have gone
+  /// out already.
+  std::optional<FeedTime> catches_up_by;
+  /// As in a Beacon.
+  std::optional<FeedTime> unseen_since;
   /// The last frame before the new epoch; at least its capture time is known.
   std::optional<Frame> previous;
   /// The last source's newest picture, if our input may yet bring it or earlier ones.
   std::optional<PictureTime> published;
+  /// An input whose stamps are further behind that one's is of an encoder that has restarted.
+  Duration longest_lag = 3s;
 };
 
 /// Going back for a frame means sending all after it again. For one that is due sooner than this,
@@ -55,8 +65,12 @@ bool is_another_encoders(const Intake& intake, const Shadow& shadow, FeedTime in
 bool lacks_keyframe(const Intake& intake, const Shadow& shadow, FeedTime input_zero);
 
 /// Whether the last source has published the picture already, and our input only brought it late,
-/// as a transport does with its backlog when it connects again.
-bool is_published(const Handover& handover, const Intake::Piece& piece, FeedTime input_zero);
+/// as a slow path does, or a transport with its backlog when it connects again.
+bool is_published(const Handover& handover, const Shadow& shadow, const Intake::Piece& piece,
+                  FeedTime input_zero);
+
+/// How many frames lie between two whose capture times are `span` apart.
+FrameNumber frames_by_time(Duration span, float frames_per_second);
 
 /// For Beacon::stamp_at_zero; nothing unless the frame starts with a picture.
 std::optional<ts::Ticks> stamp_at_zero(ByteView frame, FeedTime capture);

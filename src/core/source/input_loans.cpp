@@ -18,6 +18,9 @@ constexpr Duration kLenderSilentAfter = 2 * kLookEvery;
 constexpr Duration kLongestWait = 230ms;
 /// A longer outage is no mere loss, and a whole feed should not cross between the sources for long.
 constexpr Duration kInputLostAfter = 500ms;
+constexpr Duration kMeasureRoomEvery = 1s;
+/// For a loan with its repairs, and as much again for the relays' bursts.
+constexpr double kFeedsOfRoom = 2;
 constexpr size_t kPacketsInMessage = 6;
 constexpr size_t kMaxMissingRanges = 32;
 constexpr size_t kMaxEarlyMessages = 10'000;
@@ -49,7 +52,7 @@ void InputLoans::handle_request(LocalTime now, NodeId from, const Request& reque
     }
     if (!place) return;
     if (!request.loan) {
-      links_.send(now, from, encode(SourceMessage::kInput, Packets{}));
+      links_.send(now, from, encode(SourceMessage::kInput, Packets{.arrived = request.sent}));
       return;
     }
     lending_[from] = {.id = *request.loan, .start = *place, .next = *place};
@@ -60,11 +63,13 @@ void InputLoans::handle_request(LocalTime now, NodeId from, const Request& reque
   for (const Range& range : request.missing | std::views::take(kMaxMissingRanges)) {
     lend(now, from, loan, {range.first, std::min(range.end, loan.next)});
   }
-  links_.send(now, from, encode(SourceMessage::kInput, Packets{}));
+  links_.send(now, from, encode(SourceMessage::kInput, Packets{.arrived = request.sent}));
 }
 
 void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range) {
+  if (!has_room_) return;
   const PacketLog& own = splicer_.own();
+  const std::uint64_t sent_before = links_.wire_bytes_sent();
   for (Serial next = std::max(range.first, own.begin()); next < range.end;) {
     Packets packets{loan.id, loan.start, next, own.trail_before(next), own[next].arrived};
     if (const auto& gap = own[next].break_before) {
@@ -79,12 +84,15 @@ void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range
     packets.ends_datagram = own[next - 1].ends_datagram;
     links_.send(now, to, encode(SourceMessage::kInput, packets));
   }
+  bytes_not_to_count_ += links_.wire_bytes_sent() - sent_before;
 }
 
 void InputLoans::handle_packets(LocalTime now, NodeId from, Packets packets) {
   if (!lender_) lender_ = Lender{from};
   if (lender_->id != from || !is_whole_packets(packets.bytes)) return;
   lender_->answered_at = lender_->heard_at = now;
+  if (packets.bytes.empty() && packets.arrived <= now && packets.arrived > now - kLenderGoneAfter)
+    lender_->round_trip = now - packets.arrived;
   if (!lender_->borrowing || lender_->borrowing->id != packets.loan) return;
 
   Borrowing& loan = *lender_->borrowing;
@@ -119,6 +127,7 @@ bool InputLoans::take_datagram(Borrowing& loan) {
 }
 
 void InputLoans::advance(LocalTime now, Duration latency, bool leads) {
+  if (now >= measured_at_ + kMeasureRoomEvery) measure_room(now, leads);
   std::erase_if(lending_, [&](const auto& entry) { return now > entry.second.asked_at + kLinger; });
   for (auto& [borrower, loan] : lending_) {
     lend(now, borrower, loan, {loan.next, splicer_.own().end()});
@@ -135,15 +144,22 @@ void InputLoans::advance(LocalTime now, Duration latency, bool leads) {
   if (!lender_ || !lender_->borrowing) splicer_.borrowed().clear();
 }
 
+void InputLoans::measure_room(LocalTime now, bool leads) {
+  const std::uint64_t sent = links_.wire_bytes_sent();
+  const auto bytes = static_cast<double>(sent - std::exchange(bytes_not_to_count_, sent));
+  const double used_bps = 8 * bytes / to_seconds(now - std::exchange(measured_at_, now));
+  has_room_ = !leads || !uplink_bps_ || used_bps + (kFeedsOfRoom * feed_bps_) <= *uplink_bps_;
+}
+
 void InputLoans::look_for_lenders(LocalTime now) {
   next_look_ = now + kLookEvery;
   has_other_source_ = false;
   for (const Peer* peer : links_.peers()) {
     if (peer->role() != Role::kSource) continue;
     has_other_source_ = true;
-    links_.send(
-        now, peer->id,
-        encode(SourceMessage::kAskForInput, Request{.landmarks = splicer_.proofs_of_stream()}));
+    links_.send(now, peer->id,
+                encode(SourceMessage::kAskForInput,
+                       Request{.landmarks = splicer_.proofs_of_stream(), .sent = now}));
   }
 }
 
@@ -158,11 +174,19 @@ void InputLoans::borrow(LocalTime now, bool leads) {
   if (!loan || now < next_request_) return;
   next_request_ = now + kAskEvery;
 
-  Request request{loan->id, splicer_.landmarks(), {}, has_lost_input()};
+  Request request{loan->id, splicer_.landmarks(), {}, has_lost_input(), now};
+  loan->asked_at.erase(loan->asked_at.begin(), loan->asked_at.lower_bound(loan->next));
   Serial held_until = loan->next;
   for (const auto& [first, packets] : loan->early) {
     if (request.missing.size() == kMaxMissingRanges) break;
-    if (first > held_until) request.missing.push_back({held_until, first});
+    if (first > held_until) {
+      // Twice in a round trip, so that one more loss costs half of one.
+      LocalTime& asked_at = loan->asked_at.try_emplace(first, kLongAgo).first->second;
+      if (now >= asked_at + (lender_->round_trip / 2)) {
+        request.missing.push_back({held_until, first});
+        asked_at = now;
+      }
+    }
     held_until = first + (packets.bytes.size() / ts::kPacketBytes);
   }
   links_.send(now, lender_->id, encode(SourceMessage::kAskForInput, request));

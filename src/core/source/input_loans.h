@@ -30,6 +30,12 @@ class InputLoans {
   void handle_message(LocalTime now, NodeId from, ByteView message);
   /// A source that does not lead borrows only across a short outage.
   void advance(LocalTime now, Duration latency, bool leads);
+  /// A loan is a whole feed more. A leader makes none that its uplink has no room for, since its
+  /// relays matter more than a standby's input.
+  void set_uplink(std::optional<double> uplink_bps, double feed_bps) {
+    uplink_bps_ = uplink_bps;
+    feed_bps_ = feed_bps;
+  }
 
   [[nodiscard]] bool shares_stream_with(NodeId source) const {
     return lender_ && lender_->id == source;
@@ -56,9 +62,11 @@ class InputLoans {
     std::vector<Fingerprint> landmarks;
     std::vector<Range> missing;
     bool has_lost_input = false;
+    /// By the borrower's clock. The answer repeats it as `arrived`.
+    LocalTime sent{};
 
     static auto fields(auto& self) {
-      return std::tie(self.loan, self.landmarks, self.missing, self.has_lost_input);
+      return std::tie(self.loan, self.landmarks, self.missing, self.has_lost_input, self.sent);
     }
   };
 
@@ -98,6 +106,8 @@ class InputLoans {
     Serial next = 0;
     /// Those that came out of order, or before the rest of their datagram.
     std::map<Serial, Packets> early;
+    /// When the hole before each of those was last asked for.
+    std::map<Serial, LocalTime> asked_at;
   };
 
   /// A source that has shown that it has the same stream.
@@ -105,6 +115,7 @@ class InputLoans {
     NodeId id{};
     LocalTime answered_at{};
     LocalTime heard_at{};
+    Duration round_trip{};
     std::optional<Borrowing> borrowing;
   };
 
@@ -115,6 +126,7 @@ class InputLoans {
   bool take_datagram(Borrowing& loan);
   void borrow(LocalTime now, bool leads);
   void look_for_lenders(LocalTime now);
+  void measure_room(LocalTime now, bool leads);
 
   FeedLinks& links_;
   Splicer& splicer_;
@@ -123,6 +135,13 @@ class InputLoans {
   bool has_other_source_ = false;
   LocalTime next_request_ = kLongAgo;
   LocalTime next_look_ = kLongAgo;
+
+  std::optional<double> uplink_bps_;
+  double feed_bps_ = 0;
+  bool has_room_ = true;
+  /// The links' count of bytes sent when room was last measured, and all that was lent since.
+  LocalTime measured_at_ = kLongAgo;
+  std::uint64_t bytes_not_to_count_ = 0;
 };
 
 }  // namespace lockstep

@@ -136,6 +136,24 @@ TEST_P(InputLoansTest, LossesOfDifferentPacketsCostNothing) {
   EXPECT_GT(one.splicer.mended_at(), one.starts_at);
 }
 
+TEST_P(InputLoansTest, ALoanOverALongPathIsLittleMoreThanTheFeed) {
+  network.one_way = 90ms;
+  size_t bytes = 0;
+  network.tamper = [&](test::Datagram& datagram) {
+    return datagram.from != one.address || (bytes += datagram.bytes.size()) > 0;
+  };
+  other.is_lost = [](size_t datagram) { return draw(datagram) < 3; };
+  run();
+  EXPECT_LT(bytes, one.input.size() * 5 / 4);
+}
+
+TEST_P(InputLoansTest, ALeaderWhoseUplinkHasNoRoomLendsNothing) {
+  one.loans.set_uplink(6e6, 5e6);
+  other.is_lost = [](size_t datagram) { return draw(datagram) < 3; };
+  run();
+  EXPECT_TRUE(other.output == other.what_came());
+}
+
 TEST_P(InputLoansTest, TheLegsMayBeFarApart) {
   lose_three_percent_on_each_leg();
   other.starts_at += 150ms;

@@ -2,6 +2,7 @@
 
 #include "core/base/ensure.h"
 #include "core/source/landmark.h"
+#include "core/ts/picture_stamp.h"
 
 namespace lockstep {
 namespace {
@@ -11,10 +12,14 @@ constexpr Duration kBeaconEvery = 100ms;
 constexpr Duration kInTouch = 250ms;
 /// By then a follower that hears nothing of us has taken the lead.
 constexpr Duration kLongestStandIn = 3s;
+/// A frame waits for the encoder's next tables only if that takes at most a quarter of the latency.
+constexpr Duration kLeastLatencyToWait = 480ms;
 /// Until the input has shown its rate.
 constexpr float kAssumedBps = 10e6;
 /// A predecessor's capture times give way to our own by 1 ms a second.
 constexpr int kOffsetDecay = 1000;
+/// If they are over kMostLag later, by 40 ms a second. To skip the difference would cost frames.
+constexpr int kFastOffsetDecay = 25;
 
 }  // namespace
 
@@ -40,6 +45,7 @@ Duration Publisher::utc_offset(LocalTime now) const {
 void Publisher::number_input(LocalTime now, const Splicer& splicer,
                              LocalTime other_source_heard_at) {
   other_source_heard_at_ = other_source_heard_at;
+  input_may_hide_loss_ = splicer.may_hide_loss();
   if (other_source_heard_at < now - kInTouch) out_of_touch_at_ = now;
   numberer_.catch_up({.input_zero = input_zero(now),
                       .utc_offset = utc_offset(now),
@@ -89,6 +95,7 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Hand
              .frames_per_second = rates != nullptr ? rates->frames_per_second : 0,
              .stamp_at_zero = rates != nullptr ? rates->stamp_at_zero : std::nullopt};
   if (next_.previous) beacon_.note_newest(*next_.previous);
+  beacon_.unseen_since = next_.unseen_since;
   beacon_.numbers = numberer_.news();
   beacon_.landmark = landmark(now);
 
@@ -140,10 +147,13 @@ bool Publisher::may_clash_with_spares() const {
   if (!numberer_.is_alone()) return false;
   if (context_.feed.spares() != nullptr) return piece.may_differ();
   // A follower's spares may be unheard of, and only a hidden loss would shift their names.
-  const bool is_first =
-      next_.first_number == context_.feed.signed_epoch().epoch_start.body.first_frame;
   return piece.skipped > 0 && !piece.traits.discontinuity &&
-         other_source_heard_at_ > opened_at_ - kLongestStandIn && !(is_first && next_.counts_skip);
+         other_source_heard_at_ > opened_at_ - kLongestStandIn && !is_skip_counted();
+}
+
+bool Publisher::is_skip_counted() const {
+  return next_.counts_skip &&
+         next_.first_number == context_.feed.signed_epoch().epoch_start.body.first_frame;
 }
 
 bool Publisher::find_usable_frame(LocalTime now) {
@@ -153,13 +163,18 @@ bool Publisher::find_usable_frame(LocalTime now) {
   for (; next_.first_serial < intake_.end_serial(); ++next_.first_serial, ++next_.first_number) {
     if (next_.first_serial < intake_.begin_serial()) continue;
     const Intake::Piece& piece = intake_[next_.first_serial];
-    if (piece.bytes.empty()) continue;
-    if (is_published(next_, piece, input_zero(now))) {
+    if (is_published(next_, shadow_, piece, input_zero(now))) {
       // The last source gave this picture a number, so it must not use up another.
       --next_.first_number;
       continue;
     }
-    const bool is_overdue = piece.capture - settings_.encoder_delay + latency() < now;
+    if (piece.bytes.empty()) continue;
+    count_unseen(now, piece);
+    if (!count_hidden_loss(now)) break;
+    // Nodes keep frames for the latency, and believe none from the future.
+    const LocalTime capture = piece.capture - settings_.encoder_delay + delay_of_input();
+    if (capture > now + kMostLag) break;
+    const bool is_overdue = capture + latency() < now;
     if (!is_overdue && (piece.traits.keyframe || !next_.needs_keyframe)) return true;
     // An open frame may yet turn out to be a keyframe.
     if (!piece.ended) break;
@@ -167,12 +182,39 @@ bool Publisher::find_usable_frame(LocalTime now) {
   return false;
 }
 
+void Publisher::count_unseen(LocalTime now, const Intake::Piece& piece) {
+  if (const std::optional<FeedTime> since = std::exchange(next_.unseen_since, std::nullopt))
+    next_.first_number +=
+        frames_by_time(own_capture(now, piece) - *since, beacon_.frames_per_second);
+  if (!std::exchange(next_.catches_up_by, std::nullopt) || !next_.published) return;
+  const std::optional<ts::Ticks> stamp = ts::picture_stamp(piece.bytes);
+  const std::optional<ts::Ticks> period = intake_.picture_period();
+  const ts::Ticks step = stamp ? ts::ticks_between(next_.published->stamp, *stamp) : 0;
+  if (period && step > 0 && ts::to_duration(step) < kLongestHoldUp && piece.follows_loss)
+    next_.first_number += std::max<std::int64_t>(ts::pictures_between(step, *period), 0);
+  next_.published.reset();
+}
+
+bool Publisher::count_hidden_loss(LocalTime now) {
+  Intake::Piece& piece = intake_[next_.first_serial];
+  // A frame that may clash with spares has its loss counted as it gets an epoch of its own.
+  if (piece.skipped == 0 || piece.traits.discontinuity || piece.traits.lost_before > 0 ||
+      !input_may_hide_loss_ || may_clash_with_spares() || is_skip_counted() ||
+      latency() < kLeastLatencyToWait) {
+    return true;
+  }
+  const std::optional<bool> is_loss = intake_.shows_loss_from(next_.first_serial, now);
+  if (is_loss == true) next_.first_number += piece.traits.lost_before = piece.skipped;
+  return is_loss.has_value();
+}
+
 FeedTime Publisher::own_capture(LocalTime now, const Intake::Piece& piece) const {
   return input_zero(now) + piece.capture.time_since_epoch() + next_.capture_offset;
 }
 
 std::optional<Landmark> Publisher::landmark(LocalTime now) const {
-  if (!intake_.holds(next_.first_serial - 1) || next_.first_number == 0) return std::nullopt;
+  if (!intake_.holds(next_.first_serial - 1) || next_.first_number == 0 || next_.catches_up_by)
+    return std::nullopt;
   const Intake::Piece& piece = intake_[next_.first_serial - 1];
   const bool leads_to_break =
       intake_.holds(next_.first_serial) && intake_[next_.first_serial].may_differ();
@@ -182,9 +224,11 @@ std::optional<Landmark> Publisher::landmark(LocalTime now) const {
 
 void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
   const FeedTime capture = std::max(own_capture(now, piece), beacon_.newest_capture + 1us);
-  const Duration decay = std::min<Duration>(capture - beacon_.newest_capture, 1s) / kOffsetDecay;
-  // Two sources that are parted must not move apart.
-  if (!numberer_.is_alone())
+  const Duration decay = std::min<Duration>(capture - beacon_.newest_capture, 1s) /
+                         (next_.sheds_offset ? kFastOffsetDecay : kOffsetDecay);
+  // Two sources that are parted must not move apart, unless they are too far apart to stay
+  // together.
+  if (!numberer_.is_alone() || next_.sheds_offset)
     next_.capture_offset -= std::clamp(next_.capture_offset, -decay, decay);
 
   open_ = {.frame = {.epoch = beacon_.epoch,
@@ -246,6 +290,9 @@ void Publisher::sign_beacon(LocalTime now) {
                   : context_.policy.off_air ? InputState::kOffAir
                                             : InputState::kNoInput;
   beacon_.lacks_pictures = input.lacks_pictures();
+  // After a break that the operator has announced, the encoder need not be running.
+  if (context_.policy.off_air) next_.unseen_since.reset();
+  beacon_.unseen_since = next_.unseen_since;
   // The numbers of lost pictures go with the frame after them, which tells edges their cause.
   beacon_.oldest_frame = open_ ? intake_[next_.first_serial].traits.first_lost(next_.first_number)
                                : next_.first_number;

@@ -44,6 +44,10 @@ class Publisher {
   /// The feed time of a frame captured at LocalTime{}.
   [[nodiscard]] FeedTime input_zero(LocalTime now) const;
   [[nodiscard]] Duration latency() const;
+  /// How long frames wait here, since the last source's input was behind ours.
+  [[nodiscard]] Duration delay_of_input() const {
+    return std::max<Duration>(next_.capture_offset, 0ms);
+  }
   [[nodiscard]] Intake::Serial next_serial() const { return next_.first_serial; }
 
  private:
@@ -60,7 +64,13 @@ class Publisher {
   [[nodiscard]] Duration utc_offset(LocalTime now) const;
   [[nodiscard]] EncoderId name_encoder(Epoch epoch) const;
   [[nodiscard]] bool may_clash_with_spares() const;
+  [[nodiscard]] bool is_skip_counted() const;
   bool find_usable_frame(LocalTime now);
+  /// Leaves numbers for pictures that the stamps skip before the next frame, if other counters show
+  /// that they were lost. Returns false if it is too soon to say.
+  bool count_hidden_loss(LocalTime now);
+  /// Leaves numbers for pictures that no source has carried before this one.
+  void count_unseen(LocalTime now, const Intake::Piece& piece);
   [[nodiscard]] FeedTime own_capture(LocalTime now, const Intake::Piece& piece) const;
   [[nodiscard]] std::optional<Landmark> landmark(LocalTime now) const;
   void open_frame(LocalTime now, const Intake::Piece& piece);
@@ -87,6 +97,7 @@ class Publisher {
   /// The host's date at LocalTime{}.
   UtcTime date_at_zero_{};
   LocalTime other_source_heard_at_ = kLongAgo;
+  bool input_may_hide_loss_ = true;
   LocalTime out_of_touch_at_ = kLongAgo;
   LocalTime opened_at_ = kLongAgo;
   LocalTime next_beacon_ = kLongAgo;

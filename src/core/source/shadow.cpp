@@ -1,6 +1,9 @@
 #include "core/source/shadow.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "core/ts/picture_stamp.h"
 
 namespace lockstep {
 
@@ -12,6 +15,7 @@ bool Shadow::is_twin(const Frame& frame, Intake::Serial serial) const {
 void Shadow::add(const FramePtr& frame) {
   const auto [added, is_new] = entries_.try_emplace(frame->number, Entry{frame});
   if (!is_new) return;
+  past_.add(*frame, frame->bytes);
   std::optional<Intake::Serial>& twin = added->second.twin;
   // An idle stream can repeat its bytes, so the frame that counting leads to is tried first.
   if (added != entries_.begin()) {
@@ -24,11 +28,14 @@ void Shadow::add(const FramePtr& frame) {
     if (is_twin(*frame, serial)) twin = serial;
   }
   shares_encoder_ |= twin.has_value();
+  if (twin) late_match_.reset();
   drop_past(frame->capture);
 }
 
 void Shadow::add_own(const Frame& frame, Intake::Serial serial) {
   entries_[frame.number] = {std::make_shared<const Frame>(frame), serial};
+  past_.add(frame, intake_[serial].bytes);
+  late_match_.reset();
   drop_past(frame.capture);
 }
 
@@ -51,7 +58,41 @@ void Shadow::catch_up() {
       shares_encoder_ = true;
       break;
     }
+    const Intake::Piece& piece = intake_[compared_until_];
+    if (const std::optional<FeedTime> capture = past_.find(piece.bytes)) {
+      late_match_ = {piece.capture, *capture};
+      has_another_encoder_ = false;
+      has_shared_encoder_ = true;
+    }
   }
+}
+
+std::optional<Duration> Shadow::lag(FeedTime input_zero) const {
+  const auto lag_of = [&](LocalTime own, FeedTime capture) {
+    return input_zero + own.time_since_epoch() - capture;
+  };
+  // A twin goes first, since a clip that loops is also found in the round before.
+  for (const auto& [number, entry] : std::views::reverse(entries_)) {
+    if (entry.twin && intake_.holds(*entry.twin))
+      return lag_of(intake_[*entry.twin].capture, entry.frame->capture);
+  }
+  if (!late_match_ || late_match_->own < intake_.newest_at() - kLongestHoldUp) return std::nullopt;
+  return lag_of(late_match_->own, late_match_->capture);
+}
+
+ByteView Shadow::newest_picture() const {
+  for (Intake::Serial serial = compared_until_ - 1; intake_.holds(serial); --serial) {
+    if (ts::picture_stamp(intake_[serial].bytes)) return intake_[serial].bytes;
+  }
+  return {};
+}
+
+bool Shadow::is_catching_up(FeedTime input_zero) const {
+  return lag(input_zero) > kFarBehind && past_.covers(newest_picture());
+}
+
+bool Shadow::is_undecided() const {
+  return !has_shared_encoder_ && past_.may_precede(newest_picture());
 }
 
 bool Shadow::holds_more_between(Entries::const_iterator first, Entries::const_iterator last) const {

@@ -8,8 +8,12 @@
 #include <optional>
 
 #include "core/source/intake.h"
+#include "core/source/past_pictures.h"
 
 namespace lockstep {
+
+/// An input that lags the last source's by more would bring pictures that edges have played.
+inline constexpr Duration kFarBehind = 500ms;
 
 class Shadow {
  public:
@@ -32,6 +36,23 @@ class Shadow {
     entries_.erase(entries_.lower_bound(first), entries_.end());
   }
 
+  /// Feed time has begun afresh.
+  void forget() {
+    entries_.clear();
+    past_.clear();
+    late_match_.reset();
+  }
+
+  /// How long after the feed our input brings its pictures, as last seen. It is known however long
+  /// ago they were due. `input_zero` is the feed time of a frame captured at LocalTime{}.
+  [[nodiscard]] std::optional<Duration> lag(FeedTime input_zero) const;
+  [[nodiscard]] const PastPictures& past() const { return past_; }
+  /// Whether our input is far behind the feed, and its newest picture is one that the feed has had.
+  [[nodiscard]] bool is_catching_up(FeedTime input_zero) const;
+  /// Whether our input has yet to reach the first picture that we have had from the feed. Until
+  /// then, the same encoder on a slow path cannot be told from another.
+  [[nodiscard]] bool is_undecided() const;
+
   /// Whether the other source's frames, when last they came, were found in our input.
   [[nodiscard]] bool shares_encoder() const { return shares_encoder_; }
   /// Whether they ever were.
@@ -46,6 +67,13 @@ class Shadow {
   [[nodiscard]] Entries::const_iterator before_loss(Epoch epoch, FeedTime due_after) const;
 
  private:
+  struct Match {
+    LocalTime own;
+    FeedTime capture;
+  };
+
+  /// Empty if our input has had none lately.
+  [[nodiscard]] ByteView newest_picture() const;
   void drop_past(FeedTime now);
   [[nodiscard]] bool is_twin(const Frame& frame, Intake::Serial serial) const;
   [[nodiscard]] bool holds_more_between(Entries::const_iterator first,
@@ -53,6 +81,10 @@ class Shadow {
 
   const Intake& intake_;
   Entries entries_;
+  PastPictures past_;
+  /// Our newest picture that the feed had carried before it came, unless a twin has been found
+  /// since.
+  std::optional<Match> late_match_;
   Intake::Serial compared_until_ = 0;
   bool shares_encoder_ = false;
   bool has_shared_encoder_ = false;

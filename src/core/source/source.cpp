@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "core/source/predecessor.h"
+
 namespace lockstep {
 namespace {
 
@@ -11,8 +13,6 @@ constexpr Duration kCleanFor = 1s;
 constexpr Duration kLossyFor = 10s;
 /// Allows for the error of two clocks.
 constexpr Duration kMostAhead = 200ms;
-/// Making up for an input that is further behind the leader's would eat too much of the latency.
-constexpr Duration kMostLag = 200ms;
 /// A source that has just started does not yet smooth its capture times as the leader does, so its
 /// spares would leave early or late.
 constexpr Duration kTimeToSettle = 2s;
@@ -103,6 +103,14 @@ void Source::hear(LocalTime now, const PeerNews& news) {
 }
 
 void Source::yield(LocalTime now) {
+  // A source that led while it was cut off, from the encoder too, has nothing to offer.
+  const Feed& feed = context_.feed;
+  if (context_.leading && feed.streams().size() > 1 &&
+      feed.beacon().input != InputState::kReceiving && input_status(now).receiving &&
+      !is_former_source(context_.links.credentials().certificate, context_.links)) {
+    must_move_above_ = true;
+    return;
+  }
   follow(now, "there is a newer record from " +
                   context_.feed.signed_epoch().epoch_start.body.source.name);
 }
@@ -118,9 +126,12 @@ void Source::follow(LocalTime now, std::string_view reason) {
   claim_.reset();
   // An epoch that carries on from the last leaves its frames standing, but no other timeline's.
   const bool same_timeline = context_.feed.streams().size() > 1;
-  shadow_.forget_from(same_timeline ? context_.feed.signed_epoch().epoch_start.body.first_frame
-                                    : 0);
-  if (!same_timeline) offset_.forget();
+  if (same_timeline) {
+    shadow_.forget_from(context_.feed.signed_epoch().epoch_start.body.first_frame);
+  } else {
+    shadow_.forget();
+    offset_.forget();
+  }
   understudy_.stop();
   watch_.follow(now, context_.feed.frontier(), context_.leading);
   if (!std::exchange(context_.leading, false)) return;
@@ -133,6 +144,15 @@ void Source::follow(LocalTime now, std::string_view reason) {
 
 void Source::hear_numbers(const SignedEpoch& other) {
   numberer_.hear(other.beacon.body.numbers, other.epoch_start.body.source.id() != context_.self);
+}
+
+void Source::hear_predecessor(const SignedEpoch& other) {
+  const Beacon& beacon = other.beacon.body;
+  const bool is_further = !predecessor_ || beacon.next_frame > predecessor_->beacon.body.next_frame;
+  if (!context_.feed.has_epoch() && is_further && !other.is_of_spares() &&
+      is_within_reason(beacon) && other.is_of_former_source(context_.links)) {
+    predecessor_ = other;
+  }
 }
 
 void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
@@ -156,6 +176,8 @@ void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
     changed_epoch_ = true;
   } else {
     must_move_above_ = context_.leading;
+    is_rival_better_ = other.timeline() == own.timeline() && other.epoch() < own.epoch() &&
+                       other.beacon.body.input == InputState::kReceiving;
     if (!context_.leading || !shadow_.has_shared_encoder()) return;
     const auto lead = lead_of_stamps(intake_, other.beacon.body, publisher_.input_zero(now));
     if (lead && *lead < -kFarBehind) published_by_rival_ = newest_picture(other.beacon.body);
@@ -163,6 +185,8 @@ void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
 }
 
 bool Source::advance(LocalTime now, bool may_lead) {
+  if (context_.feed.has_epoch())
+    loans_.set_uplink(context_.rates.uplink_ceiling_bps, context_.feed.beacon().full_bps());
   loans_.advance(now, publisher_.latency(), context_.leading);
   // The framer would take a wait for a loan for the input's silence.
   if (!splicer_.has_own()) framer_.advance(now);
@@ -172,7 +196,7 @@ bool Source::advance(LocalTime now, bool may_lead) {
   if (!context_.leading) {
     if (const auto reason = watch_leader(now); reason && may_lead) take_lead(now, *reason);
   } else if (const EpochStart& epoch_start = context_.feed.signed_epoch().epoch_start.body;
-             must_move_above_) {
+             must_move_above_ && (!is_rival_better_ || input_status(now).receiving)) {
     open_epoch(now, next_epoch(), epoch_start.timeline, publisher_.position(),
                "a node holds a newer record");
   } else if (epoch_start.source.signature != context_.links.credentials().certificate.signature) {
@@ -190,9 +214,12 @@ bool Source::advance(LocalTime now, bool may_lead) {
   }
   const LocalTime overdue = now - publisher_.latency() - 500ms;
   if (context_.leading) {
-    intake_.drop_before(overdue, publisher_.next_serial());
+    intake_.drop_before(overdue - publisher_.delay_of_input(), publisher_.next_serial());
   } else {
-    intake_.drop_before(overdue, oldest_needed(intake_, shadow_));
+    // Until a twin is found, the leader's input may be seconds behind ours.
+    const bool may_be_ahead =
+        context_.feed.has_epoch() && !is_own_epoch() && !shadow_.shares_encoder();
+    if (!may_be_ahead) intake_.drop_before(overdue, oldest_needed(intake_, shadow_));
     intake_.drop_before(overdue - kLongestHoldUp, intake_.end_serial());
   }
   return std::exchange(changed_epoch_, false);
@@ -203,10 +230,12 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
   if (clock_.has_mapping() && is_another_encoders(intake_, shadow_, publisher_.input_zero(now)))
     shadow_.note_another_encoder();
   if (context_.feed.has_epoch()) inflow_.note(now, context_.feed.streams().back());
-  watch_.note_input(intake_.newest_at());
+  watch_.note_input(intake_.newest_at(),
+                    clock_.has_mapping() && shadow_.is_catching_up(publisher_.input_zero(now)));
   const bool is_slow = inflow_.is_under(kLeastShare, kSilence);
   watch_.observe(now, context_.feed.frontier(), /*is_flowing=*/!is_slow);
 
+  if (!is_own_epoch() && shadow_.is_undecided()) return std::nullopt;
   // Frames that were stamped now would be played early or late at every site.
   if (clock_.is_behind_queue(now) && !time_by_encoder(now)) return std::nullopt;
 
@@ -266,6 +295,8 @@ bool Source::could_mend_leaders_loss(LocalTime now) const {
     return false;
   if (loans_.has_lost_its_input(context_.feed.signed_epoch().epoch_start.body.source.id()))
     return true;
+  // An input that is far behind never goes back.
+  if (shadow_.lag(publisher_.input_zero(now)) > kFarBehind) return false;
   const Beacon& beacon = context_.feed.beacon();
   const FeedTime due_after = worth_going_back_after(clock_.to_feed(now), beacon);
   return shadow_.before_loss(beacon.epoch, due_after) != shadow_.entries().end();
@@ -274,6 +305,10 @@ bool Source::could_mend_leaders_loss(LocalTime now) const {
 FeedTime Source::first_reading(LocalTime now) const {
   // A day on is beyond anything that an edge can have seen of the lost timeline.
   if (context_.feed.has_epoch()) return context_.feed.beacon().time + 24h;
+  if (predecessor_) {
+    const FeedTime input_zero{-now.time_since_epoch() - settings_.encoder_delay};
+    return time_after(predecessor_->beacon.body, intake_, publisher_.date(now), input_zero);
+  }
   if (!recalled_) return kFirstReading;
   // The timeline that is further on wins, so ours starts a little behind where the date puts the
   // old one, in case that still runs somewhere.
@@ -282,19 +317,28 @@ FeedTime Source::first_reading(LocalTime now) const {
   return std::max(last.time, by_date - (2 * kLongestAnswer));
 }
 
-void Source::take_lead(LocalTime now, std::string_view reason) {
+void Source::choose_past() {
   if (recalled_ && !is_source_of_feed(recalled_->epoch_start.body.source, context_.links))
-    recalled_.reset();
+    hear_predecessor(*std::exchange(recalled_, std::nullopt));
+  if (context_.feed.has_epoch() ||
+      (recalled_ && predecessor_ && !predecessor_->numbers_ahead_of(*recalled_)))
+    predecessor_.reset();
+  if (recalled_) epoch_floor_ = std::max(epoch_floor_, recalled_->epoch());
+  if (predecessor_) recalled_ = predecessor_;
   if (recalled_) epoch_floor_ = std::max(epoch_floor_, recalled_->epoch());
   if (recalled_ && !context_.feed.has_epoch())
     numberer_.hear(recalled_->beacon.body.numbers, false);
+}
+
+void Source::take_lead(LocalTime now, std::string_view reason) {
+  choose_past();
   const SignedEpoch* signed_epoch =
       context_.feed.has_epoch() ? &context_.feed.signed_epoch() : nullptr;
   const bool keeps_timeline = signed_epoch != nullptr && clock_.has_mapping();
   const auto timeline =
       keeps_timeline ? signed_epoch->timeline() : TimelineId{context_.random.next()};
   if (!keeps_timeline) {
-    shadow_.forget_from(0);
+    shadow_.forget();
     offset_.forget();
     clock_.found(now, timeline, first_reading(now));
   }
@@ -304,8 +348,9 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
   context_.leading = true;
 
   Handover handover{.first_serial = intake_.begin_serial()};
-  if (keeps_timeline && (understudy_.is_contradicted() ||
-                         (understudy_.is_ready() && !could_mend_leaders_loss(now)))) {
+  if (keeps_timeline && understudy_.is_ready() &&
+      !shadow_.is_catching_up(publisher_.input_zero(now)) &&
+      (understudy_.is_contradicted() || !could_mend_leaders_loss(now))) {
     handover = *understudy_.position();
   } else if (signed_epoch != nullptr) {
     handover = plan_handover(intake_, shadow_, signed_epoch->beacon.body, clock_.to_feed(now),
@@ -321,6 +366,7 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
   const FeedTime own_zero = publisher_.input_zero(now);
   const Duration offset = offset_.input_zero(now).value_or(own_zero) - own_zero;
   if (offset >= -kMostLag) handover.capture_offset = offset;
+  handover.sheds_offset = offset > kMostLag;
   numberer_.publish_from(handover.first_serial, handover.needs_keyframe);
   if (keeps_timeline && handover.needs_keyframe) claim_ = {*signed_epoch, now};
   open_epoch(now, next_epoch(), timeline, std::move(handover), reason);
@@ -357,7 +403,10 @@ void Source::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Handove
                         std::string_view reason) {
   if (handover.first_number < number_floor_) {
     handover.first_number = number_floor_;
-    if (published_by_rival_) handover.published = std::exchange(published_by_rival_, std::nullopt);
+    if (published_by_rival_) {
+      handover.published = std::exchange(published_by_rival_, std::nullopt);
+      handover.longest_lag = PastPictures::kMemory;
+    }
   }
   const FrameNumber first = handover.first_number;
   const std::optional<Beacon> rates =

@@ -44,6 +44,8 @@ class Source : EventSink {
   void yield(LocalTime now);
   /// Of a genuine signed epoch other than ours.
   void hear_numbers(const SignedEpoch& other);
+  /// A signed epoch that the node has refused. It may be that of a source which this one replaces.
+  void hear_predecessor(const SignedEpoch& other);
   /// A genuine signed epoch that ours does not supersede, or whose numbers are ahead of ours.
   void handle_conflict(LocalTime now, const SignedEpoch& other);
 
@@ -76,6 +78,8 @@ class Source : EventSink {
   [[nodiscard]] bool could_mend_leaders_loss(LocalTime now) const;
   /// Where feed time starts, when no running node can tell it.
   [[nodiscard]] FeedTime first_reading(LocalTime now) const;
+  /// Settles which earlier record a new epoch goes on from, if the node holds none.
+  void choose_past();
   void take_lead(LocalTime now, std::string_view reason);
   /// A source that was cut off just as it took the lead would come back with the highest epoch, and
   /// make every edge wait for a keyframe. If some node did see the epoch, it is as if this source
@@ -105,6 +109,8 @@ class Source : EventSink {
   LeaderWatch watch_;
 
   std::optional<SignedEpoch> recalled_;
+  /// The furthest record of a revoked source, while the node has no other.
+  std::optional<SignedEpoch> predecessor_;
   std::optional<Claim> claim_;
   LocalTime first_locked_at_ = kNever;
   LocalTime other_source_heard_at_ = kLongAgo;
@@ -118,6 +124,8 @@ class Source : EventSink {
   /// Our input is far behind that source's, and new numbers must not bring its pictures again.
   std::optional<PictureTime> published_by_rival_;
   bool must_move_above_ = false;
+  /// The source to move above has input, so that waits until this one has too.
+  bool is_rival_better_ = false;
   bool changed_epoch_ = false;
 };
 

@@ -65,7 +65,9 @@ void Understudy::advance(LocalTime now, FeedTime input_zero, bool may_sign) {
   if (std::chrono::abs(feed_now - by_beacon) > kMostClockError) return stop();
   follow_landmarks(input_zero);
   const std::optional<FeedTime> leaders_zero = offset_.input_zero(now);
-  Stream* stream = may_sign && has_found_landmark_ && leaders_zero ? own_stream(now) : nullptr;
+  // A spare that cannot reach edges in time would only use up its number.
+  const bool is_in_time = leaders_zero && input_zero - *leaders_zero <= std::max(slack(), kMostLag);
+  Stream* stream = may_sign && has_found_landmark_ && is_in_time ? own_stream(now) : nullptr;
   if (stream == nullptr) return next_.reset();
 
   const Duration wait = patience();

@@ -1,0 +1,134 @@
+// One encoder whose stream takes far longer to reach one source than the other.
+
+#include <gmock/gmock.h>
+
+#include "core/marks/marks.h"
+#include "lab/takeovers/test_site.h"
+
+namespace lockstep::test::races {
+namespace {
+
+constexpr int kLongRun = 1700;
+constexpr int kFails = 700;
+
+struct Playback {
+  int steps_back = 0;
+  int missed = 0;
+  int logged = 0;
+};
+
+class Lagging : public testing::TestWithParam<int> {
+ protected:
+  Lagging() {
+    site_.source.input = site_.standby.input =
+        ts::TestStream({.frame_ticks = ts::kTicksPerSecond / 50,
+                        .picture_bytes = 1500,
+                        .keyframe_bytes = 4000})
+            .frames(kLongRun);
+    site_.source.arrivals = [this](int frame) { return sent(frame) + std::max(-lag_, 0ms); };
+    site_.source.is_told_of_loss = site_.standby.is_told_of_loss = true;
+    // The standby is to follow, however much sooner its input comes.
+    site_.standby.arrivals = [this](int frame) {
+      return frame < 300 ? std::nullopt : std::optional(sent(frame) + std::max(lag_, 0ms));
+    };
+  }
+
+  [[nodiscard]] Duration sent(int frame) const {
+    return (frame * kFrameTime) + (frame >= kFails ? pause_ : 0ms);
+  }
+
+  Playback finish() {
+    site_.run_until(kLongRun, 8s);
+    Playback playback;
+    const Frame* last = nullptr;
+    std::ptrdiff_t last_place = 0;
+    for (const FramePtr& frame : site_.edge.played) {
+      const std::vector<Bytes>& input = site_.source.input;
+      const auto place = std::ranges::find(input, frame->bytes) - input.begin();
+      const auto segment = [](const Frame& one) {
+        return decode<Marks>(one.marks).value().segment;
+      };
+      if (last != nullptr) {
+        if (place <= last_place || frame->number <= last->number ||
+            segment(*frame) < segment(*last) ||
+            frame->first_datagram < last->first_datagram + datagrams_for(last->bytes.size())) {
+          ++playback.steps_back;
+        }
+        if (place > last_place) playback.missed += static_cast<int>(place - last_place - 1);
+      }
+      last = frame.get();
+      last_place = place;
+    }
+    EXPECT_EQ(last_place, kLongRun - 1);
+    playback.logged = logged_gaps(site_.edge);
+    return playback;
+  }
+
+  /// Of the standby's input behind the first source's.
+  std::chrono::milliseconds lag_{GetParam()};
+  Duration pause_{};
+  Site site_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, Lagging,
+                         testing::Values(-4000, -1900, -400, 400, 800, 1100, 1500, 4000));
+
+TEST_P(Lagging, TheLeadersDeathRepeatsNothingAndLosesNothing) {
+  site_.run_until(kFails);
+  site_.isolate(site_.source);
+  const Playback playback = finish();
+  EXPECT_EQ(playback.steps_back, 0);
+  EXPECT_EQ(playback.missed, 0);
+  EXPECT_EQ(playback.logged, 0);
+}
+
+TEST_P(Lagging, NorDoesItRepeatAnythingJustAfterTheStandbyHasJoined) {
+  const Address late_address = site_.network.new_address();
+  site_.isolate(site_.standby);
+  site_.standby.input.clear();
+  site_.run_until(kFails - 100);
+  Machine late(site_.network, "late", Role::kSource, late_address);
+  late.join({site_.source.address, site_.relay.address});
+  late.input = site_.source.input;
+  late.arrivals = [this](int frame) {
+    const Duration after = sent(frame) + std::max(lag_, 0ms) - sent(kFails - 100);
+    return after < 0ms ? std::nullopt : std::optional(after);
+  };
+  site_.run_until(kFails);
+  site_.isolate(site_.source);
+  EXPECT_EQ(finish().steps_back, 0);
+}
+
+TEST_P(Lagging, APauseOfTheEncoderRepeatsNothingAndLosesNothing) {
+  pause_ = 1500ms;
+  site_.run_until(kFails - 250);
+  const Playback playback = finish();
+  EXPECT_EQ(playback.steps_back, 0);
+  EXPECT_EQ(playback.missed, 0);
+  EXPECT_EQ(playback.logged, 0);
+}
+
+TEST_P(Lagging, TheLeadGoingThereAndBackRepeatsNothing) {
+  site_.run_until(kFails);
+  site_.isolate(site_.source);
+  site_.run_until(kFails + 250);
+  site_.cuts.clear();
+  site_.run_until(kFails + 500);
+  site_.isolate(site_.standby);
+  EXPECT_EQ(finish().steps_back, 0);
+}
+
+TEST_P(Lagging, TheFeedComesToFollowTheInputThatLeads) {
+  site_.run_until(kFails);
+  site_.isolate(site_.source);
+  finish();
+  const Frame& first = *site_.edge.played.front();
+  const Frame& last = *site_.edge.played.back();
+  const Duration moved =
+      last.capture - first.capture - (static_cast<int>(last.number - first.number) * kFrameTime);
+  // An input that is ahead gains 40 ms a second, for the 20 s that are left.
+  EXPECT_NEAR(to_ms(moved), to_ms(std::max<Duration>(lag_, -800ms)), lag_ < -800ms ? 200 : 5);
+}
+
+}  // namespace
+}  // namespace lockstep::test::races

@@ -1,0 +1,54 @@
+#include "core/source/past_pictures.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/ts/picture_stamp.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kMostPictures = 2048;
+
+size_t hash_of_head(ByteView bytes) { return ts::hash_of(bytes.first(ts::kPacketBytes)); }
+
+}  // namespace
+
+void PastPictures::add(const Frame& frame, ByteView bytes) {
+  const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
+  if (!stamp) return;
+  pictures_.insert(std::ranges::upper_bound(pictures_, frame.capture, {}, &Picture::capture),
+                   {frame.capture, *stamp, hash_of_head(bytes)});
+  while (pictures_.size() > kMostPictures ||
+         pictures_.front().capture < pictures_.back().capture - kMemory) {
+    pictures_.pop_front();
+  }
+}
+
+std::optional<FeedTime> PastPictures::find(ByteView bytes) const {
+  if (!ts::picture_stamp(bytes)) return std::nullopt;
+  const auto newest_first = std::views::reverse(pictures_);
+  const auto found = std::ranges::find(newest_first, hash_of_head(bytes), &Picture::hash);
+  return found == newest_first.end() ? std::nullopt : std::optional(found->capture);
+}
+
+bool PastPictures::covers(ByteView bytes) const {
+  const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
+  const auto lies_between = [&](const Picture& before, const Picture& after) {
+    const Duration step = ts::to_duration(ts::ticks_between(before.stamp, after.stamp));
+    const Duration into = ts::to_duration(ts::ticks_between(before.stamp, *stamp));
+    // Stamps that run ahead of the clock have jumped, and hold no pictures.
+    return into > 0s && into < step && step < after.capture - before.capture + kLongestHoldUp;
+  };
+  return stamp &&
+         (find(bytes) || std::ranges::adjacent_find(pictures_, lies_between) != pictures_.end());
+}
+
+bool PastPictures::may_precede(ByteView bytes) const {
+  const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
+  if (!stamp || pictures_.empty()) return false;
+  const Duration behind = ts::to_duration(ts::ticks_between(*stamp, pictures_.back().stamp));
+  return ts::ticks_between(*stamp, pictures_.front().stamp) > 0 && behind > 0s && behind < kMemory;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,42 @@
+#pragma once
+
+// The pictures that the feed has carried in the last seconds, without their bytes. By these a
+// source whose input lags far behind the leader's knows that it has the same encoder, and which of
+// its pictures edges have had.
+
+#include <deque>
+
+#include "core/base/frame.h"
+#include "core/ts/packet.h"
+
+namespace lockstep {
+
+class PastPictures {
+ public:
+  /// Longer than the buffers of SRT and RIST that live feeds use.
+  static constexpr Duration kMemory = 10s;
+
+  /// `bytes` are the frame's. Frames may come in any order.
+  void add(const Frame& frame, ByteView bytes);
+  void clear() { pictures_.clear(); }
+
+  /// The capture time that the feed gave the picture with which `bytes` begin.
+  [[nodiscard]] std::optional<FeedTime> find(ByteView bytes) const;
+  /// Whether the feed has carried that picture, or has gone past its place.
+  [[nodiscard]] bool covers(ByteView bytes) const;
+  /// Whether by its stamp it may be one that the feed carried shortly before all of these.
+  [[nodiscard]] bool may_precede(ByteView bytes) const;
+
+ private:
+  struct Picture {
+    FeedTime capture;
+    ts::Ticks stamp;
+    /// Of its first packet.
+    size_t hash;
+  };
+
+  /// By capture time.
+  std::deque<Picture> pictures_;
+};
+
+}  // namespace lockstep
