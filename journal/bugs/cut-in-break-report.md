@@ -7,7 +7,8 @@
 **Cause.** An edge that last heard of no input tells its stall with no frames, and that counted as an account of the time.
 
 **Fix.** Such a stall accounts for nothing where a source was on air for over 2 s, so that time is unrecorded until the edge tells its
-numbers. A source takes shorter pauses for time on air, and its time on air ends an `encoder_delay` after the last capture, so neither
-disproves a stall.
+numbers. A source takes shorter pauses for
+time on air, so those disprove nothing. It now dates that time by capture, less its `encoder_delay`. We first allowed 10 s for that delay
+instead, which hid most of an outage under a cut-off standby with no input (`ALeaderWithoutInputExcusesNothingWhileAnotherIsOnAir`).
 
 **Test.** `AsRunTest.AnEdgesBeliefThatThereIsNoInputExcusesNobodyWhileASourceIsOnAir`.

@@ -14,9 +14,10 @@ using enum Verdict;
 class Visitor final : public TestHost, public DatagramSink {
  public:
   Visitor(TestNetwork& test_network, const Address& own, const Credentials& credentials,
-          const Address& join)
+          const Address& join, const std::vector<std::string>& feeds)
       : TestHost(test_network, own),
-        survey(credentials, digest_of(encode(network.random.next())), *this, {join}, network.now) {}
+        survey(credentials, digest_of(encode(network.random.next())), *this, {join}, network.now,
+               {LineSettings{}}, feeds.empty() ? std::vector<std::string>{""} : feeds) {}
 
   void receive(LocalTime now, LineIndex line, const Address& from, MutableBytes datagram) override {
     survey.handle_datagram(now, now, line, from, datagram);
@@ -44,7 +45,7 @@ class DoctorTest : public ::testing::Test {
 
   /// What is said at `level` or worse.
   std::string examine(Verdict level) {
-    Visitor visitor(cluster.network, here, credentials, cluster.north.address);
+    Visitor visitor(cluster.network, here, credentials, cluster.north.address, facts.feeds);
     EXPECT_TRUE(cluster.network.run_until([&] { return visitor.survey.done(); }, 15s));
     facts.certificate = credentials.certificate;
     facts.visits = visitor.survey.visits();
@@ -181,6 +182,25 @@ TEST_F(DoctorTest, TellsARelayOfACardThatDoesNotSegment) {
   EXPECT_THAT(examine(kFine), HasSubstr("ethtool -K eth7 tx-udp-segmentation on"));
 }
 
+TEST_F(DoctorTest, JudgesEachFeedThatTheEdgeTakesAndNoOther) {
+  facts.settings.downlink_bps = 1e3;
+  facts.feeds = {"unpublished"};
+  std::string said = examine(kBroken);
+  EXPECT_THAT(said, HasSubstr("none of them has the feed"));
+  EXPECT_THAT(said, testing::Not(HasSubstr("downlink")));
+  facts.feeds.push_back(credentials.certificate.feed);
+  said = examine(kFine);
+  EXPECT_THAT(said, HasSubstr("unpublished: Nodes answer, but none"));
+  EXPECT_THAT(said, HasSubstr(credentials.certificate.feed + ": The feed takes"));
+  EXPECT_THAT(said, HasSubstr("is too little for feeds"));
+}
+
+TEST_F(DoctorTest, AnEdgeThatIsWaitingForItsRightIsNotBroken) {
+  facts.running = Description{.state = NodeState::kNoRight};
+  EXPECT_EQ(examine(kBroken), "");
+  EXPECT_THAT(examine(kUnknown), HasSubstr("no right to a feed now"));
+}
+
 TEST_F(DoctorTest, NamesARevokedKey) {
   cluster.order(ControlRecord::revocation(test_authority(), "edge-0", kTestDate));
   cluster.network.run_for(1s);
@@ -213,6 +233,17 @@ TEST(Diagnosis, LooksAtTheRelayThatIsHardestToReplaceAndNotTheBusiest) {
   EXPECT_THAT(
       diagnose(facts).back().text,
       HasSubstr("If large dies, other relays must take 10 more, and they have room for 0."));
+}
+
+TEST(Diagnosis, ARelayThatNobodyAsksForTheFeedIsBrokenOnlyIfItKnowsNoSource) {
+  Facts facts{.certificate = test_credentials("oslo", Role::kEdge).certificate};
+  facts.visits = {relay("a", 0, 5)};
+  for (const bool knows_source : {true, false}) {
+    facts.visits[0].description = {.state = NodeState::kIdle, .knows_source = knows_source};
+    const std::vector<Finding> findings = diagnose(facts);
+    EXPECT_EQ(std::ranges::find(findings, "latency", &Finding::topic)->verdict,
+              knows_source ? kUnknown : kBroken);
+  }
 }
 
 TEST(Diagnosis, ARelayThatReachesOnlyItselfHasTriedNoPath) {

@@ -5,7 +5,13 @@
 namespace lockstep {
 
 void Examination::check_clock() {
-  if (facts_.running) check_running_clock(facts_.running->clock);
+  // Without a feed it has no clock to show.
+  const bool has_no_right = facts_.running && facts_.running->state == NodeState::kNoRight;
+  if (has_no_right)
+    say(kUnknown, "rights",
+        "The node has no right to a feed now, so it plays nothing and keeps no clock.");
+  const bool has_clock = facts_.running && !has_no_right;
+  if (has_clock) check_running_clock(facts_.running->clock);
   const Visit* reference = date_reference();
   if (reference == nullptr) return;
   const Duration ahead = facts_.host_date_offset - *reference->date_offset;
@@ -15,7 +21,7 @@ void Examination::check_clock() {
         "does not follow GNSS or PTP.",
         whole_ms(abs(ahead)));
   }
-  if (facts_.running) return;
+  if (has_clock) return;
   // Synchronized nodes would agree if every path were even, so their spread shows how uneven.
   Duration spread{};
   for (const Visit* visit : reached_) {

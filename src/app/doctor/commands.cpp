@@ -134,6 +134,10 @@ Facts gather(const Config& config) {
               .feed = config.feeds.empty() ? FeedSettings{} : config.feeds.front().settings,
               .host_date = utc_now()};
   facts.host_date_offset = facts.host_date.time_since_epoch() - local_now().time_since_epoch();
+  for (const FeedConfig& feed :
+       config.role() == Role::kRelay ? std::span<const FeedConfig>() : std::span(config.feeds)) {
+    facts.feeds.push_back(feed.settings.name.empty() ? facts.certificate.feed : feed.settings.name);
+  }
   attempt(facts, [&] { look_at_node(config, facts); });
   Names names;
   for (const HostPort& place : config.join)
@@ -144,7 +148,8 @@ Facts gather(const Config& config) {
   facts.socket_buffer_bytes = port.buffer_bytes();
   facts.plain_socket_buffer_bytes = plain_socket_buffer_bytes();
   facts.cards_that_do_not_segment = cards_that_do_not_segment();
-  Survey survey(config.credentials, random_seed(), port, addresses, local_now(), config.node.lines);
+  Survey survey(config.credentials, random_seed(), port, addresses, local_now(), config.node.lines,
+                facts.feeds.empty() ? std::vector<std::string>{""} : facts.feeds);
   port.run(survey);
   facts.visits = survey.visits();
   drop_spare_addresses(names, survey, facts.visits);

@@ -29,7 +29,7 @@ std::vector<Finding> Examination::run() && {
   check_reach();
   check_lines();
   check_packet_size();
-  if (role() != Role::kSource) check_parents();
+  if (role() != Role::kSource) check_feeds();
   check_clock();
   check_downlink();
   check_capacity();
@@ -43,6 +43,20 @@ const Visit* Examination::date_reference() const {
   const auto found = std::ranges::find_if(
       reached_, [](const Visit* visit) { return visit->date_offset.has_value(); });
   return found == reached_.end() ? nullptr : *found;
+}
+
+void Examination::check_feeds() {
+  if (facts_.feeds.size() < 2) return check_parents();
+  for (const std::string& feed : facts_.feeds) {
+    Facts one = facts_;
+    for (Visit& visit : one.visits) {
+      std::tie(visit.description, visit.feed_age) = visit.feeds[feed];
+    }
+    Examination part(one);
+    part.check_parents();
+    for (const Finding& finding : part.findings_)
+      say(finding.verdict, finding.topic, "{}: {}", feed, finding.text);
+  }
 }
 
 std::vector<Finding> diagnose(const Facts& facts) { return Examination(facts).run(); }

@@ -20,6 +20,8 @@ struct Facts {
   Certificate certificate;
   NodeSettings settings;
   FeedSettings feed;
+  /// Those that the node takes or publishes. With none, each server speaks of its foremost.
+  std::vector<std::string> feeds;
   /// The host's date less local time.
   Duration host_date_offset{};
   UtcTime host_date{};

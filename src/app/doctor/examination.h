@@ -32,7 +32,10 @@ class Examination {
   // supply_checks.cpp
   /// The nodes that this one could take the feed from, best first.
   [[nodiscard]] std::vector<const Visit*> possible_parents() const;
+  void check_feeds();
   void check_parents();
+  /// Whether a relay that nobody asks for the feed could draw it.
+  [[nodiscard]] bool has_spare_relay() const;
   void check_backup(const std::vector<const Visit*>& parents);
   void check_downlink();
   void check_capacity();

@@ -46,8 +46,22 @@ std::vector<const Visit*> Examination::possible_parents() const {
   return parents;
 }
 
+bool Examination::has_spare_relay() const {
+  return std::ranges::any_of(others_, [](const Visit* visit) {
+    const Description& its = *visit->description;
+    return visit->certificate->role == Role::kRelay && its.state == NodeState::kIdle &&
+           its.knows_source && !visit->is_blocked(Visit::kFullBack);
+  });
+}
+
 void Examination::check_parents() {
   if (others_.empty()) return;
+  const auto is_relay = [](const Visit* visit) { return visit->certificate->role == Role::kRelay; };
+  if (has_spare_relay() && std::ranges::none_of(possible_parents(), is_relay)) {
+    return say(kUnknown, "latency",
+               "No relay draws the feed until an edge asks for it, so its way here cannot be "
+               "timed. Run the doctor again while the node plays.");
+  }
   if (std::ranges::none_of(others_, carries_feed)) {
     return say(kBroken, "latency",
                "Nodes answer, but none of them has the feed. Is a source running, and can the "
@@ -79,6 +93,11 @@ void Examination::check_backup(const std::vector<const Visit*>& parents) {
   if (parent.certificate->role == Role::kSource) {
     return say(kRisk, "standby",
                "No relay can bring the feed here, so it would come straight from {}.",
+               parent.name());
+  }
+  if (parents.size() < 2 && has_spare_relay()) {
+    return say(kUnknown, "standby",
+               "If {} dies, the others have yet to draw the feed, so they cannot be timed.",
                parent.name());
   }
   if (parents.size() < 2) {
@@ -119,10 +138,22 @@ void Examination::check_backup(const std::vector<const Visit*>& parents) {
 
 void Examination::check_downlink() {
   const auto& downlink = facts_.settings.downlink_bps;
-  if (!downlink || *downlink >= feed_bps_ * 1.3) return;
-  say(*downlink < feed_bps_ ? kBroken : kRisk, "capacity",
-      "A downlink of {:.1f} Mbps is too little for a feed of {:.1f} Mbps and its repairs.",
-      *downlink / 1e6, feed_bps_ / 1e6);
+  if (!downlink) return;
+  std::map<std::string, double> rates;
+  for (const Visit* visit : reached_) {
+    for (const auto& [feed, its] : visit->feeds)
+      rates[feed] = std::max(rates[feed], its.first.feed_bps);
+  }
+  double bps = 0;
+  for (const auto& [feed, rate] : rates) bps += rate;
+  if (*downlink < bps * 1.3) {
+    say(*downlink < bps ? kBroken : kRisk, "capacity",
+        "A downlink of {:.1f} Mbps is too little for {} of {:.1f} Mbps and the repairs.",
+        *downlink / 1e6, rates.size() > 1 ? "feeds" : "a feed", bps / 1e6);
+  } else if (std::ranges::any_of(rates, [](const auto& rate) { return !(rate.second > 0); })) {
+    say(kUnknown, "capacity",
+        "The downlink can be checked only while each feed has input and some node has it.");
+  }
 }
 
 void Examination::check_capacity() {

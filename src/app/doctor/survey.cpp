@@ -36,9 +36,11 @@ bool Visit::is_blocked(Kind kind) const {
 }
 
 Survey::Survey(Credentials credentials, const SecretSeed& seed, DatagramSink& network,
-               const std::vector<Address>& join, LocalTime now, std::vector<LineSettings> lines)
+               const std::vector<Address>& join, LocalTime now, std::vector<LineSettings> lines,
+               std::vector<std::string> feeds)
     : links_(std::move(credentials), "", seed, network, *this, *this, Presence::kVisitor,
-             std::move(lines)) {
+             std::move(lines)),
+      feeds_(std::move(feeds)) {
   for (const Address& address : join) add_errand(now, address, std::nullopt);
 }
 
@@ -91,7 +93,10 @@ void Survey::step(LocalTime now, Errand& errand) {
     return;
   }
   if (errand.steps++ % kAskEvery == 0) {
-    if (!errand.visit.description) links_.send(now, *errand.peer, encode(VisitType::kDescribe));
+    for (const std::string& feed : feeds_) {
+      if (!errand.visit.feeds.contains(feed))
+        links_.send(now, *errand.peer, encode(VisitType::kDescribe, feed));
+    }
     if (!errand.has_directory) {
       links_.send(now, *errand.peer,
                   encode(VisitType::kDirectory, ServerPage{errand.servers_read}));
@@ -128,9 +133,13 @@ void Survey::handle_message(LocalTime now, LocalTime arrived, const Peer& from, 
   Reader reader(message);
   const auto type = reader.take<VisitType>();
   if (type == VisitType::kDescribe) {
-    auto description = reader.take<Description>();
-    if (reader.ok()) errand->visit.description = std::move(description);
-    errand->visit.feed_age = decode<Duration>(reader.rest());
+    const auto feed = reader.take<std::string>();
+    const auto description = reader.take<Description>();
+    const auto age = reader.take<std::optional<Duration>>();
+    if (!reader.ok() || std::ranges::count(feeds_, feed) == 0) return;
+    Visit& visit = errand->visit;
+    visit.feeds[feed] = {description, age};
+    if (feed == feeds_.front()) std::tie(visit.description, visit.feed_age) = visit.feeds[feed];
   } else if (type == VisitType::kDirectory) {
     if (const auto page = decode<ServerPage>(reader.rest())) take_directory(now, *errand, *page);
   } else if (type == VisitType::kProbe) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <set>
 
 #include "core/host/reception.h"
@@ -26,6 +27,7 @@ struct Visit {
   std::optional<Router::Server> listed;
   /// Who answered.
   std::optional<Certificate> certificate;
+  /// Of the feed in hand, which is at first the first that was asked about.
   std::optional<Description> description;
   /// How old a frame is when it gets there, if that node has a parent.
   std::optional<Duration> feed_age;
@@ -38,6 +40,8 @@ struct Visit {
   /// How many lines the node has.
   size_t lines = 1;
   std::vector<Path> working_paths;
+  /// The description and the age for each feed that was asked about.
+  std::map<std::string, std::pair<Description, std::optional<Duration>>> feeds;
 
   /// Of the feed's IP packets.
   [[nodiscard]] size_t packet_bytes() const {
@@ -59,7 +63,7 @@ class Survey final : private LinkListener, private EventSink {
  public:
   Survey(Credentials credentials, const SecretSeed& seed, DatagramSink& network,
          const std::vector<Address>& join, LocalTime now,
-         std::vector<LineSettings> lines = {LineSettings{}});
+         std::vector<LineSettings> lines = {LineSettings{}}, std::vector<std::string> feeds = {""});
 
   void handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, const Address& from,
                        MutableBytes datagram);
@@ -101,6 +105,8 @@ class Survey final : private LinkListener, private EventSink {
   void report(Event event) override;
 
   Links links_;
+  /// Never empty.
+  std::vector<std::string> feeds_;
   std::deque<Errand> errands_;
   std::set<std::string> refusals_;
 };

@@ -612,6 +612,16 @@ TEST_F(AsRunTest, AnEdgesBeliefThatThereIsNoInputExcusesNobodyWhileASourceIsOnAi
   }
 }
 
+TEST_F(AsRunTest, ALeaderWithoutInputExcusesNothingWhileAnotherIsOnAir) {
+  std::vector entries{entry("main", kOnAirEntry, 0s, 18s), entry("backup", kOnAirEntry, 10s, 19s),
+                      entry("lima", kPlayedEntry, 0s, 10s), entry("lima", kStalledEntry, 10s, 19s)};
+  entries[1].entry.kind = kNoInputEntry;
+  entries[3].entry.frames = 0;
+  entries[3].entry.timed = true;
+  write("one", entries);
+  EXPECT_EQ(total(0s, 1h).unrecorded, 8s);
+}
+
 TEST_F(AsRunTest, WhatAKilledHostMayHavePlayedIsNotMissedByItsSite) {
   std::vector entries{entry("main", kOnAirEntry, 0s, 30s), entry("a", kPlayedEntry, 0s, 10s),
                       entry("b", kGapEntry, 0s, 30s)};

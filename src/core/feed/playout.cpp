@@ -22,6 +22,8 @@ constexpr Duration kRoughClockAhead = 200ms;
 constexpr Duration kDryAfter = 60ms;
 constexpr Duration kSourceUnheard = 700ms;
 /// A new edge first looks for a supplier, and then asks for nothing that is nearly due.
+/// A shorter one is not worth a gap of its own within another outage.
+constexpr Duration kLongFreeze = 1s;
 constexpr Duration kTimeToJoin = 2s;
 /// From an edge's start, with a handshake on a long and lossy path.
 constexpr Duration kTimeToFindFeed = 3s;
@@ -100,7 +102,19 @@ Playout::Playout(const Feed& feed, const FeedClock& clock, const FreezeWatch& fr
       shift_(shift),
       gaps_(events) {}
 
-void Playout::follow_epoch() {
+// The numbers of two timelines have nothing to do with each other, so only the time since the last
+// frame can say how many were missed.
+FrameNumber Playout::first_unplayed(LocalTime now, const Beacon& beacon) const {
+  const Duration until_newest =
+      (now - last_due_) + (beacon.newest_capture + beacon.latency - beacon.time);
+  const FrameNumber since_last =
+      frames_in(std::max<Duration>(until_newest, 0s), beacon.frames_per_second);
+  const FrameNumber logged = gaps_.next() - std::min(gaps_.next(), last_released_->number + 1);
+  return std::min(beacon.oldest_frame,
+                  beacon.next_frame + logged - std::min(beacon.next_frame, since_last));
+}
+
+void Playout::follow_epoch(LocalTime now) {
   const EpochStart& epoch_start = feed_.signed_epoch().epoch_start.body;
   const SignedEpoch& oldest = feed_.oldest_epoch();
   // A node that has just joined may hear of an earlier epoch after the present one.
@@ -118,7 +132,8 @@ void Playout::follow_epoch() {
   if (!epoch_ || epoch_start.timeline != timeline_) {
     timeline_ = epoch_start.timeline;
     ready_.clear();
-    if (!has_played()) gaps_.start_from(oldest.beacon.body.oldest_frame);
+    gaps_.start_from(has_played() ? first_unplayed(now, oldest.beacon.body)
+                                  : oldest.beacon.body.oldest_frame);
   }
   // A node only moves down from an epoch whose source is revoked.
   std::erase_if(ready_, [&](const auto& entry) { return entry.second->epoch > epoch_start.epoch; });
@@ -149,11 +164,11 @@ void Playout::forget_revoked_source(LocalTime now) {
   epoch_.reset();
   source_.reset();
   if (!stalled()) state_ = Starting{now};
-  follow_epoch();
+  follow_epoch(now);
 }
 
 std::optional<FeedTime> Playout::add(LocalTime now, LocalTime arrived, const FramePtr& frame) {
-  follow_epoch();
+  follow_epoch(now);
   if (frame->traits.discontinuity) restart_ = frame;
   if (frame->number < gaps_.next()) return std::nullopt;
   // One that came in time is kept however late it is read: the host is then the cause of its gap.
@@ -222,10 +237,12 @@ std::optional<Duration> Playout::time_to_spare() const {
 
 void Playout::advance(LocalTime now, bool in_contact) {
   in_contact_ = in_contact;
+  if (const Freeze freeze = freezes_.last(now); freeze.ended > freeze.began + kLongFreeze)
+    long_freeze_ = freeze;
   next_wake_ = kNever;
   if (!feed_.has_epoch()) return wait_for_feed(now);
   if (std::holds_alternative<Waiting>(state_)) state_ = Starting{now};
-  follow_epoch();
+  follow_epoch(now);
 
   forget_revoked_source(now);
   // A stolen key could have signed frames for long ahead.
@@ -250,7 +267,7 @@ void Playout::advance(LocalTime now, bool in_contact) {
   // The beacon vouches that these frames are past, unless an earlier epoch's are still to play.
   const Beacon& beacon = feed_.beacon();
   if (beacon.oldest_frame > feed_.signed_epoch().epoch_start.body.first_frame && ready_.empty()) {
-    gaps_.skip_to(now, beacon.oldest_frame, why_missing(now), beacon.epoch);
+    skip_missing(now, beacon.oldest_frame, beacon.epoch);
   } else if (!clock_.locked(now)) {
     ready_.erase(ready_.begin(), ready_.lower_bound(feed_.oldest_epoch().beacon.body.oldest_frame));
   }
@@ -296,7 +313,7 @@ bool Playout::is_next_picture(const Frame& frame) const {
 
 void Playout::account_until(LocalTime now, const Frame& frame) {
   if (is_next_picture(frame)) gaps_.start_from(frame.number);
-  gaps_.skip_to(now, frame.first_lost(), why_missing(now), frame.epoch);
+  skip_missing(now, frame.first_lost(), frame.epoch);
   gaps_.skip_to(now, frame.number, kDamaged, frame.epoch);
 }
 
@@ -465,6 +482,23 @@ bool Playout::is_thawing(LocalTime now) const {
   // After a long freeze the host's links are gone, and it has to join again.
   const auto [began, ended] = freezes_.last(now);
   return has_played() && now < ended + std::clamp(ended - began, kSourceUnheard, kTimeToJoin);
+}
+
+// An outage that had begun before a freeze keeps its cause, but for the frames that were due in it.
+void Playout::skip_missing(LocalTime now, FrameNumber end, Epoch epoch) {
+  const Cause cause = why_missing(now);
+  if (has_played() && long_freeze_.ended > last_due_ &&
+      (cause == kCutOff || cause == kSourceSilent)) {
+    // The beacon's rate is no guide just after a source has caught up with a backlog.
+    const Duration span = std::max<Duration>(last_released_->traits.span, 1ms);
+    const auto due_at = [&](LocalTime at) {
+      return std::min<FrameNumber>(
+          end, last_released_->number + 1 + (std::max<Duration>(at - last_due_, 0s) / span));
+    };
+    gaps_.skip_to(now, due_at(long_freeze_.began), cause, epoch);
+    gaps_.skip_to(now, due_at(long_freeze_.ended), kTooLate, epoch);
+  }
+  gaps_.skip_to(now, end, cause, epoch);
 }
 
 Cause Playout::why_missing(LocalTime now) const {

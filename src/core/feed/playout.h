@@ -73,7 +73,9 @@ class Playout {
     Cause cause;
   };
 
-  void follow_epoch();
+  void follow_epoch(LocalTime now);
+  /// On a new timeline, the number of the first picture that is not accounted for.
+  [[nodiscard]] FrameNumber first_unplayed(LocalTime now, const Beacon& beacon) const;
   /// Whether the next frame would be the first since those of a revoked or expired source.
   [[nodiscard]] bool follows_former_source() const;
   /// Numbers and times only rise, but not from a revoked source's: no other will move above those.
@@ -117,6 +119,8 @@ class Playout {
   [[nodiscard]] bool is_stalled_by(Cause cause) const;
   bool is_dry(LocalTime now);
   void watch_for_stall(LocalTime now);
+  /// Logs the frames before `end` that have not come.
+  void skip_missing(LocalTime now, FrameNumber end, Epoch epoch);
   void wait_for_feed(LocalTime now);
   void report_stall(Cause cause);
 
@@ -137,6 +141,7 @@ class Playout {
   std::deque<Released> released_;
   FramePtr last_released_;
   LocalTime last_due_ = kLongAgo;
+  Freeze long_freeze_;
   /// The last of them that was in time.
   FramePtr last_played_;
   /// The first whole frame of its epoch that was passed over since the last release.

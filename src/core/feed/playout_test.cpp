@@ -695,6 +695,29 @@ TEST_F(PlayoutTest, AStallForDamageBeforeTheSourceIsNotBlamedOnTheNetwork) {
   EXPECT_THAT(told("stall"), ElementsAre("nothing to play: damaged before the source"));
 }
 
+TEST_F(PlayoutTest, OnANewTimelineOnlyThePicturesOfTheTimeBetweenAreAGap) {
+  add(0);
+  run_for(600ms);
+  SignedEpoch other = test::TestFeed(8).signed_epoch;
+  other.epoch_start.body.timeline = TimelineId{2};
+  other.epoch_start.body.first_frame = 900;
+  Beacon& beacon = other.beacon.body;
+  beacon.time = beacon.newest_capture = clock.to_feed(now);
+  beacon.latency = Millis16{200};
+  beacon.frames_per_second = 50;
+  beacon.oldest_frame = 5000;
+  beacon.next_frame = 5010;
+  feed.open(now, other);
+  add({.epoch = 8,
+       .number = 5009,
+       .capture = beacon.time,
+       .latency = 200ms,
+       .digest = digest_of(encode(1))});
+  run_for(300ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{8, 5009}));
+  EXPECT_NEAR(static_cast<double>(playout.counters().missed), 29, 1);
+}
+
 TEST_F(PlayoutTest, NoEpochOrNumberOfARevokedSourceKeepsAnEdgeDark) {
   for (const FrameNumber number : {0, 5000}) {
     add({.epoch = 7, .number = number, .capture = clock.to_feed(now), .latency = 10ms});
@@ -737,6 +760,18 @@ TEST_F(PlayoutTest, ARevokedSourcesEpochEndsAfterOneLatency) {
     run_for(100ms);
   }
   EXPECT_THAT(played, ElementsAre(Name{7, 0}));
+}
+
+TEST_F(PlayoutTest, ALongFreezeThatBeginsInACutTakesTheBlameForItsOwnFrames) {
+  add(0);
+  run_for(1200ms, false);
+  now += 10s;
+  run_for(100ms, false);
+  add(560);
+  run_for(200ms, false);
+  EXPECT_THAT(told("gap"), ElementsAre("skipped frames 1 to 49: cut off from the feed",
+                                       "skipped frames 50 to 550: this host woke too late",
+                                       "skipped frames 551 to 559: cut off from the feed"));
 }
 
 TEST_F(PlayoutTest, AFreezeDuringACutDoesNotTakeTheBlameForIt) {

@@ -15,7 +15,8 @@ Host::State::State(NodeSettings settings, const Credentials& credentials, const 
              *this, Presence::kMember, settings_.lines),
       control_(links_, platform, [this] { obey_controls(); }),
       reception_(
-          links_, control_.desk(), [this](LocalTime at) { return status(at, {}); },
+          links_, control_.desk(), peer_feeds_,
+          [this](LocalTime at, const std::string& feed) { return status(at, feed); },
           [this] {
             OpenFeed* feed = foremost();
             return feed != nullptr ? std::span(feed->node.router().servers())
@@ -165,6 +166,11 @@ std::vector<std::string> Host::listed_feeds() const {
 }
 
 Duration Host::least_latency(const std::string& feed) const { return state_->least_latency(feed); }
+
+Duration Host::encoder_delay(const std::string& feed) const {
+  const auto listed = std::ranges::find(state_->listed_, feed, &FeedSettings::name);
+  return listed != state_->listed_.end() ? listed->encoder_delay : 0s;
+}
 
 UtcTime Host::rights_date(LocalTime now, const std::string& feed) const {
   return state_->dates_.best(now, feed_id(feed));

@@ -89,6 +89,8 @@ class Host {
   [[nodiscard]] std::vector<std::string> listed_feeds() const;
   /// The shortest that this source's encoder leaves room for. Zero at other hosts.
   [[nodiscard]] Duration least_latency(const std::string& feed) const;
+  /// As given to set_feeds() at a source.
+  [[nodiscard]] Duration encoder_delay(const std::string& feed) const;
   /// The date by which rights to the feed begin and end.
   [[nodiscard]] UtcTime rights_date(LocalTime now, const std::string& feed) const;
   [[nodiscard]] bool has_right(LocalTime now, NodeId edge, const std::string& feed) const;

@@ -23,9 +23,13 @@ Description Description::of(const NodeStatus& status) {
           .troubles = status.troubles};
 }
 
-Reception::Reception(Links& links, PlanDesk& desk, std::function<NodeStatus(LocalTime)> status,
+Reception::Reception(Links& links, PlanDesk& desk, const PeerFeeds& peer_feeds, StatusOf status,
                      std::function<std::span<const Router::Server>()> servers)
-    : links_(links), desk_(desk), status_(std::move(status)), servers_(std::move(servers)) {
+    : links_(links),
+      desk_(desk),
+      peer_feeds_(peer_feeds),
+      status_(std::move(status)),
+      servers_(std::move(servers)) {
   links.receive_visitors(*this);
 }
 
@@ -37,7 +41,7 @@ void Reception::handle_message(LocalTime now, LocalTime arrived, const Peer& fro
   RateLimit& share = visitors_.try_emplace(from.id, 1ms, 256).first->second;
   if (!share.allow(now) || !answers_.allow(now)) return;
   refresh(now);
-  const Bytes reply = answer(arrived, message);
+  const Bytes reply = answer(now, arrived, message);
   if (reply.empty()) return;
   for (RateLimit* limit : {&share, &answers_}) limit->charge(static_cast<int>(reply.size() / 128));
   links_.send(now, from.id, reply);
@@ -45,19 +49,32 @@ void Reception::handle_message(LocalTime now, LocalTime arrived, const Peer& fro
 
 void Reception::refresh(LocalTime now) {
   if (now < refreshed_ + 500ms) return;
-  const NodeStatus status = status_(now);
+  const NodeStatus status = status_(now, {});
   refreshed_ = now;
-  description_ = Description::of(status);
-  description_.troubles.clear();
-  feed_age_ = status.feed_age;
+  descriptions_.clear();
   date_when_refreshed_ = status.clock.locked ? status.date : std::nullopt;
 }
 
-Bytes Reception::answer(LocalTime arrived, ByteView question) const {
+const Bytes& Reception::describe(LocalTime now, const std::string& feed) {
+  if (descriptions_.size() > kMaxFeeds) descriptions_.clear();
+  const auto [answer, is_new] = descriptions_.try_emplace(feed);
+  if (is_new) {
+    const NodeStatus status = status_(now, feed);
+    Description description = Description::of(status);
+    description.troubles.clear();
+    description.knows_source = peer_feeds_.has_publisher(feed);
+    answer->second = encode(VisitType::kDescribe, feed, description, status.feed_age);
+  }
+  return answer->second;
+}
+
+Bytes Reception::answer(LocalTime now, LocalTime arrived, ByteView question) {
   Reader reader(question);
   const auto type = reader.take<VisitType>();
-  if (type == VisitType::kDescribe)
-    return feed_age_ ? encode(type, description_, *feed_age_) : encode(type, description_);
+  if (type == VisitType::kDescribe) {
+    const auto feed = reader.take<std::string>();
+    return feed.size() <= kMaxNameBytes ? describe(now, feed) : Bytes{};
+  }
   if (type == VisitType::kDirectory) {
     const std::span<const Router::Server> servers = servers_();
     ServerPage page{reader.take<ServerPage>().first, static_cast<std::uint16_t>(servers.size())};

@@ -8,6 +8,7 @@
 
 #include "core/base/rate_limit.h"
 #include "core/control/plan_desk.h"
+#include "core/host/peer_feeds.h"
 #include "core/link/message_type.h"
 #include "core/link/router.h"
 #include "core/node/status.h"
@@ -16,7 +17,8 @@ namespace lockstep {
 
 inline constexpr size_t kLargestMessageBytes = kMaxPacketBytes - kIpUdpBytes - kSealBytes;
 
-/// Each answer has the type of its question.
+/// Each answer has the type of its question. kDescribe names a feed in both, or with an empty name
+/// the one that best stands for the host.
 enum class VisitType : std::uint8_t {
   kDescribe = static_cast<std::uint8_t>(Channel::kControl) + 8,
   kDirectory,
@@ -37,12 +39,14 @@ struct Description {
   ClockStatus clock;
   /// Left out for visitors, whose answer is one packet.
   std::vector<std::string> troubles;
+  /// For a visitor who named the feed: it has a link to a source of it, so it could draw it.
+  bool knows_source = false;
 
   static Description of(const NodeStatus& status);
   static auto fields(auto& self) {
     return std::tie(self.state, self.latency, self.feed_bps, self.packet_bytes, self.parent,
                     self.backup, self.survives_parent_death, self.children, self.spare_children,
-                    self.clock, self.troubles);
+                    self.clock, self.troubles, self.knows_source);
   }
 };
 
@@ -67,7 +71,8 @@ struct TrialPacket {
 
 class Reception final : public LinkListener {
  public:
-  Reception(Links& links, PlanDesk& desk, std::function<NodeStatus(LocalTime)> status,
+  using StatusOf = std::function<NodeStatus(LocalTime, const std::string& feed)>;
+  Reception(Links& links, PlanDesk& desk, const PeerFeeds& peer_feeds, StatusOf status,
             std::function<std::span<const Router::Server>()> servers);
 
   void peer_up(LocalTime /*now*/, const Peer& /*peer*/) override {}
@@ -77,19 +82,20 @@ class Reception final : public LinkListener {
 
  private:
   void refresh(LocalTime now);
-  [[nodiscard]] Bytes answer(LocalTime arrived, ByteView question) const;
+  Bytes answer(LocalTime now, LocalTime arrived, ByteView question);
+  const Bytes& describe(LocalTime now, const std::string& feed);
 
   Links& links_;
   PlanDesk& desk_;
-  std::function<NodeStatus(LocalTime)> status_;
+  const PeerFeeds& peer_feeds_;
+  StatusOf status_;
   std::function<std::span<const Router::Server>()> servers_;
   // In units of 128 bytes: 1 Mbps for each visitor, and 20 Mbps for all.
   std::map<NodeId, RateLimit> visitors_;
   RateLimit answers_{50us, 2048};
   LocalTime refreshed_ = kLongAgo;
-  Description description_;
-  /// How old a frame is when it gets here. It follows the description in an answer.
-  std::optional<Duration> feed_age_;
+  /// By feed, the answers since then: its name, its description, and how old a frame is here.
+  std::map<std::string, Bytes> descriptions_;
   std::optional<UtcTime> date_when_refreshed_;
 };
 

@@ -17,8 +17,6 @@ constexpr Duration kSeam = 250ms;
 constexpr Duration kTimeToJoin = 10s;
 /// A source takes a shorter pause in its input for time on air.
 constexpr Duration kUnseenPause = 2s;
-/// A source dates its input as it comes, which is later than its capture by up to this.
-constexpr Duration kLongestEncoderDelay = 10s;
 /// Older records do not say what it was.
 constexpr Duration kUsualLatency = 1200ms;
 /// From an edge's letting go of the feed until a source notes that its right has ended.
@@ -154,14 +152,8 @@ Duration total_of(const std::vector<Span>& spans) {
 /// The parts of `breaks` in which a source had input after all. Whoever is cut off or frozen in a
 /// break does not hear of its end.
 std::vector<Span> disproved(const std::vector<Span>& breaks, const std::vector<Span>& on_air) {
-  std::vector<Span> spans;
-  for (const Span& pause : breaks) {
-    for (const Span& span : shared_with({pause}, on_air)) {
-      const bool leads_in = span.from == pause.from && span.to < pause.to;
-      if (span.to - span.from > (leads_in ? kLongestEncoderDelay : kUnseenPause))
-        spans.push_back(span);
-    }
-  }
+  std::vector<Span> spans = shared_with(breaks, on_air);
+  std::erase_if(spans, [](const Span& span) { return span.to - span.from <= kUnseenPause; });
   return spans;
 }
 

@@ -21,7 +21,7 @@ bool has_jumped(const Dating& from, const Dating& to) {
 void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
                   std::vector<Entry>& finished) {
   if (!status.input || !status.date) return;
-  const UtcTime date = *status.date;
+  const UtcTime date = *status.date - encoder_delay_;
   const Tick last = std::exchange(last_tick_, Tick{now, status.input->frames}).value_or(Tick{now});
   const bool has_frames = status.state == NodeState::kLive && status.input->frames != last.frames;
   const Dating dating = dating_of(status);

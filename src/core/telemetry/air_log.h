@@ -17,6 +17,8 @@ inline Dating dating_of(const NodeStatus& status) {
 /// Divides a source's time in the lead, from its first frame, into on air, no input and off air.
 class AirLog {
  public:
+  /// The record goes by capture times, which lie this much before the input comes.
+  void set_encoder_delay(Duration delay) { encoder_delay_ = delay; }
   void tick(LocalTime now, const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
   void close(std::vector<Entry>& finished);
   [[nodiscard]] const std::optional<Entry>& growing() const { return open_; }
@@ -28,6 +30,7 @@ class AirLog {
     LocalTime at;
     std::uint64_t frames = 0;
   };
+  Duration encoder_delay_{};
   std::optional<Tick> last_tick_;
   /// The last tick that found new frames.
   UtcTime frames_at_{};

@@ -31,6 +31,7 @@ struct Roll {
   /// Its hosts are those that should run.
   std::shared_ptr<const Rights> plan;
   bool is_off_air = false;
+  Duration encoder_delay{};
 };
 
 /// A relay that a source has a link to, whether or not it has the feed.

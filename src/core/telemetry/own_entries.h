@@ -31,6 +31,7 @@ class OwnEntries {
   /// Whether the operator or the plan has the feed off air. Silence is then no stall, even if the
   /// source is not there to say so.
   void set_off_air(bool is_off_air) { is_off_air_ = is_off_air; }
+  void set_encoder_delay(Duration delay) { air_.set_encoder_delay(delay); }
   /// Ends the edge's run of played frames early.
   void finish_played() { edge_.finish_played(); }
   /// Ends the entries that are still growing.

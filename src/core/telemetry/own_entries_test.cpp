@@ -419,6 +419,7 @@ TEST_F(OwnEntriesTest, KeepsAFewOfAFloodOfWarningsAndNoChatter) {
 
 TEST_F(OwnEntriesTest, ASourceIsOnAirOnlyWhileFramesCome) {
   status_.input = InputStatus{};
+  own_entries_.set_encoder_delay(1s);
   for (int tick = 0; tick < 50; ++tick) {
     status_.input->frames += tick < 30 ? 5 : 0;
     pass(100ms);
@@ -426,6 +427,7 @@ TEST_F(OwnEntriesTest, ASourceIsOnAirOnlyWhileFramesCome) {
   const auto on_air = entries(kOnAirEntry);
   ASSERT_EQ(on_air.size(), 1U);
   EXPECT_EQ(on_air[0].to - on_air[0].from, 2800ms);
+  EXPECT_EQ(on_air[0].from, kKickOff + kLatency - 1s);
 }
 
 }  // namespace

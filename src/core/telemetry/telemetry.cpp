@@ -52,7 +52,7 @@ Roll roll_of(Host& host, const std::string& feed, LocalTime now) {
     return membership->allows_site(node, site_id(site));
   };
   return {std::move(exclusion), std::move(allows_site), control.table(),
-          control.policy_for(feed, host.rights_date(now, feed)).off_air};
+          control.policy_for(feed, host.rights_date(now, feed)).off_air, host.encoder_delay(feed)};
 }
 
 }  // namespace
@@ -100,6 +100,7 @@ void Telemetry::read_node(LocalTime now) {
   }
   roll_ = lookups_.roll ? lookups_.roll(now) : Roll{};
   own_entries_.set_off_air(roll_.is_off_air);
+  own_entries_.set_encoder_delay(roll_.encoder_delay);
   const bool delivered_nothing = own_entries_.delivers_nothing();
   own_entries_.tick(
       now, status_,

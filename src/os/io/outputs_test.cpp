@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -229,6 +230,40 @@ TEST(Outputs, AReloadLosesNoFrame) {
   EXPECT_TRUE(gets(kept, joined(kFrames)));
   EXPECT_TRUE(gets(added, joined(after)));
   EXPECT_TRUE(eventually([&] { return bytes_in_file(folder / "removed.ts") == joined(before); }));
+}
+
+TEST(Outputs, OneThatAReloadTakesAwayStillTellsWhatItDelivered) {
+  TestSocket first;
+  const TestSocket second;
+  TestOutputs test({"udp://" + first.address()});
+  test.play(kFrames, 0s);
+  ASSERT_TRUE(gets(first, joined(kFrames)));
+  test.set({"udp://" + second.address()});
+  std::ptrdiff_t taken = 0;
+  EXPECT_TRUE(eventually([&] {
+    for (const OutputDeliveries& output : test.outputs.take_deliveries()) {
+      taken += std::ranges::count(output.frames, true, &FrameFate::taken);
+    }
+    return taken == std::ssize(kFrames);
+  }));
+}
+
+TEST(Outputs, AListenerDeliversOnlyOnceAReceiverAnswers) {
+  for (const auto& [listens, calls] :
+       {std::pair{"srt://127.0.0.1:{}?mode=listener", "srt://127.0.0.1:{}"},
+        {"rist://@127.0.0.1:{}", "rist://127.0.0.1:{}"}}) {
+    const std::string port = free_port();
+    TestOutputs test({fmt::format(fmt::runtime(listens), port)});
+    ts::TestStream stream;
+    const auto tells = [&](bool taken) {
+      test.play({stream.next_frame()}, 10ms);
+      const std::vector<FrameFate> fates = test.outputs.take_deliveries().at(0).frames;
+      return std::ranges::count(fates, taken, &FrameFate::taken) > 0;
+    };
+    EXPECT_TRUE(eventually([&] { return tells(false); })) << listens;
+    const TestInput receiver(fmt::format(fmt::runtime(calls), port));
+    EXPECT_TRUE(eventually([&] { return tells(true); })) << listens;
+  }
 }
 
 TEST(Outputs, ARecordingWaitsForItsFolderAndNeverOverwrites) {

@@ -20,7 +20,8 @@ class RistWriter : public OutputWriter, RistLink::Reader {
         buffer_(url.latency),
         worker_(worker),
         link_(url, worker),
-        flow_(link_.id(), url.latency, url.rist_kbps) {}
+        flow_(link_.id(), url.latency, url.rist_kbps),
+        is_group_(!url.listener && !link_.is_caller()) {}
 
   // Also while nobody answers, since some receivers answer only once they have packets.
   size_t send(const Piece& piece) override {
@@ -50,6 +51,13 @@ class RistWriter : public OutputWriter, RistLink::Reader {
     return !link_.is_caller() || !link_.peers().empty();
   }
 
+  [[nodiscard]] std::optional<LocalTime> heard_at() const override {
+    std::optional<LocalTime> heard = is_group_ ? std::optional(kNever) : std::nullopt;
+    for (const auto& [address, peer] : link_.peers())
+      heard = std::max(heard, std::optional(peer.heard));
+    return heard;
+  }
+
   /// RIST does not tell a sender its receiver's buffer, so this takes the URL's word for it.
   [[nodiscard]] Duration stamp_holds_for() const override { return buffer_; }
 
@@ -71,6 +79,7 @@ class RistWriter : public OutputWriter, RistLink::Reader {
   Worker& worker_;
   RistLink link_;
   rist::SentFlow flow_;
+  bool is_group_;
   LocalTime due_ = kLongAgo;
 };
 

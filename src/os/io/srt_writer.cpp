@@ -54,6 +54,10 @@ class SrtWriter : public OutputWriter {
     worker_.report_working(describe());
   }
 
+  [[nodiscard]] std::optional<LocalTime> heard_at() const override {
+    return receivers_.empty() ? std::nullopt : std::optional(confirmed_at_);
+  }
+
   [[nodiscard]] Duration stamp_holds_for() const override { return stamp_holds_for_; }
 
   [[nodiscard]] std::string describe() const override {
@@ -73,6 +77,7 @@ class SrtWriter : public OutputWriter {
   void review(const SrtSocket& receiver) {
     SRT_TRACEBSTATS since_last{};
     if (srt_bstats(receiver.id(), &since_last, 1) != 0) return;
+    if (since_last.pktRecvACK > 0) confirmed_at_ = local_now();
     // A receiver's clock is set by the handshake, so the trip itself is on top of its latency.
     stamp_holds_for_ =
         std::min(stamp_holds_for_, sent_ahead_by_.value_or(receiver.latency(SRTO_PEERLATENCY)));
@@ -121,6 +126,7 @@ class SrtWriter : public OutputWriter {
   /// On libsrt's clock. A receiver releases a packet its latency after this.
   std::int64_t source_time_ = 0;
   Duration stamp_holds_for_ = kForever;
+  LocalTime confirmed_at_ = kLongAgo;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <stdexcept>
 
 #include "core/base/frame.h"
@@ -42,6 +43,9 @@ class OutputWriter {
   [[nodiscard]] virtual int incoming() const { return -1; }
   /// Otherwise it is still calling, and frames count as dropped.
   [[nodiscard]] virtual bool is_heard() const { return true; }
+  /// For a writer with a connection: when a receiver last answered, or nothing if there is none.
+  /// kNever if it sends to a group, which need not answer.
+  [[nodiscard]] virtual std::optional<LocalTime> heard_at() const { return kNever; }
   /// The errno with which the kernel refused some of the bytes that send() took since the last
   /// call, or 0.
   virtual int take_refusal() { return 0; }
