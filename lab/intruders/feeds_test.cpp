@@ -51,6 +51,8 @@ class Station final : public TestNode {
   std::uint64_t bytes_received() { return node.links().counters().bytes_received; }
 
   std::map<std::string, std::vector<FramePtr>> played;
+  /// Feeds whose encoder has not started.
+  Names idle;
 
  private:
   struct Encoder {
@@ -62,6 +64,7 @@ class Station final : public TestNode {
     LocalTime next = kNever;
     if (node.links().credentials().certificate.role != Role::kSource) return next;
     for (Node* feed : node.feeds()) {
+      if (std::ranges::count(idle, feed->feed()) > 0) continue;
       if (!encoders_.contains(feed->feed())) {
         encoders_.emplace(feed->feed(), Encoder{ts::TestStream({.picture_bytes = 2000,
                                                                 .keyframe_bytes = 6000,
@@ -271,6 +274,51 @@ TEST_F(FeedsTest, OnAShortUplinkTheLesserFeedGivesWay) {
   EXPECT_LT(8 * (paris.node.links().wire_bytes_sent() - sent), 5 * 2.2e6);
   EXPECT_EQ(bern.of("high").frames_missed, 0);
   EXPECT_LT(bern.played["low"].size() - low, (bern.played["high"].size() - high) * 9 / 10);
+}
+
+TEST_F(FeedsTest, FeedsWithNoInputTakeNothingOfAStatedLineFromALiveOne) {
+  const Names all{"live", "later-1", "later-2", "later-3"};
+  for (const bool is_uplink : {false, true}) {
+    const std::optional<double> bps = 4e6;
+    const std::string side = is_uplink ? "up" : "down";
+    Names feeds = all;
+    for (std::string& feed : feeds) feed += side;
+    Station& paris =
+        add("paris-" + side, Role::kSource, {.uplink_bps = is_uplink ? bps : std::nullopt}, feeds);
+    paris.idle = {feeds.begin() + 1, feeds.end()};
+    // Priority makes no difference while the others carry nothing.
+    paris.node.set_priority(paris.idle);
+    Station& bern =
+        add("bern-" + side, Role::kEdge,
+            {.join = {paris.address}, .downlink_bps = is_uplink ? std::nullopt : bps}, feeds);
+    bern.node.set_priority(paris.idle);
+    settle();
+    EXPECT_TRUE(plays(bern, feeds[0])) << side;
+    for (Station* station : {&paris, &bern}) station->node.set_priority({});
+    paris.idle.pop_back();
+    network.run_for(5s);
+    EXPECT_TRUE(plays(bern, feeds[3])) << side;
+    EXPECT_EQ(bern.of(feeds[0]).frames_missed + bern.of(feeds[3]).frames_missed, 0) << bern.log();
+  }
+}
+
+TEST_F(FeedsTest, ARelayWithNoPathToTheSourceDrawsThroughOthersHoweverManyFeedsAreIdle) {
+  Station& far = add("far", Role::kRelay, {.join = {south.address}});
+  Names feeds;
+  for (int match = 0; match < 20; ++match) feeds.push_back("later-" + std::to_string(match));
+  Station& lima = add("lima", Role::kEdge, {.join = {far.address}}, feeds);
+  const std::vector chain{lyon.address, north.address, south.address, far.address, lima.address};
+  network.tamper = [chain](const Datagram& datagram) {
+    const auto from = std::ranges::find(chain, datagram.from);
+    const auto to = std::ranges::find(chain, datagram.to);
+    return from != chain.end() && to != chain.end() && std::abs(from - to) == 1;
+  };
+  settle();
+  feeds.emplace_back("a");
+  lima.node.set_feeds(network.now, feeds_named(feeds));
+  settle();
+  EXPECT_TRUE(plays(lima, "a")) << lima.log();
+  EXPECT_EQ(north.node.feed("a-low"), nullptr);
 }
 
 TEST_F(FeedsTest, AWithdrawnRightEndsTheFeedAtOnceAndIsNoFault) {

@@ -36,6 +36,8 @@ void Hellos::send(LocalTime now, const NodeSettings& settings) {
                             .public_address = settings.public_address,
                             .source_address = peer->address,
                             .line_addresses = addresses_of(links_.lines())};
+    } else if (role() == Role::kRelay) {
+      hello.reach = reach_for(peer->id);
     }
     links_.send(now, peer->id, encode(HostMessage::kHello, hello));
   }
@@ -44,15 +46,40 @@ void Hellos::send(LocalTime now, const NodeSettings& settings) {
 std::vector<Hello::Feed> Hellos::feeds_for(LocalTime now, const Peer& peer) const {
   std::vector<Hello::Feed> listed;
   for (const auto& [name, feed] : feeds_) {
+    // No child chooses a relay that has nothing, so that one cannot wait to be wanted.
+    const bool is_only_way = !peer_feeds_.has_publisher(name) && servers_.at(peer.id).reaches(name);
     if (role() == Role::kSource) {
       listed.push_back({feed->view.tag()});
-    } else if (peer.role() == Role::kRelay && feed->node.is_wanted() &&
+    } else if (peer.role() == Role::kRelay && (feed->node.is_wanted() || is_only_way) &&
                now < feed->view.sent_at(peer.id) + kInTouch) {
       // A relay that is merely being measured wakes no others, or all would have every feed open.
       listed.push_back({feed->view.tag(), to_millis16(now - feed->wanted_at)});
     }
   }
   return listed;
+}
+
+std::vector<Hello::Reach> Hellos::reach_for(NodeId peer) const {
+  std::map<FeedId, std::uint8_t> nearest;
+  for (const std::string& feed : peer_feeds_.published()) nearest[feed_id(feed)] = 0;
+  for (const auto& [id, server] : servers_) {
+    // The count rises round any loop of relays, so the news of a source that has gone dies out.
+    for (const auto& [feed, relays] : server.reach) {
+      if (id == peer || relays + 1U >= kMaxDepth) continue;
+      std::uint8_t& least = nearest.try_emplace(feed, UINT8_MAX).first->second;
+      least = std::min<std::uint8_t>(least, relays + 1);
+    }
+  }
+  std::vector<Hello::Reach> reach;
+  for (const auto& [feed, relays] : nearest) reach.push_back({feed, relays});
+  std::ranges::stable_sort(reach, {}, &Hello::Reach::relays);
+  reach.resize(std::min(reach.size(), kMaxFeeds));
+  return reach;
+}
+
+bool Hellos::is_in_reach(const std::string& feed) const {
+  return std::ranges::any_of(servers_,
+                             [&](const auto& entry) { return entry.second.reaches(feed); });
 }
 
 std::vector<Hello::Contact> Hellos::contacts_for(const Peer& source,
@@ -79,10 +106,13 @@ std::vector<UtcTime> Hellos::dates_nearby(LocalTime now) const {
 
 bool Hellos::receive(LocalTime now, const Peer& from, const Hello& hello) {
   if (role() == Role::kEdge || from.role() == Role::kEdge || hello.feeds.size() > kMaxFeeds ||
-      !servers_[from.id].received.allow(now)) {
+      hello.reach.size() > kMaxFeeds || !servers_[from.id].received.allow(now)) {
     return false;
   }
-  if (role() != Role::kSource) return true;
+  if (role() != Role::kSource) {
+    servers_[from.id].reach = hello.reach;
+    return true;
+  }
   servers_[from.id].date_at_zero = hello.date_nearby - now.time_since_epoch();
   size_t dialled = 0;
   for (const Hello::Contact& contact : hello.contacts) {

@@ -5,7 +5,8 @@
 // Every source links to every relay, and says which feeds it publishes. So a relay that is asked
 // for a feed already has a link to its sources, and a source can list for its edges the relays that
 // do not carry its feed yet. A source learns of relays, and of its feeds' other sources, from the
-// relays that it is linked to.
+// relays that it is linked to. A relay that cannot link to a source learns from other relays
+// which of them can, and asks those for the feed.
 
 #include "core/base/random.h"
 #include "core/host/open_feed.h"
@@ -23,6 +24,8 @@ class Hellos {
   /// servers that it names.
   bool receive(LocalTime now, const Peer& from, const Hello& hello);
   void forget(NodeId peer) { servers_.erase(peer); }
+  /// Whether some other relay says that it can reach a source of `feed`.
+  [[nodiscard]] bool is_in_reach(const std::string& feed) const;
   /// At a source: the date that each server's peers have.
   [[nodiscard]] std::vector<UtcTime> dates_nearby(LocalTime now) const;
 
@@ -34,9 +37,15 @@ class Hellos {
     /// Its `date_nearby`, less local time.
     std::optional<UtcTime> date_at_zero;
     RateLimit received{100ms, 10};
+    std::vector<Hello::Reach> reach;
+
+    [[nodiscard]] bool reaches(const std::string& feed) const {
+      return std::ranges::count(reach, feed_id(feed), &Hello::Reach::feed) > 0;
+    }
   };
 
   [[nodiscard]] std::vector<Hello::Feed> feeds_for(LocalTime now, const Peer& peer) const;
+  [[nodiscard]] std::vector<Hello::Reach> reach_for(NodeId peer) const;
   std::vector<Hello::Contact> contacts_for(const Peer& source, std::span<const Peer*> servers);
   [[nodiscard]] Role role() const { return links_.credentials().certificate.role; }
 

@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kTick = 100ms;
 constexpr Duration kShareEvery = 20ms;
 /// Feeds whose source a relay has no link to. Anyone can make up their names, so they are few.
-constexpr size_t kMostUnproved = 8;
+constexpr std::ptrdiff_t kMostUnproved = 8;
 /// Longer than an encoder is tried out for.
 constexpr Duration kBackOnAir = 30s;
 /// Time for the servers to find out that another host has this one's name.
@@ -49,11 +49,17 @@ bool Host::State::is_listed(const std::string& name) const {
 OpenFeed* Host::State::find_or_open(LocalTime now, const std::string& name) {
   if (OpenFeed* feed = find(name)) return feed;
   if (role() != Role::kRelay || draining_) return nullptr;
-  const auto unproved = static_cast<size_t>(std::ranges::count_if(feeds_, [&](const auto& entry) {
+  const auto is_unproved = [&](const auto& entry) {
     return !entry.second->node.signed_date(now) && !peer_feeds_.has_publisher(entry.first);
-  }));
-  const bool has_room = peer_feeds_.has_publisher(name) ? feeds_.size() - unproved < kMaxFeeds
-                                                        : unproved < kMostUnproved;
+  };
+  // Feeds that another relay can reach have places of their own, which later matches cannot fill.
+  const bool is_in_reach = hellos_.is_in_reach(name);
+  const auto is_rival = [&](const auto& entry) {
+    return is_unproved(entry) && hellos_.is_in_reach(entry.first) == is_in_reach;
+  };
+  const bool has_room =
+      std::ssize(feeds_) - std::ranges::count_if(feeds_, is_unproved) < std::ptrdiff_t{kMaxFeeds} &&
+      (peer_feeds_.has_publisher(name) || std::ranges::count_if(feeds_, is_rival) < kMostUnproved);
   return has_room ? &open(now, {.name = name, .on_demand = true}) : nullptr;
 }
 

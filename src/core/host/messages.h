@@ -74,6 +74,13 @@ struct Hello {
 
     static auto fields(auto& self) { return std::tie(self.tag, self.unwanted_for); }
   };
+  /// A feed whose source the sender can reach, through so many other relays.
+  struct Reach {
+    FeedId feed{};
+    std::uint8_t relays = 0;
+
+    static auto fields(auto& self) { return std::tie(self.feed, self.relays); }
+  };
   struct Contact {
     NodeId id{};
     Address address;
@@ -83,6 +90,8 @@ struct Hello {
 
   /// Those that a source publishes, or that a relay is looking to the receiver for.
   std::vector<Feed> feeds;
+  /// Between relays, for one that has no link to a feed's source. It is only hearsay.
+  std::vector<Reach> reach;
   /// For a source: servers that it should know. Only a handshake shows whether this is true.
   std::vector<Contact> contacts;
   /// For a source: how to list the sender among each feed's servers.
@@ -91,7 +100,7 @@ struct Hello {
   UtcTime date_nearby{};
 
   static auto fields(auto& self) {
-    return std::tie(self.feeds, self.contacts, self.announcement, self.date_nearby);
+    return std::tie(self.feeds, self.reach, self.contacts, self.announcement, self.date_nearby);
   }
 };
 

@@ -83,7 +83,8 @@ class Node final : public LinkListener {
   void set_policy(const Policy& policy);
   /// Tells a source of a relay, which may not have the feed open.
   void list_relay(LocalTime now, const Peer& relay, const Announcement& announcement);
-  // In bits a second, with room for keyframes, bursts and catching up.
+  // In bits a second, with room for keyframes, bursts and catching up. Nothing while no input
+  // flows.
   [[nodiscard]] double uplink_need() const;
   [[nodiscard]] double downlink_need() const;
   void set_rates(const FeedRates& rates);
