@@ -95,6 +95,47 @@ TEST(Reload, AnSrtListenerNeverFindsItsPortTakenByItsFormerSelf) {
   EXPECT_EQ(test.events.count("already in use"), 0);
 }
 
+TEST(Reload, AnSrtOutputHangsUpOnlyOnceItsReceiverHasPlayedWhatItWasSent) {
+  const std::string url = "srt://127.0.0.1:" + free_port() + "?latency=1000";
+  const TestInput receiver(url + "&mode=listener");
+  TestOutputs test({url});
+  ASSERT_TRUE(test.logs("sending to"));
+  const LocalTime sent = local_now();
+  test.play(some_frames(1));
+  test.set({url + "&ttl=9"});
+  ASSERT_TRUE(test.logs("sending to", 2));
+  EXPECT_GT(local_now() - sent, 1s);
+}
+
+TEST(Reload, EachOutputGoesOnFromItsOwnFormerSelfAndNotFromANeighbour) {
+  const std::uint16_t port = free_pair();
+  const TestSocket named(Address::v4(INADDR_LOOPBACK, port));
+  TestSocket on_time(Address::v4(INADDR_LOOPBACK + 1, port));
+  const std::string early = fmt::format("rtp://localhost:{}?offset=-100ms&ttl=", port);
+  const std::string own = "rtp://" + on_time.address() + "?pkt_size=752&ttl=";
+  TestOutputs test({early + "1", own + "1"});
+  const std::vector<Bytes> bytes = some_frames(10);
+  std::vector<FramePtr> frames(bytes.size());
+  std::ranges::transform(bytes, frames.begin(),
+                         [&](const Bytes& one) { return test.next_frame(one, 20ms); });
+  const LocalTime due = local_now() + 1min;
+  for (const FramePtr& frame : frames) test.outputs.write({frame, due - 100ms, -100ms});
+  size_t datagrams = 0;
+  for (const FramePtr& frame : frames) {
+    if (frame == frames[5]) {
+      test.set({fmt::format("rtp://localhost:{}?localport={}", port, free_port()), early + "2",
+                own + "2"});
+    }
+    test.outputs.write({frame, due});
+    datagrams += (frame->bytes.size() + 751) / 752;
+  }
+  ASSERT_TRUE(eventually([&] { return on_time.received().size() == datagrams; }));
+  std::uint16_t sequence = parse_rtp(on_time.received().front()).value().sequence;
+  for (const Bytes& datagram : on_time.received()) {
+    ASSERT_EQ(parse_rtp(datagram).value().sequence, sequence++);
+  }
+}
+
 TEST(Reload, AnOutputThatGetsNoDescriptorSaysSoAndStartsOnceItCan) {
   const StreamUrl url = parse_output_url("udp://127.0.0.1:" + free_port()).value();
   TestOutputs test({});

@@ -15,6 +15,7 @@ namespace lockstep::io {
 namespace {
 
 constexpr size_t kMostReceivers = 16;
+constexpr Duration kTimeToRead = 30ms;
 
 class SrtWriter : public OutputWriter {
  public:
@@ -56,6 +57,16 @@ class SrtWriter : public OutputWriter {
 
   [[nodiscard]] std::optional<LocalTime> heard_at() const override {
     return receivers_.empty() ? std::nullopt : std::optional(confirmed_at_);
+  }
+
+  /// Most receivers throw away what is not yet due when their sender hangs up.
+  void let_play_out() override {
+    Duration latency{};
+    for (const SrtSocket& receiver : receivers_) {
+      latency = std::max(latency, receiver.latency(SRTO_PEERLATENCY) + kTimeToRead);
+    }
+    const Duration since_last = (srt_time_now() - source_time_) * 1us;
+    if (since_last < latency) sleep_until(local_now() + latency - since_last);
   }
 
   [[nodiscard]] Duration stamp_holds_for() const override { return stamp_holds_for_; }
