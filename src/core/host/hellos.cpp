@@ -72,7 +72,7 @@ std::vector<Hello::Reach> Hellos::reach_for(NodeId peer) const {
   }
   std::vector<Hello::Reach> reach;
   for (const auto& [feed, relays] : nearest) reach.push_back({feed, relays});
-  std::ranges::stable_sort(reach, {}, &Hello::Reach::relays);
+  std::ranges::sort(reach, {}, &Hello::Reach::relays);
   reach.resize(std::min(reach.size(), kMaxFeeds));
   return reach;
 }
