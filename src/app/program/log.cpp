@@ -100,6 +100,7 @@ void Log::report(Event event) { state_->report(std::move(event)); }
 
 void Log::end_process(int code) {
   state_->close();
+  thread_.detach();
   _exit(code);
 }
 
