@@ -1,0 +1,118 @@
+#!/usr/bin/env python3
+"""The owner starts `lockstep apply` over a far path, with a plan that aims rome's output at the wrong port, and presses Ctrl-C. rome plays on, and the
+plan's file is put back. Later somebody grants oslo a feed, with `lockstep grant`. Right outcome: that changes nothing at rome.
+With the argument `control`, the grant is left out."""
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+CONTROL, FPS, nodes = sys.argv[1:2] == ["control"], 30, {}
+
+
+def run(*words):
+    """Returns a command's exit code and what it printed."""
+    done = sp.run([BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT, text=True, timeout=40)
+    if VERBOSE:
+        print("$", *words, f"-> {done.returncode}\n{done.stdout[:1800]}", end="", flush=True)
+    return done.returncode, done.stdout
+
+
+def write(text, folder="desk"):
+    os.makedirs(folder, exist_ok=True)
+    open(folder + "/cup.toml", "w").write(text)
+
+
+def file(host):
+    return f"hosts/{host}/node.toml"
+
+
+def install(*hosts):
+    for host in hosts:
+        shutil.copytree("desk/hosts/" + host, "hosts/" + host, dirs_exist_ok=True)
+
+
+def start(*hosts):
+    for host in hosts:
+        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
+
+
+def encode(feed, *ports):
+    """Returns the list that the frames are noted in as they are sent."""
+    sends, sent, zero = [udp(port) for port in ports], [], time.time()
+
+    def go():
+        for t, data in feed:
+            time.sleep(max(0, zero + t - time.time()))
+            sent.extend(play([(t, data)], lambda part: [send(part) for send in sends]))
+    threading.Thread(target=go, daemon=True).start()
+    return sent
+
+
+def gets(seconds, *sinks):
+    """The bytes that each decoder gets in this time."""
+    before = [len(sink.data) for sink in sinks]
+    time.sleep(seconds)
+    return [len(sink.data) - had for sink, had in zip(sinks, before)]
+
+
+PLAN = """name = "cup"
+%(top)s
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+relay = { address = "127.0.0.1:7001", status.listen = 7081 }
+[edges]
+oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7082 %(oslo)s }
+rome = { feeds.final.outputs = "udp://127.0.0.1:%(port)s", status.listen = 7083 %(rome)s }
+%(tail)s
+"""
+HOSTS = "source", "relay", "oslo", "rome"
+
+
+def plan(**parts):
+    return PLAN % {"top": "", "oslo": "", "rome": "", "port": 6001, "tail": "", **parts}
+
+
+feed = frames(clip(45))
+parts = {"oslo": ', listen = ":7010"', "rome": ', listen = ":7011"', "tail": '[[rights]]\nfeeds = ["final"]\nto = ["rome"]'}
+write(plan(**parts))
+run("plan", "desk/cup.toml")
+install(*HOSTS)
+firewall("udp dport { 7000, 7001 } udp sport != 7000-7020 drop")
+near, far, desk = socket.socket(type=socket.SOCK_DGRAM), socket.socket(type=socket.SOCK_DGRAM), [None]
+near.bind(("127.0.0.1", 7019))
+far.bind(("127.0.0.1", 7020))
+
+
+def carry(inward):
+    """The desk's only path to the set, of 150 ms each way."""
+    while True:
+        data, sender = (near if inward else far).recvfrom(2000)
+        if inward:
+            desk[0] = sender
+        later(0.15, lambda data=data: far.sendto(data, ("127.0.0.1", 7000)) if inward else near.sendto(data, desk[0]))
+
+
+for inward in (True, False):
+    threading.Thread(target=carry, args=(inward,), daemon=True).start()
+start(*HOSTS)
+sinks, sent = (Sink(6001), Sink(6002)), encode(feed, 5000)
+time.sleep(12)
+write(plan(**parts, port=6002))
+before, applying = open("desk/cup.admitted").read(), spawn([BIN, "apply", "desk/cup.toml", "--via", "127.0.0.1:7019"])
+while open("desk/cup.admitted").read() == before and applying.poll() is None:
+    time.sleep(0.005)
+time.sleep(0.1)
+applying.terminate()
+write(plan(**parts))
+time.sleep(8)
+first = gets(1, *sinks)
+if not first[0] or first[1]:
+    verdict(first[1] > 0, f"could not judge, unless the apply came through whole: {first}")
+said = "" if CONTROL else run("grant", "desk/cup.admitting-key", file("source"), "final", "oslo")[1]
+time.sleep(5)
+right, wrong = gets(2, *sinks)
+verdict(right > 0 and wrong == 0, f"8 s after the abort rome still played to its decoder; 5 s after the grant ({said[:40]!r}), in 2 s, the decoder got "
+                                  f"{right} bytes and the wrong port {wrong}")

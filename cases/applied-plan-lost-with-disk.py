@@ -1,0 +1,106 @@
+#!/usr/bin/env python3
+"""`lockstep apply` gives rome a port for viewers; rome is restarted as it asks, and serves them. Then rome loses its state folder and starts again.
+Right outcome: the applied plan "outlasts a lost disk", so rome serves viewers again, or at least the wall says that it does not.
+With the argument `control`, the state folder is kept. With `down`, rome is down during the apply, and is to catch up when it returns."""
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+CONTROL, FPS, nodes = sys.argv[1:2] == ["control"], 30, {}
+
+
+def run(*words):
+    """Returns a command's exit code and what it printed."""
+    done = sp.run([BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT, text=True, timeout=40)
+    if VERBOSE:
+        print("$", *words, f"-> {done.returncode}\n{done.stdout[:1800]}", end="", flush=True)
+    return done.returncode, done.stdout
+
+
+def write(text, folder="desk"):
+    os.makedirs(folder, exist_ok=True)
+    open(folder + "/cup.toml", "w").write(text)
+
+
+def file(host):
+    return f"hosts/{host}/node.toml"
+
+
+def install(*hosts):
+    for host in hosts:
+        shutil.copytree("desk/hosts/" + host, "hosts/" + host, dirs_exist_ok=True)
+
+
+def start(*hosts):
+    for host in hosts:
+        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
+
+
+def stop(*hosts):
+    for host in hosts:
+        nodes[host].terminate()
+        nodes[host].wait()
+
+
+def encode(feed, *ports):
+    """Returns the list that the frames are noted in as they are sent."""
+    sends, sent, zero = [udp(port) for port in ports], [], time.time()
+
+    def go():
+        for t, data in feed:
+            time.sleep(max(0, zero + t - time.time()))
+            sent.extend(play([(t, data)], lambda part: [send(part) for send in sends]))
+    threading.Thread(target=go, daemon=True).start()
+    return sent
+
+
+PLAN = """name = "cup"
+%(top)s
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+relay = { address = "127.0.0.1:7001", status.listen = 7081 }
+[edges]
+oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7082 %(oslo)s }
+rome = { feeds.final.outputs = "udp://127.0.0.1:%(port)s", status.listen = 7083 %(rome)s }
+%(tail)s
+"""
+HOSTS = "source", "relay", "oslo", "rome"
+
+
+def plan(**parts):
+    return PLAN % {"top": "", "oslo": "", "rome": "", "port": 6001, "tail": "", **parts}
+
+
+def serves():
+    return get("feeds/final/live.m3u8", 5) is not None
+
+
+DOWN = "down" in sys.argv
+feed = frames(clip(60))
+write(plan())
+run("plan", "desk/cup.toml")
+install(*HOSTS)
+start(*HOSTS)
+sinks, sent = (Sink(6000), Sink(6001)), encode(feed, 5000)
+time.sleep(7)
+if DOWN:
+    stop("rome")
+write(plan(rome=', viewers = { listen = "127.0.0.1:8080", open = true, threads = 1 }'))
+run("apply", "desk/cup.toml")
+if not DOWN:
+    stop("rome")
+    start("rome")
+    time.sleep(17)
+    if not serves():
+        verdict(False, "could not judge: rome did not take the plan")
+    stop("rome")
+    if not CONTROL:
+        shutil.rmtree("hosts/rome/node.state")
+start("rome")
+time.sleep(20)
+wall = json.loads(sh(f"'{BIN}' status {file('source')} --json"))
+verdict(serves() or "restart" in json.dumps(wall["alarms"]), f"20 s after its start rome serves viewers: {serves()}; the wall says "
+        f"{wall['headline']!r}, with the alarms {wall['alarms']}")

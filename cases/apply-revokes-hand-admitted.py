@@ -1,0 +1,76 @@
+#!/usr/bin/env python3
+"""A spare edge is admitted by hand, with `keys admit`, and its folder is put beside the plan's. Its node file began as a copy of rome's, first comment and all.
+It was never in the plan. An unchanged plan is run and the source reloaded; the spare must play on, as it did in earlier releases.
+With the argument `control`, the comment is left out of the copy."""
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+CONTROL = sys.argv[1:] == ["control"]
+nodes = {}
+
+
+def run(*words, date=None):
+    """Runs a command, if need be on a machine with a wrong date. Returns its exit code and what it printed."""
+    done = sp.run((["faketime", "-f", date] if date else []) + [BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT,
+                  text=True, timeout=30, env={**os.environ, "DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"})
+    if VERBOSE:
+        print("$", date or "", *words, f"-> {done.returncode}\n{done.stdout}", end="")
+    return done.returncode, done.stdout
+
+
+def file(host):
+    return f"hosts/{host}/node.toml"
+
+
+def start(*hosts):
+    for host in hosts:
+        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
+
+
+def encode(seconds, *ports):
+    sends = [udp(port) for port in ports]
+    threading.Thread(target=play, args=(frames(clip(seconds)), lambda data: [send(data) for send in sends]), daemon=True).start()
+
+
+def gets(seconds, *sinks):
+    """The bytes that each decoder gets in this time."""
+    before = [len(sink.data) for sink in sinks]
+    time.sleep(seconds)
+    return [len(sink.data) - had for sink, had in zip(sinks, before)]
+
+
+open("cup.toml", "w").write("""name = "cup"
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+north = { address = "127.0.0.1:7001", status.listen = 7081 }
+south = { address = "127.0.0.1:7002", status.listen = 7082 }
+[edges]
+oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7083 }
+rome = { feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7084 }
+paris = { status.listen = 7085 }
+[[rights]]
+feeds = ["final"]
+to = ["oslo", "rome"]
+""")
+text = open("cup.toml").read().replace('["oslo", "rome"]', '["*"]')
+open("cup.toml", "w").write(text)
+run("plan", "cup.toml")
+os.mkdir("hosts/spare")
+run("keys", "admit", "cup.admitting-key", "edge", "spare", "-o", "hosts/spare/node.key")
+copy = open(file("rome")).read().replace("6001", "6002").replace("7084", "7086").replace("rome", "spare")
+open(file("spare"), "w").write(copy.split("\n", 1)[1] if CONTROL else copy)
+sinks = Sink(6000), Sink(6002)
+encode(40, 5000)
+start("source", "north", "south", "oslo", "spare")
+time.sleep(8)
+if not all(gets(2, *sinks)):
+    verdict(False, "not both sites played at first")
+code, said = run("apply" if "apply" in sys.argv else "plan", "cup.toml")
+run("reload", file("source"))
+time.sleep(5)
+oslo, spare = gets(2, *sinks)
+verdict(spare > 0, f"it said {' '.join(said.split())!r}; then in 2 s spare got {spare} bytes and oslo {oslo}; its key file is {'there' if os.path.exists('hosts/spare/node.key') else 'gone'}")

@@ -1,0 +1,110 @@
+#!/usr/bin/env python3
+"""The operator anna has a copy of the plan. A viewers' token leaks, so the owner of the plan changes it and rolls that out as the guide does,
+with `lockstep plan`, a copy and a reload. Anna then adds a last-minute right to her copy, and applies it without --force.
+Right outcome: `apply` refuses to undo the owner's change, and the leaked token stays shut out.
+With the argument `control`, the owner rolls the change out with `lockstep apply`."""
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+CONTROL, FPS, nodes = sys.argv[1:2] == ["control"], 30, {}
+
+
+def run(*words):
+    """Returns a command's exit code and what it printed."""
+    done = sp.run([BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT, text=True, timeout=40)
+    if VERBOSE:
+        print("$", *words, f"-> {done.returncode}\n{done.stdout[:1800]}", end="", flush=True)
+    return done.returncode, done.stdout
+
+
+def write(text, folder="desk"):
+    os.makedirs(folder, exist_ok=True)
+    open(folder + "/cup.toml", "w").write(text)
+
+
+def file(host):
+    return f"hosts/{host}/node.toml"
+
+
+def install(*hosts):
+    for host in hosts:
+        shutil.copytree("desk/hosts/" + host, "hosts/" + host, dirs_exist_ok=True)
+
+
+def start(*hosts):
+    for host in hosts:
+        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
+
+
+def encode(feed, *ports):
+    """Returns the list that the frames are noted in as they are sent."""
+    sends, sent, zero = [udp(port) for port in ports], [], time.time()
+
+    def go():
+        for t, data in feed:
+            time.sleep(max(0, zero + t - time.time()))
+            sent.extend(play([(t, data)], lambda part: [send(part) for send in sends]))
+    threading.Thread(target=go, daemon=True).start()
+    return sent
+
+
+PLAN = """name = "cup"
+%(top)s
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+relay = { address = "127.0.0.1:7001", status.listen = 7081 }
+[edges]
+oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7082 %(oslo)s }
+rome = { feeds.final.outputs = "udp://127.0.0.1:%(port)s", status.listen = 7083 %(rome)s }
+%(tail)s
+"""
+HOSTS = "source", "relay", "oslo", "rome"
+
+
+def plan(**parts):
+    return PLAN % {"top": "", "oslo": "", "rome": "", "port": 6001, "tail": "", **parts}
+
+
+OLD, NEW = "leaked-token-0123456789", "fresh-token-0123456789"
+
+
+def text(token, holders):
+    return plan(top='operators = ["anna"]', oslo=f', viewers = {{ listen = "127.0.0.1:8080", tokens = ["{token}"], threads = 1 }}',
+                tail=f'[[rights]]\nfeeds = ["final"]\nto = {json.dumps(holders)}')
+
+
+def opens(token):
+    return get(token + "/feeds/final/live.m3u8", 5) is not None
+
+
+feed = frames(clip(45))
+write(text(OLD, ["oslo"]))
+run("plan", "desk/cup.toml")
+write(text(OLD, ["oslo"]), "anna")
+for name in ("cup.admitted", "anna.operator-key"):
+    shutil.copy("desk/" + name, "anna")
+install(*HOSTS)
+start(*HOSTS)
+sinks, sent = (Sink(6000), Sink(6001)), encode(feed, 5000)
+time.sleep(13)
+first = opens(OLD)
+write(text(NEW, ["oslo"]))
+if CONTROL:
+    run("apply", "desk/cup.toml")
+else:
+    run("plan", "desk/cup.toml")
+    install(*HOSTS)
+    for host in HOSTS:
+        run("reload", file(host))
+time.sleep(2)
+if not first or opens(OLD) or not opens(NEW):
+    verdict(False, "could not judge: the token was not changed")
+write(text(OLD, ["oslo", "rome"]), "anna")
+code, said = run("apply", "anna/cup.toml")
+time.sleep(3)
+old, new = opens(OLD), opens(NEW)
+verdict(new and not old, f"anna's apply ended with {code} and said {said[:150]!r}; the leaked token opens oslo: {old}; the new one: {new}")

@@ -1,0 +1,89 @@
+#!/usr/bin/env python3
+"""The brief's tournament: 60 sites, each with a right to each of 64 matches. A script withdraws a feed from six sites, with one command each, all at once.
+No node or line fails. Afterwards the operator withdraws the feed from rome, which must work.
+With the argument `control`, the six commands run one after the other."""
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+CONTROL = sys.argv[1:] == ["control"]
+nodes = {}
+
+
+def run(*words, date=None):
+    """Runs a command, if need be on a machine with a wrong date. Returns its exit code and what it printed."""
+    done = sp.run((["faketime", "-f", date] if date else []) + [BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT,
+                  text=True, timeout=30, env={**os.environ, "DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"})
+    if VERBOSE:
+        print("$", date or "", *words, f"-> {done.returncode}\n{done.stdout}", end="")
+    return done.returncode, done.stdout
+
+
+def file(host):
+    return f"hosts/{host}/node.toml"
+
+
+def start(*hosts):
+    for host in hosts:
+        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
+
+
+def encode(seconds, *ports):
+    sends = [udp(port) for port in ports]
+    threading.Thread(target=play, args=(frames(clip(seconds)), lambda data: [send(data) for send in sends]), daemon=True).start()
+
+
+def gets(seconds, *sinks):
+    """The bytes that each decoder gets in this time."""
+    before = [len(sink.data) for sink in sinks]
+    time.sleep(seconds)
+    return [len(sink.data) - had for sink, had in zip(sinks, before)]
+
+
+open("cup.toml", "w").write("""name = "cup"
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+north = { address = "127.0.0.1:7001", status.listen = 7081 }
+south = { address = "127.0.0.1:7002", status.listen = 7082 }
+[edges]
+oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7083 }
+rome = { feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7084 }
+paris = { status.listen = 7085 }
+[[rights]]
+feeds = ["final"]
+to = ["oslo", "rome"]
+""")
+sites = [f"site-{n:02}" for n in range(57)]
+text = open("cup.toml").read().replace("[[rights]]", "".join(f"{site} = {{}}\n" for site in sites) + "[[rights]]")
+text = text.replace('to = ["oslo", "rome"]', f'to = {json.dumps(["oslo", "rome", *sites[:6]])}')
+for n in range(64):
+    day = f"2040-{1 + n // 16:02}-{1 + n % 16:02}"
+    text += f'[matches.m{n}]\nfeeds = ["main"]\nfrom = {day}T18:00:00Z\nuntil = {day}T21:00:00Z\n'
+    text += f'[[rights]]\nmatches = ["m{n}"]\nto = {json.dumps(sites)}\n'
+open("cup.toml", "w").write(text + '[feeds.main]\nsources = ["source"]\ninput = "udp://127.0.0.1:5002"\n')
+if run("plan", "cup.toml")[0]:
+    verdict(False, "the plan was refused")
+sinks = Sink(6000), Sink(6001)
+encode(60, 5000)
+start("source", "north", "south", "oslo", "rome")
+time.sleep(8)
+if not all(gets(2, *sinks)):
+    verdict(False, "not both sites played at first")
+commands = [threading.Thread(target=run, args=("withdraw", "cup.admitting-key", file("source"), "final", site)) for site in sites[:6]]
+for command in commands:
+    command.start()
+    if CONTROL:
+        command.join()
+for command in commands:
+    command.join()
+time.sleep(5)
+for host in ("source", "north"):
+    code, said = run("withdraw", "cup.admitting-key", file(host), "final", "rome")
+    if code == 0:
+        break
+time.sleep(3)
+oslo, rome = gets(2, *sinks)
+verdict(oslo > 0 and rome == 0, f"`withdraw` exited with {code} and said {' '.join(said.split())!r}; then in 2 s rome got {rome} bytes and oslo {oslo}")

@@ -1,0 +1,119 @@
+#!/usr/bin/env python3
+"""`lockstep apply` changes a leaked viewers' token at rome, and says that it is in force there. Two seconds later rome's line fails for 12 s,
+which has nothing to do with the plan. Right outcome: once the line is back, rome has the applied plan, and the leaked token stays shut out.
+With the argument `control`, the line fails 17 s after the apply. With `pending`, so it does, but an earlier apply still waits for a
+restart (of `downlink`), and rome's host reboots while its line is down."""
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+CONTROL, FPS, nodes = sys.argv[1:2] == ["control"], 30, {}
+
+
+def run(*words):
+    """Returns a command's exit code and what it printed."""
+    done = sp.run([BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT, text=True, timeout=40)
+    if VERBOSE:
+        print("$", *words, f"-> {done.returncode}\n{done.stdout[:1800]}", end="", flush=True)
+    return done.returncode, done.stdout
+
+
+def write(text, folder="desk"):
+    os.makedirs(folder, exist_ok=True)
+    open(folder + "/cup.toml", "w").write(text)
+
+
+def file(host):
+    return f"hosts/{host}/node.toml"
+
+
+def install(*hosts):
+    for host in hosts:
+        shutil.copytree("desk/hosts/" + host, "hosts/" + host, dirs_exist_ok=True)
+
+
+def start(*hosts):
+    for host in hosts:
+        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
+
+
+def stop(*hosts):
+    for host in hosts:
+        nodes[host].terminate()
+        nodes[host].wait()
+
+
+def encode(feed, *ports):
+    """Returns the list that the frames are noted in as they are sent."""
+    sends, sent, zero = [udp(port) for port in ports], [], time.time()
+
+    def go():
+        for t, data in feed:
+            time.sleep(max(0, zero + t - time.time()))
+            sent.extend(play([(t, data)], lambda part: [send(part) for send in sends]))
+    threading.Thread(target=go, daemon=True).start()
+    return sent
+
+
+def events(host, *names):
+    lines = [json.loads(line) for line in open(host + ".log") if line.startswith("{") and line.endswith("\n")]
+    return [line for line in lines if line["event"] in names or not names]
+
+
+PLAN = """name = "cup"
+%(top)s
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+relay = { address = "127.0.0.1:7001", status.listen = 7081 }
+[edges]
+oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7082 %(oslo)s }
+rome = { feeds.final.outputs = "udp://127.0.0.1:%(port)s", status.listen = 7083 %(rome)s }
+%(tail)s
+"""
+HOSTS = "source", "relay", "oslo", "rome"
+
+
+def plan(**parts):
+    return PLAN % {"top": "", "oslo": "", "rome": "", "port": 6001, "tail": "", **parts}
+
+
+OLD, NEW, PENDING = "leaked-token-0123456789", "fresh-token-0123456789", "pending" in sys.argv
+
+
+def text(token, more=""):
+    return plan(rome=f', listen = "127.0.0.1:7003", viewers = {{ listen = "127.0.0.1:8080", tokens = ["{token}"], threads = 1 }}{more}')
+
+
+def opens(token):
+    return get(token + "/feeds/final/live.m3u8", 5) is not None
+
+
+feed, more = frames(clip(75)), ', downlink = "100 Mbps"' if PENDING else ""
+write(text(OLD))
+run("plan", "desk/cup.toml")
+install(*HOSTS)
+start(*HOSTS)
+sinks, sent = (Sink(6000), Sink(6001)), encode(feed, 5000)
+time.sleep(13)
+if PENDING:
+    write(text(OLD, more))
+    run("apply", "desk/cup.toml")
+write(text(NEW, more))
+code, said = run("apply", "desk/cup.toml")
+time.sleep(17 if CONTROL or PENDING else 2)
+if code or opens(OLD) or not opens(NEW):
+    verdict(False, f"could not judge: {said!r}")
+firewall("udp dport 7003 drop", "udp sport 7003 drop")
+if PENDING:
+    stop("rome")
+    start("rome")
+time.sleep(12)
+firewall()
+time.sleep(20)
+old, new = opens(OLD), opens(NEW)
+run("status", file("source"))
+verdict(new and not old, f"apply said {said.splitlines()[1]!r}; 20 s after the line came back, the leaked token opens rome: {old}; the new "
+                         f"one: {new}; its log: {[event['message'] for event in events('rome', 'plan_refused')]}")

@@ -1,0 +1,98 @@
+#!/usr/bin/env python3
+"""One operator, with right dates. They grant the feed to paris beside a relay that turns out to be cut off. The command fails and says to run it
+again beside a source, so they do: Done. Later they withdraw it beside the source: Done, and paris goes dark. The relay's line returns.
+The withdrawal was the last word and was confirmed, so paris must stay dark.
+With the argument `control`, the first, failed command is left out.
+With `regrant`, the other way round: a withdrawal from rome fails beside the relay, and a later grant to rome is Done; rome must go on playing."""
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+CONTROL = sys.argv[1:] == ["control"]
+nodes = {}
+
+
+def run(*words, date=None):
+    """Runs a command, if need be on a machine with a wrong date. Returns its exit code and what it printed."""
+    done = sp.run((["faketime", "-f", date] if date else []) + [BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT,
+                  text=True, timeout=30, env={**os.environ, "DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"})
+    if VERBOSE:
+        print("$", date or "", *words, f"-> {done.returncode}\n{done.stdout}", end="")
+    return done.returncode, done.stdout
+
+
+def file(host):
+    return f"hosts/{host}/node.toml"
+
+
+def start(*hosts):
+    for host in hosts:
+        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
+
+
+def encode(seconds, *ports):
+    sends = [udp(port) for port in ports]
+    threading.Thread(target=play, args=(frames(clip(seconds)), lambda data: [send(data) for send in sends]), daemon=True).start()
+
+
+def gets(seconds, *sinks):
+    """The bytes that each decoder gets in this time."""
+    before = [len(sink.data) for sink in sinks]
+    time.sleep(seconds)
+    return [len(sink.data) - had for sink, had in zip(sinks, before)]
+
+
+open("cup.toml", "w").write("""name = "cup"
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+north = { address = "127.0.0.1:7001", status.listen = 7081 }
+south = { address = "127.0.0.1:7002", status.listen = 7082 }
+[edges]
+oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7083 }
+rome = { feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7084 }
+paris = { status.listen = 7085 }
+[[rights]]
+feeds = ["final"]
+to = ["oslo", "rome"]
+""")
+text = open("cup.toml").read().replace("paris = {", 'paris = { feeds.final.outputs = "udp://127.0.0.1:6002",')
+open("cup.toml", "w").write(text)
+run("plan", "cup.toml")
+sinks = Sink(6000), Sink(6001), Sink(6002)
+encode(70, 5000)
+start("source", "north", "south", "oslo", "rome", "paris")
+time.sleep(7)
+if not all(gets(2, *sinks[:2])):
+    verdict(False, "not both sites played at first")
+
+
+def done(*words):
+    code, said = run(words[0], "cup.admitting-key", file("source"), *words[1:])
+    if code or not said.startswith("Done"):
+        verdict(False, f"{words} beside the source said {said!r}")
+
+
+firewall("udp dport 7002 drop", "udp sport 7002 drop")
+if sys.argv[1:] == ["regrant"]:
+    run("withdraw", "cup.admitting-key", file("south"), "final", "rome")
+    done("grant", "final", "rome")
+    firewall()
+    time.sleep(10)
+    oslo, rome, _ = gets(3, *sinks)
+    verdict(oslo > 0 and rome > 0, f"10 s after the relay's return, in 3 s, rome got {rome} bytes and oslo {oslo}")
+if not CONTROL:
+    run("grant", "cup.admitting-key", file("south"), "final", "paris")
+done("grant", "final", "paris")
+time.sleep(5)
+done("withdraw", "final", "paris")
+time.sleep(3)
+if gets(2, *sinks)[2]:
+    verdict(False, "the withdrawal did not hold at first")
+firewall()
+time.sleep(12)
+oslo, _, paris = gets(3, *sinks)
+run("controls", file("source"))
+verdict(oslo > 0 and paris == 0, f"the withdrawal said Done; 12 s after the relay's return, in 3 s, paris got {paris} bytes and oslo {oslo}")

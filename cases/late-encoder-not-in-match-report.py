@@ -1,0 +1,89 @@
+#!/usr/bin/env python3
+"""A plan has a match of 25 s. The encoder starts 12 s into it, so every site is dark until then, and the wall says so.
+Right outcome: `report --match` has those 12 s as a gap with no input. With the argument `control`, the encoder has also run for a while before the match."""
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+CONTROL, FPS, nodes = sys.argv[1:2] == ["control"], 30, {}
+
+
+def run(*words):
+    """Returns a command's exit code and what it printed."""
+    done = sp.run([BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT, text=True, timeout=40)
+    if VERBOSE:
+        print("$", *words, f"-> {done.returncode}\n{done.stdout[:1800]}", end="", flush=True)
+    return done.returncode, done.stdout
+
+
+def write(text, folder="desk"):
+    os.makedirs(folder, exist_ok=True)
+    open(folder + "/cup.toml", "w").write(text)
+
+
+def file(host):
+    return f"hosts/{host}/node.toml"
+
+
+def install(*hosts):
+    for host in hosts:
+        shutil.copytree("desk/hosts/" + host, "hosts/" + host, dirs_exist_ok=True)
+
+
+def start(*hosts):
+    for host in hosts:
+        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
+
+
+def encode(feed, *ports):
+    """Returns the list that the frames are noted in as they are sent."""
+    sends, sent, zero = [udp(port) for port in ports], [], time.time()
+
+    def go():
+        for t, data in feed:
+            time.sleep(max(0, zero + t - time.time()))
+            sent.extend(play([(t, data)], lambda part: [send(part) for send in sends]))
+    threading.Thread(target=go, daemon=True).start()
+    return sent
+
+
+def date(moment):
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(moment))
+
+
+PLAN = """name = "cup"
+%(top)s
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+relay = { address = "127.0.0.1:7001", status.listen = 7081 }
+[edges]
+oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7082 %(oslo)s }
+rome = { feeds.final.outputs = "udp://127.0.0.1:%(port)s", status.listen = 7083 %(rome)s }
+%(tail)s
+"""
+HOSTS = "source", "relay", "oslo", "rome"
+
+
+def plan(**parts):
+    return PLAN % {"top": "", "oslo": "", "rome": "", "port": 6001, "tail": "", **parts}
+
+
+feed = frames(clip(20))
+begins = int(time.time()) + 17
+write(plan(tail=f'[matches.semi]\nfeeds = ["final"]\nfrom = {date(begins)}\nuntil = {date(begins + 25)}'))
+run("plan", "desk/cup.toml")
+install(*HOSTS)
+start(*HOSTS)
+oslo, rome = Sink(6000), Sink(6001)
+if CONTROL:
+    encode(feed[:10 * FPS], 5000)
+time.sleep(begins + 12 - time.time())
+encode(feed, 5000)
+time.sleep(begins + 25 + 25 - time.time())
+row = json.loads(sh(f"'{BIN}' report {file('source')} --match semi --site oslo --json"))["sites"][0]
+left_out = 25 - (row["frames_played"] + row["frames_missed"]) / FPS - row["unrecorded_seconds"] - row["no_input_seconds"]
+verdict(abs(left_out) < 2.5, f"the report says played {row['frames_played']}, missed {row['frames_missed']}, {len(row['gaps'])} gaps, no input "
+        f"{row['no_input_seconds']} s, unrecorded {row['unrecorded_seconds']} s, and leaves out {left_out:.1f} s of 25")

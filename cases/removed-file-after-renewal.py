@@ -1,0 +1,38 @@
+#!/usr/bin/env python3
+"""The source's key is renewed before a match. Afterwards the day's newest file, which holds the match, is removed with its seal, and the day's
+earlier file is left. Right outcome: the report says `edited`, as only whole days may be removed.
+With the argument `control`, the source is restarted instead of renewed."""
+import sys
+sys.dont_write_bytecode = True
+import csv, glob, io
+from rig import *
+CONTROL = sys.argv[1:] == ["control"]
+
+
+def report():
+    done = sp.run([BIN, "report", "source.toml"], capture_output=True, text=True)
+    row = next(csv.DictReader(io.StringIO(done.stdout)))
+    return row["frames_played"], row["frames_missed"], row["unrecorded_seconds"], row["record"], done.returncode
+
+
+feed = frames(clip(20))
+rig = Rig()
+play(feed[:150], udp())
+time.sleep(6)
+if CONTROL:
+    rig.restart("source")
+else:
+    sh(f"'{BIN}' keys admit feed.admitting-key source source --replace 2>&1; '{BIN}' reload source.toml 2>&1")
+time.sleep(3)
+later(4, lambda: firewall("udp dport 7002 drop"))
+later(8, firewall)
+play(feed[150:], udp())
+time.sleep(8)
+for node in rig.nodes.values():
+    node.terminate()
+    node.wait()
+whole = report()
+for path in glob.glob("source.state/as-run/*.2.*.v3.*"):
+    os.remove(path)
+after = report()
+verdict(after[3] == "edited", f"played, missed, unrecorded, record, exit: whole {whole}; without the newest file {after}")

@@ -1,0 +1,106 @@
+#!/usr/bin/env python3
+"""Between two matches the set is stopped, and rome is taken out of the plan, which revokes it. The hosts get their new folders and start again.
+Right outcome: the report of the second match does not charge rome, which was revoked before it began.
+With the argument `control`, the source is reloaded with the new folder before it is stopped."""
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+CONTROL, FPS, nodes = sys.argv[1:2] == ["control"], 30, {}
+
+
+def run(*words):
+    """Returns a command's exit code and what it printed."""
+    done = sp.run([BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT, text=True, timeout=40)
+    if VERBOSE:
+        print("$", *words, f"-> {done.returncode}\n{done.stdout[:1800]}", end="", flush=True)
+    return done.returncode, done.stdout
+
+
+def write(text, folder="desk"):
+    os.makedirs(folder, exist_ok=True)
+    open(folder + "/cup.toml", "w").write(text)
+
+
+def file(host):
+    return f"hosts/{host}/node.toml"
+
+
+def install(*hosts):
+    for host in hosts:
+        shutil.copytree("desk/hosts/" + host, "hosts/" + host, dirs_exist_ok=True)
+
+
+def start(*hosts):
+    for host in hosts:
+        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
+
+
+def stop(*hosts):
+    for host in hosts:
+        nodes[host].terminate()
+        nodes[host].wait()
+
+
+def encode(feed, *ports):
+    """Returns the list that the frames are noted in as they are sent."""
+    sends, sent, zero = [udp(port) for port in ports], [], time.time()
+
+    def go():
+        for t, data in feed:
+            time.sleep(max(0, zero + t - time.time()))
+            sent.extend(play([(t, data)], lambda part: [send(part) for send in sends]))
+    threading.Thread(target=go, daemon=True).start()
+    return sent
+
+
+def date(moment):
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(moment))
+
+
+PLAN = """name = "cup"
+%(top)s
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+relay = { address = "127.0.0.1:7001", status.listen = 7081 }
+[edges]
+oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7082 %(oslo)s }
+rome = { feeds.final.outputs = "udp://127.0.0.1:%(port)s", status.listen = 7083 %(rome)s }
+%(tail)s
+"""
+HOSTS = "source", "relay", "oslo", "rome"
+
+
+def plan(**parts):
+    return PLAN % {"top": "", "oslo": "", "rome": "", "port": 6001, "tail": "", **parts}
+
+
+feed = frames(clip(60))
+write(plan())
+run("plan", "desk/cup.toml")
+install(*HOSTS)
+start(*HOSTS)
+sinks, sent = (Sink(6000), Sink(6001)), encode(feed[:12 * FPS], 5000)
+time.sleep(14)
+run("off-air", file("source"))
+write(re.sub("rome = .*", "", plan()))
+run("plan", "desk/cup.toml")
+install("source", "relay", "oslo")
+if CONTROL:
+    run("reload", file("source"))
+time.sleep(2)
+stop("rome", "oslo", "source", "relay")
+start("source", "relay", "oslo")
+time.sleep(2)
+run("on-air", file("source"))
+begins, sent = time.time() + 5, encode(feed[:30 * FPS], 5000)
+time.sleep(31)
+run("off-air", file("source"))
+time.sleep(23)
+report = json.loads(sh(f"'{BIN}' report {file('source')} --from {date(begins)} --to {date(begins + 22)} --json"))
+rows = {row["site"]: (row["frames_played"], row["unrecorded_seconds"]) for row in report["sites"]}
+verdict(rows["oslo"][0] > 0 and rows.get("rome", (0, 0))[1] == 0,
+        f"for 22 s of the second match, the {report['record']} report has these frames played and seconds unrecorded: {rows}")

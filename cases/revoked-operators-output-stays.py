@@ -1,0 +1,101 @@
+#!/usr/bin/env python3
+"""The operator anna applies a plan that also sends the feed to a port of her own. The owner, whose plan never had that, takes her out of `operators`,
+runs `lockstep plan`, copies every folder and reloads every host. Right outcome: her port gets nothing more, or a command warns of rome.
+With the argument `control`, the owner uses `lockstep apply --force`."""
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+CONTROL, FPS, nodes = sys.argv[1:2] == ["control"], 30, {}
+
+
+def run(*words):
+    """Returns a command's exit code and what it printed."""
+    done = sp.run([BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT, text=True, timeout=40)
+    if VERBOSE:
+        print("$", *words, f"-> {done.returncode}\n{done.stdout[:1800]}", end="", flush=True)
+    return done.returncode, done.stdout
+
+
+def write(text, folder="desk"):
+    os.makedirs(folder, exist_ok=True)
+    open(folder + "/cup.toml", "w").write(text)
+
+
+def file(host):
+    return f"hosts/{host}/node.toml"
+
+
+def install(*hosts):
+    for host in hosts:
+        shutil.copytree("desk/hosts/" + host, "hosts/" + host, dirs_exist_ok=True)
+
+
+def start(*hosts):
+    for host in hosts:
+        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
+
+
+def encode(feed, *ports):
+    """Returns the list that the frames are noted in as they are sent."""
+    sends, sent, zero = [udp(port) for port in ports], [], time.time()
+
+    def go():
+        for t, data in feed:
+            time.sleep(max(0, zero + t - time.time()))
+            sent.extend(play([(t, data)], lambda part: [send(part) for send in sends]))
+    threading.Thread(target=go, daemon=True).start()
+    return sent
+
+
+def gets(seconds, *sinks):
+    """The bytes that each decoder gets in this time."""
+    before = [len(sink.data) for sink in sinks]
+    time.sleep(seconds)
+    return [len(sink.data) - had for sink, had in zip(sinks, before)]
+
+
+PLAN = """name = "cup"
+%(top)s
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+relay = { address = "127.0.0.1:7001", status.listen = 7081 }
+[edges]
+oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7082 %(oslo)s }
+rome = { feeds.final.outputs = "udp://127.0.0.1:%(port)s", status.listen = 7083 %(rome)s }
+%(tail)s
+"""
+HOSTS = "source", "relay", "oslo", "rome"
+
+
+def plan(**parts):
+    return PLAN % {"top": "", "oslo": "", "rome": "", "port": 6001, "tail": "", **parts}
+
+
+feed = frames(clip(35))
+write(plan(top='operators = ["anna"]'))
+run("plan", "desk/cup.toml")
+write(plan(top='operators = ["anna"]').replace('"udp://127.0.0.1:6001"', '["udp://127.0.0.1:6001", "udp://127.0.0.1:6002"]'), "anna")
+for name in ("cup.admitted", "anna.operator-key"):
+    shutil.copy("desk/" + name, "anna")
+install(*HOSTS)
+start(*HOSTS)
+sinks, sent = (Sink(6000), Sink(6001), Sink(6002)), encode(feed, 5000)
+time.sleep(8)
+run("apply", "anna/cup.toml")
+if not gets(3, sinks[2])[0]:
+    verdict(False, "could not judge: her plan did not take effect")
+write(plan())
+if CONTROL:
+    answers = [run("apply", "desk/cup.toml", "--force")]
+else:
+    answers = [run("plan", "desk/cup.toml")]
+    install(*HOSTS)
+    answers += [run("reload", file(host)) for host in HOSTS]
+time.sleep(8)
+hers = gets(2, sinks[2])[0]
+verdict(hers == 0 or any(code or "rome" in said for code, said in answers) and not CONTROL,
+        f"the owner was told {answers[0][1].splitlines()[1:]}; 8 s later her port got {hers} bytes in 2 s")

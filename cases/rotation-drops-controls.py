@@ -1,0 +1,94 @@
+#!/usr/bin/env python3
+"""The latency is set to 1500 ms with `lockstep latency`. The source's key is then rotated as operations.md says: delete its node.key, `plan`, install
+its folder, reload, and apply. Right outcome: no frame is lost and the latency holds, or a command says that the control is gone.
+With the argument `control`, the relay's key is rotated instead."""
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+CONTROL, FPS, nodes = sys.argv[1:2] == ["control"], 30, {}
+
+
+def run(*words):
+    """Returns a command's exit code and what it printed."""
+    done = sp.run([BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT, text=True, timeout=40)
+    if VERBOSE:
+        print("$", *words, f"-> {done.returncode}\n{done.stdout[:1800]}", end="", flush=True)
+    return done.returncode, done.stdout
+
+
+def write(text, folder="desk"):
+    os.makedirs(folder, exist_ok=True)
+    open(folder + "/cup.toml", "w").write(text)
+
+
+def file(host):
+    return f"hosts/{host}/node.toml"
+
+
+def install(*hosts):
+    for host in hosts:
+        shutil.copytree("desk/hosts/" + host, "hosts/" + host, dirs_exist_ok=True)
+
+
+def start(*hosts):
+    for host in hosts:
+        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
+
+
+def encode(feed, *ports):
+    """Returns the list that the frames are noted in as they are sent."""
+    sends, sent, zero = [udp(port) for port in ports], [], time.time()
+
+    def go():
+        for t, data in feed:
+            time.sleep(max(0, zero + t - time.time()))
+            sent.extend(play([(t, data)], lambda part: [send(part) for send in sends]))
+    threading.Thread(target=go, daemon=True).start()
+    return sent
+
+
+def lacks(sent, sink, since, until):
+    """How many of the frames that were sent in this time the decoder did not get."""
+    data = bytes(sink.data)
+    return sum(since <= t < until and frame not in data for t, frame in list(sent))
+
+
+PLAN = """name = "cup"
+%(top)s
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+relay = { address = "127.0.0.1:7001", status.listen = 7081 }
+[edges]
+oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7082 %(oslo)s }
+rome = { feeds.final.outputs = "udp://127.0.0.1:%(port)s", status.listen = 7083 %(rome)s }
+%(tail)s
+"""
+HOSTS = "source", "relay", "oslo", "rome"
+
+
+def plan(**parts):
+    return PLAN % {"top": "", "oslo": "", "rome": "", "port": 6001, "tail": "", **parts}
+
+
+feed, host = frames(clip(30)), "relay" if CONTROL else "source"
+write(plan())
+run("plan", "desk/cup.toml")
+install(*HOSTS)
+start(*HOSTS)
+sinks, sent = (Sink(6000), Sink(6001)), encode(feed, 5000)
+time.sleep(8)
+run("latency", file("source"), "1500ms")
+time.sleep(6)
+began = time.time()
+os.remove(f"desk/hosts/{host}/node.key")
+said = run("plan", "desk/cup.toml")[1]
+install(host)
+said += run("reload", file(host))[1] + run("apply", "desk/cup.toml")[1]
+time.sleep(9)
+latency = json.loads(sh(f"'{BIN}' status {file('source')} --json"))["latency_ms"]
+verdict(latency == 1500 or "latency" in said,
+        f"the latency is now {latency} ms, no command said so, and oslo lacks {lacks(sent, sinks[0], began - 2, began + 6)} frames")

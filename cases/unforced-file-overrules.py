@@ -1,0 +1,88 @@
+#!/usr/bin/env python3
+"""Paris is granted the feed by command. Then a relay is cut off from all but one edge. The feed is withdrawn from rome beside the source: Done. The plan is brought up to
+date with the grant to paris, and the cut-off relay is reloaded. Nobody says --force. The line returns. The manual says that changes
+that cross all hold, and that only --force overrules, so rome must stay dark.
+With the argument `control`, the relay is not reloaded. With `rights`, it is handed the file by `lockstep rights`, also without --force."""
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+CONTROL = sys.argv[1:] == ["control"]
+nodes = {}
+
+
+def run(*words, date=None):
+    """Runs a command, if need be on a machine with a wrong date. Returns its exit code and what it printed."""
+    done = sp.run((["faketime", "-f", date] if date else []) + [BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT,
+                  text=True, timeout=30, env={**os.environ, "DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"})
+    if VERBOSE:
+        print("$", date or "", *words, f"-> {done.returncode}\n{done.stdout}", end="")
+    return done.returncode, done.stdout
+
+
+def file(host):
+    return f"hosts/{host}/node.toml"
+
+
+def start(*hosts):
+    for host in hosts:
+        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
+
+
+def encode(seconds, *ports):
+    sends = [udp(port) for port in ports]
+    threading.Thread(target=play, args=(frames(clip(seconds)), lambda data: [send(data) for send in sends]), daemon=True).start()
+
+
+def gets(seconds, *sinks):
+    """The bytes that each decoder gets in this time."""
+    before = [len(sink.data) for sink in sinks]
+    time.sleep(seconds)
+    return [len(sink.data) - had for sink, had in zip(sinks, before)]
+
+
+open("cup.toml", "w").write("""name = "cup"
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+north = { address = "127.0.0.1:7001", status.listen = 7081 }
+south = { address = "127.0.0.1:7002", status.listen = 7082 }
+[edges]
+oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7083 }
+rome = { feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7084 }
+paris = { status.listen = 7085 }
+[[rights]]
+feeds = ["final"]
+to = ["oslo", "rome"]
+""")
+text = open("cup.toml").read().replace("paris = {", 'paris = { listen = "127.0.0.1:7005",')
+open("cup.toml", "w").write(text)
+run("plan", "cup.toml")
+sinks = Sink(6000), Sink(6001)
+encode(70, 5000)
+start("source", "north", "south", "oslo", "rome", "paris")
+time.sleep(7)
+if not all(gets(2, *sinks)):
+    verdict(False, "not both sites played at first")
+run("grant", "cup.admitting-key", file("source"), "final", "paris")
+time.sleep(3)
+firewall("udp sport 7002 udp dport 7005 accept", "udp sport 7005 udp dport 7002 accept",
+         "udp dport { 7002, 7005 } drop", "udp sport { 7002, 7005 } drop")
+code, said = run("withdraw", "cup.admitting-key", file("source"), "final", "rome")
+time.sleep(2)
+if code or gets(2, *sinks)[1]:
+    verdict(False, "the withdrawal did not hold at first")
+open("cup.toml", "w").write(text.replace('to = ["oslo", "rome"]', 'to = ["oslo", "rome", "paris"]'))
+run("plan", "cup.toml")
+if sys.argv[1:] == ["rights"]:
+    run("rights", file("south"), "hosts/south/node.rights")
+elif not CONTROL:
+    run("reload", file("south"))
+time.sleep(2)
+firewall()
+time.sleep(12)
+oslo, rome = gets(3, *sinks)
+run("controls", file("source"))
+verdict(oslo > 0 and rome == 0, f"the withdrawal said Done; 12 s after the relay's return, in 3 s, rome got {rome} bytes and oslo {oslo}")

@@ -1,0 +1,82 @@
+#!/usr/bin/env python3
+"""Two matches share a feed. Paris is to have today's in place of next month's, so two commands run at once: one withdraws next month's, and one grants today's.
+Both say Done, and they name different matches, so paris must play. No node or line fails.
+With the argument `control`, they run one after the other. With `cut`, the withdrawal is given earlier, beside a relay that is cut off."""
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+CONTROL = sys.argv[1:] == ["control"]
+nodes = {}
+
+
+def run(*words, date=None):
+    """Runs a command, if need be on a machine with a wrong date. Returns its exit code and what it printed."""
+    done = sp.run((["faketime", "-f", date] if date else []) + [BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT,
+                  text=True, timeout=30, env={**os.environ, "DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"})
+    if VERBOSE:
+        print("$", date or "", *words, f"-> {done.returncode}\n{done.stdout}", end="")
+    return done.returncode, done.stdout
+
+
+def file(host):
+    return f"hosts/{host}/node.toml"
+
+
+def start(*hosts):
+    for host in hosts:
+        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
+
+
+def encode(seconds, *ports):
+    sends = [udp(port) for port in ports]
+    threading.Thread(target=play, args=(frames(clip(seconds)), lambda data: [send(data) for send in sends]), daemon=True).start()
+
+
+def gets(seconds, *sinks):
+    """The bytes that each decoder gets in this time."""
+    before = [len(sink.data) for sink in sinks]
+    time.sleep(seconds)
+    return [len(sink.data) - had for sink, had in zip(sinks, before)]
+
+
+open("cup.toml", "w").write("""name = "cup"
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+north = { address = "127.0.0.1:7001", status.listen = 7081 }
+south = { address = "127.0.0.1:7002", status.listen = 7082 }
+[edges]
+oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7083 }
+rome = { feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7084 }
+paris = { status.listen = 7085 }
+[[rights]]
+feeds = ["final"]
+to = ["oslo", "rome"]
+""")
+text = open("cup.toml").read().replace("paris = {", 'paris = { feeds.final.outputs = "udp://127.0.0.1:6002",')
+for name, begin in (("today", -3600), ("later", 30 * 86400)):
+    first, last = (time.strftime("%FT%TZ", time.gmtime(time.time() + begin + more)) for more in (0, 7200))
+    text += f'[matches.{name}]\nfeeds = ["final"]\nfrom = {first}\nuntil = {last}\n'
+open("cup.toml", "w").write(text + '[[rights]]\nmatches = ["later"]\nto = ["paris"]\n')
+run("plan", "cup.toml")
+sinks = Sink(6000), Sink(6002)
+encode(50, 5000)
+start("source", "north", "south", "oslo", "paris")
+time.sleep(6)
+CUT = sys.argv[1:] == ["cut"]
+if CUT:
+    firewall("udp dport 7002 drop", "udp sport 7002 drop")
+withdrawal = threading.Thread(target=run, args=("withdraw", "cup.admitting-key", file("south" if CUT else "source"), "later", "paris"))
+withdrawal.start()
+if CONTROL or CUT:
+    withdrawal.join()
+code, said = run("grant", "cup.admitting-key", file("source"), "today", "paris")
+withdrawal.join()
+firewall()
+time.sleep(9)
+oslo, paris = gets(2, *sinks)
+run("controls", file("source"))
+verdict(oslo > 0 and (paris > 0 or code != 0), f"`grant` exited with {code} and said {said[:4]!r}; 9 s later, in 2 s, paris got {paris} bytes and oslo {oslo}")
