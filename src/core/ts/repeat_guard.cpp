@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/ts/picture_stamp.h"
+#include "core/ts/stream_clock.h"
 
 namespace lockstep::ts {
 namespace {
@@ -12,8 +13,6 @@ constexpr Duration kMemory = 10s;
 constexpr size_t kMostRemembered = 2048;
 /// A sender that starts again may lose this much while it connects.
 constexpr Duration kOpening = 500ms;
-/// B-frames in a stream without DTS step back by less.
-constexpr Duration kMostReordering = 200ms;
 
 }  // namespace
 
@@ -34,7 +33,7 @@ bool RepeatGuard::admits(LocalTime arrived, const Packet& packet, Pid pid) {
   if (start.is_video()) pids_[packet.pid()] = true;
   if (packet.pid() != pid_ || !stamp || packet.has_error()) return !is_dropping_;
 
-  const Picture picture{arrived, *stamp, hash_of(packet.payload())};
+  const Picture picture{arrived, *stamp, hash_of(packet.payload()), start.pts == stamp};
   const Verdict verdict = judge(picture);
   is_dropping_ = verdict == Verdict::kBehind;
   if (is_dropping_) return false;
@@ -49,12 +48,17 @@ bool RepeatGuard::admits(LocalTime arrived, const Packet& packet, Pid pid) {
 
 RepeatGuard::Verdict RepeatGuard::judge(const Picture& picture) const {
   if (recent_.empty()) return Verdict::kStartsAfresh;
-  const Duration step = to_duration(ticks_between(recent_.back().stamp, picture.stamp));
+  const Ticks ticks = ticks_between(recent_.back().stamp, picture.stamp);
+  const Duration step = to_duration(ticks);
   const bool has_passed = std::ranges::count(recent_, picture.hash, &Picture::hash) > 0;
   // A muxer may send a packet twice, or never move its stamps.
   if (step == 0s)
     return has_passed && (has_break_ || is_dropping_) ? Verdict::kBehind : Verdict::kNext;
-  if (!has_passed && step >= (is_dropping_ ? 0ms : -kMostReordering)) return Verdict::kNext;
+  const bool may_be_b_frame = picture.may_be_pts && !has_break_ && recent_.size() > 1;
+  const Ticks step_before =
+      may_be_b_frame ? ticks_between(recent_.end()[-2].stamp, recent_.back().stamp) : 0;
+  if (!has_passed && (is_dropping_ ? step > 0s : is_reordering(ticks, step_before)))
+    return Verdict::kNext;
   if (!has_passed && !lacks(picture.stamp)) return Verdict::kStartsAfresh;
   const Duration into_run = to_duration(ticks_between(first_stamp_, picture.stamp));
   const bool opens = into_run == 0s || (into_run > 0s && into_run < kOpening && step < -kOpening);

@@ -27,6 +27,8 @@ class RepeatGuard {
     Ticks stamp;
     /// Of its first packet's payload, since a sender may write the counter and the PCR anew.
     size_t hash;
+    /// It has no DTS of its own, so its stamp need not be in the order of decoding.
+    bool may_be_pts;
   };
 
   enum class Verdict : std::uint8_t { kNext, kBehind, kStartsAfresh };

@@ -50,6 +50,27 @@ TEST_F(GoingBack, DoesNotBringAPictureThatWasLostEarlier) {
   EXPECT_THAT(missed(), ElementsAre(140, 141));
 }
 
+TEST_F(GoingBack, InLongRunsOfBFramesWithNoDtsIsTheStreamsOwnOrder) {
+  constexpr int kRun = 16;
+  TestStream stream({.frame_ticks = kTicksPerSecond / 25});
+  const Ticks first = stream.shape.first_dts;
+  frames_.clear();
+  for (int number = 0; number < 120; ++number) {
+    const int ahead = number == 0 ? 0 : number % kRun == 1 ? kRun - 1 : -1;
+    stream.shape.first_dts = first + (ahead * stream.shape.frame_ticks);
+    Bytes& frame = frames_.emplace_back(stream.next_frame());
+    // The DTS's five bytes move over the PTS's, and what is left of them counts as stuffing.
+    const auto header =
+        frame.begin() + std::ptrdiff_t(kPacketBytes - Packet(frame).payload().size());
+    header[7] = 0x80;
+    std::copy_n(header + 14, 5, header + 9);
+    test_.send(frame);
+    test_.wait_until(test_.now + 40ms);
+  }
+  EXPECT_THAT(missed(), IsEmpty());
+  EXPECT_LE(test_.having(&FrameTraits::discontinuity).size(), 1);
+}
+
 TEST_F(GoingBack, ToTheBeginningIsALoopAndPlays) {
   frames_.resize(120);
   for (int loop = 0; loop < 3; ++loop) play(0, 120);

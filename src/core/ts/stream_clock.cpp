@@ -5,7 +5,6 @@
 namespace lockstep::ts {
 namespace {
 
-/// Reordered datagrams, and B-frames in a stream without DTS, step back a little.
 constexpr Duration kMostBack = 200ms;
 /// An encoder sends audio in lumps, and a second's worth of anything when it starts.
 constexpr Duration kMostAhead = 1s;
@@ -15,9 +14,14 @@ constexpr double kNearlyAlways = 0.9;
 
 }  // namespace
 
+bool is_reordering(Ticks step, Ticks step_before) {
+  return to_duration(step) >= -kMostBack ||
+         (-step < step_before && to_duration(-step) < kMostAhead);
+}
+
 bool StampSeries::add(LocalTime arrived, Ticks stamp) {
   const Ticks step = last_ ? ticks_between(*last_, stamp) : 0;
-  const bool continues = !last_ || (to_duration(step) >= -kMostBack &&
+  const bool continues = !last_ || (is_reordering(step, step_) &&
                                     to_duration(step) <= arrived - arrived_ + kMostAhead);
   step_ = continues ? step : 0;
   last_ = stamp;

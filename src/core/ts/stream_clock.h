@@ -10,6 +10,11 @@
 
 namespace lockstep::ts {
 
+/// Whether a step back is one within the stream's order, given the step before it. Datagrams are
+/// reordered a little. In a stream without DTS, a run of B-frames begins inside the step that the
+/// picture before it made, however long the run.
+bool is_reordering(Ticks step, Ticks step_before);
+
 /// Follows one series of time stamps.
 class StampSeries {
  public:
