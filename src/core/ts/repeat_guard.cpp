@@ -72,7 +72,10 @@ bool RepeatGuard::lacks(Ticks stamp) const {
     const Ticks step = ticks_between(recent_[at - 1].stamp, recent_[at].stamp);
     const Ticks into = ticks_between(recent_[at - 1].stamp, stamp);
     if (step > 0) period = std::min(step, period.value_or(step));
-    if (into > 0 && into < step) step_across = step;
+    // Stamps that leap further than any copy can be ahead began afresh, and left no pictures out.
+    const bool is_hole =
+        to_duration(step) < recent_[at].arrived - recent_[at - 1].arrived + kMemory;
+    if (is_hole && into > 0 && into < step) step_across = step;
   }
   return step_across && !is_one_picture(step_across, period);
 }

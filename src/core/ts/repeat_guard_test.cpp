@@ -71,6 +71,19 @@ TEST_F(GoingBack, InLongRunsOfBFramesWithNoDtsIsTheStreamsOwnOrder) {
   EXPECT_LE(test_.having(&FrameTraits::discontinuity).size(), 1);
 }
 
+TEST_F(GoingBack, IntoAnEarlierJumpOfTheStampsIsANewEncoderAndPlays) {
+  frames_.clear();
+  for (const int second : {100, 200, 150}) {
+    const std::vector<Bytes> run =
+        TestStream({.first_dts = second * kTicksPerSecond, .seed = std::uint64_t(second)})
+            .frames(60);
+    frames_.insert(frames_.end(), run.begin(), run.end());
+    test_.play(run);
+    test_.wait_until(test_.now + 700ms);
+  }
+  EXPECT_THAT(missed(), IsEmpty());
+}
+
 TEST_F(GoingBack, ToTheBeginningIsALoopAndPlays) {
   frames_.resize(120);
   for (int loop = 0; loop < 3; ++loop) play(0, 120);
