@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""An encoder loops a clip of 2 s, whose time stamps begin again each time. After 25 s every node is killed and started again with its
+state folder, while the encoder runs on. HLS forbids EXT-X-DISCONTINUITY-SEQUENCE to fall. With `control` only the source restarts."""
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+loop = frames(clip(2))
+feed = [(2 * turn + t, data) for turn in range(20) for t, data in loop]
+rig = Rig()
+
+
+def count():
+    found = re.search(r"DISCONTINUITY-SEQUENCE:(\d+)", (get("live.m3u8") or b"").decode())
+    return int(found[1]) if found else -1
+
+
+encoder = threading.Thread(target=play, args=(feed, udp()))
+encoder.start()
+time.sleep(25)
+before = count()
+roles = ["source"] if sys.argv[1:] == ["control"] else list(rig.nodes)
+for role in roles:
+    rig.nodes[role].kill()
+    rig.nodes[role].wait()
+for role in roles:
+    rig.start(role)
+time.sleep(9)
+after = count()
+encoder.join()
+verdict(rig.alive() and 0 <= before <= after, f"the discontinuity sequence was {before} before the restart, and {after} after it")
