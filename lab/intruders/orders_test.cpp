@@ -74,6 +74,10 @@ TEST_F(OrdersTest, ALatencyThatTheEncoderLeavesNoRoomForDarkensNobodyAndIsNotDon
                std::runtime_error);
   EXPECT_THAT(give(cluster.north, for_all_feeds(cluster.north, 500ms)).hindrance,
               HasSubstr("stays at 1200 ms"));
+  give(cluster.source, {.kind = RecordKind::kLatency, .latency = 2500ms});
+  EXPECT_THAT(give(cluster.north, for_all_feeds(cluster.north, 500ms)).hindrance,
+              HasSubstr("stays at 2500 ms"));
+  EXPECT_THAT(edge.control.listing(), HasSubstr("the latency is 2500 ms"));
   edge.played.clear();
   network.run_for(1s);
   EXPECT_GT(edge.played.size(), 50);

@@ -117,7 +117,6 @@ Progress progress_of(Host& host, LocalTime now, const NodeCommand& order) {
               ? "Rights that were signed at a later date hold together with the file's. `lockstep "
                 "controls` lists the outcome; `lockstep apply --force` replaces it."
               : "Another command has overtaken it; `lockstep controls` lists what is in force.";
-      break;
     }
     // Only its source knows how little latency a feed can have.
     for (const Node* feed : host.feeds()) {
@@ -125,7 +124,8 @@ Progress progress_of(Host& host, LocalTime now, const NodeCommand& order) {
       if (sets_latency(order, record, feed->feed()) && feed->has_fresh_beacon(now) &&
           latency != record.latency) {
         progress.hindrance = fmt::format(
-            "The feed {} stays at {} ms. Its source's encoder_delay may leave too little.",
+            "The feed {} stays at {} ms. Its source's encoder_delay may leave too little, or "
+            "another command has overtaken this one.",
             feed->feed(), to_ms(latency));
       }
     }

@@ -118,8 +118,40 @@ Duration Host::State::least_latency(const std::string& feed) const {
 Policy Host::State::policy_for(const std::string& feed) const {
   Policy policy = control_.policy_for(feed, dates_.best(ticked_at_, feed_id(feed)));
   // No frame could meet it, so every site would go dark.
-  if (policy.latency < least_latency(feed)) policy.latency.reset();
+  if (policy.latency && policy.latency < least_latency(feed)) policy.latency = usable_latency(feed);
   return policy;
+}
+
+std::optional<Duration> Host::State::usable_latency(const std::string& feed) const {
+  const OpenFeed* open_feed = find(feed);
+  const SignedEpoch* epoch = open_feed != nullptr ? open_feed->node.signed_epoch() : nullptr;
+  const auto listed = std::ranges::find(listed_, feed, &FeedSettings::name);
+  if (epoch == nullptr || listed == listed_.end()) return std::nullopt;
+  const Duration latency = epoch->beacon.body.latency;
+  return latency == listed->latency || latency < least_latency(feed) ? std::nullopt
+                                                                     : std::optional(latency);
+}
+
+// So that the control which it replaced outlasts a restart, and `controls` lists what holds.
+void Host::State::overrule_unusable_latency(LocalTime now, const OpenFeed& feed) {
+  const std::string& name = feed.view.feed();
+  const SignedEpoch* epoch = feed.node.signed_epoch();
+  const std::optional<Duration> ordered = control_.policy_for(name).latency;
+  if (!ordered || *ordered >= least_latency(name) || epoch == nullptr ||
+      epoch->epoch_start.body.source.id() != links_.credentials().certificate.id()) {
+    return;
+  }
+  const std::optional<Duration> usable = usable_latency(name);
+  try {
+    control_.issue(now, dates_.best(now, feed_id(name)),
+                   {.kind = RecordKind::kLatency,
+                    .in_force = usable.has_value(),
+                    .latency = usable.value_or(0ns)},
+                   name);
+  } catch (const std::runtime_error&) {
+    // policy_for() keeps the feed going all the same.
+    return;
+  }
 }
 
 std::vector<Address> Host::State::contacts() const {
@@ -162,7 +194,10 @@ void Host::State::tick(LocalTime now) {
       control_.note_latency(name, feed->node.signed_epoch()->beacon.body.latency);
     }
     if (is_listed(name)) feed->wanted_at = now;
-    if (role() == Role::kSource) review_air(now, *feed);
+    if (role() == Role::kSource) {
+      overrule_unusable_latency(now, *feed);
+      review_air(now, *feed);
+    }
   }
   if (latest) links_.set_date(now, *latest);
   if (latest || !peer_feeds_.published().empty()) drop_presumed_feed(now);

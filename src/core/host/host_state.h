@@ -67,6 +67,9 @@ class Host::State final : LinkListener, EventSink {
   void obey_controls();
   [[nodiscard]] Policy policy_for(const std::string& feed) const;
   [[nodiscard]] Duration least_latency(const std::string& feed) const;
+  /// The one that a listed feed runs at, unless that is its file's or too short.
+  [[nodiscard]] std::optional<Duration> usable_latency(const std::string& feed) const;
+  void overrule_unusable_latency(LocalTime now, const OpenFeed& feed);
   /// The addresses in its file, and those that it remembers.
   [[nodiscard]] std::vector<Address> contacts() const;
   /// Gives a feed what the host remembers.
