@@ -7,7 +7,8 @@
 **Cause.** The seal vouched only for the file's present end, and a copy takes the two at different moments.
 
 **Fix.** Each write ends with a signed line. A file that is longer than its seal is proven by those. One that is shorter, and ends with one,
-is sealed for spans before its end, and `unchecked` with a remark for later ones: nobody can tell it from a file that was cut just there.
+is `unchecked`, with a
+remark (see `cut-record-is-sealed.md`): nobody can tell it from a file that was cut just there.
 Once the node has stopped or gone on to another file, the seal says so, and a short file is `edited`. Renewing the seal less often would
 make short copies rare, but would let the end of a killed node's file be cut unseen.
 

@@ -42,23 +42,34 @@ bool AsRunFiles::File::is_intact() const {
 void AsRunFiles::inherit() {
   const Certificate& own = signer_.certificate;
   const std::vector<Inheritance> earlier = read_inheritances(folder_);
-  Inheritance found;
-  for (const Inheritance& one : earlier) {
-    if (one.signer == own) inherited_ = one;
+  const auto own_list = std::ranges::find(earlier, own, &Inheritance::signer);
+  if (own_list != earlier.end()) {
+    inherited_ = *own_list;
+    return;
   }
-  if (inherited_) return;
+  std::map<fs::path, AsRunSeal> seals;
+  // This node's keys that have had their turn to vouch.
+  std::vector<Certificate> keys;
   for (const fs::path& path : as_run_files_in(folder_)) {
     const std::optional<AsRunSeal> seal = read_seal(path);
     if (!seal) continue;
-    if (seal->signer == own && AsRunName(path).version > 2) {
-      inherited_.emplace();
-      return;
-    }
-    const auto came_too_late = [&](const Inheritance& one) {
-      return one.signer.issued > seal->signer.issued && !one.holds(path, *seal);
+    seals[path] = *seal;
+    if (AsRunName(path).version > 2 && seal->signer.name == own.name &&
+        std::ranges::count(keys, seal->signer) == 0)
+      keys.push_back(seal->signer);
+  }
+  Inheritance found;
+  if (std::ranges::count(keys, own) > 0) seals.clear();
+  for (const auto& [path, seal] : seals) {
+    const auto would_have_listed = [&its = seal.signer](const Certificate& key) {
+      return key.name != its.name || key.issued > its.issued;
     };
-    if (seal->signer != own && std::ranges::none_of(earlier, came_too_late)) {
-      found.files.push_back({path.filename(), seal->intended, size_of(path)});
+    const auto lists_it = [&keys, &file = path, &its = seal](const Inheritance& one) {
+      return std::ranges::count(keys, one.signer) > 0 && one.holds(file, its);
+    };
+    if (seal.signer != own &&
+        (std::ranges::none_of(keys, would_have_listed) || std::ranges::any_of(earlier, lists_it))) {
+      found.files.push_back({path.filename(), seal.intended, size_of(path)});
     }
   }
   if (!found.files.empty()) write_inheritance(folder_, found, signer_);
@@ -104,14 +115,14 @@ void AsRunFiles::point_to(const File& file) {
   if (!file.seal.earlier) return;
   const fs::path path = folder_ / file.seal.earlier->name;
   std::optional<AsRunSeal> seal = read_seal(path);
-  if (!seal || AsRunName(path).version < 3 || seal->signer != signer_.certificate ||
-      !seal->later.empty()) {
-    return;
-  }
+  if (!seal || AsRunName(path).version < 3 || !seal->later.empty()) return;
+  const Credentials sealer =
+      seal->signer == signer_.certificate ? signer_ : former_signer_.value_or(signer_);
+  if (seal->signer != sealer.certificate) return;
   seal->later = file.path.filename();
   // One that came from a backup may be shorter or longer than its seal.
   seal->is_closed = seal->is_closed || File{path, *seal}.is_intact();
-  write_seal(path, *seal, signer_);
+  write_seal(path, *seal, sealer);
 }
 
 void AsRunFiles::write(File& file, const std::vector<const NodeEntry*>& entries) {
@@ -149,6 +160,13 @@ void AsRunFiles::append(std::span<const NodeEntry> entries) {
   fs::create_directories(folder_);
   if (!inherited_) inherit();
   for (const auto& [day, its_entries] : days) write(file_for(day), its_entries);
+}
+
+void AsRunFiles::change_key(const Credentials& signer) {
+  close();
+  const Credentials former = signer_;
+  *this = AsRunFiles(folder_, signer);
+  former_signer_ = former;
 }
 
 void AsRunFiles::close() {

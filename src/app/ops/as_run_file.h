@@ -24,6 +24,8 @@ class AsRunFiles {
   void append(std::span<const NodeEntry> entries);
   /// Says in their seals that the open files are finished, as far as the disk lets it.
   void close();
+  /// Closes them, and goes on in new ones.
+  void change_key(const Credentials& signer);
 
  private:
   struct File {
@@ -42,6 +44,8 @@ class AsRunFiles {
 
   std::filesystem::path folder_;
   Credentials signer_;
+  /// Kept to say in its last files' seals which follow them.
+  std::optional<Credentials> former_signer_;
   /// Set once the folder has been looked through.
   std::optional<Inheritance> inherited_;
   std::map<std::string, File> days_;

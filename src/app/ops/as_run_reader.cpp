@@ -222,13 +222,13 @@ class FolderReader {
     } else {
       check_neighbours(path, seal);
     }
-    // An entry is written when it ends, so those that are lacking may begin this much earlier.
-    const UtcTime whole_until = reach - 2 * kEntryPeriod;
-    if (agreement == Agreement::kShortCopy && span_.to > whole_until && span_.from <= seal.reach) {
+    // Entries can come hours late, so those that are lacking may be of any earlier time.
+    if (agreement == Agreement::kShortCopy && span_.from <= seal.reach) {
       reading_.proof = std::max(reading_.proof, Proof::kUnchecked);
-      remark(path, fmt::format("it was copied while {} wrote it, or cut: it is sealed until {}, "
-                               "and went on until {}",
-                               signer.name, utc_text(whole_until), utc_text(seal.reach)));
+      remark(path,
+             fmt::format(
+                 "it was copied while {} wrote it, or cut: it ends at {}, and went on until {}",
+                 signer.name, utc_text(reach), utc_text(seal.reach)));
     }
     if (std::ranges::count(reading_.signers, signer.name) == 0) {
       reading_.signers.push_back(signer.name);

@@ -14,7 +14,7 @@ enum class Proof : std::uint8_t {
   /// It is as a node of these feeds wrote it.
   kSealed,
   /// It agrees with its seal as far as it goes, but the sealer cannot be checked, or the copy stops
-  /// short of the span's end.
+  /// short of its seal.
   kUnchecked,
   /// It is from a release that made no seals.
   kUnsealed,

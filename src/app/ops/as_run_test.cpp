@@ -259,13 +259,14 @@ TEST_F(AsRunTest, TheManualsBackupAndRestoreWorkBesideARunningNode) {
   running.append(std::vector{entry("lima", kPlayedEntry, 2s, 4s)});
   // NOLINTBEGIN(cert-env33-c,concurrency-mt-unsafe,bugprone-command-processor)
   ASSERT_EQ(std::system(lines[0].c_str()), 0);
+  fs::rename(*fs::directory_iterator(root_ / "BACKUP"), root_ / "BACKUP/NEWEST");
   running.append(std::vector{entry("lima", kPlayedEntry, 4s, 6s)});
   const fs::path lost = file_of("STATE/as-run", "2027-06-14.1");
   ASSERT_TRUE(fs::remove(lost) && fs::remove(seal_path(lost)));
   EXPECT_NE(std::system(lines[1].c_str()), -1);
   // NOLINTEND(cert-env33-c,concurrency-mt-unsafe,bugprone-command-processor)
   running.append(std::vector{entry("lima", kPlayedEntry, 6s, 8s)});
-  for (const auto& [folder, frames] : {std::pair{"BACKUP/as-run", 200U}, {"STATE/as-run", 400U}}) {
+  for (const auto& [folder, frames] : {std::pair{"BACKUP/NEWEST", 200U}, {"STATE/as-run", 400U}}) {
     EXPECT_EQ(report(0s, 1h, {folder}).at(0).account.frames_played, frames);
     EXPECT_EQ(reading_.proof, Proof::kSealed);
   }
@@ -294,11 +295,14 @@ TEST_F(AsRunTest, ACopyOfARunningNodesFolderIsSealedAsFarAsItReaches) {
   EXPECT_EQ(reading_.proof, Proof::kSealed);
   EXPECT_EQ(report(-1h, 1h, {"two"}).at(0).account.frames_played, 2500U);
   EXPECT_EQ(reading_.proof, Proof::kUnchecked);
-  EXPECT_THAT(reading_.remarks, testing::ElementsAre(HasSubstr("sealed until")));
+  EXPECT_THAT(reading_.remarks, testing::ElementsAre(HasSubstr("went on until")));
   // A node that starts with either as its record makes it no worse.
-  for (const auto& [folder, until] : {std::pair{"one", 100s}, {"two", -80s}}) {
+  for (const auto& [folder, proof] :
+       {std::pair{"one", Proof::kSealed}, {"two", Proof::kUnchecked}}) {
     write(folder, std::vector{entry("lima", kPlayedEntry, 5s, 10s)});
-    report(-1h, until, {folder});
+    report(-1h, -80s, {folder});
+    EXPECT_EQ(reading_.proof, proof) << "what a copy lacks may be late news of any time";
+    report(1s, 1h, {folder});
     EXPECT_EQ(reading_.proof, Proof::kSealed) << folder;
   }
   running.close();
@@ -315,6 +319,20 @@ TEST_F(AsRunTest, AnotherNodesFileIsNoPartOfANodesRecord) {
   EXPECT_EQ(proof(), Proof::kSealed) << "a folder may gather several nodes' files";
   trust_.node = key_.certificate;
   write("one", match());
+  EXPECT_EQ(proof(), Proof::kEdited);
+  key_ = key_of("main", Role::kSource, 1h);
+  write("one", match());
+  EXPECT_EQ(proof(), Proof::kEdited) << "nor does a renewal make it one";
+}
+
+TEST_F(AsRunTest, TheFileThatFollowsARenewalCannotBeRemovedUnseen) {
+  AsRunFiles running(root_ / "one", key_);
+  running.append(std::vector{entry("lima", kPlayedEntry, 0s, 2s)});
+  running.change_key(key_of("main", Role::kSource, 1h));
+  running.append(std::vector{entry("lima", kGapEntry, 2s, 4s)});
+  ASSERT_EQ(proof(), Proof::kSealed);
+  const fs::path newest = file_of("one", "2027-06-14.2");
+  ASSERT_TRUE(fs::remove(newest) && fs::remove(seal_path(newest)));
   EXPECT_EQ(proof(), Proof::kEdited);
 }
 
@@ -816,6 +834,17 @@ TEST_F(AsRunTest, AllOfAMatchIsOwedThoughNoSourceTellsOfIt) {
   const std::vector<SiteReport> sites = as_run.sites(now_);
   EXPECT_EQ(sites.at(0).account.unrecorded, 32s);
   EXPECT_EQ(as_run.remarks(sites).size(), 2U);
+}
+
+TEST_F(AsRunTest, ARightThatBeganWhileNoSourceRanExcusesNoneOfTheMatch) {
+  AsRun as_run(kStart, kStart + 1min);
+  for (const NodeEntry& named :
+       {claim(kExcludedEntry, -1min, "lima"), claim(kOwedEntry, 18s, "lima", "lima"),
+        entry("main", kOnAirEntry, 18s, 60s), entry("lima", kPlayedEntry, 18s, 60s)}) {
+    as_run.add(named);
+  }
+  as_run.expect_match("final");
+  EXPECT_EQ(as_run.sites(now_).at(0).account.unrecorded, 18s);
 }
 
 TEST_F(AsRunTest, ASourceBackWithAnOldDiskSaysWhatItDoesNotKnow) {

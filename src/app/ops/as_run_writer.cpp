@@ -14,8 +14,7 @@ constexpr Duration kWriteEvery = 1s;
 }  // namespace
 
 AsRunWriter::AsRunWriter(std::filesystem::path folder, const Credentials& signer)
-    : folder_(std::move(folder)),
-      files_(folder_, signer),
+    : files_(std::move(folder), signer),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 std::uint64_t AsRunWriter::add(NodeEntry entry) {
@@ -61,10 +60,7 @@ void AsRunWriter::run(const std::stop_token& stop) {
     const std::optional<Credentials> key = std::exchange(next_key_, {});
     lock.unlock();
 
-    if (key) {
-      files_.close();
-      files_ = AsRunFiles(folder_, *key);
-    }
+    if (key) files_.change_key(*key);
     std::ranges::move(taken, std::back_inserter(batch));
     size_t written = 0;
     std::optional<std::string> trouble;

@@ -31,7 +31,6 @@ class AsRunWriter {
  private:
   void run(const std::stop_token& stop);
 
-  std::filesystem::path folder_;
   /// Only the thread uses it.
   AsRunFiles files_;
   mutable std::mutex mutex_;

@@ -525,8 +525,14 @@ Accountant::Excuses Accountant::excuses_of(const std::string& name, const HostRe
     }
   }
   if (excused_from) excuses.spans.push_back({*excused_from, kAllTime.to});
-  excuses.spans = uncovered(joined(std::move(excuses.spans), 0s),
-                            shared_with(untold_by_sources_, {{kAllTime.from, first_claim}}));
+  std::vector<Span> doubted = shared_with(untold_by_sources_, {{kAllTime.from, first_claim}});
+  // A source that is back cannot say when, in its absence, a right began.
+  for (const UtcTime from : excuses.owed_from) {
+    const auto absence =
+        std::ranges::upper_bound(untold_by_sources_, from - kUnseenPause, {}, &Span::to);
+    if (absence != untold_by_sources_.end() && absence->from < from) doubted.push_back(*absence);
+  }
+  excuses.spans = uncovered(joined(std::move(excuses.spans), 0s), joined(std::move(doubted), 0s));
   return excuses;
 }
 

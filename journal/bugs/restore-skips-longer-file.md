@@ -1,0 +1,13 @@
+# The manual's backup could overwrite the only whole copy
+
+**Found by** an independent check of the record's fixes.
+
+**Showed.** A source came back with an old disk. The restore left its shorter file, and the next backup put that over the whole one.
+
+**Cause.** A file keeps its name while it grows, and the manual used one backup folder.
+
+**Fix.** Each backup goes into a new folder, and after an old disk the report is given the backups too.
+
+**Test.** `AsRunTest.TheManualsBackupAndRestoreWorkBesideARunningNode` runs the manual's lines; no test has the old disk.
+
+**Left.** No command merges a backup into a folder that holds a shorter copy.
