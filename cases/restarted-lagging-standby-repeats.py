@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Two sources have one encoder, the standby's input 3 s behind. The leader is killed. 1.4 s later, while the standby waits for its
+"""Two sources have one encoder, the standby's input 4 s behind. The leader is killed. 1.4 s later, while the standby waits for its
 input to catch up, it is restarted.
 
 Right outcome: a gap, but no picture twice. Control: the standby is not restarted."""
@@ -7,7 +7,7 @@ import sys
 sys.dont_write_bytecode = True
 from rig import *
 control = sys.argv[1:2] == ["control"]
-LAG, SECONDS = 3, 13
+LAG, SECONDS = 4, 13
 feed = frames(clip(SECONDS, mux="-omit_video_pes_length 0"))
 rig = Rig(input="rtp://127.0.0.1:5000")
 sh(f"'{BIN}' keys admit feed.admitting-key source standby 2>&1")

@@ -5,11 +5,11 @@ Right outcome: the second match is in the restored record, and still in the back
 With the argument `control`, the host comes back with an empty disk."""
 import sys
 sys.dont_write_bytecode = True
-import csv, io
+import csv, glob, io
 from rig import *
 CONTROL = sys.argv[1:] == ["control"]
 # From docs/operations.md, "Backup and restore".
-BACK_UP, RESTORE = "cp -a source.state/as-run BACKUP/", "cp -an BACKUP/as-run source.state/"
+BACK_UP, RESTORE = "cp -a source.state/as-run BACKUP/$(date +%s)", "cp -an BACKUP/*/. source.state/as-run/"
 
 
 def report(*what):
@@ -29,7 +29,7 @@ play(feed[300:], udp())
 sh(f"'{BIN}' off-air source.toml")
 time.sleep(20)
 sh(BACK_UP)
-saved = report("BACKUP", "--key", "source.key")
+saved = report(*glob.glob("BACKUP/*"), "--key", "source.key")
 for node in rig.nodes.values():
     node.terminate()
     node.wait()
@@ -40,8 +40,8 @@ sp.run(RESTORE, shell=True)
 for role in rig.nodes:
     rig.start(role)
 time.sleep(5)
-restored = report("source.toml")
+restored = report("source.toml", *glob.glob("BACKUP/*"))
 sp.run(BACK_UP, shell=True)
-again = report("BACKUP", "--key", "source.key")
+again = report(*glob.glob("BACKUP/*"), "--key", "source.key")
 verdict(saved[0] > 800 and saved == restored == again,
         f"frames played, record, exit: the backup {saved}; the node after the restore {restored}; the backup after the next backup {again}")
