@@ -11,7 +11,7 @@ used the old route's jitter.
 The path then keeps its memory and notes a detour. A running clock says how the rise divides; otherwise it is taken to be even.
 
 A queue at rest looks exactly like a route, and taking it for one is wrong by half its length. But a sender adds about a packet in each round trip through a
-queue, so a short one cannot rest long. The wait is a hundred times the rise, from 1.5 to 20 s, and 20 s if the peers remember a queue. **So this edge is
+queue, so a short one cannot rest long. The wait is a hundred times the rise, from 1.5 to 20 s. A queue that the peers remember is [never taken for a route](steady-queues-pass-for-a-route.md). **So this edge is
 not back within 2 s**: 15 ms more each way take about 4 s, and 40 ms about 9. A queue that nobody remembers and that never moves is still taken for a route.
 
 **Tests.** `FeedClockTest.AnEdgeThatRebootsOnALongerRouteLocksWhenNoQueueCouldHaveRestedSoLong` and `ALongerRouteWithMoreJitterKeepsNoEdgeWaitingForGood`.

@@ -24,6 +24,8 @@ constexpr std::array<Proof, 2> kProofs{{{2ms, 7}, {4ms, 12}}};
 constexpr std::ptrdiff_t kLongerAfterQueue = 3;
 /// Jitter alone keeps packets less than twice as far from the bound as from each other.
 constexpr int kWandering = 3;
+/// A direction that has a queue usually shows it by wandering within this time.
+constexpr Duration kQueueShowsWithin = 1s;
 constexpr Duration kStampNoise = 500us;
 
 }  // namespace
@@ -120,10 +122,11 @@ std::optional<Bracket::Reading> Bracket::read(LocalTime now, std::optional<NodeI
   if (most.tightest.size() == 1 && samples_.front().peer != parent) return std::nullopt;
   const Duration width = most.offset + least.offset;
   const Fix gap{most.offset - (width / 2), abs(width) / 2};
-  std::vector<Duration> likely;
-  if (most.before != Bound::Before::kQueued) likely.push_back(most.offset);
-  if (least.before != Bound::Before::kQueued) likely.push_back(-least.offset);
-  if (likely.size() != 1) likely.push_back(gap.offset);
+  std::vector<Fix> likely;
+  if (most.before != Bound::Before::kQueued) likely.push_back({most.offset});
+  if (least.before != Bound::Before::kQueued) likely.push_back({-least.offset});
+  const bool was_clear = likely.size() == 2;
+  if (likely.size() != 1) likely.push_back({gap.offset});
   const bool may_be_step =
       most.before == Bound::Before::kSteppedEvenly && gap.doubt <= kLargestStep;
   for (const auto& [near, needed] : kProofs) {
@@ -133,6 +136,11 @@ std::optional<Bracket::Reading> Bracket::read(LocalTime now, std::optional<NodeI
     if (most.is_floor(least, near, needed)) return Reading{gap, {most.offset, near}, likely};
     if (least.is_floor(most, near, needed)) return Reading{gap, {-least.offset, near}, likely};
   }
+  // A new route may divide the gap anywhere, and would otherwise be taken to be even. Behind queues
+  // the node can wait instead, and their gap is wide enough to hold a clock that is far wrong.
+  if (was_clear && samples_.back().at - samples_.front().at >= kQueueShowsWithin &&
+      !most.wanders_beside(least) && !least.wanders_beside(most))
+    likely.push_back(gap);
   return Reading{gap, gap, likely};
 }
 

@@ -62,9 +62,10 @@ class Bracket {
     Fix gap;
     /// The end of the gap that has proved clear, or else the gap.
     Fix fix;
-    /// Where the truth would lie if a direction that had no queue has none now, or if the route has
-    /// grown evenly. These are no judgement, and only serve to check other evidence.
-    std::vector<Duration> likely;
+    /// Where the truth may well lie: at the end of a direction that had no queue, or anywhere in
+    /// the gap if nothing speaks of a queue. These are no judgement, and only check other
+    /// evidence.
+    std::vector<Fix> likely;
   };
 
   /// `bounds` are on this node's offset from feed time.

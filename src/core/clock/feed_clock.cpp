@@ -87,8 +87,8 @@ void FeedClock::check_recalled(LocalTime now) {
       now > saved.mapping.at + kRecalledFor || locked(now)) {
     return recalled_.reset();
   }
-  const auto agrees = [&](Duration offset) {
-    return abs(offset - saved.mapping.offset_at(now)) <= kLockWithin;
+  const auto agrees = [&](const Bracket::Fix& fix) {
+    return abs(fix.offset - saved.mapping.offset_at(now)) <= fix.doubt + kLockWithin;
   };
   std::vector<Vote> votes = neighbours_.votes(now);
   // A path whose floors are remembered speaks through the bracket, which allows for a queue.
@@ -96,7 +96,7 @@ void FeedClock::check_recalled(LocalTime now) {
     return !vote.peer_is_sure || vote.measured.unevenness > Duration{};
   });
   if (bracket_ ? std::ranges::any_of(bracket_->likely, agrees)
-               : !votes.empty() && agrees(count_votes(std::move(votes)).mapping.offset)) {
+               : !votes.empty() && agrees({count_votes(std::move(votes)).mapping.offset})) {
     estimate_.take(now, saved, "what it knew before it restarted");
     recalled_.reset();
   }

@@ -80,6 +80,15 @@ class FeedClockTest : public testing::TestWithParam<std::uint64_t> {
              (from.id() == node_id(name) ? sawtooth(outward, 6100ms) : 0ns);
     };
   }
+  /// A route, or queues at rest, add these delays to the line of `name`.
+  void delay_line(const std::string& name, Duration inward, Duration outward,
+                  Duration jitter = {}) {
+    cluster->fault = [=, this](const Site& from, const Site& to) -> Duration {
+      if (from.id() != node_id(name) && to.id() != node_id(name)) return 0ns;
+      return (to.id() == node_id(name) ? inward : outward) +
+             from_ms(cluster->network.random.between(0, to_ms(jitter)));
+    };
+  }
   void restart(const std::string& name) {
     cluster->kill(name);
     cluster->start(name);
@@ -102,10 +111,7 @@ class FeedClockTest : public testing::TestWithParam<std::uint64_t> {
   }
   /// Both directions of the line of `name` take `longer`, and up to `jitter` more.
   void lengthen_route(const std::string& name, Duration longer, Duration jitter) {
-    cluster->fault = [=, this](const Site& from, const Site& to) -> Duration {
-      if (from.id() != node_id(name) && to.id() != node_id(name)) return 0ns;
-      return longer + from_ms(cluster->network.random.between(0, to_ms(jitter)));
-    };
+    delay_line(name, longer, longer, jitter);
   }
 
   std::unique_ptr<ClockCluster> cluster;
@@ -394,9 +400,10 @@ TEST_P(FeedClockTest, ASavedEstimateLocksOnceAPeerBearsItOutUnlessItIsOldOrOfAno
     // On this route, nothing else could lock it for many seconds.
     restart_process("edge-1-1", down, 0s, timeline);
     lengthen_route("edge-1-1", 60ms, 0ms);
-    return locks_within("edge-1-1", 1500ms) && std::abs(ms_between("edge-1-1", "edge-0-0")) < 1;
+    return locks_within("edge-1-1", 1500ms);
   };
   EXPECT_TRUE(is_locked_after(10s, ClockCluster::kTimeline));
+  EXPECT_NEAR(ms_between("edge-1-1", "edge-0-0"), 0, 1);
   EXPECT_FALSE(is_locked_after(60s, ClockCluster::kTimeline));
   EXPECT_FALSE(is_locked_after(1s, TimelineId{5}));
 }
@@ -421,6 +428,55 @@ TEST_P(FeedClockTest, AnEdgeThatRebootsOnALongerRouteLocksWhenNoQueueCouldHaveRe
     EXPECT_LT(cluster->run(within), 4) << to_ms(longer);
     EXPECT_TRUE(host("edge-1-1").locked()) << to_ms(longer);
     EXPECT_LT(cluster->run(30s), 4) << to_ms(longer);
+    expect_undisturbed();
+  }
+}
+
+TEST_P(FeedClockTest, RememberedQueuesAtRestAreNeverTakenForARoute) {
+  for (const Duration jitter : {0ms, 5ms, 20ms}) {
+    for (const Duration since : {2s, 6s, 12s}) {
+      SCOPED_TRACE(testing::Message() << to_ms(jitter) << " ms for " << to_seconds(since) << " s");
+      start({.edges_per_region = 3, .unevenness = 0});
+      delay_line("edge-1-1", 200ms, 50ms, jitter);
+      cluster->run(since);
+      restart("edge-1-1");
+      EXPECT_LT(cluster->run(60s), kGateMs / 2);
+      delay_line("edge-1-1", 0ms, 0ms);
+      EXPECT_TRUE(locks_within("edge-1-1", 5s));
+      EXPECT_LT(cluster->run(10s), kGateMs / 2);
+    }
+  }
+}
+
+TEST_P(FeedClockTest, ASavedEstimateLocksAnywhereBetweenTheBoundsOfANewRoute) {
+  for (const auto& [inward, outward] : {std::pair(30ms, 50ms), {50ms, 30ms}, {20ms, 120ms}}) {
+    SCOPED_TRACE(to_ms(inward));
+    start({.edges_per_region = 3, .unevenness = 0});
+    delay_line("edge-1-1", inward, outward);
+    restart_process("edge-1-1", 500ms, 0s, ClockCluster::kTimeline);
+    // Setting up a link and measuring it take a few round trips.
+    EXPECT_TRUE(locks_within("edge-1-1", 1500ms + (4 * (inward + outward))));
+    EXPECT_LT(cluster->run(60s), 4);
+    expect_undisturbed();
+  }
+}
+
+TEST_P(FeedClockTest, RememberedQueuesDoNotBearOutAWrongSavedEstimateThatLiesBetweenThem) {
+  for (const Duration lost : {30ms, -30ms}) {
+    start({.edges_per_region = 3, .unevenness = 0});
+    delay_line("edge-1-1", 200ms, 50ms, 10ms);
+    cluster->run(6s);
+    restart_process("edge-1-1", 0s, lost, ClockCluster::kTimeline);
+    EXPECT_LT(cluster->run(30s), kGateMs / 2) << to_ms(lost);
+  }
+}
+
+TEST_P(FeedClockTest, ASavedEstimateOutsideTheBoundsOfANewRouteIsNeverPlayedBy) {
+  for (const Duration lost : {60ms, -60ms}) {
+    start({.edges_per_region = 3, .unevenness = 0});
+    delay_line("edge-1-1", 40ms, 40ms);
+    restart_process("edge-1-1", 0s, lost, ClockCluster::kTimeline);
+    EXPECT_LT(cluster->run(15s), 4) << to_ms(lost);
     expect_undisturbed();
   }
 }

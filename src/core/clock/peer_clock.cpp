@@ -78,7 +78,7 @@ bool PeerClock::add(const Exchange& exchange, std::optional<Duration> expected) 
     return is_rerouted;
   }
   check(exchange);
-  if (batch_.size() >= kLeastToFind) note_queues();
+  note_queues(exchange);
   if (batch_.size() < batch_size()) return is_rerouted;
   const bool had_detour = path_.detour.has_value();
   track();
@@ -97,10 +97,13 @@ bool PeerClock::find_route(std::optional<Duration> expected) {
                : kRouteAfter;
   const std::optional<RouteWatch::Route> route = route_.steady_for(span, line());
   if (!route) return false;
+  // A full buffer, or a sender at the limit of its window, holds a queue at rest for any time.
+  const bool remembers_queue = path_.longest_queue > kShortestQueue;
   // A queue's rise and fall is lost in heavy jitter. But no queue brings such jitter to both ways.
-  const bool may_be_queue = route->jitter > std::max(kShortestQueue, rise * kSwingOfQueue) &&
-                            route->jitter < 2 * path_.jitter;
-  if (may_be_queue && !is_tracking() && !expected) return false;
+  const bool may_hide_queue = route->jitter > std::max(kShortestQueue, rise * kSwingOfQueue) &&
+                              route->jitter < 2 * path_.jitter;
+  // Only a clock can say how queues divide between the directions.
+  if ((remembers_queue || may_hide_queue) && !is_tracking() && !expected) return false;
 
   // What the line's offset lacks.
   const Delays risen = route->floors - floors();
@@ -110,6 +113,7 @@ bool PeerClock::find_route(std::optional<Duration> expected) {
   path_.jitter = route->jitter;
   path_.was_busy = is_busy_;
   path_.outward_queued = path_.back_queued = false;
+  path_.longest_queue = 0;
   route_ = {};
   unsettled_ = 0;
   return true;
@@ -120,13 +124,19 @@ double PeerClock::lack_of_line(Duration expected) const {
 }
 
 // For a restart, which may come at any moment.
-void PeerClock::note_queues() {
-  const Delays heights = least_of(std::span(batch_).last(kLeastToFind)) - floors();
-  const double near = tolerance(kLeastToFind);
-  path_.outward_queued = heights.outward > near;
-  path_.back_queued = heights.back > near;
-  const double queue = (least_of(std::span(batch_).last(1)) - floors()).sum();
-  path_.longest_queue = heights.sum() > near ? std::max(path_.longest_queue, queue) : 0;
+void PeerClock::note_queues(const Exchange& latest) {
+  // One exchange can show that a queue has begun, but not where it is or that it has gone.
+  bool is_queued = met_queue(latest);
+  if (batch_.size() >= kLeastToFind) {
+    const Delays heights = least_of(std::span(batch_).last(kLeastToFind)) - floors();
+    const double near = tolerance(kLeastToFind);
+    path_.outward_queued = heights.outward > near;
+    path_.back_queued = heights.back > near;
+    is_queued = is_queued || heights.sum() > near;
+    if (heights.sum() <= near) path_.longest_queue = 0;
+  }
+  if (is_queued)
+    path_.longest_queue = std::max(path_.longest_queue, (least_of({&latest, 1}) - floors()).sum());
 }
 
 // With no line to go by, the round trip still shows how much queue there is, but not where.

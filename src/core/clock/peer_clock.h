@@ -10,7 +10,8 @@
 //   one on its floor                  that one gives the time, however long the other's queue is
 //   both calm, and as far above       the route is longer, and both still give the time
 //   both calm at other heights        the oscillator says what the new route's floors are
-//   steady for long, in any jitter    a new route; with no time to go by, it is taken to be even
+//   steady for long, in any jitter    a new route; with no time to go by, it is taken to be even,
+//                                     unless a queue is remembered
 //   otherwise                         the oscillator runs on alone
 //
 // A round trip does not depend on either clock, so the floors' sum is known exactly, and is what
@@ -103,7 +104,7 @@ class PeerClock {
   [[nodiscard]] double lack_of_line(Duration expected) const;
   void search(std::optional<Duration> expected);
   void check(const Exchange& exchange);
-  void note_queues();
+  void note_queues(const Exchange& latest);
   void track();
   void lower_floors();
   /// `predicted` is what the line's offset lacks by better evidence than this batch, if any.

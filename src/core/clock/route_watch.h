@@ -15,7 +15,7 @@
 
 namespace lockstep {
 
-/// Traffic never holds a queue at one length for this long, so such a delay belongs to the route.
+/// Traffic seldom holds a queue at one length for this long, so such a delay may be the route's.
 inline constexpr Duration kRouteAfter = 20s;
 
 class RouteWatch {
