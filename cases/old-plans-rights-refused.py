@@ -56,6 +56,8 @@ paris = { status.listen = 7085 }
 feeds = ["final"]
 to = ["oslo", "rome"]
 """)
+if "LOCKSTEP_OLD" not in os.environ:
+    verdict(False, "could not judge: LOCKSTEP_OLD must name the program of f0c82e3")
 NEW, BIN = BIN, os.path.abspath(os.environ["LOCKSTEP_OLD"])
 HOSTS = "source", "north", "south", "oslo", "rome"
 run("plan", "cup.toml")

@@ -136,7 +136,7 @@ time, gives the same figures, so each test in real time was run under it. The pr
 | a reload's input; a match's availability | They took the first stall for the input's, and wanted 90% whatever the machine did | They allow what the witness saw |
 
 Left as they are: the `hosts` tests want half a second unbroken, and wait two minutes for it, so they fail only if such stalls last that long. One test of the
-kernel's networks failed once, on a frame lost in a stall that was measured at just under the 7 ms that excuses one. The limit was not moved.
+kernel's networks failed once, on a frame lost in a stall that was measured at just under the 7 ms that excuses one. The site's rig failed so too, once, and the region's wall once showed a stall of the source as a second incident. No limit was moved.
 
 Each pass in real time now starts after ten seconds without a stall, and says how much time the host took.
 
