@@ -40,7 +40,7 @@ sp.run(RESTORE, shell=True)
 for role in rig.nodes:
     rig.start(role)
 time.sleep(5)
-restored = report("source.toml", *glob.glob("BACKUP/*"))
+restored = report("source.toml")
 sp.run(BACK_UP, shell=True)
 again = report(*glob.glob("BACKUP/*"), "--key", "source.key")
 verdict(saved[0] > 800 and saved == restored == again,

@@ -4,4 +4,4 @@
 
 **Cause.** Not traced beyond the takeover's timing.
 
-**No fix has been tried.** `cases/lead-returns-in-a-burst.py` shows it, as an expected failure.
+**No fix has landed.** `cases/lead-returns-in-a-burst.py` shows it, as an expected failure.

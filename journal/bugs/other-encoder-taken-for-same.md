@@ -4,4 +4,4 @@
 
 **Cause.** One equal first packet passes for the same encoder.
 
-**No fix has been tried.** `cases/other-encoder-taken-for-same.py` shows it, as an expected failure.
+**No fix has landed.** `cases/other-encoder-taken-for-same.py` shows it, as an expected failure.

@@ -11,3 +11,6 @@
 **Test.** `AsRunTest.TheManualsBackupAndRestoreWorkBesideARunningNode` runs the manual's lines; no test has the old disk.
 
 **Left.** No command merges a backup into a folder that holds a shorter copy.
+
+**Half of it is open.** No backup is overwritten any more. But an independent check pointed out that the node's own record still lacks the match after a restore onto an old disk, and that
+reading the backups beside it is an instruction and no fix. The case follows the manual's new commands, keeps its demand, and is an expected failure.
