@@ -53,6 +53,27 @@ TEST_F(HandoverTest, TheSameEncoderContinuesFromTheFirstHoleWithTheSameNumbers) 
   EXPECT_FALSE(handover.discontinuity);
 }
 
+TEST(Handover, OnlyAWholeFrameShowsThatALateInputHasTheLeadersEncoder) {
+  const Bytes leaders = ts::TestStream().next_frame();
+  const auto is_taken_for_the_same = [&](const Bytes& ours) {
+    Intake intake;
+    Shadow shadow{intake};
+    shadow.add(std::make_shared<Frame>(Frame{.capture = kZero, .bytes = leaders}));
+    shadow.add(std::make_shared<Frame>(Frame{.number = 1, .capture = kZero + 3s}));
+    const LocalTime now{3s};
+    intake.begin_frame(now, now, false);
+    intake.add_bytes(now, ours, false);
+    intake.end_frame(now, {});
+    shadow.catch_up();
+    EXPECT_EQ(shadow.lag(kZero).has_value(), shadow.has_shared_encoder());
+    return shadow.has_shared_encoder();
+  };
+  Bytes with_the_same_headers = leaders;
+  with_the_same_headers.back() ^= 1U;
+  EXPECT_TRUE(is_taken_for_the_same(leaders));
+  EXPECT_FALSE(is_taken_for_the_same(with_the_same_headers));
+}
+
 TEST(Handover, StampsTellTwoEncodersApartWithoutFramesOfTheSameMoments) {
   const auto differs_if_ours_begins_at = [](ts::Ticks first_dts) {
     Intake intake;

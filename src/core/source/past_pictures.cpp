@@ -18,7 +18,7 @@ void PastPictures::add(const Frame& frame, ByteView bytes) {
   const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
   if (!stamp) return;
   pictures_.insert(std::ranges::upper_bound(pictures_, frame.capture, {}, &Picture::capture),
-                   {frame.capture, *stamp, hash_of_head(bytes)});
+                   {frame.capture, *stamp, hash_of_head(bytes), ts::hash_of(bytes)});
   while (pictures_.size() > kMostPictures ||
          pictures_.front().capture < pictures_.back().capture - kMemory) {
     pictures_.pop_front();
@@ -28,7 +28,7 @@ void PastPictures::add(const Frame& frame, ByteView bytes) {
 std::optional<FeedTime> PastPictures::find(ByteView bytes) const {
   if (!ts::picture_stamp(bytes)) return std::nullopt;
   const auto newest_first = std::views::reverse(pictures_);
-  const auto found = std::ranges::find(newest_first, hash_of_head(bytes), &Picture::hash);
+  const auto found = std::ranges::find(newest_first, ts::hash_of(bytes), &Picture::whole_hash);
   return found == newest_first.end() ? std::nullopt : std::optional(found->capture);
 }
 
@@ -40,8 +40,9 @@ bool PastPictures::covers(ByteView bytes) const {
     // Stamps that run ahead of the clock have jumped, and hold no pictures.
     return into > 0s && into < step && step < after.capture - before.capture + kLongestHoldUp;
   };
-  return stamp &&
-         (find(bytes) || std::ranges::adjacent_find(pictures_, lies_between) != pictures_.end());
+  return stamp && (std::ranges::find(pictures_, hash_of_head(bytes), &Picture::head_hash) !=
+                       pictures_.end() ||
+                   std::ranges::adjacent_find(pictures_, lies_between) != pictures_.end());
 }
 
 bool PastPictures::may_precede(ByteView bytes) const {

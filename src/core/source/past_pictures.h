@@ -20,7 +20,8 @@ class PastPictures {
   void add(const Frame& frame, ByteView bytes);
   void clear() { pictures_.clear(); }
 
-  /// The capture time that the feed gave the picture with which `bytes` begin.
+  /// The capture time that the feed gave the frame with just these bytes. A first packet may hold
+  /// only headers, which two encoders with the same settings have in common.
   [[nodiscard]] std::optional<FeedTime> find(ByteView bytes) const;
   /// Whether the feed has carried that picture, or has gone past its place.
   [[nodiscard]] bool covers(ByteView bytes) const;
@@ -31,8 +32,9 @@ class PastPictures {
   struct Picture {
     FeedTime capture;
     ts::Ticks stamp;
-    /// Of its first packet.
-    size_t hash;
+    /// Of its first packet, by which it is known while it is still arriving, or damaged.
+    size_t head_hash;
+    size_t whole_hash;
   };
 
   /// By capture time.
