@@ -130,5 +130,26 @@ TEST_P(Lagging, TheFeedComesToFollowTheInputThatLeads) {
   EXPECT_NEAR(to_ms(moved), to_ms(std::max<Duration>(lag_, -800ms)), lag_ < -800ms ? 200 : 5);
 }
 
+class FarAhead : public Lagging {};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, FarAhead, testing::Values(2000, 2500));
+
+TEST_P(FarAhead, ASourceThatHasLedBeforeTakesOverWithNoLossAndNoBurst) {
+  site_.source_distance = 45ms;
+  site_.run_until(kFails);
+  site_.source.frozen_until = site_.network.now + 4s;
+  site_.run_until(kFails + 550);
+  site_.isolate(site_.standby);
+  const std::vector<FramePtr>& played = site_.edge.played;
+  const size_t before = played.size();
+  EXPECT_EQ(finish().steps_back, 0);
+  const std::vector<Bytes>& input = site_.source.input;
+  const auto next = std::ranges::find(input, played.at(before)->bytes);
+  EXPECT_EQ(static_cast<std::ptrdiff_t>(played.size() - before), input.end() - next);
+  Duration shortest = kForever;
+  for (size_t at = before; at + 3 < played.size(); ++at)
+    shortest = std::min(shortest, played[at + 3]->capture - played[at]->capture);
+  EXPECT_GT(to_ms(shortest), to_ms(kFrameTime));
+}
+
 }  // namespace
 }  // namespace lockstep::test::races

@@ -219,7 +219,11 @@ bool Source::advance(LocalTime now, bool may_lead) {
     // Until a twin is found, the leader's input may be seconds behind ours.
     const bool may_be_ahead =
         context_.feed.has_epoch() && !is_own_epoch() && !shadow_.shares_encoder();
-    if (!may_be_ahead) intake_.drop_before(overdue, oldest_needed(intake_, shadow_));
+    // An input that is ahead is overdue that much later, and until then landmarks may name it.
+    const Duration lag =
+        clock_.has_mapping() ? shadow_.lag(publisher_.input_zero(now)).value_or(0ms) : 0ms;
+    if (!may_be_ahead)
+      intake_.drop_before(overdue + std::min<Duration>(lag, 0ms), oldest_needed(intake_, shadow_));
     intake_.drop_before(overdue - kLongestHoldUp, intake_.end_serial());
   }
   return std::exchange(changed_epoch_, false);
