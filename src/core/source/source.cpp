@@ -212,6 +212,11 @@ bool Source::advance(LocalTime now, bool may_lead) {
     understudy_.advance(now, publisher_.input_zero(now),
                         may_lead && first_locked_at_ <= now - kTimeToSettle);
   }
+  drop_old_input(now);
+  return std::exchange(changed_epoch_, false);
+}
+
+void Source::drop_old_input(LocalTime now) {
   const LocalTime overdue = now - publisher_.latency() - 500ms;
   if (context_.leading) {
     intake_.drop_before(overdue - publisher_.delay_of_input(), publisher_.next_serial());
@@ -226,7 +231,6 @@ bool Source::advance(LocalTime now, bool may_lead) {
       intake_.drop_before(overdue + std::min<Duration>(lag, 0ms), oldest_needed(intake_, shadow_));
     intake_.drop_before(overdue - kLongestHoldUp, intake_.end_serial());
   }
-  return std::exchange(changed_epoch_, false);
 }
 
 std::optional<std::string_view> Source::watch_leader(LocalTime now) {

@@ -66,6 +66,7 @@ class Source : EventSink {
   void report(Event event) override;
   /// Hears the leader's numbers, and tells other sources ours.
   void share_numbers(LocalTime now);
+  void drop_old_input(LocalTime now);
   /// Returns the reason to lead, if there is one.
   std::optional<std::string_view> watch_leader(LocalTime now);
   [[nodiscard]] bool is_own_epoch() const;
