@@ -347,6 +347,23 @@ TEST_F(FeedsTest, AWithdrawnRightEndsTheFeedAtOnceAndIsNoFault) {
   EXPECT_TRUE(plays(rome, "a")) << rome.log();
 }
 
+TEST_F(FeedsTest, TheSourceLearnsOfEveryFrameThatASitePlayedBeforeItsRightEnded) {
+  Rights rights{.grants = {{"a", {"oslo", "rome"}}}};
+  state_rights(rights);
+  settle();
+  for (const auto& [name, edge] : {std::pair{"oslo", &oslo}, {"rome", &rome}}) {
+    network.run_for(2500ms);
+    rights.withdraw("a", name);
+    state_rights(rights);
+    network.run_for(10s);
+    const ClusterSnapshot cluster = lyon.program.cluster(*lyon.node.feed("a"));
+    const auto site = std::ranges::find(cluster.sites, name, &SiteView::name);
+    ASSERT_NE(site, cluster.sites.end());
+    EXPECT_GT(edge->played["a"].size(), 100U);
+    EXPECT_EQ(site->tally.frames_played, edge->played["a"].size()) << name;
+  }
+}
+
 TEST_F(FeedsTest, ANewTableOfRightsReachesAnEdgeThatHasNoneInFewCopies) {
   network.loss = 0.05;
   network.tamper = [](Datagram& datagram) {

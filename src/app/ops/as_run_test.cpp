@@ -862,6 +862,18 @@ TEST_F(AsRunTest, ASourceBackWithAnOldDiskSaysWhatItDoesNotKnow) {
                                              "2027-06-14T23:59:50.000Z to 2027-06-15T00:00:20")));
 }
 
+TEST_F(AsRunTest, NamesHarmToTheInputThatCostNoPicture) {
+  AsRun as_run(kStart, kStart + 1min);
+  NodeEntry fault = claim(kInputFaultEntry, 5s, "", "continuity errors: 6");
+  fault.entry.to += 3s;
+  for (const NodeEntry& named :
+       {entry("main", kOnAirEntry, 0s, 60s), entry("lima", kPlayedEntry, 0s, 60s), fault}) {
+    as_run.add(named);
+  }
+  EXPECT_THAT(as_run.remarks(as_run.sites(now_)),
+              testing::ElementsAre(HasSubstr("damaged before main (continuity errors: 6)")));
+}
+
 TEST_F(AsRunTest, GivesEachSitesBytesAndLeastTimeToSpare) {
   std::vector<NodeEntry> entries = match();
   for (const auto& [from, spare] : {std::pair{0s, 300ms}, {60s, 200ms}, {120s, 100ms}}) {
