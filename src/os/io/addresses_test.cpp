@@ -198,6 +198,13 @@ TEST_P(EachTransport, AListenerAnswersFromTheAddressThatWasCalled) {
   EXPECT_TRUE(flows(output, input));
 }
 
+TEST_P(EachTransport, AListeningOutputSendsFromTheAddressThatWasCalled) {
+  if (!has_connection()) GTEST_SKIP() << "only an output with connections can listen";
+  TestOutputs output({listening("", "open=1")});
+  TestInput input(calling("127.0.0.9", "localaddr=127.0.0.5"));
+  EXPECT_TRUE(flows(output, input));
+}
+
 TEST_P(EachTransport, EachLegAndOutputHasANameOfItsOwn) {
   TestInput input(calling("127.0.0.1", "localaddr=127.0.0.5"),
                   calling("127.0.0.1", "localaddr=127.0.0.6"));
