@@ -108,7 +108,8 @@ void add_control_commands(CLI::App& app) {
                                        RecordKind::kPin, true, "EDGE"),
                        "RELAY", set.arguments().relay);
   set.add_control("unpin", "Let an edge choose its relay again", RecordKind::kPin, false, "EDGE");
-  set.add_control("ban", "Have nodes use a relay only as a last resort", RecordKind::kBan, true, "RELAY");
+  set.add_control("ban", "Have nodes use a relay only as a last resort", RecordKind::kBan, true,
+                  "RELAY");
   set.add_control("unban", "Let nodes use a relay again", RecordKind::kBan, false, "RELAY");
   set.add_scope(
          set.add("latency", "Change the latency at all sites, at one frame", "SOURCE.toml",

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <random>
 
+#include "os/net/control_message.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep::io {
@@ -27,14 +28,6 @@ Address next_port(Address address) {
   return address;
 }
 
-template <class Value>
-void add_control(msghdr& message, int level, int kind, const Value& value) {
-  message.msg_controllen = CMSG_SPACE(sizeof value);
-  auto* control = static_cast<cmsghdr*>(message.msg_control);
-  *control = {.cmsg_len = CMSG_LEN(sizeof value), .cmsg_level = level, .cmsg_type = kind};
-  std::memcpy(CMSG_DATA(control), &value, sizeof value);
-}
-
 /// The default Address as `from` leaves it to the kernel. Returns false if the socket is full.
 bool send_from(const UdpSocket& socket, const Address& from, const Address& to, ByteView bytes) {
   SocketAddress name(to, socket.family());
@@ -46,15 +39,7 @@ bool send_from(const UdpSocket& socket, const Address& from, const Address& to, 
                  .msg_iov = &buffer,
                  .msg_iovlen = 1,
                  .msg_control = control.data()};
-  if (from.is_v4()) {
-    in_pktinfo source{};
-    std::memcpy(&source.ipi_spec_dst, &from.ip[12], sizeof source.ipi_spec_dst);
-    add_control(message, IPPROTO_IP, IP_PKTINFO, source);
-  } else if (from != Address{}) {
-    in6_pktinfo source{};
-    std::memcpy(&source.ipi6_addr, from.ip.data(), from.ip.size());
-    add_control(message, IPPROTO_IPV6, IPV6_PKTINFO, source);
-  }
+  if (from != Address{}) add_source(message, {from});
   return sendmsg(socket.descriptor(), &message, MSG_DONTWAIT) >= 0 || errno != EAGAIN;
 }
 

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "core/base/ensure.h"
+#include "os/net/control_message.h"
 #include "os/net/os_clock.h"
 #include "os/net/segmentation.h"
 
@@ -18,30 +19,6 @@ constexpr size_t kMostSidings = 8192;
 constexpr Duration kReviewEvery = 5s;
 /// Time for a card to take a burst. What has waited longer would only delay its own repair.
 constexpr Duration kLongestWait = 100ms;
-
-template <class T>
-void add_control(msghdr& header, int level, int type, const T& value) {
-  auto* control =
-      reinterpret_cast<cmsghdr*>(static_cast<char*>(header.msg_control) + header.msg_controllen);
-  control->cmsg_len = CMSG_LEN(sizeof value);
-  control->cmsg_level = level;
-  control->cmsg_type = type;
-  std::memcpy(CMSG_DATA(control), &value, sizeof value);
-  header.msg_controllen += CMSG_SPACE(sizeof value);
-}
-
-void add_source(msghdr& header, const Origin& origin) {
-  const Address& from = origin.address;
-  if (from.is_v4()) {
-    in_pktinfo source{.ipi_ifindex = static_cast<int>(origin.interface_index)};
-    std::memcpy(&source.ipi_spec_dst, &from.ip[12], sizeof source.ipi_spec_dst);
-    add_control(header, IPPROTO_IP, IP_PKTINFO, source);
-  } else {
-    in6_pktinfo source{.ipi6_ifindex = origin.interface_index};
-    std::memcpy(&source.ipi6_addr, from.ip.data(), from.ip.size());
-    add_control(header, IPPROTO_IPV6, IPV6_PKTINFO, source);
-  }
-}
 
 }  // namespace
 
