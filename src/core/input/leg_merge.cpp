@@ -10,7 +10,7 @@ namespace lockstep::io {
 namespace {
 
 constexpr Duration kSilence = 300ms;
-/// A leg that is further ahead or behind than this is taken for another stream.
+/// A leg that is further ahead or behind than this is not lined up.
 constexpr Duration kMemory = 1s;
 /// An earlier leg must have worked this long before a fallback gives way, which costs a picture.
 constexpr Duration kSteadyFor = 2s;
@@ -18,19 +18,19 @@ constexpr size_t kMostRemembered = 32'768;
 /// How many datagrams a new leader may have lost at its very start.
 constexpr std::int64_t kRoomBeforeFirst = 64;
 
-bool find_anchor(ts::Anchors& anchors, ByteView bytes) {
-  bool has_anchor = false;
+std::optional<size_t> find_picture(ts::Anchors& anchors, ByteView bytes) {
+  std::optional<size_t> picture;
   ts::for_each_packet(bytes, [&](const ts::Packet& packet) {
     if (packet.bytes()[0] != ts::kSyncByte) return;
     anchors.note(packet);
-    has_anchor |= anchors.is_anchor(packet);
+    if (anchors.is_anchor(packet)) picture = ts::hash_of(packet.payload());
   });
-  return has_anchor;
+  return picture;
 }
 
 }  // namespace
 
-LegMerge::LegMerge(size_t legs) : legs_(legs), anchors_(legs) {
+LegMerge::LegMerge(size_t legs) : legs_(legs), anchors_(legs), trail_(legs) {
   ensure(legs >= 1 && legs <= kMostLegs, "an input has from one to four legs");
 }
 
@@ -51,8 +51,9 @@ void LegMerge::add(LocalTime now, size_t index, Chunk chunk) {
   leg.count += 1 + static_cast<std::int64_t>(chunk.lost);
   const size_t hash = ts::hash_of(chunk.bytes);
   if (chunk.join == Join::kNewSender) anchors_[index] = {};
-  const bool has_anchor = find_anchor(anchors_[index], chunk.bytes);
-  Datagram datagram{leg.count, hash, has_anchor, std::move(chunk)};
+  const std::optional<size_t> picture = find_picture(anchors_[index], chunk.bytes);
+  if (picture) leg.trails = trail_.follow(index, *picture);
+  Datagram datagram{leg.count, hash, picture, std::move(chunk)};
 
   if (leg.offset && place(now, leg, datagram)) {
     line_up_others_at(now, hash, leg.count + *leg.offset);
@@ -60,7 +61,11 @@ void LegMerge::add(LocalTime now, size_t index, Chunk chunk) {
   }
   if (std::exchange(leg.offset, std::nullopt)) leg.waits_whole = false;
   keep_waiting(now, leg, std::move(datagram));
-  if (const auto same = numbers_.find(hash); same != numbers_.end())
+  const bool has_passed = picture && leg.trails == true;
+  if (has_passed) leg.trailed_at = now;
+  // A leg that comes back with its own old pictures is a clip that starts again.
+  if (const auto same = numbers_.find(hash);
+      same != numbers_.end() && (has_passed || now < known_.at(same->second).since + kMemory))
     line_up(now, leg, leg.count, same->second);
 }
 
@@ -68,26 +73,31 @@ bool LegMerge::place(LocalTime now, Leg& leg, Datagram& datagram) {
   const std::int64_t number = datagram.count + leg.offset.value();
   if (const auto known = known_.find(number); known != known_.end()) {
     leg.is_confirmed = known->second.hash == datagram.hash;
+    leg.lag = now - known->second.since;
     for (Datagram& filler : std::exchange(leg.fillers, {})) {
       const std::int64_t place = filler.count + *leg.offset;
       if (leg.is_confirmed && place >= next_ && !known_.contains(place))
-        hold(now, place, std::move(filler));
+        hold(now, leg, place, std::move(filler));
     }
     return leg.is_confirmed;
   }
   if (number < next_) return !known_.empty() && number > known_.begin()->first;
   const bool fills_hole = held_.upper_bound(number) != held_.end();
   if (!fills_hole || !datagram.chunk.may_hide_loss) {
-    hold(now, number, std::move(datagram));
+    leg.lag = {};
+    hold(now, leg, number, std::move(datagram));
   } else if (leg.is_confirmed) {
     leg.fillers.push_back(std::move(datagram));
   }
   return true;
 }
 
-void LegMerge::hold(LocalTime now, std::int64_t number, Datagram datagram) {
+void LegMerge::hold(LocalTime now, const Leg& leg, std::int64_t number, Datagram datagram) {
   known_.emplace(number, Known{datagram.hash, now});
-  if (datagram.has_anchor) numbers_[datagram.hash] = number;
+  if (datagram.picture) {
+    numbers_[datagram.hash] = number;
+    trail_.extend(now, &leg - legs_.data(), *datagram.picture);
+  }
   // The stream had got this far when the next one came, so a repair does not move its times.
   LocalTime& arrived = datagram.chunk.arrived;
   if (const auto later = held_.upper_bound(number); later != held_.end()) {
@@ -101,7 +111,7 @@ void LegMerge::keep_waiting(LocalTime now, Leg& leg, Datagram datagram) {
   if (leg.waiting.empty() || arrived > leg.waiting.back().chunk.arrived + kSilence) {
     leg.waiting_since = now;
   }
-  if (datagram.has_anchor) leg.waiting_counts[datagram.hash] = datagram.count;
+  if (datagram.picture) leg.waiting_counts[datagram.hash] = datagram.count;
   leg.waiting.push_back(std::move(datagram));
   while (leg.waiting.size() > kMostRemembered ||
          leg.waiting.front().chunk.arrived < arrived - kMemory) {
@@ -132,17 +142,26 @@ void LegMerge::line_up_others_at(LocalTime now, size_t hash, std::int64_t number
   }
 }
 
+bool LegMerge::may_lead(LocalTime now, size_t index) const {
+  const Leg& leg = legs_[index];
+  if (leg.waiting.empty() || now >= leg.heard + kSilence) return false;
+  // Only a picture shows where in the stream it is.
+  return leg.trails ? !*leg.trails
+                    : !trail_.is_ahead_of(index) || now >= leg.waiting_since + kSilence;
+}
+
 void LegMerge::choose_leader(LocalTime now) {
   for (size_t index = 0; index < legs_.size(); ++index) {
     const Leg& leg = legs_[index];
-    if (leg.waiting.empty() || now >= leg.heard + kSilence) continue;
+    if (!may_lead(now, index)) continue;
     // A fallback that stops with the others has nothing to add.
     const LocalTime goes_on_until = leg.waits_whole ? now : leg.heard;
     const auto first_working = std::ranges::find_if(legs_, [goes_on_until](const Leg& other) {
-      return other.offset && goes_on_until < other.heard + kSilence;
+      return other.offset && other.lag < kMemory && goes_on_until < other.heard + kSilence;
     });
     const bool goes_before = index < static_cast<size_t>(first_working - legs_.begin());
-    if (first_working == legs_.end() || (goes_before && now >= leg.waiting_since + kSteadyFor)) {
+    const bool is_steady = now >= std::max(leg.waiting_since, leg.trailed_at) + kSteadyFor;
+    if (first_working == legs_.end() || (goes_before && is_steady)) {
       lead_with(now, index);
       return;
     }
@@ -154,9 +173,10 @@ void LegMerge::lead_with(LocalTime now, size_t index) {
   Leg& leg = legs_[index];
   const Chunk& first = leg.waiting.front().chunk;
   first_join_ = {first.join, first.under_way};
-  if (!leg.waits_whole) {
+  if (!leg.waits_whole || first.arrived <= leg.trailed_at) {
     first_join_ = {Join::kNewSender, true};
-    while (leg.waiting.size() > 1 && leg.waiting.front().chunk.arrived < last_arrival_) {
+    const LocalTime passed = std::max(last_arrival_, leg.trailed_at + 1ns);
+    while (leg.waiting.size() > 1 && leg.waiting.front().chunk.arrived < passed) {
       leg.waiting.pop_front();
     }
   }
@@ -207,10 +227,12 @@ void LegMerge::release_first() {
   ready_.push_back(std::move(chunk));
 }
 
+// The stream's last second is kept while nothing follows it, for a slower leg to go on from.
 void LegMerge::forget(LocalTime now) {
+  trail_.forget(now);
   while (known_.size() > 1 && known_.begin()->first < next_) {
     const auto& [number, oldest] = *known_.begin();
-    if (now < oldest.since + kMemory && known_.size() <= kMostRemembered) break;
+    if (known_.rbegin()->second.since < oldest.since + kMemory && known_.size() <= kMostRemembered) break;
     const auto same = numbers_.find(oldest.hash);
     if (same != numbers_.end() && same->second == number) numbers_.erase(same);
     known_.erase(known_.begin());

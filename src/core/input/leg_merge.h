@@ -10,7 +10,9 @@
 // not its stray losses.
 //
 // A leg that matches no other, such as a second encoder's, is a fallback: it takes over when the
-// others fall silent, and gives way when an earlier one in the list is back.
+// others fall silent, and gives way when an earlier one in the list is back. A leg that is too far
+// behind to fill holes never takes over with what has passed (trail.h). When the others die, it is
+// lined up as it comes to where they ended.
 
 #include <deque>
 #include <map>
@@ -19,6 +21,7 @@
 #include <vector>
 
 #include "core/input/chunk.h"
+#include "core/input/trail.h"
 #include "core/ts/anchors.h"
 
 namespace lockstep::io {
@@ -44,7 +47,8 @@ class LegMerge {
     /// In its leg's own count.
     std::int64_t count = 0;
     size_t hash = 0;
-    bool has_anchor = false;
+    /// The hash of its last anchor's payload, if it has one.
+    std::optional<size_t> picture;
     Chunk chunk;
   };
   struct Leg {
@@ -52,6 +56,10 @@ class LegMerge {
     /// What turns its count into the common number, while it is lined up.
     std::optional<std::int64_t> offset;
     LocalTime heard = kLongAgo;
+    /// Whether another leg was first with its last picture; nothing until it has brought one.
+    std::optional<bool> trails;
+    /// How long after the first it brought the last datagram that was not new.
+    Duration lag{};
     /// Its last datagram is known to be where its count says.
     bool is_confirmed = false;
     /// What it has for a hole since then. A raw leg's count slips at each loss, so these wait until
@@ -61,6 +69,8 @@ class LegMerge {
     std::deque<Datagram> waiting;
     std::unordered_map<size_t, std::int64_t> waiting_counts;
     LocalTime waiting_since{};
+    /// The last of them that began a picture which had passed.
+    LocalTime trailed_at = kLongAgo;
     /// Nothing lies between the first that waits and what the leg brought before, or its start.
     bool waits_whole = true;
   };
@@ -75,11 +85,12 @@ class LegMerge {
 
   /// Returns false if its number belongs to something else.
   bool place(LocalTime now, Leg& leg, Datagram& datagram);
-  void hold(LocalTime now, std::int64_t number, Datagram datagram);
+  void hold(LocalTime now, const Leg& leg, std::int64_t number, Datagram datagram);
   void keep_waiting(LocalTime now, Leg& leg, Datagram datagram);
   /// The leg's datagram with that count has that number.
   void line_up(LocalTime now, Leg& leg, std::int64_t count, std::int64_t number);
   void line_up_others_at(LocalTime now, size_t hash, std::int64_t number);
+  [[nodiscard]] bool may_lead(LocalTime now, size_t index) const;
   void choose_leader(LocalTime now);
   void lead_with(LocalTime now, size_t index);
   [[nodiscard]] bool may_yet_fill(LocalTime now, std::int64_t before) const;
@@ -88,6 +99,7 @@ class LegMerge {
 
   std::vector<Leg> legs_;
   std::vector<ts::Anchors> anchors_;
+  Trail trail_;
   /// The number that goes on next, and those after it that have come.
   std::int64_t next_ = 0;
   std::map<std::int64_t, Chunk> held_;

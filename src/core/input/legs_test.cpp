@@ -129,6 +129,74 @@ TEST_F(TwoLegs, AChangeToOneThatIsFarBehindRepeatsNoPicture) {
   EXPECT_THAT(missed(), IsEmpty());
 }
 
+/// Which leg is the slow one, and by how many milliseconds.
+class FarLegs : public TwoLegs, public testing::WithParamInterface<std::tuple<size_t, int>> {
+ protected:
+  void expect_each_once() {
+    run_until(20s);
+    EXPECT_THAT(test_.missed_of(frames_), IsEmpty());
+  }
+
+  size_t slow_ = std::get<0>(GetParam());
+  Duration lag_ = std::get<1>(GetParam()) * 1ms;
+};
+
+INSTANTIATE_TEST_SUITE_P(OrderAndLag, FarLegs,
+                         testing::Combine(testing::Values(0, 1), testing::Values(1100, 2000, 5000)));
+
+TEST_P(FarLegs, TheSlowOneGoesOnWhereTheFastOneDiedJustAfterItBegan) {
+  send(1 - slow_, frames_, {.loses = [this](size_t, Duration sent) { return sent > lag_ + 50ms; }});
+  send(slow_, frames_, {.delay = lag_});
+  expect_each_once();
+}
+
+TEST_P(FarLegs, OrBeforeItBegan) {
+  send(1 - slow_, frames_, {.loses = [](size_t, Duration sent) { return sent > 700ms; }});
+  send(slow_, frames_, {.delay = lag_});
+  expect_each_once();
+  EXPECT_THAT(test_.having(&FrameTraits::discontinuity), IsEmpty());
+}
+
+TEST_P(FarLegs, TheSlowOnesFirstPicturesAreCapturedWhenTheyCome) {
+  const Duration death = kFrameTime * 400;
+  send(1 - slow_, frames_, {.loses = [=](size_t, Duration sent) { return sent >= death; }});
+  send(slow_, frames_, {.delay = lag_});
+  expect_each_once();
+  EXPECT_GT(test_.cuts.at(400).capture, start_ + death + lag_ - 100ms);
+}
+
+TEST_P(FarLegs, ARestartOfTheEncoderIsFollowedAtOnceAndWhole) {
+  frames_.resize(360);
+  std::vector<Bytes> all = frames_;
+  Duration start = 6s;
+  for (const size_t leg : {0, 1}) send(leg, frames_, {.delay = leg == slow_ ? lag_ : 0s});
+  for (const int pause_ms : {500, 1200}) {
+    start += pause_ms * 1ms;
+    const std::vector<Bytes> again =
+        ts::TestStream({.first_dts = pause_ms * ts::kTicksPerSecond, .seed = all.size()}).frames(180);
+    for (const size_t leg : {0, 1}) {
+      const auto sequence = static_cast<std::uint16_t>(60'000 - (10 * pause_ms));
+      send(leg, again, {.delay = leg == slow_ ? lag_ : 0s, .first_sequence = sequence}, start);
+    }
+    run_until(start + LegMerge::kPatience + 50ms);
+    EXPECT_GT(test_.cuts.size(), all.size());
+    all.insert(all.end(), again.begin(), again.end());
+    start += 3s;
+  }
+  frames_ = all;
+  expect_each_once();
+}
+
+TEST_F(TwoLegs, AClipThatStartsAgainPlaysAgain) {
+  frames_.resize(40);
+  for (const size_t leg : {0, 1}) {
+    send(leg, frames_, {.delay = leg * 100ms});
+    send(leg, frames_, {.delay = leg * 100ms, .first_sequence = 60'000}, 3s);
+  }
+  run_until(6s);
+  EXPECT_EQ(test_.cuts.size(), 80);
+}
+
 TEST_F(TwoLegs, OfTwoEncodersAreNotTiedByTheirCommonSound) {
   const auto in_pieces = [](std::uint64_t seed) {
     std::vector<Bytes> frames = ts::TestStream({.seed = seed, .sound_period = 1000}).frames(600);

@@ -25,6 +25,7 @@ class Input : EventSink {
   }
   void send(ByteView bytes) { framer_.handle_bytes(now_, now_, bytes); }
   void lose() { framer_.handle_loss(now_); }
+  void reconnect() { framer_.handle_restart(now_, {.may_hide_loss = false}); }
   void wait(Duration span) {
     for (const LocalTime end = now_ + span; now_ < end; now_ += 1ms) framer_.advance(now_);
   }
@@ -77,6 +78,33 @@ TEST(Intake, EachLostPictureHasAPlace) {
         EXPECT_EQ(input.surplus_places(), 0) << lost << " " << has_head << " " << has_tail;
       }
     }
+  }
+}
+
+TEST(Intake, SoHasEachThatWasLostWhileTheSenderCalledAgain) {
+  // The second of these goes on at a keyframe.
+  for (const int lost : {3, 50, 200}) {
+    for (const bool has_tail : {false, true}) {
+      Input input;
+      Bytes last;
+      for (int index = 0; index < lost; ++index) last = input.next_picture();
+      input.reconnect();
+      if (has_tail) input.send(ByteView(last).subspan(kHead));
+      EXPECT_EQ(input.surplus_places(), 0) << lost << " " << has_tail;
+    }
+  }
+}
+
+TEST(Intake, AnotherEncodersStampsShowNoLoss) {
+  for (const bool has_just_started : {false, true}) {
+    Input input;
+    input.wait(has_just_started ? 800ms : 100ms);
+    input.stream = ts::TestStream({.first_dts = ts::kTicksPerSecond * 128 / 10,
+                                   .frame_ticks = ts::kTicksPerSecond / 50,
+                                   .seed = 2});
+    if (!has_just_started) input.stream.frames(3);
+    input.reconnect();
+    EXPECT_EQ(input.surplus_places(), 0);
   }
 }
 

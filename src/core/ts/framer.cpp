@@ -48,6 +48,11 @@ constexpr std::array<std::uint8_t, ts::kPacketBytes> kNullPacket{ts::kSyncByte, 
 
 enum class Ending : std::uint8_t { kNextPicture, kTime, kSilence };
 
+struct Picture {
+  LocalTime arrived;
+  ts::Ticks dts;
+};
+
 struct OpenFrame {
   LocalTime arrived{};
   LocalTime capture{};
@@ -139,10 +144,12 @@ class Framer::State {
       end += ts::kPacketBytes;
       const ts::Arrivals::Piece& piece = arrivals_.reaching(end);
       if (std::exchange(piece_end_, piece.end) != piece.end) cutter_.pictures().note_datagram();
+      first_arrival_ = std::min(first_arrival_, piece.arrived);
       const bool was_dropping = repeats_.is_dropping();
       if (repeats_.admits(piece.arrived, packet, cutter_.main_pid())) {
         take_packet(packet, piece, (piece.end - end) / aligner_.stride());
       } else if (!was_dropping) {
+        cutter_.pictures().note_turn_back(packet);
         end_frame(Ending::kSilence);
         cutter_.pictures().note_hole(kUnknownLoss);
       }
@@ -183,7 +190,6 @@ class Framer::State {
   /// Returns whether the packet belongs to a frame whose head came before the sender was heard.
   bool follow_lead_in(const ts::Packet& packet, const ts::Cutter::Verdict& verdict,
                       LocalTime arrived) {
-    first_arrival_ = std::min(first_arrival_, arrived);
     if (arrived - first_arrival_ > kLongestLeadIn) lead_in_.reset();
     if (!lead_in_) return false;
     lead_in_->add(packet);
@@ -193,6 +199,7 @@ class Framer::State {
     const ts::VideoCodec codec = cutter_.codec().value_or(ts::VideoCodec::kOther);
     if (verdict.video && !may_start_keyframe(codec, packet)) lead_in_->note_plain_picture();
     if (frame_ && lead_in_->is_tail()) frame_->damage = kJoinedLate;
+    resumes_ = verdict.video && lead_in_->is_mid_stream();
     lead_in_.reset();
     return false;
   }
@@ -228,6 +235,15 @@ class Framer::State {
     return is_held && runs_on ? earlier : std::nullopt;
   }
 
+  /// Whether a new sender has gone on with the last one's stream, after pictures that
+  /// it did not send. Their stamps must account for the silence, or it may be another encoder.
+  [[nodiscard]] bool resumes_after_loss(LocalTime arrived, std::optional<ts::Ticks> dts) const {
+    if (!resumes_ || !dts || !last_picture_) return false;
+    const Duration step = ts::to_duration(ts::ticks_between(last_picture_->dts, *dts));
+    const Duration silence = arrived - last_picture_->arrived;
+    return step > 0s && step < silence + std::min(silence, kLongestDoubt);
+  }
+
   void begin_frame(const ts::Packet& packet, const ts::Cutter::Verdict& verdict,
                    const ts::Arrivals::Piece& piece, size_t packets_after) {
     // Tables that lead the first picture after a seam are no part of the new timeline yet.
@@ -256,7 +272,11 @@ class Framer::State {
     }
     seam_ &= !afresh;
     started_ = true;
-    sink_.begin_frame(now_, capture, !afresh && (lost_video_ || verdict.after_lost_start));
+    sink_.begin_frame(now_, capture,
+                      afresh ? resumes_after_loss(piece.arrived, stamps.dts)
+                             : lost_video_ || verdict.after_lost_start);
+    resumes_ = false;
+    if (stamps.dts) last_picture_ = {piece.arrived, *stamps.dts};
     lost_video_ &= !is_picture;
   }
 
@@ -336,6 +356,9 @@ class Framer::State {
   bool started_ = false;
   /// Since the last picture began.
   bool lost_video_ = false;
+  std::optional<Picture> last_picture_;
+  /// The picture at hand is a new sender's first, and not its muxer's.
+  bool resumes_ = false;
   /// The next cut is a discontinuity.
   bool seam_ = false;
 };

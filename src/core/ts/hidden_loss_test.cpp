@@ -245,6 +245,43 @@ TEST_F(HiddenLoss, SlowPicturesWhoseEndsComeWithTheNextAreWhole) {
   }
 }
 
+TEST_F(HiddenLoss, AWholePictureIsMissedWhateverCountTheNextBeginsWith) {
+  for (size_t lost = 20; lost < 95; ++lost) {
+    if (size_of(lost) % 16 == 0) continue;
+    std::vector<Bytes> sent = frames_;
+    sent[lost].clear();
+    TestFramer test;
+    test.play(sent);
+    EXPECT_THAT(test.having(kDamaged), ElementsAre(lost));
+  }
+}
+
+TEST_F(HiddenLoss, AMuxerThatRestartsWithStampsThatRunOnHasLostNothing) {
+  frames_.resize(50);
+  frames_.resize(80);
+  std::vector<Bytes> again =
+      TestStream({.first_dts = kShape.first_dts + (80 * kShape.frame_ticks), .seed = 2}).frames(20);
+  const auto tables = again[0].begin() + std::ptrdiff_t(video_in(again[0]).size() * kPacketBytes);
+  std::rotate(again[0].begin(), tables, again[0].end());
+  frames_.insert(frames_.end(), again.begin(), again.end());
+  EXPECT_THAT(damaged(), IsEmpty());
+}
+
+TEST_F(HiddenLoss, AnOldTailThatFitsTheCountBreaksThePictureThatItEnds) {
+  // The stream goes back from the middle of picture 60 to the middle of picture 20.
+  size_t between = 5;
+  for (size_t frame = 20; frame < 60; ++frame) between += size_of(frame);
+  const std::vector<Bytes> sent = frames_;
+  frames_[60].resize(5 * kPacketBytes);
+  Bytes tail = sent[20];
+  tail.resize(video_in(tail).size() * kPacketBytes);
+  lose(tail, 0, 16 + (between % 16));
+  frames_[60] = joined({frames_[60], tail});
+  frames_.insert(frames_.begin() + 61, sent.begin() + 21, sent.begin() + 61);
+  damaged();
+  EXPECT_THAT(test_.missed_of(sent), ElementsAre(60));
+}
+
 TEST_F(HiddenLoss, APictureThatTheEncoderDroppedCostsNoOther) {
   drop_a_picture();
   EXPECT_THAT(damaged_on_any_transport(), IsEmpty());

@@ -22,18 +22,22 @@ class LeadIn {
     if (pids_.empty()) first_counter_ = std::min(packet.counter(), 1U);
     pids_.push_back(packet.pid());
     // A muxer begins each PID with a whole unit, and counts them all from 0 or all from 1.
-    is_tail_ |= !packet.starts_unit() || (under_way_ && packet.counter() != first_counter_);
+    lacks_head_ |= !packet.starts_unit();
+    runs_on_ |= packet.counter() != first_counter_;
   }
   /// A muxer also begins with a keyframe.
-  void note_plain_picture() { is_tail_ |= under_way_; }
+  void note_plain_picture() { runs_on_ = true; }
 
-  [[nodiscard]] bool is_tail() const { return is_tail_; }
+  [[nodiscard]] bool is_tail() const { return lacks_head_ || (under_way_ && runs_on_); }
+  /// Whether its muxer began earlier, though the sender may be new, as a gateway is.
+  [[nodiscard]] bool is_mid_stream() const { return lacks_head_ || runs_on_; }
 
  private:
   bool under_way_;
   std::vector<Pid> pids_;
   unsigned first_counter_ = 0;
-  bool is_tail_ = false;
+  bool lacks_head_ = false;
+  bool runs_on_ = false;
 };
 
 }  // namespace lockstep::ts

@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "core/ts/tables.h"
+
 namespace lockstep::ts {
 namespace {
 
@@ -52,7 +54,8 @@ PictureCheck::Place PictureCheck::add(const Packet& packet, bool keyframe) {
   const Counter::Step step = counter_.add(packet);
   if (!packet.has_payload() || step == Counter::Step::kDuplicate) return Place::kNowhere;
 
-  const Place place = cross(judge_step(step), packet);
+  const Place place = cross(judge_step(step), packet, keyframe);
+  has_first_tables_ = false;
   const Duration silence = std::exchange(silence_, {});
   if (packet.starts_unit()) {
     const bool counts_on = step == Counter::Step::kNext;
@@ -73,6 +76,7 @@ PictureCheck::Place PictureCheck::add(const Packet& packet, bool keyframe) {
 // A muxer or a tuner may drop one table. When a piece of audio, or two PIDs' packets, are missing
 // from the middle of a picture, it is datagrams that were lost, and those held video too.
 void PictureCheck::add_other(const Packet& packet, bool is_of_program) {
+  has_first_tables_ |= packet.pid() == kPatPid && packet.counter() == 0;
   Counter& counter = other_counters_[packet.pid()];
   const bool is_same_datagram =
       std::exchange(last_datagrams_[packet.pid()], datagrams_) == datagrams_;
@@ -97,7 +101,7 @@ PictureCheck::Break PictureCheck::judge_step(Counter::Step step) {
   return vouches ? Break::kNone : Break::kHole;
 }
 
-PictureCheck::Place PictureCheck::cross(Break gap, const Packet& packet) {
+PictureCheck::Place PictureCheck::cross(Break gap, const Packet& packet, bool keyframe) {
   const bool starts = packet.starts_unit();
   if (gap == Break::kNone || (starts && (open_.ends_at_seam || !open_.is_begun))) {
     return Place::kInSequence;
@@ -110,10 +114,12 @@ PictureCheck::Place PictureCheck::cross(Break gap, const Packet& packet) {
     return Place::kInSequence;
   }
   // Between two pictures the DTS tells a lost one from other losses, and from a muxer that counts
-  // badly. A count from zero is that of joined segments, or of a restart.
+  // badly. Joined segments and a restart count from zero, but so does one picture in 16 after a loss.
+  // So where the stamps skip, the tables and a keyframe must show the muxer's start too.
   const std::optional<Duration> step = step_to(packet);
-  const bool follows =
-      (gap == Break::kJump && packet.counter() == 0) || (step && !skips(step) && !goes_back(step));
+  const bool counts_afresh = gap == Break::kJump && packet.counter() == 0 &&
+                             (!skips(step) || (keyframe && has_first_tables_));
+  const bool follows = counts_afresh || (step && !skips(step) && !goes_back(step));
   if (starts && follows) return Place::kInSequence;
 
   learn();
@@ -137,15 +143,21 @@ void PictureCheck::cross_seam(const Packet& start, bool counts_on, bool keyframe
   // A muxer that starts has no tail to send, and opens with a keyframe.
   if (!is_loop) opening_ = {hash, counts_on && !keyframe};
   const bool is_spliced = counts_on && opening_->follows_tail && (is_loop || open_.jumped_pid);
-  const bool is_cut = unfinished() || open_.ends_in_doubt || (is_settled() && runs_on());
   // A picture that is known to be broken has cost its frame, and must not cost the new tables.
-  if (!open_.is_broken && (is_spliced || is_cut)) blame(Harm::kCutShort);
+  if (!open_.is_broken && (is_spliced || is_cut())) blame(Harm::kCutShort);
   for (auto& [pid, counter] : other_counters_) counter.expect_new_count();
 }
 
 void PictureCheck::note_early_end(bool stopped) {
   if (unfinished() && stopped) blame(Harm::kCutShort);
   if (unfinished() && !stopped && hole_bytes_ >= kPacketBytes) blame(Harm::kLoss);
+}
+
+// If the counter runs on into the old picture, the tail of the one before that has been taken for
+// the open picture's.
+void PictureCheck::note_turn_back(const Packet& start) {
+  const bool counts_on = Counter(counter_).add(start) == Counter::Step::kNext;
+  if (open_.is_begun && (is_cut() || (counts_on && open_.bytes_due != 0))) blame(Harm::kCutShort);
 }
 
 void PictureCheck::change_video(Pid pid, bool has_ended) {

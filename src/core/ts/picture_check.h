@@ -57,6 +57,8 @@ class PictureCheck {
   void note_seam();
   /// The picture's frame ends before the next picture has begun: by time, or as the input stopped.
   void note_early_end(bool stopped);
+  /// The input goes back to a picture that it has brought, which starts in `start`.
+  void note_turn_back(const Packet& start);
   /// What follows is another video, with habits of its own. `has_ended`: the old one goes no
   /// further.
   void change_video(Pid pid, bool has_ended);
@@ -124,7 +126,7 @@ class PictureCheck {
   enum class Break : std::uint8_t { kNone, kJump, kHole };
 
   Break judge_step(Counter::Step step);
-  Place cross(Break gap, const Packet& packet);
+  Place cross(Break gap, const Packet& packet, bool keyframe);
   void begin_picture(const Packet& packet);
   /// `counts_on`: the counter runs from the open picture into the one that starts in `start`.
   void cross_seam(const Packet& start, bool counts_on, bool keyframe);
@@ -135,6 +137,10 @@ class PictureCheck {
   [[nodiscard]] bool goes_back(std::optional<Duration> step) const;
   [[nodiscard]] std::optional<Duration> step_to(const Packet& packet) const;
   [[nodiscard]] bool is_odd() const;
+  /// Whether the picture cannot be taken for whole, if the stream breaks off after it.
+  [[nodiscard]] bool is_cut() const {
+    return unfinished() || open_.ends_in_doubt || (is_settled() && runs_on());
+  }
   [[nodiscard]] bool runs_on() const {
     return open_.padded_inside && !habits_.pads_inside && open_.bytes_due != 0;
   }
@@ -157,6 +163,8 @@ class PictureCheck {
   /// Since the last packet of the video.
   size_t hole_bytes_ = 0;
   bool last_packet_was_video_ = false;
+  /// Since the last packet of the video, a PAT has come with the count that a muxer begins with.
+  bool has_first_tables_ = false;
   Harm harm_ = Harm::kNone;
   Picture open_;
   std::optional<Opening> opening_;

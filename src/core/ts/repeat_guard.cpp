@@ -1,6 +1,7 @@
 #include "core/ts/repeat_guard.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/ts/picture_stamp.h"
 #include "core/ts/stream_clock.h"
@@ -8,11 +9,8 @@
 namespace lockstep::ts {
 namespace {
 
-/// Longer than the buffers of SRT and RIST that live feeds use.
-constexpr Duration kMemory = 10s;
-constexpr size_t kMostRemembered = 2048;
-/// A sender that starts again may lose this much while it connects.
-constexpr Duration kOpening = 500ms;
+/// How far an encoder's stamps can run ahead of the time that passes.
+constexpr Duration kMostAhead = 1s;
 
 }  // namespace
 
@@ -23,9 +21,10 @@ bool RepeatGuard::admits(LocalTime arrived, const Packet& packet, Pid pid) {
   }
   const PesStart start = pes_start(packet).value_or(PesStart{});
   const std::optional<Ticks> stamp = start.dts;
-  while (!recent_.empty() &&
-         (recent_.front().arrived < arrived - kMemory || recent_.size() > kMostRemembered)) {
-    recent_.pop_front();
+  for (std::deque<Picture>* pictures : {&recent_, &former_}) {
+    while (!pictures->empty() && (pictures->front().arrived < arrived - kMemory || pictures->size() > kMostRemembered)) {
+      pictures->pop_front();
+    }
   }
   // Pictures on the old PID may never come again.
   is_dropping_ &=
@@ -33,17 +32,22 @@ bool RepeatGuard::admits(LocalTime arrived, const Packet& packet, Pid pid) {
   if (start.is_video()) pids_[packet.pid()] = true;
   if (packet.pid() != pid_ || !stamp || packet.has_error()) return !is_dropping_;
 
-  const Picture picture{arrived, *stamp, hash_of(packet.payload()), start.pts == stamp};
+  Picture picture{arrived, *stamp, hash_of(packet.payload()), start.pts == stamp};
   const Verdict verdict = judge(picture);
   is_dropping_ = verdict == Verdict::kBehind;
   if (is_dropping_) return false;
-  if (verdict == Verdict::kStartsAfresh) {
-    recent_.clear();
-    first_stamp_ = *stamp;
-  }
+  if (verdict == Verdict::kStartsAfresh) start_afresh(*stamp);
+  picture.opens_run = verdict != Verdict::kNext;
   recent_.push_back(picture);
   has_break_ = false;
   return true;
+}
+
+void RepeatGuard::start_afresh(Ticks stamp) {
+  for (const Picture& picture : std::exchange(recent_, {})) {
+    if (!picture.opens_run) former_.push_back(picture);
+  }
+  first_stamp_ = stamp;
 }
 
 RepeatGuard::Verdict RepeatGuard::judge(const Picture& picture) const {
@@ -57,12 +61,14 @@ RepeatGuard::Verdict RepeatGuard::judge(const Picture& picture) const {
   const bool may_be_b_frame = picture.may_be_pts && !has_break_ && recent_.size() > 1;
   const Ticks step_before =
       may_be_b_frame ? ticks_between(recent_.end()[-2].stamp, recent_.back().stamp) : 0;
-  if (!has_passed && (is_dropping_ ? step > 0s : is_reordering(ticks, step_before)))
-    return Verdict::kNext;
+  const bool goes_on = !has_passed && (is_dropping_ ? step > 0s : is_reordering(ticks, step_before));
+  if (goes_on && step <= picture.arrived - recent_.back().arrived + kMostAhead) return Verdict::kNext;
+  // A slow copy may still be in the run before the encoder's restart.
+  if (picture.stamp != first_stamp_ && std::ranges::count(former_, picture.hash, &Picture::hash) > 0)
+    return Verdict::kBehind;
+  if (goes_on) return Verdict::kLeaps;
   if (!has_passed && !lacks(picture.stamp)) return Verdict::kStartsAfresh;
-  const Duration into_run = to_duration(ticks_between(first_stamp_, picture.stamp));
-  const bool opens = into_run == 0s || (into_run > 0s && into_run < kOpening && step < -kOpening);
-  return opens && !is_dropping_ ? Verdict::kStartsAfresh : Verdict::kBehind;
+  return picture.stamp == first_stamp_ && !is_dropping_ ? Verdict::kStartsAfresh : Verdict::kBehind;
 }
 
 bool RepeatGuard::lacks(Ticks stamp) const {

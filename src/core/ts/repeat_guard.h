@@ -4,7 +4,8 @@
 //
 // A slower leg, a sender's backlog or a second sender of one stream all take the input back to
 // pictures that it has brought. Those are dropped until the first new one. An encoder that
-// restarts, or a clip that loops, goes back too, but to its beginning, and that passes.
+// restarts, or a clip that loops, goes back too, but to its beginning, and that passes. Nothing
+// else does, however near the beginning, since a slow copy may be just there.
 
 #include <bitset>
 #include <deque>
@@ -15,6 +16,10 @@ namespace lockstep::ts {
 
 class RepeatGuard {
  public:
+  /// Longer than the buffers of SRT and RIST that live feeds use.
+  static constexpr Duration kMemory = 10s;
+  static constexpr size_t kMostRemembered = 2048;
+
   /// Takes every packet. `pid` is the one that frames are cut by, or kNullPid if that is not known.
   [[nodiscard]] bool admits(LocalTime arrived, const Packet& packet, Pid pid);
   /// The transport tells of a loss or a new sender.
@@ -29,10 +34,13 @@ class RepeatGuard {
     size_t hash;
     /// It has no DTS of its own, so its stamp need not be in the order of decoding.
     bool may_be_pts;
+    /// The stamps jumped to it, as they do to the beginning of each clip in a loop.
+    bool opens_run = false;
   };
 
-  enum class Verdict : std::uint8_t { kNext, kBehind, kStartsAfresh };
+  enum class Verdict : std::uint8_t { kNext, kLeaps, kBehind, kStartsAfresh };
 
+  void start_afresh(Ticks stamp);
   [[nodiscard]] Verdict judge(const Picture& picture) const;
   /// Whether a picture with that stamp is missing among the recent ones.
   [[nodiscard]] bool lacks(Ticks stamp) const;
@@ -42,6 +50,8 @@ class RepeatGuard {
   std::bitset<kNullPid + 1> pids_;
   /// Those that have passed lately, since the stream last started afresh.
   std::deque<Picture> recent_;
+  /// Those from before that, but for any that opened a run.
+  std::deque<Picture> former_;
   Ticks first_stamp_ = 0;
   /// Since the last of them began.
   bool has_break_ = false;

@@ -36,6 +36,44 @@ TEST_F(GoingBack, ByAnyStepRepeatsNothingAndLosesNothing) {
   EXPECT_THAT(missed(), IsEmpty());
 }
 
+TEST_F(GoingBack, ToJustAfterTheBeginningRepeatsNothing) {
+  play(0, 130);
+  change_sender();
+  play(10, 400);
+  EXPECT_THAT(missed(), IsEmpty());
+}
+
+TEST_F(GoingBack, IntoTheRunBeforeARestartRepeatsNothing) {
+  const std::vector<Bytes> again = TestStream({.seed = 2}).frames(200);
+  frames_.resize(200);
+  frames_.insert(frames_.end(), again.begin(), again.end());
+  play(0, 230);
+  change_sender();
+  play(110, 400);
+  EXPECT_THAT(missed(), IsEmpty());
+}
+
+TEST_F(GoingBack, ForSecondsDoesNotMakeWhatFollowsABacklog) {
+  play(0, 300);
+  change_sender();
+  play(180, 300);
+  const LocalTime resumed = test_.now;
+  play(300, 400);
+  EXPECT_THAT(missed(), IsEmpty());
+  EXPECT_GT(test_.cuts.at(300).capture, resumed - 100ms);
+}
+
+TEST_F(GoingBack, ToAnotherClipsBeginningPlays) {
+  frames_.resize(60);
+  const std::vector<Bytes> other = TestStream({.first_dts = kTicksPerSecond, .seed = 2}).frames(60);
+  for (int turn = 0; turn < 3; ++turn) {
+    test_.play(other);
+    play(0, 60);
+  }
+  test_.finish();
+  EXPECT_EQ(test_.cuts.size() - test_.having(&FrameTraits::damaged).size(), 360);
+}
+
 TEST_F(GoingBack, WithNoWordFromTheTransportRepeatsNothing) {
   play(0, 200);
   play(140, 400);
