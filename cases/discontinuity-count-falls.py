@@ -24,7 +24,10 @@ for role in roles:
     rig.nodes[role].wait()
 for role in roles:
     rig.start(role)
-time.sleep(9)
-after = count()
-encoder.join()
-verdict(rig.alive() and 0 <= before <= after, f"the discontinuity sequence was {before} before the restart, and {after} after it")
+# A new edge has no playlist until it holds three target durations, so every one that comes is judged.
+seen = []
+while encoder.is_alive():
+    seen.append(count())
+    time.sleep(.2)
+after = min((one for one in seen if one >= 0), default=-1)
+verdict(rig.alive() and 0 <= before <= after, f"the discontinuity sequence was {before} before the restart, and at least {after} after it")

@@ -1,7 +1,18 @@
-# discontinuity-count-falls (open)
+# discontinuity-count-falls
 
 **Found** by an independent check of the clock's fixes. After a restart of all nodes, HLS's discontinuity sequence fell from 8 to 2.
 
 **Cause.** The beacon that a source keeps is not renewed for a discontinuity.
 
-**No fix has been tried.** `cases/discontinuity-count-falls.py` shows it, as an expected failure.
+**Fix.** It is renewed for whatever the time alone does not foretell: a discontinuity, a new grid of segments, a longer target duration. It is also renewed after
+8,192 datagrams, since a restarted source leaps 30,000 at most, and a beacon a minute old could be further behind than that (by reading).
+
+**Test.** `Memory.NorDoesTheCountOfDiscontinuities`; without the fix, 2 follows 4.
+
+**Cost.** One small write for each of those, at most one a second. A looped clip of 2 s with its own stamps now loses up to 3.6 s more at a restart of all nodes, since the source
+takes a round for pictures that it has published. It lost 2 s that way at a restart of the source alone already. The script asked for one playlist 9 s after the restart, which
+that delay can put off, so it now judges every playlist until the feed ends.
+
+**Left.** What changes in the last second before every node dies is not stored. At the default latency no edge has played it.
+
+`cases/discontinuity-count-falls.py` shows it.

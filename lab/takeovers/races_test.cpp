@@ -81,6 +81,25 @@ TEST(Memory, NumbersDoNotFallWhenAllRestartSoonAfterTheInputBegan) {
   EXPECT_GT(marks_of(next).value().segment, marks_of(last).value().segment);
 }
 
+TEST(Memory, NorDoesTheCountOfDiscontinuities) {
+  TestNetwork network;
+  auto source = std::make_unique<Machine>(network, "source", Role::kSource);
+  auto edge = std::make_unique<Machine>(network, "edge", Role::kEdge);
+  edge->join({source->address});
+  const std::vector<Bytes> clip = encode_frames(1);
+  for (size_t frame = 0; frame < 550; ++frame) source->input.push_back(clip.at(frame % 100));
+  network.run_for(10s);
+  const Marks last = marks_of(*edge->played.back()).value();
+  ASSERT_GE(last.discontinuities, 3);
+
+  source = restart(std::move(source), "source");
+  source->input = encode_frames(2);
+  edge = restart(std::move(edge), "edge");
+  edge->join({source->address});
+  network.run_for(7s);
+  EXPECT_GE(marks_of(*edge->played.at(0)).value().discontinuities, last.discontinuities);
+}
+
 TEST(Takeover, ASourceThatHasJustGivenWayCanCarryOnFromItsOwnFrames) {
   Site site;
   site.run_until(kTrouble);

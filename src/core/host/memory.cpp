@@ -3,6 +3,7 @@
 #include <map>
 
 #include "core/host/messages.h"
+#include "core/marks/numbering.h"
 
 namespace lockstep {
 namespace {
@@ -12,12 +13,29 @@ constexpr Duration kOldestEpoch = 60s;
 /// With a `join` address, as many as a node dials in two rounds.
 constexpr size_t kMaxServers = 11;
 
+/// A restarted source leaps less than half of RTP's 16-bit count, and must get above what was sent.
+constexpr DatagramNumber kMostDatagramsUnsaved = 8192;
+
+/// Only numbers that rise with the time can be worked out from older ones.
+bool numbers_foretell(ByteView old_news, ByteView fresh_news) {
+  const std::optional<Numbering> old = decode<Numbering>(old_news);
+  const std::optional<Numbering> fresh = decode<Numbering>(fresh_news);
+  if (!old || !fresh) return !fresh;
+  const auto leaps = [](const Marks& marks) {
+    return std::tuple(marks.tag, marks.discontinuities, marks.target_seconds);
+  };
+  return leaps(old->marks) == leaps(fresh->marks) &&
+         fresh->counts.datagrams < old->counts.datagrams + kMostDatagramsUnsaved;
+}
+
 /// A source that restarts works out from the date how far its epoch had come since the beacon that
 /// it kept. So that beacon need not be fresh, but only for as long as this would come out right.
 bool foretells(const Beacon& old, const Beacon& fresh) {
   const Duration age = fresh.time - old.time;
   return old.epoch == fresh.epoch && old.input == fresh.input && age < kOldestEpoch &&
-         fresh.next_frame <= old.next_frame + frames_in(age + kReviewEvery, old.frames_per_second);
+         fresh.next_frame <=
+             old.next_frame + frames_in(age + kReviewEvery, old.frames_per_second) &&
+         numbers_foretell(old.numbers, fresh.numbers);
 }
 
 }  // namespace

@@ -232,7 +232,8 @@ void LegMerge::forget(LocalTime now) {
   trail_.forget(now);
   while (known_.size() > 1 && known_.begin()->first < next_) {
     const auto& [number, oldest] = *known_.begin();
-    if (known_.rbegin()->second.since < oldest.since + kMemory && known_.size() <= kMostRemembered) break;
+    if (known_.rbegin()->second.since < oldest.since + kMemory && known_.size() <= kMostRemembered)
+      break;
     const auto same = numbers_.find(oldest.hash);
     if (same != numbers_.end() && same->second == number) numbers_.erase(same);
     known_.erase(known_.begin());

@@ -142,7 +142,8 @@ class FarLegs : public TwoLegs, public testing::WithParamInterface<std::tuple<si
 };
 
 INSTANTIATE_TEST_SUITE_P(OrderAndLag, FarLegs,
-                         testing::Combine(testing::Values(0, 1), testing::Values(1100, 2000, 5000)));
+                         testing::Combine(testing::Values(0, 1),
+                                          testing::Values(1100, 2000, 5000)));
 
 TEST_P(FarLegs, TheSlowOneGoesOnWhereTheFastOneDiedJustAfterItBegan) {
   send(1 - slow_, frames_, {.loses = [this](size_t, Duration sent) { return sent > lag_ + 50ms; }});
@@ -173,7 +174,8 @@ TEST_P(FarLegs, ARestartOfTheEncoderIsFollowedAtOnceAndWhole) {
   for (const int pause_ms : {500, 1200}) {
     start += pause_ms * 1ms;
     const std::vector<Bytes> again =
-        ts::TestStream({.first_dts = pause_ms * ts::kTicksPerSecond, .seed = all.size()}).frames(180);
+        ts::TestStream({.first_dts = pause_ms * ts::kTicksPerSecond, .seed = all.size()})
+            .frames(180);
     for (const size_t leg : {0, 1}) {
       const auto sequence = static_cast<std::uint16_t>(60'000 - (10 * pause_ms));
       send(leg, again, {.delay = leg == slow_ ? lag_ : 0s, .first_sequence = sequence}, start);

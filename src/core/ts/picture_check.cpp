@@ -114,8 +114,8 @@ PictureCheck::Place PictureCheck::cross(Break gap, const Packet& packet, bool ke
     return Place::kInSequence;
   }
   // Between two pictures the DTS tells a lost one from other losses, and from a muxer that counts
-  // badly. Joined segments and a restart count from zero, but so does one picture in 16 after a loss.
-  // So where the stamps skip, the tables and a keyframe must show the muxer's start too.
+  // badly. Joined segments and a restart count from zero, but so does one picture in 16 after a
+  // loss. So where the stamps skip, the tables and a keyframe must show the muxer's start too.
   const std::optional<Duration> step = step_to(packet);
   const bool counts_afresh = gap == Break::kJump && packet.counter() == 0 &&
                              (!skips(step) || (keyframe && has_first_tables_));

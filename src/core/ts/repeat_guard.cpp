@@ -22,7 +22,8 @@ bool RepeatGuard::admits(LocalTime arrived, const Packet& packet, Pid pid) {
   const PesStart start = pes_start(packet).value_or(PesStart{});
   const std::optional<Ticks> stamp = start.dts;
   for (std::deque<Picture>* pictures : {&recent_, &former_}) {
-    while (!pictures->empty() && (pictures->front().arrived < arrived - kMemory || pictures->size() > kMostRemembered)) {
+    while (!pictures->empty() &&
+           (pictures->front().arrived < arrived - kMemory || pictures->size() > kMostRemembered)) {
       pictures->pop_front();
     }
   }
@@ -61,10 +62,13 @@ RepeatGuard::Verdict RepeatGuard::judge(const Picture& picture) const {
   const bool may_be_b_frame = picture.may_be_pts && !has_break_ && recent_.size() > 1;
   const Ticks step_before =
       may_be_b_frame ? ticks_between(recent_.end()[-2].stamp, recent_.back().stamp) : 0;
-  const bool goes_on = !has_passed && (is_dropping_ ? step > 0s : is_reordering(ticks, step_before));
-  if (goes_on && step <= picture.arrived - recent_.back().arrived + kMostAhead) return Verdict::kNext;
+  const bool goes_on =
+      !has_passed && (is_dropping_ ? step > 0s : is_reordering(ticks, step_before));
+  if (goes_on && step <= picture.arrived - recent_.back().arrived + kMostAhead)
+    return Verdict::kNext;
   // A slow copy may still be in the run before the encoder's restart.
-  if (picture.stamp != first_stamp_ && std::ranges::count(former_, picture.hash, &Picture::hash) > 0)
+  if (picture.stamp != first_stamp_ &&
+      std::ranges::count(former_, picture.hash, &Picture::hash) > 0)
     return Verdict::kBehind;
   if (goes_on) return Verdict::kLeaps;
   if (!has_passed && !lacks(picture.stamp)) return Verdict::kStartsAfresh;
