@@ -105,6 +105,7 @@ class Framer::State {
     aligner_.reset();
     cutter_ = ts::Cutter(sender.may_hide_loss);
     lead_in_.emplace(sender.under_way);
+    counters_broke_ = false;
     first_arrival_ = kNever;
     broke_off_at_ = sender.under_way ? last_arrival_ : kNever;
     seam_ = started_;
@@ -163,6 +164,7 @@ class Framer::State {
     const ts::Cutter::Verdict verdict = cutter_.add(piece.arrived, packet);
     seam_ |= verdict.seam;
     const bool in_tail = follow_lead_in(packet, verdict, piece.arrived);
+    if (!packet.has_error()) counters_.note(packet);
     // Borrowed packets may come after silence has ended the frame before their hole.
     const bool was_flowing = frame_ || piece.arrived < last_arrival_ + kIdle;
     if (verdict.after_lost_start && was_flowing) begin_lost_frame(piece.arrived);
@@ -193,13 +195,14 @@ class Framer::State {
     if (arrived - first_arrival_ > kLongestLeadIn) lead_in_.reset();
     if (!lead_in_) return false;
     lead_in_->add(packet);
+    counters_broke_ |= !counters_.is_followed_by(packet);
     if (!verdict.starts_frame || !(verdict.video || cutter_.lacks_video())) {
       return lead_in_->is_tail();
     }
     const ts::VideoCodec codec = cutter_.codec().value_or(ts::VideoCodec::kOther);
     if (verdict.video && !may_start_keyframe(codec, packet)) lead_in_->note_plain_picture();
     if (frame_ && lead_in_->is_tail()) frame_->damage = kJoinedLate;
-    resumes_ = verdict.video && lead_in_->is_mid_stream();
+    resumes_ = verdict.video && lead_in_->is_mid_stream() && counters_broke_;
     lead_in_.reset();
     return false;
   }
@@ -357,7 +360,10 @@ class Framer::State {
   /// Since the last picture began.
   bool lost_video_ = false;
   std::optional<Picture> last_picture_;
-  /// The picture at hand is a new sender's first, and not its muxer's.
+  ts::PacketCounters counters_;
+  /// From the last sender to this one. Otherwise a skip in the stamps is the encoder's own pause.
+  bool counters_broke_ = false;
+  /// The picture at hand is a new sender's first, and packets of its muxer's are missing before it.
   bool resumes_ = false;
   /// The next cut is a discontinuity.
   bool seam_ = false;
