@@ -9,5 +9,12 @@ in the servers' files.
 
 **Test.** `ControlTest.APartOpensOnlyAtItsHostAndOnlyWithItsTable`.
 
-**Left.** The aborted parts have replaced the last good ones at the servers, so until the next `apply` a host that loses its disk
-runs by its own file.
+**Left at first.** The aborted parts replaced the last good ones at the servers, so until the next `apply` a host that lost its disk
+ran by its own file.
+
+**Fix of that.** Each page of a part has two places: the latest whose table is there, and the latest that still waits. The test above expected no part at all while one waited,
+which was this bug; it now expects the last good one.
+
+**Test.** `ControlTest.PlansThatWereCutShortLeaveTheLastWholeOneForAHostWithAnEmptyDisk`.
+
+**Cost.** A server holds up to twice the parts while a plan is handed in, and after one was cut short.

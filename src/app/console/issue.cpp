@@ -37,7 +37,7 @@ std::string shortfall_of(const Progress& progress) {
   if (!progress.has_reached_source) {
     text +=
         "This node obeys it, but no source has confirmed it, so sites may go on as before. It is "
-        "passed on once one can be reached; or run this again beside a source.\n";
+        "passed on once one can be reached; to be sure, run this again beside a source.\n";
   }
   if (!progress.is_stored) {
     text += fmt::format(
@@ -73,21 +73,29 @@ std::vector<ControlRecord> ask_for_rights(const std::filesystem::path& state_dir
 
 void issue(const std::filesystem::path& state_dir, const std::vector<ControlRecord>& records,
            const std::string& feed) {
+  hand_in(state_dir, records, feed).tell();
+}
+
+Outcome hand_in(const std::filesystem::path& state_dir, const std::vector<ControlRecord>& records,
+                const std::string& feed) {
   NodeCommand request{.verb = Verb::kIssue, .records = records, .feed = feed};
   const std::string remark = ask_node(state_dir, request);
   // One page speaks for its table.
   request.records = {records.front(), records.back()};
-  const Progress progress = await_progress(state_dir, request);
+  return {describe(records.front()), remark, await_progress(state_dir, request)};
+}
+
+void Outcome::tell() const {
   const std::string spread =
       progress.peers == 0
           ? "This node is linked to no other yet, and will pass it on when it is."
           : fmt::format("{} of this node's {} neighbours have confirmed it, and pass it on.",
                         progress.peers - progress.peers_behind, progress.peers);
   if (const std::string shortfall = shortfall_of(progress); !shortfall.empty()) {
-    throw std::runtime_error(fmt::format("not done: {}.\n{}{}", describe(records.front()),
-                                         shortfall, progress.hindrance.empty() ? spread : ""));
+    throw std::runtime_error(fmt::format("not done: {}.\n{}{}", subject, shortfall,
+                                         progress.hindrance.empty() ? spread : ""));
   }
-  fmt::print("Done: {}.\n{}{}\n", describe(records.front()), remark, spread);
+  fmt::print("Done: {}.\n{}{}\n", subject, remark, spread);
 }
 
 }  // namespace lockstep

@@ -4,7 +4,20 @@
 
 namespace lockstep {
 
-/// Hands records to a running node, and prints how far they have spread. `records` is not empty.
+/// What became of records that a running node was given.
+struct Outcome {
+  std::string subject;
+  std::string remark;
+  Progress progress;
+
+  /// Prints how far they have spread. Throws std::runtime_error unless all is done.
+  void tell() const;
+};
+
+/// Hands records to a running node, and waits for them to take effect. `records` is not empty.
+Outcome hand_in(const std::filesystem::path& state_dir, const std::vector<ControlRecord>& records,
+                const std::string& feed = {});
+/// Does that, and tells the outcome.
 void issue(const std::filesystem::path& state_dir, const std::vector<ControlRecord>& records,
            const std::string& feed = {});
 

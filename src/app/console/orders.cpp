@@ -45,32 +45,24 @@ bool sets_latency(const NodeCommand& order, const ControlRecord& record, const s
          (order.feed.empty() || order.feed == feed);
 }
 
+/// Records go wherever the feed comes from.
+bool hears_source(const Host& host, LocalTime now) {
+  return std::ranges::any_of(host.feeds(),
+                             [&](const Node* feed) { return feed->has_fresh_beacon(now); });
+}
+
 bool has_reached_source(Host& host, LocalTime now) {
   const Control& control = host.control();
-  const Certificate& own = host.links().credentials().certificate;
-  const std::vector<const Peer*> peers = host.links().peers();
-  if (own.role == Role::kSource && peers.empty()) {
-    return !control.table() || std::ranges::none_of(control.table()->hosts, [&](const auto& other) {
-      return other.role == Role::kSource && other.name != key_name(own.name);
-    });
-  }
   const auto has_revoked_source = [&](const Node* feed) {
     const SignedEpoch* epoch = feed->signed_epoch();
     return epoch != nullptr && host.links().is_revoked(epoch->epoch_start.body.source);
   };
   // A revoked source confirms nothing, and it is enough that all others turn it away.
-  if (!peers.empty() && control.peers_behind() == 0 &&
+  if (!host.links().peers().empty() && control.peers_behind() == 0 &&
       std::ranges::any_of(host.feeds(), has_revoked_source)) {
     return true;
   }
-  // Records go wherever the feed comes from.
-  const bool hears_source = std::ranges::any_of(
-      host.feeds(), [&](const Node* feed) { return feed->has_fresh_beacon(now); });
-  return std::ranges::any_of(peers, [&](const Peer* peer) {
-    return !control.is_behind(*peer) &&
-           (own.role == Role::kSource || peer->role() == Role::kSource ||
-            (peer->role() == Role::kRelay && hears_source));
-  });
+  return control.agrees_with_source(hears_source(host, now));
 }
 
 }  // namespace
@@ -83,6 +75,13 @@ std::string take_order(Host& host, LocalTime now, UtcTime date, const NodeComman
         "nothing was changed, since {} has signed the rights in force, and older ones would come "
         "back. First sign them anew, by any `grant` or `withdraw` with the admitting key; or take "
         "the operator out of the plan, and run `lockstep apply --force`",
+        first.subject));
+  }
+  if (first.kind == RecordKind::kRevocation && is_operator(first.subject) &&
+      !host.control().holds(first) && !host.control().is_up_to_date(now, hears_source(host, now))) {
+    throw std::runtime_error(fmt::format(
+        "nothing was changed, since this node may have missed rights that {} has signed, which "
+        "would fall with the key. Run this beside a source that is linked to other nodes",
         first.subject));
   }
   for (const std::string& feed : host.listed_feeds()) {

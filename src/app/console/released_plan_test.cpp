@@ -54,7 +54,7 @@ TEST_F(ReleasedPlan, StoredControlsAndRightsOpenWholeAndAreSavedAsTheyWere) {
   Control control(host.links, host, [] {});
   const Bytes stored = read_wrapped(config.state_dir / "controls", FileKind::kControls);
   control.restore(network.now, stored);
-  EXPECT_EQ(issue_filed_records(config, control, host), "");
+  EXPECT_EQ(issue_filed_records(network.now, config, control, host), "");
   EXPECT_THAT(
       control.listing(),
       AllOf(HasSubstr("the keys of lima issued"), HasSubstr("south is banned"),
@@ -63,7 +63,7 @@ TEST_F(ReleasedPlan, StoredControlsAndRightsOpenWholeAndAreSavedAsTheyWere) {
             HasSubstr("clips is granted to europe, quito")));
 
   Control restarted(host.links, host, [] {});
-  issue_filed_records(config, restarted, host);
+  issue_filed_records(network.now, config, restarted, host);
   restarted.restore(network.now, stored);
   EXPECT_EQ(restarted.take_unsaved(), stored);
 }
@@ -88,13 +88,32 @@ TEST_F(ReleasedPlan, ThePlanRunsAgainWithTheSameKeysRevocationsAndRights) {
             "");
 }
 
+TEST_F(ReleasedPlan, OfItsOwnTablesTheLastOneSignedHoldsAsItDidThen) {
+  Config config = node("main");
+  const auto planned = config.rights;
+  const auto last = load_rights(path("guests.rights"), config.credentials);
+  const Rights wanted = Rights::from_pages(last).value();
+  const auto next =
+      wanted.sign_after(last, load_authority(path("cup.admitting-key")), last[0].version);
+  for (const auto& file : {last, next}) {
+    LinkHost host(network, config.credentials);
+    Control control(host.links, host, [] {});
+    control.restore(network.now, read_wrapped(config.state_dir / "controls", FileKind::kControls));
+    ASSERT_TRUE(control.rights().allows(node_id("quito"), "clips", {}));
+    config.rights = file;
+    EXPECT_EQ(issue_filed_records(network.now, config, control, host), "");
+    EXPECT_EQ(control.table()->listing(), wanted.listing());
+  }
+  EXPECT_EQ(FiledRights::of(last, planned).kind, FiledRights::Kind::kNothingNew);
+}
+
 TEST_F(ReleasedPlan, ANewTableFromThePlanDoesNotUndoTheGrantUnasked) {
   std::ignore = run_plan();
   const Config config = node("main");
   LinkHost host(network, config.credentials);
   Control control(host.links, host, [] {});
   control.restore(network.now, read_wrapped(config.state_dir / "controls", FileKind::kControls));
-  EXPECT_THAT(issue_filed_records(config, control, host),
+  EXPECT_THAT(issue_filed_records(network.now, config, control, host),
               HasSubstr("clips is withdrawn from quito"));
   EXPECT_TRUE(control.rights().allows(node_id("quito"), "clips", {}));
 }

@@ -89,7 +89,21 @@ std::vector<ControlRecord> present_pages(const std::filesystem::path& target) {
   return ask_for_rights(read_config(target).state_dir);
 }
 
-void edit_rights(const RightsArguments& given, const std::function<void(Rights&)>& edit) {
+/// The node may have been behind, so that the table has been merged with others.
+void check_effect(const std::filesystem::path& state_dir, std::span<const ControlRecord> pages,
+                  const Rights::Named& named, Progress& progress) {
+  if (progress.hindrance.empty() &&
+      !has_taken_effect(pages, named,
+                        Rights::from_pages(ask_for_rights(state_dir)).value_or(Rights{}))) {
+    progress.hindrance =
+        "It has crossed with another change of the same rights. `lockstep controls` lists what is "
+        "in force; if need be, run this again.";
+  }
+}
+
+using Edit = std::function<void(Rights&, Rights::Named&)>;
+
+void edit_rights(const RightsArguments& given, const Edit& edit) {
   const Signer signer = load_signer(given.admitting_key);
   std::vector<ControlRecord> present = present_pages(given.target);
   if (present.empty()) present = planned_rights(given.admitting_key);
@@ -99,12 +113,22 @@ void edit_rights(const RightsArguments& given, const std::function<void(Rights&)
   }
   // Starting from nothing would cut every other site off.
   Rights rights = Rights::from_pages(present).value_or(Rights::open_to_all());
-  edit(rights);
+  Rights::Named named;
+  edit(rights, named);
   if (given.target.extension() == ".toml") {
-    issue(read_config(given.target).state_dir, rights.sign_after(present, signer, utc_now()));
+    const std::filesystem::path state_dir = read_config(given.target).state_dir;
+    const auto pages =
+        rights.sign_after(present, signer, utc_now(), Rights::Others::kMerged, named);
+    Outcome outcome = hand_in(state_dir, pages);
+    if (!outcome.progress.has_reached_source && !outcome.progress.is_overtaken) {
+      ask_node(state_dir,
+               {.verb = Verb::kIssue, .records = sign_as_unconfirmed(present, pages, signer)});
+    }
+    check_effect(state_dir, pages, named, outcome.progress);
+    outcome.tell();
   } else {
-    save_rights(given.target,
-                rights.sign_after(present, signer, utc_now(), Rights::Others::kMayBeOverruled));
+    save_rights(given.target, rights.sign_after(present, signer, utc_now(),
+                                                Rights::Others::kMayBeOverruled, named));
     fmt::print(
         "Wrote {0}. It takes effect once you run, beside any running source or relay: lockstep "
         "rights NODE.toml {0}\n",
@@ -124,29 +148,20 @@ Period period_of(const RightsArguments& given) {
 }
 
 void grant(const RightsArguments& given) {
-  edit_rights(given, [&](Rights& rights) {
+  edit_rights(given, [&](Rights& rights, Rights::Named& named) {
     const Rights::Match* match = rights.find_match(given.name);
     if (match == nullptr) check_name(given, "feed or match", given.name, rights.feeds);
     if (match != nullptr && period_of(given) != Period{}) {
       throw std::runtime_error("a match has its own times; name a feed to give others");
     }
+    const Period period = match != nullptr ? match->right() : period_of(given);
     for (const std::string& holder : given.members) {
       resolve_holder(given, rights, holder);
       for (const std::string& feed : match != nullptr ? match->feeds : std::vector{given.name}) {
-        rights.grant(feed, holder, match != nullptr ? match->right() : period_of(given));
+        rights.grant(feed, holder, period);
+        named.granted.push_back({feed, {holder}, period});
       }
     }
-  });
-}
-
-/// Whether a site, or a node, would have the feed by any grant, at any time in `period`.
-bool still_has(const Rights& rights, const std::string& feed, const std::string& holder,
-               Period period = {}) {
-  // That ends "every feed for everyone", and is meant to leave what was granted by name.
-  if (feed == kEvery && holder == kEvery) return false;
-  const RightsIndex index(rights);
-  return std::ranges::any_of(rights.edges_of(holder), [&](const std::string& node) {
-    return index.allows_some(node_id(node), feed, period);
   });
 }
 
@@ -177,11 +192,8 @@ void withdraw_match(const RightsArguments& given, const Rights::Match& match, Ri
         removed += std::erase(held.holders, holder);
       }
     }
-    // The right to the next match begins a little before this one may end.
-    const Period during{match.period.from,
-                        match.period.until - (match.period.from - match.right().from)};
     const auto still_has_it = [&](const std::string& feed) {
-      return still_has(rights, feed, holder, during);
+      return rights.leaves_some_of({feed, {holder}, match.own_time()});
     };
     if (removed == 0 || std::ranges::any_of(match.feeds, still_has_it)) {
       throw std::runtime_error(fmt::format(
@@ -193,15 +205,20 @@ void withdraw_match(const RightsArguments& given, const Rights::Match& match, Ri
 }
 
 void withdraw(const RightsArguments& given) {
-  edit_rights(given, [&](Rights& rights) {
-    if (const auto* match = rights.find_match(given.name))
+  edit_rights(given, [&](Rights& rights, Rights::Named& named) {
+    if (const auto* match = rights.find_match(given.name)) {
+      for (const std::string& feed : match->feeds) {
+        named.withdrawn.push_back({feed, given.members, match->own_time()});
+      }
       return withdraw_match(given, *match, rights);
+    }
+    named.withdrawn = {{given.name, given.members}};
     std::vector<std::string> unknown;
     for (const std::string& holder : given.members) {
       if (!rights.withdraw(given.name, holder)) unknown.push_back(holder);
     }
     for (const std::string& holder : given.members) {
-      if (!still_has(rights, given.name, holder)) continue;
+      if (!rights.leaves_some_of({given.name, {holder}})) continue;
       throw std::runtime_error(
           fmt::format("nothing was changed, since {} would still have {} by a grant of '*', to "
                       "'*', or to its site or node; these are the others:\n{}",
@@ -216,7 +233,7 @@ void withdraw(const RightsArguments& given) {
 }
 
 void define_site(const RightsArguments& given) {
-  edit_rights(given, [&](Rights& rights) {
+  edit_rights(given, [&](Rights& rights, Rights::Named& /*named*/) {
     for (const std::string& edge : given.members) {
       check_name(given, "edge", edge, all_of(rights, &Rights::Host::name));
     }
@@ -238,7 +255,7 @@ void define_site(const RightsArguments& given) {
 }
 
 void trust_clocks(const RightsArguments& given) {
-  edit_rights(given, [&](Rights& rights) {
+  edit_rights(given, [&](Rights& rights, Rights::Named& /*named*/) {
     check_name(given, "region", given.name, all_of(rights, &Rights::Host::region, std::nullopt));
     for (const std::string& node : given.members) {
       check_name(given, "host", node, all_of(rights, &Rights::Host::name, std::nullopt));
@@ -269,7 +286,9 @@ void hand_over(const RightsArguments& given) {
     throw std::runtime_error(
         "nothing was changed, since this node holds rights that have replaced the file's");
   }
-  issue(config.state_dir, given.is_forced ? pages : without_overruling(pages));
+  Outcome outcome = hand_in(config.state_dir, given.is_forced ? pages : without_overruling(pages));
+  check_effect(config.state_dir, pages, {}, outcome.progress);
+  outcome.tell();
 }
 
 }  // namespace

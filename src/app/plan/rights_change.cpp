@@ -45,6 +45,16 @@ std::string describe_replacement(const Rights& from, const Rights& to) {
   return lines;
 }
 
+/// Among the tables of release 0.1.0 the last one signed holds, and none says what it was made
+/// from. Returns the version of the one in force, if `next` is or follows from a later one.
+UtcTime superseded_of_first_release(std::span<const ControlRecord> running,
+                                    const SignedRights& next) {
+  for (const SignedRights& table : SignedRights::standing(running)) {
+    if (table.is_of_first_release && next.lineage.covers(table.version)) return table.version;
+  }
+  return {};
+}
+
 }  // namespace
 
 std::vector<RightChange> changes_between(const Rights& from, const Rights& to) {
@@ -123,8 +133,10 @@ FiledRights FiledRights::of(std::span<const ControlRecord> running,
   // Tables that its maker did not know of are harmless if they add nothing to those that it did,
   // and take nothing from the file's.
   std::vector<ControlRecord> known;
+  const UtcTime superseded = superseded_of_first_release(running, *next);
   std::ranges::copy_if(running, std::back_inserter(known), [&](const ControlRecord& record) {
-    return record.kind == RecordKind::kOverruling || next->is_or_lists(record.version);
+    return record.kind == RecordKind::kOverruling || next->is_or_lists(record.version) ||
+           record.version == superseded;
   });
   if (known.size() == running.size()) return {Kind::kSuccessor};
   std::vector<ControlRecord> all = without_overruling(file);

@@ -83,7 +83,7 @@ void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<Se
     return;
   }
   ends_.add(fresh);
-  const std::string refusals = issue_filed_records(fresh, host_.control(), log_);
+  const std::string refusals = issue_filed_records(local_now(), fresh, host_.control(), log_);
   instruct_host(fresh);
   ends_.remove_all_but(fresh);
   address_book_.set_join(fresh.join);

@@ -46,7 +46,7 @@ Runtime::Runtime(Config config, AppliedPlan& applied, const Signals& signals, Ex
       plan_(applied, config_, host_, helpers_, log),
       saving_state_(exit_timer, kLongestSaving, "the disk of its state folder") {
   host_.handle_date(local_now(), utc_now());
-  issue_filed_records(config_, host_.control(), log);
+  issue_filed_records(local_now(), config_, host_.control(), log);
   instruct_host(config_);
 }
 

@@ -77,7 +77,7 @@ UtcTime Control::version_for(const ControlRecord& control, UtcTime date) const {
 
 bool Control::holds(const ControlRecord& record, const std::string& feed) const {
   const auto is_made_from_it = [&](const auto& table) {
-    return table.first == record.version || table.second.lists(record.version);
+    return table.first == record.version || table.second.lineage.lists(record.version);
   };
   const auto says_the_same = [&](const ControlRecord* held) {
     return held != nullptr && describe(*held) == describe(record);
@@ -190,6 +190,7 @@ void Control::accept(LocalTime now, const ControlRecord& record) {
   // a set with no rights.
   if (is_page || (record.kind == RecordKind::kRevocation && is_operator(record.subject))) {
     review_rights(now);
+    parts_.note_change(now);
   }
   obey_();
   gossip_.spread(now, record);
@@ -214,7 +215,7 @@ void Control::review_rights(LocalTime now) {
 }
 
 bool Control::presume(LocalTime now, const std::vector<ControlRecord>& pages,
-                      std::function<void()> decide) {
+                      std::function<void(LocalTime)> decide) {
   const bool is_alone = !presumed_.empty() || links_.peers().empty();
   if (!is_alone || pages.empty() || !records_.is_news(pages.front())) return false;
   presumed_ = pages;
@@ -225,12 +226,37 @@ bool Control::presume(LocalTime now, const std::vector<ControlRecord>& pages,
   return true;
 }
 
+bool Control::agrees_with_source(bool hears_source) const {
+  return has_witness(hears_source, [](const Peer& /*peer*/) { return true; });
+}
+
+bool Control::is_up_to_date(LocalTime now, bool hears_source) {
+  return has_witness(hears_source,
+                     [&](const Peer& peer) { return gossip_.has_current_word(now, peer); });
+}
+
+bool Control::has_witness(bool hears_source, const std::function<bool(const Peer&)>& counts) const {
+  const Certificate& own = links_.credentials().certificate;
+  const std::vector<const Peer*> peers = links_.peers();
+  if (own.role == Role::kSource && peers.empty()) {
+    return !table_ || std::ranges::none_of(table_->hosts, [&](const Rights::Host& other) {
+      return other.role == Role::kSource && other.name != key_name(own.name);
+    });
+  }
+  return std::ranges::any_of(peers, [&](const Peer* peer) {
+    return !is_behind(*peer) &&
+           (own.role == Role::kSource || peer->role() == Role::kSource ||
+            (peer->role() == Role::kRelay && hears_source)) &&
+           counts(*peer);
+  });
+}
+
 void Control::review_presumed(LocalTime now) {
   if (presumed_.empty()) return;
   // Otherwise the others have this table already, or a later one.
   if (records_.is_news(presumed_.front()) && !gossip_.has_caught_up(now)) return;
   presumed_.clear();
-  std::exchange(decide_, {})();
+  std::exchange(decide_, {})(now);
   review_rights(now);
   obey_();
 }
@@ -320,9 +346,10 @@ std::optional<std::string> Control::lost_change(LocalTime now) const {
 }
 
 std::optional<SealedPart> Control::own_part() const {
-  auto part = SealedPart::from_pages(
-      records_.entries(Lot::kParts, key_name(links_.credentials().certificate.name)));
-  return part && table_ && part->version <= table_->applied_at ? part : std::nullopt;
+  if (!table_) return std::nullopt;
+  return SealedPart::from_pages(
+      records_.entries(Lot::kParts, key_name(links_.credentials().certificate.name)),
+      table_->applied_at);
 }
 
 const std::shared_ptr<const Control::Revocations>& Control::revocations() const {
@@ -470,6 +497,7 @@ void Control::tick(LocalTime now) {
   renew_own_controls(now);
   fill_places_of_fallen(now);
   review_presumed(now);
+  if (with_source_ && is_up_to_date(now)) std::exchange(with_source_, {})(now);
   gossip_.tick(now);
   parts_.tick(now);
   desk_.tick(now);

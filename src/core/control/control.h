@@ -38,7 +38,15 @@ class Control {
   /// what that would undo. It then goes by the table without passing it on, returns true, and calls
   /// `decide` once it has caught up.
   bool presume(LocalTime now, const std::vector<ControlRecord>& pages,
-               std::function<void()> decide);
+               std::function<void(LocalTime)> decide);
+
+  /// Whether a source holds just the records that this node does, or another node if this is a
+  /// source. If this node `hears_source` through relays, a relay's word is enough.
+  [[nodiscard]] bool agrees_with_source(bool hears_source) const;
+  /// The same for when nothing has just been issued, so that the other's word may be old.
+  bool is_up_to_date(LocalTime now, bool hears_source = false);
+  /// Calls `decide` once that is so, unless it is replaced first. It may be null.
+  void await_source(std::function<void(LocalTime)> decide) { with_source_ = std::move(decide); }
 
   /// By `date`, a feed that has matches is off air between them. `off-air` and `on-air` overrule
   /// that until the next begins or ends.
@@ -69,7 +77,7 @@ class Control {
   /// For ten minutes after this node's table has been overruled by one that was made without
   /// knowing of it: that, in words.
   [[nodiscard]] std::optional<std::string> lost_change(LocalTime now) const;
-  /// This host's part of the plan, once the table that was signed with it, or one made from that,
+  /// This host's latest part of the plan whose table, or one made from that,
   /// is here. The table is handed in last, so a plan that was handed in only partly changes no
   /// host.
   [[nodiscard]] std::optional<SealedPart> own_part() const;
@@ -98,6 +106,8 @@ class Control {
   /// Puts the tables that stand into force, once all their pages are here.
   void review_rights(LocalTime now);
   void put_into_force(LocalTime now, const std::vector<ControlRecord>& pages);
+  [[nodiscard]] bool has_witness(bool hears_source,
+                                 const std::function<bool(const Peer&)>& counts) const;
   void review_presumed(LocalTime now);
   void note_crossing(LocalTime now, const SignedRights& winner, const ControlRecord& page);
   void log(const ControlRecord& record);
@@ -132,7 +142,8 @@ class Control {
   std::map<UtcTime, std::string> tables_described_;
   std::vector<ControlRecord> fallen_;
   std::vector<ControlRecord> presumed_;
-  std::function<void()> decide_;
+  std::function<void(LocalTime)> decide_;
+  std::function<void(LocalTime)> with_source_;
   /// Some rights have been stated, though their table may not be here.
   bool knows_of_table_ = false;
   std::string lost_change_;

@@ -75,9 +75,10 @@ TEST_F(ControlTest, AFilesTableIsNotPassedOnUntilTheNodeHasCaughtUp) {
   network.run_for(1s);
   restart_relay();
   std::optional<bool> knew_of_grant;
-  ASSERT_TRUE(relay->control.presume(network.now, table_for("filed", 1, kTestDate + 1h), [&] {
-    knew_of_grant = relay->control.rights_pages().front().version == kTestDate;
-  }));
+  ASSERT_TRUE(
+      relay->control.presume(network.now, table_for("filed", 1, kTestDate + 1h), [&](LocalTime) {
+        knew_of_grant = relay->control.rights_pages().front().version == kTestDate;
+      }));
   EXPECT_TRUE(allows(*relay, "filed"));
   EXPECT_FALSE(allows(*relay, "granted"));
   relay->dialling = {source.address};
@@ -92,7 +93,8 @@ TEST_F(ControlTest, AFilesTableIsNotPassedOnUntilTheNodeHasCaughtUp) {
 TEST_F(ControlTest, AFilesTableReachesASetThatHasNone) {
   restart_relay();
   const std::vector<ControlRecord> filed = table_for("filed", 1, kTestDate);
-  ASSERT_TRUE(relay->control.presume(network.now, filed, [&] { relay->issue(filed.front()); }));
+  ASSERT_TRUE(
+      relay->control.presume(network.now, filed, [&](LocalTime) { relay->issue(filed.front()); }));
   relay->dialling = {source.address};
   network.run_for(3s);
   EXPECT_TRUE(allows(source, "filed"));
@@ -299,6 +301,7 @@ std::string part_at(const Member& host) {
 }
 
 TEST_F(ControlTest, APartOpensOnlyAtItsHostAndOnlyWithItsTable) {
+  std::string last_applied;
   for (const size_t size : {3000, 10, 2000}) {
     const UtcTime version = kTestDate + network.now.time_since_epoch();
     const std::string text(size, 'x');
@@ -306,7 +309,7 @@ TEST_F(ControlTest, APartOpensOnlyAtItsHostAndOnlyWithItsTable) {
       for (const ControlRecord& page : part_for(*host, text, version)) source.issue(page);
     }
     network.run_for(1s);
-    EXPECT_EQ(part_at(edge), "");
+    EXPECT_EQ(part_at(edge), std::exchange(last_applied, text));
     source.issue(table_for("edge", 1, version + 1ms).at(0));
     network.run_for(1s);
     EXPECT_EQ(part_at(edge), "") << "a grant completes no plan that was handed in only partly";
@@ -319,6 +322,32 @@ TEST_F(ControlTest, APartOpensOnlyAtItsHostAndOnlyWithItsTable) {
   relay->control_messages = 0;
   network.run_for(60s);
   EXPECT_EQ(relay->control_messages, 0);
+}
+
+TEST_F(ControlTest, PlansThatWereCutShortLeaveTheLastWholeOneForAHostWithAnEmptyDisk) {
+  const std::string good(2000, 'g');
+  for (const ControlRecord& page : part_for(edge, good, kTestDate)) source.issue(page);
+  source.issue(Rights{.applied_at = kTestDate}.sign(test_authority(), kTestDate).at(0));
+  size_t stored = 0;
+  for (const Duration later : {1s, 2s, 3s}) {
+    for (const ControlRecord& page : part_for(edge, "aborted", kTestDate + later))
+      source.issue(page);
+    const size_t bytes = source.control.take_unsaved().value().size();
+    EXPECT_EQ(bytes, stored = stored == 0 ? bytes : stored) << "they do not pile up";
+  }
+  network.run_for(1s);
+  restart_relay();
+  relay->dialling = {source.address};
+  network.run_for(2s);
+  Member emptied(network, "spare", Role::kEdge);
+  emptied.dialling = {relay->address};
+  for (const ControlRecord& page : part_for(emptied, good, kTestDate)) standby.issue(page);
+  for (const ControlRecord& page : part_for(emptied, "aborted", kTestDate + 3s)) source.issue(page);
+  relay->dialling = {source.address, standby.address};
+  network.run_for(3s);
+  EXPECT_EQ(part_at(edge), good);
+  EXPECT_EQ(part_at(emptied), good);
+  EXPECT_EQ(relay->control.peers_behind(), 0);
 }
 
 TEST_F(ControlTest, AnOperatorSignsRightsUntilExpiredOrRevokedAndNothingOpensThen) {

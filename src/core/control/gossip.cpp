@@ -49,6 +49,9 @@ constexpr Duration kBreakInFeed = 500ms;
 constexpr Duration kFirstLinks = 1s;
 constexpr Duration kEstablishedAfter = 10s;
 constexpr Duration kLongestWaitForProgress = 1500ms;
+/// Less than a command waits for a linked peer, so one that has never been silent for so long has
+/// missed nothing that was confirmed.
+constexpr Duration kSilence = 2s;
 
 }  // namespace
 
@@ -75,7 +78,7 @@ void Gossip::send(LocalTime now, const Peer& to, auto type, const auto& body) {
 }
 
 void Gossip::spread(LocalTime now, const ControlRecord& record) {
-  changed_ = look_at_ = now;
+  note_change(now);
   if (lot_ == Lot::kParts) {
     // Servers hear of so many at once that most of what they sent each other unasked would be
     // known.
@@ -171,6 +174,11 @@ void Gossip::review_awaited(LocalTime now) {
 
 void Gossip::tick(LocalTime now) {
   review_awaited(now);
+  if (lot_ == Lot::kControls) {
+    for (const Peer* peer : links_.peers()) {
+      if (now > peer->last_heard + kSilence) neighbour(now, *peer).silent_at = now;
+    }
+  }
   if (now < look_at_) return;
   look_at_ = now + kSlowAsk;
   std::erase_if(neighbours_, [this](const auto& known) { return !links_.find(known.first); });
@@ -190,6 +198,17 @@ void Gossip::tick(LocalTime now) {
 bool Gossip::is_behind(const Peer& peer) const {
   const auto known = neighbours_.find(peer.id);
   return (known == neighbours_.end() ? RecordSet::Sums{} : known->second.sums) != sums_for(peer);
+}
+
+bool Gossip::has_current_word(LocalTime now, const Peer& peer) {
+  // A peer that had news would have asked by then.
+  const Neighbour& known = neighbour(now, peer);
+  if (known.has_told_sums && now <= peer.last_heard + kSilence &&
+      now > known.silent_at + (2 * kSlowAsk)) {
+    return true;
+  }
+  ask(now, peer, kQuickAsk);
+  return false;
 }
 
 size_t Gossip::peers_behind() const {
@@ -223,6 +242,7 @@ void Gossip::handle_sums(LocalTime now, const Peer& from, ByteView body, bool is
   }
   Neighbour& known = neighbour(now, from);
   known.has_told_sums = true;
+  known.silent_at = kLongAgo;
   known.is_established = told->is_established;
   if (std::exchange(known.sums, sums) != sums) known.stirred = look_at_ = now;
   known.binding_sum = told->binding_sum;

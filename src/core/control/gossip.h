@@ -31,6 +31,8 @@ class Gossip {
 
   /// The set has taken `record`.
   void spread(LocalTime now, const ControlRecord& record);
+  /// It may have changed in another way.
+  void note_change(LocalTime now) { changed_ = look_at_ = now; }
   void peer_up(LocalTime now, const Peer& peer);
   void handle_message(LocalTime now, const Peer& from, ByteView message);
   void tick(LocalTime now);
@@ -42,6 +44,8 @@ class Gossip {
   bool has_caught_up(LocalTime now);
   /// Whether `peer` has yet to say that its records equal ours.
   [[nodiscard]] bool is_behind(const Peer& peer) const;
+  /// Whether what `peer` last said still holds, which it may not after a silence. If not, it asks.
+  bool has_current_word(LocalTime now, const Peer& peer);
   [[nodiscard]] size_t peers_behind() const;
 
  private:
@@ -58,6 +62,8 @@ class Gossip {
     LocalTime stirred = kLongAgo;
     LocalTime asked_at = kLongAgo;
     LocalTime fed_at = kLongAgo;
+    /// When it was last found silent, unless it has told its sums since.
+    LocalTime silent_at = kLongAgo;
     RateLimit requests{15ms, 64};
     RateLimit records_in{4ms, 32};
     RateLimit records_out{5ms, 32};

@@ -51,9 +51,13 @@ std::vector<ControlRecord> seal_part(ByteView content, const Certificate& host,
   return pages;
 }
 
-std::optional<SealedPart> SealedPart::from_pages(RecordSet::Range pages) {
-  if (pages.empty() || pages.front().second.record.argument.empty()) return std::nullopt;
-  const ControlRecord& first = pages.front().second.record;
+std::optional<SealedPart> SealedPart::from_pages(RecordSet::Range pages, UtcTime applied_at) {
+  const auto is_applied = [&](const auto& page) {
+    return page.second.record.version <= applied_at;
+  };
+  const auto found = std::ranges::find_if(pages, is_applied);
+  if (found == pages.end() || found->second.record.argument.empty()) return std::nullopt;
+  const ControlRecord& first = found->second.record;
   SealedPart part{first.version, first.signed_by()};
   if (first.issuer) part.signer_issued = first.issuer->issued;
   int count = 0;

@@ -16,8 +16,8 @@ struct SealedPart {
 
   /// Nothing if it was sealed to another key.
   [[nodiscard]] std::optional<Bytes> open(const Credentials& host) const;
-  /// Nothing until all pages of one version are there.
-  static std::optional<SealedPart> from_pages(RecordSet::Range pages);
+  /// The latest up to `applied_at`. Nothing until all its pages are there.
+  static std::optional<SealedPart> from_pages(RecordSet::Range pages, UtcTime applied_at);
 };
 
 /// `seed` is used once. Throws std::runtime_error if `content` is too long.

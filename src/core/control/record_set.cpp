@@ -25,19 +25,46 @@ void toggle(RecordSet::Sums& sums, const RecordSet::Entry& entry) {
 
 RecordSet::Key key_of(const ControlRecord& record) {
   return {record.kind, record.kind == RecordKind::kRights ? record.version : UtcTime{},
-          record.subject, record.feed()};
+          record.subject, record.feed(),
+          record.kind == RecordKind::kPart ? record.version : UtcTime{}};
+}
+
+/// No key with this kind, version and subject comes before it.
+RecordSet::Key first_key(RecordKind kind, UtcTime version = {}, std::string subject = {}) {
+  return {kind, version, std::move(subject), {}, UtcTime::min()};
 }
 
 }  // namespace
 
 const ControlRecord* RecordSet::find(const ControlRecord& record) const {
+  if (record.kind == RecordKind::kPart) return rival_of(record);
   const auto found = entries_.find(key_of(record));
   return found == entries_.end() ? nullptr : &found->second.record;
 }
 
+const ControlRecord* RecordSet::rival_of(const ControlRecord& part) const {
+  for (auto entry = entries_.lower_bound(first_key(part.kind, {}, part.subject));
+       entry != entries_.end() && entry->second.record.subject == part.subject; ++entry) {
+    const ControlRecord& held = entry->second.record;
+    if ((held.version <= applied_at_) == (part.version <= applied_at_)) return &held;
+  }
+  return nullptr;
+}
+
+void RecordSet::review_parts() {
+  UtcTime applied_at{};
+  for (const auto& [version, table] : tables_) applied_at = std::max(applied_at, table.applied_at);
+  if (std::exchange(applied_at_, applied_at) == applied_at) return;
+  for (const auto& [key, entry] : entries(Lot::kParts)) {
+    if (const ControlRecord* first = rival_of(entry.record); first != &entry.record) {
+      erase(entries_.find(key_of(*first)));
+    }
+  }
+}
+
 RecordSet::Range RecordSet::page_entries(UtcTime version) const {
-  return {entries_.lower_bound({RecordKind::kRights, version, {}, {}}),
-          entries_.lower_bound({RecordKind::kRights, version + 1ns, {}, {}})};
+  return {entries_.lower_bound(first_key(RecordKind::kRights, version)),
+          entries_.lower_bound(first_key(RecordKind::kRights, version + 1ns))};
 }
 
 std::vector<ControlRecord> RecordSet::pages(UtcTime version) const {
@@ -60,7 +87,7 @@ bool RecordSet::is_replaced(UtcTime table_version) const {
   const ControlRecord* overruling = find(RecordKind::kOverruling, {});
   return (overruling != nullptr && table_version < overruling->version) ||
          std::ranges::any_of(tables_, [&](const auto& table) {
-           return table.first > table_version && table.second.covers(table_version);
+           return table.first > table_version && table.second.lineage.covers(table_version);
          });
 }
 
@@ -73,7 +100,7 @@ const ControlRecord* RecordSet::control_for(RecordKind kind, const std::string& 
 
 std::vector<const ControlRecord*> RecordSet::alike(const ControlRecord& control) const {
   std::vector<const ControlRecord*> found;
-  for (auto entry = entries_.lower_bound({control.kind, {}, control.subject, {}});
+  for (auto entry = entries_.lower_bound(first_key(control.kind, {}, control.subject));
        entry != entries_.end() && entry->second.record.kind == control.kind &&
        entry->second.record.subject == control.subject;
        ++entry) {
@@ -84,7 +111,7 @@ std::vector<const ControlRecord*> RecordSet::alike(const ControlRecord& control)
 
 const ControlRecord* RecordSet::find(RecordKind kind, const std::string& subject,
                                      const std::string& feed) const {
-  const auto found = entries_.find({kind, {}, subject, feed});
+  const auto found = entries_.find({kind, {}, subject, feed, {}});
   return found == entries_.end() ? nullptr : &found->second.record;
 }
 
@@ -118,6 +145,9 @@ bool RecordSet::can_learn(const ControlRecord& record) const {
 }
 
 std::vector<ControlRecord> RecordSet::add(const ControlRecord& record) {
+  if (const ControlRecord* rival = record.kind == RecordKind::kPart ? rival_of(record) : nullptr) {
+    erase(entries_.find(key_of(*rival)));
+  }
   const auto [place, is_new] = entries_.try_emplace(key_of(record));
   Entry& entry = place->second;
   toggle_in_sums(entry);
@@ -128,7 +158,7 @@ std::vector<ControlRecord> RecordSet::add(const ControlRecord& record) {
   if (is_new) ++counts_[class_of(record)];
   if (record.is_of_rights()) review_tables(record);
   if (record.kind != RecordKind::kRevocation) return fallen;
-  for (auto control = entries_.lower_bound({RecordKind::kPin, {}, {}, {}});
+  for (auto control = entries_.lower_bound(first_key(RecordKind::kPin));
        control != entries_.end();) {
     if (has_revoked_issuer(control->second.record)) {
       fallen.push_back(control->second.record);
@@ -138,6 +168,7 @@ std::vector<ControlRecord> RecordSet::add(const ControlRecord& record) {
       ++control;
     }
   }
+  review_parts();
   return fallen;
 }
 
@@ -147,9 +178,9 @@ void RecordSet::review_tables(const ControlRecord& record) {
     if (std::cmp_not_equal(count, Rights::page_count(record))) return;
     const std::optional<SignedRights> table = SignedRights::together(pages(record.version));
     if (!table) return;
-    tables_[record.version] = table->lineage;
+    tables_[record.version] = {table->lineage, table->rights.applied_at};
   }
-  for (auto page = entries_.lower_bound({RecordKind::kRights, UtcTime::min(), {}, {}});
+  for (auto page = entries_.lower_bound(first_key(RecordKind::kRights, UtcTime::min()));
        page != entries_.end() && page->second.record.kind == RecordKind::kRights;) {
     const UtcTime version = page->second.record.version;
     if (is_replaced(version)) {
@@ -159,6 +190,7 @@ void RecordSet::review_tables(const ControlRecord& record) {
       ++page;
     }
   }
+  review_parts();
 }
 
 auto RecordSet::erase(std::map<Key, Entry>::iterator entry) -> std::map<Key, Entry>::iterator {
@@ -175,7 +207,7 @@ void RecordSet::toggle_in_sums(const Entry& entry) {
 
 RecordSet::Range RecordSet::entries(Lot lot, std::string_view host) const {
   const auto from = [this](const std::string& subject) {
-    return entries_.lower_bound({RecordKind::kPart, {}, subject, {}});
+    return entries_.lower_bound(first_key(RecordKind::kPart, {}, subject));
   };
   if (lot == Lot::kControls) return {entries_.begin(), from("")};
   if (host.empty()) return {from(""), entries_.end()};
@@ -199,7 +231,7 @@ Policy RecordSet::policy_for(const std::string& node, const std::string& feed) c
     policy.pinned_to = node_id(pin->argument);
   if (const ControlRecord* set = in_force(RecordKind::kLatency, {})) policy.latency = set->latency;
   policy.off_air = in_force(RecordKind::kOffAir, {}) != nullptr;
-  for (auto ban = entries_.lower_bound({RecordKind::kBan, {}, {}, {}});
+  for (auto ban = entries_.lower_bound(first_key(RecordKind::kBan));
        ban != entries_.end() && ban->second.record.kind == RecordKind::kBan; ++ban) {
     const ControlRecord& record = ban->second.record;
     if (in_force(RecordKind::kBan, record.subject) == &record) {

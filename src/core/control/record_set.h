@@ -5,6 +5,9 @@
 //
 // A table of rights takes several records, and stands only whole. So its pages give way only to a
 // table that replaces it, and of which every page is here; see signed_rights.h.
+//
+// The hosts' parts of a plan are handed in before its table, which may never come. So each page of
+// a part is kept twice at most: the latest whose table is here, and the latest that still waits.
 
 #include <map>
 #include <ranges>
@@ -26,11 +29,11 @@ class RecordSet {
  public:
   /// Of revocations, of each feed's controls, and of those for all feeds.
   static constexpr size_t kCapacity = 2048;
-  static constexpr size_t kPartCapacity = 4096;
+  static constexpr size_t kPartCapacity = 8192;
   static constexpr size_t kBuckets = 64;
 
-  /// The kind, a page's version, the subject and the feed.
-  using Key = std::tuple<RecordKind, UtcTime, std::string, std::string>;
+  /// The kind, a table's version, the subject, the feed, and a part's version.
+  using Key = std::tuple<RecordKind, UtcTime, std::string, std::string, UtcTime>;
   using Fingerprint = std::uint64_t;
   /// The sum of the fingerprints in each bucket, by which two sets find where they differ.
   using Sums = std::array<std::uint32_t, kBuckets>;
@@ -65,8 +68,12 @@ class RecordSet {
   [[nodiscard]] std::vector<ControlRecord> pages(UtcTime version) const;
   /// The records of the whole tables that stand, the latest first.
   [[nodiscard]] std::vector<ControlRecord> table_pages() const;
+  struct Table {
+    Lineage lineage;
+    UtcTime applied_at{};
+  };
   /// Those tables, by version.
-  [[nodiscard]] const std::map<UtcTime, Lineage>& tables() const { return tables_; }
+  [[nodiscard]] const std::map<UtcTime, Table>& tables() const { return tables_; }
   /// Of the latest of them.
   [[nodiscard]] std::optional<UtcTime> table_version() const {
     return tables_.empty() ? std::nullopt : std::optional(tables_.rbegin()->first);
@@ -88,9 +95,14 @@ class RecordSet {
   [[nodiscard]] Range page_entries(UtcTime version) const;
   [[nodiscard]] bool is_replaced(UtcTime table_version) const;
   void review_tables(const ControlRecord& record);
+  /// The page in the same place as this one of a part, of the two.
+  [[nodiscard]] const ControlRecord* rival_of(const ControlRecord& part) const;
+  void review_parts();
 
   std::map<Key, Entry> entries_;
-  std::map<UtcTime, Lineage> tables_;
+  std::map<UtcTime, Table> tables_;
+  /// The latest of those tables'.
+  UtcTime applied_at_{};
   /// By lot.
   std::array<Sums, 2> sums_{};
   std::uint64_t binding_sum_ = 0;

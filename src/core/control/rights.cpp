@@ -53,6 +53,18 @@ std::vector<std::string> Rights::leave_sites(const std::string& edge) {
   return left;
 }
 
+bool Rights::leaves_some_of(const Grant& withdrawn) const {
+  const RightsIndex index(*this);
+  const auto has_some = [&](const std::string& edge) {
+    return index.allows_some(node_id(edge), withdrawn.feed, withdrawn.period);
+  };
+  return std::ranges::any_of(withdrawn.holders, [&](const std::string& holder) {
+    // That ends "every feed for everyone", and is meant to leave what was granted by name.
+    if (withdrawn.feed == kEvery && holder == kEvery) return false;
+    return std::ranges::any_of(edges_of(holder), has_some);
+  });
+}
+
 bool Rights::is_for_a_match(const Grant& grant) const {
   return std::ranges::any_of(matches, [&](const Match& match) {
     return match.right() == grant.period && std::ranges::count(match.feeds, grant.feed) > 0;
@@ -140,9 +152,8 @@ bool RightsIndex::allows(NodeId edge, std::string_view feed, std::optional<UtcTi
 }
 
 bool RightsIndex::allows_some(NodeId edge, std::string_view feed, Period period) const {
-  return has_any(
-      edge, feed == kEvery ? std::nullopt : std::optional(feed),
-      [&](const Period& held) { return held.from < period.until && period.from < held.until; });
+  return has_any(edge, feed == kEvery ? std::nullopt : std::optional(feed),
+                 [&](const Period& held) { return held.overlaps(period); });
 }
 
 std::set<std::string> RightsIndex::timed_feeds(NodeId edge) const {

@@ -26,7 +26,10 @@ struct Period {
   UtcTime until{Duration::max() / 3};
 
   [[nodiscard]] bool contains(UtcTime date) const { return from <= date && date < until; }
-  bool operator==(const Period&) const = default;
+  [[nodiscard]] bool overlaps(const Period& other) const {
+    return from < other.until && other.from < until;
+  }
+  auto operator<=>(const Period&) const = default;
   static auto fields(auto& self) { return std::tie(self.from, self.until); }
 };
 
@@ -77,8 +80,15 @@ struct Rights {
     std::vector<std::string> feeds;
     Period period;
 
-    /// What a right to the match lasts for. An edge takes up to 4 s to start.
-    [[nodiscard]] Period right() const { return {period.from - 5s, period.until}; }
+    /// An edge takes up to 4 s to start.
+    static constexpr Duration kLead = 5s;
+
+    /// What a right to the match lasts for.
+    [[nodiscard]] Period right() const { return {period.from - kLead, period.until}; }
+    /// What the right to the match before or after it leaves of it.
+    [[nodiscard]] Period own_time() const {
+      return {period.from, std::max(period.until - kLead, period.from + 1ns)};
+    }
     bool operator==(const Match&) const = default;
     static auto fields(auto& self) { return std::tie(self.name, self.feeds, self.period); }
   };
@@ -105,6 +115,14 @@ struct Rights {
     kOverruled,
   };
 
+  /// What a command names. Its table alone does not show that: a grant may be there already, and a
+  /// withdrawal covers more than it found to take out.
+  struct Named {
+    std::vector<Grant> granted;
+    /// Each is for all of its period, and kEvery for any feed.
+    std::vector<Grant> withdrawn;
+  };
+
   /// What holds while no table has been signed.
   static Rights open_to_all();
   /// What the whole tables in `records` say together. It checks no signature.
@@ -118,7 +136,8 @@ struct Rights {
   /// Signs it as the successor of the tables in `previous`, which may be empty.
   [[nodiscard]] std::vector<ControlRecord> sign_after(std::span<const ControlRecord> previous,
                                                       const Signer& signer, UtcTime now,
-                                                      Others others = Others::kMerged) const;
+                                                      Others others = Others::kMerged,
+                                                      const Named& named = {}) const;
 
   void grant(const std::string& feed, const std::string& holder, Period period);
   /// Takes `holder` out of the grants of `feed`, or of all grants. Returns whether it was in any.
@@ -127,6 +146,8 @@ struct Rights {
   /// Takes `edge` out of every site, and returns their names. A region is no site here.
   std::vector<std::string> leave_sites(const std::string& edge);
 
+  /// Whether a holder would have the feed by any grant, at any time in the period.
+  [[nodiscard]] bool leaves_some_of(const Grant& withdrawn) const;
   [[nodiscard]] bool is_for_a_match(const Grant& grant) const;
   /// Null if there is none of that name.
   [[nodiscard]] const Match* find_match(std::string_view name) const;

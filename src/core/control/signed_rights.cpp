@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 
 #include "core/base/codec.h"
@@ -14,7 +15,7 @@ namespace {
 /// Room for 1,000 hosts, and about 10,000 pairs of a holder and a feed.
 constexpr size_t kMostPages = 180;
 constexpr size_t kMostReplaced = 100;
-/// Four pages.
+/// Five to nine pages.
 constexpr size_t kMostRemovals = 250;
 const std::vector kAllFeeds{std::string(kEvery)};
 
@@ -54,62 +55,6 @@ struct Run {
   static auto fields(auto& self) { return std::tie(self.stated_at, self.count); }
 };
 
-/// The least that an edit can add or take out.
-struct Statement {
-  enum class Kind : std::uint8_t { kHostOfSite, kGrant, kTrustedClock };
-
-  Kind kind = Kind::kGrant;
-  /// The site, feed or region.
-  std::string group;
-  /// The host or holder. A site also has an empty one, so that it outlasts its last host.
-  std::string member;
-  UtcTime from{};
-  UtcTime until{};
-
-  /// The same for all periods.
-  [[nodiscard]] std::uint64_t subject() const {
-    return stable_hash(text_of(encode(kind, group, member)));
-  }
-  auto operator<=>(const Statement&) const = default;
-};
-
-std::vector<Statement> statements_of(const Rights& table) {
-  using enum Statement::Kind;
-  std::vector<Statement> all;
-  for (const Rights::Site& site : table.sites) {
-    all.push_back({kHostOfSite, site.name});
-    for (const std::string& node : site.nodes) all.push_back({kHostOfSite, site.name, node});
-  }
-  for (const Rights::Grant& grant : table.grants) {
-    for (const std::string& holder : grant.holders) {
-      all.push_back({kGrant, grant.feed, holder, grant.period.from, grant.period.until});
-    }
-  }
-  for (const Rights::TrustedClock& clock : table.trusted_clocks) {
-    all.push_back({kTrustedClock, clock.region, clock.node});
-  }
-  return all;
-}
-
-/// `statement` is new to `table`.
-void add(Rights& table, const Statement& statement) {
-  if (statement.kind == Statement::Kind::kTrustedClock) {
-    table.trusted_clocks.push_back({statement.member, statement.group});
-  } else if (statement.kind == Statement::Kind::kGrant) {
-    const Period period{statement.from, statement.until};
-    auto grant = std::ranges::find_if(table.grants, [&](const Rights::Grant& held) {
-      return held.feed == statement.group && held.period == period;
-    });
-    if (grant == table.grants.end())
-      grant = table.grants.insert(grant, {statement.group, {}, period});
-    grant->holders.push_back(statement.member);
-  } else {
-    auto site = std::ranges::find(table.sites, statement.group, &Rights::Site::name);
-    if (site == table.sites.end()) site = table.sites.insert(site, {statement.group});
-    if (!statement.member.empty()) site->nodes.push_back(statement.member);
-  }
-}
-
 using Dates = std::map<Statement, UtcTime>;
 
 Dates dates_of(const SignedRights& table) {
@@ -129,11 +74,21 @@ void date_statements(SignedRights& table, const Dates& earlier) {
   }
 }
 
-void keep_latest(std::vector<Removal>& removals) {
-  std::ranges::sort(removals);
-  removals.erase(std::ranges::unique(removals).begin(), removals.end());
-  if (removals.size() > kMostRemovals)
-    removals.erase(removals.begin(), removals.end() - kMostRemovals);
+/// Returns whether it left any out.
+template <class T>
+bool keep_latest(std::vector<T>& list, size_t most) {
+  std::ranges::sort(list);
+  list.erase(std::ranges::unique(list).begin(), list.end());
+  if (list.size() <= most) return false;
+  list.erase(list.begin(), list.end() - static_cast<std::ptrdiff_t>(most));
+  return true;
+}
+
+void bound_lists(SignedRights& table) {
+  if (keep_latest(table.removals, kMostRemovals)) {
+    table.removals.front() = Removal::of_anything(table.removals.front().version);
+  }
+  keep_latest(table.unconfirmed, kMostReplaced);
 }
 
 SignedRights before_any_table() { return {.rights = Rights::open_to_all(), .stated_at = {{}}}; }
@@ -164,7 +119,8 @@ Bytes encode_table(const SignedRights& whole) {
   }
   return encode(table.sites, table.grants, table.trusted_clocks, table.is_complete,
                 whole.lineage.replaces, table.feeds, kinds, hosts, table.applied_at, table.matches,
-                table.planned_at, whole.lineage.covers_before, runs, whole.removals);
+                table.planned_at, whole.lineage.covers_before, runs, whole.removals,
+                whole.unconfirmed);
 }
 
 std::optional<SignedRights> decode_table(ByteView bytes, UtcTime version) {
@@ -175,7 +131,11 @@ std::optional<SignedRights> decode_table(ByteView bytes, UtcTime version) {
   reader.get(table.grants);
   reader.get(table.trusted_clocks);
   reader.get(table.is_complete);
-  if (reader.ok() && reader.rest().empty()) return standing_alone(std::move(table), version);
+  if (reader.ok() && reader.rest().empty()) {
+    whole = standing_alone(std::move(table), version);
+    whole.is_of_first_release = true;
+    return whole;
+  }
   reader.get(whole.lineage.replaces);
   reader.get(table.feeds);
   const auto kinds = reader.take<std::vector<HostKind>>();
@@ -196,6 +156,7 @@ std::optional<SignedRights> decode_table(ByteView bytes, UtcTime version) {
     whole.stated_at.insert(whole.stated_at.end(), run.count, run.stated_at);
   }
   reader.get(whole.removals);
+  reader.get(whole.unconfirmed);
   // No table replaces a later one, so the latest always stands.
   const std::vector<UtcTime>& replaces = whole.lineage.replaces;
   const bool is_sound = reader.ok() && whole.stated_at.size() == statements &&
@@ -242,10 +203,7 @@ Lineage lineage_after(std::span<const SignedRights> tables) {
     std::ranges::copy(table.lineage.replaces, std::back_inserter(lineage.replaces));
     lineage.replaces.push_back(table.version);
   }
-  std::ranges::sort(lineage.replaces);
-  lineage.replaces.erase(std::ranges::unique(lineage.replaces).begin(), lineage.replaces.end());
-  if (lineage.replaces.size() > kMostReplaced) {
-    lineage.replaces.erase(lineage.replaces.begin(), lineage.replaces.end() - kMostReplaced);
+  if (keep_latest(lineage.replaces, kMostReplaced)) {
     lineage.covers_before = std::max(lineage.covers_before, lineage.replaces.front());
   }
   return lineage;
@@ -264,31 +222,43 @@ SignedRights merge(std::span<const SignedRights> tables) {
   merged.rights.grants.clear();
   merged.rights.trusted_clocks.clear();
 
+  for (const SignedRights& table : tables) {
+    merged.rights.applied_at = std::max(merged.rights.applied_at, table.rights.applied_at);
+    std::ranges::copy(table.removals, std::back_inserter(merged.removals));
+    std::ranges::copy(table.unconfirmed, std::back_inserter(merged.unconfirmed));
+  }
+  bound_lists(merged);
+  const auto is_confirmed = [&](UtcTime version) {
+    return !std::ranges::binary_search(merged.unconfirmed, version);
+  };
+
   std::vector<Dates> held;
   std::ranges::transform(tables, std::back_inserter(held), dates_of);
   const auto was_taken_out = [&](const SignedRights& holder, const Statement& statement,
                                  UtcTime stated_at) {
+    const auto overrules_it = [&](const Removal& removal) {
+      if (holder.is_or_covers(removal.version)) return false;
+      if (is_confirmed(stated_at)) return is_confirmed(removal.version) && removal.names(statement);
+      return removal.names(statement) || removal.is_undone_by(statement, holder.rights);
+    };
     for (size_t index = 0; index < tables.size(); ++index) {
       if (held[index].contains(statement)) continue;
-      const auto crosses_it = [&, subject = statement.subject()](const Removal& removal) {
-        return removal.subject == subject && !holder.is_or_covers(removal.version);
-      };
       if (tables[index].is_or_covers(stated_at) ||
-          std::ranges::any_of(tables[index].removals, crosses_it)) {
+          std::ranges::any_of(tables[index].removals, overrules_it)) {
         return true;
       }
     }
     return false;
   };
+  const auto strength = [&](UtcTime version) { return std::pair(is_confirmed(version), version); };
   Dates kept;
   for (size_t index = 0; index < tables.size(); ++index) {
     for (const auto& [statement, stated_at] : held[index]) {
       if (was_taken_out(tables[index], statement, stated_at)) continue;
-      kept[statement] = std::max(kept[statement], stated_at);
+      UtcTime& date = kept.try_emplace(statement, stated_at).first->second;
+      date = std::ranges::max(date, stated_at, {}, strength);
     }
-    std::ranges::copy(tables[index].removals, std::back_inserter(merged.removals));
   }
-  keep_latest(merged.removals);
   for (const auto& [statement, stated_at] : kept) add(merged.rights, statement);
   date_statements(merged, kept);
   return merged;
@@ -333,6 +303,33 @@ std::optional<SignedRights> SignedRights::together(std::span<const ControlRecord
   return tables.size() == 1 ? std::move(tables.front()) : merge(tables);
 }
 
+std::vector<ControlRecord> sign_as_unconfirmed(std::span<const ControlRecord> previous,
+                                               std::span<const ControlRecord> pages,
+                                               const Signer& signer) {
+  SignedRights table = SignedRights::together(pages).value();
+  // What it has only repeated stands since it did before.
+  Dates dates = dates_of(SignedRights::together(previous).value_or(before_any_table()));
+  dates.merge(dates_of(table));
+  date_statements(table, dates);
+  table.unconfirmed.push_back(table.version);
+  bound_lists(table);
+  table.lineage = lineage_after({&table, 1});
+  table.version += 1ns;
+  return pages_of(table, signer);
+}
+
+bool has_taken_effect(std::span<const ControlRecord> pages, const Rights::Named& named,
+                      const Rights& in_force) {
+  const SignedRights table = SignedRights::together(pages).value();
+  std::vector<Statement> standing = statements_of(in_force);
+  std::ranges::sort(standing);
+  const auto holds = [&](const Dates::value_type& dated) {
+    return dated.second != table.version || std::ranges::binary_search(standing, dated.first);
+  };
+  return std::ranges::all_of(dates_of(table), holds) &&
+         std::ranges::none_of(named.withdrawn, std::bind_front(&Rights::leaves_some_of, &in_force));
+}
+
 std::vector<ControlRecord> without_overruling(std::vector<ControlRecord> records) {
   std::erase_if(records, [](const auto& record) { return record.kind == RecordKind::kOverruling; });
   return records;
@@ -361,22 +358,33 @@ std::vector<ControlRecord> Rights::sign(const Signer& signer, UtcTime version) c
 }
 
 std::vector<ControlRecord> Rights::sign_after(std::span<const ControlRecord> previous,
-                                              const Signer& signer, UtcTime now,
-                                              Others others) const {
+                                              const Signer& signer, UtcTime now, Others others,
+                                              const Named& named) const {
   const SignedRights last = SignedRights::together(previous).value_or(before_any_table());
   SignedRights table{version_after(previous, now), with_dates_that_travel(*this)};
   table.rights.applied_at = std::max(applied_at, last.rights.applied_at);
   table.rights.planned_at = std::max(planned_at, last.rights.planned_at);
   if (last.version != UtcTime{}) table.lineage = lineage_after({&last, 1});
   if (others == Others::kOverruled) table.lineage.covers_before = table.version;
-  const Dates earlier = dates_of(last);
-  date_statements(table, earlier);
-  table.removals = last.removals;
-  for (const Dates present = dates_of(table); const auto& [statement, stated_at] : earlier) {
-    if (!present.contains(statement))
-      table.removals.push_back({table.version, statement.subject()});
+  Dates earlier = dates_of(last);
+  for (Statement& statement : statements_of(with_dates_that_travel({.grants = named.granted}))) {
+    earlier[std::move(statement)] = table.version;
   }
-  keep_latest(table.removals);
+  date_statements(table, earlier);
+  table.unconfirmed = last.unconfirmed;
+  std::vector<Removal>& removals = table.removals;
+  for (Statement& statement : statements_of({.grants = named.withdrawn})) {
+    if (statement.group == kEvery && statement.member != kEvery) statement.group.clear();
+    removals.push_back(Removal::of(table.version, statement, last.rights));
+  }
+  if (removals.empty()) {
+    for (const Dates present = dates_of(table); const auto& [statement, stated_at] : earlier) {
+      if (!present.contains(statement))
+        removals.push_back(Removal::of(table.version, statement, last.rights));
+    }
+  }
+  std::ranges::copy(last.removals, std::back_inserter(removals));
+  bound_lists(table);
   std::vector<ControlRecord> records = pages_of(table, signer);
   if (others == Others::kMayBeOverruled) {
     records.push_back({.kind = RecordKind::kOverruling, .version = table.version});

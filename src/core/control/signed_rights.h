@@ -6,9 +6,9 @@
 // Tables that were made without knowing of each other all stand, and hold together: what one of
 // them has added holds, and what one has taken out does not. For that, each says since which table
 // each of its statements has stood, as an observed-remove set does. Where one adds what another has
-// taken out meanwhile, the withdrawal wins.
+// taken out meanwhile, the withdrawal wins, unless its command has failed and the grant's has not.
 
-#include "core/control/rights.h"
+#include "core/control/statement.h"
 
 namespace lockstep {
 
@@ -28,16 +28,6 @@ struct Lineage {
   }
 };
 
-/// A holder or host that a table has taken out of a feed, site or region.
-struct Removal {
-  UtcTime version{};
-  /// A hash of the two names.
-  std::uint64_t subject = 0;
-
-  auto operator<=>(const Removal&) const = default;
-  static auto fields(auto& self) { return std::tie(self.version, self.subject); }
-};
-
 struct SignedRights {
   /// Of the latest, if several hold together.
   UtcTime version{};
@@ -47,6 +37,10 @@ struct SignedRights {
   std::vector<UtcTime> stated_at;
   /// The latest ones of this table and its lineage, oldest first.
   std::vector<Removal> removals;
+  /// Likewise the versions of the tables whose commands failed, since no source confirmed them.
+  std::vector<UtcTime> unconfirmed;
+  /// Release 0.1.0 signed it, whose tables name no predecessor.
+  bool is_of_first_release = false;
 
   /// The whole tables in `records` that no other replaces, the latest first. It checks no
   /// signature.
@@ -62,6 +56,17 @@ struct SignedRights {
     return other == version || lineage.lists(other);
   }
 };
+
+/// The successor of `pages`, which were made from `previous`, for when no source has confirmed
+/// them. It says the same, but yields to any confirmed command that crosses it.
+std::vector<ControlRecord> sign_as_unconfirmed(std::span<const ControlRecord> previous,
+                                               std::span<const ControlRecord> pages,
+                                               const Signer& signer);
+
+/// Whether `in_force` has all that the table in `pages` adds, and none of what its command
+/// withdrew.
+bool has_taken_effect(std::span<const ControlRecord> pages, const Rights::Named& named,
+                      const Rights& in_force);
 
 /// A file may carry the record by which its table overrules all earlier ones. That is issued only
 /// when it is meant, so this is the file without it.

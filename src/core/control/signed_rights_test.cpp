@@ -94,6 +94,102 @@ TEST(CrossedTables, ATableStaysReplacedWhenTheListOfPredecessorsHasForgottenIt) 
             "the feed cup is granted to lima, oslo, paris\n");
 }
 
+/// As `lockstep grant` or `withdraw` signs it.
+Records commanded(const Records& present, Duration date, const Rights::Named& named) {
+  Rights rights = Rights::from_pages(present).value();
+  for (const auto& [feed, holders, period] : named.granted) rights.grant(feed, holders[0], period);
+  for (const auto& [feed, holders, period] : named.withdrawn) rights.withdraw(feed, holders[0]);
+  return rights.sign_after(present, test_authority(), kTestDate + date, Rights::Others::kMerged,
+                           named);
+}
+
+Records failed(const Records& present, Duration date, const Rights::Named& named) {
+  return sign_as_unconfirmed(present, commanded(present, date, named), test_authority());
+}
+
+bool has_cup(const std::string& edge, std::vector<Records> tables, UtcTime date = kTestDate) {
+  Records all;
+  for (Records& table : tables) std::ranges::move(table, std::back_inserter(all));
+  return RightsIndex(Rights::from_pages(all).value()).allows(node_id(edge), "cup", date);
+}
+
+TEST(CrossedTables, AWithdrawalOfAMatchLeavesTheNextButOneOfTheFeedDoesNot) {
+  const Rights::Match early{"early", {"cup"}, {kTestDate, kTestDate + 2h}};
+  const Rights::Match late{"late", {"cup"}, {kTestDate + 2h, kTestDate + 4h}};
+  Rights table{.grants = {{"cup", {"paris"}, late.right()}}, .matches = {early, late}};
+  const Records first = table.sign_after({}, test_authority(), kTestDate);
+  const Records grant = commanded(first, 1s, {.granted = {{"cup", {"paris"}, early.right()}}});
+  const Records of_match =
+      commanded(first, 2s, {.withdrawn = {{"cup", {"paris"}, late.own_time()}}});
+  table.grants.clear();
+  const Records by_plan = table.sign_after(first, test_authority(), kTestDate + 2s);
+  for (const Records& withdrawal : {of_match, by_plan}) {
+    EXPECT_TRUE(has_cup("paris", {grant, withdrawal}));
+    EXPECT_FALSE(has_cup("paris", {grant, withdrawal}, kTestDate + 3h));
+    EXPECT_FALSE(has_cup("paris",
+                         {commanded(first, 1s, {.granted = {{"cup", {"paris"}}}}), withdrawal},
+                         kTestDate + 3h));
+  }
+  for (const char* feed : {"cup", "*"}) {
+    EXPECT_FALSE(
+        has_cup("paris", {grant, commanded(first, 2s, {.withdrawn = {{feed, {"paris"}}}})}));
+  }
+}
+
+TEST(CrossedTables, OfAGrantAndAWithdrawalTheGrantWinsOnlyIfItAloneWasConfirmed) {
+  const Records first = kFirst.sign_after({}, test_authority(), kTestDate);
+  const Rights::Named grant{.granted = {{"cup", {"rome"}}}};
+  const Rights::Named withdrawal{.withdrawn = {{"cup", {"rome"}}}};
+  for (const Duration date : {1h, 3h}) {
+    const Records regrant = commanded(first, date, grant);
+    EXPECT_FALSE(has_cup("rome", {first, failed(first, 2h, withdrawal)}));
+    EXPECT_TRUE(has_cup("rome", {regrant, failed(first, 2h, withdrawal)}));
+    EXPECT_TRUE(has_cup("rome", {failed(regrant, 4h, grant), failed(first, 2h, withdrawal)}));
+    EXPECT_FALSE(has_cup("rome", {failed(first, date, grant), failed(first, 2h, withdrawal)}));
+    EXPECT_FALSE(has_cup("rome", {failed(first, date, grant), commanded(first, 2h, withdrawal)}));
+    EXPECT_FALSE(has_cup("rome", {regrant, commanded(first, 2h, withdrawal)}));
+  }
+}
+
+TEST(CrossedTables, AFailedGrantUndoesAWithdrawalByNoOtherName) {
+  Rights table = kFirst;
+  table.sites = {{"italy", {"rome", "milan"}}};
+  const Records first = table.sign_after({}, test_authority(), kTestDate);
+  const Records withdrawal = commanded(first, 2h, {.withdrawn = {{"cup", {"rome"}}}});
+  for (const Rights::Grant& wider :
+       std::vector<Rights::Grant>{{"*", {"rome"}}, {"cup", {"*"}}, {"cup", {"italy"}}}) {
+    EXPECT_FALSE(has_cup("rome", {withdrawal, failed(first, 1h, {.granted = {wider}})}));
+  }
+  EXPECT_TRUE(has_cup("milan", {withdrawal, failed(first, 1h, {.granted = {{"cup", {"milan"}}}})}));
+}
+
+TEST(CrossedTables, AWithdrawalThatTheListHasForgottenStillBeatsAGrantThatCrossedIt) {
+  Rights table = kFirst;
+  for (int guest = 0; guest < 300; ++guest) table.grant("clips", fmt::format("g{}", guest), {});
+  const Records first = table.sign_after({}, test_authority(), kTestDate);
+  const Records withdrawal = commanded(first, 2h, {.withdrawn = {{"cup", {"rome"}}}});
+  const Records last =
+      edited(withdrawal, kTestDate + 3h, [](Rights& rights) { rights.grants.pop_back(); });
+  EXPECT_FALSE(has_cup("rome", {last, commanded(first, 1h, {.granted = {{"cup", {"rome"}}}})}));
+  EXPECT_TRUE(has_cup("rome", {last, commanded(last, 4h, {.granted = {{"cup", {"rome"}}}})}));
+}
+
+TEST(CrossedTables, ACommandThatAnotherHasOverruledHasNotTakenEffect) {
+  const Records first = kFirst.sign_after({}, test_authority(), kTestDate);
+  const auto has_effect_beside = [&](const Rights::Named& named, const Rights::Named& other) {
+    const Records pages = commanded(first, 1h, named);
+    Records both = commanded(first, 2h, other);
+    both.insert(both.end(), pages.begin(), pages.end());
+    return has_taken_effect(pages, named, Rights::from_pages(both).value());
+  };
+  const Rights::Named grant{.granted = {{"cup", {"rome"}}}};
+  const Rights::Named withdrawal{.withdrawn = {{"cup", {"rome"}}}};
+  EXPECT_FALSE(has_effect_beside(grant, withdrawal));
+  EXPECT_TRUE(has_effect_beside(withdrawal, grant));
+  EXPECT_FALSE(has_effect_beside(withdrawal, {.granted = {{"cup", {"*"}}}}));
+  EXPECT_TRUE(has_effect_beside(grant, {.withdrawn = {{"cup", {"oslo"}}}}));
+}
+
 /// Hosts that are split, killed and given old or empty disks, while operators with any date give
 /// commands beside any of them.
 class RandomCommands : public testing::TestWithParam<std::uint64_t> {

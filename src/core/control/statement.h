@@ -1,0 +1,54 @@
+#pragma once
+
+// A table of rights, taken apart into the pieces by which tables that have crossed are merged.
+
+#include "core/control/rights.h"
+
+namespace lockstep {
+
+/// The least that an edit can add or take out.
+struct Statement {
+  enum class Kind : std::uint8_t { kHostOfSite, kGrant, kTrustedClock };
+
+  Kind kind = Kind::kGrant;
+  /// The site, feed or region.
+  std::string group;
+  /// The host or holder. A site also has an empty one, so that it outlasts its last host.
+  std::string member;
+  Period period;
+
+  auto operator<=>(const Statement&) const = default;
+};
+
+/// Each site's hosts, then the holders, then the clocks.
+std::vector<Statement> statements_of(const Rights& table);
+/// `statement` is new to `table`.
+void add(Rights& table, const Statement& statement);
+
+/// A holder or host that a table has taken out of a feed, site or region.
+struct Removal {
+  UtcTime version{};
+  Statement::Kind kind = Statement::Kind::kGrant;
+  /// Hashes of the two names. Zero stands for any name.
+  std::uint32_t group = 0;
+  std::uint32_t member = 0;
+  /// Nothing for all time.
+  std::optional<Period> period;
+
+  /// Of what `table` stated. An empty group stands for any feed.
+  static Removal of(UtcTime version, const Statement& statement, const Rights& table);
+  /// In place of removals that are forgotten, and may have been of anything.
+  static Removal of_anything(UtcTime version) { return {version}; }
+
+  /// Whether it is about the same names, at some of the same time.
+  [[nodiscard]] bool names(const Statement& statement) const;
+  /// Whether `grant`, of `table`, gives some of it back, by whichever names.
+  [[nodiscard]] bool is_undone_by(const Statement& grant, const Rights& table) const;
+
+  auto operator<=>(const Removal&) const = default;
+  static auto fields(auto& self) {
+    return std::tie(self.version, self.kind, self.group, self.member, self.period);
+  }
+};
+
+}  // namespace lockstep
