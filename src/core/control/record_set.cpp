@@ -30,8 +30,8 @@ RecordSet::Key key_of(const ControlRecord& record) {
 }
 
 /// No key with this kind, version and subject comes before it.
-RecordSet::Key first_key(RecordKind kind, UtcTime version = {}, std::string subject = {}) {
-  return {kind, version, std::move(subject), {}, UtcTime::min()};
+RecordSet::Key first_key(RecordKind kind, UtcTime version = {}, const std::string& subject = {}) {
+  return {kind, version, subject, {}, UtcTime::min()};
 }
 
 }  // namespace
