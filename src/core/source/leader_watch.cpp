@@ -43,6 +43,7 @@ void LeaderWatch::observe(LocalTime now, const Frontier& frontier, bool is_flowi
 
 void LeaderWatch::hear(LocalTime now, const PeerNews& news) {
   peers_.hear(now, news, furthest_.capture);
+  if (peers_.is_deaf(news.from)) return;
   // One faulty edge must not be able to hold off a takeover. But two sources that only edges join
   // would unseat each other for ever, so the one that gave way believes them.
   if (news.role != Role::kEdge || takes_edges_word_) note_progress(now, news.frontier);

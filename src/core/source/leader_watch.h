@@ -14,9 +14,6 @@
 
 namespace lockstep {
 
-/// For an answer from the far side of the world, handshake included.
-inline constexpr Duration kLongestAnswer = 1s;
-
 class LeaderWatch {
  public:
   /// What the source knows of itself.

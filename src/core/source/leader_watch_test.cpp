@@ -160,6 +160,32 @@ TEST_F(LeaderWatchTest, AServerThatHasTheFeedOutweighsAnyStarvedNode) {
   }));
 }
 
+TEST_F(LeaderWatchTest, ANodeThatCannotHearHoldsOffNoTakeoverByWhatItSays) {
+  for (const auto& [role, wait] :
+       {std::pair{Role::kSource, 1300ms}, {Role::kRelay, 2900ms}, {Role::kEdge, 2900ms}}) {
+    watch = LeaderWatch(now, false);
+    watch.follow(now, {kEpoch}, /*gave_way=*/true);
+    const LocalTime deaf_from = now;
+    const auto led_after = run(10s, [&, deaf = role] {
+      watch.hear(now, {NodeId{3}, deaf, live(), deaf_from});
+      says(kRelay, {kEpoch});
+    });
+    EXPECT_GT(led_after, wait - 100ms);
+    EXPECT_LT(led_after, wait);
+  }
+}
+
+TEST_F(LeaderWatchTest, AFarLeaderIsNotDeafForHearingLastThatThisSourceIsBack) {
+  const Frontier last = play_for_a_second();
+  const LocalTime muted_at = now;
+  const LocalTime back_at = now + 5s;
+  EXPECT_FALSE(run(10s, [&] {
+    watch.hear(now, {kEdge, Role::kEdge, last, now > back_at ? now - kStep : muted_at});
+    watch.hear(now,
+               {NodeId{3}, Role::kSource, live(), now > back_at + 700ms ? now - 700ms : muted_at});
+  }));
+}
+
 TEST_F(LeaderWatchTest, AnEdgeThatClaimsTheFeedCannotHoldOffATakeover) {
   const Frontier last = play_for_a_second();
   EXPECT_TRUE(run(300ms, [&] {

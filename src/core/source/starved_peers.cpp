@@ -9,21 +9,23 @@ void StarvedPeers::hear(LocalTime now, const PeerNews& news, FeedTime known) {
   const bool goes_on = contact_ && now <= contact_->until + kSilence;
   contact_ = {goes_on ? contact_->since : now, now};
 
+  if (news.heard_us_at > anyone_heard_us_at_ + kIdleNewsInterval) heard_again_at_ = news.heard_us_at;
   anyone_heard_us_at_ = std::max(anyone_heard_us_at_, news.heard_us_at);
 
   const bool is_ahead = news.frontier.capture > known;
   Progress& progress = progress_[news.from];
-  if (progress.capture != news.frontier.capture) {
-    progress = {news.frontier.capture, now, news.role == Role::kEdge && is_ahead};
+  if (std::exchange(progress.capture, news.frontier.capture) != news.frontier.capture) {
+    progress.rose_at = now;
+    progress.is_fed_edge = news.role == Role::kEdge && is_ahead;
   }
   progress.role = news.role;
   // Spares that come before the leader's frames show a lack too, and that this source can mend it.
   const auto& [epoch, beacon, capture, holes, spared] = news.frontier;
   progress.lacks_much = holes ? std::optional(holes >= kSilence || spared > capture) : std::nullopt;
   progress.heard_at = now;
-  progress.heard_us_at = news.heard_us_at;
+  progress.heard_us_at = std::max(progress.heard_us_at, news.heard_us_at);
   const bool is_stuck = now >= progress.rose_at + kNewsInterval;
-  if (is_stuck) progress.is_fed_edge = false;
+  if (is_stuck || is_deaf(news.from)) progress.is_fed_edge = false;
   // One that is behind and still gaining only lags.
   if (is_stuck || news.frontier.capture == known)
     heard_us_at_ = std::max(heard_us_at_, news.heard_us_at);
@@ -51,6 +53,13 @@ bool StarvedPeers::do_most_lack_much(LocalTime now, LocalTime moment) const {
     if (asked > 0) return 3 * lacking > 2 * asked;
   }
   return false;
+}
+
+bool StarvedPeers::is_deaf(NodeId node) const {
+  const Progress& peer = progress_.at(node);
+  // Two sources probe each other several times a second. Other nodes may be idle, and lose a probe.
+  const Duration patience = peer.role == Role::kSource ? kLongestAnswer : 2 * kIdleNewsInterval;
+  return anyone_heard_us_at_ > std::max(peer.heard_us_at, heard_again_at_) + patience;
 }
 
 bool StarvedPeers::is_one_edge() const {

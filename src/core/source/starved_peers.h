@@ -24,6 +24,8 @@ inline constexpr Duration kNewsInterval = 100ms;
 /// No loss of packets explains a silence this long, and it is time enough to reach a leader by way
 /// of a relay if only the direct path has failed.
 inline constexpr Duration kSilence = 260ms;
+/// For an answer from the far side of the world, handshake included.
+inline constexpr Duration kLongestAnswer = 1s;
 
 class StarvedPeers {
  public:
@@ -41,6 +43,9 @@ class StarvedPeers {
   [[nodiscard]] bool do_most_lack_much(LocalTime now, LocalTime moment) const;
   /// Whether any node has heard it just now, starved or not.
   [[nodiscard]] bool is_heard(LocalTime now) const { return now < anyone_heard_us_at_ + kSilence; }
+  /// Whether `node` has long heard nothing from this source, though others have. It takes no orders
+  /// then, so whatever frames it says that it has are of no use on this side of the fault.
+  [[nodiscard]] bool is_deaf(NodeId node) const;
   /// Whether some edge's latest news shows it getting frames beyond those known.
   [[nodiscard]] bool is_any_edge_fed(LocalTime now) const;
   /// Whether this source hears of no server, and of at most one edge that has ever had a frame.
@@ -70,6 +75,8 @@ class StarvedPeers {
   std::optional<Contact> contact_;
   LocalTime heard_us_at_ = kLongAgo;
   LocalTime anyone_heard_us_at_ = kLongAgo;
+  /// Before this, nobody had heard this source for a while, so the fault may have been its own.
+  LocalTime heard_again_at_ = kLongAgo;
 };
 
 }  // namespace lockstep
