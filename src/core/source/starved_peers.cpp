@@ -9,7 +9,8 @@ void StarvedPeers::hear(LocalTime now, const PeerNews& news, FeedTime known) {
   const bool goes_on = contact_ && now <= contact_->until + kSilence;
   contact_ = {goes_on ? contact_->since : now, now};
 
-  if (news.heard_us_at > anyone_heard_us_at_ + kIdleNewsInterval) heard_again_at_ = news.heard_us_at;
+  if (news.heard_us_at > anyone_heard_us_at_ + kIdleNewsInterval)
+    heard_again_at_ = news.heard_us_at;
   anyone_heard_us_at_ = std::max(anyone_heard_us_at_, news.heard_us_at);
 
   const bool is_ahead = news.frontier.capture > known;
