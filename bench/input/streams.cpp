@@ -52,7 +52,7 @@ std::vector<Stream> sent_both_ways(const std::string& name, ByteView bytes) {
   ts::ReplaySchedule schedule([&slices](Duration at, ByteView packets) {
     slices.push_back({at, {packets.begin(), packets.end()}});
   });
-  ts::for_each_packet(bytes, [&schedule](const ts::Packet& packet) { schedule.add(packet); });
+  schedule.add_all(bytes);
   schedule.flush();
   return {{name + ", bursts", in_bursts(slices)}, {name + ", even", evenly(slices)}};
 }

@@ -20,6 +20,9 @@ class ReplaySchedule {
 
   /// Packets are held until the next time stamp.
   void add(const Packet& packet);
+  void add_all(ByteView packets) {
+    for_each_packet(packets, [this](const Packet& packet) { add(packet); });
+  }
   /// Hands over what is held, at the end of the stream.
   void flush();
 

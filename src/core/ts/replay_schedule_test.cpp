@@ -15,7 +15,7 @@ std::map<size_t, double> schedule_of(ByteView stream) {
     times[played.size()] = to_ms(at);
     played.insert(played.end(), packets.begin(), packets.end());
   });
-  for_each_packet(stream, [&schedule](const Packet& packet) { schedule.add(packet); });
+  schedule.add_all(stream);
   schedule.flush();
   EXPECT_TRUE(std::ranges::equal(played, stream));
   return times;

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <linux/magic.h>
 #include <poll.h>
 #include <sys/stat.h>
@@ -15,7 +16,6 @@ namespace lockstep::io {
 namespace {
 
 constexpr size_t kReadBytes = 65536;
-constexpr size_t kHeldBackReadBytes = 7 * ts::kPacketBytes;
 /// After a longer stall the file goes on from where it was, as there is no catching up in time.
 constexpr Duration kMostFileLag = 500ms;
 constexpr size_t kJunkToPassOn = 4096;
@@ -33,12 +33,6 @@ ByteView read_some(int descriptor, MutableBytes buffer, const Worker& worker) {
     }
   }
   return {};
-}
-
-ts::Aligner::PacketHandler into(ts::ReplaySchedule& schedule) {
-  return [&schedule](ByteView packets) {
-    ts::for_each_packet(packets, [&](const ts::Packet& packet) { schedule.add(packet); });
-  };
 }
 
 /// Whether `path` has come to name another file than the one that is open.
@@ -89,27 +83,26 @@ class PipeReader {
 
   /// Returns false if it has no writer.
   bool read_once() {
-    if (!queue_.empty()) buffer_.resize(kHeldBackReadBytes);
     const ssize_t size = read(descriptor_, buffer_.data(), buffer_.size());
     if (size < 0 && (errno == EAGAIN || errno == EINTR)) return true;
     const ByteView bytes = ByteView(buffer_).first(checked(size, "cannot read"));
     if (bytes.empty()) return false;
     const LocalTime now = local_now();
-    aligner_.add(bytes);
-    queue_.add({.arrived = now,
-                .doubt = backlog_.doubt(now),
-                .bytes{bytes.begin(), bytes.end()},
-                .join = std::exchange(join_, Join::kFollows)},
-               stream_time_);
+    queue_.add_read({.arrived = now,
+                     .doubt = backlog_.doubt(now),
+                     .bytes{bytes.begin(), bytes.end()},
+                     .join = std::exchange(join_, Join::kFollows)});
+    if (const Duration dropped = queue_.take_dropped(); dropped > 0s) {
+      worker_.warn(
+          fmt::format("skipped {:.1f} s of the stream, which its live writer had got ahead",
+                      to_seconds(dropped)));
+    }
     return true;
   }
 
   int descriptor_;
   Worker& worker_;
   Bytes buffer_ = Bytes(kReadBytes);
-  Duration stream_time_{};
-  ts::ReplaySchedule schedule_{[this](Duration at, ByteView /*packets*/) { stream_time_ = at; }};
-  ts::Aligner aligner_{into(schedule_), [](ByteView /*junk*/) {}};
   PipeQueue queue_;
   Backlog backlog_{local_now()};
   Join join_ = Join::kNewSender;
@@ -129,7 +122,8 @@ void play_file(int descriptor, bool loop, Worker& worker, const ChunkHandler& de
   });
   const auto has_played = [&join] { return join == Join::kFollows; };
   Bytes junk;
-  ts::Aligner aligner(into(schedule), [&junk](ByteView bytes) {
+  const auto add = [&schedule](ByteView packets) { schedule.add_all(packets); };
+  ts::Aligner aligner(add, [&junk](ByteView bytes) {
     if (junk.size() < kJunkToPassOn) junk.insert(junk.end(), bytes.begin(), bytes.end());
   });
 

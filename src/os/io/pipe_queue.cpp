@@ -4,6 +4,8 @@ namespace lockstep::io {
 namespace {
 
 constexpr Duration kMostLead = 2s;
+/// A piece is let go all at once, and the next must follow before the framer takes it for a break.
+constexpr size_t kPieceBytes = 7 * ts::kPacketBytes;
 /// The longest backlog that a live writer may open with.
 constexpr Duration kMostReadAhead = 30s;
 constexpr size_t kMostWaitingBytes = size_t{128} << 20U;
@@ -19,10 +21,24 @@ LocalTime PipeQueue::due_after(Duration stream_time) const {
   return start_.value_or(LocalTime{}) + stream_time - (stream_time / 2000) - kMostLead;
 }
 
+void PipeQueue::add_read(const Chunk& read) {
+  for (size_t at = 0; at < read.bytes.size(); at += kPieceBytes) {
+    const ByteView piece =
+        ByteView(read.bytes).subspan(at, std::min(kPieceBytes, read.bytes.size() - at));
+    aligner_.add(piece);
+    add({.arrived = read.arrived,
+         .doubt = read.doubt,
+         .bytes{piece.begin(), piece.end()},
+         .join = at == 0 ? read.join : Join::kFollows},
+        read_time_);
+  }
+}
+
 void PipeQueue::add(Chunk chunk, Duration stream_time) {
   const LocalTime now = chunk.arrived;
   start_ = start_.value_or(now);
   if (has_kept_time(now) && !waiting_.empty() && waiting_.back().arrived > now + kMostStray) {
+    dropped_ += waiting_.back().arrived - now;
     waiting_.clear();
     waiting_bytes_ = 0;
     *start_ -= due_after(stream_time_) + kMostLead - now;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "core/ts/test_stream.h"
+
 namespace lockstep::io {
 namespace {
 
@@ -10,6 +12,7 @@ constexpr Duration kStep = 20ms;
 struct Played {
   size_t losses = 0;
   size_t pieces = 0;
+  Duration dropped{};
   /// How long the last piece waited after it could have been read.
   Duration last_wait{};
 };
@@ -31,6 +34,7 @@ Played play(const std::function<Duration(Duration)>& written) {
       played.last_wait = written(time) - (chunk.lost * kStep);
     });
   }
+  played.dropped = queue.take_dropped();
   return played;
 }
 
@@ -39,6 +43,7 @@ TEST(PipeQueue, ALiveWriterThatOpensWithABacklogIsSoonOnTime) {
     const Played played = play([backlog](Duration time) { return time + backlog; });
     EXPECT_LT(played.last_wait, kStep);
     EXPECT_EQ(played.losses, backlog > 2s ? 1 : 0);
+    EXPECT_NEAR(to_seconds(played.dropped), to_seconds(std::max<Duration>(backlog - 2s, 0s)), 0.1);
   }
 }
 
@@ -51,6 +56,22 @@ TEST(PipeQueue, AWriterThatIsNotLiveLosesNothingAndIsHeldToItsStamps) {
     EXPECT_EQ(played.losses, 0);
     EXPECT_NEAR(played.pieces, 122s / kStep, 10);
   }
+}
+
+TEST(PipeQueue, AThinClipThatIsReadAtOnceGoesOnWithNoLongPause) {
+  Chunk read{.arrived = LocalTime{1h}};
+  ts::TestStream stream({.picture_bytes = 200, .keyframe_bytes = 400});
+  while (stream.time() < 8s) std::ranges::copy(stream.next_frame(), std::back_inserter(read.bytes));
+  PipeQueue queue;
+  queue.add_read(read);
+  Bytes delivered;
+  LocalTime last = read.arrived;
+  queue.advance(read.arrived + 1min, [&](const Chunk& chunk) {
+    EXPECT_LT(chunk.arrived - std::exchange(last, chunk.arrived), 200ms);
+    std::ranges::copy(chunk.bytes, std::back_inserter(delivered));
+  });
+  EXPECT_EQ(delivered, read.bytes);
+  EXPECT_GT(last, read.arrived + 5500ms);
 }
 
 }  // namespace
