@@ -16,3 +16,5 @@ We also let a saved clock lock anywhere between two remembered queues. On real p
 edge had taken it up, is remembered as a queue: that edge waits until the route shortens or its peers forget the path.
 
 **Left.** Queues at rest that begin both ways while the edge is down are remembered by nobody, and still pass for a route.
+
+**Later.** [restart-after-new-route-dark](restart-after-new-route-dark.md) ended the wait after a route that grew shortly before. [old-queue-hides-new-route](old-queue-hides-new-route.md) shows why what is left cannot be told from a route.

@@ -3,6 +3,7 @@
 #include <array>
 #include <map>
 
+#include "core/clock/estimate.h"
 #include "core/clock/statistics.h"
 
 namespace lockstep {
@@ -26,7 +27,11 @@ constexpr std::ptrdiff_t kLongerAfterQueue = 3;
 constexpr int kWandering = 3;
 /// A direction that has a queue usually shows it by wandering within this time.
 constexpr Duration kQueueShowsWithin = 1s;
+/// One that was there before may be resting at its peak, which takes longer.
+constexpr Duration kQueueRestsFor = 8s;
 constexpr Duration kStampNoise = 500us;
+/// By how many standard deviations a direction's packets must wait more than the other's.
+constexpr double kRestless = 4;
 
 }  // namespace
 
@@ -37,6 +42,7 @@ struct Bracket::End {
     std::map<NodeId, Duration> by_peer;
     std::vector<Bound::Before> befores;
     std::vector<Duration> jitters;
+    std::vector<Duration> heights;
     for (const auto& [at, peer, bounds] : samples) {
       const Duration bound = sign * (bounds.*direction).offset;
       for (Duration* held : {&by_peer.emplace(peer, bound).first->second,
@@ -44,6 +50,7 @@ struct Bracket::End {
         *held = std::min(*held, bound);
       befores.push_back((bounds.*direction).before);
       jitters.push_back((bounds.*direction).jitter);
+      heights.push_back((bounds.*direction).height);
     }
     for (const auto& [peer, bound] : by_peer) tightest.push_back(bound);
     std::ranges::sort(tightest);
@@ -51,6 +58,14 @@ struct Bracket::End {
     offset = tightest[tightest.size() > 1 ? 1 : 0];
     before = median_of(std::move(befores));
     jitter = median_of(std::move(jitters));
+    height = median_of(std::move(heights));
+    // Each peer's floors have an error of their own, and a few late packets must not decide.
+    for (const auto& [at, peer, bounds] : samples) {
+      unrest += std::min((sign * (bounds.*direction).offset) - by_peer.at(peer),
+                         (5 * jitter) + kProofs[0].near);
+    }
+    waits = std::max<std::ptrdiff_t>(1, std::ssize(samples) - std::ssize(by_peer));
+    unrest /= waits;
   }
 
   [[nodiscard]] std::ptrdiff_t slots_from(Duration level, Duration span) const {
@@ -80,6 +95,22 @@ struct Bracket::End {
     return !steps.empty() &&
            mean_wait() >= kWandering * std::max(median_of(std::move(steps)), calm.mean_wait());
   }
+  /// Whether its packets vary more than jitter explains, as they do behind other packets even when
+  /// the queue's length holds. A new route may have any jitter, so `calm` must have the old one's,
+  /// unless this has moved further than any jitter that leaves a direction calm.
+  [[nodiscard]] bool is_restless_beside(const End& calm) const {
+    if (mean_wait() > kLargestStep) return true;
+    const double by_chance = std::exp(kRestless * std::sqrt(2.0 / static_cast<double>(waits)));
+    return calm.unrest <= (3 * jitter / 2) + kStampNoise &&
+           to_seconds(unrest) > by_chance * to_seconds(calm.unrest) + to_seconds(kStampNoise);
+  }
+  [[nodiscard]] bool is_calm(Duration near) const {
+    return 3 * returns(near) >= std::ssize(by_slot);
+  }
+  [[nodiscard]] Fix gap_to(const End& least) const {
+    const Duration width = offset + least.offset;
+    return {offset - (width / 2), abs(width) / 2};
+  }
   [[nodiscard]] bool is_floor(const End& other, Duration near, std::ptrdiff_t needed) const {
     using enum Bound::Before;
     // One peer cannot make a floor, but one packet below it shows that it is none.
@@ -87,17 +118,18 @@ struct Bracket::End {
     if (before == kQueued)
       needed = std::max(needed * kLongerAfterQueue, 2 * std::ssize(by_slot) / 3);
     // What was so a moment ago needs less proof.
-    if (before == kTheClearOne && near == kProofs[0].near) needed = (needed + 1) / 2;
-    // On a longer route, jitter soon makes one direction look the calmer by chance. So a queue that
-    // nobody remembers must move as queues do, and more jitter than before needs more proof.
-    if (before == kQueued || other.before != kQueued) {
+    const bool is_same_queue =
+        before == kTheClearOne || (before == kOppositeAQueue && other.is_restless_beside(*this));
+    if (is_same_queue && near == kProofs[0].near) needed = (needed + 1) / 2;
+    // On a longer route, jitter soon makes one direction look the calmer by chance. So any other
+    // queue must move as queues do, and more jitter than before needs more proof.
+    if (!is_same_queue) {
       if (!other.wanders_beside(*this)) return false;
-      if (before == kNoQueue && mean_wait() > jitter + kStampNoise) needed *= kLongerAfterQueue;
+      if (before != kQueued && mean_wait() > jitter + kStampNoise) needed *= kLongerAfterQueue;
     }
-    if (returns(near) < std::max(needed, (std::ssize(by_slot) + 2) / 3)) return false;
-    // If both are calm, the queue that was there before is taken to be there still.
+    if (returns(near) < needed || !is_calm(near)) return false;
     return returns(near) >=
-           (before == kTheClearOne ? other.returns(near) : 2 * other.most_slots_within(near));
+           (is_same_queue ? other.returns(near) : 2 * other.most_slots_within(near));
   }
 
   std::map<Duration::rep, Duration> by_slot;
@@ -105,6 +137,10 @@ struct Bracket::End {
   Duration offset{};
   Bound::Before before{};
   Duration jitter{};
+  Duration height{};
+  /// The mean of so many packets' waits.
+  Duration unrest{};
+  std::ptrdiff_t waits = 0;
 };
 
 void Bracket::add(LocalTime now, NodeId peer, const Bounds& bounds) {
@@ -120,28 +156,53 @@ std::optional<Bracket::Reading> Bracket::read(LocalTime now, std::optional<NodeI
   const End most(samples_, &Bounds::most, 1);
   const End least(samples_, &Bounds::least, -1);
   if (most.tightest.size() == 1 && samples_.front().peer != parent) return std::nullopt;
-  const Duration width = most.offset + least.offset;
-  const Fix gap{most.offset - (width / 2), abs(width) / 2};
+  const Fix gap = most.gap_to(least);
   std::vector<Fix> likely;
   if (most.before != Bound::Before::kQueued) likely.push_back({most.offset});
   if (least.before != Bound::Before::kQueued) likely.push_back({-least.offset});
-  const bool was_clear = likely.size() == 2;
-  if (likely.size() != 1) likely.push_back({gap.offset});
+  const size_t clear_before = likely.size();
+  if (clear_before != 1) likely.push_back({gap.offset});
   const bool may_be_step =
       most.before == Bound::Before::kSteppedEvenly && gap.doubt <= kLargestStep;
   for (const auto& [near, needed] : kProofs) {
-    if (width <= near) break;
+    if (most.offset + least.offset <= near) break;
     if (may_be_step && std::min(most.returns(near), least.returns(near)) >= needed)
       return Reading{gap, {gap.offset, near}, likely};
     if (most.is_floor(least, near, needed)) return Reading{gap, {most.offset, near}, likely};
     if (least.is_floor(most, near, needed)) return Reading{gap, {-least.offset, near}, likely};
   }
+  const Duration span = samples_.back().at - samples_.front().at;
+  if (span < kQueueShowsWithin || most.wanders_beside(least) || least.wanders_beside(most))
+    return Reading{gap, gap, likely};
   // A new route may divide the gap anywhere, and would otherwise be taken to be even. Behind queues
   // the node can wait instead, and their gap is wide enough to hold a clock that is far wrong.
-  if (was_clear && samples_.back().at - samples_.front().at >= kQueueShowsWithin &&
-      !most.wanders_beside(least) && !least.wanders_beside(most))
+  const bool were_both_high = std::min(most.height, least.height) > kLockWithin;
+  if (!were_both_high && (clear_before == 2 || (clear_before == 1 && span >= kQueueRestsFor)))
     likely.push_back(gap);
-  return Reading{gap, gap, likely};
+  Reading reading{gap, gap, likely};
+  if (std::max(most.height, least.height) > Duration{}) read_as_last_seen(reading, were_both_high);
+  return reading;
+}
+
+// A direction that rests where a running clock last saw it gives the time, whether its height is a
+// queue's or a new route's.
+void Bracket::read_as_last_seen(Reading& reading, bool may_fix) const {
+  std::deque<Sample> lowered = samples_;
+  for (auto& [at, peer, bounds] : lowered) {
+    bounds.most.offset -= bounds.most.height;
+    bounds.least.offset += bounds.least.height;
+  }
+  const End most(lowered, &Bounds::most, 1);
+  const End least(lowered, &Bounds::least, -1);
+  const Fix gap = most.gap_to(least);
+  const auto [near, needed] = kProofs[1];
+  const Duration doubt = std::min(gap.doubt, near);
+  if (most.is_calm(near)) reading.likely.push_back({most.offset, doubt});
+  if (least.is_calm(near)) reading.likely.push_back({-least.offset, doubt});
+  if (may_fix && gap.doubt <= near && most.is_calm(near) && least.is_calm(near) &&
+      std::min(most.returns(near), least.returns(near)) >= kLongerAfterQueue * needed) {
+    reading.fix = {gap.offset, near};
+  }
 }
 
 }  // namespace lockstep

@@ -27,8 +27,11 @@ inline constexpr Duration kLargestStep = 20ms;
 struct Bound {
   /// What the peer remembers of that packet's direction.
   enum class Before : std::uint8_t {
-    /// This direction was clear, and the other had a queue that explains the present round trip.
+    /// This direction was clear, and the other had a queue at rest that gave the present round
+    /// trip.
     kTheClearOne,
+    /// Likewise, but that queue was moving or had another length. It may have gone, on a new route.
+    kOppositeAQueue,
     kNoQueue,
     kQueued,
     /// The route's delay keeps stepping, by the same both ways or not. A steady delay may then be a
@@ -41,6 +44,8 @@ struct Bound {
   Before before = Before::kNoQueue;
   /// The mean wait that the peer remembers of the path.
   Duration jitter{};
+  /// How far above its floor it last saw that direction.
+  Duration height{};
 };
 
 /// What the two packets of an exchange say.
@@ -80,6 +85,8 @@ class Bracket {
     Bounds bounds;
   };
   struct End;
+
+  void read_as_last_seen(Reading& reading, bool may_fix) const;
 
   std::deque<Sample> samples_;
 };

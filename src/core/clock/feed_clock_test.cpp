@@ -432,6 +432,64 @@ TEST_P(FeedClockTest, AnEdgeThatRebootsOnALongerRouteLocksWhenNoQueueCouldHaveRe
   }
 }
 
+TEST_P(FeedClockTest, AQueueThatHasGoneDoesNotHideANewRoute) {
+  for (const bool is_upload : {true, false}) {
+    for (const auto& [longer, jitter] :
+         {std::pair(20ms, 0ms), {42ms, 0ms}, {50ms, 0ms}, {30ms, 10ms}}) {
+      SCOPED_TRACE(testing::Message() << is_upload << ", " << to_ms(longer) << " ms");
+      start({.edges_per_region = 2, .unevenness = 0});
+      fill_line("edge-1-1", is_upload ? 0ms : 100ms, is_upload ? 100ms : 0ms);
+      cluster->run(20s);
+      restart("edge-1-1");
+      lengthen_route("edge-1-1", longer, jitter);
+      EXPECT_LT(cluster->run(30s), kGateMs / 2);
+      EXPECT_TRUE(host("edge-1-1").locked());
+    }
+  }
+}
+
+TEST_P(FeedClockTest, AQueueThatRestsAtAnotherLengthIsTakenNeitherForTheOldOneNorForARoute) {
+  for (const auto& [inward, outward] : {std::pair(20ms, 20ms), {0ms, 40ms}}) {
+    start({.edges_per_region = 2, .unevenness = 0});
+    delay_line("edge-1-1", 0ms, 100ms);
+    cluster->run(8s);
+    restart("edge-1-1");
+    delay_line("edge-1-1", inward, outward);
+    EXPECT_LT(cluster->run(40s), kGateMs / 2) << to_ms(inward);
+  }
+}
+
+TEST_P(FeedClockTest, ASavedEstimateLocksOnANewRouteThoughAnotherQueueIsRemembered) {
+  start({.edges_per_region = 2, .unevenness = 0});
+  fill_line("edge-1-1", 0ms, 100ms);
+  cluster->run(10s);
+  restart_process("edge-1-1", 500ms, 0s, ClockCluster::kTimeline);
+  delay_line("edge-1-1", 60ms, 20ms);
+  EXPECT_LT(cluster->run(10s), 4);
+  EXPECT_TRUE(host("edge-1-1").locked());
+  EXPECT_LT(cluster->run(40s), 4);
+}
+
+TEST_P(FeedClockTest, AnEdgeThatRestartsJustAfterItsRouteHasGrownGoesByWhatItsPeersLastSaw) {
+  for (const bool reboots : {false, true}) {
+    for (const Duration since : {400ms, 1000ms, 2000ms, 3000ms, 4000ms}) {
+      if (reboots && since < 2s) continue;
+      SCOPED_TRACE(testing::Message() << reboots << " after " << to_ms(since) << " ms");
+      start({.edges_per_region = 2, .unevenness = 0});
+      delay_line("edge-1-1", 30ms, 70ms);
+      cluster->run(since);
+      if (reboots) {
+        restart("edge-1-1");
+      } else {
+        restart_process("edge-1-1", 300ms, 0s, ClockCluster::kTimeline);
+      }
+      EXPECT_TRUE(locks_within("edge-1-1", reboots ? 6s : 2s));
+      EXPECT_LT(cluster->run(30s), 4);
+      expect_undisturbed();
+    }
+  }
+}
+
 TEST_P(FeedClockTest, RememberedQueuesAtRestAreNeverTakenForARoute) {
   for (const Duration jitter : {0ms, 5ms, 20ms}) {
     for (const Duration since : {2s, 6s, 12s}) {

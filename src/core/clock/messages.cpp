@@ -37,15 +37,16 @@ PathMemory PathMemory::seen_from_peer() const {
   PathMemory seen = *this;
   std::swap(seen.floors.outward, seen.floors.back);
   if (seen.detour) std::swap(seen.detour->outward, seen.detour->back);
-  std::swap(seen.outward_queued, seen.back_queued);
+  std::swap(seen.queues.outward, seen.queues.back);
+  std::swap(seen.queues.last.outward, seen.queues.last.back);
   if (bias) seen.bias = -*bias;
   return seen;
 }
 
 bool PathMemory::plausible() const {
   return plausible_delays(floors) && plausible_delays(detour.value_or(floors)) &&
-         plausible_span(jitter) && plausible_span(longest_queue) &&
-         within(bias.value_or(0ns), kLongestPath);
+         plausible_span(jitter) && plausible_span(queues.longest) &&
+         plausible_delays(queues.last) && within(bias.value_or(0ns), kLongestPath);
 }
 
 bool ClockProbe::plausible() const {

@@ -55,6 +55,23 @@ struct Delays {
   static auto fields(auto& self) { return std::tie(self.outward, self.back); }
 };
 
+/// What a path's packets met above its floors when it was last measured, in seconds. A route that
+/// has only just grown looks the same.
+struct Queues {
+  /// Several packets in a row have waited in this direction.
+  bool outward = false;
+  bool back = false;
+  /// The most that they had added to a round trip.
+  double longest = 0;
+  Delays last;
+  /// One direction's has lately fallen and climbed again, as a route does not.
+  bool has_swung = false;
+
+  static auto fields(auto& self) {
+    return std::tie(self.outward, self.back, self.longest, self.last, self.has_swung);
+  }
+};
+
 /// What has been learnt of a path rather than of a clock, so that it outlasts either end's restart.
 struct PathMemory {
   /// The least delays ever seen. Only their sum can be measured, so they start out equal.
@@ -68,10 +85,7 @@ struct PathMemory {
   /// How its route has changed of late, as a satellite line's does every few seconds.
   enum class Steps : std::uint8_t { kNone, kEvenly, kUnevenly };
   Steps steps = Steps::kNone;
-  // The queues when it was last measured, and the most that they had added to a round trip.
-  bool outward_queued = false;
-  bool back_queued = false;
-  double longest_queue = 0;
+  Queues queues;
   /// What this path still lacks to agree with the whole mesh: its unevenness.
   std::optional<Duration> bias;
 
@@ -82,8 +96,8 @@ struct PathMemory {
   [[nodiscard]] bool plausible() const;
 
   static auto fields(auto& self) {
-    return std::tie(self.floors, self.detour, self.jitter, self.was_busy, self.steps,
-                    self.outward_queued, self.back_queued, self.longest_queue, self.bias);
+    return std::tie(self.floors, self.detour, self.jitter, self.was_busy, self.steps, self.queues,
+                    self.bias);
   }
 };
 

@@ -6,7 +6,6 @@
 namespace lockstep {
 namespace {
 
-constexpr size_t kLeastToFind = 4;
 constexpr size_t kSmallBatch = 8;
 constexpr size_t kLargeBatch = 32;
 constexpr size_t kMostSearched = 96;
@@ -27,7 +26,6 @@ constexpr double kJitterThatHidesBehindFeed = 60e-3;
 constexpr double kJitterThatHalves = 12e-3;
 constexpr int kCalmToProve = 2;
 constexpr double kSmallestJump = 4e-3;
-constexpr double kShortestQueue = 6e-3;
 /// No route is taken to be more than twice as slow one way.
 constexpr double kMostUnevenness = 1.0 / 6;
 /// Queues fill and drain faster than this many seconds a second.
@@ -78,12 +76,16 @@ bool PeerClock::add(const Exchange& exchange, std::optional<Duration> expected) 
     return is_rerouted;
   }
   check(exchange);
-  note_queues(exchange);
-  if (batch_.size() < batch_size()) return is_rerouted;
   const bool had_detour = path_.detour.has_value();
-  track();
-  if (state_ == State::kSearching) search(expected);
-  if (state_ == State::kTracking) batch_.clear();
+  if (batch_.size() >= batch_size()) {
+    track();
+    if (state_ == State::kSearching) search(expected);
+    if (state_ == State::kTracking) batch_.clear();
+  }
+  if (is_tracking()) {
+    queue_.note(path_.queues, exchange, met_queue(exchange),
+                {line(), floors(), path_.jitter, tolerance(kLeastToFind)});
+  }
   return is_rerouted || (path_.detour && !had_detour);
 }
 
@@ -91,14 +93,15 @@ bool PeerClock::find_route(std::optional<Duration> expected) {
   if (!has_floors_ || batch_.empty() || state_ == State::kChecking) return false;
   // A line that runs is in no hurry, and a queue that was there before is likely to be there still.
   const double rise = least_of(batch_).sum() - floors().sum();
-  const bool is_urged = !is_tracking() && !path_.outward_queued && !path_.back_queued;
+  const bool is_urged = !is_tracking() && !path_.queues.outward && !path_.queues.back;
   const Duration span =
       is_urged ? std::clamp(from_seconds(kLongestRest * rise), kQuickestRoute, kRouteAfter)
                : kRouteAfter;
   const std::optional<RouteWatch::Route> route = route_.steady_for(span, line());
   if (!route) return false;
   // A full buffer, or a sender at the limit of its window, holds a queue at rest for any time.
-  const bool remembers_queue = path_.longest_queue > kShortestQueue;
+  // One that kept swinging had neither, and has gone.
+  const bool remembers_queue = path_.queues.longest > kShortestQueue && !path_.queues.has_swung;
   // A queue's rise and fall is lost in heavy jitter. But no queue brings such jitter to both ways.
   const bool may_hide_queue = route->jitter > std::max(kShortestQueue, rise * kSwingOfQueue) &&
                               route->jitter < 2 * path_.jitter;
@@ -112,8 +115,8 @@ bool PeerClock::find_route(std::optional<Duration> expected) {
   path_.detour = {route->floors.outward - error, route->floors.back + error};
   path_.jitter = route->jitter;
   path_.was_busy = is_busy_;
-  path_.outward_queued = path_.back_queued = false;
-  path_.longest_queue = 0;
+  path_.queues = {};
+  queue_ = {};
   route_ = {};
   unsettled_ = 0;
   return true;
@@ -121,22 +124,6 @@ bool PeerClock::find_route(std::optional<Duration> expected) {
 
 double PeerClock::lack_of_line(Duration expected) const {
   return to_seconds(expected - path_.bias.value_or(Duration{}) - line().offset_at(last_exchange_));
-}
-
-// For a restart, which may come at any moment.
-void PeerClock::note_queues(const Exchange& latest) {
-  // One exchange can show that a queue has begun, but not where it is or that it has gone.
-  bool is_queued = met_queue(latest);
-  if (batch_.size() >= kLeastToFind) {
-    const Delays heights = least_of(std::span(batch_).last(kLeastToFind)) - floors();
-    const double near = tolerance(kLeastToFind);
-    path_.outward_queued = heights.outward > near;
-    path_.back_queued = heights.back > near;
-    is_queued = is_queued || heights.sum() > near;
-    if (heights.sum() <= near) path_.longest_queue = 0;
-  }
-  if (is_queued)
-    path_.longest_queue = std::max(path_.longest_queue, (least_of({&latest, 1}) - floors()).sum());
 }
 
 // With no line to go by, the round trip still shows how much queue there is, but not where.
@@ -358,6 +345,7 @@ void PeerClock::forget_clock() {
   filter_.reset();
   trend_.reset();
   route_ = {};
+  queue_ = {};
   last_clear_ = kLongAgo;
   unsettled_ = 0;
   calm_batches_ = 0;
@@ -412,16 +400,25 @@ Bounds PeerClock::bounds_from(const Exchange& exchange) const {
   const Duration bias = path_.bias.value_or(Duration{});
   const Duration least = bias + from_seconds(floors().back) - exchange.back;
   const Duration most = bias + exchange.outward - from_seconds(floors().outward);
-  const bool same_queue = to_seconds(most - least) <= (1.25 * path_.longest_queue) + kShortestQueue;
-  const auto before = [&](bool queued, bool other_queued) {
+  const Queues& queues = path_.queues;
+  const double height = to_seconds(most - least);
+  const bool may_be_same = height <= (1.25 * queues.longest) + kShortestQueue;
+  const bool rests_as_before =
+      !queues.has_swung && std::abs(height - (2 * path_.jitter) - queues.last.sum()) <=
+                               kShortestQueue + (kSwingOfQueue * queues.last.sum());
+  const auto before = [&](bool queued, double last, bool other_queued) {
     if (path_.steps == PathMemory::Steps::kEvenly) return Bound::Before::kSteppedEvenly;
     if (is_stepping()) return Bound::Before::kStepped;
     if (queued) return Bound::Before::kQueued;
-    return other_queued && same_queue ? Bound::Before::kTheClearOne : Bound::Before::kNoQueue;
+    if (!other_queued || !may_be_same) return Bound::Before::kNoQueue;
+    return rests_as_before && last == 0 ? Bound::Before::kTheClearOne
+                                        : Bound::Before::kOppositeAQueue;
   };
   const Duration jitter = from_seconds(path_.jitter);
-  return Bounds{{least, before(path_.back_queued, path_.outward_queued), jitter},
-                {most, before(path_.outward_queued, path_.back_queued), jitter}};
+  return Bounds{{least, before(queues.back, queues.last.back, queues.outward), jitter,
+                 from_seconds(queues.last.back)},
+                {most, before(queues.outward, queues.last.outward, queues.back), jitter,
+                 from_seconds(queues.last.outward)}};
 }
 
 bool PeerClock::met_queue(const Exchange& exchange) const {

@@ -11,7 +11,7 @@
 //   both calm, and as far above       the route is longer, and both still give the time
 //   both calm at other heights        the oscillator says what the new route's floors are
 //   steady for long, in any jitter    a new route; with no time to go by, it is taken to be even,
-//                                     unless a queue is remembered
+//                                     unless a queue at rest is remembered
 //   otherwise                         the oscillator runs on alone
 //
 // A round trip does not depend on either clock, so the floors' sum is known exactly, and is what
@@ -24,6 +24,7 @@
 
 #include "core/clock/bracket.h"
 #include "core/clock/drift_filter.h"
+#include "core/clock/queue_watch.h"
 #include "core/clock/route_watch.h"
 
 namespace lockstep {
@@ -104,7 +105,6 @@ class PeerClock {
   [[nodiscard]] double lack_of_line(Duration expected) const;
   void search(std::optional<Duration> expected);
   void check(const Exchange& exchange);
-  void note_queues(const Exchange& latest);
   void track();
   void lower_floors();
   /// `predicted` is what the line's offset lacks by better evidence than this batch, if any.
@@ -149,6 +149,7 @@ class PeerClock {
   std::optional<Trend> trend_;
   /// Since a direction was last clear.
   RouteWatch route_;
+  QueueWatch queue_;
 
   PathMemory path_;
   /// All exchanges that this end has had on the path.
