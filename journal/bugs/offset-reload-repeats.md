@@ -7,7 +7,7 @@
   when the old one has ended, and goes on with its count. If `pkt_size` or `pace` changes, `RtpSeam` joins the numbers; an output that
   must agree with a twin gets to the feed's count by forward jumps.
 - **Tests.** `Reload.AnotherOffsetRepeatsNoFrameAndRtpCountsOn`, `Reload.AnEarlierOffsetLogsWhatItLeapsOver`, `Cutter.*`.
-- **Cost.** A pause as long as the change. The memory does not outlast the process, so an offset that is made later across a restart, by
-  more than the restart takes, can still repeat frames.
+- **Cost.** A pause as long as the change. At first the memory did not outlast the process, so an offset that was made later across a restart, by
+  more than the restart took, still repeated frames: see [restart-forgets-receiver](restart-forgets-receiver.md).
 - **The same mistake elsewhere.** After seven hours without frames an output took the next stamp for an earlier one, and held its own
   still for hours: `Cutter.StampsGoOnAfterANightWithoutFrames`.

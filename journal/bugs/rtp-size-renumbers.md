@@ -5,5 +5,5 @@
 - **Cause.** The count lived in the socket's writer. It had since moved to the output, which still lost it at a reload.
 - **Fix.** The count belongs to the receiver; see `offset-reload-repeats.md`.
 - **Tests.** `Cutter.NoChangeOfSizeOrPaceTurnsANumberBackAndTwinsComeToAgree`, `Reload.AnotherOffsetRepeatsNoFrameAndRtpCountsOn`.
-- **Left.** A restart of the edge begins again at the source's count. No count without holes follows from what the source signs: it would
+- **Left at first**, and mended in [restart-forgets-receiver](restart-forgets-receiver.md). A restart of the edge began again at the source's count. No count without holes follows from what the source signs: it would
   have to sign one for each size.

@@ -30,6 +30,8 @@ Console::Console(const std::filesystem::path& state_dir, Host& host, HelperThrea
                    "The servers and feeds that this node knew. It runs without."),
       clocks_file_(helpers, state_dir / "clocks", FileKind::kMemory,
                    "The feeds' time on this boot of the host. The node runs without."),
+      receivers_file_(helpers, state_dir / "receivers", FileKind::kMemory,
+                      "What this edge's decoders have had. It runs without."),
       boot_id_(boot_id()),
       save_clocks_at_(local_now() + kSaveClocksEvery),
       host_(host),
@@ -39,6 +41,7 @@ Console::Console(const std::filesystem::path& state_dir, Host& host, HelperThrea
   look_ = helpers_.run([this] { return std::optional(open_folder()); });
   read_memory_ = helpers_.run([this] { return memory_file_.read(); });
   read_clocks_ = helpers_.run([this] { return clocks_file_.read(); });
+  read_receivers_ = helpers_.run([this] { return receivers_file_.read(); });
   const auto limit = std::chrono::steady_clock::now() + kLongestFirstLook;
   const auto comes = [limit](const auto& work) {
     return work.wait_until(limit) == std::future_status::ready;
@@ -64,15 +67,22 @@ Console::Console(const std::filesystem::path& state_dir, Host& host, HelperThrea
   } catch (const std::runtime_error& error) {
     warn(error, "the node measures the time afresh");
   }
+  try {
+    if (comes(read_receivers_)) hooks_.restore_receivers(read_receivers_.get());
+  } catch (const std::runtime_error& error) {
+    warn(error, "outputs start as if their decoders had had nothing");
+  }
 }
 
 Console::~Console() {
   if (look_.valid()) look_.wait();
   if (read_memory_.valid()) read_memory_.wait();
   if (read_clocks_.valid()) read_clocks_.wait();
+  if (read_receivers_.valid()) read_receivers_.wait();
   controls_file_.wait();
   memory_file_.wait();
   clocks_file_.wait();
+  receivers_file_.wait();
   save_clocks_at_ = kLongAgo;
   save(local_now());
 }
@@ -176,6 +186,7 @@ void Console::save(LocalTime now) {
   try {
     controls_file_.save(now, control_.take_unsaved());
     memory_file_.save(now, host_.take_unsaved_memory());
+    receivers_file_.save(now, hooks_.take_unsaved_receivers());
     std::optional<Bytes> clocks;
     if (now >= save_clocks_at_) {
       save_clocks_at_ = now + kSaveClocksEvery;

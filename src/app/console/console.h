@@ -17,6 +17,8 @@ class Console {
   struct Hooks {
     std::function<void(Reply)> reload;
     std::function<void(Reply)> drain;
+    std::function<void(ByteView)> restore_receivers;
+    std::function<std::optional<Bytes>()> take_unsaved_receivers;
   };
 
   Console(const std::filesystem::path& state_dir, Host& host, HelperThreads& helpers,
@@ -51,6 +53,7 @@ class Console {
   StateFile controls_file_;
   StateFile memory_file_;
   StateFile clocks_file_;
+  StateFile receivers_file_;
   /// The content of that file which holds what the last command issued.
   std::uint64_t issued_content_ = 0;
   std::string boot_id_;
@@ -68,6 +71,7 @@ class Console {
   /// Of use only at the start, but a disk that hangs keeps them for longer.
   std::future<Bytes> read_memory_;
   std::future<Bytes> read_clocks_;
+  std::future<Bytes> read_receivers_;
 };
 
 }  // namespace lockstep

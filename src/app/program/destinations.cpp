@@ -60,6 +60,16 @@ void Destinations::set_outputs(const std::vector<StreamUrl>& outputs) {
   outputs_.set(outputs);
 }
 
+void Destinations::recall(const std::vector<ReceiverNote>& notes) {
+  const std::scoped_lock lock(writing_);
+  outputs_.recall(notes);
+}
+
+std::vector<ReceiverNote> Destinations::notes() {
+  const std::scoped_lock lock(writing_);
+  return outputs_.notes();
+}
+
 void Destinations::set_viewers(ViewerServer& server, const std::string& feed) {
   serving_ = {&server, feed};
 }

@@ -24,6 +24,9 @@ class Destinations final : public FrameOutput {
 
   /// Leaves the outputs that have not changed undisturbed.
   void set_outputs(const std::vector<StreamUrl>& outputs);
+  // As in Outputs.
+  void recall(const std::vector<ReceiverNote>& notes);
+  std::vector<ReceiverNote> notes();
   /// Where to serve the feed from the next open() on.
   void set_viewers(ViewerServer& server, const std::string& feed);
 

@@ -58,6 +58,29 @@ void FeedEnds::remove_all_but(const Config& config) {
   std::erase_if(feeds_, [](const auto& entry) { return entry.second == nullptr; });
 }
 
+void FeedEnds::restore_receivers(ByteView saved) {
+  saved_notes_ = receiver_notes_in(saved);
+  for (const auto& [name, ends] : feeds_) {
+    std::vector<ReceiverNote> own = saved_notes_;
+    std::erase_if(own, [&feed = name](const ReceiverNote& note) { return note.feed != feed; });
+    if (ends->destinations) ends->destinations->recall(own);
+  }
+}
+
+std::optional<Bytes> FeedEnds::take_unsaved_receivers() {
+  std::vector<ReceiverNote> notes;
+  for (const auto& [name, ends] : feeds_) {
+    if (!ends->destinations) continue;
+    for (ReceiverNote& note : ends->destinations->notes()) {
+      note.feed = name;
+      notes.push_back(std::move(note));
+    }
+  }
+  if (std::ranges::equal(saved_notes_, notes, &ReceiverNote::stands_for)) return std::nullopt;
+  saved_notes_ = std::move(notes);
+  return to_stored(saved_notes_);
+}
+
 void FeedEnds::drain_inputs(Host& host) {
   for (const auto& [name, ends] : feeds_) {
     if (ends->input) ends->input->drain(host.feed(name)->input());

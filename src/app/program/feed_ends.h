@@ -33,6 +33,11 @@ class FeedEnds {
   /// Takes down the feeds that `config` lacks. The host must have closed them.
   void remove_all_but(const Config& config);
 
+  /// Before the first frame: takes up what take_unsaved_receivers() gave before a restart.
+  void restore_receivers(ByteView saved);
+  /// What to store of the outputs' receivers, if enough has changed since the last call.
+  std::optional<Bytes> take_unsaved_receivers();
+
   /// Only of an edge's feed.
   Destinations& destinations(const std::string& feed) { return *feeds_.at(feed)->destinations; }
   void drain_inputs(Host& host);
@@ -55,6 +60,7 @@ class FeedEnds {
   std::optional<ViewerServer> viewers_;
   std::optional<BackupPlayout> backup_;
   std::map<std::string, std::unique_ptr<Ends>> feeds_;
+  std::vector<ReceiverNote> saved_notes_;
   /// Between prepare() and add().
   std::map<std::string, std::unique_ptr<Ends>> prepared_;
   /// An input or output may take a while to close.

@@ -40,9 +40,12 @@ Runtime::Runtime(Config config, AppliedPlan& applied, const Signals& signals, Ex
       line_watch_(mailbox_, log, port_, host_.links(), config_.lines),
       closing_ends_(exit_timer, kLongestClosing, "an input or output"),
       operations_(config_.status, config_.state_dir, host_, log),
-      console_(config_.state_dir, host_, helpers_, log,
-               {.reload = std::bind_front(&Runtime::reload, this),
-                .drain = std::bind_front(&Runtime::drain, this)}),
+      console_(
+          config_.state_dir, host_, helpers_, log,
+          {.reload = std::bind_front(&Runtime::reload, this),
+           .drain = std::bind_front(&Runtime::drain, this),
+           .restore_receivers = std::bind_front(&FeedEnds::restore_receivers, &ends_),
+           .take_unsaved_receivers = std::bind_front(&FeedEnds::take_unsaved_receivers, &ends_)}),
       plan_(applied, config_, host_, helpers_, log),
       saving_state_(exit_timer, kLongestSaving, "the disk of its state folder") {
   host_.handle_date(local_now(), utc_now());

@@ -37,6 +37,12 @@ void Cutter::hand_to(const Settings& settings) {
   settings_ = settings;
 }
 
+void Cutter::go_on_after(std::uint16_t sequence, const Settings& before, const Settings& now) {
+  // The feed's own count goes on by itself.
+  const bool has_twins = now.datagrams.datagram_bytes == kRtpPayloadBytes;
+  if (!has_twins || !now.cuts_like(before)) seam_.begin_after(sequence, has_twins);
+}
+
 std::vector<io::RtpHeader> Cutter::headers(const Frame& frame) {
   std::vector<io::RtpHeader> headers;
   const size_t step = settings_.datagrams.datagram_bytes;

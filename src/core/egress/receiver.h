@@ -44,6 +44,10 @@ class Cutter {
   /// Another output takes over.
   void hand_to(const Settings& settings);
 
+  /// Before the first frame: an earlier run, which cut as `before` does, sent no number above
+  /// `sequence`. It may be called beside hand_to().
+  void go_on_after(std::uint16_t sequence, const Settings& before, const Settings& now);
+
   /// For an RTP output that is not paced. Frames must come in order.
   std::vector<io::RtpHeader> headers(const Frame& frame);
 

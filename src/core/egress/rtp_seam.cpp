@@ -1,5 +1,7 @@
 #include "core/egress/rtp_seam.h"
 
+#include <utility>
+
 #include "core/egress/rtp_numbering.h"
 #include "core/marks/marks.h"
 
@@ -21,6 +23,13 @@ void RtpSeam::begin(bool has_twins) {
   has_twins_ = has_twins;
 }
 
+void RtpSeam::begin_after(std::uint16_t sequence, bool has_twins) {
+  last_ = {.sequence = sequence};
+  begin(has_twins);
+  holds_stamp_ = false;
+  is_last_a_bound_ = true;
+}
+
 void RtpSeam::pass(std::span<io::RtpHeader> headers) {
   for (io::RtpHeader& header : headers) {
     const io::RtpPacket own = io::parse_rtp(header).value_or(io::RtpPacket{});
@@ -29,7 +38,10 @@ void RtpSeam::pass(std::span<io::RtpHeader> headers) {
       const auto jump = static_cast<std::uint16_t>(own.sequence - last_->sequence - 1);
       is_open_ = has_twins_ && jump > kLongestJump;
       shift_ = is_open_ ? -((((jump - kLongestJump) / kGrid) + 1) * kGrid) : 0;
-      if (!has_twins_) shift_ = -jump;
+      if (std::exchange(is_last_a_bound_, false) || !has_twins_) {
+        shift_ = -jump;
+        is_open_ = has_twins_;
+      }
     }
     if (last_ && holds_stamp_) {
       const StreamTime behind = stamps_apart(own.stamp, last_->stamp);

@@ -16,6 +16,8 @@ class RtpSeam {
   /// What follows is another output's. If it `has_twins` it must come to its own numbers, and gets
   /// there by jumping forward, in several goes if need be. Otherwise it counts on from the last.
   void begin(bool has_twins);
+  /// Like begin(), after a restart: the receiver has had no number above `sequence`.
+  void begin_after(std::uint16_t sequence, bool has_twins);
   /// Every header passes through here, in order, and a frame's together.
   void pass(std::span<io::RtpHeader> headers);
 
@@ -28,6 +30,8 @@ class RtpSeam {
   std::optional<Numbers> last_;
   bool is_open_ = false;
   bool has_twins_ = false;
+  /// The last number may be far above what the receiver has had, so no jump may be added to it.
+  bool is_last_a_bound_ = false;
   /// The new stamps have not yet caught up.
   bool holds_stamp_ = false;
   std::uint16_t shift_ = 0;

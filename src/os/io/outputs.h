@@ -10,7 +10,7 @@
 #include "core/base/delivery.h"
 #include "core/base/event.h"
 #include "core/base/frame.h"
-#include "os/io/stream_url.h"
+#include "os/io/receiver_note.h"
 
 namespace lockstep {
 
@@ -50,6 +50,10 @@ class Outputs {
   /// Replaces the set. An output that is in both the old set and the new one is not disturbed,
   /// and a new one goes on from where an earlier one to the same receiver ended.
   void set(const std::vector<StreamUrl>& urls);
+  /// Before the first frame: takes up what notes() gave before a restart.
+  void recall(const std::vector<ReceiverNote>& notes);
+  /// Of the receivers that have had a frame. Their feed is left empty.
+  [[nodiscard]] std::vector<ReceiverNote> notes() const;
   /// Sends the frame to unpaced UDP and RTP outputs, in one system call each, and queues it for the
   /// rest, and for any that would keep the caller long.
   void write(const Release& release);

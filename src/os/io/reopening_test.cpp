@@ -53,6 +53,91 @@ TEST(Reload, AnotherOffsetRepeatsNoFrameAndRtpCountsOn) {
   }
 }
 
+std::vector<ReceiverNote> stored_notes(const TestOutputs& test) {
+  return receiver_notes_in(to_stored(test.outputs.notes()));
+}
+
+TEST(Restart, ALaterOffsetRepeatsNoFrameHoweverOftenTheEdgeStarts) {
+  TestSocket decoder;
+  const std::string url = "udp://" + decoder.address();
+  const std::vector<Bytes> bytes = some_frames(3);
+  const LocalTime now = local_now();
+  TestOutputs first({url + "?offset=-5s"});
+  const FramePtr given = first.next_frame(bytes[0], 20ms);
+  first.outputs.write({given, now, -5s, /*is_late=*/true});
+
+  TestOutputs idle({url});
+  idle.outputs.recall(stored_notes(first));
+  TestOutputs test({url});
+  test.outputs.recall(stored_notes(idle));
+  test.outputs.write({given, now + 5s});
+  test.outputs.write({first.next_frame(bytes[1], 20ms), local_now() + 5001ms});
+  ASSERT_TRUE(eventually([&] { return joined(decoder.received()).size() >= bytes[1].size(); }));
+  EXPECT_TRUE(joined(decoder.received()) == bytes[1]);
+  EXPECT_EQ(stored_notes(test).at(0).url.shift(), 0s);
+}
+
+TEST(Restart, RtpGoesForwardWhateverItsSizeWasAndIs) {
+  using Sizes = std::pair<std::string, std::string>;
+  for (const auto& [before, after] : {Sizes{"376", "376"}, {"376", "1316"}, {"1316", "1316"}}) {
+    TestSocket decoder;
+    const std::string url = "rtp://" + decoder.address() + "?pkt_size=";
+    const std::vector<Bytes> bytes = some_frames(12);
+    TestOutputs first({url + before});
+    size_t datagrams = 0;
+    const auto play = [&](TestOutputs& test, size_t from, size_t to, const std::string& size) {
+      for (size_t index = from; index < to; ++index) {
+        test.outputs.write({first.next_frame(bytes[index], 20ms), local_now() + 1min});
+        datagrams += (bytes[index].size() + std::stoul(size) - 1) / std::stoul(size);
+      }
+      ASSERT_TRUE(eventually([&] { return decoder.received().size() == datagrams; }));
+    };
+    play(first, 0, 2, before);
+    const std::vector<ReceiverNote> notes = stored_notes(first);
+    play(first, 2, 6, before);
+    TestOutputs second({url + after});
+    second.outputs.recall(notes);
+    play(second, 6, 12, after);
+
+    std::uint16_t last = parse_rtp(decoder.received().front()).value().sequence - 1;
+    for (const Bytes& datagram : decoder.received()) {
+      const std::uint16_t sequence = parse_rtp(datagram).value().sequence;
+      const auto step = static_cast<std::int16_t>(sequence - std::exchange(last, sequence));
+      ASSERT_TRUE(before == "1316" ? step == 1 : step > 0) << before << " " << after << " " << step;
+    }
+    if (after == "1316") {
+      EXPECT_EQ(last + 1, first.next_frame({}, 20ms)->first_datagram);
+    }
+  }
+}
+
+TEST(Restart, ANoteIsRenewedBeforeTheCountCanPassItsLeapAndHoldsNoSecret) {
+  const StreamUrl url = parse_output_url("srt://host:1?passphrase=a-long-secret").value();
+  const ReceiverNote note{.url = url, .sequence = 65'000};
+  EXPECT_TRUE(note.stands_for({.url = url, .sequence = 100}));
+  EXPECT_FALSE(note.stands_for({.url = url, .sequence = 10'000}));
+  const Bytes stored = to_stored(std::vector{note, note});
+  EXPECT_THAT(std::string(text_of(stored)), testing::Not(testing::HasSubstr("secret")));
+  EXPECT_EQ(receiver_notes_in(ByteView(stored).first(stored.size() - 1)).size(), 1);
+}
+
+TEST(Reload, ARistReceiverKeepsItsFlow) {
+  TestSocket decoder(Address::v4(INADDR_LOOPBACK, free_pair()));
+  const std::string url = "rist://" + decoder.address() + "?profile=simple&bandwidth=";
+  TestOutputs test({url + "50000"});
+  const Bytes frame = some_frames(1)[0];
+  const size_t datagrams = datagrams_for(frame.size());
+  test.play({frame});
+  ASSERT_TRUE(eventually([&] { return decoder.received().size() == datagrams; }));
+  test.set({url + "60000"});
+  test.play({frame});
+  ASSERT_TRUE(eventually([&] { return decoder.received().size() == 2 * datagrams; }));
+  const RtpPacket first = parse_rtp(decoder.received().front()).value();
+  const RtpPacket last = parse_rtp(decoder.received().back()).value();
+  EXPECT_EQ(last.source, first.source);
+  EXPECT_EQ(last.sequence - first.sequence + 1, 2 * datagrams);
+}
+
 TEST(Reload, AnEarlierOffsetLogsWhatItLeapsOver) {
   const std::string url = "udp://127.0.0.1:" + free_port();
   TestOutputs test({url + "?offset=100ms"});

@@ -59,11 +59,11 @@ std::string_view explain(rist::Refusal refusal) {
 
 }  // namespace
 
-RistLink::RistLink(const StreamUrl& url, Worker& worker)
+RistLink::RistLink(const StreamUrl& url, Worker& worker, std::optional<std::uint32_t> id)
     : url_(url),
       worker_(worker),
       place_(worker.locate(url)),
-      id_(std::random_device()() & ~rist::kRepairBit),
+      id_(id.value_or(std::random_device()()) & ~rist::kRepairBit),
       poller_(checked(epoll_create1(EPOLL_CLOEXEC), "cannot poll")),
       entry_(url.passphrase, url.key_bytes.value_or(16), url.rist_key_rotation),
       strangers_(url.passphrase),

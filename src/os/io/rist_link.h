@@ -43,8 +43,8 @@ class RistLink {
     virtual void on_report(const Peer& /*peer*/, const rist::Report& /*report*/) {}
   };
 
-  /// Throws if it cannot be opened.
-  RistLink(const StreamUrl& url, Worker& worker);
+  /// Throws if it cannot be opened. Without an `id` it takes a new one.
+  RistLink(const StreamUrl& url, Worker& worker, std::optional<std::uint32_t> id = {});
 
   /// Our SSRC.
   [[nodiscard]] std::uint32_t id() const { return id_; }

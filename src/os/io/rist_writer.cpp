@@ -8,20 +8,21 @@
 #include "os/io/rist_link.h"
 #include "os/io/writer.h"
 #include "os/net/os_clock.h"
-#include "os/rist/sent_flow.h"
 
 namespace lockstep::io {
 namespace {
 
 class RistWriter : public OutputWriter, RistLink::Reader {
  public:
-  RistWriter(const StreamUrl& url, Worker& worker)
+  RistWriter(const StreamUrl& url, Worker& worker, std::optional<rist::SentFlow>& flow)
       : datagram_bytes_(url.datagram_bytes),
         buffer_(url.latency),
         worker_(worker),
-        link_(url, worker),
-        flow_(link_.id(), url.latency, url.rist_kbps),
-        is_group_(!url.listener && !link_.is_caller()) {}
+        link_(url, worker, flow ? std::optional(flow->id()) : std::nullopt),
+        flow_(flow ? *flow : flow.emplace(link_.id(), url.latency, url.rist_kbps)),
+        is_group_(!url.listener && !link_.is_caller()) {
+    flow_.set_limits(url.latency, url.rist_kbps);
+  }
 
   // Also while nobody answers, since some receivers answer only once they have packets.
   size_t send(const Piece& piece) override {
@@ -78,15 +79,16 @@ class RistWriter : public OutputWriter, RistLink::Reader {
   Duration buffer_;
   Worker& worker_;
   RistLink link_;
-  rist::SentFlow flow_;
+  rist::SentFlow& flow_;
   bool is_group_;
   LocalTime due_ = kLongAgo;
 };
 
 }  // namespace
 
-std::unique_ptr<OutputWriter> open_rist_writer(const StreamUrl& url, Worker& worker) {
-  return std::make_unique<RistWriter>(url, worker);
+std::unique_ptr<OutputWriter> open_rist_writer(const StreamUrl& url, Worker& worker,
+                                               std::optional<rist::SentFlow>& flow) {
+  return std::make_unique<RistWriter>(url, worker, flow);
 }
 
 }  // namespace lockstep::io

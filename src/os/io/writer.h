@@ -8,6 +8,7 @@
 #include "core/input/rtp.h"
 #include "os/io/stream_url.h"
 #include "os/io/worker.h"
+#include "os/rist/sent_flow.h"
 
 namespace lockstep::io {
 
@@ -66,7 +67,10 @@ struct FileInUse : std::runtime_error {
 
 std::unique_ptr<OutputWriter> open_udp_writer(const StreamUrl& url, Worker& worker);
 std::unique_ptr<OutputWriter> open_srt_writer(const StreamUrl& url, Worker& worker);
-std::unique_ptr<OutputWriter> open_rist_writer(const StreamUrl& url, Worker& worker);
+/// It goes on with `flow`, or begins one there. A receiver throws away what it holds of a flow when
+/// another comes.
+std::unique_ptr<OutputWriter> open_rist_writer(const StreamUrl& url, Worker& worker,
+                                               std::optional<rist::SentFlow>& flow);
 /// A recording, a named pipe or standard output.
 std::unique_ptr<OutputWriter> open_file_writer(const StreamUrl& url, Worker& worker);
 

@@ -21,6 +21,11 @@ class SentFlow {
       : id_(id & ~kRepairBit), buffer_(buffer), kbps_(kbps) {}
 
   [[nodiscard]] std::uint32_t id() const { return id_; }
+  /// Another output goes on with the flow.
+  void set_limits(Duration buffer, std::optional<int> kbps) {
+    buffer_ = buffer;
+    kbps_ = kbps;
+  }
   /// A receiver releases the payload its buffer after `due`. One that finds no room has no number.
   bool add(LocalTime now, LocalTime due, ByteView payload, const Send& send);
   void repair(LocalTime now, const std::vector<Report::Run>& lacking, const Send& send);
