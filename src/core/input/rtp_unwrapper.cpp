@@ -1,5 +1,6 @@
 #include "core/input/rtp_unwrapper.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "core/ts/aligner.h"
@@ -9,10 +10,11 @@ namespace {
 
 constexpr size_t kMostHeld = 1024;
 constexpr size_t kMostRivals = 4096;
-constexpr size_t kMostRemembered = 16'384;
-constexpr Duration kMemory = 1s;
-/// How far out of order a packet may be, however thin the stream.
-constexpr size_t kLeastRemembered = 64;
+/// Short of all numbers, so that a packet which follows a loss is never taken for a copy.
+constexpr size_t kMostRemembered = 60'000;
+constexpr Duration kMemory = 10s;
+/// How far a sender's first packets may be out of order.
+constexpr std::int64_t kMostReordered = 64;
 constexpr Duration kPause = 300ms;
 /// Longer than the pause between two frames.
 constexpr Duration kSilenceToYield = 100ms;
@@ -35,6 +37,7 @@ void RtpUnwrapper::add(Chunk datagram) {
   } else if (packet && packet->payload_type == payload_type_) {
     add_numbered({packet->source,
                   packet->sequence,
+                  ts::hash_of(packet->payload) ^ packet->stamp,
                   {.arrived = datagram.arrived,
                    .doubt = datagram.doubt,
                    .bytes{packet->payload.begin(), packet->payload.end()},
@@ -59,52 +62,61 @@ void RtpUnwrapper::recognize(const Chunk& datagram, const std::optional<RtpPacke
 
 void RtpUnwrapper::add_numbered(Numbered packet) {
   if (!source_) start_count(packet, Join::kNewSender);
-  if (packet.source != source_) {
+  const Fit fit = fit_of(packet);
+  if (fit == Fit::kOld) return;
+  if (fit == Fit::kRival) {
     if (rivals_.size() < kMostRivals) rivals_.push_back(std::move(packet));
     return;
   }
   rivals_.clear();
-  std::int64_t ahead =
-      static_cast<std::int16_t>(packet.sequence - static_cast<std::uint16_t>(expected_));
-  if (is_new_count(ahead, packet.chunk)) {
-    start_count(packet, Join::kRenumbered);
-    ahead = 0;
-  }
-  if (ahead < 0) return;
+  if (fit == Fit::kNewCount) start_count(packet, Join::kRenumbered);
+  const std::int64_t ahead = ahead_of(packet);
   last_arrival_ = packet.chunk.arrived;
-  held_.try_emplace(expected_ + ahead, std::move(packet.chunk));
+  held_.try_emplace(expected_ + ahead, std::move(packet));
   if (ahead == 0 || held_.size() > kMostHeld) release_run();
 }
 
-bool RtpUnwrapper::is_new_count(std::int64_t ahead, const Chunk& chunk) const {
+std::int64_t RtpUnwrapper::ahead_of(const Numbered& packet) const {
+  return static_cast<std::int16_t>(packet.sequence - static_cast<std::uint16_t>(expected_));
+}
+
+RtpUnwrapper::Fit RtpUnwrapper::fit_of(const Numbered& packet) const {
+  if (packet.source != source_) return Fit::kRival;
+  const LocalTime now = packet.chunk.arrived;
+  const std::int64_t ahead = ahead_of(packet);
+  if (const auto behind = static_cast<std::uint16_t>(-ahead);
+      behind > 0 && behind <= passed_.size() && now < passed_.end()[-behind].arrived + kMemory) {
+    const std::optional<size_t> hash = passed_.end()[-behind].hash;
+    if (hash == packet.hash) return Fit::kOld;
+    if (ahead < 0) return hash ? Fit::kNewCount : Fit::kOld;
+  }
   // An outage of over half the numbers goes back too.
-  if (chunk.arrived - last_arrival_ > kPause) return ahead < 0;
+  if (now - last_arrival_ > kPause) return ahead < 0 ? Fit::kNewCount : Fit::kInCount;
+  if (ahead < 0) return -ahead > std::ssize(passed_) + kMostReordered ? Fit::kRival : Fit::kOld;
   // Without a pause, more than a second's worth cannot have been lost.
-  if (ahead >= 0) return ahead > std::ssize(passed_) + std::ssize(held_) + std::int64_t{kMostHeld};
-  if (-ahead > std::ssize(passed_)) return true;
-  const std::optional<size_t> hash = passed_.end()[ahead].hash;
-  return hash && hash != ts::hash_of(chunk.bytes);
+  const auto recent =
+      passed_.end() - std::ranges::lower_bound(passed_, now - 1s, {}, &Passed::arrived);
+  return ahead > recent + std::ssize(held_) + std::int64_t{kMostHeld} ? Fit::kNewCount
+                                                                      : Fit::kInCount;
 }
 
 void RtpUnwrapper::start_count(Numbered& first, Join join) {
   release_all();
   source_ = first.source;
   expected_ = first.sequence;
-  passed_.assign(kLeastRemembered, {.arrived = first.chunk.arrived});
+  passed_.clear();
   first.chunk.join = join;
 }
 
 void RtpUnwrapper::release_run() {
   do {
     auto node = held_.extract(held_.begin());
-    Chunk& chunk = node.mapped();
+    Chunk& chunk = node.mapped().chunk;
     chunk.lost = node.key() - expected_;
     expected_ = node.key() + 1;
     passed_.resize(passed_.size() + chunk.lost, {.arrived = chunk.arrived});
-    passed_.push_back({chunk.arrived, ts::hash_of(chunk.bytes)});
-    while (
-        passed_.size() > kMostRemembered ||
-        (passed_.size() > kLeastRemembered && passed_.front().arrived < chunk.arrived - kMemory)) {
+    passed_.push_back({chunk.arrived, node.mapped().hash});
+    while (passed_.size() > kMostRemembered || passed_.front().arrived < chunk.arrived - kMemory) {
       passed_.pop_front();
     }
     deliver_(std::move(chunk));
@@ -128,7 +140,7 @@ void RtpUnwrapper::advance(LocalTime now) {
 }
 
 LocalTime RtpUnwrapper::next_wake() const {
-  if (!held_.empty()) return held_.begin()->second.arrived + kPatience;
+  if (!held_.empty()) return held_.begin()->second.chunk.arrived + kPatience;
   return rivals_.empty() ? kNever : last_arrival_ + kSilenceToYield;
 }
 

@@ -6,7 +6,8 @@
 //
 // Packets of another payload type, such as RTCP and FEC, are ignored. Numbers that make no sense
 // are taken for a new count and not for a new stream, since gateways renumber in mid-picture and
-// the stream itself shows when it restarts.
+// the stream itself shows when it restarts. But a slow path may bring old packets for seconds, so
+// one that is behind opens a count only if it can be no copy, or once the present count is silent.
 
 #include <deque>
 #include <map>
@@ -34,17 +35,22 @@ class RtpUnwrapper {
   struct Numbered {
     std::uint32_t source = 0;
     std::uint16_t sequence = 0;
+    /// Of its time stamp and payload.
+    size_t hash = 0;
     Chunk chunk;
   };
   struct Passed {
     LocalTime arrived{};
-    /// Of its payload; nothing if it never came.
+    /// Nothing if it never came.
     std::optional<size_t> hash;
   };
 
+  enum class Fit : std::uint8_t { kInCount, kOld, kNewCount, kRival };
+
   void recognize(const Chunk& datagram, const std::optional<RtpPacket>& packet);
   void add_numbered(Numbered packet);
-  [[nodiscard]] bool is_new_count(std::int64_t ahead, const Chunk& chunk) const;
+  [[nodiscard]] Fit fit_of(const Numbered& packet) const;
+  [[nodiscard]] std::int64_t ahead_of(const Numbered& packet) const;
   void start_count(Numbered& first, Join join);
   /// Passes on the first held packet, whatever is missing before it, and those that follow it.
   void release_run();
@@ -60,10 +66,10 @@ class RtpUnwrapper {
   std::optional<std::uint32_t> source_;
   /// Sequence numbers, unwrapped.
   std::int64_t expected_ = 0;
-  std::map<std::int64_t, Chunk> held_;
-  /// The numbers just before the expected one, over the last second or so.
+  std::map<std::int64_t, Numbered> held_;
+  /// The numbers just before the expected one, over the last ten seconds or so.
   std::deque<Passed> passed_;
-  /// Packets of another source, which takes over if this one stays silent.
+  /// Packets of another source or count, which takes over if this one stays silent.
   std::vector<Numbered> rivals_;
 };
 

@@ -75,11 +75,30 @@ TEST_F(Rtp, ASecondStreamFromTheSameSocketIsIgnored) {
   EXPECT_EQ(got_, "!0 1 2 3 4 ");
 }
 
-TEST_F(Rtp, ACountThatJumpsOrGoesBackIsFollowedAtOnce) {
-  send({2000, 0, 1, 10'000, 10'001});
+TEST_F(Rtp, ACountThatJumpsOrGoesBackIsFollowedAsSoonAsItCanBeNoCopy) {
+  send({2000, 0, 1});
+  unwrapper_.advance(now_ + 100ms);
+  send({10'000, 10'001});
   ++content_;
   send({10'000, 10'001});
   EXPECT_EQ(got_, "!208 #0 1 #16 17 #16 17 ");
+}
+
+TEST_F(Rtp, ASlowPathBesideAFastOneChangesNothingEvenWhenTheFastOneDies) {
+  // The second is 200 Mbps, at which a copy's number can look like one that is still to come.
+  for (const Duration apart : {Duration{10ms}, Duration{50us}}) {
+    const int lag = static_cast<int>((apart > 1ms ? 8s : 2s) / apart);
+    const int joined = apart > 1ms ? lag : 0;
+    const auto source = static_cast<std::uint32_t>(lag);
+    std::string expected = got_ + (got_.empty() ? "!" : "#");
+    for (int number = joined; number < 5 * lag; ++number, now_ += apart) {
+      if (number < 3 * lag) send({number}, source);
+      if (number >= lag) send({number - lag}, source);
+      if (number < 4 * lag) expected += std::to_string(number % 256) + " ";
+    }
+    EXPECT_TRUE(got_ == expected) << "at a lag of " << lag << " packets";
+    now_ += 1s;
+  }
 }
 
 TEST_F(Rtp, RepairPacketsOnTheSamePortAreIgnored) {

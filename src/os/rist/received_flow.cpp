@@ -7,11 +7,11 @@ namespace lockstep::rist {
 namespace {
 
 constexpr Duration kPeriod = 5s;
-/// A copy that comes by a second path is at most this much behind.
-constexpr Duration kMostPathSkew = 2s;
+/// More than jitter, and than the time between two frames.
+constexpr Duration kWavering = 200ms;
 /// A source smooths as much out of its capture times.
 constexpr Duration kMostOverdue = 50ms;
-/// No sender keeps a packet so long, so the stamps have leapt.
+/// No sender or path keeps a packet so long, so the stamps have leapt.
 constexpr Duration kLongestKept = 1min;
 /// Older ones can no longer be named.
 constexpr std::int64_t kMostBehind = 65'000;
@@ -62,14 +62,11 @@ void ReceivedFlow::add(LocalTime arrived, Duration doubt, const io::RtpPacket& p
       .arrived = arrived, .doubt = doubt, .bytes = whole_payload(packet), .under_way = true};
 
   const bool is_repair = (packet.source & kRepairBit) != 0;
-  if (is_repair || (newest_sequence_ && ahead <= 0)) {
-    const bool is_old = stamp <= latest_stamp_ && latest_stamp_ - stamp < buffer_ + kMostPathSkew;
-    if ((is_repair || is_old) && missing_.erase(newest_ - behind) > 0) {
-      const Duration overdue = arrived - due_of(stamp);
-      if (overdue > kMostOverdue && overdue < kLongestKept) return;
-      return hold(newest_ - behind, std::move(chunk), stamp);
-    }
-    if (is_repair || is_old) return;
+  if (is_repair || is_old(arrived, ahead, stamp)) {
+    if (missing_.erase(newest_ - behind) == 0) return;
+    const Duration overdue = arrived - due_of(stamp);
+    if (overdue > kMostOverdue && overdue < kLongestKept) return;
+    return hold(newest_ - behind, std::move(chunk), due_of(stamp));
   }
 
   const bool follows = newest_sequence_ && ahead > 0;
@@ -78,15 +75,23 @@ void ReceivedFlow::add(LocalTime arrived, Duration doubt, const io::RtpPacket& p
     if (newest_sequence_) chunk.join = io::Join::kRenumbered;
     missing_.clear();
   }
-  if (!follows || stamp > latest_stamp_ || latest_stamp_ - stamp > buffer_) {
-    latest_stamp_ = stamp % kStampsWrap;
-  }
+  const bool is_fresh = !follows || latest_stamp_ - stamp > buffer_;
+  if (is_fresh || stamp > latest_stamp_) latest_stamp_ = stamp % kStampsWrap;
   newest_sequence_ = packet.sequence;
-  add_newest(newest_ + (follows ? ahead : 1), arrived, stamp);
-  hold(newest_, std::move(chunk), stamp);
+  add_newest(newest_ + (follows ? ahead : 1), arrived);
+  hold(newest_, std::move(chunk), time_newest(arrived, stamp, is_fresh));
 }
 
-void ReceivedFlow::add_newest(Place place, LocalTime arrived, Ticks stamp) {
+bool ReceivedFlow::is_old(LocalTime arrived, std::int16_t ahead, Ticks stamp) const {
+  if (!newest_sequence_ || stamp > latest_stamp_ || latest_stamp_ - stamp > kLongestKept)
+    return false;
+  // On a fast feed, a copy that is seconds old bears a number that looks ahead.
+  return ahead <= 0 ||
+         (ahead > 1 && latest_stamp_ - stamp > 1s && arrived < newest_at_ + kWavering);
+}
+
+void ReceivedFlow::add_newest(Place place, LocalTime arrived) {
+  newest_at_ = arrived;
   const LocalTime paid_until =
       std::max(missing_paid_until_, arrived) + ((place - newest_ - 1) * kMissingCosts);
   if (paid_until <= arrived + (kMostBehind * kMissingCosts)) {
@@ -99,23 +104,39 @@ void ReceivedFlow::add_newest(Place place, LocalTime arrived, Ticks stamp) {
     next_request_ = std::min(next_request_, arrived + kReordering);
   }
   missing_.erase(missing_.begin(), missing_.lower_bound(newest_ - kMostBehind));
+}
 
+LocalTime ReceivedFlow::time_newest(LocalTime arrived, Ticks stamp, bool is_fresh) {
   if (arrived >= period_ends_) {
     quickest_before_ = std::exchange(quickest_, kForever);
     period_ends_ = arrived + kPeriod;
   }
   const Duration trip = arrived.time_since_epoch() - std::chrono::floor<Duration>(stamp);
   quickest_ = std::min(quickest_, trip);
-  // The stamps have stepped back, or the path has grown longer.
-  if (trip - quickest_trip() > buffer_) quickest_ = quickest_before_ = trip;
+  if (is_fresh || trip - quickest_trip() > kLongestKept) {
+    overdue_.reset();
+    quickest_ = quickest_before_ = trip;
+  }
+
+  const bool is_overdue = arrived > due_of(stamp) + kMostOverdue;
+  if (overdue_ && (!is_overdue || trip < overdue_->trip - kWavering)) {
+    for (auto late = held_.lower_bound(overdue_->from); late != held_.end();
+         late = held_.erase(late)) {
+      held_bytes_ -= cost_of(late->second);
+    }
+    overdue_.reset();
+  }
+  if (!is_overdue) return due_of(stamp);
+  if (!overdue_) overdue_ = {newest_, trip};
+  return due_of(stamp) + (overdue_->trip - quickest_trip());
 }
 
 LocalTime ReceivedFlow::due_of(Ticks stamp) const {
   return LocalTime{std::chrono::floor<Duration>(stamp) + quickest_trip() + buffer_};
 }
 
-void ReceivedFlow::hold(Place place, io::Chunk chunk, Ticks stamp) {
-  chunk.arrived = std::clamp(due_of(stamp), chunk.arrived, chunk.arrived + buffer_);
+void ReceivedFlow::hold(Place place, io::Chunk chunk, LocalTime due) {
+  chunk.arrived = std::clamp(due, chunk.arrived, chunk.arrived + buffer_);
   held_bytes_ += cost_of(chunk);
   held_.emplace(place, std::move(chunk));
   while (held_bytes_ > kMostBytesASecond * (1 + (buffer_ / 1s))) {
@@ -132,6 +153,8 @@ void ReceivedFlow::release_first() {
   auto first = held_.extract(held_.begin());
   io::Chunk& chunk = first.mapped();
   held_bytes_ -= cost_of(chunk);
+  if (overdue_ && first.key() >= overdue_->from)
+    quickest_ = quickest_before_ = std::exchange(overdue_, std::nullopt)->trip;
   chunk.lost = first.key() - std::exchange(released_, first.key()) - 1;
   chunk.arrived = released_at_ = std::max(released_at_, chunk.arrived);
   missing_.erase(missing_.begin(), missing_.lower_bound(released_));

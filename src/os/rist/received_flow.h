@@ -6,7 +6,8 @@
 // Stamps are tied to our clock by the quickest trip of the last few seconds, which takes out the
 // path's jitter and follows the sender's drift. Whatever a stamp says, no packet is held for longer
 // than the buffer. A repair that comes after its time stays lost, since its picture would play
-// late.
+// late. So does a stalled link's backlog, which shows by trips that shrink again. If they stay long
+// for a whole buffer, the path has grown.
 
 #include <map>
 #include <optional>
@@ -34,8 +35,11 @@ class ReceivedFlow {
   /// A sequence number that does not wrap.
   using Place = std::int64_t;
 
-  void add_newest(Place place, LocalTime arrived, Ticks stamp);
-  void hold(Place place, io::Chunk chunk, Ticks stamp);
+  [[nodiscard]] bool is_old(LocalTime arrived, std::int16_t ahead, Ticks stamp) const;
+  void add_newest(Place place, LocalTime arrived);
+  /// Returns when the newest packet is due. `is_fresh`: its stamp owes nothing to earlier ones.
+  LocalTime time_newest(LocalTime arrived, Ticks stamp, bool is_fresh);
+  void hold(Place place, io::Chunk chunk, LocalTime due);
   void release_first();
   [[nodiscard]] LocalTime due_of(Ticks stamp) const;
   [[nodiscard]] Duration quickest_trip() const { return std::min(quickest_, quickest_before_); }
@@ -57,6 +61,7 @@ class ReceivedFlow {
 
   Place newest_ = 0;
   std::optional<std::uint16_t> newest_sequence_;
+  LocalTime newest_at_ = kLongAgo;
   Ticks latest_stamp_{};
   Place released_ = 0;
   LocalTime released_at_ = kLongAgo;
@@ -65,6 +70,12 @@ class ReceivedFlow {
   Duration quickest_ = kForever;
   Duration quickest_before_ = kForever;
   LocalTime period_ends_ = kLongAgo;
+  /// The first of the newest packets, if those have all come after their time.
+  struct Overdue {
+    Place from = 0;
+    Duration trip{};
+  };
+  std::optional<Overdue> overdue_;
 };
 
 }  // namespace lockstep::rist

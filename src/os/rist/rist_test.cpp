@@ -130,9 +130,47 @@ TEST(Flow, ReleasesNothingLateThatASenderWithALongerBufferRepairsAfterACut) {
 }
 
 TEST(Flow, ACopyByASecondPathIsNoRestart) {
-  Path path{.second_path = 700ms, .loss = 0};
+  // At 40 s a copy's number looks like one that is still to come.
+  for (const Duration lag : {700ms, 4000ms, 40'000ms}) {
+    Path path{.second_path = lag, .loss = 0};
+    path.play(lag + 3s);
+    path.second_path.reset();
+    path.play(lag);
+    path.finish();
+    EXPECT_TRUE(path.got_all_in_order()) << to_ms(lag);
+  }
+}
+
+TEST(Flow, ReleasesNothingLateOfAStalledLinksBacklogAndAllThatIsStillInTime) {
+  for (const auto& [stall, each] :
+       {std::pair{1500ms, 10us}, {3000ms, 10us}, {3000ms, 500us}, {7000ms, 100us}}) {
+    Path path;
+    path.play(1s);
+    // The link stands still, and then takes `each` for a packet.
+    path.carry = [&path, each = each, free_at = path.now + stall](ByteView packet) mutable {
+      free_at = std::max(free_at + each, path.now + path.delay);
+      path.on_the_way.emplace(free_at, Bytes(packet.begin(), packet.end()));
+      return true;
+    };
+    path.play(10s);
+    path.finish();
+    size_t place = 0;
+    for (const io::Chunk& chunk : path.got) {
+      place += chunk.lost;
+      ASSERT_EQ(chunk.bytes, payload_numbered(place));
+      ASSERT_LT(chunk.arrived - path.sent_at[place++], Path::kBuffer + 80ms);
+    }
+    EXPECT_LE(place - path.got.size(), (stall - Path::kBuffer) / (1ms - each));
+  }
+}
+
+TEST(Flow, APathThatGrowsByMoreThanTheBufferLosesNothing) {
+  Path path;
+  path.play(1s);
+  path.delay = 1500ms;
   path.play(3s);
   path.finish();
+  for (int more = 0; more < 1000; ++more) path.step();
   EXPECT_TRUE(path.got_all_in_order());
 }
 
