@@ -1,7 +1,17 @@
-# watch-open-groups (open)
+# watch-open-groups (open for intra refresh)
 
 **Found** by an independent check of the clients. With open groups the page stayed black for 21 s and more; with intra refresh, for good.
 
 **Cause.** By reading: the B-frames after a keyframe that is no IDR refer to the group before, and Chromium's decoder fails on them.
 
-**No fix has been tried.** `cases/watch-open-groups.py` shows it, as an expected failure.
+That was wrong. With B-pyramids, x264's first P-picture after such a keyframe tells the decoder to forget pictures from before it. A decoder that started at the
+keyframe never had them, and Chromium runs FFmpeg so that this is fatal. `ffmpeg -err_detect explode` fails at 10 of 14 keyframes of one clip, even where no B-frame
+leads. Each seek starts the decoder anew, and the page sought to get in step, so a lucky start was soon lost. After each failure it also waited 4 s.
+
+**Fix.** After a failure of the decoder the page reopens in 300 ms, at each of the last three keyframes in turn. From then on it seeks only across gaps, and otherwise
+catches up at up to eight times the speed.
+
+**Test.** `viewers.Codecs` plays such a feed, but the old page also gets through its first half by luck. `cases/watch-open-groups.py` passed 3 runs of 3.
+
+**Left.** The start is still a matter of chance: 5 to 9 s in five runs with groups of 1 s, and as long after a gap. Removing those commands would mean rewriting slice headers
+in the page, and was not tried. Intra refresh still shows nothing: hls.js finds no keyframe in it, and no fix has been tried. `cases/watch-open-groups.py refresh` shows that.

@@ -8,6 +8,10 @@
 // arrive, and any encoder may do so once. So a muted screen does without the sound and stays in step.
 // One with sound waits for it.
 //
+// In open groups, the pictures after a keyframe may name some from before it. Chromium's decoder then
+// fails if it starts there, which each seek makes it do. So after such a failure the player tries
+// other keyframes, and catches up by speed alone.
+//
 // Times in the media are in seconds, and dates and timers in ms.
 
 import { FeedClock } from "./feed-clock.js";
@@ -24,12 +28,17 @@ const SEEK_EVERY_MS = 1500;
 const CATCH_UP_IN = 0.3;
 const LATES_AVERAGED = 8;
 const MOST_SPEED_CHANGE = 0.25;
+/** In place of a seek. */
+const MOST_SPEED = 8;
+/** The newest keyframe and those before it, as far as any playlist reaches. */
+const KEYFRAMES_TRIED = 3;
 /** A change of speed can be heard, so it begins only outside the first, and ends inside the second. */
 const [LOOSE, TIGHT] = [0.005, 0.0015];
 /** From an edge to the loudspeaker: a part's length, two round trips, and what a browser reads ahead. */
 const SOUND_NEEDS = 0.43;
 /** hls.js is started afresh if it brings nothing for so long. */
 const REOPEN_AFTER_MS = 4000;
+const REOPEN_AFTER_FAILURE_MS = 300;
 
 /** The feed does not wait, so a request is repeated soon, however often it has failed. */
 function insistent(/** @type {number} */ patience) {
@@ -86,6 +95,8 @@ export class InStep {
   hls;
   /** How far the picture is behind where it should be, in seconds. */
   late = 0;
+  /** The browser could not decode the sound when it was last turned on, so the player muted it. */
+  soundFailed = false;
 
   #Hls;
   #video;
@@ -97,11 +108,15 @@ export class InStep {
   #soundLag = new SoundLag();
   #hasSound = false;
   #reopenAt = 0;
+  #hasFailed = false;
+  /** How often the pictures' decoder has failed. */
+  #failures = 0;
   /** @type {number[]} */
   #lates = [];
   #soughtAt = -Infinity;
   #movedAt = -Infinity;
   #lastTime = 0;
+  #onError = () => this.#noteFailure();
 
   /**
    * @param {typeof import("hls.js").default} Hls
@@ -113,6 +128,7 @@ export class InStep {
     this.#video = video;
     this.#url = new URL(url, location.href);
     this.#clock = new FeedClock(new URL("time", this.#url));
+    video.addEventListener("error", this.#onError);
     this.#timer = setInterval(() => this.#steer(), STEER_EVERY_MS);
   }
 
@@ -124,6 +140,7 @@ export class InStep {
 
   stop() {
     clearInterval(this.#timer);
+    this.#video.removeEventListener("error", this.#onError);
     this.#clock.stop();
     this.hls?.destroy();
   }
@@ -134,11 +151,13 @@ export class InStep {
   }
 
   #open() {
+    const goesBack = (this.#failures % KEYFRAMES_TRIED) * (this.hls?.latestLevelDetails?.averagetargetduration ?? 0);
     this.hls?.destroy();
+    this.#hasFailed = false;
     this.#anchors = [];
     this.#reopenAt = performance.now() + REOPEN_AFTER_MS;
     const hls = (this.hls = new this.#Hls({
-      liveSyncDuration: this.#clock.delay / 1000,
+      liveSyncDuration: this.#clock.delay / 1000 + goesBack,
       liveSyncOnStallIncrease: 0,
       backBufferLength: 10,
       manifestLoadPolicy: insistent(1500),
@@ -151,12 +170,32 @@ export class InStep {
     let opensSegment = false;
     hls.on(Events.FRAG_LOADING, (_, { part }) => (opensSegment = !part?.index));
     hls.on(Events.FRAG_PARSED, (_, { frag, part }) => this.#study(frag, part, opensSegment));
-    hls.on(Events.FRAG_BUFFERED, () => (this.#reopenAt = performance.now() + REOPEN_AFTER_MS));
+    hls.on(Events.FRAG_BUFFERED, () => this.#putOffReopening());
     hls.on(Events.ERROR, (_, { fatal }) => {
-      if (fatal) this.#reopenAt = Math.min(this.#reopenAt, performance.now() + 300);
+      if (fatal) this.#reopenSoon();
     });
     hls.loadSource(this.#url.href);
     hls.attachMedia(this.#video);
+  }
+
+  #putOffReopening() {
+    if (!this.#hasFailed) this.#reopenAt = performance.now() + REOPEN_AFTER_MS;
+  }
+
+  #reopenSoon() {
+    this.#reopenAt = Math.min(this.#reopenAt, performance.now() + REOPEN_AFTER_FAILURE_MS);
+  }
+
+  /** Browsers say which decoder failed only in their message. */
+  #noteFailure() {
+    if (this.#hasFailed || !this.#video.error) return;
+    this.#hasFailed = true;
+    if (this.#hasSound && /audio/i.test(this.#video.error.message)) {
+      this.soundFailed = this.#video.muted = true;
+    } else {
+      ++this.#failures;
+      this.#reopenSoon();
+    }
   }
 
   /**
@@ -201,6 +240,7 @@ export class InStep {
     if (date === undefined) return;
     if (now >= this.#reopenAt || video.muted === this.#hasSound) {
       this.#hasSound = !video.muted;
+      this.soundFailed &&= video.muted;
       this.#open();
     }
     const time = video.currentTime;
@@ -212,7 +252,7 @@ export class InStep {
     const stretch = this.#stretchFrom(wanted);
     if (!stretch) return this.#skipAhead(wanted);
     const isElsewhere = time < stretch.start - 0.01 || time > stretch.end;
-    const isLate = this.late > (now > this.#soughtAt + SEEK_EVERY_MS ? SEEK_WHEN_LATE : 1);
+    const isLate = this.#failures === 0 && this.late > (now > this.#soughtAt + SEEK_EVERY_MS ? SEEK_WHEN_LATE : 1);
     if (isElsewhere || isLate || this.late < -1) {
       this.#seek(Math.max(stretch.start, wanted));
       this.#soughtAt = now;
@@ -235,8 +275,11 @@ export class InStep {
   #skipAhead(wanted) {
     const time = this.#video.currentTime;
     const loadedUntil = this.#stretchFrom(time)?.end ?? time;
-    const keyframes = (this.hls?.latestLevelDetails?.partList ?? [])
-      .filter((part) => part.independent && !part.gap && part.start > loadedUntil + 0.1);
+    const parts = this.hls?.latestLevelDetails?.partList ?? [];
+    const ahead = parts.filter((part) => part.start > loadedUntil + 0.1);
+    const canLoadOn = time > 0 && ahead.length < parts.length && !parts.some((part) => part.gap && part.end > loadedUntil);
+    if (this.#failures > 0 && canLoadOn) return;
+    const keyframes = ahead.filter((part) => part.independent && !part.gap);
     const next = keyframes.findLast((part) => part.start <= wanted) ?? keyframes.at(0);
     const target = next && next.start + 0.05;
     if (target === undefined || Math.abs(target - time) < 0.01) return;
@@ -245,7 +288,7 @@ export class InStep {
     // Once it has met a gap, a seek alone does not get it to load. Its public startLoad() would also
     // put off the next playlist by a whole segment.
     /** @type {any} */ (this.hls).streamController.startLoad(target, true);
-    this.#reopenAt = performance.now() + REOPEN_AFTER_MS;
+    this.#putOffReopening();
   }
 
   #seek(/** @type {number} */ time) {
@@ -259,7 +302,8 @@ export class InStep {
     const mean = this.#lates.reduce((sum, one) => sum + one) / this.#lates.length;
     const isInStep = Math.abs(mean) < (video.playbackRate === 1 ? LOOSE : TIGHT);
     const change = Math.min(MOST_SPEED_CHANGE, Math.ceil((100 * Math.abs(mean)) / CATCH_UP_IN) / 100);
-    const speed = isInStep ? 1 : 1 + Math.sign(mean) * change;
+    const rushes = this.#failures > 0 && this.late > SEEK_WHEN_LATE;
+    const speed = rushes ? Math.min(MOST_SPEED, Math.ceil(1 + this.late / CATCH_UP_IN)) : isInStep ? 1 : 1 + Math.sign(mean) * change;
     if (speed !== video.playbackRate) video.playbackRate = speed;
   }
 }

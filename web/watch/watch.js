@@ -6,9 +6,10 @@ const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
 const notice = /** @type {HTMLElement} */ (document.querySelector("p"));
 const sound = /** @type {HTMLElement} */ (document.querySelector("#sound"));
 
+const labelSound = () => (sound.textContent = video.muted ? "Sound on" : "Sound off");
 sound.onclick = () => {
   video.muted = !video.muted;
-  sound.textContent = video.muted ? "Sound on" : "Sound off";
+  labelSound();
 };
 document.querySelector("#full")?.addEventListener("click", () => document.body.requestFullscreen());
 
@@ -18,7 +19,11 @@ if (Hls?.isSupported()) {
   // For the browser's console.
   Object.assign(globalThis, { player });
   const words = { playing: "", waiting: "Waiting for the feed", refused: "This link is not valid, or has expired" };
-  setInterval(() => (notice.textContent = words[player.state]), 250);
+  setInterval(() => {
+    notice.textContent = words[player.state] || (player.soundFailed ? "This browser cannot play the feed's sound" : "");
+    // The player may mute, and the event for that is lost when it reopens.
+    labelSound();
+  }, 250);
 } else {
   notice.textContent = Hls ? "This browser cannot play the feed" : "This edge was built without hls.js";
 }
