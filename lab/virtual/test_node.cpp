@@ -10,23 +10,30 @@ TestNode::TestNode(TestNetwork& test_network, const Address& own_address,
       program(std::move(setup), disk, *this) {}
 
 void TestNode::receive(LocalTime now, LineIndex line, const Address& from, MutableBytes datagram) {
-  socket_.push_back({now, line, from, {datagram.begin(), datagram.end()}});
+  socket_.push_back({now + clock_error, line, from, {datagram.begin(), datagram.end()}});
 }
 
 LocalTime TestNode::advance(LocalTime now) {
   if (now < frozen_until) return frozen_until;
+  const LocalTime local = now + clock_error;
   LocalTime next_input = kNever;
   const LocalTime next_turn = program.take_turn([&](Host& host) {
     for (Arrival& arrival : std::exchange(socket_, {})) {
-      host.handle_datagram(now, arrival.time, arrival.line, arrival.from, arrival.bytes);
+      host.handle_datagram(local, std::min(arrival.time, local), arrival.line, arrival.from,
+                           arrival.bytes);
     }
-    next_input = read_input(now);
+    next_input = read_input(local);
   });
-  return std::min(next_turn, next_input);
+  return std::min(next_turn, next_input) - clock_error;
+}
+
+void TestNode::jump_clock(Duration by) {
+  clock_error += by;
+  started += by;
 }
 
 void TestNode::report(Event event) {
-  event.message = fmt::format("{:.3f} s: {}", to_seconds(network.now - started), event.message);
+  event.message = fmt::format("{:.3f} s: {}", to_seconds(now() - started), event.message);
   events.push_back(std::move(event));
 }
 

@@ -46,6 +46,11 @@ class FeedClock {
   /// Moves a mapping that is not locked, so that `now` is `reading`. Its error is no less then.
   void guess(LocalTime now, FeedTime reading);
 
+  /// There is a sign that the oscillator has jumped, so the neighbours are asked at once.
+  void question(LocalTime now) { neighbours_.question(now); }
+  [[nodiscard]] bool is_borne_out() const { return neighbours_.is_borne_out(); }
+  [[nodiscard]] const OwnClock& own() const { return own_; }
+
   /// Nothing unless it is locked.
   [[nodiscard]] std::optional<SavedClock> save(LocalTime now) const;
   /// The clock takes `saved` once a peer bears it out, if the feed is still on the same timeline.

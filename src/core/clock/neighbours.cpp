@@ -19,6 +19,9 @@ constexpr Duration kCheckEvery = 500ms;
 constexpr size_t kMostNeighbours = 4096;
 constexpr size_t kMostGuestsOfEdge = 32;
 constexpr size_t kPeersToShowJump = 3;
+/// A new route can move a path's delay by as much.
+constexpr Duration kLargestUnseenJump = 25ms;
+constexpr Duration kAnswersCountFor = 10s;
 
 std::uint32_t short_name(TimelineId timeline) { return static_cast<std::uint32_t>(timeline); }
 
@@ -166,6 +169,11 @@ Finding Neighbours::measure(LocalTime now, LocalTime arrived, const Peer& from, 
   if (is_rerouted) return Finding::kRouteChange;
   if (!expected) return Finding::kNothing;
   const Duration error = own_.known->error + from_seconds(reading->error);
+  // Two sources can be paused or moved together, so they do not vouch for each other.
+  if (sent >= questioned_at_ && sent < questioned_at_ + kAnswersCountFor &&
+      from.role() != Role::kSource) {
+    answers_[from.id] = clock.allows(exchange, *expected, error + kLargestUnseenJump);
+  }
   const Verdict verdict = clock.judge(exchange, *expected, error);
   // Whichever oscillator has jumped, the floors must not take the blame.
   if (clock.is_tracking() &&
@@ -213,7 +221,20 @@ Finding Neighbours::hear_verdict(LocalTime now, const Peer& peer, Verdict verdic
   return objectors_.size() >= needed ? Finding::kOwnClockIsWrong : Finding::kNothing;
 }
 
+void Neighbours::question(LocalTime now) {
+  questioned_at_ = now;
+  answers_.clear();
+  for (auto& [path, neighbour] : neighbours_) {
+    if (neighbour.chosen) send(now, path, neighbour, true);
+  }
+}
+
+bool Neighbours::is_borne_out() const {
+  return 2 * std::ranges::count(std::views::values(answers_), true) > std::ssize(answers_);
+}
+
 void Neighbours::forget_clocks(LocalTime now) {
+  answers_.clear();
   lines_ = {};
   objectors_.clear();
   bracket_ = {};

@@ -42,6 +42,10 @@ class Neighbours {
   void peer_up(LocalTime now, NodeId peer);
   Finding handle_probe(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                        const ClockProbe& probe);
+  /// Asks every neighbour at once whether this node's clock is still right.
+  void question(LocalTime now);
+  /// Whether most of those that have answered since say so.
+  [[nodiscard]] bool is_borne_out() const;
   /// This node's oscillator has started a new era.
   void forget_clocks(LocalTime now);
   /// Feed time has been replaced by another timeline.
@@ -126,6 +130,9 @@ class Neighbours {
   size_t guests_ = 0;
   /// Those who have contradicted this node's clock since anyone last agreed with it.
   std::map<NodeId, LocalTime> objectors_;
+  LocalTime questioned_at_ = kNever;
+  /// Whether each peer's last exchange since then allows this node's clock to be right.
+  std::map<NodeId, bool> answers_;
   LocalTime last_check_ = kLongAgo;
   LocalTime next_tick_ = kNever;
   std::uint64_t bytes_sent_ = 0;

@@ -396,6 +396,13 @@ std::optional<PathMemory> PeerClock::memory() const {
   return path_.bias ? std::optional(path_) : std::nullopt;
 }
 
+bool PeerClock::allows(const Exchange& exchange, Duration expected, Duration margin) const {
+  if (!has_floors_)
+    return std::min(exchange.outward - expected, exchange.back + expected) > -margin;
+  const auto [least, most] = bounds_from(exchange);
+  return std::max(least.offset - expected, expected - most.offset) < margin;
+}
+
 Bounds PeerClock::bounds_from(const Exchange& exchange) const {
   const Duration bias = path_.bias.value_or(Duration{});
   const Duration least = bias + from_seconds(floors().back) - exchange.back;

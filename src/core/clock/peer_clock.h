@@ -69,6 +69,8 @@ class PeerClock {
   [[nodiscard]] std::optional<PathMemory> memory() const;
   [[nodiscard]] std::optional<Duration> bias() const { return path_.bias; }
   /// On the peer's offset. Only with a bias() do they allow for unevenness.
+  /// Whether neither way was over `margin` quicker than it can be, if the offset is `expected`.
+  [[nodiscard]] bool allows(const Exchange& exchange, Duration expected, Duration margin) const;
   [[nodiscard]] Bounds bounds_from(const Exchange& exchange) const;
 
   // The rest need measured().

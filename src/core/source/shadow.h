@@ -40,8 +40,9 @@ class Shadow {
   void forget() {
     entries_.clear();
     past_.clear();
-    late_match_.reset();
+    forget_local_times();
   }
+  void forget_local_times() { late_match_.reset(); }
 
   /// How long after the feed our input brings its pictures, as last seen. It is known however long
   /// ago they were due. `input_zero` is the feed time of a frame captured at LocalTime{}.

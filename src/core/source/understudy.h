@@ -29,6 +29,11 @@ class Understudy {
   void advance(LocalTime now, FeedTime input_zero, bool may_sign);
   /// This source leads now.
   void stop();
+  /// Its clock was wrong, and so is what it has signed and measured by that.
+  void start_over() {
+    stop();
+    least_lag_ = jitter_ = {};
+  }
 
   /// Whether it could sign the leader's next frame.
   [[nodiscard]] bool is_ready() const { return next_.has_value(); }

@@ -114,6 +114,8 @@ class Framer::State {
 
   void handle_legs(std::vector<LegStatus> legs) { monitor_.note_legs(std::move(legs)); }
 
+  void forget_arrivals() { clock_.restart(); }
+
   void advance(LocalTime now) {
     now_ = now;
     if (frame_ && now >= idle_at_ + kOverslept && !graced_) {
@@ -381,6 +383,7 @@ void Framer::handle_restart(LocalTime now, InputSender sender) {
   state_->handle_restart(now, sender);
 }
 void Framer::handle_legs(std::vector<LegStatus> legs) { state_->handle_legs(std::move(legs)); }
+void Framer::forget_arrivals() { state_->forget_arrivals(); }
 void Framer::advance(LocalTime now) { state_->advance(now); }
 LocalTime Framer::next_wake() const { return state_->next_wake(); }
 InputStatus Framer::status(LocalTime now) const { return state_->status(now); }

@@ -63,6 +63,9 @@ class Framer final : public InputSink {
   void handle_restart(LocalTime now, InputSender sender = {}) override;
   void handle_legs(std::vector<LegStatus> legs) override;
 
+  /// The oscillator has jumped, so earlier arrivals say nothing of when the next are due.
+  void forget_arrivals();
+
   /// Ends the open frame when the input has stopped.
   void advance(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const;

@@ -1,0 +1,134 @@
+#include "core/source/clock_check.h"
+
+#include "core/feed/symbol.h"
+#include "core/ts/picture_stamp.h"
+
+namespace lockstep {
+namespace {
+
+/// Capture times are smoothed by as much, so they show no smaller jump.
+constexpr Duration kOnLine = 50ms;
+/// An encoder that drains its buffer gains on the line too, but seldom by so much at once.
+constexpr Duration kLeap = 100ms;
+/// What has been gained is forgotten at 200 ms a second.
+constexpr int kGainDecay = 5;
+/// The line follows pictures that come later by 10 ms a second.
+constexpr int kLineRise = 100;
+/// A smaller step leaves the kept times good enough.
+constexpr Duration kLeastJump = kSameMoment / 2;
+/// After a long jump every link has to be opened again.
+constexpr Duration kLongestWaitForPeers = 2s;
+/// In heavy jitter a clock takes so long to lock. After that, perhaps no node knows the time.
+constexpr Duration kLongestWaitForLock = 10s;
+
+}  // namespace
+
+ClockCheck::Outcome ClockCheck::advance(LocalTime now, const Reading& clock) {
+  if (trusted_ && trusted_->timeline != clock.timeline) {
+    trusted_.reset();
+    doubt_.reset();
+  }
+  Doubt sign{now, next_, line_};
+  if (sign.line) sign.line->capture += gained_;
+  const bool has_leapt = read_input();
+  const bool has_thawed = std::exchange(thawed_at_, clock.thawed_at) != clock.thawed_at;
+  const bool is_refuted = std::exchange(era_, clock.era) != clock.era;
+
+  const bool has_sign = trusted_ && (has_thawed || is_refuted || (has_leapt && !doubt_));
+  if (has_sign && !doubt_) doubt_ = sign;
+  if (has_sign) doubt_->since = now;
+  may_step_ |= has_sign;
+
+  Outcome outcome{.asks_peers = has_sign};
+  const bool is_proven = !has_sign && clock.is_sure && clock.is_borne_out;
+  if (doubt_ && !is_proven) {
+    const Duration wait = clock.is_sure ? kLongestWaitForPeers : kLongestWaitForLock;
+    const bool has_moved = std::chrono::abs(clock.zero - trusted_->zero) > kLeastJump;
+    if (now < doubt_->since + wait && (has_moved || !is_borne_out_by_encoder())) return outcome;
+  }
+  const std::optional<Doubt> doubt = std::exchange(doubt_, std::nullopt);
+  if (doubt) gained_ = 0ms;
+  if (trusted_ && may_step_ && std::chrono::abs(clock.zero - trusted_->zero) > kLeastJump) {
+    retime(doubt.value_or(sign), clock.zero - trusted_->zero);
+    outcome.has_jumped = true;
+    trusted_ = clock;
+    line_.reset();
+  }
+  if (clock.is_sure) {
+    trusted_ = clock;
+    may_step_ = false;
+  } else if (doubt && now >= doubt->since + kLongestWaitForLock) {
+    trusted_.reset();
+  }
+  return outcome;
+}
+
+Duration ClockCheck::lateness(const Picture& picture, const Picture& line) {
+  return picture.capture - line.capture -
+         ts::to_duration(ts::ticks_between(line.stamp, picture.stamp));
+}
+
+std::optional<ClockCheck::Picture> ClockCheck::picture_at(Intake::Serial serial) const {
+  const std::optional<ts::Ticks> stamp = ts::picture_stamp(intake_[serial].bytes);
+  return stamp ? std::optional(Picture{intake_[serial].capture, *stamp}) : std::nullopt;
+}
+
+bool ClockCheck::read_input() {
+  bool has_leapt = false;
+  for (next_ = std::max(next_, intake_.begin_serial()); intake_.holds(next_); ++next_) {
+    if (const std::optional<Picture> picture = picture_at(next_)) has_leapt |= follow(*picture);
+  }
+  return has_leapt;
+}
+
+bool ClockCheck::follow(const Picture& picture) {
+  const Picture before = std::exchange(newest_, picture).value_or(picture);
+  const Duration late = line_ ? lateness(picture, *line_) : kForever;
+  // Such stamps are a restarted encoder's. If the host has stood still for so long instead, no site
+  // has time to play what it signs.
+  const bool is_new_line = std::chrono::abs(late) > kMaxLatency ||
+                           (late > kOnLine && picture.capture > on_line_at_ + kLongestHoldUp);
+  if (is_new_line || late <= kOnLine) on_line_at_ = picture.capture;
+  if (is_new_line) {
+    line_ = picture;
+    gained_ = 0ms;
+    return false;
+  }
+  // A jump forward is no time in which anything could have drifted.
+  const Duration elapsed = std::min(picture.capture - before.capture, kLeap);
+  const Duration rise = std::min(late, elapsed / kLineRise);
+  line_ = {picture.capture - late + rise, picture.stamp};
+  gained_ =
+      std::max<Duration>(gained_ - (elapsed / kGainDecay) - std::min<Duration>(late, 0ms), 0ms);
+  return gained_ > kLeap;
+}
+
+bool ClockCheck::is_borne_out_by_encoder() const {
+  return doubt_->line && newest_ && newest_->capture >= doubt_->since - kOnLine &&
+         std::chrono::abs(lateness(*newest_, *doubt_->line)) <= kOnLine;
+}
+
+// A piece was timed before the jump, after it, or on waking from a standstill. Its stamp tells
+// which, and how long it had waited.
+void ClockCheck::retime(const Doubt& doubt, Duration step) {
+  const auto [least, most] = std::minmax({-step, Duration{}});
+  Duration shift{};
+  LocalTime next = kNever;
+  for (Intake::Serial serial = intake_.end_serial() - 1; intake_.holds(serial); --serial) {
+    if (serial < doubt.first) {
+      shift = -step;
+    } else if (const std::optional<Picture> picture = picture_at(serial); picture && doubt.line) {
+      const Duration by_stamp = -step - lateness(*picture, *doubt.line);
+      // Beyond that, the encoder has restarted meanwhile.
+      const bool fits = by_stamp > least - kLeap && by_stamp < most + kLeap;
+      shift = fits ? std::clamp(by_stamp, least, most) : Duration{};
+    }
+    Intake::Piece& piece = intake_[serial];
+    piece.capture = std::min(piece.capture + shift, next - 1us);
+    if (piece.traits.span > next - piece.capture + kOnLine)
+      piece.traits.span = next - piece.capture;
+    next = piece.capture;
+  }
+}
+
+}  // namespace lockstep
