@@ -36,8 +36,7 @@ Expectation::Expectation(const Plan& plan, const Admissions& admitted, const Cre
     expected.name = host.name;
     if (const Certificate* key = admitted.find(host.name)) {
       expected.key_issued = key->issued;
-      expected.settings =
-          settings_proof(visitor, *key, digest_of(bytes_of(settings_in(host.text))));
+      expected.settings = settings_proof(visitor, *key, meaning_of(host.text));
     }
   }
 }
@@ -138,7 +137,7 @@ std::string describe_plan_changes(const Rights& running, const Rights& wanted) {
   list_lacking(running, wanted, "removed");
   if (lines.empty() &&
       (running.hosts != wanted.hosts || !describe_changes(wanted, running).empty())) {
-    lines = "  the hosts' sites, regions, feeds or trusted clocks change\n";
+    lines = "  the hosts' sites, regions, feeds, offsets or trusted clocks change\n";
   }
   return lines;
 }

@@ -60,6 +60,10 @@ void check_paths(const Config& planned, const Config& own) {
   }
 }
 
+Digest meaning_over(const Config& own, const std::optional<std::string>& settings) {
+  return settings ? meaning_of(*settings) : own.settings;
+}
+
 Credentials renewed(const Credentials& own, const HostPart& part) {
   const Certificate& fresh = part.certificate;
   const auto is_genuine = [&](const Certificate& one) { return one.is_signed_by(own.authority); };
@@ -86,8 +90,9 @@ AppliedPlan AppliedPlan::load(const Config& own) {
 }
 
 void AppliedPlan::review(const Config& own) {
-  const Digest digest = digest_of(encode(own.planned_at, digest_of(bytes_of(own.settings))));
+  const Digest digest = digest_of(encode(own.planned_at, own.settings));
   if (std::exchange(own_file, digest) == digest) return;
+  is_just_set_aside = own.planned_at < version && meaning_over(own, part.settings) != own.settings;
   part.settings.reset();
   owners_settings.reset();
   fallback.reset();
@@ -119,8 +124,7 @@ void AppliedPlan::go_back(std::string why) {
 }
 
 void AppliedPlan::drop_part(const Config& own) {
-  const bool is_change =
-      part.settings.value_or(own.settings) != owners_settings.value_or(own.settings);
+  const bool is_change = meaning_over(own, part.settings) != meaning_over(own, owners_settings);
   failure = is_change ? fmt::format("the key of {}, who applied it, is revoked", signed_by) : "";
   part.settings = owners_settings;
   fallback.reset();
@@ -131,7 +135,7 @@ void AppliedPlan::drop_part(const Config& own) {
 Config AppliedPlan::config_over(const Config& own) const {
   const Credentials key = renewed(own.credentials, part);
   Config config = own;
-  if (part.settings && *part.settings != own.settings) {
+  if (part.settings && meaning_of(*part.settings) != own.settings) {
     Document document(own.file.parent_path() / "its part", "key = 'its key'\n" + *part.settings);
     config = read_config_for(key, document);
     document.throw_complaints();

@@ -36,6 +36,8 @@ struct AppliedPlan {
   /// Those of the last part that the admitting key signed. They outlast any operator.
   std::optional<std::string> owners_settings;
   Digest own_file{};
+  /// By review(), for a file that is no later run of the plan. It is not stored.
+  bool is_just_set_aside = false;
 
   static std::filesystem::path file_in(const std::filesystem::path& state_dir) {
     return state_dir / "applied";

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <sstream>
 
 #include "app/config/values.h"
 #include "app/keys/key_file.h"
@@ -11,6 +12,10 @@
 
 namespace lockstep {
 namespace {
+
+/// What an applied plan leaves to the host's own file.
+constexpr std::array<std::string_view, 6> kLocalKeys{"key",        "rights",    "revocations",
+                                                     "planned_at", "state_dir", "allow_paths"};
 
 constexpr size_t kMostJoins = 64;
 constexpr size_t kMostOutputs = 64;
@@ -45,7 +50,7 @@ class ConfigReader {
   }
 
   Config read() {
-    config_.settings = settings_in(document_.text());
+    config_.settings = meaning_of(document_.text());
     read_key();
     read_plan_terms();
     read_host();
@@ -417,17 +422,26 @@ const FeedConfig* Config::find_feed(std::string_view feed) const {
 }
 
 std::string settings_in(std::string_view text) {
-  constexpr std::array<std::string_view, 7> kLocal{
-      "#", "key =", "rights =", "revocations =", "planned_at =", "state_dir =", "allow_paths ="};
   std::string settings;
   while (!text.empty()) {
     const std::string_view line = text.substr(0, std::min(text.find('\n'), text.size() - 1) + 1);
     text.remove_prefix(line.size());
-    if (std::ranges::none_of(kLocal, [&](auto start) { return line.starts_with(start); })) {
-      settings += line;
-    }
+    const auto begins_line = [&](auto key) { return line.starts_with(fmt::format("{} =", key)); };
+    if (!line.starts_with('#') && std::ranges::none_of(kLocalKeys, begins_line)) settings += line;
   }
   return settings;
+}
+
+Digest meaning_of(std::string_view text) {
+  try {
+    toml::table table = toml::parse(text);
+    for (const std::string_view key : kLocalKeys) table.erase(key);
+    std::ostringstream plain;
+    plain << toml::json_formatter(table);
+    return digest_of(bytes_of(plain.str()));
+  } catch (const toml::parse_error&) {
+    return digest_of(bytes_of(text));
+  }
 }
 
 Config read_config(const std::filesystem::path& file) {

@@ -42,8 +42,8 @@ struct Config {
   std::vector<std::filesystem::path> allow_paths;
   /// The version of the plan's last table when it wrote this file. A later part overrides the file.
   UtcTime planned_at{};
-  /// The file's text, as settings_in() gives it.
-  std::string settings;
+  /// See meaning_of().
+  Digest settings;
 
   /// Its `join` is left empty, since names are looked up while the node runs.
   NodeSettings node;
@@ -79,6 +79,8 @@ struct Config {
 /// Of a file that has a line for each value, as a plan writes it: the lines that a plan may change
 /// over the network.
 std::string settings_in(std::string_view text);
+/// The same for two files that differ only in those keys, or in how they are laid out.
+Digest meaning_of(std::string_view text);
 
 /// Throws std::runtime_error, with a line for each mistake that gives its place and its cure.
 Config read_config(const std::filesystem::path& file);

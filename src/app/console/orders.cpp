@@ -32,12 +32,12 @@ std::string remark_on(Host& host, const ControlRecord& record) {
   return fmt::format("No relay named {} is running now; check the spelling.\n", relay);
 }
 
-/// The date that the sources sign, which no one host's clock moves.
-UtcTime date_of_set(const Host& host, LocalTime now, UtcTime own) {
+UtcTime date_of_set(Host& host, LocalTime now, UtcTime own) {
+  std::optional<UtcTime> signed_date;
   for (const Node* feed : host.feeds()) {
-    if (const std::optional<UtcTime> date = feed->signed_date(now)) return *date;
+    if (!signed_date) signed_date = feed->signed_date(now);
   }
-  return own;
+  return host.control().date_for_controls(now, signed_date, own);
 }
 
 bool sets_latency(const NodeCommand& order, const ControlRecord& record, const std::string& feed) {
@@ -92,8 +92,9 @@ std::string take_order(Host& host, LocalTime now, UtcTime date, const NodeComman
           feed, to_ms(least)));
     }
   }
+  if (first.is_control()) date = date_of_set(host, now, date);
   for (const ControlRecord& record : order.records) {
-    host.control().issue(now, date_of_set(host, now, date), record, order.feed);
+    host.control().issue(now, date, record, order.feed);
   }
   return remark_on(host, first);
 }

@@ -402,6 +402,7 @@ class PlanReader {
                               : stand_in.admit(host.name, host.role, {}, {}, {}),
                     document_, line);
     for (const FeedConfig& feed : config.feeds) {
+      for (const StreamUrl& url : feed.outputs) host.lag = std::max(host.lag, url.shift());
       for (const auto* urls : {&feed.inputs, &feed.outputs}) {
         for (const StreamUrl& url : *urls) {
           const std::string warning = url.name + ": " + url.caution;

@@ -22,6 +22,8 @@ struct PlannedHost {
   std::vector<HostPort> addresses;
   /// Those that a source publishes, or that an edge takes whenever it has the right.
   std::vector<std::string> feeds;
+  /// How long after the deadline an edge's last output leaves.
+  Duration lag{};
   /// Its node file, but for the lines that name other files.
   std::string text;
 };

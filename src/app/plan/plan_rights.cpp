@@ -168,6 +168,7 @@ Rights table_to_sign(const Plan& plan) {
     if (host.has_trusted_clock) table.trusted_clocks.push_back({host.name, host.region});
     Rights::Host& listed = table.hosts.emplace_back(
         Rights::Host{host.name, host.role, host.region, host.role == Role::kEdge ? host.site : ""});
+    if (!plan.matches.empty()) listed.lag = host.lag;
     std::ranges::copy_if(plan.feeds, std::back_inserter(listed.feeds),
                          [&](const std::string& feed) { return contains(host.feeds, feed); });
   }

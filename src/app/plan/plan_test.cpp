@@ -220,6 +220,24 @@ TEST_F(PlanTest, RevokesEveryKeyThatItReplacesForBeingMissing) {
   EXPECT_FALSE(is_revoked(node("oslo").credentials.certificate));
 }
 
+TEST_F(PlanTest, HandsOutNoKeyThatWasReplacedAndRevokedByHand) {
+  run();
+  const fs::path file = hosts / "lima/node.key";
+  const UtcTime issued = node("lima").credentials.certificate.issued;
+  KeyDates(admitting_key).note("lima", {}, issued);
+  EXPECT_THAT(run(), HasSubstr("was revoked, so lima cannot play"));
+
+  const Credentials next = load_authority(admitting_key)
+                               .admit("lima", Role::kEdge, {}, issued + 1s, issued + (24h * 365));
+  KeyDates(admitting_key).note("lima", next.certificate.issued, {});
+  for (const Writing writing : {Writing::kFiles, Writing::kKeys}) {
+    EXPECT_THAT([&] { run(writing); }, refuses("has made another key for lima"));
+  }
+  save_credentials(file, next);
+  EXPECT_EQ(run(), "No host's files change.\n");
+  EXPECT_EQ(node("lima").credentials.certificate, next.certificate);
+}
+
 TEST_F(PlanTest, RefusesOrPointsOutEverySlipInARegionThatHasRights) {
   const std::string right = "europe";
   for (size_t at = 0; at < right.size(); ++at) {
@@ -266,6 +284,27 @@ final = { feeds = "match-b", from = 2027-06-20T18:00:00Z, until = 2027-06-20T20:
   EXPECT_FALSE(may_have("lima", "match-b", "2027-06-20T20:00"));
   edit(R"(matches = "final")", R"(matches = "finale")");
   EXPECT_THAT([&] { run(); }, refuses("did you mean final?"));
+}
+
+TEST_F(PlanTest, ARightToAMatchLastsUntilAnEdgesLatestOutputHasHadIt) {
+  edit("udp://127.0.0.1:6100", "udp://127.0.0.1:6100?offset=800ms");
+  text.erase(text.find("[[rights]]"));
+  text += R"([matches]
+final = { feeds = "match-a", from = 2027-06-20T18:00:00Z, until = 2027-06-20T20:00:00Z }
+[[rights]]
+matches = "final"
+to = )";
+  const UtcTime last_leaves = parse_utc("2027-06-20T20:00:02").value();
+  const std::string start = text;
+  for (const char* holders : {R"(["lima", "oslo"])", R"("*")"}) {
+    text = start + holders;
+    run();
+    const RightsIndex index(Rights::from_pages(node("north").rights).value(),
+                            {{"match-a", 1200ms}});
+    EXPECT_TRUE(index.allows(node_id("lima"), "match-a", last_leaves + 250ms));
+    EXPECT_FALSE(index.allows(node_id("lima"), "match-a", last_leaves + 300ms));
+    EXPECT_FALSE(index.allows(node_id("oslo"), "match-a", last_leaves));
+  }
 }
 
 TEST_F(PlanTest, ARelayThatBecomesAnEdgeLosesItsOldKey) {

@@ -246,6 +246,22 @@ class Roller {
             }));
   }
 
+  /// A copy of the host's folder must not take the place of a good key.
+  void mind_revocation_by_hand(const Certificate& key, const fs::path& file) {
+    const UtcTime revoked = by_hand_.revoked_until(key.name);
+    if (key.issued > revoked || key.issued <= next_.revoked_until(key.name)) return;
+    if (by_hand_.latest_key(key.name) > revoked) {
+      throw std::runtime_error(fmt::format(
+          "{} was revoked, and `lockstep keys admit` has made another key for {}. Nothing was "
+          "written. Copy that one there; or delete the file, to give the host a new key again",
+          file.string(), key.name));
+    }
+    rollout.notes.push_back(fmt::format(
+        "{} was revoked, so {} cannot play. Take it out of the plan; or delete the file, to give "
+        "it a new key.",
+        file.string(), key.name));
+  }
+
   HostKey key_for(const PlannedHost& host) {
     const fs::path file = file_of(host.name, ".key");
     std::optional<Credentials> held;
@@ -255,6 +271,7 @@ class Roller {
       throw std::runtime_error(
           fmt::format("{} is the key of {}; move it away", file.string(), held->certificate.name));
     }
+    if (held) mind_revocation_by_hand(held->certificate, file);
     const Certificate* before = last_.find(host.name);
     if (held && (before == nullptr || held->certificate.issued > before->issued)) {
       before = &held->certificate;
@@ -397,7 +414,7 @@ class Roller {
     text += add_records(host, "revocations", FileKind::kRevocations, next_.revocations,
                         save_revocations, changed);
     const std::string old_text = text_of(file);
-    text += old_text.ends_with(host.text) && settings_in(old_text) == settings_in(host.text)
+    text += old_text.ends_with(host.text) && meaning_of(old_text) == meaning_of(host.text)
                 ? stamp_in(old_text)
                 : fmt::format("{}{}\n", kStamp, new_stamp().time_since_epoch().count());
     text += host.text;

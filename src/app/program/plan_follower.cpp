@@ -49,12 +49,13 @@ PlanFollower::PlanFollower(AppliedPlan& applied, const Config& config, Host& hos
       events_(events),
       file_(helpers, AppliedPlan::file_in(config.state_dir), FileKind::kApplied,
             "Secret: what `lockstep apply` gave this host. It overrides the host's own file."),
-      settings_(digest_of(bytes_of(config.settings))),
+      settings_(config.settings),
       join_(config.join),
       file_stamp_(config.planned_at),
       started_at_(local_now()),
       started_on_(utc_now()),
       trial_began_(applied.may_cut_off ? started_at_ : kLongAgo) {
+  tell_if_set_aside();
   update_receipt();
   save(started_at_, applied_.version != UtcTime{});
 }
@@ -63,19 +64,24 @@ PlanFollower::Reading PlanFollower::read(const std::filesystem::path& file, Appl
                                          const std::optional<SealedPart>& part) {
   const Config own = read_config(file);
   applied.review(own);
-  if (part && part->box.empty()) {
+  std::optional<HostPart> content;
+  if (part && part->version > own.planned_at) {
+    content = decode<HostPart>(part->open(own.credentials).value_or(Bytes{}));
+    if (!content) throw std::runtime_error("it is for another key; give this host its new folder");
+  }
+  // Only the fall of an operator's part leads back to an earlier one.
+  const bool goes_back = part && part->version <= applied.version;
+  if (goes_back) {
+    if (content && !part->signer_issued) applied.owners_settings = content->settings;
     applied.drop_part(own);
-  } else if (part) {
+  }
+  if (part && !part->box.empty()) {
     applied.version = part->version;
     applied.signed_by = part->signed_by;
     applied.signer_issued = part->signer_issued;
-    applied.failure.clear();
+    if (!goes_back || !part->is_outdated) applied.failure.clear();
   }
-  if (part && applied.version > own.planned_at) {
-    auto content = decode<HostPart>(part->open(own.credentials).value_or(Bytes{}));
-    if (!content) throw std::runtime_error("it is for another key; give this host its new folder");
-    applied.take(*std::move(content));
-  }
+  if (content) applied.take(*std::move(content));
   Config config = applied.config_over(own);
   keep_renewed_key(own, config.credentials);
   return {std::move(config), std::move(applied)};
@@ -92,15 +98,16 @@ std::optional<SealedPart> PlanFollower::new_part() const {
   std::optional<SealedPart> part = host_.control().own_part();
   if (!has_revoked_signer()) return part && part->version > applied_.version ? part : std::nullopt;
   // An earlier one is news too, since the later has fallen with its operator's key.
-  if (part) return part;
+  if (part && !part->is_outdated) return part;
   const Duration wait = host_.control().has_pages_of_part() ? kTrial : kWaitForSuccessor;
-  return local_now() - wait > signer_revoked_at_ ? std::optional(SealedPart{}) : std::nullopt;
+  if (local_now() - wait <= signer_revoked_at_) return std::nullopt;
+  return part.value_or(SealedPart{});
 }
 
-void PlanFollower::note_reload(const Reading& reading, const std::optional<SealedPart>& part,
-                               const std::vector<std::string>& for_restart) {
+std::string PlanFollower::note_reload(const Reading& reading, const std::optional<SealedPart>& part,
+                                      const std::vector<std::string>& for_restart) {
   const LocalTime now = local_now();
-  const Digest settings = digest_of(bytes_of(reading.config.settings));
+  const Digest& settings = reading.config.settings;
   const bool is_change = std::exchange(settings_, settings) != settings;
   const bool was_on_trial = applied_.fallback.has_value();
   applied_ = reading.applied;
@@ -123,6 +130,16 @@ void PlanFollower::note_reload(const Reading& reading, const std::optional<Seale
   for_restart_ = fmt::to_string(fmt::join(for_restart, ", "));
   update_receipt();
   save(now, part || applied_.version != UtcTime{});
+  return tell_if_set_aside();
+}
+
+std::string PlanFollower::tell_if_set_aside() {
+  if (!std::exchange(applied_.is_just_set_aside, false) || applied_.part.settings) return {};
+  const std::string message = fmt::format(
+      "this host's own file has changed, so it holds in place of the plan that was applied at {}",
+      date_text(applied_.version));
+  events_.report({Severity::kWarning, "plan_set_aside", message});
+  return message;
 }
 
 void PlanFollower::note_refusal(const SealedPart& part, const std::string& why) {

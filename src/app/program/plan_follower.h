@@ -31,8 +31,9 @@ class PlanFollower {
   /// operator has applied.
   [[nodiscard]] std::optional<SealedPart> new_part() const;
   /// The host now runs with `reading`, but for the settings in `for_restart`.
-  void note_reload(const Reading& reading, const std::optional<SealedPart>& part,
-                   const std::vector<std::string>& for_restart);
+  /// Returns what to tell the operator, if anything.
+  std::string note_reload(const Reading& reading, const std::optional<SealedPart>& part,
+                          const std::vector<std::string>& for_restart);
   void note_refusal(const SealedPart& part, const std::string& why);
 
   /// Call it a few times a second.
@@ -47,6 +48,7 @@ class PlanFollower {
   [[nodiscard]] bool has_revoked_signer() const;
   /// Returns whether `applied_` has changed.
   bool note_first_contact(LocalTime now);
+  std::string tell_if_set_aside();
   void update_receipt();
   void save(LocalTime now, bool has_changed);
 

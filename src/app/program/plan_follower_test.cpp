@@ -64,6 +64,24 @@ TEST_F(PlanFollowerTest, ACutUndoesOnlyAPartThatMayHaveCausedIt) {
   EXPECT_TRUE(goes_back({.fallback = HostPart{}, .may_cut_off = true}));
 }
 
+TEST_F(PlanFollowerTest, OnlyAChangeOfMeaningInTheOwnFileSetsAnAppliedPlanAside) {
+  AppliedPlan applied = AppliedPlan::load(read_config(file));
+  applied.version = kTestDate;
+  applied.take({.settings = "join = '192.0.2.2:7000'\n"});
+  const auto after = [&](const std::string& text) {
+    std::ofstream(file) << text;
+    return PlanFollower::read(file, applied, std::nullopt).applied;
+  };
+  for (const char* same :
+       {"allow_paths = ['a']\n\nkey = 'node.key'\njoin = '192.0.2.1:7000'\n",
+        "join=\"192.0.2.1:7000\" # north\r\n allow_paths=[\r\n'a',\r\n]\r\nkey='node.key'"}) {
+    EXPECT_EQ(after(same).part.settings, applied.part.settings);
+  }
+  const AppliedPlan edited = after("key = 'node.key'\njoin = '192.0.2.3:7000'\n");
+  EXPECT_EQ(edited.part.settings, std::nullopt);
+  EXPECT_TRUE(edited.is_just_set_aside);
+}
+
 TEST_F(PlanFollowerTest, CheckRefusesAnExpiredKeyAndARenewalOutlastsTheStateFolder) {
   EXPECT_THAT([&] { check(); },
               testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("expired at")));

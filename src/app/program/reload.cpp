@@ -90,11 +90,14 @@ void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<Se
   if (!part) report({.name = "reloaded", .message = "read " + config_.file.string() + " again"});
   std::string remark;
   const std::vector<std::string> waiting = keys_needing_restart(config_, fresh);
-  plan_.note_reload(reading, part, waiting);
+  const std::string plans_remark = plan_.note_reload(reading, part, waiting);
   if (!waiting.empty()) {
     remark = fmt::format("only a restart changes {}", fmt::join(waiting, ", "));
     report({.severity = Severity::kWarning, .name = "restart_needed", .message = remark});
     remark = "Reloaded, but " + remark + ".\n";
+  }
+  if (!plans_remark.empty()) {
+    remark += fmt::format("{} {}.\n", remark.empty() ? "Reloaded, and" : "Also,", plans_remark);
   }
   // What only a restart changes stays as the feed was opened with.
   std::vector<FeedConfig> running = fresh.feeds;

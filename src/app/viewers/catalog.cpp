@@ -55,6 +55,11 @@ Cataloguer::Prepared Cataloguer::add(const Frame& frame) {
   return prepared;
 }
 
+Cataloguer::Prepared Cataloguer::finish() {
+  for (const Packager::WholePart& part : packager_.finish().parts) add_part(part);
+  return {.catalog = newest_ = catalog()};
+}
+
 PlaylistReach Cataloguer::reach() const {
   if (has_playlist_ && !packager_.playlist().lacks_past) return PlaylistReach::kFull;
   return is_new_ && newest_->reach == PlaylistReach::kNotYet ? PlaylistReach::kNotYet

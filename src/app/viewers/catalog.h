@@ -56,6 +56,8 @@ class Cataloguer {
 
   /// Throws std::bad_alloc if memory runs out.
   Prepared add(const Frame& frame);
+  /// Likewise, when no frame will follow.
+  Prepared finish();
 
   [[nodiscard]] bool has_playlist() const { return newest_->reach != PlaylistReach::kNotYet; }
   [[nodiscard]] size_t kept_bytes() const { return part_bytes_; }

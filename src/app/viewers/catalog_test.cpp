@@ -36,5 +36,33 @@ TEST(Cataloguer, AnEdgeThatStartsOnALineThatKeepsFailingStillComesToHaveAPlaylis
   EXPECT_TRUE(cataloguer.has_playlist());
 }
 
+TEST(Cataloguer, AFinishedFeedListsItsLastFrameUnderANameThatNoOtherBytesHave) {
+  for (int last = 300; last < 365; ++last) {
+    TestSource source;
+    Cataloguer finishing;
+    Cataloguer going_on;
+    Frame frame;
+    for (int number = 0; number <= last; ++number) {
+      frame = source.next();
+      finishing.add(frame);
+      going_on.add(frame);
+    }
+    const auto ended = finishing.finish().catalog;
+    const Segment& segment = ended->playlist.segments.back();
+    EXPECT_TRUE(
+        ended->playlist.render().ends_with(segment.name().to_string() + "\n#EXT-X-ENDLIST\n"));
+    EXPECT_FALSE(segment.has_gap());
+    EXPECT_TRUE(ended->media.contains(segment.name()));
+    const MediaName part = segment.name_of_part(segment.parts.size() - 1);
+    EXPECT_TRUE(text_of(ended->media.at(part).body.bytes).ends_with(text_of(frame.bytes)));
+
+    std::shared_ptr<const Catalog> other;
+    for (int more = 0; more < 130; ++more) {
+      if (auto catalog = going_on.add(source.next()).catalog) other = catalog;
+    }
+    EXPECT_FALSE(other->media.contains(segment.name()) || other->media.contains(part));
+  }
+}
+
 }  // namespace
 }  // namespace lockstep

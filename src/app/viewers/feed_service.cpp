@@ -27,8 +27,10 @@ FeedService::FeedService(std::shared_ptr<const ServedFeed> served)
 
 void FeedService::handle_request(HttpConnection& connection, const HttpRequest& request,
                                  const ViewerTarget& target, Sharing sharing, UtcTime until) {
-  if (target.file == "live.ts")
+  if (target.file == "live.ts") {
+    if (known_.catalog->playlist.has_ended) return connection.reply(refusals().not_found);
     return streams_.add(connection, target.token, until, served_->streams);
+  }
   Wanted wanted{.sharing = sharing, .media = MediaName::parse(target.file)};
   if (!wanted.media) {
     if (target.file != "live.m3u8") return connection.reply(refusals().not_found);
@@ -75,7 +77,8 @@ const ReadyResponse* FeedService::answer(const Wanted& wanted) const {
     return is_due ? nullptr : &refusals().not_found;
   }
   if (!playlist.ready()) return &refusals().no_playlist;
-  if (wanted.refuses_gaps && served_->is_cut_off) return &refusals().no_feed;
+  if (wanted.refuses_gaps && (served_->is_cut_off || playlist.has_ended))
+    return &refusals().no_feed;
   if (wanted.segment) {
     if (has_fallen_behind(*wanted.segment, wanted.part)) return &refusals().no_feed;
     const Playlist::Reload reload = playlist.reload(*wanted.segment, wanted.part);

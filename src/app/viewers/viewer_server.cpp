@@ -43,6 +43,7 @@ class Worker {
 struct QueuedFeed {
   explicit QueuedFeed(const std::string& name) : served(std::make_shared<ServedFeed>(name)) {}
 
+  /// Null ends the feed.
   boost::lockfree::spsc_queue<FramePtr> queue{kQueuedFrames};
   Cataloguer cataloguer;
   std::shared_ptr<ServedFeed> served;
@@ -52,7 +53,7 @@ struct QueuedFeed {
   void prepare_frames() {
     queue.consume_all([this](const FramePtr& frame) {
       try {
-        served->post(cataloguer.add(*frame));
+        served->post(frame ? cataloguer.add(*frame) : cataloguer.finish());
       } catch (const std::bad_alloc&) {
         // Viewers lose this frame, and playout goes on.
         ++frames_dropped;
@@ -178,6 +179,12 @@ void ViewerFeed::publish(const FramePtr& frame, LocalTime due) {
   feed_->served->is_cut_off = false;
   feed_->served->time.note(*frame, due);
   if (!feed_->queue.push(frame)) ++feed_->frames_dropped;
+  server_.wake_preparer();
+}
+
+void ViewerFeed::finish() {
+  feed_->served->is_cut_off = false;
+  feed_->queue.push(nullptr);
   server_.wake_preparer();
 }
 

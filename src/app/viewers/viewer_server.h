@@ -78,6 +78,8 @@ class ViewerFeed {
   /// For each frame, in order, when it is `due` or any time after, from one thread at a time. Takes
   /// no lock and never blocks. Gaps need no call.
   void publish(const FramePtr& frame, LocalTime due = local_now());
+  /// After the last frame. Players that are behind can then play to the end.
+  void finish();
   /// Says why the edge has nothing to play, which holds until the next frame.
   void note_stall(Cause cause);
 

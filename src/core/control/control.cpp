@@ -13,6 +13,10 @@ namespace {
 constexpr size_t kRenewalsPerTick = 16;
 /// Only a stolen key signs a later version. Leaving those out keeps room above every renewed one.
 constexpr UtcTime kLatestRenewed{kForever + (kForever / 4)};
+/// A peer's date is late by its handshake's time on the way.
+constexpr Duration kSameDate = 2s;
+/// More than a right outlasts its match by.
+constexpr Duration kLongestTail = 15s;
 
 }  // namespace
 
@@ -65,6 +69,23 @@ void Control::issue(LocalTime now, UtcTime date, const ControlRecord& record,
 
 std::vector<std::string> Control::feeds_meant(const std::string& feed) const {
   return feed.empty() ? links_.credentials().published_feeds() : std::vector{feed};
+}
+
+UtcTime Control::date_for_controls(LocalTime now, std::optional<UtcTime> signed_date,
+                                   UtcTime own) const {
+  std::vector<UtcTime> dates = links_.peer_dates(now);
+  if (links_.peers().empty() && !agrees_with_source(false)) {
+    throw std::runtime_error(
+        "nothing was changed, since this node is linked to no other, and cannot tell which "
+        "controls "
+        "its own would replace; run this beside a source that is");
+  }
+  if (signed_date) return *signed_date;
+  // Of two, the earlier: a control that is dated ahead would undo later ones.
+  dates.push_back(own);
+  std::ranges::sort(dates);
+  const UtcTime of_most = dates[(dates.size() - 1) / 2];
+  return abs(own - of_most) < kSameDate ? own : of_most;
 }
 
 UtcTime Control::version_for(const ControlRecord& control, UtcTime date) const {
@@ -144,11 +165,7 @@ void Control::sign(UtcTime date, ControlRecord& control, const Credentials& sour
 }
 
 void Control::offer(LocalTime now, const ControlRecord& record) {
-  const Certificate& own = links_.credentials().certificate;
-  if (record.kind == RecordKind::kPart && own.role == Role::kEdge &&
-      !record.subject.starts_with(std::string(key_name(own.name)) + '/')) {
-    return;
-  }
+  if (record.kind == RecordKind::kPart && !parts_.is_to_be_kept(record)) return;
   const bool genuine = record.is_genuine(links_.credentials());
   if (genuine && records_.can_learn(record)) {
     accept(now, record);
@@ -300,21 +317,28 @@ Policy Control::policy_for(const std::string& feed, UtcTime date) const {
   Policy policy = records_.policy_for(links_.credentials().certificate.name, feed);
   policy.membership = membership_;
   if (!table_) return policy;
-  std::optional<UtcTime> turned_at;
-  bool is_on = false;
-  for (const Rights::Match& match : table_->matches) {
-    if (std::ranges::count(match.feeds, feed) == 0) continue;
-    is_on |= match.period.contains(date);
-    for (const UtcTime turn : {UtcTime{}, match.period.from, match.period.until}) {
-      if (turn <= date && turn >= turned_at) turned_at = turn;
-    }
-  }
+  const std::optional<UtcTime> turned_at = last_turn(feed, date);
+  const bool is_on = std::ranges::any_of(table_->matches, [&](const Rights::Match& match) {
+    return match.period.contains(date) && std::ranges::count(match.feeds, feed) > 0;
+  });
   const auto overrules = [&](const std::string& scope) {
     const ControlRecord* control = records_.find(RecordKind::kOffAir, {}, scope);
     return control != nullptr && control->version > turned_at;
   };
   if (turned_at && !overrules(feed) && !overrules({})) policy.off_air = !is_on;
   return policy;
+}
+
+std::optional<UtcTime> Control::last_turn(const std::string& feed, UtcTime date) const {
+  std::optional<UtcTime> turned_at;
+  if (!table_) return turned_at;
+  for (const Rights::Match& match : table_->matches) {
+    if (std::ranges::count(match.feeds, feed) == 0) continue;
+    for (const UtcTime turn : {UtcTime{}, match.period.from, match.period.until}) {
+      if (turn <= date && turn >= turned_at) turned_at = turn;
+    }
+  }
+  return turned_at;
 }
 
 void Control::note_latency(const std::string& feed, Duration latency) {
@@ -332,7 +356,9 @@ bool Control::would_void_rights(const ControlRecord& revocation) const {
 }
 
 bool Control::has_pages_of_part() const {
-  return !records_.entries(Lot::kParts, key_name(links_.credentials().certificate.name)).empty();
+  const auto pages = records_.entries(Lot::kParts, key_name(links_.credentials().certificate.name));
+  return std::ranges::any_of(
+      pages, [&](const auto& page) { return !records_.applied().covers(page.second.record); });
 }
 
 bool Control::has_matches(const std::string& feed) const {
@@ -341,15 +367,24 @@ bool Control::has_matches(const std::string& feed) const {
          });
 }
 
+bool Control::has_seen_match_out(const std::string& feed, UtcTime date) const {
+  const NodeId self = links_.credentials().certificate.id();
+  return table_ && rights_->allows(self, feed, date - 1s) &&
+         std::ranges::any_of(table_->matches, [&](const Rights::Match& match) {
+           const UtcTime end = match.period.until;
+           return std::ranges::count(match.feeds, feed) > 0 && end <= date + 1s &&
+                  date < end + kLongestTail && rights_->allows(self, feed, end - 1ns);
+         });
+}
+
 std::optional<std::string> Control::lost_change(LocalTime now) const {
   return now < change_lost_at_ + 10min ? std::optional(lost_change_) : std::nullopt;
 }
 
 std::optional<SealedPart> Control::own_part() const {
-  if (!table_) return std::nullopt;
   return SealedPart::from_pages(
       records_.entries(Lot::kParts, key_name(links_.credentials().certificate.name)),
-      table_->applied_at);
+      records_.applied());
 }
 
 const std::shared_ptr<const Control::Revocations>& Control::revocations() const {
@@ -437,16 +472,20 @@ void Control::fill_places_of_fallen(LocalTime now) {
   }
 }
 
-std::string Control::line_for(const ControlRecord& record) const {
+std::string Control::line_for(const ControlRecord& record, const DateOfFeed& date_of) const {
   std::string line = describe(record);
   if (record.is_control()) {
     const auto holds_in = [&](const std::string& feed) {
-      return records_.control_for(record.kind, record.subject, feed) == &record;
+      const bool has_ended = record.kind == RecordKind::kOffAir && date_of &&
+                             record.version <= last_turn(feed, date_of(feed));
+      return !has_ended && records_.control_for(record.kind, record.subject, feed) == &record;
     };
     if (!holds_in(record.feed())) return {};
-    std::vector<std::string> others;
-    for (const ControlRecord* other : records_.alike(record)) {
-      if (record.feed().empty() && !holds_in(other->feed())) others.push_back(other->feed());
+    std::set<std::string> others;
+    if (record.feed().empty()) {
+      for (const ControlRecord* other : records_.alike(record)) others.insert(other->feed());
+      if (table_) others.insert(table_->feeds.begin(), table_->feeds.end());
+      std::erase_if(others, holds_in);
     }
     if (table_ && !table_->feeds.empty() && !others.empty() &&
         std::ranges::none_of(table_->feeds, holds_in)) {
@@ -462,10 +501,10 @@ std::string Control::line_for(const ControlRecord& record) const {
   return line + '\n';
 }
 
-std::string Control::listing() const {
+std::string Control::listing(const DateOfFeed& date_of) const {
   std::string lines;
   for (const auto& [key, entry] : records_.entries()) {
-    if (entry.record.in_force && !entry.record.is_page()) lines += line_for(entry.record);
+    if (entry.record.in_force && !entry.record.is_page()) lines += line_for(entry.record, date_of);
   }
   if (table_) {
     lines += table_->listing();

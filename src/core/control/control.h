@@ -29,6 +29,10 @@ class Control {
   void issue(LocalTime now, UtcTime date, const ControlRecord& record,
              const std::string& feed = {});
 
+  /// The date for a control that is given here. Of controls that cross the later wins, so it is
+  /// never one host's alone. Throws std::runtime_error if no other is known.
+  [[nodiscard]] UtcTime date_for_controls(LocalTime now, std::optional<UtcTime> signed_date,
+                                          UtcTime own) const;
   /// A version with which `control`, signed for all feeds, replaces every such control here.
   [[nodiscard]] UtcTime version_for(const ControlRecord& control, UtcTime date) const;
   /// Whether what issue() was given is in force here, and has not been overtaken.
@@ -53,6 +57,8 @@ class Control {
   [[nodiscard]] Policy policy_for(const std::string& feed, UtcTime date = {}) const;
 
   [[nodiscard]] bool has_matches(const std::string& feed) const;
+  /// Whether this edge's right to `feed` is running out at `date` because its match is over.
+  [[nodiscard]] bool has_seen_match_out(const std::string& feed, UtcTime date) const;
 
   /// The latency that the feed's source signs, on which the end of a right to a match depends.
   void note_latency(const std::string& feed, Duration latency);
@@ -81,12 +87,13 @@ class Control {
   /// is here. The table is handed in last, so a plan that was handed in only partly changes no
   /// host.
   [[nodiscard]] std::optional<SealedPart> own_part() const;
-  /// Whether some of a part is here, which may be waiting for its table.
+  /// Whether some of a part is here that waits for its table.
   [[nodiscard]] bool has_pages_of_part() const;
   PlanDesk& desk() { return desk_; }
 
-  /// What is in force, a line each.
-  [[nodiscard]] std::string listing() const;
+  using DateOfFeed = std::function<UtcTime(const std::string&)>;
+  /// What is in force, a line each. By `date_of`, a match ends an earlier `off-air`.
+  [[nodiscard]] std::string listing(const DateOfFeed& date_of = {}) const;
   [[nodiscard]] size_t peers_behind() const { return gossip_.peers_behind(); }
   [[nodiscard]] bool is_behind(const Peer& peer) const { return gossip_.is_behind(peer); }
 
@@ -122,7 +129,10 @@ class Control {
   /// The feeds that a source's control is for.
   [[nodiscard]] std::vector<std::string> feeds_meant(const std::string& feed) const;
   /// Its line in listing(), or nothing if it holds nowhere.
-  [[nodiscard]] std::string line_for(const ControlRecord& record) const;
+  [[nodiscard]] std::string line_for(const ControlRecord& record, const DateOfFeed& date_of) const;
+  /// When one of its matches last began or ended; zero before the first, and nothing if it has
+  /// none.
+  [[nodiscard]] std::optional<UtcTime> last_turn(const std::string& feed, UtcTime date) const;
 
   Links& links_;
   EventSink& events_;

@@ -350,6 +350,46 @@ TEST_F(ControlTest, PlansThatWereCutShortLeaveTheLastWholeOneForAHostWithAnEmpty
   EXPECT_EQ(relay->control.peers_behind(), 0);
 }
 
+TEST_F(ControlTest, TheOwnersLastWholePlanOutlastsThatOfAnOperatorWhoIsRevoked) {
+  const Credentials alice = test_credentials("@alice", Role::kEdge);
+  Member late(network, "late", Role::kEdge);
+  const auto sign_next = [&](const Signer& signer, UtcTime applied_at) {
+    source.issue(Rights{.applied_at = applied_at}
+                     .sign_after(source.control.rights_pages(), signer, applied_at)
+                     .at(0));
+  };
+  source.issue(part_for(late, "owner's", kTestDate).at(0));
+  sign_next(test_authority(), kTestDate);
+  source.issue(part_for(late, "aborted", kTestDate + 1s).at(0));
+  source.issue(part_for(late, "alice's", kTestDate + 2s, alice).at(0));
+  sign_next(alice, kTestDate + 2s);
+  late.dialling = {relay->address};
+  network.run_for(2s);
+  EXPECT_EQ(part_at(late), "alice's");
+  sign_next(test_authority(), kTestDate + 2s);
+  source.issue(revocation_of("@alice"));
+  network.run_for(1s);
+  EXPECT_EQ(part_at(late), "owner's");
+}
+
+TEST(LoneSource, GetsItsPartBackFromAnEdge) {
+  TestNetwork network;
+  std::optional<Member> source{std::in_place, network, "source", Role::kSource};
+  Member edge(network, "edge", Role::kEdge);
+  edge.dialling = {source->address};
+  network.run_for(1s);
+  for (const Member* host : {&*source, &edge})
+    source->issue(part_for(*host, "new", kTestDate).at(0));
+  source->issue(Rights{.applied_at = kTestDate}.sign(test_authority(), kTestDate).at(0));
+  network.run_for(1s);
+  source.emplace(network, test_credentials("source", Role::kSource), edge.dialling[0]);
+  network.run_for(10s);
+  EXPECT_EQ(part_at(*source), "new");
+  source->control_messages = 0;
+  network.run_for(60s);
+  EXPECT_EQ(source->control_messages, 0);
+}
+
 TEST_F(ControlTest, AnOperatorSignsRightsUntilExpiredOrRevokedAndNothingOpensThen) {
   const Credentials alice = test_credentials("@alice", Role::kEdge);
   const Rights rights{.grants = {{"cup", {"edge"}}}};
@@ -412,8 +452,36 @@ TEST_F(ControlTest, AFeedIsOffAirBetweenItsMatchesUnlessAnOperatorHasSinceSaidOt
   EXPECT_EQ(day("studio", 0), "########");
   source.issue({.kind = RecordKind::kOffAir}, kTestDate + 2h);
   EXPECT_EQ(day("cup", 2), "...##.");
+  for (const Duration hour : {2h, 5h}) {
+    const std::string lines = source.control.listing([&](const auto&) { return kTestDate + hour; });
+    EXPECT_EQ(lines.starts_with("the feed is off air"), hour == 2h);
+  }
   source.issue({.kind = RecordKind::kOffAir, .in_force = false}, kTestDate + 4h);
   EXPECT_EQ(day("cup", 4), "###.");
+}
+
+TEST_F(ControlTest, OnlyARightThatRunsOutWithItsMatchLeavesViewersTheEnd) {
+  const Rights::Match match{"final", {"cup"}, {kTestDate + 1h, kTestDate + 3h}};
+  const auto sees_it_out = [&](Period right, UtcTime date) {
+    const Rights table{.grants = {{"cup", {"edge"}, right}}, .matches = {match}};
+    edge.issue(table.sign_after(edge.control.rights_pages(), test_authority(), kTestDate).at(0));
+    edge.control.note_latency("cup", 1200ms);
+    return edge.control.has_seen_match_out("cup", date);
+  };
+  EXPECT_TRUE(sees_it_out(match.right(), match.period.until + 1400ms));
+  EXPECT_FALSE(sees_it_out({.until = kTestDate + 2h}, kTestDate + 2h));
+  EXPECT_FALSE(sees_it_out({.until = kTestDate}, match.period.until + 1400ms));
+}
+
+TEST_F(ControlTest, OneHostsFastDateDatesNoControl) {
+  Member fast(network, "fast");
+  const UtcTime wrong = kTestDate + 24h;
+  EXPECT_THROW(std::ignore = fast.control.date_for_controls(network.now, {}, wrong),
+               std::runtime_error);
+  edge.links.set_host_date(network.now, kTestDate);
+  fast.dialling = {edge.address};
+  network.run_for(1s);
+  EXPECT_LT(fast.control.date_for_controls(network.now, {}, wrong), kTestDate + 2s);
 }
 
 class PlanAtScale : public testing::TestWithParam<size_t> {};

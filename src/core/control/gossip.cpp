@@ -53,6 +53,10 @@ constexpr Duration kLongestWaitForProgress = 1500ms;
 /// missed nothing that was confirmed.
 constexpr Duration kSilence = 2s;
 
+std::string_view host_of(const ControlRecord& page) {
+  return std::string_view(page.subject).substr(0, page.subject.find('/'));
+}
+
 }  // namespace
 
 Gossip::Neighbour& Gossip::neighbour(LocalTime now, const Peer& peer) {
@@ -68,8 +72,38 @@ Gossip::Neighbour& Gossip::neighbour(LocalTime now, const Peer& peer) {
   return known;
 }
 
-std::string_view Gossip::scope_of(const Peer& peer) {
-  return peer.role() == Role::kEdge ? key_name(peer.name()) : "";
+std::vector<std::string_view> Gossip::scope_of(const Peer& peer) const {
+  if (lot_ == Lot::kControls || (role() != Role::kEdge && peer.role() != Role::kEdge)) return {""};
+  std::vector<std::string_view> hosts;
+  for (const Certificate* host : {&links_.credentials().certificate, &peer.certificate}) {
+    if (host->role != Role::kRelay) hosts.push_back(key_name(host->name));
+  }
+  return hosts;
+}
+
+RecordSet::Sums Gossip::sums_for(const Peer& peer) const {
+  if (lot_ == Lot::kControls) return records_.sums(lot_);
+  RecordSet::Sums sums{};
+  for (const std::string_view host : scope_of(peer)) {
+    std::ranges::transform(sums, records_.sums(lot_, host), sums.begin(), std::bit_xor{});
+  }
+  return sums;
+}
+
+std::vector<const RecordSet::Entry*> Gossip::entries_for(const Peer& peer) const {
+  std::vector<const RecordSet::Entry*> entries;
+  for (const std::string_view host : scope_of(peer)) {
+    for (const auto& [key, entry] : records_.entries(lot_, host)) entries.push_back(&entry);
+  }
+  return entries;
+}
+
+bool Gossip::is_to_be_kept(const ControlRecord& page) const {
+  const std::string_view host = host_of(page);
+  if (role() != Role::kEdge || host == key_name(links_.credentials().certificate.name)) return true;
+  return std::ranges::any_of(links_.peers(), [&](const Peer* peer) {
+    return peer->role() == Role::kSource && key_name(peer->name()) == host;
+  });
 }
 
 void Gossip::send(LocalTime now, const Peer& to, auto type, const auto& body) {
@@ -82,7 +116,7 @@ void Gossip::spread(LocalTime now, const ControlRecord& record) {
   if (lot_ == Lot::kParts) {
     // Servers hear of so many at once that most of what they sent each other unasked would be
     // known.
-    const Peer* host = links_.find(node_id(record.subject.substr(0, record.subject.find('/'))));
+    const Peer* host = links_.find(node_id(host_of(record)));
     if (host != nullptr) send_record(now, *host, record);
     return;
   }
@@ -120,8 +154,8 @@ void Gossip::ask(LocalTime now, const Peer& peer, Duration pause) {
   known.asked_at = now;
   if (lot_ == Lot::kControls && role() != Role::kEdge && peer.role() != Role::kEdge) {
     // What an empty bucket lacks needs no inventory, so an empty disk costs one round trip.
-    for (const auto& [key, entry] : entries_for(peer)) {
-      if (known.sums[entry.bucket()] == 0) send_record(now, peer, entry.record);
+    for (const RecordSet::Entry* entry : entries_for(peer)) {
+      if (known.sums[entry->bucket()] == 0) send_record(now, peer, entry->record);
     }
   }
   send_sums(now, peer, false);
@@ -270,8 +304,8 @@ void Gossip::send_inventory(LocalTime now, const Peer& to, const RecordSet::Sums
   const RecordSet::Sums ours = sums_for(to);
   if (theirs == ours) return;
   std::array<std::vector<RecordSet::Fingerprint>, RecordSet::kBuckets> held;
-  for (const auto& [key, entry] : entries_for(to)) {
-    held[entry.bucket()].push_back(entry.fingerprint);
+  for (const RecordSet::Entry* entry : entries_for(to)) {
+    held[entry->bucket()].push_back(entry->fingerprint);
   }
   // One packet a round. Where it starts varies, so that no stubborn bucket hides the others.
   const size_t first = mix(now.time_since_epoch().count());
@@ -293,10 +327,10 @@ void Gossip::handle_inventory(LocalTime now, const Peer& from, ByteView body) {
   if (!inventory) return;
   std::ranges::sort(inventory->fingerprints);
   std::vector<const ControlRecord*> lacking;
-  for (const auto& [key, entry] : entries_for(from)) {
-    if (((inventory->buckets >> entry.bucket()) & 1U) != 0 &&
-        !std::ranges::binary_search(inventory->fingerprints, entry.fingerprint)) {
-      lacking.push_back(&entry.record);
+  for (const RecordSet::Entry* entry : entries_for(from)) {
+    if (((inventory->buckets >> entry->bucket()) & 1U) != 0 &&
+        !std::ranges::binary_search(inventory->fingerprints, entry->fingerprint)) {
+      lacking.push_back(&entry->record);
     }
   }
   // The peer has asked others too. If all started with the same record, most would be sent twice.

@@ -29,6 +29,9 @@ class Gossip {
   /// Each lot has this many types of message, from the start of Channel::kControl.
   static constexpr std::uint8_t kTypes = 4;
 
+  /// For a page of a part. An edge keeps its own, and those of the sources that it is linked to,
+  /// since a set may have no other server.
+  [[nodiscard]] bool is_to_be_kept(const ControlRecord& page) const;
   /// The set has taken `record`.
   void spread(LocalTime now, const ControlRecord& record);
   /// It may have changed in another way.
@@ -73,14 +76,10 @@ class Gossip {
   };
 
   Neighbour& neighbour(LocalTime now, const Peer& peer);
-  /// The edge whose part alone the two have in common, if `peer` is one.
-  [[nodiscard]] static std::string_view scope_of(const Peer& peer);
-  [[nodiscard]] RecordSet::Sums sums_for(const Peer& peer) const {
-    return records_.sums(lot_, scope_of(peer));
-  }
-  [[nodiscard]] RecordSet::Range entries_for(const Peer& peer) const {
-    return records_.entries(lot_, scope_of(peer));
-  }
+  /// The hosts whose parts alone the two have in common. An empty name stands for all.
+  [[nodiscard]] std::vector<std::string_view> scope_of(const Peer& peer) const;
+  [[nodiscard]] RecordSet::Sums sums_for(const Peer& peer) const;
+  [[nodiscard]] std::vector<const RecordSet::Entry*> entries_for(const Peer& peer) const;
   bool agrees(LocalTime now, const Peer& peer) {
     return neighbour(now, peer).sums == sums_for(peer);
   }

@@ -51,15 +51,19 @@ std::vector<ControlRecord> seal_part(ByteView content, const Certificate& host,
   return pages;
 }
 
-std::optional<SealedPart> SealedPart::from_pages(RecordSet::Range pages, UtcTime applied_at) {
-  const auto is_applied = [&](const auto& page) {
-    return page.second.record.version <= applied_at;
-  };
-  const auto found = std::ranges::find_if(pages, is_applied);
-  if (found == pages.end() || found->second.record.argument.empty()) return std::nullopt;
-  const ControlRecord& first = found->second.record;
+std::optional<SealedPart> SealedPart::from_pages(RecordSet::Range pages,
+                                                 const RecordSet::Applied& applied) {
+  const ControlRecord* latest = nullptr;
+  for (const auto& [key, entry] : pages) {
+    if (applied.covers(entry.record) &&
+        (latest == nullptr || entry.record.version > latest->version))
+      latest = &entry.record;
+  }
+  if (latest == nullptr || latest->argument.empty()) return std::nullopt;
+  const ControlRecord& first = *latest;
   SealedPart part{first.version, first.signed_by()};
   if (first.issuer) part.signer_issued = first.issuer->issued;
+  part.is_outdated = part.version < applied.by_anyone;
   int count = 0;
   // A longer part that came before leaves pages behind.
   for (const auto& [key, entry] : pages) {

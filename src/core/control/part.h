@@ -13,11 +13,14 @@ struct SealedPart {
   Bytes box;
   /// Of the operator's key, if one signed it.
   std::optional<UtcTime> signer_issued;
+  /// A later plan has been applied, whose part for this host is not here.
+  bool is_outdated = false;
 
   /// Nothing if it was sealed to another key.
   [[nodiscard]] std::optional<Bytes> open(const Credentials& host) const;
-  /// The latest up to `applied_at`. Nothing until all its pages are there.
-  static std::optional<SealedPart> from_pages(RecordSet::Range pages, UtcTime applied_at);
+  /// The latest that is `applied`. Nothing until all its pages are there.
+  static std::optional<SealedPart> from_pages(RecordSet::Range pages,
+                                              const RecordSet::Applied& applied);
 };
 
 /// `seed` is used once. Throws std::runtime_error if `content` is too long.

@@ -46,15 +46,21 @@ const ControlRecord* RecordSet::rival_of(const ControlRecord& part) const {
   for (auto entry = entries_.lower_bound(first_key(part.kind, {}, part.subject));
        entry != entries_.end() && entry->second.record.subject == part.subject; ++entry) {
     const ControlRecord& held = entry->second.record;
-    if ((held.version <= applied_at_) == (part.version <= applied_at_)) return &held;
+    if (held.version == part.version || (held.issuer.has_value() == part.issuer.has_value() &&
+                                         applied_.covers(held) == applied_.covers(part))) {
+      return &held;
+    }
   }
   return nullptr;
 }
 
 void RecordSet::review_parts() {
-  UtcTime applied_at{};
-  for (const auto& [version, table] : tables_) applied_at = std::max(applied_at, table.applied_at);
-  if (std::exchange(applied_at_, applied_at) == applied_at) return;
+  Applied applied;
+  for (const auto& [version, table] : tables_) {
+    applied = {std::max(applied.by_owner, table.applied.by_owner),
+               std::max(applied.by_anyone, table.applied.by_anyone)};
+  }
+  if (std::exchange(applied_, applied) == applied) return;
   for (const auto& [key, entry] : entries(Lot::kParts)) {
     if (const ControlRecord* first = rival_of(entry.record); first != &entry.record) {
       erase(entries_.find(key_of(*first)));
@@ -178,7 +184,7 @@ void RecordSet::review_tables(const ControlRecord& record) {
     if (std::cmp_not_equal(count, Rights::page_count(record))) return;
     const std::optional<SignedRights> table = SignedRights::together(pages(record.version));
     if (!table) return;
-    tables_[record.version] = {table->lineage, table->rights.applied_at};
+    tables_[record.version] = {table->lineage, {table->owner_applied_at, table->rights.applied_at}};
   }
   for (auto page = entries_.lower_bound(first_key(RecordKind::kRights, UtcTime::min()));
        page != entries_.end() && page->second.record.kind == RecordKind::kRights;) {

@@ -6,8 +6,9 @@
 // A table of rights takes several records, and stands only whole. So its pages give way only to a
 // table that replaces it, and of which every page is here; see signed_rights.h.
 //
-// The hosts' parts of a plan are handed in before its table, which may never come. So each page of
-// a part is kept twice at most: the latest whose table is here, and the latest that still waits.
+// The hosts' parts of a plan are handed in before its table, which may never come, and an
+// operator's fall with their key. So each page of a part has four places: for the admitting key and
+// for operators, the latest whose table is here, and the latest that still waits.
 
 #include <map>
 #include <ranges>
@@ -21,7 +22,7 @@ namespace lockstep {
 enum class Lot : std::uint8_t {
   /// Every node holds all of these.
   kControls,
-  /// The hosts' parts of the plan. A server holds all, and an edge its own.
+  /// The hosts' parts of the plan. A server holds all, and an edge its own and its sources'.
   kParts,
 };
 
@@ -29,7 +30,7 @@ class RecordSet {
  public:
   /// Of revocations, of each feed's controls, and of those for all feeds.
   static constexpr size_t kCapacity = 2048;
-  static constexpr size_t kPartCapacity = 8192;
+  static constexpr size_t kPartCapacity = 16384;
   static constexpr size_t kBuckets = 64;
 
   /// The kind, a table's version, the subject, the feed, and a part's version.
@@ -68,9 +69,20 @@ class RecordSet {
   [[nodiscard]] std::vector<ControlRecord> pages(UtcTime version) const;
   /// The records of the whole tables that stand, the latest first.
   [[nodiscard]] std::vector<ControlRecord> table_pages() const;
+  /// Up to which version the parts of the admitting key and of operators have their table.
+  struct Applied {
+    UtcTime by_owner{};
+    UtcTime by_anyone{};
+
+    [[nodiscard]] bool covers(const ControlRecord& part) const {
+      return part.version <= (part.issuer ? by_anyone : by_owner);
+    }
+    bool operator==(const Applied&) const = default;
+  };
+  [[nodiscard]] const Applied& applied() const { return applied_; }
   struct Table {
     Lineage lineage;
-    UtcTime applied_at{};
+    Applied applied;
   };
   /// Those tables, by version.
   [[nodiscard]] const std::map<UtcTime, Table>& tables() const { return tables_; }
@@ -95,14 +107,14 @@ class RecordSet {
   [[nodiscard]] Range page_entries(UtcTime version) const;
   [[nodiscard]] bool is_replaced(UtcTime table_version) const;
   void review_tables(const ControlRecord& record);
-  /// The page in the same place as this one of a part, of the two.
+  /// The page in the same place as this one of a part.
   [[nodiscard]] const ControlRecord* rival_of(const ControlRecord& part) const;
   void review_parts();
 
   std::map<Key, Entry> entries_;
   std::map<UtcTime, Table> tables_;
   /// The latest of those tables'.
-  UtcTime applied_at_{};
+  Applied applied_;
   /// By lot.
   std::array<Sums, 2> sums_{};
   std::uint64_t binding_sum_ = 0;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/base/host_name.h"
 
@@ -115,18 +116,24 @@ std::string Rights::listing() const {
 RightsIndex::RightsIndex(const Rights& rights, const Latencies& latencies) {
   std::map<std::string_view, const Rights::Site*> sites;
   for (const Rights::Site& site : rights.sites) sites[site.name] = &site;
+  std::map<std::string, Duration> lags;
+  for (const Rights::Host& host : rights.hosts) {
+    if (host.lag > 0ns) lags[host.name] = host.lag;
+  }
   for (const Rights::Grant& grant : rights.grants) {
     Right right{grant.feed, grant.period};
-    if (const auto latency = latencies.find(grant.feed);
-        latency != latencies.end() && rights.is_for_a_match(grant)) {
-      right.period.until += latency->second + kAfterLastFrame;
-    }
+    const auto latency = latencies.find(grant.feed);
+    const bool has_tail = latency != latencies.end() && rights.is_for_a_match(grant);
+    if (has_tail) right.period.until += latency->second + kAfterLastFrame;
     const auto give = [&](const std::string& node) {
-      for (const NodeId id : ids_with_key_of(node)) by_edge_[id].push_back(right);
+      Right own = right;
+      if (has_tail && lags.contains(node)) own.period.until += lags.at(node);
+      for (const NodeId id : ids_with_key_of(node)) by_edge_[id].push_back(own);
     };
     for (const std::string& holder : grant.holders) {
       if (holder == kEvery) {
         of_all_.push_back(right);
+        if (has_tail) std::ranges::for_each(std::views::keys(lags), give);
       } else if (const auto site = sites.find(holder); site != sites.end()) {
         std::ranges::for_each(site->second->nodes, give);
       } else {

@@ -71,6 +71,8 @@ struct Rights {
     /// Those that a source publishes, or an edge takes while it has the right, in the table's
     /// order.
     std::vector<std::string> feeds;
+    /// How long after the deadline an edge's last output leaves.
+    Duration lag{};
 
     bool operator==(const Host&) const = default;
   };
@@ -169,7 +171,8 @@ class RightsIndex {
   /// By feed.
   using Latencies = std::map<std::string, Duration, std::less<>>;
 
-  /// A match is a span of capture times, so a right to one lasts until its last frame has played.
+  /// A match is a span of capture times, so a right to one lasts until its last frame has left
+  /// the edge by every output.
   explicit RightsIndex(const Rights& rights = Rights::open_to_all(),
                        const Latencies& latencies = {});
 

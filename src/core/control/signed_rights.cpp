@@ -33,9 +33,10 @@ struct HostKind {
   Role role = Role::kEdge;
   std::string region;
   std::vector<std::string> feeds;
+  Duration lag{};
 
   bool operator==(const HostKind&) const = default;
-  static auto fields(auto& self) { return std::tie(self.role, self.region, self.feeds); }
+  static auto fields(auto& self) { return std::tie(self.role, self.region, self.feeds, self.lag); }
 };
 
 struct StoredHost {
@@ -106,7 +107,8 @@ Bytes encode_table(const SignedRights& whole) {
   std::vector<HostKind> kinds;
   std::vector<StoredHost> hosts;
   for (const Rights::Host& host : table.hosts) {
-    const HostKind kind{host.role, host.region, host.feeds == table.feeds ? kAllFeeds : host.feeds};
+    const HostKind kind{host.role, host.region, host.feeds == table.feeds ? kAllFeeds : host.feeds,
+                        host.lag};
     const auto index = std::ranges::find(kinds, kind) - kinds.begin();
     if (index == std::ssize(kinds)) kinds.push_back(kind);
     hosts.push_back(
@@ -120,7 +122,7 @@ Bytes encode_table(const SignedRights& whole) {
   return encode(table.sites, table.grants, table.trusted_clocks, table.is_complete,
                 whole.lineage.replaces, table.feeds, kinds, hosts, table.applied_at, table.matches,
                 table.planned_at, whole.lineage.covers_before, runs, whole.removals,
-                whole.unconfirmed);
+                whole.unconfirmed, whole.owner_applied_at);
 }
 
 std::optional<SignedRights> decode_table(ByteView bytes, UtcTime version) {
@@ -144,7 +146,7 @@ std::optional<SignedRights> decode_table(ByteView bytes, UtcTime version) {
     const HostKind& kind = kinds[host.kind];
     table.hosts.push_back({host.name, kind.role, kind.region,
                            host.site.empty() && kind.role == Role::kEdge ? host.name : host.site,
-                           kind.feeds == kAllFeeds ? table.feeds : kind.feeds});
+                           kind.feeds == kAllFeeds ? table.feeds : kind.feeds, kind.lag});
   }
   reader.get(table.applied_at);
   reader.get(table.matches);
@@ -157,6 +159,7 @@ std::optional<SignedRights> decode_table(ByteView bytes, UtcTime version) {
   }
   reader.get(whole.removals);
   reader.get(whole.unconfirmed);
+  reader.get(whole.owner_applied_at);
   // No table replaces a later one, so the latest always stands.
   const std::vector<UtcTime>& replaces = whole.lineage.replaces;
   const bool is_sound = reader.ok() && whole.stated_at.size() == statements &&
@@ -224,6 +227,7 @@ SignedRights merge(std::span<const SignedRights> tables) {
 
   for (const SignedRights& table : tables) {
     merged.rights.applied_at = std::max(merged.rights.applied_at, table.rights.applied_at);
+    merged.owner_applied_at = std::max(merged.owner_applied_at, table.owner_applied_at);
     std::ranges::copy(table.removals, std::back_inserter(merged.removals));
     std::ranges::copy(table.unconfirmed, std::back_inserter(merged.unconfirmed));
   }
@@ -354,7 +358,9 @@ UtcTime Rights::version_after(std::span<const ControlRecord> previous, UtcTime n
 }
 
 std::vector<ControlRecord> Rights::sign(const Signer& signer, UtcTime version) const {
-  return pages_of(standing_alone(with_dates_that_travel(*this), version), signer);
+  SignedRights table = standing_alone(with_dates_that_travel(*this), version);
+  if (std::holds_alternative<Authority>(signer)) table.owner_applied_at = applied_at;
+  return pages_of(table, signer);
 }
 
 std::vector<ControlRecord> Rights::sign_after(std::span<const ControlRecord> previous,
@@ -363,6 +369,9 @@ std::vector<ControlRecord> Rights::sign_after(std::span<const ControlRecord> pre
   const SignedRights last = SignedRights::together(previous).value_or(before_any_table());
   SignedRights table{version_after(previous, now), with_dates_that_travel(*this)};
   table.rights.applied_at = std::max(applied_at, last.rights.applied_at);
+  const bool owner_applies =
+      std::holds_alternative<Authority>(signer) && applied_at > last.rights.applied_at;
+  table.owner_applied_at = owner_applies ? applied_at : last.owner_applied_at;
   table.rights.planned_at = std::max(planned_at, last.rights.planned_at);
   if (last.version != UtcTime{}) table.lineage = lineage_after({&last, 1});
   if (others == Others::kOverruled) table.lineage.covers_before = table.version;

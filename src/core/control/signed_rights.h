@@ -39,6 +39,8 @@ struct SignedRights {
   std::vector<Removal> removals;
   /// Likewise the versions of the tables whose commands failed, since no source confirmed them.
   std::vector<UtcTime> unconfirmed;
+  /// As Rights::applied_at, of the last plan that the admitting key itself applied.
+  UtcTime owner_applied_at{};
   /// Release 0.1.0 signed it, whose tables name no predecessor.
   bool is_of_first_release = false;
 

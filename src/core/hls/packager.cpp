@@ -98,6 +98,22 @@ Packager::Step Packager::add(const Frame& frame) {
   return step;
 }
 
+Packager::Step Packager::finish() {
+  Step step{.playlist_changed = true};
+  playlist_.has_ended = true;
+  if (playlist_.segments.empty() || !last_) return step;
+  Segment& segment = playlist_.segments.back();
+  if (std::exchange(segment.ended, true)) return step;
+  Part& part = add_part(segment, last_->marks.position + last_->step);
+  part.gap = !part_.whole;
+  part.independent = part_.whole && part_.independent;
+  segment.set_apart(variant_for(stable_hash(text_of(part_.bytes))));
+  if (part_.whole) {
+    step.parts.push_back({segment.name_of_part(segment.parts.size() - 1), std::move(part_.bytes)});
+  }
+  return step;
+}
+
 /// The frame's marks, with whatever its source did not know and this edge does. Nothing if they
 /// would step back.
 std::optional<Marks> Packager::follow(const Frame& frame) {

@@ -26,6 +26,8 @@ class Packager {
 
   /// Takes frames in rising order; any may be missing.
   Step add(const Frame& frame);
+  /// No frame will follow. The open segment ends here, named apart from the one that others finish.
+  Step finish();
 
   [[nodiscard]] const Playlist& playlist() const { return playlist_; }
 

@@ -85,7 +85,7 @@ bool Playlist::ready() const {
 
 bool Playlist::is_listed_whole(std::uint64_t segment) const {
   const MediaName next = next_part();
-  return segment + (next.part == 0U ? 1 : 0) < next.segment;
+  return segment + (next.part == 0U && !has_ended ? 1 : 0) < next.segment;
 }
 
 MediaName Playlist::next_part() const {
@@ -102,14 +102,15 @@ Playlist::Reload Playlist::reload(std::uint64_t segment, std::optional<std::uint
     return Reload::kTooFarAhead;
   }
   // A part past the end of its segment means the first part of the next.
-  if (is_listed_whole(segment) || segment < segments.front().number) return Reload::kReady;
+  if (has_ended || is_listed_whole(segment) || segment < segments.front().number)
+    return Reload::kReady;
   const std::uint64_t index = segment - segments.front().number;
   return part && index < segments.size() && part < segments[index].parts.size() ? Reload::kReady
                                                                                 : Reload::kWait;
 }
 
 bool Playlist::expects(const MediaName& name) const {
-  if (segments.empty()) return false;
+  if (segments.empty() || has_ended) return false;
   const MediaName next = next_part();
   return name.segment == next.segment + 1 ||
          (name.segment == next.segment && (!name.part || name.part >= next.part));
@@ -157,6 +158,7 @@ std::string Playlist::render() const {
     append(text, "{}#EXTINF:{:.3f},\n{}\n", segment.has_gap() ? "#EXT-X-GAP\n" : "",
            listed_seconds(segment.duration()), segment.name().to_string());
   }
+  if (has_ended) return text + "#EXT-X-ENDLIST\n";
   append(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{}\"\n", next_part().to_string());
   return text;
 }

@@ -80,6 +80,8 @@ struct Playlist {
   /// It began after segments that other edges list, and does not yet reach as far back as their
   /// players may be. Those would skip what lies between.
   bool lacks_past = false;
+  /// Nothing will follow its last segment, which has ended.
+  bool has_ended = false;
 
   [[nodiscard]] Duration duration() const;
   /// Whether it can be served: it has a target and a whole segment.

@@ -1,0 +1,111 @@
+#!/usr/bin/env python3
+"""An applied plan has moved oslo's decoder and changed a leaked token. The next one adds a recording, and oslo refuses it: "see allow_paths".
+The operator adds that line to oslo's own file, followed by an empty line, and reloads. No setting of the plan's is touched.
+Right outcome: the decoder goes on playing, and the leaked token stays shut out; or the reload says that it would drop the applied plan.
+With the argument `control`, no empty line follows."""
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+CONTROL, FPS, nodes = "control" in sys.argv[1:], 30, {}
+
+
+def run(*words):
+    """Returns a command's exit code and what it printed."""
+    done = sp.run([BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT, text=True, timeout=40)
+    if VERBOSE:
+        print("$", *words, f"-> {done.returncode}\n{done.stdout[:1800]}", end="", flush=True)
+    return done.returncode, done.stdout
+
+
+def write(text):
+    os.makedirs("desk", exist_ok=True)
+    open("desk/cup.toml", "w").write(text)
+
+
+def file(host):
+    return f"hosts/{host}/node.toml"
+
+
+def install(*hosts):
+    for host in hosts:
+        shutil.copytree("desk/hosts/" + host, "hosts/" + host, dirs_exist_ok=True)
+
+
+def start(*hosts):
+    for host in hosts:
+        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
+
+
+def encode(feed, port=5000):
+    """Returns the list that the frames are noted in as they are sent."""
+    send, sent, zero = udp(port), [], time.time()
+
+    def go():
+        for t, data in feed:
+            time.sleep(max(0, zero + t - time.time()))
+            sent.extend(play([(t, data)], send))
+    threading.Thread(target=go, daemon=True).start()
+    return sent
+
+
+def got(sent, data, begins, ends):
+    """How many of the frames that were sent in that span are in `data`, and how many were sent."""
+    data, owed = bytes(data), [frame for t, frame in list(sent) if begins <= t < ends]
+    return sum(frame in data for frame in owed), len(owed)
+
+
+def date(moment):
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(moment))
+
+
+def until(moment):
+    time.sleep(max(0, moment - time.time()))
+
+
+def report(host, *words):
+    rows = json.loads(sh(f"'{BIN}' report {file(host)} --json {' '.join(words)}"))["sites"]
+    return {row["site"]: row for row in rows}
+
+
+PLAN = """name = "cup"
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+relay = { address = "127.0.0.1:7001", status.listen = 7081 }
+[edges]
+"""
+OLD, NEW = "leaked-token-0123456789", "fresh-token-0123456789"
+
+
+def plan(token, *outputs):
+    write(PLAN + f'oslo = {{ status.listen = 7082, feeds.final.outputs = {json.dumps(outputs)}, '
+          f'viewers = {{ listen = "127.0.0.1:8080", tokens = ["{token}"], threads = 1 }} }}\n')
+
+
+feed = frames(clip(35))
+plan(OLD, "udp://127.0.0.1:6000")
+run("plan", "desk/cup.toml")
+install("source", "relay", "oslo")
+start("source", "relay", "oslo")
+sink, sent = Sink(6001), encode(feed)
+time.sleep(12)
+plan(NEW, "udp://127.0.0.1:6001")
+moved, _ = run("apply", "desk/cup.toml")
+os.mkdir("recordings")
+plan(NEW, "udp://127.0.0.1:6001", DIR + "/recordings/final.ts")
+_, refusal = run("apply", "desk/cup.toml")
+if moved != 0 or "allow_paths" not in refusal:
+    verdict(False, "could not judge: " + refusal)
+text = open(file("oslo")).read()
+open(file("oslo"), "w").write(f'allow_paths = ["{DIR}/recordings"]\n' + ("" if CONTROL else "\n") + text)
+code, said = run("reload", file("oslo"))
+begins = time.time()
+time.sleep(6)
+have, owed = got(sent, sink.data, begins, begins + 4)
+leaks = get(OLD + "/feeds/final/live.m3u8", 5) is not None
+wall = json.loads(run("status", file("source"), "--json")[1])
+verdict(have > owed - 10 and not leaks, f"reload ended with {code} and said {said.strip()!r}; the decoder then got {have} of {owed} frames; "
+        f"the leaked token opens oslo: {leaks}; the wall says {wall['headline']!r} ({wall['severity']})")

@@ -1,0 +1,107 @@
+#!/usr/bin/env python3
+"""A planned edge's key is stolen, and replaced on air as docs/security.md says: renew, reload, wait five seconds, revoke with --keep.
+Later the plan is edited and rolled out by `lockstep plan`, a copy, and the restart that it names.
+Right outcome: the edge plays after that; or `plan` stops, or says that the key which it hands out is revoked.
+With the argument `control`, the old key is not revoked."""
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+CONTROL, FPS, nodes = "control" in sys.argv[1:], 30, {}
+
+
+def run(*words):
+    """Returns a command's exit code and what it printed."""
+    done = sp.run([BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT, text=True, timeout=40)
+    if VERBOSE:
+        print("$", *words, f"-> {done.returncode}\n{done.stdout[:1800]}", end="", flush=True)
+    return done.returncode, done.stdout
+
+
+def write(text):
+    os.makedirs("desk", exist_ok=True)
+    open("desk/cup.toml", "w").write(text)
+
+
+def file(host):
+    return f"hosts/{host}/node.toml"
+
+
+def install(*hosts):
+    for host in hosts:
+        shutil.copytree("desk/hosts/" + host, "hosts/" + host, dirs_exist_ok=True)
+
+
+def start(*hosts):
+    for host in hosts:
+        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
+
+
+def encode(feed, port=5000):
+    """Returns the list that the frames are noted in as they are sent."""
+    send, sent, zero = udp(port), [], time.time()
+
+    def go():
+        for t, data in feed:
+            time.sleep(max(0, zero + t - time.time()))
+            sent.extend(play([(t, data)], send))
+    threading.Thread(target=go, daemon=True).start()
+    return sent
+
+
+def got(sent, data, begins, ends):
+    """How many of the frames that were sent in that span are in `data`, and how many were sent."""
+    data, owed = bytes(data), [frame for t, frame in list(sent) if begins <= t < ends]
+    return sum(frame in data for frame in owed), len(owed)
+
+
+def date(moment):
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(moment))
+
+
+def until(moment):
+    time.sleep(max(0, moment - time.time()))
+
+
+def report(host, *words):
+    rows = json.loads(sh(f"'{BIN}' report {file(host)} --json {' '.join(words)}"))["sites"]
+    return {row["site"]: row for row in rows}
+
+
+PLAN = """name = "cup"
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+relay = { address = "127.0.0.1:7001", status.listen = 7081 }
+[edges]
+"""
+EDGE = 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" %s }\n'
+feed = frames(clip(40))
+write(PLAN + EDGE % "")
+run("plan", "desk/cup.toml")
+install("source", "relay", "oslo")
+start("source", "relay", "oslo")
+sink, sent = Sink(6000), encode(feed)
+time.sleep(8)
+run("keys", "admit", "desk/cup.admitting-key", "edge", "oslo", "--replace")
+shutil.copy("oslo.key", "hosts/oslo/node.key")
+run("reload", file("oslo"))
+time.sleep(5)
+if not CONTROL:
+    run("keys", "revoke", "desk/cup.admitting-key", "oslo", "--keep", "oslo.key")
+    run("revoke", file("source"), "oslo.revocation")
+write(PLAN + EDGE % ', downlink = "50 Mbps"')
+code, said = run("plan", "desk/cup.toml")
+if code != 0 or "revoked" in said and "new key" not in said:
+    verdict(not CONTROL, f"plan said {said.strip()!r}")
+install("oslo")
+checked, _ = run("check", file("oslo"))
+nodes["oslo"].terminate()
+nodes["oslo"].wait()
+start("oslo")
+begins = time.time() + 4
+until(begins + 8)
+have, owed = got(sent, sink.data, begins, begins + 6)
+verdict(have > owed - 10, f"plan said {said.splitlines()[-1]!r} and check ended with {checked}; after the restart the decoder got {have} of {owed} frames")
