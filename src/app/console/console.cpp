@@ -166,7 +166,7 @@ void Console::handle(LocalTime now, UtcTime date, const NodeCommand& request, co
       reply(true, text_of(rights_answer(control_.rights_pages(), request)));
       return;
     case Verb::kList:
-      reply(true, control_.listing());
+      reply(true, control_.listing(std::bind_front(&Host::rights_date, &host_, now)));
       return;
     case Verb::kDescribe:
       reply(true, text_of(encode(Description::of(host_.status(now)))));

@@ -49,7 +49,7 @@ struct Expected {
   /// Nothing if a command that failed may have changed it since.
   std::optional<Value> value{Value{}};
 
-  void note(Value ordered, bool is_confirmed) {
+  void note(const Value& ordered, bool is_confirmed) {
     if (is_confirmed) {
       value = ordered;
     } else if (value != ordered) {
@@ -218,19 +218,23 @@ class RandomOperators : public testing::TestWithParam<std::uint64_t> {
     const Rights before = Rights::from_pages(present).value();
     Rights table = before;
     Rights::Grant subject = any_grant();
-    Rights::Named named;
-    const bool grants = random.chance(0.45);
-    if (grants) {
+    if (random.chance(0.45)) {
       table.grant(subject.feed, subject.holders[0], subject.period);
-      named.granted = {subject};
-    } else {
-      if (random.chance(0.2)) subject = {std::string(kEvery), subject.holders};
-      take_out(table, subject);
-      const auto match = std::ranges::find(kMatches, subject.period, &Rights::Match::right);
-      if (match != kMatches.end()) subject.period = match->own_time();
-      if (table == before || table.leaves_some_of(subject)) return;
-      named.withdrawn = {subject};
+      return command(index, present, table, {.granted = {subject}});
     }
+    if (random.chance(0.2)) subject = {std::string(kEvery), subject.holders};
+    take_out(table, subject);
+    const auto match = std::ranges::find(kMatches, subject.period, &Rights::Match::right);
+    if (match != kMatches.end()) subject.period = match->own_time();
+    if (table == before || table.leaves_some_of(subject)) return;
+    command(index, present, table, {.withdrawn = {subject}});
+  }
+
+  /// The steps of `lockstep grant` and `withdraw`.
+  void command(size_t index, const Records& present, const Rights& table,
+               const Rights::Named& named) {
+    const bool grants = !named.granted.empty();
+    const Rights::Grant& subject = (grants ? named.granted : named.withdrawn).at(0);
     const bool is_by_operator = random.chance(0.3);
     const Signer signer = is_by_operator ? Signer(operator_key()) : test_authority();
     const Records pages =

@@ -7,6 +7,9 @@
 namespace lockstep {
 namespace {
 
+/// A player stays three segments behind, and those last 10 s at most.
+constexpr Duration kServedAfterEnd = 30s;
+
 void add_figure(HostStatus& status, std::string_view name, std::string_view help,
                 std::uint64_t value) {
   status.figures.push_back({name, help, static_cast<double>(value)});
@@ -75,12 +78,23 @@ void Destinations::set_viewers(ViewerServer& server, const std::string& feed) {
 }
 
 void Destinations::open() {
+  served_until_ = kNever;
   if (serving_) viewers_feed_.emplace(*serving_->server, serving_->feed);
 }
 
 void Destinations::close() {
   lanes_.clear();
   viewers_feed_.reset();
+}
+
+void Destinations::finish(LocalTime now) {
+  lanes_.clear();
+  if (viewers_feed_) viewers_feed_->finish();
+  served_until_ = now + kServedAfterEnd;
+}
+
+void Destinations::tick(LocalTime now) {
+  if (now >= served_until_) viewers_feed_.reset();
 }
 
 std::vector<TakenCue> Destinations::play(LocalTime now, Duration shift, std::vector<Cue> cues) {

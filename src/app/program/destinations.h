@@ -34,6 +34,9 @@ class Destinations final : public FrameOutput {
   // nothing.
   void open();
   void close();
+  /// As close(), but viewers are served what has played for a while yet, since players are behind.
+  void finish(LocalTime now);
+  void tick(LocalTime now);
 
   std::vector<TakenCue> play(LocalTime now, Duration shift, std::vector<Cue> cues) override;
   void note_stall(Duration shift, Cause cause) override;
@@ -57,6 +60,7 @@ class Destinations final : public FrameOutput {
   };
   std::optional<Serving> serving_;
   std::optional<ViewerFeed> viewers_feed_;
+  LocalTime served_until_ = kNever;
   std::vector<FrameFate> given_to_viewers_;
   BackupPlayout* backup_;
   /// By shift. Last, so that they end before what they write to.

@@ -81,6 +81,12 @@ std::optional<Bytes> FeedEnds::take_unsaved_receivers() {
   return to_stored(saved_notes_);
 }
 
+void FeedEnds::tick(LocalTime now) {
+  for (const auto& [name, ends] : feeds_) {
+    if (ends->destinations) ends->destinations->tick(now);
+  }
+}
+
 void FeedEnds::drain_inputs(Host& host) {
   for (const auto& [name, ends] : feeds_) {
     if (ends->input) ends->input->drain(host.feed(name)->input());

@@ -44,6 +44,8 @@ class FeedEnds {
   /// Appends a descriptor for each input.
   void watch_inputs(std::vector<pollfd>& watched) const;
   /// Moves the host's own thread off the processor of the one that plays when it is held up.
+  void tick(LocalTime now);
+
   void keep_apart_from_backup() const;
   /// From then on only the host's own thread outputs frames. Returns whether another did until now.
   bool dismiss_backup();

@@ -80,7 +80,13 @@ void Runtime::feed_opened(LocalTime now, Node& node) {
 
 void Runtime::feed_closing(LocalTime now, Node& node) {
   operations_.feed_closing(now, node);
-  if (config_.role() == Role::kEdge) ends_.destinations(node.feed()).close();
+  if (config_.role() != Role::kEdge) return;
+  Destinations& destinations = ends_.destinations(node.feed());
+  if (host_.control().has_seen_match_out(node.feed(), host_.rights_date(now, node.feed()))) {
+    destinations.finish(now);
+  } else {
+    destinations.close();
+  }
 }
 
 void Runtime::run() {
@@ -131,6 +137,7 @@ void Runtime::take_turn() {
     host_troubles_.tick(start, port_.take_drops());
     address_book_.tick(start);
     line_watch_.tick(start);
+    ends_.tick(start);
     console_.serve(local_now(), date);
     follow_plan(start);
   }

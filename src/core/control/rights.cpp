@@ -13,7 +13,16 @@ namespace {
 /// An edge lets go of a feed up to 250 ms before its right ends.
 constexpr Duration kAfterLastFrame = 300ms;
 
+std::map<std::string, Duration> lags_of(const Rights& rights) {
+  std::map<std::string, Duration> lags;
+  for (const Rights::Host& host : rights.hosts) {
+    if (host.lag > 0ns) lags[host.name] = host.lag;
+  }
+  return lags;
+}
+
 }  // namespace
+
 std::string period_text(const Period& period) {
   std::string text;
   if (period.from != Period{}.from) text += " from " + date_text(period.from);
@@ -116,24 +125,19 @@ std::string Rights::listing() const {
 RightsIndex::RightsIndex(const Rights& rights, const Latencies& latencies) {
   std::map<std::string_view, const Rights::Site*> sites;
   for (const Rights::Site& site : rights.sites) sites[site.name] = &site;
-  std::map<std::string, Duration> lags;
-  for (const Rights::Host& host : rights.hosts) {
-    if (host.lag > 0ns) lags[host.name] = host.lag;
-  }
+  const std::map<std::string, Duration> lags = lags_of(rights);
   for (const Rights::Grant& grant : rights.grants) {
     Right right{grant.feed, grant.period};
     const auto latency = latencies.find(grant.feed);
     const bool has_tail = latency != latencies.end() && rights.is_for_a_match(grant);
     if (has_tail) right.period.until += latency->second + kAfterLastFrame;
     const auto give = [&](const std::string& node) {
-      Right own = right;
-      if (has_tail && lags.contains(node)) own.period.until += lags.at(node);
-      for (const NodeId id : ids_with_key_of(node)) by_edge_[id].push_back(own);
+      add(node, right, has_tail && lags.contains(node) ? lags.at(node) : 0ns);
     };
     for (const std::string& holder : grant.holders) {
       if (holder == kEvery) {
         of_all_.push_back(right);
-        if (has_tail) std::ranges::for_each(std::views::keys(lags), give);
+        std::ranges::for_each(std::views::keys(lags), give);
       } else if (const auto site = sites.find(holder); site != sites.end()) {
         std::ranges::for_each(site->second->nodes, give);
       } else {
@@ -141,6 +145,11 @@ RightsIndex::RightsIndex(const Rights& rights, const Latencies& latencies) {
       }
     }
   }
+}
+
+void RightsIndex::add(const std::string& edge, Right right, Duration longer_by) {
+  right.period.until += longer_by;
+  for (const NodeId id : ids_with_key_of(edge)) by_edge_[id].push_back(right);
 }
 
 bool RightsIndex::has_any(NodeId edge, std::optional<std::string_view> feed, auto suits) const {

@@ -191,6 +191,7 @@ class RightsIndex {
     Period period;
   };
 
+  void add(const std::string& edge, Right right, Duration longer_by);
   [[nodiscard]] bool has_any(NodeId edge, std::optional<std::string_view> feed, auto suits) const;
 
   std::vector<Right> of_all_;
