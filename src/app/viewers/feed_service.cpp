@@ -76,6 +76,12 @@ const ReadyResponse* FeedService::answer(const Wanted& wanted) const {
                         !has_fallen_behind(wanted.media->segment, wanted.media->part);
     return is_due ? nullptr : &refusals().not_found;
   }
+  return answer_for_playlist(wanted);
+}
+
+const ReadyResponse* FeedService::answer_for_playlist(const Wanted& wanted) const {
+  const Catalog& catalog = *known_.catalog;
+  const Playlist& playlist = catalog.playlist;
   if (!playlist.ready()) return &refusals().no_playlist;
   if (wanted.refuses_gaps && (served_->is_cut_off || playlist.has_ended))
     return &refusals().no_feed;

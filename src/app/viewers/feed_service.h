@@ -46,6 +46,7 @@ class FeedService {
 
   /// Null if the request must wait.
   [[nodiscard]] const ReadyResponse* answer(const Wanted& wanted) const;
+  [[nodiscard]] const ReadyResponse* answer_for_playlist(const Wanted& wanted) const;
   [[nodiscard]] bool has_fallen_behind(std::uint64_t segment,
                                        std::optional<std::uint64_t> part) const;
   /// Whether the playlist has not changed for so many target durations.
