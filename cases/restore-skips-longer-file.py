@@ -9,7 +9,7 @@ import csv, glob, io
 from rig import *
 CONTROL = sys.argv[1:] == ["control"]
 # From docs/operations.md, "Backup and restore".
-BACK_UP, RESTORE = "cp -a source.state/as-run BACKUP/$(date +%s)", "cp -an BACKUP/*/. source.state/as-run/"
+BACK_UP, RESTORE = "cp -a source.state/as-run BACKUP/$(date +%s)", "cp -a BACKUP/* source.state/as-run/"
 
 
 def report(*what):

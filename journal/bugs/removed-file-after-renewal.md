@@ -11,3 +11,6 @@
 **Test.** `AsRunTest.TheFileThatFollowsARenewalCannotBeRemovedUnseen`.
 
 **Left.** It is still so if the key changes while the node is stopped, and on the day of an upgrade.
+
+**A restart just after the renewal** lost the former key before any entry had begun the next file. A renewal now begins that file at once, for each day that is open
+(`AsRunTest.ARestartJustAfterARenewalLetsNoFileBeRemovedUnseen`).

@@ -12,4 +12,4 @@ What is not known of it is unrecorded, with a remark to name the edges' own reco
 
 **Test.** `AsRunTest.TheTimeInWhichASourceThatWasOnAirIsDownIsOwed`, `AllOfAMatchIsOwedThoughNoSourceTellsOfIt`.
 
-**Left.** An edge whose right has ended does not hand in later what the source missed.
+**Left at first.** An edge whose right had ended did not hand in later what the source missed; see `match-end-drops-record.md`.

@@ -132,6 +132,41 @@ TEST_F(ControlsTest, AForgottenOffAirEndsOnceTheEncoderIsBack) {
   }
 }
 
+TEST_F(ControlsTest, AForgottenOffAirEndsThoughTheEncoderWasBackBeforeTheSource) {
+  cluster.order({.kind = RecordKind::kOffAir});
+  network.run_for(2s);
+  cluster.restart(cluster.source, {.join = {cluster.north.address}});
+  network.run_for(40s);
+  cluster.source.encoding = false;
+  network.run_for(5s);
+  EXPECT_EQ(edge.status().state, NodeState::kNoInput);
+}
+
+TEST_F(ControlsTest, APlannedHostIsExpectedBackIfItMayHaveANewerKeyThanWasRevoked) {
+  const auto standing_of = [this](const std::string& name) {
+    const ClusterSnapshot view = cluster.source.program.cluster(*cluster.source.node.feed());
+    return std::ranges::find(view.nodes, name,
+                             [](const NodeView& one) { return one.summary->name; })
+        ->standing;
+  };
+  const auto plan_at = [this](UtcTime date) {
+    Rights plan = Rights::open_to_all();
+    plan.feeds = {"cup"};
+    for (const char* name : {"edge-0", "never-heard"})
+      plan.hosts.push_back({name, Role::kEdge, "region", name, {"cup"}});
+    plan.planned_at = date;
+    for (const ControlRecord& page : plan.sign(test_authority(), date)) cluster.order(page);
+    network.run_for(15s);
+  };
+  for (const char* name : {"edge-0", "never-heard"})
+    cluster.order(ControlRecord::revocation(test_authority(), name, kTestDate + 2s));
+  plan_at(kTestDate + 1s);
+  EXPECT_EQ(standing_of("edge-0"), Standing::kRevoked);
+  EXPECT_EQ(standing_of("never-heard"), Standing::kAbsent);
+  plan_at(kTestDate + 2s);
+  EXPECT_EQ(standing_of("edge-0"), Standing::kSilent);
+}
+
 TEST_F(ControlsTest, EveryKeyIsReplacedAndTheOldOnesRevokedWithoutAGap) {
   for (VirtualNode& node : cluster.nodes) {
     const Certificate old = node.certificate();

@@ -199,6 +199,7 @@ class Catalogue {
     add<Hello>("hello", HostMessage::kHello);
     add<bool>("ask-dates", HostMessage::kAskDates);
     add<std::vector<FeedDate>>("dates", HostMessage::kDates);
+    add<Parcel>("parcel", HostMessage::kParcel);
     add<Announcement>("announce", TreeMessage::kAnnounce, true);
     add<ClockReport>("clock-report", ClockMessage::kReport, true);
     add<NodeReport>("report", TelemetryMessage::kReport, true);

@@ -39,6 +39,7 @@ LocalTime VirtualHost::take_turn(const std::function<void(Host&)>& read) {
   }
   read(host_);
   host_.advance(now);
+  leftovers_.advance(now);
   return std::max(std::min(host_.next_wake(), date_due_), now + kShortestSleep);
 }
 
@@ -51,30 +52,43 @@ bool VirtualHost::has_exited() const {
   return exit_by_ && (machine_.now() >= *exit_by_ || host_.drained());
 }
 
+void VirtualHost::close_record() {
+  for (Node* node : host_.feeds()) watches_.at(node)->telemetry.stop(machine_.now());
+}
+
 FrameOutput& VirtualHost::output_for(const std::string& feed) {
   return outputs_.try_emplace(feed, machine_, feed).first->second;
 }
 
-VirtualHost::Watch::Watch(Host& host, Node& node, std::uint64_t seed)
+VirtualHost::Watch::Watch(Host& host, Node& node, Disk& disk, std::uint64_t seed)
     : collector(~seed),
       telemetry(
           node.router(), [&node](LocalTime now) { return node.status(now); }, seed,
-          [this](Inbox inbox) {
+          [this, &disk](Inbox inbox) {
             const LocalTime now = inbox.viewpoint.now;
-            for (Errand& errand : collector.collect(std::move(inbox)).errands) {
-              telemetry.run(now, std::move(errand));
-            }
+            Harvest harvest = collector.collect(std::move(inbox));
+            for (Errand& errand : harvest.errands) telemetry.run(now, std::move(errand));
+            if (!disk.as_run) return;
+            std::ranges::move(harvest.entries, std::back_inserter(*disk.as_run));
+            if (!harvest.wants_past) return;
+            std::vector<NodeEntry> past = *disk.as_run;
+            std::erase_if(past, [&](const NodeEntry& named) {
+              return named.feed != telemetry.status().feed;
+            });
+            collector.recall(past);
           },
           lookups_in(host, node)) {
   node.attach(Channel::kTelemetry, telemetry);
 }
 
 void VirtualHost::feed_opened(LocalTime /*now*/, Node& node) {
-  watches_[&node] = std::make_unique<Watch>(host_, node, random_.next());
+  watches_[&node] = std::make_unique<Watch>(host_, node, disk_, random_.next());
 }
 
 void VirtualHost::feed_closing(LocalTime now, Node& node) {
-  watches_.extract(&node).mapped()->telemetry.stop(now, Farewell::kLeft);
+  const std::unique_ptr<Watch> watch = std::move(watches_.extract(&node).mapped());
+  watch->telemetry.stop(now, Farewell::kLeft);
+  leftovers_.add(now, watch->telemetry.leftover());
 }
 
 std::vector<TakenCue> VirtualHost::Output::play(LocalTime now, Duration /*shift*/,

@@ -34,6 +34,8 @@ class VirtualHost final : public Platform {
     Bytes memory;
     /// A reboot must empty it.
     Bytes clocks;
+    /// Kept only if it is set, since a large world's would fill the memory.
+    std::optional<std::vector<NodeEntry>> as_run;
   };
 
   /// `disk` must outlive it.
@@ -49,6 +51,8 @@ class VirtualHost final : public Platform {
   /// As on SIGTERM: a relay first hands its children over.
   void terminate();
   [[nodiscard]] bool has_exited() const;
+  /// The last thing that a program does if it is not killed.
+  void close_record();
 
   [[nodiscard]] Host& host() { return host_; }
   [[nodiscard]] const Host& host() const { return host_; }
@@ -74,7 +78,7 @@ class VirtualHost final : public Platform {
 
   /// The program gives the collector a thread. Here it takes no time.
   struct Watch {
-    Watch(Host& host, Node& node, std::uint64_t seed);
+    Watch(Host& host, Node& node, Disk& disk, std::uint64_t seed);
 
     Collector collector;
     Telemetry telemetry;
@@ -100,6 +104,7 @@ class VirtualHost final : public Platform {
   /// It changes nothing that the lab judges but the bytes on the wire, which must count.
   std::map<const Node*, std::unique_ptr<Watch>> watches_;
   Host host_;
+  Leftovers leftovers_{host_, Random(random_).next()};
 };
 
 }  // namespace lockstep::lab

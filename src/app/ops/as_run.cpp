@@ -47,7 +47,7 @@ void AsRun::add(const NodeEntry& named, bool first_hand) {
   }
   if (named.role != Role::kEdge || entry.from >= span_.to) return;
   HostRecord& host = feed.host(named.site, named.node);
-  if (!entry.counts_frames() && entry.kind != kStalledEntry && entry.kind != kReceivedEntry) return;
+  if (!entry.tells_of_play() && entry.kind != kReceivedEntry) return;
   if (first_hand) feed.owed.add_from_edge(entry, span_);
   if (!is_in_span || is_new()) host.add(named.boot, entry, span_);
 }

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <fstream>
 #include <random>
+#include <ranges>
 
 #include "app/ops/as_run_line.h"
 #include "core/base/utc_text.h"
@@ -76,6 +78,10 @@ void AsRunFiles::inherit() {
   inherited_ = std::move(found);
 }
 
+bool AsRunFiles::is_own(const fs::path& file, const AsRunSeal& seal) const {
+  return seal.signer == signer_.certificate || (inherited_ && inherited_->holds(file, seal));
+}
+
 AsRunFiles::File& AsRunFiles::file_for(const std::string& day) {
   if (const auto open = days_.find(day); open != days_.end()) {
     const File& file = open->second;
@@ -95,11 +101,11 @@ AsRunFiles::File AsRunFiles::begin_file(const std::string& day) {
   unsigned highest_own = 0;
   for (const fs::path& path : as_run_files_in(folder_)) {
     const AsRunName name(path);
-    if (name.day != day) continue;
+    // A restored backup is whole in itself, and is never written to.
+    if (name.day != day || path != folder_ / path.filename()) continue;
     highest = std::max(highest, name.number);
     const std::optional<AsRunSeal> seal = read_seal(path);
-    if (seal && name.number > highest_own &&
-        (seal->signer == signer_.certificate || inherited_.value().holds(path, *seal))) {
+    if (seal && name.number > highest_own && is_own(path, *seal)) {
       highest_own = name.number;
       file.seal.earlier = EarlierFile{path.filename(), seal->signer.key, seal->written.length};
     }
@@ -150,8 +156,9 @@ void AsRunFiles::write(File& file, const std::vector<const NodeEntry*>& entries)
 
 // An entry goes into the files of the days on which it starts and ends.
 void AsRunFiles::append(std::span<const NodeEntry> entries) {
-  if (entries.empty() && (inherited_ || !fs::exists(folder_))) return;
+  if (entries.empty() && days_to_follow_.empty() && (inherited_ || !fs::exists(folder_))) return;
   std::map<std::string, std::vector<const NodeEntry*>> days;
+  for (const std::string& day : days_to_follow_) days[day];
   for (const NodeEntry& named : entries) {
     for (const std::string& day : std::set{day_of(named.entry.from), day_of(named.entry.to)}) {
       days[day].push_back(&named);
@@ -160,13 +167,48 @@ void AsRunFiles::append(std::span<const NodeEntry> entries) {
   fs::create_directories(folder_);
   if (!inherited_) inherit();
   for (const auto& [day, its_entries] : days) write(file_for(day), its_entries);
+  days_to_follow_.clear();
+}
+
+std::vector<NodeEntry> AsRunFiles::recall(const std::string& feed, std::uint64_t bytes,
+                                          const std::stop_token& stop) const {
+  if (!fs::exists(folder_)) return {};
+  // By the time of writing, since entries may bear any date.
+  std::multimap<fs::file_time_type, fs::path, std::greater<>> files;
+  for (const fs::path& path : as_run_files_in(folder_)) {
+    if (fs::exists(path)) files.emplace(fs::last_write_time(path), path);
+  }
+  std::vector<NodeEntry> entries;
+  for (const auto& [written_at, path] : files) {
+    const std::optional<AsRunSeal> seal = bytes > 0 ? read_seal(path) : std::nullopt;
+    if (!seal || !is_own(path, *seal) || seal->signer.role != Role::kSource) continue;
+    const std::uint64_t taken = std::min(bytes, seal->written.length);
+    std::vector<NodeEntry> tail;
+    std::ifstream file(path);
+    FileMark mark;
+    for (std::string line; mark.length < seal->written.length && !stop.stop_requested() &&
+                           std::getline(file, line);) {
+      mark.add_line(line);
+      if (mark.length <= seal->written.length - taken || looks_like_stamp(line)) continue;
+      if (auto named = parse_as_run_line(line); named && named->feed == feed)
+        tail.push_back(*std::move(named));
+    }
+    if (mark != seal->written) continue;
+    bytes -= taken;
+    std::ranges::move(std::views::reverse(tail), std::back_inserter(entries));
+  }
+  std::ranges::reverse(entries);
+  return entries;
 }
 
 void AsRunFiles::change_key(const Credentials& signer) {
+  AsRunFiles next(folder_, signer);
+  // A key that has sealed nothing has no file to point from.
+  next.former_signer_ = days_.empty() && former_signer_ ? *former_signer_ : signer_;
+  next.days_to_follow_ = days_to_follow_;
+  for (const auto& [day, file] : days_) next.days_to_follow_.insert(day);
   close();
-  const Credentials former = signer_;
-  *this = AsRunFiles(folder_, signer);
-  former_signer_ = former;
+  *this = std::move(next);
 }
 
 void AsRunFiles::close() {

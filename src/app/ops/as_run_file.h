@@ -6,6 +6,7 @@
 
 #include <map>
 #include <span>
+#include <stop_token>
 
 #include "app/ops/as_run_seal.h"
 #include "core/telemetry/entry.h"
@@ -26,6 +27,10 @@ class AsRunFiles {
   void close();
   /// Closes them, and goes on in new ones.
   void change_key(const Credentials& signer);
+  /// The newest entries of `feed`, the oldest first, from so many bytes of the record. Another
+  /// source will seal them as true, so only files that are as this node wrote them count.
+  [[nodiscard]] std::vector<NodeEntry> recall(const std::string& feed, std::uint64_t bytes,
+                                              const std::stop_token& stop = {}) const;
 
  private:
   struct File {
@@ -37,6 +42,7 @@ class AsRunFiles {
   };
 
   void inherit();
+  [[nodiscard]] bool is_own(const std::filesystem::path& file, const AsRunSeal& seal) const;
   File& file_for(const std::string& day);
   File begin_file(const std::string& day);
   void point_to(const File& file);
@@ -46,6 +52,8 @@ class AsRunFiles {
   Credentials signer_;
   /// Kept to say in its last files' seals which follow them.
   std::optional<Credentials> former_signer_;
+  /// The days that need their next file now, since a restart would lose that key.
+  std::set<std::string> days_to_follow_;
   /// Set once the folder has been looked through.
   std::optional<Inheritance> inherited_;
   std::map<std::string, File> days_;

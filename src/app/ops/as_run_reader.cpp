@@ -79,6 +79,7 @@ class FolderReader {
     for (const fs::path& path : files) {
       const File& file = all.emplace_back(File{path, read_seal(path)});
       if (file.seal) note_key(file.seal->signer, file.seal->authority);
+      copies_.emplace(path.filename(), file);
     }
     const auto doubtful =
         std::ranges::stable_partition(all, [this](const File& file) { return !is_doubtful(file); });
@@ -223,7 +224,7 @@ class FolderReader {
       check_neighbours(path, seal);
     }
     // Entries can come hours late, so those that are lacking may be of any earlier time.
-    if (agreement == Agreement::kShortCopy && span_.from <= seal.reach) {
+    if (agreement == Agreement::kShortCopy && span_.from <= seal.reach && !is_made_up_for(file)) {
       reading_.proof = std::max(reading_.proof, Proof::kUnchecked);
       remark(path,
              fmt::format(
@@ -235,11 +236,28 @@ class FolderReader {
     }
   }
 
+  /// Whether the folder has a file of this name that passes `test`, be it in a restored backup.
+  [[nodiscard]] bool has_copy(const std::string& name, const auto& test) const {
+    const auto [begin, end] = copies_.equal_range(name);
+    return std::any_of(begin, end, [&](const auto& copy) { return test(copy.second); });
+  }
+
+  /// The other copy is read too, and answers for itself.
+  [[nodiscard]] bool is_made_up_for(const File& short_copy) const {
+    const AsRunSeal& seal = short_copy.seal.value();
+    return has_copy(short_copy.path.filename(), [&](const File& other) {
+      return other.seal && other.seal->signer == seal.signer && !is_doubtful(other) &&
+             size_of(other.path) >= seal.written.length;
+    });
+  }
+
   void check_neighbours(const fs::path& path, const AsRunSeal& seal) {
     const auto check = [&](const std::string& name, const auto& is_the_same) {
       const fs::path other = path.parent_path() / name;
-      if (!fs::exists(seal_path(other))) return edited(other, "it has been removed");
-      if (const auto its = read_seal(other); its && !is_the_same(*its)) {
+      if (!has_copy(name, [](const File& its) { return fs::exists(seal_path(its.path)); })) {
+        edited(other, "it has been removed");
+      } else if (!has_copy(name,
+                           [&](const File& its) { return !its.seal || is_the_same(*its.seal); })) {
         edited(other, "another file, or an older copy, has been put in its place");
       }
     };
@@ -274,6 +292,7 @@ class FolderReader {
   const Trust& trust_;
   const EntryVisitor& visit_;
   std::vector<Inheritance> inheritances_;
+  std::multimap<std::string, File> copies_;
   std::vector<Certificate> known_keys_;
   bool keeps_cover_ = false;
   /// The times of which the files that are not doubtful tell.

@@ -66,8 +66,14 @@ void write_signed(const fs::path& path, const fs::path& named, std::string_view 
   SignedFile<Body> stored{body, encode(signer.certificate), signer.authority};
   stored.signature = signer.signing_key().sign(purpose, stored.signed_part(named));
   const fs::path draft = fs::path(path) += ".new";
-  write_durably(draft, 0, text_of(encode(stored)));
-  fs::rename(draft, path);
+  try {
+    write_durably(draft, 0, text_of(encode(stored)));
+    fs::rename(draft, path);
+  } catch (const std::system_error&) {
+    std::error_code ignored;
+    fs::remove(draft, ignored);
+    throw;
+  }
   const std::string what = "cannot write " + path.parent_path().string();
   const FileDescriptor folder(
       checked(open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC), what));
@@ -119,6 +125,16 @@ std::optional<AsRunSeal> read_version_2_seal(const fs::path& file) {
   return seal;
 }
 
+std::vector<fs::path> paths_below(const fs::path& folder) {
+  std::vector<fs::path> paths;
+  for (fs::recursive_directory_iterator at(folder), end; at != end; ++at) {
+    // The folder may be a disk of its own, and only root can read this.
+    if (at->path().filename() == "lost+found") at.disable_recursion_pending();
+    paths.push_back(at->path());
+  }
+  return paths;
+}
+
 std::string stamp_with(const Signature& signature) {
   return fmt::format("{}{:02x}\"}}", kStampStart, fmt::join(signature, ""));
 }
@@ -144,7 +160,7 @@ AsRunName::AsRunName(const fs::path& file) {
 
 std::set<fs::path> as_run_files_in(const fs::path& folder) {
   std::set<fs::path> files;
-  for (fs::path path : fs::directory_iterator(folder)) {
+  for (fs::path path : paths_below(folder)) {
     if (path.extension() == ".seal") path.replace_extension(".jsonl");
     if (path.extension() == ".jsonl") files.insert(path);
   }
@@ -186,8 +202,9 @@ bool is_stamp(std::string_view line, const fs::path& file, const FileMark& befor
 }
 
 bool Inheritance::holds(const fs::path& file, const AsRunSeal& seal) const {
-  const auto found = std::ranges::find(files, file.filename().string(), &File::name);
-  return found != files.end() && found->sealed == seal.intended && size_of(file) <= found->size;
+  return std::ranges::any_of(files, [&, name = file.filename().string()](const File& one) {
+    return one.name == name && one.sealed == seal.intended && size_of(file) <= one.size;
+  });
 }
 
 void write_inheritance(const fs::path& folder, const Inheritance& inheritance,
@@ -201,7 +218,7 @@ void write_inheritance(const fs::path& folder, const Inheritance& inheritance,
 
 std::vector<Inheritance> read_inheritances(const fs::path& folder) {
   std::vector<Inheritance> all;
-  for (const fs::path& path : fs::directory_iterator(folder)) {
+  for (const fs::path& path : paths_below(folder)) {
     if (path.extension() != kInheritanceSuffix) continue;
     if (auto one = read_signed<Inheritance>(path, path, kInheritancePurpose)) {
       all.push_back(*std::move(one));

@@ -39,7 +39,8 @@ struct AsRunName {
   int version = 0;
 };
 
-/// A seal counts for its file, even if that is gone.
+/// Also those in folders below, which is where a restored backup lies. A seal counts for its file,
+/// even if that is gone.
 std::set<std::filesystem::path> as_run_files_in(const std::filesystem::path& folder);
 
 /// The day's file before this one, as it was when this one was begun.
@@ -117,7 +118,7 @@ struct Inheritance {
 /// Returns and throws like write_seal().
 void write_inheritance(const std::filesystem::path& folder, const Inheritance& inheritance,
                        const Credentials& signer);
-/// Leaves out any that was altered.
+/// Also from the folders below. Leaves out any that was altered.
 std::vector<Inheritance> read_inheritances(const std::filesystem::path& folder);
 
 /// 0 if there is no such file.

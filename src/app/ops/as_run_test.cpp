@@ -100,6 +100,23 @@ class AsRunTest : public testing::Test {
       }
     }
   }
+  void run_from_manual(size_t index) {
+    std::vector<std::string> lines;
+    std::ifstream manual(LOCKSTEP_SOURCE_DIR "/docs/operations.md");
+    for (std::string line; std::getline(manual, line);) {
+      if (line.starts_with("cp "))
+        lines.push_back(fmt::format("cd '{}' && {}", root_.string(), line));
+    }
+    ASSERT_EQ(lines.size(), 2U);
+    // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe,bugprone-command-processor)
+    ASSERT_EQ(std::system(lines[index].c_str()), 0);
+  }
+  void back_up() {
+    fs::create_directories(root_ / "BACKUP");
+    run_from_manual(0);
+    fs::rename(*fs::directory_iterator(root_ / "BACKUP"), root_ / "BACKUP/NEWEST");
+  }
+  void restore() { run_from_manual(1); }
   Credentials key_of(const std::string& name, Role role, Duration issued) {
     return authority_.admit(name, role, digest_of(bytes_of(name + std::to_string(issued.count()))),
                             UtcTime{issued}, kStart + 24h);
@@ -246,30 +263,97 @@ TEST_F(AsRunTest, ARecordThatIsRestoredBesideARunningNodeStaysWholeAndSoDoesItsO
 }
 
 TEST_F(AsRunTest, TheManualsBackupAndRestoreWorkBesideARunningNode) {
-  std::vector<std::string> lines;
-  std::ifstream manual(LOCKSTEP_SOURCE_DIR "/docs/operations.md");
-  for (std::string line; std::getline(manual, line);) {
-    if (line.starts_with("cp "))
-      lines.push_back(fmt::format("cd '{}' && {}", root_.string(), line));
-  }
-  ASSERT_EQ(lines.size(), 2U);
-  fs::create_directories(root_ / "BACKUP");
   write("STATE/as-run", std::vector{entry("lima", kPlayedEntry, 0s, 2s)});
   AsRunFiles running(root_ / "STATE/as-run", key_);
   running.append(std::vector{entry("lima", kPlayedEntry, 2s, 4s)});
-  // NOLINTBEGIN(cert-env33-c,concurrency-mt-unsafe,bugprone-command-processor)
-  ASSERT_EQ(std::system(lines[0].c_str()), 0);
-  fs::rename(*fs::directory_iterator(root_ / "BACKUP"), root_ / "BACKUP/NEWEST");
+  back_up();
   running.append(std::vector{entry("lima", kPlayedEntry, 4s, 6s)});
   const fs::path lost = file_of("STATE/as-run", "2027-06-14.1");
   ASSERT_TRUE(fs::remove(lost) && fs::remove(seal_path(lost)));
-  EXPECT_NE(std::system(lines[1].c_str()), -1);
-  // NOLINTEND(cert-env33-c,concurrency-mt-unsafe,bugprone-command-processor)
+  restore();
   running.append(std::vector{entry("lima", kPlayedEntry, 6s, 8s)});
   for (const auto& [folder, frames] : {std::pair{"BACKUP/NEWEST", 200U}, {"STATE/as-run", 400U}}) {
     EXPECT_EQ(report(0s, 1h, {folder}).at(0).account.frames_played, frames);
     EXPECT_EQ(reading_.proof, Proof::kSealed);
   }
+}
+
+TEST_F(AsRunTest, ARestoreOntoAnOldDiskLosesNeitherTheBackupsEntriesNorTheDisks) {
+  for (const bool starts_first : {false, true}) {
+    fs::remove_all(root_);
+    AsRunFiles running(root_ / "STATE/as-run", key_);
+    running.append(std::vector{entry("lima", kPlayedEntry, 0s, 2s)});
+    copy("STATE/as-run", "snapshot");
+    running.append(std::vector{entry("lima", kGapEntry, 2s, 4s)});
+    write("STATE/as-run", std::vector{entry("lima", kPlayedEntry, 4s, 6s)});
+    back_up();
+    fs::remove_all(root_ / "STATE/as-run");
+    copy("snapshot", "STATE/as-run");
+    if (!starts_first) restore();
+    write("STATE/as-run", std::vector{entry("lima", kPlayedEntry, 6s, 8s)});
+    if (starts_first) restore();
+    const Account account = report(0s, 1h, {"STATE/as-run"}).at(0).account;
+    EXPECT_EQ(account.frames_played, 300U);
+    EXPECT_EQ(account.frames_missed, 100U);
+    EXPECT_EQ(reading_.proof, Proof::kSealed) << testing::PrintToString(reading_.remarks);
+  }
+}
+
+TEST_F(AsRunTest, ARestoredBackupIsCheckedLikeTheRestAndMaySimplyBeOlder) {
+  AsRunFiles running(root_ / "one", key_);
+  running.append(std::vector{entry("lima", kPlayedEntry, 0s, 2s)});
+  copy("one", "one/backup", ".jsonl");
+  running.append(std::vector{entry("lima", kGapEntry, 2s, 4s)});
+  copy("one", "one/backup", ".seal");
+  EXPECT_EQ(proof(), Proof::kSealed) << "the file that was copied halfway is here whole";
+  const NodeEntry forged = entry("lima", kPlayedEntry, 2s, 4s);
+  std::ofstream(root_ / "one/backup/2027-06-14.v1.jsonl") << as_run_line(forged) << '\n';
+  EXPECT_EQ(total(0s, 1h).frames_missed, 100U);
+  trust_.node = key_.certificate;
+  AsRunFiles(root_ / "one/other", key_of("lima", Role::kEdge, 0s)).append(std::vector{forged});
+  EXPECT_EQ(proof(), Proof::kEdited);
+}
+
+TEST_F(AsRunTest, ASourceRecallsForOthersOnlyWhatItWroteItself) {
+  const auto numbers = [this](std::uint64_t bytes) {
+    std::vector<std::uint64_t> all;
+    for (const NodeEntry& named : AsRunFiles(root_ / "one", key_).recall("final", bytes))
+      all.push_back(named.number);
+    return all;
+  };
+  std::vector entries{entry("lima", kPlayedEntry, 0s, 2s), entry("lima", kPlayedEntry, 2s, 4s),
+                      entry("lima", kGapEntry, 4s, 6s)};
+  entries[1].feed = "other";
+  write("one", entries);
+  AsRunFiles(root_ / "one/stranger", key_of("spare", Role::kSource, 0s))
+      .append(std::vector{entry("lima", kPlayedEntry, 4s, 6s)});
+  EXPECT_THAT(numbers(1'000'000), testing::ElementsAre(0, 2));
+  EXPECT_THAT(numbers(250), testing::ElementsAre(2));
+  fs::remove_all(root_ / "one/stranger");
+  std::fstream(file_of("one", "2027-06-14.1")) << ' ';
+  EXPECT_THAT(numbers(1'000'000), testing::IsEmpty());
+}
+
+TEST_F(AsRunTest, AWriteThatFailsLeavesNoDraftOfASeal) {
+  fs::create_directories(root_ / "one");
+  const fs::path draft = root_ / "one/2027-06-14.1.v3.seal.new";
+  fs::create_symlink("/dev/full", draft);
+  EXPECT_THROW(write_seal(root_ / "one/2027-06-14.1.v3.jsonl", {}, key_), std::system_error);
+  EXPECT_FALSE(fs::is_symlink(draft));
+}
+
+TEST_F(AsRunTest, ARestartJustAfterARenewalLetsNoFileBeRemovedUnseen) {
+  AsRunFiles running(root_ / "one", key_);
+  running.append(std::vector{entry("lima", kPlayedEntry, 0s, 2s)});
+  key_ = key_of("main", Role::kSource, 1h);
+  running.change_key(key_);
+  running.append({});
+  running.close();
+  write("one", std::vector{entry("lima", kGapEntry, 2s, 4s)});
+  ASSERT_EQ(proof(), Proof::kSealed);
+  const fs::path newest = *as_run_files_in(root_ / "one").rbegin();
+  ASSERT_TRUE(fs::remove(newest) && fs::remove(seal_path(newest)));
+  EXPECT_EQ(proof(), Proof::kEdited);
 }
 
 TEST_F(AsRunTest, AnOlderCopyOverTheFileThatIsBeingWrittenDoesNotPassAsWhole) {
@@ -872,6 +956,44 @@ TEST_F(AsRunTest, NamesHarmToTheInputThatCostNoPicture) {
   }
   EXPECT_THAT(as_run.remarks(as_run.sites(now_)),
               testing::ElementsAre(HasSubstr("damaged before main (continuity errors: 6)")));
+}
+
+TEST_F(AsRunTest, NumbersThatPassOverANightOffAirAreNotOwed) {
+  std::vector entries{entry("main", kOnAirEntry, 0s, 10s), entry("lima", kPlayedEntry, 0s, 10s),
+                      entry("main", kOnAirEntry, 40s, 50s), entry("lima", kPlayedEntry, 40s, 50s),
+                      entry("main", kOnAirEntry, 15s, 40s)};
+  entries.back().entry.kind = kRestedEntry;
+  for (NodeEntry& named : entries) named.entry.dating.timeline = 1;
+  write("one", entries);
+  EXPECT_EQ(total(0s, 1h).unrecorded, 5s) << "only what the source's disk may have lost";
+}
+
+TEST_F(AsRunTest, FramesThatAQuickRestartLostAreUnrecordedHoweverFew) {
+  std::vector entries{entry("main", kOnAirEntry, 0s, 10s), entry("lima", kPlayedEntry, 0s, 5s),
+                      entry("lima", kPlayedEntry, 5100ms, 8s),
+                      entry("lima", kPlayedEntry, 8s, 10s)};
+  entries[2].boot = entries[3].boot = 1;
+  entries[3].entry.from += 100ms;
+  write("one", entries);
+  EXPECT_EQ(total(0s, 1h).unrecorded, 100ms) << "an uneven step with no frame lacking is none";
+}
+
+TEST_F(AsRunTest, AnEdgesWaitForItsFirstFrameIsATimeWithNoInputWhereTheFeedWasOwed) {
+  std::vector entries{entry("main", kOnAirEntry, 15s, 20s), entry("lima", kPlayedEntry, 15s, 20s),
+                      entry("lima", kWaitingEntry, -100s, 15s)};
+  entries[2].entry = {.kind = std::string(kWaitingEntry),
+                      .from = kStart - 100s,
+                      .to = kStart + 15s,
+                      .subject = "no input at the source",
+                      .timed = true};
+  for (const bool is_match : {false, true}) {
+    AsRun as_run(kStart, kStart + 20s);
+    for (const NodeEntry& named : entries) as_run.add(named);
+    if (is_match) as_run.expect_match("final");
+    const Account account = as_run.sites(now_).at(0).account;
+    EXPECT_EQ(account.without_input, is_match ? 15s : 0s);
+    EXPECT_EQ(account.unrecorded, 0s);
+  }
 }
 
 TEST_F(AsRunTest, GivesEachSitesBytesAndLeastTimeToSpare) {

@@ -10,6 +10,8 @@ constexpr size_t kFarBehind = 50'000;
 /// What comes beyond that is the node's own, or was on its way.
 constexpr size_t kMaxWaiting = 2 * kFarBehind;
 constexpr Duration kWriteEvery = 1s;
+/// Three hours of sixty sites with an output each.
+constexpr std::uint64_t kRecalledBytes = 32U << 20U;
 
 }  // namespace
 
@@ -43,6 +45,25 @@ void AsRunWriter::change_key(const Credentials& signer) {
   next_key_ = signer;
 }
 
+std::future<std::vector<NodeEntry>> AsRunWriter::recall(std::string feed) {
+  const std::lock_guard lock(mutex_);
+  return to_recall_.emplace_back(std::move(feed), std::promise<std::vector<NodeEntry>>())
+      .second.get_future();
+}
+
+void AsRunWriter::recall_next(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  if (to_recall_.empty()) return;
+  auto [feed, promise] = std::move(to_recall_.front());
+  to_recall_.pop_front();
+  lock.unlock();
+  try {
+    promise.set_value(files_.recall(feed, kRecalledBytes, stop));
+  } catch (const std::system_error&) {
+    promise.set_value({});
+  }
+}
+
 std::optional<std::string> AsRunWriter::trouble() const {
   const std::lock_guard lock(mutex_);
   return trouble_;
@@ -73,6 +94,8 @@ void AsRunWriter::run(const std::stop_token& stop) {
     lock.lock();
     stored_ += written;
     trouble_ = std::move(trouble);
+    lock.unlock();
+    if (!last) recall_next(stop);
   }
   files_.close();
 }

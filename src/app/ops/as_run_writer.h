@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <deque>
 #include <filesystem>
+#include <future>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -25,11 +26,14 @@ class AsRunWriter {
   [[nodiscard]] bool is_behind() const;
   /// From the next write on. A key that has been replaced may soon be revoked.
   void change_key(const Credentials& signer);
+  /// The newest entries of `feed` on disk, or none if they cannot be read.
+  std::future<std::vector<NodeEntry>> recall(std::string feed);
   /// Why entries are not reaching the disk, if they are not.
   [[nodiscard]] std::optional<std::string> trouble() const;
 
  private:
   void run(const std::stop_token& stop);
+  void recall_next(const std::stop_token& stop);
 
   /// Only the thread uses it.
   AsRunFiles files_;
@@ -38,6 +42,7 @@ class AsRunWriter {
   std::uint64_t taken_ = 0;
   std::uint64_t stored_ = 0;
   std::optional<Credentials> next_key_;
+  std::deque<std::pair<std::string, std::promise<std::vector<NodeEntry>>>> to_recall_;
   std::optional<std::string> trouble_;
   /// Last, so that it has written what is waiting before the rest is destroyed.
   std::jthread thread_;

@@ -26,7 +26,10 @@ void move_to(auto& list, auto& more) {
 
 void CollectorThread::Work::take(Work& later) {
   if (inboxes.size() > kMostInboxes) {
-    for (auto& [desk, inbox] : later.inboxes) inbox.messages = {};
+    for (auto& [desk, inbox] : later.inboxes) {
+      inbox.messages = {};
+      inbox.parcels = {};
+    }
   }
   move_to(inboxes, later.inboxes);
   move_to(closed, later.closed);
@@ -109,7 +112,12 @@ void CollectorThread::collect_now(Desk desk, Inbox inbox, Errands& errands) {
   feed.unstored.erase(feed.unstored.begin(),
                       std::ranges::upper_bound(feed.unstored, writer_.stored()));
   inbox.disk = {.unstored = feed.unstored.size(), .is_behind = writer_.is_behind()};
+  if (feed.past.valid() && feed.past.wait_for(0s) == std::future_status::ready) {
+    feed.collector.recall(feed.past.get());
+  }
+  const std::string name = inbox.viewpoint.feed;
   Harvest harvest = feed.collector.collect(std::move(inbox));
+  if (harvest.wants_past) feed.past = writer_.recall(name);
   for (Errand& errand : harvest.errands) errands.emplace_back(desk, std::move(errand));
   for (NodeEntry& named : harvest.entries) {
     if (named.entry.from <= UtcTime{}) named.entry.from = named.entry.to = utc_now();

@@ -62,6 +62,8 @@ class CollectorThread {
     std::shared_ptr<Charts> charts;
     /// The writer's numbers for those of its entries that are not yet on disk.
     std::deque<std::uint64_t> unstored;
+    /// Valid from when the collector asks for it until it is handed over.
+    std::future<std::vector<NodeEntry>> past;
   };
 
   void run(const std::stop_token& stop);

@@ -33,6 +33,7 @@ class FeedWatch {
   }
 
   void stop(LocalTime now, Farewell farewell) { telemetry_.stop(now, farewell); }
+  [[nodiscard]] Leftover leftover() const { return telemetry_.leftover(); }
   [[nodiscard]] bool has_ticked() const { return !telemetry_.status().name.empty(); }
   [[nodiscard]] Desk desk() const { return desk_; }
   void run(LocalTime now, Errand errand) { telemetry_.run(now, std::move(errand)); }
@@ -61,6 +62,20 @@ class FeedWatch {
   HostStatus host_;
   Telemetry telemetry_;
 };
+
+std::set<std::string> feeds_due(Host& host, LocalTime now) {
+  std::set<std::string> due;
+  const std::shared_ptr<const Rights>& plan = host.control().table();
+  if (!plan) return due;
+  for (const Rights::Match& match : plan->matches) {
+    for (const std::string& feed : match.feeds) {
+      const UtcTime date = host.rights_date(now, feed);
+      if (match.period.contains(date) && !host.control().policy_for(feed, date).off_air)
+        due.insert(feed);
+    }
+  }
+  return due;
+}
 
 }  // namespace
 
@@ -102,6 +117,7 @@ class Operations::State {
       if (host_.feed(feed) == nullptr) add_closed(feed);
     }
     if (fresh.empty()) add_closed({});
+    fresh.front().second.feeds_due = feeds_due(host_, now);
     collector_.publish(std::move(fresh));
   }
 
@@ -131,6 +147,7 @@ class Operations::State {
   CollectorThread collector_;
   std::map<const Node*, std::unique_ptr<FeedWatch>> feeds_;
   std::map<Desk, FeedWatch*> by_desk_;
+  Leftovers leftovers_{host_, std::random_device{}()};
   LocalTime publish_at_ = kLongAgo;
 
   /// Only the server's thread uses it.
@@ -166,6 +183,7 @@ void Operations::feed_opened(LocalTime /*now*/, Node& node, DestinationReaders d
 void Operations::feed_closing(LocalTime now, Node& node) {
   const std::unique_ptr<FeedWatch> feed = std::move(state_->feeds_.extract(&node).mapped());
   feed->stop(now, Farewell::kLeft);
+  state_->leftovers_.add(now, feed->leftover());
   state_->by_desk_.erase(feed->desk());
   state_->collector_.close(feed->desk());
 }
@@ -175,6 +193,7 @@ void Operations::advance(LocalTime now) {
     state_->publish_at_ = now + kSnapshotEvery;
     state_->publish(now);
   }
+  state_->leftovers_.advance(now);
   state_->watch_record();
   state_->exchange(now);
 }

@@ -23,8 +23,8 @@ auto worth_of(const Json& feed, const PortView& port) {
 }
 
 /// An old picture of a healthy feed is worse than none.
-void mark_unseen(Json& feed) {
-  const bool was_off_air = feed.at("state") == "off_air";
+void mark_unseen(Json& feed, bool is_due) {
+  const bool was_off_air = feed.at("state") == "off_air" && !is_due;
   feed.update({{"state", "silent"},
                {"severity", was_off_air ? "info" : "error"},
                {"headline", was_off_air ? "Off air" : "No source of this feed answers"},
@@ -53,7 +53,7 @@ std::string headline_of(const Json& feeds) {
 
 }  // namespace
 
-Json overview_json(const std::vector<PortView>& ports) {
+Json overview_json(const std::vector<PortView>& ports, const std::set<std::string>& due) {
   std::map<std::string, std::pair<const Json*, const PortView*>> best;
   Json unreachable = Json::array();
   for (const PortView& port : ports) {
@@ -69,7 +69,7 @@ Json overview_json(const std::vector<PortView>& ports) {
     const auto [seen, port] = view;
     Json& feed = feeds.emplace_back(*seen);
     feed["port"] = port->address.empty() ? Json() : Json(port->address);
-    if (!port->answers) mark_unseen(feed);
+    if (!port->answers) mark_unseen(feed, due.contains(name));
     for (const Severity severity : {Severity::kWarning, Severity::kError}) {
       if (feed.at("severity") == severity_name(severity)) worst = std::max(worst, severity);
     }

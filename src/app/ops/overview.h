@@ -4,6 +4,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "app/ops/json.h"
 #include "os/net/socket_address.h"
@@ -19,8 +20,9 @@ struct PortView {
   bool answers = true;
 };
 
-/// /feeds.json: each feed once, as its best-placed node sees it, under one headline.
-Json overview_json(const std::vector<PortView>& ports);
+/// /feeds.json: each feed once, as its best-placed node sees it, under one headline. The feeds in
+/// `due` should be on air, whatever their ports last said.
+Json overview_json(const std::vector<PortView>& ports, const std::set<std::string>& due = {});
 
 /// Throws std::runtime_error if the port does not answer as one should.
 Json fetch_feeds(const Address& port, Duration patience);

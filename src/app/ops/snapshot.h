@@ -37,6 +37,8 @@ struct Snapshot {
   std::string default_feed;
   bool lacks_playlist = false;
   std::vector<Figure> figures;
+  /// The feeds of the whole set that the plan has on air now.
+  std::set<std::string> feeds_due;
   ClusterSnapshot cluster;
   std::shared_ptr<const Charts> charts;
 

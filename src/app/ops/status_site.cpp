@@ -44,7 +44,7 @@ HttpResponse health(const HttpRequest& request, const Snapshots& feeds, LocalTim
     return one.own.state == NodeState::kNoRight || one.own.state == NodeState::kIdle;
   };
   const auto worth = [&](const Snapshot& one) {
-    return std::pair(!is_resting(one), !unhealthy(one, now));
+    return std::tuple(!is_resting(one), one.own.state != NodeState::kOffAir, !unhealthy(one, now));
   };
   if (!request.parameter("feed")) {
     for (const auto& other : feeds) feed = worth(*other) > worth(*feed) ? other.get() : feed;
@@ -124,7 +124,7 @@ Json StatusSite::overview(const Snapshots& feeds, bool own_only) const {
   std::vector<PortView> ports(1);
   for (const auto& feed : feeds) ports.front().feeds.push_back(feed_summary_json(*feed));
   if (!own_only) std::ranges::move(others_.views(), std::back_inserter(ports));
-  return overview_json(ports);
+  return overview_json(ports, feeds.front()->feeds_due);
 }
 
 // Any web page can point a name of its own at this port, and then read the answers through the

@@ -405,6 +405,24 @@ TEST(Overview, ShowsEachFeedAsItsLeaderSeesItAndNeverAnOldPicture) {
                              testing::ContainsRegex("semi +silent !.*No source of this feed")));
 }
 
+TEST(Overview, ASourceThatDiedOffAirIsAFaultOnceItsMatchIsDue) {
+  Snapshot feed = healthy_cluster(1, 3);
+  feed.own.state = NodeState::kOffAir;
+  const std::vector<PortView> ports{{"far:7080", Json::array({feed_summary_json(feed)}), false}};
+  EXPECT_EQ(overview_json(ports, {"semi"})["feeds"][0]["severity"], "info");
+  EXPECT_EQ(overview_json(ports, {"final"})["feeds"][0]["severity"], "error");
+}
+
+TEST(StatusSite, AFeedThatIsOffAirDoesNotMakeADarkEdgeHealthy) {
+  Snapshot dark = healthy_cluster(1, 1);
+  Snapshot resting = dark;
+  dark.own.state = NodeState::kStalled;
+  resting.own.feed = "semi";
+  resting.own.state = NodeState::kOffAir;
+  const Snapshots feeds{only(resting)[0], only(dark)[0]};
+  EXPECT_EQ(StatusSite({}).answer({.method = "GET", .path = "/health"}, feeds, {}).status, 503);
+}
+
 TEST(StatusSite, HealthTurnsABalancerAwayOnlyFromANodeThatIsWorseThanOthers) {
   StatusSite site({});
   Snapshot snapshot = healthy_cluster(1, 1);

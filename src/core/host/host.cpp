@@ -180,6 +180,14 @@ bool Host::has_right(LocalTime now, NodeId edge, const std::string& feed) const 
   return state_->control_.rights().allows(edge, feed, rights_date(now, feed));
 }
 
+std::vector<Parcel> Host::take_parcels(std::string_view feed) {
+  std::vector<Parcel> taken;
+  for (Parcel& parcel : std::exchange(state_->parcels_, {})) {
+    (feed.empty() || parcel.feed == feed ? taken : state_->parcels_).push_back(std::move(parcel));
+  }
+  return taken;
+}
+
 std::uint64_t Host::stray_bytes() const { return state_->stray_bytes_; }
 
 Links& Host::links() { return state_->links_; }

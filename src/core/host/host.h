@@ -97,6 +97,9 @@ class Host {
   /// What has arrived of feeds that the sender has named, and that are not open here.
   [[nodiscard]] std::uint64_t stray_bytes() const;
 
+  /// The parcels that have come for one feed, or with no name for any.
+  std::vector<Parcel> take_parcels(std::string_view feed = {});
+
   Links& links();
   Control& control();
 

@@ -225,7 +225,9 @@ void Host::State::review_air(LocalTime now, OpenFeed& feed) {
   const Policy policy = policy_for(name);
   feed.node.set_policy(policy);
   if (!policy.off_air || control_.has_matches(name)) return feed.rested_at.reset();
-  if (const NodeState state = feed.node.status(now).state; state == NodeState::kOffAir) {
+  // A source that starts cannot know that the encoder has run all along.
+  if (const NodeState state = feed.node.status(now).state;
+      state == NodeState::kOffAir || state == NodeState::kStarting) {
     feed.rested_at = now;
   } else if (state == NodeState::kLive && feed.rested_at && now > *feed.rested_at + kBackOnAir) {
     feed.rested_at.reset();

@@ -9,6 +9,8 @@ namespace {
 
 /// An edge whose right has ended has yet to say what it played last.
 constexpr Duration kReportsAfterRight = 5s;
+/// In one tick, which also bounds the signatures that a source checks. Their senders repeat them.
+constexpr size_t kMostParcels = 200;
 
 }  // namespace
 
@@ -91,6 +93,9 @@ void Host::State::handle_host_message(LocalTime now, const Peer& from, ByteView 
       if (role() != Role::kEdge || from.role() == Role::kEdge) return;
       if (const auto read = decode<std::vector<FeedDate>>(body)) hear_dates(now, *read);
       return;
+    case HostMessage::kParcel:
+      if (auto read = decode<Parcel>(body)) handle_parcel(now, from, *std::move(read));
+      return;
   }
 }
 
@@ -119,6 +124,22 @@ void Host::State::handle_hello(LocalTime now, const Peer& from, const Hello& hel
   if (role() != Role::kSource || from.role() != Role::kRelay) return;
   for (const auto& [name, feed] : feeds_) {
     feed->node.list_relay(now, from, hello.announcement);
+  }
+}
+
+void Host::State::handle_parcel(LocalTime now, const Peer& from, Parcel parcel) {
+  const bool is_from_edge = from.role() == Role::kEdge;
+  if (is_from_edge && (role() == Role::kEdge || parcel.edge != from.id || !may_answer(now, from)))
+    return;
+  if (role() != Role::kRelay) {
+    if (parcels_.size() == kMostParcels) parcels_.erase(parcels_.begin());
+    parcel.via = from.id;
+    return parcels_.push_back(std::move(parcel));
+  }
+  for (const Peer* peer : links_.peers()) {
+    const bool is_next = is_from_edge ? peer_feeds_.publishes(*peer, parcel.feed)
+                                      : peer->id == parcel.edge && from.role() == Role::kSource;
+    if (is_next) links_.send(now, peer->id, encode(HostMessage::kParcel, parcel));
   }
 }
 

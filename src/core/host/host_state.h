@@ -42,6 +42,7 @@ class Host::State final : LinkListener, EventSink {
   void handle_host_message(LocalTime now, const Peer& from, ByteView message);
   void handle_introduction(LocalTime now, const Peer& from, const Introduction& introduction);
   void handle_hello(LocalTime now, const Peer& from, const Hello& hello);
+  void handle_parcel(LocalTime now, const Peer& from, Parcel parcel);
 
   bool may_answer(LocalTime now, const Peer& peer) {
     return answers_.try_emplace(peer.id, 10ms, 2 * kMaxFeeds).first->second.allow(now);
@@ -109,6 +110,7 @@ class Host::State final : LinkListener, EventSink {
   LocalTime next_sharing_;
   /// For each peer's questions.
   std::unordered_map<NodeId, RateLimit> answers_;
+  std::vector<Parcel> parcels_;
   std::uint64_t stray_bytes_ = 0;
 };
 

@@ -41,6 +41,7 @@ enum class HostMessage : std::uint8_t {
   kAskDates,
   /// A FeedDate for each feed that the asker has a right to at some times only.
   kDates,
+  kParcel,
 };
 
 /// A feed's name in eight bytes.
@@ -53,6 +54,17 @@ struct FeedDate {
   UtcTime date{};
 
   static auto fields(auto& self) { return std::tie(self.feed, self.date); }
+};
+
+/// Between an edge and the sources of a feed that it no longer has open; see telemetry/leftovers.h.
+struct Parcel {
+  std::string feed;
+  NodeId edge{};
+  Bytes bytes;
+  /// The peer that brought it, which is not sent.
+  NodeId via{};
+
+  static auto fields(auto& self) { return std::tie(self.feed, self.edge, self.bytes); }
 };
 
 struct Introduction {

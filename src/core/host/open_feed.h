@@ -33,7 +33,8 @@ class OpenFeed final : NodeHost {
   LocalTime wanted_at = kLongAgo;
   /// By a source, which answers a relay only once that holds all revocations and rights.
   bool has_been_answered = false;
-  /// At a source: when it last had no input while the operator had the feed off air.
+  /// At a source: when it last had no input, or was starting, while the operator had the feed off
+  /// air.
   std::optional<LocalTime> rested_at;
   /// Where the host's schedule has it.
   size_t place = 0;

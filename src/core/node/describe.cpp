@@ -89,6 +89,8 @@ NodeStatus describe(LocalTime now, const NodeParts& parts) {
     const Beacon& beacon = context.feed.beacon();
     status.epoch = beacon.epoch;
     status.latency = beacon.latency;
+    status.led_until = {beacon.time, context.feed.signed_epoch().timeline()};
+    status.leads = context.leading;
     status.packet_bytes =
         wire_bytes(kParityHeadBytes + context.feed.signed_epoch().epoch_start.body.symbol_bytes);
     status.feed_bps = beacon.input == InputState::kReceiving ? beacon.bits_per_second : 0;

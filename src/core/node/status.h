@@ -62,11 +62,14 @@ struct NodeStatus {
   std::string site;
   Role role = Role::kEdge;
   NodeState state = NodeState::kStarting;
+  bool leads = false;
   /// Known only with a clock mapping; on the source's date.
   std::optional<UtcTime> date;
   /// With the date: how far it is ahead of feed time, and on which timeline.
   Duration date_offset{};
   TimelineId timeline{};
+  /// The time of the leader's last word, and its timeline, which needs no mapping.
+  std::optional<std::pair<FeedTime, TimelineId>> led_until;
   UtcTime key_issued{};
   UtcTime key_expires{};
   Epoch epoch = 0;

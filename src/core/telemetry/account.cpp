@@ -143,6 +143,25 @@ std::vector<Span> holes_in(const std::vector<Span>& spans, const std::vector<Spa
   return holes;
 }
 
+/// The seams in which numbers show that frames are lacking, with no gap to tell of them.
+std::vector<Span> skips_in(const Coverage& coverage) {
+  std::vector<Span> gaps;
+  std::ranges::transform(coverage.gaps, std::back_inserter(gaps), span_of);
+  gaps = joined(std::move(gaps), 0s);
+  std::vector<Span> skips;
+  for (size_t index = 1; index < coverage.played.size(); ++index) {
+    const Entry& before = coverage.played[index - 1];
+    const Entry& after = coverage.played[index];
+    const Span seam{before.to, after.from};
+    if (before.is_numbered() && after.is_numbered() && after.epoch == before.epoch &&
+        after.first > before.last + 1 && seam.to > seam.from && seam.to <= seam.from + kSeam &&
+        shared_with({{seam.from - kSeam, seam.to + kSeam}}, gaps).empty()) {
+      skips.push_back(seam);
+    }
+  }
+  return joined(std::move(skips), 0s);
+}
+
 Duration total_of(const std::vector<Span>& spans) {
   Duration total{};
   for (const Span& span : spans) total += span.to - span.from;
@@ -180,6 +199,8 @@ void FeedRecord::add_from_source(const Entry& entry, const Span& within) {
   if (entry.kind == kOnAirEntry) add_piece(on_air, spell_of(entry, within));
   if (entry.kind == kNoInputEntry) add_piece(no_input, spell_of(entry, within));
   if (entry.kind == kOffAirEntry) add_piece(off_air, spell_of(entry, within));
+  if (entry.kind == kDueEntry) add_piece(expected, spell_of(entry, within));
+  if (entry.kind == kRestedEntry) add_piece(rested, spell_of(entry, within));
 }
 
 void FeedRecord::add_from_edge(const Entry& entry, const Span& within) {
@@ -243,7 +264,7 @@ void HostRecord::add(std::uint32_t boot, const Entry& entry, const Span& within)
     untold = Spell{{entry.to, entry.to + entry.untold}, entry.dating};
   }
   if (entry.to < within.from) return;
-  if (entry.kind == kStalledEntry) {
+  if (!entry.counts_frames()) {
     record.stalls.push_back(cut(entry, within.from, within.to));
   } else {
     add_within(record, entry, within);
@@ -272,7 +293,7 @@ Accountant::Accountant(const FeedRecord& feed, std::vector<Span> unsettled, cons
     std::vector<Span> told = on_air_by_sources_;
     lost_by_sources_ = uncovered(known_on_air, told);
     // Without a source's record, a time when a site had no right would look like an absence.
-    append(on_air_, steady(between_runs(feed.played), unsettled_));
+    append(on_air_, between_runs(feed.played));
     append(told, no_input_);
     append(told, off_air_);
     told = joined(std::move(told), kSeam);
@@ -421,7 +442,7 @@ std::vector<Span> Accountant::steady(const Spells& spells,
 
 // Every record of a time may have gone with its disk. But numbers run on through a timeline, so
 // those that lie between two runs of played frames show how much was on air between them.
-Accountant::Spells Accountant::between_runs(Spells runs) const {
+std::vector<Span> Accountant::between_runs(Spells runs) const {
   std::erase_if(runs, [](const Spell& run) { return run.dating.timeline == 0; });
   std::ranges::sort(runs, {}, [&](const Spell& run) {
     return std::pair(run.dating.timeline, steady(run.span, run.dating));
@@ -440,7 +461,7 @@ Accountant::Spells Accountant::between_runs(Spells runs) const {
     }
     if (span.to > reached) latest = &run;
   }
-  return spells;
+  return uncovered(steady(spells, unsettled_), joined(steady(feed_.rested, {}), 0s));
 }
 
 // A source that is back with an old disk has a hole in its record, and so in each site's. The
@@ -453,7 +474,7 @@ std::vector<Span> Accountant::forgotten_by_sources(const SiteRecord& hosts) cons
       for (const Entry& run : boot.frames.played) runs.push_back(spell_of(run, kAllTime));
     }
   }
-  return shared_with(steady(between_runs(std::move(runs)), unsettled_), untold_by_sources_);
+  return shared_with(between_runs(std::move(runs)), untold_by_sources_);
 }
 
 std::vector<Span> Accountant::untold_by(const HostRecord& host, const Coverage& told,
@@ -566,7 +587,9 @@ std::vector<Coverage> Accountant::parts_of(const HostRecord::Boots& boots,
                               : std::min(stall.to, counted_until);
       add_gap(cut(stall, counted_until, end), excused, part.gaps);
       stall.frames = 0;
-      append(stalls, outside(outside({cut(stall, stall.from, end)}, excused), unknown));
+      std::vector<Entry> pieces = outside(outside({cut(stall, stall.from, end)}, excused), unknown);
+      if (dated.kind == kWaitingEntry) pieces = outside(pieces, uncovered(span_of(stall), on_air_));
+      append(stalls, pieces);
     }
   }
   return parts;
@@ -600,7 +623,9 @@ Account Accountant::account(Coverage coverage, std::vector<Entry> stalls, const 
     stalled_until = std::max(stalled_until, stall.to);
   }
   const std::vector<Span> recorded = spans_of(coverage);
-  account.unrecorded_spans = holes_in(debt.owed, recorded);
+  std::vector<Span> holes = holes_in(debt.owed, recorded);
+  append(holes, shared_with(debt.owed, skips_in(coverage)));
+  account.unrecorded_spans = joined(std::move(holes), 0s);
   account.unrecorded = total_of(account.unrecorded_spans);
   account.joining = total_of(holes_in(debt.joining, recorded));
   std::ranges::stable_sort(coverage.gaps, {}, span_of);

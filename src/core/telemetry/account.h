@@ -91,6 +91,7 @@ struct FeedRecord {
   std::vector<Spell> played;
   std::vector<Spell> no_input;
   std::vector<Spell> off_air;
+  std::vector<Spell> rested;
   /// For each edge, the entries that say from when it was owed the feed, or was not. Roll calls
   /// have no name.
   std::map<std::string, std::vector<Entry>> claims;
@@ -171,7 +172,7 @@ class Accountant {
   [[nodiscard]] std::vector<Span> steady(const Spells& spells,
                                          const std::vector<Span>& left_out) const;
   [[nodiscard]] Times times_played_by(const HostRecord& host) const;
-  [[nodiscard]] Spells between_runs(Spells runs) const;
+  [[nodiscard]] std::vector<Span> between_runs(Spells runs) const;
   [[nodiscard]] std::vector<Span> forgotten_by_sources(const SiteRecord& hosts) const;
   [[nodiscard]] std::vector<Span> untold_by(const HostRecord& host, const Coverage& told,
                                             const std::vector<Entry>& stalls) const;

@@ -18,9 +18,38 @@ bool has_jumped(const Dating& from, const Dating& to) {
 
 }  // namespace
 
+// Only the running nodes know when the last leader fell silent. This source's disk may be older.
+void AirLog::note_rest(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished) {
+  if (!status.leads) led_until_ = status.led_until;
+  if (!status.leads || !status.date) return;
+  const auto until = std::exchange(led_until_, {});
+  if (!until || until->second != status.timeline) return;
+  const UtcTime from{until->first.time_since_epoch() + status.date_offset};
+  if (*status.date <= from + kLongestPause) return;
+  const auto tell = [&](std::string_view kind, UtcTime since, UtcTime to) {
+    finished.push_back({.kind = std::string(kind),
+                        .from = std::max(since, to - kLongestEntry),
+                        .to = to,
+                        .dating = dating_of(status)});
+  };
+  bool has_rested = is_off_air;
+  for (const Rights::Match& match :
+       plan_ ? std::span(plan_->matches) : std::span<const Rights::Match>{}) {
+    const auto& [begins, ends] = match.period;
+    if (begins <= from || begins >= *status.date ||
+        std::ranges::count(match.feeds, status.feed) == 0)
+      continue;
+    tell(kDueEntry, begins, std::min(ends, *status.date));
+    has_rested = true;
+  }
+  if (has_rested) tell(kRestedEntry, from, *status.date);
+}
+
 void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
                   std::vector<Entry>& finished) {
-  if (!status.input || !status.date) return;
+  if (!status.input) return;
+  note_rest(status, is_off_air, finished);
+  if (!status.date) return;
   const UtcTime date = *status.date - encoder_delay_;
   const Tick last = std::exchange(last_tick_, Tick{now, status.input->frames}).value_or(Tick{now});
   const bool has_frames = status.state == NodeState::kLive && status.input->frames != last.frames;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/control/rights.h"
 #include "core/node/status.h"
 #include "core/telemetry/entry.h"
 
@@ -19,11 +20,13 @@ class AirLog {
  public:
   /// The record goes by capture times, which lie this much before the input comes.
   void set_encoder_delay(Duration delay) { encoder_delay_ = delay; }
+  void set_plan(std::shared_ptr<const Rights> plan) { plan_ = std::move(plan); }
   void tick(LocalTime now, const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
   void close(std::vector<Entry>& finished);
   [[nodiscard]] const std::optional<Entry>& growing() const { return open_; }
 
  private:
+  void note_rest(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
   void extend(std::string_view kind, UtcTime to, std::vector<Entry>& finished);
 
   struct Tick {
@@ -31,7 +34,10 @@ class AirLog {
     std::uint64_t frames = 0;
   };
   Duration encoder_delay_{};
+  std::shared_ptr<const Rights> plan_;
   std::optional<Tick> last_tick_;
+  /// As this source last knew it before it came to lead.
+  decltype(NodeStatus::led_until) led_until_;
   /// The last tick that found new frames.
   UtcTime frames_at_{};
   std::optional<Entry> open_;

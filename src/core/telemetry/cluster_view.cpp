@@ -57,7 +57,7 @@ constexpr Duration kTimeToFollow = 1500ms;
 bool is_plausible(const Entry& entry) {
   constexpr std::uint64_t kFramesInAWeek = 1000 * (kWeek / 1s);
   return entry.from >= UtcTime{} && entry.from <= entry.to && entry.to < UtcTime{3 * kForever} &&
-         entry.to - entry.from <= 2 * kWeek && entry.frames <= kFramesInAWeek &&
+         entry.to - entry.from <= kLongestEntry && entry.frames <= kFramesInAWeek &&
          entry.holes.size() <= kMaxHoles && entry.spoiled >= 0s && entry.spoiled <= kWeek &&
          entry.untold >= 0s && entry.untold <= 2 * kEntryPeriod &&
          entry.severity <= Severity::kError && entry.dating.offset >= -kForever &&
@@ -74,6 +74,11 @@ bool takes_part(const Rights::Host& host, const std::string& feed) {
 }
 
 }  // namespace
+
+bool is_fit_to_keep(const NodeEntry& named) {
+  return is_plausible(named.entry) &&
+         (!named.entry.describes_feed() || named.role == Role::kSource);
+}
 
 bool ClusterView::FarDays::admit(LocalTime now, UtcTime date, UtcTime time) {
   const auto day = time.time_since_epoch() / 24h;
@@ -101,8 +106,11 @@ void ClusterView::begin_turn(Viewpoint viewpoint) {
     for (auto& [id, known] : nodes_) known.told_until.reset();
   }
   // While this process was not running it heard nobody, which says nothing about them.
+  frozen_for_ = {};
+  if (before.now == kNever) thawed_at_ = here_.now;
   if (here_.now > before.now + kOwnFreeze) {
     thawed_at_ = here_.now;
+    frozen_for_ = here_.now - before.now;
     for (auto& [id, known] : nodes_) {
       if (known.standing == Standing::kAnswering) known.heard_at = here_.now;
       known.suspicion.reset();
@@ -133,6 +141,9 @@ void ClusterView::follow_plan() {
   claim_at_ = kLongAgo;
   for (auto& [id, known] : nodes_) {
     known.is_retired = std::exchange(known.is_planned, false) || known.is_retired;
+    if (known.is_silent_spare && known.standing == Standing::kAbsent) {
+      set_standing(here_.date, known, Standing::kLeft);
+    }
   }
   for (const Rights::Host& host : followed_plan_->hosts) {
     if (!takes_part(host, here_.feed)) continue;
@@ -178,6 +189,17 @@ const NodeSummary* ClusterView::take_report(const NodeReport& report) {
   known->period = as_report_period(report.period_s);
   take_summary(*known, std::move(summary));
   return known->summary.get();
+}
+
+std::optional<std::string> ClusterView::admit_late(NodeSummary edge) {
+  const Roll& roll = here_.roll;
+  if (roll.exclusion && roll.exclusion(edge, false) == Standing::kRevoked) return std::nullopt;
+  if (roll.allows_site && !roll.allows_site(edge.name, edge.given_site)) edge.given_site.clear();
+  const bool is_new = !nodes_.contains(node_id(edge.name));
+  Known* known = find_or_add(edge);
+  if (known == nullptr) return std::nullopt;
+  if (is_new) known->standing = Standing::kLeft;
+  return edge.site();
 }
 
 void ClusterView::note_complete(const NodeReport& report) {
@@ -275,7 +297,7 @@ bool ClusterView::take_entry(NodeEntry& named) {
     entry.from = entry.to = here_.date;
     entry.dating = here_.dating;
   }
-  if (!is_plausible(entry) || (entry.describes_feed() && named.role != Role::kSource)) return false;
+  if (!is_fit_to_keep(named)) return false;
   Known* known = find_or_add({.name = named.node, .given_site = named.site, .role = named.role});
   if (known == nullptr || !known->far_days.admit(here_.now, here_.date, entry.from) ||
       !known->far_days.admit(here_.now, here_.date, entry.to)) {
@@ -285,7 +307,7 @@ bool ClusterView::take_entry(NodeEntry& named) {
     find_or_add({.name = entry.subject, .given_site = entry.message});
   }
   account_.add(named, node_id(named.node) == here_.self);
-  if (entry.counts_frames() || entry.kind == kStalledEntry) {
+  if (entry.tells_of_play()) {
     if (entry.output.empty()) note_frames(*known, named);
   } else if ((!entry.describes_feed() || entry.kind == kInputFaultEntry) &&
              entry.kind != kReceivedEntry && !is_excluded(known->standing)) {
@@ -476,7 +498,8 @@ std::optional<Receipt> ClusterView::Known::ask(LocalTime now) {
 
 void ClusterView::review_standing(Known& known) {
   const auto& exclusion = here_.roll.exclusion;
-  if (const auto excluded = exclusion ? exclusion(*known.summary) : std::nullopt) {
+  if (const auto excluded =
+          exclusion ? exclusion(*known.summary, known.is_planned) : std::nullopt) {
     set_standing(here_.date, known, *excluded);
   } else if (is_excluded(known.standing)) {
     // What it last said is from before it was sent away, so it is starting until it says more.
@@ -488,9 +511,29 @@ void ClusterView::review_standing(Known& known) {
     take_summary(known, std::move(summary));
   } else if (known.standing != Standing::kAnswering) {
     if (known.is_retired) set_standing(here_.date, known, Standing::kLeft);
+    // A new plan may take a moment longer to get here than to the host that it sends away.
+    if (known.is_planned && known.standing == Standing::kLeft &&
+        here_.now > known.heard_at + kTimeToAppear) {
+      set_standing(here_.date, known, Standing::kAbsent);
+    }
   } else if (const auto silence = silent_for(known)) {
     fall_silent(known, here_.date - *silence, known.was_heard);
   }
+}
+
+// A right begins and ends by the date, also while this process is frozen.
+UtcTime ClusterView::right_turned_at(const NodeSummary& edge) const {
+  const auto& has_right = here_.roll.has_right;
+  if (!has_right || frozen_for_ == 0s) return here_.date;
+  const bool has_it = has_right(edge.name, here_.date);
+  UtcTime before = here_.date - frozen_for_;
+  UtcTime after = here_.date;
+  if (has_right(edge.name, before) == has_it) return after;
+  while (after > before + 10ms) {
+    const UtcTime middle = before + (after - before) / 2;
+    (has_right(edge.name, middle) == has_it ? after : before) = middle;
+  }
+  return after;
 }
 
 void ClusterView::claim(Known& known, bool even_if_repeated) {
@@ -499,9 +542,10 @@ void ClusterView::claim(Known& known, bool even_if_repeated) {
   const std::string site = is_expected_to_play(known.standing) ? node.site() : "";
   const bool is_repeated = std::exchange(known.claimed, site) == site;
   if (is_repeated && !even_if_repeated) return;
+  const UtcTime since = right_turned_at(node);
   findings_.claims.push_back({.kind = std::string(site.empty() ? kExcludedEntry : kOwedEntry),
-                              .from = here_.date,
-                              .to = here_.date,
+                              .from = since,
+                              .to = since,
                               .subject = node.name,
                               .message = site,
                               .dating = here_.dating,
@@ -532,10 +576,12 @@ void ClusterView::watch_spare_relays() {
                                   .state = NodeState::kIdle});
       if (known == nullptr) continue;
       known->is_silent_spare = true;
-      set_standing(here_.date - (here_.now - relay.last_heard), *known, Standing::kSilent);
+      const bool was_linked = relay.last_heard != kLongAgo;
+      set_standing(here_.date - (here_.now - (was_linked ? relay.last_heard : thawed_at_)), *known,
+                   was_linked ? Standing::kSilent : Standing::kAbsent);
     } else if (!is_quiet && found != nodes_.end() &&
                std::exchange(found->second.is_silent_spare, false) &&
-               found->second.standing == Standing::kSilent) {
+               is_unheard(found->second.standing)) {
       set_standing(here_.date, found->second, Standing::kLeft);
     }
   }

@@ -25,7 +25,8 @@ inline constexpr size_t kMaxViewedNodes = 10'000;
 /// so another thread may use it. Any part may be left empty.
 struct Roll {
   /// Whether a node is revoked, or has no right to the feed.
-  std::function<std::optional<Standing>(const NodeSummary&)> exclusion;
+  std::function<std::optional<Standing>(const NodeSummary&, bool is_planned)> exclusion;
+  std::function<bool(std::string_view edge, UtcTime)> has_right;
   /// Whether an edge may be of the site that it names.
   std::function<bool(std::string_view edge, std::string_view site)> allows_site;
   /// Its hosts are those that should run.
@@ -34,11 +35,11 @@ struct Roll {
   Duration encoder_delay{};
 };
 
-/// A relay that a source has a link to, whether or not it has the feed.
+/// A relay that a source has a link to, whether or not it has the feed, or that the plan lists.
 struct LinkedRelay {
   std::string name;
   std::string region;
-  LocalTime last_heard{};
+  LocalTime last_heard = kLongAgo;
 };
 
 /// Where the node stands as it collects.
@@ -61,6 +62,9 @@ struct Viewpoint {
   [[nodiscard]] bool leads() const { return leader == self; }
 };
 
+/// Whether no sum can overflow by it, it fits in a page of the log, and its node may say it.
+bool is_fit_to_keep(const NodeEntry& named);
+
 class ClusterView {
  public:
   /// What a turn's reports and the passing time have brought about.
@@ -81,6 +85,9 @@ class ClusterView {
   const NodeSummary* take_report(const NodeReport& report);
   /// Call it once every entry that the node had made by this report has been taken.
   void note_complete(const NodeReport& report);
+  /// For an edge that tells its entries after it has closed the feed. Returns the site that they
+  /// count for, unless it is revoked or there is no room.
+  std::optional<std::string> admit_late(NodeSummary edge);
   /// Whether a node that take_report() has seen may tell one more entry now.
   bool has_room_for_entry(NodeId node);
   /// Takes each entry once, and dates one that has no date. Returns whether it is fit to be kept.
@@ -177,6 +184,7 @@ class ClusterView {
   void set_standing(UtcTime date, Known& known, Standing standing);
   void fall_silent(Known& known, UtcTime since, bool was_heard);
   void review_standing(Known& known);
+  [[nodiscard]] UtcTime right_turned_at(const NodeSummary& edge) const;
   void claim(Known& known, bool even_if_repeated);
   void call_roll();
   void watch_spare_relays();
@@ -195,8 +203,10 @@ class ClusterView {
   std::map<std::string, Site> sites_;
   /// By name: when the key expires, and when that was last told.
   std::map<std::string, std::pair<UtcTime, LocalTime>> expiring_;
-  /// When this process last ran again after a freeze.
+  /// When this process started, or last ran again after a freeze.
   LocalTime thawed_at_ = kLongAgo;
+  /// Just before this turn.
+  Duration frozen_for_{};
   LiveAccount account_;
   Findings findings_;
   bool has_started_ = false;

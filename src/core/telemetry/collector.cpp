@@ -9,6 +9,7 @@ namespace {
 /// For each tick. The leader takes only 100 messages a second from any node, reports included.
 constexpr size_t kPagesFromLeader = 40;
 constexpr size_t kPagesToLeader = 4;
+constexpr size_t kPagesOfThePast = 4;
 /// News goes twice while there is little, or each loss would leave a standby's wall a report
 /// behind.
 constexpr size_t kMostRepeated = 16;
@@ -17,6 +18,8 @@ constexpr size_t kMostRepeated = 16;
 constexpr size_t kMostReceipts = 200;
 constexpr size_t kMostNews = 60;
 constexpr size_t kMostCertificates = 30;
+/// More than a log holds. To forget one costs only a second line on disk.
+constexpr size_t kMostPastEntries = 400'000;
 
 template <class Message>
 std::optional<Message> read(TelemetryMessage type, ByteView message) {
@@ -77,6 +80,7 @@ Harvest Collector::collect(Inbox inbox) {
       take_from_leader(bytes);
     }
   }
+  for (Parcel& parcel : inbox.parcels) take_parcel(std::move(parcel));
   ClusterView::Findings findings = view_.end_turn();
   const std::vector<Silence> silences = std::move(findings.silences);
   act_on(std::move(findings), inbox.own.summary.name);
@@ -112,6 +116,39 @@ void Collector::take_from_node(const Sender& sender, ByteView message) {
   }
 }
 
+void Collector::take_parcel(Parcel parcel) {
+  const Viewpoint& here = view_.viewpoint();
+  if (!credentials_ || here.date <= UtcTime{}) return;
+  auto opened = open_parcel<LateEntries>(parcel.bytes, Role::kEdge, credentials_->authority);
+  if (!opened) return;
+  auto& [signer, late] = *opened;
+  const NodeSummary node{.name = late.node, .given_site = late.site, .key_issued = signer.issued};
+  if (late.feed != here.feed || key_name(late.node) != signer.name || !is_valid(node)) return;
+  const std::optional<std::string> site = view_.admit_late(node);
+  if (!site) return;
+  take_entries({.node = late.node, .site = *site, .boot = late.boot, .number = late.first},
+               std::move(late.entries));
+  const NodeId id = node_id(late.node);
+  const Receipt receipt{.node = id,
+                        .boot = late.boot,
+                        .next_entry = arrived_.first_lacking(id, late.boot, late.oldest),
+                        .first_unstored = stored_.first_lacking(id, late.boot, late.oldest)};
+  parcel.bytes = sign_parcel(*credentials_, LateReceipt{receipt});
+  harvest_.errands.emplace_back(std::move(parcel));
+}
+
+void Collector::take_entries(NodeEntry named, std::vector<Entry> entries) {
+  const NodeId id = node_id(named.node);
+  for (Entry& entry : entries) {
+    if (arrived_.first_lacking(id, named.boot, named.number) == named.number) {
+      if (id != view_.viewpoint().self && (disk_is_behind_ || !view_.has_room_for_entry(id))) break;
+      named.entry = std::move(entry);
+      keep(named, log_.id());
+    }
+    ++named.number;
+  }
+}
+
 void Collector::take_from_leader(ByteView message) {
   const Viewpoint& here = view_.viewpoint();
   if (!here.leader || here.leads()) return;
@@ -132,12 +169,15 @@ void Collector::take_from_source(NodeId source, ByteView message) {
   const Viewpoint& here = view_.viewpoint();
   if (const auto state = read<LogState>(TelemetryMessage::kLogState, message)) {
     std::vector<Bytes> pages;
-    log_.take_state(here.now, source, *state, pages);
+    (state->age == LogAge::kPast ? past_ : log_).take_state(here.now, source, *state, pages);
     for (Bytes& page : pages) {
       send(here.leads() ? std::optional(source) : std::nullopt, std::move(page));
     }
   } else if (auto page = read<LogPage>(TelemetryMessage::kLogPage, message)) {
     const LogId origin = page->log;
+    for (NodeEntry& named : past_.take_page(source, *page)) {
+      if (are_valid(named.node, named.site, named.role)) keep_past(std::move(named), origin);
+    }
     for (NodeEntry& named : log_.take_page(source, *std::move(page))) {
       if (are_valid(named.node, named.site, named.role)) keep(std::move(named), origin);
     }
@@ -148,19 +188,12 @@ std::optional<std::uint64_t> Collector::take_report(NodeReport& report) {
   const NodeSummary* node = view_.take_report(report);
   if (node == nullptr) return std::nullopt;
   const NodeId id = node_id(node->name);
-  NodeEntry named{.node = node->name,
-                  .site = node->site(),
-                  .role = node->role,
-                  .boot = report.boot,
-                  .number = report.first_entry};
-  for (Entry& entry : std::exchange(report.entries, {})) {
-    if (arrived_.first_lacking(id, report.boot, named.number) == named.number) {
-      if (id != view_.viewpoint().self && (disk_is_behind_ || !view_.has_room_for_entry(id))) break;
-      named.entry = std::move(entry);
-      keep(named, log_.id());
-    }
-    ++named.number;
-  }
+  take_entries({.node = node->name,
+                .site = node->site(),
+                .role = node->role,
+                .boot = report.boot,
+                .number = report.first_entry},
+               std::exchange(report.entries, {}));
   const std::uint64_t lacking = arrived_.first_lacking(id, report.boot, report.oldest_entry);
   if (lacking >= report.entries_made) view_.note_complete(report);
   return lacking;
@@ -193,6 +226,25 @@ void Collector::keep(NodeEntry named, LogId origin) {
   harvest_.entries.push_back(std::move(named));
 }
 
+void Collector::recall(const std::vector<NodeEntry>& stored) {
+  has_past_ = true;
+  for (const NodeEntry& named : stored) {
+    if (in_past_.emplace(node_id(named.node), named.boot, named.number).second)
+      past_.append(named, past_.id());
+  }
+}
+
+void Collector::keep_past(NodeEntry named, LogId origin) {
+  const NodeId id = node_id(named.node);
+  if (in_past_.size() >= kMostPastEntries) in_past_.clear();
+  if (!is_fit_to_keep(named) || !in_past_.emplace(id, named.boot, named.number).second) return;
+  past_.append(named, origin);
+  if (arrived_.first_lacking(id, named.boot, named.number) != named.number) return;
+  unstored_.emplace_back(id, named.boot, named.number);
+  named.feed = view_.viewpoint().feed;
+  harvest_.entries.push_back(std::move(named));
+}
+
 void Collector::act_on(ClusterView::Findings findings, const std::string& name) {
   for (const Receipt& request : findings.requests) {
     send(request.node, encode(TelemetryMessage::kReceipt, request));
@@ -208,6 +260,22 @@ void Collector::act_on(ClusterView::Findings findings, const std::string& name) 
   }
 }
 
+void Collector::tell_state(NodeId source, size_t most_pages) {
+  const Viewpoint& here = view_.viewpoint();
+  const auto to = here.leads() ? std::optional(source) : std::nullopt;
+  // Without the date, it could not place what it copied.
+  if (here.date <= UtcTime{} || disk_is_behind_) most_pages = 0;
+  if (const auto state = log_.state_for(here.now, source, most_pages)) {
+    most_pages -= state->wanted.size();
+    send(to, encode(TelemetryMessage::kLogState, *state));
+  }
+  if (!std::exchange(wants_past_, true)) harvest_.wants_past = true;
+  if (!has_past_ || (in_past_.empty() && past_.others(here.now).empty())) return;
+  if (const auto state = past_.state_for(here.now, source, std::min(most_pages, kPagesOfThePast))) {
+    send(to, encode(TelemetryMessage::kLogState, *state));
+  }
+}
+
 void Collector::tell_sources(const std::vector<Silence>& silences,
                              const std::vector<Certificate>& certificates) {
   const Viewpoint& here = view_.viewpoint();
@@ -219,14 +287,7 @@ void Collector::tell_sources(const std::vector<Silence>& silences,
       std::back_inserter(news));
   const std::vector<Certificate> introduced = certificates_.take(kMostCertificates);
   if (here.role != Role::kSource || !here.leader) return;
-  const auto tell_state = [&](NodeId source, std::optional<NodeId> to, size_t most_pages) {
-    // Without the date, it could not place what it copied.
-    const bool can_take = here.date > UtcTime{} && !disk_is_behind_;
-    if (auto state = log_.state_for(here.now, source, can_take ? most_pages : 0)) {
-      send(to, encode(TelemetryMessage::kLogState, *state));
-    }
-  };
-  if (!here.leads()) return tell_state(*here.leader, std::nullopt, kPagesFromLeader);
+  if (!here.leads()) return tell_state(*here.leader, kPagesFromLeader);
 
   const std::vector<NodeId> sources = log_.others(here.now);
   if (sources.empty()) return;
@@ -236,7 +297,7 @@ void Collector::tell_sources(const std::vector<Silence>& silences,
   write_lists(TelemetryMessage::kCertificates, introduced, messages);
   for (const NodeId source : sources) {
     for (const Bytes& message : messages) send(source, message);
-    tell_state(source, source, kPagesToLeader);
+    tell_state(source, kPagesToLeader);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "core/link/router.h"
 #include "core/telemetry/cluster_view.h"
 #include "core/telemetry/entry_numbers.h"
+#include "core/telemetry/leftovers.h"
 #include "core/telemetry/newest_queue.h"
 #include "core/telemetry/shared_log.h"
 #include "core/tree/route_seal.h"
@@ -34,6 +35,7 @@ struct Inbox {
   Viewpoint viewpoint;
   NodeReport own;
   std::vector<Message> messages;
+  std::vector<Parcel> parcels;
   /// At the leader, of some of the senders.
   std::vector<Certificate> certificates;
   /// A source's own, when they are new.
@@ -41,34 +43,44 @@ struct Inbox {
   Disk disk;
 };
 
-/// A message to send, or the keys for a node that will report to this source if it comes to lead.
-using Errand = std::variant<Outgoing, RouteSealer>;
+/// Something to send, or the keys for a node that will report to this source if it comes to lead.
+using Errand = std::variant<Outgoing, Parcel, RouteSealer>;
 
 /// What comes of one Inbox.
 struct Harvest {
   std::vector<Errand> errands;
   /// For the record, each once: the node's own entries, and at a source every other node's too.
   std::vector<NodeEntry> entries;
+  /// Set once, when a source first meets another. Answer it with Collector::recall().
+  bool wants_past = false;
 };
 
 class Collector {
  public:
   /// `seed` must differ from one start of the node to the next.
-  explicit Collector(std::uint64_t seed) : log_(static_cast<LogId>(Random(seed).next()) | 1U) {}
+  explicit Collector(std::uint64_t seed)
+      : log_(static_cast<LogId>(Random(seed).next()) | 1U), past_(log_.id() ^ 2U, LogAge::kPast) {}
 
   Harvest collect(Inbox inbox);
+  /// Takes the newest entries of the feed that are on this source's disk, the oldest first.
+  void recall(const std::vector<NodeEntry>& stored);
   /// As of the last collect().
   ClusterSnapshot snapshot() { return view_.snapshot(); }
 
  private:
   void take_from_node(const Sender& sender, ByteView message);
+  void take_parcel(Parcel parcel);
   void take_from_leader(ByteView message);
   void take_from_source(NodeId source, ByteView message);
   /// Returns the first entry that is lacking, if the report was taken.
   std::optional<std::uint64_t> take_report(NodeReport& report);
+  /// Takes entries that are numbered from that of `named`, as far as there is room.
+  void take_entries(NodeEntry named, std::vector<Entry> entries);
   void prepare_keys(const Certificate& node);
   void send(std::optional<NodeId> to, Bytes message);
   void keep(NodeEntry named, LogId origin);
+  void keep_past(NodeEntry named, LogId origin);
+  void tell_state(NodeId source, size_t most_pages);
   void act_on(ClusterView::Findings findings, const std::string& name);
   void tell_sources(const std::vector<Silence>& silences,
                     const std::vector<Certificate>& certificates);
@@ -81,6 +93,13 @@ class Collector {
   std::deque<std::tuple<NodeId, std::uint32_t, std::uint64_t>> unstored_;
   bool disk_is_behind_ = false;
   SharedLog log_;
+  /// What the sources had on disk from earlier starts. It is only for their records: it may name
+  /// nodes that are long gone, and it must not hold up the news.
+  SharedLog past_;
+  /// The names of its entries. EntryNumbers would guess at so many boots and holes.
+  std::set<std::tuple<NodeId, std::uint32_t, std::uint64_t>> in_past_;
+  bool wants_past_ = false;
+  bool has_past_ = false;
   /// The entries that the collector makes count as those of a boot that has the log's id.
   std::uint64_t claims_made_ = 0;
 

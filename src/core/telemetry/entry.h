@@ -24,6 +24,9 @@ inline constexpr std::string_view kGapEntry = "gap";
 /// An edge had nothing to play from `from` until `to`. `frames` is a guess by the time, which
 /// stands only if the edge never played again.
 inline constexpr std::string_view kStalledEntry = "stalled";
+/// An edge that has yet to play heard from `from` until `to` that the source had no input. It
+/// counts as a stall where the feed was owed.
+inline constexpr std::string_view kWaitingEntry = "waiting";
 /// From `from` until `to` an edge had `bytes` and `least_spare`.
 inline constexpr std::string_view kReceivedEntry = "received";
 /// The leading source had input from `from` until `to`.
@@ -32,6 +35,11 @@ inline constexpr std::string_view kOnAirEntry = "on_air";
 inline constexpr std::string_view kNoInputEntry = "no_input";
 /// It had none, as the operator had announced.
 inline constexpr std::string_view kOffAirEntry = "off_air";
+/// No source led from `from` until `to`, and the feed was off air but for what was due. Frame
+/// numbers that pass over this time stand for no frames.
+inline constexpr std::string_view kRestedEntry = "rested";
+/// The plan had a match from `from` until `to`, which began while no source led.
+inline constexpr std::string_view kDueEntry = "due";
 
 /// The stream that it was given had the faults in `message`, which need not have cost a frame.
 inline constexpr std::string_view kInputFaultEntry = "input_fault";
@@ -48,6 +56,7 @@ inline constexpr std::string_view kReadmittedEntry = "readmitted";
 
 /// No entry of played frames crosses a multiple of this in UTC.
 inline constexpr Duration kEntryPeriod = 10s;
+inline constexpr Duration kLongestEntry = 14 * 24h;
 inline constexpr size_t kMaxHoles = 64;
 
 /// Each leader labels frames with its own host's date, which may be wrong or be stepped. Feed time
@@ -115,6 +124,9 @@ struct Entry {
   }
 
   [[nodiscard]] bool counts_frames() const { return kind == kPlayedEntry || kind == kGapEntry; }
+  [[nodiscard]] bool tells_of_play() const {
+    return counts_frames() || kind == kStalledEntry || kind == kWaitingEntry;
+  }
   [[nodiscard]] bool says_who_is_owed() const {
     return kind == kExcludedEntry || kind == kOwedEntry || kind == kReadmittedEntry ||
            kind == kRollCallEntry;
@@ -122,7 +134,8 @@ struct Entry {
   /// Only a source can say these.
   [[nodiscard]] bool describes_feed() const {
     return kind == kOnAirEntry || kind == kNoInputEntry || kind == kOffAirEntry ||
-           kind == kInputFaultEntry || says_who_is_owed();
+           kind == kRestedEntry || kind == kDueEntry || kind == kInputFaultEntry ||
+           says_who_is_owed();
   }
   /// A gap of frames that no source had, so that somebody estimated how many there were.
   [[nodiscard]] bool is_guess() const {

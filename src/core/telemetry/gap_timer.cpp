@@ -31,6 +31,11 @@ bool is_other_rate(Duration one, Duration other) {
 
 }  // namespace
 
+bool is_unheard(std::string_view cause) {
+  return cause == to_string(Cause::kSourceSilent) || cause == to_string(Cause::kCutOff) ||
+         cause == to_string(Cause::kUnlocked);
+}
+
 void GapTimer::note_missed(LocalTime now, Entry gap) {
   if (gap_.undated.empty()) gap_.undated_since = now;
   gap_.undated.push_back(std::move(gap));
@@ -49,7 +54,10 @@ void GapTimer::note_stall(LocalTime now, Duration latency, std::string cause) {
     }
     gap_.input_stopped_at = from;
   }
-  gap_.stalls.push_back({std::move(cause), from});
+  const bool is_due_back =
+      is_unheard(cause) && !gap_.stalls.empty() &&
+      (gap_.stalls.back().is_due_back || gap_.stalls.back().cause == to_string(Cause::kOffAir));
+  gap_.stalls.push_back({std::move(cause), from, is_due_back});
 }
 
 void GapTimer::note_played(LocalTime not_before, LocalTime now, const PlayedFrame& frame) {
@@ -131,8 +139,13 @@ void GapTimer::tell_stalls(UtcTime until) {
     const bool is_over = gap_.stalls.size() > 1 && gap_.stalls[1].from <= until;
     const Span span{stall.from, is_over ? std::max(stall.from, gap_.stalls[1].from) : until};
     if (stall.cause != to_string(Cause::kOffAir)) {
-      Entry& told = finished_.emplace_back(timed(kStalledEntry, stall.cause, span));
-      if (gap_.input_stopped_at && told.from >= *gap_.input_stopped_at) {
+      Entry& told =
+          finished_.emplace_back(timed(kStalledEntry, stall.cause, span, span.to - span.from));
+      if (stall.is_due_back) {
+        std::vector<Entry>& again = gap_.blind_again;
+        if (again.empty() || again.back().to != told.from) again.push_back(told);
+        again.back().to = told.to;
+      } else if (gap_.input_stopped_at && told.from >= *gap_.input_stopped_at) {
         told.frames = 0;
       } else {
         if (!gap_.blind) gap_.blind = told;
@@ -159,17 +172,18 @@ void GapTimer::count(UtcTime until, Duration room) {
   room -= frame_time() * static_cast<std::int64_t>(gap_.counted);
   const Duration made = std::clamp<Duration>(
       room, 0s, std::clamp(gap_.input_stopped_at.value_or(until), span.from, span.to) - span.from);
+  std::vector<Entry> again = std::exchange(gap_.blind_again, {});
+  const Duration all_made = made + turn_into_gaps(again, room - made);
+  if (!blind && !again.empty()) span.to = std::clamp(again.front().from, span.from, span.to);
   const bool had_stopped =
       gap_.input_stopped_at && !std::ranges::all_of(gap_.undated, &Entry::was_lost_in_transit);
-  const bool has_too_many =
-      are_guesses(gap_.undated) && numbered > (had_stopped ? made : room) + kDoubt + numbered / 100;
-  if (has_too_many || (blind && !numbers_fill(made))) {
-    Entry gap = timed(kGapEntry, (has_too_many ? gap_.undated.front() : *blind).subject, span);
-    gap.frames = (made + frame_time() / 2) / frame_time();
-    gap_.counted += gap.frames;
-    gap_.counted_until = span.to;
-    gap_.undated.clear();
-    if (gap.frames > 0) finished_.push_back(std::move(gap));
+  const bool has_too_many = are_guesses(gap_.undated) &&
+                            numbered > (had_stopped ? all_made : room) + kDoubt + numbered / 100;
+  if (has_too_many || ((blind || !again.empty()) && !numbers_fill(all_made))) {
+    const std::string cause =
+        has_too_many ? gap_.undated.front().subject : blind.value_or(Entry{}).subject;
+    again.insert(again.begin(), timed(kGapEntry, cause, span, made));
+    count_by_time(std::move(again));
   } else if (numbers_fill(until - gap_.counted_until)) {
     spread_numbers({gap_.counted_until, until});
   } else if (!blind && due_at(gap_.undated_since) + kLag < until) {
@@ -177,6 +191,25 @@ void GapTimer::count(UtcTime until, Duration room) {
     spread_numbers({gap_.counted_until, gap_.counted_until + numbered});
   } else {
     spread_numbers(blind && span.to - span.from >= numbered ? span : Span{until - numbered, until});
+  }
+}
+
+Duration GapTimer::turn_into_gaps(std::vector<Entry>& stalls, Duration room) const {
+  Duration made{};
+  for (Entry& stall : stalls) {
+    const Duration time = std::clamp<Duration>(room - made, 0s, stall.to - stall.from);
+    made += time;
+    stall = timed(kGapEntry, stall.subject, {stall.from, stall.to}, time);
+  }
+  return made;
+}
+
+void GapTimer::count_by_time(std::vector<Entry> gaps) {
+  gap_.undated.clear();
+  for (Entry& gap : gaps) {
+    gap_.counted += gap.frames;
+    gap_.counted_until = gap.to;
+    if (gap.frames > 0) finished_.push_back(std::move(gap));
   }
 }
 
@@ -197,17 +230,17 @@ void GapTimer::spread_numbers(Span span) {
   }
 }
 
-Entry GapTimer::timed(std::string_view kind, const std::string& cause, Span span) const {
-  return {
-      .kind = std::string(kind),
-      .from = span.from,
-      .to = span.to,
-      .severity = Severity::kWarning,
-      .subject = cause,
-      .epoch = last_->frame.label.epoch,
-      .frames = static_cast<std::uint64_t>((span.to - span.from + frame_time() / 2) / frame_time()),
-      .timed = true,
-      .dating = {.offset = date_offset_of(last_->frame.label)}};
+Entry GapTimer::timed(std::string_view kind, const std::string& cause, Span span,
+                      Duration made) const {
+  return {.kind = std::string(kind),
+          .from = span.from,
+          .to = span.to,
+          .severity = Severity::kWarning,
+          .subject = cause,
+          .epoch = last_->frame.label.epoch,
+          .frames = static_cast<std::uint64_t>((made + frame_time() / 2) / frame_time()),
+          .timed = true,
+          .dating = {.offset = date_offset_of(last_->frame.label)}};
 }
 
 Duration GapTimer::numbered_time() const {

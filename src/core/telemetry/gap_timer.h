@@ -6,7 +6,8 @@
 // Its numbers are the count, unless both the time that passed and the stream's own time stamps show
 // that the encoder made more. Numbers for frames that no source had are only its guess, so they
 // may also be too many. An input that had stopped is not guessed to have started again,
-// unless the source has found that its pictures were lost on the way.
+// unless the source has found that its pictures were lost on the way, or its time off air has ended
+// unheard.
 #pragma once
 
 #include <deque>
@@ -26,6 +27,9 @@ struct PlayedFrame {
   std::optional<ts::Ticks> stamp;
 };
 
+/// With these causes an edge cannot tell whether there is anything to play.
+bool is_unheard(std::string_view cause);
+
 /// Gives an edge's gaps their times and counts, and tells of its stalls.
 class GapTimer {
  public:
@@ -40,6 +44,7 @@ class GapTimer {
   void advance(LocalTime now, UtcTime due);
   void close(LocalTime now);
 
+  [[nodiscard]] bool has_played() const { return last_.has_value(); }
   [[nodiscard]] bool is_stalled() const { return !gap_.stalls.empty(); }
   /// Gaps and stalls, each kind in order.
   std::vector<Entry> take() { return std::exchange(finished_, {}); }
@@ -53,6 +58,8 @@ class GapTimer {
   struct Stall {
     std::string cause;
     UtcTime from;
+    /// It follows a time off air, and the edge cannot hear whether the input is back.
+    bool is_due_back = false;
   };
   /// All times are on the date of the last frame played.
   struct OpenGap {
@@ -66,6 +73,8 @@ class GapTimer {
     /// The stalled time in which the encoder may have made frames.
     std::optional<Entry> blind;
     std::optional<UtcTime> input_stopped_at;
+    /// The like after that, each from when the feed was due back on air.
+    std::vector<Entry> blind_again;
   };
 
   /// The mean length of some frames.
@@ -80,9 +89,15 @@ class GapTimer {
   void tell_stalls(UtcTime until);
   /// `room` is how much of the stream there can be between the last frame played and `until`.
   void count(UtcTime until, Duration room);
+  /// Returns how long their frames last, which is no more than `room`.
+  Duration turn_into_gaps(std::vector<Entry>& stalls, Duration room) const;
+  /// These take the place of the numbers.
+  void count_by_time(std::vector<Entry> gaps);
   void spread_numbers(Span span);
   [[nodiscard]] Duration room_before(const PlayedFrame& frame, Duration waited) const;
-  [[nodiscard]] Entry timed(std::string_view kind, const std::string& cause, Span span) const;
+  /// With as many frames as last for `made`.
+  [[nodiscard]] Entry timed(std::string_view kind, const std::string& cause, Span span,
+                            Duration made) const;
   [[nodiscard]] Duration numbered_time() const;
   [[nodiscard]] UtcTime due_at(LocalTime now) const;
   [[nodiscard]] UtcTime gap_start() const;

@@ -80,7 +80,7 @@ void LiveAccount::advance(UtcTime due, Dating dating, size_t history_limit) {
 }
 
 void LiveAccount::add(const NodeEntry& named, bool is_own) {
-  const bool tells_frames = named.entry.counts_frames() || named.entry.kind == kStalledEntry;
+  const bool tells_frames = named.entry.tells_of_play();
   if (!named.entry.output.empty() || (!tells_frames && !named.entry.describes_feed())) return;
   Entry entry = named.entry;
   entry.shift(entry.dating.step_to(steady_));
@@ -115,7 +115,9 @@ void LiveAccount::add_from_source(const Entry& entry) {
     return;
   }
   feed_.add_from_source(entry, kAllTime);
-  for (auto* spells : {&feed_.on_air, &feed_.no_input, &feed_.off_air}) keep_newest(*spells);
+  for (auto* spells :
+       {&feed_.on_air, &feed_.no_input, &feed_.off_air, &feed_.rested, &feed_.expected})
+    keep_newest(*spells);
   if (entry.kind == kOnAirEntry) {
     since_ = std::min(since_.value_or(entry.from), entry.from);
     if (entry.frames > 0 && (frame_time_ == 0s || entry.to > entry.from + kEntryPeriod / 2)) {
@@ -153,7 +155,10 @@ void LiveAccount::forget(const std::string& site, const std::string& host) {
 
 // The leader's entry is taken to last until now, so that a dead site is counted as time passes.
 FeedRecord LiveAccount::owed() const {
-  FeedRecord feed{.on_air = feed_.on_air, .no_input = feed_.no_input, .off_air = feed_.off_air};
+  FeedRecord feed{.on_air = feed_.on_air,
+                  .no_input = feed_.no_input,
+                  .off_air = feed_.off_air,
+                  .rested = feed_.rested};
   if (air_) {
     Entry air = *air_;
     air.shift(air.dating.step_to(steady_));

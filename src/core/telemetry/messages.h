@@ -121,6 +121,9 @@ struct Silence {
 /// Tells one source's log from every other, and from its own before a restart.
 using LogId = std::uint32_t;
 
+/// Which of a source's two logs is meant: that of this start, or that of the earlier ones.
+enum class LogAge : std::uint8_t { kPresent, kPast };
+
 /// What one source's log holds, and what it wants of the other's.
 struct LogState {
   LogId log = 0;
@@ -129,9 +132,10 @@ struct LogState {
   std::uint64_t end = 0;
   LogId other_log = 0;
   std::vector<std::uint64_t> wanted;
+  LogAge age = LogAge::kPresent;
 
   static auto fields(auto& self) {
-    return std::tie(self.log, self.begin, self.end, self.other_log, self.wanted);
+    return std::tie(self.log, self.begin, self.end, self.other_log, self.wanted, self.age);
   }
 };
 

@@ -29,12 +29,6 @@ bool is_notable(const Event& event) {
          std::ranges::find(kGoodNews, event.name) != kGoodNews.end();
 }
 
-/// With these causes an edge cannot tell whether there is anything to play.
-bool is_unheard(std::string_view cause) {
-  return cause == to_string(Cause::kSourceSilent) || cause == to_string(Cause::kCutOff) ||
-         cause == to_string(Cause::kUnlocked);
-}
-
 std::string text_of(const Event& event, std::string_view key) {
   const auto* text = event.field<std::string>(key);
   return text != nullptr ? shorten(*text, kSubjectBytes) : "";
@@ -110,6 +104,7 @@ void OwnEntries::tick(LocalTime now, const NodeStatus& status,
     if (timelines_.size() > kMaxEpochs) timelines_.erase(timelines_.begin());
   }
   sort_in(now, status.latency);
+  note_waiting(status);
   now_ = now;
   take_deliveries(outputs);
   settle();
@@ -139,7 +134,9 @@ void OwnEntries::name_timeline(Entry& entry) const {
 void OwnEntries::sort_in(LocalTime now, Duration latency) {
   for (auto& item : std::exchange(unsorted_, {})) {
     if (const auto* frame = std::get_if<PlayedFrame>(&item)) {
-      gaps_.note_played(now_, now, *frame);
+      // The host may have been frozen since, so this tick's time says little of when it played.
+      const Duration ago = date_ ? *date_ - frame->label.capture_utc - latency : 0s;
+      gaps_.note_played(now_, now - std::clamp<Duration>(ago, 0s, now - now_), *frame);
       take_gaps();
       waiting_.emplace_back(Waiting{frame->label, now, open_outputs_});
     } else if (auto& entry = std::get<Entry>(item); entry.kind == kGapEntry) {
@@ -160,6 +157,24 @@ void OwnEntries::note_stall(LocalTime now, Duration latency) {
   stall_is_off_air_ = is_off_air_ && is_unheard(stall_cause_);
   gaps_.note_stall(now, latency,
                    stall_is_off_air_ ? std::string(to_string(Cause::kOffAir)) : stall_cause_);
+}
+
+// An edge that opens the feed for a late match has no frame to count a stall from.
+void OwnEntries::note_waiting(const NodeStatus& status) {
+  const bool waits = status.role == Role::kEdge && status.state == NodeState::kNoInput && date_ &&
+                     !gaps_.has_played();
+  const bool goes_on = waits && waited_ && *date_ >= waited_->to && *date_ < waited_->to + 1s;
+  if (goes_on) waited_->to = *date_;
+  if (waited_ && (!goes_on || waited_->to >= waited_->from + kEntryPeriod)) {
+    finished_.push_back(*std::exchange(waited_, {}));
+  }
+  if (!waits || waited_) return;
+  waited_ = {.kind = std::string(kWaitingEntry),
+             .from = *date_,
+             .to = *date_,
+             .subject = std::string(to_string(Cause::kNoInput)),
+             .timed = true,
+             .dating = dating_};
 }
 
 void OwnEntries::take_gaps() {
@@ -208,12 +223,12 @@ void OwnEntries::settle() {
       continue;
     }
     const Answers answers = answers_[waiting->frame.number];
-    if (answers.taken || open_outputs_ == 0) {
+    if (answers.taken || (open_outputs_ == 0 && !needs_output_)) {
       edge_.add_played(now_, waiting->frame, clock_error_);
       untaken_since_.reset();
     } else {
       untaken_since_ = untaken_since_.value_or(waiting->since);
-      const size_t outputs = std::clamp<size_t>(waiting->outputs, 1, outputs_.size());
+      const size_t outputs = std::min(std::max<size_t>(waiting->outputs, 1), outputs_.size());
       if (answers.drops < outputs && now_ < waiting->since + kLongestWait) return;
       edge_.add_gap(now_, gap_of(waiting->frame, kNoOutputTookIt));
     }
@@ -226,6 +241,7 @@ bool OwnEntries::delivers_nothing() const {
 }
 
 void OwnEntries::close() {
+  note_waiting({});
   gaps_.close(now_);
   take_gaps();
   // What an output still holds is neither played nor missed, so it stays unrecorded.

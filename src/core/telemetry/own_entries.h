@@ -24,13 +24,15 @@ class OwnEntries {
  public:
   void observe_frame(const Frame& frame);
   void observe(const Event& event);
-  /// `outputs` lists every output of the edge, even one with nothing new. An edge that has none is
-  /// judged by its playout alone.
+  /// `outputs` lists every output of the edge, even one with nothing new.
   void tick(LocalTime now, const NodeStatus& status,
             std::span<const OutputDeliveries> outputs = {});
   /// Whether the operator or the plan has the feed off air. Silence is then no stall, even if the
   /// source is not there to say so.
   void set_off_air(bool is_off_air) { is_off_air_ = is_off_air; }
+  /// Otherwise an edge without outputs is judged by its playout alone, as a simulated one must be.
+  void set_needs_output(bool needs_output) { needs_output_ = needs_output; }
+  void set_plan(std::shared_ptr<const Rights> plan) { air_.set_plan(std::move(plan)); }
   void set_encoder_delay(Duration delay) { air_.set_encoder_delay(delay); }
   /// Ends the edge's run of played frames early.
   void finish_played() { edge_.finish_played(); }
@@ -61,6 +63,7 @@ class OwnEntries {
 
   void sort_in(LocalTime now, Duration latency);
   void note_stall(LocalTime now, Duration latency);
+  void note_waiting(const NodeStatus& status);
   void take_gaps();
   void take_deliveries(std::span<const OutputDeliveries> outputs);
   void settle();
@@ -79,9 +82,12 @@ class OwnEntries {
   std::vector<std::variant<PlayedFrame, Entry>> unsorted_;
   GapTimer gaps_;
   bool is_off_air_ = false;
+  bool needs_output_ = false;
   /// Of the last stall: its cause as playout gave it, and whether it was taken as time off air.
   std::string stall_cause_;
   bool stall_is_off_air_ = false;
+  /// Until the first frame, the time without input that has not been told.
+  std::optional<Entry> waited_;
   std::deque<std::variant<Waiting, Entry>> waiting_;
   /// An output may have its say before playout has told of the frame.
   std::map<FrameNumber, Answers> answers_;

@@ -235,6 +235,25 @@ TEST_F(OwnEntriesTest, ASourceThatIsDownWhileTheFeedIsOffAirSpoilsNothing) {
   EXPECT_NEAR(to_seconds(stalled.to - stalled.from), 8, 0.5) << "but for the time on air";
 }
 
+TEST_F(OwnEntriesTest, ASourceThatStaysDownMissesEachMatchAndNoBreak) {
+  own_entries_.set_off_air(true);
+  play(100);
+  stall("no word from the source");
+  for (const bool is_off_air : {true, false, true, false}) {
+    own_entries_.set_off_air(is_off_air);
+    pass(10s);
+  }
+  report_gap(2000, "the source restarted or changed");
+  next_ += 2000;
+  play(100);
+  const std::vector<Entry> gaps = entries(kGapEntry);
+  ASSERT_EQ(gaps.size(), 2U);
+  // What plays as the second match begins was captured a latency before it.
+  EXPECT_NEAR(static_cast<double>(gaps[0].frames), 500, 10);
+  EXPECT_NEAR(static_cast<double>(gaps[1].frames), 500 - 60, 10);
+  EXPECT_NEAR(to_seconds(gaps[1].from - gaps[0].to), 10, 0.2);
+}
+
 TEST_F(OwnEntriesTest, AnOutageIsCountedAtTheRateOfItsOwnTime) {
   std::uint64_t expected = 0;
   for (const int before_the_cut : {250, 10, 0}) {
@@ -415,6 +434,52 @@ TEST_F(OwnEntriesTest, KeepsAFewOfAFloodOfWarningsAndNoChatter) {
     own_entries_.observe({Severity::kWarning, "trouble", "bad"});
   EXPECT_EQ(entries("trouble").size(), 12U);
   EXPECT_TRUE(entries("chatter").empty());
+}
+
+TEST_F(OwnEntriesTest, ASourceThatTakesTheLeadOffAirSaysHowLongNobodyLed) {
+  status_.input.emplace();
+  status_.date_offset = kKickOff.time_since_epoch();
+  for (const auto& [is_off_air, timeline] : {std::pair{false, 0}, {true, 1}, {true, 0}}) {
+    own_entries_.set_off_air(is_off_air);
+    status_.led_until = {FeedTime{-1h}, static_cast<TimelineId>(timeline)};
+    for (const bool leads : {false, true}) {
+      status_.leads = leads;
+      pass(1s);
+    }
+  }
+  const std::vector<Entry> rests = entries(kRestedEntry);
+  ASSERT_EQ(rests.size(), 1U);
+  EXPECT_EQ(rests[0].from, kKickOff - 1h);
+  EXPECT_EQ(rests[0].to, kKickOff + kLatency + 5s);
+}
+
+TEST_F(OwnEntriesTest, AnEdgeThatHasYetToPlaySaysHowLongThereWasNoInput) {
+  status_.state = NodeState::kNoInput;
+  pass(25s);
+  status_.state = NodeState::kLive;
+  play(10);
+  status_.state = NodeState::kNoInput;
+  pass(5s);
+  const Entry waited = whole_gap(kWaitingEntry);
+  EXPECT_EQ(waited.to - waited.from, 24900ms);
+}
+
+TEST_F(OwnEntriesTest, AnEdgeWithNoOutputPlaysNothing) {
+  own_entries_.set_needs_output(true);
+  play(100);
+  EXPECT_TRUE(own_entries_.delivers_nothing());
+  EXPECT_TRUE(entries(kPlayedEntry).empty());
+  EXPECT_EQ(whole_gap().frames, 100U);
+}
+
+TEST_F(OwnEntriesTest, AFreezeJustAfterAFrameIsDatedFromThatFrame) {
+  play(103);
+  elapsed_ += 10s;
+  report_gap(500, "this host woke too late");
+  pass(100ms);
+  const Entry gap = whole_gap();
+  EXPECT_EQ(gap.frames, 500U);
+  EXPECT_EQ(gap.to - gap.from, 10s);
 }
 
 TEST_F(OwnEntriesTest, ASourceIsOnAirOnlyWhileFramesCome) {

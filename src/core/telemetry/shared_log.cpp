@@ -73,7 +73,7 @@ std::vector<NodeEntry> SharedLog::take_page(NodeId source, LogPage page) {
 
 std::optional<LogState> SharedLog::state_for(LocalTime now, NodeId source, size_t most_pages) {
   Copy& copy = copies_[source];
-  LogState state{id_, begin_, end(), copy.log};
+  LogState state{id_, begin_, end(), copy.log, {}, age_};
   copy.asked_at.erase(copy.asked_at.begin(), copy.asked_at.lower_bound(copy.next));
   for (std::uint64_t page = copy.next;
        page < copy.end && page - copy.next < kWindow && state.wanted.size() < most_pages; ++page) {

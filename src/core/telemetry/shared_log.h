@@ -18,7 +18,7 @@ inline constexpr size_t kMaxLogBytes = size_t{16} << 20U;
 
 class SharedLog {
  public:
-  explicit SharedLog(LogId id) : id_(id) {}
+  explicit SharedLog(LogId id, LogAge age = LogAge::kPresent) : id_(id), age_(age) {}
 
   [[nodiscard]] LogId id() const { return id_; }
   /// `origin` is the log that it was copied from, or this one.
@@ -56,6 +56,7 @@ class SharedLog {
   [[nodiscard]] std::uint64_t end() const { return begin_ + pages_.size(); }
 
   LogId id_;
+  LogAge age_;
   std::deque<Page> pages_;
   std::uint64_t begin_ = 0;
   size_t bytes_ = 0;

@@ -37,12 +37,16 @@ bool is_without_input(NodeState state) {
 Roll roll_of(Host& host, const std::string& feed, LocalTime now) {
   const Control& control = host.control();
   auto exclusion = [feed, date = host.rights_date(now, feed), rights = control.rights_index(),
-                    revoked =
-                        control.revocations()](const NodeSummary& node) -> std::optional<Standing> {
+                    revoked = control.revocations(), plan = control.table()](
+                       const NodeSummary& node, bool is_planned) -> std::optional<Standing> {
     const NodeId id = node_id(key_name(node.name));
     if (const auto key = revoked->find(id);
         key != revoked->end() && node.key_issued <= key->second) {
-      return Standing::kRevoked;
+      // Its last key here need not be its newest, and a plan that lists it later expects it back.
+      const bool may_have_another = is_planned && plan &&
+                                    (node.key_issued == UtcTime{} ||
+                                     key->second <= std::max(plan->planned_at, plan->applied_at));
+      if (!may_have_another) return Standing::kRevoked;
     }
     if (node.role != Role::kEdge || rights->allows(id, feed, date)) return {};
     return Standing::kNoRight;
@@ -51,8 +55,15 @@ Roll roll_of(Host& host, const std::string& feed, LocalTime now) {
                                                                         std::string_view site) {
     return membership->allows_site(node, site_id(site));
   };
-  return {std::move(exclusion), std::move(allows_site), control.table(),
-          control.policy_for(feed, host.rights_date(now, feed)).off_air, host.encoder_delay(feed)};
+  auto has_right = [feed, rights = control.rights_index()](std::string_view edge, UtcTime date) {
+    return rights->allows(node_id(key_name(edge)), feed, date);
+  };
+  return {std::move(exclusion),
+          std::move(has_right),
+          std::move(allows_site),
+          control.table(),
+          control.policy_for(feed, host.rights_date(now, feed)).off_air,
+          host.encoder_delay(feed)};
 }
 
 }  // namespace
@@ -66,7 +77,11 @@ Lookups lookups_in(Host& host, Node& node) {
           [&host, &node](LocalTime now) { return roll_of(host, node.feed(), now); },
           &node.routes(),
           {},
-          [&host] { return host.links().peers(); }};
+          [&host] { return host.links().peers(); },
+          [&host, &node] { return host.take_parcels(node.feed()); },
+          [&host](LocalTime now, const Parcel& parcel) {
+            host.links().send(now, parcel.via, encode(HostMessage::kParcel, parcel));
+          }};
 }
 
 Telemetry::Telemetry(Router& router, StatusReader read_status, std::uint64_t seed,
@@ -76,7 +91,9 @@ Telemetry::Telemetry(Router& router, StatusReader read_status, std::uint64_t see
       hand_over_(std::move(hand_over)),
       lookups_(std::move(lookups)),
       random_(seed),
-      boot_(static_cast<std::uint32_t>(random_.next())) {}
+      boot_(static_cast<std::uint32_t>(random_.next())) {
+  own_entries_.set_needs_output(lookups_.take_deliveries != nullptr);
+}
 
 void Telemetry::tick(LocalTime now) {
   read_node(now);
@@ -100,6 +117,7 @@ void Telemetry::read_node(LocalTime now) {
   }
   roll_ = lookups_.roll ? lookups_.roll(now) : Roll{};
   own_entries_.set_off_air(roll_.is_off_air);
+  own_entries_.set_plan(roll_.plan);
   own_entries_.set_encoder_delay(roll_.encoder_delay);
   const bool delivered_nothing = own_entries_.delivers_nothing();
   own_entries_.tick(
@@ -166,6 +184,8 @@ void Telemetry::hand_over(LocalTime now) {
       inbox_.credentials = own;
     }
   }
+  if (status_.role == Role::kSource && lookups_.take_parcels)
+    inbox_.parcels = lookups_.take_parcels();
   const Certificate* leader = router_.leader();
   inbox_.viewpoint = {.now = now,
                       .date = status_.date.value_or(UtcTime{}),
@@ -207,6 +227,13 @@ void Telemetry::review_peers(LocalTime now) {
     if (status_.date && peer->certificate.expires < *status_.date + kKeyNotice &&
         !children_.contains(peer->id)) {
       expiring[peer->id] = &peer->certificate;
+    }
+  }
+  if (status_.role == Role::kSource && roll_.plan) {
+    for (const Rights::Host& host : roll_.plan->hosts) {
+      if (host.role == Role::kRelay &&
+          std::ranges::count(relays_, host.name, &LinkedRelay::name) == 0)
+        relays_.push_back({host.name, host.region});
     }
   }
   auto next = expiring.upper_bound(last_key_told_);
@@ -279,7 +306,9 @@ void Telemetry::handle_from_source(LocalTime now, ByteView message) {
 
 void Telemetry::run(LocalTime now, Errand errand) {
   const auto* outgoing = std::get_if<Outgoing>(&errand);
-  if (outgoing == nullptr) {
+  if (const auto* parcel = std::get_if<Parcel>(&errand)) {
+    lookups_.send_parcel(now, *parcel);
+  } else if (outgoing == nullptr) {
     lookups_.routes->prepare(std::get<RouteSealer>(std::move(errand)));
   } else if (outgoing->to) {
     router_.send_from_source(now, *outgoing->to, outgoing->message);

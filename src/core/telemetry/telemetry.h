@@ -28,6 +28,9 @@ struct Lookups {
   std::function<std::vector<OutputDeliveries>()> take_deliveries;
   /// All that the host has links to, whatever their feeds.
   std::function<std::vector<const Peer*>()> peers;
+  /// At a source.
+  std::function<std::vector<Parcel>()> take_parcels;
+  std::function<void(LocalTime, const Parcel&)> send_parcel;
 };
 
 /// The lookups that the host can answer, for one of its feeds.
@@ -54,6 +57,10 @@ class Telemetry : public NodeService {
   void set_viewers(std::uint32_t viewers) { viewers_ = viewers; }
   /// Closes the record and says goodbye, as the feed is about to close.
   void stop(LocalTime now, Farewell farewell = Farewell::kStopped);
+  /// After stop(): the entries that may not be on a source's disk.
+  [[nodiscard]] Leftover leftover() const {
+    return {status_.feed, status_.name, status_.site, boot_, first_kept_, kept_};
+  }
 
   /// As of the last tick.
   [[nodiscard]] const NodeStatus& status() const { return status_; }

@@ -31,6 +31,7 @@ class Cluster {
             inbox.credentials = Credentials{.authority = cluster.authority};
             Harvest harvest = collector->collect(std::move(inbox));
             std::ranges::move(harvest.entries, std::back_inserter(record));
+            if (harvest.wants_past) collector->recall(record);
             for (Errand& errand : harvest.errands) telemetry->run(cluster.now, std::move(errand));
           },
           Lookups{.last_heard = [this](NodeId peer) { return cluster.members_.at(peer).heard_at; },
@@ -95,7 +96,7 @@ class Cluster {
   }
 
   [[nodiscard]] Roll roll() const {
-    const auto exclusion = [name = revoked](const NodeSummary& node) {
+    const auto exclusion = [name = revoked](const NodeSummary& node, bool /*is_planned*/) {
       return node.name == name ? std::optional(Standing::kRevoked) : std::nullopt;
     };
     return {.exclusion = exclusion, .plan = plan};
@@ -661,6 +662,32 @@ TEST_F(TelemetryTest, ASourceThatWasAwayCatchesUpWhetherItFollowsOrLeads) {
   }
 }
 
+TEST_F(TelemetryTest, SourcesCatchUpOnWhatAnotherCollectedBeforeItsRestart) {
+  auto& backup = cluster_.add("backup", Role::kSource);
+  auto& third = cluster_.add("third", Role::kSource);
+  cluster_.hop_loss = 0.1;
+  std::multiset<FrameNumber> missed;
+  for (Cluster::Member* leader : {&main_, &backup}) {
+    for (Cluster::Member* source : {&main_, &backup, &third}) source->cut_off = source != leader;
+    cluster_.leader.name = leader->status.name;
+    missed.merge(miss_one_a_second(missed.size(), 100));
+    cluster_.run(40s);
+    leader->restart();
+  }
+  edge_.restart();
+  for (Cluster::Member* source : {&main_, &backup, &third}) source->cut_off = false;
+  cluster_.run(30s);
+  for (const Cluster::Member* source : {&main_, &backup, &third}) {
+    const auto told = source->gaps_of("edge");
+    EXPECT_EQ(std::set(told.begin(), told.end()), std::set(missed.begin(), missed.end()))
+        << source->status.name;
+  }
+  const size_t lines = main_.gaps_of("edge").size();
+  backup.restart();
+  cluster_.run(30s);
+  EXPECT_EQ(main_.gaps_of("edge").size(), lines) << "what it has is not written again";
+}
+
 TEST_F(TelemetryTest, WhatALeaderCouldNotStoreIsToldAgainAfterItsRestart) {
   auto missed = miss_one_a_second(0, 5);
   const size_t stored = main_.record.size();
@@ -714,6 +741,36 @@ TEST_F(TelemetryTest, ASiteThatNeverCameIsAbsentAndOwedItsFramesUntilThePlanDrop
   broadcast(10s, {&edge_});
   EXPECT_EQ(view(main_, "lima-1").standing, Standing::kLeft);
   EXPECT_LE(main_.snapshot().sites[1].tally.frames_unrecorded, 203U);
+}
+
+TEST_F(TelemetryTest, AnEdgeThatHasLeftIsAbsentOnceThePlanGivesItTheFeedAgain) {
+  cluster_.run(3s);
+  edge_.telemetry->stop(cluster_.now, Farewell::kLeft);
+  edge_.cut_off = true;
+  cluster_.run(20s);
+  EXPECT_EQ(view(main_, "edge").standing, Standing::kLeft);
+  cluster_.plan =
+      std::make_shared<Rights>(Rights{.hosts = {{"edge", Role::kEdge, "eu", "edge", {""}}}});
+  cluster_.run(1s);
+  EXPECT_EQ(view(main_, "edge").standing, Standing::kAbsent);
+}
+
+TEST_F(TelemetryTest, APlannedRelayWithNoLinkIsAbsentUntilItGreetsOrThePlanDropsIt) {
+  Rights plan{.hosts = {{"late", Role::kRelay}, {"dropped", Role::kRelay}}};
+  cluster_.plan = std::make_shared<Rights>(plan);
+  cluster_.run(6s);
+  EXPECT_EQ(main_.snapshot().nodes.size(), 2U) << "it has time to appear";
+  cluster_.run(6s);
+  for (const char* name : {"late", "dropped"})
+    EXPECT_EQ(view(main_, name).standing, Standing::kAbsent);
+  const Peer link{.certificate = {.name = "late", .role = Role::kRelay},
+                  .last_heard = cluster_.now};
+  main_.peers = {&link};
+  plan.hosts.pop_back();
+  cluster_.plan = std::make_shared<Rights>(plan);
+  cluster_.run(3s);
+  for (const char* name : {"late", "dropped"})
+    EXPECT_EQ(view(main_, name).standing, Standing::kLeft);
 }
 
 TEST_F(TelemetryTest, AKilledEdgeIsBlamedForItsTimeDownAndAtMostOneReportMore) {

@@ -1,0 +1,124 @@
+#!/usr/bin/env python3
+"""oslo has the right to one match, and rome to the feed. Both play every frame of the match. Their lines drop out for 600 ms, as the
+match's last frames play and oslo's right ends. No frame is lost by that.
+Right outcome: the source's `report --match` gives both sites what their decoders got.
+With the argument `disk`, there is no dropout, but the source's disk is full from before the match until 8 s after it, and the source
+restarts before it is mended. The manual says that edges keep their entries for it. That uses a tmpfs in a mount namespace of its own.
+With the argument `control`, there is no fault."""
+import os, sys
+if not os.environ.get("OWN_MOUNTS"):
+    os.environ["OWN_MOUNTS"] = "1"
+    os.execvp("unshare", ["unshare", "-m" if os.geteuid() == 0 else "-rm", sys.executable, "-B", *sys.argv])
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+CONTROL, FPS, nodes = "control" in sys.argv[1:], 30, {}
+
+
+def run(*words):
+    """Returns a command's exit code and what it printed."""
+    done = sp.run([BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT, text=True, timeout=40)
+    if VERBOSE:
+        print("$", *words, f"-> {done.returncode}\n{done.stdout[:1800]}", end="", flush=True)
+    return done.returncode, done.stdout
+
+
+def write(text):
+    os.makedirs("desk", exist_ok=True)
+    open("desk/cup.toml", "w").write(text)
+
+
+def file(host):
+    return f"hosts/{host}/node.toml"
+
+
+def install(*hosts):
+    for host in hosts:
+        shutil.copytree("desk/hosts/" + host, "hosts/" + host, dirs_exist_ok=True)
+
+
+def start(*hosts):
+    for host in hosts:
+        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
+
+
+def encode(feed, port=5000):
+    """Returns the list that the frames are noted in as they are sent."""
+    send, sent, zero = udp(port), [], time.time()
+
+    def go():
+        for t, data in feed:
+            time.sleep(max(0, zero + t - time.time()))
+            sent.extend(play([(t, data)], send))
+    threading.Thread(target=go, daemon=True).start()
+    return sent
+
+
+def got(sent, data, begins, ends):
+    """How many of the frames that were sent in that span are in `data`, and how many were sent."""
+    data, owed = bytes(data), [frame for t, frame in list(sent) if begins <= t < ends]
+    return sum(frame in data for frame in owed), len(owed)
+
+
+def date(moment):
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(moment))
+
+
+def until(moment):
+    time.sleep(max(0, moment - time.time()))
+
+
+def report(host, *words):
+    rows = json.loads(sh(f"'{BIN}' report {file(host)} --json {' '.join(words)}"))["sites"]
+    return {row["site"]: row for row in rows}
+
+
+PLAN = """name = "cup"
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+relay = { address = "127.0.0.1:7001", status.listen = 7081 }
+[edges]
+"""
+DISK = "disk" in sys.argv[1:]
+feed = frames(clip(85))
+# Entries end at each tenth second, so this match ends 7 s into one.
+ends = (int(time.time()) + 39) // 10 * 10 + 7
+begins = ends - 20
+write(PLAN + 'oslo = { listen = "127.0.0.1:7005", status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n'
+      'rome = { listen = "127.0.0.1:7006", status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }\n'
+      f'[matches.semi]\nfeeds = ["final"]\nfrom = {date(begins)}\nuntil = {date(ends)}\n'
+      '[[rights]]\nto = ["oslo"]\nmatches = ["semi"]\n[[rights]]\nto = ["rome"]\nfeeds = ["final"]\n')
+run("plan", "desk/cup.toml")
+install("source", "relay", "oslo", "rome")
+STATE = "hosts/source/node.state"
+if DISK:
+    os.mkdir(STATE)
+    sh("mount -t tmpfs -o size=1m,mode=700 none " + STATE)
+    atexit.register(sp.run, "umount -l " + STATE, shell=True)
+start("source", "relay", "oslo", "rome")
+sinks, sent = {"oslo": Sink(6000), "rome": Sink(6001)}, encode(feed)
+if DISK and not CONTROL:
+    until(begins - 2)
+    sp.run(f"cat /dev/zero > {STATE}/junk", shell=True, stderr=sp.DEVNULL)
+    until(ends + 8)
+    nodes["source"].terminate()
+    nodes["source"].wait()
+    os.remove(STATE + "/junk")
+    start("source")
+elif not CONTROL:
+    until(ends + 1.05)
+    firewall("udp dport { 7005, 7006 } drop", "udp sport { 7005, 7006 } drop")
+    until(ends + 1.65)
+    firewall()
+until(ends + 32)
+rows, good, words = report("source", "--match", "semi"), True, []
+for site, sink in sinks.items():
+    (have, owed), row = got(sent, sink.data, begins, ends), rows.get(site, {})
+    good = good and abs(row.get("frames_played", 0) - have) <= 5
+    words.append(f"{site} got {have} of {owed}, and is reported as " + (f"{row['frames_played']} played, {row['unrecorded_seconds']} s unrecorded, "
+                 f"{row['availability_percent']}% available" if row else "absent"))
+verdict(good, "; ".join(words))

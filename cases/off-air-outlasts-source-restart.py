@@ -1,0 +1,102 @@
+#!/usr/bin/env python3
+"""After a match the operator runs `off-air`, and stops the encoder and the source. For the next match the encoder is started first, and then the source.
+The plan has no matches, so off-air is to end after "30 s of a restarted input". 40 s later the encoder fails for 8 s.
+Right outcome: the wall is red meanwhile, and the report has those 8 s.
+With the argument `control`, the source runs all along."""
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+CONTROL, FPS, nodes = "control" in sys.argv[1:], 30, {}
+
+
+def run(*words):
+    """Returns a command's exit code and what it printed."""
+    done = sp.run([BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT, text=True, timeout=40)
+    if VERBOSE:
+        print("$", *words, f"-> {done.returncode}\n{done.stdout[:1800]}", end="", flush=True)
+    return done.returncode, done.stdout
+
+
+def write(text):
+    os.makedirs("desk", exist_ok=True)
+    open("desk/cup.toml", "w").write(text)
+
+
+def file(host):
+    return f"hosts/{host}/node.toml"
+
+
+def install(*hosts):
+    for host in hosts:
+        shutil.copytree("desk/hosts/" + host, "hosts/" + host, dirs_exist_ok=True)
+
+
+def start(*hosts):
+    for host in hosts:
+        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
+
+
+def encode(feed, port=5000):
+    """Returns the list that the frames are noted in as they are sent."""
+    send, sent, zero = udp(port), [], time.time()
+
+    def go():
+        for t, data in feed:
+            time.sleep(max(0, zero + t - time.time()))
+            sent.extend(play([(t, data)], send))
+    threading.Thread(target=go, daemon=True).start()
+    return sent
+
+
+def got(sent, data, begins, ends):
+    """How many of the frames that were sent in that span are in `data`, and how many were sent."""
+    data, owed = bytes(data), [frame for t, frame in list(sent) if begins <= t < ends]
+    return sum(frame in data for frame in owed), len(owed)
+
+
+def date(moment):
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(moment))
+
+
+def until(moment):
+    time.sleep(max(0, moment - time.time()))
+
+
+def report(host, *words):
+    rows = json.loads(sh(f"'{BIN}' report {file(host)} --json {' '.join(words)}"))["sites"]
+    return {row["site"]: row for row in rows}
+
+
+PLAN = """name = "cup"
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+relay = { address = "127.0.0.1:7001", status.listen = 7081 }
+[edges]
+"""
+feed = frames(clip(70))
+write(PLAN + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n')
+run("plan", "desk/cup.toml")
+install("source", "relay", "oslo")
+start("source", "relay", "oslo")
+sink = Sink(6000)
+play(feed[:8 * FPS], udp())
+run("off-air", file("source"))
+time.sleep(4)
+if not CONTROL:
+    nodes["source"].terminate()
+    nodes["source"].wait()
+time.sleep(2)
+zero, sent = time.time(), encode(feed[:44 * FPS] + feed[52 * FPS:])
+if not CONTROL:
+    later(2, lambda: start("source"))
+until(zero + 50)
+wall = json.loads(run("status", file("source"), "--json")[1])
+until(zero + 80)
+row = report("source", "--from", date(zero + 42), "--to", date(zero + 56))["oslo"]
+told = row["frames_missed"] / FPS + row["no_input_seconds"] + row["unrecorded_seconds"]
+verdict(wall["severity"] == "error" and told > 7, f"6 s into the failure the wall says {wall['headline']!r} ({wall['severity']}); of its 8 s the report has "
+        f"{told:.1f} s, with {row['frames_played']} played and {len(row['gaps'])} gaps")

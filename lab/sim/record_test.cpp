@@ -1,0 +1,108 @@
+// The as-run report against the decoders' own counts, under random faults, rights, breaks and
+// restarts. LOCKSTEP_SEEDS=FIRST-LAST tries other worlds.
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "app/ops/as_run.h"
+#include "app/ops/as_run_line.h"
+#include "lab/sim/test_seeds.h"
+#include "lab/sim/test_tournament.h"
+
+namespace lockstep::lab {
+namespace {
+
+/// A gap's ends, or a right's, are placed to within this.
+constexpr double kDoubtOfEachEvent = 0.25;
+
+double frames_in(Duration time) { return time / (1.0 * Tournament::kFrameTime); }
+
+std::vector<SiteReport> report_of(const Tournament& world, std::span<const Role> roles,
+                                  std::string_view only = {}) {
+  AsRun as_run(world.span().from, world.span().to);
+  for (const Tournament::Machine& machine : world.machines()) {
+    if (std::ranges::count(roles, machine.role) == 0 || (!only.empty() && machine.name != only))
+      continue;
+    for (const NodeEntry& named : machine.disk.as_run.value()) {
+      as_run.add(parse_as_run_line(as_run_line(named)).value(), named.node == machine.name);
+    }
+  }
+  return as_run.sites(world.span().to + 1h);
+}
+
+void expect_true(const Tournament& world, const std::vector<SiteReport>& reports,
+                 std::string_view whose) {
+  EXPECT_EQ(reports.size(), Tournament::kSites.size()) << whose;
+  for (const SiteReport& report : reports) {
+    const Tournament::Count truth = world.count(report.site);
+    const Account& account = report.account;
+    const auto played = static_cast<double>(account.frames_played);
+    const auto missed = static_cast<double>(account.frames_missed);
+    const double unknown = frames_in(account.unrecorded + account.joining);
+    const double doubt = frames_in(1s) * kDoubtOfEachEvent * (1 + world.event_count());
+    SCOPED_TRACE(fmt::format(
+        "{} by {}: played {}, missed {}, unrecorded {:.0f}, joining {:.0f}; its decoder got {} and "
+        "lacks {} that were owed, {} in all, give or take {:.0f}",
+        report.site, whose, played, missed, frames_in(account.unrecorded),
+        frames_in(account.joining), truth.got, truth.lacks_owed, truth.lacks, doubt));
+    EXPECT_LE(played, truth.got + 2) << "overplayed";
+    // A stopped host's last entries may be only on its own disk.
+    if (!truth.was_killed && (!truth.was_stopped || whose == "all")) {
+      EXPECT_GE(played, truth.got - 2) << "lost record";
+    }
+    EXPECT_LE(missed, truth.lacks + truth.unseen + doubt) << "overcharged";
+    EXPECT_LE(truth.lacks_owed, missed + unknown + doubt) << "hidden loss";
+    EXPECT_LE(truth.got_owed + truth.lacks_owed, played + missed + unknown + doubt)
+        << "hidden time";
+    EXPECT_LE(played + missed + unknown, frames_in(world.span().to - world.span().from) + doubt)
+        << "overowed";
+  }
+}
+
+TEST(Record, EqualsTheDecodersCountsOrShowsTheDifferenceAsUnrecorded) {
+  int first = 1;
+  int last = seeds_to_run(24);
+  // NOLINTNEXTLINE(concurrency-mt-unsafe)
+  if (const char* seeds = std::getenv("LOCKSTEP_SEEDS")) {
+    char dash = 0;
+    std::istringstream(seeds) >> first >> dash >> last;
+  }
+  for (int seed = first; seed <= last; ++seed) {
+    const Tournament world(seed);
+    SCOPED_TRACE(fmt::format("seed {}: {}", seed, world.story()));
+    expect_true(world, report_of(world, {{Role::kSource, Role::kEdge}}), "all");
+    for (const Tournament::Machine& source : world.machines()) {
+      if (source.role == Role::kSource)
+        expect_true(world, report_of(world, {{Role::kSource}}, source.name), source.name);
+    }
+    if (std::getenv("DUMP")) {
+      for (const auto& m : world.machines()) {
+        for (const NodeEntry& n : *m.disk.as_run) {
+          const Entry& e = n.entry;
+          if (e.kind != "received")
+            fmt::print(
+                "D {:7} {:7} {:4x} {:10} {:7.2f} {:7.2f} f{} #{}-{} e{:x} t{:x} {}{} {} {}\n",
+                m.name, n.node, n.boot >> 16, e.kind, to_seconds(e.from - world.span().from),
+                to_seconds(e.to - world.span().from), e.frames, e.first, e.last, e.epoch,
+                e.dating.timeline >> 16, e.timed ? "T " : "", e.untold > 0s ? "U" : "", e.subject,
+                e.message);
+        }
+      }
+      for (auto& r : report_of(world, {{Role::kSource, Role::kEdge}})) {
+        for (auto& e : r.account.gaps)
+          fmt::print("R {} gap {:.2f} {:.2f} {} {}\n", r.site,
+                     to_seconds(e.from - world.span().from), to_seconds(e.to - world.span().from),
+                     e.frames, e.subject);
+        for (auto& e : r.account.unrecorded_spans)
+          fmt::print("R {} unrec {:.2f} {:.2f}\n", r.site, to_seconds(e.from - world.span().from),
+                     to_seconds(e.to - world.span().from));
+        for (auto& e : world.count(r.site).dark)
+          fmt::print("R {} truth {:.2f} {:.2f}\n", r.site, to_seconds(e.from - world.span().from),
+                     to_seconds(e.to - world.span().from));
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace lockstep::lab

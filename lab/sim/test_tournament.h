@@ -1,0 +1,316 @@
+#pragma once
+
+// Three minutes of whole nodes in virtual time, with their disks. A seed decides which are killed,
+// stopped, frozen or cut off, when the encoder breaks off, and when a right is withdrawn. It keeps
+// what the encoder made and what each decoder got, and looks at no record.
+
+#include <fmt/format.h>
+
+#include <deque>
+#include <set>
+
+#include "core/link/test_network.h"
+#include "core/ts/test_stream.h"
+#include "lab/virtual/virtual_host.h"
+
+namespace lockstep::lab {
+
+class Tournament {
+ public:
+  static constexpr Duration kFrameTime = 40ms;
+  /// Oslo has two hosts, and rome's right comes and goes.
+  static constexpr std::array<std::string_view, 3> kSites{"lima", "oslo", "rome"};
+
+  struct Spell {
+    Duration from = kForever;
+    Duration to = kForever;
+
+    [[nodiscard]] bool holds(Duration at, Duration margin = {}) const {
+      return at >= from - margin && at < to + margin;
+    }
+  };
+
+  class Machine final : public test::TestHost, public VirtualMachine {
+   public:
+    Machine(Tournament& world, std::string own_name, Role own_role, std::string own_site = {})
+        : TestHost(world.network_, world.network_.new_address()),
+          name(std::move(own_name)),
+          role(own_role),
+          site(std::move(own_site)),
+          world_(world) {}
+
+    void start() {
+      NodeSettings settings{.region = "region"};
+      if (role == Role::kEdge && site != name) settings.site = site;
+      for (const Machine& other : world_.machines_) {
+        if (other.role != Role::kEdge && &other != this) settings.join.push_back(other.address);
+      }
+      next_frame_ = world_.frames_made();
+      socket_.clear();
+      program.emplace(VirtualHost::Setup{settings,
+                                         test::test_credentials(name, role),
+                                         digest_of(encode(network.random.next())),
+                                         {{.standby = name == "spare"}}},
+                      disk, *this);
+    }
+
+    const std::string name;
+    const Role role;
+    const std::string site;
+    VirtualHost::Disk disk{.as_run = std::vector<NodeEntry>{}};
+    std::optional<VirtualHost> program;
+    bool is_frozen = false;
+    bool is_cut_off = false;
+    std::vector<Spell> troubles;
+
+   private:
+    /// About what a socket holds of this feed.
+    static constexpr size_t kHeldFrames = 50;
+    static constexpr size_t kHeldDatagrams = 300;
+
+    void receive(LocalTime now, LineIndex /*line*/, const Address& from,
+                 MutableBytes datagram) override {
+      if (program && socket_.size() < kHeldDatagrams)
+        socket_.emplace_back(now, from, Bytes(datagram.begin(), datagram.end()));
+    }
+    LocalTime advance(LocalTime now) override {
+      if (!program || is_frozen) return now + 1s;
+      const LocalTime next = program->take_turn([&](Host& host) {
+        for (auto& [arrived, from, bytes] : std::exchange(socket_, {}))
+          host.handle_datagram(now, arrived, 0, from, bytes);
+        if (role == Role::kSource) read_input(now, host.feed()->input());
+      });
+      return role == Role::kSource && next_frame_ < world_.frames_.size()
+                 ? std::min(next, world_.frames_[next_frame_].at)
+                 : next;
+    }
+    void read_input(LocalTime now, InputSink& input) {
+      const size_t made = world_.frames_made();
+      for (size_t held = 0; next_frame_ < made; ++next_frame_) {
+        const Made& frame = world_.frames_[next_frame_];
+        if (++held <= kHeldFrames) input.handle_bytes(now, frame.at, frame.bytes);
+        if (held == kHeldFrames + 1) input.handle_loss(now);
+      }
+    }
+    [[nodiscard]] LocalTime now() const override { return network.now; }
+    [[nodiscard]] UtcTime date() const override { return world_.date(); }
+    MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override {
+      return post(line, to, size);
+    }
+    void report(Event /*event*/) override {}
+    void play(const std::string& /*feed*/, const FramePtr& frame) override {
+      world_.decoded_[site].insert(digest_of(frame->bytes));
+    }
+
+    Tournament& world_;
+    std::vector<std::tuple<LocalTime, Address, Bytes>> socket_;
+    size_t next_frame_ = 0;
+  };
+
+  /// In frames.
+  struct Count {
+    int got = 0;
+    int lacks = 0;
+    /// On air, and while the site had its right.
+    int got_owed = 0;
+    int lacks_owed = 0;
+    /// On air, not made, and while no source could see that. The report goes by the time there.
+    int unseen = 0;
+    /// Whether a host of the site lost its memory, with no time to close its record or with that.
+    bool was_killed = false;
+    bool was_stopped = false;
+    std::vector<Span> dark;
+  };
+
+  explicit Tournament(std::uint64_t seed) : network_(seed), random_(~seed) {
+    machines_.emplace_back(*this, "main", Role::kSource);
+    if (random_.chance(0.5)) machines_.emplace_back(*this, "spare", Role::kSource);
+    for (const char* relay : {"north", "south"}) machines_.emplace_back(*this, relay, Role::kRelay);
+    for (const std::string edge : {"lima", "oslo-a", "oslo-b", "rome"})
+      machines_.emplace_back(*this, edge, Role::kEdge, edge.substr(0, 4));
+    network_.loss = random_.chance(0.5) ? 0.02 : 0;
+    network_.tamper = [this](const test::Datagram& datagram) {
+      return std::ranges::none_of(machines_, [&](const Machine& one) {
+        return one.is_cut_off && (one.address == datagram.from || one.address == datagram.to);
+      });
+    };
+    if (random_.chance(0.6)) plan_break();
+    if (random_.chance(0.6)) plan_withdrawal();
+    for (auto faults = 1 + random_.below(4); faults > 0; --faults) plan_fault();
+    make_frames();
+    run();
+  }
+
+  [[nodiscard]] const std::deque<Machine>& machines() const { return machines_; }
+  /// Of capture times.
+  [[nodiscard]] static Span span() { return {date_at(0s), date_at(kEnd)}; }
+  [[nodiscard]] const std::string& story() const { return story_; }
+  [[nodiscard]] int event_count() const { return event_count_; }
+
+  [[nodiscard]] Count count(const std::string& site) const {
+    Count count{.was_killed = killed_.contains(site), .was_stopped = stopped_.contains(site)};
+    for (Duration at = 0s; at < kEnd; at += kFrameTime) {
+      const auto is_away = [&](const Machine& one) {
+        return one.role != Role::kSource ||
+               std::ranges::any_of(one.troubles,
+                                   [&](const Spell& spell) { return spell.holds(at, kNotice); });
+      };
+      if (silence_.holds(at) && !off_air_.holds(at) && std::ranges::all_of(machines_, is_away))
+        ++count.unseen;
+    }
+    for (const Made& frame : frames_) {
+      const Duration at = frame.at - kZero;
+      if (at < 0s || at >= kEnd) continue;
+      const bool is_got = decoded_.at(site).contains(frame.digest);
+      const bool is_owed =
+          !off_air_.holds(at, kNotice) && !(site == "rome" && withdrawn_.holds(at, kNotice));
+      ++(is_got ? count.got : count.lacks);
+      if (is_owed) ++(is_got ? count.got_owed : count.lacks_owed);
+      if (!is_got) count.dark.push_back({date_at(at), date_at(at + kFrameTime)});
+    }
+    count.dark = joined(count.dark, 1ms);
+    return count;
+  }
+
+ private:
+  /// The nodes have found each other by then.
+  static constexpr Duration kWarmUp = 15s;
+  static constexpr LocalTime kZero{1000s + kWarmUp};
+  static constexpr Duration kLastTrouble = 90s;
+  static constexpr Duration kLongestTrouble = 30s;
+  static constexpr Duration kEnd = 135s;
+  /// For the last entries to reach every source.
+  static constexpr Duration kAftermath = 30s;
+  /// A control acts on frames that were captured a latency before it, and takes a moment to spread.
+  static constexpr Duration kNotice = 2200ms;
+
+  struct Made {
+    LocalTime at;
+    Bytes bytes;
+    Digest digest;
+  };
+
+  static UtcTime date_at(Duration at) { return test::kTestDate + (kZero + at).time_since_epoch(); }
+  [[nodiscard]] UtcTime date() const { return date_at(network_.now - kZero); }
+  [[nodiscard]] size_t frames_made() const {
+    return std::ranges::upper_bound(frames_, network_.now, {}, &Made::at) - frames_.begin();
+  }
+
+  Spell draw_spell(std::string_view what, Duration shortest, Duration not_before = {}) {
+    const Duration from =
+        std::max(not_before, kLastTrouble / 1000 * static_cast<int>(random_.below(1000)));
+    const Spell spell{
+        from, from + shortest +
+                  (kLongestTrouble - shortest) / 1000 * static_cast<int>(random_.below(1000))};
+    story_ += fmt::format("{} {:.1f}-{:.1f}; ", what, to_seconds(spell.from), to_seconds(spell.to));
+    ++event_count_;
+    return spell;
+  }
+
+  /// Off air is a time between two matches of the plan. A slate may run through it.
+  void plan_break() {
+    const auto kind = random_.below(3);
+    const Spell spell = draw_spell(std::array{"dropout", "break", "slate"}.at(kind), 4s);
+    if (kind != 2) silence_ = spell;
+    if (kind != 0) off_air_ = spell;
+    encoder_restarts_ = random_.chance(0.5);
+    if (kind != 2 && encoder_restarts_) story_ += "the encoder restarts; ";
+  }
+
+  void plan_withdrawal() {
+    withdrawn_ = draw_spell("no right", 5s);
+    if (random_.chance(0.5)) return;
+    withdrawn_.to = kEnd + 2 * kAftermath;
+    story_ += "it stays withdrawn; ";
+  }
+
+  void plan_fault() {
+    // Many faults are at the sources, since those keep the record.
+    Machine& one = machines_[random_.below(random_.chance(0.4) ? 2 : machines_.size())];
+    const Duration free_at = one.troubles.empty() ? 0s : one.troubles.back().to + 2s;
+    if (free_at > kLastTrouble) return;
+    const auto kind = random_.below(4);
+    const Spell spell =
+        draw_spell(fmt::format("{} {}", one.name,
+                               std::array{"killed", "stopped", "frozen", "cut off"}.at(kind)),
+                   1s, free_at);
+    one.troubles.push_back(spell);
+    if (kind <= 1) (kind == 0 ? killed_ : stopped_).insert(one.site);
+    for (const bool begins : {true, false}) {
+      agenda_.emplace(begins ? spell.from : spell.to, [&one, kind, begins] {
+        if (kind == 2) one.is_frozen = begins;
+        if (kind == 3) one.is_cut_off = begins;
+        if (kind == 1 && begins) one.program->close_record();
+        if (kind <= 1) begins ? one.program.reset() : one.start();
+      });
+    }
+  }
+
+  void make_frames() {
+    ts::TestStreamShape shape{.frame_ticks = ts::kTicksPerSecond / 25,
+                              .picture_bytes = 600,
+                              .keyframe_bytes = 2000,
+                              .keyframe_every = 25};
+    std::optional<ts::TestStream> encoder(shape);
+    ++shape.seed;
+    for (Duration at = 1s - kWarmUp; at < kEnd + kAftermath; at += kFrameTime) {
+      if (silence_.holds(at) && encoder_restarts_) {
+        encoder.emplace(shape);
+      } else if (silence_.holds(at)) {
+        encoder->drop_frame();
+      } else {
+        Bytes bytes = encoder->next_frame();
+        const Digest digest = digest_of(bytes);
+        frames_.push_back({kZero + at + kFrameTime / 2, std::move(bytes), digest});
+      }
+    }
+  }
+
+  [[nodiscard]] Rights rights() const {
+    Rights rights{.sites = {{"oslo", {"oslo-a", "oslo-b"}}},
+                  .grants = {{"cup", {"lima", "oslo"}}},
+                  .feeds = {"cup"}};
+    for (const Machine& one : machines_)
+      rights.hosts.push_back({one.name, one.role, "region", one.site, {"cup"}});
+    const auto around = [](const Spell& spell) {
+      return spell.from == kForever ? std::vector{Period{}}
+                                    : std::vector{Period{.until = date_at(spell.from)},
+                                                  Period{.from = date_at(spell.to)}};
+    };
+    for (const Period& period : around(withdrawn_))
+      rights.grants.push_back({"cup", {"rome"}, period});
+    for (const Period& period : around(off_air_)) {
+      if (off_air_.from != kForever)
+        rights.matches.push_back({fmt::format("match-{}", rights.matches.size()), {"cup"}, period});
+    }
+    return rights;
+  }
+
+  void run() {
+    for (Machine& one : machines_) one.start();
+    for (const ControlRecord& page : rights().sign(test::test_authority(), date()))
+      machines_.front().program->host().control().issue(network_.now, date(), page);
+    for (const auto& [at, act] : agenda_) {
+      network_.run_for(kZero + at - network_.now);
+      act();
+    }
+    network_.run_for(kZero + kEnd + kAftermath - network_.now);
+  }
+
+  test::TestNetwork network_;
+  Random random_;
+  std::vector<Made> frames_;
+  std::map<std::string, std::set<Digest>> decoded_;
+  std::deque<Machine> machines_;
+  std::multimap<Duration, std::function<void()>> agenda_;
+  std::set<std::string> killed_;
+  std::set<std::string> stopped_;
+  Spell silence_;
+  Spell off_air_;
+  Spell withdrawn_;
+  bool encoder_restarts_ = false;
+  std::string story_;
+  int event_count_ = 0;
+};
+
+}  // namespace lockstep::lab

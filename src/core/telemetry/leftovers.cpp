@@ -1,0 +1,75 @@
+#include "core/telemetry/leftovers.h"
+
+namespace lockstep {
+namespace {
+
+/// All the sites of a match close together, so they wait for a part of this, which each draws.
+constexpr Duration kFirstPause = 2s;
+constexpr Duration kLongestPause = 8s;
+
+}  // namespace
+
+void Leftovers::add(LocalTime now, Leftover leftover) {
+  if (leftover.entries.empty() || host_.links().credentials().certificate.role != Role::kEdge)
+    return;
+  if (pending_.size() == kMaxFeeds) pending_.pop_front();
+  const std::uint64_t first = leftover.first;
+  const Duration wait = from_seconds(to_seconds(kFirstPause) * random_.between(0.25, 1));
+  pending_.push_back({std::move(leftover), first, now + wait, kFirstPause});
+}
+
+void Leftovers::advance(LocalTime now) {
+  if (pending_.empty()) return;
+  for (const Parcel& parcel : host_.take_parcels()) take_receipt(now, parcel);
+  std::erase_if(pending_, [](const Pending& one) { return one.held.entries.empty(); });
+  for (Pending& pending : pending_) {
+    if (now >= pending.send_at) send(now, pending);
+  }
+}
+
+void Leftovers::take_receipt(LocalTime now, const Parcel& parcel) {
+  const auto opened =
+      open_parcel<LateReceipt>(parcel.bytes, Role::kSource, host_.links().credentials().authority);
+  if (!opened || opened->first.feed != parcel.feed || host_.links().is_revoked(opened->first))
+    return;
+  const Receipt& receipt = opened->second.receipt;
+  for (Pending& pending : pending_) {
+    Leftover& held = pending.held;
+    if (receipt.boot != held.boot || parcel.feed != held.feed) continue;
+    for (; held.first < receipt.first_unstored && !held.entries.empty(); ++held.first) {
+      held.entries.pop_front();
+    }
+    // A source that has restarted may lack what it had, so this can go back.
+    const std::uint64_t next = std::clamp(receipt.next_entry, held.first, pending.end());
+    if (std::exchange(pending.next, next) >= next) continue;
+    pending.via = parcel.via;
+    pending.pause = kFirstPause;
+    if (next < pending.end()) pending.send_at = now;
+  }
+}
+
+void Leftovers::send(LocalTime now, Pending& pending) {
+  pending.send_at = now + from_seconds(to_seconds(pending.pause) * random_.between(0.5, 1));
+  pending.pause = std::min(2 * pending.pause, kLongestPause);
+  std::vector<const Peer*> servers = host_.links().peers();
+  std::erase_if(servers, [](const Peer* peer) { return peer->role() == Role::kEdge; });
+  if (servers.empty()) return;
+  const NodeId via =
+      std::exchange(pending.via, {}).value_or(servers[random_.below(servers.size())]->id);
+
+  const Leftover& held = pending.held;
+  LateEntries late{held.feed, held.node, held.site, held.boot, held.first, pending.next};
+  const Credentials& own = host_.links().credentials();
+  Parcel parcel{held.feed, own.certificate.id()};
+  size_t bytes = encode(HostMessage::kParcel, parcel, own.certificate, late, Signature{}).size();
+  for (std::uint64_t number = pending.next; number < pending.end(); ++number) {
+    const Entry& entry = held.entries[number - held.first];
+    bytes += encode(entry).size();
+    if (bytes > kSafeMessageBytes && !late.entries.empty()) break;
+    late.entries.push_back(entry);
+  }
+  parcel.bytes = sign_parcel(own, std::move(late));
+  host_.links().send(now, via, encode(HostMessage::kParcel, parcel));
+}
+
+}  // namespace lockstep

@@ -1,0 +1,99 @@
+// An edge's right ends with the match, and its feed closes with entries that no source has stored.
+// It can no longer report through the feed's tree, so it sends them as parcels, which any relay
+// passes to the feed's sources. Both ends sign, as the relay is trusted with nothing.
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "core/host/host.h"
+#include "core/telemetry/messages.h"
+
+namespace lockstep {
+
+/// A parcel's bytes from an edge.
+struct LateEntries {
+  static constexpr std::string_view kPurpose = "lockstep late entries";
+
+  std::string feed;
+  std::string node;
+  std::string site;
+  std::uint32_t boot = 0;
+  /// It has the entries from `oldest` on, and these are numbered from `first`.
+  std::uint64_t oldest = 0;
+  std::uint64_t first = 0;
+  std::vector<Entry> entries;
+
+  static auto fields(auto& self) {
+    return std::tie(self.feed, self.node, self.site, self.boot, self.oldest, self.first,
+                    self.entries);
+  }
+};
+
+/// A parcel's bytes from a source.
+struct LateReceipt {
+  static constexpr std::string_view kPurpose = "lockstep late receipt";
+
+  Receipt receipt;
+
+  static auto fields(auto& self) { return std::tie(self.receipt); }
+};
+
+template <class Body>
+Bytes sign_parcel(const Credentials& own, Body body) {
+  return encode(own.certificate, Signed<Body>::by(own.signing_key(), std::move(body)));
+}
+
+/// Nothing unless a node of this role has signed it, with a key that `authority` issued.
+template <class Body>
+std::optional<std::pair<Certificate, Body>> open_parcel(ByteView bytes, Role role,
+                                                        const PublicKey& authority) {
+  Reader reader(bytes);
+  const auto signer = reader.take<Certificate>();
+  auto read = decode<Signed<Body>>(reader.rest());
+  if (!read || signer.role != role || !signer.is_signed_by(authority) || !read->is_by(signer.key)) {
+    return std::nullopt;
+  }
+  return std::pair(signer, std::move(read->body));
+}
+
+/// What a closed feed's telemetry still kept.
+struct Leftover {
+  std::string feed;
+  std::string node;
+  std::string site;
+  std::uint32_t boot = 0;
+  std::uint64_t first = 0;
+  std::deque<Entry> entries;
+};
+
+/// Sends each closed feed's entries until a source has them on disk.
+class Leftovers {
+ public:
+  Leftovers(Host& host, std::uint64_t seed) : host_(host), random_(seed) {}
+
+  void add(LocalTime now, Leftover leftover);
+  /// Call it some times a second.
+  void advance(LocalTime now);
+
+ private:
+  struct Pending {
+    Leftover held;
+    std::uint64_t next = 0;
+    LocalTime send_at{};
+    Duration pause{};
+    /// The server through which the last parcel got somewhere.
+    std::optional<NodeId> via;
+
+    [[nodiscard]] std::uint64_t end() const { return held.first + held.entries.size(); }
+  };
+
+  void take_receipt(LocalTime now, const Parcel& parcel);
+  void send(LocalTime now, Pending& pending);
+
+  Host& host_;
+  Random random_;
+  std::list<Pending> pending_;
+};
+
+}  // namespace lockstep
