@@ -75,32 +75,6 @@ TEST(Record, EqualsTheDecodersCountsOrShowsTheDifferenceAsUnrecorded) {
       if (source.role == Role::kSource)
         expect_true(world, report_of(world, {{Role::kSource}}, source.name), source.name);
     }
-    if (std::getenv("DUMP")) {
-      for (const auto& m : world.machines()) {
-        for (const NodeEntry& n : *m.disk.as_run) {
-          const Entry& e = n.entry;
-          if (e.kind != "received")
-            fmt::print(
-                "D {:7} {:7} {:4x} {:10} {:7.2f} {:7.2f} f{} #{}-{} e{:x} t{:x} {}{} {} {}\n",
-                m.name, n.node, n.boot >> 16, e.kind, to_seconds(e.from - world.span().from),
-                to_seconds(e.to - world.span().from), e.frames, e.first, e.last, e.epoch,
-                e.dating.timeline >> 16, e.timed ? "T " : "", e.untold > 0s ? "U" : "", e.subject,
-                e.message);
-        }
-      }
-      for (auto& r : report_of(world, {{Role::kSource, Role::kEdge}})) {
-        for (auto& e : r.account.gaps)
-          fmt::print("R {} gap {:.2f} {:.2f} {} {}\n", r.site,
-                     to_seconds(e.from - world.span().from), to_seconds(e.to - world.span().from),
-                     e.frames, e.subject);
-        for (auto& e : r.account.unrecorded_spans)
-          fmt::print("R {} unrec {:.2f} {:.2f}\n", r.site, to_seconds(e.from - world.span().from),
-                     to_seconds(e.to - world.span().from));
-        for (auto& e : world.count(r.site).dark)
-          fmt::print("R {} truth {:.2f} {:.2f}\n", r.site, to_seconds(e.from - world.span().from),
-                     to_seconds(e.to - world.span().from));
-      }
-    }
   }
 }
 

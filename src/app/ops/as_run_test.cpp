@@ -996,6 +996,20 @@ TEST_F(AsRunTest, AnEdgesWaitForItsFirstFrameIsATimeWithNoInputWhereTheFeedWasOw
   }
 }
 
+TEST_F(AsRunTest, ASilenceThatNoSourceWatchedIsUnrecordedIfTheFeedCameBack) {
+  std::vector entries{entry("main", kOnAirEntry, 0s, 10s), entry("lima", kPlayedEntry, 0s, 10s),
+                      entry("main", kOnAirEntry, 10s, 15s), entry("lima", kStalledEntry, 10s, 40s)};
+  entries[2].entry.kind = kNoInputEntry;
+  entries[3].entry.frames = 0;
+  entries[3].entry.timed = true;
+  entries[3].entry.subject = "no word from the source";
+  write("one", entries);
+  EXPECT_EQ(total(0s, 1h).unrecorded, 0s) << "it may be the end of the day";
+  write("one",
+        std::vector{entry("main", kOnAirEntry, 40s, 50s), entry("lima", kPlayedEntry, 40s, 50s)});
+  EXPECT_EQ(total(0s, 1h).unrecorded, 25s);
+}
+
 TEST_F(AsRunTest, GivesEachSitesBytesAndLeastTimeToSpare) {
   std::vector<NodeEntry> entries = match();
   for (const auto& [from, spare] : {std::pair{0s, 300ms}, {60s, 200ms}, {120s, 100ms}}) {

@@ -376,8 +376,11 @@ SiteReport Accountant::site(const SiteRecord& hosts, UtcTime from, const IsOther
     std::vector<Entry> stalls;
     const Coverage& whole =
         whole_hosts.emplace_back(overlay(parts_of(host.boots, excuses.spans, stalls)));
+    std::vector<Span> owed = unheard_by(host.boots);
+    append(owed, on_air);
     const std::vector<Span> due =
-        shared_with(uncovered(on_air, excuses.spans), {{from, std::max(from, host.told_until)}});
+        shared_with(uncovered(joined(std::move(owed), kSeam), excuses.spans),
+                    {{from, std::max(from, host.told_until)}});
     const std::vector<Span> joining = time_to_join(excuses.owed_from, whole);
     const Debt debt{uncovered(due, joining), shared_with(due, joining)};
     const Span counted{from, kAllTime.to};
@@ -493,6 +496,18 @@ std::vector<Span> Accountant::untold_by(const HostRecord& host, const Coverage& 
   return spans;
 }
 
+std::vector<Span> Accountant::unheard_by(const HostRecord::Boots& boots) const {
+  if (on_air_.empty()) return {};
+  std::vector<Span> spans;
+  for (const auto& [id, boot] : boots) {
+    for (const Entry& stall : boot.stalls) {
+      if (stall.frames == 0 && is_unheard(stall.subject)) spans.push_back(span_of(steady(stall)));
+    }
+  }
+  return holes_in(shared_with(joined(std::move(spans), 0s), {{kAllTime.from, on_air_.back().to}}),
+                  no_input_);
+}
+
 std::map<UtcTime, bool> Accountant::changes_for(const std::string& name,
                                                 const IsOther& is_other) const {
   std::map<UtcTime, const Entry*> claims;
@@ -561,6 +576,7 @@ std::vector<Coverage> Accountant::parts_of(const HostRecord::Boots& boots,
                                            const std::vector<Span>& excused,
                                            std::vector<Entry>& stalls) const {
   std::vector<Coverage> parts;
+  const std::vector<Span> unheard = unheard_by(boots);
   for (const auto& [id, boot] : boots) {
     Coverage& part = parts.emplace_back();
     UtcTime counted_until{};
@@ -575,8 +591,9 @@ std::vector<Coverage> Accountant::parts_of(const HostRecord::Boots& boots,
     for (const Entry& dated : boot.stalls) {
       if (dated.frames == 0) breaks.push_back(span_of(steady(dated)));
     }
-    const std::vector<Span> unknown =
-        disproved(joined(std::move(breaks), kSeam), on_air_by_sources_);
+    std::vector<Span> unknown = disproved(joined(std::move(breaks), kSeam), on_air_by_sources_);
+    append(unknown, unheard);
+    unknown = joined(std::move(unknown), 0s);
     for (const Entry& dated : boot.stalls) {
       Entry stall = steady(dated);
       stall.kind = kGapEntry;

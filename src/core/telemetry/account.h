@@ -176,6 +176,9 @@ class Accountant {
   [[nodiscard]] std::vector<Span> forgotten_by_sources(const SiteRecord& hosts) const;
   [[nodiscard]] std::vector<Span> untold_by(const HostRecord& host, const Coverage& told,
                                             const std::vector<Entry>& stalls) const;
+  /// When a host had last heard that there was no input, then heard nothing, and the feed came back
+  /// later. Nobody knows whether frames were made meanwhile.
+  [[nodiscard]] std::vector<Span> unheard_by(const HostRecord::Boots& boots) const;
   /// From which moments a host was owed the feed here, and from which it was not.
   [[nodiscard]] std::map<UtcTime, bool> changes_for(const std::string& name,
                                                     const IsOther& is_other) const;

@@ -24,7 +24,12 @@ void AirLog::note_rest(const NodeStatus& status, bool is_off_air, std::vector<En
   if (!status.leads || !status.date) return;
   const auto until = std::exchange(led_until_, {});
   if (!until || until->second != status.timeline) return;
-  const UtcTime from{until->first.time_since_epoch() + status.date_offset};
+  tell_unled(UtcTime{until->first.time_since_epoch() + status.date_offset}, status, is_off_air,
+             finished);
+}
+
+void AirLog::tell_unled(UtcTime from, const NodeStatus& status, bool is_off_air,
+                        std::vector<Entry>& finished) const {
   if (*status.date <= from + kLongestPause) return;
   const auto tell = [&](std::string_view kind, UtcTime since, UtcTime to) {
     finished.push_back({.kind = std::string(kind),
@@ -57,6 +62,12 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
   const std::string_view silence =
       status.state == NodeState::kOffAir ? kOffAirEntry : kNoInputEntry;
   if (open_ && (!leads(status) || has_jumped(open_->dating, dating))) close(finished);
+  // A source that was frozen cannot say that the silence went on.
+  if (open_ && open_->kind != kOnAirEntry && now - last.at > kLongestPause) {
+    tell_unled(open_->to, status, is_off_air, finished);
+    close(finished);
+    open_ = Entry{.kind = std::string(silence), .from = date, .to = date, .dating = dating};
+  }
 
   if (!open_) {
     if (has_frames)

@@ -26,6 +26,8 @@ class AirLog {
   [[nodiscard]] const std::optional<Entry>& growing() const { return open_; }
 
  private:
+  void tell_unled(UtcTime from, const NodeStatus& status, bool is_off_air,
+                  std::vector<Entry>& finished) const;
   void note_rest(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
   void extend(std::string_view kind, UtcTime to, std::vector<Entry>& finished);
 

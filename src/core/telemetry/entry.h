@@ -59,6 +59,12 @@ inline constexpr Duration kEntryPeriod = 10s;
 inline constexpr Duration kLongestEntry = 14 * 24h;
 inline constexpr size_t kMaxHoles = 64;
 
+/// With these causes an edge cannot tell whether there is anything to play.
+inline bool is_unheard(std::string_view cause) {
+  return cause == to_string(Cause::kSourceSilent) || cause == to_string(Cause::kCutOff) ||
+         cause == to_string(Cause::kUnlocked);
+}
+
 /// Each leader labels frames with its own host's date, which may be wrong or be stepped. Feed time
 /// runs on evenly through all that, so times are compared by it.
 struct Dating {

@@ -31,11 +31,6 @@ bool is_other_rate(Duration one, Duration other) {
 
 }  // namespace
 
-bool is_unheard(std::string_view cause) {
-  return cause == to_string(Cause::kSourceSilent) || cause == to_string(Cause::kCutOff) ||
-         cause == to_string(Cause::kUnlocked);
-}
-
 void GapTimer::note_missed(LocalTime now, Entry gap) {
   if (gap_.undated.empty()) gap_.undated_since = now;
   gap_.undated.push_back(std::move(gap));

@@ -27,9 +27,6 @@ struct PlayedFrame {
   std::optional<ts::Ticks> stamp;
 };
 
-/// With these causes an edge cannot tell whether there is anything to play.
-bool is_unheard(std::string_view cause);
-
 /// Gives an edge's gaps their times and counts, and tells of its stalls.
 class GapTimer {
  public:

@@ -482,6 +482,24 @@ TEST_F(OwnEntriesTest, AFreezeJustAfterAFrameIsDatedFromThatFrame) {
   EXPECT_EQ(gap.to - gap.from, 10s);
 }
 
+TEST_F(OwnEntriesTest, ASourceThatIsFrozenOffAirSaysThatAMatchWasDueMeanwhile) {
+  const UtcTime begins = kKickOff + 20s;
+  own_entries_.set_plan(std::make_shared<Rights>(Rights{.matches = {{"final", {""}, {begins}}}}));
+  for (const std::uint64_t frames : {1, 2, 3}) {
+    status_.input = InputStatus{.frames = frames};
+    pass(100ms);
+  }
+  status_.state = NodeState::kOffAir;
+  pass(5s);
+  elapsed_ += 30s;
+  status_.state = NodeState::kLive;
+  status_.input->frames = 50;
+  pass(100ms);
+  EXPECT_LT(whole_gap(kOffAirEntry).to, begins);
+  EXPECT_EQ(whole_gap(kDueEntry).from, begins);
+  EXPECT_EQ(whole_gap(kDueEntry).to, status_.date);
+}
+
 TEST_F(OwnEntriesTest, ASourceIsOnAirOnlyWhileFramesCome) {
   status_.input = InputStatus{};
   own_entries_.set_encoder_delay(1s);
