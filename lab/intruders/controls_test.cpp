@@ -1,6 +1,6 @@
 // Each control on a running cluster, in virtual time.
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "lab/intruders/cluster.h"
 
@@ -111,6 +111,8 @@ TEST_F(ControlsTest, LatencyChangesAtOneFrameEverywhere) {
 TEST_F(ControlsTest, OffAirQuietsTheAlarmsAndLeavesTheFeedAlone) {
   cluster.order({.kind = RecordKind::kOffAir});
   expect_no_frame_lost();
+  EXPECT_THAT(cluster.source.status().troubles,
+              testing::Contains(testing::HasSubstr("off-air is in force")));
   edge.events.clear();
   cluster.source.encoding = false;
   network.run_for(5s);

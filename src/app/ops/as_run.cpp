@@ -14,7 +14,14 @@ constexpr Duration kStillOnItsWay = 22s;
 
 HostRecord& AsRun::Feed::host(const std::string& site, const std::string& name) {
   if (site != name) hosts_of_sites.insert(name);
-  return sites[site][name];
+  const auto [record, is_new] = sites[site].try_emplace(name);
+  if (!is_new) return record->second;
+  for (HostRecord* other : records[name]) {
+    other->elsewhere.push_back(&record->second);
+    record->second.elsewhere.push_back(other);
+  }
+  records[name].push_back(&record->second);
+  return record->second;
 }
 
 bool AsRun::Feed::is_alias(const std::string& site) const {

@@ -13,6 +13,8 @@ namespace lockstep {
 class AsRun {
  public:
   AsRun(UtcTime from, UtcTime to) : span_{from, to} {}
+  AsRun(const AsRun&) = delete;
+  AsRun& operator=(const AsRun&) = delete;
 
   /// An edge's frames show that the feed was on air only if `first_hand`, from a record that the
   /// operator named. Otherwise one edge could make all the others look absent.
@@ -32,6 +34,8 @@ class AsRun {
   struct Feed {
     FeedRecord owed;
     std::map<std::string, SiteRecord> sites;
+    /// Each host's, at all its sites.
+    std::map<std::string, std::vector<HostRecord*>> records;
     std::unordered_set<std::string> hosts_of_sites;
     /// For each node, the boots and numbers of its entries.
     std::map<std::string, std::unordered_set<std::uint64_t>> seen;

@@ -870,6 +870,21 @@ TEST_F(AsRunTest, AHostIsOwedTheFeedAtOneSiteAtATime) {
   EXPECT_EQ(sites.at(1).account.unrecorded, 0s);
 }
 
+TEST_F(AsRunTest, ASiteDoesNotLackWhatItsHostPlayedUnderItsNextName) {
+  std::vector entries{entry("main", kOnAirEntry, -20s, 20s),
+                      claim(kOwedEntry, -20s, "host", "north"),
+                      claim(kOwedEntry, 8s, "host", "nord"), entry("north", kPlayedEntry, -20s, 0s),
+                      entry("nord", kPlayedEntry, 0s, 20s)};
+  entries[3].node = entries[4].node = "host";
+  write("one", entries);
+  const std::vector<SiteReport> sites = report(-1h, 1h);
+  ASSERT_EQ(sites.size(), 2U);
+  for (const SiteReport& site : sites) {
+    EXPECT_EQ(site.account.frames_played, 1000U);
+    EXPECT_EQ(site.account.unrecorded, 0s);
+  }
+}
+
 TEST_F(AsRunTest, ARollCallEndsTheDebtOfThoseWhomThePlanHasDroppedAndOfNoOther) {
   std::vector entries{claim(kOwedEntry, 0s, "dropped", "dropped"),
                       claim(kOwedEntry, 0s, "kept", "kept"),

@@ -569,6 +569,10 @@ Accountant::Excuses Accountant::excuses_of(const std::string& name, const HostRe
     if (absence != untold_by_sources_.end() && absence->from < from) doubted.push_back(*absence);
   }
   excuses.spans = uncovered(joined(std::move(excuses.spans), 0s), joined(std::move(doubted), 0s));
+  for (const HostRecord* other : host.elsewhere) {
+    for (const auto& [timeline, spans] : times_played_by(*other)) append(excuses.spans, spans);
+  }
+  excuses.spans = joined(std::move(excuses.spans), 0s);
   return excuses;
 }
 

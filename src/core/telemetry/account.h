@@ -120,6 +120,9 @@ struct HostRecord {
   SupplyFigures supply;
   /// Where its earliest entry of frames or of a stall starts, even outside the span.
   std::optional<std::pair<UtcTime, Dating>> first_told;
+  /// The same host's records at other sites. An entry goes to one site whole, so the time that it
+  /// played there is not lacking here.
+  std::vector<const HostRecord*> elsewhere;
   /// Its entries for later times are still on their way, so nobody is blamed for those.
   UtcTime told_until = kAllTime.to;
 };

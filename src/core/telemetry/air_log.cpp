@@ -12,6 +12,10 @@ bool leads(const NodeStatus& status) {
          status.state == NodeState::kOffAir;
 }
 
+std::string_view silence_of(const NodeStatus& status) {
+  return status.state == NodeState::kOffAir ? kOffAirEntry : kNoInputEntry;
+}
+
 bool has_jumped(const Dating& from, const Dating& to) {
   return from.timeline != to.timeline || std::chrono::abs(from.step_to(to)) > kDateJump;
 }
@@ -59,15 +63,9 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
   const Tick last = std::exchange(last_tick_, Tick{now, status.input->frames}).value_or(Tick{now});
   const bool has_frames = status.state == NodeState::kLive && status.input->frames != last.frames;
   const Dating dating = dating_of(status);
-  const std::string_view silence =
-      status.state == NodeState::kOffAir ? kOffAirEntry : kNoInputEntry;
+  const std::string_view silence = silence_of(status);
   if (open_ && (!leads(status) || has_jumped(open_->dating, dating))) close(finished);
-  // A source that was frozen cannot say that the silence went on.
-  if (open_ && open_->kind != kOnAirEntry && now - last.at > kLongestPause) {
-    tell_unled(open_->to, status, is_off_air, finished);
-    close(finished);
-    open_ = Entry{.kind = std::string(silence), .from = date, .to = date, .dating = dating};
-  }
+  if (now - last.at > kLongestPause) skip_freeze(status, is_off_air, finished);
 
   if (!open_) {
     if (has_frames)
@@ -86,6 +84,16 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
   }
   if (has_frames) frames_at_ = date;
   if (open_) open_->untold = open_->kind == kOnAirEntry && !is_off_air ? kEntryPeriod : 0s;
+}
+
+// A source that was frozen cannot say that a silence went on.
+void AirLog::skip_freeze(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished) {
+  if (!open_ || open_->kind == kOnAirEntry) return;
+  tell_unled(open_->to, status, is_off_air, finished);
+  Entry next{
+      .kind = open_->kind, .from = *status.date, .to = *status.date, .dating = open_->dating};
+  close(finished);
+  open_ = std::move(next);
 }
 
 void AirLog::extend(std::string_view kind, UtcTime to, std::vector<Entry>& finished) {

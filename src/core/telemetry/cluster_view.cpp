@@ -151,6 +151,7 @@ void ClusterView::follow_plan() {
         {.name = host.name, .region = host.region, .given_site = host.site, .role = host.role});
     if (known == nullptr) continue;
     known->is_planned = true;
+    known->planned_site = host.site;
     known->is_retired = false;
   }
 }
@@ -166,10 +167,19 @@ ClusterView::Known* ClusterView::find_or_add(const NodeSummary& hearsay) {
   return &known;
 }
 
+// A host names its old site until it is restarted, and its twins must not fall apart meanwhile.
+void ClusterView::place(NodeSummary& node) const {
+  const auto& allows_site = here_.roll.allows_site;
+  if (node.given_site.empty() || !allows_site || allows_site(node.name, node.given_site)) return;
+  const auto known = nodes_.find(node_id(node.name));
+  const bool is_planned = known != nodes_.end() && known->second.is_planned;
+  node.given_site =
+      is_planned && known->second.planned_site != node.name ? known->second.planned_site : "";
+}
+
 const NodeSummary* ClusterView::take_report(const NodeReport& report) {
   NodeSummary summary = report.summary;
-  const auto& allows_site = here_.roll.allows_site;
-  if (allows_site && !allows_site(summary.name, summary.given_site)) summary.given_site.clear();
+  place(summary);
   if (report.entries_only && !nodes_.contains(node_id(summary.name))) return nullptr;
   Known* known = find_or_add(summary);
   if (known == nullptr || (report.entries_only && !known->was_heard)) return nullptr;
@@ -194,7 +204,7 @@ const NodeSummary* ClusterView::take_report(const NodeReport& report) {
 std::optional<std::string> ClusterView::admit_late(NodeSummary edge) {
   const Roll& roll = here_.roll;
   if (roll.exclusion && roll.exclusion(edge, false) == Standing::kRevoked) return std::nullopt;
-  if (roll.allows_site && !roll.allows_site(edge.name, edge.given_site)) edge.given_site.clear();
+  place(edge);
   const bool is_new = !nodes_.contains(node_id(edge.name));
   Known* known = find_or_add(edge);
   if (known == nullptr) return std::nullopt;

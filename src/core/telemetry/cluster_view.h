@@ -135,6 +135,7 @@ class ClusterView {
     /// Otherwise the summary holds only what others say of it.
     bool was_heard = false;
     bool is_planned = false;
+    std::string planned_site;
     /// An earlier plan had it, and this one has not.
     bool is_retired = false;
     /// At some time during `boot`.
@@ -174,6 +175,8 @@ class ClusterView {
 
   /// Adds a node that has not been heard from. Null if there is no room.
   Known* find_or_add(const NodeSummary& hearsay);
+  /// Puts an edge in the site that it may be of.
+  void place(NodeSummary& node) const;
   void take_lead(std::optional<NodeId> former);
   void follow_plan();
   [[nodiscard]] bool is_stale(const Known& known, const NodeReport& report) const;

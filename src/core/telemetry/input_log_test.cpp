@@ -47,6 +47,14 @@ TEST_F(InputLogTest, LostSoundIsRecordedThoughItCostsNoPicture) {
   EXPECT_EQ(entries_[0].to, kKickOff + 3s);
 }
 
+TEST_F(InputLogTest, TheWallIsToldOfMissingTablesWithinASecondAndForTen) {
+  for (LegStatus& leg : status_.input->legs) ++leg.errors[static_cast<size_t>(StreamError::kPat)];
+  pass(1s);
+  EXPECT_EQ(log_.recent(), "missing PATs");
+  pass(11s);
+  EXPECT_EQ(log_.recent(), "");
+}
+
 TEST_F(InputLogTest, WhatTheOtherLegMendsIsNoFault) {
   lose_sound({0}, 3);
   pass(5s);

@@ -99,11 +99,12 @@ class Cluster {
     const auto exclusion = [name = revoked](const NodeSummary& node, bool /*is_planned*/) {
       return node.name == name ? std::optional(Standing::kRevoked) : std::nullopt;
     };
-    return {.exclusion = exclusion, .plan = plan};
+    return {.exclusion = exclusion, .allows_site = allows_site, .plan = plan};
   }
 
   Certificate leader{.name = "main"};
   std::shared_ptr<const Rights> plan;
+  decltype(Roll::allows_site) allows_site;
   std::string revoked;
   PublicKey authority{};
   /// The leader's date.
@@ -771,6 +772,20 @@ TEST_F(TelemetryTest, APlannedRelayWithNoLinkIsAbsentUntilItGreetsOrThePlanDrops
   cluster_.run(3s);
   for (const char* name : {"late", "dropped"})
     EXPECT_EQ(view(main_, name).standing, Standing::kLeft);
+}
+
+TEST_F(TelemetryTest, TwinsStayOneSiteWhenThePlanRenamesIt) {
+  edge_.status.site = cluster_.add("twin").status.site = "north";
+  cluster_.run(3s);
+  cluster_.plan =
+      std::make_shared<Rights>(Rights{.hosts = {{"edge", Role::kEdge, "eu", "nord", {""}},
+                                                {"twin", Role::kEdge, "eu", "nord", {""}}}});
+  cluster_.allows_site = [](std::string_view /*edge*/, std::string_view site) {
+    return site == "nord";
+  };
+  cluster_.run(3s);
+  ASSERT_EQ(main_.snapshot().sites.size(), 1U);
+  EXPECT_EQ(main_.snapshot().sites[0].name, "nord");
 }
 
 TEST_F(TelemetryTest, AKilledEdgeIsBlamedForItsTimeDownAndAtMostOneReportMore) {
