@@ -10,6 +10,8 @@ had last heard of no input also accounted for all the silence that followed, wit
 **Fix.** Such an entry ends where the freeze began, and a match that began in it is `due`. An edge's silence that no source watched is unrecorded, if
 the feed came back afterwards.
 
+**Wrong guess.** Time off air first ended at the freeze too, and an edge that was frozen as well was then charged for it. It now lasts until a match is due.
+
 **Test.** `OwnEntriesTest.ASourceThatIsFrozenOffAirSaysThatAMatchWasDueMeanwhile`,
 `AsRunTest.ASilenceThatNoSourceWatchedIsUnrecordedIfTheFeedCameBack`.
 

@@ -32,16 +32,16 @@ void AirLog::note_rest(const NodeStatus& status, bool is_off_air, std::vector<En
              finished);
 }
 
-void AirLog::tell_unled(UtcTime from, const NodeStatus& status, bool is_off_air,
-                        std::vector<Entry>& finished) const {
-  if (*status.date <= from + kLongestPause) return;
+UtcTime AirLog::tell_unled(UtcTime from, const NodeStatus& status, bool is_off_air,
+                           std::vector<Entry>& finished) const {
+  if (*status.date <= from + kLongestPause) return from;
   const auto tell = [&](std::string_view kind, UtcTime since, UtcTime to) {
     finished.push_back({.kind = std::string(kind),
                         .from = std::max(since, to - kLongestEntry),
                         .to = to,
                         .dating = dating_of(status)});
   };
-  bool has_rested = is_off_air;
+  UtcTime first_due = *status.date;
   for (const Rights::Match& match :
        plan_ ? std::span(plan_->matches) : std::span<const Rights::Match>{}) {
     const auto& [begins, ends] = match.period;
@@ -49,9 +49,11 @@ void AirLog::tell_unled(UtcTime from, const NodeStatus& status, bool is_off_air,
         std::ranges::count(match.feeds, status.feed) == 0)
       continue;
     tell(kDueEntry, begins, std::min(ends, *status.date));
-    has_rested = true;
+    first_due = std::min(first_due, begins);
   }
-  if (has_rested) tell(kRestedEntry, from, *status.date);
+  if (!is_off_air && first_due == *status.date) return from;
+  tell(kRestedEntry, from, *status.date);
+  return first_due;
 }
 
 void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
@@ -86,10 +88,11 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
   if (open_) open_->untold = open_->kind == kOnAirEntry && !is_off_air ? kEntryPeriod : 0s;
 }
 
-// A source that was frozen cannot say that a silence went on.
+// A source that was frozen cannot say that a silence went on, but for the time that was off air.
 void AirLog::skip_freeze(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished) {
   if (!open_ || open_->kind == kOnAirEntry) return;
-  tell_unled(open_->to, status, is_off_air, finished);
+  const UtcTime rested_until = tell_unled(open_->to, status, is_off_air, finished);
+  if (open_->kind == kOffAirEntry) open_->to = rested_until;
   Entry next{
       .kind = open_->kind, .from = *status.date, .to = *status.date, .dating = open_->dating};
   close(finished);

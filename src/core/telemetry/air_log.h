@@ -26,8 +26,9 @@ class AirLog {
   [[nodiscard]] const std::optional<Entry>& growing() const { return open_; }
 
  private:
-  void tell_unled(UtcTime from, const NodeStatus& status, bool is_off_air,
-                  std::vector<Entry>& finished) const;
+  /// Of the time since `from`. Returns when the feed was due back, or `from` if that is not known.
+  UtcTime tell_unled(UtcTime from, const NodeStatus& status, bool is_off_air,
+                     std::vector<Entry>& finished) const;
   void note_rest(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
   void skip_freeze(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
   void extend(std::string_view kind, UtcTime to, std::vector<Entry>& finished);

@@ -30,6 +30,17 @@ void for_each_list(SiteRecord& record, auto visit) {
   }
 }
 
+/// A gap is told just after the frames that end it, and reaches back over the whole stall.
+bool awaits_gap(const SiteRecord& record, UtcTime settled) {
+  return std::ranges::any_of(std::views::values(record), [&](const HostRecord& host) {
+    return std::ranges::any_of(std::views::values(host.boots), [&](const BootRecord& boot) {
+      const std::vector<Entry>& played = boot.frames.played;
+      return !boot.stalls.empty() && !played.empty() && boot.stalls.back().to > settled &&
+             played.back().to > boot.stalls.back().to;
+    });
+  });
+}
+
 void keep_newest(auto& list) {
   if (list.size() > kMostSpells) list.erase(list.begin());
 }
@@ -155,7 +166,8 @@ void LiveAccount::forget(const std::string& site, const std::string& host) {
 
 // The leader's entry is taken to last until now, so that a dead site is counted as time passes.
 FeedRecord LiveAccount::owed() const {
-  FeedRecord feed{.on_air = feed_.on_air,
+  FeedRecord feed{.expected = feed_.expected,
+                  .on_air = feed_.on_air,
                   .no_input = feed_.no_input,
                   .off_air = feed_.off_air,
                   .rested = feed_.rested};
@@ -181,7 +193,7 @@ void LiveAccount::fold_if_full(Site& site) {
   const auto middle = ends.begin() + std::ssize(ends) / 2;
   std::ranges::nth_element(ends, middle);
   const UtcTime settled = std::ranges::min(std::views::values(told)) - kDisorder;
-  if (ends.size() < kMostEntries && *middle > settled) return;
+  if (ends.size() < kMostEntries && (*middle > settled || awaits_gap(site.record, settled))) return;
   for (auto& [name, host] : site.record) {
     host.told_until = std::max(host.told_until, std::min(*middle + 1s, kAllTime.to));
   }

@@ -495,7 +495,7 @@ TEST_F(OwnEntriesTest, ASourceThatIsFrozenOffAirSaysThatAMatchWasDueMeanwhile) {
   status_.state = NodeState::kLive;
   status_.input->frames = 50;
   pass(100ms);
-  EXPECT_LT(whole_gap(kOffAirEntry).to, begins);
+  EXPECT_EQ(whole_gap(kOffAirEntry).to, begins);
   EXPECT_EQ(whole_gap(kDueEntry).from, begins);
   EXPECT_EQ(whole_gap(kDueEntry).to, status_.date);
 }
