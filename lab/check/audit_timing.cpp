@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "lab/check/record.h"
+#include "lab/check/input_lag.h"
 
 namespace lockstep::lab {
 namespace {
@@ -27,21 +27,14 @@ std::optional<double> median_delay_ms(const NodeRecord& edge, size_t begin, size
 }
 
 /// How long before its sending each frame was captured. Where the encoder leaves that open, the
-/// middle edge tells: of two, the earlier, since a host that stalls can only make a frame late.
+/// middle edge tells.
 std::vector<Duration> capture_leads(const Record& record) {
   std::vector<Duration> leads(record.slots.size());
-  std::vector<Duration> delays;
   for (size_t slot = 0; slot < leads.size(); ++slot) {
     const Duration slack = record.slots[slot].any().slack;
     if (slack < 1ms) continue;
-    delays.clear();
-    for (const NodeRecord& node : record.nodes) {
-      if (node.has(slot)) delays.push_back(node.outputs[slot].delay());
-    }
-    if (delays.empty()) continue;
-    const auto middle = delays.begin() + ((std::ssize(delays) - 1) / 2);
-    std::ranges::nth_element(delays, middle);
-    leads[slot] = std::clamp(record.latency() - *middle, Duration{}, slack);
+    if (const std::optional<Duration> delay = record.middle_delay(slot))
+      leads[slot] = std::clamp(record.latency() - *delay, Duration{}, slack);
   }
   return leads;
 }
@@ -121,7 +114,8 @@ void audit_skew(const Record& record, Measured measured, Report& report, Breache
     if (skew <= kSkewGate) continue;
     const auto& nodes = record.world->nodes();
     breaches.add(
-        {"skew", "all edges", 1, record.deadline(slot),
+        {is_from_parted_sources(record, slot) ? "skew_in_split" : "skew", "all edges", 1,
+         record.deadline(slot),
          fmt::format("frame {} left {} {:.1f} ms after {}", slot, nodes[last[slot].second].name,
                      to_ms(skew), nodes[first[slot].second].name)});
   }
@@ -150,11 +144,13 @@ void sum_up_edges(Report& report) {
 }  // namespace
 
 void audit_timing(const Record& record, Measured measured, Report& report, Breaches& breaches) {
-  const std::vector<Duration> leads = capture_leads(record);
+  std::vector<Duration> leads = capture_leads(record);
   const size_t quarter = (measured.end - measured.begin) / 4;
   NodeIndex index = record.world->first_edge();
   for (EdgeReport& edge : report.edges) {
     const NodeRecord& node = record.nodes[index];
+    if (record.world->scenario().source.input.lag != 0ms)
+      leads = capture_leads_with_lag(record, node);
     edge.within_1ms = WindowAudit(record, leads, index++).run(breaches);
     edge.median_delay_ms = median_delay_ms(node, measured.begin, measured.end);
     const auto early = median_delay_ms(node, measured.begin, measured.begin + quarter);

@@ -19,6 +19,17 @@ TrueTime last_up_to(const std::vector<TrueTime>& times, TrueTime now) {
   return after == times.begin() ? TrueTime{-kForever} : after[-1];
 }
 
+std::optional<Duration> Record::middle_delay(size_t slot) const {
+  std::vector<Duration> delays;
+  for (const NodeRecord& node : nodes) {
+    if (node.has(slot)) delays.push_back(node.outputs[slot].delay());
+  }
+  if (delays.empty()) return std::nullopt;
+  const auto middle = delays.begin() + ((std::ssize(delays) - 1) / 2);
+  std::ranges::nth_element(delays, middle);
+  return *middle;
+}
+
 size_t Record::slot_due_from(TrueTime time) const {
   const auto sent = [](const Slot& slot) { return slot.any().time; };
   return std::ranges::lower_bound(slots, time - latency(), {}, sent) - slots.begin();

@@ -106,6 +106,7 @@ struct Record {
   std::vector<Slot> slots;
   std::unordered_map<std::uint64_t, Place> by_hash;
   std::unordered_map<std::uint64_t, Place> by_head;
+  std::unordered_map<std::uint64_t, Place> by_picture;
   std::vector<NodeRecord> nodes;
   std::vector<Fault> faults;
   /// What came out of a real merge of two hosts' RTP, by the site's first host.
@@ -118,6 +119,9 @@ struct Record {
   [[nodiscard]] TrueTime output_time(const NodeRecord& edge, size_t slot) const {
     return slots[slot].by_encoder[edge.outputs[slot].encoder].time + edge.outputs[slot].delay();
   }
+  /// At the middle edge of those that played it: of two, the earlier, since a host that stalls can
+  /// only make a frame late.
+  [[nodiscard]] std::optional<Duration> middle_delay(size_t slot) const;
   /// The first slot whose deadline is `time` or later.
   [[nodiscard]] size_t slot_due_from(TrueTime time) const;
   /// By its own log.

@@ -19,6 +19,8 @@ bool starts_video(ByteView packet) {
          packet[pes + 2] == 1 && (packet[pes + 3] & 0xf0U) == 0xe0;
 }
 
+unsigned pid_of(ByteView packet) { return ((packet[1] & 0x1fU) << 8U) | packet[2]; }
+
 bool is_random_access(ByteView packet) {
   return adaptation_bytes(packet) > 1 && (packet[5] & 0x40U) != 0;
 }
@@ -49,7 +51,13 @@ void FrameCutter::extend(TrueTime now, ByteView bytes) {
     open_.head_hash = XXH3_64bits(head.data(), head.size());
     open_.headless = head.size() < kPacketBytes || !starts_video(head);
     open_.keyframe = !open_.headless && is_random_access(head);
+    open_.picture_hash = 0;
+    if (!open_.headless) video_pid_ = pid_of(head);
     XXH3_64bits_reset(hash_.get());
+  }
+  for (size_t at = 0; !open_.headless && at + kPacketBytes <= bytes.size(); at += kPacketBytes) {
+    if (pid_of(bytes.subspan(at)) == video_pid_)
+      open_.picture_hash = XXH3_64bits_withSeed(&bytes[at], kPacketBytes, open_.picture_hash);
   }
   XXH3_64bits_update(hash_.get(), bytes.data(), bytes.size());
   open_.size += bytes.size();

@@ -18,13 +18,15 @@ struct Sighting {
   std::uint64_t hash = 0;
   /// Of its first transport packet, to tell a damaged frame from a foreign one.
   std::uint64_t head_hash = 0;
+  /// Of its video packets alone.
+  std::uint64_t picture_hash = 0;
   std::uint32_t size = 0;
   bool keyframe = false;
   /// It does not begin with a video PES, like the tables that open a stream.
   bool headless = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.first_byte, self.last_byte, self.hash, self.head_hash, self.size,
+    return std::tie(self.first_byte, self.last_byte, self.hash, self.head_hash, self.picture_hash, self.size,
                     self.keyframe, self.headless);
   }
 };
@@ -47,6 +49,7 @@ class FrameCutter {
   std::function<void(const Sighting&)> on_frame_;
   std::unique_ptr<XXH3_state_s, void (*)(XXH3_state_s*)> hash_;
   Sighting open_;
+  unsigned video_pid_ = 0;
 };
 
 }  // namespace lockstep::lab

@@ -10,8 +10,8 @@
 #include "lab/sim/least_latency.h"
 #include "lab/sim/trace.h"
 #include "lab/sim/wall.h"
-#include "lab/world/clock_troubles.h"
 #include "lab/world/random_world.h"
+#include "lab/world/world_options.h"
 
 namespace lockstep::lab {
 namespace {
@@ -125,18 +125,19 @@ void add_worlds_command(CLI::App& app) {
       worlds->add_flag("--slates")
           ->description(
               "Lets the feed show a slate at a low rate, and return to its full rate in one frame");
-  const CLI::Option* steps =
-      worlds->add_flag("--stepping-delays")
-          ->description("Puts some edges behind satellite lines, whose delay steps every 15 s");
-  const CLI::Option* late =
-      worlds->add_flag("--late-wakings")->description("Lets some edges wake up to 7.5 ms late");
-  const auto text = [&given, plain, slates, steps, late](std::optional<std::uint64_t> seed) {
-    const std::string world =
+  std::vector<std::pair<const CLI::Option*, WorldOption>> flags;
+  for (const WorldOption& option : world_options()) {
+    flags.emplace_back(worlds->add_flag(option.flag)->description(option.description), option);
+  }
+  const auto text = [&given, plain, slates, flags](std::optional<std::uint64_t> seed) {
+    std::vector<WorldOption> chosen;
+    for (const auto& [flag, option] : flags) {
+      if (*flag) chosen.push_back(option);
+    }
+    return with_options(
         random_world(given.file, seed.value_or(1), *plain ? Lines::kPlain : Lines::kReal,
-                     *slates ? Rate::kStepping : Rate::kSteady);
-    const Scenario drawn = parse_scenario(world, given.file, {});
-    return world + (*steps ? draw_stepping_delays(drawn) : "") +
-           (*late ? draw_late_wakings(drawn) : "");
+                     *slates ? Rate::kStepping : Rate::kSteady),
+        chosen);
   };
   options->make = [&given, text](std::optional<std::uint64_t> seed) {
     return parse_scenario(text(seed), given.file, given.overrides());

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lab/world/encoder.h"
+
 namespace lockstep::lab {
 namespace {
 
@@ -10,13 +12,14 @@ constexpr size_t kSocketPackets = 3500;
 /// As srt-live-transmit does: it gives up a silent peer, and holds its input while it calls again.
 constexpr Duration kSrtGivesUp = 5s;
 constexpr Duration kSrtBacklog = 1s;
-constexpr InputSender kSrtCaller{.under_way = true, .may_hide_loss = false};
+constexpr InputSender kCountingSender{.under_way = true, .may_hide_loss = false};
 
 }  // namespace
 
 InputPath::InputPath(const World& world, NodeIndex source)
     : spec_(world.scenario().source.input),
       is_srt_(spec_.srt == world.nodes()[source].name),
+      tells_of_loss_(is_srt_ || spec_.rtp),
       random_(world.random("input", source)),
       connections_(world.feeds()) {}
 
@@ -33,12 +36,13 @@ void InputPath::add(TrueTime sent, size_t feed, ByteView bytes) {
   std::ranges::copy(bytes, packet->storage.begin());
   const Connection connection = std::exchange(connections_[feed], {.is_new = false});
   waiting_.push_back({std::move(packet), last_arrived_,
-                      is_srt_ && connection.is_new ? std::optional(kSrtCaller) : std::nullopt,
+                      tells_of_loss_ && connection.is_new ? std::optional(kCountingSender) : std::nullopt,
                       connection.lost_bytes});
 }
 
 void InputPath::lose(size_t feed, size_t bytes) {
-  if (is_srt_) connections_[feed].lost_bytes += bytes;
+  // RTP tells how many datagrams are missing, and not how full they were.
+  if (tells_of_loss_) connections_[feed].lost_bytes += is_srt_ ? bytes : Encoder::kDatagramBytes;
 }
 
 void InputPath::open() {
@@ -53,7 +57,7 @@ void InputPath::thaw(TrueTime now) {
   std::ranges::fill(connections_, Connection{});
   for (Datagram& held : waiting_) {
     held.arrived = last_arrived_ = std::max(last_arrived_, now + InputSpec::kSrtLatency);
-    if (std::exchange(connections_[held.packet->feed].is_new, false)) held.new_sender = kSrtCaller;
+    if (std::exchange(connections_[held.packet->feed].is_new, false)) held.new_sender = kCountingSender;
   }
 }
 

@@ -7,7 +7,7 @@
 
 namespace lockstep::lab {
 
-/// The way from the encoders to one source's program: raw UDP, or SRT.
+/// The way from the encoders to one source's program: raw UDP, RTP or SRT.
 class InputPath {
  public:
   struct Datagram {
@@ -43,6 +43,7 @@ class InputPath {
 
   InputSpec spec_;
   bool is_srt_;
+  bool tells_of_loss_;
   Random random_;
   std::vector<Connection> connections_;
   std::deque<Datagram> waiting_;

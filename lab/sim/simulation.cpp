@@ -66,6 +66,13 @@ class Simulation {
     std::array<Duration, 2> lateness{};
   };
 
+  struct LaggingInput {
+    NodeIndex source;
+    TrueTime arrives;
+    size_t feed;
+    Bytes bytes;
+  };
+
   void at(TrueTime when, std::function<void()> action) { agenda_.emplace(when, std::move(action)); }
 
   /// It may be captured as it reaches either source, less what smoothing takes back of its
@@ -101,9 +108,20 @@ class Simulation {
       // Otherwise a frame is noted when the next begins, which keeps two encoders' in step.
       if (encoder.between_frames() && world_.encoders() == 1) cutter.flush();
       for (NodeIndex node = 0; world_.nodes()[node].role == Role::kSource; ++node) {
-        if (world_.nodes()[node].encoder == index) machines_[node].add_input(when, feed, datagram);
+        if (world_.nodes()[node].encoder == index) send_input(node, when, feed, datagram);
       }
     }
+    for (; !lagging_.empty() && lagging_.front().arrives < now_; lagging_.pop_front()) {
+      const auto& [source, arrives, feed, bytes] = lagging_.front();
+      machines_[source].add_input(arrives, feed, bytes);
+    }
+  }
+
+  /// What is on its way along a slow path is not lost to a fault at the source that ends meanwhile.
+  void send_input(NodeIndex source, TrueTime when, size_t feed, ByteView datagram) {
+    const Duration lag = world_.scenario().source.input.lag_at(source);
+    if (lag == 0ms) return machines_[source].add_input(when, feed, datagram);
+    lagging_.push_back({source, when + lag, feed, Bytes(datagram.begin(), datagram.end())});
   }
 
   void pass_on_logs() {
@@ -245,6 +263,7 @@ class Simulation {
   std::deque<SimulatedMachine> machines_;
   std::deque<Download> downloads_;
   std::vector<Feed> feeds_{world_.feeds()};
+  std::deque<LaggingInput> lagging_;
   /// By feed.
   std::deque<NumberAudit> numbers_;
   std::multimap<TrueTime, std::function<void()>> agenda_;

@@ -10,7 +10,10 @@ class ClockTroubleWriter : ScenarioText {
   ClockTroubleWriter(const Scenario& world, std::string_view dice)
       : ScenarioText(Random(mix(world.seed) + stable_hash(dice))),
         seconds_(to_seconds(world.length)) {
+    if (world.source.standby) servers_.emplace_back("standby");
     for (const RegionSpec& region : world.regions) {
+      for (std::uint32_t relay = 0; relay < region.relays; ++relay)
+        servers_.push_back(fmt::format("{}-relay-{}", region.name, relay));
       for (std::uint32_t edge = 0; edge < region.edges; ++edge)
         edges_.push_back(fmt::format("{}-edge-{}", region.name, edge));
     }
@@ -26,6 +29,26 @@ class ClockTroubleWriter : ScenarioText {
         line("peer = \"*\"\nadd_ms = {:.1f}", outward_ms);
         fault(at, "reroute", "*", kStepEvery);
         line("peer = \"{}\"\nadd_ms = {:.1f}", edge, evenly ? outward_ms : between(0, 20));
+      }
+    }
+    return text();
+  }
+
+  std::string write_new_routes() {
+    for (auto left = 1 + below(4); left > 0; --left) {
+      const std::string host = one_of(chance(0.6) ? servers_ : edges_);
+      const double at = between(0, seconds_ - 4);
+      const double length = chance(0.5) ? span(0.5, 15) : 0;
+      const bool evenly = chance(0.5);
+      const bool outward = chance(0.5);
+      const double add_ms = span(2, evenly ? 60 : 12);
+      if (evenly || outward) {
+        fault(at, "reroute", host, length);
+        line("peer = \"*\"\nadd_ms = {:.1f}", add_ms);
+      }
+      if (evenly || !outward) {
+        fault(at, "reroute", "*", length);
+        line("peer = \"{}\"\nadd_ms = {:.1f}", host, add_ms);
       }
     }
     return text();
@@ -50,6 +73,7 @@ class ClockTroubleWriter : ScenarioText {
   }
 
   double seconds_;
+  std::vector<std::string> servers_{"source"};
   std::vector<std::string> edges_;
 };
 
@@ -57,6 +81,10 @@ class ClockTroubleWriter : ScenarioText {
 
 std::string draw_stepping_delays(const Scenario& world) {
   return ClockTroubleWriter(world, "steps").write_steps();
+}
+
+std::string draw_new_routes(const Scenario& world) {
+  return ClockTroubleWriter(world, "new routes").write_new_routes();
 }
 
 std::string draw_late_wakings(const Scenario& world) {

@@ -15,11 +15,17 @@ namespace {
 
 constexpr std::uint16_t kPmtPid = 0x1000;
 constexpr std::uint16_t kVideoPid = 0x100;
+constexpr std::uint16_t kSoundPid = 0x101;
+constexpr std::uint16_t kNullPid = 0x1fff;
 constexpr std::uint16_t kProgram = 1;
 constexpr std::uint64_t kStampModulus = std::uint64_t{1} << 33U;
 constexpr std::uint64_t kDecodeLead = 90'000 / 4;
 constexpr std::uint8_t kPcrAdaptationBytes = 7;
 constexpr size_t kTablePackets = 2;
+/// The sound of so many pictures makes one PES, which is longer than a datagram.
+constexpr std::uint64_t kPicturesOfSound = 4;
+constexpr size_t kSoundPackets = 9;
+constexpr size_t kMostNullsInARow = 20;
 
 // An access unit delimiter, then the start of a slice; a keyframe has parameter sets between.
 constexpr std::array<std::uint8_t, 11> kPlainUnits{0, 0, 0, 1, 0x09, 0xf0, 0, 0, 1, 0x41, 0x9a};
@@ -55,6 +61,13 @@ void end_section(std::uint8_t* section, std::uint16_t id) {
   psi_set_crc(section);
 }
 
+void describe_stream(std::uint8_t* stream, std::uint8_t type, std::uint16_t pid) {
+  pmtn_init(stream);
+  pmtn_set_streamtype(stream, type);
+  pmtn_set_pid(stream, pid);
+  pmtn_set_desclength(stream, 0);
+}
+
 }  // namespace
 
 Encoder::Encoder(const World& world, std::uint32_t index)
@@ -77,7 +90,7 @@ void Encoder::start(TrueTime now) {
   lateness_ = {};
   // One run in four meets the wrap of the time stamps in its first half minute.
   first_stamp_ = kStampModulus - random_.below(random_.chance(0.25) ? 2'700'000 : kStampModulus);
-  video_counter_ = pat_counter_ = pmt_counter_ = 0;
+  video_counter_ = sound_counter_ = pat_counter_ = pmt_counter_ = 0;
   ++stream_id_;
   frame_.clear();
   taken_ = 0;
@@ -128,7 +141,7 @@ void Encoder::keep_time() {
   lateness_ = next_time_ - due;
 }
 
-size_t Encoder::draw_packet_count(bool keyframe) {
+size_t Encoder::draw_packet_count(bool keyframe, Random& content) const {
   const double every = feed_.keyframe_every;
   const std::optional<SlateSpec>& slate = feed_.slate;
   const bool is_still = slate && next_time_ >= slate->begin && next_time_ < slate->end &&
@@ -136,7 +149,7 @@ size_t Encoder::draw_packet_count(bool keyframe) {
   const double mean_bytes = (is_still ? slate->mbps : feed_.mbps) * 1e6 / 8 / feed_.fps;
   const double plain_bytes = mean_bytes * every / (every - 1 + feed_.keyframe_weight);
   const double sigma = feed_.size_spread;
-  const double factor = std::exp((sigma * draw_normal(random_)) - (sigma * sigma / 2));
+  const double factor = std::exp((sigma * draw_normal(content)) - (sigma * sigma / 2));
   const double bytes = plain_bytes * (keyframe ? feed_.keyframe_weight : 1) * factor;
   return std::min<size_t>(std::lround(bytes / TS_SIZE), kMaxFrameBytes / TS_SIZE);
 }
@@ -147,18 +160,16 @@ void Encoder::make_frame() {
   const auto tables_every = std::max<std::uint64_t>(1, std::lround(feed_.fps / 10));
   const std::uint64_t next_place = (frames_made_ + 1) % feed_.keyframe_every;
   const bool tables = next_place % tables_every == 0;
-  const size_t packets = draw_packet_count(keyframe);
+  Random still(keyframe ? 1 : 2);
+  Random& content = feed_.still ? still : random_;
+  const size_t packets = draw_packet_count(keyframe, content);
 
   frame_.clear();
   taken_ = 0;
-  add_video_start(keyframe);
-  std::uint8_t* last = nullptr;
-  for (size_t made = 1 + (tables ? kTablePackets : 0); made < packets; ++made) {
-    last = add_packet(kVideoPid, video_counter_);
-    fill_payload(last, random_);
-  }
-  // As in real streams, a picture ends in a padded packet.
-  if (last != nullptr) ts_set_adaptation(last, 2 + random_.below(160));
+  add_video_start(keyframe, content);
+  const size_t others = 1 + (tables && !feed_.still ? kTablePackets : 0);
+  add_video_rest(packets - std::min(packets, others), content);
+  if (feed_.tone && frames_made_ % kPicturesOfSound == 0) add_tone();
   if (tables) add_tables();
 
   ++frames_made_;
@@ -177,15 +188,17 @@ std::uint8_t* Encoder::add_packet(std::uint16_t pid, std::uint8_t& counter) {
   return packet;
 }
 
-void Encoder::add_video_start(bool keyframe) {
+std::uint64_t Encoder::stamp() const {
+  return first_stamp_ + std::llround(static_cast<double>(frames_made_) * 90'000 / feed_.fps);
+}
+
+void Encoder::add_video_start(bool keyframe, Random& content) {
   std::uint8_t* packet = add_packet(kVideoPid, video_counter_);
-  fill_payload(packet, random_);
+  fill_payload(packet, content);
   ts_set_unitstart(packet);
   ts_set_adaptation(packet, kPcrAdaptationBytes);
   if (keyframe) tsaf_set_randomaccess(packet);
-  const std::uint64_t stamp =
-      first_stamp_ + std::llround(static_cast<double>(frames_made_) * 90'000 / feed_.fps);
-  tsaf_set_pcr(packet, stamp % kStampModulus);
+  tsaf_set_pcr(packet, stamp() % kStampModulus);
   tsaf_set_pcrext(packet, 0);
 
   std::uint8_t* pes = ts_payload(packet);
@@ -193,8 +206,38 @@ void Encoder::add_video_start(bool keyframe) {
   pes_set_streamid(pes, PES_STREAM_ID_VIDEO_MPEG);
   pes_set_length(pes, 0);
   pes_set_headerlength(pes, 0);
-  pes_set_pts(pes, (stamp + kDecodeLead) % kStampModulus);
+  pes_set_pts(pes, (stamp() + kDecodeLead) % kStampModulus);
   std::ranges::copy(keyframe ? ByteView(kKeyUnits) : ByteView(kPlainUnits), pes_payload(pes));
+}
+
+void Encoder::add_video_rest(size_t packets, Random& content) {
+  for (; packets > 0; --packets) {
+    std::uint8_t* packet = add_packet(kVideoPid, video_counter_);
+    fill_payload(packet, content);
+    // As in real streams, a picture ends in a padded packet.
+    if (packets == 1) ts_set_adaptation(packet, 2 + content.below(160));
+    if (!feed_.nulls || !random_.chance(0.03)) continue;
+    for (auto nulls = 1 + random_.below(kMostNullsInARow); nulls > 0; --nulls) {
+      std::uint8_t counter = 0;
+      add_packet(kNullPid, counter);
+    }
+  }
+}
+
+void Encoder::add_tone() {
+  Random tone(3);
+  for (size_t made = 0; made < kSoundPackets; ++made) {
+    std::uint8_t* packet = add_packet(kSoundPid, sound_counter_);
+    fill_payload(packet, tone);
+    if (made > 0) continue;
+    ts_set_unitstart(packet);
+    std::uint8_t* pes = ts_payload(packet);
+    pes_init(pes);
+    pes_set_streamid(pes, PES_STREAM_ID_AUDIO_MPEG);
+    pes_set_length(pes, (kSoundPackets * (TS_SIZE - TS_HEADER_SIZE)) - PES_HEADER_SIZE);
+    pes_set_headerlength(pes, 0);
+    pes_set_pts(pes, (stamp() + kDecodeLead) % kStampModulus);
+  }
 }
 
 void Encoder::add_tables() {
@@ -209,14 +252,12 @@ void Encoder::add_tables() {
 
   std::uint8_t* pmt = begin_section(add_packet(kPmtPid, pmt_counter_));
   pmt_init(pmt);
-  pmt_set_length(pmt, PMT_ES_SIZE);
+  pmt_set_length(pmt, feed_.tone ? 2 * PMT_ES_SIZE : PMT_ES_SIZE);
   pmt_set_pcrpid(pmt, kVideoPid);
   pmt_set_desclength(pmt, 0);
-  std::uint8_t* stream = pmt + PMT_HEADER_SIZE;
-  pmtn_init(stream);
-  pmtn_set_streamtype(stream, PMT_STREAMTYPE_VIDEO_AVC);
-  pmtn_set_pid(stream, kVideoPid);
-  pmtn_set_desclength(stream, 0);
+  describe_stream(pmt + PMT_HEADER_SIZE, PMT_STREAMTYPE_VIDEO_AVC, kVideoPid);
+  if (feed_.tone)
+    describe_stream(pmt + PMT_HEADER_SIZE + PMT_ES_SIZE, PMT_STREAMTYPE_AUDIO_MPEG2, kSoundPid);
   end_section(pmt, kProgram);
 }
 

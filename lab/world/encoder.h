@@ -31,10 +31,13 @@ class Encoder {
   [[nodiscard]] bool is_in(HiccupSpec::Kind kind, TrueTime time) const;
   void make_frame();
   [[nodiscard]] TrueTime time_of(std::uint64_t frame) const;
-  [[nodiscard]] size_t draw_packet_count(bool keyframe);
+  [[nodiscard]] size_t draw_packet_count(bool keyframe, Random& content) const;
   std::uint8_t* add_packet(std::uint16_t pid, std::uint8_t& counter);
-  void add_video_start(bool keyframe);
+  void add_video_start(bool keyframe, Random& content);
+  void add_video_rest(size_t packets, Random& content);
+  void add_tone();
   void add_tables();
+  [[nodiscard]] std::uint64_t stamp() const;
 
   FeedSpec feed_;
   Random random_;
@@ -48,6 +51,7 @@ class Encoder {
   /// In ticks of 90 kHz.
   std::uint64_t first_stamp_ = 0;
   std::uint8_t video_counter_ = 0;
+  std::uint8_t sound_counter_ = 0;
   std::uint8_t pat_counter_ = 0;
   std::uint8_t pmt_counter_ = 0;
 

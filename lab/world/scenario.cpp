@@ -66,7 +66,9 @@ HiccupSpec read_hiccup(Section& section) {
 }
 
 InputSpec read_input(Section section) {
-  InputSpec input{.jitter = from_ms(section.number("jitter_ms", {0, 100}, 0)),
+  InputSpec input{.rtp = section.flag("rtp"),
+                  .lag = from_ms(section.number("lag_ms", {-60'000, 60'000}, 0)),
+                  .jitter = from_ms(section.number("jitter_ms", {0, 100}, 0)),
                   .thaw = from_ms(section.number("thaw_ms", {0, 1000}, 0))};
   if (section.has("srt"))
     input.srt = kSourceNames.at(read_choice<size_t>(section, "srt", kSourceNames));
@@ -89,6 +91,9 @@ FeedSpec read_feed_keys(Section& section, const FeedSpec* defaults) {
   feed.size_spread = section.number("size_spread", {0, 2}, fallback(usual.size_spread));
   feed.paced = section.flag("paced", usual.paced);
   feed.clock_ppm = section.number("clock_ppm", kPpm, usual.clock_ppm);
+  feed.still = section.flag("still", usual.still);
+  feed.tone = section.flag("tone", usual.tone);
+  feed.nulls = section.flag("nulls", usual.nulls);
   feed.slate = section.has("slate") ? read_slate(section.table("slate")) : usual.slate;
   for (Section& hiccup : section.tables("hiccup")) feed.hiccups.push_back(read_hiccup(hiccup));
   return feed;
@@ -181,6 +186,7 @@ SourceSpec read_source(Section section, const Scenario& scenario) {
   source.lines = read_lines(section, "lines", source.attachment);
   if (section.has("input")) source.input = read_input(section.table("input"));
   if (!has_region(scenario, source.region)) section.fail("region", "names no [[region]]");
+  if (source.input.lag != 0ms && !source.standby) section.fail("input", "has a lag and no standby");
   if (source.second_encoder && !source.standby) {
     section.fail("second_encoder", "needs standby = true");
   }
@@ -388,6 +394,13 @@ void merge(toml::table& base, toml::table& changes) {
   }
 }
 
+/// Removes the key `set`, and returns its overrides.
+std::vector<std::string> take_overrides(toml::table& root, const std::string& name) {
+  const std::vector<std::string> overrides = Section(root, name).texts("set");
+  root.erase("set");
+  return overrides;
+}
+
 toml::table read_file(const std::filesystem::path& file, int depth) {
   const std::ifstream in(file);
   if (!in || std::filesystem::is_directory(file)) {
@@ -401,9 +414,8 @@ toml::table read_file(const std::filesystem::path& file, int depth) {
   if (depth == kLongestChain) section.fail("based_on", "leads in a circle");
 
   toml::table base = read_file(file.parent_path() / section.text("based_on"), depth + 1);
-  const std::vector<std::string> changes = section.texts("set");
+  const std::vector<std::string> changes = take_overrides(own, file.stem().string());
   own.erase("based_on");
-  own.erase("set");
   merge(base, own);
   for (const std::string& assignment : changes) apply_override(base, assignment);
   return base;
@@ -411,6 +423,7 @@ toml::table read_file(const std::filesystem::path& file, int depth) {
 
 Scenario make_scenario(toml::table root, const std::string& name,
                        const std::vector<std::string>& overrides, Needs needs) {
+  for (const std::string& assignment : take_overrides(root, name)) apply_override(root, assignment);
   for (const std::string& assignment : overrides) apply_override(root, assignment);
   Scenario scenario = read_scenario(Section(root, name), needs);
   scenario.name = name;

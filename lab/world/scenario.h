@@ -2,6 +2,7 @@
 
 // A scenario file as written. scenarios/FORMAT.md and docs/lab.md say what each key means.
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -57,6 +58,13 @@ struct FeedSpec {
   bool paced = false;
   /// How fast the encoder's clock runs.
   double clock_ppm = 0;
+  /// Every picture has the same bytes but for its stamps, as colour bars do, and so has every
+  /// keyframe.
+  bool still = false;
+  /// There is a sound track, whose packets recur in the same way.
+  bool tone = false;
+  /// Null packets lie among the others.
+  bool nulls = false;
   std::optional<SlateSpec> slate;
   std::vector<HiccupSpec> hiccups;
 };
@@ -112,11 +120,20 @@ struct InputSpec {
 
   /// The source that takes it over SRT, if one does.
   std::string srt;
+  /// Any other takes it over RTP, and not as raw UDP.
+  bool rtp = false;
+  /// Of the standby's input behind the first source's. Whichever is ahead has none.
+  Duration lag{};
   /// The most by which a datagram is delayed besides.
   Duration jitter{};
   /// A host that thaws may run for so long before it reads its input again.
   Duration thaw{};
 
+  /// The first source is number 0.
+  [[nodiscard]] Duration lag_at(size_t source) const {
+    return std::max<Duration>(source == 0 ? -lag : lag, 0ms);
+  }
+  /// Besides `lag`.
   [[nodiscard]] Duration longest_delay() const {
     return (srt.empty() ? 0ms : kSrtLatency) + jitter;
   }

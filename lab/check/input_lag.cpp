@@ -1,0 +1,93 @@
+#include "lab/check/input_lag.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lockstep::lab {
+namespace {
+
+constexpr NodeIndex kSource = 0;
+constexpr NodeIndex kStandby = 1;
+// The manual promises that edges see nothing of a smaller difference, and make up for a larger one
+// by playing 4% faster.
+constexpr Duration kLevelWithin = 200ms;
+constexpr double kFastestCatchingUp = 0.045;
+
+Duration most_lag(const Record& record) {
+  return std::chrono::abs(record.world->scenario().source.input.lag);
+}
+
+/// By the edge's own log.
+std::uint64_t epoch_at(const NodeRecord& edge, TrueTime time) {
+  const auto after = std::ranges::upper_bound(edge.playings, time + 1us, {}, &NumberedLine::when);
+  return after == edge.playings.begin() ? 0 : after[-1].epoch;
+}
+
+bool have_both_led(const Record& record, TrueTime from, TrueTime until) {
+  for (const NodeIndex source : {kSource, kStandby}) {
+    for (const TrueTime began : record.nodes[source].leads) {
+      const TrueTime when = std::max(began, from);
+      if (when < until && record.leads(kSource, when) && record.leads(kStandby, when)) return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+Record with_level_inputs(Record record) {
+  std::vector<Duration> lags(record.slots.size());
+  for (size_t slot = 0; slot < lags.size(); ++slot) {
+    const std::optional<Duration> delay = record.middle_delay(slot);
+    lags[slot] = delay      ? std::clamp(*delay - record.latency(), {}, most_lag(record))
+                 : slot > 0 ? lags[slot - 1]
+                            : 0ms;
+  }
+  // No frame was due later than the one after it.
+  TrueTime next_sent = kEndOfTime;
+  for (size_t slot = lags.size(); slot-- > 0;) {
+    const TrueTime sent = record.slots[slot].any().time;
+    next_sent = std::clamp(next_sent, sent, sent + lags[slot]);
+    const auto lag = std::chrono::floor<std::chrono::microseconds>(next_sent - sent);
+    for (Slot::Sent& copy : record.slots[slot].by_encoder) copy.time += lag;
+    for (NodeRecord& node : record.nodes) {
+      if (node.has(slot)) node.outputs[slot].delay_us -= static_cast<std::int32_t>(lag.count());
+    }
+  }
+  return record;
+}
+
+std::vector<Duration> capture_leads_with_lag(const Record& record, const NodeRecord& edge) {
+  std::vector<Duration> leads(record.slots.size());
+  Duration least{};
+  TrueTime last_due = kNodesStart;
+  for (size_t slot = 0; slot < leads.size(); ++slot) {
+    const Slot::Sent& sent = record.slots[slot].any();
+    const Duration step = std::max<Duration>(sent.time - std::exchange(last_due, sent.time), 0ms);
+    // A gap may make up for as much as it is long.
+    least -= edge.has(slot) ? from_seconds(kFastestCatchingUp * to_seconds(step)) : step;
+    least = std::max<Duration>(least, 0ms);
+    if (!edge.has(slot)) continue;
+    const Duration lag = std::clamp(edge.outputs[slot].delay() - record.latency(),
+                                    least - sent.slack, most_lag(record));
+    leads[slot] = -lag;
+    least = std::max(least, lag);
+  }
+  return leads;
+}
+
+bool is_from_parted_sources(const Record& record, size_t slot) {
+  if (most_lag(record) + record.world->scenario().source.input.longest_delay() <= kLevelWithin)
+    return false;
+  std::set<bool> is_standbys;
+  for (const NodeRecord& node : record.nodes) {
+    if (!node.has(slot)) continue;
+    const std::uint64_t epoch = epoch_at(node, record.output_time(node, slot));
+    is_standbys.insert(std::ranges::count(record.nodes[kStandby].epochs, epoch) > 0);
+  }
+  const TrueTime sent = record.slots[slot].any().time;
+  return is_standbys.size() == 2 &&
+         have_both_led(record, sent, sent + most_lag(record) + record.latency());
+}
+
+}  // namespace lockstep::lab
