@@ -1,7 +1,9 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "lab/sim/simulation.h"
+#include "lab/sim/test_seeds.h"
+#include "lab/world/random_world.h"
+#include "lab/world/world_options.h"
 
 namespace lockstep::lab {
 namespace {
@@ -25,6 +27,41 @@ TEST(Input, TwoSourcesPassOnARestartedEncodersTablesOnce) {
          fmt::format("fault=[{{at_s=2.25, do='stop_encoder', node='source', for_s={}}}]",
                      silence)})));
     EXPECT_TRUE(report.promises_kept()) << to_text(report);
+  }
+}
+
+TEST(Input, PicturesThatALoanBringsKeepTheirTimes) {
+  const auto cut = [](const char* source, double at, double length) {
+    return fmt::format("{{at_s={}, do='cut_input', node='{}', for_s={}, times=8, every_s=1.013}}",
+                       at, source, length);
+  };
+  // In a still picture nothing shows where the loan meets the source's own input again. And a lender
+  // that has a hole too goes on only with its next picture.
+  for (const auto& [is_still, faults] :
+       {std::pair(true, cut("source", 1, 0.008)),
+        std::pair(false, cut("source", 1, 0.25) + "," + cut("standby", 0.9, 0.2))}) {
+    const Report report = simulate(World(load_scenario(
+        LOCKSTEP_SOURCE_DIR "/scenarios/one-path.toml",
+        {"seconds=10", "feed.mbps=2", "feed.fps=30", "feed.paced=true", "source.standby=true",
+         "source.input.rtp=true", "feed.tone=true", fmt::format("feed.still={}", is_still),
+         fmt::format("fault=[{}]", faults)})));
+    EXPECT_TRUE(report.promises_kept()) << to_text(report);
+  }
+}
+
+TEST(Input, RandomWorldsWithEveryTroubleAtTheInputPlayOnlyTheEncodersPicturesInOrder) {
+  std::vector<WorldOption> options;
+  std::ranges::copy_if(world_options(), std::back_inserter(options), [](const WorldOption& option) {
+    return option.draw_overrides != nullptr;
+  });
+  for (int seed = 64; seed < 64 + seeds_to_run(4); ++seed) {
+    const Report report =
+        simulate(World(parse_scenario(with_options(random_world("splits", seed), options), "all")));
+    for (const Breach& breach : report.breaches) {
+      EXPECT_THAT(breach.kind, testing::Not(testing::AnyOf("corrupt", "partial", "repeated",
+                                                           "out_of_order", "rtp_back")))
+          << to_text(report);
+    }
   }
 }
 

@@ -90,12 +90,12 @@ const PacketLog::Entry* open_picture(const PacketLog& log) {
   return nullptr;
 }
 
+}  // namespace
+
 const PacketLog::Entry* next_picture(const PacketLog& log, Serial from) {
   while (from < log.end() && !log[from].is_anchor) ++from;
   return from < log.end() ? &log[from] : nullptr;
 }
-
-}  // namespace
 
 std::optional<CopyPlace> find_place(const PacketLog& copy, const PacketLog& passed,
                                     std::optional<CopyPlace> known) {

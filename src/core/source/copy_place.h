@@ -15,6 +15,9 @@ struct CopyPlace {
   size_t lacked = 0;
 };
 
+/// The first anchor from `from` on, or null.
+const PacketLog::Entry* next_picture(const PacketLog& log, PacketLog::Serial from);
+
 /// The furthest place that can be proven, given the one that was `known`.
 std::optional<CopyPlace> find_place(const PacketLog& copy, const PacketLog& passed,
                                     std::optional<CopyPlace> known);

@@ -233,22 +233,25 @@ LocalTime Splicer::borrowed_arrival() const {
   ensure(!passed_.is_empty(), "a loan goes on from a packet that has been passed on");
   // The step spans any hole in the other's input, so it counts from where that began.
   const Serial common = passed_.end() - std::min(lacked + 1, passed_.end() - passed_.begin());
-  const Duration step = borrowed_[next].arrived - borrowed_[next - 1].arrived;
-  return std::min((lacked == 0 ? passed_arrival_ : passed_[common].arrived) + step,
-                  has_own() ? own_[own_place_.next].arrived : kNever);
+  const Duration step =
+      borrowed_[borrowed_start().value_or(next)].arrived - borrowed_[next - 1].arrived;
+  return (lacked == 0 ? passed_arrival_ : passed_[common].arrived) + step;
 }
 
 void Splicer::pass_borrowed_run(LocalTime now) {
   CopyPlace& theirs = borrowed_place_.value();
   Serial& next = theirs.next;
   LocalTime arrived = borrowed_arrival();
+  // The loan may run on past our own packets that have no proven place, but not past a picture's.
+  const PacketLog::Entry* own_picture = next_picture(own_, own_place_.next);
+  const LocalTime latest = own_picture != nullptr ? own_picture->arrived : now;
   // The framer looks for the weaker signs of a loss only if our own transport can hide one.
   const auto& gap = borrowed_[next].break_before;
   cross_break(now, borrowed_, theirs, borrowed_start().value(),
               gap && gap->lost_bytes == 0 && !may_hide_loss_);
   while (true) {
     PacketLog::Entry entry = borrowed_[next++];
-    entry.arrived = arrived;
+    entry.arrived = std::min(arrived, latest);
     pass(now, entry);
     ++own_place_.lacked;
     const bool has_met_own = own_.find_trail(entry.trail) >= own_place_.next ||

@@ -91,7 +91,7 @@ class Splicer final : public InputSink {
   [[nodiscard]] bool fits_counters(const PacketLog& input, Serial next) const;
   [[nodiscard]] Evidence weigh(const PacketLog& input, CopyPlace place, const PacketLog& rival,
                                Serial rivals_next) const;
-  /// When the next borrowed packet would have come on our own input.
+  /// When the packet that the loan goes on with would have come on our own input.
   [[nodiscard]] LocalTime borrowed_arrival() const;
   /// The other's input may be ahead of ours. Passed on at once, its frames would be captured early.
   [[nodiscard]] bool is_borrowed_early(LocalTime now) const {
