@@ -37,8 +37,21 @@ class Lagging : public testing::TestWithParam<int> {
     return (frame * kFrameTime) + (frame >= kFails ? pause_ : 0ms);
   }
 
+  /// A standby that has heard nothing of the feed so far, in the place of the first.
+  std::unique_ptr<Machine> start_fresh_standby() {
+    auto fresh =
+        std::make_unique<Machine>(site_.network, "late", Role::kSource, site_.network.new_address());
+    fresh->join({site_.source.address, site_.relay.address});
+    fresh->input = site_.source.input;
+    fresh->arrivals = [this, since = site_.network.now - site_.started_at](int frame) {
+      const Duration after = sent(frame) + std::max(lag_, 0ms) - since;
+      return after < 0ms ? std::nullopt : std::optional(after);
+    };
+    return fresh;
+  }
+
   Playback finish() {
-    site_.run_until(kLongRun, 8s);
+    site_.run_until(kLongRun, 4s + std::max<Duration>(lag_, 4s));
     Playback playback;
     const Frame* last = nullptr;
     std::ptrdiff_t last_place = 0;
@@ -83,17 +96,10 @@ TEST_P(Lagging, TheLeadersDeathRepeatsNothingAndLosesNothing) {
 }
 
 TEST_P(Lagging, NorDoesItRepeatAnythingJustAfterTheStandbyHasJoined) {
-  const Address late_address = site_.network.new_address();
   site_.isolate(site_.standby);
   site_.standby.input.clear();
   site_.run_until(kFails - 100);
-  Machine late(site_.network, "late", Role::kSource, late_address);
-  late.join({site_.source.address, site_.relay.address});
-  late.input = site_.source.input;
-  late.arrivals = [this](int frame) {
-    const Duration after = sent(frame) + std::max(lag_, 0ms) - sent(kFails - 100);
-    return after < 0ms ? std::nullopt : std::optional(after);
-  };
+  const auto late = start_fresh_standby();
   site_.run_until(kFails);
   site_.isolate(site_.source);
   EXPECT_EQ(finish().steps_back, 0);
@@ -128,6 +134,52 @@ TEST_P(Lagging, TheFeedComesToFollowTheInputThatLeads) {
       last.capture - first.capture - (static_cast<int>(last.number - first.number) * kFrameTime);
   // An input that is ahead gains 40 ms a second, for the 20 s that are left.
   EXPECT_NEAR(to_ms(moved), to_ms(std::max<Duration>(lag_, -800ms)), lag_ < -800ms ? 200 : 5);
+}
+
+TEST_P(Lagging, ALeaderThatComesBackFromACutCostsNoPicture) {
+  site_.run_until(kFails);
+  site_.isolate(site_.source);
+  site_.run_until(kFails + 400);
+  site_.cuts.clear();
+  const Playback playback = finish();
+  EXPECT_EQ(playback.steps_back, 0);
+  EXPECT_EQ(playback.missed, 0);
+  EXPECT_EQ(playback.logged, 0);
+}
+
+TEST_P(Lagging, PicturesKeepTheirPaceWhenTheLeadPassesTwiceInTwoSeconds) {
+  site_.run_until(kFails);
+  site_.isolate(site_.source);
+  while (site_.standby.count("epoch") == 0) site_.network.run_for(10ms);
+  site_.cuts.clear();
+  site_.network.run_for(1200ms);
+  site_.isolate(site_.standby);
+  EXPECT_EQ(finish().steps_back, 0);
+  const auto hurried = std::ranges::adjacent_find(site_.edge.played, [](auto& one, auto& next) {
+    return next->capture - one->capture < kFrameTime * 9 / 10;
+  });
+  EXPECT_EQ(hurried, site_.edge.played.end());
+}
+
+class FarBehind : public Lagging {};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, FarBehind, testing::Values(2000, 4000, 8000, 12'000, 16'000));
+
+TEST_P(FarBehind, AStandbyThatStartsAfterTheLeadersDeathRepeatsNothing) {
+  site_.isolate(site_.standby);
+  site_.standby.input.clear();
+  site_.run_until(kFails + 550);
+  site_.isolate(site_.source);
+  site_.run_until(kFails + 620);
+  const auto late = start_fresh_standby();
+  EXPECT_EQ(finish().steps_back, 0);
+}
+
+TEST_P(FarBehind, NorDoesOneThatHasBeenListening) {
+  site_.run_until(kFails + 550);
+  site_.isolate(site_.source);
+  const Playback playback = finish();
+  EXPECT_EQ(playback.steps_back, 0);
+  EXPECT_EQ(playback.missed, 0);
 }
 
 class FarAhead : public Lagging {};

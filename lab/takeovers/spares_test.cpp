@@ -38,6 +38,26 @@ TEST(Spares, TheyBearTheLeadersNamesAndNumbersAndNeedNoTakeover) {
   }
 }
 
+TEST(Spares, AFollowerThatIsRenewedWithItsOldSecretSignsThemUnderItsNewCertificate) {
+  Site site;
+  site.run_until(kTrouble - 100);
+  Host& standby = site.standby.node;
+  standby.replace_credentials(
+      site.network.now,
+      test_authority().admit("standby", Role::kSource, standby.links().credentials().secret,
+                             kTestDate + 1s, kTestDate + (24h * 365)));
+  site.run_until(kTrouble - 50);
+  site.source.node.control().issue(
+      site.network.now, kTestDate + 7s,
+      ControlRecord::revocation(test_authority(), "standby", kTestDate));
+  site.run_until(kTrouble + 50);
+  site.isolate(site.source);
+  site.run_until(kTrouble + 65);
+  site.cuts.clear();
+  EXPECT_EQ(site.finish(), Site::every_frame());
+  EXPECT_GT(spares_played(site.edge), 5);
+}
+
 TEST(Spares, ALeaderThatThawsAndTakesItsBacklogForNewMakesNoFrameLateOrTwice) {
   for (const bool counts_one_more : {false, true}) {
     Site site;

@@ -159,6 +159,7 @@ void Playout::forget_revoked_source(LocalTime now) {
   if (!is_ahead) return;
   gaps_.forget();
   released_.clear();
+  pictures_ = {};
   last_released_.reset();
   last_played_.reset();
   epoch_.reset();
@@ -184,6 +185,7 @@ std::optional<FeedTime> Playout::add(LocalTime now, LocalTime arrived, const Fra
   if (!held || is_more_complete(*frame, *held) ||
       (held->epoch < frame->epoch && !covered && !is_more_complete(*held, *frame))) {
     held = frame;
+    pictures_.note_waiting(*frame);
   }
   if (clock_.has_mapping() && has_played() && !stalled()) note_time_to_spare(now, *frame);
   return covered;
@@ -396,7 +398,7 @@ bool Playout::is_superseded(const Frame& frame, const Frame* previous) const {
 
 bool Playout::is_repeat(const Frame& frame) const {
   if (!has_played()) return false;
-  if (has_later_stamps(frame, *last_released_) == false) return true;
+  if (has_later_stamps(frame, *last_released_) == false || pictures_.is_behind(frame)) return true;
   // A short clip that loops has the same bytes again, but the source's stamp runs on through it.
   const bool runs_on = stamps_apart(last_released_->stamp, frame.stamp).count() > 0;
   for (const Released& earlier : released_) {
@@ -452,6 +454,7 @@ void Playout::note_released(LocalTime now, const TakenCue& taken) {
     const std::optional<ts::Ticks> step = ts::stamp_step(last_released_->bytes, frame->bytes);
     if (step > 0) picture_period_ = std::min(*step, picture_period_.value_or(*step));
   }
+  pictures_.note_released(*frame, ready_);
   last_released_ = frame;
   last_due_ = taken.cue.due;
   first_barred_.reset();

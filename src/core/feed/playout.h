@@ -20,6 +20,7 @@
 #include "core/feed/feed.h"
 #include "core/feed/frame_output.h"
 #include "core/feed/gap_log.h"
+#include "core/feed/played_pictures.h"
 #include "core/ts/picture_stamp.h"
 
 namespace lockstep {
@@ -139,6 +140,7 @@ class Playout {
   Epoch first_epoch_ = std::numeric_limits<Epoch>::max();
   TimelineId timeline_{};
   std::deque<Released> released_;
+  PlayedPictures pictures_;
   FramePtr last_released_;
   LocalTime last_due_ = kLongAgo;
   Freeze long_freeze_;

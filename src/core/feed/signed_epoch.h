@@ -25,6 +25,17 @@ struct Signed {
   static auto fields(auto& self) { return std::tie(self.body, self.signature); }
 };
 
+/// How the feed's capture times stand to the encoder's. A source that takes over keeps that if it
+/// can, so a follower's measure of it outlasts the epoch.
+struct TimeBase {
+  /// The low bits of the epoch whose source last went by its own input instead.
+  std::uint32_t set_in = 0;
+  /// By how much leaders have since moved the times towards their own inputs'.
+  Duration moved{};
+
+  static auto fields(auto& self) { return std::tie(self.set_in, self.moved); }
+};
+
 /// A frame of a source's input. By it another source finds how the epoch counts and times its
 /// frames, even if none of those gets through.
 struct Landmark {
@@ -34,9 +45,10 @@ struct Landmark {
   std::uint32_t hash = 0;
   /// Of the counts that RTP and HLS receivers see.
   std::uint32_t numbers_hash = 0;
+  TimeBase base;
 
   static auto fields(auto& self) {
-    return std::tie(self.number, self.capture, self.size, self.hash, self.numbers_hash);
+    return std::tie(self.number, self.capture, self.size, self.hash, self.numbers_hash, self.base);
   }
 };
 
@@ -130,6 +142,10 @@ struct SignedEpoch {
   [[nodiscard]] Epoch epoch() const { return epoch_start.body.epoch; }
   [[nodiscard]] TimelineId timeline() const { return epoch_start.body.timeline; }
   [[nodiscard]] bool is_of_spares() const { return epoch_start.body.stands_in_for.has_value(); }
+
+  [[nodiscard]] bool has_numbered() const {
+    return beacon.body.next_frame > epoch_start.body.first_frame;
+  }
 
   /// Whether a source of this feed signed both.
   [[nodiscard]] bool is_genuine(const FeedLinks& links) const;

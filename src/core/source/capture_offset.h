@@ -3,27 +3,39 @@
 // One encoder's stream may take longer to reach one source than the other, and a picture must still
 // have one deadline. So a source keeps the difference between the feed's capture times and its own.
 // That belongs to the two inputs and not to an epoch: just after a takeover there are few frames to
-// measure it by, and those are the ones that a failure has disturbed.
+// measure it by, and those are the ones that a failure has disturbed. What leaders change on purpose
+// is not measured, but told.
 
 #include <algorithm>
 #include <deque>
 #include <optional>
 #include <vector>
 
-#include "core/base/time.h"
+#include "core/feed/signed_epoch.h"
 
 namespace lockstep {
 
 class CaptureOffset {
  public:
-  /// The leader, which may be this source, has given `capture` to the frame that we took at `own`.
-  void note(LocalTime own, FeedTime capture) {
+  /// The leader, which may be this source, has made a landmark of the frame that we took at `own`.
+  void note(LocalTime own, const Landmark& landmark) {
+    if (landmark.base.set_in != base_.set_in) forget();
+    base_ = landmark.base;
     if (!samples_.empty() && samples_.back().own == own) return;
-    samples_.push_back({own, capture - own.time_since_epoch()});
+    samples_.push_back({own, landmark.capture - own.time_since_epoch() - base_.moved});
     if (samples_.size() > kKept) samples_.pop_front();
   }
   /// Feed time has begun afresh.
   void forget() { samples_.clear(); }
+
+  [[nodiscard]] const TimeBase& base() const { return base_; }
+  /// This source leads, and goes by its own input whatever the feed's times were.
+  void start_afresh(Epoch epoch) {
+    forget();
+    base_ = {.set_in = static_cast<std::uint32_t>(epoch)};
+  }
+  /// This source leads, and moves the feed's times.
+  void move(Duration by) { base_.moved += by; }
 
   /// The feed's capture time for a frame that we took at LocalTime{}, if that is known. It goes by
   /// local time, so a step of our own feed clock does not move it.
@@ -36,7 +48,7 @@ class CaptureOffset {
     // The median, since either input may have come in a burst.
     const auto middle = zeros.begin() + (std::ssize(zeros) / 2);
     std::ranges::nth_element(zeros, middle);
-    return *middle;
+    return *middle + base_.moved;
   }
 
  private:
@@ -50,6 +62,7 @@ class CaptureOffset {
     FeedTime zero;
   };
 
+  TimeBase base_;
   std::deque<Sample> samples_;
 };
 

@@ -11,6 +11,9 @@ constexpr Duration kLeastTimeLeft = 350ms;
 /// One encoder's frames stray from its time stamps by less, on their way to either source.
 constexpr Duration kMostStray = 1s;
 
+/// Edges drop the copies, or log the pictures, of two counts that differ by no more.
+constexpr Duration kMostMiscount = 500ms;
+
 using Place = Shadow::Entries::const_iterator;
 
 FeedTime capture_of(const Intake::Piece& piece, FeedTime input_zero) {
@@ -272,6 +275,17 @@ std::optional<PictureTime> newest_picture(const Beacon& beacon) {
   if (!beacon.stamp_at_zero) return std::nullopt;
   return PictureTime{(*beacon.stamp_at_zero + ticks_at(beacon.newest_capture)) % ts::kTickWrap,
                      beacon.newest_capture};
+}
+
+bool count_alike(const Beacon& one, const Beacon& other, std::optional<ts::Ticks> period) {
+  if (!one.stamp_at_zero || !other.stamp_at_zero || !period) return false;
+  const auto stamp_of_last_number = [](const Beacon& beacon) {
+    const FeedTime capture = beacon.landmark ? beacon.landmark->capture : beacon.newest_capture;
+    return (beacon.stamp_at_zero.value() + ticks_at(capture)) % ts::kTickWrap;
+  };
+  const ts::Ticks step = ts::ticks_between(stamp_of_last_number(one), stamp_of_last_number(other));
+  const auto numbers = static_cast<std::int64_t>(other.next_frame - one.next_frame);
+  return std::abs((step / *period) - numbers) <= kMostMiscount / ts::to_duration(*period);
 }
 
 bool is_published(const Handover& handover, const Shadow& shadow, const Intake::Piece& piece,

@@ -171,10 +171,22 @@ TEST(CaptureOffset, ABacklogThatCameLateDoesNotShiftAllLaterTimes) {
   CaptureOffset offset;
   for (int at = 0; at < 50; ++at) {
     const Duration sent = at * 100ms;
-    offset.note(LocalTime{sent + (at >= 40 ? 170ms : 0ms)}, kZero + sent + 3ms);
+    offset.note(LocalTime{sent + (at >= 40 ? 170ms : 0ms)}, {.capture = kZero + sent + 3ms});
   }
   EXPECT_EQ(offset.input_zero(LocalTime{6s}), kZero + 3ms);
   EXPECT_EQ(offset.input_zero(LocalTime{1min}), std::nullopt);
+}
+
+TEST(CaptureOffset, WhatALeaderChangesOnPurposeIsFollowedAtOnce) {
+  CaptureOffset offset;
+  for (int at = 0; at <= 50; ++at) {
+    const Duration moved = at * -4ms;
+    offset.note(LocalTime{at * 100ms},
+                {.capture = kZero + (at * 100ms) + moved, .base = {.moved = moved}});
+  }
+  EXPECT_EQ(offset.input_zero(LocalTime{5s}), kZero - 200ms);
+  offset.note(LocalTime{6s}, {.capture = kZero + 7s, .base = {.set_in = 9}});
+  EXPECT_EQ(offset.input_zero(LocalTime{6s}), kZero + 1s);
 }
 
 TEST_F(HandoverTest, AnOldHoleIsNotWorthGoingBackFor) {

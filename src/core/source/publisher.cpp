@@ -219,7 +219,9 @@ std::optional<Landmark> Publisher::landmark(LocalTime now) const {
   const bool leads_to_break =
       intake_.holds(next_.first_serial) && intake_[next_.first_serial].may_differ();
   if (!piece.ended || piece.traits.is_flawed() || leads_to_break) return std::nullopt;
-  return landmark_of(piece, next_.first_number - 1, own_capture(now, piece));
+  Landmark landmark = landmark_of(piece, next_.first_number - 1, own_capture(now, piece));
+  landmark.base = offset_.base();
+  return landmark;
 }
 
 void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
@@ -228,8 +230,11 @@ void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
                          (next_.sheds_offset ? kFastOffsetDecay : kOffsetDecay);
   // Two sources that are parted must not move apart, unless they are too far apart to stay
   // together.
-  if (!numberer_.is_alone() || next_.sheds_offset)
-    next_.capture_offset -= std::clamp(next_.capture_offset, -decay, decay);
+  if (!numberer_.is_alone() || next_.sheds_offset) {
+    const Duration step = -std::clamp(next_.capture_offset, -decay, decay);
+    next_.capture_offset += step;
+    offset_.move(step);
+  }
 
   open_ = {.frame = {.epoch = beacon_.epoch,
                      .number = next_.first_number,
@@ -268,6 +273,8 @@ void Publisher::close_frame(Intake::Piece& piece) {
   newest_ = frame;
   shadow_.add_own(frame, next_.first_serial);
   next_.needs_keyframe = false;
+  // Our input has passed the last source's, so stamps that fall back are the encoder's doing.
+  if (ts::picture_stamp(piece.bytes)) next_.published.reset();
   ++next_.first_serial;
   ++next_.first_number;
   open_.reset();
@@ -283,7 +290,7 @@ void Publisher::sign_beacon(LocalTime now) {
   beacon_.numbers = numberer_.news();
   beacon_.landmark = landmark(now);
   if (beacon_.landmark)
-    offset_.note(intake_[next_.first_serial - 1].capture, beacon_.landmark->capture);
+    offset_.note(intake_[next_.first_serial - 1].capture, *beacon_.landmark);
   beacon_.latency = to_millis16(latency());
   beacon_.age = to_millis16(input.budget_eaten + settings_.encoder_delay);
   beacon_.input = input.receiving           ? InputState::kReceiving

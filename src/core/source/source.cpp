@@ -157,6 +157,11 @@ void Source::hear_predecessor(const SignedEpoch& other) {
 
 void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
   const SignedEpoch own = context_.feed.signed_epoch();
+  // Edges that have played further wait for our input, as at any takeover, and lose nothing.
+  if (own.timeline() == other.timeline() && own.epoch() > other.epoch() &&
+      count_alike(own.beacon.body, other.beacon.body, intake_.picture_period())) {
+    return;
+  }
   epoch_floor_ = std::max({epoch_floor_, other.epoch(), own.epoch()});
   // Feed time may only rise at any edge, so the timeline that has run longest is the one to keep.
   // Each source sees the other's reading late, so of two that are level, chance picks one for both.
@@ -178,7 +183,7 @@ void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
     must_move_above_ = context_.leading;
     is_rival_better_ = other.timeline() == own.timeline() && other.epoch() < own.epoch() &&
                        other.beacon.body.input == InputState::kReceiving;
-    if (!context_.leading || !shadow_.has_shared_encoder()) return;
+    if (!context_.leading || (shadow_.has_another_encoder() && !shadow_.has_shared_encoder())) return;
     const auto lead = lead_of_stamps(intake_, other.beacon.body, publisher_.input_zero(now));
     if (lead && *lead < -kFarBehind) published_by_rival_ = newest_picture(other.beacon.body);
   }
@@ -369,15 +374,24 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
         handover.discontinuity && !shadow_.shares_encoder() && !is_own_epoch() &&
         (handover.previous->encoder != EncoderId::kFirst ||
          has_other_stamps(intake_, signed_epoch->beacon.body, publisher_.input_zero(now)));
+    // Our input is known to keep up with the feed if it has been seen to, or has made it.
+    const bool has_made_it = signed_epoch->epoch_start.body.source.id() == context_.self &&
+                             signed_epoch->has_numbered();
+    if (!has_made_it && !shadow_.lag(publisher_.input_zero(now)))
+      handover.longest_lag = PastPictures::kMemory;
   }
   understudy_.stop();
+  const Epoch epoch = next_epoch();
   const FeedTime own_zero = publisher_.input_zero(now);
-  const Duration offset = offset_.input_zero(now).value_or(own_zero) - own_zero;
-  if (offset >= -kMostLag) handover.capture_offset = offset;
-  handover.sheds_offset = offset > kMostLag;
+  if (const std::optional<FeedTime> zero = offset_.input_zero(now); zero >= own_zero - kMostLag) {
+    handover.capture_offset = *zero - own_zero;
+  } else {
+    offset_.start_afresh(epoch);
+  }
+  handover.sheds_offset = handover.capture_offset > kMostLag;
   numberer_.publish_from(handover.first_serial, handover.needs_keyframe);
   if (keeps_timeline && handover.needs_keyframe) claim_ = {*signed_epoch, now};
-  open_epoch(now, next_epoch(), timeline, std::move(handover), reason);
+  open_epoch(now, epoch, timeline, std::move(handover), reason);
 }
 
 void Source::publish(LocalTime now) {

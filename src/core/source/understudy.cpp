@@ -129,7 +129,7 @@ Stream* Understudy::own_stream(LocalTime now) {
   const FeedTime feed_now = context_.clock.to_feed(now);
   if (held != nullptr) {
     const Certificate& signer = held->signed_epoch().epoch_start.body.source;
-    if (held->epoch() == beacon_.epoch && signer.key == credentials.certificate.key)
+    if (held->epoch() == beacon_.epoch && signer.signature == credentials.certificate.signature)
       return feed.find(held->tag());
     const FeedTime stale_from = held->signed_epoch().beacon.body.time + (3 * kIdleBeaconEvery);
     if (signer.id() != context_.self && feed_now < stale_from) return nullptr;
@@ -196,7 +196,7 @@ void Understudy::take_place(const Landmark& landmark, Intake::Serial serial) {
       next_ && next_->first_serial - serial == next_->first_number - landmark.number;
   is_contradicted_ |= next_ && !is_in_step && !spares_.empty();
   if (is_contradicted()) return;
-  offset_.note(piece.capture, landmark.capture);
+  offset_.note(piece.capture, landmark);
   has_found_landmark_ = true;
   if (!is_in_step) {
     // Once placed, our unbroken input counts truly, even if the leader's loses something.

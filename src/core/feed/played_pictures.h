@@ -1,0 +1,50 @@
+#pragma once
+
+// Keeps a new epoch from taking an edge back among the pictures that it has played.
+//
+// A source whose input lags cannot always know what edges have had: it may have started later, or
+// been parted from the source that they followed. They do know, whatever the numbers say. An encoder
+// that restarts, or a clip that loops, goes back too, but to its beginning, and that passes.
+
+#include <deque>
+#include <map>
+
+#include "core/base/frame.h"
+#include "core/ts/packet.h"
+
+namespace lockstep {
+
+class PlayedPictures {
+ public:
+  void note_released(const Frame& frame, const std::map<FrameNumber, FramePtr>& waiting);
+  /// Frames come well before they are due, so one that was played gives away those before it.
+  void note_waiting(const Frame& frame);
+  /// Whether `frame` is of a later epoch than the last picture, and shows no later one.
+  [[nodiscard]] bool is_behind(const Frame& frame) const;
+
+ private:
+  struct Picture {
+    std::uint64_t digest;
+    /// By the stamps, since they last fell back or the edge began.
+    Duration into_run;
+  };
+  struct Place {
+    Epoch epoch;
+    FrameNumber number;
+    EncoderId encoder;
+    FeedTime capture;
+    ts::Ticks stamp;
+  };
+
+  static std::optional<Place> place_of(const Frame& frame);
+  /// Whether an encoder that began again after the last picture could be so far by `frame`.
+  [[nodiscard]] bool may_have_restarted(const Frame& frame, Duration into_run) const;
+  void note_match(const Frame& frame, const Picture& picture);
+
+  std::deque<Picture> pictures_;
+  std::optional<Place> last_;
+  /// Of each later epoch, the furthest frame whose picture was played.
+  std::map<Epoch, Place> again_;
+};
+
+}  // namespace lockstep
