@@ -18,3 +18,5 @@ Two encoders that make the very same bytes, as two test generators can, count as
 **What failed.** The edge's guard first applied only where the source had named another encoder. Worlds still repeated pictures under the same name.
 
 **Left.** An edge that has restarted does not know what its last run played. In the first seconds of an encoder's run, a lag looks like its restart.
+Nor does the edge's guard hold after a revocation, since a revoked source's pictures bind nobody. Without that rule
+`ControlsTest.RevokingTheLeadingSourceHandsTheFeedToTheOther` failed, in which the second source plays the same stream 12 s later.

@@ -79,15 +79,13 @@ std::vector<Duration> capture_leads_with_lag(const Record& record, const NodeRec
 bool is_from_parted_sources(const Record& record, size_t slot) {
   if (most_lag(record) + record.world->scenario().source.input.longest_delay() <= kLevelWithin)
     return false;
-  std::set<bool> is_standbys;
+  std::set<std::uint64_t> epochs;
   for (const NodeRecord& node : record.nodes) {
-    if (!node.has(slot)) continue;
-    const std::uint64_t epoch = epoch_at(node, record.output_time(node, slot));
-    is_standbys.insert(std::ranges::count(record.nodes[kStandby].epochs, epoch) > 0);
+    if (node.has(slot)) epochs.insert(epoch_at(node, record.output_time(node, slot)));
   }
   const TrueTime sent = record.slots[slot].any().time;
-  return is_standbys.size() == 2 &&
-         have_both_led(record, sent, sent + most_lag(record) + record.latency());
+  return epochs.size() > 1 &&
+         have_both_led(record, sent - record.latency(), sent + most_lag(record) + record.latency());
 }
 
 }  // namespace lockstep::lab

@@ -10,12 +10,12 @@ namespace lockstep::lab {
 /// `record` as if each frame had been sent when it reached the source that the middle edge went by.
 Record with_level_inputs(Record record);
 
-/// By slot, how long before its sending a frame was captured, as near to what `edge` says as may be:
-/// between the two inputs, and gaining on the earlier one no faster than is promised.
+/// By slot, how long before its sending a frame was captured, as near to what `edge` says as may
+/// be: between the two inputs, and gaining on the earlier one no faster than is promised.
 std::vector<Duration> capture_leads_with_lag(const Record& record, const NodeRecord& edge);
 
-/// Whether the inputs are too far apart for one deadline, and edges had the frame from two sources
-/// that both led.
+/// Whether the inputs are too far apart for one deadline, and edges had the frame in different
+/// epochs from a time when both sources led.
 bool is_from_parted_sources(const Record& record, size_t slot);
 
 }  // namespace lockstep::lab

@@ -35,9 +35,10 @@ void InputPath::add(TrueTime sent, size_t feed, ByteView bytes) {
   packet->size = bytes.size();
   std::ranges::copy(bytes, packet->storage.begin());
   const Connection connection = std::exchange(connections_[feed], {.is_new = false});
-  waiting_.push_back({std::move(packet), last_arrived_,
-                      tells_of_loss_ && connection.is_new ? std::optional(kCountingSender) : std::nullopt,
-                      connection.lost_bytes});
+  waiting_.push_back(
+      {std::move(packet), last_arrived_,
+       tells_of_loss_ && connection.is_new ? std::optional(kCountingSender) : std::nullopt,
+       connection.lost_bytes});
 }
 
 void InputPath::lose(size_t feed, size_t bytes) {
@@ -57,7 +58,8 @@ void InputPath::thaw(TrueTime now) {
   std::ranges::fill(connections_, Connection{});
   for (Datagram& held : waiting_) {
     held.arrived = last_arrived_ = std::max(last_arrived_, now + InputSpec::kSrtLatency);
-    if (std::exchange(connections_[held.packet->feed].is_new, false)) held.new_sender = kCountingSender;
+    if (std::exchange(connections_[held.packet->feed].is_new, false))
+      held.new_sender = kCountingSender;
   }
 }
 

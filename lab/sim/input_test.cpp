@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "lab/sim/test_seeds.h"
+#include "lab/world/input_troubles.h"
 #include "lab/world/random_world.h"
 #include "lab/world/world_options.h"
 
@@ -35,8 +36,8 @@ TEST(Input, PicturesThatALoanBringsKeepTheirTimes) {
     return fmt::format("{{at_s={}, do='cut_input', node='{}', for_s={}, times=8, every_s=1.013}}",
                        at, source, length);
   };
-  // In a still picture nothing shows where the loan meets the source's own input again. And a lender
-  // that has a hole too goes on only with its next picture.
+  // In a still picture nothing shows where the loan meets the source's own input again. And a
+  // lender that has a hole too goes on only with its next picture.
   for (const auto& [is_still, faults] :
        {std::pair(true, cut("source", 1, 0.008)),
         std::pair(false, cut("source", 1, 0.25) + "," + cut("standby", 0.9, 0.2))}) {
@@ -49,14 +50,28 @@ TEST(Input, PicturesThatALoanBringsKeepTheirTimes) {
   }
 }
 
-TEST(Input, RandomWorldsWithEveryTroubleAtTheInputPlayOnlyTheEncodersPicturesInOrder) {
+TEST(Input, ALoanFromAnInputThatIsAheadKeepsItsPace) {
+  const Report report = simulate(World(load_scenario(
+      LOCKSTEP_SOURCE_DIR "/scenarios/one-path.toml",
+      {"seconds=10", "feed.mbps=2", "feed.fps=30", "feed.paced=true", "feed.still=true",
+       "source.standby=true", "source.input.rtp=true", "source.input.lag_ms=-150",
+       "fault=[{at_s=1, do='cut_input', node='source', for_s=0.008, times=8, every_s=1.013}]"})));
+  EXPECT_TRUE(report.promises_kept()) << to_text(report);
+}
+
+/// A world of splits with every trouble at the input, or all but the lag.
+Report simulate_split(int seed, bool has_lag) {
   std::vector<WorldOption> options;
-  std::ranges::copy_if(world_options(), std::back_inserter(options), [](const WorldOption& option) {
-    return option.draw_overrides != nullptr;
+  std::ranges::copy_if(world_options(), std::back_inserter(options), [&](const WorldOption& one) {
+    return one.draw_overrides != nullptr && (has_lag || one.draw_overrides != draw_input_lag);
   });
+  return simulate(
+      World(parse_scenario(with_options(random_world("splits", seed), options), "all")));
+}
+
+TEST(Input, RandomWorldsWithEveryTroubleAtTheInputPlayOnlyTheEncodersPicturesInOrder) {
   for (int seed = 64; seed < 64 + seeds_to_run(4); ++seed) {
-    const Report report =
-        simulate(World(parse_scenario(with_options(random_world("splits", seed), options), "all")));
+    const Report report = simulate_split(seed, /*has_lag=*/true);
     for (const Breach& breach : report.breaches) {
       EXPECT_THAT(breach.kind, testing::Not(testing::AnyOf("corrupt", "partial", "repeated",
                                                            "out_of_order", "rtp_back")))

@@ -39,8 +39,8 @@ class Lagging : public testing::TestWithParam<int> {
 
   /// A standby that has heard nothing of the feed so far, in the place of the first.
   std::unique_ptr<Machine> start_fresh_standby() {
-    auto fresh =
-        std::make_unique<Machine>(site_.network, "late", Role::kSource, site_.network.new_address());
+    auto fresh = std::make_unique<Machine>(site_.network, "late", Role::kSource,
+                                           site_.network.new_address());
     fresh->join({site_.source.address, site_.relay.address});
     fresh->input = site_.source.input;
     fresh->arrivals = [this, since = site_.network.now - site_.started_at](int frame) {
@@ -136,6 +136,13 @@ TEST_P(Lagging, TheFeedComesToFollowTheInputThatLeads) {
   EXPECT_NEAR(to_ms(moved), to_ms(std::max<Duration>(lag_, -800ms)), lag_ < -800ms ? 200 : 5);
 }
 
+TEST_P(Lagging, SegmentsAreCountedOnThroughATakeover) {
+  site_.run_until(kFails);
+  site_.isolate(site_.source);
+  finish();
+  EXPECT_LT(decode<Marks>(site_.edge.played.back()->marks).value().segment, 100);
+}
+
 TEST_P(Lagging, ALeaderThatComesBackFromACutCostsNoPicture) {
   site_.run_until(kFails);
   site_.isolate(site_.source);
@@ -162,7 +169,8 @@ TEST_P(Lagging, PicturesKeepTheirPaceWhenTheLeadPassesTwiceInTwoSeconds) {
 }
 
 class FarBehind : public Lagging {};
-INSTANTIATE_TEST_SUITE_P(Milliseconds, FarBehind, testing::Values(2000, 4000, 8000, 12'000, 16'000));
+INSTANTIATE_TEST_SUITE_P(Milliseconds, FarBehind,
+                         testing::Values(2000, 4000, 8000, 12'000, 16'000));
 
 TEST_P(FarBehind, AStandbyThatStartsAfterTheLeadersDeathRepeatsNothing) {
   site_.isolate(site_.standby);

@@ -21,6 +21,29 @@ TEST(Takeover, AnotherEncoderTakesOverAtAKeyframe) {
   EXPECT_GT(cut[1]->first_datagram, cut[0]->first_datagram + datagrams_for(cut[0]->bytes.size()));
 }
 
+/// The last frame that the edge plays of a leader that dies at the frame `dies`, and the first of a
+/// standby whose keyframes are so many pictures apart.
+std::pair<Frame, Frame> change_to_slow_encoder(int keyframe_every, int dies) {
+  Site site;
+  site.source.input = encode_frames(1, 10s, dies + 600);
+  site.standby.input = encode_frames(2, 11h, dies + 600, keyframe_every);
+  site.run_until(dies);
+  site.isolate(site.source);
+  site.run_until(dies + 600);
+  const auto cut = std::ranges::adjacent_find(site.edge.played, std::not_equal_to{}, &Frame::epoch);
+  if (cut == site.edge.played.end()) throw std::runtime_error("the edge kept to one epoch");
+  return {*cut[0], *cut[1]};
+}
+
+TEST(Takeover, AnotherEncoderWithTenSecondsBetweenKeyframesWaitsForOne) {
+  EXPECT_TRUE(change_to_slow_encoder(500, 520).second.traits.keyframe);
+}
+
+TEST(Takeover, OneThatNeverShowsAKeyframeWaitsForNone) {
+  const auto [last, first] = change_to_slow_encoder(1'000'000, 1600);
+  EXPECT_LT(first.capture - last.capture, 500ms);
+}
+
 TEST(Takeover, AnotherEncoderTakesOverFromOneWhosePicturesHaveStoppedUnlessItsOwnHaveToo) {
   for (const bool both : {false, true}) {
     Site site;

@@ -31,14 +31,15 @@ inline Arrivals losing(const std::function<bool(int)>& is_lost) {
   return [=](int frame) { return is_lost(frame) ? std::nullopt : on_time(frame); };
 }
 
-inline std::vector<Bytes> encode_frames(std::uint64_t seed,
-                                        std::chrono::seconds first_stamp = 10s) {
+inline std::vector<Bytes> encode_frames(std::uint64_t seed, std::chrono::seconds first_stamp = 10s,
+                                        int frames = kFrames, int keyframe_every = 30) {
   return ts::TestStream({.first_dts = first_stamp.count() * ts::kTicksPerSecond,
                          .frame_ticks = ts::kTicksPerSecond / 50,
                          .picture_bytes = 1500,
                          .keyframe_bytes = 4000,
+                         .keyframe_every = keyframe_every,
                          .seed = seed})
-      .frames(kFrames);
+      .frames(frames);
 }
 
 inline bool is_large(const Datagram& datagram) { return datagram.bytes.size() > 900; }

@@ -1,7 +1,7 @@
 #pragma once
 
-// Trouble between the encoder and the sources that may be added to any random world. Each draws from
-// dice of its own, so a seed's world is otherwise the same.
+// Trouble between the encoder and the sources that may be added to any random world. Each draws
+// from dice of its own, so a seed's world is otherwise the same.
 
 #include "lab/world/scenario.h"
 

@@ -42,8 +42,8 @@ constexpr DatagramNumber datagrams_for(size_t frame_bytes) {
 
 /// Tells a feed's encoders apart. A later one is named after the epoch in which it first cut in.
 enum class EncoderId : std::uint32_t { kFirst = 0 };
-/// At a change of encoder. A scrambled stream may never show a keyframe.
-inline constexpr Duration kLongestWaitForKeyframe = 5s;
+/// At a change of encoder. It is three times the longest group that encoders make by default.
+inline constexpr Duration kLongestWaitForKeyframe = 30s;
 
 struct FrameTraits {
   /// A decoder can start here. Every frame of a stream without video counts.
@@ -59,6 +59,8 @@ struct FrameTraits {
   Duration span{};
   /// A keyframe that is no whole picture: one builds up over the frames that follow it.
   bool intra_refresh = false;
+  /// The input has run for kLongestWaitForKeyframe without one, as a scrambled stream may for ever.
+  bool lacks_keyframes = false;
   /// So many numbers before this frame's stand for pictures that never reached the source.
   std::uint16_t lost_before = 0;
 
@@ -68,13 +70,15 @@ struct FrameTraits {
     return number - std::min<FrameNumber>(lost_before, number);
   }
 
+  /// Whether edges may change to its encoder here.
+  [[nodiscard]] bool may_cut_in() const { return keyframe || lacks_keyframes; }
   /// Another source's copy of the frame may be better.
   [[nodiscard]] bool is_flawed() const { return damaged || incomplete; }
 
   bool operator==(const FrameTraits&) const = default;
   static auto fields(auto& self) {
     return std::tie(self.keyframe, self.damaged, self.incomplete, self.discontinuity, self.span,
-                    self.intra_refresh, self.lost_before);
+                    self.intra_refresh, self.lacks_keyframes, self.lost_before);
   }
 };
 

@@ -3,8 +3,9 @@
 // Keeps a new epoch from taking an edge back among the pictures that it has played.
 //
 // A source whose input lags cannot always know what edges have had: it may have started later, or
-// been parted from the source that they followed. They do know, whatever the numbers say. An encoder
-// that restarts, or a clip that loops, goes back too, but to its beginning, and that passes.
+// been parted from the source that they followed. They do know, whatever the numbers say. An
+// encoder that restarts, or a clip that loops, goes back too, but to its beginning, and that
+// passes.
 
 #include <deque>
 #include <map>
@@ -21,6 +22,10 @@ class PlayedPictures {
   void note_waiting(const Frame& frame);
   /// Whether `frame` is of a later epoch than the last picture, and shows no later one.
   [[nodiscard]] bool is_behind(const Frame& frame) const;
+  /// Whether its epoch has brought pictures that were played, whichever encoder it names.
+  [[nodiscard]] bool has_same_encoder(const Frame& frame) const {
+    return again_.contains(frame.epoch);
+  }
 
  private:
   struct Picture {

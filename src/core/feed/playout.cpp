@@ -84,12 +84,6 @@ bool is_more_complete(const Frame& frame, const Frame& other) {
   return flaws(frame.traits) < flaws(other.traits);
 }
 
-/// A decoder cannot follow one encoder's picture with another's, unless that is a keyframe.
-bool awaits_keyframe(const Frame& frame, const Frame& last) {
-  return !frame.traits.keyframe && frame.encoder != last.encoder &&
-         frame.capture < last.capture + kLongestWaitForKeyframe;
-}
-
 }  // namespace
 
 Playout::Playout(const Feed& feed, const FeedClock& clock, const FreezeWatch& freezes,
@@ -277,6 +271,12 @@ void Playout::advance(LocalTime now, bool in_contact) {
   watch_for_stall(now);
 }
 
+bool Playout::awaits_keyframe(const Frame& frame, const Frame& last) const {
+  return !frame.traits.may_cut_in() && frame.encoder != last.encoder &&
+         !pictures_.has_same_encoder(frame) &&
+         frame.capture < last.capture + kLongestWaitForKeyframe;
+}
+
 bool Playout::follows_late_keyframe(const Frame& frame) const {
   return last_played_ && awaits_keyframe(frame, *last_played_);
 }
@@ -398,7 +398,9 @@ bool Playout::is_superseded(const Frame& frame, const Frame* previous) const {
 
 bool Playout::is_repeat(const Frame& frame) const {
   if (!has_played()) return false;
-  if (has_later_stamps(frame, *last_released_) == false || pictures_.is_behind(frame)) return true;
+  if (has_later_stamps(frame, *last_released_) == false) return true;
+  // What a stolen key has signed must not keep the next source's pictures back.
+  if (pictures_.is_behind(frame) && !follows_former_source()) return true;
   // A short clip that loops has the same bytes again, but the source's stamp runs on through it.
   const bool runs_on = stamps_apart(last_released_->stamp, frame.stamp).count() > 0;
   for (const Released& earlier : released_) {

@@ -93,6 +93,8 @@ class Playout {
   [[nodiscard]] bool is_superseded(const Frame& frame, const Frame* previous) const;
   /// Whether that picture, or a later one, has just been played under another name.
   [[nodiscard]] bool is_repeat(const Frame& frame) const;
+  /// A decoder cannot follow one encoder's picture with another's, unless that is a keyframe.
+  [[nodiscard]] bool awaits_keyframe(const Frame& frame, const Frame& last) const;
   /// Whether decoders lack its encoder's first keyframe, which was released too late for them.
   [[nodiscard]] bool follows_late_keyframe(const Frame& frame) const;
   /// How many pictures lie between the last frame released and `frame`, of another epoch.

@@ -32,8 +32,10 @@ struct TimeBase {
   std::uint32_t set_in = 0;
   /// By how much leaders have since moved the times towards their own inputs'.
   Duration moved{};
+  /// By how much the leader has yet to make them earlier, as fast as it may.
+  Duration to_shed{};
 
-  static auto fields(auto& self) { return std::tie(self.set_in, self.moved); }
+  static auto fields(auto& self) { return std::tie(self.set_in, self.moved, self.to_shed); }
 };
 
 /// A frame of a source's input. By it another source finds how the epoch counts and times its

@@ -10,8 +10,8 @@ namespace {
 
 /// A frame that our input has not brought so long after another source had it is not ours.
 constexpr Duration kUsualLag = 400ms;
-/// Beacons from some seconds ago, and frames for longer than any latency.
-constexpr size_t kMostUnmatched = 32;
+/// What is heard while an input lags by 10 s, and frames for longer than any latency.
+constexpr size_t kMostUnmatched = 256;
 constexpr size_t kMostRecent = 1024;
 /// Edges hold a time stamp that would step back, which nobody notices for a frame or two.
 constexpr StreamTime kMostStampHeld = 50ms;

@@ -266,7 +266,7 @@ bool lacks_keyframe(const Intake& intake, const Shadow& shadow, FeedTime input_z
   for (Intake::Serial serial = intake.end_serial() - 1;
        intake.holds(serial) && capture_of(intake[serial], input_zero) >= newest + kSameMoment;
        --serial) {
-    if (intake[serial].traits.keyframe) return false;
+    if (intake[serial].traits.may_cut_in()) return false;
   }
   return true;
 }

@@ -21,8 +21,9 @@ struct PictureTime {
 
 std::optional<PictureTime> newest_picture(const Beacon& beacon);
 
-/// Whether as many numbers lie between two epochs as the encoder's stamps have room for. One is then
-/// ahead only because the other's input lags. `period` is the step from one picture to the next.
+/// Whether as many numbers lie between two epochs as the encoder's stamps have room for. One is
+/// then ahead only because the other's input lags. `period` is the step from one picture to the
+/// next.
 bool count_alike(const Beacon& one, const Beacon& other, std::optional<ts::Ticks> period);
 
 /// Where a source's new epoch starts in its input, and how it joins on to what came before.

@@ -43,6 +43,9 @@ void Intake::end_frame(LocalTime now, const FrameTraits& traits) {
   const std::uint16_t lost_before = piece.traits.lost_before;
   piece.traits = traits;
   piece.traits.lost_before = lost_before;
+  without_keyframe_ =
+      traits.keyframe ? 0s : without_keyframe_ + std::clamp<Duration>(traits.span, 0s, kPause);
+  piece.traits.lacks_keyframes = without_keyframe_ > kLongestWaitForKeyframe;
   piece.opening = openings_.add(piece.bytes, traits.keyframe);
   piece.ended = true;
   last_capture_ = piece.capture;

@@ -87,6 +87,8 @@ class Intake final : public FrameSink {
   std::deque<ts::Ticks> steps_;
   /// Of the last frame that has ended.
   LocalTime last_capture_{};
+  /// Pauses aside.
+  Duration without_keyframe_{};
   bool last_was_damaged_ = false;
   LocalTime newest_at_ = kLongAgo;
   LocalTime damaged_at_ = kLongAgo;

@@ -9,6 +9,8 @@ namespace {
 /// The first frames of an epoch, or after a pause, may have to come by way of distant relays.
 constexpr Duration kLongSilence = 680ms;
 constexpr Duration kBeaconsStopped = 1500ms;
+/// A new leader that waits for longer may be stuck, and this source may need no keyframe.
+constexpr Duration kUsualWaitForKeyframe = 5s;
 constexpr Duration kLongestProbation = 5s;
 
 }  // namespace
@@ -117,7 +119,7 @@ std::optional<LeaderWatch::Lack> LeaderWatch::lack_of_frames(LocalTime now,
     is_urgent |= since < sending->frames_rose_at + kSilence;
   } else if (!situation.leader_has_input) {
     is_urgent = true;
-  } else if (now < following_since_ + kLongestWaitForKeyframe + kLongestAnswer) {
+  } else if (now < following_since_ + kUsualWaitForKeyframe + kLongestAnswer) {
     // It may be waiting for a keyframe, or for distant nodes to come over to it.
     since = std::max(since, beacons_rose_at_);
   }

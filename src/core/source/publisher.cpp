@@ -18,8 +18,6 @@ constexpr Duration kLeastLatencyToWait = 480ms;
 constexpr float kAssumedBps = 10e6;
 /// A predecessor's capture times give way to our own by 1 ms a second.
 constexpr int kOffsetDecay = 1000;
-/// If they are over kMostLag later, by 40 ms a second. To skip the difference would cost frames.
-constexpr int kFastOffsetDecay = 25;
 
 }  // namespace
 
@@ -42,12 +40,18 @@ Duration Publisher::utc_offset(LocalTime now) const {
   return date(now).time_since_epoch() - context_.clock.to_feed(now).time_since_epoch();
 }
 
+Duration Publisher::far_lag(LocalTime now) const {
+  if (context_.leading) return next_.sheds_offset ? -next_.capture_offset : 0ms;
+  const Duration lag = shadow_.lag(input_zero(now)).value_or(0ms);
+  return std::chrono::abs(lag) > kFarBehind ? lag : 0ms;
+}
+
 void Publisher::number_input(LocalTime now, const Splicer& splicer,
                              LocalTime other_source_heard_at) {
   other_source_heard_at_ = other_source_heard_at;
   input_may_hide_loss_ = splicer.may_hide_loss();
   if (other_source_heard_at < now - kInTouch) out_of_touch_at_ = now;
-  numberer_.catch_up({.input_zero = input_zero(now),
+  numberer_.catch_up({.input_zero = input_zero(now) - far_lag(now),
                       .utc_offset = utc_offset(now),
                       .bits_per_second = context_.feed.beacon().full_bps(),
                       .is_leading = context_.leading,
@@ -157,8 +161,6 @@ bool Publisher::is_skip_counted() const {
 }
 
 bool Publisher::find_usable_frame(LocalTime now) {
-  // A scrambled stream may never show a keyframe.
-  if (now > opened_at_ + kLongestWaitForKeyframe) next_.needs_keyframe = false;
   // Skipped frames keep their numbers, so edges account for them and a standby stays in step.
   for (; next_.first_serial < intake_.end_serial(); ++next_.first_serial, ++next_.first_number) {
     if (next_.first_serial < intake_.begin_serial()) continue;
@@ -175,7 +177,7 @@ bool Publisher::find_usable_frame(LocalTime now) {
     const LocalTime capture = piece.capture - settings_.encoder_delay + delay_of_input();
     if (capture > now + kMostLag) break;
     const bool is_overdue = capture + latency() < now;
-    if (!is_overdue && (piece.traits.keyframe || !next_.needs_keyframe)) return true;
+    if (!is_overdue && (piece.traits.may_cut_in() || !next_.needs_keyframe)) return true;
     // An open frame may yet turn out to be a keyframe.
     if (!piece.ended) break;
   }
@@ -221,13 +223,14 @@ std::optional<Landmark> Publisher::landmark(LocalTime now) const {
   if (!piece.ended || piece.traits.is_flawed() || leads_to_break) return std::nullopt;
   Landmark landmark = landmark_of(piece, next_.first_number - 1, own_capture(now, piece));
   landmark.base = offset_.base();
+  landmark.base.to_shed = next_.sheds_offset ? next_.capture_offset : 0ms;
   return landmark;
 }
 
 void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
-  const FeedTime capture = std::max(own_capture(now, piece), beacon_.newest_capture + 1us);
-  const Duration decay = std::min<Duration>(capture - beacon_.newest_capture, 1s) /
-                         (next_.sheds_offset ? kFastOffsetDecay : kOffsetDecay);
+  const Duration decay =
+      std::clamp<Duration>(own_capture(now, piece) - beacon_.newest_capture, 0s, 1s) /
+      (next_.sheds_offset ? kFastOffsetDecay : kOffsetDecay);
   // Two sources that are parted must not move apart, unless they are too far apart to stay
   // together.
   if (!numberer_.is_alone() || next_.sheds_offset) {
@@ -235,6 +238,7 @@ void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
     next_.capture_offset += step;
     offset_.move(step);
   }
+  const FeedTime capture = std::max(own_capture(now, piece), beacon_.newest_capture + 1us);
 
   open_ = {.frame = {.epoch = beacon_.epoch,
                      .number = next_.first_number,
@@ -289,8 +293,7 @@ void Publisher::sign_beacon(LocalTime now) {
   beacon_.next_seq = stream().end_seq();
   beacon_.numbers = numberer_.news();
   beacon_.landmark = landmark(now);
-  if (beacon_.landmark)
-    offset_.note(intake_[next_.first_serial - 1].capture, *beacon_.landmark);
+  if (beacon_.landmark) offset_.note(intake_[next_.first_serial - 1].capture, *beacon_.landmark);
   beacon_.latency = to_millis16(latency());
   beacon_.age = to_millis16(input.budget_eaten + settings_.encoder_delay);
   beacon_.input = input.receiving           ? InputState::kReceiving

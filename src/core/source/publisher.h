@@ -62,6 +62,9 @@ class Publisher {
 
   [[nodiscard]] Stream& stream() const { return context_.feed.streams().back(); }
   [[nodiscard]] Duration utc_offset(LocalTime now) const;
+  /// Of our input behind the feed, if it is far either way. Sources know each other's numbers by
+  /// the frame and its time, since a clip may loop.
+  [[nodiscard]] Duration far_lag(LocalTime now) const;
   [[nodiscard]] EncoderId name_encoder(Epoch epoch) const;
   [[nodiscard]] bool may_clash_with_spares() const;
   [[nodiscard]] bool is_skip_counted() const;

@@ -183,7 +183,8 @@ void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
     must_move_above_ = context_.leading;
     is_rival_better_ = other.timeline() == own.timeline() && other.epoch() < own.epoch() &&
                        other.beacon.body.input == InputState::kReceiving;
-    if (!context_.leading || (shadow_.has_another_encoder() && !shadow_.has_shared_encoder())) return;
+    if (!context_.leading || (shadow_.has_another_encoder() && !shadow_.has_shared_encoder()))
+      return;
     const auto lead = lead_of_stamps(intake_, other.beacon.body, publisher_.input_zero(now));
     if (lead && *lead < -kFarBehind) published_by_rival_ = newest_picture(other.beacon.body);
   }
@@ -375,14 +376,17 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
         (handover.previous->encoder != EncoderId::kFirst ||
          has_other_stamps(intake_, signed_epoch->beacon.body, publisher_.input_zero(now)));
     // Our input is known to keep up with the feed if it has been seen to, or has made it.
-    const bool has_made_it = signed_epoch->epoch_start.body.source.id() == context_.self &&
-                             signed_epoch->has_numbered();
+    const bool has_made_it =
+        signed_epoch->epoch_start.body.source.id() == context_.self && signed_epoch->has_numbered();
     if (!has_made_it && !shadow_.lag(publisher_.input_zero(now)))
       handover.longest_lag = PastPictures::kMemory;
   }
   understudy_.stop();
   const Epoch epoch = next_epoch();
   const FeedTime own_zero = publisher_.input_zero(now);
+  // Spares have kept up with the last leader's shedding.
+  const Intake::Serial last = handover.first_serial - 1;
+  offset_.move(intake_.holds(last) ? -offset_.shed_by(intake_[last].capture) : 0ms);
   if (const std::optional<FeedTime> zero = offset_.input_zero(now); zero >= own_zero - kMostLag) {
     handover.capture_offset = *zero - own_zero;
   } else {

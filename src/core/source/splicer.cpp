@@ -256,11 +256,9 @@ void Splicer::pass_borrowed_run(LocalTime now) {
     ++own_place_.lacked;
     const bool has_met_own = own_.find_trail(entry.trail) >= own_place_.next ||
                              own_.find_packet(entry) >= own_place_.next;
-    if (next == borrowed_.end() || borrowed_[next].break_before || has_met_own ||
-        is_borrowed_early(now)) {
-      break;
-    }
+    if (next == borrowed_.end() || borrowed_[next].break_before || has_met_own) break;
     arrived = borrowed_arrival();
+    if (own_picture == nullptr && arrived > now) break;
   }
   flush(now);
 }

@@ -94,8 +94,9 @@ class Splicer final : public InputSink {
   /// When the packet that the loan goes on with would have come on our own input.
   [[nodiscard]] LocalTime borrowed_arrival() const;
   /// The other's input may be ahead of ours. Passed on at once, its frames would be captured early.
+  /// Only a picture that waits in our own input shows that all before it is due.
   [[nodiscard]] bool is_borrowed_early(LocalTime now) const {
-    return !has_own() && borrowed_arrival() > now;
+    return borrowed_arrival() > now && next_picture(own_, own_place_.next) == nullptr;
   }
   void pass_own_run(LocalTime now);
   void pass_borrowed_run(LocalTime now);

@@ -101,7 +101,8 @@ void Understudy::sign_overdue(Stream& stream, FeedTime input_zero, FeedTime feed
       spares_in_a_row_ = 0;
     } else {
       const FeedTime capture =
-          std::max(input_zero + piece.capture.time_since_epoch(), previous.capture + 1us);
+          std::max(input_zero + piece.capture.time_since_epoch() - offset_.shed_by(piece.capture),
+                   previous.capture + 1us);
       if (feed_now < capture + piece.traits.span + wait) break;
       const EncoderId encoder = previous.encoder;
       previous = piece.numbered;
