@@ -20,7 +20,7 @@ second, then lost every other clip.
 **Tests.** `FarLegs.TheSlowOneGoesOnWhereTheFastOneDiedJustAfterItBegan`, `FarLegs.OrBeforeItBegan`, `GoingBack.ToJustAfterTheBeginningRepeatsNothing`,
 `GoingBack.IntoTheRunBeforeARestartRepeatsNothing`, `HiddenLoss.AnOldTailThatFitsTheCountBreaksThePictureThatItEnds`. Each fails without the fix.
 
-**Cost.** A clip of under 10 s that loops with its own stamps, and loses its first picture, is skipped for up to 10 s.
+**Cost.** A clip of under 10 s that loops with its own stamps, and loses its first picture, was skipped for up to 10 s, until [loop-loses-first-picture](loop-loses-first-picture.md).
 
 **Left.** A second sender on the same leg that begins with the stream's very first picture, within 10 s of it, looks like a loop and plays.
 

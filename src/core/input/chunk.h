@@ -7,6 +7,7 @@
 
 #include "core/base/bytes.h"
 #include "core/base/time.h"
+#include "core/ts/input_sink.h"
 
 namespace lockstep::io {
 
@@ -34,6 +35,8 @@ struct Chunk {
   bool under_way = false;
   /// Its transport does not number what it carries, and may lose some.
   bool may_hide_loss = false;
+  /// Of a new sender.
+  OtherLeg other_leg = OtherLeg::kNo;
 };
 
 using ChunkHandler = std::function<void(Chunk)>;

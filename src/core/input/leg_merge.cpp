@@ -18,12 +18,13 @@ constexpr size_t kMostRemembered = 32'768;
 /// How many datagrams a new leader may have lost at its very start.
 constexpr std::int64_t kRoomBeforeFirst = 64;
 
-std::optional<size_t> find_picture(ts::Anchors& anchors, ByteView bytes) {
-  std::optional<size_t> picture;
+std::optional<Trail::Picture> find_picture(ts::Anchors& anchors, ByteView bytes) {
+  std::optional<Trail::Picture> picture;
   ts::for_each_packet(bytes, [&](const ts::Packet& packet) {
     if (packet.bytes()[0] != ts::kSyncByte) return;
     anchors.note(packet);
-    if (anchors.is_anchor(packet)) picture = ts::hash_of(packet.payload());
+    if (anchors.is_anchor(packet))
+      picture = {ts::hash_of(packet.payload()), ts::pes_start(packet).value_or(ts::PesStart{}).dts};
   });
   return picture;
 }
@@ -40,6 +41,8 @@ void LegMerge::add(LocalTime now, size_t index, Chunk chunk) {
     return;
   }
   if (chunk.bytes.empty()) return;
+  // What a dead leg has left would go out in one burst, when a slower one came to it.
+  for (Leg& any : legs_) forget_waiting(any, chunk.arrived);
   Leg& leg = legs_[index];
   // Junk must not keep a working leg waiting.
   if (chunk.bytes[0] == ts::kSyncByte || ts::could_be_transport_stream(chunk.bytes))
@@ -51,8 +54,8 @@ void LegMerge::add(LocalTime now, size_t index, Chunk chunk) {
   leg.count += 1 + static_cast<std::int64_t>(chunk.lost);
   const size_t hash = ts::hash_of(chunk.bytes);
   if (chunk.join == Join::kNewSender) anchors_[index] = {};
-  const std::optional<size_t> picture = find_picture(anchors_[index], chunk.bytes);
-  if (picture) leg.trails = trail_.follow(index, *picture);
+  const std::optional<Trail::Picture> picture = find_picture(anchors_[index], chunk.bytes);
+  if (picture) leg.trails = trail_.follow(now, index, *picture);
   Datagram datagram{leg.count, hash, picture, std::move(chunk)};
 
   if (leg.offset && place(now, leg, datagram)) {
@@ -113,8 +116,11 @@ void LegMerge::keep_waiting(LocalTime now, Leg& leg, Datagram datagram) {
   }
   if (datagram.picture) leg.waiting_counts[datagram.hash] = datagram.count;
   leg.waiting.push_back(std::move(datagram));
-  while (leg.waiting.size() > kMostRemembered ||
-         leg.waiting.front().chunk.arrived < arrived - kMemory) {
+}
+
+void LegMerge::forget_waiting(Leg& leg, LocalTime newest) {
+  while (!leg.waiting.empty() && (leg.waiting.size() > kMostRemembered ||
+                                  leg.waiting.front().chunk.arrived < newest - kMemory)) {
     leg.waiting_counts.erase(leg.waiting.front().hash);
     leg.waiting.pop_front();
     leg.waits_whole = false;
@@ -180,6 +186,9 @@ void LegMerge::lead_with(LocalTime now, size_t index) {
       leg.waiting.pop_front();
     }
   }
+  if (trail_.ends_with_other_than(index))
+    first_join_->other_leg =
+        trail_.shares_stream(index) ? OtherLeg::kSameStream : OtherLeg::kOtherStream;
   known_.clear();
   numbers_.clear();
   for (Leg& other : legs_) other.offset.reset();
@@ -220,6 +229,7 @@ void LegMerge::release_first() {
   if (const std::optional<FirstJoin> first = std::exchange(first_join_, std::nullopt)) {
     chunk.join = first->join;
     chunk.under_way = first->under_way;
+    chunk.other_leg = first->other_leg;
     chunk.lost = 0;
   }
   next_ = node.key() + 1;

@@ -47,8 +47,8 @@ class LegMerge {
     /// In its leg's own count.
     std::int64_t count = 0;
     size_t hash = 0;
-    /// The hash of its last anchor's payload, if it has one.
-    std::optional<size_t> picture;
+    /// Of its last anchor, if it has one.
+    std::optional<Trail::Picture> picture;
     Chunk chunk;
   };
   struct Leg {
@@ -77,6 +77,7 @@ class LegMerge {
   struct FirstJoin {
     Join join;
     bool under_way;
+    OtherLeg other_leg = OtherLeg::kNo;
   };
   struct Known {
     size_t hash = 0;
@@ -87,6 +88,7 @@ class LegMerge {
   bool place(LocalTime now, Leg& leg, Datagram& datagram);
   void hold(LocalTime now, const Leg& leg, std::int64_t number, Datagram datagram);
   void keep_waiting(LocalTime now, Leg& leg, Datagram datagram);
+  static void forget_waiting(Leg& leg, LocalTime newest);
   /// The leg's datagram with that count has that number.
   void line_up(LocalTime now, Leg& leg, std::int64_t count, std::int64_t number);
   void line_up_others_at(LocalTime now, size_t hash, std::int64_t number);

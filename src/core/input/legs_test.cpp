@@ -189,6 +189,90 @@ TEST_P(FarLegs, ARestartOfTheEncoderIsFollowedAtOnceAndWhole) {
   expect_each_once();
 }
 
+TEST_P(FarLegs, WhatTheWayBackToTheFastOneLeapsOverIsALoss) {
+  frames_ = ts::TestStream().frames(1100);
+  const Duration returns = lag_ + 7s;
+  send(1 - slow_, frames_, {.loses = [=](size_t, Duration at) { return at > 6s && at < returns; }});
+  send(slow_, frames_, {.delay = lag_});
+  run_until(25s);
+  auto next = frames_.begin();
+  for (const ts::FrameCollector::Cut& cut : test_.cuts) {
+    if (cut.traits.damaged) continue;
+    const auto found = std::find(next, frames_.end(), cut.bytes);
+    ASSERT_NE(found, frames_.end());
+    EXPECT_TRUE(found == next || cut.follows_loss) << found - frames_.begin();
+    next = found + 1;
+  }
+  EXPECT_EQ(next, frames_.end());
+}
+
+TEST_P(FarLegs, AFastOneThatIsBackIsNotUnseatedByWhatItMissed) {
+  frames_ = ts::TestStream().frames(1200);
+  send(1 - slow_, frames_, {.loses = [](size_t, Duration at) { return at > 6s && at < 9s; }});
+  send(slow_, frames_, {.delay = lag_});
+  run_until(20s + 500ms);
+  EXPECT_TRUE(test_.cuts.back().bytes == frames_.back());
+}
+
+TEST_P(FarLegs, ASourceThatJoinsInMidStreamRepeatsNothing) {
+  const std::vector<Bytes> all = ts::TestStream().frames(900);
+  frames_.assign(all.begin() + 300, all.end());
+  const bool dies = slow_ == 1;
+  send(1 - slow_, frames_, {.loses = [=](size_t, Duration at) { return dies && at > 700ms; }});
+  send(slow_, {all.begin() + 300 - (lag_ / kFrameTime), all.end()}, {.delay = 10ms});
+  expect_each_once();
+}
+
+TEST_F(TwoLegs, WhatADeadOneLeftWaitingDoesNotLeaveInABurst) {
+  send(0, frames_, {.is_rtp = false, .loses = [](size_t, Duration at) {
+                      return at > 3s && (at < 7s || at > 8500ms);
+                    }});
+  send(1, frames_, {.is_rtp = false, .delay = 2s});
+  ASSERT_THAT(missed(), IsEmpty());
+  for (size_t at = 300; at < 600; ++at)
+    ASSERT_NEAR(to_ms(test_.cuts[at].capture - start_), to_ms(2s + (kFrameTime * at)), 5) << at;
+}
+
+TEST_F(TwoLegs, ASlateThatLoopsTakesOverAgainAtOnce) {
+  frames_ = ts::TestStream({.first_dts = 100 * ts::kTicksPerSecond}).frames(600);
+  const std::vector<Bytes> slate =
+      ts::TestStream({.first_dts = ts::kTicksPerSecond, .seed = 2}).frames(360);
+  std::vector<Bytes> rounds = slate;
+  rounds.insert(rounds.end(), slate.begin(), slate.end());
+  send(0, frames_, {.loses = [](size_t, Duration at) { return (at > 1s && at < 3s) || at > 7s; }});
+  send(1, rounds, {.delay = 5ms});
+  run_until(7500ms);
+  const size_t before = test_.cuts.size();
+  run_until(8500ms);
+  EXPECT_NEAR(static_cast<double>(test_.cuts.size() - before), 60, 2);
+}
+
+TEST_F(TwoLegs, TheFirstFallsBehindInAQueueAndDelaysNothing) {
+  frames_ = ts::TestStream().frames(720);
+  send(0, frames_, {});
+  for (auto& [sent, arrival] : std::exchange(arrivals_, {})) {
+    arrival.second.arrived += std::clamp<Duration>(sent - start_ - 1s, 0s, 3s);
+    arrivals_.emplace(arrival.second.arrived, std::move(arrival));
+  }
+  send(1, frames_, {});
+  EXPECT_THAT(missed(), IsEmpty());
+}
+
+TEST_F(TwoLegs, OneThatJoinsFarAheadShowsALoss) {
+  send(0, frames_, {.loses = [](size_t, Duration at) { return at < 4s; }});
+  send(1, frames_, {.delay = 1500ms});
+  run_until(13s);
+  EXPECT_TRUE(std::ranges::any_of(test_.cuts, &ts::FrameCollector::Cut::follows_loss));
+}
+
+TEST_F(TwoLegs, ButNotIfItIsAnotherEncoders) {
+  send(0, frames_, {.loses = [](size_t, Duration at) { return at < 4s; }});
+  send(1, ts::TestStream({.seed = 2}).frames(600), {.delay = 1500ms});
+  run_until(9s);
+  EXPECT_EQ(test_.having(&FrameTraits::discontinuity).size(), 1);
+  EXPECT_FALSE(std::ranges::any_of(test_.cuts, &ts::FrameCollector::Cut::follows_loss));
+}
+
 TEST_F(TwoLegs, AClipThatStartsAgainPlaysAgain) {
   frames_.resize(40);
   for (const size_t leg : {0, 1}) {

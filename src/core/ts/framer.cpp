@@ -28,6 +28,8 @@ constexpr Duration kLongestDoubt = 1s;
 /// After a freeze of this process, the rest of the open frame may be waiting to be read.
 constexpr Duration kOverslept = 20ms;
 constexpr Duration kGrace = 50ms;
+/// A transport that has counted so much as lost has not just numbered one datagram afresh.
+constexpr size_t kLeastCountedLoss = 4096;
 constexpr double kBurstBytes = 4.0 * kMaxFrameBytes;
 
 constexpr std::string_view kLost = "packets were lost or corrupted on the way from the encoder";
@@ -90,6 +92,7 @@ class Framer::State {
   }
 
   void handle_loss(size_t most_bytes) {
+    has_same_stream_ |= most_bytes >= kLeastCountedLoss && most_bytes < kUnknownLoss;
     // The packets on both sides of the hole may be cut too.
     if (aligner_.held_bytes() > 0) {
       most_bytes += 2 * ts::kPacketBytes;
@@ -106,6 +109,9 @@ class Framer::State {
     cutter_ = ts::Cutter(sender.may_hide_loss);
     lead_in_.emplace(sender.under_way);
     counters_broke_ = false;
+    has_same_stream_ = sender.other_leg == OtherLeg::kSameStream;
+    // It is no slow copy, so if its pictures have passed before, it is a slate that loops.
+    if (sender.other_leg == OtherLeg::kOtherStream) repeats_ = {};
     first_arrival_ = kNever;
     broke_off_at_ = sender.under_way ? last_arrival_ : kNever;
     seam_ = started_;
@@ -240,13 +246,15 @@ class Framer::State {
     return is_held && runs_on ? earlier : std::nullopt;
   }
 
-  /// Whether a new sender has gone on with the last one's stream, after pictures that
-  /// it did not send. Their stamps must account for the silence, or it may be another encoder.
+  /// Whether a seam goes on with the last stream, after pictures that
+  /// it did not send. Unless that is known, their stamps must account for the silence, or it may be
+  /// another encoder.
   [[nodiscard]] bool resumes_after_loss(LocalTime arrived, std::optional<ts::Ticks> dts) const {
-    if (!resumes_ || !dts || !last_picture_) return false;
+    if (!dts || !last_picture_) return false;
     const Duration step = ts::to_duration(ts::ticks_between(last_picture_->dts, *dts));
     const Duration silence = arrived - last_picture_->arrived;
-    return step > 0s && step < silence + std::min(silence, kLongestDoubt);
+    const bool fills_silence = step < silence + std::min(silence, kLongestDoubt);
+    return step > 0s && (has_same_stream_ || (resumes_ && fills_silence));
   }
 
   void begin_frame(const ts::Packet& packet, const ts::Cutter::Verdict& verdict,
@@ -281,6 +289,7 @@ class Framer::State {
                       afresh ? resumes_after_loss(piece.arrived, stamps.dts)
                              : lost_video_ || verdict.after_lost_start);
     resumes_ = false;
+    has_same_stream_ &= !is_picture;
     if (stamps.dts) last_picture_ = {piece.arrived, *stamps.dts};
     lost_video_ &= !is_picture;
   }
@@ -362,6 +371,8 @@ class Framer::State {
   /// Since the last picture began.
   bool lost_video_ = false;
   std::optional<Picture> last_picture_;
+  /// The transport knows that the next picture is of the last one's stream, however far it leaps.
+  bool has_same_stream_ = false;
   ts::PacketCounters counters_;
   /// From the last sender to this one. Otherwise a skip in the stamps is the encoder's own pause.
   bool counters_broke_ = false;

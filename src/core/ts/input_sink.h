@@ -12,11 +12,20 @@
 
 namespace lockstep {
 
+/// Whether a new sender is another leg, which the merge has watched and found not to be behind.
+enum class OtherLeg : std::uint8_t {
+  kNo,
+  kOtherStream,
+  /// It has the last one's stream, so any pictures that it leaps over are lost.
+  kSameStream,
+};
+
 struct InputSender {
   /// It may have started before we listened, so its first tables may be the tail of a frame.
   bool under_way = false;
   /// Its transport does not tell of every loss, as raw UDP does not.
   bool may_hide_loss = true;
+  OtherLeg other_leg = OtherLeg::kNo;
 };
 
 /// Takes one transport stream in order, and what its transport knows about breaks in it.

@@ -11,6 +11,8 @@ namespace {
 
 /// How far an encoder's stamps can run ahead of the time that passes.
 constexpr Duration kMostAhead = 1s;
+/// A sender that starts again may lose this much while it connects.
+constexpr Duration kOpening = 500ms;
 
 }  // namespace
 
@@ -35,9 +37,14 @@ bool RepeatGuard::admits(LocalTime arrived, const Packet& packet, Pid pid) {
 
   Picture picture{arrived, *stamp, hash_of(packet.payload()), start.pts == stamp};
   const Verdict verdict = judge(picture);
-  is_dropping_ = verdict == Verdict::kBehind;
+  is_in_former_run_ = verdict == Verdict::kInFormerRun;
+  is_dropping_ = verdict == Verdict::kBehind || is_in_former_run_;
   if (is_dropping_) return false;
   if (verdict == Verdict::kStartsAfresh) start_afresh(*stamp);
+  if (verdict == Verdict::kLoops) {
+    recent_.clear();
+    loops_ = true;
+  }
   picture.opens_run = verdict != Verdict::kNext;
   recent_.push_back(picture);
   has_break_ = false;
@@ -46,9 +53,19 @@ bool RepeatGuard::admits(LocalTime arrived, const Packet& packet, Pid pid) {
 
 void RepeatGuard::start_afresh(Ticks stamp) {
   for (const Picture& picture : std::exchange(recent_, {})) {
-    if (!picture.opens_run) former_.push_back(picture);
+    if (!picture.opens_run && !loops_) former_.push_back(picture);
   }
   first_stamp_ = stamp;
+  loops_ = false;
+}
+
+bool RepeatGuard::opens_round(const Picture& picture) const {
+  // A slow copy comes to the encoder's restart in its turn.
+  if (is_in_former_run_) return false;
+  const Duration into_run = to_duration(ticks_between(first_stamp_, picture.stamp));
+  const Duration step = to_duration(ticks_between(recent_.back().stamp, picture.stamp));
+  return into_run == 0s || (loops_ && !is_dropping_ && step < -kOpening && into_run > 0s &&
+                            into_run < picture.arrived - recent_.back().arrived + kOpening);
 }
 
 RepeatGuard::Verdict RepeatGuard::judge(const Picture& picture) const {
@@ -69,10 +86,10 @@ RepeatGuard::Verdict RepeatGuard::judge(const Picture& picture) const {
   // A slow copy may still be in the run before the encoder's restart.
   if (picture.stamp != first_stamp_ &&
       std::ranges::count(former_, picture.hash, &Picture::hash) > 0)
-    return Verdict::kBehind;
+    return Verdict::kInFormerRun;
   if (goes_on) return Verdict::kLeaps;
-  if (!has_passed && !lacks(picture.stamp)) return Verdict::kStartsAfresh;
-  return picture.stamp == first_stamp_ && !is_dropping_ ? Verdict::kStartsAfresh : Verdict::kBehind;
+  if (has_passed && opens_round(picture)) return Verdict::kLoops;
+  return has_passed || lacks(picture.stamp) ? Verdict::kBehind : Verdict::kStartsAfresh;
 }
 
 bool RepeatGuard::lacks(Ticks stamp) const {

@@ -4,8 +4,8 @@
 //
 // A slower leg, a sender's backlog or a second sender of one stream all take the input back to
 // pictures that it has brought. Those are dropped until the first new one. An encoder that
-// restarts, or a clip that loops, goes back too, but to its beginning, and that passes. Nothing
-// else does, however near the beginning, since a slow copy may be just there.
+// restarts, or a clip that loops, goes back too, but to its beginning, and that passes. A slow
+// copy may be just after the beginning, so only a clip that has looped before may lose that.
 
 #include <bitset>
 #include <deque>
@@ -38,9 +38,10 @@ class RepeatGuard {
     bool opens_run = false;
   };
 
-  enum class Verdict : std::uint8_t { kNext, kLeaps, kBehind, kStartsAfresh };
+  enum class Verdict : std::uint8_t { kNext, kLeaps, kBehind, kInFormerRun, kLoops, kStartsAfresh };
 
   void start_afresh(Ticks stamp);
+  [[nodiscard]] bool opens_round(const Picture& picture) const;
   [[nodiscard]] Verdict judge(const Picture& picture) const;
   /// Whether a picture with that stamp is missing among the recent ones.
   [[nodiscard]] bool lacks(Ticks stamp) const;
@@ -56,6 +57,10 @@ class RepeatGuard {
   /// Since the last of them began.
   bool has_break_ = false;
   bool is_dropping_ = false;
+  /// The last picture was dropped as an earlier run's.
+  bool is_in_former_run_ = false;
+  /// This run has come back to its first picture.
+  bool loops_ = false;
 };
 
 }  // namespace lockstep::ts

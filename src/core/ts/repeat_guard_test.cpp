@@ -129,6 +129,12 @@ TEST_F(GoingBack, ToTheBeginningIsALoopAndPlays) {
   EXPECT_EQ(test_.cuts.size() - test_.having(&FrameTraits::damaged).size(), 360);
 }
 
+TEST_F(GoingBack, ALoopThatLosesItsFirstPictureLosesARoundOnlyIfItIsTheFirstToComeBack) {
+  for (const size_t first : {0, 1, 0, 1, 0}) play(first, 120);
+  test_.finish();
+  EXPECT_EQ(test_.cuts.size() - test_.having(&FrameTraits::damaged).size(), (3 * 120) + 119);
+}
+
 TEST_F(GoingBack, WithOtherPicturesIsANewEncoderAndPlays) {
   play(0, 200);
   change_sender();

@@ -273,10 +273,11 @@ class FrameCollector : public FrameSink {
     LocalTime capture{};
     Bytes bytes;
     FrameTraits traits;
+    bool follows_loss = false;
   };
 
-  void begin_frame(LocalTime /*now*/, LocalTime capture, bool /*follows_loss*/) override {
-    open_ = {.capture = capture};
+  void begin_frame(LocalTime /*now*/, LocalTime capture, bool follows_loss) override {
+    open_ = {.capture = capture, .follows_loss = follows_loss};
   }
   void add_bytes(LocalTime /*now*/, ByteView more, bool /*keyframe*/) override {
     open_.bytes.insert(open_.bytes.end(), more.begin(), more.end());
