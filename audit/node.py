@@ -143,7 +143,8 @@ class Node:
 
     def _reboot(self, disk: str) -> None:
         if disk != "kept":
-            shutil.rmtree(self._home / "state")
+            # Two faults may come so close that the node has made none in between.
+            shutil.rmtree(self._home / "state", ignore_errors=True)
         if disk == "old":
             shutil.copytree(self._home / "old", self._home / "state")
         # Otherwise only the process had ended, and its host has run on.

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "lab/sim/test_seeds.h"
-#include "lab/world/input_troubles.h"
 #include "lab/world/random_world.h"
 #include "lab/world/world_options.h"
 
@@ -36,8 +35,8 @@ TEST(Input, PicturesThatALoanBringsKeepTheirTimes) {
     return fmt::format("{{at_s={}, do='cut_input', node='{}', for_s={}, times=8, every_s=1.013}}",
                        at, source, length);
   };
-  // In a still picture nothing shows where the loan meets the source's own input again. And a
-  // lender that has a hole too goes on only with its next picture.
+  // In a still picture nothing shows where the loan meets the source's own input again. And a lender
+  // that has a hole too goes on only with its next picture.
   for (const auto& [is_still, faults] :
        {std::pair(true, cut("source", 1, 0.008)),
         std::pair(false, cut("source", 1, 0.25) + "," + cut("standby", 0.9, 0.2))}) {
@@ -59,19 +58,12 @@ TEST(Input, ALoanFromAnInputThatIsAheadKeepsItsPace) {
   EXPECT_TRUE(report.promises_kept()) << to_text(report);
 }
 
-/// A world of splits with every trouble at the input, or all but the lag.
-Report simulate_split(int seed, bool has_lag) {
-  std::vector<WorldOption> options;
-  std::ranges::copy_if(world_options(), std::back_inserter(options), [&](const WorldOption& one) {
-    return one.draw_overrides != nullptr && (has_lag || one.draw_overrides != draw_input_lag);
-  });
-  return simulate(
-      World(parse_scenario(with_options(random_world("splits", seed), options), "all")));
-}
-
 TEST(Input, RandomWorldsWithEveryTroubleAtTheInputPlayOnlyTheEncodersPicturesInOrder) {
+  std::vector<WorldOption> options;
+  std::ranges::copy_if(world_options(), std::back_inserter(options),
+                       [](const WorldOption& option) { return option.draw_overrides != nullptr; });
   for (int seed = 64; seed < 64 + seeds_to_run(4); ++seed) {
-    const Report report = simulate_split(seed, /*has_lag=*/true);
+    const Report report = simulate(World(parse_scenario(with_options(random_world("splits", seed), options), "all")));
     for (const Breach& breach : report.breaches) {
       EXPECT_THAT(breach.kind, testing::Not(testing::AnyOf("corrupt", "partial", "repeated",
                                                            "out_of_order", "rtp_back")))

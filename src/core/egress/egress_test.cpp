@@ -76,6 +76,18 @@ TEST(RtpNumbering, CountsOnWhileASourceCountsTooLowAndNeverStepsBack) {
   }
 }
 
+TEST(RtpNumbering, ACorrectionThatFallsJustShortIsNotCountedTwice) {
+  std::vector<Frame> frames = counted_frames();
+  RtpNumbering steady(kRtpPayloadBytes);
+  RtpNumbering misled(kRtpPayloadBytes);
+  for (size_t i = 0; i < frames.size(); ++i) {
+    const Headers expected = headers_of(steady, frames[i], kRtpPayloadBytes);
+    if (i == 3) frames[i].first_datagram -= 1500;
+    if (i == 4) frames[i].first_datagram -= 3;
+    EXPECT_EQ(headers_of(misled, frames[i], kRtpPayloadBytes), expected);
+  }
+}
+
 TEST(RtpNumbering, KeepsTheHoleOfAMissedFrameWhileASourceCountsTooLow) {
   std::vector<Frame> frames = counted_frames();
   RtpNumbering steady(kRtpPayloadBytes);

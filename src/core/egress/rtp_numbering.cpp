@@ -12,7 +12,9 @@ RtpNumbering::Numbered RtpNumbering::number(const Frame& frame) const {
   if (last_) {
     const bool is_recent = frame.capture - last_->capture <= kStampsCompareFor;
     if (is_recent && stamps_apart(last_->stamp, stamp) < 0s) stamp = last_->stamp;
-    if (first < last_->feed_end) first = std::max(first + last_->shift, last_->feed_end);
+    // A count that has made up most of the way is no hole, but the source's correction.
+    const bool is_still_low = first + (last_->shift / 2) < last_->feed_end;
+    first = std::max(first + (is_still_low ? last_->shift : 0), last_->feed_end);
     // At the usual size the two counts stay equal.
     sent_first = last_->sent_end + (first - last_->feed_end);
   }

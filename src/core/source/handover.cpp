@@ -12,7 +12,7 @@ constexpr Duration kLeastTimeLeft = 350ms;
 constexpr Duration kMostStray = 1s;
 
 /// Edges drop the copies, or log the pictures, of two counts that differ by no more.
-constexpr Duration kMostMiscount = 500ms;
+constexpr Duration kMostMiscount = 100ms;
 
 using Place = Shadow::Entries::const_iterator;
 
