@@ -7,3 +7,5 @@
   damaged even if the encoder has made such a step before.
 - **Tests.** `HiddenLoss.AnEarlierPauseOfTheEncodersHidesNoLoss` and `NorOneBeforeTheTransportThatJoinsTwoPictures`.
 - **Wrong guess.** That the audit's frame was the splicer's doing.
+- **Seed 708 again**, after the fixes for lagging sources: no edge gave a wrong frame or stepped back on UDP. But it had four cores, on a machine with a load of 129,
+  so edges missed 42% of the main feed, and log lines reached the recorder seconds late. It broke 17 other checks, three SRT frames among them, and proves little.

@@ -35,8 +35,8 @@ TEST(Input, PicturesThatALoanBringsKeepTheirTimes) {
     return fmt::format("{{at_s={}, do='cut_input', node='{}', for_s={}, times=8, every_s=1.013}}",
                        at, source, length);
   };
-  // In a still picture nothing shows where the loan meets the source's own input again. And a lender
-  // that has a hole too goes on only with its next picture.
+  // In a still picture nothing shows where the loan meets the source's own input again. And a
+  // lender that has a hole too goes on only with its next picture.
   for (const auto& [is_still, faults] :
        {std::pair(true, cut("source", 1, 0.008)),
         std::pair(false, cut("source", 1, 0.25) + "," + cut("standby", 0.9, 0.2))}) {
@@ -58,18 +58,28 @@ TEST(Input, ALoanFromAnInputThatIsAheadKeepsItsPace) {
   EXPECT_TRUE(report.promises_kept()) << to_text(report);
 }
 
-TEST(Input, RandomWorldsWithEveryTroubleAtTheInputPlayOnlyTheEncodersPicturesInOrder) {
+Report simulate_split_with_input_troubles(int seed) {
   std::vector<WorldOption> options;
   std::ranges::copy_if(world_options(), std::back_inserter(options),
                        [](const WorldOption& option) { return option.draw_overrides != nullptr; });
+  return simulate(
+      World(parse_scenario(with_options(random_world("splits", seed), options), "all")));
+}
+
+TEST(Input, RandomWorldsWithEveryTroubleAtTheInputPlayOnlyTheEncodersPicturesInOrder) {
   for (int seed = 64; seed < 64 + seeds_to_run(4); ++seed) {
-    const Report report = simulate(World(parse_scenario(with_options(random_world("splits", seed), options), "all")));
+    const Report report = simulate_split_with_input_troubles(seed);
     for (const Breach& breach : report.breaches) {
       EXPECT_THAT(breach.kind, testing::Not(testing::AnyOf("corrupt", "partial", "repeated",
                                                            "out_of_order", "rtp_back")))
           << to_text(report);
     }
   }
+}
+
+TEST(Input, SourcesWhoseInputsAreOverASecondApartNumberSegmentsAlike) {
+  for (const Breach& breach : simulate_split_with_input_troubles(55).breaches)
+    EXPECT_THAT(breach.kind, testing::Not(testing::StartsWith("segment"))) << breach.detail;
 }
 
 }  // namespace

@@ -21,7 +21,8 @@ class InputTroubleWriter : ScenarioText {
   }
 
   std::vector<std::string> lag() {
-    if (!world_.source.standby) return {};
+    // Nothing tells a source that another encoder shows the same moments later.
+    if (!world_.source.standby || world_.source.second_encoder) return {};
     const double lag_ms = chance(0.5) ? span(10, 3000) : between(0, 3000);
     return {fmt::format("source.input.lag_ms={:.0f}", chance(0.5) ? lag_ms : -lag_ms)};
   }
