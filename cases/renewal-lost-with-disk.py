@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A set's keys end in 30 s, and `lockstep apply` renews them in time, and says that all is in force. (The source is restarted, to leave out
 renewed-source-goes-dark.) After the old keys' end, rome loses its state folder and starts again.
-Right outcome: what was applied "outlasts a lost disk", so rome plays. With the argument `control`, the state folder is kept."""
+Right outcome: what was applied "outlasts a lost disk", so rome plays. With the argument `control`, the state folder is kept.
+With `old-key`, its key file is as it was installed, as under the package, where the node may not write it."""
 import sys
 sys.dont_write_bytecode = True
 from rig import *
@@ -92,6 +93,7 @@ ends = time.time() + 30
 sp.run(["faketime", "-f", f"-{365 * 86400 - 30}", BIN, "plan", "desk/cup.toml"], check=True, stdout=sp.DEVNULL,
        env={**os.environ, "DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"})
 install(*HOSTS)
+shutil.copy("hosts/rome/node.key", "installed.key")
 start(*HOSTS)
 sinks, sent = (Sink(6000), Sink(6001)), encode(feed, 5000)
 time.sleep(8)
@@ -105,6 +107,8 @@ if code or not all(gets(1, *sinks)):
 stop("rome")
 if not CONTROL:
     shutil.rmtree("hosts/rome/node.state")
+if "old-key" in sys.argv[1:]:
+    shutil.copy("installed.key", "hosts/rome/node.key")
 start("rome")
 time.sleep(20)
 oslo, rome = gets(2, *sinks)

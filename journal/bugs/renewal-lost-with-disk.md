@@ -8,5 +8,10 @@ Found by an independent check of the operator's tools.
 
 **Test.** `PlanFollowerTest.CheckRefusesAnExpiredKeyAndARenewalOutlastsTheStateFolder`.
 
-**Left.** Under the package the node cannot write its key file, so the operator must copy it. To mend that, servers would have to
+**Left at first.** Under the package the node cannot write its key file, so the operator must copy it. To mend that, servers would have to
 let an expired key fetch its part.
+
+**Fix of that.** A node that refuses an expired key sends it the last part that the admitting key applied, which is sealed to that key and holds its renewal. The key gets no link. That also serves a host
+that was off from before the renewal until after the old key's end.
+
+**Tests.** `ControlTest.AHostWhoseKeyHasExpiredIsSentTheOwnersLastWholePartAndNoLink`, and the case with `old-key`.

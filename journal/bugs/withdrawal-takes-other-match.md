@@ -17,3 +17,6 @@ had pushed the withdrawal off the list. A full list now begins with a removal of
 
 **Cost.** A removal takes 18 bytes, or 34 with a period, where it took 16. A grant for longer than the withdrawn match still falls whole, and so does any grant that
 has crossed with over 250 removals.
+
+
+The last of those costs was too high; see [large-apply-drops-grant.md](large-apply-drops-grant.md), which also renames that test.

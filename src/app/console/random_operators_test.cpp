@@ -3,7 +3,8 @@
 // command about each thing. A command that failed may take effect, but undoes no later one.
 //
 // One thing is granted to a split with a source on each side: where both say Done, a withdrawal
-// wins over a later grant that did not know of it, and a revocation over what the operator signed.
+// wins over a later grant that did not know of it. And a plan yields to any withdrawal that it
+// crosses.
 //
 // --gtest_repeat with --gtest_shuffle runs other seeds.
 
@@ -257,15 +258,14 @@ class RandomOperators : public testing::TestWithParam<std::uint64_t> {
                      is_confirmed  ? "done"
                      : has_reached ? "crossed"
                                    : "failed"));
-    if (has_reached && is_by_operator) operators_tables.push_back(pages[0].version);
     if (grants) {
       if (subject.period == Period{}) may_have_whole.emplace(subject.holders[0], subject.feed);
       note_grant(subject, is_confirmed,
                  [&](const auto& tables) { return knows_of(index, tables); });
     } else {
       note_withdrawal(subject, is_confirmed);
-      for (const Right& right : has_reached ? rights_in(subject) : std::vector<Right>{}) {
-        withdrawals[right].push_back(pages[0].version);
+      for (const Right& right : rights_in(subject)) {
+        (has_reached ? withdrawals : failed_withdrawals)[right].push_back(pages[0].version);
       }
     }
     network.run_for(500ms);
@@ -310,7 +310,11 @@ class RandomOperators : public testing::TestWithParam<std::uint64_t> {
       if (std::ranges::count(before, added) > 0) continue;
       if (added.period == Period{}) may_have_whole.emplace(added.member, added.group);
       // To write down what is in force is no new word on it.
-      const bool is_new = std::ranges::count(in_force, added) == 0;
+      bool is_new = std::ranges::count(in_force, added) == 0;
+      for (const Right& right : rights_in({added.group, {added.member}, added.period})) {
+        is_new &= std::ranges::all_of(failed_withdrawals[right],
+                                      std::bind_front(&SignedRights::is_or_covers, &own));
+      }
       note_grant({added.group, {added.member}, added.period}, is_confirmed && is_new,
                  [&](const auto& tables) {
                    return std::ranges::all_of(tables,
@@ -385,11 +389,7 @@ class RandomOperators : public testing::TestWithParam<std::uint64_t> {
     tell(fmt::format("at {}: revoke {}: {}", index, key.name, is_confirmed ? "done" : "failed"));
     if (!is_confirmed) return;
     revoked.push_back(key);
-    if (!is_of_operator) return;
-    ++operators_gone;
-    if (knows_of(index, std::exchange(operators_tables, {}))) return;
-    tell("another source had confirmed what the operator signed");
-    for (auto& [right, expected] : rights) expected.value.reset();
+    if (is_of_operator) ++operators_gone;
   }
 
   void heal() {
@@ -434,12 +434,12 @@ class RandomOperators : public testing::TestWithParam<std::uint64_t> {
   std::map<Right, Expected<bool>> rights;
   /// The tables of those that do not yield to a grant.
   std::map<Right, std::vector<UtcTime>> withdrawals;
+  std::map<Right, std::vector<UtcTime>> failed_withdrawals;
   /// The sites and feeds that were ever named by a grant for all time.
   std::set<std::pair<std::string, std::string>> may_have_whole;
   std::map<RecordKind, Expected<std::string>> controls;
   std::vector<Certificate> revoked;
   int operators_gone = 0;
-  std::vector<UtcTime> operators_tables;
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomOperators, testing::Range<std::uint64_t>(1, 41));

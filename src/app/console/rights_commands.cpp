@@ -233,7 +233,7 @@ void withdraw(const RightsArguments& given) {
 }
 
 void define_site(const RightsArguments& given) {
-  edit_rights(given, [&](Rights& rights, Rights::Named& /*named*/) {
+  edit_rights(given, [&](Rights& rights, Rights::Named& named) {
     for (const std::string& edge : given.members) {
       check_name(given, "edge", edge, all_of(rights, &Rights::Host::name));
     }
@@ -247,6 +247,7 @@ void define_site(const RightsArguments& given) {
     }
     refuse_unless_forced(given, "a host can be at only one site", moves);
     rights.sites.push_back({given.name, given.members});
+    named.sites = {rights.sites.back()};
     std::vector<RightChange> changes = changes_between(before, rights);
     std::erase_if(changes,
                   [&](const auto& change) { return contains(given.members, change.edge); });
@@ -255,7 +256,7 @@ void define_site(const RightsArguments& given) {
 }
 
 void trust_clocks(const RightsArguments& given) {
-  edit_rights(given, [&](Rights& rights, Rights::Named& /*named*/) {
+  edit_rights(given, [&](Rights& rights, Rights::Named& named) {
     check_name(given, "region", given.name, all_of(rights, &Rights::Host::region, std::nullopt));
     for (const std::string& node : given.members) {
       check_name(given, "host", node, all_of(rights, &Rights::Host::name, std::nullopt));
@@ -263,8 +264,10 @@ void trust_clocks(const RightsArguments& given) {
     std::erase_if(rights.trusted_clocks, [&](const Rights::TrustedClock& clock) {
       return clock.region == given.name || std::ranges::count(given.members, clock.node) > 0;
     });
-    for (const std::string& node : given.members)
+    for (const std::string& node : given.members) {
       rights.trusted_clocks.push_back({node, given.name});
+      named.trusted_clocks.push_back({node, given.name});
+    }
   });
 }
 

@@ -113,7 +113,6 @@ to = "europe"
                   loopback.next_host().to_string(), loopback.next_host().to_string());
   std::map<std::string, lab::ChildProcess> hosts;
 
- private:
   [[nodiscard]] lab::Command shell(const std::string& place, const std::string& arguments) const {
     return {.words = {"sh", "-c",
                       fmt::format("cd '{}'; exec '" LOCKSTEP_BINARY_DIR "/lockstep' {}",
@@ -343,6 +342,31 @@ TEST_F(ApplyTest, AnOperatorAdmitsNoHostAndCanBeRevoked) {
   EXPECT_TRUE(grows("oslo/final.ts"));
   EXPECT_THAT(command("apply cup.toml --force", 1, "second"), HasSubstr("revoked"));
   EXPECT_THAT(log("oslo"), Not(HasSubstr("no_right")));
+}
+
+TEST_F(ApplyTest, RevokesAnOperatorOnlyAfterItsTableAndWithEverySourceOrByForce) {
+  hosts.erase("main");
+  edit(R"(["alice"])", "[]");
+  EXPECT_THAT(command("apply cup.toml", 1), HasSubstr("main may hold rights"));
+  const size_t before = log("north").size();
+  command("apply cup.toml --force");
+  EXPECT_TRUE(eventually([&] { return log("north").find("keys of @alice") != std::string::npos; }));
+  EXPECT_LT(log("north").find("are in force", before), log("north").find("keys of @alice"));
+}
+
+TEST_F(ApplyTest, UndoesNoWithdrawalThatIsGivenWhileItWaitsForAHost) {
+  hosts.erase("rome");
+  edit(R"(to = "europe")", R"(to = ["oslo", "rome"])");
+  std::ofstream(path("desk/cup.toml")) << plan;
+  lab::ChildProcess applying(shell("desk", "apply cup.toml >/dev/null 2>&1"));
+  std::this_thread::sleep_for(1s);
+  // It fails if the plan has come first.
+  const int code =
+      lab::ChildProcess(shell("desk", "withdraw cup.admitting-key ../main/node.toml final europe"))
+          .wait();
+  applying.wait();
+  const std::string rights = command("controls ../main/node.toml");
+  EXPECT_EQ(rights.find("no feed is granted") != std::string::npos, code == 0) << rights;
 }
 
 TEST_F(ApplyTest, AHostsOwnFileHoldsAgainOnceItIsChangedAndMissingKeysShutNobodyOut) {

@@ -248,8 +248,24 @@ bool Control::agrees_with_source(bool hears_source) const {
 }
 
 bool Control::is_up_to_date(LocalTime now, bool hears_source) {
-  return has_witness(hears_source,
-                     [&](const Peer& peer) { return gossip_.has_current_word(now, peer); });
+  const auto is_current = [&](const Peer& peer) { return gossip_.has_current_word(now, peer); };
+  if (!has_witness(hears_source, is_current)) return false;
+  if (!table_) return true;
+  // Any source can confirm a command by itself, and any relay a plan.
+  const Certificate& own = links_.credentials().certificate;
+  const auto agrees = [&](const Rights::Host& host) {
+    const Peer* peer = links_.find(node_id(host.name));
+    return host.name == key_name(own.name) ||
+           (peer != nullptr && !is_behind(*peer) && is_current(*peer));
+  };
+  bool has_relays = false;
+  bool has_relays_word = false;
+  for (const Rights::Host& host : table_->hosts) {
+    if (host.role == Role::kSource && !agrees(host)) return false;
+    has_relays |= host.role == Role::kRelay;
+    has_relays_word = has_relays_word || (host.role == Role::kRelay && agrees(host));
+  }
+  return has_relays_word || !has_relays;
 }
 
 bool Control::has_witness(bool hears_source, const std::function<bool(const Peer&)>& counts) const {
@@ -382,9 +398,10 @@ std::optional<std::string> Control::lost_change(LocalTime now) const {
 }
 
 std::optional<SealedPart> Control::own_part() const {
+  RecordSet::Applied applied = records_.applied();
+  applied.by_owner = std::max(applied.by_owner, noticed_part_);
   return SealedPart::from_pages(
-      records_.entries(Lot::kParts, key_name(links_.credentials().certificate.name)),
-      records_.applied());
+      records_.entries(Lot::kParts, key_name(links_.credentials().certificate.name)), applied);
 }
 
 const std::shared_ptr<const Control::Revocations>& Control::revocations() const {
@@ -523,6 +540,35 @@ void Control::handle_message(LocalTime now, const Peer& from, ByteView message) 
       return parts_.handle_message(now, from, message);
     default:
       return desk_.handle_message(now, from, message);
+  }
+}
+
+std::vector<Bytes> Control::notices_for(const Certificate& refused) const {
+  const std::string name(key_name(refused.name));
+  if (links_.is_revoked(refused)) {
+    const ControlRecord* revocation = records_.find(RecordKind::kRevocation, name);
+    if (revocation == nullptr) return {};
+    return {encode(*revocation)};
+  }
+  std::vector<Bytes> pages;
+  if (name.empty()) return pages;
+  for (const auto& [key, entry] : records_.entries(Lot::kParts, name)) {
+    const ControlRecord& page = entry.record;
+    if (!page.issuer && records_.applied().covers(page)) pages.push_back(encode(page));
+  }
+  return pages;
+}
+
+void Control::handle_notice(LocalTime now, ByteView notice) {
+  const std::optional<ControlRecord> record = decode<ControlRecord>(notice);
+  const std::string own(key_name(links_.credentials().certificate.name));
+  if (!record || record->issuer) return;
+  const bool is_part = record->kind == RecordKind::kPart && record->subject.starts_with(own + '/');
+  if (!is_part && (record->kind != RecordKind::kRevocation || record->subject != own)) return;
+  if (records_.is_news(*record)) offer(now, *record);
+  if (const ControlRecord* held = records_.find(*record);
+      is_part && held != nullptr && *held == *record) {
+    noticed_part_ = std::max(noticed_part_, record->version);
   }
 }
 

@@ -47,7 +47,8 @@ class Control {
   /// Whether a source holds just the records that this node does, or another node if this is a
   /// source. If this node `hears_source` through relays, a relay's word is enough.
   [[nodiscard]] bool agrees_with_source(bool hears_source) const;
-  /// The same for when nothing has just been issued, so that the other's word may be old.
+  /// Whether this node has missed nothing that was confirmed: that is so, and every source of the
+  /// plan and some relay agree with it by a word that is not old.
   bool is_up_to_date(LocalTime now, bool hears_source = false);
   /// Calls `decide` once that is so, unless it is replaced first. It may be null.
   void await_source(std::function<void(LocalTime)> decide) { with_source_ = std::move(decide); }
@@ -107,6 +108,11 @@ class Control {
   void handle_message(LocalTime now, const Peer& from, ByteView message);
   void tick(LocalTime now);
 
+  // A node whose key is refused has no link by which to learn more. So it is sent its revocation,
+  // and then feeds nobody; or its part from the admitting key, which may hold a renewal.
+  [[nodiscard]] std::vector<Bytes> notices_for(const Certificate& refused) const;
+  void handle_notice(LocalTime now, ByteView notice);
+
  private:
   void offer(LocalTime now, const ControlRecord& record);
   void accept(LocalTime now, const ControlRecord& record);
@@ -147,6 +153,8 @@ class Control {
   std::shared_ptr<const Membership> membership_ = std::make_shared<Membership>();
   std::shared_ptr<const Rights> table_;
   UtcTime table_version_{};
+  /// Of the last part that came as a notice, and so without its table.
+  UtcTime noticed_part_{};
   RightsIndex::Latencies latencies_;
   /// Who signed each of the tables in force and when, by version.
   std::map<UtcTime, std::string> tables_described_;

@@ -372,6 +372,61 @@ TEST_F(ControlTest, TheOwnersLastWholePlanOutlastsThatOfAnOperatorWhoIsRevoked) 
   EXPECT_EQ(part_at(late), "owner's");
 }
 
+TEST_F(ControlTest, ASourceThatWasAwayLearnsOfItsRevocationFromWhoeverRefusesIt) {
+  for (const bool it_calls : {true, false}) {
+    const std::string name = it_calls ? "caller" : "called";
+    source.issue(revocation_of(name));
+    network.run_for(1s);
+    Member away(network, name, Role::kSource);
+    Member emptied(network, "emptied", Role::kEdge);
+    emptied.dialling = {away.address};
+    (it_calls ? away : *relay).dialling.push_back(it_calls ? relay->address : away.address);
+    network.run_for(2s);
+    EXPECT_FALSE(away.control.may_lead());
+    EXPECT_TRUE(emptied.links.is_revoked(away.links.credentials().certificate));
+  }
+}
+
+TEST_F(ControlTest, AHostWhoseKeyHasExpiredIsSentTheOwnersLastWholePartAndNoLink) {
+  Member old(network, test_credentials("old", Role::kEdge, kTestDate - (24h * 400)));
+  const std::string renewal(2000, 'r');
+  for (const ControlRecord& page : part_for(old, renewal, kTestDate)) source.issue(page);
+  source.issue(Rights{.applied_at = kTestDate}.sign(test_authority(), kTestDate).at(0));
+  source.issue(part_for(old, "aborted", kTestDate + 1s).at(0));
+  relay->links.set_date(network.now, kTestDate);
+  network.run_for(1s);
+  old.dialling = {relay->address};
+  network.run_for(2s);
+  EXPECT_EQ(relay->links.find(old.id()), nullptr);
+  EXPECT_EQ(part_at(old), renewal);
+}
+
+TEST_F(ControlTest, ANoticeBringsNothingButWhatTheAdmittingKeySaysOfThisNode) {
+  ControlRecord forged = revocation_of("edge");
+  forged.version += 1s;
+  for (const ControlRecord& record :
+       {forged, revocation_of("relay"),
+        part_for(edge, "hers", kTestDate, test_credentials("@alice", Role::kEdge)).at(0)}) {
+    edge.control.handle_notice(network.now, encode(record));
+  }
+  edge.control.handle_notice(network.now, Bytes(40, 0xff));
+  EXPECT_EQ(edge.control.take_unsaved(), std::nullopt);
+}
+
+TEST_F(ControlTest, IsUpToDateOnlyWithEverySourceOfThePlanAndARelay) {
+  Rights table{
+      .hosts = {{"source", Role::kSource}, {"standby", Role::kSource}, {"relay", Role::kRelay}}};
+  source.issue(table.sign(test_authority(), kTestDate).at(0));
+  network.run_for(1s);
+  EXPECT_TRUE(relay->control.is_up_to_date(network.now));
+  EXPECT_FALSE(standby.control.is_up_to_date(network.now)) << "it has no link to the source";
+
+  Member lone(network, "source", Role::kSource);
+  table.hosts.erase(table.hosts.begin() + 1);
+  lone.issue(table.sign(test_authority(), kTestDate).at(0));
+  EXPECT_FALSE(lone.control.is_up_to_date(network.now));
+}
+
 TEST(LoneSource, GetsItsPartBackFromAnEdge) {
   TestNetwork network;
   std::optional<Member> source{std::in_place, network, "source", Role::kSource};

@@ -123,6 +123,9 @@ struct Rights {
     std::vector<Grant> granted;
     /// Each is for all of its period, and kEvery for any feed.
     std::vector<Grant> withdrawn;
+    /// Each with all of its hosts, and all trusted clocks of their regions.
+    std::vector<Site> sites;
+    std::vector<TrustedClock> trusted_clocks;
   };
 
   /// What holds while no table has been signed.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <ranges>
 
 #include "core/base/codec.h"
 #include "core/base/random.h"
@@ -15,7 +16,7 @@ namespace {
 /// Room for 1,000 hosts, and about 10,000 pairs of a holder and a feed.
 constexpr size_t kMostPages = 180;
 constexpr size_t kMostReplaced = 100;
-/// Five to nine pages.
+/// Six to ten pages.
 constexpr size_t kMostRemovals = 250;
 const std::vector kAllFeeds{std::string(kEvery)};
 
@@ -90,6 +91,7 @@ void bound_lists(SignedRights& table) {
     table.removals.front() = Removal::of_anything(table.removals.front().version);
   }
   keep_latest(table.unconfirmed, kMostReplaced);
+  keep_latest(table.commanded, kMostReplaced);
 }
 
 SignedRights before_any_table() { return {.rights = Rights::open_to_all(), .stated_at = {{}}}; }
@@ -122,7 +124,7 @@ Bytes encode_table(const SignedRights& whole) {
   return encode(table.sites, table.grants, table.trusted_clocks, table.is_complete,
                 whole.lineage.replaces, table.feeds, kinds, hosts, table.applied_at, table.matches,
                 table.planned_at, whole.lineage.covers_before, runs, whole.removals,
-                whole.unconfirmed, whole.owner_applied_at);
+                whole.unconfirmed, whole.owner_applied_at, whole.commanded);
 }
 
 std::optional<SignedRights> decode_table(ByteView bytes, UtcTime version) {
@@ -160,6 +162,7 @@ std::optional<SignedRights> decode_table(ByteView bytes, UtcTime version) {
   reader.get(whole.removals);
   reader.get(whole.unconfirmed);
   reader.get(whole.owner_applied_at);
+  reader.get(whole.commanded);
   // No table replaces a later one, so the latest always stands.
   const std::vector<UtcTime>& replaces = whole.lineage.replaces;
   const bool is_sound = reader.ok() && whole.stated_at.size() == statements &&
@@ -212,6 +215,14 @@ Lineage lineage_after(std::span<const SignedRights> tables) {
   return lineage;
 }
 
+/// How what one table says stands up to a table that has crossed with it.
+enum class Weight : std::uint8_t { kFailed, kPlanned, kCommanded };
+
+Weight weight_of(UtcTime version, const SignedRights& all) {
+  if (std::ranges::binary_search(all.unconfirmed, version)) return Weight::kFailed;
+  return std::ranges::binary_search(all.commanded, version) ? Weight::kCommanded : Weight::kPlanned;
+}
+
 /// `tables` has the latest first.
 SignedRights merge(std::span<const SignedRights> tables) {
   // What only a plan says comes from the latest plan.
@@ -230,31 +241,30 @@ SignedRights merge(std::span<const SignedRights> tables) {
     merged.owner_applied_at = std::max(merged.owner_applied_at, table.owner_applied_at);
     std::ranges::copy(table.removals, std::back_inserter(merged.removals));
     std::ranges::copy(table.unconfirmed, std::back_inserter(merged.unconfirmed));
+    std::ranges::copy(table.commanded, std::back_inserter(merged.commanded));
   }
   bound_lists(merged);
-  const auto is_confirmed = [&](UtcTime version) {
-    return !std::ranges::binary_search(merged.unconfirmed, version);
-  };
 
   std::vector<Dates> held;
   std::ranges::transform(tables, std::back_inserter(held), dates_of);
   const auto was_taken_out = [&](const SignedRights& holder, const Statement& statement,
                                  UtcTime stated_at) {
-    const auto overrules_it = [&](const Removal& removal) {
+    const Weight weight = weight_of(stated_at, merged);
+    const auto overrules_it = [&](const SignedRights& remover, const Removal& removal) {
       if (holder.is_or_covers(removal.version)) return false;
-      if (is_confirmed(stated_at)) return is_confirmed(removal.version) && removal.names(statement);
-      return removal.names(statement) || removal.is_undone_by(statement, holder.rights);
+      if (weight == Weight::kFailed)
+        return removal.is_undone_by(statement, holder.rights, remover.rights);
+      return removal.names(statement, holder.rights) &&
+             (weight == Weight::kPlanned || weight_of(removal.version, merged) != Weight::kFailed);
     };
-    for (size_t index = 0; index < tables.size(); ++index) {
-      if (held[index].contains(statement)) continue;
-      if (tables[index].is_or_covers(stated_at) ||
-          std::ranges::any_of(tables[index].removals, overrules_it)) {
-        return true;
-      }
-    }
-    return false;
+    return std::ranges::any_of(std::views::iota(size_t{0}, tables.size()), [&](size_t index) {
+      const SignedRights& other = tables[index];
+      return !held[index].contains(statement) &&
+             (other.is_or_covers(stated_at) ||
+              std::ranges::any_of(other.removals, std::bind_front(overrules_it, std::cref(other))));
+    });
   };
-  const auto strength = [&](UtcTime version) { return std::pair(is_confirmed(version), version); };
+  const auto strength = [&](UtcTime at) { return std::pair(weight_of(at, merged), at); };
   Dates kept;
   for (size_t index = 0; index < tables.size(); ++index) {
     for (const auto& [statement, stated_at] : held[index]) {
@@ -376,11 +386,13 @@ std::vector<ControlRecord> Rights::sign_after(std::span<const ControlRecord> pre
   if (last.version != UtcTime{}) table.lineage = lineage_after({&last, 1});
   if (others == Others::kOverruled) table.lineage.covers_before = table.version;
   Dates earlier = dates_of(last);
-  for (Statement& statement : statements_of(with_dates_that_travel({.grants = named.granted}))) {
-    earlier[std::move(statement)] = table.version;
-  }
+  const std::vector<Statement> restated = statements_of(with_dates_that_travel(
+      {.sites = named.sites, .grants = named.granted, .trusted_clocks = named.trusted_clocks}));
+  for (const Statement& statement : restated) earlier[statement] = table.version;
   date_statements(table, earlier);
   table.unconfirmed = last.unconfirmed;
+  table.commanded = last.commanded;
+  if (!restated.empty()) table.commanded.push_back(table.version);
   std::vector<Removal>& removals = table.removals;
   for (Statement& statement : statements_of({.grants = named.withdrawn})) {
     if (statement.group == kEvery && statement.member != kEvery) statement.group.clear();
@@ -391,6 +403,10 @@ std::vector<ControlRecord> Rights::sign_after(std::span<const ControlRecord> pre
       if (!present.contains(statement))
         removals.push_back(Removal::of(table.version, statement, last.rights));
     }
+  }
+  for (const Statement& statement : restated) {
+    if (statement.kind != Statement::Kind::kGrant)
+      removals.push_back(Removal::of_others(table.version, statement));
   }
   std::ranges::copy(last.removals, std::back_inserter(removals));
   bound_lists(table);

@@ -6,7 +6,8 @@
 // Tables that were made without knowing of each other all stand, and hold together: what one of
 // them has added holds, and what one has taken out does not. For that, each says since which table
 // each of its statements has stood, as an observed-remove set does. Where one adds what another has
-// taken out meanwhile, the withdrawal wins, unless its command has failed and the grant's has not.
+// taken out meanwhile, the withdrawal wins, unless its command has failed and the other is a
+// command that has not. A plan's statements are no commands: most are new only in their wording.
 
 #include "core/control/statement.h"
 
@@ -39,6 +40,8 @@ struct SignedRights {
   std::vector<Removal> removals;
   /// Likewise the versions of the tables whose commands failed, since no source confirmed them.
   std::vector<UtcTime> unconfirmed;
+  /// Likewise those of the commands that have named something to add.
+  std::vector<UtcTime> commanded;
   /// As Rights::applied_at, of the last plan that the admitting key itself applied.
   UtcTime owner_applied_at{};
   /// Release 0.1.0 signed it, whose tables name no predecessor.

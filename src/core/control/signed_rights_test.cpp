@@ -163,15 +163,56 @@ TEST(CrossedTables, AFailedGrantUndoesAWithdrawalByNoOtherName) {
   EXPECT_TRUE(has_cup("milan", {withdrawal, failed(first, 1h, {.granted = {{"cup", {"milan"}}}})}));
 }
 
-TEST(CrossedTables, AWithdrawalThatTheListHasForgottenStillBeatsAGrantThatCrossedIt) {
+TEST(CrossedTables, AWithdrawalThatTheListHasForgottenStillBeatsAFailedGrantAndNoOther) {
   Rights table = kFirst;
   for (int guest = 0; guest < 300; ++guest) table.grant("clips", fmt::format("g{}", guest), {});
   const Records first = table.sign_after({}, test_authority(), kTestDate);
   const Records withdrawal = commanded(first, 2h, {.withdrawn = {{"cup", {"rome"}}}});
   const Records last =
       edited(withdrawal, kTestDate + 3h, [](Rights& rights) { rights.grants.pop_back(); });
-  EXPECT_FALSE(has_cup("rome", {last, commanded(first, 1h, {.granted = {{"cup", {"rome"}}}})}));
+  EXPECT_FALSE(has_cup("rome", {last, failed(first, 1h, {.granted = {{"cup", {"rome"}}}})}));
+  EXPECT_TRUE(has_cup("lima", {last, commanded(first, 1h, {.granted = {{"cup", {"lima"}}}})}));
   EXPECT_TRUE(has_cup("rome", {last, commanded(last, 4h, {.granted = {{"cup", {"rome"}}}})}));
+}
+
+TEST(CrossedTables, AFailedGrantUndoesNoWithdrawalFromASiteThatItsTableLacks) {
+  const Records first = kFirst.sign_after({}, test_authority(), kTestDate);
+  const Records granted = edited(first, kTestDate + 2h, [](Rights& rights) {
+    rights.sites = {{"europe", {"paris"}}};
+    rights.grant("cup", "europe", {});
+  });
+  EXPECT_FALSE(has_cup("paris", {commanded(granted, 3h, {.withdrawn = {{"cup", {"europe"}}}}),
+                                 failed(first, 1h, {.granted = {{"cup", {"paris"}}}})}));
+}
+
+TEST(CrossedTables, APlanThatMovesAMatchUndoesNoWithdrawalOfIt) {
+  const auto plan_at = [](const Records& previous, UtcTime from) {
+    const Rights::Match match{"semi", {"cup"}, {from, from + 2h}};
+    return Rights{.grants = {{"cup", {"oslo", "paris"}, match.right()}}, .matches = {match}}
+        .sign_after(previous, test_authority(), kTestDate);
+  };
+  const Records first = plan_at({}, kTestDate);
+  const Rights::Named semi{
+      .withdrawn = {{"cup", {"paris"}, Rights::from_pages(first).value().matches[0].own_time()}}};
+  for (const UtcTime from : {kTestDate + 30min, kTestDate + 24h}) {
+    for (const Records& withdrawal : {commanded(first, 1h, semi), failed(first, 1h, semi)}) {
+      EXPECT_FALSE(has_cup("paris", {withdrawal, plan_at(first, from)}, from));
+      EXPECT_TRUE(has_cup("oslo", {withdrawal, plan_at(first, from)}, from));
+    }
+  }
+}
+
+TEST(CrossedTables, ASiteIsWhatTheConfirmedCommandSaysAndNotTheFailedOne) {
+  const auto site_of = [](const Records& previous, std::vector<std::string> hosts, Duration date) {
+    const Rights table{.sites = {{"oslo", std::move(hosts)}}, .grants = {{"cup", {"oslo"}}}};
+    return table.sign_after(previous, test_authority(), kTestDate + date, Rights::Others::kMerged,
+                            {.sites = table.sites});
+  };
+  const Records first = site_of({}, {"one", "two"}, 0h);
+  const Records cut_off =
+      sign_as_unconfirmed(first, site_of(first, {"one", "spare"}, 1h), test_authority());
+  EXPECT_EQ(outcome_of({cut_off, site_of(first, {"one", "two"}, 2h)}),
+            "the site oslo is one, two\nthe feed cup is granted to oslo\n");
 }
 
 TEST(CrossedTables, ACommandThatAnotherHasOverruledHasNotTakenEffect) {

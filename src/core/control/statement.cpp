@@ -13,6 +13,21 @@ std::uint32_t hash_of(std::string_view name) {
   return std::max(static_cast<std::uint32_t>(stable_hash(name)), 1U);
 }
 
+/// The hashes of all the edges that a holder may stand for in either table.
+std::set<std::uint32_t> edges_named(std::uint32_t holder, const Rights& one, const Rights& other) {
+  std::set<std::uint32_t> edges{holder};
+  for (const Rights* table : {&one, &other}) {
+    for (const Rights::Site& site : table->sites) {
+      if (hash_of(site.name) == holder)
+        std::ranges::transform(site.nodes, std::inserter(edges, edges.end()), hash_of);
+    }
+    for (const Rights::Host& host : table->hosts) {
+      if (hash_of(host.region) == holder) edges.insert(hash_of(host.name));
+    }
+  }
+  return edges;
+}
+
 }  // namespace
 
 std::vector<Statement> statements_of(const Rights& table) {
@@ -54,32 +69,48 @@ Removal Removal::of(UtcTime version, const Statement& statement, const Rights& t
   Removal removal{version, statement.kind, is_for_any_feed ? 0 : hash_of(statement.group),
                   hash_of(statement.member)};
   if (statement.period == Period{}) return removal;
-  const auto match = std::ranges::find(table.matches, statement.period, &Rights::Match::right);
-  removal.period = match != table.matches.end() ? match->own_time() : statement.period;
+  removal.period = statement.period;
+  for (const Rights::Match& match : table.matches) {
+    if ((match.right() == statement.period || match.own_time() == statement.period) &&
+        std::ranges::count(match.feeds, statement.group) > 0) {
+      removal.period = match.own_time();
+      removal.match = hash_of(match.name);
+    }
+  }
   return removal;
 }
 
-bool Removal::names(const Statement& statement) const {
-  return member == 0 || (kind == statement.kind && member == hash_of(statement.member) &&
-                         (group == 0 || group == hash_of(statement.group)) &&
-                         (!period || period->overlaps(statement.period)));
+Removal Removal::of_others(UtcTime version, const Statement& statement) {
+  return {version, statement.kind, hash_of(statement.group)};
 }
 
-bool Removal::is_undone_by(const Statement& grant, const Rights& table) const {
-  if (kind != kGrant || grant.kind != kGrant || (period && !period->overlaps(grant.period)) ||
-      (group != 0 && group != hash_of(grant.group) && grant.group != kEvery)) {
+bool Removal::shares_time(const Statement& statement, const Rights& table) const {
+  return !period || period->overlaps(statement.period) ||
+         std::ranges::any_of(table.matches, [&](const Rights::Match& moved) {
+           return moved.right() == statement.period && hash_of(moved.name) == match;
+         });
+}
+
+bool Removal::names(const Statement& statement, const Rights& table) const {
+  return kind == statement.kind && member == hash_of(statement.member) &&
+         (group == 0 || group == hash_of(statement.group)) && shares_time(statement, table);
+}
+
+bool Removal::is_undone_by(const Statement& statement, const Rights& table,
+                           const Rights& own) const {
+  if (member == 0) {
+    return group == 0 || (kind == statement.kind && group == hash_of(statement.group));
+  }
+  if (names(statement, table)) return true;
+  if (kind != kGrant || statement.kind != kGrant || !shares_time(statement, table) ||
+      (group != 0 && group != hash_of(statement.group) && statement.group != kEvery)) {
     return false;
   }
-  const auto is_member = [&](const std::string& name) { return hash_of(name) == member; };
-  const std::vector<std::string> edges = table.edges_of(grant.member);
-  const auto shares_an_edge = [&](const Rights::Site& site) {
-    return is_member(site.name) &&
-           std::ranges::find_first_of(site.nodes, edges) != site.nodes.end();
-  };
   // To end "every feed for everyone" is meant to leave what is granted by name.
-  if (grant.member == kEvery) return !is_member(grant.member) || names(grant);
-  return is_member(grant.member) || std::ranges::any_of(edges, is_member) ||
-         std::ranges::any_of(table.sites, shares_an_edge);
+  if (statement.member == kEvery) return member != hash_of(kEvery);
+  const std::set<std::uint32_t> withdrawn = edges_named(member, table, own);
+  return std::ranges::any_of(edges_named(hash_of(statement.member), table, own),
+                             [&](std::uint32_t edge) { return withdrawn.contains(edge); });
 }
 
 }  // namespace lockstep

@@ -29,25 +29,31 @@ void add(Rights& table, const Statement& statement);
 struct Removal {
   UtcTime version{};
   Statement::Kind kind = Statement::Kind::kGrant;
-  /// Hashes of the two names. Zero stands for any name.
+  /// Hashes of the two names. Zero stands for any.
   std::uint32_t group = 0;
   std::uint32_t member = 0;
   /// Nothing for all time.
   std::optional<Period> period;
+  /// A hash of the name of the match that has that period, since a plan may move it.
+  std::uint32_t match = 0;
 
   /// Of what `table` stated. An empty group stands for any feed.
   static Removal of(UtcTime version, const Statement& statement, const Rights& table);
+  /// Of whatever else has been put into the statement's site or region.
+  static Removal of_others(UtcTime version, const Statement& statement);
   /// In place of removals that are forgotten, and may have been of anything.
   static Removal of_anything(UtcTime version) { return {version}; }
 
-  /// Whether it is about the same names, at some of the same time.
-  [[nodiscard]] bool names(const Statement& statement) const;
-  /// Whether `grant`, of `table`, gives some of it back, by whichever names.
-  [[nodiscard]] bool is_undone_by(const Statement& grant, const Rights& table) const;
+  /// Whether a statement of `table` has the same names, and some of the same time.
+  [[nodiscard]] bool names(const Statement& statement, const Rights& table) const;
+  /// Whether it may give some of this back, by whichever names. `own` is this removal's table.
+  [[nodiscard]] bool is_undone_by(const Statement& statement, const Rights& table,
+                                  const Rights& own) const;
+  [[nodiscard]] bool shares_time(const Statement& statement, const Rights& table) const;
 
   auto operator<=>(const Removal&) const = default;
   static auto fields(auto& self) {
-    return std::tie(self.version, self.kind, self.group, self.member, self.period);
+    return std::tie(self.version, self.kind, self.group, self.member, self.period, self.match);
   }
 };
 

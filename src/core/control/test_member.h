@@ -19,6 +19,12 @@ class Member final : public LinkHost {
     ++control_messages;
     control.handle_message(now, from, message);
   }
+  [[nodiscard]] std::vector<Bytes> notices_for(const Certificate& refused) const override {
+    return control.notices_for(refused);
+  }
+  void handle_notice(LocalTime now, ByteView notice) override {
+    control.handle_notice(now, notice);
+  }
   LocalTime advance(LocalTime now) override {
     if (now >= tick_at_) {
       tick_at_ = now + 100ms;

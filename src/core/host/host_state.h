@@ -35,6 +35,12 @@ class Host::State final : LinkListener, EventSink {
 
   void peer_up(LocalTime now, const Peer& peer) override;
   void peer_down(LocalTime now, NodeId peer) override;
+  [[nodiscard]] std::vector<Bytes> notices_for(const Certificate& refused) const override {
+    return control_.notices_for(refused);
+  }
+  void handle_notice(LocalTime now, ByteView notice) override {
+    control_.handle_notice(now, notice);
+  }
   void handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                       ByteView message) override;
   void report(Event event) override;

@@ -205,6 +205,7 @@ void Dialer::handle_response(LocalTime now, LineIndex line, wire::Index index, B
   // Even our own address is tried again: it may pass to another host, or have been a reflection.
   const bool is_self = objection == wire::Reason::kSameName && hello->boot == endpoint_.boot;
   if (!is_self) endpoint_.note_refusal(now, "the node", address, *objection);
+  if (hello) table_.send_notices(now, {line, address}, *hello, *objection);
   dial.attempt.reset();
   dial.initiate_at = now + (is_self ? 3s : 1s);
 }

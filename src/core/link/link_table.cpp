@@ -290,6 +290,28 @@ void LinkTable::tell_of_duplicates(LocalTime now, Link& link) {
   }
 }
 
+void LinkTable::send_notices(LocalTime now, const Remote& to, const wire::Hello& hello,
+                             wire::Reason reason) {
+  if ((reason != wire::Reason::kRevoked && reason != wire::Reason::kExpired) ||
+      !notices_out_.allow(now)) {
+    return;
+  }
+  for (const Bytes& notice : listener_.notices_for(hello.certificate)) {
+    Bytes datagram = encode(wire::Header(wire::PacketType::kNotice, hello.index));
+    Writer(datagram).raw(notice);
+    endpoint_.transmit(to, datagram);
+    notices_out_.charge(1);
+  }
+}
+
+void LinkTable::handle_notice(LocalTime now, wire::Index index, ByteView notice) {
+  if (!endpoint_.indexes.contains(index)) {
+    ++endpoint_.counters.dropped_stale;
+  } else if (notices_in_.allow(now)) {
+    listener_.handle_notice(now, notice);
+  }
+}
+
 void LinkTable::end_all(LocalTime now) {
   for (Link* link : all()) remove(now, *link);
 }

@@ -46,6 +46,9 @@ class LinkTable {
   /// Why there is no place for a peer whose key is good, if there is none.
   std::optional<wire::Reason> objection(LocalTime now, const wire::Hello& hello,
                                         const Address& from);
+  /// For a handshake that has proved the peer's key and address, and is refused for `reason`.
+  void send_notices(LocalTime now, const Remote& to, const wire::Hello& hello, wire::Reason reason);
+  void handle_notice(LocalTime now, wire::Index index, ByteView notice);
   void receive_visitors(LinkListener& listener) { visitor_listener_ = &listener; }
 
  private:
@@ -71,6 +74,9 @@ class LinkTable {
   /// The links that have several paths.
   std::map<NodeId, Link*> with_choice_;
   LocalTime next_tending_ = kLongAgo;
+  RateLimit notices_out_{20ms, 32};
+  /// Each may cost the check of a signature.
+  RateLimit notices_in_{10ms, 32};
 };
 
 }  // namespace lockstep

@@ -55,6 +55,9 @@ class Links::State {
       case wire::PacketType::kUnknownSession:
         dialer.handle_unknown_session(now, from.address, index);
         break;
+      case wire::PacketType::kNotice:
+        table.handle_notice(now, index, reader.rest());
+        break;
       default:
         ++endpoint.counters.dropped_malformed;
     }

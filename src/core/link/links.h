@@ -100,6 +100,13 @@ class LinkListener {
   /// `path` may not yet be open for sending.
   virtual void handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                               ByteView message) = 0;
+
+  /// What to tell a node that holds this key, which is revoked or expired. Each fits a packet.
+  [[nodiscard]] virtual std::vector<Bytes> notices_for(const Certificate& /*refused*/) const {
+    return {};
+  }
+  /// It comes over no link, so it is worth only what its own signature proves.
+  virtual void handle_notice(LocalTime /*now*/, ByteView /*notice*/) {}
 };
 
 /// How hard to try for a link that is missing or has gone quiet.

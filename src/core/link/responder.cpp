@@ -150,6 +150,7 @@ std::optional<LinkAgreement> Responder::handle_finish(LocalTime now, wire::Index
     }
     const std::string name = hello->certificate.name.substr(0, kMaxNameBytes);
     endpoint_.note_refusal(now, fmt::format("{:?}", name), from.address, *pending.refusal);
+    table.send_notices(now, from, *hello, *pending.refusal);
   }
   if (pending.refusal) send_refusal(now, from, their_index, *pending.refusal);
   return std::nullopt;

@@ -23,6 +23,8 @@ enum class PacketType : std::uint8_t {
   kData = 0xca,
   /// A header alone, sent back for data whose session is unknown.
   kUnknownSession = 0xcc,
+  /// Something signed, for a node whose key has just been refused as revoked or expired.
+  kNotice = 0xcf,
 };
 
 /// A random 24-bit name that each end gives to a handshake, and then to its session.
