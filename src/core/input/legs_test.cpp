@@ -239,11 +239,11 @@ TEST_F(TwoLegs, ASlateThatLoopsTakesOverAgainAtOnce) {
       ts::TestStream({.first_dts = ts::kTicksPerSecond, .seed = 2}).frames(360);
   std::vector<Bytes> rounds = slate;
   rounds.insert(rounds.end(), slate.begin(), slate.end());
-  send(0, frames_, {.loses = [](size_t, Duration at) { return (at > 1s && at < 3s) || at > 7s; }});
+  send(0, frames_, {.loses = [](size_t, Duration at) { return (at > 1s && at < 3s) || at > 8s; }});
   send(1, rounds, {.delay = 5ms});
-  run_until(7500ms);
-  const size_t before = test_.cuts.size();
   run_until(8500ms);
+  const size_t before = test_.cuts.size();
+  run_until(9500ms);
   EXPECT_NEAR(static_cast<double>(test_.cuts.size() - before), 60, 2);
 }
 

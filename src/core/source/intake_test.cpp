@@ -95,6 +95,23 @@ TEST(Intake, SoHasEachThatWasLostWhileTheSenderCalledAgain) {
   }
 }
 
+TEST(Intake, EvenIfItGoesOnWithTheCountThatAMuxerBeginsWith) {
+  int tried = 0;
+  for (int lost = 1; lost < 100; ++lost) {
+    Input input;
+    const unsigned due = ts::Packet(input.next_picture()).counter();
+    for (int index = 1; index < lost; ++index) input.next_picture();
+    const Bytes next = input.next_picture();
+    const unsigned found = ts::Packet(next).counter();
+    if (found > 1 || found == due || (kTrouble + lost) % 30 == 0) continue;
+    ++tried;
+    input.reconnect();
+    input.send(next);
+    EXPECT_EQ(input.surplus_places(), 0) << lost;
+  }
+  EXPECT_GT(tried, 3);
+}
+
 TEST(Intake, AnotherEncodersStampsShowNoLoss) {
   for (const bool has_just_started : {false, true}) {
     Input input;

@@ -106,6 +106,7 @@ class Framer::State {
     now_ = now;
     end_frame(Ending::kSilence);
     aligner_.reset();
+    if (cutter_.has_tables()) former_codec_ = cutter_.codec().value_or(ts::VideoCodec::kOther);
     cutter_ = ts::Cutter(sender.may_hide_loss);
     lead_in_.emplace(sender.under_way);
     counters_broke_ = false;
@@ -210,7 +211,9 @@ class Framer::State {
     const ts::VideoCodec codec = cutter_.codec().value_or(ts::VideoCodec::kOther);
     if (verdict.video && !may_start_keyframe(codec, packet)) lead_in_->note_plain_picture();
     if (frame_ && lead_in_->is_tail()) frame_->damage = kJoinedLate;
-    resumes_ = verdict.video && lead_in_->is_mid_stream() && counters_broke_;
+    // Before the tables come, only the last sender's codec can show a plain picture.
+    const bool is_plain = !cutter_.has_tables() && !may_start_keyframe(former_codec_, packet);
+    resumes_ = verdict.video && (lead_in_->is_mid_stream() || is_plain) && counters_broke_;
     lead_in_.reset();
     return false;
   }
@@ -373,6 +376,7 @@ class Framer::State {
   std::optional<Picture> last_picture_;
   /// The transport knows that the next picture is of the last one's stream, however far it leaps.
   bool has_same_stream_ = false;
+  ts::VideoCodec former_codec_ = ts::VideoCodec::kOther;
   ts::PacketCounters counters_;
   /// From the last sender to this one. Otherwise a skip in the stamps is the encoder's own pause.
   bool counters_broke_ = false;
