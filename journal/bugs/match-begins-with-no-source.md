@@ -8,4 +8,4 @@
 
 **Fix.** A source that takes the lead records, as `due`, the matches that began since the last leader's last word.
 
-**Test.** `Record.EqualsTheDecodersCountsOrShowsTheDifferenceAsUnrecorded`.
+**Test.** `OwnEntriesTest.ASourceThatTakesTheLeadSaysWhichMatchesBeganWithoutOne`.

@@ -8,4 +8,4 @@
 
 **Fix.** After a freeze it looks up when the right turned.
 
-**Test.** `Record.EqualsTheDecodersCountsOrShowsTheDifferenceAsUnrecorded`.
+**Test.** `TelemetryTest.ARightThatBeginsWhileTheSourceIsFrozenIsOwedFromThen`.

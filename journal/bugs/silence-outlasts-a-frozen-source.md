@@ -17,3 +17,6 @@ the feed came back afterwards.
 
 **Cost.** If the encoder and then the source are stopped for the night without `off-air`, edges that run on have the night as unrecorded. It was a gap
 of no frames.
+
+**The opposite case.** An edge that was cut off before the input stopped guessed that frames were made in such a time, and its site was charged 58 that never were. That time is now unrecorded for it too
+(`AsRunTest.AnInputThatHadStoppedIsNotGuessedToBeBackWhileNoSourceWatched`).

@@ -9,4 +9,4 @@ nothing.
 
 **Fix.** It folds nothing of a site until the end of its last stall has settled.
 
-**Test.** `Record.EqualsTheDecodersCountsOrShowsTheDifferenceAsUnrecorded`.
+**Test.** `Record.IsTrueInTheWorldsWhereItOnceWasNot`.

@@ -59,6 +59,56 @@ void expect_true(const Tournament& world, const std::vector<SiteReport>& reports
   }
 }
 
+void expect_true_colours(const Tournament& world) {
+  for (const auto& [at, source, assessment] : world.looks()) {
+    SCOPED_TRACE(fmt::format("wall by {} at {:.0f} s: {}; {}", source, to_seconds(at),
+                             assessment.headline,
+                             assessment.alarms.empty() ? "" : assessment.alarms.front().text));
+    for (const std::string_view site : Tournament::kSites) {
+      // A source that has just started gives a site ten seconds to appear.
+      if (world.is_dark(site, {at - 14s, at + 1s})) {
+        EXPECT_EQ(assessment.severity, Severity::kError) << "not red";
+      }
+    }
+    // A loss is shown for a minute.
+    if (world.is_calm({at - 70s, at + 1s})) {
+      EXPECT_NE(assessment.severity, Severity::kError) << "falsely red";
+    }
+  }
+}
+
+/// Of a source that has run all along.
+void expect_counts_of_wall(const Tournament& world, const Tournament::Machine& source) {
+  AsRun as_run(kAllTime.from, kAllTime.to);
+  for (const NodeEntry& named : source.disk.as_run.value()) as_run.add(named, false);
+  const ClusterSnapshot wall = source.program->cluster(*source.program->host().feed());
+  for (const SiteReport& report : as_run.sites(world.date())) {
+    const auto site = std::ranges::find(wall.sites, report.site, &SiteView::name);
+    ASSERT_NE(site, wall.sites.end());
+    const FrameTally& tally = site->tally;
+    SCOPED_TRACE(
+        fmt::format("{} by the wall of {}: missed {}, unrecorded {}; by its report {}, {:.0f}",
+                    report.site, source.name, tally.frames_missed, tally.frames_unrecorded,
+                    report.account.frames_missed, frames_in(report.account.unrecorded)));
+    EXPECT_NEAR(tally.frames_missed, report.account.frames_missed, 2) << "wall misses";
+    EXPECT_NEAR(frames_in(tally.unrecorded), frames_in(report.account.unrecorded),
+                frames_in(1s) * kDoubtOfEachEvent * world.event_count())
+        << "wall unrecorded";
+  }
+}
+
+void expect_true(int seed) {
+  const Tournament world(seed);
+  SCOPED_TRACE(fmt::format("seed {}: {}", seed, world.story()));
+  expect_true(world, report_of(world, {{Role::kSource, Role::kEdge}}), "all");
+  expect_true_colours(world);
+  for (const Tournament::Machine& source : world.machines()) {
+    if (source.role != Role::kSource) continue;
+    expect_true(world, report_of(world, {{Role::kSource}}, source.name), source.name);
+    if (Tournament::has_run_all_along(source)) expect_counts_of_wall(world, source);
+  }
+}
+
 TEST(Record, EqualsTheDecodersCountsOrShowsTheDifferenceAsUnrecorded) {
   int first = 1;
   int last = seeds_to_run(24);
@@ -67,15 +117,12 @@ TEST(Record, EqualsTheDecodersCountsOrShowsTheDifferenceAsUnrecorded) {
     char dash = 0;
     std::istringstream(seeds) >> first >> dash >> last;
   }
-  for (int seed = first; seed <= last; ++seed) {
-    const Tournament world(seed);
-    SCOPED_TRACE(fmt::format("seed {}: {}", seed, world.story()));
-    expect_true(world, report_of(world, {{Role::kSource, Role::kEdge}}), "all");
-    for (const Tournament::Machine& source : world.machines()) {
-      if (source.role == Role::kSource)
-        expect_true(world, report_of(world, {{Role::kSource}}, source.name), source.name);
-    }
-  }
+  for (int seed = first; seed <= last; ++seed) expect_true(seed);
+}
+
+TEST(Record, IsTrueInTheWorldsWhereItOnceWasNot) {
+  constexpr std::array kSeeds{28, 43, 66, 160, 237};
+  for (const int seed : std::span(kSeeds).first(seeds_to_run(kSeeds.size()))) expect_true(seed);
 }
 
 }  // namespace

@@ -2,13 +2,14 @@
 
 // Three minutes of whole nodes in virtual time, with their disks. A seed decides which are killed,
 // stopped, frozen or cut off, when the encoder breaks off, and when a right is withdrawn. It keeps
-// what the encoder made and what each decoder got, and looks at no record.
+// what the encoder made and what each decoder got, and what the walls said, and looks at no record.
 
 #include <fmt/format.h>
 
 #include <deque>
 #include <set>
 
+#include "app/ops/assessment.h"
 #include "core/link/test_network.h"
 #include "core/ts/test_stream.h"
 #include "lab/virtual/virtual_host.h"
@@ -27,6 +28,9 @@ class Tournament {
 
     [[nodiscard]] bool holds(Duration at, Duration margin = {}) const {
       return at >= from - margin && at < to + margin;
+    }
+    [[nodiscard]] bool meets(const Spell& other) const {
+      return from < other.to && other.from < to;
     }
   };
 
@@ -47,6 +51,7 @@ class Tournament {
       }
       next_frame_ = world_.frames_made();
       socket_.clear();
+      started_at = network.now;
       program.emplace(VirtualHost::Setup{settings,
                                          test::test_credentials(name, role),
                                          digest_of(encode(network.random.next())),
@@ -59,6 +64,7 @@ class Tournament {
     const std::string site;
     VirtualHost::Disk disk{.as_run = std::vector<NodeEntry>{}};
     std::optional<VirtualHost> program;
+    LocalTime started_at{};
     bool is_frozen = false;
     bool is_cut_off = false;
     std::vector<Spell> troubles;
@@ -119,7 +125,6 @@ class Tournament {
     /// Whether a host of the site lost its memory, with no time to close its record or with that.
     bool was_killed = false;
     bool was_stopped = false;
-    std::vector<Span> dark;
   };
 
   explicit Tournament(std::uint64_t seed) : network_(seed), random_(~seed) {
@@ -144,8 +149,35 @@ class Tournament {
   [[nodiscard]] const std::deque<Machine>& machines() const { return machines_; }
   /// Of capture times.
   [[nodiscard]] static Span span() { return {date_at(0s), date_at(kEnd)}; }
+  [[nodiscard]] UtcTime date() const { return date_at(network_.now - kZero); }
+  [[nodiscard]] static bool has_run_all_along(const Machine& one) { return one.started_at < kZero; }
   [[nodiscard]] const std::string& story() const { return story_; }
   [[nodiscard]] int event_count() const { return event_count_; }
+
+  /// What a source that ran and had its line showed, once a second.
+  struct Look {
+    Duration at;
+    std::string source;
+    Assessment assessment;
+  };
+  [[nodiscard]] const std::vector<Look>& looks() const { return looks_; }
+  /// Whether a site was owed frames all through this time, and got none.
+  [[nodiscard]] bool is_dark(std::string_view site, const Spell& time) const {
+    return std::ranges::none_of(frames_,
+                                [&](const Made& frame) {
+                                  return time.holds(frame.at - kZero) &&
+                                         decoded_.at(std::string(site)).contains(frame.digest);
+                                }) &&
+           !off_air_.meets(time) && !(site == "rome" && withdrawn_.meets(time));
+  }
+  /// Whether no node and no encoder had any trouble in this time.
+  [[nodiscard]] bool is_calm(const Spell& time) const {
+    return (!silence_.meets(time) || off_air_.from != kForever) &&
+           std::ranges::none_of(machines_, [&](const Machine& one) {
+             return std::ranges::any_of(one.troubles,
+                                        [&](const Spell& spell) { return spell.meets(time); });
+           });
+  }
 
   [[nodiscard]] Count count(const std::string& site) const {
     Count count{.was_killed = killed_.contains(site), .was_stopped = stopped_.contains(site)};
@@ -166,9 +198,7 @@ class Tournament {
           !off_air_.holds(at, kNotice) && !(site == "rome" && withdrawn_.holds(at, kNotice));
       ++(is_got ? count.got : count.lacks);
       if (is_owed) ++(is_got ? count.got_owed : count.lacks_owed);
-      if (!is_got) count.dark.push_back({date_at(at), date_at(at + kFrameTime)});
     }
-    count.dark = joined(count.dark, 1ms);
     return count;
   }
 
@@ -191,7 +221,6 @@ class Tournament {
   };
 
   static UtcTime date_at(Duration at) { return test::kTestDate + (kZero + at).time_since_epoch(); }
-  [[nodiscard]] UtcTime date() const { return date_at(network_.now - kZero); }
   [[nodiscard]] size_t frames_made() const {
     return std::ranges::upper_bound(frames_, network_.now, {}, &Made::at) - frames_.begin();
   }
@@ -286,10 +315,24 @@ class Tournament {
     return rights;
   }
 
+  void look(Duration at) {
+    for (const Machine& one : machines_) {
+      if (one.role != Role::kSource || !one.program || one.is_frozen || one.is_cut_off) continue;
+      // It has yet to find the others, and says that it is starting.
+      if (network_.now < one.started_at + 3s) continue;
+      const Node& node = *one.program->host().feed();
+      looks_.push_back({at, one.name,
+                        assess({.own = one.program->telemetry(node).status(),
+                                .cluster = one.program->cluster(node)})});
+    }
+  }
+
   void run() {
     for (Machine& one : machines_) one.start();
     for (const ControlRecord& page : rights().sign(test::test_authority(), date()))
       machines_.front().program->host().control().issue(network_.now, date(), page);
+    for (Duration at = 0s; at < kEnd + kAftermath; at += 1s)
+      agenda_.emplace(at, [this, at] { look(at); });
     for (const auto& [at, act] : agenda_) {
       network_.run_for(kZero + at - network_.now);
       act();
@@ -309,6 +352,7 @@ class Tournament {
   Spell off_air_;
   Spell withdrawn_;
   bool encoder_restarts_ = false;
+  std::vector<Look> looks_;
   std::string story_;
   int event_count_ = 0;
 };

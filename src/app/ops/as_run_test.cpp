@@ -1025,6 +1025,20 @@ TEST_F(AsRunTest, ASilenceThatNoSourceWatchedIsUnrecordedIfTheFeedCameBack) {
   EXPECT_EQ(total(0s, 1h).unrecorded, 25s);
 }
 
+TEST_F(AsRunTest, AnInputThatHadStoppedIsNotGuessedToBeBackWhileNoSourceWatched) {
+  std::vector entries{entry("main", kOnAirEntry, 0s, 10s),  entry("main", kOnAirEntry, 10s, 15s),
+                      entry("lima", kGapEntry, 5s, 40s),    entry("lima", kStalledEntry, 5s, 40s),
+                      entry("main", kOnAirEntry, 40s, 50s), entry("lima", kPlayedEntry, 40s, 50s)};
+  entries[1].entry.kind = kNoInputEntry;
+  for (Entry* guess : {&entries[2].entry, &entries[3].entry}) {
+    guess->timed = true;
+    guess->subject = "cut off from the feed";
+  }
+  write("one", entries);
+  EXPECT_EQ(total(5s, 1h).frames_missed, 250U);
+  EXPECT_EQ(total(5s, 1h).unrecorded, 25s);
+}
+
 TEST_F(AsRunTest, GivesEachSitesBytesAndLeastTimeToSpare) {
   std::vector<NodeEntry> entries = match();
   for (const auto& [from, spare] : {std::pair{0s, 300ms}, {60s, 200ms}, {120s, 100ms}}) {

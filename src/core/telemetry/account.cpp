@@ -301,6 +301,10 @@ Accountant::Accountant(const FeedRecord& feed, std::vector<Span> unsettled, cons
     if (!told.empty())
       append(untold_by_sources_, uncovered(Span{told.front().from, told.back().to}, told));
     untold_by_sources_ = joined(std::move(untold_by_sources_), 0s);
+    std::ranges::copy_if(uncovered(untold_by_sources_, known_on_air),
+                         std::back_inserter(unwatched_), [this](const Span& span) {
+                           return !shared_with({{span.from - kSeam, span.from}}, no_input_).empty();
+                         });
   }
   on_air_ = joined(std::move(on_air_), kSeam);
 }
@@ -501,7 +505,9 @@ std::vector<Span> Accountant::unheard_by(const HostRecord::Boots& boots) const {
   std::vector<Span> spans;
   for (const auto& [id, boot] : boots) {
     for (const Entry& stall : boot.stalls) {
-      if (stall.frames == 0 && is_unheard(stall.subject)) spans.push_back(span_of(steady(stall)));
+      if (!is_unheard(stall.subject)) continue;
+      const std::vector<Span> whole{span_of(steady(stall))};
+      append(spans, stall.frames == 0 ? whole : shared_with(whole, unwatched_));
     }
   }
   return holes_in(shared_with(joined(std::move(spans), 0s), {{kAllTime.from, on_air_.back().to}}),
@@ -621,7 +627,7 @@ void Accountant::add_gap(const Entry& gap, const std::vector<Span>& excused,
                          std::vector<Entry>& gaps) const {
   if (!gap.is_guess()) return gaps.push_back(gap);
   std::vector<Entry> pieces = outside({gap}, excused);
-  if (!gap.was_lost_in_transit()) pieces = outside(pieces, no_input_);
+  if (!gap.was_lost_in_transit()) pieces = outside(outside(pieces, no_input_), unwatched_);
   std::ranges::copy_if(pieces, std::back_inserter(gaps),
                        [](const Entry& piece) { return piece.frames > 0; });
 }

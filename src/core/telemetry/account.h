@@ -179,8 +179,8 @@ class Accountant {
   [[nodiscard]] std::vector<Span> forgotten_by_sources(const SiteRecord& hosts) const;
   [[nodiscard]] std::vector<Span> untold_by(const HostRecord& host, const Coverage& told,
                                             const std::vector<Entry>& stalls) const;
-  /// When a host had last heard that there was no input, then heard nothing, and the feed came back
-  /// later. Nobody knows whether frames were made meanwhile.
+  /// When a host or a source had last heard that there was no input, then heard nothing, and the
+  /// feed came back later. Nobody knows whether frames were made meanwhile.
   [[nodiscard]] std::vector<Span> unheard_by(const HostRecord::Boots& boots) const;
   /// From which moments a host was owed the feed here, and from which it was not.
   [[nodiscard]] std::map<UtcTime, bool> changes_for(const std::string& name,
@@ -205,6 +205,8 @@ class Accountant {
   std::vector<Span> lost_by_sources_;
   std::vector<Span> untold_by_sources_;
   std::vector<Span> no_input_;
+  /// The untold times that follow one with no input.
+  std::vector<Span> unwatched_;
   std::vector<Span> off_air_;
 };
 

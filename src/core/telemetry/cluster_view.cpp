@@ -490,7 +490,13 @@ void ClusterView::take_silence(const Silence& silence) {
   const bool is_up_to_date =
       !known.was_heard || here_.now > known.heard_at + known.period + kSilentAfter ||
       (silence.boot == known.boot.id && silence.sequence >= known.boot.sequence);
-  if (known.standing == Standing::kAnswering && is_up_to_date) {
+  if (known.standing != Standing::kAnswering || !is_up_to_date) return;
+  if (silence.farewell) {
+    NodeSummary summary = *known.summary;
+    summary.farewell = silence.farewell;
+    known.growing.reset();
+    take_summary(known, std::move(summary));
+  } else {
     fall_silent(known, std::max(UtcTime{}, std::min(silence.since, here_.date)),
                 known.was_heard || silence.sequence > 0);
   }
@@ -564,6 +570,17 @@ void ClusterView::claim(Known& known, bool even_if_repeated) {
                               .is_repeated = is_repeated});
 }
 
+// A goodbye is said once, and another source may have been out of touch just then.
+void ClusterView::tell_silence(const Known& known, bool even_if_old) {
+  const std::optional<Farewell> farewell =
+      is_excluded(known.standing) ? std::nullopt : known.summary->farewell;
+  const bool is_new = here_.now < known.silenced_at + kTimeToAnswer;
+  if ((known.silenced_at > known.heard_at || farewell) && (is_new || even_if_old)) {
+    findings_.silences.push_back({node_id(known.summary->name), known.boot.id, known.boot.sequence,
+                                  known.silent_since, farewell});
+  }
+}
+
 // A source that has restarted cannot name those whom the plan dropped while it was down.
 void ClusterView::call_roll() {
   if (!here_.leads() || here_.date <= UtcTime{} || !followed_plan_ || followed_plan_->hosts.empty())
@@ -615,10 +632,7 @@ ClusterView::Findings ClusterView::end_turn() {
     review_standing(known);
     if (!here_.leads()) continue;
     claim(known, claims_all);
-    const bool is_new = now < known.silenced_at + kTimeToAnswer;
-    if (known.silenced_at > known.heard_at && (is_new || tells_all)) {
-      findings_.silences.push_back({id, known.boot.id, known.boot.sequence, known.silent_since});
-    }
+    tell_silence(known, tells_all);
     if (findings_.requests.size() < kMaxAsksAtOnce) {
       if (const auto request = known.ask(now)) findings_.requests.push_back(*request);
     }

@@ -189,6 +189,7 @@ class ClusterView {
   void review_standing(Known& known);
   [[nodiscard]] UtcTime right_turned_at(const NodeSummary& edge) const;
   void claim(Known& known, bool even_if_repeated);
+  void tell_silence(const Known& known, bool even_if_old);
   void call_roll();
   void watch_spare_relays();
   void mark(Known& known, UtcTime date, std::string_view kind, Severity severity);

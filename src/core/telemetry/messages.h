@@ -106,15 +106,16 @@ struct QuietChildren {
   static auto fields(auto& self) { return std::tie(self.parent, self.children); }
 };
 
-/// The leader has asked a node in vain, since this report of it.
+/// The leader has asked a node in vain since this report of it, or that was its last word.
 struct Silence {
   NodeId node{};
   std::uint32_t boot = 0;
   std::uint32_t sequence = 0;
   UtcTime since{};
+  std::optional<Farewell> farewell;
 
   static auto fields(auto& self) {
-    return std::tie(self.node, self.boot, self.sequence, self.since);
+    return std::tie(self.node, self.boot, self.sequence, self.since, self.farewell);
   }
 };
 

@@ -500,6 +500,21 @@ TEST_F(OwnEntriesTest, ASourceThatIsFrozenOffAirSaysThatAMatchWasDueMeanwhile) {
   EXPECT_EQ(whole_gap(kDueEntry).to, status_.date);
 }
 
+TEST_F(OwnEntriesTest, ASourceThatTakesTheLeadSaysWhichMatchesBeganWithoutOne) {
+  const Period missed{kKickOff - 30min, kKickOff - 10min};
+  own_entries_.set_plan(std::make_shared<Rights>(
+      Rights{.matches = {{"earlier", {""}, {kKickOff - 2h, kKickOff - 50min}},
+                         {"missed", {""}, missed},
+                         {"other", {"other"}, missed}}}));
+  status_.input.emplace();
+  status_.date_offset = kKickOff.time_since_epoch();
+  status_.led_until = {FeedTime{-1h}, TimelineId{}};
+  pass(1s);
+  status_.leads = true;
+  const Entry due = whole_gap(kDueEntry);
+  EXPECT_EQ((Period{due.from, due.to}), missed);
+}
+
 TEST_F(OwnEntriesTest, ASourceIsOnAirOnlyWhileFramesCome) {
   status_.input = InputStatus{};
   own_entries_.set_encoder_delay(1s);

@@ -99,12 +99,24 @@ class Cluster {
     const auto exclusion = [name = revoked](const NodeSummary& node, bool /*is_planned*/) {
       return node.name == name ? std::optional(Standing::kRevoked) : std::nullopt;
     };
+    if (right_from) {
+      const auto has_right = [from = *right_from](std::string_view /*edge*/, UtcTime date) {
+        return date >= from;
+      };
+      const bool has_it = has_right("", UtcTime{1'800'000'000s + now.time_since_epoch()});
+      return {[has_it](const NodeSummary& node, bool /*is_planned*/) {
+                return has_it || node.role != Role::kEdge ? std::nullopt
+                                                          : std::optional(Standing::kNoRight);
+              },
+              has_right};
+    }
     return {.exclusion = exclusion, .allows_site = allows_site, .plan = plan};
   }
 
   Certificate leader{.name = "main"};
   std::shared_ptr<const Rights> plan;
   decltype(Roll::allows_site) allows_site;
+  std::optional<UtcTime> right_from;
   std::string revoked;
   PublicKey authority{};
   /// The leader's date.
@@ -206,6 +218,16 @@ TEST_F(TelemetryTest, ASourcesOwnFreezeIsNoSilenceOfTheOthers) {
   EXPECT_TRUE(view(main_, edge_.status.name).answers());
   cluster_.run(5s);
   EXPECT_TRUE(incidents(main_).empty());
+}
+
+TEST_F(TelemetryTest, ASourcesTimelineSaysWhenItStarted) {
+  cluster_.run(5s);
+  main_.restart();
+  cluster_.run(kTick);
+  const Episodes episodes = view(main_, "main").history.episodes();
+  ASSERT_EQ(episodes->size(), 1U);
+  EXPECT_EQ(episodes->front()->entry.kind, kStartedEpisode);
+  EXPECT_EQ(episodes->front()->entry.from, main_.status.date);
 }
 
 TEST_F(TelemetryTest, BothSourcesGetEveryEntryOnceThroughHeavyLoss) {
@@ -786,6 +808,35 @@ TEST_F(TelemetryTest, TwinsStayOneSiteWhenThePlanRenamesIt) {
   cluster_.run(3s);
   ASSERT_EQ(main_.snapshot().sites.size(), 1U);
   EXPECT_EQ(main_.snapshot().sites[0].name, "nord");
+}
+
+TEST_F(TelemetryTest, AStandbyThatMissedAGoodbyeIsToldAgainButNotOnceTheEdgeIsBack) {
+  auto& backup = cluster_.add("backup", Role::kSource);
+  cluster_.run(5s);
+  backup.cut_off = true;
+  edge_.telemetry->stop(cluster_.now);
+  edge_.cut_off = true;
+  cluster_.run(2s);
+  backup.cut_off = false;
+  cluster_.run(3s);
+  EXPECT_EQ(view(backup, "edge").standing, Standing::kStopped);
+  edge_.restart();
+  edge_.cut_off = false;
+  cluster_.run(1s);
+  EXPECT_TRUE(view(backup, "edge").answers());
+}
+
+TEST_F(TelemetryTest, ARightThatBeginsWhileTheSourceIsFrozenIsOwedFromThen) {
+  cluster_.run(kTick);
+  const UtcTime begins = *main_.status.date + 10s;
+  cluster_.right_from = begins;
+  cluster_.run(3s);
+  cluster_.now += 20s;
+  cluster_.run(kTick);
+  const auto claim = std::ranges::find(main_.record.rbegin(), main_.record.rend(), kOwedEntry,
+                                       [](const NodeEntry& named) { return named.entry.kind; });
+  ASSERT_NE(claim, main_.record.rend());
+  EXPECT_NEAR(to_seconds(claim->entry.from - begins), 0, 0.02);
 }
 
 TEST_F(TelemetryTest, AKilledEdgeIsBlamedForItsTimeDownAndAtMostOneReportMore) {
