@@ -35,6 +35,18 @@ TEST(Restart, ASourceIsBackInTimeThroughJitterThatKeepsItsClockFromLocking) {
   }
 }
 
+// About one edge in twenty still unlocks, so this judges a rate.
+TEST(Restart, MostEdgesWithOnePathInHeavyJitterPlayOnThroughTheSourcesReboots) {
+  double unlocked = 0;
+  for (int seed = 1; seed <= seeds_to_run(4); ++seed) {
+    const Report report = run("found/one-path-in-jitter.toml", {"seed=" + std::to_string(seed)});
+    const auto found = report.warnings.find("clock_unlocked");
+    if (found != report.warnings.end()) unlocked += static_cast<double>(found->second);
+    EXPECT_LT(report.skew_max_ms, 16.7) << to_text(report);
+  }
+  EXPECT_LE(unlocked, 2 * seeds_to_run(4));
+}
+
 TEST(Restart, ASourceIsBackInTimeBehindADownloadThatBeganWhileItWasDown) {
   const std::string faults =
       "fault=[{at_s=0, do='throttle', node='source', mbps=20, queue_ms=100}, "

@@ -21,6 +21,8 @@ constexpr double kFaultyDrift = 250e-6;
 constexpr Duration kLongestCatchUp = 250ms;
 /// Two refutations within this time show an oscillator that no line can follow.
 constexpr Duration kSteadyAfter = 10s;
+/// While any peer answers, the mapping is checked more often than this.
+constexpr Duration kCheckedEvery = 2s;
 
 Duration drifted(double drift, Duration span) {
   return from_seconds(drift * std::max(0.0, to_seconds(span)));
@@ -122,7 +124,8 @@ void Estimate::take(LocalTime now, const Measurement& measured, std::string_view
 void Estimate::review(LocalTime now, std::string_view by) {
   const Duration error = error_of_target(now);
   if (error > kUnlockBeyond) {
-    unlock(known(now).error > kUnlockBeyond
+    const bool is_heard = now - checked_at_ < kCheckedEvery;
+    unlock(is_heard || known(now).error > kUnlockBeyond
                ? "it has not been measured well for so long that it may have drifted"
                : "no peer can be measured, because this host is cut off or was not running");
   } else if (error <= kLockWithin && now >= steady_from_ && !std::exchange(is_locked_, true)) {

@@ -9,7 +9,10 @@ namespace {
 
 class EstimateTest : public testing::Test, public EventSink {
  protected:
-  void report(Event event) override { told.emplace_back(event.name); }
+  void report(Event event) override {
+    told.emplace_back(event.name);
+    last_said = event.message;
+  }
 
   [[nodiscard]] Measurement says(Duration offset, Duration error = 1ms) const {
     return {.mapping = {now, offset, 0}, .error = error, .guaranteed_error = error, .drift = 0};
@@ -24,6 +27,7 @@ class EstimateTest : public testing::Test, public EventSink {
 
   LocalTime now{10s};
   std::vector<std::string> told;
+  std::string last_said;
   Estimate estimate{*this};
 };
 
@@ -34,6 +38,19 @@ TEST_F(EstimateTest, OnlyASmallErrorLocks) {
   offer(says(3ms, 5ms));
   EXPECT_TRUE(estimate.locked(now));
   EXPECT_EQ(target(), 3ms);
+}
+
+TEST_F(EstimateTest, AClockThatUnlocksBlamesSilenceOnlyIfNoPeerAnswers) {
+  for (const bool peers_answer : {true, false}) {
+    Measurement first = says(0ms, 4ms);
+    first.drift = 100e-6;
+    offer(first);
+    for (; estimate.locked(now); now += 500ms) {
+      if (peers_answer) estimate.check(now, says(0ms, 30ms));
+    }
+    estimate.review(now);
+    EXPECT_THAT(last_said, testing::HasSubstr(peers_answer ? "may have drifted" : "cut off"));
+  }
 }
 
 TEST_F(EstimateTest, TheParentIsEnoughToLockButOneEdgeIsNot) {

@@ -19,6 +19,9 @@ constexpr Duration kHoldoverAfter = 6s;
 constexpr Duration kRecalledFor = 20s;
 /// What the peers that a bracket rests on may be wrong by.
 constexpr Duration kErrorOfPeers = 1ms;
+/// Of the time that a steady encoder's stamps give, if the neighbours' clocks allow it.
+constexpr Duration kErrorOfEncoder = 4ms;
+constexpr Duration kEncoderSteadyFor = 100ms;
 
 Duration offset_for(LocalTime now, FeedTime reading) {
   return reading.time_since_epoch() - now.time_since_epoch();
@@ -134,8 +137,14 @@ void FeedClock::set_leading(LocalTime now, bool leading) {
   review(now);
 }
 
-bool FeedClock::allows(LocalTime now, FeedTime reading) const {
+bool FeedClock::allows(LocalTime now, FeedTime reading) {
   const Duration offset = offset_for(now, reading);
+  if (!offered_ || abs(offset - offered_->offset) > kErrorOfEncoder / 2)
+    offered_ = Line{now, offset};
+  // An encoder that falters offers one time after another, and heavy jitter soon allows a wrong
+  // one.
+  if (now < offered_->at + kEncoderSteadyFor && neighbours_.do_most_have_heavy_jitter(now))
+    return false;
   // One direction is taken to be clear, so the time is at an end of the gap.
   if (bracket_) {
     const auto [middle, doubt] = bracket_->gap;
@@ -152,6 +161,10 @@ void FeedClock::guess(LocalTime now, FeedTime reading) {
   Measurement guessed = estimate_.known(now);
   guessed.error += abs(offset_for(now, reading) - guessed.mapping.offset);
   guessed.mapping.offset = offset_for(now, reading);
+  // The feed is about to hide the floors of such paths, so nothing surer will come. A source that
+  // waited for it would solve no edge's clock, until they all stopped playing.
+  if (neighbours_.do_most_have_heavy_jitter(now))
+    guessed.error = std::min(guessed.error, kErrorOfEncoder);
   estimate_.take(now, guessed, "its encoder");
 }
 

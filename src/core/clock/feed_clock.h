@@ -41,9 +41,10 @@ class FeedClock {
   void set_leading(LocalTime now, bool leading);
 
   /// Whether the neighbours' clocks, as far as they have been measured, allow `now` to be
-  /// `reading`.
-  [[nodiscard]] bool allows(LocalTime now, FeedTime reading) const;
-  /// Moves a mapping that is not locked, so that `now` is `reading`. Its error is no less then.
+  /// `reading`. In heavy jitter, successive readings must also agree.
+  [[nodiscard]] bool allows(LocalTime now, FeedTime reading);
+  /// Moves a mapping that is not locked, so that `now` is `reading`. Its error is no less then,
+  /// unless jitter leaves no better evidence.
   void guess(LocalTime now, FeedTime reading);
 
   /// There is a sign that the oscillator has jumped, so the neighbours are asked at once.
@@ -123,6 +124,8 @@ class FeedClock {
   Estimate estimate_;
   std::optional<Bracket::Reading> bracket_;
   std::optional<SavedClock> recalled_;
+  /// The mapping that allows() has been asked about, since it last changed.
+  std::optional<Line> offered_;
   std::optional<TimelineId> founded_;
   DateWatch date_;
   std::optional<Solver> solver_;

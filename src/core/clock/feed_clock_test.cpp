@@ -734,6 +734,20 @@ TEST_P(FeedClockTest, ARestartedSourceSolvesLockedEdgesSoonThoughTheyReachNoOthe
   EXPECT_FALSE(host("edge-1-0").status().holdover);
 }
 
+TEST_P(FeedClockTest, AnEmptyRosterDoesNotMeanThatEdgesCanBeReachedAgain) {
+  cluster = std::make_unique<ClockCluster>(Layout{.edges_per_region = 2, .seed = GetParam()});
+  cluster->fault = [](const Site& from, const Site& to) -> std::optional<Duration> {
+    return from.role() == Role::kEdge && to.role() == Role::kEdge ? std::nullopt
+                                                                  : std::optional(0ns);
+  };
+  cluster->run(20s);
+  ASSERT_TRUE(host("edge-1-0").status().servers_only);
+  for (const std::string name : {"edge-0-0", "edge-0-1", "edge-1-1", "edge-2-0", "edge-2-1"})
+    cluster->kill(name);
+  cluster->run(kFadeFor + 10s);
+  EXPECT_EQ(count_events("clock_mesh"), 0);
+}
+
 TEST_P(FeedClockTest, AStandbyTakesOverWithTheRegionsCorrections) {
   start({.shared_unevenness = 0.2, .trusted_clocks = true});
   cluster->kill("edge-2-0");

@@ -168,6 +168,8 @@ struct LinkReport {
   /// A direction has been clear of late, so this is a measurement and not a prediction.
   bool fresh = false;
 
+  /// What may differ between the two ends' measurements of one path.
+  [[nodiscard]] double doubt() const { return offset_noise + (hidden_ms / 1e3); }
   [[nodiscard]] double unevenness() const { return (hidden_ms / 1e3) + (kUnevenness * round_trip); }
   [[nodiscard]] double deviation() const { return offset_noise + unevenness(); }
 

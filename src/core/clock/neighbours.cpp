@@ -320,6 +320,13 @@ bool Neighbours::has_heavy_jitter(NodeId peer) const {
   });
 }
 
+bool Neighbours::do_most_have_heavy_jitter(LocalTime now) const {
+  const std::vector<const Entry*> paths = best_paths(now, kUnheardAfter);
+  const auto heavy = std::ranges::count_if(
+      paths, [](const Entry* entry) { return entry->second.clock.has_heavy_jitter(); });
+  return 2 * heavy > std::ssize(paths);
+}
+
 bool Neighbours::misses(LocalTime now, NodeId peer) const {
   return std::ranges::any_of(paths_to(neighbours_, peer), [now](const Entry& entry) {
     return now - entry.second.chose_us < kFadeFor &&

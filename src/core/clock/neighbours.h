@@ -58,6 +58,7 @@ class Neighbours {
   [[nodiscard]] std::vector<Vote> votes(LocalTime now) const;
   [[nodiscard]] const Bracket& bracket() const { return bracket_; }
   [[nodiscard]] bool has_heavy_jitter(NodeId peer) const;
+  [[nodiscard]] bool do_most_have_heavy_jitter(LocalTime now) const;
   /// Whether `peer` chose this node not long ago, and has since fallen silent.
   [[nodiscard]] bool misses(LocalTime now, NodeId peer) const;
   [[nodiscard]] std::vector<LinkReport> reports(LocalTime now) const;

@@ -48,7 +48,8 @@ void PeerChoice::review_reach(LocalTime now) {
   // Silence from all sides says nothing about edges in particular.
   const bool is_cut_off = servers == 0 && !servers_only_;
   if (roster_.empty() || edges > 0 || is_cut_off) edges_missed_since_ = now;
-  if (servers == 0 || role_ != Role::kEdge) return;
+  // A new leader's first roster is empty, which says nothing of what can be reached.
+  if (servers == 0 || role_ != Role::kEdge || (servers_only_ && edges == 0)) return;
   const bool servers_only = now - edges_missed_since_ >= kWaitForEdges;
   if (std::exchange(servers_only_, servers_only) == servers_only) return;
   if (servers_only) {

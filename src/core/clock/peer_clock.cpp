@@ -140,6 +140,13 @@ void PeerClock::search(std::optional<Duration> expected) {
 
   std::optional<double> predicted;
   if (expected) predicted = lack_of_line(*expected);
+  // Behind the feed no probe meets a floor, so neither direction can be taken to be clear.
+  if (predicted && is_crowded()) {
+    if (carry_over(*predicted)) return;
+    // The feed's direction waits longer, so only the mappings can divide a round trip.
+    if (!has_floors_) path_.floors = {least.outward - *predicted, least.back + *predicted};
+    predicted.reset();
+  }
   const auto correction = count < kLeastToFind ? std::nullopt : read_batch(predicted);
   if (!correction) {
     // A queue on a node's own line misleads all of its links alike, so they cannot average it. Nor
@@ -151,8 +158,26 @@ void PeerClock::search(std::optional<Duration> expected) {
   }
   filter_->replace_offset(correction->error, correction->noise);
   if (count < 2 * batch_size() || correction->noise > kMostLastingNoise) return;
+  start_tracking();
+}
+
+// One end's restart has not moved the other, so two sure mappings know what the lost line knew.
+// A line that has merely grown old is not renewed so, since the mappings may rest on it.
+bool PeerClock::carry_over(double lack) {
+  const Delays heights = least_of(batch_) - floors();
+  if (has_tracked_ || !has_floors_ || batch_.size() < kSmallBatch || lack > heights.outward ||
+      lack < -heights.back) {
+    return false;
+  }
+  filter_->replace_offset(lack, kNearFloor);
+  last_clear_ = last_exchange_;
+  start_tracking();
+  return true;
+}
+
+void PeerClock::start_tracking() {
   state_ = State::kTracking;
-  has_floors_ = true;
+  has_floors_ = has_tracked_ = true;
   batch_.clear();
 }
 
@@ -346,6 +371,7 @@ void PeerClock::forget_clock() {
   trend_.reset();
   route_ = {};
   queue_ = {};
+  has_tracked_ = false;
   last_clear_ = kLongAgo;
   unsettled_ = 0;
   calm_batches_ = 0;

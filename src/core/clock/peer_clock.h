@@ -106,6 +106,9 @@ class PeerClock {
   /// What the line's offset lacks, if the two nodes' mappings are right.
   [[nodiscard]] double lack_of_line(Duration expected) const;
   void search(std::optional<Duration> expected);
+  /// Moves the line by `lack` and follows it from there, unless the packets refute that.
+  bool carry_over(double lack);
+  void start_tracking();
   void check(const Exchange& exchange);
   void track();
   void lower_floors();
@@ -157,6 +160,8 @@ class PeerClock {
   /// All exchanges that this end has had on the path.
   size_t exchanges_ = 0;
   bool has_floors_ = false;
+  /// In this era of both oscillators.
+  bool has_tracked_ = false;
   bool is_vouched_ = false;
   bool is_inherited_ = false;
   /// The round trip has stayed at this level since then.

@@ -64,6 +64,28 @@ TEST(PeerClock, ItsDoubtCoversWhatJitterHidesOnAPathThatCarriesTheFeed) {
   }
 }
 
+TEST(PeerClock, BehindTheFeedItTakesNoHiddenFloorForATrueOne) {
+  for (const bool remembers : {true, false}) {
+    Random random(1);
+    for (int restart = 0; restart < 20; ++restart) {
+      PeerClock clock;
+      if (remembers) {
+        clock.inherit(
+            {.floors = Delays::even(2 * to_seconds(kFloor)), .jitter = 0.04, .bias = 0ns});
+      }
+      for (int step = 0; !clock.is_tracking(); step += 5) {
+        ASSERT_LT(step, 1000);
+        // Reports hold up each probe a little, and the feed holds up each answer more.
+        Exchange exchange = exchange_at(step, 10ms + from_ms(random.exponential(40)),
+                                        35ms + from_ms(random.exponential(40)));
+        exchange.is_busy = true;
+        clock.add(exchange, 0ns);
+      }
+      EXPECT_LT(error_ms(clock), 2) << remembers;
+    }
+  }
+}
+
 TEST(PeerClock, FloorsThatMayHideAQueueWaitForTwoLockedClocksToAgree) {
   PeerClock clock;
   for (int step = 0; step < 8; ++step) clock.add(exchange_at(step, 0ms, 0ms), std::nullopt);

@@ -170,7 +170,7 @@ Work Solver::build_mesh() {
       if (to == from || std::ranges::count(listed, to, &Mesh::Link::to) > 0 ||
           (same != theirs.end() && same->peer_era == report.era && is_present(peer->second) &&
            (!is_present(*member) ||
-            std::pair(same->offset_noise, to) < std::pair(link.offset_noise, from)))) {
+            std::pair(same->doubt(), to) < std::pair(link.doubt(), from)))) {
         continue;
       }
       mesh_.links.push_back({from, to, report.mapping.at, link});
