@@ -13,6 +13,9 @@ site was restarted.
 **What it found**, in the first 345 seeds: `freeze-counted-twice`, `right-begins-in-a-freeze`, `match-begins-with-no-source`, `silence-outlasts-a-frozen-source`, `wall-folds-before-the-gap` and
 `standby-misses-a-goodbye`, all in [bugs/](bugs).
 
+Of 330 fresh seeds after those fixes, two failed. Seed 560 is `late-numbers-counted-again`. In seed 441 the wall has 1.8 s less unrecorded time than the report, for a site that is down when its right
+ends; that is not traced.
+
 ## The faults of the log and the wall at `f0c82e3` that had no script
 
 | fault | now | test |

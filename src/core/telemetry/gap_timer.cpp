@@ -32,6 +32,18 @@ bool is_other_rate(Duration one, Duration other) {
 }  // namespace
 
 void GapTimer::note_missed(LocalTime now, Entry gap) {
+  if (last_ && gap_.undated.empty() && gap.epoch == last_->frame.label.epoch) {
+    // Numbers can come after their frames were counted by time. They then have no time left to
+    // fill.
+    const FrameNumber counted_to = last_->frame.label.number + 1 + gap_.counted;
+    const auto room = static_cast<std::uint64_t>(
+        std::max<Duration>(due_at(now) - gap_.counted_until, 0s) / frame_time());
+    const std::uint64_t again = std::min(counted_to - std::min(counted_to, gap.first),
+                                         gap.frames - std::min(gap.frames, room));
+    if (again == gap.frames) return;
+    gap.first += again;
+    gap.frames -= again;
+  }
   if (gap_.undated.empty()) gap_.undated_since = now;
   gap_.undated.push_back(std::move(gap));
 }

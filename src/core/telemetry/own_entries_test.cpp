@@ -199,6 +199,20 @@ TEST_F(OwnEntriesTest, NumbersThatComeAfterACutOffAreNotCountedAgain) {
   EXPECT_EQ(whole_gap().frames, 3001U);
 }
 
+TEST_F(OwnEntriesTest, NumbersThatComeInTwoLotsAreNotCountedAgain) {
+  play(100);
+  stall("cut off from the feed");
+  pass(16s);
+  report_gap(500, "cut off from the feed");
+  next_ += 500;
+  stall("no word from the source");
+  pass(10s);
+  report_gap(800, "no word from the source");
+  next_ += 800;
+  play(100);
+  EXPECT_NEAR(static_cast<double>(whole_gap().frames), 1300, 5);
+}
+
 TEST_F(OwnEntriesTest, NoInputSpoilsItsTimeAndOffAirDoesNot) {
   play(100);
   stall("no input at the source");
