@@ -42,3 +42,8 @@ In each pair below, every probe arrives at the same reading of the edge's oscill
 | It reboots behind a queue that rests as before | That queue has gone, and a new route adds just as much |
 
 Waiting would keep the left column dark for good. Only loading the line on purpose could tell a queue at rest from a route, and that was not tried.
+
+## The same at a source
+
+A random world with new routes found it again: a standby's paths grow by 27 ms each way, it leads a split, and reboots 2 s later. It locked 27 ms wrong in 19 of 40 simulated seeds before this fix,
+and in none after. It now waits, and the edges that only it can reach play again after 5.7 s.
