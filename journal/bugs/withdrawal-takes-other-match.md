@@ -20,3 +20,8 @@ has crossed with over 250 removals.
 
 
 The last of those costs was too high; see [large-apply-drops-grant.md](large-apply-drops-grant.md), which also renames that test.
+
+`RandomOperators` then lost a confirmed grant in 2 of 4,080 simulated seeds. In one, a plan had lengthened a right, and the shorter statement that it replaced counted as a withdrawal. It no longer does:
+`CrossedTables.APlanThatLengthensARightWithdrawsNothing`.
+
+The other seed, 131001, is untraced and open. It has a failed withdrawal, a grant, a plan and two empty disks, and leaves the site dark.

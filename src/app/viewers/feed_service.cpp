@@ -83,8 +83,7 @@ const ReadyResponse* FeedService::answer_for_playlist(const Wanted& wanted) cons
   const Catalog& catalog = *known_.catalog;
   const Playlist& playlist = catalog.playlist;
   if (!playlist.ready()) return &refusals().no_playlist;
-  if (wanted.refuses_gaps && (served_->is_cut_off || playlist.has_ended))
-    return &refusals().no_feed;
+  if (wanted.refuses_gaps && served_->is_cut_off) return &refusals().no_feed;
   if (wanted.segment) {
     if (has_fallen_behind(*wanted.segment, wanted.part)) return &refusals().no_feed;
     const Playlist::Reload reload = playlist.reload(*wanted.segment, wanted.part);

@@ -183,7 +183,8 @@ void ViewerFeed::publish(const FramePtr& frame, LocalTime due) {
 }
 
 void ViewerFeed::finish() {
-  feed_->served->is_cut_off = false;
+  // What this edge has is not the end, which another may have.
+  if (feed_->served->is_cut_off) return;
   feed_->queue.push(nullptr);
   server_.wake_preparer();
 }

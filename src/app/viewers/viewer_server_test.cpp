@@ -269,6 +269,20 @@ TEST_F(ViewerServerTest, APlaylistThatStandsStillIsRefusedOnlyIfOtherEdgesMayBeP
   EXPECT_EQ(status_of(kPath + "live.m3u8"), 200);
 }
 
+TEST_F(ViewerServerTest, OnlyAnEdgeThatIsNotCutOffSaysThatTheFeedHasEnded) {
+  const std::string as_proxy = "Lockstep-Gaps: refuse\r\n";
+  start_feed();
+  feed->note_stall(Cause::kCutOff);
+  feed->finish();
+  EXPECT_EQ(status_of(kPath + "live.m3u8", as_proxy), 503);
+  play(40);
+  feed->finish();
+  EXPECT_TRUE(eventually([&] {
+    const auto answer = TestClient(server.address()).get(kPath + "live.m3u8", as_proxy);
+    return answer.body.ends_with("#EXT-X-ENDLIST\n");
+  }));
+}
+
 TEST_F(ViewerServerTest, AnEdgeThatStartsInMidFeedGivesThePlainPlaylistOnceItIsAsLongAsOthers) {
   for (int missed = 0; missed <= 5 * 60; ++missed) source.next();
   play(3 * 60);

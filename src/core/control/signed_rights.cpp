@@ -76,6 +76,20 @@ void date_statements(SignedRights& table, const Dates& earlier) {
   }
 }
 
+/// To lengthen a right withdraws nothing.
+bool is_within_one_of(const Statement& statement, const Dates& others) {
+  const Period& period = statement.period;
+  for (auto other =
+           others.lower_bound({statement.kind, statement.group, statement.member, {{}, {}}});
+       other != others.end() && other->first.kind == statement.kind &&
+       other->first.group == statement.group && other->first.member == statement.member;
+       ++other) {
+    const Period& wider = other->first.period;
+    if (wider.from <= period.from && period.until <= wider.until) return true;
+  }
+  return false;
+}
+
 /// Returns whether it left any out.
 template <class T>
 bool keep_latest(std::vector<T>& list, size_t most) {
@@ -400,7 +414,7 @@ std::vector<ControlRecord> Rights::sign_after(std::span<const ControlRecord> pre
   }
   if (removals.empty()) {
     for (const Dates present = dates_of(table); const auto& [statement, stated_at] : earlier) {
-      if (!present.contains(statement))
+      if (!present.contains(statement) && !is_within_one_of(statement, present))
         removals.push_back(Removal::of(table.version, statement, last.rights));
     }
   }

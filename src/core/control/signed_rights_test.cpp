@@ -215,6 +215,15 @@ TEST(CrossedTables, ASiteIsWhatTheConfirmedCommandSaysAndNotTheFailedOne) {
             "the site oslo is one, two\nthe feed cup is granted to oslo\n");
 }
 
+TEST(CrossedTables, APlanThatLengthensARightWithdrawsNothing) {
+  const Rights table{.grants = {{"cup", {"rome"}, {.until = kTestDate + 1h}}}};
+  const Records first = table.sign_after({}, test_authority(), kTestDate);
+  const Records plan = Rights{.grants = {{"cup", {"rome"}, {.until = kTestDate + 2h}}}}.sign_after(
+      first, test_authority(), kTestDate + 1s);
+  EXPECT_TRUE(has_cup("rome", {plan, commanded(first, 2s, {.granted = {{"cup", {"rome"}}}})},
+                      kTestDate + 3h));
+}
+
 TEST(CrossedTables, ACommandThatAnotherHasOverruledHasNotTakenEffect) {
   const Records first = kFirst.sign_after({}, test_authority(), kTestDate);
   const auto has_effect_beside = [&](const Rights::Named& named, const Rights::Named& other) {
