@@ -121,6 +121,8 @@ void ClockCheck::retime(const Doubt& doubt, Duration step) {
       const Duration by_stamp = -step - lateness(*picture, *doubt.line);
       // Beyond that, the encoder has restarted meanwhile.
       const bool fits = by_stamp > least - kLeap && by_stamp < most + kLeap;
+      // With no time passing, the framer has taken such a skip for a restart of the encoder.
+      intake_[serial].skip_is_loss = fits && step > kLeap && intake_[serial].traits.discontinuity;
       shift = fits ? std::clamp(by_stamp, least, most) : Duration{};
     }
     Intake::Piece& piece = intake_[serial];

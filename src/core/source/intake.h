@@ -25,6 +25,8 @@ class Intake final : public FrameSink {
     /// paused, but a loss may also have left no other sign.
     bool follows_pause = false;
     std::uint16_t skipped = 0;
+    /// The encoder made those while this host stood still.
+    bool skip_is_loss = false;
     bool ended = false;
     /// None for a picture that never came.
     Bytes bytes;

@@ -199,6 +199,10 @@ void Publisher::count_unseen(LocalTime now, const Intake::Piece& piece) {
 
 bool Publisher::count_hidden_loss(LocalTime now) {
   Intake::Piece& piece = intake_[next_.first_serial];
+  if (std::exchange(piece.skip_is_loss, false) && piece.traits.lost_before == 0 &&
+      !is_skip_counted()) {
+    next_.first_number += piece.traits.lost_before = piece.skipped;
+  }
   // A frame that may clash with spares has its loss counted as it gets an epoch of its own.
   if (piece.skipped == 0 || piece.traits.discontinuity || piece.traits.lost_before > 0 ||
       !input_may_hide_loss_ || may_clash_with_spares() || is_skip_counted() ||

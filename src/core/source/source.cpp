@@ -41,7 +41,7 @@ Source::Source(SourceSettings settings, TreeContext& context, FeedClock& clock,
       watch_(now, settings.standby) {}
 
 void Source::handle_frame(LocalTime now, const FramePtr& frame) {
-  understudy_.handle_frame(now, *frame);
+  if (!clock_check_.is_in_doubt()) understudy_.handle_frame(now, *frame);
   const EpochStart& epoch_start = context_.feed.signed_epoch().epoch_start.body;
   if (frame->epoch == epoch_start.epoch || frame->number < epoch_start.first_frame)
     shadow_.add(frame);
@@ -196,6 +196,7 @@ bool Source::advance(LocalTime now, bool may_lead) {
   loans_.advance(now, publisher_.latency(), context_.leading);
   // The framer would take a wait for a loan for the input's silence.
   if (!splicer_.has_own()) framer_.advance(now);
+  if (!check_clock(now)) return std::exchange(changed_epoch_, false);
   if (clock_.locked(now)) first_locked_at_ = std::min(first_locked_at_, now);
   share_numbers(now);
   if (claim_ && now > claim_->since + kLongestAnswer) withdraw_claim(now);
@@ -220,6 +221,27 @@ bool Source::advance(LocalTime now, bool may_lead) {
   }
   drop_old_input(now);
   return std::exchange(changed_epoch_, false);
+}
+
+bool Source::check_clock(LocalTime now) {
+  if (!clock_.has_mapping()) return true;
+  const OwnClock& own = clock_.own();
+  const auto [asks_peers, has_jumped] =
+      clock_check_.advance(now, {.timeline = own.timeline,
+                                 .era = own.era,
+                                 .zero = publisher_.input_zero(now),
+                                 .is_sure = own.is_sure(),
+                                 .is_borne_out = clock_.is_borne_out(),
+                                 .thawed_at = freezes_.last(now).ended});
+  if (asks_peers) clock_.question(now);
+  if (has_jumped) {
+    framer_.forget_arrivals();
+    shadow_.forget_local_times();
+    offset_.forget();
+    understudy_.start_over();
+    first_locked_at_ = kNever;
+  }
+  return !clock_check_.is_in_doubt();
 }
 
 void Source::drop_old_input(LocalTime now) {

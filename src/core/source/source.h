@@ -8,6 +8,7 @@
 // lead has an epoch of its own.
 
 #include "core/base/freeze_watch.h"
+#include "core/source/clock_check.h"
 #include "core/source/input_loans.h"
 #include "core/source/leader_watch.h"
 #include "core/source/publisher.h"
@@ -66,6 +67,8 @@ class Source : EventSink {
   void report(Event event) override;
   /// Hears the leader's numbers, and tells other sources ours.
   void share_numbers(LocalTime now);
+  /// Returns whether anything may be signed by the clock.
+  bool check_clock(LocalTime now);
   void drop_old_input(LocalTime now);
   /// Returns the reason to lead, if there is one.
   std::optional<std::string_view> watch_leader(LocalTime now);
@@ -103,6 +106,7 @@ class Source : EventSink {
   InputLoans loans_;
   Shadow shadow_;
   Numberer numberer_{intake_, settings_.standby};
+  ClockCheck clock_check_{intake_};
   CaptureOffset offset_;
   Publisher publisher_;
   Inflow inflow_;
