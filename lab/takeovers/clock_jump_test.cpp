@@ -128,5 +128,19 @@ TEST_P(ClockJump, WhatALoneSourceLostWhileItStoodStillIsLogged) {
   EXPECT_EQ(site.off, 0);
 }
 
+TEST(Migration, ALoneSourceThatJumpsWhileItIsCutOffPlaysNothingLate) {
+  for (const Duration cut : {1s, 3s, 6s}) {
+    JumpSite site(Sources::kOne);
+    site.isolate(site.source);
+    site.source.jump_clock(5s);
+    site.watch(cut);
+    site.cuts.pop_back();
+    const int missed = site.count_missed();
+    EXPECT_LE(missed, (cut + (kLatency / 2)) / kFrameTime) << to_seconds(cut);
+    EXPECT_EQ(logged_gaps(site.edge), missed) << to_seconds(cut);
+    EXPECT_LE(site.off, 400ms / kFrameTime) << to_seconds(cut);
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::test::races

@@ -12,7 +12,8 @@ NodeState state_of(LocalTime now, const NodeParts& parts) {
   if (!feed.has_epoch() || (!parts.context.leading && parts.puller.main() == nullptr)) {
     return NodeState::kStarting;
   }
-  const bool is_heard = now < parts.context.feed.beacon_rose_at() + 1s;
+  // A leader signs no beacon while it checks its clock.
+  const bool is_heard = parts.context.leading || now < feed.beacon_rose_at() + 1s;
   const bool is_playing =
       parts.playout != nullptr && parts.playout->has_played() && !parts.playout->stalled();
   if (is_playing) return NodeState::kLive;

@@ -16,6 +16,8 @@ constexpr int kGainDecay = 5;
 constexpr int kLineRise = 100;
 /// A smaller step leaves the kept times good enough.
 constexpr Duration kLeastJump = kSameMoment / 2;
+/// A shorter jump that went unseen would put frames off for no longer than at an edge.
+constexpr Duration kLongFreeze = 300ms;
 /// After a long jump every link has to be opened again.
 constexpr Duration kLongestWaitForPeers = 2s;
 /// In heavy jitter a clock takes so long to lock. After that, perhaps no node knows the time.
@@ -33,23 +35,27 @@ ClockCheck::Outcome ClockCheck::advance(LocalTime now, const Reading& clock) {
   const bool has_leapt = read_input();
   const bool has_thawed = std::exchange(thawed_at_, clock.thawed_at) != clock.thawed_at;
   const bool is_refuted = std::exchange(era_, clock.era) != clock.era;
+  const bool slept_long = now - std::exchange(advanced_at_, now) > kLongFreeze;
 
-  const bool has_sign = trusted_ && (has_thawed || is_refuted || (has_leapt && !doubt_));
+  // A host that keeps stalling would never hear an answer to its latest question.
+  const bool has_sign =
+      trusted_ && (is_refuted || slept_long || (!doubt_ && (has_thawed || has_leapt)));
   if (has_sign && !doubt_) doubt_ = sign;
   if (has_sign) doubt_->since = now;
   may_step_ |= has_sign;
 
-  Outcome outcome{.asks_peers = has_sign};
   const bool is_proven = !has_sign && clock.is_sure && clock.is_borne_out;
   if (doubt_ && !is_proven) {
     const Duration wait = clock.is_sure ? kLongestWaitForPeers : kLongestWaitForLock;
     const bool has_moved = std::chrono::abs(clock.zero - trusted_->zero) > kLeastJump;
-    if (now < doubt_->since + wait && (has_moved || !is_borne_out_by_encoder())) return outcome;
+    if (now < doubt_->since + wait && (has_moved || !is_borne_out_by_encoder()))
+      return {.asks_peers = has_sign};
   }
+  Outcome outcome;
   const std::optional<Doubt> doubt = std::exchange(doubt_, std::nullopt);
   if (doubt) gained_ = 0ms;
   if (trusted_ && may_step_ && std::chrono::abs(clock.zero - trusted_->zero) > kLeastJump) {
-    retime(doubt.value_or(sign), clock.zero - trusted_->zero);
+    retime(now, doubt.value_or(sign), clock.zero - trusted_->zero);
     outcome.has_jumped = true;
     trusted_ = clock;
     line_.reset();
@@ -104,16 +110,17 @@ bool ClockCheck::follow(const Picture& picture) {
 }
 
 bool ClockCheck::is_borne_out_by_encoder() const {
-  return doubt_->line && newest_ && newest_->capture >= doubt_->since - kOnLine &&
+  return doubt_->line && newest_ &&
+         newest_->capture >= std::max(doubt_->since, thawed_at_) - kOnLine &&
          std::chrono::abs(lateness(*newest_, *doubt_->line)) <= kOnLine;
 }
 
 // A piece was timed before the jump, after it, or on waking from a standstill. Its stamp tells
 // which, and how long it had waited.
-void ClockCheck::retime(const Doubt& doubt, Duration step) {
+void ClockCheck::retime(LocalTime now, const Doubt& doubt, Duration step) {
   const auto [least, most] = std::minmax({-step, Duration{}});
   Duration shift{};
-  LocalTime next = kNever;
+  LocalTime next = now + 1us;
   for (Intake::Serial serial = intake_.end_serial() - 1; intake_.holds(serial); --serial) {
     if (serial < doubt.first) {
       shift = -step;

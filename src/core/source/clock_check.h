@@ -65,7 +65,7 @@ class ClockCheck {
   bool follow(const Picture& picture);
   [[nodiscard]] bool is_borne_out_by_encoder() const;
   /// The mapping has been set ahead by `step`.
-  void retime(const Doubt& doubt, Duration step);
+  void retime(LocalTime now, const Doubt& doubt, Duration step);
 
   Intake& intake_;
   Intake::Serial next_ = 0;
@@ -73,6 +73,7 @@ class ClockCheck {
   std::optional<Reading> trusted_;
   Era era_{};
   LocalTime thawed_at_ = kLongAgo;
+  LocalTime advanced_at_ = kNever;
   std::optional<Doubt> doubt_;
   /// The mapping may yet be found wrong, though nothing is being held back for that.
   bool may_step_ = false;

@@ -119,6 +119,24 @@ TEST_F(CheckedClock, ItGoesOnIfNobodyAnswers) {
   EXPECT_FALSE(check.is_in_doubt());
 }
 
+TEST_F(CheckedClock, AHostThatKeepsStallingGoesOnAtEachAnswer) {
+  freeze(100ms);
+  EXPECT_TRUE(advance().asks_peers);
+  freeze(100ms);
+  clock.is_borne_out = true;
+  EXPECT_FALSE(advance().asks_peers);
+  EXPECT_FALSE(check.is_in_doubt());
+}
+
+TEST_F(CheckedClock, ALongFreezeVoidsAnEarlierAnswer) {
+  freeze(100ms);
+  EXPECT_TRUE(advance().asks_peers);
+  freeze(3s);
+  clock.is_borne_out = true;
+  EXPECT_TRUE(advance().asks_peers);
+  EXPECT_TRUE(check.is_in_doubt());
+}
+
 TEST_F(CheckedClock, ANewTimelineIsNoJump) {
   freeze(3s);
   EXPECT_TRUE(advance().asks_peers);

@@ -241,6 +241,14 @@ bool Source::check_clock(LocalTime now) {
     understudy_.start_over();
     first_locked_at_ = kNever;
   }
+  // It went on because nobody answered. Within an epoch times only rise.
+  if (has_jumped && context_.leading &&
+      context_.feed.beacon().time > clock_.to_feed(now) + kMostAhead) {
+    Handover position = publisher_.position();
+    position.previous->capture = clock_.to_feed(now) - publisher_.latency();
+    open_epoch(now, next_epoch(), context_.feed.signed_epoch().timeline(), std::move(position),
+               "this source's clock was ahead");
+  }
   return !clock_check_.is_in_doubt();
 }
 
