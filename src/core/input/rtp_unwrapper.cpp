@@ -10,9 +10,6 @@ namespace {
 
 constexpr size_t kMostHeld = 1024;
 constexpr size_t kMostRivals = 4096;
-/// Short of all numbers, so that a packet which follows a loss is never taken for a copy.
-constexpr size_t kMostRemembered = 60'000;
-constexpr Duration kMemory = 10s;
 /// How far a sender's first packets may be out of order.
 constexpr std::int64_t kMostReordered = 64;
 constexpr Duration kPause = 300ms;
@@ -25,6 +22,7 @@ void RtpUnwrapper::add(Chunk datagram) {
   const std::optional<RtpPacket> packet = parse_rtp(datagram.bytes);
   const bool was_rtp = is_rtp_;
   recognize(datagram, packet);
+  if (datagram.join == Join::kNewSender) recent_ = RecentPackets(kMemory);
   if (datagram.join == Join::kNewSender || !is_rtp_) {
     release_all();
     source_.reset();
@@ -34,10 +32,10 @@ void RtpUnwrapper::add(Chunk datagram) {
     last_arrival_ = datagram.arrived;
     if (was_rtp) datagram.join = Join::kNewSender;
     deliver_(std::move(datagram));
-  } else if (packet && packet->payload_type == payload_type_) {
+  } else if (packet && packet->payload_type == payload_type_ &&
+             !recent_.is_copy(datagram.arrived, *packet)) {
     add_numbered({packet->source,
                   packet->sequence,
-                  ts::hash_of(packet->payload) ^ packet->stamp,
                   {.arrived = datagram.arrived,
                    .doubt = datagram.doubt,
                    .bytes{packet->payload.begin(), packet->payload.end()},
@@ -72,7 +70,7 @@ void RtpUnwrapper::add_numbered(Numbered packet) {
   if (fit == Fit::kNewCount) start_count(packet, Join::kRenumbered);
   const std::int64_t ahead = ahead_of(packet);
   last_arrival_ = packet.chunk.arrived;
-  held_.try_emplace(expected_ + ahead, std::move(packet));
+  held_.try_emplace(expected_ + ahead, std::move(packet.chunk));
   if (ahead == 0 || held_.size() > kMostHeld) release_run();
 }
 
@@ -84,19 +82,15 @@ RtpUnwrapper::Fit RtpUnwrapper::fit_of(const Numbered& packet) const {
   if (packet.source != source_) return Fit::kRival;
   const LocalTime now = packet.chunk.arrived;
   const std::int64_t ahead = ahead_of(packet);
-  if (const auto behind = static_cast<std::uint16_t>(-ahead);
-      behind > 0 && behind <= passed_.size() && now < passed_.end()[-behind].arrived + kMemory) {
-    const std::optional<size_t> hash = passed_.end()[-behind].hash;
-    if (hash == packet.hash) return Fit::kOld;
-    if (ahead < 0) return hash ? Fit::kNewCount : Fit::kOld;
-  }
+  if (ahead < 0 && -ahead <= std::ssize(passed_) && now < passed_.end()[ahead].arrived + kMemory)
+    return passed_.end()[ahead].came ? Fit::kNewCount : Fit::kOld;
   // An outage of over half the numbers goes back too.
   if (now - last_arrival_ > kPause) return ahead < 0 ? Fit::kNewCount : Fit::kInCount;
-  if (ahead < 0) return -ahead > std::ssize(passed_) + kMostReordered ? Fit::kRival : Fit::kOld;
+  if (ahead < 0) return -ahead > kMostReordered ? Fit::kRival : Fit::kOld;
   // Without a pause, more than a second's worth cannot have been lost.
   const auto recent =
       passed_.end() - std::ranges::lower_bound(passed_, now - 1s, {}, &Passed::arrived);
-  return ahead > recent + std::ssize(held_) + std::int64_t{kMostHeld} ? Fit::kNewCount
+  return ahead > recent + std::ssize(held_) + std::int64_t{kMostHeld} ? Fit::kRival
                                                                       : Fit::kInCount;
 }
 
@@ -111,12 +105,12 @@ void RtpUnwrapper::start_count(Numbered& first, Join join) {
 void RtpUnwrapper::release_run() {
   do {
     auto node = held_.extract(held_.begin());
-    Chunk& chunk = node.mapped().chunk;
+    Chunk& chunk = node.mapped();
     chunk.lost = node.key() - expected_;
     expected_ = node.key() + 1;
     passed_.resize(passed_.size() + chunk.lost, {.arrived = chunk.arrived});
-    passed_.push_back({chunk.arrived, node.mapped().hash});
-    while (passed_.size() > kMostRemembered || passed_.front().arrived < chunk.arrived - kMemory) {
+    passed_.push_back({.arrived = chunk.arrived, .came = true});
+    while (passed_.size() > RecentPackets::kMost || passed_.front().arrived < chunk.arrived - kMemory) {
       passed_.pop_front();
     }
     deliver_(std::move(chunk));
@@ -140,7 +134,7 @@ void RtpUnwrapper::advance(LocalTime now) {
 }
 
 LocalTime RtpUnwrapper::next_wake() const {
-  if (!held_.empty()) return held_.begin()->second.chunk.arrived + kPatience;
+  if (!held_.empty()) return held_.begin()->second.arrived + kPatience;
   return rivals_.empty() ? kNever : last_arrival_ + kSilenceToYield;
 }
 

@@ -7,7 +7,8 @@
 // Packets of another payload type, such as RTCP and FEC, are ignored. Numbers that make no sense
 // are taken for a new count and not for a new stream, since gateways renumber in mid-picture and
 // the stream itself shows when it restarts. But a slow path may bring old packets for seconds, so
-// one that is behind opens a count only if it can be no copy, or once the present count is silent.
+// a number opens a count at once only if it has just been used for another packet. Otherwise the
+// present count must first fall silent.
 
 #include <deque>
 #include <map>
@@ -15,7 +16,7 @@
 #include <vector>
 
 #include "core/input/chunk.h"
-#include "core/input/rtp.h"
+#include "core/input/recent_packets.h"
 
 namespace lockstep::io {
 
@@ -35,14 +36,11 @@ class RtpUnwrapper {
   struct Numbered {
     std::uint32_t source = 0;
     std::uint16_t sequence = 0;
-    /// Of its time stamp and payload.
-    size_t hash = 0;
     Chunk chunk;
   };
   struct Passed {
     LocalTime arrived{};
-    /// Nothing if it never came.
-    std::optional<size_t> hash;
+    bool came = false;
   };
 
   enum class Fit : std::uint8_t { kInCount, kOld, kNewCount, kRival };
@@ -56,7 +54,10 @@ class RtpUnwrapper {
   void release_run();
   void release_all();
 
+  static constexpr Duration kMemory = 10s;
+
   ChunkHandler deliver_;
+  RecentPackets recent_{kMemory};
   bool is_rtp_ = false;
   std::uint8_t payload_type_ = 0;
   /// Since the sender's start or its last pause, nothing has shown whether it sends RTP.
@@ -66,7 +67,7 @@ class RtpUnwrapper {
   std::optional<std::uint32_t> source_;
   /// Sequence numbers, unwrapped.
   std::int64_t expected_ = 0;
-  std::map<std::int64_t, Numbered> held_;
+  std::map<std::int64_t, Chunk> held_;
   /// The numbers just before the expected one, over the last ten seconds or so.
   std::deque<Passed> passed_;
   /// Packets of another source or count, which takes over if this one stays silent.

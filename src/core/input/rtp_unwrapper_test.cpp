@@ -79,6 +79,7 @@ TEST_F(Rtp, ACountThatJumpsOrGoesBackIsFollowedAsSoonAsItCanBeNoCopy) {
   send({2000, 0, 1});
   unwrapper_.advance(now_ + 100ms);
   send({10'000, 10'001});
+  unwrapper_.advance(now_ + 100ms);
   ++content_;
   send({10'000, 10'001});
   EXPECT_EQ(got_, "!208 #0 1 #16 17 #16 17 ");
@@ -97,6 +98,25 @@ TEST_F(Rtp, ASlowPathBesideAFastOneChangesNothingEvenWhenTheFastOneDies) {
       if (number < 4 * lag) expected += std::to_string(number % 256) + " ";
     }
     EXPECT_TRUE(got_ == expected) << "at a lag of " << lag << " packets";
+    now_ += 1s;
+  }
+}
+
+TEST_F(Rtp, WhatASlowPathStillBringsOfAnOldCountChangesNothing) {
+  constexpr int kLag = 200;
+  for (const int afresh_from : {0, 900, 20'000}) {
+    const auto send_nth = [&](int nth) {
+      content_ = nth / 1000;
+      send({nth < 1000 ? nth : afresh_from + nth - 1000}, afresh_from);
+    };
+    std::string expected = got_ + (got_.empty() ? "!" : "#");
+    for (int nth = 0; nth < 1500; ++nth, now_ += 10ms) {
+      send_nth(nth);
+      if (nth >= kLag) send_nth(nth - kLag);
+      expected += nth == 1000 ? "#" : "";
+      expected += std::to_string((nth < 1000 ? nth : afresh_from + nth - 1000) % 256) + " ";
+    }
+    EXPECT_TRUE(got_ == expected) << "afresh from " << afresh_from;
     now_ += 1s;
   }
 }

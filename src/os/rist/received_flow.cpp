@@ -62,7 +62,12 @@ void ReceivedFlow::add(LocalTime arrived, Duration doubt, const io::RtpPacket& p
       .arrived = arrived, .doubt = doubt, .bytes = whole_payload(packet), .under_way = true};
 
   const bool is_repair = (packet.source & kRepairBit) != 0;
-  if (is_repair || is_old(arrived, ahead, stamp)) {
+  const bool is_late = !is_repair && missing_.contains(newest_ - behind) && stamp <= latest_stamp_;
+  if (!is_repair && recent_.is_copy(arrived, packet)) {
+    copy_at_ = arrived;
+    return;
+  }
+  if (is_repair || is_late || is_old(arrived, ahead, stamp)) {
     if (missing_.erase(newest_ - behind) == 0) return;
     const Duration overdue = arrived - due_of(stamp);
     if (overdue > kMostOverdue && overdue < kLongestKept) return;
@@ -85,9 +90,10 @@ void ReceivedFlow::add(LocalTime arrived, Duration doubt, const io::RtpPacket& p
 bool ReceivedFlow::is_old(LocalTime arrived, std::int16_t ahead, Ticks stamp) const {
   if (!newest_sequence_ || stamp > latest_stamp_ || latest_stamp_ - stamp > kLongestKept)
     return false;
-  // On a fast feed, a copy that is seconds old bears a number that looks ahead.
-  return ahead <= 0 ||
-         (ahead > 1 && latest_stamp_ - stamp > 1s && arrived < newest_at_ + kWavering);
+  // Once the flow and its copies have ended, this is a sender that has begun its stamps again.
+  if (arrived > std::max(newest_at_, copy_at_) + kWavering) return false;
+  // On a fast feed, a packet that is seconds old bears a number that looks ahead.
+  return ahead <= 0 || (ahead > 1 && latest_stamp_ - stamp > 1s);
 }
 
 void ReceivedFlow::add_newest(Place place, LocalTime arrived) {

@@ -13,7 +13,7 @@
 #include <optional>
 
 #include "core/input/chunk.h"
-#include "core/input/rtp.h"
+#include "core/input/recent_packets.h"
 #include "os/rist/report.h"
 
 namespace lockstep::rist {
@@ -62,6 +62,8 @@ class ReceivedFlow {
   Place newest_ = 0;
   std::optional<std::uint16_t> newest_sequence_;
   LocalTime newest_at_ = kLongAgo;
+  io::RecentPackets recent_{1min};
+  LocalTime copy_at_ = kLongAgo;
   Ticks latest_stamp_{};
   Place released_ = 0;
   LocalTime released_at_ = kLongAgo;

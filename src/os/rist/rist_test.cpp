@@ -216,6 +216,23 @@ TEST(Flow, FollowsASenderThatStartsAgainUnderItsOldName) {
   EXPECT_EQ(path.got[2000].join, io::Join::kRenumbered);
 }
 
+TEST(Flow, FollowsASenderThatBeginsItsNumbersAndStampsAgain) {
+  for (const Duration pause : {0ms, 300ms, 3000ms}) {
+    size_t got = 0;
+    ReceivedFlow flow(1s, [&](const io::Chunk& /*chunk*/) { ++got; });
+    LocalTime now = Path::kStart;
+    for (std::uint32_t run = 0; run < 2; ++run, now += pause) {
+      for (std::uint16_t i = 0; i < 5000; ++i, now += 1ms) {
+        const Bytes payload = payload_numbered((run * 5000) + i);
+        flow.add(now, 0s, {.sequence = i, .stamp = i * 90U, .payload = payload});
+        flow.advance(now);
+      }
+    }
+    flow.advance(now + 1s);
+    EXPECT_EQ(got, pause > 0s ? 10'000 : 9800) << "until the first run is silent, it may be late";
+  }
+}
+
 TEST(Flow, PutsBackTheNullPacketsThatASenderLeftOut) {
   const Bytes extension{'R', 'I', 0, 1, 0x80, 0b0101'0000, 0, 0};
   const Bytes two_packets(2 * ts::kPacketBytes, ts::kSyncByte);
