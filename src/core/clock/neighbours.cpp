@@ -155,8 +155,10 @@ Finding Neighbours::measure(LocalTime now, LocalTime arrived, const Peer& from, 
   // A peer that grows unsure does not thereby clear a path that two sure clocks have refuted.
   if (expected || !own_.is_sure() || !clock.is_tracking())
     clock.vouch(neighbour.seen_clear && (probe.flags & ClockProbe::kMayBeQueued) == 0, expected);
-  if (expected && std::min(own_.standing, reading->standing) == ClockStanding::kSolved)
+  if (expected && std::min(own_.standing, reading->standing) == ClockStanding::kSolved &&
+      may_learn_bias(now, path, neighbour)) {
     clock.learn_bias(*expected);
+  }
   if (own_.standing == ClockStanding::kSolved) {
     bracket_ = {};
   } else if (clock.bias() && is_peer_sure) {
@@ -387,30 +389,52 @@ std::vector<Vote> Neighbours::votes(LocalTime now) const {
   return votes;
 }
 
-// Each path is uneven in its own way. Their mean is nearer the truth than the best one, and does
-// not leap when another becomes the best.
-LinkReport Neighbours::over_all_paths(LocalTime now, const Entry& best) const {
-  LinkReport report = best.second.clock.report(now);
-  double pull = 0;
-  double weights = 0;
-  for (const auto& [path, neighbour] : paths_to(neighbours_, best.first.peer)) {
-    if (!neighbour.clock.measured() || neighbour.era != best.second.era) continue;
-    const LinkReport link = neighbour.clock.report(now);
-    const double weight = 1 / squared(link.deviation());
-    pull += weight * to_seconds(link.offset - report.offset);
-    weights += weight;
+const Neighbours::Neighbour* Neighbours::first_path(NodeId peer, Era era) const {
+  const auto found = neighbours_.find({peer});
+  return found != neighbours_.end() && found->second.clock.measured() && found->second.era == era
+             ? &found->second
+             : nullptr;
+}
+
+// While a bias goes into the reports it cannot be learned from their solution, or both would wander.
+bool Neighbours::may_learn_bias(LocalTime now, Path path, const Neighbour& neighbour) const {
+  if (!neighbour.clock.bias() || path == Path{path.peer}) return true;
+  const Neighbour* first = first_path(path.peer, neighbour.era);
+  return first != nullptr && first->clock.report(now).fresh;
+}
+
+// Each path is uneven in its own way, and no clock may move as lines come and go. So only the first
+// lines say what the time is. Another path stands in with its unevenness taken out, once a solution
+// has shown that.
+std::optional<LinkReport> Neighbours::report_link(LocalTime now, const Entry& best) const {
+  const auto& [path, neighbour] = best;
+  LinkReport report = neighbour.clock.report(now);
+  if (path == Path{path.peer}) return report;
+  const std::optional<Duration> bias = neighbour.clock.bias();
+  if (const Neighbour* first = first_path(path.peer, neighbour.era);
+      first != nullptr && now - first->last_exchange <= kFadeFor) {
+    if (const LinkReport own = first->clock.report(now); own.fresh || !bias) return own;
   }
-  report.offset += from_seconds(pull / weights);
-  report.bound = std::min(report.bound + static_cast<float>(std::abs(pull / weights)), 10.0F);
+  if (!bias) return std::nullopt;
+  report.offset += *bias;
+  report.bound = std::min(report.bound + static_cast<float>(to_seconds(abs(*bias))), 10.0F);
   return report;
 }
 
 std::vector<LinkReport> Neighbours::reports(LocalTime now) const {
+  std::vector<const Entry*> links = best_paths(now, kFadeFor);
+  std::erase_if(links, [this](const Entry* entry) {
+    return std::ranges::count(chosen_peers_, entry->first.peer) == 0;
+  });
+  const bool reaches_server = std::ranges::any_of(links, [&](const Entry* entry) {
+    return entry->second.role != Role::kEdge && report_link(now, *entry);
+  });
   std::vector<LinkReport> reports;
-  for (const Entry* entry : best_paths(now, kFadeFor)) {
+  for (const Entry* entry : links) {
     const auto& [path, neighbour] = *entry;
-    if (std::ranges::count(chosen_peers_, path.peer) == 0) continue;
-    LinkReport& report = reports.emplace_back(over_all_paths(now, *entry));
+    const std::optional<LinkReport> sound = report_link(now, *entry);
+    if (!sound && reaches_server) continue;
+    LinkReport& report = reports.emplace_back(sound.value_or(neighbour.clock.report(now)));
     report.peer = path.peer;
     report.peer_era = neighbour.era;
     if (reports.size() == ClockReport::kMostLinks) break;

@@ -116,7 +116,11 @@ class Neighbours {
   void send(LocalTime now, Path path, Neighbour& neighbour, bool answer_at_once);
   void hasten(LocalTime now, Neighbour& neighbour);
   [[nodiscard]] std::vector<const Entry*> best_paths(LocalTime now, Duration heard_within) const;
-  [[nodiscard]] LinkReport over_all_paths(LocalTime now, const Entry& best) const;
+  /// Nothing if only a further line is measured, and nobody knows how uneven that is.
+  [[nodiscard]] std::optional<LinkReport> report_link(LocalTime now, const Entry& best) const;
+  /// The path between the two hosts' first lines, if it has been measured in the peer's `era`.
+  [[nodiscard]] const Neighbour* first_path(NodeId peer, Era era) const;
+  [[nodiscard]] bool may_learn_bias(LocalTime now, Path path, const Neighbour& neighbour) const;
   /// Null unless the neighbour keeps this node's timeline.
   [[nodiscard]] const ClockProbe::Reading* reading_of(const Neighbour& neighbour) const;
 

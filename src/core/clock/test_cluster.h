@@ -24,6 +24,8 @@ struct Site {
   /// How far its date is from the truth, and how fast that grows.
   Duration date_error{};
   double date_drift = 0;
+  /// They take effect when its node starts.
+  std::vector<LineSettings> lines{LineSettings{}};
 
   [[nodiscard]] NodeId id() const { return credentials.certificate.id(); }
   [[nodiscard]] Role role() const { return credentials.certificate.role; }
@@ -139,6 +141,9 @@ class ClockCluster {
   ClockHost& host(const std::string& name) { return *hosts.at(name); }
   void start(const std::string& name) {
     hosts[name] = std::make_unique<ClockHost>(*this, sites.at(name));
+    const std::vector<Address>& addresses = host(name).line_addresses;
+    for (size_t line = 0; line < addresses.size(); ++line)
+      by_address_[addresses[line]] = {&sites.at(name), line};
   }
   void kill(const std::string& name) { hosts.erase(name); }
   void lead(const std::string& name) {
@@ -190,30 +195,34 @@ class ClockCluster {
   std::shared_ptr<Membership> membership = std::make_shared<Membership>();
   /// The extra delay from one site to another, or nothing if the packet is lost.
   std::function<std::optional<Duration>(const Site&, const Site&)> fault;
+  /// The same for one line of a site, on the way out or in.
+  std::function<std::optional<Duration>(const Site&, size_t line, bool is_outward)> line_fault;
   std::map<std::string, std::unique_ptr<ClockHost>> hosts;
 
  private:
   Site& add_site(const std::string& name, Role role, size_t region) {
     Site& site = sites[name] = {test_credentials(name, role), region, network.new_address()};
-    by_address_[site.address] = &site;
+    by_address_[site.address] = {&site, 0};
     if (role != Role::kEdge) servers.push_back({site.id(), role, site.region_name(), site.address});
     return site;
   }
 
   bool carry(Datagram& datagram) {
-    const Site& from = *by_address_.at(datagram.from);
-    const Site& to = *by_address_.at(datagram.to);
-    const auto extra = fault ? fault(from, to) : 0ns;
-    if (!extra) return false;
-    datagram.delay = least_delay(from, to) + *extra + from_ms(network.random.exponential(2));
+    const auto [from, from_line] = by_address_.at(datagram.from);
+    const auto [to, to_line] = by_address_.at(datagram.to);
+    const auto extra = fault ? fault(*from, *to) : 0ns;
+    const auto out = line_fault ? line_fault(*from, from_line, true) : 0ns;
+    const auto in = line_fault ? line_fault(*to, to_line, false) : 0ns;
+    if (!extra || !out || !in) return false;
+    datagram.delay = least_delay(*from, *to) + *extra + *out + *in + from_ms(network.random.exponential(2));
     return true;
   }
 
-  std::map<Address, const Site*> by_address_;
+  std::map<Address, std::pair<const Site*, size_t>> by_address_;
 };
 
 inline ClockHost::ClockHost(ClockCluster& home, Site& own_site)
-    : LinkHost(home.network, own_site.credentials, own_site.address),
+    : LinkHost(home.network, own_site.credentials, own_site.address, Presence::kMember, own_site.lines),
       cluster(home),
       site(own_site),
       clock({site.region_name(), site.trusted}, network.random.next(), links, *this, *this),
