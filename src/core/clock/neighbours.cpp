@@ -396,7 +396,8 @@ const Neighbours::Neighbour* Neighbours::first_path(NodeId peer, Era era) const 
              : nullptr;
 }
 
-// While a bias goes into the reports it cannot be learned from their solution, or both would wander.
+// While a bias goes into the reports it cannot be learned from their solution, or both would
+// wander.
 bool Neighbours::may_learn_bias(LocalTime now, Path path, const Neighbour& neighbour) const {
   if (!neighbour.clock.bias() || path == Path{path.peer}) return true;
   const Neighbour* first = first_path(path.peer, neighbour.era);

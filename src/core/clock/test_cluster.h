@@ -214,7 +214,8 @@ class ClockCluster {
     const auto out = line_fault ? line_fault(*from, from_line, true) : 0ns;
     const auto in = line_fault ? line_fault(*to, to_line, false) : 0ns;
     if (!extra || !out || !in) return false;
-    datagram.delay = least_delay(*from, *to) + *extra + *out + *in + from_ms(network.random.exponential(2));
+    datagram.delay =
+        least_delay(*from, *to) + *extra + *out + *in + from_ms(network.random.exponential(2));
     return true;
   }
 
@@ -222,7 +223,8 @@ class ClockCluster {
 };
 
 inline ClockHost::ClockHost(ClockCluster& home, Site& own_site)
-    : LinkHost(home.network, own_site.credentials, own_site.address, Presence::kMember, own_site.lines),
+    : LinkHost(home.network, own_site.credentials, own_site.address, Presence::kMember,
+               own_site.lines),
       cluster(home),
       site(own_site),
       clock({site.region_name(), site.trusted}, network.random.next(), links, *this, *this),

@@ -1,7 +1,7 @@
 #pragma once
 
-// A slow path may bring copies of RTP packets for seconds, also after their sender has begun to count
-// afresh. So a copy is known by all that it holds, and not by where its number falls.
+// A slow path may bring copies of RTP packets for seconds, also after their sender has begun to
+// count afresh. So a copy is known by all that it holds, and not by where its number falls.
 
 #include <deque>
 #include <unordered_set>
@@ -24,8 +24,7 @@ class RecentPackets {
       hashes_.erase(order_.front().second);
       order_.pop_front();
     }
-    const size_t hash = ts::hash_of(packet.payload) ^
-                        (std::uint64_t{packet.stamp} << 32U) ^
+    const size_t hash = ts::hash_of(packet.payload) ^ (std::uint64_t{packet.stamp} << 32U) ^
                         (std::uint64_t{packet.source} << 16U) ^ packet.sequence;
     if (!hashes_.insert(hash).second) return true;
     order_.emplace_back(now, hash);

@@ -90,8 +90,7 @@ RtpUnwrapper::Fit RtpUnwrapper::fit_of(const Numbered& packet) const {
   // Without a pause, more than a second's worth cannot have been lost.
   const auto recent =
       passed_.end() - std::ranges::lower_bound(passed_, now - 1s, {}, &Passed::arrived);
-  return ahead > recent + std::ssize(held_) + std::int64_t{kMostHeld} ? Fit::kRival
-                                                                      : Fit::kInCount;
+  return ahead > recent + std::ssize(held_) + std::int64_t{kMostHeld} ? Fit::kRival : Fit::kInCount;
 }
 
 void RtpUnwrapper::start_count(Numbered& first, Join join) {
@@ -110,7 +109,8 @@ void RtpUnwrapper::release_run() {
     expected_ = node.key() + 1;
     passed_.resize(passed_.size() + chunk.lost, {.arrived = chunk.arrived});
     passed_.push_back({.arrived = chunk.arrived, .came = true});
-    while (passed_.size() > RecentPackets::kMost || passed_.front().arrived < chunk.arrived - kMemory) {
+    while (passed_.size() > RecentPackets::kMost ||
+           passed_.front().arrived < chunk.arrived - kMemory) {
       passed_.pop_front();
     }
     deliver_(std::move(chunk));
