@@ -39,11 +39,13 @@ void PlayedPictures::note_released(const Frame& frame,
     const Duration step = ts::to_duration(ts::ticks_between(last_->stamp, place->stamp));
     if (step > -kLeastFall) picture.into_run = pictures_.back().into_run + step;
   }
+  if (last_ && last_->encoder != frame.encoder && !has_same_encoder(frame)) pictures_.clear();
   last_ = place;
   if (pictures_.size() == kMostPictures) pictures_.pop_front();
   pictures_.push_back(picture);
 
   again_.erase(again_.begin(), again_.upper_bound(frame.epoch));
+  first_again_.erase(first_again_.begin(), first_again_.upper_bound(frame.epoch));
   for (const FramePtr& other : waiting | std::views::values) {
     if (other->epoch > frame.epoch && other->digest == frame.digest) note_match(*other, picture);
   }
@@ -63,6 +65,10 @@ void PlayedPictures::note_match(const Frame& frame, const Picture& picture) {
   const std::optional<Place> place = place_of(frame);
   // An input that has been shown to lag goes through the encoder's restarts late too.
   if (!place || (again_.empty() && may_have_restarted(frame, picture.into_run))) return;
+  const auto [first, is_first] = first_again_.try_emplace(frame.epoch, frame.number, picture.digest);
+  if (!is_first && first->second.second == picture.digest && first->second.first != frame.number)
+    again_.erase(frame.epoch);
+  if (!is_first && !again_.contains(frame.epoch)) return;
   Place& furthest = again_.try_emplace(frame.epoch, *place).first->second;
   if (frame.number > furthest.number) furthest = *place;
 }

@@ -5,7 +5,7 @@
 // A source whose input lags cannot always know what edges have had: it may have started later, or
 // been parted from the source that they followed. They do know, whatever the numbers say. An
 // encoder that restarts, or a clip that loops, goes back too, but to its beginning, and that
-// passes.
+// passes. So does a clip that comes back after another encoder has been on air, as a slate does.
 
 #include <deque>
 #include <map>
@@ -50,6 +50,8 @@ class PlayedPictures {
   std::optional<Place> last_;
   /// Of each later epoch, the furthest frame whose picture was played.
   std::map<Epoch, Place> again_;
+  /// The first of those frames. An input that comes to its picture again loops, and does not lag.
+  std::map<Epoch, std::pair<FrameNumber, std::uint64_t>> first_again_;
 };
 
 }  // namespace lockstep

@@ -91,6 +91,25 @@ TEST_F(PlayedPicturesTest, SoDoesAClipThatASourceBeginsAgainWhenItRestarts) {
   for (size_t picture = 20; picture < 40; ++picture) EXPECT_FALSE(is_behind(next(picture, 8)));
 }
 
+TEST_F(PlayedPicturesTest, AndASlateThatWasOnAirBeforeTheMatch) {
+  const std::vector<Bytes> slate = std::exchange(pictures, encode_pictures(2));
+  const std::vector<Bytes> match = std::exchange(pictures, slate);
+  for (size_t picture = 0; picture < 80; ++picture)
+    played.note_released(next(picture, 6, kOther), {});
+  pictures = match;
+  play(0, 300);
+  pictures = slate;
+  for (size_t picture = 40; picture < 80; ++picture)
+    EXPECT_FALSE(is_behind(next(picture, 8, kOther)));
+}
+
+TEST_F(PlayedPicturesTest, OneThatPassedForALagPlaysOnceItHasLooped) {
+  play(0, kPlayed);
+  for (size_t step = 0; step < 80; ++step) EXPECT_TRUE(is_behind(next((40 + step) % 80, 8, kOther)));
+  for (size_t step = 0; step < 200; ++step)
+    EXPECT_FALSE(is_behind(next((40 + step) % 80, 8, kOther)));
+}
+
 TEST_F(PlayedPicturesTest, AndAClipThatHasLoopedBefore) {
   play(0, 300);
   play(0, 200);

@@ -90,7 +90,8 @@ RtpUnwrapper::Fit RtpUnwrapper::fit_of(const Numbered& packet) const {
   // Without a pause, more than a second's worth cannot have been lost.
   const auto recent =
       passed_.end() - std::ranges::lower_bound(passed_, now - 1s, {}, &Passed::arrived);
-  return ahead > recent + std::ssize(held_) + std::int64_t{kMostHeld} ? Fit::kRival : Fit::kInCount;
+  const std::int64_t furthest = held_.empty() ? 0 : held_.rbegin()->first - expected_;
+  return ahead - furthest > recent + std::int64_t{kMostHeld} ? Fit::kRival : Fit::kInCount;
 }
 
 void RtpUnwrapper::start_count(Numbered& first, Join join) {

@@ -9,6 +9,16 @@ std::uint32_t hash_of(ByteView bytes) { return Reader(digest_of(bytes)).take<std
 
 }  // namespace
 
+bool can_be_landmark(const Intake::Piece& piece) {
+  bool has_content = false;
+  ts::for_each_packet(piece.bytes, [&](const ts::Packet& packet) {
+    if (has_content || packet.pid() == ts::kNullPid || !packet.has_payload()) return;
+    has_content = packet.scrambled() || !packet.starts_unit() ||
+                  text_of(packet.payload()).starts_with(std::string_view("\0\0\1", 3));
+  });
+  return has_content;
+}
+
 Landmark landmark_of(const Intake::Piece& piece, FrameNumber number, FeedTime capture) {
   const Frame& frame = piece.numbered;
   // The other marks may differ between sound sources, as a date does by its rounding.

@@ -5,6 +5,9 @@
 
 namespace lockstep {
 
+/// Tables and padding alone are the same bytes from any encoder of one make.
+bool can_be_landmark(const Intake::Piece& piece);
+
 /// `piece` must have ended and been numbered. The epoch has given it `number` and `capture`.
 Landmark landmark_of(const Intake::Piece& piece, FrameNumber number, FeedTime capture);
 

@@ -224,7 +224,8 @@ std::optional<Landmark> Publisher::landmark(LocalTime now) const {
   const Intake::Piece& piece = intake_[next_.first_serial - 1];
   const bool leads_to_break =
       intake_.holds(next_.first_serial) && intake_[next_.first_serial].may_differ();
-  if (!piece.ended || piece.traits.is_flawed() || leads_to_break) return std::nullopt;
+  if (!piece.ended || piece.traits.is_flawed() || leads_to_break || !can_be_landmark(piece))
+    return std::nullopt;
   Landmark landmark = landmark_of(piece, next_.first_number - 1, own_capture(now, piece));
   landmark.base = offset_.base();
   landmark.base.to_shed = next_.sheds_offset ? next_.capture_offset : 0ms;
