@@ -384,9 +384,10 @@ class Application {
                                 std::back_inserter(of_hosts), is_operator, &ControlRecord::subject);
     const bool operator_leaves = visit_.hand_over(server_, of_operators, true) > 0;
     if (operator_leaves && !given_.force) require_every_source();
-    hand(of_hosts);
     hand(parts);
     if (!given_.force) require_same_rights();
+    // A revocation cannot be taken back, so it waits until nothing more can refuse the plan.
+    hand(of_hosts);
     if (operator_leaves) {
       // The operator's table must not fall before this is there, but may keep it out until then.
       visit_.hand_over(server_, table);

@@ -9,7 +9,11 @@ namespace {
 
 TEST(Landmarks, TheTablesThatOpenAStreamAreNone) {
   const std::vector<Bytes> frames = ts::TestStream().frames(3);
-  const Bytes tables(frames[0].begin(), frames[0].begin() + (2 * ts::kPacketBytes));
+  Bytes tables;
+  ts::for_each_packet(frames[0], [&](const ts::Packet& packet) {
+    if (packet.pid() == 0) std::ranges::copy(packet.bytes(), std::back_inserter(tables));
+  });
+  ASSERT_FALSE(tables.empty());
   EXPECT_FALSE(can_be_landmark({.bytes = tables}));
   EXPECT_TRUE(can_be_landmark({.bytes = frames[1]}));
   EXPECT_TRUE(can_be_landmark({.bytes = frames[2]}));
