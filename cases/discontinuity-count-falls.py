@@ -25,8 +25,9 @@ for role in roles:
 for role in roles:
     rig.start(role)
 # A new edge has no playlist until it holds three target durations, so every one that comes is judged.
-seen = []
-while encoder.is_alive():
+# With `quick` the first must also come within 9 s.
+seen, ends = [], time.time() + (9 if "quick" in sys.argv else 1000)
+while encoder.is_alive() and time.time() < ends:
     seen.append(count())
     time.sleep(.2)
 after = min((one for one in seen if one >= 0), default=-1)
