@@ -1,0 +1,18 @@
+#!/usr/bin/env python3
+"""A source has three legs: the match, the same match 2 s later, and a looped slate. The first dies; the second is whole throughout.
+Right outcome: the second goes on from where the first ended, or what is left out is logged. With `control` nothing is sent on the third."""
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+STATED = "-omit_video_pes_length 0"
+slate = frames(clip(8, "-vf vflip,negate -c:v libx264 -preset ultrafast -g 30 -b:v 600k", STATED))
+live = frames(clip(20, mux=STATED + " -output_ts_offset 1000"))
+rig = Rig(input=["rtp://127.0.0.1:5000", "rtp://127.0.0.1:5002", "rtp://127.0.0.1:5004"])
+time.sleep(1)
+if "control" not in sys.argv:
+    later(.5, lambda: play([(8 * turn + t, data) for turn in range(3) for t, data in slate], rtp(udp(5004), 8)))
+later(0, lambda: play([one for one in live if one[0] < 12], rtp(udp())))
+time.sleep(2)
+result = rig.finish(play(live, rtp(udp(5002))))
+verdict(rig.alive() and len(result.missing) <= rig.gaps() + 1,
+        f"{len(result.missing)} of {result.sent} pictures of the match missing {result.missing[:1] + result.missing[-1:]}; {rig.gaps()} logged")

@@ -1,0 +1,13 @@
+# After a source dies in a match, the break is charged to sites that had no right in it (open)
+
+**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/dead-source-owes-time-without-right.py` shows it, as an expected failure.
+
+**Promise.** NEW-24 (`unrecorded_seconds` is time that the site was owed; nothing before its right began); NEW-27 (the wall gives the report's counts); between matches a feed is off air.
+
+**Shows.** oslo has the right to two matches only. The only source is killed 4 s before the first ends, and is back 10 s before the second. A report on 21 s of the break has 17.1 s unrecorded
+for oslo. The wall has 0. With the source killed in the break: 0. It lasts as long as the source is down, so a night would be charged. `--match` reports are right.
+
+**Cause.** `FeedRecord::expect_where_untold` (src/core/telemetry/account.cpp) owes all the time from the last `on_air` until the source is back, though the new `rested` entry says that it was off air;
+and nobody wrote the `excluded` claim at the right's end. For a site with the right to the feed the manual allows this ("has died on air").
+
+**How often.** Every run. Minor.

@@ -1,0 +1,14 @@
+# A match lost to a frozen source is counted twice in `frames_missed` (open)
+
+**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/frozen-source-counts-loss-twice.py` shows it, as an expected failure.
+
+**Promise.** docs/operations.md: `frames_missed` is the frames that no host played, and nothing is counted twice.
+
+**Shows.** The only source is paused in the break, and goes on 3 s after the next match. The encoder made 570 frames meanwhile. The report has 985 to 1,019 missed for a site with the right to the feed,
+and the wall 1,021. If the source is stopped and started instead: 454. If frames play again after the thaw, the count is right.
+
+**Cause.** The edge tells the match as `stalled` (450 frames by time). After the thaw it learns of 570 numbered frames, and no frame follows. Its `gap` entry for them is dated straight
+after the last played frame, in the break (seen in the record). By reading, that is `GapTimer::count`'s branch "the pause came after them" (src/core/telemetry/gap_timer.cpp), which tests `!blind`
+and not the new `blind_again`. `Accountant::parts_of` (account.cpp) then adds all stalls after that gap's end as further gaps.
+
+**How often.** Every run.

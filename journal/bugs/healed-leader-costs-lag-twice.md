@@ -1,0 +1,13 @@
+# A leader that comes back from a cut still makes its lagging successor skip the whole lag (open)
+
+**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/healed-leader-costs-lag-twice.py` shows it, as an expected failure.
+
+**Promise.** docs/redundancy.md, Two leaders meet: "If its input lags, they pause for the difference". NEW-38 (at most 12 frames). A hole in a7ff052's fix of woken-leader-costs-seconds.
+
+**How it shows.** One encoder that states no lengths (ffmpeg's default), the standby's input 4 s behind. The leader is cut off for 3.4 s. The standby leads from 242, waits 4 s for its input, and at its first picture
+logs "leading from frame 376: a node holds a newer record". Edges pause for the lag **and then lose 113 to 131 pictures** that the standby has: about 8 s dark for a cut of 3 s. The gap is logged.
+
+**Cause**, by reading. Nodes object with the old epoch every 50 ms (`Succession::tick`), so one beacon that fails `count_alike` (handover.cpp) is enough. When the first own frame is open but not closed, `catches_up_by` is reset, so the beacon has a landmark
+with the standby's own (4 s later) capture, while `stamp_at_zero` is still the old leader's (publisher.cpp sets it only in `close_frame`). `stamp_of_last_number` is then off by the lag. With no stated lengths a frame is open for a whole period.
+
+**How often.** 2 of 10 worlds in the script, 1 of 2 by hand, and once in a random run with stated lengths. `control` (the leader stays cut off) passes.
