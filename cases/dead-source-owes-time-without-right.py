@@ -5,7 +5,6 @@ With the argument `control`, the source is killed in the break."""
 import sys
 sys.dont_write_bytecode = True
 from rig import *
-from rig import *
 CONTROL, FPS, nodes = "control" in sys.argv[1:], 30, {}
 
 

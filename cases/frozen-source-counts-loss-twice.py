@@ -5,7 +5,6 @@ With the argument `control`, the source is stopped and started instead."""
 import sys
 sys.dont_write_bytecode = True
 from rig import *
-from rig import *
 CONTROL, FPS, nodes = "control" in sys.argv[1:], 30, {}
 
 

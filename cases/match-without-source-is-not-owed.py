@@ -6,7 +6,6 @@ With the argument `frozen`, the source is paused instead. With the argument `con
 import sys
 sys.dont_write_bytecode = True
 from rig import *
-from rig import *
 CONTROL, FPS, nodes = "control" in sys.argv[1:], 30, {}
 
 

@@ -6,7 +6,6 @@ With the argument `control`, the second match is a minute later."""
 import sys
 sys.dont_write_bytecode = True
 from rig import *
-from rig import *
 CONTROL, FPS, nodes = "control" in sys.argv[1:], 30, {}
 
 

@@ -65,7 +65,8 @@ void PlayedPictures::note_match(const Frame& frame, const Picture& picture) {
   const std::optional<Place> place = place_of(frame);
   // An input that has been shown to lag goes through the encoder's restarts late too.
   if (!place || (again_.empty() && may_have_restarted(frame, picture.into_run))) return;
-  const auto [first, is_first] = first_again_.try_emplace(frame.epoch, frame.number, picture.digest);
+  const auto [first, is_first] =
+      first_again_.try_emplace(frame.epoch, frame.number, picture.digest);
   if (!is_first && first->second.second == picture.digest && first->second.first != frame.number)
     again_.erase(frame.epoch);
   if (!is_first && !again_.contains(frame.epoch)) return;

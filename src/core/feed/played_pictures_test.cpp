@@ -105,7 +105,8 @@ TEST_F(PlayedPicturesTest, AndASlateThatWasOnAirBeforeTheMatch) {
 
 TEST_F(PlayedPicturesTest, OneThatPassedForALagPlaysOnceItHasLooped) {
   play(0, kPlayed);
-  for (size_t step = 0; step < 80; ++step) EXPECT_TRUE(is_behind(next((40 + step) % 80, 8, kOther)));
+  for (size_t step = 0; step < 80; ++step)
+    EXPECT_TRUE(is_behind(next((40 + step) % 80, 8, kOther)));
   for (size_t step = 0; step < 200; ++step)
     EXPECT_FALSE(is_behind(next((40 + step) % 80, 8, kOther)));
 }

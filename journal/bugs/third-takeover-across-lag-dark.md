@@ -1,0 +1,13 @@
+# After a restarted source has taken the lead back from a lagging one, a stall of 0.8 s darkens every edge for 13 s (open)
+
+**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/third-takeover-across-lag-dark.py` shows it, as an expected failure.
+
+**Promise.** docs/redundancy.md: "with an input up to 10 s behind: they pause for the difference". NEW-38 (at most 12 frames). FRAME-5.
+
+**How it shows.** One encoder; L's input is 5.5 s behind A's. A leads, is killed and restarts; L leads; A takes over 3.8 s after its start (fresh-standby-ahead-skips-unlogged: 165 pictures, unlogged). Five seconds later A stalls for 0.8 s.
+L takes the lead, but numbers only 8 frames in 6 s and none plays. A takes it back, and takes 6 s more to reach a picture that plays. **Dark for 12.6 to 12.9 s, about 220 pictures lost, about 29 logged**, with both sources healthy and both inputs whole.
+
+**Cause.** Only partly traced. The fresh A names itself another encoder, so from then on the two treat one stream as two: each handover has `needs_keyframe`, and also `published` with a 10 s `longest_lag` (source.cpp `take_lead`, handover.cpp `start_after_gap`).
+L passes over what A published for the whole lag, then waits for a keyframe; A allows it only `kUsualWaitForKeyframe` + 1 s (leader_watch.cpp) and unseats it. Why A's own frames then take 6 s is not traced; a capture offset taken from L's landmarks is the suspect.
+
+**How often.** 4 of 4 on a8cb01d, and twice in random runs (134f208 and a8cb01d). `control` (no last stall) passes.
