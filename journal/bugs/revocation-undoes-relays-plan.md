@@ -1,6 +1,6 @@
-# Revoking an operator still undoes her applied withdrawal, if only another relay holds it (open)
+# Revoking an operator still undoes her applied withdrawal, if only another relay holds it
 
-**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/revocation-undoes-relays-plan.py` shows it, as an expected failure.
+**Found** by an independent check, whose report follows.
 
 **Promise.** docs/security.md: `revoke` fails while the rights bear that signature or the node "may have missed such rights". 7ba05fd: "let no plan or revocation undo a withdrawal that it missed". The docs do say "every source of the plan and a relay", so this is a hole in that rule.
 
@@ -11,3 +11,10 @@ An unforced `revoke` of her key beside the source says Done. After the line's re
 By reading, `require_every_source` in apply asks no relay at all.
 
 **How often.** 3 of 3 on 5710397. `control` (no cut; `revoke` refuses) passes.
+
+**Fix.** An unforced `apply` fails until a source has the plan, as every other command does. Asking every relay before a revocation would let one dead relay block it.
+The operator's unconfirmed withdrawal still falls with her key, but she has been told that it may.
+
+**Test.** `ApplyTest.FailsUntilASourceHasThePlan`.
+
+**Cost.** A script that applies a plan while all sources are off now sees a failure. `--force` still exits with 0 there.

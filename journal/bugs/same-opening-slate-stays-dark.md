@@ -1,6 +1,6 @@
-# Two ffmpeg streams pass for one for ever: the slate stays dark again, and gaps are invented (open)
+# Two ffmpeg streams pass for one for ever: the slate stays dark again, and gaps are invented
 
-**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/same-opening-slate-stays-dark.py` shows it, as an expected failure.
+**Found** by an independent check, whose report follows.
 
 **Promise.** docs/inputs-outputs.md, Two legs ("changes after 300 ms of silence"); FRAME-9 (a gap is a picture that was lost). The fix of fallback-slate-stays-dark (3a1d052) does not hold with ffmpeg's default stamps; the false gap is new with it. The last release passes both.
 
@@ -15,3 +15,9 @@ carried one stream and later carry two have it too. Cure: kin needs several pict
 **How often.** Every run on 5710397. `control` (stamps begin 0.1 s later) passes.
 
 The report for that second case says only 0 or 1 missed, against the log's 239 to 241; I did not trace that.
+
+**Fix.** Two legs carry one stream only once they have had two different pictures in common. Both scripts pass.
+
+**Test.** `Trail.TwoStreamsThatOnlyOpenAlikeAreNotOne`.
+
+**Left.** That still never lapses, so legs that carried one stream and later carry two are taken for one.

@@ -139,10 +139,23 @@ class Application {
       fmt::print("A host that is down gets its part when it returns. A new one needs {}.\n",
                  layout_.stem_of("NAME").parent_path().string());
     }
+    if (!given_.force && !has_reached_source(standing)) {
+      fmt::print(stderr,
+                 "No source has the plan yet, so it may still be overruled. It is passed on once "
+                 "one can be reached; then check with --check.\n");
+      return false;
+    }
     return !standing.has_any(State::kRefused) && !standing.has_any(State::kDiffers);
   }
 
  private:
+  [[nodiscard]] bool has_reached_source(const Standing& standing) const {
+    return std::ranges::any_of(standing.hosts, [this](const HostStanding& host) {
+      const Certificate* key = admitted_.find(host.name);
+      return key != nullptr && key->role == Role::kSource && host.state != State::kSilent;
+    });
+  }
+
   [[nodiscard]] fs::path list_file() const {
     return Admissions::file_beside(layout_.admitting_key);
   }

@@ -354,6 +354,12 @@ TEST_F(ApplyTest, RevokesAnOperatorOnlyAfterItsTableAndWithEverySourceOrByForce)
   EXPECT_LT(log("north").find("are in force", before), log("north").find("keys of @alice"));
 }
 
+TEST_F(ApplyTest, FailsUntilASourceHasThePlan) {
+  hosts.erase("main");
+  edit(R"(to = "europe")", R"(to = "oslo")");
+  EXPECT_THAT(command("apply cup.toml", 1), HasSubstr("No source has the plan yet"));
+}
+
 TEST_F(ApplyTest, UndoesNoWithdrawalThatIsGivenWhileItWaitsForAHost) {
   hosts.erase("rome");
   edit(R"(to = "europe")", R"(to = ["oslo", "rome"])");

@@ -247,6 +247,16 @@ TEST_F(TwoLegs, ASlateThatLoopsTakesOverAgainAtOnce) {
   EXPECT_NEAR(static_cast<double>(test_.cuts.size() - before), 60, 2);
 }
 
+TEST(Trail, TwoStreamsThatOnlyOpenAlikeAreNotOne) {
+  Trail trail(2);
+  const LocalTime now{1h};
+  for (const size_t hash : {1, 2, 3}) trail.extend(now, 0, {.hash = hash});
+  for (const size_t hash : {1, 7, 8, 1, 7}) trail.follow(now, 1, {.hash = hash});
+  EXPECT_FALSE(trail.shares_stream(1));
+  trail.follow(now, 1, {.hash = 2});
+  EXPECT_TRUE(trail.shares_stream(1));
+}
+
 TEST_F(TwoLegs, TheFirstFallsBehindInAQueueAndDelaysNothing) {
   frames_ = ts::TestStream().frames(720);
   send(0, frames_, {});

@@ -24,7 +24,7 @@ void Trail::extend(LocalTime now, size_t leg, const Picture& picture) {
   for (size_t other = 0; other < legs_.size(); ++other) {
     if (other != leg && !shares_stream(other) &&
         std::ranges::count(legs_[other].unknown, picture.hash) > 0)
-      relate(leg, other);
+      relate(leg, other, picture);
   }
 }
 
@@ -46,7 +46,7 @@ bool Trail::follow(LocalTime now, size_t leg, const Picture& picture) {
   }
   if (place->second <= own.reached) return false;
   own.reached = place->second;
-  relate(leg, steps_[steps_.size() - 1 - (count_ - place->second)].leg);
+  relate(leg, steps_[steps_.size() - 1 - (count_ - place->second)].leg, picture);
   return true;
 }
 
@@ -59,7 +59,10 @@ bool Trail::has_room_ahead(LocalTime now, const Leg& leg, const Picture& picture
   });
 }
 
-void Trail::relate(size_t one, size_t other) {
+void Trail::relate(size_t one, size_t other, const Picture& shared) {
+  // Encoders of one make open alike, whatever they show, so it takes a second picture.
+  const auto [low, high] = std::minmax(one, other);
+  if (legs_[low].first_shared.try_emplace(high, shared.hash).first->second == shared.hash) return;
   legs_[one].kin.insert(other);
   legs_[other].kin.insert(one);
 }

@@ -8,6 +8,7 @@
 // outage of the faster leg. Only their stamps can tell, so those count as behind too.
 
 #include <deque>
+#include <map>
 #include <set>
 #include <unordered_map>
 #include <vector>
@@ -35,7 +36,7 @@ class Trail {
   [[nodiscard]] bool is_ahead_of(size_t leg) const {
     return !steps_.empty() && legs_[leg].reached < count_;
   }
-  /// Whether the leg has ever had a picture in common with the one that brought the last.
+  /// Whether the leg has ever had two pictures in common with the one that brought the last.
   [[nodiscard]] bool shares_stream(size_t leg) const {
     return !steps_.empty() && legs_[leg].kin.contains(steps_.back().leg);
   }
@@ -58,11 +59,13 @@ class Trail {
     /// The last that it brought which had not passed.
     std::deque<size_t> unknown;
     std::set<size_t> kin;
+    /// The first picture that it had in common with each other leg.
+    std::map<size_t, size_t> first_shared;
   };
 
   [[nodiscard]] Duration room_before(const Picture& picture) const;
   [[nodiscard]] bool has_room_ahead(LocalTime now, const Leg& leg, const Picture& picture) const;
-  void relate(size_t one, size_t other);
+  void relate(size_t one, size_t other, const Picture& shared);
 
   std::deque<Step> steps_;
   /// Pictures are counted from 1.
