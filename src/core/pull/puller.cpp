@@ -171,7 +171,9 @@ FeedTime Puller::whole_until(FeedTime now) {
   // From a near supplier, time for the order and two rounds of repair is enough.
   const Duration repaired = (3 * (plan_.front().terms.round_trip + kReportDelay)) + kLag;
   starts_at_ = std::min(starts_at_, now + std::min({kHeadStart, repaired, latency * 2 / 3}));
-  if (held_until_ < now + latency) starts_at_ = std::max(starts_at_, held_until_ - kReportDelay);
+  // Once the latency is shorter, pictures that are not held can be due before the last that is.
+  const FeedTime held_until = held_until_ - std::max<Duration>(held_latency_ - latency, 0ms);
+  if (held_until < now + latency) starts_at_ = std::max(starts_at_, held_until - kReportDelay);
   if (const Duration lead = lead_after_break(now); lead > 0ms) {
     starts_at_ = std::max(starts_at_, now + lead - main()->meter.slow_transit());
   }
