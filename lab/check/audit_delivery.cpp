@@ -189,8 +189,8 @@ class DeliveryAudit {
     if (outage.total && running && was_playing) {
       if (const auto lost = first_between(node.lost_contacts, outage.begin, outage.end + 500ms)) {
         result.lost_contact_ms = to_ms(*lost - outage.begin);
-      } else if (record_.suffered(edge, {FaultKind::kIsolate, FaultKind::kMute}, outage.begin,
-                                  outage.begin)) {
+      } else if (record_.suffered(edge, {FaultKind::kIsolate, FaultKind::kMute, FaultKind::kDeafen},
+                                  outage.begin, outage.begin)) {
         // Otherwise some relay may still have answered it.
         result.lost_contact_ms = to_ms(std::min(outage.end, world_.run_end()) - outage.begin);
       }

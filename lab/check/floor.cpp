@@ -166,7 +166,7 @@ double largest_owed_bits(const Record& record, Measured measured) {
 
 bool silences(const Fault& fault) {
   using enum FaultKind;
-  return std::ranges::count(std::array{kKill, kPause, kIsolate, kMute}, fault.kind) > 0;
+  return std::ranges::count(std::array{kKill, kPause, kIsolate, kMute, kDeafen}, fault.kind) > 0;
 }
 
 }  // namespace

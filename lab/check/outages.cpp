@@ -17,7 +17,8 @@ constexpr double kLeastFeeds = 1.4;
 bool stops_node(const Fault& fault) {
   return fault.kind == FaultKind::kKill || fault.kind == FaultKind::kPause ||
          fault.kind == FaultKind::kIsolate || fault.kind == FaultKind::kMute ||
-         fault.kind == FaultKind::kDrain || fault.kind == FaultKind::kRevoke;
+         fault.kind == FaultKind::kDeafen || fault.kind == FaultKind::kDrain ||
+         fault.kind == FaultKind::kRevoke;
 }
 
 bool stops_source(const Fault& fault) {

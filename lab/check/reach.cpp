@@ -21,7 +21,7 @@ bool stops_sending(const Fault& fault, NodeLine from, NodeLine to) {
 
 /// A host that merely stands still keeps what arrives in its socket.
 bool stops_receiving(const Fault& fault, NodeLine to) {
-  return fault.hits(to) && is_one_of(fault.kind, {kKill, kIsolate, kLineDown});
+  return fault.hits(to) && is_one_of(fault.kind, {kKill, kIsolate, kDeafen, kLineDown});
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "lab/world/clock_troubles.h"
 
+#include "lab/world/host_names.h"
 #include "lab/world/scenario_text.h"
 
 namespace lockstep::lab {
@@ -9,15 +10,9 @@ class ClockTroubleWriter : ScenarioText {
  public:
   ClockTroubleWriter(const Scenario& world, std::string_view dice)
       : ScenarioText(Random(mix(world.seed) + stable_hash(dice))),
-        seconds_(to_seconds(world.length)) {
-    if (world.source.standby) servers_.emplace_back("standby");
-    for (const RegionSpec& region : world.regions) {
-      for (std::uint32_t relay = 0; relay < region.relays; ++relay)
-        servers_.push_back(fmt::format("{}-relay-{}", region.name, relay));
-      for (std::uint32_t edge = 0; edge < region.edges; ++edge)
-        edges_.push_back(fmt::format("{}-edge-{}", region.name, edge));
-    }
-  }
+        seconds_(to_seconds(world.length)),
+        servers_(server_names(world)),
+        edges_(edge_names(world)) {}
 
   std::string write_steps() {
     constexpr double kStepEvery = 15;
@@ -73,7 +68,7 @@ class ClockTroubleWriter : ScenarioText {
   }
 
   double seconds_;
-  std::vector<std::string> servers_{"source"};
+  std::vector<std::string> servers_;
   std::vector<std::string> edges_;
 };
 

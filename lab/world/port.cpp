@@ -50,7 +50,7 @@ Port::Port(const World& world, NodeIndex node)
 
 void Port::add_fault(const Fault& fault) {
   const bool ours = fault.nodes[node_] || fault.peers[node_];
-  if (!ours && fault.kind != FaultKind::kIsolate) return;
+  if (!ours && fault.kind != FaultKind::kIsolate && fault.kind != FaultKind::kDeafen) return;
   faults_.push_back(fault);
   next_change_ = kNodesStart;
 }
@@ -147,6 +147,7 @@ void Port::apply_faults(Route& route) const {
     const bool joins = fault.joins(node_, route.to);
     blocked = blocked || (fault.kind == FaultKind::kIsolate && fault.nodes[route.to]) ||
               (fault.kind == FaultKind::kMute && fault.nodes[node_]) ||
+              (fault.kind == FaultKind::kDeafen && fault.nodes[route.to]) ||
               (fault.kind == FaultKind::kCut && joins);
     if (fault.kind == FaultKind::kDegrade && joins) route.loss = fault.loss;
     if (fault.kind == FaultKind::kDropLarge && joins) route.largest_ip_bytes = fault.bytes;

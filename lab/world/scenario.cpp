@@ -13,12 +13,12 @@
 namespace lockstep::lab {
 namespace {
 
-constexpr std::array<std::string_view, 25> kFaultNames{
-    "kill",     "pause",       "isolate",      "mute",        "cut",
-    "degrade",  "reroute",     "clock_step",   "clock_drift", "drain",
-    "new_port", "new_address", "drop_large",   "throttle",    "download",
-    "stall",    "line_down",   "stop_encoder", "cut_input",   "lose_address",
-    "pin",      "ban",         "revoke",       "latency",     "off_air"};
+constexpr std::array<std::string_view, 26> kFaultNames{
+    "kill",         "pause",      "isolate",      "mute",        "deafen", "cut",
+    "degrade",      "reroute",    "clock_step",   "clock_drift", "drain",  "new_port",
+    "new_address",  "drop_large", "throttle",     "download",    "stall",  "line_down",
+    "stop_encoder", "cut_input",  "lose_address", "pin",         "ban",    "revoke",
+    "latency",      "off_air"};
 constexpr std::array<std::string_view, 3> kAttachmentNames{"one", "two", "forwarded"};
 constexpr std::array<std::string_view, 2> kFaceNames{"usual", "named"};
 constexpr std::array<std::string_view, 3> kHiccupNames{"falter", "stutter", "pause"};

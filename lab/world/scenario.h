@@ -203,6 +203,8 @@ enum class FaultKind : std::uint8_t {
   kPause,
   kIsolate,
   kMute,
+  /// The node can send, and hears nothing.
+  kDeafen,
   kCut,
   kDegrade,
   kReroute,

@@ -6,6 +6,7 @@
 
 #include "lab/world/clock_troubles.h"
 #include "lab/world/input_troubles.h"
+#include "lab/world/passing_troubles.h"
 
 namespace lockstep::lab {
 
@@ -16,6 +17,10 @@ std::span<const WorldOption> world_options() {
       {"--late-wakings", "Lets some edges wake up to 7.5 ms late", draw_late_wakings, nullptr},
       {"--new-routes", "Moves some hosts of any role to longer routes, one way or both",
        draw_new_routes, nullptr},
+      {"--slow-spells", "Slows some hosts' lines to less than a feed, for up to 12 s",
+       draw_slow_spells, nullptr},
+      {"--one-way-faults", "Lets a source send and not hear, or hear and not send, for up to 10 s",
+       draw_one_way_faults, nullptr},
       {"--input-dropouts", "Cuts each source's input, RTP or raw UDP, for up to 400 ms at a time",
        draw_input_dropouts, draw_input_transport},
       {"--input-lag", "Puts two sources' inputs up to 3 s apart, either way", nullptr,

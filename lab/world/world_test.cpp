@@ -174,6 +174,17 @@ TEST(Port, FollowsFaultsAsTheyBeginAndEnd) {
   EXPECT_EQ(share_through(port, 1, 8, 9, 500), 1);
 }
 
+TEST(Port, LetsADeafNodeSendAndNothingReachIt) {
+  const World world = world_of("one-path", {"path.2.loss=0", "path.*.burst=",
+                                            "fault=[{at_s=1, for_s=1, do='deafen', node='source'},"
+                                            "{at_s=3, for_s=1, do='deafen', node='af-edge-0'}]"});
+  Port port(world, 0);
+  for (const Fault& fault : world.faults()) port.add_fault(fault);
+  EXPECT_EQ(share_through(port, 1, 0, 3), 1);
+  EXPECT_EQ(share_through(port, 1, 3, 4), 0);
+  EXPECT_EQ(share_through(port, 1, 4, 5), 1);
+}
+
 /// Two nodes on a clean path of 40 ms, with `faults` known to both ports.
 struct CleanPath {
   explicit CleanPath(const std::string& faults, const std::string& lines = "1")
