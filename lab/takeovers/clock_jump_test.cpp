@@ -15,12 +15,13 @@ enum class Sources : std::uint8_t { kOne, kTwo };
 /// Has enough nodes to outvote two oscillators, and judges frames by the true time.
 class JumpSite : public Site {
  public:
-  explicit JumpSite(Sources sources = Sources::kTwo) {
+  explicit JumpSite(Sources sources = Sources::kTwo, Duration distance = 20ms) {
     source.input = standby.input = long_input();
     if (sources == Sources::kOne) isolate(standby);
     for (Machine* machine : {&second_relay_, &third_relay_, &second_edge_})
       machine->join({source.address, standby.address, relay.address});
-    network.one_way = source_distance = 20ms;
+    network.one_way = 20ms;
+    source_distance = distance;
     run_until(kTrouble, -1ms);
   }
 
@@ -126,6 +127,40 @@ TEST_P(ClockJump, WhatALoneSourceLostWhileItStoodStillIsLogged) {
   EXPECT_LE(missed, (length / kFrameTime) + 1);
   EXPECT_EQ(logged_gaps(site.edge), missed);
   EXPECT_EQ(site.off, 0);
+}
+
+/// In milliseconds. The network takes 0.4 s to show it.
+class ShortJump : public ClockJump {
+ protected:
+  static constexpr Duration kFar = 200ms;
+  /// Until solutions have shown how uneven each path is.
+  static constexpr Duration kCalibrating = 3s;
+};
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, ShortJump,
+                         testing::Values(10, 15, 20, 30, 45, 60, 80, 100, 120));
+
+TEST_P(ShortJump, AStandstillOfTheLeaderPutsNoFrameOff) {
+  for (const Sources sources : {Sources::kOne, Sources::kTwo}) {
+    JumpSite site(sources, kFar);
+    site.watch(kCalibrating);
+    site.pause(site.source, length, /*keeps_backlog=*/true);
+    const int missed = site.count_missed();
+    // Two round trips and the way to the edge leave a lone source little of the latency.
+    EXPECT_LE(missed, sources == Sources::kOne ? kFar / kFrameTime : 0);
+    EXPECT_EQ(logged_gaps(site.edge), missed);
+    EXPECT_EQ(site.off, 0) << (sources == Sources::kTwo);
+  }
+}
+
+TEST_P(ShortJump, AJumpForwardCostsNothing) {
+  for (const Sources sources : {Sources::kOne, Sources::kTwo}) {
+    JumpSite site(sources, kFar);
+    site.watch(kCalibrating);
+    site.source.jump_clock(length);
+    EXPECT_EQ(site.count_missed(), 0) << (sources == Sources::kTwo);
+    EXPECT_EQ(site.off, 0) << (sources == Sources::kTwo);
+  }
 }
 
 TEST(Migration, ALoneSourceThatJumpsWhileItIsCutOffPlaysNothingLate) {

@@ -94,13 +94,15 @@ void Estimate::take(LocalTime now, const Measurement& measured, std::string_view
   review(now);
   const Duration gap = measured.mapping.feed_time(now) - output_.to_feed(now);
   const bool is_in_use = has_mapping_ && (is_locked_ || leads_);
+  // A leader would sign wrong times for as long as it took to slew its oscillator's jump away.
+  const Duration largest_slew = last_.error < kUnknownError ? kLargestSlew : kLockWithin;
   if (now < steady_from_ && std::abs(measured.mapping.rate) > kLargestRate / 2)
     steady_from_ = now + kSteadyAfter;
   last_ = measured;
   last_.drift = std::min(measured.drift, Measurement{}.drift);
   checked_at_ = measured.mapping.at;
   has_mapping_ = true;
-  if (is_in_use && abs(gap) <= kLargestSlew) {
+  if (is_in_use && abs(gap) <= largest_slew) {
     // Within its error the mapping may be as wrong as the clock, and the next one may lead back.
     const double urgent = abs(gap) > measured.error && !leads_ ? to_seconds(abs(gap)) / 2 : 0;
     output_.slew_to(now, measured.mapping, std::max(kSlowestSlew, urgent));

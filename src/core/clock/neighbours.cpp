@@ -171,12 +171,13 @@ Finding Neighbours::measure(LocalTime now, LocalTime arrived, const Peer& from, 
   if (is_rerouted) return Finding::kRouteChange;
   if (!expected) return Finding::kNothing;
   const Duration error = own_.known->error + from_seconds(reading->error);
+  const Verdict verdict = clock.judge(exchange, *expected, error);
   // Two sources can be paused or moved together, so they do not vouch for each other.
   if (sent >= questioned_at_ && sent < questioned_at_ + kAnswersCountFor &&
       from.role() != Role::kSource) {
-    answers_[from.id] = clock.allows(exchange, *expected, error + kLargestUnseenJump);
+    answers_[from.id] =
+        verdict < Verdict::kDoubts && clock.allows(exchange, *expected, error + kLargestUnseenJump);
   }
-  const Verdict verdict = clock.judge(exchange, *expected, error);
   // Whichever oscillator has jumped, the floors must not take the blame.
   if (clock.is_tracking() &&
       verdict >= (clock.is_stepping() ? Verdict::kContradicts : Verdict::kJumpOrStep))

@@ -3,7 +3,8 @@
 // A source whose oscillator has jumped, or has stood still in a pause, would sign wrong times for
 // every site, and a signed time cannot be taken back. The network needs a round trip to show such a
 // jump, but there is a sign of it at once. After a jump forward the process seems to have been
-// frozen, and after a standstill the encoder's stamps leap ahead.
+// frozen, and after a standstill the encoder's stamps leap ahead. A short jump either way shows as
+// pictures that stray further from their stamps than this encoder's have been doing.
 //
 // From such a sign on the source signs nothing, until the encoder or its peers bear its clock out.
 // If the clock has had to be set right by then, so are the capture times that are kept in it.
@@ -55,15 +56,22 @@ class ClockCheck {
     Intake::Serial first = 0;
     /// The encoder's line as it was before the sign.
     std::optional<Picture> line;
+    /// How far pictures could then stray from it, and how far they have since.
+    Duration leeway{};
+    Duration stray{};
   };
 
+  /// Ends any doubt. `sign` stands in for one, if a jump is found only after it has ended.
+  Outcome go_on(LocalTime now, const Reading& clock, const Doubt& sign);
   /// How long after its place on `line` a picture was captured.
   static Duration lateness(const Picture& picture, const Picture& line);
   [[nodiscard]] std::optional<Picture> picture_at(Intake::Serial serial) const;
-  /// Returns whether the new pictures' stamps have leapt ahead of the oscillator.
-  bool read_input();
-  bool follow(const Picture& picture);
-  [[nodiscard]] bool is_borne_out_by_encoder() const;
+  /// How far a picture may stray from the line without that being a sign.
+  [[nodiscard]] Duration leeway() const;
+  /// Returns how far the new pictures have strayed in a way that a jump could explain.
+  Duration read_input();
+  Duration follow(const Picture& picture);
+  [[nodiscard]] bool is_borne_out_by_encoder(const Doubt& doubt) const;
   /// The mapping has been set ahead by `step`.
   void retime(LocalTime now, const Doubt& doubt, Duration step);
 
@@ -82,6 +90,9 @@ class ClockCheck {
   std::optional<Picture> line_;
   /// By how much pictures have lately come before the line, and so moved it.
   Duration gained_{};
+  /// How far the encoder itself has lately moved the line.
+  Duration sway_{};
+  LocalTime line_since_{};
   LocalTime on_line_at_ = kLongAgo;
   std::optional<Picture> newest_;
 };

@@ -113,6 +113,39 @@ TEST_F(CheckedClock, AnEncodersOwnLeapWaitsForThePeersAndMovesNoCaptureTime) {
   EXPECT_EQ(run(100), 0);
 }
 
+TEST_F(CheckedClock, ASteadyEncoderShowsAShortJumpEitherWay) {
+  for (const Duration jump : {-15ms, 15ms}) {
+    run(300);
+    clock.is_borne_out = false;
+    now += jump;
+    EXPECT_EQ(run(1), 1);
+    clock.era = static_cast<Era>(jump.count());
+    advance();
+    clock.zero -= jump;
+    clock.is_borne_out = true;
+    EXPECT_TRUE(advance().has_jumped);
+    EXPECT_LT(most_uneven(), 1ms);
+  }
+}
+
+TEST_F(CheckedClock, AnEncoderWhoseDelayKeepsChangingIsSoonLetBe) {
+  run(300);
+  clock.is_borne_out = true;
+  int questions = 0;
+  for (int round = 0; round < 40; ++round) {
+    now += round % 2 == 0 ? 15ms : -15ms;
+    questions += run(150);
+  }
+  EXPECT_LE(questions, 2);
+}
+
+TEST_F(CheckedClock, AClockThatIsNotSureWaitsForNothingLessThanALeap) {
+  run(300);
+  clock.is_sure = false;
+  take_burst(3);
+  EXPECT_EQ(run(10), 0);
+}
+
 TEST_F(CheckedClock, ItGoesOnIfNobodyAnswers) {
   take_burst(50);
   EXPECT_EQ(run(110), 1);
