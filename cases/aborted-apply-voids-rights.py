@@ -4,37 +4,8 @@ manual says. That is cut short while the hosts' parts are handed in. Later a rel
 With the argument `control`, the `apply` runs to its end."""
 import sys
 sys.dont_write_bytecode = True
-from rig import *
+from desk import *
 CONTROL = "control" in sys.argv
-nodes = {}
-
-
-def run(*words):
-    done = sp.run([BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT, text=True, timeout=40)
-    if VERBOSE:
-        print("$", *words, f"-> {done.returncode}\n{done.stdout}", end="")
-    return done.returncode, done.stdout
-
-
-def file(host):
-    return f"hosts/{host}/node.toml"
-
-
-def start(*hosts):
-    for host in hosts:
-        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
-
-
-def encode(seconds, *ports):
-    sends = [udp(port) for port in ports]
-    threading.Thread(target=play, args=(frames(clip(seconds)), lambda data: [send(data) for send in sends]), daemon=True).start()
-
-
-def gets(seconds, *sinks):
-    """The bytes that each decoder gets in this time."""
-    before = [len(sink.data) for sink in sinks]
-    time.sleep(seconds)
-    return [len(sink.data) - had for sink, had in zip(sinks, before)]
 
 
 def plan(operators, to):
@@ -58,16 +29,10 @@ paris = {{ feeds.final.outputs = "udp://127.0.0.1:6002", status.listen = 7085 }}
 """ + "".join(f"site-{n} = {{}}\n" for n in range(300)))
 
 
-def must(*words):
-    code, said = run(*words)
-    if code:
-        verdict(False, f"{words} said {said!r}")
-
-
 plan('"anna"', '"oslo", "rome", "paris"')
 must("plan", "cup.toml")
 sinks = Sink(6000), Sink(6001), Sink(6002)
-encode(70, 5000)
+encode_clip(70, 5000)
 start("source", "north", "south", "oslo", "rome", "paris")
 time.sleep(7)
 must("withdraw", "cup.admitting-key", file("source"), "final", "rome")

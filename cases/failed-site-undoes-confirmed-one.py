@@ -4,37 +4,8 @@ hosts beside the source: Done. The relay's line returns. The last word was confi
 With the argument `control`, the failed command is left out."""
 import sys
 sys.dont_write_bytecode = True
-from rig import *
+from desk import *
 CONTROL = "control" in sys.argv
-nodes = {}
-
-
-def run(*words):
-    done = sp.run([BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT, text=True, timeout=40)
-    if VERBOSE:
-        print("$", *words, f"-> {done.returncode}\n{done.stdout}", end="")
-    return done.returncode, done.stdout
-
-
-def file(host):
-    return f"hosts/{host}/node.toml"
-
-
-def start(*hosts):
-    for host in hosts:
-        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
-
-
-def encode(seconds, *ports):
-    sends = [udp(port) for port in ports]
-    threading.Thread(target=play, args=(frames(clip(seconds)), lambda data: [send(data) for send in sends]), daemon=True).start()
-
-
-def gets(seconds, *sinks):
-    """The bytes that each decoder gets in this time."""
-    before = [len(sink.data) for sink in sinks]
-    time.sleep(seconds)
-    return [len(sink.data) - had for sink, had in zip(sinks, before)]
 
 
 open("cup.toml", "w").write("""name = "cup"
@@ -55,7 +26,7 @@ to = ["oslo"]
 """)
 run("plan", "cup.toml")
 sinks = Sink(6000), Sink(6001)
-encode(60, 5000)
+encode_clip(60, 5000)
 start("source", "north", "south", "oslo-1", "oslo-2")
 time.sleep(7)
 firewall("udp dport 7002 drop", "udp sport 7002 drop")

@@ -4,37 +4,8 @@ Meanwhile a colleague grants the feed to paris, which has none of those matches:
 With the argument `control`, there are four matches."""
 import sys
 sys.dont_write_bytecode = True
-from rig import *
+from desk import *
 CONTROL = "control" in sys.argv
-nodes = {}
-
-
-def run(*words):
-    done = sp.run([BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT, text=True, timeout=40)
-    if VERBOSE:
-        print("$", *words, f"-> {done.returncode}\n{done.stdout}", end="")
-    return done.returncode, done.stdout
-
-
-def file(host):
-    return f"hosts/{host}/node.toml"
-
-
-def start(*hosts):
-    for host in hosts:
-        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
-
-
-def encode(seconds, *ports):
-    sends = [udp(port) for port in ports]
-    threading.Thread(target=play, args=(frames(clip(seconds)), lambda data: [send(data) for send in sends]), daemon=True).start()
-
-
-def gets(seconds, *sinks):
-    """The bytes that each decoder gets in this time."""
-    before = [len(sink.data) for sink in sinks]
-    time.sleep(seconds)
-    return [len(sink.data) - had for sink, had in zip(sinks, before)]
 
 
 def plan(shift):
@@ -60,7 +31,7 @@ NOW, MATCHES = time.time(), range(1, 5 if CONTROL else 6)
 plan(0)
 run("plan", "cup.toml")
 sinks = Sink(6000), Sink(6001)
-encode(50, 5000)
+encode_clip(50, 5000)
 start("source", "north", "oslo", "paris")
 time.sleep(6)
 plan(3600)

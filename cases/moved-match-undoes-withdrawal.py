@@ -6,37 +6,8 @@ With `region`, the match stays where it is, and the plan grants it to the region
 With `cut`, the withdrawal is given first, beside a relay that is cut off, and `apply` only adds half an hour of extra time."""
 import sys
 sys.dont_write_bytecode = True
-from rig import *
+from desk import *
 CONTROL = "control" in sys.argv
-nodes = {}
-
-
-def run(*words):
-    done = sp.run([BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT, text=True, timeout=40)
-    if VERBOSE:
-        print("$", *words, f"-> {done.returncode}\n{done.stdout}", end="")
-    return done.returncode, done.stdout
-
-
-def file(host):
-    return f"hosts/{host}/node.toml"
-
-
-def start(*hosts):
-    for host in hosts:
-        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
-
-
-def encode(seconds, *ports):
-    sends = [udp(port) for port in ports]
-    threading.Thread(target=play, args=(frames(clip(seconds)), lambda data: [send(data) for send in sends]), daemon=True).start()
-
-
-def gets(seconds, *sinks):
-    """The bytes that each decoder gets in this time."""
-    before = [len(sink.data) for sink in sinks]
-    time.sleep(seconds)
-    return [len(sink.data) - had for sink, had in zip(sinks, before)]
 
 
 def plan(begin, length=7200, to='"oslo", "paris"'):
@@ -68,7 +39,7 @@ NOW, CUT, REGION = time.time(), "cut" in sys.argv, "region" in sys.argv
 plan(-60 if CUT or REGION else -86400)
 run("plan", "cup.toml")
 sinks = Sink(6000), Sink(6001)
-encode(60, 5000)
+encode_clip(60, 5000)
 start("source", "north", "south", "oslo", "paris")
 time.sleep(6)
 plan(-60, 9000 if CUT else 7200, '"europe"' if REGION else '"oslo", "paris"')

@@ -4,39 +4,8 @@ command fails. A refused latency must leave the confirmed one, and `controls` mu
 With the argument `control`, the second command is given beside the source."""
 import sys
 sys.dont_write_bytecode = True
-from rig import *
+from desk import *
 CONTROL = sys.argv[1:] == ["control"]
-nodes = {}
-
-
-def run(*words, date=None):
-    """Runs a command, if need be on a machine with a wrong date. Returns its exit code and what it printed."""
-    done = sp.run((["faketime", "-f", date] if date else []) + [BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT,
-                  text=True, timeout=30, env={**os.environ, "DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"})
-    if VERBOSE:
-        print("$", date or "", *words, f"-> {done.returncode}\n{done.stdout}", end="")
-    return done.returncode, done.stdout
-
-
-def file(host):
-    return f"hosts/{host}/node.toml"
-
-
-def start(*hosts):
-    for host in hosts:
-        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
-
-
-def encode(seconds, *ports):
-    sends = [udp(port) for port in ports]
-    threading.Thread(target=play, args=(frames(clip(seconds)), lambda data: [send(data) for send in sends]), daemon=True).start()
-
-
-def gets(seconds, *sinks):
-    """The bytes that each decoder gets in this time."""
-    before = [len(sink.data) for sink in sinks]
-    time.sleep(seconds)
-    return [len(sink.data) - had for sink, had in zip(sinks, before)]
 
 
 open("cup.toml", "w").write("""name = "cup"
@@ -59,7 +28,7 @@ to = ["oslo", "rome"]
 text = open("cup.toml").read().replace('sources = ["source"]', 'sources = ["source"]\nencoder_delay = "600ms"')
 open("cup.toml", "w").write(text)
 run("plan", "cup.toml")
-encode(50, 5000)
+encode_clip(50, 5000)
 start("source", "north", "south", "oslo", "rome")
 time.sleep(7)
 

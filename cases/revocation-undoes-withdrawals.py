@@ -6,37 +6,8 @@ With `apply`, only a relay is cut off, with the owner's machine; anna leaves the
 With `lone`, the only source has started without its line; anna's change is an `apply` through the relays, and `revoke` is given beside the source."""
 import sys
 sys.dont_write_bytecode = True
-from rig import *
+from desk import *
 CONTROL = "control" in sys.argv
-nodes = {}
-
-
-def run(*words):
-    done = sp.run([BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT, text=True, timeout=40)
-    if VERBOSE:
-        print("$", *words, f"-> {done.returncode}\n{done.stdout}", end="")
-    return done.returncode, done.stdout
-
-
-def file(host):
-    return f"hosts/{host}/node.toml"
-
-
-def start(*hosts):
-    for host in hosts:
-        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
-
-
-def encode(seconds, *ports):
-    sends = [udp(port) for port in ports]
-    threading.Thread(target=play, args=(frames(clip(seconds)), lambda data: [send(data) for send in sends]), daemon=True).start()
-
-
-def gets(seconds, *sinks):
-    """The bytes that each decoder gets in this time."""
-    before = [len(sink.data) for sink in sinks]
-    time.sleep(seconds)
-    return [len(sink.data) - had for sink, had in zip(sinks, before)]
 
 
 def plan(path="cup.toml", operators='"anna"', to='"oslo", "rome", "paris"'):
@@ -70,18 +41,12 @@ def cut_off(ports):
                  f"udp sport {ports} drop", f"udp dport {ports} drop")
 
 
-def must(*words):
-    code, said = run(*words)
-    if code:
-        verdict(False, f"{words} said {said!r}")
-
-
 APPLY, LONE = "apply" in sys.argv, "lone" in sys.argv
 SOURCES = ["source"] if APPLY or LONE else ["source", "standby"]
 plan()
 must("plan", "cup.toml")
 sinks = Sink(6000), Sink(6001), Sink(6002)
-encode(80, 5000, 5001)
+encode_clip(80, 5000, 5001)
 start(*SOURCES, "north", "south", "oslo", "rome", "paris")
 time.sleep(7)
 if not all(gets(2, *sinks)):

@@ -4,54 +4,8 @@
 With the argument `control`, she is taken out of the plan instead."""
 import sys
 sys.dont_write_bytecode = True
-from rig import *
-CONTROL, FPS, nodes = sys.argv[1:2] == ["control"], 30, {}
-
-
-def run(*words):
-    """Returns a command's exit code and what it printed."""
-    done = sp.run([BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT, text=True, timeout=40)
-    if VERBOSE:
-        print("$", *words, f"-> {done.returncode}\n{done.stdout[:1800]}", end="", flush=True)
-    return done.returncode, done.stdout
-
-
-def write(text, folder="desk"):
-    os.makedirs(folder, exist_ok=True)
-    open(folder + "/cup.toml", "w").write(text)
-
-
-def file(host):
-    return f"hosts/{host}/node.toml"
-
-
-def install(*hosts):
-    for host in hosts:
-        shutil.copytree("desk/hosts/" + host, "hosts/" + host, dirs_exist_ok=True)
-
-
-def start(*hosts):
-    for host in hosts:
-        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
-
-
-def encode(feed, *ports):
-    """Returns the list that the frames are noted in as they are sent."""
-    sends, sent, zero = [udp(port) for port in ports], [], time.time()
-
-    def go():
-        for t, data in feed:
-            time.sleep(max(0, zero + t - time.time()))
-            sent.extend(play([(t, data)], lambda part: [send(part) for send in sends]))
-    threading.Thread(target=go, daemon=True).start()
-    return sent
-
-
-def gets(seconds, *sinks):
-    """The bytes that each decoder gets in this time."""
-    before = [len(sink.data) for sink in sinks]
-    time.sleep(seconds)
-    return [len(sink.data) - had for sink, had in zip(sinks, before)]
+from desk import *
+CONTROL, FPS = sys.argv[1:2] == ["control"], 30
 
 
 PLAN = """name = "cup"

@@ -5,66 +5,8 @@ Right outcome: only what anna applied ends. oslo keeps the owner's settings, whi
 With the argument `control`, oslo runs during the owner's apply."""
 import sys
 sys.dont_write_bytecode = True
-from rig import *
-CONTROL, FPS, nodes = "control" in sys.argv[1:], 30, {}
-
-
-def run(*words):
-    """Returns a command's exit code and what it printed."""
-    done = sp.run([BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT, text=True, timeout=40)
-    if VERBOSE:
-        print("$", *words, f"-> {done.returncode}\n{done.stdout[:1800]}", end="", flush=True)
-    return done.returncode, done.stdout
-
-
-def write(text):
-    os.makedirs("desk", exist_ok=True)
-    open("desk/cup.toml", "w").write(text)
-
-
-def file(host):
-    return f"hosts/{host}/node.toml"
-
-
-def install(*hosts):
-    for host in hosts:
-        shutil.copytree("desk/hosts/" + host, "hosts/" + host, dirs_exist_ok=True)
-
-
-def start(*hosts):
-    for host in hosts:
-        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
-
-
-def encode(feed, port=5000):
-    """Returns the list that the frames are noted in as they are sent."""
-    send, sent, zero = udp(port), [], time.time()
-
-    def go():
-        for t, data in feed:
-            time.sleep(max(0, zero + t - time.time()))
-            sent.extend(play([(t, data)], send))
-    threading.Thread(target=go, daemon=True).start()
-    return sent
-
-
-def got(sent, data, begins, ends):
-    """How many of the frames that were sent in that span are in `data`, and how many were sent."""
-    data, owed = bytes(data), [frame for t, frame in list(sent) if begins <= t < ends]
-    return sum(frame in data for frame in owed), len(owed)
-
-
-def date(moment):
-    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(moment))
-
-
-def until(moment):
-    time.sleep(max(0, moment - time.time()))
-
-
-def report(host, *words):
-    rows = json.loads(sh(f"'{BIN}' report {file(host)} --json {' '.join(words)}"))["sites"]
-    return {row["site"]: row for row in rows}
+from desk import *
+CONTROL, FPS = "control" in sys.argv[1:], 30
 
 
 PLAN = """name = "cup"

@@ -5,39 +5,8 @@ that cross all hold, and that only --force overrules, so rome must stay dark.
 With the argument `control`, the relay is not reloaded. With `rights`, it is handed the file by `lockstep rights`, also without --force."""
 import sys
 sys.dont_write_bytecode = True
-from rig import *
+from desk import *
 CONTROL = sys.argv[1:] == ["control"]
-nodes = {}
-
-
-def run(*words, date=None):
-    """Runs a command, if need be on a machine with a wrong date. Returns its exit code and what it printed."""
-    done = sp.run((["faketime", "-f", date] if date else []) + [BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT,
-                  text=True, timeout=30, env={**os.environ, "DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"})
-    if VERBOSE:
-        print("$", date or "", *words, f"-> {done.returncode}\n{done.stdout}", end="")
-    return done.returncode, done.stdout
-
-
-def file(host):
-    return f"hosts/{host}/node.toml"
-
-
-def start(*hosts):
-    for host in hosts:
-        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
-
-
-def encode(seconds, *ports):
-    sends = [udp(port) for port in ports]
-    threading.Thread(target=play, args=(frames(clip(seconds)), lambda data: [send(data) for send in sends]), daemon=True).start()
-
-
-def gets(seconds, *sinks):
-    """The bytes that each decoder gets in this time."""
-    before = [len(sink.data) for sink in sinks]
-    time.sleep(seconds)
-    return [len(sink.data) - had for sink, had in zip(sinks, before)]
 
 
 open("cup.toml", "w").write("""name = "cup"
@@ -61,7 +30,7 @@ text = open("cup.toml").read().replace("paris = {", 'paris = { listen = "127.0.0
 open("cup.toml", "w").write(text)
 run("plan", "cup.toml")
 sinks = Sink(6000), Sink(6001)
-encode(70, 5000)
+encode_clip(70, 5000)
 start("source", "north", "south", "oslo", "rome", "paris")
 time.sleep(7)
 if not all(gets(2, *sinks)):

@@ -4,39 +4,8 @@ Both say Done, and they name different matches, so paris must play. No node or l
 With the argument `control`, they run one after the other. With `cut`, the withdrawal is given earlier, beside a relay that is cut off."""
 import sys
 sys.dont_write_bytecode = True
-from rig import *
+from desk import *
 CONTROL = sys.argv[1:] == ["control"]
-nodes = {}
-
-
-def run(*words, date=None):
-    """Runs a command, if need be on a machine with a wrong date. Returns its exit code and what it printed."""
-    done = sp.run((["faketime", "-f", date] if date else []) + [BIN, *words], stdin=sp.DEVNULL, stdout=sp.PIPE, stderr=sp.STDOUT,
-                  text=True, timeout=30, env={**os.environ, "DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"})
-    if VERBOSE:
-        print("$", date or "", *words, f"-> {done.returncode}\n{done.stdout}", end="")
-    return done.returncode, done.stdout
-
-
-def file(host):
-    return f"hosts/{host}/node.toml"
-
-
-def start(*hosts):
-    for host in hosts:
-        nodes[host] = spawn([BIN, "run", file(host)], stderr=open(host + ".log", "a"))
-
-
-def encode(seconds, *ports):
-    sends = [udp(port) for port in ports]
-    threading.Thread(target=play, args=(frames(clip(seconds)), lambda data: [send(data) for send in sends]), daemon=True).start()
-
-
-def gets(seconds, *sinks):
-    """The bytes that each decoder gets in this time."""
-    before = [len(sink.data) for sink in sinks]
-    time.sleep(seconds)
-    return [len(sink.data) - had for sink, had in zip(sinks, before)]
 
 
 open("cup.toml", "w").write("""name = "cup"
@@ -63,7 +32,7 @@ for name, begin in (("today", -3600), ("later", 30 * 86400)):
 open("cup.toml", "w").write(text + '[[rights]]\nmatches = ["later"]\nto = ["paris"]\n')
 run("plan", "cup.toml")
 sinks = Sink(6000), Sink(6002)
-encode(50, 5000)
+encode_clip(50, 5000)
 start("source", "north", "south", "oslo", "paris")
 time.sleep(6)
 CUT = sys.argv[1:] == ["cut"]
