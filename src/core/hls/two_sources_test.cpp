@@ -1,6 +1,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/base/codec.h"
 #include "core/hls/test_source.h"
 #include "core/ts/test_stream.h"
 
@@ -139,6 +140,36 @@ TEST_F(TwoSources, TheFirstFrameAfterALossThatNobodyCouldMendIsFarAboveTheOthers
   EXPECT_GT(standbys(203).first_datagram, frames[203].first_datagram + kMergeWindow);
   EXPECT_EQ(standbys(239).first_datagram, standbys(203).first_datagram + 36);
   EXPECT_EQ(standbys(203).stamp, frames[203].stamp);
+}
+
+TEST_F(TwoSources, ANewLeaderCountsOnFromAboveTheLastFrameThatEdgesHave) {
+  add(200, 240);
+  Frame played = frames[199];
+  played.first_datagram += 7;
+  standby.go_on_from(&played);
+  standby.commit(200, kRate);
+  EXPECT_EQ(standbys(200).first_datagram, frames[200].first_datagram + 7);
+  EXPECT_EQ(standbys(239).first_datagram, frames[239].first_datagram + 7);
+}
+
+TEST_F(TwoSources, WhatIsHeardAfterASecondLossNeverTakesACountBelowASignedOne) {
+  add(203, 210);
+  standby.commit(203, kRate);
+  add(213, 220);
+  standby.hear(news[213], true);
+  standby.commit(213, kRate);
+  EXPECT_GT(standbys(213).first_datagram, standbys(209).first_datagram);
+}
+
+TEST_F(TwoSources, ASignedCountIsNotForgottenForALowerOneThatMatchesLater) {
+  Numbering parting = decode<Numbering>(news[205]).value();
+  parting.counts = parting.counts.plus(500);
+  ++parting.fingerprint;
+  standby.hear(encode(parting), true);
+  standby.hear(news[210], true);
+  add(200, 300);
+  standby.commit(200, kRate);
+  EXPECT_GT(standbys(299).first_datagram, frames[299].first_datagram + 500);
 }
 
 TEST_F(TwoSources, ALossThatTheOtherSourceSharesMovesNoCount) {

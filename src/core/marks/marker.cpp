@@ -36,6 +36,10 @@ std::uint64_t most_datagrams(double bits_per_second, Duration time) {
   return rate * (std::clamp<Duration>(time, 0s, 1h) / 1ms) / 1000;
 }
 
+Numbering::Counts after(const Numbering::Counts& counts, size_t bytes) {
+  return {counts.datagrams + datagrams_for(bytes), counts.packets + (bytes / ts::kPacketBytes)};
+}
+
 bool is_same_frame(const Numbering& theirs, const FrameFacts& frame, const Numbering& own) {
   // A frame without a time stamp leaves the clock at an earlier frame, perhaps before a silence.
   const Duration lag = frame.capture - theirs.clock.capture;
@@ -73,7 +77,7 @@ void Marker::add(const Frame& frame, Break follows, bool is_unchecked) {
   for (const Numbering& theirs : unmatched_) {
     if (count_from(theirs, recent_.size() - 1)) matched = theirs;
   }
-  if (matched) forget_unmatched_until(*matched);
+  if (matched) forget_unmatched_until(*matched, recent_.back().numbers);
 }
 
 void Marker::follow_last(Entry& entry, bool is_unchecked) {
@@ -98,15 +102,17 @@ void Marker::hear(ByteView news, bool is_another_source) {
   if (!theirs || !theirs->is_sound()) return;
   if (!last_heard_ || theirs->clock.capture >= last_heard_->clock.capture) last_heard_ = theirs;
   for (size_t index = recent_.size(); index-- > 0;) {
-    if (count_from(*theirs, index)) return forget_unmatched_until(*theirs);
+    if (count_from(*theirs, index)) return forget_unmatched_until(*theirs, recent_[index].numbers);
   }
   if (theirs->is_guess) return;
   unmatched_.push_back(*theirs);
   if (unmatched_.size() > kMostUnmatched) unmatched_.pop_front();
 }
 
-void Marker::forget_unmatched_until(const Numbering& matched) {
+void Marker::forget_unmatched_until(const Numbering& matched, const Numbering& own) {
   std::erase_if(unmatched_, [&](const Numbering& old) {
+    // Edges may have played those, whatever their source has counted since.
+    if (old.is_signed && old.counts.datagrams > own.counts.datagrams) return false;
     return old.marks.segment <= matched.marks.segment && matched.time_since(old) >= 0s;
   });
 }
@@ -173,16 +179,28 @@ void Marker::commit(FrameNumber first, double bits_per_second, bool is_alone) {
   }
 }
 
+void Marker::go_on_from(const Frame* frame) {
+  least_counts_ = frame == nullptr
+                      ? Numbering::Counts{}
+                      : after({frame->first_datagram, frame->first_packet}, frame->bytes.size());
+}
+
 void Marker::commit_entry(size_t index, double bits_per_second, bool is_alone) {
   Numbering& own = recent_[index].numbers;
   if (std::exchange(is_cutting_in_, false) && last_heard_) {
     take_over_from(*last_heard_, index, /*were_ours_played=*/false);
-    own.counts = beyond(last_heard_->counts, own.time_since(*last_heard_), bits_per_second);
+    const Duration elapsed =
+        std::max(own.time_since(*last_heard_), own.clock.capture - last_heard_->clock.capture);
+    own.counts = beyond(last_heard_->counts, elapsed, bits_per_second);
     unmatched_.clear();
   }
   own.is_guess = false;
+  own.counts.raise_to(least_counts_);
   // No edge plays a damaged frame, and only the next will show how much was lost.
-  if (!recent_[index].facts.traits.damaged) move_above_others(index, bits_per_second, is_alone);
+  if (const FrameFacts& facts = recent_[index].facts; !facts.traits.damaged) {
+    move_above_others(index, bits_per_second, is_alone);
+    least_counts_ = after(own.counts, facts.bytes);
+  }
   own.is_signed = true;
   // The next frame counts on from this one, but for what has been heard of it.
   if (index + 1 == recent_.size()) return;
@@ -207,7 +225,7 @@ void Marker::move_above_others(size_t index, double bits_per_second, bool is_alo
   // Edges may have played these, though our input never had their frames.
   std::erase_if(unmatched_, [&](const Numbering& theirs) {
     const Duration since = own.time_since(theirs);
-    if (since <= kUsualLag && since >= -kLongestHoldUp) return false;
+    if (since <= kUsualLag && since >= -kMostInputLag) return false;
     if (theirs.marks.tag != own.marks.tag && theirs.marks.segment >= own.marks.segment) {
       take_over_from(theirs, index, /*were_ours_played=*/true);
     }

@@ -26,9 +26,11 @@ class Marker {
   /// The frames from `first` on are about to go to edges, so their numbers may never come down.
   /// `is_alone` if no other source could have lent what the input has lately lost.
   void commit(FrameNumber first, double bits_per_second, bool is_alone = true);
-  /// The next frames to be committed take the place of those that were heard of, which were another
-  /// encoder's.
-  void cut_in() { is_cutting_in_ = true; }
+  /// Whether the next frames to be committed take the place of those that were heard of, which were
+  /// another encoder's.
+  void cut_in(bool is_another_encoder = true) { is_cutting_in_ = is_another_encoder; }
+  /// At a takeover: edges may play `frame`, unless it is null, before the next to be committed.
+  void go_on_from(const Frame* frame);
 
   /// Sets the numbers of a frame that was added, and clears its opening unless a viewer may start
   /// there.
@@ -59,7 +61,7 @@ class Marker {
   bool count_from(const Numbering& theirs, size_t index);
   void carry_on(Numbering theirs, size_t index);
   void carry_back(const Numbering::Counts& before, size_t index);
-  void forget_unmatched_until(const Numbering& matched);
+  void forget_unmatched_until(const Numbering& matched, const Numbering& own);
   void commit_entry(size_t index, double bits_per_second, bool is_alone);
   void move_above_others(size_t index, double bits_per_second, bool is_alone);
   void take_over_from(const Numbering& theirs, size_t index, bool were_ours_played);
@@ -73,6 +75,8 @@ class Marker {
   std::deque<Numbering> unmatched_;
   std::optional<Numbering> last_heard_;
   Bytes last_news_;
+  /// Where the last frame that edges may play has ended. Nothing lower is committed.
+  Numbering::Counts least_counts_;
   /// The input has lost something since it last brought the tables.
   bool may_lack_tables_ = false;
   bool has_peer_ = false;

@@ -397,7 +397,7 @@ Duration Numbering::time_since(const Numbering& earlier) const {
   if (!clock.dts_lead || !earlier.clock.dts_lead) return elapsed;
   const auto by_dts = std::chrono::duration_cast<Duration>(
       stamps_apart(earlier.clock.stamp + *earlier.clock.dts_lead, clock.stamp + *clock.dts_lead));
-  return abs(by_dts - elapsed) <= kLongestHoldUp ? by_dts : elapsed;
+  return abs(by_dts - elapsed) <= kMostInputLag ? by_dts : elapsed;
 }
 
 }  // namespace lockstep

@@ -18,6 +18,10 @@
 
 namespace lockstep {
 
+/// One encoder's stream reaches two sources no further apart. That is longer than the buffers of
+/// SRT and RIST that live feeds use.
+inline constexpr Duration kMostInputLag = 10s;
+
 /// The numbers of one frame, and all that the next frame's depend on.
 class Numbering {
  public:

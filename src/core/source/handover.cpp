@@ -1,5 +1,6 @@
 #include "core/source/handover.h"
 
+#include "core/marks/numbering.h"
 #include "core/ts/picture_stamp.h"
 
 namespace lockstep {
@@ -117,6 +118,8 @@ std::optional<FrameNumber> frames_by_stamps(const Intake& intake, const Shadow& 
   if (!period || !numbered.stamp || numbered.until != numbered.newest.capture) return std::nullopt;
   // With no bytes to show that the encoder is the same, only stamps that keep time can show it.
   const Duration most_stray = shadow.shares_encoder() ? kLongestHoldUp : kMostStray;
+  // But no bytes can show it either way if the feed never came as far as our input.
+  const Duration most_ahead = shadow.may_be_far_ahead() ? kMostInputLag + kMostStray : most_stray;
   for (Intake::Serial serial = first_from(intake, numbered.until, input_zero); intake.holds(serial);
        ++serial) {
     if (intake[serial].traits.discontinuity) break;
@@ -125,7 +128,8 @@ std::optional<FrameNumber> frames_by_stamps(const Intake& intake, const Shadow& 
     const ts::Ticks step = ts::ticks_between(*numbered.stamp, *stamp);
     const Duration span = capture_of(intake[serial], input_zero) - numbered.until;
     const std::int64_t frames = ts::pictures_between(step, *period) - std::int64_t(serial - first);
-    if (frames < 0 || std::chrono::abs(ts::to_duration(step) - span) > most_stray) break;
+    const Duration ahead = ts::to_duration(step) - span;
+    if (frames < 0 || ahead < -most_stray || ahead > most_ahead) break;
     return frames;
   }
   return std::nullopt;
@@ -176,8 +180,22 @@ std::optional<Handover> continue_same_input(const Intake& intake, const Shadow& 
   return Handover{.first_serial = *twin + 1, .first_number = frame->number + 1, .previous = *frame};
 }
 
+/// Whether by its stamp our input's newest picture is one that the feed had well before.
+bool is_behind_by_stamps(const Intake& intake, const Handover& handover, const Beacon& last,
+                         FeedTime input_zero) {
+  const std::optional<Duration> lead = lead_of_stamps(intake, last, input_zero);
+  if (!handover.published || !lead || -*lead <= kFarBehind || -*lead >= handover.longest_lag)
+    return false;
+  for (Intake::Serial serial = intake.end_serial() - 1; intake.holds(serial); --serial) {
+    if (const std::optional<ts::Ticks> stamp = ts::picture_stamp(intake[serial].bytes))
+      return ts::ticks_between(*stamp, handover.published->stamp) >= 0;
+  }
+  return false;
+}
+
 Handover start_after_gap(const Intake& intake, const Shadow& shadow, const Beacon& last,
-                         FeedTime now, FeedTime input_zero, Duration encoder_delay) {
+                         FeedTime now, FeedTime input_zero, Duration encoder_delay,
+                         bool has_made_last) {
   const bool needs_keyframe = is_another_encoders(intake, shadow, input_zero);
   // What a failing leader has numbered beyond a hole is of no use to decoders.
   const Frame* last_of_use = needs_keyframe ? last_before_hole(shadow, last, now) : nullptr;
@@ -191,8 +209,17 @@ Handover start_after_gap(const Intake& intake, const Shadow& shadow, const Beaco
                     .counts_skip = true,
                     .previous = numbered.newest};
   // An input that lags by more than the latency looks like another encoder's.
-  if (numbered.stamp && (!needs_keyframe || shadow.has_shared_encoder()))
+  if (numbered.stamp &&
+      (!needs_keyframe || (shadow.has_shared_encoder() && !shadow.is_told_apart())))
     handover.published = {*numbered.stamp, numbered.newest.capture};
+  // Our input is known to keep up with the feed if it has been seen to, or has made it.
+  if (!has_made_last && !shadow.lag(input_zero)) handover.longest_lag = kMostInputLag;
+  if (is_behind_by_stamps(intake, handover, last, input_zero)) {
+    handover.is_behind = true;
+    handover.first_number = numbered.next_number;
+    handover.unseen_since = numbered.until;
+    return handover;
+  }
 
   // Numbers are left for the frames that nobody carried, so that edges account for them as a gap.
   // If none that is here will do, the next to come is sent, however little time it has.
@@ -206,16 +233,13 @@ Handover start_after_gap(const Intake& intake, const Shadow& shadow, const Beaco
   const FrameNumber guessed =
       encoder_ran_on ? frames_by_time(start - numbered.until, last.frames_per_second) : seen;
   const std::optional<FrameNumber> counted =
-      handover.needs_keyframe ? std::nullopt
-                              : frames_by_stamps(intake, shadow, first, numbered, input_zero);
+      needs_keyframe && !shadow.may_be_far_ahead()
+          ? std::nullopt
+          : frames_by_stamps(intake, shadow, first, numbered, input_zero);
   handover.first_number = numbered.next_number + counted.value_or(guessed);
   // Another encoder's frames fall between the old ones, and every edge is to log the change.
-  if (handover.needs_keyframe) ++handover.first_number;
+  if (needs_keyframe && !counted) ++handover.first_number;
   return handover;
-}
-
-bool is_far_behind(const Shadow& shadow, FeedTime input_zero) {
-  return shadow.lag(input_zero) > kFarBehind;
 }
 
 /// Goes on after the last source's newest picture, once our input has come so far. Edges pause.
@@ -226,9 +250,13 @@ Handover wait_for_input(const Intake& intake, const Shadow& shadow, const Beacon
   Handover handover{
       .first_serial = first_from(intake, numbered.newest.capture + lag - kMostStray, input_zero),
       .first_number = numbered.next_number,
+      .is_behind = true,
       .catches_up_by = numbered.newest.capture + lag + kLongestHoldUp,
       .previous = numbered.newest};
   if (numbered.stamp) handover.published = {*numbered.stamp, numbered.newest.capture};
+  // Whoever takes over meanwhile must leave numbers for all that the encoder has made since.
+  if (last.input == InputState::kReceiving || last.unseen_since)
+    handover.unseen_since = numbered.until;
   return handover;
 }
 
@@ -245,7 +273,7 @@ Intake::Serial oldest_needed(const Intake& intake, const Shadow& shadow) {
 
 bool is_another_encoders(const Intake& intake, const Shadow& shadow, FeedTime input_zero) {
   const Shadow::Entries& entries = shadow.entries();
-  if (shadow.shares_encoder() || is_far_behind(shadow, input_zero)) return false;
+  if (shadow.shares_encoder() || shadow.is_far_behind(input_zero)) return false;
   auto unmatched = entries.end();
   while (unmatched != entries.begin() && !std::prev(unmatched)->second.twin) --unmatched;
   if (unmatched == entries.end()) return false;
@@ -292,16 +320,23 @@ bool is_published(const Handover& handover, const Shadow& shadow, const Intake::
                   FeedTime input_zero) {
   const std::optional<ts::Ticks> stamp = ts::picture_stamp(piece.bytes);
   const bool is_catching_up = capture_of(piece, input_zero) < handover.catches_up_by;
-  if (is_catching_up && ((!stamp && handover.published) || shadow.past().covers(piece.bytes)))
-    return true;
-  if (!stamp || !handover.published) return false;
+  if (is_catching_up && shadow.past().covers(piece.bytes)) return true;
+  if (!handover.published) return false;
+  // A frame without a picture goes with those before it.
+  if (!stamp) {
+    const Duration waited = capture_of(piece, input_zero) - handover.published->capture;
+    return is_catching_up || (handover.is_behind && waited < handover.longest_lag);
+  }
   const Duration step = ts::to_duration(ts::ticks_between(handover.published->stamp, *stamp));
   // Its last frames may not have reached us. Any beyond them get the numbers that it gave them.
   if (is_catching_up) return step <= 0s && step > -kLongestHoldUp;
   // A restarted encoder's stamps fall back too, but by all the time that it had run.
   const Duration lag = capture_of(piece, input_zero) - handover.published->capture - step;
-  // That source may have gone on beyond what we heard, and edges know a copy only if it is close.
-  return step < (lag > kFarBehind ? kMostStray : kSameMoment) && lag < handover.longest_lag;
+  // That source may have gone on beyond what we heard, and edges know a copy only if it is close,
+  // or has the number that it had before.
+  const bool counts_on = handover.is_behind && shadow.is_far_behind(input_zero);
+  const Duration unheard = lag > kFarBehind && !counts_on ? kMostStray : kSameMoment;
+  return step < unheard && lag < handover.longest_lag;
 }
 
 std::optional<ts::Ticks> stamp_at_zero(ByteView frame, FeedTime capture) {
@@ -325,11 +360,12 @@ bool has_other_stamps(const Intake& intake, const Beacon& last, FeedTime input_z
 }
 
 Handover plan_handover(const Intake& intake, const Shadow& shadow, const Beacon& last, FeedTime now,
-                       FeedTime input_zero, Duration encoder_delay) {
-  if (is_far_behind(shadow, input_zero)) return wait_for_input(intake, shadow, last, input_zero);
+                       FeedTime input_zero, Duration encoder_delay, bool has_made_last) {
+  if (shadow.is_far_behind(input_zero)) return wait_for_input(intake, shadow, last, input_zero);
   std::optional<Handover> same = continue_same_input(intake, shadow, last, now, input_zero);
-  return same ? *std::move(same)
-              : start_after_gap(intake, shadow, last, now, input_zero, encoder_delay);
+  return same
+             ? *std::move(same)
+             : start_after_gap(intake, shadow, last, now, input_zero, encoder_delay, has_made_last);
 }
 
 }  // namespace lockstep

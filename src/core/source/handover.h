@@ -39,7 +39,10 @@ struct Handover {
   Duration capture_offset{};
   /// That is over kMostLag, or has been.
   bool sheds_offset = false;
-  /// Our input is far behind, and what it brings before this capture time of its own may have gone
+  /// Our input is far behind `published`. Until it has caught up, the epoch stands at that picture:
+  /// it uses no numbers, and says nothing of the frames that it passes over.
+  bool is_behind = false;
+  /// Bytes have shown that what our input brings before this capture time of its own may have gone
   /// out already.
   std::optional<FeedTime> catches_up_by;
   /// As in a Beacon.
@@ -90,7 +93,9 @@ bool has_other_stamps(const Intake& intake, const Beacon& last, FeedTime input_z
 
 /// `input_zero` is the feed time of a frame captured at LocalTime{}. If the shadow's frames are
 /// found in the intake, both sources have the same encoder and the numbers simply continue.
+/// `has_made_last` if this source has numbered frames in the epoch of `last`.
 Handover plan_handover(const Intake& intake, const Shadow& shadow, const Beacon& last, FeedTime now,
-                       FeedTime input_zero, Duration encoder_delay = {});
+                       FeedTime input_zero, Duration encoder_delay = {},
+                       bool has_made_last = false);
 
 }  // namespace lockstep

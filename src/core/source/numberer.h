@@ -28,9 +28,10 @@ class Numberer {
   void catch_up(const Conditions& conditions);
   /// The frames from `first` on are about to be published.
   void publish_from(Intake::Serial first, bool replaces_encoder) {
-    if (replaces_encoder) marker_.cut_in();
+    marker_.cut_in(replaces_encoder);
     uncommitted_ = first;
   }
+  void go_on_from(const Frame* frame) { marker_.go_on_from(frame); }
 
   /// Whether the other source may have had input that it could not lend, before the newest frames.
   [[nodiscard]] bool is_alone() const { return is_alone_; }

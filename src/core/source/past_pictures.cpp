@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/marks/numbering.h"
 #include "core/ts/picture_stamp.h"
 
 namespace lockstep {
@@ -18,18 +19,26 @@ void PastPictures::add(const Frame& frame, ByteView bytes) {
   const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
   if (!stamp) return;
   pictures_.insert(std::ranges::upper_bound(pictures_, frame.capture, {}, &Picture::capture),
-                   {frame.capture, *stamp, hash_of_head(bytes), ts::hash_of(bytes)});
+                   {frame.capture, frame.encoder, *stamp, hash_of_head(bytes), ts::hash_of(bytes)});
   while (pictures_.size() > kMostPictures ||
-         pictures_.front().capture < pictures_.back().capture - kMemory) {
+         pictures_.front().capture < pictures_.back().capture - kMostInputLag) {
     pictures_.pop_front();
   }
 }
 
-std::optional<FeedTime> PastPictures::find(ByteView bytes) const {
-  if (!ts::picture_stamp(bytes)) return std::nullopt;
+const PastPictures::Picture* PastPictures::find(ByteView bytes) const {
+  if (!ts::picture_stamp(bytes)) return nullptr;
   const auto newest_first = std::views::reverse(pictures_);
   const auto found = std::ranges::find(newest_first, ts::hash_of(bytes), &Picture::whole_hash);
-  return found == newest_first.end() ? std::nullopt : std::optional(found->capture);
+  return found == newest_first.end() ? nullptr : &*found;
+}
+
+bool PastPictures::spans(ByteView bytes) const {
+  const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
+  if (!stamp || pictures_.empty()) return false;
+  const Picture& last = pictures_.back();
+  const Picture& first = *std::ranges::find(pictures_, last.encoder, &Picture::encoder);
+  return ts::ticks_between(first.stamp, *stamp) >= 0 && ts::ticks_between(*stamp, last.stamp) >= 0;
 }
 
 bool PastPictures::covers(ByteView bytes) const {
@@ -49,7 +58,15 @@ bool PastPictures::may_precede(ByteView bytes) const {
   const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
   if (!stamp || pictures_.empty()) return false;
   const Duration behind = ts::to_duration(ts::ticks_between(*stamp, pictures_.back().stamp));
-  return ts::ticks_between(*stamp, pictures_.front().stamp) > 0 && behind > 0s && behind < kMemory;
+  return ts::ticks_between(*stamp, pictures_.front().stamp) > 0 && behind > 0s &&
+         behind < kMostInputLag;
+}
+
+bool PastPictures::may_follow(ByteView bytes) const {
+  const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
+  if (!stamp || pictures_.empty()) return false;
+  const Duration ahead = ts::to_duration(ts::ticks_between(pictures_.back().stamp, *stamp));
+  return ahead > 0s && ahead < kMostInputLag;
 }
 
 }  // namespace lockstep

@@ -13,30 +13,32 @@ namespace lockstep {
 
 class PastPictures {
  public:
-  /// Longer than the buffers of SRT and RIST that live feeds use.
-  static constexpr Duration kMemory = 10s;
-
-  /// `bytes` are the frame's. Frames may come in any order.
-  void add(const Frame& frame, ByteView bytes);
-  void clear() { pictures_.clear(); }
-
-  /// The capture time that the feed gave the frame with just these bytes. A first packet may hold
-  /// only headers, which two encoders with the same settings have in common.
-  [[nodiscard]] std::optional<FeedTime> find(ByteView bytes) const;
-  /// Whether the feed has carried that picture, or has gone past its place.
-  [[nodiscard]] bool covers(ByteView bytes) const;
-  /// Whether by its stamp it may be one that the feed carried shortly before all of these.
-  [[nodiscard]] bool may_precede(ByteView bytes) const;
-
- private:
   struct Picture {
     FeedTime capture;
+    EncoderId encoder;
     ts::Ticks stamp;
     /// Of its first packet, by which it is known while it is still arriving, or damaged.
     size_t head_hash;
     size_t whole_hash;
   };
 
+  /// `bytes` are the frame's. Frames may come in any order.
+  void add(const Frame& frame, ByteView bytes);
+  void clear() { pictures_.clear(); }
+
+  /// The one with just these bytes, or null. A first packet may hold only headers, which two
+  /// encoders with the same settings have in common.
+  [[nodiscard]] const Picture* find(ByteView bytes) const;
+  /// Whether by its stamp it lies among those of the encoder that the feed has now.
+  [[nodiscard]] bool spans(ByteView bytes) const;
+  /// Whether the feed has carried that picture, or has gone past its place.
+  [[nodiscard]] bool covers(ByteView bytes) const;
+  /// Whether by its stamp it may be one that the feed carried shortly before all of these.
+  [[nodiscard]] bool may_precede(ByteView bytes) const;
+  /// Whether by its stamp it may be one that the feed is to carry shortly after all of these.
+  [[nodiscard]] bool may_follow(ByteView bytes) const;
+
+ private:
   /// By capture time.
   std::deque<Picture> pictures_;
 };

@@ -41,7 +41,7 @@ Duration Publisher::utc_offset(LocalTime now) const {
 }
 
 Duration Publisher::far_lag(LocalTime now) const {
-  if (context_.leading) return next_.sheds_offset ? -next_.capture_offset : 0ms;
+  if (context_.leading && !next_.is_behind) return next_.sheds_offset ? -next_.capture_offset : 0ms;
   const Duration lag = shadow_.lag(input_zero(now)).value_or(0ms);
   return std::chrono::abs(lag) > kFarBehind ? lag : 0ms;
 }
@@ -51,10 +51,11 @@ void Publisher::number_input(LocalTime now, const Splicer& splicer,
   other_source_heard_at_ = other_source_heard_at;
   input_may_hide_loss_ = splicer.may_hide_loss();
   if (other_source_heard_at < now - kInTouch) out_of_touch_at_ = now;
+  if (context_.leading && next_.is_behind) catch_up(now);
   numberer_.catch_up({.input_zero = input_zero(now) - far_lag(now),
                       .utc_offset = utc_offset(now),
                       .bits_per_second = context_.feed.beacon().full_bps(),
-                      .is_leading = context_.leading,
+                      .is_leading = context_.leading && !next_.is_behind,
                       .input_may_hide_loss = splicer.may_hide_loss(),
                       .alone_at = shadow_.has_another_encoder()
                                       ? kLongAgo
@@ -81,6 +82,7 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Hand
   next_ = std::move(handover);
   encoder_ = name_encoder(epoch);
   shadow_.forget_from(next_.first_number);
+  has_others_times_ = next_.published || next_.is_behind;
   open_.reset();
   recent_.clear();
   newest_ = next_.previous.value_or(Frame{});
@@ -160,7 +162,38 @@ bool Publisher::is_skip_counted() const {
          next_.first_number == context_.feed.signed_epoch().epoch_start.body.first_frame;
 }
 
+void Publisher::catch_up(LocalTime now) {
+  shadow_.catch_up();
+  for (next_.first_serial = std::max(next_.first_serial, intake_.begin_serial());
+       intake_.holds(next_.first_serial); ++next_.first_serial) {
+    const Intake::Piece& piece = intake_[next_.first_serial];
+    if (piece.bytes.empty() || is_published(next_, shadow_, piece, input_zero(now))) continue;
+    return join_on(piece, next_.catches_up_by || shadow_.is_far_behind(input_zero(now)));
+  }
+}
+
+void Publisher::join_on(const Intake::Piece& piece, bool has_same_encoder) {
+  next_.is_behind = false;
+  if (has_same_encoder) {
+    next_.needs_keyframe = next_.discontinuity = false;
+    encoder_ = newest_.encoder;
+  }
+  numberer_.publish_from(next_.first_serial, next_.needs_keyframe);
+  // Only the time that has passed can count what another encoder has made meanwhile.
+  if (next_.needs_keyframe) return;
+  next_.unseen_since.reset();
+  next_.catches_up_by.reset();
+  const std::optional<PictureTime> published = std::exchange(next_.published, std::nullopt);
+  const std::optional<ts::Ticks> stamp = ts::picture_stamp(piece.bytes);
+  const std::optional<ts::Ticks> period = intake_.picture_period();
+  const ts::Ticks step = stamp && published ? ts::ticks_between(published->stamp, *stamp) : 0;
+  const bool may_be_pause = has_same_encoder && piece.follows_pause && !piece.follows_loss;
+  if (period && step > 0 && ts::to_duration(step) < kLongestHoldUp && !may_be_pause)
+    next_.first_number += std::max<std::int64_t>(ts::pictures_between(step, *period), 0);
+}
+
 bool Publisher::find_usable_frame(LocalTime now) {
+  if (next_.is_behind) return false;
   // Skipped frames keep their numbers, so edges account for them and a standby stays in step.
   for (; next_.first_serial < intake_.end_serial(); ++next_.first_serial, ++next_.first_number) {
     if (next_.first_serial < intake_.begin_serial()) continue;
@@ -188,13 +221,6 @@ void Publisher::count_unseen(LocalTime now, const Intake::Piece& piece) {
   if (const std::optional<FeedTime> since = std::exchange(next_.unseen_since, std::nullopt))
     next_.first_number +=
         frames_by_time(own_capture(now, piece) - *since, beacon_.frames_per_second);
-  if (!std::exchange(next_.catches_up_by, std::nullopt) || !next_.published) return;
-  const std::optional<ts::Ticks> stamp = ts::picture_stamp(piece.bytes);
-  const std::optional<ts::Ticks> period = intake_.picture_period();
-  const ts::Ticks step = stamp ? ts::ticks_between(next_.published->stamp, *stamp) : 0;
-  if (period && step > 0 && ts::to_duration(step) < kLongestHoldUp && piece.follows_loss)
-    next_.first_number += std::max<std::int64_t>(ts::pictures_between(step, *period), 0);
-  next_.published.reset();
 }
 
 bool Publisher::count_hidden_loss(LocalTime now) {
@@ -219,7 +245,7 @@ FeedTime Publisher::own_capture(LocalTime now, const Intake::Piece& piece) const
 }
 
 std::optional<Landmark> Publisher::landmark(LocalTime now) const {
-  if (!intake_.holds(next_.first_serial - 1) || next_.first_number == 0 || next_.catches_up_by)
+  if (!intake_.holds(next_.first_serial - 1) || next_.first_number == 0 || has_others_times_)
     return std::nullopt;
   const Intake::Piece& piece = intake_[next_.first_serial - 1];
   const bool leads_to_break =
@@ -281,7 +307,7 @@ void Publisher::close_frame(Intake::Piece& piece) {
   piece.bytes = std::exchange(frame.bytes, {});
   newest_ = frame;
   shadow_.add_own(frame, next_.first_serial);
-  next_.needs_keyframe = false;
+  next_.needs_keyframe = has_others_times_ = false;
   // Our input has passed the last source's, so stamps that fall back are the encoder's doing.
   if (ts::picture_stamp(piece.bytes)) next_.published.reset();
   ++next_.first_serial;

@@ -68,6 +68,10 @@ class Publisher {
   [[nodiscard]] EncoderId name_encoder(Epoch epoch) const;
   [[nodiscard]] bool may_clash_with_spares() const;
   [[nodiscard]] bool is_skip_counted() const;
+  /// While our input is behind: passes over what the feed has had, and joins on at the first frame
+  /// that it has not.
+  void catch_up(LocalTime now);
+  void join_on(const Intake::Piece& piece, bool has_same_encoder);
   bool find_usable_frame(LocalTime now);
   /// Leaves numbers for pictures that the stamps skip before the next frame, if other counters show
   /// that they were lost. Returns false if it is too soon to say.
@@ -93,6 +97,8 @@ class Publisher {
   /// Of this source's latest epoch.
   std::optional<EncoderId> encoder_;
   std::optional<OpenFrame> open_;
+  /// The beacon's times are the last source's, and ours may be seconds from them.
+  bool has_others_times_ = false;
   /// The last frame signed, or else the one that the epoch goes on from, without its bytes.
   Frame newest_;
   RecentFrames recent_;

@@ -59,10 +59,13 @@ void Shadow::catch_up() {
       break;
     }
     const Intake::Piece& piece = intake_[compared_until_];
-    if (const std::optional<FeedTime> capture = past_.find(piece.bytes)) {
-      late_match_ = {piece.capture, *capture};
+    if (const PastPictures::Picture* picture = past_.find(piece.bytes)) {
+      late_match_ = {piece.capture, picture->capture, picture->encoder};
       has_another_encoder_ = false;
       has_shared_encoder_ = true;
+      told_apart_from_.reset();
+    } else if (!piece.traits.is_flawed() && !entries_.empty() && past_.spans(piece.bytes)) {
+      told_apart_from_ = newest_encoder();
     }
   }
 }
@@ -73,10 +76,13 @@ std::optional<Duration> Shadow::lag(FeedTime input_zero) const {
   };
   // A twin goes first, since a clip that loops is also found in the round before.
   for (const auto& [number, entry] : std::views::reverse(entries_)) {
+    // A match from before a cut-over says nothing of the feed's times since.
+    if (entry.frame->encoder != newest_encoder()) break;
     if (entry.twin && intake_.holds(*entry.twin))
       return lag_of(intake_[*entry.twin].capture, entry.frame->capture);
   }
   if (!late_match_ || late_match_->own < intake_.newest_at() - kLongestHoldUp) return std::nullopt;
+  if (!entries_.empty() && late_match_->encoder != newest_encoder()) return std::nullopt;
   return lag_of(late_match_->own, late_match_->capture);
 }
 
@@ -88,11 +94,25 @@ ByteView Shadow::newest_picture() const {
 }
 
 bool Shadow::is_catching_up(FeedTime input_zero) const {
-  return lag(input_zero) > kFarBehind && past_.covers(newest_picture());
+  return is_far_behind(input_zero) && past_.covers(newest_picture());
+}
+
+bool Shadow::may_be_far_ahead() const {
+  for (Intake::Serial serial = intake_.begin_serial(); intake_.holds(serial); ++serial) {
+    if (ts::picture_stamp(intake_[serial].bytes)) return past_.may_follow(intake_[serial].bytes);
+  }
+  return false;
 }
 
 bool Shadow::is_undecided() const {
   return !has_shared_encoder_ && past_.may_precede(newest_picture());
+}
+
+const Frame* Shadow::whole_before(FrameNumber number) const {
+  for (auto place = entries_.lower_bound(number); place != entries_.begin();) {
+    if (!(--place)->second.frame->traits.damaged) return place->second.frame.get();
+  }
+  return nullptr;
 }
 
 bool Shadow::holds_more_between(Entries::const_iterator first, Entries::const_iterator last) const {

@@ -47,6 +47,12 @@ class Shadow {
   /// How long after the feed our input brings its pictures, as last seen. It is known however long
   /// ago they were due. `input_zero` is the feed time of a frame captured at LocalTime{}.
   [[nodiscard]] std::optional<Duration> lag(FeedTime input_zero) const;
+  [[nodiscard]] bool is_far_behind(FeedTime input_zero) const {
+    return lag(input_zero) > kFarBehind;
+  }
+  /// Whether the feed has yet to reach the first picture that we hold of our input. Until then, the
+  /// same encoder on a faster path cannot be told from another.
+  [[nodiscard]] bool may_be_far_ahead() const;
   [[nodiscard]] const PastPictures& past() const { return past_; }
   /// Whether our input is far behind the feed, and its newest picture is one that the feed has had.
   [[nodiscard]] bool is_catching_up(FeedTime input_zero) const;
@@ -61,7 +67,14 @@ class Shadow {
   /// Holds until a twin is found, so it outlasts the frames that showed it.
   void note_another_encoder() { has_another_encoder_ = true; }
   [[nodiscard]] bool has_another_encoder() const { return has_another_encoder_; }
+  /// Whether our input has had other bytes at the feed's own time stamps, so that no lag explains
+  /// it.
+  [[nodiscard]] bool is_told_apart() const {
+    return !entries_.empty() && told_apart_from_ == newest_encoder();
+  }
   [[nodiscard]] const Entries& entries() const { return entries_; }
+  /// The last frame before `number` that an edge would play. Null if none is held.
+  [[nodiscard]] const Frame* whole_before(FrameNumber number) const;
 
   /// The last twin before a stretch that the input of `epoch` lost and ours holds whole, and that
   /// ends with a deadline after `due_after`. The end if there is none.
@@ -71,10 +84,14 @@ class Shadow {
   struct Match {
     LocalTime own;
     FeedTime capture;
+    EncoderId encoder;
   };
 
   /// Empty if our input has had none lately.
   [[nodiscard]] ByteView newest_picture() const;
+  [[nodiscard]] EncoderId newest_encoder() const {
+    return entries_.rbegin()->second.frame->encoder;
+  }
   void drop_past(FeedTime now);
   [[nodiscard]] bool is_twin(const Frame& frame, Intake::Serial serial) const;
   [[nodiscard]] bool holds_more_between(Entries::const_iterator first,
@@ -86,6 +103,7 @@ class Shadow {
   /// Our newest picture that the feed had carried before it came, unless a twin has been found
   /// since.
   std::optional<Match> late_match_;
+  std::optional<EncoderId> told_apart_from_;
   Intake::Serial compared_until_ = 0;
   bool shares_encoder_ = false;
   bool has_shared_encoder_ = false;

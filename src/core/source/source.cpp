@@ -340,7 +340,7 @@ bool Source::could_mend_leaders_loss(LocalTime now) const {
   if (loans_.has_lost_its_input(context_.feed.signed_epoch().epoch_start.body.source.id()))
     return true;
   // An input that is far behind never goes back.
-  if (shadow_.lag(publisher_.input_zero(now)) > kFarBehind) return false;
+  if (shadow_.is_far_behind(publisher_.input_zero(now))) return false;
   const Beacon& beacon = context_.feed.beacon();
   const FeedTime due_after = worth_going_back_after(clock_.to_feed(now), beacon);
   return shadow_.before_loss(beacon.epoch, due_after) != shadow_.entries().end();
@@ -397,19 +397,16 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
       (understudy_.is_contradicted() || !could_mend_leaders_loss(now))) {
     handover = *understudy_.position();
   } else if (signed_epoch != nullptr) {
+    const bool has_made_it =
+        signed_epoch->epoch_start.body.source.id() == context_.self && signed_epoch->has_numbered();
     handover = plan_handover(intake_, shadow_, signed_epoch->beacon.body, clock_.to_feed(now),
-                             publisher_.input_zero(now), settings_.encoder_delay);
+                             publisher_.input_zero(now), settings_.encoder_delay, has_made_it);
     // Just after a restart there may be no bytes to compare. A mark or the stamps show two
     // encoders.
     handover.needs_keyframe |=
         handover.discontinuity && !shadow_.shares_encoder() && !is_own_epoch() &&
         (handover.previous->encoder != EncoderId::kFirst ||
          has_other_stamps(intake_, signed_epoch->beacon.body, publisher_.input_zero(now)));
-    // Our input is known to keep up with the feed if it has been seen to, or has made it.
-    const bool has_made_it =
-        signed_epoch->epoch_start.body.source.id() == context_.self && signed_epoch->has_numbered();
-    if (!has_made_it && !shadow_.lag(publisher_.input_zero(now)))
-      handover.longest_lag = PastPictures::kMemory;
   }
   understudy_.stop();
   const Epoch epoch = next_epoch();
@@ -424,6 +421,8 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
   }
   handover.sheds_offset = handover.capture_offset > kMostLag;
   numberer_.publish_from(handover.first_serial, handover.needs_keyframe);
+  // Our counts may have been worked back from the last source's later ones, which can be short.
+  numberer_.go_on_from(shadow_.whole_before(handover.first_number));
   if (keeps_timeline && handover.needs_keyframe) claim_ = {*signed_epoch, now};
   open_epoch(now, epoch, timeline, std::move(handover), reason);
 }
@@ -461,7 +460,7 @@ void Source::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Handove
     handover.first_number = number_floor_;
     if (published_by_rival_) {
       handover.published = std::exchange(published_by_rival_, std::nullopt);
-      handover.longest_lag = PastPictures::kMemory;
+      handover.longest_lag = kMostInputLag;
     }
   }
   const FrameNumber first = handover.first_number;

@@ -1,0 +1,146 @@
+// A new leader whose input is seconds from the feed's newest picture, and what befalls it before it
+// has signed one of its own.
+
+#include <gmock/gmock.h>
+
+#include "lab/takeovers/test_site.h"
+
+namespace lockstep::test::races {
+namespace {
+
+constexpr int kLongRun = 1500;
+constexpr int kFails = 800;
+
+int frames_in(Duration span) { return static_cast<int>(span / kFrameTime); }
+
+class InputsApart : public testing::TestWithParam<int> {
+ protected:
+  struct Playback {
+    int missed = 0;
+    int jumps_of_sequence = 0;
+    Duration longest_pause{};
+  };
+
+  InputsApart() {
+    site_.source.input = site_.standby.input = encode_frames(1, 60s, kLongRun);
+    site_.source.is_told_of_loss = site_.standby.is_told_of_loss = true;
+  }
+
+  void delay_input_of(Machine& machine) const {
+    machine.arrivals = [lag = lag_](int frame) { return (frame * kFrameTime) + lag; };
+  }
+
+  /// The first source, whose input lags, leads. Another starts just before that one is cut off.
+  std::unique_ptr<Machine> pass_lead_to_fresh_source() {
+    delay_input_of(site_.source);
+    site_.isolate(site_.standby);
+    site_.standby.input.clear();
+    site_.run_until(kFails - 135);
+    auto fresh = std::make_unique<Machine>(site_.network, "fresh", Role::kSource,
+                                           site_.network.new_address());
+    fresh->join({site_.source.address, site_.relay.address});
+    fresh->input = site_.source.input;
+    fresh->arrivals = [](int frame) {
+      return frame < kFails - 135 ? std::nullopt : on_time(frame - kFails + 135);
+    };
+    site_.run_until(kFails);
+    site_.isolate(site_.source);
+    return fresh;
+  }
+
+  /// Of what the edge plays from its frame `first` on.
+  Playback finish(size_t first = 0) {
+    site_.run_until(kLongRun, lag_ + 4s);
+    const std::vector<Bytes>& input = site_.source.input;
+    const std::vector<FramePtr>& played = site_.edge.played;
+    Playback playback;
+    auto place = std::ranges::find(input, played.at(first)->bytes);
+    for (size_t at = first + 1; at < played.size(); ++at) {
+      const Frame& last = *played[at - 1];
+      const Frame& frame = *played[at];
+      const auto next = std::find(place + 1, input.end(), frame.bytes);
+      if (next == input.end()) {
+        ADD_FAILURE() << "frame " << frame.number << " goes back";
+        break;
+      }
+      playback.missed += static_cast<int>(next - std::exchange(place, next) - 1);
+      if (frame.first_datagram != last.first_datagram + datagrams_for(last.bytes.size()))
+        ++playback.jumps_of_sequence;
+      playback.longest_pause = std::max(playback.longest_pause, frame.capture - last.capture);
+    }
+    EXPECT_EQ(place - input.begin(), kLongRun - 1);
+    return playback;
+  }
+
+  std::chrono::milliseconds lag_{GetParam()};
+  Site site_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, InputsApart, testing::Values(4000, 5500, 8000));
+
+TEST_P(InputsApart, TheSequenceRunsOnThroughTheLeadersDeath) {
+  delay_input_of(site_.standby);
+  site_.run_until(kFails);
+  site_.isolate(site_.source);
+  const Playback playback = finish();
+  EXPECT_EQ(playback.missed, 0);
+  EXPECT_EQ(playback.jumps_of_sequence, 0);
+}
+
+TEST_P(InputsApart, AndWhenTheOldLeaderComesBack) {
+  delay_input_of(site_.standby);
+  site_.run_until(kFails);
+  site_.isolate(site_.source);
+  site_.run_until(kFails + 175);
+  site_.cuts.clear();
+  const Playback playback = finish();
+  EXPECT_EQ(playback.missed, 0);
+  EXPECT_EQ(playback.jumps_of_sequence, 0);
+}
+
+TEST_P(InputsApart, ALeaderThatDiesWaitingLeavesNoPictureUnlogged) {
+  delay_input_of(site_.standby);
+  site_.run_until(kFails);
+  site_.isolate(site_.source);
+  site_.run_until(kFails + 165);
+  site_.cuts.clear();
+  site_.run_until(kFails + 190);
+  site_.isolate(site_.standby);
+  const Playback playback = finish();
+  EXPECT_EQ(logged_gaps(site_.edge), playback.missed);
+}
+
+// A picture that states no length is open until the next begins, and a beacon may fall between.
+TEST_P(InputsApart, NoBeaconMixesTheOldLeadersTimesWithItsOwn) {
+  site_.standby.arrivals = [this](int frame) {
+    return (frame * kFrameTime) + lag_ +
+           (frame > kFails - 5 ? 130ms * std::min(frame - kFails + 5, 12) : 0ms);
+  };
+  site_.run_until(kFails);
+  site_.isolate(site_.source);
+  site_.run_until(kFails + 170);
+  site_.cuts.clear();
+  EXPECT_EQ(finish().missed, 0);
+}
+
+TEST_P(InputsApart, WhatAFreshSourceThatIsAheadLeapsOverIsLogged) {
+  const auto fresh = pass_lead_to_fresh_source();
+  const Playback playback = finish();
+  EXPECT_NEAR(logged_gaps(site_.edge), playback.missed, 1);
+}
+
+TEST_P(InputsApart, AfterThatTheLaggingOneTakesOverWithAPauseForTheLagAtMost) {
+  const auto fresh = pass_lead_to_fresh_source();
+  site_.run_until(kFails + 40);
+  site_.cuts.clear();
+  site_.run_until(kFails + frames_in(lag_) - 25);
+  const size_t before = site_.edge.played.size();
+  const int logged_before = logged_gaps(site_.edge);
+  fresh->frozen_until = site_.network.now + 1s;
+  const Playback playback = finish(before);
+  EXPECT_LT(to_ms(playback.longest_pause), to_ms(lag_ + 200ms));
+  EXPECT_NEAR(logged_gaps(site_.edge) - logged_before, playback.missed, 1);
+}
+
+}  // namespace
+}  // namespace lockstep::test::races
