@@ -1,6 +1,6 @@
-# A leader that comes back from a cut still makes its lagging successor skip the whole lag (open)
+# A leader that comes back from a cut still makes its lagging successor skip the whole lag
 
-**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/healed-leader-costs-lag-twice.py` shows it, as an expected failure.
+**Found** by an independent check, whose report follows. `cases/healed-leader-costs-lag-twice.py` showed it.
 
 **Promise.** docs/redundancy.md, Two leaders meet: "If its input lags, they pause for the difference". NEW-38 (at most 12 frames). A hole in a7ff052's fix of woken-leader-costs-seconds.
 
@@ -11,3 +11,9 @@ logs "leading from frame 376: a node holds a newer record". Edges pause for the 
 with the standby's own (4 s later) capture, while `stamp_at_zero` is still the old leader's (publisher.cpp sets it only in `close_frame`). `stamp_of_last_number` is then off by the lag. With no stated lengths a frame is open for a whole period.
 
 **How often.** 2 of 10 worlds in the script, 1 of 2 by hand, and once in a random run with stated lengths. `control` (the leader stays cut off) passes.
+
+**Fix.** The rule in [lagging-takeover-rtp-jumps](lagging-takeover-rtp-jumps.md): an epoch that starts behind makes no landmark until it has signed a picture, so a beacon never mixes two sources' times.
+
+**Test.** `InputsApart.NoBeaconMixesTheOldLeadersTimesWithItsOwn`, which failed at 4 s without the fix. The script's ten worlds lose no picture.
+
+**Cost.** Spares for such an epoch can begin one beacon later. A stamp in each landmark would have done too, but changes a stored record.

@@ -1,6 +1,6 @@
-# When the lead returns from a lagging standby that never sent a picture, seconds are lost with no gap (open)
+# When the lead returns from a lagging standby that never sent a picture, seconds are lost with no gap
 
-**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/lead-back-after-cut-skips-unlogged.py` shows it, as an expected failure.
+**Found** by an independent check, whose report follows. `cases/lead-back-after-cut-skips-unlogged.py` showed it.
 
 **Promise.** FRAME-5 (each frame is output or logged as a gap), and so the report. NEW-38 (at most 12 frames).
 
@@ -11,3 +11,10 @@ The first source leads "from frame 271", and within 0.1 s "from frame 398: a nod
 `GapLog::note_change_of_epoch` can log the unshown pictures only under numbers that the edge held, and it held none. The later jump to 398 is the next picture, so that logs nothing either.
 
 **How often.** 4 of 4 on 134f208 (lags of 4 and 6 s; 0 logged in three). `control` (the standby lives) loses none.
+
+**Fix.** The rule in [lagging-takeover-rtp-jumps](lagging-takeover-rtp-jumps.md): a waiting leader's beacon says that numbers have been left only until the last source's newest picture (`unseen_since`).
+Its successor counts from there, by stamps.
+
+**Test.** `InputsApart.ALeaderThatDiesWaitingLeavesNoPictureUnlogged`, which failed at every lag without the fix. The script loses 109 pictures and logs 109.
+
+**Left.** The pictures are still lost: they were overdue by the first source's times when it led again.
