@@ -8,5 +8,4 @@
 - **Tests.** `TwoSources.ANewLeaderCountsOnFromAboveTheLastFrameThatEdgesHave`, `WhatIsHeardAfterASecondLossNeverTakesACountBelowASignedOne` and `ASignedCountIsNotForgottenForALowerOneThatMatchesLater`.
   The four worlds were seen to fail without the fix, and these tests were not.
 - **Cost.** None is known.
-- **Left.** Where inputs are too far apart to lend, a spare and the leader's next frame can still disagree until the two sources have compared counts (`splits` 5000050 and 5000075).
-  The two sides of a split that play seconds apart can use one number at one moment (5000011).
+- **Left.** The two sides of a split that play seconds apart can use one number at one moment (5000011).

@@ -142,5 +142,36 @@ TEST_P(InputsApart, AfterThatTheLaggingOneTakesOverWithAPauseForTheLagAtMost) {
   EXPECT_NEAR(logged_gaps(site_.edge) - logged_before, playback.missed, 1);
 }
 
+class FreshAndAhead : public InputsApart {};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, FreshAndAhead, testing::Values(2580, 2620));
+
+// The feed reaches its first pictures just before the takeover, with or without a landmark.
+TEST_P(FreshAndAhead, PicturesKeepTheirPace) {
+  const auto fresh = pass_lead_to_fresh_source();
+  finish();
+  const auto hurried = std::ranges::adjacent_find(site_.edge.played, [](auto& one, auto& next) {
+    return next->capture - one->capture < kFrameTime / 2;
+  });
+  EXPECT_EQ(hurried, site_.edge.played.end());
+}
+
+class TooFarToLend : public InputsApart {};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, TooFarToLend, testing::Values(1500, 3000));
+
+TEST_P(TooFarToLend, TheLeaderLeavesNumbersForWhatTheStandbyMayHaveHad) {
+  delay_input_of(site_.standby);
+  site_.source.arrivals = losing([](int frame) { return frame == kFails; });
+  finish();
+  const std::vector<Bytes>& input = site_.source.input;
+  const auto played = [&](int frame) {
+    return std::ranges::find(site_.edge.played, input[frame], &Frame::bytes);
+  };
+  ASSERT_NE(played(kFails + 2), site_.edge.played.end());
+  DatagramNumber standbys = (*played(kFails - 5))->first_datagram;
+  for (int frame = kFails - 5; frame < kFails + 2; ++frame)
+    standbys += datagrams_for(input[frame].size());
+  EXPECT_GE((*played(kFails + 2))->first_datagram, standbys);
+}
+
 }  // namespace
 }  // namespace lockstep::test::races

@@ -264,7 +264,8 @@ void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
       (next_.sheds_offset ? kFastOffsetDecay : kOffsetDecay);
   // Two sources that are parted must not move apart, unless they are too far apart to stay
   // together.
-  if (!numberer_.is_alone() || next_.sheds_offset) {
+  const bool is_parted = numberer_.is_alone() && other_source_heard_at_ < now - kInTouch;
+  if (!is_parted || next_.sheds_offset) {
     const Duration step = -std::clamp(next_.capture_offset, -decay, decay);
     next_.capture_offset += step;
     offset_.move(step);

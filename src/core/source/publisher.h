@@ -34,6 +34,8 @@ class Publisher {
   void note_skip_counted() { next_.counts_skip = true; }
 
   void handle_date(LocalTime now, UtcTime date) { date_at_zero_ = date - now.time_since_epoch(); }
+  /// The other source may have frames that our input lacks, and cannot lend them.
+  void note_out_of_touch(LocalTime now) { out_of_touch_at_ = now; }
   /// Also while following. The feed must have an epoch, and the clock a mapping.
   void number_input(LocalTime now, const Splicer& splicer, LocalTime other_source_heard_at);
   /// Publishes whatever has come in, and a beacon if one is due. Returns false if it has stopped at

@@ -54,6 +54,9 @@ void Source::handle_message(LocalTime now, const Peer& from, ByteView message) {
   if (static_cast<SourceMessage>(message[0]) != SourceMessage::kNumbers) return;
   if (const auto numbers = decode<Bytes>(message.subspan(1))) {
     numberer_.hear(*numbers, /*is_another_source=*/true);
+    // It goes on numbering our encoder's frames, but its input is too far from ours to lend.
+    if (std::exchange(others_numbers_, *numbers) != *numbers && !loans_.shares_stream_with(from.id))
+      publisher_.note_out_of_touch(now);
   }
 }
 
@@ -418,6 +421,10 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
     handover.capture_offset = *zero - own_zero;
   } else {
     offset_.start_afresh(epoch);
+    // No landmark has been found yet, but a frame has. Our own times would crowd all the pictures
+    // by which we are ahead into one instant.
+    if (const std::optional<Duration> lag = shadow_.lag(own_zero); !zero && lag && *lag < -kMostLag)
+      handover.capture_offset = -*lag;
   }
   handover.sheds_offset = handover.capture_offset > kMostLag;
   numberer_.publish_from(handover.first_serial, handover.needs_keyframe);

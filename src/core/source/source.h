@@ -126,6 +126,8 @@ class Source : EventSink {
   Bytes parting_numbers_;
   LocalTime parted_at_ = kLongAgo;
   LocalTime next_telling_ = kLongAgo;
+  /// The last that another source has told.
+  Bytes others_numbers_;
   /// Our input is far behind that source's, and new numbers must not bring its pictures again.
   std::optional<PictureTime> published_by_rival_;
   bool must_move_above_ = false;
