@@ -22,4 +22,4 @@ A match from before a cut-over no longer measures the lag. An input that has had
 
 **Cost.** If a second encoder's stamps are up to 10 s behind, and the feed was cut over from it less than that ago, its source waits for the difference before it takes the lead back.
 
-**Left.** At a lag of over 6 s, a leader that waits is still unseated by a sound source that is ahead. The pictures between are lost, and logged.
+**Then** the test failed at a lag of 8 s: A unseated the waiting L after 6 s, and 325 pictures were logged as a gap and then played. A leader whose beacon says that it is behind now gets the 10 s that inputs may be apart.

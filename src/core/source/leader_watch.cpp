@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/marks/numbering.h"
+
 namespace lockstep {
 namespace {
 
@@ -119,8 +121,9 @@ std::optional<LeaderWatch::Lack> LeaderWatch::lack_of_frames(LocalTime now,
     is_urgent |= since < sending->frames_rose_at + kSilence;
   } else if (!situation.leader_has_input) {
     is_urgent = true;
-  } else if (now < following_since_ + kUsualWaitForKeyframe + kLongestAnswer) {
-    // It may be waiting for a keyframe, or for distant nodes to come over to it.
+  } else if (now < following_since_ + kLongestAnswer +
+                       (situation.leader_is_behind ? kMostInputLag : kUsualWaitForKeyframe)) {
+    // It may be waiting for its input or a keyframe, or for distant nodes to come over to it.
     since = std::max(since, beacons_rose_at_);
   }
   // The other source has what the input brought during our restart, so it goes first.

@@ -31,6 +31,8 @@ class LeaderWatch {
     bool has_encoders_time = false;
     /// By its newest beacon.
     bool leader_has_input = false;
+    /// Its beacon says that it has had no new picture since it took over.
+    bool leader_is_behind = false;
     /// It has another encoder, and nothing yet that a decoder could start from.
     bool lacks_keyframe = false;
     /// It signs whatever frames the leader fails to, so none waits for a takeover.

@@ -296,6 +296,7 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
        .has_time = clock_.has_mapping(),
        .has_encoders_time = time_by_encoder(now).has_value(),
        .leader_has_input = feed.has_epoch() && feed.beacon().input == InputState::kReceiving,
+       .leader_is_behind = feed.has_epoch() && feed.beacon().unseen_since,
        .lacks_keyframe =
            clock_.has_mapping() && lacks_keyframe(intake_, shadow_, publisher_.input_zero(now)),
        .signs_spares = understudy_.is_ready(),
