@@ -6,6 +6,6 @@
   And a signed count that matched no frame was forgotten when a later, lower one matched.
 - **Fix.** A signed count is a floor. Nothing is committed below the end of the last frame that edges may play, whichever source signed it, and a higher signed count is kept until ours has passed it.
 - **Tests.** `TwoSources.ANewLeaderCountsOnFromAboveTheLastFrameThatEdgesHave`, `WhatIsHeardAfterASecondLossNeverTakesACountBelowASignedOne` and `ASignedCountIsNotForgottenForALowerOneThatMatchesLater`.
-  The four worlds were seen to fail without the fix, and these tests were not.
+  All three fail without the fix.
 - **Cost.** None is known.
 - **Left.** The two sides of a split that play seconds apart can use one number at one moment (5000011).
