@@ -8,6 +8,7 @@ Found by an independent check of the fixes to rights, which had caused two of it
 and fails if that has changed.
 
 **Weighed and left.** A plan that reaches a stale node, and newly grants to a whole region, still wins over a crossing withdrawal from one of its sites. To drop that statement would darken the region.
+That was mended later: [regions-grant-undoes-withdrawal.md](regions-grant-undoes-withdrawal.md).
 
 **Tests.** `CrossedTables.APlanThatMovesAMatchUndoesNoWithdrawalOfIt`, `ApplyTest.UndoesNoWithdrawalThatIsGivenWhileItWaitsForAHost`.
 

@@ -172,6 +172,12 @@ bool RightsIndex::allows_some(NodeId edge, std::string_view feed, Period period)
                  [&](const Period& held) { return held.overlaps(period); });
 }
 
+bool RightsIndex::allows_all(NodeId edge, std::string_view feed, Period period) const {
+  return has_any(edge, feed, [&](const Period& held) {
+    return held.from <= period.from && period.until <= held.until;
+  });
+}
+
 std::set<std::string> RightsIndex::timed_feeds(NodeId edge) const {
   std::set<std::string> feeds;
   const auto note = [&](const Right& right) {

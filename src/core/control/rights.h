@@ -183,6 +183,8 @@ class RightsIndex {
   [[nodiscard]] bool allows(NodeId edge, std::string_view feed, std::optional<UtcTime> date) const;
   /// Whether it may at some time in `period`. kEvery stands for any feed.
   [[nodiscard]] bool allows_some(NodeId edge, std::string_view feed, Period period = {}) const;
+  /// Whether one right lasts all through `period`. kEvery stands for every feed.
+  [[nodiscard]] bool allows_all(NodeId edge, std::string_view feed, Period period) const;
   /// Whether the answer to allows() needs a date.
   [[nodiscard]] bool depends_on_date(NodeId edge, std::string_view feed) const;
   /// Those that its rights name for only some time.

@@ -9,6 +9,7 @@
 
 #include "core/base/codec.h"
 #include "core/base/random.h"
+#include "core/control/denials.h"
 
 namespace lockstep {
 namespace {
@@ -67,6 +68,10 @@ Dates dates_of(const SignedRights& table) {
   return dates;
 }
 
+/// For what only a merge has worded. Any table that holds none of it would seem to have taken it
+/// out if it bore that table's date, so it gets that of the first table that is signed with it.
+constexpr UtcTime kUnsigned = UtcTime::max();
+
 /// What `earlier` lacks is stated by `table` itself.
 void date_statements(SignedRights& table, const Dates& earlier) {
   table.stated_at.clear();
@@ -74,6 +79,13 @@ void date_statements(SignedRights& table, const Dates& earlier) {
     const auto found = earlier.find(statement);
     table.stated_at.push_back(found != earlier.end() ? found->second : table.version);
   }
+}
+
+/// Of the statements that some table has signed.
+Dates signed_dates(const SignedRights& table) {
+  Dates dates = dates_of(table);
+  std::erase_if(dates, [](const auto& dated) { return dated.second == kUnsigned; });
+  return dates;
 }
 
 /// To lengthen a right withdraws nothing.
@@ -237,6 +249,36 @@ Weight weight_of(UtcTime version, const SignedRights& all) {
   return std::ranges::binary_search(all.commanded, version) ? Weight::kCommanded : Weight::kPlanned;
 }
 
+/// Cuts out of the grants in `kept` what a crossing withdrawal denies. `held` is by table, and
+/// `merged` has all else.
+Dates without_denied(Dates kept, std::span<const SignedRights> tables, std::span<const Dates> held,
+                     const SignedRights& merged) {
+  const auto is_common = [&](const Statement& statement) {
+    return std::ranges::all_of(held, [&](const Dates& dates) { return dates.contains(statement); });
+  };
+  std::set<std::string> grown_sites;
+  for (const Statement& statement : std::views::keys(kept)) {
+    if (statement.kind == Statement::Kind::kHostOfSite && !is_common(statement))
+      grown_sites.insert(statement.group);
+  }
+  const Denials denials(tables, merged);
+  Dates reworded;
+  std::erase_if(kept, [&](const Dates::value_type& dated) {
+    const auto& [statement, stated_at] = dated;
+    if (statement.kind != Statement::Kind::kGrant ||
+        (is_common(statement) && !grown_sites.contains(statement.member))) {
+      return false;
+    }
+    const std::vector<Statement> rest =
+        denials.rest_of(statement, weight_of(stated_at, merged) == Weight::kCommanded);
+    if (rest == std::vector{statement}) return false;
+    for (const Statement& part : rest) reworded[part] = kUnsigned;
+    return true;
+  });
+  kept.merge(reworded);
+  return kept;
+}
+
 /// `tables` has the latest first.
 SignedRights merge(std::span<const SignedRights> tables) {
   // What only a plan says comes from the latest plan.
@@ -287,7 +329,14 @@ SignedRights merge(std::span<const SignedRights> tables) {
       date = std::ranges::max(date, stated_at, {}, strength);
     }
   }
-  for (const auto& [statement, stated_at] : kept) add(merged.rights, statement);
+  const auto add_all = [&](bool grants) {
+    for (const Statement& statement : std::views::keys(kept)) {
+      if ((statement.kind == Statement::Kind::kGrant) == grants) add(merged.rights, statement);
+    }
+  };
+  add_all(false);
+  kept = without_denied(std::move(kept), tables, held, merged);
+  add_all(true);
   date_statements(merged, kept);
   return merged;
 }
@@ -336,7 +385,7 @@ std::vector<ControlRecord> sign_as_unconfirmed(std::span<const ControlRecord> pr
                                                const Signer& signer) {
   SignedRights table = SignedRights::together(pages).value();
   // What it has only repeated stands since it did before.
-  Dates dates = dates_of(SignedRights::together(previous).value_or(before_any_table()));
+  Dates dates = signed_dates(SignedRights::together(previous).value_or(before_any_table()));
   dates.merge(dates_of(table));
   date_statements(table, dates);
   table.unconfirmed.push_back(table.version);
@@ -399,7 +448,7 @@ std::vector<ControlRecord> Rights::sign_after(std::span<const ControlRecord> pre
   table.rights.planned_at = std::max(planned_at, last.rights.planned_at);
   if (last.version != UtcTime{}) table.lineage = lineage_after({&last, 1});
   if (others == Others::kOverruled) table.lineage.covers_before = table.version;
-  Dates earlier = dates_of(last);
+  Dates earlier = signed_dates(last);
   const std::vector<Statement> restated = statements_of(with_dates_that_travel(
       {.sites = named.sites, .grants = named.granted, .trusted_clocks = named.trusted_clocks}));
   for (const Statement& statement : restated) earlier[statement] = table.version;
@@ -413,7 +462,8 @@ std::vector<ControlRecord> Rights::sign_after(std::span<const ControlRecord> pre
     removals.push_back(Removal::of(table.version, statement, last.rights));
   }
   if (removals.empty()) {
-    for (const Dates present = dates_of(table); const auto& [statement, stated_at] : earlier) {
+    for (const Dates present = dates_of(table);
+         const Statement& statement : statements_of(last.rights)) {
       if (!present.contains(statement) && !is_within_one_of(statement, present))
         removals.push_back(Removal::of(table.version, statement, last.rights));
     }

@@ -8,6 +8,7 @@
 // each of its statements has stood, as an observed-remove set does. Where one adds what another has
 // taken out meanwhile, the withdrawal wins, unless its command has failed and the other is a
 // command that has not. A plan's statements are no commands: most are new only in their wording.
+// A withdrawal also wins over what gives the same right by other names; see denials.h.
 
 #include "core/control/statement.h"
 

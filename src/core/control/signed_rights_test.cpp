@@ -224,6 +224,95 @@ TEST(CrossedTables, APlanThatLengthensARightWithdrawsNothing) {
                       kTestDate + 3h));
 }
 
+/// A plan gives the cup to paris by name, and someone withdraws that.
+class CrossedNames : public testing::Test {
+ protected:
+  [[nodiscard]] Records planning(const std::function<void(Rights&)>& edit) const {
+    return edited(first, kTestDate + 2h, edit);
+  }
+  static Records all_of(const std::vector<Records>& tables) {
+    Records all;
+    for (const Records& table : tables) all.insert(all.end(), table.begin(), table.end());
+    return all;
+  }
+  static std::string holders_of(const std::string& feed, const std::vector<Records>& tables,
+                                UtcTime date = kTestDate) {
+    const RightsIndex index(Rights::from_pages(all_of(tables)).value());
+    std::string holders;
+    for (const std::string edge : {"lima", "paris", "rome"}) {
+      if (index.allows(node_id(edge), feed, date)) holders += edge + ' ';
+    }
+    return holders;
+  }
+
+  const Rights::Match semi{"semi", {"cup"}, {kTestDate + 10h, kTestDate + 12h}};
+  const Records first = Rights{
+      .sites = {{"europe", {"paris", "rome"}}, {"peru", {"lima"}}},
+      .grants = {{"cup", {"paris", "peru"}}},
+      .feeds = {"cup", "clips"},
+      .hosts = {{"lima"}, {"paris"}, {"rome"}},
+      .matches = {semi}}.sign_after({}, test_authority(), kTestDate);
+  const Records withdrawal = commanded(first, 1h, {.withdrawn = {{"cup", {"paris"}}}});
+};
+
+TEST_F(CrossedNames, AWiderGrantHoldsForAllButWhatAWithdrawalDenies) {
+  for (const std::string feed : {"cup", "*"}) {
+    for (const std::string holder : {"europe", "*"}) {
+      for (const Records& wider : {planning([&](Rights& plan) { plan.grant(feed, holder, {}); }),
+                                   commanded(first, 2h, {.granted = {{feed, {holder}}}})}) {
+        EXPECT_EQ(holders_of("cup", {withdrawal, wider}), "lima rome ");
+        EXPECT_EQ(holders_of("clips", {withdrawal, wider}), holders_of("clips", {wider}));
+      }
+    }
+  }
+}
+
+TEST_F(CrossedNames, AnEdgeThatJoinsASiteRegainsNothing) {
+  const Records joined = planning([](Rights& plan) { plan.sites[1].nodes.emplace_back("paris"); });
+  EXPECT_EQ(holders_of("cup", {withdrawal, joined}), "lima ");
+}
+
+TEST_F(CrossedNames, AWithdrawalFromASiteOrFromEveryoneHoldsAgainstOtherNames) {
+  const Records of_peru = commanded(first, 1h, {.withdrawn = {{"cup", {"peru"}}}});
+  EXPECT_EQ(holders_of("cup", {of_peru, planning(granting("lima"))}), "paris ");
+  const Records open = edited(first, kTestDate + 1h, granting("*"));
+  const Records closed = commanded(open, 2h, {.withdrawn = {{"cup", {"*"}}}});
+  const Records wider = commanded(open, 3h, {.granted = {{"*", {"*"}}}});
+  EXPECT_EQ(holders_of("cup", {closed, wider}), "lima paris ");
+  EXPECT_EQ(holders_of("clips", {closed, wider}), "lima paris rome ");
+}
+
+TEST_F(CrossedNames, AWithdrawalOfAMatchTakesOnlyItsTime) {
+  const Records of_semi =
+      commanded(first, 1h, {.withdrawn = {{"cup", {"paris"}, semi.own_time()}}});
+  const std::vector tables{of_semi, planning(granting("europe"))};
+  for (const UtcTime date : {semi.period.from, semi.period.until - 1ns})
+    EXPECT_EQ(holders_of("cup", tables, date), "lima rome ");
+  for (const UtcTime date : {semi.period.from - 1h, semi.period.until})
+    EXPECT_EQ(holders_of("cup", tables, date), "lima paris rome ");
+}
+
+TEST_F(CrossedNames, NeitherARewordingNorAFailedWithdrawalCutsDownACommand) {
+  const Records grant = commanded(first, 3h, {.granted = {{"cup", {"europe"}}}});
+  const Records reworded = planning([](Rights& plan) { plan.grants = {{"cup", {"*"}}}; });
+  for (const Records& other : {reworded, failed(first, 1h, {.withdrawn = {{"cup", {"paris"}}}})})
+    EXPECT_THAT(outcome_of({grant, other}), testing::ContainsRegex("granted to .*europe"));
+}
+
+TEST_F(CrossedNames, WhatIsLeftOutlastsLaterEditsOfEitherSideUntilItIsWithdrawn) {
+  const Records plan = planning(granting("europe"));
+  const Rights::Named other{.granted = {{"clips", {"lima"}}}};
+  const Records both = all_of({withdrawal, plan});
+  for (const Records& next : {commanded(both, 3h, other), failed(both, 3h, other)}) {
+    for (const Records& side : {withdrawal, plan})
+      EXPECT_EQ(holders_of("cup", {next, commanded(side, 4h, other)}), "lima rome ");
+    EXPECT_EQ(holders_of("cup", {next, commanded(plan, 4h, {.withdrawn = {{"cup", {"europe"}}}})}),
+              "lima ");
+    EXPECT_EQ(holders_of("cup", {plan, commanded(next, 4h, {.granted = {{"cup", {"europe"}}}})}),
+              "lima paris rome ");
+  }
+}
+
 TEST(CrossedTables, ACommandThatAnotherHasOverruledHasNotTakenEffect) {
   const Records first = kFirst.sign_after({}, test_authority(), kTestDate);
   const auto has_effect_beside = [&](const Rights::Named& named, const Rights::Named& other) {
@@ -236,7 +325,8 @@ TEST(CrossedTables, ACommandThatAnotherHasOverruledHasNotTakenEffect) {
   const Rights::Named withdrawal{.withdrawn = {{"cup", {"rome"}}}};
   EXPECT_FALSE(has_effect_beside(grant, withdrawal));
   EXPECT_TRUE(has_effect_beside(withdrawal, grant));
-  EXPECT_FALSE(has_effect_beside(withdrawal, {.granted = {{"cup", {"*"}}}}));
+  EXPECT_TRUE(has_effect_beside(withdrawal, {.granted = {{"cup", {"*"}}}}));
+  EXPECT_FALSE(has_effect_beside({.granted = {{"cup", {"*"}}}}, withdrawal));
   EXPECT_TRUE(has_effect_beside(grant, {.withdrawn = {{"cup", {"oslo"}}}}));
 }
 

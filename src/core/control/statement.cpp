@@ -5,30 +5,26 @@
 #include "core/base/random.h"
 
 namespace lockstep {
-namespace {
 
 using enum Statement::Kind;
 
-std::uint32_t hash_of(std::string_view name) {
+std::uint32_t name_hash(std::string_view name) {
   return std::max(static_cast<std::uint32_t>(stable_hash(name)), 1U);
 }
 
-/// The hashes of all the edges that a holder may stand for in either table.
 std::set<std::uint32_t> edges_named(std::uint32_t holder, const Rights& one, const Rights& other) {
   std::set<std::uint32_t> edges{holder};
   for (const Rights* table : {&one, &other}) {
     for (const Rights::Site& site : table->sites) {
-      if (hash_of(site.name) == holder)
-        std::ranges::transform(site.nodes, std::inserter(edges, edges.end()), hash_of);
+      if (name_hash(site.name) == holder)
+        std::ranges::transform(site.nodes, std::inserter(edges, edges.end()), name_hash);
     }
     for (const Rights::Host& host : table->hosts) {
-      if (hash_of(host.region) == holder) edges.insert(hash_of(host.name));
+      if (name_hash(host.region) == holder) edges.insert(name_hash(host.name));
     }
   }
   return edges;
 }
-
-}  // namespace
 
 std::vector<Statement> statements_of(const Rights& table) {
   std::vector<Statement> all;
@@ -66,50 +62,58 @@ void add(Rights& table, const Statement& statement) {
 
 Removal Removal::of(UtcTime version, const Statement& statement, const Rights& table) {
   const bool is_for_any_feed = statement.kind == kGrant && statement.group.empty();
-  Removal removal{version, statement.kind, is_for_any_feed ? 0 : hash_of(statement.group),
-                  hash_of(statement.member)};
+  Removal removal{version, statement.kind, is_for_any_feed ? 0 : name_hash(statement.group),
+                  name_hash(statement.member)};
   if (statement.period == Period{}) return removal;
   removal.period = statement.period;
   for (const Rights::Match& match : table.matches) {
     if ((match.right() == statement.period || match.own_time() == statement.period) &&
         std::ranges::count(match.feeds, statement.group) > 0) {
       removal.period = match.own_time();
-      removal.match = hash_of(match.name);
+      removal.match = name_hash(match.name);
     }
   }
   return removal;
 }
 
 Removal Removal::of_others(UtcTime version, const Statement& statement) {
-  return {version, statement.kind, hash_of(statement.group)};
+  return {version, statement.kind, name_hash(statement.group)};
+}
+
+bool Removal::is_of_a_named_right() const {
+  return kind == kGrant && member != 0 && !(member == name_hash(kEvery) && group == member);
+}
+
+bool Removal::shares_feed(const Statement& statement) const {
+  return group == 0 || statement.group == kEvery || group == name_hash(statement.group);
 }
 
 bool Removal::shares_time(const Statement& statement, const Rights& table) const {
   return !period || period->overlaps(statement.period) ||
          std::ranges::any_of(table.matches, [&](const Rights::Match& moved) {
-           return moved.right() == statement.period && hash_of(moved.name) == match;
+           return moved.right() == statement.period && name_hash(moved.name) == match;
          });
 }
 
 bool Removal::names(const Statement& statement, const Rights& table) const {
-  return kind == statement.kind && member == hash_of(statement.member) &&
-         (group == 0 || group == hash_of(statement.group)) && shares_time(statement, table);
+  return kind == statement.kind && member == name_hash(statement.member) &&
+         (group == 0 || group == name_hash(statement.group)) && shares_time(statement, table);
 }
 
 bool Removal::is_undone_by(const Statement& statement, const Rights& table,
                            const Rights& own) const {
   if (member == 0) {
-    return group == 0 || (kind == statement.kind && group == hash_of(statement.group));
+    return group == 0 || (kind == statement.kind && group == name_hash(statement.group));
   }
   if (names(statement, table)) return true;
   if (kind != kGrant || statement.kind != kGrant || !shares_time(statement, table) ||
-      (group != 0 && group != hash_of(statement.group) && statement.group != kEvery)) {
+      !shares_feed(statement)) {
     return false;
   }
   // To end "every feed for everyone" is meant to leave what is granted by name.
-  if (statement.member == kEvery) return member != hash_of(kEvery);
+  if (statement.member == kEvery) return member != name_hash(kEvery);
   const std::set<std::uint32_t> withdrawn = edges_named(member, table, own);
-  return std::ranges::any_of(edges_named(hash_of(statement.member), table, own),
+  return std::ranges::any_of(edges_named(name_hash(statement.member), table, own),
                              [&](std::uint32_t edge) { return withdrawn.contains(edge); });
 }
 

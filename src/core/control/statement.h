@@ -25,6 +25,11 @@ std::vector<Statement> statements_of(const Rights& table);
 /// `statement` is new to `table`.
 void add(Rights& table, const Statement& statement);
 
+/// Never zero.
+std::uint32_t name_hash(std::string_view name);
+/// The hashes of all the edges that a holder may stand for in either table.
+std::set<std::uint32_t> edges_named(std::uint32_t holder, const Rights& one, const Rights& other);
+
 /// A holder or host that a table has taken out of a feed, site or region.
 struct Removal {
   UtcTime version{};
@@ -49,6 +54,9 @@ struct Removal {
   /// Whether it may give some of this back, by whichever names. `own` is this removal's table.
   [[nodiscard]] bool is_undone_by(const Statement& statement, const Rights& table,
                                   const Rights& own) const;
+  /// Not so the end of "every feed for everyone", which is meant to leave what is granted by name.
+  [[nodiscard]] bool is_of_a_named_right() const;
+  [[nodiscard]] bool shares_feed(const Statement& statement) const;
   [[nodiscard]] bool shares_time(const Statement& statement, const Rights& table) const;
 
   auto operator<=>(const Removal&) const = default;
