@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <future>
 
+#include "app/apply/handover.h"
 #include "app/apply/standing.h"
 #include "app/config/applied_plan.h"
 #include "app/keys/key_file.h"
@@ -355,58 +356,24 @@ class Application {
     return {};
   }
 
-  /// What an operator has signed falls with their key, so it must all be known first.
-  void require_every_source() {
-    for (const Rights running = running_table(); const Rights::Host& host : running.hosts) {
-      if (host.role != Role::kSource || admitted_.find(host.name) == nullptr) continue;
-      const auto receipt = receipts_.find(node_id(host.name));
-      if (receipt != receipts_.end() && has_same_table(receipt->second)) continue;
-      throw std::runtime_error(fmt::format(
-          "nothing was changed, since an operator is to be revoked, and {} may hold rights that "
-          "would fall with that key. Try again once it answers, or add --force",
-          host.name));
-    }
-  }
-
-  [[nodiscard]] bool has_same_table(const PlanReceipt& receipt) const {
-    return receipt.table_version == servers_receipt_.table_version &&
-           receipt.table_records == servers_receipt_.table_records;
-  }
-
-  /// Seconds have passed since they were read.
-  void require_same_rights() {
-    const auto receipts = visit_.call_roll({server_}, kWaitForReceipts, any_receipt);
-    if (!receipts.contains(server_))
-      throw std::runtime_error("a server stopped answering; try again");
-    if (!has_same_table(receipts.at(server_))) {
-      throw std::runtime_error(
-          "the plan is not applied, since someone has changed the rights meanwhile; try again");
-    }
-  }
-
-  /// In an order that leaves the set sound wherever it is cut short.
-  void hand_in(const std::vector<ControlRecord>& parts, const std::vector<ControlRecord>& table) {
-    const auto hand = [&](const std::vector<ControlRecord>& records) {
-      if (visit_.hand_over(server_, records) == 0) return;
-      throw std::runtime_error(
-          "the server did not take the plan; someone else may be changing the set, so try --check");
+  Handover handover() {
+    const auto receipt_in = [](const DeskVisit::Receipts& receipts, NodeId host) {
+      return receipts.contains(host) ? std::optional(receipts.at(host)) : std::nullopt;
     };
-    std::vector<ControlRecord> of_hosts;
-    std::vector<ControlRecord> of_operators;
-    std::ranges::partition_copy(admitted_.revocations, std::back_inserter(of_operators),
-                                std::back_inserter(of_hosts), is_operator, &ControlRecord::subject);
-    const bool operator_leaves = visit_.hand_over(server_, of_operators, true) > 0;
-    if (operator_leaves && !given_.force) require_every_source();
-    hand(parts);
-    if (!given_.force) require_same_rights();
-    // A revocation cannot be taken back, so it waits until nothing more can refuse the plan.
-    hand(of_hosts);
-    if (operator_leaves) {
-      // The operator's table must not fall before this is there, but may keep it out until then.
-      visit_.hand_over(server_, table);
-      hand(of_operators);
+    Handover handover{.hand_over = std::bind_front(&DeskVisit::hand_over, &visit_, server_),
+                      .ask_for_receipt =
+                          [this, receipt_in] {
+                            return receipt_in(
+                                visit_.call_roll({server_}, kWaitForReceipts, any_receipt),
+                                server_);
+                          },
+                      .read_at = servers_receipt_,
+                      .is_forced = given_.force};
+    for (const Rights running = running_table(); const Rights::Host& host : running.hosts) {
+      if (host.role != Role::kEdge && admitted_.find(host.name) != nullptr)
+        handover.servers[host.name] = receipt_in(receipts_, node_id(host.name));
     }
-    hand(table);
+    return handover;
   }
 
   /// Returns the version that it signed.
@@ -436,7 +403,7 @@ class Application {
         previous, signer_, version,
         given_.force || fallen > 0 ? Rights::Others::kOverruled : Rights::Others::kMerged);
     admitted_.save(list_file());
-    hand_in(parts, pages);
+    handover().hand_in(parts, pages, admitted_.revocations);
     admitted_.rights = std::move(pages);
     admitted_.save(list_file());
     if (keeps_folders_) {

@@ -65,7 +65,8 @@ class Filing {
       if (!is_up_to_date_) {
         refuse(fmt::format(
             "the key of {} is not revoked yet, since this node may have missed rights that it has "
-            "signed. That is tried again once it hears every source; or run `lockstep apply "
+            "signed. That is tried again once it hears every source and relay; or run `lockstep "
+            "apply "
             "--force`",
             revocation.subject));
         control_.await_source(reading_again());

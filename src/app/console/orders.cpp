@@ -81,8 +81,8 @@ std::string take_order(Host& host, LocalTime now, UtcTime date, const NodeComman
       !host.control().holds(first) && !host.control().is_up_to_date(now, hears_source(host, now))) {
     throw std::runtime_error(fmt::format(
         "nothing was changed, since this node may have missed rights that {} has signed, which "
-        "would fall with the key. Run this beside a node that is linked to every source, or run "
-        "`lockstep apply --force`",
+        "would fall with the key. Run this beside a node that is linked to every source and "
+        "relay, or run `lockstep apply --force`",
         first.subject));
   }
   for (const std::string& feed : host.listed_feeds()) {

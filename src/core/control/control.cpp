@@ -251,21 +251,14 @@ bool Control::is_up_to_date(LocalTime now, bool hears_source) {
   const auto is_current = [&](const Peer& peer) { return gossip_.has_current_word(now, peer); };
   if (!has_witness(hears_source, is_current)) return false;
   if (!table_) return true;
-  // Any source can confirm a command by itself, and any relay a plan.
+  // Any source can confirm a command by itself and then lose its disk, which leaves the table with
+  // whichever relays had it.
   const Certificate& own = links_.credentials().certificate;
-  const auto agrees = [&](const Rights::Host& host) {
+  return std::ranges::all_of(table_->hosts, [&](const Rights::Host& host) {
+    if (host.role == Role::kEdge || host.name == key_name(own.name)) return true;
     const Peer* peer = links_.find(node_id(host.name));
-    return host.name == key_name(own.name) ||
-           (peer != nullptr && !is_behind(*peer) && is_current(*peer));
-  };
-  bool has_relays = false;
-  bool has_relays_word = false;
-  for (const Rights::Host& host : table_->hosts) {
-    if (host.role == Role::kSource && !agrees(host)) return false;
-    has_relays |= host.role == Role::kRelay;
-    has_relays_word = has_relays_word || (host.role == Role::kRelay && agrees(host));
-  }
-  return has_relays_word || !has_relays;
+    return peer != nullptr && !is_behind(*peer) && is_current(*peer);
+  });
 }
 
 bool Control::has_witness(bool hears_source, const std::function<bool(const Peer&)>& counts) const {

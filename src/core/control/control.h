@@ -47,8 +47,8 @@ class Control {
   /// Whether a source holds just the records that this node does, or another node if this is a
   /// source. If this node `hears_source` through relays, a relay's word is enough.
   [[nodiscard]] bool agrees_with_source(bool hears_source) const;
-  /// Whether this node has missed nothing that was confirmed: that is so, and every source of the
-  /// plan and some relay agree with it by a word that is not old.
+  /// Whether this node has missed nothing that was confirmed: that is so, and every source and
+  /// relay of the plan agrees with it by a word that is not old.
   bool is_up_to_date(LocalTime now, bool hears_source = false);
   /// Calls `decide` once that is so, unless it is replaced first. It may be null.
   void await_source(std::function<void(LocalTime)> decide) { with_source_ = std::move(decide); }

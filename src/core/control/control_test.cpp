@@ -413,13 +413,18 @@ TEST_F(ControlTest, ANoticeBringsNothingButWhatTheAdmittingKeySaysOfThisNode) {
   EXPECT_EQ(edge.control.take_unsaved(), std::nullopt);
 }
 
-TEST_F(ControlTest, IsUpToDateOnlyWithEverySourceOfThePlanAndARelay) {
+TEST_F(ControlTest, IsUpToDateOnlyWithEverySourceAndRelayOfThePlan) {
   Rights table{
       .hosts = {{"source", Role::kSource}, {"standby", Role::kSource}, {"relay", Role::kRelay}}};
   source.issue(table.sign(test_authority(), kTestDate).at(0));
   network.run_for(1s);
   EXPECT_TRUE(relay->control.is_up_to_date(network.now));
   EXPECT_FALSE(standby.control.is_up_to_date(network.now)) << "it has no link to the source";
+  Rights larger = table;
+  larger.hosts.push_back({"cut-off", Role::kRelay});
+  source.issue(larger.sign(test_authority(), kTestDate + 1s).at(0));
+  network.run_for(1s);
+  EXPECT_FALSE(relay->control.is_up_to_date(network.now));
 
   Member lone(network, "source", Role::kSource);
   table.hosts.erase(table.hosts.begin() + 1);

@@ -1,0 +1,63 @@
+#include "app/apply/handover.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "core/base/host_name.h"
+
+namespace lockstep {
+namespace {
+
+bool have_same_table(const PlanReceipt& one, const PlanReceipt& other) {
+  return one.table_version == other.table_version && one.table_records == other.table_records;
+}
+
+/// What an operator has signed falls with their key, so it must all be known first.
+void require_every_server(const Handover& handover) {
+  for (const auto& [name, receipt] : handover.servers) {
+    if (receipt && have_same_table(*receipt, handover.read_at)) continue;
+    throw std::runtime_error(fmt::format(
+        "nothing was changed, since an operator is to be revoked, and {} may hold rights that "
+        "would fall with that key. Try again once it answers, or add --force",
+        name));
+  }
+}
+
+/// Seconds have passed since they were read.
+void require_same_rights(const Handover& handover) {
+  const std::optional<PlanReceipt> receipt = handover.ask_for_receipt();
+  if (!receipt) throw std::runtime_error("a server stopped answering; try again");
+  if (!have_same_table(*receipt, handover.read_at)) {
+    throw std::runtime_error(
+        "the plan is not applied, since someone has changed the rights meanwhile; try again");
+  }
+}
+
+}  // namespace
+
+void Handover::hand_in(Records parts, Records table, Records revocations) const {
+  const auto hand = [&](Records records) {
+    if (hand_over(records, false) == 0) return;
+    throw std::runtime_error(
+        "the server did not take the plan; someone else may be changing the set, so try --check");
+  };
+  std::vector<ControlRecord> of_hosts;
+  std::vector<ControlRecord> of_operators;
+  std::ranges::partition_copy(revocations, std::back_inserter(of_operators),
+                              std::back_inserter(of_hosts), is_operator, &ControlRecord::subject);
+  const bool operator_leaves = hand_over(of_operators, true) > 0;
+  if (operator_leaves && !is_forced) require_every_server(*this);
+  hand(parts);
+  if (!is_forced) require_same_rights(*this);
+  // A revocation cannot be taken back, so it waits until nothing more can refuse the plan.
+  hand(of_hosts);
+  if (operator_leaves) {
+    // The operator's table must not fall before this is there, but may keep it out until then.
+    hand_over(table, false);
+    hand(of_operators);
+  }
+  hand(table);
+}
+
+}  // namespace lockstep

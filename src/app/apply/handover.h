@@ -1,0 +1,30 @@
+#pragma once
+
+// The last step of `lockstep apply`: the signed plan goes to one server, in an order that leaves
+// the set sound wherever it is refused or cut short.
+
+#include <functional>
+#include <map>
+
+#include "core/control/plan_desk.h"
+
+namespace lockstep {
+
+struct Handover {
+  using Records = std::span<const ControlRecord>;
+
+  /// Throws std::runtime_error if the plan is not applied.
+  void hand_in(Records parts, Records table, Records revocations) const;
+
+  /// As DeskVisit::hand_over, to that server.
+  std::function<size_t(Records, bool is_question)> hand_over;
+  /// Its receipt now, or nothing if it does not answer.
+  std::function<std::optional<PlanReceipt>()> ask_for_receipt;
+  /// Its receipt when the rights were read from it.
+  PlanReceipt read_at;
+  /// The sources and relays that run and will stay, by name, with their receipts if they gave any.
+  std::map<std::string, std::optional<PlanReceipt>> servers;
+  bool is_forced = false;
+};
+
+}  // namespace lockstep

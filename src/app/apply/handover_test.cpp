@@ -1,0 +1,80 @@
+#include "app/apply/handover.h"
+
+#include <gmock/gmock.h>
+
+#include "core/control/test_member.h"
+
+namespace lockstep::test {
+namespace {
+
+using testing::ElementsAre;
+
+/// The plan removes a source, and the server takes whatever it is handed.
+class HandoverTest : public testing::Test {
+ protected:
+  static ControlRecord revocation_of(const std::string& name) {
+    return ControlRecord::revocation(test_authority(), name, kTestDate);
+  }
+
+  /// Returns whether the plan is applied.
+  bool apply() {
+    const std::vector<ControlRecord> parts{{.kind = RecordKind::kPart, .subject = "part"}};
+    const std::vector<ControlRecord> table{{.kind = RecordKind::kRights, .subject = "table"}};
+    try {
+      handover.hand_in(parts, table, revocations);
+    } catch (const std::runtime_error&) {
+      return false;
+    }
+    return true;
+  }
+
+  size_t take(Handover::Records records, bool is_question) {
+    if (is_question) return records.size();
+    for (const ControlRecord& record : records) {
+      if (std::ranges::count(taken, record.subject) == 0) taken.push_back(record.subject);
+    }
+    // Whatever happens while the parts are handed in.
+    if (!taken.empty()) receipt = later_receipt;
+    return 0;
+  }
+
+  std::vector<ControlRecord> revocations{revocation_of("old-source")};
+  std::vector<std::string> taken;
+  const PlanReceipt as_read{.table_version = kTestDate, .table_records = 1};
+  std::optional<PlanReceipt> receipt = as_read;
+  std::optional<PlanReceipt> later_receipt = as_read;
+  Handover handover{.hand_over = std::bind_front(&HandoverTest::take, this),
+                    .ask_for_receipt = [this] { return receipt; },
+                    .read_at = as_read,
+                    .servers = {{"source", as_read}, {"relay", as_read}}};
+};
+
+TEST_F(HandoverTest, APlanThatIsRefusedHasRevokedNobody) {
+  revocations.push_back(revocation_of("@alice"));
+  for (const std::optional<PlanReceipt>& changed :
+       {std::optional(PlanReceipt{.table_version = kTestDate + 1s, .table_records = 1}),
+        std::optional(PlanReceipt{.table_version = kTestDate, .table_records = 2}),
+        std::optional<PlanReceipt>()}) {
+    taken.clear();
+    receipt = as_read;
+    later_receipt = changed;
+    EXPECT_FALSE(apply());
+    EXPECT_THAT(taken, ElementsAre("part"));
+  }
+  handover.is_forced = true;
+  EXPECT_TRUE(apply());
+  EXPECT_THAT(taken, ElementsAre("part", "old-source", "table", "@alice"));
+}
+
+TEST_F(HandoverTest, OnlyAnOperatorsRevocationWaitsForEveryRelay) {
+  handover.servers["relay"].reset();
+  revocations.push_back(revocation_of("@alice"));
+  EXPECT_FALSE(apply());
+  EXPECT_THAT(taken, ElementsAre());
+  revocations.pop_back();
+  EXPECT_TRUE(apply());
+  EXPECT_THAT(taken, ElementsAre("part", "old-source", "table"));
+}
+
+}  // namespace
+}  // namespace lockstep::test
