@@ -17,3 +17,4 @@ as unconfirmed. Its removals then yield to a confirmed grant that crosses them. 
 **Tests.** `CrossedTables.OfAGrantAndAWithdrawalTheGrantWinsOnlyIfItAloneWasConfirmed`, and the case with `regrant`.
 
 **Left.** A command that is killed while it waits counts as confirmed, and so does a file. If both sides of a split have a source, and both say Done, the withdrawal wins.
+The killed command was mended later: [killed-command-counts-as-confirmed.md](killed-command-counts-as-confirmed.md).

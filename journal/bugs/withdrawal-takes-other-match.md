@@ -24,4 +24,4 @@ The last of those costs was too high; see [large-apply-drops-grant.md](large-app
 `RandomOperators` then lost a confirmed grant in 2 of 4,080 simulated seeds. In one, a plan had lengthened a right, and the shorter statement that it replaced counted as a withdrawal. It no longer does:
 `CrossedTables.APlanThatLengthensARightWithdrawsNothing`.
 
-The other seed, 131001, is untraced and open. It has a failed withdrawal, a grant, a plan and two empty disks, and leaves the site dark.
+The other seed, 131001, was traced later: [grant-at-an-old-disk-falls-later.md](grant-at-an-old-disk-falls-later.md). It has a failed withdrawal, a grant, a plan and two empty disks, and leaves the site dark.

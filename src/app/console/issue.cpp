@@ -14,7 +14,8 @@ constexpr Duration kWaitForEffect = 10s;
 constexpr Duration kWaitForDisk = 20s;
 constexpr size_t kRecordsInAnAnswer = 150;
 
-Progress await_progress(const std::filesystem::path& state_dir, NodeCommand request) {
+Progress await_progress(const std::filesystem::path& state_dir, NodeCommand request,
+                        bool is_source_enough) {
   request.verb = Verb::kGetProgress;
   bool has_reached_source = false;
   for (const LocalTime start = local_now();;) {
@@ -22,12 +23,22 @@ Progress await_progress(const std::filesystem::path& state_dir, NodeCommand requ
     has_reached_source |= progress.has_reached_source;
     progress.has_reached_source = has_reached_source;
     const bool is_in_force = progress.hindrance.empty() && progress.has_reached_source;
+    if (is_in_force && is_source_enough) return progress;
     const Duration patience = !progress.is_stored && progress.disk_trouble.empty() ? kWaitForDisk
                               : !is_in_force                                       ? kWaitForEffect
                               : !progress.is_stored || progress.peers_behind > 0   ? kWaitForPeers
                                                                                    : 0ns;
     if (progress.is_overtaken || local_now() >= start + patience) return progress;
   }
+}
+
+Outcome carry_out(const std::filesystem::path& state_dir, NodeCommand request,
+                  bool is_source_enough) {
+  const std::string remark = ask_node(state_dir, request);
+  // One page speaks for its table.
+  request.records = {request.records.front(), request.records.back()};
+  return {describe(request.records.front()), remark,
+          await_progress(state_dir, request, is_source_enough)};
 }
 
 /// Empty if all is done.
@@ -78,11 +89,12 @@ void issue(const std::filesystem::path& state_dir, const std::vector<ControlReco
 
 Outcome hand_in(const std::filesystem::path& state_dir, const std::vector<ControlRecord>& records,
                 const std::string& feed) {
-  NodeCommand request{.verb = Verb::kIssue, .records = records, .feed = feed};
-  const std::string remark = ask_node(state_dir, request);
-  // One page speaks for its table.
-  request.records = {records.front(), records.back()};
-  return {describe(records.front()), remark, await_progress(state_dir, request)};
+  return carry_out(state_dir, {.verb = Verb::kIssue, .records = records, .feed = feed}, false);
+}
+
+Outcome hand_to_source(const std::filesystem::path& state_dir,
+                       const std::vector<ControlRecord>& records) {
+  return carry_out(state_dir, {.verb = Verb::kIssue, .records = records}, true);
 }
 
 void Outcome::tell() const {

@@ -17,7 +17,10 @@ struct Outcome {
 /// Hands records to a running node, and waits for them to take effect. `records` is not empty.
 Outcome hand_in(const std::filesystem::path& state_dir, const std::vector<ControlRecord>& records,
                 const std::string& feed = {});
-/// Does that, and tells the outcome.
+/// The same, but a source's word ends the wait.
+Outcome hand_to_source(const std::filesystem::path& state_dir,
+                       const std::vector<ControlRecord>& records);
+/// Does hand_in(), and tells the outcome.
 void issue(const std::filesystem::path& state_dir, const std::vector<ControlRecord>& records,
            const std::string& feed = {});
 

@@ -1,6 +1,7 @@
 // Operators with any date give commands and reload plans beside any host, while hosts are split,
 // killed, and given old or empty disks. After each healing, every host must obey the last confirmed
-// command about each thing. A command that failed may take effect, but undoes no later one.
+// command about each thing. A command that failed or was killed may take effect, but undoes no
+// later one.
 //
 // One thing is granted to a split with a source on each side: where both say Done, a withdrawal
 // wins over a later grant that did not know of it. And a plan yields to any withdrawal that it
@@ -12,6 +13,7 @@
 #include <gmock/gmock.h>
 
 #include "app/console/filed_records.h"
+#include "app/console/rights_order.h"
 #include "core/control/test_member.h"
 
 namespace lockstep::test {
@@ -29,6 +31,10 @@ const std::vector<Rights::Match> kMatches{{"early", kFeeds, {kTestDate + 1h, kTe
                                           {"late", kFeeds, {kTestDate + 3h, kTestDate + 5h}}};
 /// In each match, and in neither.
 const std::array kMoments{kTestDate + 2h, kTestDate + 4h, kTestDate + 6h};
+
+Role role_of(size_t index) {
+  return index < kSources ? Role::kSource : index < kServers ? Role::kRelay : Role::kEdge;
+}
 
 /// A site, a feed and a moment.
 using Right = std::tuple<std::string, std::string, UtcTime>;
@@ -74,8 +80,9 @@ class RandomOperators : public testing::TestWithParam<std::uint64_t> {
     network.tamper = [this](const Datagram& datagram) {
       return cut_off.contains(datagram.from) == cut_off.contains(datagram.to);
     };
-    const Rights first{.hosts = {{"host-0", Role::kSource}, {"host-1", Role::kSource}},
-                       .matches = kMatches};
+    Rights first{.matches = kMatches};
+    for (size_t index = 0; index < kServers; ++index)
+      first.hosts.push_back({fmt::format("host-{}", index), role_of(index)});
     plan = first.sign_after({}, test_authority(), kTestDate, Rights::Others::kMayBeOverruled);
     for (Machine& machine : machines) machine.address = network.new_address();
     for (size_t index = 0; index < kHosts; ++index) {
@@ -100,11 +107,8 @@ class RandomOperators : public testing::TestWithParam<std::uint64_t> {
 
   void start(size_t index, const Bytes& disk) {
     Machine& machine = machines.at(index);
-    const Role role = index < kSources   ? Role::kSource
-                      : index < kServers ? Role::kRelay
-                                         : Role::kEdge;
     Member& node = machine.node.emplace(
-        network, test_credentials(fmt::format("host-{}", index), role), machine.address);
+        network, test_credentials(fmt::format("host-{}", index), role_of(index)), machine.address);
     node.links.set_host_date(network.now, date_at(index));
     node.control.restore(network.now, disk);
     machine.disks.push_back(disk);
@@ -160,13 +164,13 @@ class RandomOperators : public testing::TestWithParam<std::uint64_t> {
   }
 
   /// Waits as a command does. Returns whether a source has confirmed it.
-  bool reaches_source(size_t index) {
+  bool reaches_source(size_t index, bool waits_for_peers = true) {
     const bool mends = random.chance(0.15);
     bool has_reached = false;
     for (Duration waited{}; waited < (has_reached ? 5s : 10s); waited += 50ms) {
       if (mends && waited == 3s) cut_off.clear();
       has_reached |= control(index).agrees_with_source(false);
-      if (has_reached && control(index).peers_behind() == 0) break;
+      if (has_reached && (!waits_for_peers || control(index).peers_behind() == 0)) break;
       network.run_for(50ms);
     }
     if (mends && cut_off.empty()) tell("the cut has ended meanwhile");
@@ -231,31 +235,57 @@ class RandomOperators : public testing::TestWithParam<std::uint64_t> {
     command(index, present, table, {.withdrawn = {subject}});
   }
 
-  /// The steps of `lockstep grant` and `withdraw`.
+  struct Desk final : RightsDesk {
+    struct Killed {};
+
+    Desk(RandomOperators& own, size_t beside) : test(own), index(beside) {}
+
+    Records rights() override { return test.control(index).rights_pages(); }
+    UtcTime date() override { return test.any_date(); }
+    Progress hand_in(const Records& pages, Wait wait) override {
+      for (const ControlRecord& page : pages) test.machines.at(index).node->issue(page);
+      if (wait == Wait::kNotAtAll) return {};
+      versions.push_back(pages[0].version);
+      has_reached = test.reaches_source(index, wait == Wait::kForAll);
+      // The operator loses patience.
+      if (!has_reached && test.random.chance(0.5)) throw Killed{};
+      const bool holds = test.control(index).holds(pages[0]);
+      return {.hindrance = holds ? "" : "overtaken",
+              .is_overtaken = !holds,
+              .has_reached_source = has_reached};
+    }
+
+    RandomOperators& test;
+    size_t index;
+    /// Of the tables that it waited for, and whether a source had the last.
+    std::vector<UtcTime> versions;
+    bool has_reached = false;
+  };
+
+  /// As `lockstep grant` and `withdraw`.
   void command(size_t index, const Records& present, const Rights& table,
                const Rights::Named& named) {
     const bool grants = !named.granted.empty();
     const Rights::Grant& subject = (grants ? named.granted : named.withdrawn).at(0);
     const bool is_by_operator = random.chance(0.3);
     const Signer signer = is_by_operator ? Signer(operator_key()) : test_authority();
-    const Records pages =
-        table.sign_after(present, signer, any_date(), Rights::Others::kMerged, named);
+    Desk desk(*this, index);
+    bool is_confirmed = false;
+    bool is_killed = false;
     try {
-      for (const ControlRecord& page : pages) machines.at(index).node->issue(page);
+      const Progress progress = order_rights(desk, signer, present, table, named);
+      is_confirmed = progress.has_reached_source && progress.hindrance.empty();
+    } catch (const Desk::Killed&) {
+      is_killed = true;
     } catch (const std::runtime_error&) {
-      return;
+      if (desk.versions.empty()) return;
     }
-    const bool has_reached = reaches_source(index);
-    if (!has_reached) {
-      for (const ControlRecord& page : sign_as_unconfirmed(present, pages, signer))
-        machines.at(index).node->issue(page);
-    }
-    const bool is_confirmed = has_reached && control(index).holds(pages[0]) &&
-                              has_taken_effect(pages, named, *control(index).table());
+    const bool has_reached = desk.has_reached;
     tell(fmt::format("at {}: {} {} {}{}{}: {}", index, grants ? "grant" : "withdraw", subject.feed,
                      subject.holders[0], period_text(subject.period),
                      is_by_operator ? " by the operator" : "",
                      is_confirmed  ? "done"
+                     : is_killed   ? "killed"
                      : has_reached ? "crossed"
                                    : "failed"));
     if (grants) {
@@ -265,7 +295,7 @@ class RandomOperators : public testing::TestWithParam<std::uint64_t> {
     } else {
       note_withdrawal(subject, is_confirmed);
       for (const Right& right : rights_in(subject)) {
-        (has_reached ? withdrawals : failed_withdrawals)[right].push_back(pages[0].version);
+        (has_reached ? withdrawals : failed_withdrawals)[right].push_back(desk.versions.back());
       }
     }
     network.run_for(500ms);

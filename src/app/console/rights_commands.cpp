@@ -12,6 +12,7 @@
 
 #include "app/config/config.h"
 #include "app/console/issue.h"
+#include "app/console/rights_order.h"
 #include "app/keys/key_file.h"
 #include "app/plan/names.h"
 #include "app/plan/rights_change.h"
@@ -89,17 +90,28 @@ std::vector<ControlRecord> present_pages(const std::filesystem::path& target) {
   return ask_for_rights(read_config(target).state_dir);
 }
 
-/// The node may have been behind, so that the table has been merged with others.
-void check_effect(const std::filesystem::path& state_dir, std::span<const ControlRecord> pages,
-                  const Rights::Named& named, Progress& progress) {
-  if (progress.hindrance.empty() &&
-      !has_taken_effect(pages, named,
-                        Rights::from_pages(ask_for_rights(state_dir)).value_or(Rights{}))) {
-    progress.hindrance =
-        "It has crossed with another change of the same rights. `lockstep controls` lists what is "
-        "in force; if need be, run this again.";
+class LocalDesk final : public RightsDesk {
+ public:
+  explicit LocalDesk(std::filesystem::path state_dir) : state_dir_(std::move(state_dir)) {}
+
+  std::vector<ControlRecord> rights() override { return ask_for_rights(state_dir_); }
+  UtcTime date() override { return utc_now(); }
+  Progress hand_in(const std::vector<ControlRecord>& pages, Wait wait) override {
+    if (wait == Wait::kNotAtAll) {
+      ask_node(state_dir_, {.verb = Verb::kIssue, .records = pages});
+      return {};
+    }
+    outcome = wait == Wait::kForAll ? lockstep::hand_in(state_dir_, pages)
+                                    : hand_to_source(state_dir_, pages);
+    return outcome.progress;
   }
-}
+
+  /// Of the last table that was waited for.
+  Outcome outcome;
+
+ private:
+  std::filesystem::path state_dir_;
+};
 
 using Edit = std::function<void(Rights&, Rights::Named&)>;
 
@@ -116,16 +128,9 @@ void edit_rights(const RightsArguments& given, const Edit& edit) {
   Rights::Named named;
   edit(rights, named);
   if (given.target.extension() == ".toml") {
-    const std::filesystem::path state_dir = read_config(given.target).state_dir;
-    const auto pages =
-        rights.sign_after(present, signer, utc_now(), Rights::Others::kMerged, named);
-    Outcome outcome = hand_in(state_dir, pages);
-    if (!outcome.progress.has_reached_source && !outcome.progress.is_overtaken) {
-      ask_node(state_dir,
-               {.verb = Verb::kIssue, .records = sign_as_unconfirmed(present, pages, signer)});
-    }
-    check_effect(state_dir, pages, named, outcome.progress);
-    outcome.tell();
+    LocalDesk desk(read_config(given.target).state_dir);
+    desk.outcome.progress = order_rights(desk, signer, present, rights, named);
+    desk.outcome.tell();
   } else {
     save_rights(given.target, rights.sign_after(present, signer, utc_now(),
                                                 Rights::Others::kMayBeOverruled, named));
@@ -290,7 +295,7 @@ void hand_over(const RightsArguments& given) {
         "nothing was changed, since this node holds rights that have replaced the file's");
   }
   Outcome outcome = hand_in(config.state_dir, given.is_forced ? pages : without_overruling(pages));
-  check_effect(config.state_dir, pages, {}, outcome.progress);
+  check_effect(ask_for_rights(config.state_dir), pages, {}, outcome.progress);
   outcome.tell();
 }
 

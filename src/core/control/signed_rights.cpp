@@ -16,7 +16,9 @@ namespace {
 
 /// Room for 1,000 hosts, and about 10,000 pairs of a holder and a feed.
 constexpr size_t kMostPages = 180;
-constexpr size_t kMostReplaced = 100;
+constexpr size_t kMostCommands = 100;
+/// A command signs two tables.
+constexpr size_t kMostReplaced = 2 * kMostCommands;
 /// Six to ten pages.
 constexpr size_t kMostRemovals = 250;
 const std::vector kAllFeeds{std::string(kEvery)};
@@ -116,8 +118,8 @@ void bound_lists(SignedRights& table) {
   if (keep_latest(table.removals, kMostRemovals)) {
     table.removals.front() = Removal::of_anything(table.removals.front().version);
   }
-  keep_latest(table.unconfirmed, kMostReplaced);
-  keep_latest(table.commanded, kMostReplaced);
+  keep_latest(table.unconfirmed, kMostCommands);
+  keep_latest(table.commanded, kMostCommands);
 }
 
 SignedRights before_any_table() { return {.rights = Rights::open_to_all(), .stated_at = {{}}}; }
@@ -341,6 +343,19 @@ SignedRights merge(std::span<const SignedRights> tables) {
   return merged;
 }
 
+SignedRights as_failed(std::span<const ControlRecord> previous,
+                       std::span<const ControlRecord> pages) {
+  SignedRights table = SignedRights::together(pages).value();
+  // What it has only repeated stands since it did before.
+  Dates dates = signed_dates(SignedRights::together(previous).value_or(before_any_table()));
+  dates.merge(dates_of(table));
+  date_statements(table, dates);
+  std::erase(table.commanded, table.version);
+  table.unconfirmed.push_back(table.version);
+  bound_lists(table);
+  return table;
+}
+
 }  // namespace
 
 std::vector<SignedRights> SignedRights::standing(std::span<const ControlRecord> records) {
@@ -380,16 +395,30 @@ std::optional<SignedRights> SignedRights::together(std::span<const ControlRecord
   return tables.size() == 1 ? std::move(tables.front()) : merge(tables);
 }
 
+std::vector<ControlRecord> sign_as_trial(std::span<const ControlRecord> previous,
+                                         std::span<const ControlRecord> pages,
+                                         const Signer& signer) {
+  return pages_of(as_failed(previous, pages), signer);
+}
+
+std::vector<ControlRecord> sign_as_confirmed(std::span<const ControlRecord> held,
+                                             std::span<const ControlRecord> meant, UtcTime trial,
+                                             const Signer& signer) {
+  std::vector<ControlRecord> all(held.begin(), held.end());
+  all.insert(all.end(), meant.begin(), meant.end());
+  SignedRights table = SignedRights::together(all).value();
+  date_statements(table, signed_dates(table));
+  // `meant` has them too, and the list is bounded.
+  std::erase_if(table.removals, [&](const Removal& removal) {
+    return removal.version == trial && removal != Removal::of_anything(trial);
+  });
+  return pages_of(table, signer);
+}
+
 std::vector<ControlRecord> sign_as_unconfirmed(std::span<const ControlRecord> previous,
                                                std::span<const ControlRecord> pages,
                                                const Signer& signer) {
-  SignedRights table = SignedRights::together(pages).value();
-  // What it has only repeated stands since it did before.
-  Dates dates = signed_dates(SignedRights::together(previous).value_or(before_any_table()));
-  dates.merge(dates_of(table));
-  date_statements(table, dates);
-  table.unconfirmed.push_back(table.version);
-  bound_lists(table);
+  SignedRights table = as_failed(previous, pages);
   table.lineage = lineage_after({&table, 1});
   table.version += 1ns;
   return pages_of(table, signer);

@@ -63,8 +63,17 @@ struct SignedRights {
   }
 };
 
-/// The successor of `pages`, which were made from `previous`, for when no source has confirmed
-/// them. It says the same, but yields to any confirmed command that crosses it.
+/// In place of `pages`, which were made from `previous`, while no source has confirmed them. It
+/// says the same, but yields to any confirmed command that crosses it.
+std::vector<ControlRecord> sign_as_trial(std::span<const ControlRecord> previous,
+                                         std::span<const ControlRecord> pages,
+                                         const Signer& signer);
+/// In place of `meant`, which says what the table of version `trial` did and is later than all in
+/// `held`. It says what they say together, and replaces them.
+std::vector<ControlRecord> sign_as_confirmed(std::span<const ControlRecord> held,
+                                             std::span<const ControlRecord> meant, UtcTime trial,
+                                             const Signer& signer);
+/// Like a trial, but as the successor of `pages` that have been issued.
 std::vector<ControlRecord> sign_as_unconfirmed(std::span<const ControlRecord> previous,
                                                std::span<const ControlRecord> pages,
                                                const Signer& signer);

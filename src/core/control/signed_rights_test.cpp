@@ -89,7 +89,7 @@ TEST(CrossedTables, WhatWasOverruledComesBackNeitherFromAnOldDiskNorInAnEditOfIt
 TEST(CrossedTables, ATableStaysReplacedWhenTheListOfPredecessorsHasForgottenIt) {
   const Records first = kFirst.sign_after({}, test_authority(), kTestDate);
   Records last = edited(first, kTestDate, withdrawing("rome"));
-  for (int edit = 0; edit < 150; ++edit) last = edited(last, kTestDate, granting("paris"));
+  for (int edit = 0; edit < 250; ++edit) last = edited(last, kTestDate, granting("paris"));
   EXPECT_EQ(outcome_of({first, last, edited({}, kTestDate + 1h, granting("lima"))}),
             "the feed cup is granted to lima, oslo, paris\n");
 }
