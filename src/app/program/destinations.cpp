@@ -78,13 +78,16 @@ void Destinations::set_viewers(ViewerServer& server, const std::string& feed) {
 }
 
 void Destinations::open() {
+  if (served_until_ != kNever) finished_feeds_[served_until_] = std::move(viewers_feed_);
   served_until_ = kNever;
-  if (serving_) viewers_feed_.emplace(*serving_->server, serving_->feed);
+  viewers_feed_.reset();
+  if (serving_) viewers_feed_ = std::make_unique<ViewerFeed>(*serving_->server, serving_->feed);
 }
 
 void Destinations::close() {
   lanes_.clear();
   viewers_feed_.reset();
+  finished_feeds_.clear();
 }
 
 void Destinations::finish(LocalTime now) {
@@ -95,6 +98,7 @@ void Destinations::finish(LocalTime now) {
 
 void Destinations::tick(LocalTime now) {
   if (now >= served_until_) viewers_feed_.reset();
+  finished_feeds_.erase(finished_feeds_.begin(), finished_feeds_.upper_bound(now));
 }
 
 std::vector<TakenCue> Destinations::play(LocalTime now, Duration shift, std::vector<Cue> cues) {

@@ -59,7 +59,9 @@ class Destinations final : public FrameOutput {
     std::string feed;
   };
   std::optional<Serving> serving_;
-  std::optional<ViewerFeed> viewers_feed_;
+  std::unique_ptr<ViewerFeed> viewers_feed_;
+  /// Those that it has taken over from, by when they are served no longer.
+  std::map<LocalTime, std::unique_ptr<ViewerFeed>> finished_feeds_;
   LocalTime served_until_ = kNever;
   std::vector<FrameFate> given_to_viewers_;
   BackupPlayout* backup_;

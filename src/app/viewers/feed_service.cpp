@@ -20,6 +20,11 @@ bool read_number(const HttpRequest& request, std::string_view name,
   return error == std::errc{} && end == last;
 }
 
+bool has_gaps(const Catalog& catalog) {
+  return catalog.reach != PlaylistReach::kFull ||
+         std::ranges::any_of(catalog.playlist.segments, &Segment::has_gap);
+}
+
 }  // namespace
 
 FeedService::FeedService(std::shared_ptr<const ServedFeed> served)
@@ -50,6 +55,7 @@ void FeedService::handle_request(HttpConnection& connection, const HttpRequest& 
 
 void FeedService::handle_wake(LocalTime now) {
   now_ = now;
+  earlier_.reset();
   const auto catalog = known_.catalog;
   // Streams must not silently skip frames that the edge did output.
   if (!served_->refresh(known_)) streams_.keep_admitted(ViewerAccess{}, {});
@@ -66,17 +72,40 @@ void FeedService::keep_admitted(const ViewerAccess& access) {
   }
 }
 
-const ReadyResponse* FeedService::answer(const Wanted& wanted) const {
+const ReadyResponse* FeedService::answer(const Wanted& wanted) {
   const Catalog& catalog = *known_.catalog;
   const Playlist& playlist = catalog.playlist;
   if (wanted.media) {
     const auto found = catalog.media.find(*wanted.media);
     if (found != catalog.media.end()) return &found->second.responses->of(wanted.sharing);
+    if (const ReadyResponse* earlier = answer_from_earlier(wanted)) return earlier;
     const bool is_due = playlist.ready() && playlist.expects(*wanted.media) &&
                         !has_fallen_behind(wanted.media->segment, wanted.media->part);
     return is_due ? nullptr : &refusals().not_found;
   }
-  return answer_for_playlist(wanted);
+  const ReadyResponse* earlier = answer_from_earlier(wanted);
+  return earlier != nullptr ? earlier : answer_for_playlist(wanted);
+}
+
+const ReadyResponse* FeedService::answer_from_earlier(const Wanted& wanted) {
+  // Once the next match has begun, whoever asks for the playlist must not be told of an end.
+  if (!wanted.media && !known_.catalog->playlist.segments.empty()) return nullptr;
+  for (const std::shared_ptr<const Catalog>& catalog : served_->earlier_catalogs()) {
+    earlier_ = catalog;
+    if (!wanted.media) {
+      const bool is_whole = catalog->playlist.has_ended && catalog->playlist.ready() &&
+                            !(wanted.refuses_gaps && has_gaps(*catalog));
+      return is_whole ? &wanted.playlist_in(*catalog) : nullptr;
+    }
+    const auto found = catalog->media.find(*wanted.media);
+    if (found != catalog->media.end()) return &found->second.responses->of(wanted.sharing);
+  }
+  return nullptr;
+}
+
+const ReadyResponse& FeedService::Wanted::playlist_in(const Catalog& catalog) const {
+  const PlaylistResponses& responses = segment ? catalog.reloaded : catalog.newest;
+  return (gzip ? responses.gzipped : responses.plain).of(sharing);
 }
 
 const ReadyResponse* FeedService::answer_for_playlist(const Wanted& wanted) const {
@@ -99,11 +128,8 @@ const ReadyResponse* FeedService::answer_for_playlist(const Wanted& wanted) cons
   // A player skips what is tagged as a gap or is not listed, and never asks whether another edge
   // has it. But a refusal would end the players of an edge that stands alone, so a proxy must ask
   // for it.
-  if (wanted.refuses_gaps && (catalog.reach != PlaylistReach::kFull ||
-                              std::ranges::any_of(playlist.segments, &Segment::has_gap)))
-    return &refusals().has_gaps;
-  const PlaylistResponses& responses = wanted.segment ? catalog.reloaded : catalog.newest;
-  return &(wanted.gzip ? responses.gzipped : responses.plain).of(wanted.sharing);
+  if (wanted.refuses_gaps && has_gaps(catalog)) return &refusals().has_gaps;
+  return &wanted.playlist_in(catalog);
 }
 
 // When the feed has paused everywhere, players ask for the very next part. One that asks for more

@@ -36,6 +36,8 @@ class FeedService {
     bool gzip = false;
     /// A proxy asks so while it has other edges to try.
     bool refuses_gaps = false;
+
+    [[nodiscard]] const ReadyResponse& playlist_in(const Catalog& catalog) const;
   };
   struct Held {
     std::shared_ptr<HttpConnection> connection;
@@ -45,7 +47,9 @@ class FeedService {
   };
 
   /// Null if the request must wait.
-  [[nodiscard]] const ReadyResponse* answer(const Wanted& wanted) const;
+  [[nodiscard]] const ReadyResponse* answer(const Wanted& wanted);
+  /// Null unless the request is a player's that is still at an earlier match.
+  [[nodiscard]] const ReadyResponse* answer_from_earlier(const Wanted& wanted);
   [[nodiscard]] const ReadyResponse* answer_for_playlist(const Wanted& wanted) const;
   [[nodiscard]] bool has_fallen_behind(std::uint64_t segment,
                                        std::optional<std::uint64_t> part) const;
@@ -55,6 +59,8 @@ class FeedService {
 
   std::shared_ptr<const ServedFeed> served_;
   ServedFeed::Copy known_;
+  /// Holds the last such answer until the next waking.
+  std::shared_ptr<const Catalog> earlier_;
   Streams streams_;
   std::vector<Held> held_;
   LocalTime now_;

@@ -49,7 +49,19 @@ class ServedFeed {
     return true;
   }
 
+  /// Of the feeds that had this name before and are still served, the latest first.
+  [[nodiscard]] std::vector<std::shared_ptr<const Catalog>> earlier_catalogs() const {
+    std::vector<std::shared_ptr<const Catalog>> catalogs;
+    for (auto feed = earlier.lock(); feed && !feed->is_gone; feed = feed->earlier.lock()) {
+      catalogs.push_back(feed->copy().catalog);
+    }
+    return catalogs;
+  }
+
   const std::string name;
+  /// The one whose place it has taken in the lineup. It is set before that.
+  std::weak_ptr<const ServedFeed> earlier;
+  std::atomic<bool> is_gone = false;
   PlayedDates time;
   /// For a reason of this edge's own, until a frame plays again.
   std::atomic<bool> is_cut_off = false;

@@ -85,12 +85,15 @@ class ViewerServer::State {
   }
 
   void add(const std::shared_ptr<QueuedFeed>& feed) {
-    change_lineup([&](Lineup& lineup) { lineup.feeds[feed->served->name] = feed->served; });
+    change_lineup([&](Lineup& lineup) {
+      feed->served->earlier = std::exchange(lineup.feeds[feed->served->name], feed->served);
+    });
     const std::scoped_lock lock(feeds_mutex_);
     feeds_.push_back(feed);
   }
 
   void remove(const std::shared_ptr<QueuedFeed>& feed) {
+    feed->served->is_gone = true;
     change_lineup([&](Lineup& lineup) {
       std::erase_if(lineup.feeds, [&](const auto& entry) { return entry.second == feed->served; });
     });

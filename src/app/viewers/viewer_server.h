@@ -69,7 +69,8 @@ struct QueuedFeed;
 /// is gone. The server must outlive it.
 class ViewerFeed {
  public:
-  /// It is served under /feeds/NAME/.
+  /// It is served under /feeds/NAME/. While an earlier one of that name exists, its players can
+  /// still play to its end.
   ViewerFeed(ViewerServer& server, const std::string& name);
   ~ViewerFeed();
   ViewerFeed(const ViewerFeed&) = delete;

@@ -1,0 +1,60 @@
+#include "app/program/destinations.h"
+
+#include <gmock/gmock.h>
+
+#include "core/hls/test_source.h"
+#include "os/http/test_client.h"
+
+namespace lockstep {
+namespace {
+
+/// A match has ended at `end`, and the right to the next one has begun.
+class NextMatch : public testing::Test, EventSink {
+ protected:
+  NextMatch() {
+    destinations.set_viewers(server, "final");
+    destinations.open();
+    play(1 + 120 + 1);
+    destinations.finish(end);
+    destinations.open();
+    EXPECT_TRUE(eventually([&] { return get("live.m3u8").body.ends_with("#EXT-X-ENDLIST\n"); }));
+  }
+
+  void report(Event /*event*/) override {}
+  void play(int frames) {
+    for (int frame = 0; frame < frames; ++frame) {
+      const LocalTime now = local_now();
+      destinations.play(now, 0s, {{std::make_shared<const Frame>(source.next()), now, now + 1h}});
+    }
+  }
+  auto get(const std::string& file) -> decltype(std::declval<TestClient>().get("")) {
+    return TestClient(server.address()).get("/" + token + "/feeds/final/" + file);
+  }
+
+  const std::string token = "first-token-0123456789";
+  const LocalTime end = local_now();
+  TestSource source;
+  ViewerServer server{{.listen = kAnyLoopbackPort, .access = {.tokens = {token}}, .threads = 1}};
+  Destinations destinations{*this, nullptr};
+};
+
+TEST_F(NextMatch, LeavesViewersTheirTimeToPlayTheLastToItsEnd) {
+  play(10 * 60);
+  EXPECT_TRUE(eventually([&] { return get("live.m3u8").body.find("HINT") != std::string::npos; }));
+  destinations.tick(end + 29s);
+  EXPECT_EQ(get(source.name(1)).status, 200);
+  destinations.tick(end + 30s);
+  EXPECT_EQ(get(source.name(1)).status, 404);
+  EXPECT_EQ(get("live.m3u8").status, 200);
+}
+
+TEST_F(NextMatch, AWithdrawalEndsBoth) {
+  EXPECT_EQ(get(source.name(1)).status, 200);
+  destinations.close();
+  destinations.open();
+  EXPECT_EQ(get(source.name(1)).status, 404);
+  EXPECT_EQ(get("live.m3u8").status, 503);
+}
+
+}  // namespace
+}  // namespace lockstep
