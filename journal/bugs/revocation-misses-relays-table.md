@@ -7,7 +7,7 @@
 
 **Fix.** A reload, `revoke` and an unforced `apply` need the word of every relay of the plan as well. No smaller number is sure to include one that has the table.
 
-**Tests.** `ControlTest.IsUpToDateOnlyWithEverySourceAndRelayOfThePlan`, `HandoverTest.OnlyAnOperatorsRevocationWaitsForEveryRelay`. The plan in `RandomOperators` listed no relays, unlike any real one, and now does.
+**Tests.** `ControlTest.IsUpToDateOnlyWithEverySourceAndRelayOfThePlan`, `PlanHandoverTest.OnlyAnOperatorsRevocationWaitsForEveryRelay`. The plan in `RandomOperators` listed no relays, unlike any real one, and now does.
 
 **Cost.** While any planned relay is off, only `apply --force` revokes an operator. In a large set a relay is not linked to all others, so a reload or `revoke` does it only beside a source.
 

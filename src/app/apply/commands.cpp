@@ -356,19 +356,19 @@ class Application {
     return {};
   }
 
-  Handover handover() {
+  PlanHandover handover() {
     const auto receipt_in = [](const DeskVisit::Receipts& receipts, NodeId host) {
       return receipts.contains(host) ? std::optional(receipts.at(host)) : std::nullopt;
     };
-    Handover handover{.hand_over = std::bind_front(&DeskVisit::hand_over, &visit_, server_),
-                      .ask_for_receipt =
-                          [this, receipt_in] {
-                            return receipt_in(
-                                visit_.call_roll({server_}, kWaitForReceipts, any_receipt),
-                                server_);
-                          },
-                      .read_at = servers_receipt_,
-                      .is_forced = given_.force};
+    PlanHandover handover{.hand_over = std::bind_front(&DeskVisit::hand_over, &visit_, server_),
+                          .ask_for_receipt =
+                              [this, receipt_in] {
+                                return receipt_in(
+                                    visit_.call_roll({server_}, kWaitForReceipts, any_receipt),
+                                    server_);
+                              },
+                          .read_at = servers_receipt_,
+                          .is_forced = given_.force};
     for (const Rights running = running_table(); const Rights::Host& host : running.hosts) {
       if (host.role != Role::kEdge && admitted_.find(host.name) != nullptr)
         handover.servers[host.name] = receipt_in(receipts_, node_id(host.name));

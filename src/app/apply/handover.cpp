@@ -14,7 +14,7 @@ bool have_same_table(const PlanReceipt& one, const PlanReceipt& other) {
 }
 
 /// What an operator has signed falls with their key, so it must all be known first.
-void require_every_server(const Handover& handover) {
+void require_every_server(const PlanHandover& handover) {
   for (const auto& [name, receipt] : handover.servers) {
     if (receipt && have_same_table(*receipt, handover.read_at)) continue;
     throw std::runtime_error(fmt::format(
@@ -25,7 +25,7 @@ void require_every_server(const Handover& handover) {
 }
 
 /// Seconds have passed since they were read.
-void require_same_rights(const Handover& handover) {
+void require_same_rights(const PlanHandover& handover) {
   const std::optional<PlanReceipt> receipt = handover.ask_for_receipt();
   if (!receipt) throw std::runtime_error("a server stopped answering; try again");
   if (!have_same_table(*receipt, handover.read_at)) {
@@ -36,7 +36,7 @@ void require_same_rights(const Handover& handover) {
 
 }  // namespace
 
-void Handover::hand_in(Records parts, Records table, Records revocations) const {
+void PlanHandover::hand_in(Records parts, Records table, Records revocations) const {
   const auto hand = [&](Records records) {
     if (hand_over(records, false) == 0) return;
     throw std::runtime_error(

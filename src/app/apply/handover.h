@@ -10,7 +10,7 @@
 
 namespace lockstep {
 
-struct Handover {
+struct PlanHandover {
   using Records = std::span<const ControlRecord>;
 
   /// Throws std::runtime_error if the plan is not applied.

@@ -10,7 +10,7 @@ namespace {
 using testing::ElementsAre;
 
 /// The plan removes a source, and the server takes whatever it is handed.
-class HandoverTest : public testing::Test {
+class PlanHandoverTest : public testing::Test {
  protected:
   static ControlRecord revocation_of(const std::string& name) {
     return ControlRecord::revocation(test_authority(), name, kTestDate);
@@ -28,7 +28,7 @@ class HandoverTest : public testing::Test {
     return true;
   }
 
-  size_t take(Handover::Records records, bool is_question) {
+  size_t take(PlanHandover::Records records, bool is_question) {
     if (is_question) return records.size();
     for (const ControlRecord& record : records) {
       if (std::ranges::count(taken, record.subject) == 0) taken.push_back(record.subject);
@@ -43,13 +43,13 @@ class HandoverTest : public testing::Test {
   const PlanReceipt as_read{.table_version = kTestDate, .table_records = 1};
   std::optional<PlanReceipt> receipt = as_read;
   std::optional<PlanReceipt> later_receipt = as_read;
-  Handover handover{.hand_over = std::bind_front(&HandoverTest::take, this),
-                    .ask_for_receipt = [this] { return receipt; },
-                    .read_at = as_read,
-                    .servers = {{"source", as_read}, {"relay", as_read}}};
+  PlanHandover handover{.hand_over = std::bind_front(&PlanHandoverTest::take, this),
+                        .ask_for_receipt = [this] { return receipt; },
+                        .read_at = as_read,
+                        .servers = {{"source", as_read}, {"relay", as_read}}};
 };
 
-TEST_F(HandoverTest, APlanThatIsRefusedHasRevokedNobody) {
+TEST_F(PlanHandoverTest, APlanThatIsRefusedHasRevokedNobody) {
   revocations.push_back(revocation_of("@alice"));
   for (const std::optional<PlanReceipt>& changed :
        {std::optional(PlanReceipt{.table_version = kTestDate + 1s, .table_records = 1}),
@@ -66,7 +66,7 @@ TEST_F(HandoverTest, APlanThatIsRefusedHasRevokedNobody) {
   EXPECT_THAT(taken, ElementsAre("part", "old-source", "table", "@alice"));
 }
 
-TEST_F(HandoverTest, OnlyAnOperatorsRevocationWaitsForEveryRelay) {
+TEST_F(PlanHandoverTest, OnlyAnOperatorsRevocationWaitsForEveryRelay) {
   handover.servers["relay"].reset();
   revocations.push_back(revocation_of("@alice"));
   EXPECT_FALSE(apply());
