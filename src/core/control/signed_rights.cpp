@@ -305,32 +305,46 @@ SignedRights merge(std::span<const SignedRights> tables) {
 
   std::vector<Dates> held;
   std::ranges::transform(tables, std::back_inserter(held), dates_of);
-  const auto was_taken_out = [&](const SignedRights& holder, const Statement& statement,
-                                 UtcTime stated_at) {
+  const auto is_overruled = [&](const SignedRights& holder, const Statement& statement,
+                                UtcTime stated_at, const SignedRights& remover) {
     const Weight weight = weight_of(stated_at, merged);
-    const auto overrules_it = [&](const SignedRights& remover, const Removal& removal) {
+    return std::ranges::any_of(remover.removals, [&](const Removal& removal) {
       if (holder.is_or_covers(removal.version)) return false;
       if (weight == Weight::kFailed)
         return removal.is_undone_by(statement, holder.rights, remover.rights);
       return removal.names(statement, holder.rights) &&
              (weight == Weight::kPlanned || weight_of(removal.version, merged) != Weight::kFailed);
-    };
+    });
+  };
+  const auto was_taken_out = [&](const SignedRights& holder, const Statement& statement,
+                                 UtcTime stated_at) {
     return std::ranges::any_of(std::views::iota(size_t{0}, tables.size()), [&](size_t index) {
       const SignedRights& other = tables[index];
       return !held[index].contains(statement) &&
-             (other.is_or_covers(stated_at) ||
-              std::ranges::any_of(other.removals, std::bind_front(overrules_it, std::cref(other))));
+             (other.is_or_covers(stated_at) || is_overruled(holder, statement, stated_at, other));
     });
   };
-  const auto strength = [&](UtcTime at) { return std::pair(weight_of(at, merged), at); };
-  Dates kept;
+  // A right that was withdrawn and given again stands only since then, whoever has missed both.
+  const auto strength = [&](const Statement& statement, size_t index) {
+    const UtcTime at = held[index].at(statement);
+    const bool stands = std::ranges::none_of(tables, [&](const SignedRights& other) {
+      return is_overruled(tables[index], statement, at, other);
+    });
+    return std::tuple(stands, weight_of(at, merged), at);
+  };
+  std::map<Statement, size_t> holders;
   for (size_t index = 0; index < tables.size(); ++index) {
     for (const auto& [statement, stated_at] : held[index]) {
       if (was_taken_out(tables[index], statement, stated_at)) continue;
-      UtcTime& date = kept.try_emplace(statement, stated_at).first->second;
-      date = std::ranges::max(date, stated_at, {}, strength);
+      size_t& best = holders.try_emplace(statement, index).first->second;
+      if (held[best].at(statement) != stated_at &&
+          strength(statement, index) > strength(statement, best)) {
+        best = index;
+      }
     }
   }
+  Dates kept;
+  for (const auto& [statement, index] : holders) kept[statement] = held[index].at(statement);
   const auto add_all = [&](bool grants) {
     for (const Statement& statement : std::views::keys(kept)) {
       if ((statement.kind == Statement::Kind::kGrant) == grants) add(merged.rights, statement);
@@ -407,7 +421,11 @@ std::vector<ControlRecord> sign_as_confirmed(std::span<const ControlRecord> held
   std::vector<ControlRecord> all(held.begin(), held.end());
   all.insert(all.end(), meant.begin(), meant.end());
   SignedRights table = SignedRights::together(all).value();
-  date_statements(table, signed_dates(table));
+  Dates dates = signed_dates(table);
+  for (const auto& [statement, stated_at] : dates_of(SignedRights::together(meant).value())) {
+    if (stated_at == table.version) dates.erase(statement);
+  }
+  date_statements(table, dates);
   // `meant` has them too, and the list is bounded.
   std::erase_if(table.removals, [&](const Removal& removal) {
     return removal.version == trial && removal != Removal::of_anything(trial);

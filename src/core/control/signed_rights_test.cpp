@@ -267,6 +267,16 @@ TEST_F(CrossedNames, AWiderGrantHoldsForAllButWhatAWithdrawalDenies) {
   }
 }
 
+TEST_F(CrossedNames, ARightThatAPlanGivesAgainDoesNotFallWithTheOneThatItWithdrew) {
+  const Records by_hand = commanded(first, 1h, {.granted = {{"cup", {"rome"}}}});
+  const Records without = edited(planning(granting("rome")), kTestDate + 3h, withdrawing("rome"));
+  const Records again = edited(without, kTestDate + 4h, granting("rome"));
+  const Rights::Named other{.granted = {{"clips", {"lima"}}}};
+  EXPECT_EQ(holders_of("cup", {commanded(all_of({by_hand, again}), 5h, other),
+                               commanded(all_of({by_hand, without}), 6h, other)}),
+            "lima paris rome ");
+}
+
 TEST_F(CrossedNames, AnEdgeThatJoinsASiteRegainsNothing) {
   const Records joined = planning([](Rights& plan) { plan.sites[1].nodes.emplace_back("paris"); });
   EXPECT_EQ(holders_of("cup", {withdrawal, joined}), "lima ");
