@@ -1,4 +1,4 @@
-# watch-open-groups (open for intra refresh)
+# watch-open-groups
 
 **Found** by an independent check of the clients. With open groups the page stayed black for 21 s and more; with intra refresh, for good.
 
@@ -14,4 +14,8 @@ catches up at up to eight times the speed.
 **Test.** `viewers.Codecs` plays such a feed, but the old page also gets through its first half by luck. `cases/watch-open-groups.py` passed 3 runs of 3.
 
 **Left.** The start is still a matter of chance: 5 to 9 s in five runs with groups of 1 s, and as long after a gap. Removing those commands would mean rewriting slice headers
-in the page, and was not tried. Intra refresh still shows nothing: hls.js finds no keyframe in it, and no fix has been tried. `cases/watch-open-groups.py refresh` shows that.
+in the page, and was not tried. Intra refresh showed nothing at first, as `cases/watch-open-groups.py refresh` found.
+
+**Intra refresh.** hls.js finds no keyframe in it, and drops everything. To turn that check off was not enough: nothing was buffered, as Chromium starts only at a recovery point whose count of pictures is zero.
+The page now also sets that count to zero, when the playlist's newest segment opens with no independent part. It starts at a segment's first part, and catches up by speed.
+The picture is incomplete for one refresh period after each start. Only H.264 in Chromium was tried, and pictures were counted, not compared. The case shows it, and `viewers.RecoveryPoints` holds the rewriting.

@@ -10,11 +10,13 @@
 //
 // In open groups, the pictures after a keyframe may name some from before it. Chromium's decoder then
 // fails if it starts there, which each seek makes it do. So after such a failure the player tries
-// other keyframes, and catches up by speed alone.
+// other keyframes, and catches up by speed alone. It also does that with intra refresh, where each seek
+// would have the picture build up anew.
 //
 // Times in the media are in seconds, and dates and timers in ms.
 
 import { FeedClock } from "./feed-clock.js";
+import { markRecoveryPoints } from "./intra-refresh.js";
 
 /** @typedef {import("hls.js").default} Hls */
 
@@ -111,6 +113,8 @@ export class InStep {
   #hasFailed = false;
   /** How often the pictures' decoder has failed. */
   #failures = 0;
+  /** The newest segment opens with no keyframe. */
+  #refreshes = false;
   /** @type {number[]} */
   #lates = [];
   #soughtAt = -Infinity;
@@ -165,6 +169,7 @@ export class InStep {
       fragLoadPolicy: insistent(1500),
     }));
     const { Events } = this.#Hls;
+    this.#allowForRefresh(hls);
     if (!this.#hasSound) leaveOutSound(hls, Events);
     // Parts that are already there are loaded in a row, and only the last of them is reported parsed.
     let opensSegment = false;
@@ -176,6 +181,27 @@ export class InStep {
     });
     hls.loadSource(this.#url.href);
     hls.attachMedia(this.#video);
+  }
+
+  #allowForRefresh(/** @type {Hls} */ hls) {
+    const { Events } = this.#Hls;
+    let isH264 = false;
+    hls.on(Events.LEVEL_LOADED, (_, { details }) => {
+      const opening = details.partList?.findLast((part) => part.index === 0 && !part.gap);
+      if (opening) this.#refreshes = !opening.independent;
+      hls.config.forceKeyFrameOnDiscontinuity = !this.#refreshes;
+    });
+    // A listener would come after the one that appends.
+    const trigger = hls.trigger.bind(hls);
+    hls.trigger = (event, /** @type {any} */ data) => {
+      if (event === Events.BUFFER_CODECS && data.video) isH264 = data.video.codec?.startsWith("avc");
+      if (event === Events.BUFFER_APPENDING && data.type === "video" && isH264 && this.#refreshes) markRecoveryPoints(data.data);
+      return trigger(event, data);
+    };
+  }
+
+  get #avoidsSeeks() {
+    return this.#failures > 0 || this.#refreshes;
   }
 
   #putOffReopening() {
@@ -252,7 +278,7 @@ export class InStep {
     const stretch = this.#stretchFrom(wanted);
     if (!stretch) return this.#skipAhead(wanted);
     const isElsewhere = time < stretch.start - 0.01 || time > stretch.end;
-    const isLate = this.#failures === 0 && this.late > (now > this.#soughtAt + SEEK_EVERY_MS ? SEEK_WHEN_LATE : 1);
+    const isLate = !this.#avoidsSeeks && this.late > (now > this.#soughtAt + SEEK_EVERY_MS ? SEEK_WHEN_LATE : 1);
     if (isElsewhere || isLate || this.late < -1) {
       this.#seek(Math.max(stretch.start, wanted));
       this.#soughtAt = now;
@@ -278,8 +304,8 @@ export class InStep {
     const parts = this.hls?.latestLevelDetails?.partList ?? [];
     const ahead = parts.filter((part) => part.start > loadedUntil + 0.1);
     const canLoadOn = time > 0 && ahead.length < parts.length && !parts.some((part) => part.gap && part.end > loadedUntil);
-    if (this.#failures > 0 && canLoadOn) return;
-    const keyframes = ahead.filter((part) => part.independent && !part.gap);
+    if (this.#avoidsSeeks && canLoadOn) return;
+    const keyframes = ahead.filter((part) => (this.#refreshes ? part.index === 0 : part.independent) && !part.gap);
     const next = keyframes.findLast((part) => part.start <= wanted) ?? keyframes.at(0);
     const target = next && next.start + 0.05;
     if (target === undefined || Math.abs(target - time) < 0.01) return;
@@ -302,7 +328,7 @@ export class InStep {
     const mean = this.#lates.reduce((sum, one) => sum + one) / this.#lates.length;
     const isInStep = Math.abs(mean) < (video.playbackRate === 1 ? LOOSE : TIGHT);
     const change = Math.min(MOST_SPEED_CHANGE, Math.ceil((100 * Math.abs(mean)) / CATCH_UP_IN) / 100);
-    const rushes = this.#failures > 0 && this.late > SEEK_WHEN_LATE;
+    const rushes = this.#avoidsSeeks && this.late > SEEK_WHEN_LATE;
     const speed = rushes ? Math.min(MOST_SPEED, Math.ceil(1 + this.late / CATCH_UP_IN)) : isInStep ? 1 : 1 + Math.sign(mean) * change;
     if (speed !== video.playbackRate) video.playbackRate = speed;
   }

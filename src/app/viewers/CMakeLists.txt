@@ -16,5 +16,7 @@ target_sources(lockstep_viewers PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/watch_files.
 if(BUILD_TESTING AND NOT CMAKE_BUILD_TYPE MATCHES Sanitized)
   add_test(NAME viewers.Screens COMMAND ${PROJECT_SOURCE_DIR}/web/test/run screens ${CMAKE_BINARY_DIR})
   add_test(NAME viewers.Codecs COMMAND ${PROJECT_SOURCE_DIR}/web/test/run codecs ${CMAKE_BINARY_DIR})
+  add_test(NAME viewers.RecoveryPoints COMMAND ${PROJECT_SOURCE_DIR}/web/test/run recovery-points ${CMAKE_BINARY_DIR})
+  set_tests_properties(viewers.RecoveryPoints PROPERTIES SKIP_RETURN_CODE 77)
   set_tests_properties(viewers.Screens viewers.Codecs PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 4 COST 100)
 endif()
