@@ -19,3 +19,7 @@ that delay can put off, so it now judges every playlist until the feed ends.
 
 An independent check found the changed script stricter on the count and weaker on time: the old one wanted a playlist after 9 s, and the first now comes after 7.4 to 12.3 s.
 The argument `quick` keeps that limit, as an expected failure.
+
+In one traced run the edge played after 2.2 s, and had a playlist for blocking reloads after 4.9 s and the plain one after 10 s. So most of the wait is the one that
+[twin-restart-skips-segments](twin-restart-skips-segments.md) brought in, for three target durations. To drop it would make players skip again behind a proxy that does not ask for whole playlists.
+It is needless only if no other edge has a past, and no frame tells an edge that. This is still open.

@@ -32,7 +32,9 @@ FeedService::FeedService(std::shared_ptr<const ServedFeed> served)
 
 void FeedService::handle_request(HttpConnection& connection, const HttpRequest& request,
                                  const ViewerTarget& target, Sharing sharing, UtcTime until) {
+  const bool refuses_gaps = request.header("lockstep-gaps") == "refuse";
   if (target.file == "live.ts") {
+    if (refuses_gaps && served_->is_cut_off) return connection.reply(refusals().no_feed);
     if (known_.catalog->playlist.has_ended) return connection.reply(refusals().not_found);
     return streams_.add(connection, target.token, until, served_->streams);
   }
@@ -40,7 +42,7 @@ void FeedService::handle_request(HttpConnection& connection, const HttpRequest& 
   if (!wanted.media) {
     if (target.file != "live.m3u8") return connection.reply(refusals().not_found);
     wanted.gzip = accepts_gzip(request);
-    wanted.refuses_gaps = request.header("lockstep-gaps") == "refuse";
+    wanted.refuses_gaps = refuses_gaps;
     if (!read_number(request, "_HLS_msn", wanted.segment) ||
         !read_number(request, "_HLS_part", wanted.part) || (wanted.part && !wanted.segment)) {
       return connection.reply(refusals().bad_reload);

@@ -269,6 +269,15 @@ TEST_F(ViewerServerTest, APlaylistThatStandsStillIsRefusedOnlyIfOtherEdgesMayBeP
   EXPECT_EQ(status_of(kPath + "live.m3u8"), 200);
 }
 
+TEST_F(ViewerServerTest, AnEdgeThatIsCutOffLeavesAProxysNewStreamToAnother) {
+  const std::string as_proxy = "Lockstep-Gaps: refuse\r\n";
+  feed->note_stall(Cause::kCutOff);
+  EXPECT_EQ(status_of(kPath + "live.ts", as_proxy), 503);
+  EXPECT_EQ(status_of(kPath + "live.ts"), 200);
+  feed->note_stall(Cause::kNoInput);
+  EXPECT_EQ(status_of(kPath + "live.ts", as_proxy), 200);
+}
+
 TEST_F(ViewerServerTest, OnlyAnEdgeThatIsNotCutOffSaysThatTheFeedHasEnded) {
   const std::string as_proxy = "Lockstep-Gaps: refuse\r\n";
   start_feed();
