@@ -251,6 +251,52 @@ Weight weight_of(UtcTime version, const SignedRights& all) {
   return std::ranges::binary_search(all.commanded, version) ? Weight::kCommanded : Weight::kPlanned;
 }
 
+/// The statements that no table has taken out. `held` is by table, and `merged` has their lists.
+Dates surviving(std::span<const SignedRights> tables, std::span<const Dates> held,
+                const SignedRights& merged) {
+  const auto is_overruled = [&](const SignedRights& holder, const Statement& statement,
+                                UtcTime stated_at, const SignedRights& remover) {
+    const Weight weight = weight_of(stated_at, merged);
+    return std::ranges::any_of(remover.removals, [&](const Removal& removal) {
+      if (holder.is_or_covers(removal.version)) return false;
+      if (weight == Weight::kFailed)
+        return removal.is_undone_by(statement, holder.rights, remover.rights);
+      return removal.names(statement, holder.rights) &&
+             (weight == Weight::kPlanned || weight_of(removal.version, merged) != Weight::kFailed);
+    });
+  };
+  const auto was_taken_out = [&](const SignedRights& holder, const Statement& statement,
+                                 UtcTime stated_at) {
+    return std::ranges::any_of(std::views::iota(size_t{0}, tables.size()), [&](size_t index) {
+      const SignedRights& other = tables[index];
+      return !held[index].contains(statement) &&
+             (other.is_or_covers(stated_at) || is_overruled(holder, statement, stated_at, other));
+    });
+  };
+  // A right that was withdrawn and given again stands only since then, whoever has missed both.
+  const auto strength = [&](const Statement& statement, size_t index) {
+    const UtcTime at = held[index].at(statement);
+    const bool stands = std::ranges::none_of(tables, [&](const SignedRights& other) {
+      return is_overruled(tables[index], statement, at, other);
+    });
+    return std::tuple(stands, weight_of(at, merged), at);
+  };
+  std::map<Statement, size_t> holders;
+  for (size_t index = 0; index < tables.size(); ++index) {
+    for (const auto& [statement, stated_at] : held[index]) {
+      if (was_taken_out(tables[index], statement, stated_at)) continue;
+      size_t& best = holders.try_emplace(statement, index).first->second;
+      if (held[best].at(statement) != stated_at &&
+          strength(statement, index) > strength(statement, best)) {
+        best = index;
+      }
+    }
+  }
+  Dates kept;
+  for (const auto& [statement, index] : holders) kept[statement] = held[index].at(statement);
+  return kept;
+}
+
 /// Cuts out of the grants in `kept` what a crossing withdrawal denies. `held` is by table, and
 /// `merged` has all else.
 Dates without_denied(Dates kept, std::span<const SignedRights> tables, std::span<const Dates> held,
@@ -305,46 +351,7 @@ SignedRights merge(std::span<const SignedRights> tables) {
 
   std::vector<Dates> held;
   std::ranges::transform(tables, std::back_inserter(held), dates_of);
-  const auto is_overruled = [&](const SignedRights& holder, const Statement& statement,
-                                UtcTime stated_at, const SignedRights& remover) {
-    const Weight weight = weight_of(stated_at, merged);
-    return std::ranges::any_of(remover.removals, [&](const Removal& removal) {
-      if (holder.is_or_covers(removal.version)) return false;
-      if (weight == Weight::kFailed)
-        return removal.is_undone_by(statement, holder.rights, remover.rights);
-      return removal.names(statement, holder.rights) &&
-             (weight == Weight::kPlanned || weight_of(removal.version, merged) != Weight::kFailed);
-    });
-  };
-  const auto was_taken_out = [&](const SignedRights& holder, const Statement& statement,
-                                 UtcTime stated_at) {
-    return std::ranges::any_of(std::views::iota(size_t{0}, tables.size()), [&](size_t index) {
-      const SignedRights& other = tables[index];
-      return !held[index].contains(statement) &&
-             (other.is_or_covers(stated_at) || is_overruled(holder, statement, stated_at, other));
-    });
-  };
-  // A right that was withdrawn and given again stands only since then, whoever has missed both.
-  const auto strength = [&](const Statement& statement, size_t index) {
-    const UtcTime at = held[index].at(statement);
-    const bool stands = std::ranges::none_of(tables, [&](const SignedRights& other) {
-      return is_overruled(tables[index], statement, at, other);
-    });
-    return std::tuple(stands, weight_of(at, merged), at);
-  };
-  std::map<Statement, size_t> holders;
-  for (size_t index = 0; index < tables.size(); ++index) {
-    for (const auto& [statement, stated_at] : held[index]) {
-      if (was_taken_out(tables[index], statement, stated_at)) continue;
-      size_t& best = holders.try_emplace(statement, index).first->second;
-      if (held[best].at(statement) != stated_at &&
-          strength(statement, index) > strength(statement, best)) {
-        best = index;
-      }
-    }
-  }
-  Dates kept;
-  for (const auto& [statement, index] : holders) kept[statement] = held[index].at(statement);
+  Dates kept = surviving(tables, held, merged);
   const auto add_all = [&](bool grants) {
     for (const Statement& statement : std::views::keys(kept)) {
       if ((statement.kind == Statement::Kind::kGrant) == grants) add(merged.rights, statement);
