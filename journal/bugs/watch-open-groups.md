@@ -17,5 +17,6 @@ catches up at up to eight times the speed.
 in the page, and was not tried. Intra refresh showed nothing at first, as `cases/watch-open-groups.py refresh` found.
 
 **Intra refresh.** hls.js finds no keyframe in it, and drops everything. To turn that check off was not enough: nothing was buffered, as Chromium starts only at a recovery point whose count of pictures is zero.
-The page now also sets that count to zero, when the playlist's newest segment opens with no independent part. It starts at a segment's first part, and catches up by speed.
+The page now also sets that count to zero, when the playlist's newest segment opens with no independent part. It tells hls.js that each segment's first part is independent, and catches up by speed.
+Without that word to hls.js, one start in two took 7 s.
 The picture is incomplete for one refresh period after each start. Only H.264 in Chromium was tried, and pictures were counted, not compared. The case shows it, and `viewers.RecoveryPoints` holds the rewriting.

@@ -186,14 +186,16 @@ export class InStep {
   #allowForRefresh(/** @type {Hls} */ hls) {
     const { Events } = this.#Hls;
     let isH264 = false;
-    hls.on(Events.LEVEL_LOADED, (_, { details }) => {
-      const opening = details.partList?.findLast((part) => part.index === 0 && !part.gap);
-      if (opening) this.#refreshes = !opening.independent;
+    const study = (/** @type {import("hls.js").LevelDetails} */ details) => {
+      const openings = details.partList?.filter((part) => part.index === 0 && !part.gap) ?? [];
+      if (openings.length > 0) this.#refreshes = !openings.at(-1)?.independent;
       hls.config.forceKeyFrameOnDiscontinuity = !this.#refreshes;
-    });
-    // A listener would come after the one that appends.
+      if (this.#refreshes) for (const part of openings) Object.assign(part, { independent: true });
+    };
+    // A listener would come after those that load and append.
     const trigger = hls.trigger.bind(hls);
     hls.trigger = (event, /** @type {any} */ data) => {
+      if (event === Events.LEVEL_LOADED) study(data.details);
       if (event === Events.BUFFER_CODECS && data.video) isH264 = data.video.codec?.startsWith("avc");
       if (event === Events.BUFFER_APPENDING && data.type === "video" && isH264 && this.#refreshes) markRecoveryPoints(data.data);
       return trigger(event, data);
@@ -305,7 +307,7 @@ export class InStep {
     const ahead = parts.filter((part) => part.start > loadedUntil + 0.1);
     const canLoadOn = time > 0 && ahead.length < parts.length && !parts.some((part) => part.gap && part.end > loadedUntil);
     if (this.#avoidsSeeks && canLoadOn) return;
-    const keyframes = ahead.filter((part) => (this.#refreshes ? part.index === 0 : part.independent) && !part.gap);
+    const keyframes = ahead.filter((part) => part.independent && !part.gap);
     const next = keyframes.findLast((part) => part.start <= wanted) ?? keyframes.at(0);
     const target = next && next.start + 0.05;
     if (target === undefined || Math.abs(target - time) < 0.01) return;
