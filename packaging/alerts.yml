@@ -10,7 +10,8 @@ groups:
         expr: >-
           max by (feed) (
             lockstep_state{state="off_air", feed!=""} == 1
-            or (lockstep_info and on (instance) lockstep_state{state="off_air", feed=""} == 1))
+            or (lockstep_info and on (instance) lockstep_state{state="off_air", feed=""} == 1)
+            or lockstep_delivery_between_matches == 1)
 
       # A dead source says nothing, so its feeds are those that it had when it last spoke.
       - record: instance_feed:lockstep:last_known
@@ -98,6 +99,7 @@ groups:
           unless on (feed, site) max by (feed, site) (lockstep_site_up{host_of=""}) == 0
           unless on (feed, site) lockstep_site_stalled{host_of=""} == 1
           unless on (feed) max by (feed) (lockstep_delivery_on_air) == 0
+          unless on (feed) feed:lockstep:off_air
         for: 10s
         labels: {severity: critical}
         annotations:

@@ -95,6 +95,25 @@ tests:
           - {labels: '{alertname="LockstepScrapeFailing",instance="b"}', value: 1}
           - {labels: '{alertname="LockstepNoInput",feed="third"}', value: 1}
 
+  - name: a slate between two matches raises nothing until the next one begins
+    interval: 1m
+    input_series:
+      - series: 'lockstep_delivery_between_matches{instance="a",feed="final"}'
+        values: 1x4 0x4
+      - series: 'lockstep_delivery_on_air{instance="a",feed="final"}'
+        values: 1x9
+      - series: 'lockstep_delivery_hosts_delivering{instance="a",feed="final",site="oslo"}'
+        values: 0x9
+      - series: 'lockstep_site_troubles{instance="a",feed="final",site="main"}'
+        values: 1x4 0x4
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="LockstepSiteDark",site="oslo"}', value: 1}]
+
   - name: a site loses one host, and then the other
     interval: 1m
     input_series:

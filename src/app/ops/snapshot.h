@@ -39,6 +39,8 @@ struct Snapshot {
   std::vector<Figure> figures;
   /// The feeds of the whole set that the plan has on air now.
   std::set<std::string> feeds_due;
+  /// The plan has this feed off air now, whether or not its encoder sends something.
+  bool is_between_matches = false;
   ClusterSnapshot cluster;
   std::shared_ptr<const Charts> charts;
 

@@ -102,8 +102,8 @@ void find_input_troubles(LocalTime now, const NodeParts& parts, std::vector<std:
   if (!input.receiving && !parts.context.leading) found.emplace_back("no input at this source");
   if (input.receiving && parts.context.leading && parts.context.policy.off_air) {
     found.emplace_back(
-        "off-air is in force while the feed plays, so a failure of its input would raise no "
-        "alarm: run `lockstep on-air`");
+        "off-air is in force, by a command or the plan, while the feed plays, so a failure may "
+        "raise no alarm: if it is wanted, run `lockstep on-air`");
   }
   if (input.lacks_pictures()) found.emplace_back("no pictures in this source's input");
   for (const LegStatus& leg : input.legs) {
