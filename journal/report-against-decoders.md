@@ -15,6 +15,7 @@ site was restarted.
 
 Of 330 fresh seeds after those fixes, two failed. Seed 560 is `late-numbers-counted-again`. In seed 441 the wall has 1.8 s less unrecorded time than the report, for a site that is down when its right
 ends; that is not traced. Of 150 more, seed 821 failed, and is not traced either: one twin is cut off across a break, and its site is charged 107 frames though its decoders lack none.
+Both have since been traced: `wall-forgets-a-dead-leaders-time` and `twin-cut-off-across-a-break`.
 
 ## The faults of the log and the wall at `f0c82e3` that had no script
 

@@ -1,6 +1,6 @@
-# After a source dies in a match, the break is charged to sites that had no right in it (open)
+# After a source dies in a match, the break is charged to sites that had no right in it
 
-**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/dead-source-owes-time-without-right.py` shows it, as an expected failure.
+**Found** by an independent check, whose report follows. `cases/dead-source-owes-time-without-right.py` shows it.
 
 **Promise.** NEW-24 (`unrecorded_seconds` is time that the site was owed; nothing before its right began); NEW-27 (the wall gives the report's counts); between matches a feed is off air.
 
@@ -11,3 +11,12 @@ for oslo. The wall has 0. With the source killed in the break: 0. It lasts as lo
 and nobody wrote the `excluded` claim at the right's end. For a site with the right to the feed the manual allows this ("has died on air").
 
 **How often.** Every run. Minor.
+
+**Fix.** The source that is back records when the right ended ([match-without-source-is-not-owed](match-without-source-is-not-owed.md)). It also records as `off_air` each break of the plan that
+began in its absence, so a site with the right to the whole feed is not charged the night either. The last break is left out if the operator has put the feed on air.
+
+**Weighed and left.** To subtract `rested` would have hidden the end of the match in which the source died, as older records have no `due` entry for it.
+
+**Test.** `OwnEntriesTest.ASourceThatTakesTheLeadSaysWhichBreaksBeganWithoutOne`.
+
+**Cost.** None in frames. Records that were written before keep their figures.

@@ -1,6 +1,6 @@
-# A match lost to a frozen source is counted twice in `frames_missed` (open)
+# A match lost to a frozen source is counted twice in `frames_missed`
 
-**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/frozen-source-counts-loss-twice.py` shows it, as an expected failure.
+**Found** by an independent check, whose report follows. `cases/frozen-source-counts-loss-twice.py` shows it.
 
 **Promise.** docs/operations.md: `frames_missed` is the frames that no host played, and nothing is counted twice.
 
@@ -12,3 +12,10 @@ after the last played frame, in the break (seen in the record). By reading, that
 and not the new `blind_again`. `Accountant::parts_of` (account.cpp) then adds all stalls after that gap's end as further gaps.
 
 **How often.** Every run.
+
+**Fix.** The reading was right. Numbers that cover the times in which the feed was due back are now dated in those times, each taking as many as it holds, and the last one the rest.
+With frames after the thaw the count had been right, but the gap was dated just before them, and so outside the match if the freeze lasted long. That is mended too.
+
+**Test.** `OwnEntriesTest.NumbersThatComeAfterMissedMatchesAreDatedInThoseMatches`.
+
+**Cost.** None in frames.

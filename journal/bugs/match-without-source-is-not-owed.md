@@ -1,6 +1,6 @@
-# A match that passes with no source is in no column for a site that has the right to it (d575c91 is incomplete) (open)
+# A match that passes with no source is in no column for a site that has the right to it (d575c91 is incomplete)
 
-**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/match-without-source-is-not-owed.py` shows it, as an expected failure.
+**Found** by an independent check, whose report follows. `cases/match-without-source-is-not-owed.py` shows it.
 
 **Promise.** docs/operations.md: "The feed is owed ... all through a `--match`"; NEW-24; NEW-27 (the wall gives the report's counts).
 
@@ -13,3 +13,11 @@ After a restart the wall has 15 s unrecorded for it. rome, with the right to the
 So the `due` entry is written, and the site is excused from all of it.
 
 **How often.** Every run, stopped or frozen (argument `frozen`).
+
+**Fix.** A source that takes the lead, or thaws, puts on record every turn that the table of rights has for each edge since a leader was last heard. Such a claim runs from the turn
+until it was made, which tells the report that its date is exact, so that the rest of the absence is not doubted. This replaces the search for a single turn in a freeze.
+
+**Tests.** `TelemetryTest.RightsThatCameAndWentWhileTheSourceWasFrozenAreOnRecord`, `AsRunTest.ASiteIsOwedJustWhatTheTableGaveItWhileTheSourceWasDown`.
+
+**Cost.** None in frames, and no new field. The source goes by the table that it holds when it is back, and for at most 14 days. A right to a match begins 5 s before it, so a site that
+gets none of it has the first 5 s as `joining_seconds`.

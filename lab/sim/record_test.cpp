@@ -121,7 +121,7 @@ TEST(Record, EqualsTheDecodersCountsOrShowsTheDifferenceAsUnrecorded) {
 }
 
 TEST(Record, IsTrueInTheWorldsWhereItOnceWasNot) {
-  constexpr std::array kSeeds{28, 43, 66, 160, 237};
+  constexpr std::array kSeeds{28, 43, 66, 160, 237, 441, 821};
   for (const int seed : std::span(kSeeds).first(seeds_to_run(kSeeds.size()))) expect_true(seed);
 }
 

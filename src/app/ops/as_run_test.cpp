@@ -946,6 +946,26 @@ TEST_F(AsRunTest, ARightThatBeganWhileNoSourceRanExcusesNoneOfTheMatch) {
   EXPECT_EQ(as_run.sites(now_).at(0).account.unrecorded, 18s);
 }
 
+TEST_F(AsRunTest, ASiteIsOwedJustWhatTheTableGaveItWhileTheSourceWasDown) {
+  std::vector entries{claim(kExcludedEntry, 0s, "lima"), entry("main", kOnAirEntry, 0s, 10s),
+                      claim(kOwedEntry, 30s, "lima", "lima"), claim(kExcludedEntry, 62s, "lima")};
+  entries[1].entry.untold = kEntryPeriod;
+  entries[2].entry.to = entries[3].entry.to = kStart + 90s;
+  write("one", entries);
+  const Account account = total(0s, 1h);
+  EXPECT_EQ(account.joining, 10s);
+  EXPECT_EQ(account.unrecorded, 20s);
+}
+
+TEST_F(AsRunTest, AFrameThatATwinPlayedIsNotMissedHoweverItsGapIsDated) {
+  std::vector entries{entry("a", kGapEntry, 0s, 4s), entry("b", kPlayedEntry, 0s, 1s),
+                      entry("b", kPlayedEntry, 2s, 4s), entry("b", kGapEntry, 1s, 2s)};
+  for (NodeEntry& named : entries) named.site = "lima";
+  entries[0].entry.shift(15s);
+  write("one", entries);
+  EXPECT_EQ(total(0s, 1h).frames_missed, 50U);
+}
+
 TEST_F(AsRunTest, ASourceBackWithAnOldDiskSaysWhatItDoesNotKnow) {
   std::vector entries{entry("main", kOnAirEntry, 0s, 10s), entry("lima", kPlayedEntry, 0s, 10s),
                       entry("main", kOnAirEntry, 40s, 50s), entry("lima", kPlayedEntry, 40s, 50s)};

@@ -190,7 +190,10 @@ std::vector<Span> time_to_join(const std::vector<UtcTime>& starts, const Coverag
 }  // namespace
 
 void FeedRecord::add_from_source(const Entry& entry, const Span& within) {
-  if (entry.says_who_is_owed()) claims[entry.subject].push_back(entry);
+  if (entry.says_who_is_owed()) {
+    claims[entry.subject].push_back(entry);
+    note_leader(entry);
+  }
   const bool tells_air =
       entry.kind == kOnAirEntry || entry.kind == kNoInputEntry || entry.kind == kOffAirEntry;
   if (tells_air && entry.to <= within.from && (!before || entry.to > before->span.to))
@@ -201,6 +204,10 @@ void FeedRecord::add_from_source(const Entry& entry, const Span& within) {
   if (entry.kind == kOffAirEntry) add_piece(off_air, spell_of(entry, within));
   if (entry.kind == kDueEntry) add_piece(expected, spell_of(entry, within));
   if (entry.kind == kRestedEntry) add_piece(rested, spell_of(entry, within));
+}
+
+void FeedRecord::note_leader(const Entry& claim) {
+  if (!claim.is_repeated) add_piece(led, {{claim.to, claim.to}, claim.dating});
 }
 
 void FeedRecord::add_from_edge(const Entry& entry, const Span& within) {
@@ -215,16 +222,10 @@ void FeedRecord::expect_where_untold(const Span& within) {
   const auto in_feed_time = [](UtcTime date, const Dating& dating) { return date - dating.offset; };
   // By timeline: the times of which a source tells. One that takes the lead names the edges.
   std::map<std::uint32_t, std::vector<Span>> told;
-  for (const auto* spells : {&on_air, &no_input, &off_air}) {
+  for (const auto* spells : {&on_air, &no_input, &off_air, &led}) {
     for (const Spell& spell : *spells) {
       told[spell.dating.timeline].push_back(
           {in_feed_time(spell.span.from, spell.dating), in_feed_time(spell.span.to, spell.dating)});
-    }
-  }
-  for (const auto& [name, its_claims] : claims) {
-    for (const Entry& claim : its_claims) {
-      const UtcTime at = in_feed_time(claim.from, claim.dating);
-      if (!claim.is_repeated) told[claim.dating.timeline].push_back({at, at});
     }
   }
   for (auto& [timeline, spans] : told) spans = joined(std::move(spans), 0s);
@@ -530,15 +531,24 @@ std::map<UtcTime, bool> Accountant::changes_for(const std::string& name,
     is_planned = claim->is_planned;
     const bool is_owed = claim->kind != kExcludedEntry && claim->kind != kRollCallEntry &&
                          (claim->message.empty() || !is_other || !is_other(claim->message));
+    if (!changes.empty() && changes.rbegin()->second == is_owed) continue;
     if (is_owed) {
       changes[changes.empty() && claim->is_repeated ? kAllTime.from : at] = true;
-    } else if (changes.empty() || changes.rbegin()->second) {
+    } else {
       // The feed stops a moment before the source notes it, and what is lost is a latency older.
       const UtcTime from = at - std::max(kUsualLatency, claim->untold) - kNotedWithin;
       changes[changes.empty() ? from : std::max(from, changes.rbegin()->first)] = false;
     }
   }
   return changes;
+}
+
+bool Accountant::is_dated_by_table(const std::string& name, UtcTime change) const {
+  const auto claims = feed_.claims.find(name);
+  return claims != feed_.claims.end() &&
+         std::ranges::any_of(claims->second, [&](const Entry& claim) {
+           return claim.to > claim.from && steady(claim).from == change;
+         });
 }
 
 Accountant::Excuses Accountant::excuses_of(const std::string& name, const HostRecord& host,
@@ -568,8 +578,10 @@ Accountant::Excuses Accountant::excuses_of(const std::string& name, const HostRe
   }
   if (excused_from) excuses.spans.push_back({*excused_from, kAllTime.to});
   std::vector<Span> doubted = shared_with(untold_by_sources_, {{kAllTime.from, first_claim}});
-  // A source that is back cannot say when, in its absence, a right began.
+  // Unless the table dates it, a source that is back cannot say when, in its absence, a right
+  // began.
   for (const UtcTime from : excuses.owed_from) {
+    if (is_dated_by_table(name, from)) continue;
     const auto absence =
         std::ranges::upper_bound(untold_by_sources_, from - kUnseenPause, {}, &Span::to);
     if (absence != untold_by_sources_.end() && absence->from < from) doubted.push_back(*absence);

@@ -75,6 +75,8 @@ struct FeedRecord {
 
   /// Takes what lies `within` of a source's entry.
   void add_from_source(const Entry& entry, const Span& within);
+  /// Takes of a claim only that a source led when it was made.
+  void note_leader(const Entry& claim);
   /// An edge's entry shows what was on air too, but only to those who trust that edge.
   void add_from_edge(const Entry& entry, const Span& within);
 
@@ -92,6 +94,8 @@ struct FeedRecord {
   std::vector<Spell> no_input;
   std::vector<Spell> off_air;
   std::vector<Spell> rested;
+  /// The moments at which a leader made new claims, as it does on taking the lead.
+  std::vector<Spell> led;
   /// For each edge, the entries that say from when it was owed the feed, or was not. Roll calls
   /// have no name.
   std::map<std::string, std::vector<Entry>> claims;
@@ -185,6 +189,7 @@ class Accountant {
   /// From which moments a host was owed the feed here, and from which it was not.
   [[nodiscard]] std::map<UtcTime, bool> changes_for(const std::string& name,
                                                     const IsOther& is_other) const;
+  [[nodiscard]] bool is_dated_by_table(const std::string& name, UtcTime change) const;
   [[nodiscard]] Excuses excuses_of(const std::string& name, const HostRecord& host,
                                    const IsOther& is_other) const;
   /// Adds to `stalls` the boots' stalls, as gaps of no frames.

@@ -1,5 +1,7 @@
 #include "core/telemetry/air_log.h"
 
+#include "core/telemetry/spans.h"
+
 namespace lockstep {
 namespace {
 
@@ -20,6 +22,16 @@ bool has_jumped(const Dating& from, const Dating& to) {
   return from.timeline != to.timeline || std::chrono::abs(from.step_to(to)) > kDateJump;
 }
 
+std::vector<Span> matches_of(const Rights* plan, const std::string& feed) {
+  std::vector<Span> spans;
+  if (plan == nullptr) return spans;
+  for (const Rights::Match& match : plan->matches) {
+    if (std::ranges::count(match.feeds, feed) > 0)
+      spans.push_back({match.period.from, match.period.until});
+  }
+  return spans;
+}
+
 }  // namespace
 
 // Only the running nodes know when the last leader fell silent. This source's disk may be older.
@@ -28,8 +40,8 @@ void AirLog::note_rest(const NodeStatus& status, bool is_off_air, std::vector<En
   if (!status.leads || !status.date) return;
   const auto until = std::exchange(led_until_, {});
   if (!until || until->second != status.timeline) return;
-  tell_unled(UtcTime{until->first.time_since_epoch() + status.date_offset}, status, is_off_air,
-             finished);
+  unled_since_ = UtcTime{until->first.time_since_epoch() + status.date_offset};
+  tell_unled(*unled_since_, status, is_off_air, finished);
 }
 
 UtcTime AirLog::tell_unled(UtcTime from, const NodeStatus& status, bool is_off_air,
@@ -41,15 +53,16 @@ UtcTime AirLog::tell_unled(UtcTime from, const NodeStatus& status, bool is_off_a
                         .to = to,
                         .dating = dating_of(status)});
   };
+  const std::vector<Span> matches = matches_of(plan_.get(), status.feed);
   UtcTime first_due = *status.date;
-  for (const Rights::Match& match :
-       plan_ ? std::span(plan_->matches) : std::span<const Rights::Match>{}) {
-    const auto& [begins, ends] = match.period;
-    if (begins <= from || begins >= *status.date ||
-        std::ranges::count(match.feeds, status.feed) == 0)
-      continue;
+  for (const auto& [begins, ends] : matches) {
+    if (begins <= from || begins >= *status.date) continue;
     tell(kDueEntry, begins, std::min(ends, *status.date));
     first_due = std::min(first_due, begins);
+  }
+  // The operator may have overruled the plan in the break that had begun, or that still lasts.
+  for (const auto& [begins, ends] : uncovered(Span{from, *status.date}, joined(matches, 0s))) {
+    if (begins > from && (ends < *status.date || is_off_air)) tell(kOffAirEntry, begins, ends);
   }
   if (!is_off_air && first_due == *status.date) return from;
   tell(kRestedEntry, from, *status.date);

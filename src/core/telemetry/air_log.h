@@ -23,6 +23,7 @@ class AirLog {
   void set_plan(std::shared_ptr<const Rights> plan) { plan_ = std::move(plan); }
   void tick(LocalTime now, const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
   void close(std::vector<Entry>& finished);
+  std::optional<UtcTime> take_unled_since() { return std::exchange(unled_since_, {}); }
   [[nodiscard]] const std::optional<Entry>& growing() const { return open_; }
 
  private:
@@ -42,6 +43,7 @@ class AirLog {
   std::optional<Tick> last_tick_;
   /// As this source last knew it before it came to lead.
   decltype(NodeStatus::led_until) led_until_;
+  std::optional<UtcTime> unled_since_;
   /// The last tick that found new frames.
   UtcTime frames_at_{};
   std::optional<Entry> open_;

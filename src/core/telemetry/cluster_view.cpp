@@ -75,6 +75,28 @@ bool takes_part(const Rights::Host& host, const std::string& feed) {
 
 }  // namespace
 
+// A right begins only where a grant does. It may outlast the grant, so its end has to be sought.
+std::vector<Period> Roll::rights_in(std::string_view edge, Period period) const {
+  std::set<UtcTime> ends{period.until};
+  for (const Rights::Grant& grant : plan ? plan->grants : std::span<const Rights::Grant>{}) {
+    if (grant.period.from > period.from && grant.period.from < period.until)
+      ends.insert(grant.period.from);
+  }
+  std::vector<Period> parts;
+  for (const UtcTime end : ends) {
+    const UtcTime from = std::exchange(period.from, end);
+    if (!has_right(edge, from)) continue;
+    UtcTime until = end;
+    for (UtcTime held = has_right(edge, end - 1ns) ? end : from; until > held + 1ms;) {
+      const UtcTime middle = held + (until - held) / 2;
+      (has_right(edge, middle) ? held : until) = middle;
+    }
+    if (parts.empty() || parts.back().until < from) parts.push_back({from});
+    parts.back().until = until;
+  }
+  return parts;
+}
+
 bool is_fit_to_keep(const NodeEntry& named) {
   return is_plausible(named.entry) &&
          (!named.entry.describes_feed() || named.role == Role::kSource);
@@ -106,16 +128,17 @@ void ClusterView::begin_turn(Viewpoint viewpoint) {
     for (auto& [id, known] : nodes_) known.told_until.reset();
   }
   // While this process was not running it heard nobody, which says nothing about them.
-  frozen_for_ = {};
   if (before.now == kNever) thawed_at_ = here_.now;
   if (here_.now > before.now + kOwnFreeze) {
     thawed_at_ = here_.now;
-    frozen_for_ = here_.now - before.now;
+    if (before.leads() && !unwatched_since_)
+      unwatched_since_ = here_.date - (here_.now - before.now);
     for (auto& [id, known] : nodes_) {
       if (known.standing == Standing::kAnswering) known.heard_at = here_.now;
       known.suspicion.reset();
     }
   }
+  if (here_.unled_since) unwatched_since_ = here_.unled_since;
   if (here_.leads() && !before.leads()) take_lead(before.leader);
   if (here_.role == Role::kSource && here_.leader && here_.roll.plan != followed_plan_) {
     follow_plan();
@@ -537,31 +560,31 @@ void ClusterView::review_standing(Known& known) {
   }
 }
 
-// A right begins and ends by the date, also while this process is frozen.
-UtcTime ClusterView::right_turned_at(const NodeSummary& edge) const {
-  const auto& has_right = here_.roll.has_right;
-  if (!has_right || frozen_for_ == 0s) return here_.date;
-  const bool has_it = has_right(edge.name, here_.date);
-  UtcTime before = here_.date - frozen_for_;
-  UtcTime after = here_.date;
-  if (has_right(edge.name, before) == has_it) return after;
-  while (after > before + 10ms) {
-    const UtcTime middle = before + (after - before) / 2;
-    (has_right(edge.name, middle) == has_it ? after : before) = middle;
+// A right begins and ends by the date, also while the leader is down or frozen.
+void ClusterView::claim_unwatched(Known& known, UtcTime since) {
+  const Period unwatched{std::max({since, here_.date - kLongestEntry, UtcTime{1s}}), here_.date};
+  const bool goes_by_right =
+      is_expected_to_play(known.standing) || known.standing == Standing::kNoRight;
+  if (!here_.roll.has_right || !goes_by_right || known.is_retired ||
+      unwatched.from >= unwatched.until) {
+    return;
   }
-  return after;
+  for (const Period& right : here_.roll.rights_in(known.summary->name, unwatched)) {
+    if (right == unwatched) return;
+    claim(known, true, right.from, false);
+    if (right.until < here_.date) claim(known, false, right.until, false);
+  }
 }
 
-void ClusterView::claim(Known& known, bool even_if_repeated) {
+void ClusterView::claim(Known& known, bool is_owed, UtcTime since, bool even_if_repeated) {
   const NodeSummary& node = *known.summary;
   if (node.role != Role::kEdge || here_.date <= UtcTime{}) return;
-  const std::string site = is_expected_to_play(known.standing) ? node.site() : "";
+  const std::string site = is_owed ? node.site() : "";
   const bool is_repeated = std::exchange(known.claimed, site) == site;
   if (is_repeated && !even_if_repeated) return;
-  const UtcTime since = right_turned_at(node);
   findings_.claims.push_back({.kind = std::string(site.empty() ? kExcludedEntry : kOwedEntry),
                               .from = since,
-                              .to = since,
+                              .to = here_.date,
                               .subject = node.name,
                               .message = site,
                               .dating = here_.dating,
@@ -631,12 +654,14 @@ ClusterView::Findings ClusterView::end_turn() {
   for (auto& [id, known] : nodes_) {
     review_standing(known);
     if (!here_.leads()) continue;
-    claim(known, claims_all);
+    if (unwatched_since_) claim_unwatched(known, *unwatched_since_);
+    claim(known, is_expected_to_play(known.standing), here_.date, claims_all);
     tell_silence(known, tells_all);
     if (findings_.requests.size() < kMaxAsksAtOnce) {
       if (const auto request = known.ask(now)) findings_.requests.push_back(*request);
     }
   }
+  if (!here_.unled_since || here_.leads()) unwatched_since_.reset();
   watch_spare_relays();
   std::erase_if(expiring_,
                 [now](const auto& key) { return now > key.second.second + kExpiryToldFor; });

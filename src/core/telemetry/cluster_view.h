@@ -33,6 +33,9 @@ struct Roll {
   std::shared_ptr<const Rights> plan;
   bool is_off_air = false;
   Duration encoder_delay{};
+
+  /// The parts of `period` in which an edge has the right to the feed, in order and apart.
+  [[nodiscard]] std::vector<Period> rights_in(std::string_view edge, Period period) const;
 };
 
 /// A relay that a source has a link to, whether or not it has the feed, or that the plan lists.
@@ -55,6 +58,8 @@ struct Viewpoint {
   std::optional<NodeId> leader;
   /// How many feeds the host has open.
   size_t feeds = 1;
+  /// Once, as this source takes the lead: when the last leader was last heard.
+  std::optional<UtcTime> unled_since;
   Roll roll;
   /// At a source, every so often.
   std::vector<LinkedRelay> relays;
@@ -187,8 +192,8 @@ class ClusterView {
   void set_standing(UtcTime date, Known& known, Standing standing);
   void fall_silent(Known& known, UtcTime since, bool was_heard);
   void review_standing(Known& known);
-  [[nodiscard]] UtcTime right_turned_at(const NodeSummary& edge) const;
-  void claim(Known& known, bool even_if_repeated);
+  void claim_unwatched(Known& known, UtcTime since);
+  void claim(Known& known, bool is_owed, UtcTime since, bool even_if_repeated);
   void tell_silence(const Known& known, bool even_if_old);
   void call_roll();
   void watch_spare_relays();
@@ -209,8 +214,8 @@ class ClusterView {
   std::map<std::string, std::pair<UtcTime, LocalTime>> expiring_;
   /// When this process started, or last ran again after a freeze.
   LocalTime thawed_at_ = kLongAgo;
-  /// Just before this turn.
-  Duration frozen_for_{};
+  /// From then until now, no leader said who was owed the feed.
+  std::optional<UtcTime> unwatched_since_;
   LiveAccount account_;
   Findings findings_;
   bool has_started_ = false;

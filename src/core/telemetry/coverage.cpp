@@ -74,6 +74,42 @@ std::pair<Place, Place> find(const Entry& cover, const Entry& entry,
   return {place(cover.first, cover.from), place(cover.last + 1, cover.to)};
 }
 
+/// The gaps without the numbers that `covers` have in the same epoch. An edge that was cut off
+/// across a break can only guess on which side of it a number lay, so these may be any time apart.
+std::vector<Entry> without_numbers(std::vector<Entry> gaps, const std::vector<Entry>& covers) {
+  if (gaps.empty()) return gaps;
+  const auto is_exact = [](const Entry& one) { return one.is_numbered() && !is_spent(one); };
+  // By timeline and epoch: the first and last numbers, in order and apart.
+  using Runs = std::vector<std::pair<FrameNumber, FrameNumber>>;
+  std::map<std::pair<std::uint32_t, Epoch>, Runs> covered;
+  for (const Entry& cover : covers) {
+    if (is_exact(cover))
+      covered[{cover.dating.timeline, cover.epoch}].emplace_back(cover.first, cover.last);
+  }
+  for (auto& [epoch, runs] : covered) std::ranges::sort(runs);
+  std::vector<Entry> rest;
+  for (Entry& gap : gaps) {
+    const auto runs = covered.find({gap.dating.timeline, gap.epoch});
+    if (!is_exact(gap) || runs == covered.end()) {
+      rest.push_back(std::move(gap));
+      continue;
+    }
+    std::uint64_t reached = 0;
+    const auto keep_until = [&](std::uint64_t end) {
+      if (end <= reached) return;
+      rest.push_back(slice(gap, reached, end, time_at(gap, reached, gap.frames),
+                           time_at(gap, end, gap.frames)));
+    };
+    auto run = std::ranges::lower_bound(runs->second, gap.first, {}, &Runs::value_type::second);
+    for (; run != runs->second.end() && run->first <= gap.last; ++run) {
+      keep_until(std::max(run->first, gap.first) - gap.first);
+      reached = std::max(reached, std::clamp(run->second, gap.first, gap.last) + 1 - gap.first);
+    }
+    keep_until(gap.frames);
+  }
+  return rest;
+}
+
 void sort_by_time(std::vector<Entry>& entries) {
   std::ranges::sort(entries, {}, [](const Entry& one) { return std::tie(one.from, one.to); });
 }
@@ -193,8 +229,11 @@ Coverage overlay(std::vector<Coverage> parts) {
     sort_by_time(part.played);
     sort_by_time(part.gaps);
     const std::uint64_t apart = frames_in(all) + frames_in(part);
-    std::vector<Entry> gaps = without(all.gaps, part.played, successions);
-    append(gaps, without(without(part.gaps, all.played, successions), all.gaps, successions));
+    const auto less = [&](const std::vector<Entry>& gaps, const std::vector<Entry>& covers) {
+      return without_numbers(without(gaps, covers, successions), covers);
+    };
+    std::vector<Entry> gaps = less(all.gaps, part.played);
+    append(gaps, less(less(part.gaps, all.played), all.gaps));
     all.gaps = std::move(gaps);
     append(all.played, without(part.played, all.played, successions));
     overlapped = overlapped || frames_in(all) < apart;

@@ -33,7 +33,7 @@ inline constexpr std::string_view kReceivedEntry = "received";
 inline constexpr std::string_view kOnAirEntry = "on_air";
 /// It had none, and should have.
 inline constexpr std::string_view kNoInputEntry = "no_input";
-/// It had none, as the operator had announced.
+/// It had none, as the operator had announced. Or a match had ended, and no source led.
 inline constexpr std::string_view kOffAirEntry = "off_air";
 /// No source led from `from` until `to`, and the feed was off air but for what was due. Frame
 /// numbers that pass over this time stand for no frames.
@@ -43,6 +43,9 @@ inline constexpr std::string_view kDueEntry = "due";
 
 /// The stream that it was given had the faults in `message`, which need not have cost a frame.
 inline constexpr std::string_view kInputFaultEntry = "input_fault";
+
+// A leader makes these claims at `to`. An earlier `from` is from the table of rights, and lies in a
+// time when no leader ran.
 
 /// From this moment the edge named by `subject` was revoked, had no right to the feed, or had
 /// given it up.

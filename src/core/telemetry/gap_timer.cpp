@@ -29,6 +29,23 @@ bool is_other_rate(Duration one, Duration other) {
   return std::chrono::abs(one - other) > other / 32;
 }
 
+/// Leaves the first `frames` frames in `gaps`, and returns the rest.
+std::vector<Entry> split_off(std::vector<Entry>& gaps, std::uint64_t frames) {
+  std::vector<Entry> rest;
+  for (Entry& gap : gaps) {
+    const std::uint64_t kept = std::min(frames, gap.frames);
+    frames -= kept;
+    if (kept == gap.frames) continue;
+    Entry& later = rest.emplace_back(gap);
+    later.first += kept;
+    later.frames -= kept;
+    gap.last = later.first - 1;
+    gap.frames = kept;
+  }
+  std::erase_if(gaps, [](const Entry& gap) { return gap.frames == 0; });
+  return rest;
+}
+
 }  // namespace
 
 void GapTimer::note_missed(LocalTime now, Entry gap) {
@@ -193,6 +210,9 @@ void GapTimer::count(UtcTime until, Duration room) {
     count_by_time(std::move(again));
   } else if (numbers_fill(until - gap_.counted_until)) {
     spread_numbers({gap_.counted_until, until});
+  } else if (!again.empty()) {
+    if (made > 0s) again.insert(again.begin(), timed(kGapEntry, {}, span, made));
+    spread_numbers_over(again, until);
   } else if (!blind && due_at(gap_.undated_since) + kLag < until) {
     // They were logged when they were due, so the pause came after them.
     spread_numbers({gap_.counted_until, gap_.counted_until + numbered});
@@ -235,6 +255,19 @@ void GapTimer::spread_numbers(Span span) {
     gap_.counted_until = gap.to;
     finished_.push_back(std::move(gap));
   }
+}
+
+// The encoder may have run for longer than it was due to, so the last stall takes all that is left.
+void GapTimer::spread_numbers_over(const std::vector<Entry>& stalls, UtcTime until) {
+  for (const Entry& stall : std::span(stalls).first(stalls.size() - 1)) {
+    std::vector<Entry> later = split_off(gap_.undated, stall.frames);
+    spread_numbers(
+        {std::max(stall.from, gap_.counted_until), std::max(stall.to, gap_.counted_until)});
+    gap_.undated = std::move(later);
+  }
+  const Duration rest = numbered_time();
+  const UtcTime from = std::max(gap_.counted_until, std::min(stalls.back().from, until - rest));
+  spread_numbers({from, std::clamp(from + rest, from, std::max(from, until))});
 }
 
 Entry GapTimer::timed(std::string_view kind, const std::string& cause, Span span,

@@ -91,6 +91,8 @@ class GapTimer {
   /// These take the place of the numbers.
   void count_by_time(std::vector<Entry> gaps);
   void spread_numbers(Span span);
+  /// For numbers that fill these `stalls`, with breaks between them.
+  void spread_numbers_over(const std::vector<Entry>& stalls, UtcTime until);
   [[nodiscard]] Duration room_before(const PlayedFrame& frame, Duration waited) const;
   /// With as many frames as last for `made`.
   [[nodiscard]] Entry timed(std::string_view kind, const std::string& cause, Span span,

@@ -110,6 +110,8 @@ void LiveAccount::add(const NodeEntry& named, bool is_own) {
 }
 
 void LiveAccount::add_from_source(const Entry& entry) {
+  if (entry.says_who_is_owed()) feed_.note_leader(entry);
+  keep_newest(feed_.led);
   // The view itself excludes whom the plan drops.
   if (entry.kind == kRollCallEntry) return;
   if (entry.says_who_is_owed()) {
@@ -170,7 +172,8 @@ FeedRecord LiveAccount::owed() const {
                   .on_air = feed_.on_air,
                   .no_input = feed_.no_input,
                   .off_air = feed_.off_air,
-                  .rested = feed_.rested};
+                  .rested = feed_.rested,
+                  .led = feed_.led};
   if (air_) {
     Entry air = *air_;
     air.shift(air.dating.step_to(steady_));
@@ -178,6 +181,7 @@ FeedRecord LiveAccount::owed() const {
     air.to = std::max(air.to, due_);
     feed.add_from_source(air, kAllTime);
   }
+  feed.expect_where_untold(kAllTime);
   for (FeedRecord::Spell& spell : feed.on_air) spell.span.to = std::min(spell.span.to, due_);
   return feed;
 }

@@ -41,6 +41,8 @@ class OwnEntries {
 
   /// The entries finished since the last call.
   std::vector<Entry> take();
+  /// Once, when this source has taken the lead: when the last leader was last heard.
+  std::optional<UtcTime> take_unled_since() { return air_.take_unled_since(); }
   /// Every entry about the edge's frames before this capture time is finished.
   [[nodiscard]] FeedTime complete_until() const { return edge_.complete_until(); }
   /// The entry of played frames, or of time on air, that has not ended yet.

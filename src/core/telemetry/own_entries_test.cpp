@@ -268,6 +268,25 @@ TEST_F(OwnEntriesTest, ASourceThatStaysDownMissesEachMatchAndNoBreak) {
   EXPECT_NEAR(to_seconds(gaps[1].from - gaps[0].to), 10, 0.2);
 }
 
+TEST_F(OwnEntriesTest, NumbersThatComeAfterMissedMatchesAreDatedInThoseMatches) {
+  own_entries_.set_off_air(true);
+  play(100);
+  stall("no word from the source");
+  for (const bool is_off_air : {true, false, true, false, true, true}) {
+    own_entries_.set_off_air(is_off_air);
+    pass(10s);
+  }
+  report_gap(1100, "not received in time");
+  pass(10s);
+  const std::vector<Entry> gaps = entries(kGapEntry);
+  ASSERT_EQ(gaps.size(), 2U);
+  EXPECT_NEAR(to_seconds(gaps[0].from - kKickOff), 13.2, 0.2);
+  EXPECT_NEAR(static_cast<double>(gaps[0].frames), 500, 10);
+  EXPECT_NEAR(to_seconds(gaps[1].from - kKickOff), 33.2, 0.2);
+  EXPECT_EQ(gaps[1].first, gaps[0].last + 1);
+  EXPECT_EQ(gaps[0].frames + gaps[1].frames, 1100U);
+}
+
 TEST_F(OwnEntriesTest, AnOutageIsCountedAtTheRateOfItsOwnTime) {
   std::uint64_t expected = 0;
   for (const int before_the_cut : {250, 10, 0}) {
@@ -527,6 +546,20 @@ TEST_F(OwnEntriesTest, ASourceThatTakesTheLeadSaysWhichMatchesBeganWithoutOne) {
   status_.leads = true;
   const Entry due = whole_gap(kDueEntry);
   EXPECT_EQ((Period{due.from, due.to}), missed);
+}
+
+TEST_F(OwnEntriesTest, ASourceThatTakesTheLeadSaysWhichBreaksBeganWithoutOne) {
+  own_entries_.set_plan(std::make_shared<Rights>(
+      Rights{.matches = {{"first", {""}, {kKickOff - 2h, kKickOff - 50min}},
+                         {"next", {""}, {kKickOff - 9min, kKickOff - 1min}}}}));
+  status_.input.emplace();
+  status_.date_offset = kKickOff.time_since_epoch();
+  status_.led_until = {FeedTime{-1h}, TimelineId{}};
+  pass(1s);
+  status_.leads = true;
+  const std::vector<Entry> breaks = entries(kOffAirEntry);
+  ASSERT_EQ(breaks.size(), 1U) << "the operator keeps it on air after the last match";
+  EXPECT_EQ((Period{breaks[0].from, breaks[0].to}), (Period{kKickOff - 50min, kKickOff - 9min}));
 }
 
 TEST_F(OwnEntriesTest, ASourceIsOnAirOnlyWhileFramesCome) {

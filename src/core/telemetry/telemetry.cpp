@@ -195,6 +195,7 @@ void Telemetry::hand_over(LocalTime now) {
                       .self = self(),
                       .role = status_.role,
                       .leader = leader != nullptr ? std::optional(leader->id()) : std::nullopt,
+                      .unled_since = own_entries_.take_unled_since(),
                       .roll = std::exchange(roll_, {}),
                       .relays = std::exchange(relays_, {})};
   hand_over_(std::exchange(inbox_, {}));

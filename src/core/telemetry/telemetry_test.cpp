@@ -99,16 +99,18 @@ class Cluster {
     const auto exclusion = [name = revoked](const NodeSummary& node, bool /*is_planned*/) {
       return node.name == name ? std::optional(Standing::kRevoked) : std::nullopt;
     };
-    if (right_from) {
-      const auto has_right = [from = *right_from](std::string_view /*edge*/, UtcTime date) {
-        return date >= from;
+    if (!grants.empty()) {
+      const auto table = std::make_shared<Rights>(Rights{.grants = grants});
+      const auto has_right = [index = RightsIndex(*table)](std::string_view edge, UtcTime date) {
+        return index.allows(node_id(edge), "final", date);
       };
-      const bool has_it = has_right("", UtcTime{1'800'000'000s + now.time_since_epoch()});
-      return {[has_it](const NodeSummary& node, bool /*is_planned*/) {
-                return has_it || node.role != Role::kEdge ? std::nullopt
-                                                          : std::optional(Standing::kNoRight);
-              },
-              has_right};
+      const UtcTime date{1'800'000'000s + now.time_since_epoch()};
+      const auto lacks_right = [=](const NodeSummary& node, bool /*is_planned*/) {
+        return node.role != Role::kEdge || has_right(node.name, date)
+                   ? std::nullopt
+                   : std::optional(Standing::kNoRight);
+      };
+      return {.exclusion = lacks_right, .has_right = has_right, .plan = table};
     }
     return {.exclusion = exclusion, .allows_site = allows_site, .plan = plan};
   }
@@ -116,7 +118,7 @@ class Cluster {
   Certificate leader{.name = "main"};
   std::shared_ptr<const Rights> plan;
   decltype(Roll::allows_site) allows_site;
-  std::optional<UtcTime> right_from;
+  std::vector<Rights::Grant> grants;
   std::string revoked;
   PublicKey authority{};
   /// The leader's date.
@@ -829,7 +831,7 @@ TEST_F(TelemetryTest, AStandbyThatMissedAGoodbyeIsToldAgainButNotOnceTheEdgeIsBa
 TEST_F(TelemetryTest, ARightThatBeginsWhileTheSourceIsFrozenIsOwedFromThen) {
   cluster_.run(kTick);
   const UtcTime begins = *main_.status.date + 10s;
-  cluster_.right_from = begins;
+  cluster_.grants = {{"final", {"*"}, {begins}}};
   cluster_.run(3s);
   cluster_.now += 20s;
   cluster_.run(kTick);
@@ -837,6 +839,29 @@ TEST_F(TelemetryTest, ARightThatBeginsWhileTheSourceIsFrozenIsOwedFromThen) {
                                        [](const NodeEntry& named) { return named.entry.kind; });
   ASSERT_NE(claim, main_.record.rend());
   EXPECT_NEAR(to_seconds(claim->entry.from - begins), 0, 0.02);
+}
+
+TEST_F(TelemetryTest, RightsThatCameAndWentWhileTheSourceWasFrozenAreOnRecord) {
+  cluster_.run(kTick);
+  const UtcTime start = *main_.status.date;
+  cluster_.grants = {{"final", {"*"}, {start + 10s, start + 20s}},
+                     {"final", {"*"}, {start + 15s, start + 25s}},
+                     {"final", {"other"}, {start + 28s, start + 30s}},
+                     {"final", {"*"}, {start + 40s, start + 50s}}};
+  cluster_.run(3s);
+  main_.record.clear();
+  cluster_.now += 60s;
+  cluster_.run(kTick);
+  std::vector<std::pair<std::string_view, Duration>> turns;
+  for (const NodeEntry& named : main_.record) {
+    const Entry& claim = named.entry;
+    if (claim.subject == edge_.status.name && claim.says_who_is_owed() && !claim.is_repeated)
+      turns.emplace_back(claim.kind, std::chrono::round<std::chrono::seconds>(claim.from - start));
+  }
+  EXPECT_EQ(
+      turns,
+      (decltype(turns){
+          {kOwedEntry, 10s}, {kExcludedEntry, 25s}, {kOwedEntry, 40s}, {kExcludedEntry, 50s}}));
 }
 
 TEST_F(TelemetryTest, AKilledEdgeIsBlamedForItsTimeDownAndAtMostOneReportMore) {
