@@ -20,3 +20,6 @@ began in its absence, so a site with the right to the whole feed is not charged 
 **Test.** `OwnEntriesTest.ASourceThatTakesTheLeadSaysWhichBreaksBeganWithoutOne`.
 
 **Cost.** None in frames. Records that were written before keep their figures.
+
+**The first fix was not enough**, and the case still failed. A restarted source takes the date of its rights from the first beacon that it hears, which was 25 s old. So it claimed the site as owed, and took the
+feed for on air. The record now goes by the node's own clock, which dates its entries. Only the case shows that part. The host still uses the old date for the rights themselves, until a source leads.

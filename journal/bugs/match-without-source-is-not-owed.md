@@ -21,3 +21,6 @@ until it was made, which tells the report that its date is exact, so that the re
 
 **Cost.** None in frames, and no new field. The source goes by the table that it holds when it is back, and for at most 14 days. A right to a match begins 5 s before it, so a site that
 gets none of it has the first 5 s as `joining_seconds`.
+
+**If the relays were down too**, nobody can tell the source when the last leader fell silent. It then goes by the beacon on its disk
+(`OwnEntriesTest.ASourceThatFindsNobodyRunningGoesByItsDiskForTheMatchesThatItMissed`). With an empty disk as well, it knows nothing of that time.

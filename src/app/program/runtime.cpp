@@ -97,6 +97,7 @@ void Runtime::run() {
   }
   // The as-run record must have what it played last.
   if (ends_.dismiss_backup()) take_turn();
+  host_.note_stop();
   operations_.stop(local_now());
   port_.flush();
   report({.name = "stopped", .message = config_.name() + " has stopped"});

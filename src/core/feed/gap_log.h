@@ -42,6 +42,8 @@ class GapLog {
 
   /// The lowest number that is not yet accounted for.
   [[nodiscard]] FrameNumber next() const { return next_; }
+  /// The same, but before the gap that is still growing.
+  [[nodiscard]] FrameNumber first_unlogged() const { return skipped_ ? skipped_->first : next_; }
   /// Of the gap that is still growing, if one is.
   [[nodiscard]] std::optional<Cause> open_cause() const {
     return skipped_ ? std::optional(skipped_->cause) : std::nullopt;

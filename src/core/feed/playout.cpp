@@ -27,6 +27,8 @@ constexpr Duration kLongFreeze = 1s;
 constexpr Duration kTimeToJoin = 2s;
 /// From an edge's start, with a handshake on a long and lossy path.
 constexpr Duration kTimeToFindFeed = 3s;
+/// Longer than a restart takes. An older bookmark may be from a disk that was put back.
+constexpr Duration kBookmarkLasts = 30s;
 /// How far two sources' times for one picture can differ. Further apart, the input itself repeats.
 constexpr Duration kRepeatsWithin = 1s;
 
@@ -108,6 +110,17 @@ FrameNumber Playout::first_unplayed(LocalTime now, const Beacon& beacon) const {
                   beacon.next_frame + logged - std::min(beacon.next_frame, since_last));
 }
 
+std::optional<Bookmark> Playout::bookmark() const {
+  if (!epoch_) return std::nullopt;
+  return Bookmark{*epoch_, gaps_.first_unlogged(), feed_.beacon().time};
+}
+
+FrameNumber Playout::first_to_log() const {
+  const bool goes_on = recalled_ && feed_.beacon().time < recalled_->time + kBookmarkLasts &&
+                       std::ranges::count(feed_.streams(), recalled_->epoch, &Stream::epoch) > 0;
+  return goes_on ? recalled_->next : feed_.oldest_epoch().beacon.body.oldest_frame;
+}
+
 void Playout::follow_epoch(LocalTime now) {
   const EpochStart& epoch_start = feed_.signed_epoch().epoch_start.body;
   const SignedEpoch& oldest = feed_.oldest_epoch();
@@ -115,7 +128,7 @@ void Playout::follow_epoch(LocalTime now) {
   if (!has_played() && oldest.epoch() < first_epoch_ && gaps_.next() <= epoch_start.first_frame) {
     first_epoch_ = oldest.epoch();
     gaps_.forget();
-    gaps_.start_from(oldest.beacon.body.oldest_frame);
+    gaps_.start_from(first_to_log());
     for (const Stream& stream : feed_.streams()) {
       if (!stream.is_of_spares())
         gaps_.begin_epoch(stream.epoch(), stream.signed_epoch().epoch_start.body.first_frame);
@@ -126,8 +139,7 @@ void Playout::follow_epoch(LocalTime now) {
   if (!epoch_ || epoch_start.timeline != timeline_) {
     timeline_ = epoch_start.timeline;
     ready_.clear();
-    gaps_.start_from(has_played() ? first_unplayed(now, oldest.beacon.body)
-                                  : oldest.beacon.body.oldest_frame);
+    gaps_.start_from(has_played() ? first_unplayed(now, oldest.beacon.body) : first_to_log());
   }
   // A node only moves down from an epoch whose source is revoked.
   std::erase_if(ready_, [&](const auto& entry) { return entry.second->epoch > epoch_start.epoch; });

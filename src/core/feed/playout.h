@@ -17,6 +17,7 @@
 #include <variant>
 
 #include "core/base/freeze_watch.h"
+#include "core/feed/bookmark.h"
 #include "core/feed/feed.h"
 #include "core/feed/frame_output.h"
 #include "core/feed/gap_log.h"
@@ -45,6 +46,11 @@ class Playout {
   [[nodiscard]] LocalTime next_wake() const { return next_wake_; }
   /// Whether the next frame is on its way, and so may need playing as soon as it comes.
   [[nodiscard]] bool awaits_next_frame() const;
+
+  /// For the next run, at a stop. None if this one has not heard of the feed.
+  [[nodiscard]] std::optional<Bookmark> bookmark() const;
+  /// Before the feed is heard of: what bookmark() gave before a restart.
+  void recall(const Bookmark& bookmark) { recalled_ = bookmark; }
 
   [[nodiscard]] const std::map<FrameNumber, FramePtr>& waiting() const { return ready_; }
   [[nodiscard]] bool has_played() const { return last_released_ != nullptr; }
@@ -75,6 +81,8 @@ class Playout {
   };
 
   void follow_epoch(LocalTime now);
+  /// Where the log of an edge that has yet to play begins.
+  [[nodiscard]] FrameNumber first_to_log() const;
   /// On a new timeline, the number of the first picture that is not accounted for.
   [[nodiscard]] FrameNumber first_unplayed(LocalTime now, const Beacon& beacon) const;
   /// Whether the next frame would be the first since those of a revoked or expired source.
@@ -138,6 +146,7 @@ class Playout {
   /// The highest number that has arrived, of the epoch that is playing and of later ones.
   std::map<Epoch, FrameNumber> newest_held_;
   GapLog gaps_;
+  std::optional<Bookmark> recalled_;
   std::optional<Epoch> epoch_;
   Epoch first_epoch_ = std::numeric_limits<Epoch>::max();
   TimelineId timeline_{};

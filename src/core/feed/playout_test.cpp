@@ -124,6 +124,21 @@ TEST_F(PlayoutTest, FramesThatANewEdgeNeverAskedForAreNotBlamedOnTheNetwork) {
   EXPECT_EQ(playout.counters().missed, 1);
 }
 
+TEST_F(PlayoutTest, ARestartedEdgeLogsFromWhereItsLastRunEnded) {
+  playouts.recall({.epoch = 7, .next = 4, .time = feed.beacon().time});
+  add(10);
+  run_for(450ms);
+  EXPECT_THAT(told("gap"), ElementsAre("skipped frames 4 to 9: the edge was still joining"));
+  EXPECT_EQ(playout.bookmark().value().next, 11);
+}
+
+TEST_F(PlayoutTest, AnotherEpochsBookmarkCostsNoFrame) {
+  playouts.recall({.epoch = 6, .next = 400, .time = feed.beacon().time});
+  add(10);
+  run_for(450ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 10}));
+}
+
 TEST_F(PlayoutTest, AFreezeSkipsFramesRatherThanPlayingThemLate) {
   for (FrameNumber number = 0; number < 8; ++number) add(number);
   run_for(205ms);

@@ -22,6 +22,8 @@ class Playouts {
   [[nodiscard]] LocalTime next_wake() const;
   [[nodiscard]] bool awaits_next_frame() const;
 
+  void recall(const Bookmark& bookmark) { at_deadline_.recall(bookmark); }
+
   [[nodiscard]] const Playout& at_deadline() const { return at_deadline_; }
 
  private:

@@ -117,6 +117,8 @@ void Host::restore_memory(ByteView saved) {
 
 std::optional<Bytes> Host::take_unsaved_memory() { return state_->memory_.take_unsaved(); }
 
+void Host::note_stop() { state_->memory_.note_stop(state_->feeds_); }
+
 void Host::restore_clocks(LocalTime now, UtcTime date, ByteView saved) {
   state_->clocks_.restore(now, date, saved);
 }

@@ -47,6 +47,8 @@ class Host {
   /// Takes up what take_unsaved_memory() gave before a restart; see memory.h.
   void restore_memory(ByteView saved);
   std::optional<Bytes> take_unsaved_memory();
+  /// After the last turn, and before the memory is last stored.
+  void note_stop();
   /// Likewise, but before any feed is open and only on the same boot; see saved_clocks.h.
   void restore_clocks(LocalTime now, UtcTime date, ByteView saved);
   Bytes save_clocks(LocalTime now, UtcTime date);

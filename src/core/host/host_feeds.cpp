@@ -162,9 +162,10 @@ std::vector<Address> Host::State::contacts() const {
   return addresses;
 }
 
-void Host::State::remind(Node& node) const {
+void Host::State::remind(Node& node) {
   node.set_join(contacts());
   if (const SignedEpoch* signed_epoch = memory_.epoch_of(node.feed())) node.recall(*signed_epoch);
+  if (const auto bookmark = memory_.take_bookmark(node.feed())) node.recall(*bookmark);
 }
 
 void Host::State::advance(LocalTime now) {

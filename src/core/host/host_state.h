@@ -80,7 +80,7 @@ class Host::State final : LinkListener, EventSink {
   /// The addresses in its file, and those that it remembers.
   [[nodiscard]] std::vector<Address> contacts() const;
   /// Gives a feed what the host remembers.
-  void remind(Node& node) const;
+  void remind(Node& node);
   /// Opens and closes an edge's feeds as its rights begin and end.
   void follow_rights(LocalTime now);
   [[nodiscard]] NodeStatus status(LocalTime now, std::string_view name) const;

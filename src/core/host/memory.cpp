@@ -40,6 +40,27 @@ bool foretells(const Beacon& old, const Beacon& fresh) {
 
 }  // namespace
 
+void Memory::restore(ByteView saved) {
+  kept_ = from_stored(saved);
+  // They leave the disk at once, as this run may play on and then be killed.
+  bookmarks_ = std::exchange(kept_.bookmarks, {});
+  is_unsaved_ = is_unsaved_ || !bookmarks_.empty();
+}
+
+void Memory::note_stop(const OpenFeeds& feeds) {
+  for (const auto& [name, feed] : feeds) {
+    if (const auto bookmark = feed->node.bookmark()) {
+      kept_.bookmarks[name] = *bookmark;
+      is_unsaved_ = true;
+    }
+  }
+}
+
+std::optional<Bookmark> Memory::take_bookmark(const std::string& feed) {
+  const auto held = bookmarks_.extract(feed);
+  return held ? std::optional(held.mapped()) : std::nullopt;
+}
+
 std::optional<Bytes> Memory::take_unsaved() {
   if (!std::exchange(is_unsaved_, false)) return std::nullopt;
   return to_stored(kept_);

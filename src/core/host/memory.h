@@ -5,7 +5,7 @@
 //
 // The servers that it knew let it join although every address in its file is dead. A source also
 // keeps each feed's newest signed epoch, so that it does not take being cut off for being the
-// first.
+// first. An edge that is stopped keeps its place in each feed's log.
 
 #include "core/host/memory_format.h"
 #include "core/host/open_feed.h"
@@ -15,12 +15,16 @@ namespace lockstep {
 class Memory {
  public:
   /// Takes up what take_unsaved() gave before a restart. What it cannot read, it leaves.
-  void restore(ByteView saved) { kept_ = from_stored(saved); }
+  void restore(ByteView saved);
   /// What to store, if enough has changed since the last call.
   std::optional<Bytes> take_unsaved();
 
   /// Returns whether the servers changed.
   bool review(LocalTime now, const Certificate& own, const OpenFeeds& feeds);
+
+  void note_stop(const OpenFeeds& feeds);
+  /// Gives each only once.
+  std::optional<Bookmark> take_bookmark(const std::string& feed);
 
   [[nodiscard]] const std::vector<Address>& servers() const { return kept_.servers; }
   /// Null if there is none.
@@ -32,6 +36,8 @@ class Memory {
   void review_epoch(const Node& node);
 
   Remembered kept_;
+  /// The last run's.
+  std::map<std::string, Bookmark> bookmarks_;
   bool is_unsaved_ = false;
   LocalTime next_review_ = kLongAgo;
 };

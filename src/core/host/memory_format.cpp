@@ -5,6 +5,7 @@ namespace {
 
 // The file holds the servers and then one list of feeds for each form, of which only the newest is
 // ever filled. So an older release that reads it finds the servers, and no feed.
+// Bookmarks follow as one more list, if there are any. A new form's list must come after that.
 
 /// As release 2 of the wire encoded a signed epoch. What is of no use any more is passed over.
 Remembered::Feed read_first_form(Reader& reader) {
@@ -49,6 +50,10 @@ Bytes to_stored(const Remembered& remembered) {
   for (const Remembered::Feed& feed : remembered.feeds) {
     std::apply([&](const auto&... fields) { (writer.put(fields), ...); }, second_form(feed));
   }
+  if (!remembered.bookmarks.empty())
+    writer.put(static_cast<std::uint16_t>(remembered.bookmarks.size()));
+  for (const auto& [feed, mark] : remembered.bookmarks)
+    writer.raw(encode(feed, mark.epoch, mark.next, mark.time));
   return stored;
 }
 
@@ -61,6 +66,11 @@ Remembered from_stored(ByteView stored) {
       Remembered::Feed feed = read(reader);
       if (reader.ok()) remembered.feeds.push_back(std::move(feed));
     }
+  }
+  for (auto left = reader.take<std::uint16_t>(); left > 0 && reader.ok(); --left) {
+    auto feed = reader.take<std::string>();
+    const Bookmark mark{reader.take<Epoch>(), reader.take<FrameNumber>(), reader.take<FeedTime>()};
+    if (reader.ok()) remembered.bookmarks[std::move(feed)] = mark;
   }
   return remembered;
 }

@@ -3,6 +3,9 @@
 // The form in which a host's memory is stored. It shares no structure with the wire but the
 // certificate, which key files hold too, so a new wire version leaves it readable.
 
+#include <map>
+
+#include "core/feed/bookmark.h"
 #include "core/feed/signed_epoch.h"
 
 namespace lockstep {
@@ -16,6 +19,8 @@ struct Remembered {
 
   std::vector<Address> servers;
   std::vector<Feed> feeds;
+  /// By feed. Only an edge that was stopped leaves any.
+  std::map<std::string, Bookmark> bookmarks;
 };
 
 Bytes to_stored(const Remembered& remembered);

@@ -58,6 +58,15 @@ TEST(MemoryFormat, TheFormDoesNotChange) {
             17601334987352674741U);
 }
 
+TEST(MemoryFormat, BookmarksFollowWhatAnEarlierReleaseReads) {
+  Remembered remembered = from_stored(from_hex(kFirstForm));
+  const Bytes plain = to_stored(remembered);
+  remembered.bookmarks["main"] = {7, 400, FeedTime{5s}};
+  const Bytes stored = to_stored(remembered);
+  EXPECT_TRUE(text_of(stored).starts_with(text_of(plain)));
+  EXPECT_EQ(from_stored(stored).bookmarks, remembered.bookmarks);
+}
+
 TEST(MemoryFormat, AFileThatBreaksOffKeepsItsServers) {
   Bytes stored = to_stored(from_stored(from_hex(kFirstForm)));
   stored.pop_back();

@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "core/control/policy.h"
+#include "core/feed/bookmark.h"
 #include "core/feed/frame_output.h"
 #include "core/feed/signed_epoch.h"
 #include "core/link/message_type.h"
@@ -97,6 +98,9 @@ class Node final : public LinkListener {
   [[nodiscard]] const SignedEpoch* signed_epoch() const;
   /// Tells a source of the newest signed epoch that it held before a restart.
   void recall(const SignedEpoch& signed_epoch);
+  // Of an edge, as in Playout.
+  [[nodiscard]] std::optional<Bookmark> bookmark() const;
+  void recall(const Bookmark& bookmark);
   [[nodiscard]] FeedClock& clock();
   /// Whether it draws the feed.
   [[nodiscard]] bool is_wanted() const;

@@ -70,6 +70,8 @@ struct NodeStatus {
   TimelineId timeline{};
   /// The time of the leader's last word, and its timeline, which needs no mapping.
   std::optional<std::pair<FeedTime, TimelineId>> led_until;
+  /// The date of the last leader's word that a restarted source has on its disk.
+  std::optional<UtcTime> recalled_until;
   UtcTime key_issued{};
   UtcTime key_expires{};
   Epoch epoch = 0;

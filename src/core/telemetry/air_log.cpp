@@ -34,14 +34,21 @@ std::vector<Span> matches_of(const Rights* plan, const std::string& feed) {
 
 }  // namespace
 
-// Only the running nodes know when the last leader fell silent. This source's disk may be older.
+// The running nodes know best when the last leader fell silent. This source's disk may be older.
 void AirLog::note_rest(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished) {
   if (!status.leads) led_until_ = status.led_until;
   if (!status.leads || !status.date) return;
   const auto until = std::exchange(led_until_, {});
-  if (!until || until->second != status.timeline) return;
-  unled_since_ = UtcTime{until->first.time_since_epoch() + status.date_offset};
-  tell_unled(*unled_since_, status, is_off_air, finished);
+  const bool is_first_lead = !std::exchange(has_led_, true);
+  if (until && until->second == status.timeline) {
+    unled_since_ = UtcTime{until->first.time_since_epoch() + status.date_offset};
+    tell_unled(*unled_since_, status, is_off_air, finished);
+  } else if (is_first_lead && status.recalled_until) {
+    unled_since_ = status.recalled_until;
+    tell_unled(*unled_since_, status, is_off_air, finished);
+    // A new timeline's numbers pass over nothing.
+    if (!finished.empty() && finished.back().kind == kRestedEntry) finished.pop_back();
+  }
 }
 
 UtcTime AirLog::tell_unled(UtcTime from, const NodeStatus& status, bool is_off_air,

@@ -43,6 +43,7 @@ class AirLog {
   std::optional<Tick> last_tick_;
   /// As this source last knew it before it came to lead.
   decltype(NodeStatus::led_until) led_until_;
+  bool has_led_ = false;
   std::optional<UtcTime> unled_since_;
   /// The last tick that found new frames.
   UtcTime frames_at_{};

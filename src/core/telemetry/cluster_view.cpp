@@ -571,6 +571,8 @@ void ClusterView::claim_unwatched(Known& known, UtcTime since) {
   }
   for (const Period& right : here_.roll.rights_in(known.summary->name, unwatched)) {
     if (right == unwatched) return;
+    // A restarted source makes its first claims before it knows how long nobody has led.
+    known.claimed.reset();
     claim(known, true, right.from, false);
     if (right.until < here_.date) claim(known, false, right.until, false);
   }

@@ -562,6 +562,19 @@ TEST_F(OwnEntriesTest, ASourceThatTakesTheLeadSaysWhichBreaksBeganWithoutOne) {
   EXPECT_EQ((Period{breaks[0].from, breaks[0].to}), (Period{kKickOff - 50min, kKickOff - 9min}));
 }
 
+TEST_F(OwnEntriesTest, ASourceThatFindsNobodyRunningGoesByItsDiskForTheMatchesThatItMissed) {
+  const Period missed{kKickOff - 30min, kKickOff - 10min};
+  own_entries_.set_plan(std::make_shared<Rights>(Rights{.matches = {{"missed", {""}, missed}}}));
+  status_.input.emplace();
+  status_.recalled_until = kKickOff - 1h;
+  status_.leads = true;
+  pass(1s);
+  EXPECT_EQ(own_entries_.take_unled_since(), kKickOff - 1h);
+  const Entry due = whole_gap(kDueEntry);
+  EXPECT_EQ((Period{due.from, due.to}), missed);
+  EXPECT_TRUE(entries(kRestedEntry).empty());
+}
+
 TEST_F(OwnEntriesTest, ASourceIsOnAirOnlyWhileFramesCome) {
   status_.input = InputStatus{};
   own_entries_.set_encoder_delay(1s);

@@ -34,11 +34,11 @@ bool is_without_input(NodeState state) {
   return state == NodeState::kNoInput || state == NodeState::kOffAir;
 }
 
-Roll roll_of(Host& host, const std::string& feed, LocalTime now) {
+Roll roll_of(Host& host, const std::string& feed, UtcTime today) {
   const Control& control = host.control();
-  auto exclusion = [feed, date = host.rights_date(now, feed), rights = control.rights_index(),
-                    revoked = control.revocations(), plan = control.table()](
-                       const NodeSummary& node, bool is_planned) -> std::optional<Standing> {
+  auto exclusion = [feed, today, rights = control.rights_index(), revoked = control.revocations(),
+                    plan = control.table()](const NodeSummary& node,
+                                            bool is_planned) -> std::optional<Standing> {
     const NodeId id = node_id(key_name(node.name));
     if (const auto key = revoked->find(id);
         key != revoked->end() && node.key_issued <= key->second) {
@@ -48,7 +48,7 @@ Roll roll_of(Host& host, const std::string& feed, LocalTime now) {
                                      key->second <= std::max(plan->planned_at, plan->applied_at));
       if (!may_have_another) return Standing::kRevoked;
     }
-    if (node.role != Role::kEdge || rights->allows(id, feed, date)) return {};
+    if (node.role != Role::kEdge || rights->allows(id, feed, today)) return {};
     return Standing::kNoRight;
   };
   auto allows_site = [membership = control.policy_for(feed).membership](std::string_view node,
@@ -62,7 +62,7 @@ Roll roll_of(Host& host, const std::string& feed, LocalTime now) {
           std::move(has_right),
           std::move(allows_site),
           control.table(),
-          control.policy_for(feed, host.rights_date(now, feed)).off_air,
+          control.policy_for(feed, today).off_air,
           host.encoder_delay(feed)};
 }
 
@@ -73,8 +73,13 @@ Lookups lookups_in(Host& host, Node& node) {
     const Peer* peer = host.links().find(id);
     return peer != nullptr ? std::optional(peer->last_heard) : std::nullopt;
   };
+  // The record goes by its entries' own date. A host that starts while no source leads takes the
+  // date of its rights from a beacon that may be old.
+  const auto roll = [&host, &node](LocalTime now, std::optional<UtcTime> date) {
+    return roll_of(host, node.feed(), date.value_or(host.rights_date(now, node.feed())));
+  };
   return {last_heard,
-          [&host, &node](LocalTime now) { return roll_of(host, node.feed(), now); },
+          roll,
           &node.routes(),
           {},
           [&host] { return host.links().peers(); },
@@ -115,7 +120,7 @@ void Telemetry::read_node(LocalTime now) {
              status_.role == Role::kEdge && now < without_input_at_ + status_.latency + 500ms) {
     status_.state = before.state;
   }
-  roll_ = lookups_.roll ? lookups_.roll(now) : Roll{};
+  roll_ = lookups_.roll ? lookups_.roll(now, status_.date) : Roll{};
   own_entries_.set_off_air(roll_.is_off_air);
   own_entries_.set_plan(roll_.plan);
   own_entries_.set_encoder_delay(roll_.encoder_delay);

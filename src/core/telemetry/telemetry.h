@@ -21,7 +21,7 @@ inline constexpr size_t kMaxUnsentEntries = 4096;
 struct Lookups {
   /// When a peer last sent anything.
   std::function<std::optional<LocalTime>(NodeId)> last_heard;
-  std::function<Roll(LocalTime)> roll;
+  std::function<Roll(LocalTime, std::optional<UtcTime> date)> roll;
   /// At a source, to make the keys for every node before they are needed.
   Routes* routes = nullptr;
   /// Every output of an edge, with what it has taken and dropped since the last call.

@@ -35,7 +35,7 @@ class Cluster {
             for (Errand& errand : harvest.errands) telemetry->run(cluster.now, std::move(errand));
           },
           Lookups{.last_heard = [this](NodeId peer) { return cluster.members_.at(peer).heard_at; },
-                  .roll = [this](LocalTime) { return cluster.roll(); },
+                  .roll = [this](LocalTime, auto /*date*/) { return cluster.roll(); },
                   .peers = [this] { return peers; }});
     }
     ClusterSnapshot snapshot() { return collector->snapshot(); }

@@ -191,6 +191,23 @@ TEST(LateWaking, CostsAFrameOnlyWhereTheWriteTimesIt) {
   EXPECT_EQ(test.events.count("output_gap"), 0);
 }
 
+TEST(Offset, ALateOutputNamesTheFramesThatWereWaitingForItAtAStop) {
+  TestSocket decoder;
+  TestOutputs test({});
+  {
+    Outputs outputs(test.events);
+    outputs.set({parse_output_url("udp://" + decoder.address() + "?offset=60ms").value()});
+    const LocalTime start = local_now() + 1min;
+    for (int index = 0; const Bytes& bytes : ts::TestStream().frames(6)) {
+      const FramePtr frame = test.next_frame(bytes, 20ms);
+      const LocalTime deadline = start + (20ms * index);
+      outputs.write({frame, deadline});
+      if (++index <= 3) outputs.write({frame, deadline + 60ms, 60ms});
+    }
+  }
+  EXPECT_TRUE(test.logs("skipped frames 4 to 6"));
+}
+
 TEST(Offset, AnEarlyOutputTakesOnlyItsOwnReleasesAndNamesAFrameThatCameTooLateForIt) {
   TestSocket decoder;
   TestOutputs test({"udp://" + decoder.address() + "?offset=-30ms"});
