@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "app/ops/as_run.h"
 #include "app/ops/as_run_line.h"
 #include "lab/sim/test_seeds.h"
@@ -18,8 +20,9 @@ constexpr double kDoubtOfEachEvent = 0.25;
 double frames_in(Duration time) { return time / (1.0 * Tournament::kFrameTime); }
 
 std::vector<SiteReport> report_of(const Tournament& world, std::span<const Role> roles,
-                                  std::string_view only = {}) {
-  AsRun as_run(world.span().from, world.span().to);
+                                  std::string_view only = {},
+                                  const Tournament::Spell& time = Tournament::whole()) {
+  AsRun as_run(world.span(time).from, world.span(time).to);
   for (const Tournament::Machine& machine : world.machines()) {
     if (std::ranges::count(roles, machine.role) == 0 || (!only.empty() && machine.name != only))
       continue;
@@ -34,7 +37,7 @@ void expect_true(const Tournament& world, const std::vector<SiteReport>& reports
                  std::string_view whose) {
   EXPECT_EQ(reports.size(), Tournament::kSites.size()) << whose;
   for (const SiteReport& report : reports) {
-    const Tournament::Count truth = world.count(report.site);
+    const Tournament::Count truth = world.count(report.site, Tournament::whole());
     const Account& account = report.account;
     const auto played = static_cast<double>(account.frames_played);
     const auto missed = static_cast<double>(account.frames_missed);
@@ -109,20 +112,54 @@ void expect_true(int seed) {
   }
 }
 
-TEST(Record, EqualsTheDecodersCountsOrShowsTheDifferenceAsUnrecorded) {
+/// Each match is billed by itself, and a break not at all.
+void expect_true_of_each_match(int seed) {
+  const Tournament world(seed, Tournament::Kind::kSourcesAway);
+  SCOPED_TRACE(fmt::format("seed {}: {}", seed, world.story()));
+  const auto& breaks = world.breaks();
+  const std::array turns{0s + Duration{}, breaks[0].from, breaks[0].to,
+                         breaks[1].from,  breaks[1].to,   Tournament::whole().to};
+  for (size_t index = 1; index < turns.size(); ++index) {
+    // What is captured so near a turn may count on either side of it.
+    const Tournament::Spell time{turns.at(index - 1) + 2200ms, turns.at(index) - 2200ms};
+    for (const SiteReport& report : report_of(world, {{Role::kSource, Role::kEdge}}, {}, time)) {
+      const Tournament::Count truth = world.count(report.site, time);
+      const Account& account = report.account;
+      const double lost = static_cast<double>(account.frames_missed) +
+                          frames_in(account.unrecorded + account.joining);
+      SCOPED_TRACE(fmt::format(
+          "{} from {:.1f} to {:.1f}: missed {}, unrecorded {:.0f}, joining {:.0f}", report.site,
+          to_seconds(time.from), to_seconds(time.to), account.frames_missed,
+          frames_in(account.unrecorded), frames_in(account.joining)));
+      EXPECT_NEAR(account.frames_played, truth.got, 2);
+      EXPECT_NEAR(lost, truth.lacks_owed, frames_in(1s) * kDoubtOfEachEvent * 2);
+    }
+  }
+}
+
+auto seeds(int usual_count) {
   int first = 1;
-  int last = seeds_to_run(24);
+  int last = seeds_to_run(usual_count);
   // NOLINTNEXTLINE(concurrency-mt-unsafe)
   if (const char* seeds = std::getenv("LOCKSTEP_SEEDS")) {
     char dash = 0;
     std::istringstream(seeds) >> first >> dash >> last;
   }
-  for (int seed = first; seed <= last; ++seed) expect_true(seed);
+  return std::views::iota(first, last + 1);
+}
+
+TEST(Record, EqualsTheDecodersCountsOrShowsTheDifferenceAsUnrecorded) {
+  for (const int seed : seeds(24)) expect_true(seed);
+}
+
+TEST(Record, BillsEachMatchAndNoBreakWhileTheSourcesAreAway) {
+  for (const int seed : seeds(4)) expect_true_of_each_match(seed);
 }
 
 TEST(Record, IsTrueInTheWorldsWhereItOnceWasNot) {
-  constexpr std::array kSeeds{28, 43, 66, 160, 237, 441, 821};
+  constexpr std::array kSeeds{28, 43, 66, 160, 237, 441, 821, 1298};
   for (const int seed : std::span(kSeeds).first(seeds_to_run(kSeeds.size()))) expect_true(seed);
+  expect_true_of_each_match(31);
 }
 
 }  // namespace

@@ -34,6 +34,24 @@ class Tournament {
     }
   };
 
+  /// In order and apart.
+  struct Spells : std::vector<Spell> {
+    using vector::vector;
+
+    [[nodiscard]] bool holds(Duration at, Duration margin = {}) const {
+      return std::ranges::any_of(*this, [&](const Spell& one) { return one.holds(at, margin); });
+    }
+    [[nodiscard]] bool meets(const Spell& other) const {
+      return std::ranges::any_of(*this, [&](const Spell& one) { return one.meets(other); });
+    }
+  };
+
+  enum class Kind : std::uint8_t {
+    kAnyTrouble,
+    /// Three matches. The sources are away for some or all of the second, and of the breaks.
+    kSourcesAway,
+  };
+
   class Machine final : public test::TestHost, public VirtualMachine {
    public:
     Machine(Tournament& world, std::string own_name, Role own_role, std::string own_site = {})
@@ -67,7 +85,7 @@ class Tournament {
     LocalTime started_at{};
     bool is_frozen = false;
     bool is_cut_off = false;
-    std::vector<Spell> troubles;
+    Spells troubles;
 
    private:
     /// About what a socket holds of this feed.
@@ -127,28 +145,38 @@ class Tournament {
     bool was_stopped = false;
   };
 
-  explicit Tournament(std::uint64_t seed) : network_(seed), random_(~seed) {
+  explicit Tournament(std::uint64_t seed, Kind kind = Kind::kAnyTrouble)
+      : network_(seed), random_(~seed) {
     machines_.emplace_back(*this, "main", Role::kSource);
     if (random_.chance(0.5)) machines_.emplace_back(*this, "spare", Role::kSource);
     for (const char* relay : {"north", "south"}) machines_.emplace_back(*this, relay, Role::kRelay);
     for (const std::string edge : {"lima", "oslo-a", "oslo-b", "rome"})
       machines_.emplace_back(*this, edge, Role::kEdge, edge.substr(0, 4));
+    for (const std::string_view site : kSites) decoded_.try_emplace(std::string(site));
     network_.loss = random_.chance(0.5) ? 0.02 : 0;
     network_.tamper = [this](const test::Datagram& datagram) {
       return std::ranges::none_of(machines_, [&](const Machine& one) {
         return one.is_cut_off && (one.address == datagram.from || one.address == datagram.to);
       });
     };
-    if (random_.chance(0.6)) plan_break();
-    if (random_.chance(0.6)) plan_withdrawal();
-    for (auto faults = 1 + random_.below(4); faults > 0; --faults) plan_fault();
+    if (kind == Kind::kSourcesAway) {
+      plan_absence();
+    } else {
+      if (random_.chance(0.6)) plan_break();
+      if (random_.chance(0.6)) plan_withdrawal();
+      for (auto faults = 1 + random_.below(4); faults > 0; --faults) plan_fault();
+    }
     make_frames();
     run();
   }
 
   [[nodiscard]] const std::deque<Machine>& machines() const { return machines_; }
   /// Of capture times.
-  [[nodiscard]] static Span span() { return {date_at(0s), date_at(kEnd)}; }
+  [[nodiscard]] static Span span(const Spell& time = whole()) {
+    return {date_at(time.from), date_at(time.to)};
+  }
+  [[nodiscard]] static Spell whole() { return {0s, kEnd}; }
+  [[nodiscard]] const Spells& breaks() const { return off_air_; }
   [[nodiscard]] UtcTime date() const { return date_at(network_.now - kZero); }
   [[nodiscard]] static bool has_run_all_along(const Machine& one) { return one.started_at < kZero; }
   [[nodiscard]] const std::string& story() const { return story_; }
@@ -172,27 +200,23 @@ class Tournament {
   }
   /// Whether no node and no encoder had any trouble in this time.
   [[nodiscard]] bool is_calm(const Spell& time) const {
-    return (!silence_.meets(time) || off_air_.from != kForever) &&
-           std::ranges::none_of(machines_, [&](const Machine& one) {
-             return std::ranges::any_of(one.troubles,
-                                        [&](const Spell& spell) { return spell.meets(time); });
-           });
+    return (!silence_.meets(time) || !off_air_.empty()) &&
+           std::ranges::none_of(machines_,
+                                [&](const Machine& one) { return one.troubles.meets(time); });
   }
 
-  [[nodiscard]] Count count(const std::string& site) const {
+  [[nodiscard]] Count count(const std::string& site, const Spell& time) const {
     Count count{.was_killed = killed_.contains(site), .was_stopped = stopped_.contains(site)};
-    for (Duration at = 0s; at < kEnd; at += kFrameTime) {
+    for (Duration at = time.from; at < time.to; at += kFrameTime) {
       const auto is_away = [&](const Machine& one) {
-        return one.role != Role::kSource ||
-               std::ranges::any_of(one.troubles,
-                                   [&](const Spell& spell) { return spell.holds(at, kNotice); });
+        return one.role != Role::kSource || one.troubles.holds(at, kNotice);
       };
       if (silence_.holds(at) && !off_air_.holds(at) && std::ranges::all_of(machines_, is_away))
         ++count.unseen;
     }
     for (const Made& frame : frames_) {
       const Duration at = frame.at - kZero;
-      if (at < 0s || at >= kEnd) continue;
+      if (!time.holds(at)) continue;
       const bool is_got = decoded_.at(site).contains(frame.digest);
       const bool is_owed =
           !off_air_.holds(at, kNotice) && !(site == "rome" && withdrawn_.holds(at, kNotice));
@@ -226,11 +250,15 @@ class Tournament {
   }
 
   Spell draw_spell(std::string_view what, Duration shortest, Duration not_before = {}) {
-    const Duration from =
-        std::max(not_before, kLastTrouble / 1000 * static_cast<int>(random_.below(1000)));
-    const Spell spell{
-        from, from + shortest +
-                  (kLongestTrouble - shortest) / 1000 * static_cast<int>(random_.below(1000))};
+    const Duration from = std::max(not_before, between(0s, kLastTrouble));
+    return tell(what, {from, from + between(shortest, kLongestTrouble)});
+  }
+
+  Duration between(Duration least, Duration most) {
+    return least + (most - least) / 1000 * static_cast<int>(random_.below(1000));
+  }
+
+  Spell tell(std::string_view what, const Spell& spell) {
     story_ += fmt::format("{} {:.1f}-{:.1f}; ", what, to_seconds(spell.from), to_seconds(spell.to));
     ++event_count_;
     return spell;
@@ -240,16 +268,16 @@ class Tournament {
   void plan_break() {
     const auto kind = random_.below(3);
     const Spell spell = draw_spell(std::array{"dropout", "break", "slate"}.at(kind), 4s);
-    if (kind != 2) silence_ = spell;
-    if (kind != 0) off_air_ = spell;
+    if (kind != 2) silence_ = {spell};
+    if (kind != 0) off_air_ = {spell};
     encoder_restarts_ = random_.chance(0.5);
     if (kind != 2 && encoder_restarts_) story_ += "the encoder restarts; ";
   }
 
   void plan_withdrawal() {
-    withdrawn_ = draw_spell("no right", 5s);
+    withdrawn_ = {draw_spell("no right", 5s)};
     if (random_.chance(0.5)) return;
-    withdrawn_.to = kEnd + 2 * kAftermath;
+    withdrawn_.back().to = kEnd + 2 * kAftermath;
     story_ += "it stays withdrawn; ";
   }
 
@@ -259,10 +287,38 @@ class Tournament {
     const Duration free_at = one.troubles.empty() ? 0s : one.troubles.back().to + 2s;
     if (free_at > kLastTrouble) return;
     const auto kind = random_.below(4);
-    const Spell spell =
-        draw_spell(fmt::format("{} {}", one.name,
-                               std::array{"killed", "stopped", "frozen", "cut off"}.at(kind)),
-                   1s, free_at);
+    add_fault(one, kind, draw_spell(fault_name(one, kind), 1s, free_at));
+  }
+
+  void plan_absence() {
+    const Spell first = tell("break", {20s, 20s + between(15s, 25s)});
+    const Duration until = first.to + between(15s, 25s);
+    const Spell second = tell("break", {until, until + between(15s, 25s)});
+    silence_ = off_air_ = {first, second};
+    encoder_restarts_ = random_.chance(0.5);
+    if (encoder_restarts_) story_ += "the encoder restarts; ";
+    // Rome has the right to the second match alone, or to the others.
+    const Duration lead = Rights::Match::kLead;
+    if (random_.chance(0.5)) {
+      withdrawn_ = {tell("no right", {first.from + 2s, second.to - lead})};
+    } else {
+      withdrawn_ = {tell("no right", {-2 * kWarmUp, first.to - lead}),
+                    tell("no right", {second.from + 2s, kEnd + 2 * kAftermath})};
+    }
+    const Spell away{between(10s, first.to + 5s), between(second.from - 5s, second.to + 10s)};
+    for (Machine& one : machines_) {
+      if (one.role != Role::kSource) continue;
+      const auto kind = random_.below(3);
+      add_fault(one, kind, tell(fault_name(one, kind), away));
+    }
+  }
+
+  static std::string fault_name(const Machine& one, size_t kind) {
+    return fmt::format("{} {}", one.name,
+                       std::array{"killed", "stopped", "frozen", "cut off"}.at(kind));
+  }
+
+  void add_fault(Machine& one, size_t kind, const Spell& spell) {
     one.troubles.push_back(spell);
     if (kind <= 1) (kind == 0 ? killed_ : stopped_).insert(one.site);
     for (const bool begins : {true, false}) {
@@ -281,9 +337,9 @@ class Tournament {
                               .keyframe_bytes = 2000,
                               .keyframe_every = 25};
     std::optional<ts::TestStream> encoder(shape);
-    ++shape.seed;
     for (Duration at = 1s - kWarmUp; at < kEnd + kAftermath; at += kFrameTime) {
       if (silence_.holds(at) && encoder_restarts_) {
+        if (!silence_.holds(at - kFrameTime)) ++shape.seed;
         encoder.emplace(shape);
       } else if (silence_.holds(at)) {
         encoder->drop_frame();
@@ -301,15 +357,18 @@ class Tournament {
                   .feeds = {"cup"}};
     for (const Machine& one : machines_)
       rights.hosts.push_back({one.name, one.role, "region", one.site, {"cup"}});
-    const auto around = [](const Spell& spell) {
-      return spell.from == kForever ? std::vector{Period{}}
-                                    : std::vector{Period{.until = date_at(spell.from)},
-                                                  Period{.from = date_at(spell.to)}};
+    const auto around = [](const Spells& spells) {
+      std::vector<Period> periods(1);
+      for (const Spell& spell : spells) {
+        periods.back().until = date_at(spell.from);
+        periods.push_back({.from = date_at(spell.to)});
+      }
+      return periods;
     };
     for (const Period& period : around(withdrawn_))
       rights.grants.push_back({"cup", {"rome"}, period});
     for (const Period& period : around(off_air_)) {
-      if (off_air_.from != kForever)
+      if (!off_air_.empty())
         rights.matches.push_back({fmt::format("match-{}", rights.matches.size()), {"cup"}, period});
     }
     return rights;
@@ -348,9 +407,9 @@ class Tournament {
   std::multimap<Duration, std::function<void()>> agenda_;
   std::set<std::string> killed_;
   std::set<std::string> stopped_;
-  Spell silence_;
-  Spell off_air_;
-  Spell withdrawn_;
+  Spells silence_;
+  Spells off_air_;
+  Spells withdrawn_;
   bool encoder_restarts_ = false;
   std::vector<Look> looks_;
   std::string story_;

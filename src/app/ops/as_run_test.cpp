@@ -922,6 +922,19 @@ TEST_F(AsRunTest, TheTimeInWhichASourceThatWasOnAirIsDownIsOwed) {
   }
 }
 
+TEST_F(AsRunTest, TheTimeInWhichASourceWithoutInputIsAwayIsOwedIfTheFeedComesBack) {
+  for (const bool comes_back : {false, true}) {
+    std::vector entries{entry("main", kOnAirEntry, 0s, 10s), entry("lima", kPlayedEntry, 0s, 10s),
+                        entry("main", kOnAirEntry, 10s, 15s), entry("main", kOnAirEntry, 40s, 50s)};
+    entries[2].entry.kind = kNoInputEntry;
+    entries[2].entry.untold = kEntryPeriod;
+    if (!comes_back) entries[3].entry.kind = kNoInputEntry;
+    fs::remove_all(root_);
+    write("one", entries);
+    EXPECT_EQ(total(0s, 1h).unrecorded, comes_back ? 40s : 0s);
+  }
+}
+
 TEST_F(AsRunTest, AllOfAMatchIsOwedThoughNoSourceTellsOfIt) {
   AsRun as_run(kStart, kStart + 1min);
   for (const NodeEntry& named :

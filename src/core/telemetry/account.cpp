@@ -112,7 +112,8 @@ Spell spell_of(const Entry& entry, const Span& within) {
           .first = entry.first,
           .last = entry.last,
           .frame = (entry.to - entry.from) / frames,
-          .goes_on = entry.kind == kOnAirEntry && entry.untold > 0s};
+          .goes_on = entry.describes_feed() && entry.untold > 0s,
+          .lacks_input = entry.kind == kNoInputEntry};
 }
 
 bool reaches_into(const Entry& entry, const Span& span) {
@@ -220,22 +221,40 @@ void FeedRecord::add_from_edge(const Entry& entry, const Span& within) {
 
 void FeedRecord::expect_where_untold(const Span& within) {
   const auto in_feed_time = [](UtcTime date, const Dating& dating) { return date - dating.offset; };
+  using Times = std::map<std::uint32_t, std::vector<Span>>;
   // By timeline: the times of which a source tells. One that takes the lead names the edges.
-  std::map<std::uint32_t, std::vector<Span>> told;
+  Times told;
+  // Without the edges' word, by which a time with no input goes on for a moment after the source's.
+  Times told_by_sources;
   for (const auto* spells : {&on_air, &no_input, &off_air, &led}) {
     for (const Spell& spell : *spells) {
-      told[spell.dating.timeline].push_back(
-          {in_feed_time(spell.span.from, spell.dating), in_feed_time(spell.span.to, spell.dating)});
+      const Span span{in_feed_time(spell.span.from, spell.dating),
+                      in_feed_time(spell.span.to, spell.dating)};
+      told[spell.dating.timeline].push_back(span);
+      if (spells != &no_input || spell.lacks_input)
+        told_by_sources[spell.dating.timeline].push_back(span);
     }
   }
-  for (auto& [timeline, spans] : told) spans = joined(std::move(spans), 0s);
+  for (Times* times : {&told, &told_by_sources}) {
+    for (auto& [timeline, spans] : *times) spans = joined(std::move(spans), 0s);
+  }
   std::vector<Spell> ends = on_air;
+  append(ends, no_input);
   if (before) ends.push_back(*before);
+  // By timeline. A silence that the feed never came back from was the end of the match.
+  std::map<std::uint32_t, UtcTime> last_on_air;
+  for (const Spell& spell : on_air) {
+    UtcTime& last = last_on_air.try_emplace(spell.dating.timeline, UtcTime::min()).first->second;
+    last = std::max(last, in_feed_time(spell.span.to, spell.dating));
+  }
   for (const Spell& spell : ends) {
-    const std::vector<Span>& spans = told[spell.dating.timeline];
+    const std::vector<Span>& spans =
+        (spell.lacks_input ? told_by_sources : told)[spell.dating.timeline];
     const auto next =
         std::ranges::upper_bound(spans, in_feed_time(spell.span.to, spell.dating), {}, &Span::to);
     if (!spell.goes_on || next == spans.end()) continue;
+    const auto last = last_on_air.find(spell.dating.timeline);
+    if (spell.lacks_input && (last == last_on_air.end() || last->second <= next->from)) continue;
     const Span span{std::max(spell.span.to, within.from),
                     std::min(next->from + spell.dating.offset, within.to)};
     if (span.to > span.from + kUnseenPause) expected.push_back({span, spell.dating});

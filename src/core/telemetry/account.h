@@ -69,8 +69,9 @@ struct FeedRecord {
     FrameNumber first = 0;
     FrameNumber last = 0;
     Duration frame{};
-    /// Time on air that nothing had called to an end.
+    /// Time on air, with input or without, that nothing had called to an end.
     bool goes_on = false;
+    bool lacks_input = false;
   };
 
   /// Takes what lies `within` of a source's entry.

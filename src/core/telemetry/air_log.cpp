@@ -105,16 +105,26 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
     extend(silence, date, finished);
   }
   if (has_frames) frames_at_ = date;
-  if (open_) open_->untold = open_->kind == kOnAirEntry && !is_off_air ? kEntryPeriod : 0s;
+  if (open_) open_->untold = open_->kind != kOffAirEntry && !is_off_air ? kEntryPeriod : 0s;
 }
 
 // A source that was frozen cannot say that a silence went on, but for the time that was off air.
+// Time on air did go on, until the plan's first break.
 void AirLog::skip_freeze(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished) {
-  if (!open_ || open_->kind == kOnAirEntry) return;
-  const UtcTime rested_until = tell_unled(open_->to, status, is_off_air, finished);
+  if (!open_) return;
+  std::vector<Entry> unled;
+  const UtcTime rested_until = tell_unled(open_->to, status, is_off_air, unled);
+  if (open_->kind == kOnAirEntry) {
+    const auto first_break = std::ranges::find(unled, kOffAirEntry, &Entry::kind);
+    if (first_break == unled.end()) return;
+    open_->to = first_break->from;
+  }
+  std::ranges::move(unled, std::back_inserter(finished));
   if (open_->kind == kOffAirEntry) open_->to = rested_until;
-  Entry next{
-      .kind = open_->kind, .from = *status.date, .to = *status.date, .dating = open_->dating};
+  Entry next{.kind = open_->kind == kOnAirEntry ? std::string(silence_of(status)) : open_->kind,
+             .from = *status.date,
+             .to = *status.date,
+             .dating = open_->dating};
   close(finished);
   open_ = std::move(next);
 }

@@ -533,6 +533,21 @@ TEST_F(OwnEntriesTest, ASourceThatIsFrozenOffAirSaysThatAMatchWasDueMeanwhile) {
   EXPECT_EQ(whole_gap(kDueEntry).to, status_.date);
 }
 
+TEST_F(OwnEntriesTest, ASourceThatIsFrozenOnAirStaysSoOnlyUntilTheMatchEnds) {
+  const UtcTime ends = kKickOff + 10s;
+  const UtcTime next = kKickOff + 20s;
+  own_entries_.set_plan(std::make_shared<Rights>(
+      Rights{.matches = {{"semi", {""}, {kKickOff, ends}}, {"final", {""}, {next}}}}));
+  for (const std::uint64_t frames : {1, 2, 3, 50}) {
+    if (frames == 50) elapsed_ += 30s;
+    status_.input = InputStatus{.frames = frames};
+    pass(100ms);
+  }
+  EXPECT_EQ(whole_gap(kOnAirEntry).to, ends);
+  EXPECT_EQ(whole_gap(kOffAirEntry).to, next);
+  EXPECT_EQ(whole_gap(kDueEntry).from, next);
+}
+
 TEST_F(OwnEntriesTest, ASourceThatTakesTheLeadSaysWhichMatchesBeganWithoutOne) {
   const Period missed{kKickOff - 30min, kKickOff - 10min};
   own_entries_.set_plan(std::make_shared<Rights>(
