@@ -40,3 +40,12 @@ Both have since been traced: `wall-forgets-a-dead-leaders-time` and `twin-cut-of
 | a restart emptied it without a word | it has a line for the start | `TelemetryTest.ASourcesTimelineSaysWhenItStarted` |
 | a relay misstated its room | mended | `DoctorTest.ARelayHasRoomOnlyForEdgesThatWouldEachGetTheirShare`, `ProcessorLoadTest.*` |
 | TR 101 290 counts | mended | `Health.*` |
+
+## Matches and breaks by themselves
+
+`Record.BillsEachMatchAndNoBreakWhileTheSourcesAreAway` has three matches, a site with the right to some of them, and every source killed, stopped or frozen for some or all of the second. It holds the report of
+each match and each break to half a second of the decoders' counts. It found `freeze-on-air-bills-the-break` and `stamps-across-a-break-hide-loss`. Its first failures were its own: an encoder that restarted twice
+made the same bytes twice.
+
+Seeds 1001 to 1500 of the first test had two failures. Seed 1298 is `input-back-while-source-away`. **Seed 1256 is not mended.** The encoder starts 40 ms after its match, and for a tenth of a second the wall is red
+with "no input". A source that is due back on air would need the same patience as one whose input has just stopped.
