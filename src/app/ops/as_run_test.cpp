@@ -935,6 +935,28 @@ TEST_F(AsRunTest, TheTimeInWhichASourceWithoutInputIsAwayIsOwedIfTheFeedComesBac
   }
 }
 
+TEST_F(AsRunTest, ACutOffLeadersTimeOffAirExcusesNothingWhileAnotherIsOnAir) {
+  std::vector entries{entry("spare", kOnAirEntry, 0s, 30s), entry("lima", kPlayedEntry, 0s, 10s),
+                      entry("main", kOnAirEntry, 0s, 40s)};
+  entries[2].entry.kind = kOffAirEntry;
+  write("one", entries);
+  EXPECT_EQ(total(0s, 1h).unrecorded, 20s);
+}
+
+TEST_F(AsRunTest, ShortPausesInARowAreATimeWithNoInputAndNotUnrecorded) {
+  std::vector entries{entry("main", kOnAirEntry, 0s, 5s)};
+  for (Duration at = 0s; at < 5s; at += 1s) {
+    entries.push_back(entry("lima", kPlayedEntry, at, at + 100ms));
+    Entry& pause = entries.emplace_back(entry("lima", kStalledEntry, at + 100ms, at + 1s)).entry;
+    pause.subject = to_string(Cause::kNoInput);
+    pause.frames = 0;
+    pause.timed = true;
+  }
+  write("one", entries);
+  EXPECT_EQ(total(0s, 1h).unrecorded, 0s);
+  EXPECT_EQ(total(0s, 1h).without_input, 4500ms);
+}
+
 TEST_F(AsRunTest, AllOfAMatchIsOwedThoughNoSourceTellsOfIt) {
   AsRun as_run(kStart, kStart + 1min);
   for (const NodeEntry& named :

@@ -300,7 +300,8 @@ Accountant::Accountant(const FeedRecord& feed, std::vector<Span> unsettled, cons
   on_air_by_sources_ = joined(steady(feed.on_air, {}), kSeam);
   no_input_ = joined(steady(feed.no_input, {}), 0s);
   no_input_ = uncovered(no_input_, disproved(no_input_, on_air_by_sources_));
-  off_air_ = steady(feed.off_air, {});
+  off_air_ = joined(steady(feed.off_air, {}), 0s);
+  off_air_ = uncovered(off_air_, disproved(off_air_, on_air_by_sources_));
   const std::vector<Span> known_on_air = joined(steady(spells, {}), kSeam);
   append(spells, feed.expected);
   on_air_ = steady(spells, unsettled_);
@@ -632,7 +633,8 @@ std::vector<Coverage> Accountant::parts_of(const HostRecord::Boots& boots,
     for (const Entry& dated : boot.stalls) {
       if (dated.frames == 0) breaks.push_back(span_of(steady(dated)));
     }
-    std::vector<Span> unknown = disproved(joined(std::move(breaks), kSeam), on_air_by_sources_);
+    // Pauses with any picture between them are apart, as they are for the source.
+    std::vector<Span> unknown = disproved(joined(std::move(breaks), 1ms), on_air_by_sources_);
     append(unknown, unheard);
     unknown = joined(std::move(unknown), 0s);
     for (const Entry& dated : boot.stalls) {

@@ -339,6 +339,11 @@ bool ClusterView::take_entry(NodeEntry& named) {
   if (entry.kind == kOwedEntry && is_valid_name(entry.subject) && is_valid_name(entry.message)) {
     find_or_add({.name = entry.subject, .given_site = entry.message});
   }
+  // The latest claim stands, and a source that led in a cut may have made one by an old table.
+  if (entry.says_who_is_owed() && node_id(named.node) != here_.self) {
+    const auto edge = nodes_.find(node_id(entry.subject));
+    if (edge != nodes_.end() && edge->second.claimed != entry.message) edge->second.claimed.reset();
+  }
   account_.add(named, node_id(named.node) == here_.self);
   if (entry.tells_of_play()) {
     if (entry.output.empty()) note_frames(*known, named);
@@ -539,6 +544,8 @@ void ClusterView::review_standing(Known& known) {
   const auto& exclusion = here_.roll.exclusion;
   if (const auto excluded =
           exclusion ? exclusion(*known.summary, known.is_planned) : std::nullopt) {
+    // It will never be heard again.
+    if (excluded == Standing::kRevoked) keep_last_words(known);
     set_standing(here_.date, known, *excluded);
   } else if (is_excluded(known.standing)) {
     // What it last said is from before it was sent away, so it is starting until it says more.

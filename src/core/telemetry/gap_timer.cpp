@@ -126,9 +126,9 @@ void GapTimer::sample(Duration length) {
 Duration GapTimer::room_before(const PlayedFrame& frame, Duration waited) const {
   const PlayedFrame& last = last_->frame;
   // Encoders are started afresh between matches, and their stamps may then rise by any amount.
-  const bool spans_break =
-      !gap_.blind_again.empty() || std::ranges::any_of(gap_.stalls, &Stall::is_due_back);
-  if (last.stamp && frame.stamp && !spans_break) {
+  if (!gap_.blind_again.empty() || std::ranges::any_of(gap_.stalls, &Stall::is_due_back))
+    return waited;
+  if (last.stamp && frame.stamp) {
     const Duration step = ts::to_duration(ts::ticks_between(*last.stamp, *frame.stamp));
     if (step > 0s && step < waited + kLongestInputDelay) return step - frame_time();
   }

@@ -121,7 +121,9 @@ void Telemetry::read_node(LocalTime now) {
     status_.state = before.state;
   }
   roll_ = lookups_.roll ? lookups_.roll(now, status_.date) : Roll{};
-  own_entries_.set_off_air(roll_.is_off_air);
+  // A source that is told to drop a feed has not died on air.
+  own_entries_.set_off_air(roll_.is_off_air ||
+                           (status_.role == Role::kSource && farewell_ == Farewell::kLeft));
   own_entries_.set_plan(roll_.plan);
   own_entries_.set_encoder_delay(roll_.encoder_delay);
   const bool delivered_nothing = own_entries_.delivers_nothing();

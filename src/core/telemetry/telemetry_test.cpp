@@ -470,6 +470,48 @@ TEST_F(TelemetryTest, ARevokedEdgeIsShownAsThatAndGoesIntoTheRecord) {
   EXPECT_EQ(main_.record.back().entry.kind, kExcludedEntry);
 }
 
+TEST_F(TelemetryTest, WhatARevokedEdgeWasLastHeardToPlayIsOnRecord) {
+  broadcast(8s, {&edge_});
+  const auto played = [this] {
+    return std::ranges::count(main_.record, kPlayedEntry,
+                              [](const NodeEntry& named) { return named.entry.kind; });
+  };
+  const auto before = played();
+  cluster_.revoked = "edge";
+  edge_.cut_off = true;
+  cluster_.run(1s);
+  EXPECT_EQ(played(), before + 1);
+}
+
+TEST_F(TelemetryTest, ASourceThatDropsAFeedSaysThatItsTimeOnAirIsOver) {
+  broadcast(5s, {&edge_});
+  main_.telemetry->stop(cluster_.now, Farewell::kLeft);
+  const auto last = std::ranges::find(main_.record.rbegin(), main_.record.rend(), kOnAirEntry,
+                                      [](const NodeEntry& named) { return named.entry.kind; });
+  ASSERT_NE(last, main_.record.rend());
+  EXPECT_EQ(last->entry.untold, 0s);
+}
+
+TEST(ClusterView, TheLeaderOverrulesAFormerLeadersClaim) {
+  ClusterView view;
+  const UtcTime date{1'800'000'000s};
+  const Viewpoint here{
+      .date = date, .self = node_id("main"), .role = Role::kSource, .leader = node_id("main")};
+  view.begin_turn(here);
+  view.take_report({.summary = {.name = "main", .role = Role::kSource}});
+  view.take_report({.summary = {.name = "edge"}});
+  ASSERT_EQ(view.end_turn().claims.size(), 1U);
+  view.begin_turn(here);
+  NodeEntry stale{
+      .node = "spare",
+      .role = Role::kSource,
+      .entry = {.kind = std::string(kExcludedEntry), .from = date, .to = date, .subject = "edge"}};
+  ASSERT_TRUE(view.take_entry(stale));
+  const std::vector<Entry> claims = view.end_turn().claims;
+  ASSERT_EQ(claims.size(), 1U);
+  EXPECT_EQ(claims[0].kind, kOwedEntry);
+}
+
 TEST_F(TelemetryTest, ARestartedLeaderSaysThatAnEdgeIsOwedTheFeedAgain) {
   cluster_.revoked = "edge";
   cluster_.run(3s);
