@@ -1,6 +1,6 @@
-# A leader that comes back from a cut still makes its lagging successor skip the whole lag
+# A leader that comes back from a cut still makes its lagging successor skip the whole lag (open for a second cause)
 
-**Found** by an independent check, whose report follows. `cases/healed-leader-costs-lag-twice.py` showed it.
+**Found** by an independent check, whose report follows. `cases/healed-leader-costs-lag-twice.py` shows it, as an expected failure.
 
 **Promise.** docs/redundancy.md, Two leaders meet: "If its input lags, they pause for the difference". NEW-38 (at most 12 frames). A hole in a7ff052's fix of woken-leader-costs-seconds.
 
@@ -14,6 +14,10 @@ with the standby's own (4 s later) capture, while `stamp_at_zero` is still the o
 
 **Fix.** The rule in [lagging-takeover-rtp-jumps](lagging-takeover-rtp-jumps.md): an epoch that starts behind makes no landmark until it has signed a picture, so a beacon never mixes two sources' times.
 
-**Test.** `InputsApart.NoBeaconMixesTheOldLeadersTimesWithItsOwn`, which failed at 4 s without the fix. The script's ten worlds lose no picture.
+**Test.** `InputsApart.NoBeaconMixesTheOldLeadersTimesWithItsOwn`, which failed at 4 s without the fix.
 
 **Cost.** Spares for such an epoch can begin one beacon later. A stamp in each landmark would have done too, but changes a stored record.
+
+**Left.** 11 of 130 of the script's worlds still lose 86 to 88 pictures, which are logged. The standby opens no second epoch in those that were read. As the cut heals, the old leader's last dozen frames reach the edge
+in time. The edge plays them, which gives up all the numbers before, and then waits for the standby's input to pass them. An edge should not leap to an earlier epoch's frame over numbers that a waiting leader
+(`unseen_since`) has yet to send. No fix for that has been tried.
