@@ -49,3 +49,5 @@ made the same bytes twice.
 
 Seeds 1001 to 1500 of the first test had two failures. Seed 1298 is `input-back-while-source-away`. **Seed 1256 is not mended.** The encoder starts 40 ms after its match, and for a tenth of a second the wall is red
 with "no input". A source that is due back on air would need the same patience as one whose input has just stopped.
+
+**Seed 33 of the second test is not mended.** Two restarted sources take 0.8 s to settle, the edges record that as a gap of no frames, and 19 frames go uncounted. It is not traced further.

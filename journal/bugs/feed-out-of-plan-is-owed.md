@@ -1,6 +1,6 @@
-# A feed was owed while it was out of the plan
+# A feed was owed while it was out of the plan (open)
 
-**Found** by an independent check, whose report follows. `cases/feed-out-of-plan-is-owed.py` shows it.
+**Found** by an independent check, whose report follows. `cases/feed-out-of-plan-is-owed.py` shows it, as an expected failure.
 
 A feed that `apply` takes out of the plan and later puts back is billed to every site as unrecorded for the whole time between.
 
@@ -14,6 +14,8 @@ so FeedRecord::expect_where_untold (src/core/telemetry/account.cpp) takes it for
 
 **How often.** every time (two sources and one).
 
-**Fix.** A source that is told to drop a feed closes its record as it would off air.
+**Tried.** A source that is told to drop a feed now closes its record as it would off air. That is needed, but the case still fails with the same 26 s. The record shows the last entry closed rightly.
+By reading, the time is then owed by `Accountant::between_runs`: the reopened feed keeps its timeline, its numbers pass over the time between, and no `rested` entry says that they stand for no frames.
+The host knows that it had dropped the feed, and would have to tell the new `AirLog` so.
 
-**Test.** `TelemetryTest.ASourceThatDropsAFeedSaysThatItsTimeOnAirIsOver`.
+**Test** of the part that is done: `TelemetryTest.ASourceThatDropsAFeedSaysThatItsTimeOnAirIsOver`.
