@@ -21,3 +21,4 @@ The report for that second case says only 0 or 1 missed, against the log's 239 t
 **Test.** `Trail.TwoStreamsThatOnlyOpenAlikeAreNotOne`.
 
 **Left.** That still never lapses, so legs that carried one stream and later carry two are taken for one.
+It lapses since [flapping-encoder-blocks-backup](flapping-encoder-blocks-backup.md), if their stamps overlap: `Trail.LegsThatHadOneStreamMayComeToCarryTwo`.

@@ -36,7 +36,7 @@ struct Chunk {
   /// Its transport does not number what it carries, and may lose some.
   bool may_hide_loss = false;
   /// Of a new sender.
-  OtherLeg other_leg = OtherLeg::kNo;
+  std::optional<LegChange> leg_change;
 };
 
 using ChunkHandler = std::function<void(Chunk)>;

@@ -18,20 +18,9 @@ constexpr size_t kMostRemembered = 32'768;
 /// How many datagrams a new leader may have lost at its very start.
 constexpr std::int64_t kRoomBeforeFirst = 64;
 
-std::optional<Trail::Picture> find_picture(ts::Anchors& anchors, ByteView bytes) {
-  std::optional<Trail::Picture> picture;
-  ts::for_each_packet(bytes, [&](const ts::Packet& packet) {
-    if (packet.bytes()[0] != ts::kSyncByte) return;
-    anchors.note(packet);
-    if (anchors.is_anchor(packet))
-      picture = {ts::hash_of(packet.payload()), ts::pes_start(packet).value_or(ts::PesStart{}).dts};
-  });
-  return picture;
-}
-
 }  // namespace
 
-LegMerge::LegMerge(size_t legs) : legs_(legs), anchors_(legs), trail_(legs) {
+LegMerge::LegMerge(size_t legs) : legs_(legs), finders_(legs), trail_(legs) {
   ensure(legs >= 1 && legs <= kMostLegs, "an input has from one to four legs");
 }
 
@@ -53,8 +42,7 @@ void LegMerge::add(LocalTime now, size_t index, Chunk chunk) {
   }
   leg.count += 1 + static_cast<std::int64_t>(chunk.lost);
   const size_t hash = ts::hash_of(chunk.bytes);
-  if (chunk.join == Join::kNewSender) anchors_[index] = {};
-  const std::optional<Trail::Picture> picture = find_picture(anchors_[index], chunk.bytes);
+  const std::optional<Trail::Picture> picture = finders_[index].add(chunk);
   if (picture) leg.trails = trail_.follow(now, index, *picture);
   Datagram datagram{leg.count, hash, picture, std::move(chunk)};
 
@@ -167,28 +155,31 @@ void LegMerge::choose_leader(LocalTime now) {
     });
     const bool goes_before = index < static_cast<size_t>(first_working - legs_.begin());
     const bool is_steady = now >= std::max(leg.waiting_since, leg.trailed_at) + kSteadyFor;
-    if (first_working == legs_.end() || (goes_before && is_steady)) {
-      lead_with(now, index);
+    // A slow leg has come to where its stream ended, and a fallback has only filled the pause.
+    const bool resumes = first_working != legs_.end() && goes_before &&
+                         leg.trailed_at >= leg.waiting_since &&
+                         trail_.has_caught_up_beside(index, first_working - legs_.begin());
+    if (first_working == legs_.end() || (goes_before && is_steady) || resumes) {
+      lead_with(now, index, resumes && !is_steady);
       return;
     }
   }
 }
 
-void LegMerge::lead_with(LocalTime now, size_t index) {
+void LegMerge::lead_with(LocalTime now, size_t index, bool resumes) {
   while (!held_.empty()) release_first();
   Leg& leg = legs_[index];
   const Chunk& first = leg.waiting.front().chunk;
-  first_join_ = {first.join, first.under_way};
+  first_join_ = {.join = first.join, .under_way = first.under_way};
   if (!leg.waits_whole || first.arrived <= leg.trailed_at) {
-    first_join_ = {Join::kNewSender, true};
-    const LocalTime passed = std::max(last_arrival_, leg.trailed_at + 1ns);
-    while (leg.waiting.size() > 1 && leg.waiting.front().chunk.arrived < passed) {
-      leg.waiting.pop_front();
-    }
+    first_join_ = {.join = Join::kNewSender, .under_way = true};
+    const auto has_passed = [&](const Datagram& datagram) {
+      return datagram.chunk.arrived <= leg.trailed_at ||
+             (resumes ? !datagram.picture : datagram.chunk.arrived < last_arrival_);
+    };
+    while (leg.waiting.size() > 1 && has_passed(leg.waiting.front())) leg.waiting.pop_front();
   }
-  if (trail_.ends_with_other_than(index))
-    first_join_->other_leg =
-        trail_.shares_stream(index) ? OtherLeg::kSameStream : OtherLeg::kOtherStream;
+  first_join_->leg_change = trail_.change_to(index);
   known_.clear();
   numbers_.clear();
   for (Leg& other : legs_) other.offset.reset();
@@ -229,7 +220,7 @@ void LegMerge::release_first() {
   if (const std::optional<FirstJoin> first = std::exchange(first_join_, std::nullopt)) {
     chunk.join = first->join;
     chunk.under_way = first->under_way;
-    chunk.other_leg = first->other_leg;
+    chunk.leg_change = first->leg_change;
     chunk.lost = 0;
   }
   next_ = node.key() + 1;

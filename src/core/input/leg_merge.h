@@ -22,7 +22,6 @@
 
 #include "core/input/chunk.h"
 #include "core/input/trail.h"
-#include "core/ts/anchors.h"
 
 namespace lockstep::io {
 
@@ -77,7 +76,7 @@ class LegMerge {
   struct FirstJoin {
     Join join;
     bool under_way;
-    OtherLeg other_leg = OtherLeg::kNo;
+    std::optional<LegChange> leg_change;
   };
   struct Known {
     size_t hash = 0;
@@ -94,13 +93,14 @@ class LegMerge {
   void line_up_others_at(LocalTime now, size_t hash, std::int64_t number);
   [[nodiscard]] bool may_lead(LocalTime now, size_t index) const;
   void choose_leader(LocalTime now);
-  void lead_with(LocalTime now, size_t index);
+  /// `resumes`: it goes on with its first new picture, and not with what it has brought last.
+  void lead_with(LocalTime now, size_t index, bool resumes);
   [[nodiscard]] bool may_yet_fill(LocalTime now, std::int64_t before) const;
   void release_first();
   void forget(LocalTime now);
 
   std::vector<Leg> legs_;
-  std::vector<ts::Anchors> anchors_;
+  std::vector<PictureFinder> finders_;
   Trail trail_;
   /// The number that goes on next, and those after it that have come.
   std::int64_t next_ = 0;

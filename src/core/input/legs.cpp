@@ -67,7 +67,7 @@ void Legs::hand_over(LocalTime now, const Chunk& chunk, InputSink& sink) {
     largest_datagram_ = 0;
     sink.handle_restart(now, {.under_way = chunk.under_way,
                               .may_hide_loss = chunk.may_hide_loss,
-                              .other_leg = chunk.other_leg});
+                              .leg_change = chunk.leg_change});
   }
   largest_datagram_ = std::max({largest_datagram_, chunk.bytes.size(), 7 * ts::kPacketBytes});
   if (chunk.join == Join::kAfterLoss) sink.handle_loss(now);

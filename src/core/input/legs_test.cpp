@@ -25,6 +25,9 @@ struct Path {
 
 class TwoLegs : public testing::Test {
  protected:
+  explicit TwoLegs(const std::vector<std::string>& names = {"a", "b"})
+      : legs_(names, test_.events) {}
+
   /// Plans that leg's arrivals.
   void send(size_t leg, const std::vector<Bytes>& frames, const Path& path, Duration start = {}) {
     size_t place = 0;
@@ -70,9 +73,9 @@ class TwoLegs : public testing::Test {
   std::vector<Bytes> frames_ = ts::TestStream().frames(600);
   ts::TestFramer test_;
   LocalTime start_ = test_.now;
-  Legs legs_{{"a", "b"}, test_.events};
-  std::array<RtpUnwrapper, 2> unwrappers_{unwrapper_of(0), unwrapper_of(1)};
-  std::array<bool, 2> heard_{};
+  Legs legs_;
+  std::array<RtpUnwrapper, 3> unwrappers_{unwrapper_of(0), unwrapper_of(1), unwrapper_of(2)};
+  std::array<bool, 3> heard_{};
   std::multimap<LocalTime, std::pair<size_t, Chunk>> arrivals_;
 };
 
@@ -245,6 +248,103 @@ TEST_F(TwoLegs, ASlateThatLoopsTakesOverAgainAtOnce) {
   const size_t before = test_.cuts.size();
   run_until(9500ms);
   EXPECT_NEAR(static_cast<double>(test_.cuts.size() - before), 60, 2);
+}
+
+/// A match on the first legs, and a looped slate on the last.
+class LegsWithASlate : public TwoLegs, public testing::WithParamInterface<int> {
+ protected:
+  LegsWithASlate() : TwoLegs({"a", "b", "c"}) {
+    frames_ = ts::TestStream({.first_dts = 100 * ts::kTicksPerSecond}).frames(1200);
+    const std::vector<Bytes> slate = ts::TestStream({.seed = 2}).frames(300);
+    std::vector<Bytes> rounds;
+    for (int round = 0; round < 6; ++round) rounds.insert(rounds.end(), slate.begin(), slate.end());
+    send(2, rounds, {.delay = 505ms});
+  }
+
+  /// The places of the match's pictures, as they played.
+  std::vector<size_t> played() {
+    run_until(28s);
+    std::vector<size_t> places;
+    for (const ts::FrameCollector::Cut& cut : test_.cuts) {
+      const auto found = std::ranges::find(frames_, cut.bytes);
+      if (!cut.traits.damaged && found != frames_.end()) places.push_back(found - frames_.begin());
+    }
+    EXPECT_EQ(std::ranges::adjacent_find(places, std::greater_equal{}), places.end());
+    return places;
+  }
+  Duration longest_pause() {
+    Duration longest{};
+    for (size_t at = 1; at < test_.cuts.size(); ++at)
+      longest = std::max(longest, test_.cuts[at].capture - test_.cuts[at - 1].capture);
+    return longest;
+  }
+
+  Duration lag_ = GetParam() * 1ms;
+};
+
+INSTANTIATE_TEST_SUITE_P(Lag, LegsWithASlate, testing::Values(1100, 2000, 4000, 6000));
+
+TEST_P(LegsWithASlate, ASlowSenderAfterTheSlateRepeatsNothingAndTheSlateFillsThePause) {
+  send(0, frames_, {.loses = [](size_t, Duration at) { return at >= 12s; }});
+  send(0, frames_, {.delay = lag_, .first_sequence = 30'000, .loses = [this](size_t, Duration at) {
+                      return at + lag_ < 13s;
+                    }});
+  EXPECT_GE(played().size(), 1199);
+  EXPECT_LT(longest_pause(), 500ms);
+}
+
+TEST_P(LegsWithASlate, NorDoesASenderThatGoesBackToBeforeTheSlate) {
+  // The match is back on air after 7 s, and after 8 s it goes back with no word from its transport.
+  send(0, frames_, {.is_rtp = false, .loses = [](size_t, Duration at) {
+                      return (at >= 4s && at < 5s) || at >= 8s;
+                    }});
+  send(0, frames_, {.is_rtp = false, .delay = lag_, .loses = [this](size_t, Duration at) {
+                      return at + lag_ < 8s;
+                    }});
+  EXPECT_EQ(played().back(), 1199);
+}
+
+TEST_P(LegsWithASlate, TheSlateOnlyFillsThePauseBeforeASlowLeg) {
+  send(0, frames_, {.loses = [](size_t, Duration at) { return at >= 12s; }});
+  send(1, frames_, {.delay = lag_});
+  EXPECT_EQ(played().size(), 1200);
+  EXPECT_THAT(test_.having(&FrameTraits::damaged), testing::SizeIs(testing::Le(1)));
+}
+
+TEST_P(LegsWithASlate, ASlowLegDoesNotResumeWithAPictureThatTheFastOneLost) {
+  send(0, frames_,
+       {.loses = [](size_t, Duration at) { return at == kFrameTime * 700 || at >= 12s; }});
+  send(1, frames_, {.delay = lag_});
+  EXPECT_EQ(played().size(), 1199);
+}
+
+/// By how many seconds the second encoder's stamps are ahead.
+class TwoEncoders : public TwoLegs, public testing::WithParamInterface<double> {};
+
+INSTANTIATE_TEST_SUITE_P(Stamps, TwoEncoders, testing::Values(-9.5, -8, -3.01, -0.4, 0.4, 3, 8));
+
+TEST_P(TwoEncoders, ThatTakeTurnsNeverWaitForEachOther) {
+  const ts::Ticks first = std::llround((100 + GetParam()) * ts::kTicksPerSecond);
+  send(0, ts::TestStream({.first_dts = 100 * ts::kTicksPerSecond}).frames(1500),
+       {.loses = [](size_t, Duration at) { return at >= 12s && (at - 12s) % 5s < 1s; }});
+  send(1, ts::TestStream({.first_dts = first, .seed = 2}).frames(1500), {.delay = 5ms});
+  run_until(25s);
+  EXPECT_EQ(test_.having(&FrameTraits::discontinuity).size(), 5);
+  EXPECT_NEAR(static_cast<double>(test_.cuts.size()), 1500, 6);
+  EXPECT_FALSE(std::ranges::any_of(test_.cuts, &ts::FrameCollector::Cut::follows_loss));
+}
+
+TEST(Trail, LegsThatHadOneStreamMayComeToCarryTwo) {
+  Trail trail(2);
+  for (size_t number = 0; number < 100; ++number) {
+    const LocalTime now = LocalTime{1h} + (kFrameTime * number);
+    const auto stamp = static_cast<ts::Ticks>(number) * ts::kTicksPerSecond / 60;
+    trail.follow(now, 0, {number, stamp});
+    trail.extend(now, 0, {number, stamp});
+    trail.follow(now, 1, {number < 50 ? number : number + 1000, stamp - (number < 50 ? 0 : 1)});
+    EXPECT_TRUE(number != 60 || trail.shares_stream(1));
+  }
+  EXPECT_FALSE(trail.shares_stream(1));
 }
 
 TEST(Trail, TwoStreamsThatOnlyOpenAlikeAreNotOne) {

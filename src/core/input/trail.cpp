@@ -8,63 +8,82 @@ namespace lockstep::io {
 namespace {
 
 constexpr Duration kMemory = ts::RepeatGuard::kMemory;
-/// B-frames without a DTS make shorter steps by habit.
-constexpr Duration kLeastHole = 250ms;
-
-/// 0 unless both have stamps.
-Duration time_between(const Trail::Picture& from, const Trail::Picture& to) {
-  return from.stamp && to.stamp ? ts::to_duration(ts::ticks_between(*from.stamp, *to.stamp)) : 0s;
-}
 
 }  // namespace
 
 void Trail::extend(LocalTime now, size_t leg, const Picture& picture) {
-  steps_.push_back({now, picture, leg, room_before(picture)});
+  steps_.push_back({now, picture, leg, room_before(leg, picture)});
   legs_[leg].reached = places_[picture.hash] = ++count_;
   for (size_t other = 0; other < legs_.size(); ++other) {
-    if (other != leg && !shares_stream(other) &&
-        std::ranges::count(legs_[other].unknown, picture.hash) > 0)
-      relate(leg, other, picture);
+    if (!shares_stream(other) && std::ranges::count(legs_[other].unknown, picture.hash) > 0)
+      kinship_.note_shared(leg, other, picture);
   }
 }
 
-Duration Trail::room_before(const Picture& picture) const {
-  if (steps_.empty()) return kMemory;
-  const Duration step = time_between(steps_.back().picture, picture);
+// A hole lies between two pictures of one stream, whatever else has been on air between them.
+Duration Trail::room_before(size_t leg, const Picture& picture) const {
+  const auto is_of_stream = [&](const Step& step) { return kinship_.are_kin(leg, step.leg); };
+  const auto last = std::find_if(steps_.rbegin(), steps_.rend(), is_of_stream);
+  if (last == steps_.rend()) return kMemory;
+  const auto earlier = std::find_if(last + 1, steps_.rend(), is_of_stream);
+  const Duration step = time_between(last->picture, picture);
   const Duration usual =
-      steps_.size() > 1 ? time_between(steps_.end()[-2].picture, steps_.back().picture) : 0s;
-  return step > std::max(kLeastHole, usual * 3 / 2) && step <= kMemory ? step : 0s;
+      earlier == steps_.rend() ? 0s : time_between(earlier->picture, last->picture);
+  return step > std::max(Kinship::kLeastHole, usual * 3 / 2) && step <= kMemory ? step : 0s;
 }
 
 bool Trail::follow(LocalTime now, size_t leg, const Picture& picture) {
+  kinship_.compare(now, leg, picture);
   Leg& own = legs_[leg];
-  const auto place = places_.find(picture.hash);
-  if (place == places_.end()) {
+  own.last = picture;
+  // If it goes back while it is on air, the framer's guard drops the repeats, and sees where it
+  // turned.
+  if (picture.goes_back && change_to(leg)) own.reached = 0;
+  const Step* ahead = step_ahead(now, leg, picture);
+  if (ahead != nullptr) own.trailed = ahead->leg;
+  if (const auto place = places_.find(picture.hash); place == places_.end()) {
     own.unknown.push_back(picture.hash);
     if (own.unknown.size() > ts::RepeatGuard::kMostRemembered) own.unknown.pop_front();
-    return has_room_ahead(now, own, picture);
+  } else if (ahead != nullptr) {
+    own.reached = place->second;
+    kinship_.note_shared(leg, ahead->leg, picture);
   }
-  if (place->second <= own.reached) return false;
-  own.reached = place->second;
-  relate(leg, steps_[steps_.size() - 1 - (count_ - place->second)].leg, picture);
-  return true;
+  return ahead != nullptr;
 }
 
-bool Trail::has_room_ahead(LocalTime now, const Leg& leg, const Picture& picture) const {
-  const auto ahead = static_cast<std::ptrdiff_t>(std::min(count_ - leg.reached, steps_.size()));
-  return std::any_of(steps_.end() - ahead, steps_.end(), [&](const Step& step) {
+const Trail::Step* Trail::step_ahead(LocalTime now, size_t leg, const Picture& picture) const {
+  if (const auto place = places_.find(picture.hash); place != places_.end()) {
+    return place->second > legs_[leg].reached
+               ? &steps_[steps_.size() - 1 - (count_ - place->second)]
+               : nullptr;
+  }
+  const auto found = std::find_if(first_ahead_of(leg), steps_.end(), [&](const Step& step) {
     const Duration before = time_between(picture, step.picture);
     const Duration lag = before + (now - step.passed);
-    return before > 0s && before < step.room && lag < kMemory;
+    return before > 0s && before < step.room && lag < kMemory &&
+           !kinship_.are_strangers(leg, step.leg);
+  });
+  return found == steps_.end() ? nullptr : &*found;
+}
+
+std::deque<Trail::Step>::const_iterator Trail::first_ahead_of(size_t leg) const {
+  const std::uint64_t ahead = std::min(count_ - legs_[leg].reached, steps_.size());
+  return steps_.end() - static_cast<std::ptrdiff_t>(ahead);
+}
+
+// A picture that has not passed is not enough, since the faster leg may have lost that one.
+bool Trail::has_caught_up_beside(size_t leg, size_t other) const {
+  const Leg& own = legs_[leg];
+  if (!own.trailed || kinship_.are_kin(*own.trailed, other) || kinship_.are_kin(leg, other))
+    return false;
+  return std::all_of(first_ahead_of(leg), steps_.end(), [&](const Step& step) {
+    return !kinship_.are_kin(*own.trailed, step.leg) || time_between(step.picture, own.last) > 0s;
   });
 }
 
-void Trail::relate(size_t one, size_t other, const Picture& shared) {
-  // Encoders of one make open alike, whatever they show, so it takes a second picture.
-  const auto [low, high] = std::minmax(one, other);
-  if (legs_[low].first_shared.try_emplace(high, shared.hash).first->second == shared.hash) return;
-  legs_[one].kin.insert(other);
-  legs_[other].kin.insert(one);
+std::optional<LegChange> Trail::change_to(size_t leg) const {
+  if (steps_.empty() || steps_.back().leg == leg) return std::nullopt;
+  return LegChange{kinship_.stream_of(steps_.back().leg), kinship_.stream_of(leg)};
 }
 
 void Trail::forget(LocalTime now) {

@@ -5,45 +5,41 @@
 // behind is known for what it is, and is not taken for a new stream.
 //
 // Such a leg may bring pictures that never passed: those from before the trail began, or from an
-// outage of the faster leg. Only their stamps can tell, so those count as behind too.
+// outage of the faster leg. Only their stamps can tell, so those count as behind too,
+// unless the leg is known to carry another stream.
 
 #include <deque>
-#include <map>
-#include <set>
 #include <unordered_map>
 #include <vector>
 
-#include "core/ts/packet.h"
+#include "core/input/kinship.h"
 
 namespace lockstep::io {
 
 class Trail {
  public:
-  struct Picture {
-    /// Of its anchor's payload.
-    size_t hash = 0;
-    std::optional<ts::Ticks> stamp;
-  };
+  using Picture = LegPicture;
 
-  explicit Trail(size_t legs) : legs_(legs) {}
+  explicit Trail(size_t legs) : legs_(legs), kinship_(legs) {}
 
   /// That leg was the first to bring the picture.
   void extend(LocalTime now, size_t leg, const Picture& picture);
-  /// Takes each picture that a leg brings. Returns whether another leg has come further. A
-  /// leg that goes back over its own pictures is not behind, since a clip may loop.
+  /// Takes each picture that a leg brings. Returns whether the stream has come further. A clip that
+  /// loops is not behind, though its pictures have passed.
   bool follow(LocalTime now, size_t leg, const Picture& picture);
   /// Whether pictures have passed that the leg has not come to.
   [[nodiscard]] bool is_ahead_of(size_t leg) const {
     return !steps_.empty() && legs_[leg].reached < count_;
   }
-  /// Whether the leg has ever had two pictures in common with the one that brought the last.
+  /// Whether the leg has the stream of the one that brought the last picture.
   [[nodiscard]] bool shares_stream(size_t leg) const {
-    return !steps_.empty() && legs_[leg].kin.contains(steps_.back().leg);
+    return !steps_.empty() && kinship_.are_kin(leg, steps_.back().leg);
   }
-  /// Whether another leg brought the last picture.
-  [[nodiscard]] bool ends_with_other_than(size_t leg) const {
-    return !steps_.empty() && steps_.back().leg != leg;
-  }
+  /// Whether the leg was behind, and has now come past all that has passed of that stream, which is
+  /// not the other leg's.
+  [[nodiscard]] bool has_caught_up_beside(size_t leg, size_t other) const;
+  /// Nothing if that leg brought the last picture.
+  [[nodiscard]] std::optional<LegChange> change_to(size_t leg) const;
   void forget(LocalTime now);
 
  private:
@@ -58,20 +54,22 @@ class Trail {
     std::uint64_t reached = 0;
     /// The last that it brought which had not passed.
     std::deque<size_t> unknown;
-    std::set<size_t> kin;
-    /// The first picture that it had in common with each other leg.
-    std::map<size_t, size_t> first_shared;
+    /// The leg that brought what it was last found to be behind.
+    std::optional<size_t> trailed;
+    Picture last;
   };
 
-  [[nodiscard]] Duration room_before(const Picture& picture) const;
-  [[nodiscard]] bool has_room_ahead(LocalTime now, const Leg& leg, const Picture& picture) const;
-  void relate(size_t one, size_t other, const Picture& shared);
+  [[nodiscard]] Duration room_before(size_t leg, const Picture& picture) const;
+  [[nodiscard]] std::deque<Step>::const_iterator first_ahead_of(size_t leg) const;
+  /// The step that the picture is, or belongs before, if the leg has yet to come to that.
+  [[nodiscard]] const Step* step_ahead(LocalTime now, size_t leg, const Picture& picture) const;
 
   std::deque<Step> steps_;
   /// Pictures are counted from 1.
   std::uint64_t count_ = 0;
   std::unordered_map<size_t, std::uint64_t> places_;
   std::vector<Leg> legs_;
+  Kinship kinship_;
 };
 
 }  // namespace lockstep::io

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <utility>
 
 #include "core/ts/aligner.h"
@@ -110,9 +111,8 @@ class Framer::State {
     cutter_ = ts::Cutter(sender.may_hide_loss);
     lead_in_.emplace(sender.under_way);
     counters_broke_ = false;
-    has_same_stream_ = sender.other_leg == OtherLeg::kSameStream;
-    // It is no slow copy, so if its pictures have passed before, it is a slate that loops.
-    if (sender.other_leg == OtherLeg::kOtherStream) repeats_ = {};
+    has_same_stream_ = sender.leg_change && sender.leg_change->from == sender.leg_change->to;
+    if (sender.leg_change && !has_same_stream_) change_stream(*sender.leg_change);
     first_arrival_ = kNever;
     broke_off_at_ = sender.under_way ? last_arrival_ : kNever;
     seam_ = started_;
@@ -140,6 +140,12 @@ class Framer::State {
   [[nodiscard]] InputStatus status(LocalTime now) const { return monitor_.status(now); }
 
  private:
+  void change_stream(LegChange change) {
+    resting_guards_[change.from] = std::exchange(repeats_, std::move(resting_guards_[change.to]));
+    resting_guards_.erase(change.to);
+    repeats_.note_return();
+  }
+
   [[nodiscard]] Duration patience() {
     if (cutter_.pictures().unfinished() || aligner_.held_bytes() > 0)
       return cutter_.longest_picture();
@@ -349,6 +355,8 @@ class Framer::State {
                        [this](ByteView junk) { monitor_.note_junk(now_, junk); }};
   ts::Arrivals arrivals_;
   ts::RepeatGuard repeats_;
+  /// Of the other legs' streams, so that a slate does not wipe out what the match has played.
+  std::map<size_t, ts::RepeatGuard> resting_guards_;
   ts::Cutter cutter_{true};
   ts::CaptureClock clock_;
   /// Until the sender's first picture.

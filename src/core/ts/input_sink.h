@@ -4,6 +4,7 @@
 // transport, so each says what it knows: where bytes are missing, and whether it would know.
 
 #include <limits>
+#include <optional>
 #include <vector>
 
 #include "core/base/bytes.h"
@@ -12,12 +13,11 @@
 
 namespace lockstep {
 
-/// Whether a new sender is another leg, which the merge has watched and found not to be behind.
-enum class OtherLeg : std::uint8_t {
-  kNo,
-  kOtherStream,
-  /// It has the last one's stream, so any pictures that it leaps over are lost.
-  kSameStream,
+/// A new sender is another leg, which the merge has watched and found not to be behind.
+struct LegChange {
+  /// The streams that it is between. If they are one, any pictures that it leaps over are lost.
+  size_t from = 0;
+  size_t to = 0;
 };
 
 struct InputSender {
@@ -25,7 +25,7 @@ struct InputSender {
   bool under_way = false;
   /// Its transport does not tell of every loss, as raw UDP does not.
   bool may_hide_loss = true;
-  OtherLeg other_leg = OtherLeg::kNo;
+  std::optional<LegChange> leg_change;
 };
 
 /// Takes one transport stream in order, and what its transport knows about breaks in it.

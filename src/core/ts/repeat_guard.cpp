@@ -36,7 +36,10 @@ bool RepeatGuard::admits(LocalTime arrived, const Packet& packet, Pid pid) {
   if (packet.pid() != pid_ || !stamp || packet.has_error()) return !is_dropping_;
 
   Picture picture{arrived, *stamp, hash_of(packet.payload()), start.pts == stamp};
-  const Verdict verdict = judge(picture);
+  Verdict verdict = judge(picture);
+  if (std::exchange(has_returned_, false) &&
+      (verdict == Verdict::kBehind || verdict == Verdict::kInFormerRun))
+    verdict = Verdict::kStartsAfresh;
   is_in_former_run_ = verdict == Verdict::kInFormerRun;
   is_dropping_ = verdict == Verdict::kBehind || is_in_former_run_;
   if (is_dropping_) return false;

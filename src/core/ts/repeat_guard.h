@@ -24,6 +24,12 @@ class RepeatGuard {
   [[nodiscard]] bool admits(LocalTime arrived, const Packet& packet, Pid pid);
   /// The transport tells of a loss or a new sender.
   void note_break() { has_break_ = true; }
+  /// The stream is back on air after another, and is known not to be behind. If its next picture
+  /// has passed, it has looped unseen.
+  void note_return() {
+    has_returned_ = true;
+    is_dropping_ = is_in_former_run_ = false;
+  }
   [[nodiscard]] bool is_dropping() const { return is_dropping_; }
 
  private:
@@ -56,6 +62,7 @@ class RepeatGuard {
   Ticks first_stamp_ = 0;
   /// Since the last of them began.
   bool has_break_ = false;
+  bool has_returned_ = false;
   bool is_dropping_ = false;
   /// The last picture was dropped as an earlier run's.
   bool is_in_former_run_ = false;
