@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
+#include <functional>
 #include <ranges>
 
 #include "core/ts/test_stream.h"
@@ -351,6 +353,168 @@ TEST_F(HiddenLoss, ButNotOnAPathThatHasShownLossSince) {
   lose(frames_[179], size_of(179) - tail, tail);
   lose(frames_[180], 0, size_of(180));
   EXPECT_THAT(damaged_on_any_transport(), ElementsAre(100, 179));
+}
+
+TEST_F(HiddenLoss, AVariableRateMayMakeAStepOfANewSize) {
+  TestStream stream(kShape);
+  frames_.clear();
+  for (const int dropped : {1, 2, 4, 9}) {
+    std::ranges::move(stream.frames(40), std::back_inserter(frames_));
+    for (int count = 0; count < dropped; ++count) stream.drop_frame();
+  }
+  fill_last_packet(frames_.back());
+  frames_.push_back(stream.next_frame());
+  EXPECT_THAT(damaged_on_any_transport(), IsEmpty());
+}
+
+TEST_F(HiddenLoss, TablesThatCountOnShowASkipToBeTheEncoders) {
+  // Tables end every sixth frame.
+  TestStream stream(kShape);
+  frames_ = stream.frames(79);
+  fill_last_packet(frames_.back());
+  for (int count = 0; count < 12; ++count) stream.drop_frame();
+  std::ranges::move(stream.frames(20), std::back_inserter(frames_));
+  EXPECT_THAT(damaged_on_any_transport(), IsEmpty());
+}
+
+TEST_F(HiddenLoss, TablesThatEndALossDoNotVouchForIt) {
+  for (const size_t last : {78, 84, 90}) {
+    SCOPED_TRACE(last);
+    std::vector<Bytes> sent = frames_;
+    size_t lost = 0;
+    for (size_t frame = 76; frame <= last; ++frame) {
+      lost += size_of(frame);
+      sent[frame].erase(sent[frame].begin(),
+                        frame < last
+                            ? sent[frame].end()
+                            : sent[frame].begin() + std::ptrdiff_t(size_of(frame) * kPacketBytes));
+    }
+    sent[last].resize(3 * kPacketBytes);
+    sent[75].resize((size_of(75) - to_hide(lost)) * kPacketBytes);
+    TestFramer test;
+    test.framer.handle_restart(test.now, {.may_hide_loss = false});
+    test.play(sent);
+    EXPECT_THAT(test.having(kDamaged), ElementsAre(75));
+  }
+}
+
+/// A sender on raw UDP that spreads each picture over its time. Frame 49 has null packets among its
+/// own, so that any three of its datagrams in a row hold 16 of video.
+class PacedSender : public HiddenLoss {
+ protected:
+  static constexpr Duration kPeriod = Duration{1s} / 60;
+
+  PacedSender() {
+    const std::array<std::uint8_t, kPacketBytes> null{kSyncByte, 0x1f, 0xff, 0x10};
+    for (size_t at = 1; at * kPacketBytes < frames_[49].size(); ++at) {
+      if (at % 21 > 0 && at % 21 <= 5) {
+        frames_[49].insert(frames_[49].begin() + std::ptrdiff_t(at * kPacketBytes), null.begin(),
+                           null.end());
+      }
+    }
+  }
+
+  /// `path` takes a datagram's frame, its place in that and when it is sent, and says when it
+  /// comes.
+  std::vector<size_t> missed(
+      const std::function<std::optional<LocalTime>(size_t, size_t, LocalTime)>& path) {
+    TestFramer test;
+    const LocalTime start = test.now;
+    test.framer.handle_restart(start, {});
+    for (size_t frame = 0; frame < frames_.size(); ++frame) {
+      const size_t count = (frames_[frame].size() + 1315) / 1316;
+      for (size_t at = 0; at < count; ++at) {
+        const auto arrived = path(frame, at, start + (kPeriod * frame) + (kPeriod * at / count));
+        if (!arrived) continue;
+        test.wait_until(*arrived);
+        const ByteView rest = ByteView(frames_[frame]).subspan(at * 1316);
+        test.send(rest.first(std::min<size_t>(1316, rest.size())));
+      }
+    }
+    test.finish();
+    damaged_ = test.having(kDamaged);
+    return test.missed_of(frames_);
+  }
+  /// Makes the video's counter run on, as it does across a multiple of 16.
+  void recount() {
+    unsigned count = 0;
+    for (Bytes& frame : frames_) {
+      for (const size_t at : video_in(frame))
+        frame[at + 3] = (frame[at + 3] & 0xf0U) | (count++ % 16);
+    }
+  }
+
+  std::vector<size_t> damaged_;
+};
+
+TEST_F(PacedSender, ADropoutThatNoCounterShowsCostsItsPicture) {
+  for (size_t first = 1; first < 8; ++first) {
+    EXPECT_THAT(missed([first](size_t frame, size_t at, LocalTime sent) {
+                  const bool is_lost = frame == 49 && at >= first && at < first + 3;
+                  return is_lost ? std::nullopt : std::optional(sent);
+                }),
+                ElementsAre(49))
+        << first;
+  }
+}
+
+TEST_F(PacedSender, SoDoesOneThatLeavesOnlyItsFirstDatagram) {
+  frames_ = TestStream(kShape).frames(100);
+  frames_[51].resize(7 * kPacketBytes);
+  recount();
+  EXPECT_THAT(missed([](size_t, size_t, LocalTime sent) { return sent; }), ElementsAre(51));
+}
+
+TEST_F(PacedSender, OrAShortOneThatJoinsItToTheNext) {
+  frames_ = TestStream(kShape).frames(100);
+  frames_[57].resize((size_of(57) - 9) * kPacketBytes);
+  lose(frames_[58], 0, 7);
+  missed([](size_t, size_t, LocalTime sent) { return sent; });
+  EXPECT_THAT(damaged_, ElementsAre(57));
+}
+
+TEST_F(PacedSender, ThatLeavesOutItsPaddingIsSoonKnownForIt) {
+  const std::array<std::uint8_t, kPacketBytes> null{kSyncByte, 0x1f, 0xff, 0x10};
+  frames_ = TestStream(kShape).frames(100);
+  for (size_t frame = 20; frame < 100; frame += 5) {
+    for (int count = 0; count < 21; ++count)
+      frames_[frame].insert(frames_[frame].begin() + 1316, null.begin(), null.end());
+  }
+  missed([](size_t frame, size_t at, LocalTime sent) {
+    const bool is_padding = frame >= 20 && frame % 5 == 0 && at >= 1 && at <= 3;
+    return is_padding ? std::nullopt : std::optional(sent);
+  });
+  EXPECT_THAT(damaged_, ElementsAre(20, 25, 30));
+}
+
+// A queue that drains evenly, and ends just as the next picture is due, leaves the times of a loss.
+TEST_F(PacedSender, AHoldUpCostsNothingButByRareChance) {
+  size_t hold_ups = 0;
+  size_t costs = 0;
+  for (const Duration space : {0us, 300us, 800us, 1200us, 1600us}) {
+    for (Duration length = 1ms; length < 40ms; length += 1300us) {
+      LocalTime last = kLongAgo;
+      costs += missed([&](size_t frame, size_t at, LocalTime sent) {
+                 const bool is_held = frame % 10 == 9 && at == frame / 10;
+                 hold_ups += is_held ? 1 : 0;
+                 return last = std::max(is_held ? sent + length : sent, last + space);
+               }).size();
+    }
+    EXPECT_TRUE(space > 0us || costs == 0);
+  }
+  EXPECT_LT(costs * 500, hold_ups);
+}
+
+TEST_F(PacedSender, JitterCostsNothing) {
+  frames_ = TestStream({.picture_bytes = 3000}).frames(2000);
+  for (const double most_ms : {0.1, 0.5, 2.0, 8.0, 30.0}) {
+    Random random(1);
+    EXPECT_THAT(missed([&](size_t, size_t, LocalTime sent) {
+                  return sent + from_ms(most_ms * std::pow(random.uniform(), 8));
+                }),
+                IsEmpty())
+        << most_ms;
+  }
 }
 
 TEST(Packet, PrivateDataIsNoStuffing) {

@@ -19,6 +19,13 @@ constexpr Duration kSameBurst = 500us;
 constexpr Duration kStampRounding = 1ms;
 /// An encoder may drop a picture too seldom for the recent ones to show it.
 constexpr Duration kSkipMemory = 10min;
+/// Skips of so many sizes are a variable frame rate, which may make any other too.
+constexpr std::ptrdiff_t kSizesOfVariableRate = 3;
+/// A counter shows most losses. So many holes with none such are a sender's that leaves out
+/// padding.
+constexpr int kHolesOfHabit = 3;
+/// Well short of a counter's full circle.
+constexpr int kMostTablesSkipped = 12;
 
 /// The longest but for the longest eighth.
 Duration longest_common(std::vector<Duration> all) {
@@ -35,6 +42,9 @@ long size_class(Duration step) { return std::lround(3 * std::log2(to_seconds(ste
 
 void PictureCheck::note_arrival(LocalTime arrived) {
   if (arrived > arrived_) silence_ = std::max(silence_, arrived - arrived_);
+  if (std::exchange(begins_datagram_, false) && arrived >= arrived_ &&
+      open_.spacing.add(arrived - arrived_))
+    open_.spans_longest_space = false;
   arrived_ = arrived;
   last_packet_was_video_ = false;
 }
@@ -66,6 +76,9 @@ PictureCheck::Place PictureCheck::add(const Packet& packet, bool keyframe) {
     open_.silence = silence;
     open_.silence_ended = arrived_;
   }
+  open_.spans_longest_space = true;
+  open_.length = open_.spacing.total();
+  open_.has_tables_inside = open_.tables > 0;
   open_.ends_in_doubt = false;
   last_packet_was_video_ = true;
   open_.padded_inside |= std::exchange(open_.ends_padded, packet.padded());
@@ -80,7 +93,13 @@ void PictureCheck::add_other(const Packet& packet, bool is_of_program) {
   Counter& counter = other_counters_[packet.pid()];
   const bool is_same_datagram =
       std::exchange(last_datagrams_[packet.pid()], datagrams_) == datagrams_;
-  if (counter.add(packet) != Counter::Step::kJump || !counter.is_believed()) return;
+  const Counter::Step step = counter.add(packet);
+  if (packet.pid() == kPatPid) {
+    open_.tables_count_on = (open_.tables == 0 || open_.tables_count_on) &&
+                            step == Counter::Step::kNext && counter.is_believed();
+    ++open_.tables;
+  }
+  if (step != Counter::Step::kJump || !counter.is_believed()) return;
   const bool is_second = open_.jumped_pid.value_or(packet.pid()) != packet.pid();
   open_.jumped_pid = packet.pid();
   has_any_loss_ = true;
@@ -178,6 +197,7 @@ void PictureCheck::blame(Harm harm) {
 void PictureCheck::distrust_the_past() {
   // The skips that passed for the encoder's may have been losses.
   sound_steps_.clear();
+  holes_in_time_ = 0;
   // The other counters will show this loss later, and must not blame another picture for it.
   for (auto& [pid, counter] : other_counters_) counter.expect_new_count();
 }
@@ -194,9 +214,15 @@ void PictureCheck::begin_picture(const Packet& packet) {
     open_.step = step_to(packet);
     const bool is_short = is_settled() && open_.is_short() && !habits_.falls_short;
     const bool is_hidden = !open_.is_broken && hides_loss();
+    const bool has_hole = !open_.is_broken && !is_hidden && has_hole_in_time();
+    const int holes = hole_in_time_at_ > arrived_ - kSkipMemory ? holes_in_time_ : 0;
     // What only looks like loss is learnt too, so that a new habit costs one frame and not each.
     learn();
-    if (is_short || is_hidden) blame(Harm::kLoss);
+    if (is_short || is_hidden || (has_hole && holes < kHolesOfHabit)) blame(Harm::kLoss);
+    if (has_hole) {
+      holes_in_time_ = std::min(holes + 1, kHolesOfHabit);
+      hole_in_time_at_ = arrived_;
+    }
     // A second field may come without one.
     if (!next.dts) next.dts = open_.dts;
   }
@@ -210,9 +236,40 @@ bool PictureCheck::hides_loss() const {
   if (!is_odd()) return false;
   if (goes_back(open_.step)) return true;
   // Chance makes a picture odd now and then, so that needs a skip which is not the encoder's.
-  const auto last = sound_steps_.find(size_class(open_.step.value_or(kForever)));
-  const bool is_familiar = last != sound_steps_.end() && arrived_ - last->second < kSkipMemory;
-  return skips(open_.step) && (runs_on() || stopped_for_skip() || !is_familiar);
+  if (!skips(open_.step)) return false;
+  return runs_on() || ((stopped_for_skip() || !is_familiar(*open_.step)) && !tables_deny_loss());
+}
+
+bool PictureCheck::is_familiar(Duration step) const {
+  std::ptrdiff_t sizes = 0;
+  for (const auto& [size, made_at] : sound_steps_) {
+    if (arrived_ - made_at >= kSkipMemory) continue;
+    if (size == size_class(step)) return true;
+    sizes += size > size_class(habits_.usual_step) ? 1 : 0;
+  }
+  return sizes >= kSizesOfVariableRate;
+}
+
+// Only a PAT that comes after all of the picture has come after any loss that could have cut it.
+bool PictureCheck::tables_deny_loss() const {
+  if (!open_.tables_count_on || open_.has_tables_inside || habits_.has_tables_inside) return false;
+  const std::int64_t skipped = (open_.step.value() - (habits_.usual_step / 2)) / habits_.usual_step;
+  return habits_.tables > 0 && skipped > habits_.longest_without_tables &&
+         std::cmp_less(skipped * habits_.tables, kMostTablesSkipped * habits_.pictures);
+}
+
+bool PictureCheck::has_hole_in_time() const {
+  const bool is_paced = is_settled() && 2 * habits_.paced_pictures > habits_.pictures;
+  if (!may_hide_loss_ || !is_paced || !open_.step || open_.bytes_due == 0) return false;
+  // A picture is sent in its own time. If it fills that of skipped ones too, it ends in their tail.
+  if (skips(open_.step))
+    return open_.length > *open_.step - (habits_.usual_step / 2) && !had_tail_held();
+  const int datagrams = open_.spacing.count();
+  const bool has_too_few = datagrams < habits_.fewest_datagrams;
+  if (datagrams == 1) return has_too_few && unfinished();
+  // Of a picture of two datagrams, the second may just be late.
+  return open_.spacing.has_hole(*open_.step) &&
+         (unfinished() || (open_.spans_longest_space && (datagrams > 2 || has_too_few)));
 }
 
 // With 3:2 pulldown the longer step is half as long again, and a skip two thirds more than that.
@@ -268,6 +325,7 @@ void PictureCheck::learn() {
   habits_ = {};
   std::vector<Duration> steps;
   std::vector<Duration> silences;
+  int without_tables = 0;
   for (const Picture& picture : recent_) {
     if (picture.is_broken) continue;
     ++habits_.pictures;
@@ -275,7 +333,13 @@ void PictureCheck::learn() {
     habits_.pads_inside |= picture.padded_inside;
     habits_.falls_short |= picture.is_short();
     silences.push_back(picture.silence);
+    habits_.fewest_datagrams = std::min(habits_.fewest_datagrams, picture.spacing.count());
+    habits_.tables += picture.tables;
+    habits_.has_tables_inside |= picture.has_tables_inside;
+    without_tables = picture.tables > 0 ? 0 : without_tables + 1;
+    habits_.longest_without_tables = std::max(habits_.longest_without_tables, without_tables);
     if (!picture.step) continue;
+    habits_.paced_pictures += picture.spacing.is_full(*picture.step) ? 1 : 0;
     steps.push_back(*picture.step);
     habits_.shortest_step = std::min(habits_.shortest_step, *picture.step);
     habits_.longest_step = std::max(habits_.longest_step, *picture.step);

@@ -7,15 +7,18 @@
 // Where the stream breaks off or starts afresh no next start follows, so the picture must end as
 // the others do, and must not have been joined to the tail of another. A multiple of 16 packets
 // can be lost unseen, on raw UDP or before a gateway that sends SRT, so a break in the DTS together
-// with a second sign counts too. No sign counts if the stream's recent pictures show it by habit.
+// with a second sign counts too, as does a hole among datagrams that are evenly paced. No sign
+// counts if the stream's recent pictures show it by habit.
 
 #include <deque>
+#include <limits>
 #include <map>
 #include <optional>
 #include <utility>
 
 #include "core/ts/aligner.h"
 #include "core/ts/counter.h"
+#include "core/ts/spacing.h"
 
 namespace lockstep::ts {
 
@@ -37,7 +40,10 @@ class PictureCheck {
   explicit PictureCheck(bool may_hide_loss) : may_hide_loss_(may_hide_loss) {}
 
   /// The next packet is the first of its datagram. Only there can a transport have lost any.
-  void note_datagram() { ++datagrams_; }
+  void note_datagram() {
+    ++datagrams_;
+    begins_datagram_ = true;
+  }
   /// Takes every packet's arrival, of any PID.
   void note_arrival(LocalTime arrived);
   /// Then takes it, if it is of the video's PID. `keyframe`: one starts in it, or may.
@@ -96,6 +102,16 @@ class PictureCheck {
     /// The longest between its first packet and its last.
     Duration silence{};
     LocalTime silence_ended{};
+    Spacing spacing;
+    /// More of it came after the longest space.
+    bool spans_longest_space = false;
+    /// From its first packet to its last.
+    Duration length{};
+    /// How many PATs came in its frame, and whether more of it came after one.
+    int tables = 0;
+    bool has_tables_inside = false;
+    /// The last of them bore the count that was due.
+    bool tables_count_on = false;
 
     [[nodiscard]] bool is_short() const { return bytes_due > std::int64_t{kPacketBytes}; }
   };
@@ -110,6 +126,12 @@ class PictureCheck {
     /// The longest of those that are common. A pause or a loss must not hide the next one.
     Duration usual_step{};
     Duration usual_silence{};
+    size_t paced_pictures = 0;
+    int fewest_datagrams = std::numeric_limits<int>::max();
+    int tables = 0;
+    /// The most pictures in a row whose frames had no PAT.
+    int longest_without_tables = 0;
+    bool has_tables_inside = false;
 
     [[nodiscard]] bool pads_ends() const { return 2 * padded_ends >= pictures; }
   };
@@ -133,6 +155,12 @@ class PictureCheck {
   /// Whether it has seen enough pictures to know their habits.
   [[nodiscard]] bool is_settled() const;
   [[nodiscard]] bool hides_loss() const;
+  /// Whether datagrams are missing from the picture, by the times at which the others came.
+  [[nodiscard]] bool has_hole_in_time() const;
+  /// Whether the pictures that the stamps skip would have had a PAT among them, and none is
+  /// missing.
+  [[nodiscard]] bool tables_deny_loss() const;
+  [[nodiscard]] bool is_familiar(Duration step) const;
   [[nodiscard]] bool skips(std::optional<Duration> step) const;
   [[nodiscard]] bool goes_back(std::optional<Duration> step) const;
   [[nodiscard]] std::optional<Duration> step_to(const Packet& packet) const;
@@ -158,6 +186,7 @@ class PictureCheck {
   Counter counter_;
   std::map<Pid, Counter> other_counters_;
   std::uint64_t datagrams_ = 0;
+  bool begins_datagram_ = false;
   /// Which of them brought each other PID's last packet.
   std::map<Pid, std::uint64_t> last_datagrams_;
   /// Since the last packet of the video.
@@ -172,6 +201,9 @@ class PictureCheck {
   Habits habits_;
   /// When the DTS last made a step of each size after a picture that was not odd.
   std::map<long, LocalTime> sound_steps_;
+  /// Since any other sign of loss, and when the last was.
+  int holes_in_time_ = 0;
+  LocalTime hole_in_time_at_ = kLongAgo;
   LocalTime arrived_ = kNever;
   /// The longest since the last video packet.
   Duration silence_{};
