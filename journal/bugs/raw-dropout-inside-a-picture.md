@@ -10,7 +10,7 @@ and the PCR is the DTS less a constant, so it counts no packets. Only the times 
 or more places in a row are empty (`Spacing`). A hold-up looks different, since short spaces follow or the next picture is late. A sweep found two more shapes, which
 count too: a picture that fills the time of a skipped one, and one that breaks off after its first datagram.
 
-**Tests.** `PacedSender.*`. The four that lose something fail without the fix.
+**Tests.** `PacedSender.*`. Those that lose something fail without the fix; `OrToTheNextOnesLastDatagramAtAHighRate` was not run without it.
 
 **Measured, in the simulator.** One edge, 300 s at 60 fps, and 987 dropouts of 3 to 40 ms in each run:
 
@@ -27,7 +27,7 @@ As many frames went unplayed as before. With no dropouts and 0.2 to 20 ms of jit
 A sender that leaves out whole datagrams of padding loses three pictures before that is known as its habit, and three more after each real loss.
 
 **What failed.** With a whole space of tolerance, five of those hold-ups and plain jitter cost pictures; it is an eighth now. And one hole made a habit at first,
-which hid the second of two losses.
+which hid the second of two losses. At 30 Mbps datagrams come so close together that a foreign tail passed for one that had been held back.
 
 **Left, and why no rule can tell.** Take a sender that sends each picture in one burst and states no lengths, and remove 16 of a picture's packets from the middle. What arrives is a valid
 stream with a smaller picture, at the times at which that would have come. Only decoding the picture could tell. The same goes for a paced sender on a path whose jitter

@@ -1,4 +1,4 @@
-# Pictures lost at a change of sender got no gap three times in 16 (open for one in 16)
+# Pictures lost at a change of sender got no gap three times in 16
 
 - **Found by** an independent check of the fix in [viewer-after-seam](viewer-after-seam.md): 72 pictures lost, and none logged.
 - **Cause.** A first picture with the count 0 or 1 passed for a muxer's start, since no table had yet named the codec that shows it to be no keyframe. One whose count fits the
@@ -6,5 +6,10 @@
 - **Fix.** The last sender's codec judges the first picture.
 - **Test.** `Intake.EvenIfItGoesOnWithTheCountThatAMuxerBeginsWith`.
 - **Cost.** None is known.
-- **Left.** The count that fits. The other PIDs' counters would show that loss a moment later, but nothing waits for them at a seam, and no fix has been tried.
+- **Left at first.** The count that fits. The other PIDs' counters would show that loss a moment later, but nothing waited for them at a seam.
   `cases/seam-loss-unlogged-by-count.py` shows it.
+- **Second fix.** A new sender's first picture waits up to 150 ms for the other counters, if its stamp skips as far as the silence and its own counter fits (`SeamWait`).
+  The framer waits, not the publisher, so that a standby numbers the pictures alike.
+- **Tests.** `Intake.OrWithTheCountThatWasDue`, and `APauseAtAChangeOfSenderIsNoLossAndCostsNoPicture` for the opposite.
+- **Cost.** Those 150 ms come out of the time for repair, once, also after a true pause at a change of sender.
+- **Left.** A loss that every counter of those 150 ms misses still passes for a pause.

@@ -37,6 +37,7 @@ struct Chunk {
   bool may_hide_loss = false;
   /// Of a new sender.
   std::optional<LegChange> leg_change;
+  size_t skipped_pictures = 0;
 };
 
 using ChunkHandler = std::function<void(Chunk)>;

@@ -182,7 +182,10 @@ void LegMerge::lead_with(LocalTime now, size_t index, bool resumes) {
   first_join_->leg_change = trail_.change_to(index);
   known_.clear();
   numbers_.clear();
-  for (Leg& other : legs_) other.offset.reset();
+  // What the others bring next does not follow what this one passes on.
+  for (Leg& other : legs_) {
+    if (std::exchange(other.offset, std::nullopt)) other.waits_whole = false;
+  }
   line_up(now, leg, leg.waiting.front().count, next_ + kRoomBeforeFirst);
   // A copy, since the others may add to it.
   for (const auto& [hash, number] : std::unordered_map(numbers_))

@@ -576,6 +576,21 @@ TEST_F(TwoLegs, SoundAloneIsNoFaultEvenAfterASenderWithPictures) {
   EXPECT_EQ(test_.events.count("pictures"), 0);
 }
 
+class LumpySound : public TwoLegs, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Lag, LumpySound, testing::Values(20, 120, 400, 1000));
+
+TEST_P(LumpySound, PlaysOnceFromItsStart) {
+  ts::TestStream radio(
+      {.video_pid = ts::kNullPid, .pcr_pid = 0x1e1, .frame_ticks = ts::kTicksPerSecond / 6});
+  frames_.assign(600, {});
+  for (size_t at = 0; at < frames_.size(); at += 20) frames_[at] = ts::joined(radio.frames(2));
+  send(0, frames_, {});
+  send(1, frames_, {.delay = GetParam() * 1ms});
+  run_until(13s);
+  EXPECT_TRUE(ts::joined(test_.bytes()) == ts::joined(frames_));
+}
+
 TEST_F(TwoLegs, ASenderThatRenumbersInMidPictureLosesNothing) {
   send(0, frames_, {.loses = [](size_t place, Duration) { return place >= 1000; }});
   send(0, frames_,

@@ -1,6 +1,7 @@
 #include "core/input/trail.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/ts/repeat_guard.h"
 
@@ -23,12 +24,13 @@ void Trail::extend(LocalTime now, size_t leg, const Picture& picture) {
 // A hole lies between two pictures of one stream, whatever else has been on air between them.
 Duration Trail::room_before(size_t leg, const Picture& picture) const {
   const auto is_of_stream = [&](const Step& step) { return kinship_.are_kin(leg, step.leg); };
-  const auto last = std::find_if(steps_.rbegin(), steps_.rend(), is_of_stream);
-  if (last == steps_.rend()) return kMemory;
-  const auto earlier = std::find_if(last + 1, steps_.rend(), is_of_stream);
+  const auto backwards = std::views::reverse(steps_);
+  const auto last = std::ranges::find_if(backwards, is_of_stream);
+  if (last == backwards.end()) return kMemory;
+  const auto earlier = std::find_if(last + 1, backwards.end(), is_of_stream);
   const Duration step = time_between(last->picture, picture);
   const Duration usual =
-      earlier == steps_.rend() ? 0s : time_between(earlier->picture, last->picture);
+      earlier == backwards.end() ? 0s : time_between(earlier->picture, last->picture);
   return step > std::max(Kinship::kLeastHole, usual * 3 / 2) && step <= kMemory ? step : 0s;
 }
 

@@ -89,7 +89,7 @@ void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range
 
 void InputLoans::handle_packets(LocalTime now, NodeId from, Packets packets) {
   if (!lender_) lender_ = Lender{from};
-  if (lender_->id != from || !is_whole_packets(packets.bytes)) return;
+  if (lender_->id != from || !ts::is_whole_packets(packets.bytes)) return;
   lender_->answered_at = lender_->heard_at = now;
   if (packets.bytes.empty() && packets.arrived <= now && packets.arrived > now - kLenderGoneAfter)
     lender_->round_trip = now - packets.arrived;

@@ -22,7 +22,7 @@ constexpr Duration kLongestLoss = 10s;
 void Intake::begin_frame(LocalTime now, LocalTime capture, bool follows_loss) {
   newest_at_ = now;
   open_ = {.capture = capture,
-           .follows_loss = follows_loss,
+           .follows_loss = follows_loss || skipped_ > 0,
            .follows_pause = capture > last_capture_ + kPause};
 }
 
@@ -61,7 +61,10 @@ void Intake::place_open_piece() { frames_.push_back(*std::exchange(open_, std::n
 void Intake::count_picture(ts::Ticks stamp) {
   if (last_picture_) {
     const ts::Ticks step = ts::ticks_between(last_picture_->stamp, stamp);
-    if (!open_->follows_loss) {
+    const auto placed = static_cast<std::int64_t>(end_serial() - last_picture_->serial - 1);
+    if (skipped_ > 0) {
+      leave_places(skipped_ - placed);
+    } else if (!open_->follows_loss) {
       const std::optional<ts::Ticks> period = picture_period();
       if (period && step > 0 && ts::to_duration(step) <= kLongestLoss) {
         open_->skipped =
@@ -72,10 +75,10 @@ void Intake::count_picture(ts::Ticks stamp) {
       if (steps_.size() > kStepsKept) steps_.pop_front();
     } else if (const auto period = picture_period();
                period && ts::to_duration(step) <= kLongestLoss) {
-      const auto placed = static_cast<std::int64_t>(end_serial() - last_picture_->serial - 1);
       leave_places(ts::pictures_between(step, *period) - placed);
     }
   }
+  skipped_ = 0;
   last_picture_ = {end_serial(), stamp};
 }
 

@@ -25,7 +25,9 @@ class Input : EventSink {
   }
   void send(ByteView bytes) { framer_.handle_bytes(now_, now_, bytes); }
   void lose() { framer_.handle_loss(now_); }
-  void reconnect() { framer_.handle_restart(now_, {.may_hide_loss = false}); }
+  void reconnect(size_t skipped = 0) {
+    framer_.handle_restart(now_, {.may_hide_loss = false, .skipped_pictures = skipped});
+  }
   void wait(Duration span) {
     for (const LocalTime end = now_ + span; now_ < end; now_ += 1ms) framer_.advance(now_);
   }
@@ -110,6 +112,47 @@ TEST(Intake, EvenIfItGoesOnWithTheCountThatAMuxerBeginsWith) {
     EXPECT_EQ(input.surplus_places(), 0) << lost;
   }
   EXPECT_GT(tried, 3);
+}
+
+TEST(Intake, OrWithTheCountThatWasDue) {
+  int tried = 0;
+  for (int lost = 7; lost < 90; ++lost) {
+    Input input;
+    const unsigned due = ts::Packet(input.next_picture()).counter();
+    for (int index = 1; index < lost; ++index) input.next_picture();
+    const Bytes next = input.next_picture();
+    if (ts::Packet(next).counter() != due) continue;
+    ++tried;
+    input.reconnect();
+    input.send(ByteView(next).first(kHead));
+    input.send(ByteView(next).subspan(kHead));
+    for (int index = 0; index < 10; ++index) input.send(input.next_picture());
+    EXPECT_EQ(input.surplus_places(), 0) << lost;
+  }
+  EXPECT_GT(tried, 2);
+}
+
+TEST(Intake, APauseAtAChangeOfSenderIsNoLossAndCostsNoPicture) {
+  Input input;
+  for (int index = 0; index < 30; ++index) input.stream.drop_frame();
+  input.wait(30 * kFrameTime);
+  input.reconnect();
+  input.send(input.next_picture());
+  input.wait(200ms);
+  EXPECT_EQ(input.intake.end_serial(), kTrouble + 1);
+  EXPECT_EQ(input.surplus_places(), 0);
+}
+
+TEST(Intake, PicturesThatTheTransportHasCountedHavePlacesWhateverTheStamps) {
+  for (const bool has_tail : {false, true}) {
+    Input input;
+    Bytes last;
+    for (int index = 0; index < 700; ++index) last = input.next_picture();
+    input.stream.shape.first_dts = 0;
+    input.reconnect(700);
+    if (has_tail) input.send(ByteView(last).subspan(kHead));
+    EXPECT_EQ(input.surplus_places(), 0) << has_tail;
+  }
 }
 
 TEST(Intake, AnotherEncodersStampsShowNoLoss) {

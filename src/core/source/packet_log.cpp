@@ -106,11 +106,4 @@ std::optional<PacketLog::Serial> PacketLog::Index::find(Fingerprint key) const {
   return copies->second.newest;
 }
 
-bool is_whole_packets(ByteView bytes) {
-  bool is_whole = bytes.size() % ts::kPacketBytes == 0;
-  ts::for_each_packet(
-      bytes, [&](const ts::Packet& packet) { is_whole &= packet.bytes()[0] == ts::kSyncByte; });
-  return is_whole;
-}
-
 }  // namespace lockstep

@@ -105,7 +105,4 @@ class PacketLog {
   Index contents_;
 };
 
-/// Whether `bytes` are nothing but whole transport packets.
-bool is_whole_packets(ByteView bytes);
-
 }  // namespace lockstep

@@ -33,7 +33,7 @@ bool goes_straight_on(const PacketLog& input, CopyPlace place) {
 
 void Splicer::handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration doubt) {
   const Duration pause = arrived - std::exchange(last_arrival_, arrived);
-  if (!patience_ || !is_whole_packets(bytes)) {
+  if (!patience_ || !ts::is_whole_packets(bytes)) {
     stand_aside(now);
     output_.handle_bytes(now, arrived, bytes, doubt);
     return;

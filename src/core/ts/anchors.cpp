@@ -1,5 +1,7 @@
 #include "core/ts/anchors.h"
 
+#include <algorithm>
+
 namespace lockstep::ts {
 namespace {
 
@@ -7,14 +9,22 @@ constexpr Duration kLongestWithoutVideo = 1s;
 
 }  // namespace
 
+bool Anchors::lists_no_video() const {
+  return !tables_.programs().empty() &&
+         std::ranges::all_of(tables_.programs(), [](const Program& program) {
+           return !program.pmt.empty() && !program.video();
+         });
+}
+
 void Anchors::note(const Packet& packet) {
+  if (!has_had_video_ && !goes_by_sound_ && !packet.has_error()) tables_.add(packet);
   if (const std::optional<PesStart> start = pes_start(packet); start && start->dts) {
     if (start->is_video() && !has_had_video_) pids_.reset();
     has_had_video_ |= start->is_video();
     if (!first_stamp_) first_stamp_ = start->dts;
     const Duration run = to_duration(ticks_between(*first_stamp_, *start->dts));
-    goes_by_sound_ =
-        !has_had_video_ && (goes_by_sound_ || std::chrono::abs(run) > kLongestWithoutVideo);
+    goes_by_sound_ = !has_had_video_ && (goes_by_sound_ || lists_no_video() ||
+                                         std::chrono::abs(run) > kLongestWithoutVideo);
   }
   if (is_anchor(packet)) pids_[packet.pid()] = true;
 }

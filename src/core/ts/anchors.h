@@ -10,7 +10,7 @@
 
 #include <bitset>
 
-#include "core/ts/packet.h"
+#include "core/ts/tables.h"
 
 namespace lockstep::ts {
 
@@ -26,10 +26,13 @@ class Anchors {
   }
 
  private:
+  [[nodiscard]] bool lists_no_video() const;
+
+  Tables tables_;
   std::bitset<kNullPid + 1> pids_;
   bool has_had_video_ = false;
   std::optional<Ticks> first_stamp_;
-  /// The stream has run for a while and shown no picture, so its sound has to do.
+  /// The stream lists no video, or has run for a while and shown none, so its sound has to do.
   bool goes_by_sound_ = false;
 };
 

@@ -11,7 +11,9 @@
 #include "core/ts/input_monitor.h"
 #include "core/ts/keyframe_finder.h"
 #include "core/ts/lead_in.h"
+#include "core/ts/picture_stamp.h"
 #include "core/ts/repeat_guard.h"
+#include "core/ts/seam_wait.h"
 
 namespace lockstep {
 namespace {
@@ -80,19 +82,15 @@ class Framer::State {
   void handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration doubt) {
     if (bytes.empty()) return;
     now_ = now;
-    const LocalTime before = arrivals_.newest().arrived;
-    arrivals_.add(std::min(arrived, now), doubt, bytes.size());
-    const double earned = to_seconds(arrivals_.newest().arrived - before) * kMaxFeedBps / 8;
-    allowance_ = std::clamp(allowance_ + earned - static_cast<double>(bytes.size()),
-                            -double{kMaxFrameBytes}, kBurstBytes);
-    aligner_.add(bytes);
-    arrivals_.forget_all_but(aligner_.held_bytes());
-    idle_at_ = now + patience();
-    graced_ = false;
-    monitor_.advance(now);
+    if (!wait_ && may_follow_unseen_loss(arrived, bytes)) wait_.emplace(now, counters_);
+    if (!wait_) return take_bytes(arrived, bytes, doubt);
+    wait_->add(arrived, bytes, doubt);
+    if (now >= wait_->ends_at()) end_wait();
   }
 
-  void handle_loss(size_t most_bytes) {
+  void handle_loss(LocalTime now, size_t most_bytes) {
+    now_ = now;
+    end_wait();
     has_same_stream_ |= most_bytes >= kLeastCountedLoss && most_bytes < kUnknownLoss;
     // The packets on both sides of the hole may be cut too.
     if (aligner_.held_bytes() > 0) {
@@ -105,12 +103,14 @@ class Framer::State {
 
   void handle_restart(LocalTime now, InputSender sender) {
     now_ = now;
+    end_wait();
     end_frame(Ending::kSilence);
     aligner_.reset();
     if (cutter_.has_tables()) former_codec_ = cutter_.codec().value_or(ts::VideoCodec::kOther);
     cutter_ = ts::Cutter(sender.may_hide_loss);
     lead_in_.emplace(sender.under_way);
     counters_broke_ = false;
+    skipped_pictures_ += sender.skipped_pictures;
     has_same_stream_ = sender.leg_change && sender.leg_change->from == sender.leg_change->to;
     if (sender.leg_change && !has_same_stream_) change_stream(*sender.leg_change);
     first_arrival_ = kNever;
@@ -125,6 +125,7 @@ class Framer::State {
 
   void advance(LocalTime now) {
     now_ = now;
+    if (wait_ && now >= wait_->ends_at()) end_wait();
     if (frame_ && now >= idle_at_ + kOverslept && !graced_) {
       idle_at_ = now + kGrace;
       graced_ = true;
@@ -134,12 +135,47 @@ class Framer::State {
   }
 
   [[nodiscard]] LocalTime next_wake() const {
-    return std::min(frame_ ? idle_at_ : kNever, monitor_.next_wake());
+    return std::min(
+        {frame_ ? idle_at_ : kNever, wait_ ? wait_->ends_at() : kNever, monitor_.next_wake()});
   }
 
   [[nodiscard]] InputStatus status(LocalTime now) const { return monitor_.status(now); }
 
  private:
+  void take_bytes(LocalTime arrived, ByteView bytes, Duration doubt) {
+    const LocalTime before = arrivals_.newest().arrived;
+    arrivals_.add(std::min(arrived, now_), doubt, bytes.size());
+    const double earned = to_seconds(arrivals_.newest().arrived - before) * kMaxFeedBps / 8;
+    allowance_ = std::clamp(allowance_ + earned - static_cast<double>(bytes.size()),
+                            -double{kMaxFrameBytes}, kBurstBytes);
+    aligner_.add(bytes);
+    arrivals_.forget_all_but(aligner_.held_bytes());
+    idle_at_ = now_ + patience();
+    graced_ = false;
+    monitor_.advance(now_);
+  }
+
+  /// Whether a new sender's first picture starts in those bytes after a skip, and no counter has
+  /// shown yet whether that is a loss.
+  [[nodiscard]] bool may_follow_unseen_loss(LocalTime arrived, ByteView bytes) const {
+    if (!lead_in_ || counters_broke_ || has_same_stream_ || aligner_.held_bytes() > 0 ||
+        !ts::is_whole_packets(bytes))
+      return false;
+    bool skips = false;
+    ts::for_each_packet(bytes, [&](const ts::Packet& packet) {
+      const std::optional<ts::Ticks> dts = ts::picture_stamp(packet.bytes());
+      skips |= step_to(dts) > span_ * 3 / 2 && fills_silence(arrived, step_to(dts));
+    });
+    return skips;
+  }
+
+  void end_wait() {
+    const std::optional<ts::SeamWait> wait = std::exchange(wait_, std::nullopt);
+    if (!wait) return;
+    counters_broke_ |= wait->shows_loss();
+    for (const auto& [arrived, bytes, doubt] : wait->held()) take_bytes(arrived, bytes, doubt);
+  }
+
   void change_stream(LegChange change) {
     resting_guards_[change.from] = std::exchange(repeats_, std::move(resting_guards_[change.to]));
     resting_guards_.erase(change.to);
@@ -259,11 +295,18 @@ class Framer::State {
   /// it did not send. Unless that is known, their stamps must account for the silence, or it may be
   /// another encoder.
   [[nodiscard]] bool resumes_after_loss(LocalTime arrived, std::optional<ts::Ticks> dts) const {
-    if (!dts || !last_picture_) return false;
-    const Duration step = ts::to_duration(ts::ticks_between(last_picture_->dts, *dts));
-    const Duration silence = arrived - last_picture_->arrived;
-    const bool fills_silence = step < silence + std::min(silence, kLongestDoubt);
-    return step > 0s && (has_same_stream_ || (resumes_ && fills_silence));
+    const Duration step = step_to(dts);
+    return step > 0s && (has_same_stream_ || (resumes_ && fills_silence(arrived, step)));
+  }
+
+  /// From the last picture; 0 unless both have stamps.
+  [[nodiscard]] Duration step_to(std::optional<ts::Ticks> dts) const {
+    return dts && last_picture_ ? ts::to_duration(ts::ticks_between(last_picture_->dts, *dts)) : 0s;
+  }
+
+  [[nodiscard]] bool fills_silence(LocalTime arrived, Duration step) const {
+    const Duration silence = last_picture_ ? arrived - last_picture_->arrived : 0s;
+    return step < silence + std::min(silence, kLongestDoubt);
   }
 
   void begin_frame(const ts::Packet& packet, const ts::Cutter::Verdict& verdict,
@@ -294,6 +337,8 @@ class Framer::State {
     }
     seam_ &= !afresh;
     started_ = true;
+    if (is_picture && skipped_pictures_ > 0)
+      sink_.note_skipped(std::exchange(skipped_pictures_, 0));
     sink_.begin_frame(now_, capture,
                       afresh ? resumes_after_loss(piece.arrived, stamps.dts)
                              : lost_video_ || verdict.after_lost_start);
@@ -385,6 +430,9 @@ class Framer::State {
   /// The transport knows that the next picture is of the last one's stream, however far it leaps.
   bool has_same_stream_ = false;
   ts::VideoCodec former_codec_ = ts::VideoCodec::kOther;
+  /// As the sender has told, until its first picture.
+  size_t skipped_pictures_ = 0;
+  std::optional<ts::SeamWait> wait_;
   ts::PacketCounters counters_;
   /// From the last sender to this one. Otherwise a skip in the stamps is the encoder's own pause.
   bool counters_broke_ = false;
@@ -401,7 +449,7 @@ Framer::~Framer() = default;
 void Framer::handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration doubt) {
   state_->handle_bytes(now, arrived, bytes, doubt);
 }
-void Framer::handle_loss(LocalTime /*now*/, size_t most_bytes) { state_->handle_loss(most_bytes); }
+void Framer::handle_loss(LocalTime now, size_t most_bytes) { state_->handle_loss(now, most_bytes); }
 void Framer::handle_restart(LocalTime now, InputSender sender) {
   state_->handle_restart(now, sender);
 }

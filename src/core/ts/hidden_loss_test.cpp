@@ -473,6 +473,20 @@ TEST_F(PacedSender, OrAShortOneThatJoinsItToTheNext) {
   EXPECT_THAT(damaged_, ElementsAre(57));
 }
 
+TEST_F(PacedSender, OrToTheNextOnesLastDatagramAtAHighRate) {
+  frames_ = TestStream({.picture_bytes = 80'000, .keyframe_bytes = 80'000}).frames(100);
+  frames_[57].resize(140 * kPacketBytes);
+  const size_t last = (frames_[59].size() - 1) / 1316;
+  // The sound of the frame between them would show the loss.
+  lose(frames_[58], 0, size_of(58));
+  frames_[59].erase(frames_[59].begin(), frames_[59].begin() + std::ptrdiff_t(last * 1316));
+  recount();
+  missed([](size_t frame, size_t, LocalTime sent) {
+    return frame == 59 ? sent + kPeriod - 300us : sent;
+  });
+  EXPECT_THAT(damaged_, ElementsAre(57));
+}
+
 TEST_F(PacedSender, ThatLeavesOutItsPaddingIsSoonKnownForIt) {
   const std::array<std::uint8_t, kPacketBytes> null{kSyncByte, 0x1f, 0xff, 0x10};
   frames_ = TestStream(kShape).frames(100);

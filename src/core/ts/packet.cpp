@@ -62,6 +62,12 @@ bool PesStart::is_video() const {
          text_of(data).starts_with("elsm") || text_of(data).substr(4).starts_with("jxes");
 }
 
+bool is_whole_packets(ByteView bytes) {
+  bool is_whole = bytes.size() % kPacketBytes == 0;
+  for_each_packet(bytes, [&](const Packet& packet) { is_whole &= packet.bytes()[0] == kSyncByte; });
+  return is_whole;
+}
+
 std::optional<PesStart> pes_start(const Packet& packet) {
   if (!packet.starts_unit() || packet.scrambled()) return std::nullopt;
   const ByteView payload = packet.payload();

@@ -76,6 +76,9 @@ void for_each_packet(ByteView bytes, Visit visit) {
   for (; bytes.size() >= kPacketBytes; bytes = bytes.subspan(kPacketBytes)) visit(Packet(bytes));
 }
 
+/// Whether the bytes are packets from end to end.
+bool is_whole_packets(ByteView bytes);
+
 struct PesStart {
   std::uint8_t stream_id = 0;
   /// Of the whole PES packet, if the header says. That of video seldom does.

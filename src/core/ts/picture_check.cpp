@@ -261,9 +261,11 @@ bool PictureCheck::tables_deny_loss() const {
 bool PictureCheck::has_hole_in_time() const {
   const bool is_paced = is_settled() && 2 * habits_.paced_pictures > habits_.pictures;
   if (!may_hide_loss_ || !is_paced || !open_.step || open_.bytes_due == 0) return false;
-  // A picture is sent in its own time. If it fills that of skipped ones too, it ends in their tail.
+  // A picture is sent in its own time. If it fills that of skipped ones too, it ends in their tail,
+  // unless its own was held back for the next picture's first datagram.
   if (skips(open_.step))
-    return open_.length > *open_.step - (habits_.usual_step / 2) && !had_tail_held();
+    return open_.length > *open_.step - (habits_.usual_step / 2) &&
+           open_.length < open_.spacing.total();
   const int datagrams = open_.spacing.count();
   const bool has_too_few = datagrams < habits_.fewest_datagrams;
   if (datagrams == 1) return has_too_few && unfinished();

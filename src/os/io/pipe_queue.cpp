@@ -1,5 +1,7 @@
 #include "os/io/pipe_queue.h"
 
+#include "core/ts/cutter.h"
+
 namespace lockstep::io {
 namespace {
 
@@ -13,6 +15,26 @@ constexpr Duration kLookEvery = 500ms;
 constexpr Duration kSteadyFor = 3s;
 /// How far a live writer's stamps may stray from the clock meanwhile.
 constexpr Duration kMostStray = 200ms;
+
+size_t count_pictures(const std::deque<Chunk>& chunks) {
+  ts::Cutter cutter(false);
+  LocalTime due;
+  size_t pictures = 0;
+  ts::Aligner aligner(
+      [&](ByteView packets) {
+        ts::for_each_packet(packets, [&](const ts::Packet& packet) {
+          const ts::Cutter::Verdict verdict = cutter.add(due, packet);
+          pictures += verdict.starts_frame && verdict.video ? 1 : 0;
+        });
+      },
+      [](ByteView /*junk*/) {});
+  for (const Chunk& chunk : chunks) {
+    due = chunk.arrived;
+    pictures += chunk.skipped_pictures;
+    aligner.add(chunk.bytes);
+  }
+  return pictures;
+}
 
 }  // namespace
 
@@ -39,10 +61,13 @@ void PipeQueue::add(Chunk chunk, Duration stream_time) {
   start_ = start_.value_or(now);
   if (has_kept_time(now) && !waiting_.empty() && waiting_.back().arrived > now + kMostStray) {
     dropped_ += waiting_.back().arrived - now;
+    // The stamps cannot tell how many, since what is dropped may be of several streams.
+    chunk.skipped_pictures = count_pictures(waiting_);
     waiting_.clear();
     waiting_bytes_ = 0;
     *start_ -= due_after(stream_time_) + kMostLead - now;
-    chunk.join = Join::kAfterLoss;
+    chunk.join = Join::kNewSender;
+    chunk.under_way = true;
   }
   if (const LocalTime due = due_after(stream_time_); due > now) {
     chunk.arrived = due;

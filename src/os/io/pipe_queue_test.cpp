@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/ts/picture_stamp.h"
 #include "core/ts/test_stream.h"
 
 namespace lockstep::io {
@@ -29,7 +30,7 @@ Played play(const std::function<Duration(Duration)>& written) {
       queue.add({.arrived = start + time, .lost = static_cast<size_t>(read / kStep)}, read);
     }
     queue.advance(start + time, [&](const Chunk& chunk) {
-      played.losses += chunk.join == Join::kAfterLoss ? 1 : 0;
+      played.losses += chunk.join == Join::kNewSender ? 1 : 0;
       ++played.pieces;
       played.last_wait = written(time) - (chunk.lost * kStep);
     });
@@ -56,6 +57,31 @@ TEST(PipeQueue, AWriterThatIsNotLiveLosesNothingAndIsHeldToItsStamps) {
     EXPECT_EQ(played.losses, 0);
     EXPECT_NEAR(played.pieces, 122s / kStep, 10);
   }
+}
+
+TEST(PipeQueue, CountsThePicturesThatItSkipsOfEveryStream) {
+  const LocalTime start{1h};
+  PipeQueue queue;
+  queue.add_read({.arrived = start, .bytes = ts::joined(ts::TestStream().frames(120 + 200))});
+  queue.add_read(
+      {.arrived = start,
+       .bytes = ts::joined(ts::TestStream({.video_pid = 0x200, .pcr_pid = 0x200}).frames(200))});
+  ts::TestStream live({.first_dts = 500 * ts::kTicksPerSecond, .seed = 2});
+  size_t passed = 0;
+  size_t skipped = 0;
+  for (int number = 0; number < 600; ++number) {
+    const LocalTime now = start + live.time();
+    queue.add_read({.arrived = now, .bytes = live.next_frame()});
+    queue.advance(now, [&](const Chunk& chunk) {
+      skipped += chunk.skipped_pictures;
+      ts::for_each_packet(chunk.bytes, [&](const ts::Packet& packet) {
+        passed += ts::picture_stamp(packet.bytes()) ? 1 : 0;
+      });
+    });
+  }
+  EXPECT_GT(skipped, 300);
+  // The picture that comes before the second clip's tables begins no frame.
+  EXPECT_EQ(passed + skipped, 320 + 199 + 600);
 }
 
 TEST(PipeQueue, AThinClipThatIsReadAtOnceGoesOnWithNoLongPause) {
