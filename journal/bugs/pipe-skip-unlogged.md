@@ -1,4 +1,4 @@
-# What a pipe skips is counted as one picture, if it spans two streams
+# What a pipe skips is counted as one picture, if it spans two streams (open in the report)
 
 **Found** by an independent check of the clients. A clip of 10 s was copied into a pipe, and a live encoder followed. The source dropped the 238 pictures that
 still waited, as the manual says. The edge logged one, and nothing named the skip.
@@ -8,10 +8,13 @@ still waited, as the manual says. The edge logged one, and nothing named the ski
 **Mended in part.** The source now logs `input_trouble` with the seconds that it skipped. `PipeQueue.ALiveWriterThatOpensWithABacklogIsSoonOnTime` checks the figure.
 
 **Left at first.** The edges' gap and the report still said one frame. A count from the queue would have to pass through the legs' merge, the splicer and the framer, and it would
-charge the sites with 8 s of pictures for a time in which they played without a break. `cases/pipe-skip-unlogged.py` shows it.
+charge the sites with 8 s of pictures for a time in which they played without a break. `cases/pipe-skip-unlogged.py` shows it, as an expected failure.
 
 **Fix.** The queue counts the pictures that it drops, as the framer would have cut them. What follows is a new sender that bears the count, and the intake leaves that many places.
 
 **Tests.** `PipeQueue.CountsThePicturesThatItSkipsOfEveryStream` and `Intake.PicturesThatTheTransportHasCountedHavePlacesWhateverTheStamps`.
 
-**Cost.** The report does charge the sites with those pictures, since they were made and never played. A skip of under a second is now a discontinuity too.
+**Left.** The edges now log the gap exactly, 232 for 232 in that script, but the report counts none of them. `GapTimer::count` takes numbers for damaged frames as guesses, and
+counts by time when there are more than the pause had room for. Here there was no pause. To tell these from guesses, the count needs a cause of its own on the wire.
+
+**Cost.** A skip of under a second is now a discontinuity too.
