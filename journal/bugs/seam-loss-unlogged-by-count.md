@@ -12,4 +12,5 @@
   The framer waits, not the publisher, so that a standby numbers the pictures alike.
 - **Tests.** `Intake.OrWithTheCountThatWasDue`, and `APauseAtAChangeOfSenderIsNoLossAndCostsNoPicture` for the opposite.
 - **Cost.** Those 150 ms come out of the time for repair, once, also after a true pause at a change of sender.
+- **A wrong guess.** Any break in those 150 ms counted at first, so a later loss turned a true pause into a gap. `Takeover.TheCountOfDatagramsGoesOnAfterAPauseInWhichTheLeaderWasLost` caught it.
 - **Left.** A loss that every counter of those 150 ms misses still passes for a pause.

@@ -25,13 +25,17 @@ class SeamWait {
   void add(LocalTime arrived, ByteView bytes, Duration doubt) {
     held_.push_back({arrived, {bytes.begin(), bytes.end()}, doubt});
     held_bytes_ += bytes.size();
-    if (is_whole_packets(bytes)) {
-      for_each_packet(bytes, [this](const Packet& packet) {
-        shows_loss_ |= !counters_.is_followed_by(packet);
-        counters_.note(packet);
-      });
-    }
-    if (shows_loss_ || !is_whole_packets(bytes) || held_bytes_ > kMostBytes) ends_at_ = kLongAgo;
+    if (!is_whole_packets(bytes) || held_bytes_ > kMostBytes) ends_at_ = kLongAgo;
+    for_each_packet(bytes, [this](const Packet& packet) {
+      if (ends_at_ == kLongAgo) return;
+      // A break within the new sender's own packets is a later loss, and spoils what follows it.
+      if (!counters_.is_followed_by(packet)) {
+        shows_loss_ = !since_seam_.knows(packet.pid());
+        ends_at_ = kLongAgo;
+      }
+      counters_.note(packet);
+      since_seam_.note(packet);
+    });
   }
 
   [[nodiscard]] LocalTime ends_at() const { return ends_at_; }
@@ -45,6 +49,7 @@ class SeamWait {
 
   LocalTime ends_at_;
   PacketCounters counters_;
+  PacketCounters since_seam_;
   bool shows_loss_ = false;
   std::vector<Datagram> held_;
   size_t held_bytes_ = 0;
