@@ -44,3 +44,11 @@ through a long outage. It then states 4 ms all the same, and an edge whose packe
 "other edges can be reached again". `EstimateTest.AClockThatUnlocksBlamesSilenceOnlyIfNoPeerAnswers` and `FeedClockTest.AnEmptyRosterDoesNotMeanThatEdgesCanBeReachedAgain` hold the fixes.
 
 **Left.** 5 of those 96 edges still unlock once. `mixed` 900283 and 902237 are at 17.4 and 17.2 ms, of which 16 are steady, as [one long uneven path](../idle-line.md) gives.
+
+## Why those two stay
+
+With `--set 'path.*.asymmetry=0'` and nothing else changed, the worst skew of 900283 falls from 16.7 to 2.8 ms, and that of 902237 from 16.4 to 2.0. The steady part falls from 16.1 ms to 1.2 and 0.6.
+Neither world has a relay, and their edges cannot reach each other, so each edge has one path and no loop to check it by.
+
+Make a path `d` slower outwards and `d` quicker back, and set the edge's oscillator ahead by `d`: every packet is then sent and received at the same readings as on an even path.
+No rule can tell the two apart, so an edge that plays in one plays `d` off in the other. To wait instead would keep every edge with one long path dark for good, even ones included. We tuned nothing.

@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "lab/sim/crew.h"
@@ -56,6 +57,24 @@ TEST(Restart, ASourceIsBackInTimeBehindADownloadThatBeganWhileItWasDown) {
       "input-outages.toml",
       {"seed=1", "region.na.relays=2", "region.na.edges=2", "feed.mbps=1", "seconds=9", faults});
   EXPECT_TRUE(report.promises_kept()) << to_text(report);
+}
+
+TEST(Restart, ASourceThatRebootsOnALongerRouteGoesByItsEncoder) {
+  // The route grows before it goes down, or while it is down.
+  for (const double at : {3.0, 6.5}) {
+    const std::string faults = fmt::format(
+        "fault=[{{at_s=6, do='kill', node='source', for_s=1}}, "
+        "{{at_s={0}, do='reroute', node='source', peer='*', add_ms=50}}, "
+        "{{at_s={0}, do='reroute', node='*', peer='source', add_ms=50}}]",
+        at);
+    const Report report = run("input-outages.toml", {"region.na.relays=2", "region.na.edges=2",
+                                                     "feed.mbps=1", "seconds=24", faults});
+    for (const Breach& breach : report.breaches)
+      EXPECT_THAT(breach.kind, testing::AnyOf("slow_recovery", "missed")) << to_text(report);
+    // A second of that shows that no queue is moving.
+    for (const OutageReport& outage : report.outages)
+      EXPECT_LT(outage.recovery_ms.value_or(0), 3000) << to_text(report);
+  }
 }
 
 TEST(Restart, ASourceWithOneEdgeAtTheFarSideOfTheWorldIsBackInTime) {

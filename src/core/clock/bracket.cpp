@@ -38,16 +38,18 @@ constexpr double kRestless = 4;
 /// What all peers say of one direction.
 struct Bracket::End {
   /// `sign` makes that direction's bounds upper ones.
-  End(const std::deque<Sample>& samples, Bound Bounds::* direction, int sign) {
+  End(const std::deque<Sample>& samples, Bound Bounds::* direction, int sign,
+      std::optional<Fix> by_oscillator = {}) {
+    if (by_oscillator) held = {sign * by_oscillator->offset, by_oscillator->doubt};
     std::map<NodeId, Duration> by_peer;
     std::vector<Bound::Before> befores;
     std::vector<Duration> jitters;
     std::vector<Duration> heights;
     for (const auto& [at, peer, bounds] : samples) {
       const Duration bound = sign * (bounds.*direction).offset;
-      for (Duration* held : {&by_peer.emplace(peer, bound).first->second,
-                             &by_slot.emplace(at.time_since_epoch() / kSlot, bound).first->second})
-        *held = std::min(*held, bound);
+      for (Duration* least : {&by_peer.emplace(peer, bound).first->second,
+                              &by_slot.emplace(at.time_since_epoch() / kSlot, bound).first->second})
+        *least = std::min(*least, bound);
       befores.push_back((bounds.*direction).before);
       jitters.push_back((bounds.*direction).jitter);
       heights.push_back((bounds.*direction).height);
@@ -76,11 +78,18 @@ struct Bracket::End {
   [[nodiscard]] std::ptrdiff_t returns(Duration near) const {
     return slots_from(tightest[0], near);
   }
-  /// How long it has been calm at any one level, which may be a queue's or a route's.
-  [[nodiscard]] std::ptrdiff_t most_slots_within(Duration span) const {
-    std::ptrdiff_t most = 0;
-    for (const auto& [slot, level] : by_slot) most = std::max(most, slots_from(level, span));
-    return most;
+  /// How many returns show that another direction is calmer than this one is at any one level,
+  /// which may be a queue's or a route's, and than at any two, as when a route steps.
+  [[nodiscard]] std::ptrdiff_t returns_to_outdo(Duration near) const {
+    std::map<Duration, std::ptrdiff_t> by_level;
+    for (const auto& [slot, level] : by_slot) by_level[level] = slots_from(level, near);
+    std::ptrdiff_t needed = 0;
+    std::ptrdiff_t most_below = 0;
+    for (auto below = by_level.begin(); const auto& [level, slots] : by_level) {
+      for (; below->first + near < level; ++below) most_below = std::max(most_below, below->second);
+      needed = std::max({needed, 2 * slots, 4 * (slots + most_below) / 3});
+    }
+    return needed;
   }
   [[nodiscard]] Duration mean_wait() const {
     Duration sum{};
@@ -111,10 +120,17 @@ struct Bracket::End {
     const Duration width = offset + least.offset;
     return {offset - (width / 2), abs(width) / 2};
   }
+  /// Both ways were high, as on a route that had just grown, so this one may rest where it was. Not
+  /// if the round trip or the oscillator leaves no room for that.
+  [[nodiscard]] bool may_be_as_high(const End& other, Duration near) const {
+    return std::min(height, other.height) > kLockWithin && offset + other.offset + near >= height &&
+           (!held || abs(offset - height - held->offset) <= held->doubt + kLockWithin);
+  }
   [[nodiscard]] bool is_floor(const End& other, Duration near, std::ptrdiff_t needed) const {
     using enum Bound::Before;
     // One peer cannot make a floor, but one packet below it shows that it is none.
     if (before >= kSteppedEvenly || offset > tightest[0] + near) return false;
+    if (may_be_as_high(other, near)) return false;
     if (before == kQueued)
       needed = std::max(needed * kLongerAfterQueue, 2 * std::ssize(by_slot) / 3);
     // What was so a moment ago needs less proof.
@@ -128,10 +144,10 @@ struct Bracket::End {
       if (before != kQueued && mean_wait() > jitter + kStampNoise) needed *= kLongerAfterQueue;
     }
     if (returns(near) < needed || !is_calm(near)) return false;
-    return returns(near) >=
-           (is_same_queue ? other.returns(near) : 2 * other.most_slots_within(near));
+    return returns(near) >= (is_same_queue ? other.returns(near) : other.returns_to_outdo(near));
   }
 
+  std::optional<Fix> held;
   std::map<Duration::rep, Duration> by_slot;
   std::vector<Duration> tightest;
   Duration offset{};
@@ -149,12 +165,13 @@ void Bracket::add(LocalTime now, NodeId peer, const Bounds& bounds) {
     samples_.pop_front();
 }
 
-std::optional<Bracket::Reading> Bracket::read(LocalTime now, std::optional<NodeId> parent) const {
+std::optional<Bracket::Reading> Bracket::read(LocalTime now, std::optional<NodeId> parent,
+                                              std::optional<Fix> by_oscillator) const {
   // The first few packets may all have met jitter.
   if (samples_.empty() || samples_.back().at < std::max(samples_.front().at + kSlot, now - kWindow))
     return std::nullopt;
-  const End most(samples_, &Bounds::most, 1);
-  const End least(samples_, &Bounds::least, -1);
+  const End most(samples_, &Bounds::most, 1, by_oscillator);
+  const End least(samples_, &Bounds::least, -1, by_oscillator);
   if (most.tightest.size() == 1 && samples_.front().peer != parent) return std::nullopt;
   const Fix gap = most.gap_to(least);
   std::vector<Fix> likely;
@@ -179,7 +196,7 @@ std::optional<Bracket::Reading> Bracket::read(LocalTime now, std::optional<NodeI
   const bool were_both_high = std::min(most.height, least.height) > kLockWithin;
   if (!were_both_high && (clear_before == 2 || (clear_before == 1 && span >= kQueueRestsFor)))
     likely.push_back(gap);
-  Reading reading{gap, gap, likely};
+  Reading reading{gap, gap, likely, /*is_at_rest=*/true};
   if (std::max(most.height, least.height) > Duration{}) read_as_last_seen(reading, were_both_high);
   return reading;
 }

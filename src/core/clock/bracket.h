@@ -71,12 +71,16 @@ class Bracket {
     /// the gap if nothing speaks of a queue. These are no judgement, and only check other
     /// evidence.
     std::vector<Fix> likely;
+    /// Neither direction has moved as a queue does, so the gap may be a route's.
+    bool is_at_rest = false;
   };
 
   /// `bounds` are on this node's offset from feed time.
   void add(LocalTime now, NodeId peer, const Bounds& bounds);
-  /// Nothing unless `parent` or two other peers have given bounds of late.
-  [[nodiscard]] std::optional<Reading> read(LocalTime now, std::optional<NodeId> parent) const;
+  /// Nothing unless `parent` or two other peers have given bounds of late. `by_oscillator` is what
+  /// is left of the node's last sure time, if it has had one.
+  [[nodiscard]] std::optional<Reading> read(LocalTime now, std::optional<NodeId> parent,
+                                            std::optional<Fix> by_oscillator = {}) const;
 
  private:
   struct Sample {

@@ -29,10 +29,15 @@ class BracketTest : public testing::Test {
     for (LocalTime now{}; now.time_since_epoch() < limit; now += 40ms) {
       const double second = to_seconds(now.time_since_epoch());
       for (int peer = 0; peer < peers; ++peer) {
-        bracket.add(
-            now, static_cast<NodeId>(peer),
-            {{-from_ms(inward(second, peer) + random.exponential(jitter)), inward_before},
-             {from_ms(outward(second, peer) + random.exponential(jitter)), outward_before}});
+        bracket.add(now, static_cast<NodeId>(peer),
+                    {{-from_ms(inward(second, peer) + random.exponential(jitter)),
+                      inward_before,
+                      {},
+                      height},
+                     {from_ms(outward(second, peer) + random.exponential(jitter)),
+                      outward_before,
+                      {},
+                      height}});
       }
       reading = bracket.read(now, NodeId{0});
       if (reading && reading->fix.doubt <= 5ms) return to_ms(reading->fix.offset);
@@ -49,6 +54,8 @@ class BracketTest : public testing::Test {
   double jitter = 1;
   Before inward_before = Before::kNoQueue;
   Before outward_before = Before::kNoQueue;
+  /// Of both directions, as the peers last saw them.
+  Duration height{};
   Bracket bracket;
   std::optional<Bracket::Reading> reading;
 };
@@ -81,6 +88,22 @@ TEST_F(BracketTest, AQueueAtRestThatIsLongerThanAnyStepIsNotTakenForOne) {
 TEST_F(BracketTest, AStepOfOneDirectionDoesNotMakeTheOtherClear) {
   const Wait stepping = [](double second, int) { return second < 5 ? 40 : 20; };
   EXPECT_EQ(probe(stepping, steady(30), 8s), std::nullopt);
+}
+
+TEST_F(BracketTest, NorDoesOneThatLeavesItAsLongAtEitherLevel) {
+  for (const double step_ms : {-20, -5, 5, 20}) {
+    for (const double at : {0.5, 1.0, 2.0, 4.0}) {
+      const Wait stepping = [=](double second, int) { return second < at ? 50 : 50 + step_ms; };
+      EXPECT_EQ(probe(stepping, steady(50), 9s), std::nullopt) << step_ms << " at " << at;
+    }
+  }
+}
+
+TEST_F(BracketTest, ADirectionThatWasLastSeenHighIsClearOnlyIfTheRoundTripLeavesNoRoomForThat) {
+  inward_before = outward_before = Before::kQueued;
+  height = 40ms;
+  EXPECT_EQ(probe(steady(40), rising(100, 10), 9s), std::nullopt);
+  EXPECT_NEAR(probe(steady(0), rising(20, 10), 3s).value_or(99), 0, 1);
 }
 
 TEST_F(BracketTest, OnePacketBelowAQueueAtRestShowsThatItIsNoFloor) {

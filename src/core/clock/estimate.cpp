@@ -28,15 +28,20 @@ Duration drifted(double drift, Duration span) {
   return from_seconds(drift * std::max(0.0, to_seconds(span)));
 }
 
+Measurement aged(Measurement known, LocalTime now) {
+  const Duration age = now - known.mapping.at;
+  known.mapping = known.mapping.moved_to(now);
+  known.error = std::min(known.error + drifted(known.drift + kWander, age), kUnknownError);
+  known.guaranteed_error += drifted(known.drift + kWorstDrift, age);
+  return known;
+}
+
 }  // namespace
 
-Measurement Estimate::known(LocalTime now) const {
-  Measurement known = last_;
-  const Duration age = now - last_.mapping.at;
-  known.mapping = last_.mapping.moved_to(now);
-  known.error = std::min(last_.error + drifted(last_.drift + kWander, age), kUnknownError);
-  known.guaranteed_error += drifted(last_.drift + kWorstDrift, age);
-  return known;
+Measurement Estimate::known(LocalTime now) const { return aged(last_, now); }
+
+std::optional<Measurement> Estimate::last_sure(LocalTime now) const {
+  return last_sure_ ? std::optional(aged(*last_sure_, now)) : std::nullopt;
 }
 
 Duration Estimate::error_of_target(LocalTime at) const {
@@ -100,6 +105,7 @@ void Estimate::take(LocalTime now, const Measurement& measured, std::string_view
     steady_from_ = now + kSteadyAfter;
   last_ = measured;
   last_.drift = std::min(measured.drift, Measurement{}.drift);
+  if (last_.error <= kLockWithin) last_sure_ = last_;
   checked_at_ = measured.mapping.at;
   has_mapping_ = true;
   if (is_in_use && abs(gap) <= largest_slew) {
@@ -139,6 +145,7 @@ void Estimate::review(LocalTime now, std::string_view by) {
 
 void Estimate::doubt(std::string_view cause) {
   last_ = {.mapping = last_.mapping};
+  last_sure_.reset();
   unlock(cause);
 }
 

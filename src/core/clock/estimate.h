@@ -7,6 +7,8 @@
 // The rest follows from the error. The node is locked while that is small. A start, a guess and a
 // jump of the oscillator each make it large, and in a holdover it only grows.
 
+#include <optional>
+
 #include "core/base/event.h"
 #include "core/clock/output_clock.h"
 
@@ -61,6 +63,8 @@ class Estimate {
   /// What is known at `now`, if the oscillator has kept its rate. Peers go by this, so that a
   /// source that returns can take the time from nodes that have long had nobody to check with.
   [[nodiscard]] Measurement known(LocalTime now) const;
+  /// Likewise of the last measurement that could lock, though poorer ones have replaced it.
+  [[nodiscard]] std::optional<Measurement> last_sure(LocalTime now) const;
   /// The error of output(), which also allows for a faulty oscillator and for a slew under way.
   [[nodiscard]] Duration error(LocalTime now) const;
 
@@ -71,6 +75,7 @@ class Estimate {
   EventSink& events_;
   /// Stated at the instant when it was measured.
   Measurement last_;
+  std::optional<Measurement> last_sure_;
   /// When something last bore it out.
   LocalTime checked_at_{};
   OutputClock output_;

@@ -145,8 +145,14 @@ bool FeedClock::allows(LocalTime now, FeedTime reading) {
   // one.
   if (now < offered_->at + kEncoderSteadyFor && neighbours_.do_most_have_heavy_jitter(now))
     return false;
-  // One direction is taken to be clear, so the time is at an end of the gap.
   if (bracket_) {
+    // A longer route puts the time at one point in the gap, which an encoder that has slipped meets
+    // only by chance.
+    const auto is_met = [offset](const Bracket::Fix& fix) {
+      return fix.doubt <= kLockWithin && abs(fix.offset - offset) <= kLockWithin;
+    };
+    if (bracket_->is_at_rest && std::ranges::any_of(bracket_->likely, is_met)) return true;
+    // Otherwise one direction is taken to be clear, so the time is at an end of the gap.
     const auto [middle, doubt] = bracket_->gap;
     const Duration beyond = abs(offset - middle) - doubt;
     return beyond <= kLockWithin && beyond >= -2 * kLockWithin;
@@ -287,7 +293,10 @@ void FeedClock::begin_era(LocalTime now) {
 void FeedClock::review(LocalTime now) {
   own_.parent = router_.parent();
   estimate_.review(now);
-  bracket_ = neighbours_.bracket().read(now, own_.parent);
+  std::optional<Bracket::Fix> by_oscillator;
+  if (const auto sure = estimate_.last_sure(now))
+    by_oscillator = {sure->mapping.offset, sure->error};
+  bracket_ = neighbours_.bracket().read(now, own_.parent, by_oscillator);
   check_recalled(now);
   consult_neighbours(now);
   report_holdover(now);
