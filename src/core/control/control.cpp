@@ -325,6 +325,8 @@ void Control::note_crossing(LocalTime now, const SignedRights& winner, const Con
 Policy Control::policy_for(const std::string& feed, UtcTime date) const {
   Policy policy = records_.policy_for(links_.credentials().certificate.name, feed);
   policy.membership = membership_;
+  if (is_undone_by_fallen(RecordKind::kLatency, feed)) policy.latency.reset();
+  if (is_undone_by_fallen(RecordKind::kOffAir, feed)) policy.off_air = false;
   if (!table_) return policy;
   const std::optional<UtcTime> turned_at = last_turn(feed, date);
   const bool is_on = std::ranges::any_of(table_->matches, [&](const Rights::Match& match) {
@@ -461,8 +463,7 @@ bool Control::renew_own_controls(LocalTime now) {
 void Control::fill_places_of_fallen(LocalTime now) {
   const Credentials& own = links_.credentials();
   for (size_t signed_now = 0; !fallen_.empty() && signed_now < kRenewalsPerTick;) {
-    const ControlRecord fallen = std::move(fallen_.back());
-    fallen_.pop_back();
+    const ControlRecord& fallen = fallen_.back();
     // A stolen key may have signed any date.
     const UtcTime version =
         std::min(fallen.version, links_.agreed_date(now).value_or(fallen.issuer->expires));
@@ -471,7 +472,7 @@ void Control::fill_places_of_fallen(LocalTime now) {
       const std::optional<Credentials> signer = own.for_feed(feed);
       if (!signer || (held != nullptr && held->version >= version)) continue;
       ControlRecord record =
-          held != nullptr
+          held != nullptr && fallen.in_force
               ? *held
               : ControlRecord{.kind = fallen.kind, .subject = fallen.subject, .in_force = false};
       record.version = version;
@@ -479,7 +480,16 @@ void Control::fill_places_of_fallen(LocalTime now) {
       ++signed_now;
       if (records_.is_news(record) && records_.has_room_for(record)) accept(now, record);
     }
+    fallen_.pop_back();
   }
+}
+
+bool Control::is_undone_by_fallen(RecordKind kind, const std::string& feed) const {
+  const ControlRecord* held = records_.control_for(kind, {}, feed);
+  return held != nullptr && std::ranges::any_of(fallen_, [&](const ControlRecord& fallen) {
+           return fallen.kind == kind && !fallen.in_force && fallen.version > held->version &&
+                  (fallen.feed().empty() || fallen.feed() == feed);
+         });
 }
 
 std::string Control::line_for(const ControlRecord& record, const DateOfFeed& date_of) const {

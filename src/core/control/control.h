@@ -130,8 +130,11 @@ class Control {
   /// Does some of them, and says whether it did.
   bool renew_own_controls(LocalTime now);
   /// A control that falls with its key leaves nothing to keep out the older one that it replaced,
-  /// which some disk may still hold. So a source signs what holds now in its place.
+  /// which some disk may still hold. So a source signs what holds now in its place, or an undoing
+  /// in that of an undoing.
   void fill_places_of_fallen(LocalTime now);
+  /// Until that is done, the source itself must not act on what was undone.
+  [[nodiscard]] bool is_undone_by_fallen(RecordKind kind, const std::string& feed) const;
   /// The feeds that a source's control is for.
   [[nodiscard]] std::vector<std::string> feeds_meant(const std::string& feed) const;
   /// Its line in listing(), or nothing if it holds nowhere.

@@ -199,6 +199,38 @@ TEST_F(ControlTest, AnUndoneControlStaysUndoneWhenTheKeyThatUndidItIsRevoked) {
     EXPECT_EQ(member->policy.latency, std::nullopt);
 }
 
+TEST_F(ControlTest, AControlForAllFeedsStaysUndoneWhenTheSourceThatUndidItIsRevoked) {
+  for (ControlRecord control : {latency_of(3s), ControlRecord{.kind = RecordKind::kOffAir},
+                                ControlRecord{.kind = RecordKind::kBan, .subject = "south"}}) {
+    control.version = kTestDate - 1h;
+    control.sign_as(test_authority());
+    standby.issue(control);
+    standby.issue({.kind = control.kind, .subject = control.subject, .in_force = false});
+  }
+  network.run_for(1s);
+  source.issue(revocation_of("standby"));
+  EXPECT_EQ(source.policy.latency, std::nullopt) << "even a moment of it would move every site";
+  EXPECT_FALSE(source.policy.off_air);
+  network.run_for(1s);
+  for (const Member* member : {&source, &edge}) {
+    EXPECT_EQ(member->policy.latency, std::nullopt);
+    EXPECT_FALSE(member->policy.off_air);
+    EXPECT_TRUE(member->policy.banned.empty());
+  }
+}
+
+TEST_F(ControlTest, AControlForAllFeedsHoldsAgainWhenOneThatStoodInItsPlaceFalls) {
+  ControlRecord for_all = latency_of(3s);
+  for_all.version = kTestDate - 1h;
+  for_all.sign_as(test_authority());
+  standby.issue(for_all);
+  standby.issue(latency_of(20ms));
+  network.run_for(1s);
+  source.issue(revocation_of("standby"));
+  network.run_for(1s);
+  EXPECT_EQ(edge.policy.latency, 3s);
+}
+
 TEST_F(ControlTest, AControlForAllFeedsReplacesEachFeedsOwnOrIsRefused) {
   source.issue(latency_of(2500ms), kTestDate + 2min);
   network.run_for(1s);
