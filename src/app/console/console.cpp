@@ -32,6 +32,8 @@ Console::Console(const std::filesystem::path& state_dir, Host& host, HelperThrea
                    "The feeds' time on this boot of the host. The node runs without."),
       receivers_file_(helpers, state_dir / "receivers", FileKind::kMemory,
                       "What this edge's decoders have had. It runs without."),
+      senders_file_(helpers, state_dir / "senders", FileKind::kMemory,
+                    "The encoders that are connected to this source. It runs without."),
       boot_id_(boot_id()),
       save_clocks_at_(local_now() + kSaveClocksEvery),
       host_(host),
@@ -42,6 +44,7 @@ Console::Console(const std::filesystem::path& state_dir, Host& host, HelperThrea
   read_memory_ = helpers_.run([this] { return memory_file_.read(); });
   read_clocks_ = helpers_.run([this] { return clocks_file_.read(); });
   read_receivers_ = helpers_.run([this] { return receivers_file_.read(); });
+  read_senders_ = helpers_.run([this] { return senders_file_.read(); });
   const auto limit = std::chrono::steady_clock::now() + kLongestFirstLook;
   const auto comes = [limit](const auto& work) {
     return work.wait_until(limit) == std::future_status::ready;
@@ -72,6 +75,11 @@ Console::Console(const std::filesystem::path& state_dir, Host& host, HelperThrea
   } catch (const std::runtime_error& error) {
     warn(error, "outputs start as if their decoders had had nothing");
   }
+  try {
+    if (comes(read_senders_)) hooks_.restore_senders(read_senders_.get());
+  } catch (const std::runtime_error& error) {
+    warn(error, "an SRT encoder may take five seconds to call again");
+  }
 }
 
 Console::~Console() {
@@ -79,10 +87,12 @@ Console::~Console() {
   if (read_memory_.valid()) read_memory_.wait();
   if (read_clocks_.valid()) read_clocks_.wait();
   if (read_receivers_.valid()) read_receivers_.wait();
+  if (read_senders_.valid()) read_senders_.wait();
   controls_file_.wait();
   memory_file_.wait();
   clocks_file_.wait();
   receivers_file_.wait();
+  senders_file_.wait();
   save_clocks_at_ = kLongAgo;
   save(local_now());
 }
@@ -187,6 +197,7 @@ void Console::save(LocalTime now) {
     controls_file_.save(now, control_.take_unsaved());
     memory_file_.save(now, host_.take_unsaved_memory());
     receivers_file_.save(now, hooks_.take_unsaved_receivers());
+    senders_file_.save(now, hooks_.take_unsaved_senders());
     std::optional<Bytes> clocks;
     if (now >= save_clocks_at_) {
       save_clocks_at_ = now + kSaveClocksEvery;

@@ -19,6 +19,8 @@ class Console {
     std::function<void(Reply)> drain;
     std::function<void(ByteView)> restore_receivers;
     std::function<std::optional<Bytes>()> take_unsaved_receivers;
+    std::function<void(ByteView)> restore_senders;
+    std::function<std::optional<Bytes>()> take_unsaved_senders;
   };
 
   Console(const std::filesystem::path& state_dir, Host& host, HelperThreads& helpers,
@@ -54,6 +56,7 @@ class Console {
   StateFile memory_file_;
   StateFile clocks_file_;
   StateFile receivers_file_;
+  StateFile senders_file_;
   /// The content of that file which holds what the last command issued.
   std::uint64_t issued_content_ = 0;
   std::string boot_id_;
@@ -72,6 +75,7 @@ class Console {
   std::future<Bytes> read_memory_;
   std::future<Bytes> read_clocks_;
   std::future<Bytes> read_receivers_;
+  std::future<Bytes> read_senders_;
 };
 
 }  // namespace lockstep

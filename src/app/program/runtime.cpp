@@ -8,6 +8,7 @@
 #include "app/console/filed_records.h"
 #include "app/keys/key_file.h"
 #include "os/http/loop.h"
+#include "os/io/srt_peers.h"
 #include "os/net/os_clock.h"
 #include "os/net/scheduling.h"
 
@@ -45,7 +46,9 @@ Runtime::Runtime(Config config, AppliedPlan& applied, const Signals& signals, Ex
           {.reload = std::bind_front(&Runtime::reload, this),
            .drain = std::bind_front(&Runtime::drain, this),
            .restore_receivers = std::bind_front(&FeedEnds::restore_receivers, &ends_),
-           .take_unsaved_receivers = std::bind_front(&FeedEnds::take_unsaved_receivers, &ends_)}),
+           .take_unsaved_receivers = std::bind_front(&FeedEnds::take_unsaved_receivers, &ends_),
+           .restore_senders = io::restore_srt_peers,
+           .take_unsaved_senders = io::take_unsaved_srt_peers}),
       plan_(applied, config_, host_, helpers_, log),
       saving_state_(exit_timer, kLongestSaving, "the disk of its state folder") {
   host_.handle_date(local_now(), utc_now());

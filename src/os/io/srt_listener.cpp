@@ -84,10 +84,12 @@ SrtListener::~SrtListener() {
 void SrtListener::listen_on(const Address& address) {
   const std::string failure = "cannot listen on " + address.to_string();
   SrtSocket socket(url_);
-  socket.bind({.own = address, .interface = place_.interface}, shares_port_, failure);
+  UdpSocket port =
+      socket.bind({.own = address, .interface = place_.interface}, shares_port_, failure);
   screen_.guard(socket.id(), failure);
   srt_checked(srt_listen(socket.id(), kBacklog), failure);
   sockets_.emplace(address, std::move(socket));
+  if (url_.is_input) peers_.emplace_back(std::move(port));
 }
 
 void SrtListener::open_called_addresses(Door& door) {
@@ -115,6 +117,7 @@ std::optional<SrtSocket> SrtListener::accept() {
   worker_.leave_if_moved();
   if (door_) open_called_addresses(*door_);
   warn_of_refusal();
+  for (SrtPeers& peers : peers_) peers.tend(local_now());
   for (const auto& [address, socket] : sockets_) {
     sockaddr_storage storage{};
     auto* from = reinterpret_cast<sockaddr*>(&storage);

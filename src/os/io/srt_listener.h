@@ -6,9 +6,11 @@
 // of a second or floating address ignores. So a socket of ours waits there instead, and libsrt is
 // given one for each address that is called. The caller asks again within 250 ms.
 
+#include <list>
 #include <map>
 #include <optional>
 
+#include "os/io/srt_peers.h"
 #include "os/io/srt_screen.h"
 #include "os/io/srt_socket.h"
 #include "os/net/udp_receiver.h"
@@ -50,6 +52,8 @@ class SrtListener {
   std::optional<Door> door_;
   SrtScreen screen_{url_.stream_id};
   std::map<Address, SrtSocket> sockets_;
+  /// For each of an input's sockets.
+  std::list<SrtPeers> peers_;
 };
 
 }  // namespace lockstep::io

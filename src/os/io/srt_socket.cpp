@@ -11,7 +11,6 @@
 
 #include "os/io/srt_tuning.h"
 #include "os/net/socket_address.h"
-#include "os/net/udp_socket.h"
 
 namespace lockstep::io {
 namespace {
@@ -204,14 +203,15 @@ SrtSocket::SrtSocket(const StreamUrl& url) : SrtSocket(create_socket(), {}) {
   for (const auto& [place, value] : url.srt_tunings) set_tuning(id_, kSrtTunings.at(place), value);
 }
 
-void SrtSocket::bind(const Place& place, bool shared, std::string_view failure) const {
-  const UdpSocket ours(place.own, shared, place.interface);
+UdpSocket SrtSocket::bind(const Place& place, bool shared, std::string_view failure) const {
+  UdpSocket ours(place.own, shared, place.interface);
   // Only now, so that a port that is taken is still noticed, but this holds up no successor.
   ours.set_option(SOL_SOCKET, SO_REUSEADDR, 1);
   // libsrt expects it to block, and will close it.
   checked(fcntl(ours.descriptor(), F_SETFL, 0), failure);
   const int theirs = checked(fcntl(ours.descriptor(), F_DUPFD_CLOEXEC, 0), failure);
   srt_checked(srt_bind_acquire(id_, theirs), failure);
+  return ours;
 }
 
 SrtSocket::~SrtSocket() {

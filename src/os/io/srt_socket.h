@@ -12,6 +12,7 @@
 #include "core/base/address.h"
 #include "os/io/stream_url.h"
 #include "os/io/worker.h"
+#include "os/net/udp_socket.h"
 
 namespace lockstep::io {
 
@@ -31,8 +32,8 @@ class SrtSocket {
                         const std::function<void()>& meanwhile = {});
 
   /// Binds a socket of ours, which will not keep a successor from its port while libsrt holds on to
-  /// it. A `shared` port may be held by another such socket.
-  void bind(const Place& place, bool shared, std::string_view failure) const;
+  /// it. A `shared` port may be held by another such socket. Returns it, now blocking.
+  UdpSocket bind(const Place& place, bool shared, std::string_view failure) const;
 
   [[nodiscard]] SRTSOCKET id() const { return id_; }
   [[nodiscard]] const Address& peer() const { return peer_; }

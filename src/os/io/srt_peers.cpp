@@ -1,0 +1,153 @@
+#include "os/io/srt_peers.h"
+
+#include <linux/net_tstamp.h>
+
+#include <algorithm>
+#include <mutex>
+#include <set>
+
+#include "core/base/codec.h"
+#include "os/net/inheriting_mutex.h"
+#include "os/net/socket_address.h"
+
+namespace lockstep::io {
+namespace {
+
+/// A connection that lives sends something every second.
+constexpr Duration kLongestQuiet = 5s;
+constexpr Duration kHangUpEvery = 100ms;
+constexpr int kHangUps = 10;
+constexpr size_t kMostConnections = 64;
+constexpr int kMostCopiesAtOnce = 256;
+
+constexpr size_t kUdpHeaderBytes = 8;
+constexpr size_t kSrtHeaderBytes = 16;
+constexpr size_t kPeerIdAt = 12;
+// The first two bytes of SRT's control packets.
+constexpr std::uint16_t kHandshake = 0x8000;
+constexpr std::uint16_t kShutdown = 0x8005;
+
+/// Ports are the program's, and a reload hands them from one input to another.
+struct Book {
+  InheritingMutex mutex;
+  std::set<SrtConnection> present;
+  /// Of the last run, until a socket has their address.
+  std::vector<SrtConnection> former;
+  std::vector<SrtConnection> stored;
+};
+
+Book book;
+
+std::uint16_t number_at(ByteView bytes, size_t at) {
+  return static_cast<std::uint16_t>((bytes[at] << 8U) | bytes[at + 1]);
+}
+
+struct Sent {
+  SrtConnection connection;
+  std::uint16_t type = 0;
+};
+
+/// A copy begins with the link's own header, of any length. So the UDP header is known by its port
+/// and length, and by the two addresses that stand before it in both versions of IP.
+std::optional<Sent> read_copy(ByteView copy, const Address& own) {
+  const ByteView own_ip = ByteView(own.ip).last(own.is_v4() ? 4 : own.ip.size());
+  const size_t ip_bytes = own_ip.size();
+  for (size_t udp = 2 * ip_bytes; udp + kUdpHeaderBytes + kSrtHeaderBytes <= copy.size(); ++udp) {
+    const ByteView ips = copy.subspan(udp - (2 * ip_bytes), 2 * ip_bytes);
+    if (number_at(copy, udp) != own.port || number_at(copy, udp + 4) != copy.size() - udp ||
+        !std::ranges::equal(ips.first(ip_bytes), own_ip)) {
+      continue;
+    }
+    const ByteView srt = copy.subspan(udp + kUdpHeaderBytes, kSrtHeaderBytes);
+    SrtConnection connection{.own = own, .peer = {own.ip, number_at(copy, udp + 2)}};
+    std::ranges::copy_backward(ips.last(ip_bytes), connection.peer.ip.end());
+    std::ranges::copy(srt.subspan(kPeerIdAt), connection.peer_id.begin());
+    return Sent{connection, number_at(srt, 0)};
+  }
+  return std::nullopt;
+}
+
+void send_shutdown(const UdpSocket& socket, const SrtConnection& connection) {
+  // libsrt pads it with four bytes.
+  std::array<std::uint8_t, kSrtHeaderBytes + 4> packet{kShutdown >> 8U, kShutdown & 0xffU};
+  std::ranges::copy(connection.peer_id, packet.begin() + kPeerIdAt);
+  const SocketAddress peer(connection.peer, socket.family());
+  sendto(socket.descriptor(), packet.data(), packet.size(), MSG_DONTWAIT, peer.get(), peer.size());
+}
+
+}  // namespace
+
+SrtPeers::SrtPeers(UdpSocket socket) : socket_(std::move(socket)) {
+  socket_.set_option(SOL_SOCKET, SO_TIMESTAMPING, SOF_TIMESTAMPING_TX_SCHED);
+}
+
+SrtPeers::~SrtPeers() {
+  // libsrt keeps the socket for some seconds.
+  socket_.set_option(SOL_SOCKET, SO_TIMESTAMPING, 0);
+  const std::lock_guard lock(book.mutex);
+  for (const auto& [connection, sent] : present_) book.present.erase(connection);
+}
+
+void SrtPeers::tend(LocalTime now) {
+  std::array<std::uint8_t, 2048> copy{};
+  for (int copies = 0; copies < kMostCopiesAtOnce; ++copies) {
+    const ssize_t size = recv(socket_.descriptor(), copy.data(), copy.size(), MSG_ERRQUEUE);
+    if (size < 0) break;
+    note_sent(now, ByteView(copy).first(size));
+  }
+  {
+    const std::lock_guard lock(book.mutex);
+    for (const auto& [connection, sent] : present_) {
+      if (now - sent < kLongestQuiet) {
+        book.present.insert(connection);
+      } else {
+        book.present.erase(connection);
+      }
+    }
+    for (const SrtConnection& connection : book.former) {
+      if (connection.own == own_) former_.emplace(connection, 0);
+    }
+    std::erase_if(book.former, [this](const SrtConnection& one) { return one.own == own_; });
+  }
+  std::erase_if(present_, [now](const auto& one) { return now - one.second >= kLongestQuiet; });
+  hang_up_on_former(now);
+}
+
+void SrtPeers::note_sent(LocalTime now, ByteView packet) {
+  const std::optional<Sent> sent = read_copy(packet, own_);
+  if (!sent || sent->type == kShutdown) return;
+  former_.erase(sent->connection);
+  // Any stranger is answered a handshake, and must not fill the list or keep the disk busy.
+  if (sent->type == kHandshake) return;
+  if (present_.size() < kMostConnections || present_.contains(sent->connection)) {
+    present_[sent->connection] = now;
+  }
+}
+
+void SrtPeers::hang_up_on_former(LocalTime now) {
+  // A device may use one port and id for all its calls, and be back already.
+  std::erase_if(former_, [this](const auto& one) {
+    return one.second == kHangUps || present_.contains(one.first);
+  });
+  if (former_.empty() || now < hang_up_at_) return;
+  hang_up_at_ = now + kHangUpEvery;
+  for (auto& [connection, times] : former_) {
+    send_shutdown(socket_, connection);
+    ++times;
+  }
+}
+
+void restore_srt_peers(ByteView saved) {
+  const std::lock_guard lock(book.mutex);
+  book.former = decode<std::vector<SrtConnection>>(saved).value_or(std::vector<SrtConnection>{});
+  book.stored = book.former;
+}
+
+std::optional<Bytes> take_unsaved_srt_peers() {
+  const std::lock_guard lock(book.mutex);
+  if (std::ranges::equal(book.present, book.stored)) return std::nullopt;
+  book.stored.assign(book.present.begin(), book.present.end());
+  return encode(book.stored);
+}
+
+}  // namespace lockstep::io

@@ -1,0 +1,64 @@
+#pragma once
+
+// An SRT peer keeps a dead connection for five seconds, and only then calls again. A node that is
+// killed cannot hang up, so its next run does, by what the last one stored.
+//
+// That takes the peer's socket id. Every packet to the peer bears it, but none from there, and
+// libsrt does not tell it. So it is read from the copies of sent packets with which the kernel
+// returns their time stamps. Where the kernel gives none, the peer waits as it would anyway.
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "core/base/bytes.h"
+#include "core/base/time.h"
+#include "os/net/udp_socket.h"
+
+namespace lockstep::io {
+
+struct SrtConnection {
+  Address own;
+  Address peer;
+  /// As it is on the wire.
+  std::array<std::uint8_t, 4> peer_id{};
+
+  auto operator<=>(const SrtConnection&) const = default;
+  /// This is stored, so it must never change.
+  static auto fields(auto& self) { return std::tie(self.own, self.peer, self.peer_id); }
+};
+
+/// Notes the connections of one socket, and ends those that it had in the last run.
+class SrtPeers {
+ public:
+  /// libsrt sends by `socket`, which is bound to one address. The copies take room from what it
+  /// receives, so this is for a socket that sends little.
+  explicit SrtPeers(UdpSocket socket);
+  ~SrtPeers();
+  SrtPeers(const SrtPeers&) = delete;
+  SrtPeers& operator=(const SrtPeers&) = delete;
+
+  /// Call it many times a second. It never blocks.
+  void tend(LocalTime now);
+
+ private:
+  void note_sent(LocalTime now, ByteView packet);
+  void hang_up_on_former(LocalTime now);
+
+  UdpSocket socket_;
+  Address own_ = socket_.address();
+  /// When each was last sent something.
+  std::map<SrtConnection, LocalTime> present_;
+  /// How often each has been hung up on. Nothing confirms that, and it may be lost.
+  std::map<SrtConnection, int> former_;
+  LocalTime hang_up_at_ = kLongAgo;
+};
+
+// For all of the program's sockets, from any thread.
+
+/// Takes up what take_unsaved_srt_peers() gave before a restart.
+void restore_srt_peers(ByteView saved);
+/// What to store, if that has changed since the last call.
+std::optional<Bytes> take_unsaved_srt_peers();
+
+}  // namespace lockstep::io

@@ -1,0 +1,85 @@
+#include "os/io/srt_peers.h"
+
+#include <gmock/gmock.h>
+#include <poll.h>
+
+#include "os/net/socket_address.h"
+
+namespace lockstep::io {
+namespace {
+
+constexpr std::uint8_t kHandshake = 0;
+constexpr std::uint8_t kAck = 2;
+constexpr std::uint8_t kShutdown = 5;
+
+Bytes control_packet(std::uint8_t type, std::uint8_t id) {
+  return {0x80, type, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 2, 3, id, 0, 0, 0, 0};
+}
+
+/// The test sends in libsrt's place, and gives the time.
+class SrtPeersTest : public testing::Test {
+ protected:
+  SrtPeersTest() { start(); }
+
+  void start() {
+    UdpSocket socket(own);
+    own = socket.address();
+    descriptor = socket.descriptor();
+    peers.emplace(std::move(socket));
+  }
+  void restart() {
+    const Bytes saved = take_unsaved_srt_peers().value_or(Bytes{});
+    peers.reset();
+    restore_srt_peers(saved);
+    start();
+  }
+  void send(const Bytes& packet) {
+    const SocketAddress to(encoder.address());
+    sendto(descriptor, packet.data(), packet.size(), 0, to.get(), to.size());
+    ASSERT_EQ(receive(), packet);
+    peers->tend(now);
+  }
+  Bytes receive(int wait_ms = 5000) {
+    pollfd watched{.fd = encoder.descriptor(), .events = POLLIN};
+    if (poll(&watched, 1, wait_ms) != 1) return {};
+    Bytes packet(100);
+    SocketAddress from;
+    socklen_t size = sizeof from;
+    packet.resize(recvfrom(watched.fd, packet.data(), packet.size(), 0, from.get(), &size));
+    EXPECT_EQ(from.address(), own) << "libsrt heeds only the address that it has called";
+    return packet;
+  }
+
+  LocalTime now{};
+  Address own = Address::v4(0x7f000001, 0);
+  UdpSocket encoder{Address::v4(0x7f000002, 0)};
+  int descriptor = -1;
+  std::optional<SrtPeers> peers;
+};
+
+TEST_F(SrtPeersTest, TheNextRunHangsUpOnThoseWhoWereConnectedAndThenStops) {
+  send(control_packet(kAck, 1));
+  peers->tend(now += 10s);
+  send(control_packet(kHandshake, 2));
+  send(control_packet(kAck, 3));
+  restart();
+  for (int time = 0; time < 10; ++time) {
+    peers->tend(now += 100ms);
+    ASSERT_EQ(receive(), control_packet(kShutdown, 3));
+  }
+  peers->tend(now += 100ms);
+  EXPECT_THAT(receive(0), testing::IsEmpty());
+}
+
+TEST_F(SrtPeersTest, SparesACallerThatIsBackWithTheSameId) {
+  send(control_packet(kAck, 1));
+  restart();
+  peers->tend(now);
+  ASSERT_EQ(receive(), control_packet(kShutdown, 1));
+  send(control_packet(kHandshake, 1));
+  peers->tend(now += 1s);
+  EXPECT_THAT(receive(0), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace lockstep::io
