@@ -85,6 +85,46 @@ TEST(Takeover, AnotherEncoderStartsAtAKeyframeThoughItsInputBeganAfterTheLeaders
   EXPECT_TRUE(cut[1]->traits.keyframe);
 }
 
+TEST(Takeover, AnEncoderThatWasStartedLaterWaitsOnlyForAKeyframeThoughItHasLedBefore) {
+  for (const int second_spell : {100, 150, 300}) {
+    Site site;
+    site.source.input = encode_frames(1, 14s, 1700);
+    site.standby.input = encode_frames(2, 10s, 1700);
+    site.run_until(kTrouble);
+    site.isolate(site.source);
+    site.run_until(kTrouble + 100);
+    site.cuts.clear();
+    site.run_until(kTrouble + 600);
+    site.isolate(site.standby);
+    site.run_until(kTrouble + 660);
+    site.cuts.clear();
+    site.run_until(kTrouble + 660 + second_spell);
+    const size_t before = site.edge.played.size();
+    ASSERT_EQ(site.source.count("epoch") - site.source.count("standby"), 1);
+    site.isolate(site.source);
+    site.run_until(1700);
+    const std::vector<FramePtr>& played = site.edge.played;
+    ASSERT_GT(played.size(), before + 100);
+    Duration longest{};
+    for (size_t at = before; at < played.size(); ++at)
+      longest = std::max(longest, played[at]->capture - played[at - 1]->capture);
+    EXPECT_LT(to_ms(longest), to_ms(32 * kFrameTime)) << second_spell;
+  }
+}
+
+TEST(Takeover, AnEncoderThatWasStartedEarlierHasNoMoreLoggedThanFitsInThePause) {
+  for (const std::chrono::seconds earlier : {3s, 7s, 9s, 10s, 12s}) {
+    Site site;
+    site.source.input = encode_frames(1, 10s, 1000);
+    site.standby.input = encode_frames(2, 10s + earlier, 1000);
+    site.run_until(800);
+    site.isolate(site.source);
+    site.run_until(1000);
+    EXPECT_EQ(site.standby.count("epoch"), 1);
+    EXPECT_NEAR(logged_gaps(site.edge), 10, 2) << earlier.count();
+  }
+}
+
 /// The edge stays with the source, while the standby leads the relay. Returns the first frame that
 /// the edge plays of the standby's, and the one before.
 std::pair<Frame, Frame> heal_a_split(Site& site, int heals_at) {

@@ -110,6 +110,18 @@ TEST_P(InputsApart, ALeaderThatDiesWaitingLeavesNoPictureUnlogged) {
   EXPECT_EQ(logged_gaps(site_.edge), playback.missed);
 }
 
+TEST_P(InputsApart, ALongDropoutOfTheWaitingLeadersInputIsLogged) {
+  site_.standby.arrivals = [this](int frame) {
+    const bool is_lost = frame >= kFails - 25 && frame < kFails + 375;
+    return is_lost ? std::nullopt : std::optional((frame * kFrameTime) + lag_);
+  };
+  site_.run_until(kFails);
+  site_.isolate(site_.source);
+  const Playback playback = finish();
+  EXPECT_NEAR(playback.missed, 375, 2);
+  EXPECT_EQ(logged_gaps(site_.edge), playback.missed);
+}
+
 // A picture that states no length is open until the next begins, and a beacon may fall between.
 TEST_P(InputsApart, NoBeaconMixesTheOldLeadersTimesWithItsOwn) {
   site_.standby.arrivals = [this](int frame) {

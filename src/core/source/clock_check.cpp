@@ -51,17 +51,28 @@ ClockCheck::Outcome ClockCheck::advance(LocalTime now, const Reading& clock) {
       trusted_ && (is_refuted || slept_long || (!doubt_ && (has_thawed || has_strayed)));
   if (has_sign && !doubt_) doubt_ = sign;
   if (has_sign) doubt_->since = now;
-  if (doubt_) doubt_->stray = std::max(doubt_->stray, stray);
+  if (doubt_) {
+    doubt_->stray = std::max(doubt_->stray, stray);
+    doubt_->is_slight &= !is_refuted && !slept_long && !has_thawed && stray <= kLeap;
+  }
   may_step_ |= has_sign;
 
   const bool is_proven = !has_sign && clock.is_sure && clock.is_borne_out;
   if (doubt_ && !is_proven) {
-    const Duration wait = clock.is_sure ? kLongestWaitForPeers : kLongestWaitForLock;
     const bool has_moved = std::chrono::abs(clock.zero - trusted_->zero) > kLeastJump;
-    if (now < doubt_->since + wait && (has_moved || !is_borne_out_by_encoder(*doubt_)))
-      return {.asks_peers = has_sign};
+    if (has_moved || !is_borne_out_by_encoder(*doubt_)) {
+      Outcome outcome =
+          now < doubt_->since + longest_wait(*doubt_, clock) ? Outcome{} : go_on(now, clock, sign);
+      outcome.asks_peers = has_sign;
+      return outcome;
+    }
   }
   return go_on(now, clock, sign);
+}
+
+Duration ClockCheck::longest_wait(const Doubt& doubt, const Reading& clock) {
+  const Duration longest = clock.is_sure ? kLongestWaitForPeers : kLongestWaitForLock;
+  return doubt.is_slight ? std::min(longest, clock.slack) : longest;
 }
 
 ClockCheck::Outcome ClockCheck::go_on(LocalTime now, const Reading& clock, const Doubt& sign) {

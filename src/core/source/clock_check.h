@@ -7,6 +7,7 @@
 // pictures that stray further from their stamps than this encoder's have been doing.
 //
 // From such a sign on the source signs nothing, until the encoder or its peers bear its clock out.
+// For a short stray alone it waits only while that costs no frame.
 // If the clock has had to be set right by then, so are the capture times that are kept in it.
 
 #include "core/clock/messages.h"
@@ -28,6 +29,8 @@ class ClockCheck {
     bool is_borne_out = false;
     /// The end of the process's last freeze.
     LocalTime thawed_at = kLongAgo;
+    /// How long a frame can wait here and still reach every edge.
+    Duration slack = kForever;
   };
 
   struct Outcome {
@@ -59,8 +62,11 @@ class ClockCheck {
     /// How far pictures could then stray from it, and how far they have since.
     Duration leeway{};
     Duration stray{};
+    /// The only sign is a stray that is common in encoders, and so not worth a frame.
+    bool is_slight = true;
   };
 
+  static Duration longest_wait(const Doubt& doubt, const Reading& clock);
   /// Ends any doubt. `sign` stands in for one, if a jump is found only after it has ended.
   Outcome go_on(LocalTime now, const Reading& clock, const Doubt& sign);
   /// How long after its place on `line` a picture was captured.

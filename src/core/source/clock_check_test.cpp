@@ -128,6 +128,21 @@ TEST_F(CheckedClock, ASteadyEncoderShowsAShortJumpEitherWay) {
   }
 }
 
+TEST_F(CheckedClock, AShortStrayAloneHoldsFramesForNoLongerThanTheyCanWait) {
+  for (const Duration slack : {0ms, 100ms}) {
+    clock.slack = slack;
+    run(1000);
+    now += 10ms;
+    EXPECT_EQ(run(1), 1);
+    EXPECT_EQ(check.is_in_doubt(), slack > 0ms);
+    run(5);
+    EXPECT_FALSE(check.is_in_doubt());
+  }
+  take_burst(50);
+  EXPECT_EQ(run(20), 1);
+  EXPECT_TRUE(check.is_in_doubt()) << "a leap is worth waiting for";
+}
+
 TEST_F(CheckedClock, AnEncoderWhoseDelayKeepsChangingIsSoonLetBe) {
   run(300);
   clock.is_borne_out = true;

@@ -9,9 +9,6 @@ namespace {
 /// A frame nearer its deadline than this would only hold up the ones after it.
 constexpr Duration kLeastTimeLeft = 350ms;
 
-/// One encoder's frames stray from its time stamps by less, on their way to either source.
-constexpr Duration kMostStray = 1s;
-
 /// Edges drop the copies, or log the pictures, of two counts that differ by no more.
 constexpr Duration kMostMiscount = 100ms;
 
@@ -208,9 +205,7 @@ Handover start_after_gap(const Intake& intake, const Shadow& shadow, const Beaco
                     .discontinuity = true,
                     .counts_skip = true,
                     .previous = numbered.newest};
-  // An input that lags by more than the latency looks like another encoder's.
-  if (numbered.stamp &&
-      (!needs_keyframe || (shadow.has_shared_encoder() && !shadow.is_told_apart())))
+  if (numbered.stamp && !needs_keyframe)
     handover.published = {*numbered.stamp, numbered.newest.capture};
   // Our input is known to keep up with the feed if it has been seen to, or has made it.
   if (!has_made_last && !shadow.lag(input_zero)) handover.longest_lag = kMostInputLag;

@@ -55,6 +55,13 @@ struct Handover {
   Duration longest_lag = 3s;
 };
 
+/// What a latency leaves beyond the way to the farthest edges.
+inline Duration slack_in(Duration latency) {
+  // Half of the longest round trip on earth, a relay, and time for parity.
+  constexpr Duration kWayToEdges = 400ms;
+  return std::max<Duration>(latency - kWayToEdges, 0ms);
+}
+
 /// Going back for a frame means sending all after it again. For one that is due sooner than this,
 /// that would cost more frames than it saved.
 inline FeedTime worth_going_back_after(FeedTime now, const Beacon& last) {

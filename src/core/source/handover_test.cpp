@@ -13,6 +13,14 @@ constexpr Duration kFrameTime = 20ms;
 constexpr FeedTime kZero{1h};
 constexpr FrameNumber kFirstNumber = 1000;
 
+/// A packet from the middle of a picture, which has no time stamp.
+Bytes media(int content) {
+  Bytes packet{ts::kSyncByte, 0x01, 0x00, 0x10};
+  Writer(packet).raw(encode(content));
+  packet.resize(ts::kPacketBytes);
+  return packet;
+}
+
 class HandoverTest : public testing::Test {
  protected:
   /// Our input has frames 0 to 49, and the leader's last beacon was at frame 30.
@@ -20,7 +28,7 @@ class HandoverTest : public testing::Test {
     for (int at = 0; at < 50; ++at) {
       const LocalTime now{at * kFrameTime};
       intake.begin_frame(now, now, false);
-      intake.add_bytes(now, encode(at), false);
+      intake.add_bytes(now, media(at), false);
       intake.end_frame(now, {});
     }
   }
@@ -29,7 +37,7 @@ class HandoverTest : public testing::Test {
     shadow.add(std::make_shared<Frame>(Frame{.number = kFirstNumber + at,
                                              .capture = kZero + at * kFrameTime + 3ms,
                                              .latency = 1200ms,
-                                             .bytes = encode(content)}));
+                                             .bytes = media(content)}));
   }
   [[nodiscard]] Handover plan() const {
     return plan_handover(intake, shadow, last, kZero + 1s, kZero);
@@ -214,7 +222,7 @@ TEST_F(HandoverTest, NumbersAreLeftForAHoleInOurOwnInput) {
   for (const int at : {48, 49}) leader_sent(at, at);
   const LocalTime after_hole{90 * kFrameTime};
   intake.begin_frame(after_hole, after_hole, true);
-  intake.add_bytes(after_hole, encode(-1), false);
+  intake.add_bytes(after_hole, media(-1), false);
 
   const Handover handover = plan_handover(intake, shadow, last, kZero + 2s, kZero);
   EXPECT_EQ(handover.first_serial, 50);
@@ -235,7 +243,7 @@ TEST_F(HandoverTest, FramesFromWhileOurInputWasOutSayNothingOfTheirEncoder) {
   for (int at = 50; at < 70; ++at) leader_sent(at, at);
   const LocalTime after_hole{70 * kFrameTime};
   intake.begin_frame(after_hole, after_hole, true);
-  intake.add_bytes(after_hole, encode(-1), false);
+  intake.add_bytes(after_hole, media(-1), false);
   EXPECT_FALSE(plan_handover(intake, shadow, last, kZero + 1700ms, kZero).needs_keyframe);
 }
 

@@ -11,10 +11,15 @@ std::uint32_t hash_of(ByteView bytes) { return Reader(digest_of(bytes)).take<std
 
 bool can_be_landmark(const Intake::Piece& piece) {
   bool has_content = false;
+  std::vector<ts::Pid> tables;
   ts::for_each_packet(piece.bytes, [&](const ts::Packet& packet) {
     if (has_content || packet.pid() == ts::kNullPid || !packet.has_payload()) return;
-    has_content = packet.scrambled() || !packet.starts_unit() ||
-                  text_of(packet.payload()).starts_with(std::string_view("\0\0\1", 3));
+    // A long table goes on in packets that start nothing.
+    has_content =
+        packet.scrambled() ||
+        (packet.starts_unit() ? text_of(packet.payload()).starts_with(std::string_view("\0\0\1", 3))
+                              : std::ranges::find(tables, packet.pid()) == tables.end());
+    if (!has_content) tables.push_back(packet.pid());
   });
   return has_content;
 }

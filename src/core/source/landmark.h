@@ -5,7 +5,8 @@
 
 namespace lockstep {
 
-/// Tables and padding alone are the same bytes from any encoder of one make.
+/// Tables and padding alone are the same bytes from any encoder of one make, and at many places
+/// in one stream.
 bool can_be_landmark(const Intake::Piece& piece);
 
 /// `piece` must have ended and been numbered. The epoch has given it `number` and `capture`.

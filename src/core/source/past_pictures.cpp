@@ -15,13 +15,14 @@ size_t hash_of_head(ByteView bytes) { return ts::hash_of(bytes.first(ts::kPacket
 
 }  // namespace
 
-void PastPictures::add(const Frame& frame, ByteView bytes) {
+void PastPictures::add(const Frame& frame, ByteView bytes, bool is_own) {
   const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
   if (!stamp) return;
-  pictures_.insert(std::ranges::upper_bound(pictures_, frame.capture, {}, &Picture::capture),
-                   {frame.capture, frame.encoder, *stamp, hash_of_head(bytes), ts::hash_of(bytes)});
+  pictures_.insert(
+      std::ranges::upper_bound(pictures_, frame.capture, {}, &Picture::capture),
+      {frame.capture, frame.encoder, *stamp, hash_of_head(bytes), ts::hash_of(bytes), is_own});
   while (pictures_.size() > kMostPictures ||
-         pictures_.front().capture < pictures_.back().capture - kMostInputLag) {
+         pictures_.front().capture < pictures_.back().capture - kept_for_) {
     pictures_.pop_front();
   }
 }
@@ -33,12 +34,18 @@ const PastPictures::Picture* PastPictures::find(ByteView bytes) const {
   return found == newest_first.end() ? nullptr : &*found;
 }
 
+const PastPictures::Picture* PastPictures::first_of_others() const {
+  if (pictures_.empty() || pictures_.back().is_own) return nullptr;
+  return &*std::ranges::find_if(pictures_, [&](const Picture& picture) {
+    return !picture.is_own && picture.encoder == pictures_.back().encoder;
+  });
+}
+
 bool PastPictures::spans(ByteView bytes) const {
   const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
-  if (!stamp || pictures_.empty()) return false;
-  const Picture& last = pictures_.back();
-  const Picture& first = *std::ranges::find(pictures_, last.encoder, &Picture::encoder);
-  return ts::ticks_between(first.stamp, *stamp) >= 0 && ts::ticks_between(*stamp, last.stamp) >= 0;
+  const Picture* first = first_of_others();
+  return stamp && first != nullptr && ts::ticks_between(first->stamp, *stamp) >= 0 &&
+         ts::ticks_between(*stamp, pictures_.back().stamp) >= 0;
 }
 
 bool PastPictures::covers(ByteView bytes) const {
@@ -56,10 +63,10 @@ bool PastPictures::covers(ByteView bytes) const {
 
 bool PastPictures::may_precede(ByteView bytes) const {
   const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
-  if (!stamp || pictures_.empty()) return false;
+  const Picture* first = first_of_others();
+  if (!stamp || first == nullptr) return false;
   const Duration behind = ts::to_duration(ts::ticks_between(*stamp, pictures_.back().stamp));
-  return ts::ticks_between(*stamp, pictures_.front().stamp) > 0 && behind > 0s &&
-         behind < kMostInputLag;
+  return ts::ticks_between(*stamp, first->stamp) > 0 && behind > 0s && behind < kMostInputLag;
 }
 
 bool PastPictures::may_follow(ByteView bytes) const {
@@ -67,6 +74,19 @@ bool PastPictures::may_follow(ByteView bytes) const {
   if (!stamp || pictures_.empty()) return false;
   const Duration ahead = ts::to_duration(ts::ticks_between(pictures_.back().stamp, *stamp));
   return ahead > 0s && ahead < kMostInputLag;
+}
+
+std::optional<FeedTime> PastPictures::earliest_for(ByteView bytes, FeedTime about) const {
+  const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
+  if (!stamp) return std::nullopt;
+  std::optional<FeedTime> earliest;
+  for (const Picture& picture : pictures_) {
+    const FeedTime capture =
+        picture.capture + ts::to_duration(ts::ticks_between(picture.stamp, *stamp));
+    if (std::chrono::abs(capture - about) < kMostStray)
+      earliest = std::min(earliest.value_or(capture), capture);
+  }
+  return earliest;
 }
 
 }  // namespace lockstep

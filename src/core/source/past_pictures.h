@@ -11,6 +11,9 @@
 
 namespace lockstep {
 
+/// One encoder's frames stray from its time stamps by less, on their way to either source.
+inline constexpr Duration kMostStray = 1s;
+
 class PastPictures {
  public:
   struct Picture {
@@ -20,25 +23,38 @@ class PastPictures {
     /// Of its first packet, by which it is known while it is still arriving, or damaged.
     size_t head_hash;
     size_t whole_hash;
+    /// This source published it, so it says nothing of another's encoder.
+    bool is_own;
   };
 
+  explicit PastPictures(Duration kept_for) : kept_for_(kept_for) {}
+
   /// `bytes` are the frame's. Frames may come in any order.
-  void add(const Frame& frame, ByteView bytes);
+  void add(const Frame& frame, ByteView bytes, bool is_own = false);
   void clear() { pictures_.clear(); }
 
   /// The one with just these bytes, or null. A first packet may hold only headers, which two
   /// encoders with the same settings have in common.
   [[nodiscard]] const Picture* find(ByteView bytes) const;
-  /// Whether by its stamp it lies among those of the encoder that the feed has now.
+  /// Whether by its stamp it lies among those of the other source's present encoder.
   [[nodiscard]] bool spans(ByteView bytes) const;
+  /// Whether by its stamp it may be one that the feed carried shortly before all of those.
+  [[nodiscard]] bool may_precede(ByteView bytes) const;
   /// Whether the feed has carried that picture, or has gone past its place.
   [[nodiscard]] bool covers(ByteView bytes) const;
-  /// Whether by its stamp it may be one that the feed carried shortly before all of these.
-  [[nodiscard]] bool may_precede(ByteView bytes) const;
   /// Whether by its stamp it may be one that the feed is to carry shortly after all of these.
   [[nodiscard]] bool may_follow(ByteView bytes) const;
 
+  /// The earliest capture time that any of these would give that picture, going by the stamps.
+  /// Those that would put it far from `about` are from before a jump of the stamps, and left out.
+  [[nodiscard]] std::optional<FeedTime> earliest_for(ByteView bytes, FeedTime about) const;
+
  private:
+  /// The oldest that another source has sent of the encoder that the feed has now. Null if the
+  /// newest is our own.
+  [[nodiscard]] const Picture* first_of_others() const;
+
+  Duration kept_for_;
   /// By capture time.
   std::deque<Picture> pictures_;
 };

@@ -188,7 +188,10 @@ void Publisher::join_on(const Intake::Piece& piece, bool has_same_encoder) {
   const std::optional<ts::Ticks> period = intake_.picture_period();
   const ts::Ticks step = stamp && published ? ts::ticks_between(published->stamp, *stamp) : 0;
   const bool may_be_pause = has_same_encoder && piece.follows_pause && !piece.follows_loss;
-  if (period && step > 0 && ts::to_duration(step) < kLongestHoldUp && !may_be_pause)
+  // A longer step is a jump of the stamps, unless the intake has counted the pictures in it.
+  const bool holds_pictures =
+      ts::to_duration(step) < kLongestHoldUp || piece.traits.lost_before > 0;
+  if (period && step > 0 && holds_pictures && !may_be_pause)
     next_.first_number += std::max<std::int64_t>(ts::pictures_between(step, *period), 0);
 }
 
@@ -258,7 +261,14 @@ std::optional<Landmark> Publisher::landmark(LocalTime now) const {
   return landmark;
 }
 
-void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
+void Publisher::shed_offset(LocalTime now, const Intake::Piece& piece) {
+  // An offset that makes up for our input's lag ends with that lag. The feed's times then stay as
+  // they were, so there is no move to tell.
+  if (next_.capture_offset < 0ms) {
+    const FeedTime capture = own_capture(now, piece);
+    const FeedTime earliest = shadow_.past().earliest_for(piece.bytes, capture).value_or(capture);
+    next_.capture_offset += std::clamp<Duration>(earliest - capture, 0ms, -next_.capture_offset);
+  }
   const Duration decay =
       std::clamp<Duration>(own_capture(now, piece) - beacon_.newest_capture, 0s, 1s) /
       (next_.sheds_offset ? kFastOffsetDecay : kOffsetDecay);
@@ -270,6 +280,10 @@ void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
     next_.capture_offset += step;
     offset_.move(step);
   }
+}
+
+void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
+  shed_offset(now, piece);
   const FeedTime capture = std::max(own_capture(now, piece), beacon_.newest_capture + 1us);
 
   open_ = {.frame = {.epoch = beacon_.epoch,

@@ -82,6 +82,8 @@ class Publisher {
   void count_unseen(LocalTime now, const Intake::Piece& piece);
   [[nodiscard]] FeedTime own_capture(LocalTime now, const Intake::Piece& piece) const;
   [[nodiscard]] std::optional<Landmark> landmark(LocalTime now) const;
+  /// Lets the last source's capture times give way to our own.
+  void shed_offset(LocalTime now, const Intake::Piece& piece);
   void open_frame(LocalTime now, const Intake::Piece& piece);
   void close_frame(Intake::Piece& piece);
   void sign_beacon(LocalTime now);

@@ -3,13 +3,38 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/source/landmark.h"
 #include "core/ts/picture_stamp.h"
 
 namespace lockstep {
+namespace {
 
-bool Shadow::is_twin(const Frame& frame, Intake::Serial serial) const {
-  return intake_.holds(serial) && intake_[serial].ended && !frame.traits.damaged &&
-         intake_[serial].bytes == frame.bytes;
+/// Where our input has `frame` if neither source has lost any since `paired`.
+Intake::Serial counted_from(const Shadow::Entry& paired, const Frame& frame) {
+  return paired.twin.value() + (frame.number - paired.frame->number);
+}
+
+}  // namespace
+
+const Shadow::Entry* Shadow::paired_before(Entries::const_iterator entry) const {
+  while (entry != entries_.begin()) {
+    if ((--entry)->second.twin) return &entry->second;
+  }
+  return nullptr;
+}
+
+bool Shadow::is_twin(Entries::const_iterator entry, Intake::Serial serial) const {
+  const Frame& frame = *entry->second.frame;
+  if (!intake_.holds(serial) || !intake_[serial].ended || frame.traits.damaged ||
+      intake_[serial].bytes != frame.bytes) {
+    return false;
+  }
+  const Entry* before = paired_before(entry);
+  if (before != nullptr && serial == counted_from(*before, frame)) return true;
+  // An epoch never goes back in the stream, so that would be a looped clip's round before.
+  const bool goes_back =
+      before != nullptr && before->frame->epoch == frame.epoch && serial <= before->twin;
+  return !goes_back && can_be_landmark(intake_[serial]);
 }
 
 void Shadow::add(const FramePtr& frame) {
@@ -18,23 +43,24 @@ void Shadow::add(const FramePtr& frame) {
   past_.add(*frame, frame->bytes);
   std::optional<Intake::Serial>& twin = added->second.twin;
   // An idle stream can repeat its bytes, so the frame that counting leads to is tried first.
-  if (added != entries_.begin()) {
-    const auto& [number, before] = *std::prev(added);
-    if (before.twin && is_twin(*frame, *before.twin + (frame->number - number))) {
-      twin = *before.twin + (frame->number - number);
-    }
+  if (const Entry* before = paired_before(added);
+      before != nullptr && is_twin(added, counted_from(*before, *frame))) {
+    twin = counted_from(*before, *frame);
   }
   for (Intake::Serial serial = intake_.end_serial(); !twin && serial-- > intake_.begin_serial();) {
-    if (is_twin(*frame, serial)) twin = serial;
+    if (is_twin(added, serial)) twin = serial;
   }
   shares_encoder_ |= twin.has_value();
   if (twin) late_match_.reset();
+  if (!twin) compare_with_past_input(*frame);
   drop_past(frame->capture);
 }
 
 void Shadow::add_own(const Frame& frame, Intake::Serial serial) {
   entries_[frame.number] = {std::make_shared<const Frame>(frame), serial};
-  past_.add(frame, intake_[serial].bytes);
+  past_.add(frame, intake_[serial].bytes, /*is_own=*/true);
+  compared_until_ = std::max(compared_until_, serial + 1);
+  remember_input(intake_[serial]);
   late_match_.reset();
   drop_past(frame.capture);
 }
@@ -48,26 +74,40 @@ void Shadow::drop_past(FeedTime now) {
 }
 
 void Shadow::catch_up() {
-  if (shares_encoder_) has_another_encoder_ = false;
-  has_shared_encoder_ |= shares_encoder_;
   compared_until_ = std::max(compared_until_, intake_.begin_serial());
   for (; intake_.holds(compared_until_) && intake_[compared_until_].ended; ++compared_until_) {
-    for (auto& [number, entry] : entries_) {
-      if (entry.twin || !is_twin(*entry.frame, compared_until_)) continue;
-      entry.twin = compared_until_;
+    for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
+      if (entry->second.twin || !is_twin(entry, compared_until_)) continue;
+      entry->second.twin = compared_until_;
       shares_encoder_ = true;
       break;
     }
     const Intake::Piece& piece = intake_[compared_until_];
-    if (const PastPictures::Picture* picture = past_.find(piece.bytes)) {
-      late_match_ = {piece.capture, picture->capture, picture->encoder};
-      has_another_encoder_ = false;
-      has_shared_encoder_ = true;
-      told_apart_from_.reset();
-    } else if (!piece.traits.is_flawed() && !entries_.empty() && past_.spans(piece.bytes)) {
-      told_apart_from_ = newest_encoder();
-    }
+    compare_with_past(piece);
+    remember_input(piece);
   }
+  if (shares_encoder_) proof_ = Proof::kSameBytes;
+}
+
+void Shadow::remember_input(const Intake::Piece& piece) {
+  past_input_.add({.capture = FeedTime{piece.capture.time_since_epoch()}}, piece.bytes);
+}
+
+void Shadow::compare_with_past(const Intake::Piece& piece) {
+  const PastPictures::Picture* picture = past_.find(piece.bytes);
+  if (picture != nullptr && !picture->is_own) {
+    late_match_ = {piece.capture, picture->capture, picture->encoder};
+    proof_ = Proof::kSameBytes;
+  } else if (picture == nullptr && !piece.traits.is_flawed() && past_.spans(piece.bytes)) {
+    proof_ = Proof::kOtherAtSameStamp;
+  }
+}
+
+void Shadow::compare_with_past_input(const Frame& frame) {
+  if (frame.traits.is_flawed() || !past_input_.spans(frame.bytes)) return;
+  // A match that the intake no longer holds is no place to go on from.
+  proof_ = past_input_.find(frame.bytes) == nullptr ? Proof::kOtherAtSameStamp
+                                                    : std::min(proof_, Proof::kOtherAtSameTime);
 }
 
 std::optional<Duration> Shadow::lag(FeedTime input_zero) const {
@@ -98,6 +138,7 @@ bool Shadow::is_catching_up(FeedTime input_zero) const {
 }
 
 bool Shadow::may_be_far_ahead() const {
+  if (is_told_apart()) return false;
   for (Intake::Serial serial = intake_.begin_serial(); intake_.holds(serial); ++serial) {
     if (ts::picture_stamp(intake_[serial].bytes)) return past_.may_follow(intake_[serial].bytes);
   }
@@ -105,7 +146,7 @@ bool Shadow::may_be_far_ahead() const {
 }
 
 bool Shadow::is_undecided() const {
-  return !has_shared_encoder_ && past_.may_precede(newest_picture());
+  return !has_shared_encoder() && !is_told_apart() && past_.may_precede(newest_picture());
 }
 
 const Frame* Shadow::whole_before(FrameNumber number) const {

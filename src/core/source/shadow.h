@@ -3,10 +3,14 @@
 // The feed's recent frames as a source has received or published them, each paired with the frame
 // of its own input that has the same bytes: its twin. By these a standby knows whether it has the
 // leader's encoder, and where in its input to carry on.
+//
+// Equal bytes prove that only if they are another source's, and hold more than the tables that any
+// encoder may repeat. The latest proof is the one that counts.
 
 #include <map>
 #include <optional>
 
+#include "core/marks/numbering.h"
 #include "core/source/intake.h"
 #include "core/source/past_pictures.h"
 
@@ -42,7 +46,10 @@ class Shadow {
     past_.clear();
     forget_local_times();
   }
-  void forget_local_times() { late_match_.reset(); }
+  void forget_local_times() {
+    late_match_.reset();
+    past_input_.clear();
+  }
 
   /// How long after the feed our input brings its pictures, as last seen. It is known however long
   /// ago they were due. `input_zero` is the feed time of a frame captured at LocalTime{}.
@@ -50,28 +57,26 @@ class Shadow {
   [[nodiscard]] bool is_far_behind(FeedTime input_zero) const {
     return lag(input_zero) > kFarBehind;
   }
-  /// Whether the feed has yet to reach the first picture that we hold of our input. Until then, the
-  /// same encoder on a faster path cannot be told from another.
+  /// Whether the feed has yet to reach the first picture that we hold of our input, and no bytes
+  /// have shown that it is not the same encoder on a faster path.
   [[nodiscard]] bool may_be_far_ahead() const;
   [[nodiscard]] const PastPictures& past() const { return past_; }
   /// Whether our input is far behind the feed, and its newest picture is one that the feed has had.
   [[nodiscard]] bool is_catching_up(FeedTime input_zero) const;
-  /// Whether our input has yet to reach the first picture that we have had from the feed. Until
-  /// then, the same encoder on a slow path cannot be told from another.
+  /// Whether our input has yet to reach the first picture that we have had of the feed's encoder.
+  /// Until then, the same encoder on a slow path cannot be told from another.
   [[nodiscard]] bool is_undecided() const;
 
   /// Whether the other source's frames, when last they came, were found in our input.
   [[nodiscard]] bool shares_encoder() const { return shares_encoder_; }
-  /// Whether they ever were.
-  [[nodiscard]] bool has_shared_encoder() const { return has_shared_encoder_; }
+  /// Whether they were at any lag, with no sign of another encoder since.
+  [[nodiscard]] bool has_shared_encoder() const { return proof_ == Proof::kSameBytes; }
   /// Holds until a twin is found, so it outlasts the frames that showed it.
-  void note_another_encoder() { has_another_encoder_ = true; }
-  [[nodiscard]] bool has_another_encoder() const { return has_another_encoder_; }
+  void note_another_encoder() { proof_ = std::max(proof_, Proof::kOtherAtSameTime); }
+  [[nodiscard]] bool has_another_encoder() const { return proof_ >= Proof::kOtherAtSameTime; }
   /// Whether our input has had other bytes at the feed's own time stamps, so that no lag explains
   /// it.
-  [[nodiscard]] bool is_told_apart() const {
-    return !entries_.empty() && told_apart_from_ == newest_encoder();
-  }
+  [[nodiscard]] bool is_told_apart() const { return proof_ == Proof::kOtherAtSameStamp; }
   [[nodiscard]] const Entries& entries() const { return entries_; }
   /// The last frame before `number` that an edge would play. Null if none is held.
   [[nodiscard]] const Frame* whole_before(FrameNumber number) const;
@@ -81,6 +86,9 @@ class Shadow {
   [[nodiscard]] Entries::const_iterator before_loss(Epoch epoch, FeedTime due_after) const;
 
  private:
+  /// What our input has last shown beside another source's frames.
+  enum class Proof : std::uint8_t { kNone, kSameBytes, kOtherAtSameTime, kOtherAtSameStamp };
+
   struct Match {
     LocalTime own;
     FeedTime capture;
@@ -93,21 +101,26 @@ class Shadow {
     return entries_.rbegin()->second.frame->encoder;
   }
   void drop_past(FeedTime now);
-  [[nodiscard]] bool is_twin(const Frame& frame, Intake::Serial serial) const;
+  /// The nearest entry before `entry` that has a twin, or null.
+  [[nodiscard]] const Entry* paired_before(Entries::const_iterator entry) const;
+  [[nodiscard]] bool is_twin(Entries::const_iterator entry, Intake::Serial serial) const;
+  void remember_input(const Intake::Piece& piece);
+  void compare_with_past(const Intake::Piece& piece);
+  void compare_with_past_input(const Frame& frame);
   [[nodiscard]] bool holds_more_between(Entries::const_iterator first,
                                         Entries::const_iterator last) const;
 
   const Intake& intake_;
   Entries entries_;
-  PastPictures past_;
+  PastPictures past_{kMostInputLag};
+  /// Our own input's, by local time, for as long as the feed may take to come to them.
+  PastPictures past_input_{kMostInputLag + (2 * kMostStray)};
   /// Our newest picture that the feed had carried before it came, unless a twin has been found
   /// since.
   std::optional<Match> late_match_;
-  std::optional<EncoderId> told_apart_from_;
   Intake::Serial compared_until_ = 0;
   bool shares_encoder_ = false;
-  bool has_shared_encoder_ = false;
-  bool has_another_encoder_ = false;
+  Proof proof_ = Proof::kNone;
 };
 
 }  // namespace lockstep

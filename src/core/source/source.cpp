@@ -66,7 +66,6 @@ void Source::share_numbers(LocalTime now) {
   }
   if (now < next_telling_) return;
   next_telling_ = now + kTellNumbersEvery;
-  const bool had_one_encoder = shadow_.has_shared_encoder() && !shadow_.has_another_encoder();
   for (const Peer* peer : context_.links.peers()) {
     if (peer->role() != Role::kSource) continue;
     const auto tell = [&](const Bytes& numbers) {
@@ -74,7 +73,7 @@ void Source::share_numbers(LocalTime now) {
     };
     if (now < parted_at_ + kTellPartingFor) tell(parting_numbers_);
     // A follower's numbers for another encoder's frames mean nothing.
-    if (had_one_encoder || loans_.shares_stream_with(peer->id)) tell(numberer_.news());
+    if (shadow_.has_shared_encoder() || loans_.shares_stream_with(peer->id)) tell(numberer_.news());
   }
 }
 
@@ -186,8 +185,7 @@ void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
     must_move_above_ = context_.leading;
     is_rival_better_ = other.timeline() == own.timeline() && other.epoch() < own.epoch() &&
                        other.beacon.body.input == InputState::kReceiving;
-    if (!context_.leading || (shadow_.has_another_encoder() && !shadow_.has_shared_encoder()))
-      return;
+    if (!context_.leading || shadow_.is_told_apart()) return;
     const auto lead = lead_of_stamps(intake_, other.beacon.body, publisher_.input_zero(now));
     if (lead && *lead < -kFarBehind) published_by_rival_ = newest_picture(other.beacon.body);
   }
@@ -229,13 +227,14 @@ bool Source::advance(LocalTime now, bool may_lead) {
 bool Source::check_clock(LocalTime now) {
   if (!clock_.has_mapping()) return true;
   const OwnClock& own = clock_.own();
-  const auto [asks_peers, has_jumped] =
-      clock_check_.advance(now, {.timeline = own.timeline,
-                                 .era = own.era,
-                                 .zero = publisher_.input_zero(now),
-                                 .is_sure = own.is_sure(),
-                                 .is_borne_out = clock_.is_borne_out(),
-                                 .thawed_at = freezes_.last(now).ended});
+  const auto [asks_peers, has_jumped] = clock_check_.advance(
+      now, {.timeline = own.timeline,
+            .era = own.era,
+            .zero = publisher_.input_zero(now),
+            .is_sure = own.is_sure(),
+            .is_borne_out = clock_.is_borne_out(),
+            .thawed_at = freezes_.last(now).ended,
+            .slack = slack_in(publisher_.latency() - settings_.encoder_delay)});
   if (asks_peers) clock_.question(now);
   if (has_jumped) {
     framer_.forget_arrivals();

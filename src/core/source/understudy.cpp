@@ -10,8 +10,6 @@ namespace {
 /// A way from the leader that has grown longer is accepted by 50 ms a second.
 constexpr int kLagRise = 20;
 constexpr int kFramesOfJitter = 64;
-/// Half of the longest round trip on earth, a relay, and time for parity.
-constexpr Duration kWayToEdges = 400ms;
 /// A second's worth, or more than two inputs can be apart.
 constexpr size_t kLandmarksKept = 10;
 constexpr Duration kBeaconEvery = 400ms;
@@ -51,9 +49,7 @@ void Understudy::stop() {
   context_.spare_age.reset();
 }
 
-Duration Understudy::slack() const {
-  return std::max<Duration>(context_.feed.beacon().latency - kWayToEdges, 0ms);
-}
+Duration Understudy::slack() const { return slack_in(context_.feed.beacon().latency); }
 
 void Understudy::advance(LocalTime now, FeedTime input_zero, bool may_sign) {
   const Beacon& leader = context_.feed.beacon();

@@ -56,7 +56,6 @@ class Understudy {
     bool is_needless = false;
   };
 
-  /// What the latency leaves beyond the way to the farthest edges.
   [[nodiscard]] Duration slack() const;
   /// Null if another follower's spares are the ones that nodes take.
   Stream* own_stream(LocalTime now);

@@ -1,0 +1,27 @@
+# Tables that recur made a standby unseat a sound leader
+
+**Found** by an independent check, whose report follows. `cases/twin-tables-unseat-leader.py` showed it.
+
+With two sources and no fault, a lumpy encoder makes the lead change; each time HLS gets a gap segment, live.ts drops to the next keyframe, and a false gap is logged.
+
+Promise: VIEW-8, docs/redundancy.md (same encoder, inputs within 200 ms: edges see "Nothing"), FRAME-2, FRAME-5.
+
+How it shows: `ffmpeg -re -i clip.ts -c copy -f mpegts udp://` (H.264 60 fps with AAC; it sends lumps of 0.3 s), copied to both sources, nothing lost. The lead changed 2 to 4 times in
+26 s ("the last source's input lost frames that this one has"), in 4 runs of 4 with that clip (not with four other video clips). Each time frame numbers jump by 96 (16 PATs) with one frame logged as a gap,
+a whole 1 s segment is listed as EXT-X-GAP, and live.ts lacks 5 to 41 pictures, though the edge has and plays every picture on UDP.
+The script (standby's input 20 ms later, lumps that begin with the tables): 1 takeover, 27 frames logged as gaps, live.ts lacks 29 pictures; 3 runs of 3.
+
+Cause (by reading; the trigger was measured): after 250 ms of silence the framer ends the frame, so the PAT and PMT that open the next lump are a frame of their own (376 bytes), and its bytes recur
+every 16 tables. If the leader's copy reaches the standby before its own input does, Shadow::add() (src/core/source/shadow.cpp:27) searches back and takes the *old* equal frame for its twin.
+holds_more_between() then finds 96 frames that the leader "lost", and the standby takes over from the wrong place. A frame with no stamp should be no twin except by counting.
+
+**Fix.** One rule for this, [later-encoder-takes-over-late](later-encoder-takes-over-late.md) and [close-stamps-cost-a-keyframe](close-stamps-cost-a-keyframe.md): equal bytes prove a shared encoder, or a place
+in its stream, only if they are another source's and hold more than tables, and the latest proof is the one that counts (`Shadow::Proof`, in place of two flags and a name).
+
+- A frame of tables or padding is a twin only where counting from another twin leads. Landmarks had that rule already, but took the second packet of a long PMT for content.
+- Within an epoch twins keep their order. A clip that loops within the intake's depth had been paired with its round before in the same way.
+
+**Tests.** `ShadowTest.TablesThatRecurArePairedByCounting` and `ALoopedClipIsNotPairedWithItsRoundBefore` fail without the fix. The script has no takeover, from 2.
+`HandoverTest`'s frames were four bytes that are no packet, and are now a packet each. What it asserts is unchanged.
+
+**Cost.** A standby that has seen nothing but tables and padding does not know that it has the leader's encoder.
