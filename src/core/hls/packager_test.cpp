@@ -319,6 +319,30 @@ TEST(Packager, AnEncoderRestartIsADiscontinuityAndLosesNothing) {
   EXPECT_THAT(edge.text(), HasSubstr("#EXT-X-DISCONTINUITY-SEQUENCE:1\n"));
 }
 
+TEST(Packager, AJumpOfTheStampsInMidGroupCostsNoPictureFromBeforeIt) {
+  for (const StreamTime jump : {30s, -3s}) {
+    for (const int into_group : {1, 12, 31, 59}) {
+      TestSource source;
+      Edge edge;
+      edge.play(source, 1 + 120 + into_group);
+      source.move_time_base(jump);
+      edge.play(source, 130);
+      EXPECT_THAT(edge.untagged(), HasSubstr("T-2.ts\n#EXT-X-DISCONTINUITY\n")) << into_group;
+      EXPECT_THAT(edge.text(), testing::Not(HasSubstr("GAP"))) << into_group;
+    }
+  }
+}
+
+TEST(Packager, AFrameMissedJustBeforeAJumpOfTheStampsStillSpoilsItsPart) {
+  TestSource source;
+  Edge edge;
+  edge.play(source, 1 + 120 + 30);
+  source.next();
+  source.move_time_base(30s);
+  edge.play(source, 130);
+  EXPECT_TRUE(edge.segments.at(2).gap);
+}
+
 TEST(Packager, ALoopedSlateWithOneKeyframeIsServed) {
   TestSource source;
   source.keyframe_every = 250;

@@ -72,6 +72,9 @@ class TestSource {
   /// From now on a group may end early, as where an encoder sees a change of scene.
   void change_scene_now_and_then(std::uint64_t seed) { scenes_.emplace(seed); }
 
+  /// The time stamps go on from elsewhere, and the group of pictures goes on as it was.
+  void move_time_base(StreamTime by) { first_stamp_ += by.count(); }
+
   void restart_encoder(Duration silence) {
     now_ += silence;
     pictures_ = group_start_ = 0;

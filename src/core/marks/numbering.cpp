@@ -233,6 +233,8 @@ void Numbering::end_run() {
     }
     end_segment(/*at_discontinuity=*/true);
     ++marks.discontinuities;
+    // The frame after the break need not open a segment, but must show where the last part ended.
+    marks.frame_in_part = 0;
   }
   marks.start = Start::kAwaited;
   marks.position = {};
