@@ -18,6 +18,8 @@ inline constexpr size_t kMaxFrameBytes = size_t{8} << 20U;
 
 /// How long after its deadline a frame may leave an edge.
 inline constexpr Duration kOutputWindow = 8ms;
+/// Encoders that send in lumps, or vary their frame rate, pause for so long as a matter of course.
+inline constexpr Duration kLongestUsualPause = 500ms;
 /// The rest of that window is for the write itself.
 inline constexpr Duration kLatestWriteStart = 7500us;
 

@@ -553,16 +553,18 @@ bool Playout::is_dry(LocalTime now) {
   if (const auto* starting = std::get_if<Starting>(&state_)) return now > starting->since + 1s;
   if (stalled()) return !has_played() || !ready_.contains(last_released_->number + 1);
   const LocalTime output_at = std::get<Playing>(state_).output_at;
-  const LocalTime dry_at =
-      output_at + std::min<Duration>(last_released_->traits.span, 500ms) + kDryAfter;
+  const Duration span = last_released_->traits.span;
+  const LocalTime dry_at = output_at + std::min(span, kLongestUsualPause) + kDryAfter;
   if (now < dry_at) {
     next_wake_ = std::min(next_wake_, dry_at);
     return false;
   }
-  // Uneven frames, or a latency that has just been lengthened, are pauses and not stalls.
   const auto next = ready_.find(last_released_->number + 1);
-  return next == ready_.end() ||
-         (next_wake_ > now + 100ms && next->second->latency == last_released_->latency);
+  if (next == ready_.end()) return true;
+  // Uneven frames, or a latency that has just been lengthened, are pauses and not stalls.
+  const Duration pause = next->second->capture - last_released_->capture;
+  return pause > span + kLongestUsualPause && next_wake_ > now + 100ms &&
+         next->second->latency == last_released_->latency;
 }
 
 void Playout::watch_for_stall(LocalTime now) {

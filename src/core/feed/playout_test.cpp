@@ -800,6 +800,35 @@ TEST_F(PlayoutTest, AFreezeDuringACutDoesNotTakeTheBlameForIt) {
   EXPECT_THAT(told("gap"), ElementsAre("skipped frames 1 to 10: cut off from the feed"));
 }
 
+TEST_F(PlayoutTest, ThePausesOfAFeedThatComesInLumpsAreNoStalls) {
+  for (FrameNumber number = 0; number < 80; ++number) {
+    add({.epoch = 7,
+         .number = number,
+         .capture = kStart + (360ms * (number / 20)) + (50us * (number % 20)),
+         .latency = 200ms,
+         .digest = digest_of(encode(number))});
+  }
+  run_for(1300ms);
+  EXPECT_EQ(played.size(), 80);
+  EXPECT_THAT(told("stall"), testing::IsEmpty());
+}
+
+TEST_F(PlayoutTest, APictureASecondIsNoStallButALongerPauseIs) {
+  for (FrameNumber number = 0; const Duration at : {0s, 1s, 2s, 4s}) {
+    add({.epoch = 7,
+         .number = number,
+         .capture = kStart + at,
+         .latency = 200ms,
+         .traits = {.span = 1s},
+         .digest = digest_of(encode(number))});
+    ++number;
+  }
+  run_for(2300ms);
+  EXPECT_THAT(told("stall"), testing::IsEmpty());
+  run_for(500ms);
+  EXPECT_EQ(told("stall").size(), 1);
+}
+
 TEST_F(PlayoutTest, ACutOffEdgeReportsOneStallAndItsEnd) {
   add(0);
   run_for(300ms, false);

@@ -6,7 +6,7 @@ namespace lockstep {
 namespace {
 
 /// How long an entry stays open for more of the same.
-constexpr Duration kLinger = 500ms;
+constexpr Duration kLinger = kLongestUsualPause;
 /// The first piece of a gap is news. The rest of a long one can come in larger pieces, while it
 /// grows.
 constexpr Duration kLongGapPiece = 5s;
@@ -44,6 +44,13 @@ FeedTime feed_time(UtcTime date, const Entry& entry) {
   return FeedTime{date.time_since_epoch() - entry.dating.offset};
 }
 
+/// A usual pause is no stall, so it is the time of the frame before it.
+void last_until(Entry& played, const FrameLabel& next) {
+  const Duration pause = next.capture - feed_time(played.to, played);
+  const bool is_next = next.epoch == played.epoch && next.number == played.last + 1;
+  if (is_next && pause > 0s && pause <= kLongestUsualPause) played.to += pause;
+}
+
 }  // namespace
 
 Duration length_of(const FrameLabel& frame) {
@@ -64,6 +71,7 @@ Entry gap_of(const FrameLabel& frame, std::string_view cause) {
 }
 
 void Ledger::add_played(LocalTime now, const FrameLabel& frame, Duration clock_error) {
+  if (played_) last_until(played_->entry, frame);
   if (played_ && (period_of(frame.capture_utc) != period_of(played_->entry.from) ||
                   !can_reach(played_->entry, frame.epoch, frame.number, frame.capture_utc))) {
     finish_played();
