@@ -249,7 +249,8 @@ void Playout::advance(LocalTime now, bool in_contact) {
     long_freeze_ = freeze;
   next_wake_ = kNever;
   if (!feed_.has_epoch()) return wait_for_feed(now);
-  if (std::holds_alternative<Waiting>(state_)) state_ = Starting{now};
+  const bool has_just_joined = std::holds_alternative<Waiting>(state_);
+  if (has_just_joined) state_ = Starting{now};
   follow_epoch(now);
 
   forget_revoked_source(now);
@@ -275,6 +276,7 @@ void Playout::advance(LocalTime now, bool in_contact) {
   // The beacon vouches that these frames are past, unless an earlier epoch's are still to play.
   const Beacon& beacon = feed_.beacon();
   if (beacon.oldest_frame > feed_.signed_epoch().epoch_start.body.first_frame && ready_.empty()) {
+    if (has_just_joined) gaps_.skip_to(now, beacon.oldest_frame, kJoining, beacon.epoch);
     skip_missing(now, beacon.oldest_frame, beacon.epoch);
   } else if (!clock_.locked(now)) {
     ready_.erase(ready_.begin(), ready_.lower_bound(feed_.oldest_epoch().beacon.body.oldest_frame));

@@ -132,6 +132,20 @@ TEST_F(PlayoutTest, ARestartedEdgeLogsFromWhereItsLastRunEnded) {
   EXPECT_EQ(playout.bookmark().value().next, 11);
 }
 
+TEST_F(PlayoutTest, WhatPassedWhileTheEdgeWasStoppedIsNotBlamedOnTheNetwork) {
+  playouts.recall({.epoch = 7, .next = 4, .time = feed.beacon().time});
+  Signed<Beacon> beacon = feed.signed_epoch().beacon;
+  beacon.body.time += 1ms;
+  beacon.body.oldest_frame = 8;
+  beacon.body.next_frame = 10;
+  feed.streams().back().follow({}, beacon);
+  // The epoch comes with the first answer, before a supplier is chosen.
+  run_for(5ms, false);
+  add(8);
+  run_for(400ms);
+  EXPECT_THAT(told("gap"), ElementsAre("skipped frames 4 to 7: the edge was still joining"));
+}
+
 TEST_F(PlayoutTest, AnotherEpochsBookmarkCostsNoFrame) {
   playouts.recall({.epoch = 6, .next = 400, .time = feed.beacon().time});
   add(10);

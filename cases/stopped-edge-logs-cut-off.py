@@ -1,0 +1,16 @@
+#!/usr/bin/env python3
+"""An edge is stopped for 10 s on air, and started again. Its relay is up and answers throughout.
+Right outcome: its log does not blame the network: `cut off from the feed` means that "no relay or source answered".
+With the argument `control`, it is reloaded instead."""
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+feed = frames(clip(22))
+rig = Rig()
+if "control" in sys.argv:
+    later(6, lambda: rig.nodes["edge"].send_signal(signal.SIGHUP))
+else:
+    later(6, lambda: rig.nodes["edge"].terminate())
+    later(16, lambda: rig.start("edge"))
+rig.finish(play(feed, udp()))
+verdict(rig.alive() and not rig.gaps("cut off"), f"{rig.gaps('cut off')} of {rig.gaps()} logged frames are put down to being cut off")
