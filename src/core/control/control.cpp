@@ -257,7 +257,11 @@ bool Control::is_up_to_date(LocalTime now, bool hears_source) {
   return std::ranges::all_of(table_->hosts, [&](const Rights::Host& host) {
     if (host.role == Role::kEdge || host.name == key_name(own.name)) return true;
     const Peer* peer = links_.find(node_id(host.name));
-    return peer != nullptr && !is_behind(*peer) && is_current(*peer);
+    if (peer != nullptr) return !is_behind(*peer) && is_current(*peer);
+    // A host whose planned key is revoked can never answer.
+    const auto revoked = revocations()->find(node_id(host.name));
+    return revoked != revocations()->end() &&
+           revoked->second >= std::max(table_->planned_at, table_->applied_at);
   });
 }
 

@@ -464,6 +464,18 @@ TEST_F(ControlTest, IsUpToDateOnlyWithEverySourceAndRelayOfThePlan) {
   EXPECT_FALSE(lone.control.is_up_to_date(network.now));
 }
 
+TEST_F(ControlTest, WaitsForNoRelayWhoseKeyWasRevokedAfterThePlanWasMade) {
+  Rights table{.hosts = {{"source", Role::kSource}, {"gone", Role::kRelay}}};
+  table.planned_at = kTestDate + 1h;
+  source.issue(table.sign(test_authority(), kTestDate).at(0));
+  source.issue(revocation_of("gone"));
+  network.run_for(1s);
+  EXPECT_FALSE(relay->control.is_up_to_date(network.now)) << "the plan gave it a newer key";
+  source.issue(ControlRecord::revocation(test_authority(), "gone", kTestDate + 2h));
+  network.run_for(1s);
+  EXPECT_TRUE(relay->control.is_up_to_date(network.now));
+}
+
 TEST(LoneSource, GetsItsPartBackFromAnEdge) {
   TestNetwork network;
   std::optional<Member> source{std::in_place, network, "source", Role::kSource};
