@@ -17,3 +17,5 @@ A list of exceptions in the table would keep the region's name, but every reader
 
 **Cost.** The region's other edges then hold the right by their own names, until the region is granted it again: `withdraw` must name them, and a host that joins or leaves the region on the other side of the same split neither gains nor loses it.
 Without a plan nobody knows who `'*'` is, so such a grant falls whole.
+
+That cost was a bug. The listing has since given way to exceptions after all: [crossed-grant-to-all-is-lost](crossed-grant-to-all-is-lost.md).

@@ -139,7 +139,9 @@ void edit_rights(const RightsArguments& given, const Edit& edit) {
         "rights NODE.toml {0}\n",
         given.target.string());
   }
-  if (RightsIndex(rights).allows(NodeId{}, {}, std::nullopt)) {
+  if (std::ranges::any_of(rights.grants, [](const Rights::Grant& held) {
+        return held.feed == kEvery && contains(held.holders, std::string(kEvery));
+      })) {
     fmt::print("Every site still has every feed. To end that, withdraw '*' '*'.\n");
   }
 }
@@ -194,7 +196,7 @@ void withdraw_match(const RightsArguments& given, const Rights::Match& match, Ri
     size_t removed = 0;
     for (Rights::Grant& held : rights.grants) {
       if (held.period == match.right() && contains(match.feeds, held.feed)) {
-        removed += std::erase(held.holders, holder);
+        removed += held.take_out(holder);
       }
     }
     const auto still_has_it = [&](const std::string& feed) {

@@ -24,14 +24,18 @@ RightsByEdge rights_by_edge(const Rights& table) {
 
 bool covers(const RightsByEdge& rights, const RightChange& wanted) {
   const auto is_enough = [&](const RightChange& held) {
-    return (held.feed == kEvery || held.feed == wanted.feed) &&
-           held.period.from <= wanted.period.from && wanted.period.until <= held.period.until;
+    return stands_for(held.feed, wanted.feed) && held.period.from <= wanted.period.from &&
+           wanted.period.until <= held.period.until;
   };
   const auto has_it = [&](std::string_view edge) {
     const auto held = rights.find(edge);
     return held != rights.end() && std::ranges::any_of(held->second, is_enough);
   };
-  return has_it(wanted.edge) || has_it(kEvery);
+  for (auto wide = rights.lower_bound(kEvery); wide != rights.end() && is_wide(wide->first);
+       ++wide) {
+    if (stands_for(wide->first, wanted.edge) && has_it(wide->first)) return true;
+  }
+  return has_it(wanted.edge);
 }
 
 /// A plan revokes only the hosts that its own folder knows of.

@@ -27,14 +27,18 @@ class Denials {
     std::vector<size_t> informed;
   };
 
-  [[nodiscard]] bool is_undone_by(const Denial& denial, const Statement& grant,
-                                  const std::vector<std::string>& edges) const;
+  /// The edges to which `grant` gives back some of what is denied.
+  [[nodiscard]] std::vector<std::string> regaining(const Denial& denial,
+                                                   const Statement& grant) const;
   /// Narrower grants that together say as much as can be said without undoing it.
-  [[nodiscard]] std::vector<Statement> parts_of(const Statement& grant,
-                                                const Removal& removal) const;
+  [[nodiscard]] std::vector<Statement> parts_of(const Statement& grant, const Removal& removal,
+                                                const std::vector<std::string>& edges) const;
+  [[nodiscard]] std::string name_of(std::uint32_t hash) const;
 
   const Rights& merged_;
   std::vector<RightsIndex> indexes_;
+  /// All that the tables mention, by hash.
+  std::map<std::uint32_t, std::string> names_;
   std::vector<Denial> denials_;
 };
 

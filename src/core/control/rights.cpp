@@ -21,6 +21,15 @@ std::map<std::string, Duration> lags_of(const Rights& rights) {
   return lags;
 }
 
+std::vector<std::uint32_t> hashes_left_out_of(const std::string& holder) {
+  std::vector<std::uint32_t> hashes;
+  for (const std::string& edge : left_out_of(holder)) {
+    for (const std::string_view mark : kHostMarks)
+      hashes.push_back(name_hash(edge + std::string(mark)));
+  }
+  return hashes;
+}
+
 }  // namespace
 
 std::string period_text(const Period& period) {
@@ -42,12 +51,17 @@ void Rights::grant(const std::string& feed, const std::string& holder, Period pe
   }
 }
 
+size_t Rights::Grant::take_out(std::string_view holder) {
+  return std::erase_if(holders,
+                       [&](const std::string& held) { return plain_name(held) == holder; });
+}
+
 bool Rights::withdraw(const std::string& feed, const std::string& holder) {
   size_t removed = 0;
   for (Grant& held : grants) {
     // Withdrawing what is open to all must leave the feeds that were granted to all by name.
-    if (held.feed == feed || (feed == kEvery && holder != kEvery))
-      removed += std::erase(held.holders, holder);
+    if (plain_name(held.feed) == feed || (feed == kEvery && holder != kEvery))
+      removed += held.take_out(holder);
   }
   std::erase_if(grants, [](const Grant& held) { return held.holders.empty(); });
   return removed > 0;
@@ -87,8 +101,12 @@ const Rights::Match* Rights::find_match(std::string_view name) const {
 }
 
 std::vector<std::string> Rights::edges_of(const std::string& holder) const {
-  const auto site = std::ranges::find(sites, holder, &Site::name);
-  return site != sites.end() ? site->nodes : std::vector{holder};
+  if (is_wide(holder)) return {holder};
+  const std::string name(plain_name(holder));
+  const auto site = std::ranges::find(sites, name, &Site::name);
+  std::vector<std::string> edges = site != sites.end() ? site->nodes : std::vector{name};
+  for (const std::string& edge : left_out_of(holder)) std::erase(edges, edge);
+  return edges;
 }
 
 Membership Rights::membership() const {
@@ -135,16 +153,25 @@ RightsIndex::RightsIndex(const Rights& rights, const Latencies& latencies) {
       add(node, right, has_tail && lags.contains(node) ? lags.at(node) : 0ns);
     };
     for (const std::string& holder : grant.holders) {
-      if (holder == kEvery) {
-        of_all_.push_back(right);
-        std::ranges::for_each(std::views::keys(lags), give);
+      if (is_wide(holder)) {
+        of_all_.push_back({right.feed, right.period, hashes_left_out_of(holder)});
+        for (const std::string& edge : std::views::keys(lags)) {
+          if (stands_for(holder, edge)) give(edge);
+        }
       } else if (const auto site = sites.find(holder); site != sites.end()) {
         std::ranges::for_each(site->second->nodes, give);
+      } else if (plain_name(holder) != holder) {
+        std::ranges::for_each(rights.edges_of(holder), give);
       } else {
         give(holder);
       }
     }
   }
+}
+
+bool RightsIndex::Right::is_for(NodeId edge) const {
+  // A name's hash is the lower half of its id.
+  return std::ranges::count(left_out, static_cast<std::uint32_t>(edge)) == 0;
 }
 
 void RightsIndex::add(const std::string& edge, Right right, Duration longer_by) {
@@ -154,7 +181,7 @@ void RightsIndex::add(const std::string& edge, Right right, Duration longer_by) 
 
 bool RightsIndex::has_any(NodeId edge, std::optional<std::string_view> feed, auto suits) const {
   const auto applies = [&](const Right& right) {
-    return (!feed || right.feed == kEvery || right.feed == *feed) && suits(right.period);
+    return right.is_for(edge) && (!feed || stands_for(right.feed, *feed)) && suits(right.period);
   };
   if (std::ranges::any_of(of_all_, applies)) return true;
   const auto own = by_edge_.find(edge);
@@ -181,7 +208,8 @@ bool RightsIndex::allows_all(NodeId edge, std::string_view feed, Period period) 
 std::set<std::string> RightsIndex::timed_feeds(NodeId edge) const {
   std::set<std::string> feeds;
   const auto note = [&](const Right& right) {
-    if (right.feed != kEvery && right.period != Period{}) feeds.insert(right.feed);
+    if (right.is_for(edge) && !is_wide(right.feed) && right.period != Period{})
+      feeds.insert(right.feed);
   };
   std::ranges::for_each(of_all_, note);
   if (const auto own = by_edge_.find(edge); own != by_edge_.end()) {

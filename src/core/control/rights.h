@@ -12,12 +12,10 @@
 #include <unordered_map>
 
 #include "core/base/membership.h"
+#include "core/control/every.h"
 #include "core/crypto/record.h"
 
 namespace lockstep {
-
-/// In place of a feed's name or a holder's: all of them.
-inline constexpr std::string_view kEvery = "*";
 
 /// From `from` until just before `until`, by the date that the feed's source signs.
 struct Period {
@@ -48,6 +46,9 @@ struct Rights {
     /// Names of sites or edges.
     std::vector<std::string> holders;
     Period period;
+
+    /// Takes out a holder as a command spells it, and returns how many it found.
+    size_t take_out(std::string_view holder);
 
     bool operator==(const Grant&) const = default;
     static auto fields(auto& self) { return std::tie(self.feed, self.holders, self.period); }
@@ -194,6 +195,10 @@ class RightsIndex {
   struct Right {
     std::string feed;
     Period period;
+    /// Of a right for all edges: the hashes of those that it is not for.
+    std::vector<std::uint32_t> left_out;
+
+    [[nodiscard]] bool is_for(NodeId edge) const;
   };
 
   void add(const std::string& edge, Right right, Duration longer_by);

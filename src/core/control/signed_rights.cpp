@@ -314,7 +314,8 @@ Dates without_denied(Dates kept, std::span<const SignedRights> tables, std::span
   std::erase_if(kept, [&](const Dates::value_type& dated) {
     const auto& [statement, stated_at] = dated;
     if (statement.kind != Statement::Kind::kGrant ||
-        (is_common(statement) && !grown_sites.contains(statement.member))) {
+        (is_common(statement) &&
+         !grown_sites.contains(std::string(plain_name(statement.member))))) {
       return false;
     }
     const std::vector<Statement> rest =

@@ -277,6 +277,44 @@ TEST_F(CrossedNames, ARightThatAPlanGivesAgainDoesNotFallWithTheOneThatItWithdre
             "lima paris rome ");
 }
 
+TEST_F(CrossedNames, AGrantToEveryoneHoldsForThoseThatNoPlanLists) {
+  const Records unplanned =
+      Rights{.grants = {{"cup", {"paris"}}}}.sign_after({}, test_authority(), kTestDate);
+  const Records bare = Rights{}.sign_after({}, test_authority(), kTestDate);
+  const Rights::Named of_paris{.withdrawn = {{"cup", {"paris"}}}};
+  // After `bare`, no table that stands has the name that was withdrawn.
+  for (const Records& known : {unplanned, bare}) {
+    const Records without =
+        commanded(edited(known, kTestDate + 1s, granting("paris")), 1h, of_paris);
+    for (const std::string feed : {"cup", "*"}) {
+      const Records wider = commanded(known, 2h, {.granted = {{feed, {"*"}}}});
+      EXPECT_EQ(holders_of("cup", {without, wider}), "lima rome ");
+      const Records next = commanded(all_of({without, wider}), 3h, {.granted = {{"x", {"y"}}}});
+      EXPECT_EQ(holders_of("cup", {next}), "lima rome ");
+      EXPECT_EQ(holders_of("cup", {commanded(next, 4h, {.withdrawn = {{feed, {"*"}}}})}), "");
+      const Records of_rome = commanded(edited(without, kTestDate + 4h, granting("rome")), 5h,
+                                        {.withdrawn = {{"cup", {"rome"}}}});
+      EXPECT_EQ(holders_of("cup", {next, of_rome}), "lima ");
+    }
+  }
+  const std::vector tables{commanded(unplanned, 1h, of_paris),
+                           commanded(unplanned, 2h, {.granted = {{"*", {"*"}}}})};
+  EXPECT_EQ(holders_of("clips", tables), "lima paris rome ");
+  EXPECT_EQ(outcome_of(tables),
+            "the feed * is granted to * but paris\nthe feed * but cup is granted to paris\n");
+  const RightsIndex index(Rights::from_pages(all_of(tables)).value());
+  EXPECT_FALSE(index.allows(node_id("paris~2"), "cup", kTestDate));
+}
+
+TEST_F(CrossedNames, AnEdgeThatBearsItsSitesNameKeepsWhatItsTwinIsDenied) {
+  const Records twinned = planning([](Rights& plan) {
+    plan.sites.push_back({"rome", {"rome", "paris"}});
+    plan.grant("*", "rome", {});
+  });
+  EXPECT_EQ(holders_of("cup", {withdrawal, twinned}), "lima rome ");
+  EXPECT_EQ(holders_of("clips", {withdrawal, twinned}), "paris rome ");
+}
+
 TEST_F(CrossedNames, AnEdgeThatJoinsASiteRegainsNothing) {
   const Records joined = planning([](Rights& plan) { plan.sites[1].nodes.emplace_back("paris"); });
   EXPECT_EQ(holders_of("cup", {withdrawal, joined}), "lima ");
@@ -306,7 +344,7 @@ TEST_F(CrossedNames, NeitherARewordingNorAFailedWithdrawalCutsDownACommand) {
   const Records grant = commanded(first, 3h, {.granted = {{"cup", {"europe"}}}});
   const Records reworded = planning([](Rights& plan) { plan.grants = {{"cup", {"*"}}}; });
   for (const Records& other : {reworded, failed(first, 1h, {.withdrawn = {{"cup", {"paris"}}}})})
-    EXPECT_THAT(outcome_of({grant, other}), testing::ContainsRegex("granted to .*europe"));
+    EXPECT_THAT(outcome_of({grant, other}), testing::ContainsRegex("granted to .*europe[,\n]"));
 }
 
 TEST_F(CrossedNames, WhatIsLeftOutlastsLaterEditsOfEitherSideUntilItIsWithdrawn) {

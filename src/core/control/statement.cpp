@@ -2,15 +2,9 @@
 
 #include <algorithm>
 
-#include "core/base/random.h"
-
 namespace lockstep {
 
 using enum Statement::Kind;
-
-std::uint32_t name_hash(std::string_view name) {
-  return std::max(static_cast<std::uint32_t>(stable_hash(name)), 1U);
-}
 
 std::set<std::uint32_t> edges_named(std::uint32_t holder, const Rights& one, const Rights& other) {
   std::set<std::uint32_t> edges{holder};
@@ -85,7 +79,7 @@ bool Removal::is_of_a_named_right() const {
 }
 
 bool Removal::shares_feed(const Statement& statement) const {
-  return group == 0 || statement.group == kEvery || group == name_hash(statement.group);
+  return group == 0 || takes_in(statement.group, group);
 }
 
 bool Removal::shares_time(const Statement& statement, const Rights& table) const {
@@ -111,10 +105,13 @@ bool Removal::is_undone_by(const Statement& statement, const Rights& table,
     return false;
   }
   // To end "every feed for everyone" is meant to leave what is granted by name.
-  if (statement.member == kEvery) return member != name_hash(kEvery);
+  if (is_wide(statement.member))
+    return member != name_hash(kEvery) && takes_in(statement.member, member);
   const std::set<std::uint32_t> withdrawn = edges_named(member, table, own);
-  return std::ranges::any_of(edges_named(name_hash(statement.member), table, own),
-                             [&](std::uint32_t edge) { return withdrawn.contains(edge); });
+  return std::ranges::any_of(
+      edges_named(name_hash(statement.member), table, own), [&](std::uint32_t edge) {
+        return withdrawn.contains(edge) && !leaves_out(statement.member, edge);
+      });
 }
 
 }  // namespace lockstep

@@ -25,8 +25,6 @@ std::vector<Statement> statements_of(const Rights& table);
 /// `statement` is new to `table`.
 void add(Rights& table, const Statement& statement);
 
-/// Never zero.
-std::uint32_t name_hash(std::string_view name);
 /// The hashes of all the edges that a holder may stand for in either table.
 std::set<std::uint32_t> edges_named(std::uint32_t holder, const Rights& one, const Rights& other);
 
