@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/control/rights.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -80,6 +81,7 @@ void Destinations::set_viewers(ViewerServer& server, const std::string& feed) {
 void Destinations::open() {
   if (served_until_ != kNever) finished_feeds_[served_until_] = std::move(viewers_feed_);
   served_until_ = kNever;
+  begins_by_ = local_now() + Rights::Match::kLead;
   viewers_feed_.reset();
   if (serving_) viewers_feed_ = std::make_unique<ViewerFeed>(*serving_->server, serving_->feed);
 }
@@ -98,6 +100,7 @@ void Destinations::finish(LocalTime now) {
 
 void Destinations::tick(LocalTime now) {
   if (now >= served_until_) viewers_feed_.reset();
+  if (viewers_feed_ && now >= begins_by_) viewers_feed_->note_begun();
   finished_feeds_.erase(finished_feeds_.begin(), finished_feeds_.upper_bound(now));
 }
 

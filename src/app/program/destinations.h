@@ -63,6 +63,8 @@ class Destinations final : public FrameOutput {
   /// Those that it has taken over from, by when they are served no longer.
   std::map<LocalTime, std::unique_ptr<ViewerFeed>> finished_feeds_;
   LocalTime served_until_ = kNever;
+  /// When the match begins at the latest, by when the right to it did.
+  LocalTime begins_by_ = kNever;
   std::vector<FrameFate> given_to_viewers_;
   BackupPlayout* backup_;
   /// By shift. Last, so that they end before what they write to.

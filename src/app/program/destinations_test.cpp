@@ -48,6 +48,15 @@ TEST_F(NextMatch, LeavesViewersTheirTimeToPlayTheLastToItsEnd) {
   EXPECT_EQ(get("live.m3u8").status, 200);
 }
 
+TEST_F(NextMatch, AnEdgeThatGetsNoneOfItDoesNotSayThatItHasEnded) {
+  destinations.tick(end + 4s);
+  EXPECT_EQ(get("live.m3u8").status, 200);
+  EXPECT_EQ(get("live.m3u8?_HLS_msn=999999999999999").status, 503);
+  destinations.tick(local_now() + 5s);
+  EXPECT_EQ(get("live.m3u8").status, 503);
+  EXPECT_EQ(get(source.name(1)).status, 200);
+}
+
 TEST_F(NextMatch, AWithdrawalEndsBoth) {
   EXPECT_EQ(get(source.name(1)).status, 200);
   destinations.close();

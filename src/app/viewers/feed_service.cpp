@@ -91,13 +91,18 @@ const ReadyResponse* FeedService::answer(const Wanted& wanted) {
 
 const ReadyResponse* FeedService::answer_from_earlier(const Wanted& wanted) {
   // Once the next match has begun, whoever asks for the playlist must not be told of an end.
-  if (!wanted.media && !known_.catalog->playlist.segments.empty()) return nullptr;
+  if (!wanted.media && (served_->has_begun || !known_.catalog->playlist.segments.empty()))
+    return nullptr;
   for (const std::shared_ptr<const Catalog>& catalog : served_->earlier_catalogs()) {
     earlier_ = catalog;
     if (!wanted.media) {
       const bool is_whole = catalog->playlist.has_ended && catalog->playlist.ready() &&
                             !(wanted.refuses_gaps && has_gaps(*catalog));
-      return is_whole ? &wanted.playlist_in(*catalog) : nullptr;
+      // A player that asks for much more has seen another edge's playlist go on.
+      const bool is_its_own =
+          is_whole && (!wanted.segment || catalog->playlist.reload(*wanted.segment, std::nullopt) !=
+                                              Playlist::Reload::kTooFarAhead);
+      return is_its_own ? &wanted.playlist_in(*catalog) : nullptr;
     }
     const auto found = catalog->media.find(*wanted.media);
     if (found != catalog->media.end()) return &found->second.responses->of(wanted.sharing);

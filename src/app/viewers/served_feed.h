@@ -62,6 +62,8 @@ class ServedFeed {
   /// The one whose place it has taken in the lineup. It is set before that.
   std::weak_ptr<const ServedFeed> earlier;
   std::atomic<bool> is_gone = false;
+  /// Its match has, whether or not any of that has reached this edge.
+  std::atomic<bool> has_begun = false;
   PlayedDates time;
   /// For a reason of this edge's own, until a frame plays again.
   std::atomic<bool> is_cut_off = false;

@@ -192,6 +192,8 @@ void ViewerFeed::finish() {
   server_.wake_preparer();
 }
 
+void ViewerFeed::note_begun() { feed_->served->has_begun = true; }
+
 void ViewerFeed::note_stall(Cause cause) { feed_->served->is_cut_off = is_local(cause); }
 
 bool ViewerFeed::take_was_watched() {

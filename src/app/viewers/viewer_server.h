@@ -83,6 +83,8 @@ class ViewerFeed {
   void finish();
   /// Says why the edge has nothing to play, which holds until the next frame.
   void note_stall(Cause cause);
+  /// Its match has begun, so the earlier one's playlist would tell viewers of a false end.
+  void note_begun();
 
   /// From any thread; takes no lock.
   [[nodiscard]] ViewerFeedStatus status() const;
