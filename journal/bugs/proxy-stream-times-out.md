@@ -6,4 +6,4 @@
 
 **Fix.** It follows that too.
 
-**Test.** `cases/proxy-stream-times-out.py`, since it takes a firewall to play a dead host.
+**Test.** `Players.NginxLeavesAStreamWithAnEdgeThatIsCutOffIfTheOtherIsDead`, and `cases/proxy-stream-times-out.py`.

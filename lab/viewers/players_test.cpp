@@ -181,6 +181,14 @@ class Players : public testing::Test {
     hung_ = listen_tcp(first_address_, 1);
   }
 
+  /// The kernel drops calls to a listener whose queue is full, so they time out as at a dead host.
+  void lose_first_host_and_cut_off_second() {
+    hang_first_edge();
+    checked(listen(hung_.front().get(), 0), "listen");
+    queued_.emplace(first_address_);
+    second_->feed.note_stall(Cause::kCutOff);
+  }
+
   void send_codec_headers_once() { clip_.send_codec_headers_once(); }
 
   /// Plays so many frames at once, of which the first edge misses one.
@@ -227,6 +235,7 @@ class Players : public testing::Test {
   std::optional<Edge> second_{std::in_place};
   const Address first_address_ = first_->server.address();
   std::vector<FileDescriptor> hung_;
+  std::optional<TestClient> queued_;
   WorkFolder folder_;
   Loopback loopback_;
   std::optional<ChildProcess> nginx_;
@@ -364,6 +373,18 @@ TEST_F(Players, NginxPassesOverAnEdgeThatTakesRequestsAndAnswersNone) {
     EXPECT_THAT(output_of(fmt::format("curl -ks -m 15 {}{}/live.m3u8{}", proxy, kToken, query)),
                 HasSubstr("#EXTINF"));
   }
+}
+
+TEST_F(Players, NginxLeavesAStreamWithAnEdgeThatIsCutOffIfTheOtherIsDead) {
+  if (!has_nginx()) GTEST_SKIP() << "needs nginx";
+  const std::string proxy = start_nginx();
+  play_at_once(100, 0, Trouble::kNone);
+  wait_for_playlists();
+  const std::string ask = fmt::format("curl -ksI -m 15 {}{}/live.ts", proxy, kToken);
+  // This takes the first edge's turn, so the next request tries that one last.
+  EXPECT_THAT(output_of(ask), HasSubstr("HTTP/2 200"));
+  lose_first_host_and_cut_off_second();
+  EXPECT_THAT(output_of(ask), HasSubstr("HTTP/2 200"));
 }
 
 TEST_F(Players, NginxCachesKeepsTheTokenRuleAndFindsAPartAtAnotherEdge) {
