@@ -98,6 +98,7 @@ class Application {
         admitted_(load_admitted()),
         visit_(visitor_for(signer_), addresses_of(given, plan)) {
     read_running_table();
+    for (const PlannedHost& host : plan.hosts) visit_.allow_for_renaming(host.name);
   }
 
   /// Returns whether the set matches the plan.

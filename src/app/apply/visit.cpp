@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <deque>
+#include <set>
 
 #include "app/keys/key_file.h"
 #include "core/base/codec.h"
+#include "core/base/host_name.h"
 #include "core/control/rights.h"
 #include "os/net/os_clock.h"
 
@@ -53,14 +55,28 @@ bool DeskVisit::run(Duration limit, const std::function<bool(LocalTime)>& step) 
   return false;
 }
 
+void DeskVisit::allow_for_renaming(const std::string& name) {
+  for (const NodeId other : ids_with_key_of(name)) {
+    if (other != node_id(name)) renamed_[other] = node_id(name);
+  }
+}
+
 DeskVisit::Receipts DeskVisit::call_roll(const std::vector<NodeId>& hosts, Duration limit,
                                          const std::function<bool(const PlanReceipt&)>& is_final) {
   Receipts heard;
   std::vector<NodeId> awaited = hosts;
   std::map<NodeId, LocalTime> ask_at;
+  std::set<NodeId> silent(hosts.begin(), hosts.end());
+  const LocalTime overdue_at = local_now() + kAskAgain;
   receipts_.clear();
   run(limit, [&](LocalTime now) {
-    for (const PlanReceipt& receipt : std::exchange(receipts_, {})) {
+    for (PlanReceipt& receipt : std::exchange(receipts_, {})) {
+      silent.erase(receipt.host);
+      if (const auto other = renamed_.find(receipt.host);
+          other != renamed_.end() && silent.contains(other->second) &&
+          std::ranges::count(hosts, receipt.host) == 0) {
+        receipt.host = other->second;
+      }
       if (std::ranges::count(awaited, receipt.host) == 0) continue;
       heard[receipt.host] = receipt;
       if (is_final(receipt)) std::erase(awaited, receipt.host);
@@ -69,7 +85,11 @@ DeskVisit::Receipts DeskVisit::call_roll(const std::vector<NodeId>& hosts, Durat
     for (const NodeId server : servers()) {
       if (now < ask_at.try_emplace(server, now).first->second) continue;
       ask_at[server] = now + kAskAgain;
-      for (std::span rest(awaited); !rest.empty();) {
+      std::vector<NodeId> asked = awaited;
+      for (const auto& [other, host] : renamed_) {
+        if (now >= overdue_at && silent.contains(host)) asked.push_back(other);
+      }
+      for (std::span rest(asked); !rest.empty();) {
         const auto some = rest.first(std::min(rest.size(), kHostsPerCall));
         links_.send(now, server,
                     encode(DeskMessage::kRollCall, std::vector(some.begin(), some.end())));

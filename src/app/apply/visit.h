@@ -19,6 +19,9 @@ class DeskVisit final : DatagramSink, LinkListener, EventSink {
   /// Throws std::runtime_error unless a server answers at one of `addresses`.
   DeskVisit(const Credentials& key, std::vector<Address> addresses);
 
+  /// A host that has shared its key goes on under another name. From now on it answers for `name`
+  /// in a roll call, unless one of that very name does.
+  void allow_for_renaming(const std::string& name);
   /// Asks each host until its receipt `is_final`, for at most `limit`. Returns the last of each.
   Receipts call_roll(const std::vector<NodeId>& hosts, Duration limit,
                      const std::function<bool(const PlanReceipt&)>& is_final);
@@ -57,6 +60,8 @@ class DeskVisit final : DatagramSink, LinkListener, EventSink {
   std::vector<Address> addresses_;
   std::vector<NodeId> servers_;
   std::string refusal_;
+  /// The host that each other name stands for.
+  std::map<NodeId, NodeId> renamed_;
 
   std::vector<PlanReceipt> receipts_;
   std::vector<ControlRecord> pages_;

@@ -354,6 +354,14 @@ TEST_F(ApplyTest, RevokesAnOperatorOnlyAfterItsTableAndWithEverySourceOrByForce)
   EXPECT_LT(log("north").find("are in force", before), log("north").find("keys of @alice"));
 }
 
+TEST_F(ApplyTest, HearsAHostThatHasSharedItsKey) {
+  fs::copy(path("desk/hosts/oslo"), path("copy"));
+  start("copy");
+  ASSERT_TRUE(eventually([&] { return log("copy").find("oslo~2") != std::string::npos; }));
+  hosts.erase("oslo");
+  EXPECT_TRUE(comes_to_match());
+}
+
 TEST_F(ApplyTest, FailsUntilASourceHasThePlan) {
   hosts.erase("main");
   edit(R"(to = "europe")", R"(to = "oslo")");
