@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <deque>
-#include <set>
 
 #include "app/keys/key_file.h"
 #include "core/base/codec.h"
@@ -61,6 +60,22 @@ void DeskVisit::allow_for_renaming(const std::string& name) {
   }
 }
 
+std::vector<NodeId> DeskVisit::other_names_of(const std::set<NodeId>& hosts) const {
+  std::vector<NodeId> others;
+  for (const auto& [other, host] : renamed_) {
+    if (hosts.contains(host)) others.push_back(other);
+  }
+  return others;
+}
+
+void DeskVisit::ask_for_receipts(LocalTime now, NodeId server, std::span<const NodeId> hosts) {
+  while (!hosts.empty()) {
+    const auto some = hosts.first(std::min(hosts.size(), kHostsPerCall));
+    links_.send(now, server, encode(DeskMessage::kRollCall, std::vector(some.begin(), some.end())));
+    hosts = hosts.subspan(some.size());
+  }
+}
+
 DeskVisit::Receipts DeskVisit::call_roll(const std::vector<NodeId>& hosts, Duration limit,
                                          const std::function<bool(const PlanReceipt&)>& is_final) {
   Receipts heard;
@@ -85,16 +100,8 @@ DeskVisit::Receipts DeskVisit::call_roll(const std::vector<NodeId>& hosts, Durat
     for (const NodeId server : servers()) {
       if (now < ask_at.try_emplace(server, now).first->second) continue;
       ask_at[server] = now + kAskAgain;
-      std::vector<NodeId> asked = awaited;
-      for (const auto& [other, host] : renamed_) {
-        if (now >= overdue_at && silent.contains(host)) asked.push_back(other);
-      }
-      for (std::span rest(asked); !rest.empty();) {
-        const auto some = rest.first(std::min(rest.size(), kHostsPerCall));
-        links_.send(now, server,
-                    encode(DeskMessage::kRollCall, std::vector(some.begin(), some.end())));
-        rest = rest.subspan(some.size());
-      }
+      ask_for_receipts(now, server, awaited);
+      if (now >= overdue_at) ask_for_receipts(now, server, other_names_of(silent));
       break;
     }
     return awaited.empty();

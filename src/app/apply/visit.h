@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "core/control/plan_desk.h"
 #include "os/net/udp_receiver.h"
@@ -41,6 +42,8 @@ class DeskVisit final : DatagramSink, LinkListener, EventSink {
  private:
   /// Calls `step` every few milliseconds until it returns true, and says whether it did in time.
   bool run(Duration limit, const std::function<bool(LocalTime)>& step);
+  [[nodiscard]] std::vector<NodeId> other_names_of(const std::set<NodeId>& hosts) const;
+  void ask_for_receipts(LocalTime now, NodeId server, std::span<const NodeId> hosts);
 
   MutableBytes add_datagram(LineIndex /*line*/, const Address& to, size_t size) override {
     return sender_.add(to, size);

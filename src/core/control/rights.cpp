@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 #include "core/base/host_name.h"
@@ -155,9 +156,8 @@ RightsIndex::RightsIndex(const Rights& rights, const Latencies& latencies) {
     for (const std::string& holder : grant.holders) {
       if (is_wide(holder)) {
         of_all_.push_back({right.feed, right.period, hashes_left_out_of(holder)});
-        for (const std::string& edge : std::views::keys(lags)) {
-          if (stands_for(holder, edge)) give(edge);
-        }
+        std::ranges::for_each(
+            std::views::keys(lags) | std::views::filter(std::bind_front(stands_for, holder)), give);
       } else if (const auto site = sites.find(holder); site != sites.end()) {
         std::ranges::for_each(site->second->nodes, give);
       } else if (plain_name(holder) != holder) {
