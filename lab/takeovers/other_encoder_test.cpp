@@ -125,6 +125,25 @@ TEST(Takeover, AnEncoderThatWasStartedEarlierHasNoMoreLoggedThanFitsInThePause) 
   }
 }
 
+TEST(Takeover, TheFirstEncoderComesBackAtAKeyframeSoonAfterACutOverToAnEarlierOne) {
+  for (const std::chrono::seconds earlier : {4s, 8s}) {
+    Site site;
+    site.source.input = encode_frames(1, 10s, 1400);
+    site.standby.input = encode_frames(2, 10s + earlier, 1400);
+    site.run_until(800);
+    site.source.frozen_until = site.network.now + 1s;
+    site.run_until(900);
+    ASSERT_EQ(site.standby.count("epoch"), 1);
+    site.isolate(site.standby);
+    site.run_until(1400);
+    const auto pause = std::ranges::adjacent_find(site.edge.played, [](auto& one, auto& next) {
+      return next->capture - one->capture > 32 * kFrameTime;
+    });
+    EXPECT_EQ(pause, site.edge.played.end()) << earlier.count();
+    EXPECT_GT(site.edge.played.size(), 1200);
+  }
+}
+
 /// The edge stays with the source, while the standby leads the relay. Returns the first frame that
 /// the edge plays of the standby's, and the one before.
 std::pair<Frame, Frame> heal_a_split(Site& site, int heals_at) {

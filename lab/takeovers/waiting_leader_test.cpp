@@ -122,6 +122,23 @@ TEST_P(InputsApart, ALongDropoutOfTheWaitingLeadersInputIsLogged) {
   EXPECT_EQ(logged_gaps(site_.edge), playback.missed);
 }
 
+TEST_P(InputsApart, ALaggingSourceThatStartsAfterTheLeadersDeathHasOnlyWhatIsLostLogged) {
+  site_.isolate(site_.standby);
+  site_.standby.input.clear();
+  site_.run_until(kFails);
+  site_.isolate(site_.source);
+  site_.run_until(kFails + 100);
+  Machine fresh(site_.network, "fresh", Role::kSource, site_.network.new_address());
+  fresh.join({site_.relay.address});
+  fresh.input = site_.source.input;
+  fresh.arrivals = [this](int frame) {
+    const Duration after = ((frame - kFails - 100) * kFrameTime) + lag_;
+    return after < 0ms ? std::nullopt : std::optional(after);
+  };
+  const Playback playback = finish();
+  EXPECT_NEAR(logged_gaps(site_.edge), playback.missed, 1);
+}
+
 // A picture that states no length is open until the next begins, and a beacon may fall between.
 TEST_P(InputsApart, NoBeaconMixesTheOldLeadersTimesWithItsOwn) {
   site_.standby.arrivals = [this](int frame) {

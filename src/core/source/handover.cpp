@@ -1,6 +1,7 @@
 #include "core/source/handover.h"
 
 #include "core/marks/numbering.h"
+#include "core/source/landmark.h"
 #include "core/ts/picture_stamp.h"
 
 namespace lockstep {
@@ -177,12 +178,14 @@ std::optional<Handover> continue_same_input(const Intake& intake, const Shadow& 
   return Handover{.first_serial = *twin + 1, .first_number = frame->number + 1, .previous = *frame};
 }
 
-/// Whether by its stamp our input's newest picture is one that the feed had well before.
+/// Whether by its stamp our input's newest picture is one that the feed had well before, or it has
+/// only just come past the last source's end.
 bool is_behind_by_stamps(const Intake& intake, const Handover& handover, const Beacon& last,
                          FeedTime input_zero) {
   const std::optional<Duration> lead = lead_of_stamps(intake, last, input_zero);
   if (!handover.published || !lead || -*lead <= kFarBehind || -*lead >= handover.longest_lag)
     return false;
+  if (last.landmark && holds_landmark(intake, *last.landmark)) return true;
   for (Intake::Serial serial = intake.end_serial() - 1; intake.holds(serial); --serial) {
     if (const std::optional<ts::Ticks> stamp = ts::picture_stamp(intake[serial].bytes))
       return ts::ticks_between(*stamp, handover.published->stamp) >= 0;
@@ -211,6 +214,7 @@ Handover start_after_gap(const Intake& intake, const Shadow& shadow, const Beaco
   if (!has_made_last && !shadow.lag(input_zero)) handover.longest_lag = kMostInputLag;
   if (is_behind_by_stamps(intake, handover, last, input_zero)) {
     handover.is_behind = true;
+    handover.landmark = last.landmark;
     handover.first_number = numbered.next_number;
     handover.unseen_since = numbered.until;
     return handover;

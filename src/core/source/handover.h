@@ -45,6 +45,8 @@ struct Handover {
   /// Bytes have shown that what our input brings before this capture time of its own may have gone
   /// out already.
   std::optional<FeedTime> catches_up_by;
+  /// The last source's newest. If our input brings it as it catches up, the encoder is the same.
+  std::optional<Landmark> landmark;
   /// As in a Beacon.
   std::optional<FeedTime> unseen_since;
   /// The last frame before the new epoch; at least its capture time is known.

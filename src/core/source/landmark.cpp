@@ -36,4 +36,12 @@ Landmark landmark_of(const Intake::Piece& piece, FrameNumber number, FeedTime ca
                                          marks.segment, marks.tag))};
 }
 
+bool holds_landmark(const Intake& intake, const Landmark& landmark) {
+  for (Intake::Serial serial = intake.begin_serial(); intake.holds(serial); ++serial) {
+    const Bytes& bytes = intake[serial].bytes;
+    if (bytes.size() == landmark.size && hash_of(bytes) == landmark.hash) return true;
+  }
+  return false;
+}
+
 }  // namespace lockstep

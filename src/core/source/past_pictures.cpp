@@ -18,9 +18,9 @@ size_t hash_of_head(ByteView bytes) { return ts::hash_of(bytes.first(ts::kPacket
 void PastPictures::add(const Frame& frame, ByteView bytes, bool is_own) {
   const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
   if (!stamp) return;
-  pictures_.insert(
-      std::ranges::upper_bound(pictures_, frame.capture, {}, &Picture::capture),
-      {frame.capture, frame.encoder, *stamp, hash_of_head(bytes), ts::hash_of(bytes), is_own});
+  pictures_.insert(std::ranges::upper_bound(pictures_, frame.capture, {}, &Picture::capture),
+                   {frame.number, frame.capture, frame.encoder, *stamp, hash_of_head(bytes),
+                    ts::hash_of(bytes), is_own});
   while (pictures_.size() > kMostPictures ||
          pictures_.front().capture < pictures_.back().capture - kept_for_) {
     pictures_.pop_front();
@@ -46,6 +46,17 @@ bool PastPictures::spans(ByteView bytes) const {
   const Picture* first = first_of_others();
   return stamp && first != nullptr && ts::ticks_between(first->stamp, *stamp) >= 0 &&
          ts::ticks_between(*stamp, pictures_.back().stamp) >= 0;
+}
+
+bool PastPictures::was_cut_over_from_own(std::optional<ts::Ticks> period) const {
+  const Picture* first = first_of_others();
+  const auto newest_first = std::views::reverse(pictures_);
+  const auto own = std::ranges::find(newest_first, true, &Picture::is_own);
+  if (!period || first == nullptr || own == newest_first.end() || own->encoder == first->encoder)
+    return false;
+  const auto numbers = static_cast<std::int64_t>(first->number - own->number);
+  return ts::to_duration(ts::ticks_between(own->stamp, first->stamp) - (numbers * *period)) >
+         kMostStray;
 }
 
 bool PastPictures::covers(ByteView bytes) const {

@@ -17,6 +17,7 @@ inline constexpr Duration kMostStray = 1s;
 class PastPictures {
  public:
   struct Picture {
+    FrameNumber number;
     FeedTime capture;
     EncoderId encoder;
     ts::Ticks stamp;
@@ -40,6 +41,9 @@ class PastPictures {
   [[nodiscard]] bool spans(ByteView bytes) const;
   /// Whether by its stamp it may be one that the feed carried shortly before all of those.
   [[nodiscard]] bool may_precede(ByteView bytes) const;
+  /// Whether the source that cut in after our own pictures left too few numbers for what its stamps
+  /// leap over. It would have left them all, had it not told its encoder from ours.
+  [[nodiscard]] bool was_cut_over_from_own(std::optional<ts::Ticks> period) const;
   /// Whether the feed has carried that picture, or has gone past its place.
   [[nodiscard]] bool covers(ByteView bytes) const;
   /// Whether by its stamp it may be one that the feed is to carry shortly after all of these.

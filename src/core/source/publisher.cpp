@@ -168,7 +168,8 @@ void Publisher::catch_up(LocalTime now) {
        intake_.holds(next_.first_serial); ++next_.first_serial) {
     const Intake::Piece& piece = intake_[next_.first_serial];
     if (piece.bytes.empty() || is_published(next_, shadow_, piece, input_zero(now))) continue;
-    return join_on(piece, next_.catches_up_by || shadow_.is_far_behind(input_zero(now)));
+    return join_on(piece, next_.catches_up_by || shadow_.is_far_behind(input_zero(now)) ||
+                              (next_.landmark && holds_landmark(intake_, *next_.landmark)));
   }
 }
 

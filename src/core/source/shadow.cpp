@@ -146,7 +146,8 @@ bool Shadow::may_be_far_ahead() const {
 }
 
 bool Shadow::is_undecided() const {
-  return !has_shared_encoder() && !is_told_apart() && past_.may_precede(newest_picture());
+  return !has_shared_encoder() && !is_told_apart() && past_.may_precede(newest_picture()) &&
+         !past_.was_cut_over_from_own(intake_.picture_period());
 }
 
 const Frame* Shadow::whole_before(FrameNumber number) const {
