@@ -21,7 +21,15 @@ in its stream, only if they are another source's and hold more than tables, and 
 - A frame of tables or padding is a twin only where counting from another twin leads. Landmarks had that rule already, but took the second packet of a long PMT for content.
 - Within an epoch twins keep their order. A clip that loops within the intake's depth had been paired with its round before in the same way.
 
-**Tests.** `ShadowTest.TablesThatRecurArePairedByCounting` and `ALoopedClipIsNotPairedWithItsRoundBefore` fail without the fix. The script has no takeover, from 2.
+**Tests.** `ShadowTest.TablesThatRecurArePairedByCounting` and `ALoopedClipIsNotPairedWithItsRoundBefore` fail without the fix. The standby no longer takes over in the script, and no picture is lost or logged.
 `HandoverTest`'s frames were four bytes that are no packet, and are now a packet each. What it asserts is unchanged.
 
 **Cost.** A standby that has seen nothing but tables and padding does not know that it has the leader's encoder.
+
+**Left.** The script still failed in 6 of 10 runs, since it counts any new epoch. At the second or third lump the leader opens one of its own, "the input broke while the other source was out of touch",
+which costs no frame. It did so in 4 of 4 runs before the fix. By reading, the standby tells its numbers before it has answered as a lender, and so counts as
+[out of touch](source-too-far-to-lend-counts-as-in-touch.md).
+
+**Simulated,** before and after this fix and the six that came with it, on `worlds takeover --seeds 7000000-7000039`. Plain: 35 and 34 worlds kept every promise, with 132 and 232 frames missed.
+With `--input-dropouts --input-lag --recurring-content`: 20 and 22, with 5,867 and 7,078. In both the rise is all in 7000005, whose leader is unseated for getting too little through.
+The plain one was run at 13 latencies from 1,190 to 1,207 ms: its worst edge missed 18 frames in 4 runs before, and 95 in 8 after. Whether that is chance has not been traced.
