@@ -23,3 +23,6 @@ So the id is read from our own acknowledgements, of which the kernel returns cop
 
 **Left.** The encoder still waits if the source has lost its state folder, or if `net.core.tstamp_allow_data` is 0. So does an encoder that listens and takes one caller at a time,
 and a decoder whose edge is killed: the copies of an output's packets would fill its socket.
+
+An independent check of the fix killed the source again 50 ms after its start, and the encoder waited as before: the new run had already stored its empty list. The old list now stays until someone connects.
+The encoder that listens is [srt-calling-source-restart-dark](srt-calling-source-restart-dark.md).

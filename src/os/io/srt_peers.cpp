@@ -140,7 +140,8 @@ void SrtPeers::hang_up_on_former(LocalTime now) {
 void restore_srt_peers(ByteView saved) {
   const std::lock_guard lock(book.mutex);
   book.former = decode<std::vector<SrtConnection>>(saved).value_or(std::vector<SrtConnection>{});
-  book.stored = book.former;
+  // They stay on the disk until someone connects, in case this run is killed before it hangs up.
+  book.stored.clear();
 }
 
 std::optional<Bytes> take_unsaved_srt_peers() {

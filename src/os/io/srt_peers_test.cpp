@@ -63,6 +63,7 @@ TEST_F(SrtPeersTest, TheNextRunHangsUpOnThoseWhoWereConnectedAndThenStops) {
   send(control_packet(kHandshake, 2));
   send(control_packet(kAck, 3));
   restart();
+  EXPECT_EQ(take_unsaved_srt_peers(), std::nullopt) << "this run may be killed at once too";
   for (int time = 0; time < 10; ++time) {
     peers->tend(now += 100ms);
     ASSERT_EQ(receive(), control_packet(kShutdown, 3));
