@@ -15,3 +15,5 @@ due, nothing was lost. And an encoder that has made skips of three sizes has a v
 **Cost.** On a variable rate, a loss that every counter misses, and that ends exactly at a picture's start, passes until some other loss has shown.
 
 **Left.** One of a stream's first few skips still costs such a picture, if it is too short to span a PAT or the muxer puts its tables inside pictures. Nothing tells that from a loss.
+
+**Later.** The rule of three sizes let half a picture play, and is deleted: see [variable-rate-hides-cut-picture](variable-rate-hides-cut-picture.md).

@@ -355,16 +355,21 @@ TEST_F(HiddenLoss, ButNotOnAPathThatHasShownLossSince) {
   EXPECT_THAT(damaged_on_any_transport(), ElementsAre(100, 179));
 }
 
-TEST_F(HiddenLoss, AVariableRateMayMakeAStepOfANewSize) {
+TEST_F(HiddenLoss, AVariableRateExcusesNoLossOfANewSize) {
   TestStream stream(kShape);
   frames_.clear();
-  for (const int dropped : {1, 2, 4, 9}) {
+  for (const int dropped : {1, 2, 4}) {
     std::ranges::move(stream.frames(40), std::back_inserter(frames_));
     for (int count = 0; count < dropped; ++count) stream.drop_frame();
   }
-  fill_last_packet(frames_.back());
-  frames_.push_back(stream.next_frame());
-  EXPECT_THAT(damaged_on_any_transport(), IsEmpty());
+  std::ranges::move(stream.frames(60), std::back_inserter(frames_));
+  size_t lost = 0;
+  for (size_t frame = 150; frame < 159; ++frame) {
+    lost += size_of(frame);
+    frames_[frame].clear();
+  }
+  frames_[149].resize((size_of(149) - to_hide(lost)) * kPacketBytes);
+  EXPECT_THAT(damaged(), ElementsAre(149));
 }
 
 TEST_F(HiddenLoss, TablesThatCountOnShowASkipToBeTheEncoders) {

@@ -19,8 +19,6 @@ constexpr Duration kSameBurst = 500us;
 constexpr Duration kStampRounding = 1ms;
 /// An encoder may drop a picture too seldom for the recent ones to show it.
 constexpr Duration kSkipMemory = 10min;
-/// Skips of so many sizes are a variable frame rate, which may make any other too.
-constexpr std::ptrdiff_t kSizesOfVariableRate = 3;
 /// A counter shows most losses. So many holes with none such are a sender's that leaves out
 /// padding.
 constexpr int kHolesOfHabit = 3;
@@ -241,13 +239,8 @@ bool PictureCheck::hides_loss() const {
 }
 
 bool PictureCheck::is_familiar(Duration step) const {
-  std::ptrdiff_t sizes = 0;
-  for (const auto& [size, made_at] : sound_steps_) {
-    if (arrived_ - made_at >= kSkipMemory) continue;
-    if (size == size_class(step)) return true;
-    sizes += size > size_class(habits_.usual_step) ? 1 : 0;
-  }
-  return sizes >= kSizesOfVariableRate;
+  const auto made = sound_steps_.find(size_class(step));
+  return made != sound_steps_.end() && arrived_ - made->second < kSkipMemory;
 }
 
 // Only a PAT that comes after all of the picture has come after any loss that could have cut it.
