@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/base/utc_text.h"
+#include "core/telemetry/postings.h"
 
 namespace lockstep {
 namespace {
@@ -14,20 +15,36 @@ constexpr Duration kStillOnItsWay = 22s;
 
 HostRecord& AsRun::Feed::host(const std::string& site, const std::string& name) {
   if (site != name) hosts_of_sites.insert(name);
-  const auto [record, is_new] = sites[site].try_emplace(name);
-  if (!is_new) return record->second;
-  for (HostRecord* other : records[name]) {
-    other->elsewhere.push_back(&record->second);
-    record->second.elsewhere.push_back(other);
-  }
-  records[name].push_back(&record->second);
-  return record->second;
+  return sites[site][name];
 }
 
-bool AsRun::Feed::is_alias(const std::string& site) const {
-  const auto found = sites.find(site);
-  return hosts_of_sites.contains(site) && found != sites.end() && found->second.size() == 1 &&
+bool AsRun::Feed::is_alias(const std::string& site, const Sites& among) const {
+  const auto found = among.find(site);
+  return hosts_of_sites.contains(site) && found != among.end() && found->second.size() == 1 &&
          found->second.contains(site) && found->second.at(site).boots.empty();
+}
+
+AsRun::Sites AsRun::Feed::as_played() const {
+  Sites played = sites;
+  for (const auto& [site, hosts] : sites) {
+    for (const auto& [name, host] : hosts) {
+      for (const Posting& posting : postings_away(owed, name, site)) {
+        if (!is_alias(posting.site, sites))
+          repost(posting, played[site][name], played[posting.site][name]);
+      }
+    }
+  }
+  std::map<std::string_view, std::vector<HostRecord*>> records;
+  for (auto& [site, hosts] : played) {
+    for (auto& [name, host] : hosts) {
+      for (HostRecord* other : records[name]) {
+        other->elsewhere.push_back(&host);
+        host.elsewhere.push_back(other);
+      }
+      records[name].push_back(&host);
+    }
+  }
+  return played;
 }
 
 FeedRecord AsRun::owed_by(const Feed& feed, UtcTime now) const {
@@ -65,10 +82,11 @@ std::vector<SiteReport> AsRun::sites(UtcTime now) const {
     const FeedRecord owed = owed_by(feed, now);
     const Accountant accountant(owed, {{now - kStillOnItsWay, now + kStillOnItsWay}},
                                 Accountant(owed).timelines_apart(feed.sites));
-    for (const auto& [name, hosts] : feed.sites) {
-      if (feed.is_alias(name)) continue;
-      const auto is_other = [&own = name, &all = feed](const std::string& site) {
-        return site != own && !all.is_alias(site);
+    const Sites played = feed.as_played();
+    for (const auto& [name, hosts] : played) {
+      if (feed.is_alias(name, played)) continue;
+      const auto is_other = [&own = name, &all = feed, &played](const std::string& site) {
+        return site != own && !all.is_alias(site, played);
       };
       SiteReport& report = reports.emplace_back(accountant.site(hosts, {}, is_other));
       report.feed = feed_name;

@@ -31,11 +31,11 @@ class AsRun {
   [[nodiscard]] std::vector<std::string> remarks(const std::vector<SiteReport>& sites) const;
 
  private:
+  using Sites = std::map<std::string, SiteRecord>;
   struct Feed {
     FeedRecord owed;
-    std::map<std::string, SiteRecord> sites;
-    /// Each host's, at all its sites.
-    std::map<std::string, std::vector<HostRecord*>> records;
+    /// By the site that each entry bears.
+    Sites sites;
     std::unordered_set<std::string> hosts_of_sites;
     /// For each node, the boots and numbers of its entries.
     std::map<std::string, std::unordered_set<std::uint64_t>> seen;
@@ -45,7 +45,9 @@ class AsRun {
 
     HostRecord& host(const std::string& site, const std::string& name);
     /// A host goes by its own name until it has heard that it may use its site's.
-    [[nodiscard]] bool is_alias(const std::string& site) const;
+    [[nodiscard]] bool is_alias(const std::string& site, const Sites& among) const;
+    /// By the site that each host was of at the time.
+    [[nodiscard]] Sites as_played() const;
   };
 
   [[nodiscard]] FeedRecord owed_by(const Feed& feed, UtcTime now) const;

@@ -879,10 +879,42 @@ TEST_F(AsRunTest, ASiteDoesNotLackWhatItsHostPlayedUnderItsNextName) {
   write("one", entries);
   const std::vector<SiteReport> sites = report(-1h, 1h);
   ASSERT_EQ(sites.size(), 2U);
-  for (const SiteReport& site : sites) {
-    EXPECT_EQ(site.account.frames_played, 1000U);
-    EXPECT_EQ(site.account.unrecorded, 0s);
+  // The frames that it played after the move were captured from 6.8 s on.
+  EXPECT_EQ(sites[0].account.frames_played, 660U);
+  EXPECT_EQ(sites[1].account.frames_played, 1340U);
+  for (const SiteReport& site : sites) EXPECT_EQ(site.account.unrecorded, 0s);
+}
+
+TEST_F(AsRunTest, WhatAHostHandsInAfterItsMoveCountsForTheSiteThatItWasOf) {
+  // A host that has been dropped goes by its own name.
+  for (const char* label : {"rome", "box"}) {
+    std::vector entries{entry("box", kPlayedEntry, 0s, 50s),   entry("box", kGapEntry, 50s, 52s),
+                        entry("box", kPlayedEntry, 0s, 50s),   entry("box", kPlayedEntry, 52s, 59s),
+                        claim(kOwedEntry, -1s, "box", "oslo"), claim(kExcludedEntry, 60s, "box"),
+                        entry("main", kOnAirEntry, 0s, 90s)};
+    entries[2].entry.output = "udp://decoder";
+    AsRun as_run(kStart, kStart + 1h);
+    for (NodeEntry& named : entries) {
+      if (named.role == Role::kEdge) named.site = label;
+      if (named.entry.kind == kExcludedEntry) step_date(named, -1min);
+      as_run.add(named);
+    }
+    for (const SiteReport& site : as_run.sites(now_)) {
+      const bool is_old = site.site == "oslo";
+      EXPECT_NE(site.site, "box");
+      EXPECT_EQ(site.account.frames_played, is_old ? 2850U : 0U) << site.site;
+      EXPECT_EQ(site.account.frames_missed, is_old ? 100U : 0U) << site.site;
+      EXPECT_EQ(site.hosts.at(0).outputs.size(), is_old ? 1U : 0U) << site.site;
+    }
   }
+}
+
+TEST_F(AsRunTest, AnEntrysOwnSiteStandsWhereTheSourcesRecordIsLost) {
+  std::vector entries{entry("box", kPlayedEntry, 5min, 6min), claim(kOwedEntry, 0s, "box", "oslo"),
+                      entry("main", kOnAirEntry, 0s, 1min)};
+  entries[0].site = "rome";
+  write("one", entries);
+  EXPECT_EQ(report(0s, 1h).at(1).account.frames_played, 3000U);
 }
 
 TEST_F(AsRunTest, ARollCallEndsTheDebtOfThoseWhomThePlanHasDroppedAndOfNoOther) {

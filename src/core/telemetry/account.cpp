@@ -17,8 +17,6 @@ constexpr Duration kSeam = 250ms;
 constexpr Duration kTimeToJoin = 10s;
 /// A source takes a shorter pause in its input for time on air.
 constexpr Duration kUnseenPause = 2s;
-/// Older records do not say what it was.
-constexpr Duration kUsualLatency = 1200ms;
 /// From an edge's letting go of the feed until a source notes that its right has ended.
 constexpr Duration kNotedWithin = 800ms;
 /// Steady play is held in runs this long, or a match at a thousand sites would fill the memory.
@@ -556,7 +554,7 @@ std::map<UtcTime, bool> Accountant::changes_for(const std::string& name,
       changes[changes.empty() && claim->is_repeated ? kAllTime.from : at] = true;
     } else {
       // The feed stops a moment before the source notes it, and what is lost is a latency older.
-      const UtcTime from = at - std::max(kUsualLatency, claim->untold) - kNotedWithin;
+      const UtcTime from = at - claim->latency() - kNotedWithin;
       changes[changes.empty() ? from : std::max(from, changes.rbegin()->first)] = false;
     }
   }

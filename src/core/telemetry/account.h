@@ -104,6 +104,10 @@ struct FeedRecord {
 
 /// From one start of a process: its own entries, or those of one of its outputs.
 struct BootRecord {
+  [[nodiscard]] bool is_empty() const {
+    return frames.played.empty() && frames.gaps.empty() && stalls.empty();
+  }
+
   Coverage frames;
   std::vector<Entry> stalls;
   /// So many of the played runs take no more frames.
@@ -125,8 +129,8 @@ struct HostRecord {
   SupplyFigures supply;
   /// Where its earliest entry of frames or of a stall starts, even outside the span.
   std::optional<std::pair<UtcTime, Dating>> first_told;
-  /// The same host's records at other sites. An entry goes to one site whole, so the time that it
-  /// played there is not lacking here.
+  /// The same host's records at other sites. The time that it played there is not lacking here,
+  /// even if no claim says that it had moved.
   std::vector<const HostRecord*> elsewhere;
   /// Its entries for later times are still on their way, so nobody is blamed for those.
   UtcTime told_until = kAllTime.to;

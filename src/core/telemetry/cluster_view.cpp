@@ -176,6 +176,12 @@ void ClusterView::follow_plan() {
     known->is_planned = true;
     known->planned_site = host.site;
     known->is_retired = false;
+    // A host that is down or cut off moves with the plan too.
+    NodeSummary placed = *known->summary;
+    place(placed);
+    if (placed.site() == known->summary->site()) continue;
+    set_summary(*known, std::move(placed));
+    review_site(here_.date, known->summary->site());
   }
 }
 
@@ -291,12 +297,16 @@ void ClusterView::keep_last_words(Known& known) {
                                   .entry = *std::move(growing)});
 }
 
-void ClusterView::take_summary(Known& known, NodeSummary summary) {
+void ClusterView::set_summary(Known& known, NodeSummary summary) {
   if (!known.summary || known.summary->site() != summary.site()) {
     if (known.summary) leave_site(*known.summary);
     if (summary.role == Role::kEdge) sites_[summary.site()].hosts.insert(node_id(summary.name));
   }
   known.summary = std::make_shared<const NodeSummary>(std::move(summary));
+}
+
+void ClusterView::take_summary(Known& known, NodeSummary summary) {
+  set_summary(known, std::move(summary));
   known.heard_at = here_.now;
   known.ask_at = here_.now + (known.owes_entries ? kTimeToAnswer : known.overdue_after());
   known.suspicion.reset();
@@ -597,7 +607,7 @@ void ClusterView::claim(Known& known, bool is_owed, UtcTime since, bool even_if_
                               .subject = node.name,
                               .message = site,
                               .dating = here_.dating,
-                              .untold = site.empty() ? here_.latency : 0s,
+                              .untold = here_.latency,
                               .is_planned = known.is_planned,
                               .is_repeated = is_repeated});
 }

@@ -186,6 +186,8 @@ class ClusterView {
   void follow_plan();
   [[nodiscard]] bool is_stale(const Known& known, const NodeReport& report) const;
   Boot& boot_of(Known& known, std::uint32_t boot);
+  void set_summary(Known& known, NodeSummary summary);
+  /// As a sign of life.
   void take_summary(Known& known, NodeSummary summary);
   void note_frames(Known& known, const NodeEntry& named);
   void keep_last_words(Known& known);

@@ -118,8 +118,8 @@ struct Entry {
   std::optional<std::uint64_t> bytes;
   /// From a frame's being whole until its deadline.
   std::optional<Duration> least_spare;
-  /// If this is a node's last word, it may have gone on so much longer before it was killed. Of an
-  /// exclusion: the frames of so long before it were still to be played.
+  /// If this is a node's last word, it may have gone on so much longer before it was killed. Of a
+  /// claim: the frames of so long before it were still to be played.
   Duration untold{};
   // Of a claim that an edge is owed the feed: the plan has it, and this source has said so before.
   bool is_planned = false;
@@ -140,6 +140,8 @@ struct Entry {
     return kind == kExcludedEntry || kind == kOwedEntry || kind == kReadmittedEntry ||
            kind == kRollCallEntry;
   }
+  /// Of the feed, when a claim was made. Older records do not say what it was.
+  [[nodiscard]] Duration latency() const { return untold > 0s ? untold : 1200ms; }
   /// Only a source can say these.
   [[nodiscard]] bool describes_feed() const {
     return kind == kOnAirEntry || kind == kNoInputEntry || kind == kOffAirEntry ||

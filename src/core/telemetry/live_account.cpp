@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/telemetry/postings.h"
+
 namespace lockstep {
 namespace {
 
@@ -104,7 +106,12 @@ void LiveAccount::add(const NodeEntry& named, bool is_own) {
     feed_.add_from_edge(entry, kAllTime);
     keep_newest(feed_.no_input);
   }
-  site->second.record[named.node].add(named.boot, entry, kAllTime);
+  // What a host played for the site that it has left is only in the report.
+  Span here = kAllTime;
+  for (const Posting& posting : postings_away(feed_, named.node, named.site)) {
+    if (posting.site != named.node) here.from = std::max(here.from, posting.span.to);
+  }
+  site->second.record[named.node].add(named.boot, entry, here);
   site->second.stale_at = {};
   fold_if_full(site->second);
 }
@@ -215,10 +222,7 @@ void LiveAccount::fold(Site& site, UtcTime until) {
     std::erase_if(list, [until](const Entry& entry) { return entry.to <= until; });
   });
   for (auto& [name, host] : site.record) {
-    std::erase_if(host.boots, [](const auto& boot) {
-      const BootRecord& rest = boot.second;
-      return rest.frames.played.empty() && rest.frames.gaps.empty() && rest.stalls.empty();
-    });
+    std::erase_if(host.boots, [](const auto& boot) { return boot.second.is_empty(); });
     for (auto& [id, boot] : host.boots) boot.closed_runs = boot.frames.played.size();
   }
   site.from = std::max(site.from, until);

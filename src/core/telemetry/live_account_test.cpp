@@ -71,6 +71,26 @@ TEST(LiveAccount, ListsASiteWhenTheDateIsTheFirstSecondOf1970) {
   EXPECT_EQ(site.live.of_host("oslo", "a").frames_played, 0U);
 }
 
+TEST(LiveAccount, CountsNothingThatAHostPlayedForItsFormerSite) {
+  Twins site;
+  const auto tell = [&](std::string_view kind, Span span, const std::string& where) {
+    site.live.add({.role = Role::kSource,
+                   .entry = {.kind = std::string(kind),
+                             .from = span.from,
+                             .to = span.to,
+                             .subject = "a",
+                             .message = where,
+                             .dating = {1},
+                             .untold = 1s}},
+                  true);
+  };
+  tell(kOwedEntry, {kStart, kStart}, "rome");
+  tell(kOnAirEntry, {kStart, kStart + 10s}, "");
+  tell(kOwedEntry, {kStart + 9s, kStart + 9s}, "oslo");
+  site.add("a", kPlayedEntry, 1, 0, 500, {kStart, kStart + 10s});
+  EXPECT_EQ(site.tally().frames_played, 100U);
+}
+
 TEST(LiveAccount, GivesTheReportsFiguresHoweverOftenItFolds) {
   for (std::uint64_t seed = 1; seed <= 30; ++seed) {
     Random random(seed);

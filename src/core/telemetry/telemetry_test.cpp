@@ -854,6 +854,25 @@ TEST_F(TelemetryTest, TwinsStayOneSiteWhenThePlanRenamesIt) {
   EXPECT_EQ(main_.snapshot().sites[0].name, "nord");
 }
 
+TEST_F(TelemetryTest, AHostThatIsCutOffIsOwedTheFeedAtTheSiteThatThePlanMovesItTo) {
+  edge_.status.site = "oslo";
+  cluster_.run(3s);
+  edge_.cut_off = true;
+  cluster_.run(10s);
+  cluster_.plan =
+      std::make_shared<Rights>(Rights{.hosts = {{"edge", Role::kEdge, "eu", "rome", {""}}}});
+  cluster_.allows_site = [](std::string_view /*edge*/, std::string_view site) {
+    return site == "rome";
+  };
+  cluster_.run(kTick);
+  std::string claimed;
+  for (const NodeEntry& named : main_.record) {
+    if (named.entry.kind == kOwedEntry) claimed = named.entry.message;
+  }
+  EXPECT_EQ(claimed, "rome");
+  EXPECT_EQ(view(main_, "edge").standing, Standing::kSilent);
+}
+
 TEST_F(TelemetryTest, AStandbyThatMissedAGoodbyeIsToldAgainButNotOnceTheEdgeIsBack) {
   auto& backup = cluster_.add("backup", Role::kSource);
   cluster_.run(5s);
