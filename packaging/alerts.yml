@@ -135,6 +135,19 @@ groups:
         annotations:
           summary: "{{ $labels.site }} played under 99.9% of {{ $labels.feed }} in the last two minutes"
 
+      # An edge that is down misses no frame in anybody's record, and one that keeps coming back is
+      # never silent for long. The figure falls again if a site that was unheard shows that it played.
+      - alert: LockstepSiteWasDown
+        expr: >-
+          min by (feed, site) (
+            lockstep_delivery_unrecorded_seconds
+            - min_over_time(lockstep_delivery_unrecorded_seconds[2m])) > 120 * 0.001
+          unless on (feed) feed:lockstep:off_air
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }} was down or unheard for part of {{ $labels.feed }} in the last two minutes"
+
       - alert: LockstepNoSafeStandby
         expr: >-
           max by (feed, site) (lockstep_site_survives_parent_death{role="edge"}) == 0

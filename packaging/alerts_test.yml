@@ -149,3 +149,23 @@ tests:
           - {labels: '{alertname="LockstepInputLeg",feed="final"}', value: 1}
           - {labels: '{alertname="LockstepLineDead",feed="final"}', value: 1}
           - {labels: '{alertname="LockstepKeyShared",feed="final"}', value: 1}
+
+  - name: an edge that keeps restarting raises an alert, and one that was only unheard does not
+    interval: 15s
+    input_series:
+      - series: 'lockstep_delivery_unrecorded_seconds{instance="a",feed="final",site="lima"}'
+        values: 0x4 3+3x4 15x20
+      - series: 'lockstep_delivery_unrecorded_seconds{instance="a",feed="final",site="oslo"}'
+        values: 7x7 12 7x20
+      # A source that has restarted is catching up on an old outage.
+      - series: 'lockstep_delivery_unrecorded_seconds{instance="b",feed="final",site="rome"}'
+        values: 0x4 60x24
+      - series: 'lockstep_delivery_unrecorded_seconds{instance="a",feed="final",site="rome"}'
+        values: 60x29
+    promql_expr_test:
+      - expr: count by (alertname, site) (max_over_time(ALERTS{alertstate="firing"}[5m]))
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="LockstepSiteWasDown",site="lima"}', value: 1}]
+      - expr: ALERTS
+        eval_time: 5m
+        exp_samples: []

@@ -24,8 +24,11 @@ TEST(Wall, KnowsOfADeadEdgeWithinTwoSecondsAndOfItsReturn) {
   watch({"seconds=14", R"(fault=[{at_s=3,do="kill",node="af-edge-1",for_s=4}])"},
         [](double second, const Snapshot& snapshot) {
           const std::string headline = assess(snapshot).headline;
-          if (second < 3 || second > 13) {
+          if (second < 3) {
             EXPECT_EQ(headline, "All 3 edges are playing") << second;
+          } else if (second > 13) {
+            EXPECT_EQ(headline, "All 3 edges are playing, 1 with gaps") << second;
+            EXPECT_TRUE(assess(snapshot).is_seen_by_viewers) << second;
           } else if (second >= 5 && second < 7) {
             EXPECT_EQ(headline, "1 of 3 edges is not playing") << second;
           }

@@ -98,8 +98,14 @@ Severity severity_of_loss(std::uint64_t frames) {
   return frames <= kTolerableMisses ? kWarning : kError;
 }
 
-/// What every site lost is the source's affair, and is told once.
-void judge_losses(const FrameTally& tally, std::vector<Finding>& findings) {
+/// What every site lost is the source's affair, and is told once. The time in which a host was down
+/// is told once it `delivers` again: until then it has another alarm, and entries on their way.
+void judge_losses(const FrameTally& tally, bool delivers, std::vector<Finding>& findings) {
+  if (const std::uint64_t frames = tally.recently_unrecorded; delivers && frames > 0) {
+    findings.push_back({severity_of_loss(frames),
+                        fmt::format(" has just been down for {}", counted(frames, "frame")),
+                        " have just been down", true});
+  }
   if (const std::uint64_t frames = tally.recently_missed - tally.recently_lost_upstream) {
     const Severity severity = severity_of_loss(frames);
     findings.push_back(
@@ -136,7 +142,7 @@ std::vector<Finding> judge(const NodeView& node, const NodeStatus& own, bool is_
     findings.push_back({kWarning, " is given a damaged stream (" + summary.input_faults +
                                       "): check the encoder and its link"});
   }
-  judge_losses(node.tally, findings);
+  judge_losses(node.tally, node.delivers(), findings);
   if (own.date && summary.key_expires > UtcTime{} && summary.key_expires < *own.date + kKeyNotice) {
     findings.push_back(expiring_key(summary.key_expires));
   }
@@ -182,7 +188,7 @@ std::vector<Finding> judge(const SiteView& site, HostCount hosts) {
   } else if (hosts.on_one_host()) {
     findings.push_back({kWarning, " is down to one host", " are each down to one host"});
   }
-  judge_losses(site.tally, findings);
+  judge_losses(site.tally, hosts.delivering > 0, findings);
   return findings;
 }
 
@@ -360,7 +366,8 @@ std::string sites_headline(const ClusterSnapshot& cluster) {
     if (site.hosts.size() > 1) noun = "site";
     ++sites;
     dark += hosts.delivering == 0 ? 1 : 0;
-    with_gaps += site.tally.recently_missed > kTolerableMisses ? 1 : 0;
+    with_gaps +=
+        site.tally.recently_missed + site.tally.recently_unrecorded > kTolerableMisses ? 1 : 0;
     on_one_host += hosts.on_one_host() ? 1 : 0;
   }
   if (sites == 0)

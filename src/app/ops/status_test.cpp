@@ -116,6 +116,18 @@ TEST(Assessment, ASiteIsDarkWhileItsOnlyEdgeStartsAgainButNotTheFirstTime) {
   EXPECT_EQ(alarms_of(snapshot).at(0), "edge-0 is dark: none of its hosts delivers");
 }
 
+TEST(Assessment, ASiteThatHasJustBeenDownIsNotGreenAsSoonAsItIsBack) {
+  Snapshot snapshot = healthy_cluster(1, 3);
+  change(snapshot, "edge-1").tally.recently_unrecorded = 180;
+  snapshot.cluster.sites.at(1).tally.recently_unrecorded = 180;
+  EXPECT_THAT(alarms_of(snapshot), ElementsAre("edge-1 has just been down for 180 frames"));
+  EXPECT_EQ(assess(snapshot).headline, "All 3 edges are playing, 1 with gaps");
+  EXPECT_TRUE(assess(snapshot).is_seen_by_viewers);
+
+  make_twins(snapshot, "oslo", "edge-0", "edge-1");
+  EXPECT_EQ(assess(snapshot).severity, Severity::kWarning);
+}
+
 TEST(Assessment, ANodeThatWasSentAwayIsNoFault) {
   Snapshot snapshot = healthy_cluster(1, 4);
   change(snapshot, "edge-0").standing = Standing::kRevoked;
