@@ -6,12 +6,17 @@
 groups:
   - name: lockstep
     rules:
+      # A source that is cut off does not hear of `on-air`, so its word alone must silence nothing.
       - record: feed:lockstep:off_air
         expr: >-
           max by (feed) (
             lockstep_state{state="off_air", feed!=""} == 1
             or (lockstep_info and on (instance) lockstep_state{state="off_air", feed=""} == 1)
-            or lockstep_delivery_between_matches == 1)
+            or min by (feed) (lockstep_delivery_between_matches) == 1)
+          unless on (feed) (
+            lockstep_delivery_hosts_delivering > 0
+            and on (instance, feed) lockstep_delivery_on_air == 1
+            and on (instance, feed) lockstep_delivery_between_matches == 0)
 
       # A dead source says nothing, so its feeds are those that it had when it last spoke.
       - record: instance_feed:lockstep:last_known

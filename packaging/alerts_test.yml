@@ -169,3 +169,27 @@ tests:
       - expr: ALERTS
         eval_time: 5m
         exp_samples: []
+
+  - name: a source that is cut off, and has not heard of on-air, silences nothing
+    interval: 1m
+    input_series:
+      - series: 'lockstep_delivery_between_matches{instance="cut",feed="final"}'
+        values: 1x3
+      - series: 'lockstep_delivery_between_matches{instance="a",feed="final"}'
+        values: 0x3
+      - series: 'lockstep_site_up{instance="a",feed="final",site="rome"}'
+        values: 0x3
+      - series: 'lockstep_state{instance="cut",feed="third",state="off_air"}'
+        values: 1x3
+      - series: 'lockstep_delivery_between_matches{instance="a",feed="third"}'
+        values: 0x3
+      - series: 'lockstep_delivery_on_air{instance="a",feed="third"}'
+        values: 1x3
+      - series: 'lockstep_delivery_hosts_delivering{instance="a",feed="third",site="oslo"}'
+        values: 1x3
+      - series: 'lockstep_site_up{instance="a",feed="third",site="rome"}'
+        values: 0x3
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="LockstepNodeSilent",site="rome"}', value: 2}]

@@ -1,6 +1,6 @@
-# A feed was owed while it was out of the plan (open)
+# A feed was owed while it was out of the plan
 
-**Found** by an independent check, whose report follows. `cases/feed-out-of-plan-is-owed.py` shows it, as an expected failure.
+**Found** by an independent check, whose report follows. `cases/feed-out-of-plan-is-owed.py` shows it.
 
 A feed that `apply` takes out of the plan and later puts back is billed to every site as unrecorded for the whole time between.
 
@@ -19,3 +19,10 @@ By reading, the time is then owed by `Accountant::between_runs`: the reopened fe
 The host knows that it had dropped the feed, and would have to tell the new `AirLog` so.
 
 **Test** of the part that is done: `TelemetryTest.ASourceThatDropsAFeedSaysThatItsTimeOnAirIsOver`.
+
+**Fix.** The feed's last source records `dropped` as it closes the feed. From then no edge is owed it, until a leader names that edge again, and the edge then has its time to join.
+A source that leaves the feed to another records nothing, so a takeover is not excused.
+
+**Weighed and left.** To have the host tell the reopened feed. It would forget at a restart.
+
+**Tests.** `AsRunTest.NothingIsOwedFromTheDropOfAFeedUntilItIsOpenedAgain` and `TelemetryTest.AFeedIsDroppedOnlyByItsLastSource`.

@@ -69,6 +69,7 @@ void AsRun::add(const NodeEntry& named, bool first_hand) {
     if (entry.kind == kInputFaultEntry && is_in_span && is_new())
       feed.input_faults.push_back(named);
   }
+  if (named.role == Role::kEdge) feed.owed.note_play(entry);
   if (named.role != Role::kEdge || entry.from >= span_.to) return;
   HostRecord& host = feed.host(named.site, named.node);
   if (!entry.tells_of_play() && entry.kind != kReceivedEntry) return;

@@ -975,6 +975,46 @@ TEST_F(AsRunTest, ACutOffLeadersTimeOffAirExcusesNothingWhileAnotherIsOnAir) {
   EXPECT_EQ(total(0s, 1h).unrecorded, 20s);
 }
 
+TEST_F(AsRunTest, OfTwoSourcesThatDisagreeTheOneThatEdgesFollowedIsRightInAnySpan) {
+  for (const bool plays_on : {false, true}) {
+    std::vector entries{entry("spare", kOnAirEntry, 0s, 60s), entry("main", kOnAirEntry, 0s, 10s),
+                        entry("main", kOnAirEntry, 10s, 60s),
+                        entry("lima", kPlayedEntry, 0s, plays_on ? 20s : 10s)};
+    entries[2].entry.kind = kOffAirEntry;
+    AsRun as_run(kStart + 30s, kStart + 50s);
+    for (const NodeEntry& named : entries) as_run.add(named, false);
+    EXPECT_EQ(as_run.sites(now_).at(0).account.unrecorded, plays_on ? 20s : 0s);
+  }
+}
+
+TEST_F(AsRunTest, WhatASourceWorksOutFromAnOldBeaconGivesWayToWhatALeaderWatched) {
+  std::vector entries{claim(kOwedEntry, -9s, "lima", "lima"),
+                      claim(kExcludedEntry, -9s, "rome"),
+                      entry("main", kOnAirEntry, -9s, 30s),
+                      entry("lima", kPlayedEntry, -9s, 30s),
+                      claim(kDueEntry, 0s),
+                      claim(kOwedEntry, 0s, "rome", "rome")};
+  entries[4].entry.to = entries[5].entry.to = kStart + 90s;
+  entries[5].entry.timed = true;
+  write("one", entries);
+  for (const Duration from : {0s, 40s}) {
+    for (const SiteReport& site : report(from, 1h)) {
+      EXPECT_EQ(site.account.unrecorded + site.account.joining, 0s) << site.site;
+    }
+  }
+}
+
+TEST_F(AsRunTest, NothingIsOwedFromTheDropOfAFeedUntilItIsOpenedAgain) {
+  std::vector entries{claim(kOwedEntry, 0s, "lima", "lima"),   entry("main", kOnAirEntry, 0s, 10s),
+                      entry("lima", kPlayedEntry, 0s, 8800ms), claim(kDroppedEntry, 10s),
+                      claim(kOwedEntry, 40s, "lima", "lima"),  entry("main", kOnAirEntry, 40s, 50s),
+                      entry("lima", kPlayedEntry, 41s, 50s)};
+  for (NodeEntry& named : entries) named.entry.dating.timeline = 1;
+  write("one", entries);
+  EXPECT_EQ(total(0s, 1h).unrecorded, 0s);
+  EXPECT_EQ(total(0s, 1h).joining, 1s);
+}
+
 TEST_F(AsRunTest, ShortPausesInARowAreATimeWithNoInputAndNotUnrecorded) {
   std::vector entries{entry("main", kOnAirEntry, 0s, 5s)};
   for (Duration at = 0s; at < 5s; at += 1s) {
@@ -1161,6 +1201,13 @@ TEST_F(AsRunTest, RefusesANewerFormat) {
 
 TEST(AsRunText, WordsStayWordsInASpreadsheet) {
   EXPECT_THAT(sites_csv({{{.site = "=a,\"b\""}}}), HasSubstr("\n\"'=a,\"\"b\"\"\",0,"));
+}
+
+TEST(AsRunText, OnlyASiteThatWasOwedAMatchHasAShareOfIt) {
+  const Report report{.sites = {{.site = "lima"}, {.site = "oslo", .account = {.unrecorded = 1h}}},
+                      .match_length = 1h};
+  EXPECT_THAT(sites_csv(report), testing::ContainsRegex("\nlima.*,\noslo.*,0.000\n"));
+  EXPECT_TRUE(Json::parse(report_json(report))["sites"][0].at("availability_percent").is_null());
 }
 
 TEST(UtcText, ReadsWhatPeopleWriteAndRefusesTheRest) {

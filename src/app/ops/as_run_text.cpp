@@ -38,8 +38,13 @@ std::string account_cells(const Account& account) {
 }
 
 /// The share of the match's time that the site played, rounded down so that 100 means all.
-double availability_percent(const Report& report, const SiteReport& site) {
+/// Nothing for a site that was owed none of it.
+std::optional<double> availability_percent(const Report& report, const SiteReport& site) {
   const Account& account = site.account;
+  if (account.frames_played == 0 && account.gaps.empty() &&
+      account.unrecorded + account.joining == 0s) {
+    return std::nullopt;
+  }
   const Duration length = report.match_length.value();
   // A span cuts a frame at each end.
   const Duration frame = account.played / std::max<std::int64_t>(account.frames_played, 1);
@@ -110,7 +115,8 @@ std::string sites_csv(const Report& report) {
   for (const SiteReport& site : report.sites) {
     csv += row(report, site, account_cells(site.account));
     if (report.match_length) {
-      csv.insert(csv.size() - 1, fmt::format(",{:.3f}", availability_percent(report, site)));
+      const std::optional<double> share = availability_percent(report, site);
+      csv.insert(csv.size() - 1, share ? fmt::format(",{:.3f}", *share) : ",");
     }
   }
   return csv;
@@ -150,7 +156,10 @@ std::string report_json(const Report& report) {
   for (const SiteReport& site : report.sites) {
     Json& row =
         rows.emplace_back(with_account({{"site", site.site}, {"feed", site.feed}}, site.account));
-    if (report.match_length) row["availability_percent"] = availability_percent(report, site);
+    if (report.match_length) {
+      const std::optional<double> share = availability_percent(report, site);
+      row["availability_percent"] = share ? Json(*share) : Json();
+    }
     SupplyFigures supply;
     for (const HostReport& host : site.hosts) supply.add(host.supply);
     row.update(supply_json(supply));

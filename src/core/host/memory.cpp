@@ -49,6 +49,13 @@ void Memory::restore(ByteView saved) {
 
 void Memory::note_stop(const OpenFeeds& feeds) {
   for (const auto& [name, feed] : feeds) {
+    // The next start takes this beacon's date for the time since which no source has led.
+    const SignedEpoch* last = feed->node.signed_epoch();
+    const auto kept = std::ranges::find(kept_.feeds, name, &Feed::name);
+    if (last != nullptr && kept != kept_.feeds.end()) {
+      kept->signed_epoch = *last;
+      is_unsaved_ = true;
+    }
     if (const auto bookmark = feed->node.bookmark()) {
       kept_.bookmarks[name] = *bookmark;
       is_unsaved_ = true;

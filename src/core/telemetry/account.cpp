@@ -80,6 +80,12 @@ std::vector<Entry> whole_gaps(std::vector<Entry> pieces) {
 
 Span span_of(const Entry& entry) { return {entry.from, entry.to}; }
 
+Span moved(const Span& span, const Dating& from, const Dating& to) {
+  Entry entry{.from = span.from, .to = span.to};
+  entry.shift(from.step_to(to));
+  return span_of(entry);
+}
+
 std::vector<Span> spans_of(const Coverage& coverage) {
   std::vector<Span> spans;
   std::ranges::transform(coverage.played, std::back_inserter(spans), span_of);
@@ -197,16 +203,43 @@ void FeedRecord::add_from_source(const Entry& entry, const Span& within) {
       entry.kind == kOnAirEntry || entry.kind == kNoInputEntry || entry.kind == kOffAirEntry;
   if (tells_air && entry.to <= within.from && (!before || entry.to > before->span.to))
     before = spell_of(entry, kAllTime);
+  if (tells_air)
+    add_piece(entry.kind == kOffAirEntry ? uncut.off_air : uncut.watched,
+              spell_of(entry, kAllTime));
+  if (entry.kind == kDueEntry) uncut.due.push_back(spell_of(entry, kAllTime));
   if (!reaches_into(entry, within)) return;
   if (entry.kind == kOnAirEntry) add_piece(on_air, spell_of(entry, within));
   if (entry.kind == kNoInputEntry) add_piece(no_input, spell_of(entry, within));
   if (entry.kind == kOffAirEntry) add_piece(off_air, spell_of(entry, within));
-  if (entry.kind == kDueEntry) add_piece(expected, spell_of(entry, within));
   if (entry.kind == kRestedEntry) add_piece(rested, spell_of(entry, within));
 }
 
 void FeedRecord::note_leader(const Entry& claim) {
   if (!claim.is_repeated) add_piece(led, {{claim.to, claim.to}, claim.dating});
+}
+
+void FeedRecord::note_play(const Entry& entry) {
+  if (entry.kind != kPlayedEntry) return;
+  if (!uncut.played.empty() && uncut.played.back().dating.timeline == entry.dating.timeline) {
+    Spell& last = uncut.played.back();
+    const Span span = moved(span_of(entry), entry.dating, last.dating);
+    if (span.from <= last.span.to + kSeam && span.to + kSeam >= last.span.from) {
+      last.span = {std::min(last.span.from, span.from), std::max(last.span.to, span.to)};
+      return;
+    }
+  }
+  uncut.played.push_back(spell_of(entry, kAllTime));
+}
+
+UtcTime FeedRecord::start_of(const Entry& claim) const {
+  UtcTime start = claim.from;
+  if (!claim.timed) return start;
+  for (const Spell& spell : uncut.watched) {
+    const Span span = moved(spell.span, spell.dating, claim.dating);
+    // Its own source's first frames were captured before it took the lead.
+    if (span.from < claim.to - claim.latency()) start = std::max(start, span.to);
+  }
+  return std::min(start, claim.to);
 }
 
 void FeedRecord::add_from_edge(const Entry& entry, const Span& within) {
@@ -218,6 +251,14 @@ void FeedRecord::add_from_edge(const Entry& entry, const Span& within) {
 }
 
 void FeedRecord::expect_where_untold(const Span& within) {
+  for (const Spell& due : uncut.due) {
+    Span span{std::max(due.span.from, within.from), std::min(due.span.to, within.to)};
+    for (const Spell& spell : uncut.watched) {
+      const Span watched = moved(spell.span, spell.dating, due.dating);
+      if (watched.to > due.span.from + kUnseenPause) span.to = std::min(span.to, watched.from);
+    }
+    if (span.to > span.from) expected.push_back({span, due.dating});
+  }
   const auto in_feed_time = [](UtcTime date, const Dating& dating) { return date - dating.offset; };
   using Times = std::map<std::uint32_t, std::vector<Span>>;
   // By timeline: the times of which a source tells. One that takes the lead names the edges.
@@ -298,8 +339,12 @@ Accountant::Accountant(const FeedRecord& feed, std::vector<Span> unsettled, cons
   on_air_by_sources_ = joined(steady(feed.on_air, {}), kSeam);
   no_input_ = joined(steady(feed.no_input, {}), 0s);
   no_input_ = uncovered(no_input_, disproved(no_input_, on_air_by_sources_));
-  off_air_ = joined(steady(feed.off_air, {}), 0s);
-  off_air_ = uncovered(off_air_, disproved(off_air_, on_air_by_sources_));
+  // Either of two sources that disagree may be the one that was cut off. The edges show which.
+  const std::vector<Span> played = joined(steady(feed.uncut.played, {}), kSeam);
+  std::vector<Span> unheeded = joined(steady(feed.uncut.off_air, {}), 0s);
+  std::erase_if(unheeded, [&](const Span& span) { return disproved({span}, played).empty(); });
+  off_air_ =
+      uncovered(joined(steady(feed.off_air, {}), 0s), disproved(unheeded, on_air_by_sources_));
   const std::vector<Span> known_on_air = joined(steady(spells, {}), kSeam);
   append(spells, feed.expected);
   on_air_ = steady(spells, unsettled_);
@@ -540,14 +585,14 @@ std::map<UtcTime, bool> Accountant::changes_for(const std::string& name,
   for (const std::string& subject : {std::string(), name}) {
     const auto found = feed_.claims.find(subject);
     if (found == feed_.claims.end()) continue;
-    for (const Entry& claim : found->second) claims[steady(claim).from] = &claim;
+    for (const Entry& claim : found->second) claims[start_of(claim)] = &claim;
   }
   std::map<UtcTime, bool> changes;
   bool is_planned = false;
   for (const auto& [at, claim] : claims) {
     if (claim->kind == kRollCallEntry && !is_planned) continue;
     is_planned = claim->is_planned;
-    const bool is_owed = claim->kind != kExcludedEntry && claim->kind != kRollCallEntry &&
+    const bool is_owed = (claim->kind == kOwedEntry || claim->kind == kReadmittedEntry) &&
                          (claim->message.empty() || !is_other || !is_other(claim->message));
     if (!changes.empty() && changes.rbegin()->second == is_owed) continue;
     if (is_owed) {
@@ -561,11 +606,24 @@ std::map<UtcTime, bool> Accountant::changes_for(const std::string& name,
   return changes;
 }
 
+UtcTime Accountant::start_of(const Entry& claim) const {
+  return steady({feed_.start_of(claim), claim.to}, claim.dating).from;
+}
+
+bool Accountant::follows_drop(const Span& absence) const {
+  const auto claims = feed_.claims.find("");
+  return claims != feed_.claims.end() &&
+         std::ranges::any_of(claims->second, [&](const Entry& claim) {
+           return claim.kind == kDroppedEntry &&
+                  std::chrono::abs(start_of(claim) - absence.from) < claim.latency() + kUnseenPause;
+         });
+}
+
 bool Accountant::is_dated_by_table(const std::string& name, UtcTime change) const {
   const auto claims = feed_.claims.find(name);
   return claims != feed_.claims.end() &&
          std::ranges::any_of(claims->second, [&](const Entry& claim) {
-           return claim.to > claim.from && steady(claim).from == change;
+           return claim.to > claim.from && start_of(claim) == change;
          });
 }
 
@@ -602,7 +660,8 @@ Accountant::Excuses Accountant::excuses_of(const std::string& name, const HostRe
     if (is_dated_by_table(name, from)) continue;
     const auto absence =
         std::ranges::upper_bound(untold_by_sources_, from - kUnseenPause, {}, &Span::to);
-    if (absence != untold_by_sources_.end() && absence->from < from) doubted.push_back(*absence);
+    if (absence != untold_by_sources_.end() && absence->from < from && !follows_drop(*absence))
+      doubted.push_back(*absence);
   }
   excuses.spans = uncovered(joined(std::move(excuses.spans), 0s), joined(std::move(doubted), 0s));
   for (const HostRecord* other : host.elsewhere) {

@@ -78,13 +78,27 @@ struct FeedRecord {
   void add_from_source(const Entry& entry, const Span& within);
   /// Takes of a claim only that a source led when it was made.
   void note_leader(const Entry& claim);
+  /// Takes any edge's entry, though only to choose between sources that disagree.
+  void note_play(const Entry& entry);
   /// An edge's entry shows what was on air too, but only to those who trust that edge.
   void add_from_edge(const Entry& entry, const Span& within);
 
   /// Takes the feed to have been on air where the sources' record breaks off in mid-air, until a
-  /// source leads the same timeline again. Call it once, with the span that entries were cut to.
+  /// source leads the same timeline again, and in a match that was due, until a source was there.
+  /// Call it once, with the span that entries were cut to.
   void expect_where_untold(const Span& within);
+  /// From when a claim holds, on its own dates. It never goes back over what a leader has watched.
+  [[nodiscard]] UtcTime start_of(const Entry& claim) const;
 
+  /// What decides between the sources' words. The span that is asked for must not change that.
+  struct Uncut {
+    /// A source led, and had input or should have had.
+    std::vector<Spell> watched;
+    std::vector<Spell> off_air;
+    std::vector<Spell> due;
+    /// By any edge.
+    std::vector<Spell> played;
+  } uncut;
   /// Should have been on air, whoever has a record of it.
   std::vector<Spell> expected;
   /// The sources' last word before the span.
@@ -97,8 +111,8 @@ struct FeedRecord {
   std::vector<Spell> rested;
   /// The moments at which a leader made new claims, as it does on taking the lead.
   std::vector<Spell> led;
-  /// For each edge, the entries that say from when it was owed the feed, or was not. Roll calls
-  /// have no name.
+  /// For each edge, the entries that say from when it was owed the feed, or was not. Those for
+  /// all edges have no name.
   std::map<std::string, std::vector<Entry>> claims;
 };
 
@@ -194,6 +208,8 @@ class Accountant {
   /// From which moments a host was owed the feed here, and from which it was not.
   [[nodiscard]] std::map<UtcTime, bool> changes_for(const std::string& name,
                                                     const IsOther& is_other) const;
+  [[nodiscard]] UtcTime start_of(const Entry& claim) const;
+  [[nodiscard]] bool follows_drop(const Span& absence) const;
   [[nodiscard]] bool is_dated_by_table(const std::string& name, UtcTime change) const;
   [[nodiscard]] Excuses excuses_of(const std::string& name, const HostRecord& host,
                                    const IsOther& is_other) const;

@@ -131,14 +131,13 @@ void ClusterView::begin_turn(Viewpoint viewpoint) {
   if (before.now == kNever) thawed_at_ = here_.now;
   if (here_.now > before.now + kOwnFreeze) {
     thawed_at_ = here_.now;
-    if (before.leads() && !unwatched_since_)
-      unwatched_since_ = here_.date - (here_.now - before.now);
+    if (before.leads() && !unwatched_) unwatched_ = {here_.date - (here_.now - before.now), false};
     for (auto& [id, known] : nodes_) {
       if (known.standing == Standing::kAnswering) known.heard_at = here_.now;
       known.suspicion.reset();
     }
   }
-  if (here_.unled_since) unwatched_since_ = here_.unled_since;
+  if (here_.unled_since) unwatched_ = {*here_.unled_since, true};
   if (here_.leads() && !before.leads()) take_lead(before.leader);
   if (here_.role == Role::kSource && here_.leader && here_.roll.plan != followed_plan_) {
     follow_plan();
@@ -606,6 +605,7 @@ void ClusterView::claim(Known& known, bool is_owed, UtcTime since, bool even_if_
                               .to = here_.date,
                               .subject = node.name,
                               .message = site,
+                              .timed = since < here_.date && unwatched_ && unwatched_->is_hearsay,
                               .dating = here_.dating,
                               .untold = here_.latency,
                               .is_planned = known.is_planned,
@@ -631,6 +631,24 @@ void ClusterView::call_roll() {
                               .from = here_.date,
                               .to = here_.date,
                               .dating = here_.dating});
+}
+
+// Frame numbers pass over the time until the feed is opened again, as if its source had died.
+void ClusterView::tell_if_dropped() {
+  const auto carries_on = [](const auto& node) {
+    const Known& known = node.second;
+    return known.summary->role == Role::kSource &&
+           (known.is_planned || (known.standing == Standing::kAnswering && !known.is_retired));
+  };
+  if (!here_.is_leaving || !here_.leads() || here_.date <= UtcTime{} ||
+      std::ranges::any_of(nodes_, carries_on)) {
+    return;
+  }
+  findings_.claims.push_back({.kind = std::string(kDroppedEntry),
+                              .from = here_.date,
+                              .to = here_.date,
+                              .dating = here_.dating,
+                              .untold = here_.latency});
 }
 
 // A relay that draws nothing has no way to report, but it greets every source each second.
@@ -673,18 +691,19 @@ ClusterView::Findings ClusterView::end_turn() {
   for (auto& [id, known] : nodes_) {
     review_standing(known);
     if (!here_.leads()) continue;
-    if (unwatched_since_) claim_unwatched(known, *unwatched_since_);
+    if (unwatched_) claim_unwatched(known, unwatched_->since);
     claim(known, is_expected_to_play(known.standing), here_.date, claims_all);
     tell_silence(known, tells_all);
     if (findings_.requests.size() < kMaxAsksAtOnce) {
       if (const auto request = known.ask(now)) findings_.requests.push_back(*request);
     }
   }
-  if (!here_.unled_since || here_.leads()) unwatched_since_.reset();
+  if (!here_.unled_since || here_.leads()) unwatched_.reset();
   watch_spare_relays();
   std::erase_if(expiring_,
                 [now](const auto& key) { return now > key.second.second + kExpiryToldFor; });
   if (claims_all) call_roll();
+  tell_if_dropped();
   return std::exchange(findings_, {});
 }
 

@@ -60,6 +60,8 @@ struct Viewpoint {
   size_t feeds = 1;
   /// Once, as this source takes the lead: when the last leader was last heard.
   std::optional<UtcTime> unled_since;
+  /// This is its last turn, as the host runs on without the feed.
+  bool is_leaving = false;
   Roll roll;
   /// At a source, every so often.
   std::vector<LinkedRelay> relays;
@@ -172,6 +174,12 @@ class ClusterView {
     /// A request for a report, if one is due.
     std::optional<Receipt> ask(LocalTime now);
   };
+  /// From then until now, no leader said who was owed the feed.
+  struct Unwatched {
+    UtcTime since;
+    /// By a beacon, which need not have been the last. Otherwise this leader was frozen.
+    bool is_hearsay = false;
+  };
   struct Site {
     std::set<NodeId> hosts;
     FeedTime newest_gap{};
@@ -198,6 +206,7 @@ class ClusterView {
   void claim(Known& known, bool is_owed, UtcTime since, bool even_if_repeated);
   void tell_silence(const Known& known, bool even_if_old);
   void call_roll();
+  void tell_if_dropped();
   void watch_spare_relays();
   void mark(Known& known, UtcTime date, std::string_view kind, Severity severity);
   void leave_site(const NodeSummary& summary);
@@ -216,8 +225,7 @@ class ClusterView {
   std::map<std::string, std::pair<UtcTime, LocalTime>> expiring_;
   /// When this process started, or last ran again after a freeze.
   LocalTime thawed_at_ = kLongAgo;
-  /// From then until now, no leader said who was owed the feed.
-  std::optional<UtcTime> unwatched_since_;
+  std::optional<Unwatched> unwatched_;
   LiveAccount account_;
   Findings findings_;
   bool has_started_ = false;

@@ -52,6 +52,8 @@ inline constexpr std::string_view kInputFaultEntry = "input_fault";
 inline constexpr std::string_view kExcludedEntry = "excluded";
 /// From this moment it was owed the feed, as a host of the site named by `message`.
 inline constexpr std::string_view kOwedEntry = "owed";
+/// The feed's last source was told to close it, so from this moment no edge was owed it.
+inline constexpr std::string_view kDroppedEntry = "dropped";
 /// The leader has just named every edge that the plan has.
 inline constexpr std::string_view kRollCallEntry = "roll_call";
 /// As kOwedEntry in older records, without the site.
@@ -107,7 +109,8 @@ struct Entry {
   std::uint64_t frames = 0;
   /// The numbers between `first` and `last` that are not among the frames, less `first`, rising.
   std::vector<std::uint16_t> holes;
-  /// Its frames were counted by the time that passed, as not all had numbers.
+  /// Its frames were counted by the time that passed, as not all had numbers. Of a claim: it goes
+  /// back to when its source last knew of a leader, and one may have led for longer.
   bool timed = false;
   /// Time without a sound picture: missed frames, and those after them until a keyframe.
   Duration spoiled{};
@@ -138,7 +141,7 @@ struct Entry {
   }
   [[nodiscard]] bool says_who_is_owed() const {
     return kind == kExcludedEntry || kind == kOwedEntry || kind == kReadmittedEntry ||
-           kind == kRollCallEntry;
+           kind == kRollCallEntry || kind == kDroppedEntry;
   }
   /// Of the feed, when a claim was made. Older records do not say what it was.
   [[nodiscard]] Duration latency() const { return untold > 0s ? untold : 1200ms; }

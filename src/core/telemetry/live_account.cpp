@@ -99,6 +99,8 @@ void LiveAccount::add(const NodeEntry& named, bool is_own) {
   entry.shift(entry.dating.step_to(steady_));
   entry.dating = steady_;
   if (named.role == Role::kSource) return add_from_source(entry);
+  feed_.note_play(entry);
+  keep_newest(feed_.uncut.played);
   const auto site = sites_.find(named.site);
   if (site == sites_.end() || !site->second.record.contains(named.node) || !tells_frames) return;
   since_ = since_.value_or(entry.from);
@@ -135,8 +137,8 @@ void LiveAccount::add_from_source(const Entry& entry) {
     return;
   }
   feed_.add_from_source(entry, kAllTime);
-  for (auto* spells :
-       {&feed_.on_air, &feed_.no_input, &feed_.off_air, &feed_.rested, &feed_.expected})
+  for (auto* spells : {&feed_.on_air, &feed_.no_input, &feed_.off_air, &feed_.rested,
+                       &feed_.uncut.watched, &feed_.uncut.off_air, &feed_.uncut.due})
     keep_newest(*spells);
   if (entry.kind == kOnAirEntry) {
     since_ = std::min(since_.value_or(entry.from), entry.from);
@@ -175,7 +177,7 @@ void LiveAccount::forget(const std::string& site, const std::string& host) {
 
 // The leader's entry is taken to last until now, so that a dead site is counted as time passes.
 FeedRecord LiveAccount::owed() const {
-  FeedRecord feed{.expected = feed_.expected,
+  FeedRecord feed{.uncut = feed_.uncut,
                   .on_air = feed_.on_air,
                   .no_input = feed_.no_input,
                   .off_air = feed_.off_air,

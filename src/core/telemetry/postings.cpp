@@ -70,15 +70,15 @@ std::vector<Posting> postings_away(const FeedRecord& feed, const std::string& ho
   };
   if (found == feed.claims.end() || std::ranges::none_of(found->second, is_away)) return {};
   std::vector<Entry> claims = found->second;
-  std::ranges::stable_sort(claims, {}, [](const Entry& claim) {
-    return std::pair(claim.dating.timeline, claim.from - claim.dating.offset);
+  std::ranges::stable_sort(claims, {}, [&](const Entry& claim) {
+    return std::pair(claim.dating.timeline, feed.start_of(claim) - claim.dating.offset);
   });
   std::vector<Posting> all;
   for (const Entry& claim : claims) {
     const bool is_owed = claim.kind == kOwedEntry;
     // The frames that a host plays just after it has come to a site were captured before.
     Posting next{is_owed ? claim.message : "",
-                 {is_owed ? claim.from - claim.latency() : claim.from, kAllTime.to},
+                 {feed.start_of(claim) - (is_owed ? claim.latency() : 0s), kAllTime.to},
                  claim.dating};
     if (const auto last = all.empty() ? std::nullopt : all.back().on(next.dating)) {
       if (all.back().site == next.site) continue;

@@ -203,6 +203,7 @@ void Telemetry::hand_over(LocalTime now) {
                       .role = status_.role,
                       .leader = leader != nullptr ? std::optional(leader->id()) : std::nullopt,
                       .unled_since = own_entries_.take_unled_since(),
+                      .is_leaving = farewell_ == Farewell::kLeft,
                       .roll = std::exchange(roll_, {}),
                       .relays = std::exchange(relays_, {})};
   hand_over_(std::exchange(inbox_, {}));

@@ -873,6 +873,20 @@ TEST_F(TelemetryTest, AHostThatIsCutOffIsOwedTheFeedAtTheSiteThatThePlanMovesItT
   EXPECT_EQ(view(main_, "edge").standing, Standing::kSilent);
 }
 
+TEST_F(TelemetryTest, AFeedIsDroppedOnlyByItsLastSource) {
+  const auto drops = [this] {
+    cluster_.run(10s);
+    main_.telemetry->stop(cluster_.now, Farewell::kLeft);
+    main_.restart();
+    return std::ranges::count(main_.record, kDroppedEntry,
+                              [](const NodeEntry& named) { return named.entry.kind; });
+  };
+  auto& backup = cluster_.add("backup", Role::kSource);
+  EXPECT_EQ(drops(), 0);
+  backup.cut_off = true;
+  EXPECT_EQ(drops(), 1);
+}
+
 TEST_F(TelemetryTest, AStandbyThatMissedAGoodbyeIsToldAgainButNotOnceTheEdgeIsBack) {
   auto& backup = cluster_.add("backup", Role::kSource);
   cluster_.run(5s);

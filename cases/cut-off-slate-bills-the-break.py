@@ -1,0 +1,40 @@
+#!/usr/bin/env python3
+"""A source is cut off, and its own encoder runs on. The other source carries the match to its end, its encoder stops, and the feed is
+off air for 25 s. Then the first source is back, for the next match. No site fails.
+Right outcome: the break, in which the feed was off air for every site, is charged to none.
+With the argument `control`, the cut-off source's encoder stops with the match too."""
+import sys
+sys.dont_write_bytecode = True
+from desk import *
+CONTROL = "control" in sys.argv[1:]
+PLAN = """name = "cup"
+[feeds.final]
+sources = ["venue", "source"]
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080, feeds.final.input = "udp://127.0.0.1:5000" }
+venue = { address = "127.0.0.1:7003", status.listen = 7084, feeds.final.input = "udp://127.0.0.1:5001" }
+[relays]
+relay = { address = "127.0.0.1:7001", status.listen = 7081 }
+[edges]
+oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }
+rome = { status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }
+"""
+feed, sinks = frames(clip(62)), (Sink(6000), Sink(6001))
+zero = int(time.time()) + 2
+write(PLAN + f'[matches.early]\nfeeds = ["final"]\nfrom = {date(zero + 5)}\nuntil = {date(zero + 20)}\n'
+      f'[matches.semi]\nfeeds = ["final"]\nfrom = {date(zero + 50)}\nuntil = {date(zero + 60)}\n')
+must("plan", "desk/cup.toml")
+install("source", "venue", "relay", "oslo", "rome")
+start("source", "venue", "relay", "oslo", "rome")
+matches = [(t, data) for t, data in feed if not 21 < t < 48]
+until(zero)
+encode(matches, 5000)
+encode(matches if CONTROL else feed, 5001)
+until(zero + 13)
+firewall("udp dport 7003 drop", "udp sport 7003 drop")
+until(zero + 45)
+span = "--from", date(zero + 10), "--to", date(zero + 58)
+firewall()
+until(zero + 75)
+row = report("source", *span)["oslo"]
+verdict(row["unrecorded_seconds"] < 3, f"oslo, which never failed, played {row['frames_played']} frames and has {row['unrecorded_seconds']} s unrecorded")

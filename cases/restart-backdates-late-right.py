@@ -1,0 +1,38 @@
+#!/usr/bin/env python3
+"""rome is given the right to a match 25 s after it began. Soon after, all nodes are restarted, as for an upgrade.
+Right outcome: the time before rome had the right is not charged to it, as it is not until the restart.
+With the argument `control`, the relay stays up."""
+import sys
+sys.dont_write_bytecode = True
+from desk import *
+CONTROL = "control" in sys.argv[1:]
+PLAN = """name = "cup"
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+relay = { address = "127.0.0.1:7001", status.listen = 7081 }
+[edges]
+oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }
+rome = { status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }
+"""
+feed, sinks = frames(clip(62)), (Sink(6000), Sink(6001))
+zero = int(time.time()) + 2
+PLAN += f'[matches.semi]\nfeeds = ["final"]\nfrom = {date(zero + 12)}\nuntil = {date(zero + 600)}\n[[rights]]\nmatches = ["semi"]\n'
+write(PLAN + 'to = ["oslo"]\n')
+must("plan", "desk/cup.toml")
+install("source", "relay", "oslo", "rome")
+start("source", "relay", "oslo", "rome")
+encode(feed)
+until(zero + 37)
+write(PLAN + 'to = ["oslo", "rome"]\n')
+must("apply", "desk/cup.toml")
+until(zero + 43)
+restarted = ["oslo", "rome", "source"] + ([] if CONTROL else ["relay"])
+stop(*restarted)
+start(*restarted)
+until(zero + 65)
+row = report("source", "--from", date(zero), "--to", date(zero + 35)).get("rome", {"unrecorded_seconds": 0, "joining_seconds": 0})
+verdict(row["unrecorded_seconds"] < 1, f"before it had any right, rome has {row['unrecorded_seconds']} s unrecorded and {row['joining_seconds']} s joining")
