@@ -14,8 +14,11 @@ Before the change (its program and its alerts.yml) LockstepNodeSilent fires in b
 
 **How often.** 2 of 2 for each way.
 
-**Fix.** A feed is between matches only if every source says so, and no source's `off_air` state silences a feed that another sees the sites play.
+**Fix.** A feed is between matches only if every source says so, and no source's `off_air` state silences a feed that another sees the sites play. An `on-air` that was given during a match keeps the alerts
+armed after its end, for as long as frames come.
 
-**Left.** The second way, with `early`.
+**Weighed and left.** To let such an `on-air` keep the feed on air past the match. One that only ended half-time would then have had the whole night owed.
 
-**Test.** "a source that is cut off, and has not heard of on-air" in `packaging/alerts_test.yml`.
+**Cost.** After an `on-air` in a match, a slate in the next break raises alerts until `off-air`.
+
+**Tests.** "a source that is cut off, and has not heard of on-air" in `packaging/alerts_test.yml`, and `ControlTest.WhatPlaysOnAfterAMatchMayBeExtraTimeIfAnOperatorPutThatOneOnAir`.

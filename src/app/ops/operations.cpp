@@ -63,16 +63,6 @@ class FeedWatch {
   Telemetry telemetry_;
 };
 
-bool is_between_matches(Host& host, LocalTime now, const std::string& feed) {
-  const Control& control = host.control();
-  if (!control.has_matches(feed)) return false;
-  const UtcTime date = host.rights_date(now, feed);
-  return control.policy_for(feed, date).off_air &&
-         std::ranges::none_of(control.table()->matches, [&](const Rights::Match& match) {
-           return match.period.contains(date) && std::ranges::count(match.feeds, feed) > 0;
-         });
-}
-
 std::set<std::string> feeds_due(Host& host, LocalTime now) {
   std::set<std::string> due;
   const std::shared_ptr<const Rights>& plan = host.control().table();
@@ -113,7 +103,8 @@ class Operations::State {
     std::vector<std::pair<Desk, Snapshot>> fresh;
     const auto add = [&](Desk desk, Snapshot snapshot) {
       snapshot.default_feed = host_.links().credentials().certificate.feed;
-      snapshot.is_between_matches = is_between_matches(host_, now, snapshot.own.feed);
+      snapshot.is_between_matches = host_.control().is_between_matches(
+          snapshot.own.feed, host_.rights_date(now, snapshot.own.feed));
       fresh.emplace_back(desk, std::move(snapshot));
     };
     for (const Node* node : host_.feeds()) {

@@ -333,15 +333,26 @@ Policy Control::policy_for(const std::string& feed, UtcTime date) const {
   if (is_undone_by_fallen(RecordKind::kOffAir, feed)) policy.off_air = false;
   if (!table_) return policy;
   const std::optional<UtcTime> turned_at = last_turn(feed, date);
-  const bool is_on = std::ranges::any_of(table_->matches, [&](const Rights::Match& match) {
-    return match.period.contains(date) && std::ranges::count(match.feeds, feed) > 0;
-  });
   const auto overrules = [&](const std::string& scope) {
     const ControlRecord* control = records_.find(RecordKind::kOffAir, {}, scope);
     return control != nullptr && control->version > turned_at;
   };
-  if (turned_at && !overrules(feed) && !overrules({})) policy.off_air = !is_on;
+  if (turned_at && !overrules(feed) && !overrules({})) policy.off_air = !is_in_match(feed, date);
   return policy;
+}
+
+bool Control::is_in_match(const std::string& feed, UtcTime date) const {
+  return table_ && std::ranges::any_of(table_->matches, [&](const Rights::Match& match) {
+           return match.period.contains(date) && std::ranges::count(match.feeds, feed) > 0;
+         });
+}
+
+bool Control::is_between_matches(const std::string& feed, UtcTime date) const {
+  const std::optional<UtcTime> ended = last_turn(feed, date);
+  if (!ended || is_in_match(feed, date) || !policy_for(feed, date).off_air) return false;
+  const std::optional<UtcTime> began = last_turn(feed, *ended - 1ns);
+  const ControlRecord* control = records_.control_for(RecordKind::kOffAir, {}, feed);
+  return !began || control == nullptr || control->in_force || control->version <= *began;
 }
 
 std::optional<UtcTime> Control::last_turn(const std::string& feed, UtcTime date) const {

@@ -57,6 +57,9 @@ class Control {
   /// that until the next begins or ends.
   [[nodiscard]] Policy policy_for(const std::string& feed, UtcTime date = {}) const;
 
+  /// Whether the plan has `feed` off air, and whatever still plays is no match. After an `on-air`
+  /// in the last one, it may be extra time.
+  [[nodiscard]] bool is_between_matches(const std::string& feed, UtcTime date) const;
   [[nodiscard]] bool has_matches(const std::string& feed) const;
   /// Whether this edge's right to `feed` is running out at `date` because its match is over.
   [[nodiscard]] bool has_seen_match_out(const std::string& feed, UtcTime date) const;
@@ -139,6 +142,7 @@ class Control {
   [[nodiscard]] std::vector<std::string> feeds_meant(const std::string& feed) const;
   /// Its line in listing(), or nothing if it holds nowhere.
   [[nodiscard]] std::string line_for(const ControlRecord& record, const DateOfFeed& date_of) const;
+  [[nodiscard]] bool is_in_match(const std::string& feed, UtcTime date) const;
   /// When one of its matches last began or ended; zero before the first, and nothing if it has
   /// none.
   [[nodiscard]] std::optional<UtcTime> last_turn(const std::string& feed, UtcTime date) const;

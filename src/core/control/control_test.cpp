@@ -564,6 +564,24 @@ TEST_F(ControlTest, AFeedIsOffAirBetweenItsMatchesUnlessAnOperatorHasSinceSaidOt
   EXPECT_EQ(day("cup", 4), "###.");
 }
 
+TEST_F(ControlTest, WhatPlaysOnAfterAMatchMayBeExtraTimeIfAnOperatorPutThatOneOnAir) {
+  const Rights table{.matches = {{"first", {"cup"}, {kTestDate + 1h, kTestDate + 3h}},
+                                 {"second", {"cup"}, {kTestDate + 5h, kTestDate + 7h}}}};
+  source.issue(table.sign(test_authority(), kTestDate).at(0));
+  const auto rests = [&](Duration at) {
+    return source.control.is_between_matches("cup", kTestDate + at);
+  };
+  EXPECT_TRUE(rests(30min));
+  EXPECT_FALSE(rests(2h));
+  source.issue({.kind = RecordKind::kOffAir, .in_force = false}, kTestDate + 50min);
+  EXPECT_TRUE(rests(4h));
+  source.issue({.kind = RecordKind::kOffAir, .in_force = false}, kTestDate + 170min);
+  EXPECT_FALSE(rests(4h));
+  EXPECT_TRUE(rests(8h));
+  source.issue({.kind = RecordKind::kOffAir}, kTestDate + 210min);
+  EXPECT_TRUE(rests(4h));
+}
+
 TEST_F(ControlTest, OnlyARightThatRunsOutWithItsMatchLeavesViewersTheEnd) {
   const Rights::Match match{"final", {"cup"}, {kTestDate + 1h, kTestDate + 3h}};
   const auto sees_it_out = [&](Period right, UtcTime date) {

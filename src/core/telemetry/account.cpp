@@ -192,6 +192,20 @@ std::vector<Span> time_to_join(const std::vector<UtcTime>& starts, const Coverag
   return joined(std::move(spans), 0s);
 }
 
+/// Each match that was due, until a source was there.
+std::vector<Spell> due_unwatched(const FeedRecord::Uncut& uncut, const Span& within) {
+  std::vector<Spell> spells;
+  for (const Spell& due : uncut.due) {
+    Span span{std::max(due.span.from, within.from), std::min(due.span.to, within.to)};
+    for (const Spell& spell : uncut.watched) {
+      const Span watched = moved(spell.span, spell.dating, due.dating);
+      if (watched.to > due.span.from + kUnseenPause) span.to = std::min(span.to, watched.from);
+    }
+    if (span.to > span.from) spells.push_back({span, due.dating});
+  }
+  return spells;
+}
+
 }  // namespace
 
 void FeedRecord::add_from_source(const Entry& entry, const Span& within) {
@@ -251,14 +265,7 @@ void FeedRecord::add_from_edge(const Entry& entry, const Span& within) {
 }
 
 void FeedRecord::expect_where_untold(const Span& within) {
-  for (const Spell& due : uncut.due) {
-    Span span{std::max(due.span.from, within.from), std::min(due.span.to, within.to)};
-    for (const Spell& spell : uncut.watched) {
-      const Span watched = moved(spell.span, spell.dating, due.dating);
-      if (watched.to > due.span.from + kUnseenPause) span.to = std::min(span.to, watched.from);
-    }
-    if (span.to > span.from) expected.push_back({span, due.dating});
-  }
+  append(expected, due_unwatched(uncut, within));
   const auto in_feed_time = [](UtcTime date, const Dating& dating) { return date - dating.offset; };
   using Times = std::map<std::uint32_t, std::vector<Span>>;
   // By timeline: the times of which a source tells. One that takes the lead names the edges.

@@ -1,0 +1,12 @@
+# A host that starts while no source leads takes an ended right to hold (open)
+
+**Found** while mending [dead-source-owes-time-without-right](dead-source-owes-time-without-right.md).
+
+**Shows.** The only source is frozen or killed, and a site's right ends meanwhile. One of two relays and the site's edge are restarted. The edge logs `no_right`, a second later `right`, and then a stall,
+until a second or two after the source is back. Its decoder got no byte in five runs, four frozen and one killed. In three of them the edge could reach only the restarted relay.
+
+**Cause.** `Node::has_fresh_beacon` is true for the first beacon that a host is shown, however old. `Host::State::tick` notes its date, and the relay tells it to the edge.
+
+**How far it goes**, by reading. Each server checks the right at every send by its newest beacon, and a source that is back sends one every 100 ms. So a thawed source's symbols may pass a restarted relay until the next beacon arrives.
+
+**No fix has been tried.** A host should note a feed's date only once it has seen the beacon rise.
