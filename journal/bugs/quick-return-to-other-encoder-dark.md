@@ -16,9 +16,6 @@ The source could know better: it made the feed before that cut-over, so its inpu
 
 How often: every run. Control: the kill comes 7 s after the stall.
 
-
-NOTE TO g-lag, from the one who wrote your brief: I was wrong to mark this as yours. g-twin took it a minute earlier and is mending it. Leave both finds and src/core/source alone. Instead mend cases/pipe-skip-unlogged.py (journal/bugs has its entry: edges log the exact gap, but GapTimer::count in src/core/telemetry/gap_timer.cpp discards numbers that no time accounts for, so the report counts 0). Same deadline.
-
 **Fix.** The fix of [later-encoder-takes-over-late](later-encoder-takes-over-late.md) took the false proof away, but the first source still waited for its stamps to reach the other's first picture.
 Having made the feed does not rule a lag out: a fresh standby with the same encoder on a faster path leaps ahead too. But that one leaves numbers for all that its stamps leap over, and one that has
 told the encoders apart does not. The first source now reads that from the numbers (`PastPictures::was_cut_over_from_own`).

@@ -14,9 +14,6 @@ so `count_unseen` leaves numbers for all the time waited, although the wait was 
 
 How often: every run. Control: no restart, 0 and 0.
 
-
-NOTE TO g-lag, from the one who wrote your brief: I was wrong to mark this as yours. g-twin took it a minute earlier and is mending it. Leave both finds and src/core/source alone. Instead mend cases/pipe-skip-unlogged.py (journal/bugs has its entry: edges log the exact gap, but GapTimer::count in src/core/telemetry/gap_timer.cpp discards numbers that no time accounts for, so the report counts 0). Same deadline.
-
 **Fix.** Stamps that join on prove nothing, since another encoder's pass through the same values. But the dead leader's last beacon has a landmark, the hash of one of its last frames.
 If the input brings that frame, the encoder is the same: the new leader needs no keyframe, and counts by stamps.
 

@@ -139,6 +139,41 @@ TEST_P(InputsApart, ALaggingSourceThatStartsAfterTheLeadersDeathHasOnlyWhatIsLos
   EXPECT_NEAR(logged_gaps(site_.edge), playback.missed, 1);
 }
 
+TEST_P(InputsApart, ALeaderThatRestartsAsItsWaitEndsHasOnlyWhatIsLostLogged) {
+  for (const int down : {0, 100, 350}) {
+    SCOPED_TRACE(down);
+    Site site;
+    site.source.input = encode_frames(1, 60s, kLongRun + 500);
+    site.isolate(site.standby);
+    site.standby.input.clear();
+    const auto feed = [&](Machine& machine, int started_at) {
+      machine.join({site.source.address, site.relay.address});
+      machine.input = site.source.input;
+      machine.arrivals = [this, started_at](int frame) {
+        const Duration after = ((frame - started_at) * kFrameTime) + lag_;
+        return after < 0ms ? std::nullopt : std::optional(after);
+      };
+    };
+    site.run_until(150);
+    auto lagging = std::make_unique<Machine>(site.network, "lagging", Role::kSource);
+    feed(*lagging, 150);
+    site.run_until(kFails);
+    site.isolate(site.source);
+    const int dies_at = kFails + frames_in(lag_) - 10;
+    site.run_until(dies_at);
+    ASSERT_EQ(lagging->count("epoch"), 1);
+    lagging->frozen_until = kNever;
+    site.run_until(dies_at + down);
+    lagging = restart(std::move(lagging), "lagging");
+    feed(*lagging, dies_at + down);
+    site.run_until(kLongRun + 500, lag_ + 4s);
+    const std::vector<FramePtr>& played = site.edge.played;
+    const auto first = std::ranges::find(site.source.input, played.front()->bytes);
+    EXPECT_EQ(played.back()->bytes, site.source.input.back());
+    EXPECT_NEAR(logged_gaps(site.edge), site.source.input.end() - first - std::ssize(played), 1);
+  }
+}
+
 // A picture that states no length is open until the next begins, and a beacon may fall between.
 TEST_P(InputsApart, NoBeaconMixesTheOldLeadersTimesWithItsOwn) {
   site_.standby.arrivals = [this](int frame) {

@@ -64,6 +64,8 @@ struct Numbered {
   /// Of the newest picture, which in a pause is from well before `until`.
   std::optional<ts::Ticks> stamp;
   Frame newest;
+  /// It stood at that picture, waiting for an input that was behind.
+  bool was_waiting = false;
 };
 
 Numbered numbered_until(const Frame& frame) {
@@ -89,6 +91,7 @@ Numbered find_numbered(const Shadow& shadow, const Beacon& last) {
   // Just after a takeover, a source's newest frame is well behind its beacon.
   if (last.newest_capture > last.time - last.latency) numbered.until = last.newest_capture;
   if (last.unseen_since) numbered.until = *last.unseen_since;
+  numbered.was_waiting = last.unseen_since == last.newest_capture;
   if (const std::optional<PictureTime> picture = newest_picture(last))
     numbered.stamp = picture->stamp;
   const auto newest = shadow.entries().rbegin();
@@ -118,6 +121,7 @@ std::optional<FrameNumber> frames_by_stamps(const Intake& intake, const Shadow& 
   const Duration most_stray = shadow.shares_encoder() ? kLongestHoldUp : kMostStray;
   // But no bytes can show it either way if the feed never came as far as our input.
   const Duration most_ahead = shadow.may_be_far_ahead() ? kMostInputLag + kMostStray : most_stray;
+  const Duration most_behind = numbered.was_waiting ? kMostInputLag + kMostStray : most_stray;
   for (Intake::Serial serial = first_from(intake, numbered.until, input_zero); intake.holds(serial);
        ++serial) {
     if (intake[serial].traits.discontinuity) break;
@@ -127,7 +131,7 @@ std::optional<FrameNumber> frames_by_stamps(const Intake& intake, const Shadow& 
     const Duration span = capture_of(intake[serial], input_zero) - numbered.until;
     const std::int64_t frames = ts::pictures_between(step, *period) - std::int64_t(serial - first);
     const Duration ahead = ts::to_duration(step) - span;
-    if (frames < 0 || ahead < -most_stray || ahead > most_ahead) break;
+    if (frames < 0 || ahead < -most_behind || ahead > most_ahead) break;
     return frames;
   }
   return std::nullopt;
@@ -181,14 +185,16 @@ std::optional<Handover> continue_same_input(const Intake& intake, const Shadow& 
 /// Whether by its stamp our input's newest picture is one that the feed had well before, or it has
 /// only just come past the last source's end.
 bool is_behind_by_stamps(const Intake& intake, const Handover& handover, const Beacon& last,
-                         FeedTime input_zero) {
+                         bool was_waiting, FeedTime input_zero) {
   const std::optional<Duration> lead = lead_of_stamps(intake, last, input_zero);
   if (!handover.published || !lead || -*lead <= kFarBehind || -*lead >= handover.longest_lag)
     return false;
   if (last.landmark && holds_landmark(intake, *last.landmark)) return true;
+  // A source that waits signs no landmark, and its wait may have ended during a restart.
+  const Duration most_past = was_waiting ? kLongestHoldUp : 0ms;
   for (Intake::Serial serial = intake.end_serial() - 1; intake.holds(serial); --serial) {
     if (const std::optional<ts::Ticks> stamp = ts::picture_stamp(intake[serial].bytes))
-      return ts::ticks_between(*stamp, handover.published->stamp) >= 0;
+      return ts::to_duration(ts::ticks_between(handover.published->stamp, *stamp)) <= most_past;
   }
   return false;
 }
@@ -212,7 +218,7 @@ Handover start_after_gap(const Intake& intake, const Shadow& shadow, const Beaco
     handover.published = {*numbered.stamp, numbered.newest.capture};
   // Our input is known to keep up with the feed if it has been seen to, or has made it.
   if (!has_made_last && !shadow.lag(input_zero)) handover.longest_lag = kMostInputLag;
-  if (is_behind_by_stamps(intake, handover, last, input_zero)) {
+  if (is_behind_by_stamps(intake, handover, last, numbered.was_waiting, input_zero)) {
     handover.is_behind = true;
     handover.landmark = last.landmark;
     handover.first_number = numbered.next_number;
