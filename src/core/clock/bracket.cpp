@@ -4,6 +4,7 @@
 #include <map>
 
 #include "core/clock/estimate.h"
+#include "core/clock/route_watch.h"
 #include "core/clock/statistics.h"
 
 namespace lockstep {
@@ -29,6 +30,8 @@ constexpr int kWandering = 3;
 constexpr Duration kQueueShowsWithin = 1s;
 /// One that was there before may be resting at its peak, which takes longer.
 constexpr Duration kQueueRestsFor = 8s;
+/// Paths that can take up a new route by themselves go first.
+constexpr Duration kRestAfterMove = kRouteAfter + 1s;
 constexpr Duration kStampNoise = 500us;
 /// By how many standard deviations a direction's packets must wait more than the other's.
 constexpr double kRestless = 4;
@@ -91,6 +94,7 @@ struct Bracket::End {
     }
     return needed;
   }
+  [[nodiscard]] Duration latest() const { return by_slot.rbegin()->second; }
   [[nodiscard]] Duration mean_wait() const {
     Duration sum{};
     for (const auto& [slot, level] : by_slot) sum += level - tightest[0];
@@ -166,7 +170,7 @@ void Bracket::add(LocalTime now, NodeId peer, const Bounds& bounds) {
 }
 
 std::optional<Bracket::Reading> Bracket::read(LocalTime now, std::optional<NodeId> parent,
-                                              std::optional<Fix> by_oscillator) const {
+                                              std::optional<Fix> by_oscillator) {
   // The first few packets may all have met jitter.
   if (samples_.empty() || samples_.back().at < std::max(samples_.front().at + kSlot, now - kWindow))
     return std::nullopt;
@@ -189,6 +193,7 @@ std::optional<Bracket::Reading> Bracket::read(LocalTime now, std::optional<NodeI
     if (least.is_floor(most, near, needed)) return Reading{gap, {-least.offset, near}, likely};
   }
   const Duration span = samples_.back().at - samples_.front().at;
+  const std::optional<Fix> after_move = follow_move(most, least);
   if (span < kQueueShowsWithin || most.wanders_beside(least) || least.wanders_beside(most))
     return Reading{gap, gap, likely};
   // A new route may divide the gap anywhere, and would otherwise be taken to be even. Behind queues
@@ -197,8 +202,44 @@ std::optional<Bracket::Reading> Bracket::read(LocalTime now, std::optional<NodeI
   if (!were_both_high && (clear_before == 2 || (clear_before == 1 && span >= kQueueRestsFor)))
     likely.push_back(gap);
   Reading reading{gap, gap, likely, /*is_at_rest=*/true};
-  if (std::max(most.height, least.height) > Duration{}) read_as_last_seen(reading, were_both_high);
+  if (std::max(most.height, least.height) > Duration{}) {
+    reading.fix = after_move.value_or(gap);
+    read_as_last_seen(reading, were_both_high);
+  }
   return reading;
+}
+
+// While peers remember a queue, no path takes up a new route, and nothing else would end the wait.
+// So once the direction that moved has rested for as long as a route must, the one that never moved
+// is taken to be where they last saw it, if there is room for that, or else to be clear.
+std::optional<Bracket::Fix> Bracket::follow_move(const End& most, const End& least) {
+  const Duration near = kProofs[1].near;
+  const LocalTime now = samples_.back().at;
+  const auto is_at = [](Duration level, Duration was) { return abs(level - was) <= kLockWithin; };
+  for (const bool is_most_calm : {true, false}) {
+    const End& calm = is_most_calm ? most : least;
+    const End& moved = is_most_calm ? least : most;
+    if (!calm.is_calm(near) || !moved.wanders_beside(calm)) continue;
+    // A queue that has risen to rest is still there, and may be all of the gap.
+    if (moved.latest() > moved.offset + near && calm.may_be_as_high(moved, near)) continue;
+    if (!move_ || move_->is_most_calm != is_most_calm || !is_at(calm.offset, move_->calm) ||
+        !is_at(moved.latest(), move_->moved)) {
+      move_ = {now, is_most_calm, calm.offset, moved.latest()};
+    }
+  }
+  if (!move_ || now < move_->at + kRestAfterMove) return std::nullopt;
+  const End& calm = move_->is_most_calm ? most : least;
+  const End& moved = move_->is_most_calm ? least : most;
+  if (!is_at(calm.offset, move_->calm) || !is_at(moved.offset, move_->moved) ||
+      !calm.is_calm(near) || !moved.is_calm(near)) {
+    return std::nullopt;
+  }
+  const Duration floor = calm.offset - (calm.may_be_as_high(moved, near) ? calm.height : 0ms);
+  const Duration offset = move_->is_most_calm ? floor : -floor;
+  // Queues at rest can pass a delay between them unseen, so the gap must also divide about evenly,
+  // as a route's does.
+  if (abs(offset - most.gap_to(least).offset) > 2 * kLockWithin) return std::nullopt;
+  return Fix{offset, near};
 }
 
 // A direction that rests where a running clock last saw it gives the time, whether its height is a

@@ -80,7 +80,7 @@ class Bracket {
   /// Nothing unless `parent` or two other peers have given bounds of late. `by_oscillator` is what
   /// is left of the node's last sure time, if it has had one.
   [[nodiscard]] std::optional<Reading> read(LocalTime now, std::optional<NodeId> parent,
-                                            std::optional<Fix> by_oscillator = {}) const;
+                                            std::optional<Fix> by_oscillator = {});
 
  private:
   struct Sample {
@@ -89,10 +89,20 @@ class Bracket {
     Bounds bounds;
   };
   struct End;
+  /// One direction has moved while the other stayed calm, and these are their levels since.
+  struct Move {
+    LocalTime at;
+    bool is_most_calm = false;
+    Duration calm{};
+    Duration moved{};
+  };
 
+  /// Gives the time once a move has ended in a long rest.
+  std::optional<Fix> follow_move(const End& most, const End& least);
   void read_as_last_seen(Reading& reading, bool may_fix) const;
 
   std::deque<Sample> samples_;
+  std::optional<Move> move_;
 };
 
 }  // namespace lockstep

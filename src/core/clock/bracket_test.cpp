@@ -106,6 +106,23 @@ TEST_F(BracketTest, ADirectionThatWasLastSeenHighIsClearOnlyIfTheRoundTripLeaves
   EXPECT_NEAR(probe(steady(0), rising(20, 10), 3s).value_or(99), 0, 1);
 }
 
+TEST_F(BracketTest, ADirectionThatNeverMovedIsWhereItWasLastSeenOnceTheOthersQueueHasGone) {
+  inward_before = outward_before = Before::kQueued;
+  height = 40ms;
+  for (const double climb : {0, 10}) {
+    const Wait ending = [=](double second, int) { return second < 8 ? 90 + (second * climb) : 24; };
+    EXPECT_EQ(probe(steady(40), ending, 28s), std::nullopt);
+    EXPECT_NEAR(probe(steady(40), ending, 35s).value_or(99), 0, 1) << climb;
+  }
+}
+
+TEST_F(BracketTest, QueuesThatComeToRestUnevenlyAreNoRoute) {
+  inward_before = outward_before = Before::kQueued;
+  height = 100ms;
+  const Wait easing = [](double second, int) { return second < 8 ? 130 + (second * 10) : 120; };
+  EXPECT_EQ(probe(steady(180), easing, 40s), std::nullopt);
+}
+
 TEST_F(BracketTest, OnePacketBelowAQueueAtRestShowsThatItIsNoFloor) {
   const Wait filling = [](double second, int peer) { return second == 0 && peer == 0 ? 0 : 160; };
   EXPECT_EQ(probe(filling, rising(60, 30), 5s), std::nullopt);

@@ -56,7 +56,7 @@ class Neighbours {
 
   // Each peer counts once, by its best path.
   [[nodiscard]] std::vector<Vote> votes(LocalTime now) const;
-  [[nodiscard]] const Bracket& bracket() const { return bracket_; }
+  [[nodiscard]] Bracket& bracket() { return bracket_; }
   [[nodiscard]] bool has_heavy_jitter(NodeId peer) const;
   [[nodiscard]] bool do_most_have_heavy_jitter(LocalTime now) const;
   /// Whether `peer` chose this node not long ago, and has since fallen silent.

@@ -1,0 +1,29 @@
+# An edge that rebooted behind an upload, just after its route had grown, never played again
+
+**Found** by an independent check of [route-and-queue-lock-wrong](route-and-queue-lock-wrong.md), whose rules caused it. Before them the edge played 20 ms wrong.
+`cases/hosts/reboot-after-new-route-stays-dark.py` shows it: the upload ended at 24 s, and the edge was still dark at 200 s, in 8 of 8 runs.
+
+**Cause.** While peers remember a queue, no path takes up a new route. The only way out was to take the calm direction for clear when the other moved, and both new rules refuse that.
+The heights that the peers remember never fit again, since one of them included the queue.
+
+**Fix.** The bracket notes when one direction moves while the other stays calm. If both then rest for 21 s, the calm one is taken to be where the peers last saw it, or clear if the round trip
+has no room for that. The result must also lie within 12 ms of the middle of the gap, as on a route it does.
+
+**Tests.** `BracketTest.ADirectionThatNeverMovedIsWhereItWasLastSeenOnceTheOthersQueueHasGone` and `QueuesThatComeToRestUnevenlyAreNoRoute`. In the script the edge is back 21 s after the upload ends, 1 ms off.
+
+| 80 simulated worlds with a reboot behind TCP, 60 of them on a route that had just grown | wrong times | dark to the end |
+| --- | --- | --- |
+| before this fix | 4 | 29 |
+| with the rule about two high directions undone | 35 | 3 |
+| with this fix | 4 | 2 |
+
+**What failed.** Undoing that rule alone left the rule about two levels, which kept an edge dark for good when a queue at rest ended. Not waiting in over 6 ms of jitter freed no more edges, and put four more wrong.
+Noting a move only where the old rule would have locked missed a queue that ends in one step. The check against the middle was added when `steady-tcp-passes-for-a-route` failed once without it, but that case can also fail without this fix.
+
+**Neighbouring cases**, on a loaded machine. `steady-queues-pass-for-a-route` failed 1 of 4 runs with the fix (91 ms wrong) and 0 of 3 without. Its sibling `steady-tcp-passes-for-a-route` failed its one run without (111 ms)
+and passed its one run with. Both errors look like a path that takes two queues for an even route, but that was not traced. `old-queue-hides-new-route` failed 1 of 4 with (dark) and 1 of 3 without (wrong).
+
+**Left.** These edges still stay dark for good, if their peers remember a queue or a route that had just grown:
+
+- The queue ended while the host was down, or no direction is ever calm, as in heavy jitter. That was so before either change. Of 80 further worlds three were dark, and all three were so before.
+- The two directions have gained over 24 ms more or less than each other, or the route changes again before the edge has locked. By reading, some of these used to lock, mostly wrong by the rise.
