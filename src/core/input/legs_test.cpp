@@ -65,6 +65,18 @@ class TwoLegs : public testing::Test {
     return test_.missed_of(frames_);
   }
 
+  /// The places of the match's pictures, as they played.
+  std::vector<size_t> played() {
+    run_until(28s);
+    std::vector<size_t> places;
+    for (const ts::FrameCollector::Cut& cut : test_.cuts) {
+      const auto found = std::ranges::find(frames_, cut.bytes);
+      if (!cut.traits.damaged && found != frames_.end()) places.push_back(found - frames_.begin());
+    }
+    EXPECT_EQ(std::ranges::adjacent_find(places, std::greater_equal{}), places.end());
+    return places;
+  }
+
   LegStatus status(size_t leg) { return test_.framer.status(test_.now).legs.at(leg); }
   RtpUnwrapper unwrapper_of(size_t leg) {
     return RtpUnwrapper([this, leg](Chunk chunk) { legs_.add(test_.now, leg, std::move(chunk)); });
@@ -261,17 +273,6 @@ class LegsWithASlate : public TwoLegs, public testing::WithParamInterface<int> {
     send(2, rounds, {.delay = 505ms});
   }
 
-  /// The places of the match's pictures, as they played.
-  std::vector<size_t> played() {
-    run_until(28s);
-    std::vector<size_t> places;
-    for (const ts::FrameCollector::Cut& cut : test_.cuts) {
-      const auto found = std::ranges::find(frames_, cut.bytes);
-      if (!cut.traits.damaged && found != frames_.end()) places.push_back(found - frames_.begin());
-    }
-    EXPECT_EQ(std::ranges::adjacent_find(places, std::greater_equal{}), places.end());
-    return places;
-  }
   Duration longest_pause() {
     Duration longest{};
     for (size_t at = 1; at < test_.cuts.size(); ++at)
@@ -462,6 +463,15 @@ TEST_F(TwoLegs, FollowAnEncoderThatRestarts) {
   frames_.insert(frames_.end(), again.begin(), again.end());
   EXPECT_THAT(missed(), IsEmpty());
   EXPECT_THAT(test_.having(&FrameTraits::discontinuity), ElementsAre(200));
+}
+
+TEST_F(TwoLegs, TheSlowerRepeatsNothingOfARunWhoseOpeningTheFasterMissed) {
+  frames_ = ts::TestStream({.first_dts = 100 * ts::kTicksPerSecond}).frames(480);
+  std::ranges::move(ts::TestStream({.first_dts = ts::kTicksPerSecond, .seed = 2}).frames(720),
+                    std::back_inserter(frames_));
+  send(0, frames_, {.delay = 5s});
+  send(1, frames_, {.loses = [](size_t, Duration sent) { return sent > 7990ms && sent < 11s; }});
+  EXPECT_GE(played().size(), 1000);
 }
 
 TEST_F(TwoLegs, OfRawUdpCoverEachOthersOutages) {

@@ -22,13 +22,14 @@ void Trail::extend(LocalTime now, size_t leg, const Picture& picture) {
 }
 
 // A hole lies between two pictures of one stream, whatever else has been on air between them.
-Duration Trail::room_before(size_t leg, const Picture& picture) const {
+std::optional<Duration> Trail::room_before(size_t leg, const Picture& picture) const {
   const auto is_of_stream = [&](const Step& step) { return kinship_.are_kin(leg, step.leg); };
   const auto backwards = std::views::reverse(steps_);
   const auto last = std::ranges::find_if(backwards, is_of_stream);
   if (last == backwards.end()) return kMemory;
   const auto earlier = std::find_if(last + 1, backwards.end(), is_of_stream);
   const Duration step = time_between(last->picture, picture);
+  if (step < -Kinship::kLeastHole) return std::nullopt;
   const Duration usual =
       earlier == backwards.end() ? 0s : time_between(earlier->picture, last->picture);
   return step > std::max(Kinship::kLeastHole, usual * 3 / 2) && step <= kMemory ? step : 0s;
@@ -62,7 +63,9 @@ const Trail::Step* Trail::step_ahead(LocalTime now, size_t leg, const Picture& p
   const auto found = std::find_if(first_ahead_of(leg), steps_.end(), [&](const Step& step) {
     const Duration before = time_between(picture, step.picture);
     const Duration lag = before + (now - step.passed);
-    return before > 0s && before < step.room && lag < kMemory &&
+    // Any leg may have lower stamps than a clip that starts again, so only a known copy is behind.
+    const bool is_copy = leg != step.leg && kinship_.are_kin(leg, step.leg);
+    return before > 0s && before < step.room.value_or(is_copy ? kMemory : 0s) && lag < kMemory &&
            !kinship_.are_strangers(leg, step.leg);
   });
   return found == steps_.end() ? nullptr : &*found;

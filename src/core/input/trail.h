@@ -47,8 +47,9 @@ class Trail {
     LocalTime passed;
     Picture picture;
     size_t leg;
-    /// How far before it the stream may have had pictures that did not pass.
-    Duration room;
+    /// How far before it the stream may have had pictures that did not pass. Nothing if its stamps
+    /// began afresh, so that any may be missing.
+    std::optional<Duration> room;
   };
   struct Leg {
     std::uint64_t reached = 0;
@@ -59,7 +60,7 @@ class Trail {
     Picture last;
   };
 
-  [[nodiscard]] Duration room_before(size_t leg, const Picture& picture) const;
+  [[nodiscard]] std::optional<Duration> room_before(size_t leg, const Picture& picture) const;
   [[nodiscard]] std::deque<Step>::const_iterator first_ahead_of(size_t leg) const;
   /// The step that the picture is, or belongs before, if the leg has yet to come to that.
   [[nodiscard]] const Step* step_ahead(LocalTime now, size_t leg, const Picture& picture) const;
