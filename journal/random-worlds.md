@@ -100,3 +100,11 @@ does not cure, and every such run also misses frames, before and after.
   than two relays. Most lose a few frames when a relay is throttled or an edge's address changes. Not
   explained: skew of 17 to 23 ms (`mixed` 2239, 2741, 3165; `takeover` 3425), a frame that the checker
   finds 950 ms early (`takeover` 3702), and gaps logged twice or amiss (`takeover` 2815, 3293, 3836).
+
+## Slow spells and one-way faults
+
+At `a9436cb`, with `--slow-spells --one-way-faults --new-routes` and seeds 6000101 to 6000250, 135 `mixed`, 105 `ailing` and 123 `takeover` worlds kept every promise. None had a wrong,
+mistimed or unlogged frame. An edge took over 2 s to return in 7, 7 and 4 of them. In the first fourteen that was 2.0 to 2.7 s, but for 4.4 s in `mixed` 6000237.
+
+We read six of the worlds. Two had a reboot behind a download. Two that lost hundreds of frames had 23 ms of jitter and lines of about two feeds with downloads; `ailing` 6000156 still
+loses 159 at one edge with every other fault taken out. One had two encoders and both sources ailing at once. No fix was tried.

@@ -30,3 +30,5 @@ With all three the script lost no frame. Simulated, with legs 120 to 400 ms apar
 
 **To try.** A source whose own times for a stretch are late should not take over to mend it. And by reading, an edge that takes the new epoch's first frame for a copy of a spare asks for nothing until the
 last late copy's deadline (`Playout::covered_until`), so that run should end where spares end.
+
+The attempt is in [a patch](../trials/leaders-fast-leg.patch).

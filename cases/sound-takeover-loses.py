@@ -1,0 +1,22 @@
+#!/usr/bin/python3 -B
+"""Two sources get ffmpeg's sound-only AAC feed (one PES every third of a second) at the same moment. The leader is killed.
+Right outcome: the edge gives all the sound. With `control` each PES holds one AAC frame."""
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+small = "-pes_payload_size 0" if "control" in sys.argv else ""
+feed = frames(sh(f"ffmpeg -v error -f lavfi -i anoisesrc=r=48000:a=0.1:seed=1 -t 15 -c:a aac {small} -f mpegts -"))
+rig = Rig(input="rtp://127.0.0.1:5000", outputs=[DIR + "/all.ts"])
+sh(f"'{BIN}' keys admit feed.admitting-key source standby 2>&1")
+open("standby.toml", "w").write('key = "standby.key"\nlisten = "127.0.0.1:7003"\nstandby = true\ninput = "rtp://127.0.0.1:5002"\n'
+                                'join = ["127.0.0.1:7000", "127.0.0.1:7001"]\n[status]\nlisten = 7099\n')
+rig.start("standby")
+time.sleep(4)
+later(next(t for t, _ in feed if t > 9) + .2, rig.nodes["source"].kill)
+inputs = udp(), udp(5002)
+play(feed, rtp(lambda datagram: [send(datagram) for send in inputs]))
+time.sleep(3)
+recorded = open("all.ts", "rb").read()
+lost = [n for n in range(1, len(feed)) if feed[n][1][:188] not in recorded]
+verdict(not lost, f"{len(lost)} of {len(feed)} pieces of sound were not played {lost}, or {len(lost) * feed[-1][0] / len(feed):.2f} s; "
+        f"{rig.gaps()} frames were logged as gaps")

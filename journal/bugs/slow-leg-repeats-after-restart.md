@@ -1,0 +1,17 @@
+# After an encoder's restart, a slower leg plays seconds again (open)
+
+**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/slow-leg-repeats-after-restart.py` shows it, as an expected failure.
+
+Also before (but one random timeline repeats only with the change): after an encoder's restart, a slower leg that is listed first takes over and every site plays 4.5 s of the match twice.
+
+Promise: B2, FRAME-1; docs/inputs-outputs.md ("Pictures that have passed in the last 10 s are dropped"; "A leg that is 1 to 10 s behind fills no holes").
+
+Shows: legs are [match 5 s late, match, slate]. The encoder restarts with lower stamps, the slate fills in, and the faster leg misses the new run's first 0.5 s. So the run's
+first 2.5 s never air. The edge plays up to picture 450, steps back to 300, and plays 136 pictures again. No slate is needed if the faster leg misses 2.5 s.
+
+Cause: src/core/input/trail.cpp `room_before` gives no room when the stamps step back, so the slow leg's unaired opening does not count as behind, though the legs are kin.
+After `kSteadyFor` it leads (leg_merge.cpp `choose_leader`). RepeatGuard::judge takes its first picture for a fresh start, moves what has aired to `former_`, and
+then returns `kNext` for those pictures before it looks in `former_`.
+
+How often: 5 of 5 at 0918763 over three variants, 3 of 3 on c2a63df; `control` passes, as does a run in which the faster leg misses nothing.
+In one random timeline (lag 8 s, a looped slate) 0918763 repeated in 2 of 2 and the older program in 0 of 1, probably since `room_before` no longer measures from the slate's stamps.
