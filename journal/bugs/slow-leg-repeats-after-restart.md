@@ -1,6 +1,6 @@
 # After an encoder's restart, a slower leg plays seconds again (open)
 
-**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/slow-leg-repeats-after-restart.py` shows it, as an expected failure.
+**Found** by an independent check, whose report follows. `cases/slow-leg-repeats-after-restart.py` shows it, as an expected failure.
 
 Also before (but one random timeline repeats only with the change): after an encoder's restart, a slower leg that is listed first takes over and every site plays 4.5 s of the match twice.
 
@@ -15,3 +15,7 @@ then returns `kNext` for those pictures before it looks in `former_`.
 
 How often: 5 of 5 at 0918763 over three variants, 3 of 3 on c2a63df; `control` passes, as does a run in which the faster leg misses nothing.
 In one random timeline (lag 8 s, a looped slate) 0918763 repeated in 2 of 2 and the older program in 0 of 1, probably since `room_before` no longer measures from the slate's stamps.
+
+**Tried.** The trail now leaves room before a restart ([slow-leg-repeats-after-slate](slow-leg-repeats-after-slate.md)), which mends a restart with much lower stamps. This case still repeats 135 pictures.
+By reading, its two runs have the same stamps, so `Kinship::compare` sets one leg's new run against the other's old one, and calls the legs strangers. Runs should be compared only with their like.
+Looking in `former_` first was rejected by reading: a looped clip that was joined in its middle would go dark.
