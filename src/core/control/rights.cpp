@@ -22,13 +22,36 @@ std::map<std::string, Duration> lags_of(const Rights& rights) {
   return lags;
 }
 
-std::vector<std::uint32_t> hashes_left_out_of(const std::string& holder) {
+std::vector<std::uint32_t> hashes_left_out_of(const std::string& holder, const Rights& rights) {
   std::vector<std::uint32_t> hashes;
-  for (const std::string& edge : left_out_of(holder)) {
-    for (const std::string_view mark : kHostMarks)
-      hashes.push_back(name_hash(edge + std::string(mark)));
+  for (const std::string& name : left_out_of(holder)) {
+    // A site is left out with whatever hosts it has now. An edge that bears its site's name is not
+    // the site.
+    std::vector<std::string> edges = rights.edges_of(name);
+    if (std::ranges::count(edges, name) > 0) edges.clear();
+    edges.push_back(name);
+    for (const std::string& edge : edges) {
+      for (const std::string_view mark : kHostMarks)
+        hashes.push_back(name_hash(edge + std::string(mark)));
+    }
   }
   return hashes;
+}
+
+/// An edge that a withdrawal has cut out of "every feed for everyone" holds its other feeds by
+/// name.
+void take_out_rest_of_open_grant(std::vector<Rights::Grant>& grants) {
+  std::vector<std::string> left_out;
+  for (const Rights::Grant& grant : grants) {
+    for (const std::string& holder : grant.holders) {
+      if (is_wide(grant.feed) && is_wide(holder))
+        std::ranges::move(left_out_of(holder), std::back_inserter(left_out));
+    }
+  }
+  for (Rights::Grant& grant : grants) {
+    if (!is_wide(grant.feed) || grant.feed == kEvery) continue;
+    for (const std::string& edge : left_out) grant.take_out(edge);
+  }
 }
 
 }  // namespace
@@ -58,6 +81,7 @@ size_t Rights::Grant::take_out(std::string_view holder) {
 }
 
 bool Rights::withdraw(const std::string& feed, const std::string& holder) {
+  if (feed == kEvery && holder == kEvery) take_out_rest_of_open_grant(grants);
   size_t removed = 0;
   for (Grant& held : grants) {
     // Withdrawing what is open to all must leave the feeds that were granted to all by name.
@@ -155,7 +179,7 @@ RightsIndex::RightsIndex(const Rights& rights, const Latencies& latencies) {
     };
     for (const std::string& holder : grant.holders) {
       if (is_wide(holder)) {
-        of_all_.push_back({right.feed, right.period, hashes_left_out_of(holder)});
+        of_all_.push_back({right.feed, right.period, hashes_left_out_of(holder, rights)});
         std::ranges::for_each(
             std::views::keys(lags) | std::views::filter(std::bind_front(stands_for, holder)), give);
       } else if (const auto site = sites.find(holder); site != sites.end()) {

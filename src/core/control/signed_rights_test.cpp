@@ -477,5 +477,20 @@ TEST_P(RandomCommands, NoConfirmedCommandIsUndoneAndNobodyGainsWhatNoneNamed) {
   }
 }
 
+TEST(CutDownGrant, LeavesOutTheHostsThatJoinALeftOutSiteLater) {
+  const Rights rights{.sites = {{"paris", {"paris-1", "paris-2"}}, {"rome", {"rome", "rome-b"}}},
+                      .grants = {{"cup", {"* but paris and paris-1 and rome"}}}};
+  const RightsIndex index(rights);
+  EXPECT_FALSE(index.allows(node_id("paris-2"), "cup", kTestDate));
+  EXPECT_FALSE(index.allows(node_id("rome"), "cup", kTestDate));
+  EXPECT_TRUE(index.allows(node_id("rome-b"), "cup", kTestDate)) << "only its twin was named";
+}
+
+TEST(CutDownGrant, OfEveryFeedToAllIsWithdrawnWhole) {
+  Rights rights{.grants = {{"*", {"* but paris"}}, {"* but clips", {"paris", "lima"}}}};
+  rights.withdraw("*", "*");
+  EXPECT_EQ(rights.listing(), "the feed * but clips is granted to lima\n");
+}
+
 }  // namespace
 }  // namespace lockstep::test

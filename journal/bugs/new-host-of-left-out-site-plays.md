@@ -1,0 +1,9 @@
+# A host that joined a left-out site got the feed that the site had lost
+
+- **Found by** an independent check of the wording `X but Y`. Before that wording both hosts played.
+- **How it showed.** `withdraw cup paris` crossed `grant cup '*'`. `site paris paris-1 paris-2` then let paris-2 play, though the listing said `* but paris`.
+- **Cause.** Left-out names were taken for edges only.
+- **Fix.** In a grant to all, a left-out site stands for its present hosts.
+- **Tests.** `CutDownGrant.LeavesOutTheHostsThatJoinALeftOutSiteLater`, and `cases/new-host-of-left-out-site-plays.py`.
+- **Cost.** None.
+- **Left.** If an edge bears its site's name, the wording cannot say which was meant. It is taken for the edge, as [crossed-twin-darkens-its-site](crossed-twin-darkens-its-site.md) needs.
