@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+"""A relay's key and the operator anna's are stolen. The owner revokes the relay, applies some other edit of the plan, and then revokes anna, beside the source. She has signed nothing, and every host
+that is still admitted runs. Right outcome: anna's key no longer changes the rights. With the argument `control`, nothing is applied."""
+import sys
+sys.dont_write_bytecode = True
+from desk import *
+write("""name = "cup"
+operators = ["anna"]
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+north = { address = "127.0.0.1:7001", status.listen = 7081 }
+south = { address = "127.0.0.1:7002", status.listen = 7082 }
+[edges]
+oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7083 }
+[[rights]]
+feeds = ["final"]
+to = ["oslo"]
+""")
+must("plan", "desk/cup.toml")
+HOSTS = "source", "north", "south", "oslo"
+install(*HOSTS)
+sink = Sink(6000)
+encode_clip(50, 5000)
+start(*HOSTS)
+playing(sink)
+
+
+def revoke(name):
+    time.sleep(3)
+    must("keys", "revoke", "desk/cup.admitting-key", name, "-o", name + ".revocation")
+    return run_in_one_line("revoke", file("source"), name + ".revocation")[1]
+
+
+revoke("south")
+if "control" not in sys.argv:
+    write(open("desk/cup.toml").read().replace(":6000\"", ":6000\", region = \"eu\""))
+    run("apply", "desk/cup.toml")
+said = revoke("anna")
+run("withdraw", "desk/anna.operator-key", file("source"), "final", "oslo")
+time.sleep(3)
+oslo, = gets(2, sink)
+verdict(oslo > 0, f"`revoke` said {said[:200]!r}; after anna's `withdraw`, oslo got {oslo} bytes")

@@ -1,0 +1,9 @@
+# An on-air in a match leaves the alerts armed in the next break (open)
+
+**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/half-time-arms-the-break.py` shows it, as an expected failure.
+
+The price of 69dfd1f (the program in before/ fails too, as it has no between_matches at all): off-air and on-air at half time leave critical alerts armed for the whole break after the match.
+Promise: STATUS-10 and docs/status.md: between its matches a feed raises no alert, even while the encoder sends a slate.
+Shows: off-air, on-air early in the match; it ends as planned; a slate runs; rome is shut down: LockstepNodeSilent and LockstepSiteWasDown fire 25 s after the end.
+Cause: Control::is_between_matches (control.cpp:350) takes any on-air since the match began for a warning of extra time, with no bound, also one that only undid an off-air.
+How often: 2 of 2. Control (no commands) passes.
