@@ -60,5 +60,33 @@ TEST_P(SlowLeg, NorDoesOneWhoseLegReturnedJustBefore) {
   EXPECT_NEAR(finish().back(), 0, 2);
 }
 
+TEST_P(SlowLeg, NorDoesOneWhoseLegReturnsAtTheEndOfADropout) {
+  site_.standby.is_told_of_loss = true;
+  site_.standby.arrivals = [slow = slow_between(kTrouble, kTrouble + 500)](int frame) {
+    return frame >= kTrouble + 450 && frame < kTrouble + 500 ? std::nullopt : slow(frame);
+  };
+  site_.run_until(kTrouble + 250);
+  site_.isolate(site_.source);
+  EXPECT_NEAR(finish().back(), 0, 2);
+}
+
+TEST_P(SlowLeg, AStepInTheStampsMovesNoPlayout) {
+  for (const Duration step : {-300ms, 20ms, 100ms, 500ms}) {
+    Site site;
+    ts::TestStream encoder({.frame_ticks = ts::kTicksPerSecond / 50, .picture_bytes = 1500});
+    std::vector<Bytes> input = encoder.frames(kTrouble + 90);
+    encoder.shape.first_dts += step * ts::kTicksPerSecond / 1s;
+    std::ranges::move(encoder.frames(60), std::back_inserter(input));
+    site.source.input = site.standby.input = input;
+    site.standby.arrivals = slow_between(0, kLongRun);
+    site.run_until(kTrouble);
+    site.isolate(site.source);
+    EXPECT_EQ(site.finish(), Site::every_frame());
+    const std::vector<FramePtr>& played = site.edge.played;
+    const Duration span = played.back()->capture - played[played.size() - 71]->capture;
+    EXPECT_NEAR(to_ms(span), to_ms(70 * kFrameTime), 4) << to_ms(step);
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::test::races

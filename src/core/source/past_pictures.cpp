@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "core/marks/numbering.h"
 #include "core/ts/picture_stamp.h"
@@ -10,8 +11,23 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kMostPictures = 2048;
+/// Between the stamps of pictures that keep to no period.
+constexpr Duration kLongestUnevenStep = 200ms;
 
 size_t hash_of_head(ByteView bytes) { return ts::hash_of(bytes.first(ts::kPacketBytes)); }
+
+/// Whether the stamps of two neighbours tell how far apart the encoder made them. A step that holds
+/// more than one picture does only if those were counted as lost, and time has passed for them.
+bool keeps_time(const PastPictures::Picture& before, const PastPictures::Picture& after,
+                std::optional<ts::Ticks> period) {
+  const ts::Ticks step = ts::ticks_between(before.stamp, after.stamp);
+  if (!period) return std::chrono::abs(ts::to_duration(step)) <= kLongestUnevenStep;
+  if (4 * std::abs(step - *period) < *period) return true;
+  const std::int64_t lost = ts::pictures_between(step, *period);
+  const Duration passed = after.capture - before.capture;
+  return lost > 0 && std::cmp_less(lost, after.number - before.number) &&
+         ts::to_duration(step) < passed + std::min(passed, kMostStray);
+}
 
 }  // namespace
 
@@ -20,7 +36,7 @@ void PastPictures::add(const Frame& frame, ByteView bytes, bool is_own) {
   if (!stamp) return;
   pictures_.insert(std::ranges::upper_bound(pictures_, frame.capture, {}, &Picture::capture),
                    {frame.number, frame.capture, frame.encoder, *stamp, hash_of_head(bytes),
-                    ts::hash_of(bytes), is_own});
+                    ts::hash_of(bytes), frame.traits.is_flawed(), is_own});
   while (pictures_.size() > kMostPictures ||
          pictures_.front().capture < pictures_.back().capture - kept_for_) {
     pictures_.pop_front();
@@ -41,11 +57,19 @@ const PastPictures::Picture* PastPictures::first_of_others() const {
   });
 }
 
-bool PastPictures::spans(ByteView bytes) const {
+bool PastPictures::has_whole_at(ByteView bytes, std::optional<ts::Ticks> period) const {
   const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
   const Picture* first = first_of_others();
-  return stamp && first != nullptr && ts::ticks_between(first->stamp, *stamp) >= 0 &&
-         ts::ticks_between(*stamp, pictures_.back().stamp) >= 0;
+  if (!stamp || first == nullptr || ts::ticks_between(first->stamp, *stamp) < 0 ||
+      ts::ticks_between(*stamp, pictures_.back().stamp) < 0) {
+    return false;
+  }
+  // Another encoder's stamps may fall between ours.
+  const Duration reach = period ? ts::to_duration(*period) * 2 / 3 : kSameMoment;
+  return std::ranges::any_of(pictures_, [&](const Picture& picture) {
+    return !picture.is_own && !picture.is_flawed && picture.encoder == first->encoder &&
+           std::chrono::abs(ts::to_duration(ts::ticks_between(picture.stamp, *stamp))) < reach;
+  });
 }
 
 bool PastPictures::was_cut_over_from_own(std::optional<ts::Ticks> period) const {
@@ -87,14 +111,19 @@ bool PastPictures::may_follow(ByteView bytes) const {
   return ahead > 0s && ahead < kMostInputLag;
 }
 
-std::optional<FeedTime> PastPictures::earliest_for(ByteView bytes, FeedTime about) const {
+std::optional<FeedTime> PastPictures::earliest_for(const Frame& next, ByteView bytes,
+                                                   std::optional<ts::Ticks> period) const {
   const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
   if (!stamp) return std::nullopt;
   std::optional<FeedTime> earliest;
-  for (const Picture& picture : pictures_) {
+  Picture after{.number = next.number, .capture = next.capture, .stamp = *stamp};
+  for (const Picture& picture : std::views::reverse(pictures_)) {
+    // A new epoch may go back for pictures that the last has numbered.
+    if (picture.number >= after.number) continue;
+    if (!keeps_time(picture, std::exchange(after, picture), period)) break;
     const FeedTime capture =
         picture.capture + ts::to_duration(ts::ticks_between(picture.stamp, *stamp));
-    if (std::chrono::abs(capture - about) < kMostStray)
+    if (std::chrono::abs(capture - next.capture) < kMostStray)
       earliest = std::min(earliest.value_or(capture), capture);
   }
   return earliest;

@@ -24,6 +24,7 @@ class PastPictures {
     /// Of its first packet, by which it is known while it is still arriving, or damaged.
     size_t head_hash;
     size_t whole_hash;
+    bool is_flawed;
     /// This source published it, so it says nothing of another's encoder.
     bool is_own;
   };
@@ -37,8 +38,9 @@ class PastPictures {
   /// The one with just these bytes, or null. A first packet may hold only headers, which two
   /// encoders with the same settings have in common.
   [[nodiscard]] const Picture* find(ByteView bytes) const;
-  /// Whether by its stamp it lies among those of the other source's present encoder.
-  [[nodiscard]] bool spans(ByteView bytes) const;
+  /// Whether by its stamp a whole picture of the other source's present encoder stands in its
+  /// place. In a hole there is nothing to compare with. `period` is the step between pictures.
+  [[nodiscard]] bool has_whole_at(ByteView bytes, std::optional<ts::Ticks> period) const;
   /// Whether by its stamp it may be one that the feed carried shortly before all of those.
   [[nodiscard]] bool may_precede(ByteView bytes) const;
   /// Whether the source that cut in after our own pictures left too few numbers for what its stamps
@@ -49,9 +51,10 @@ class PastPictures {
   /// Whether by its stamp it may be one that the feed is to carry shortly after all of these.
   [[nodiscard]] bool may_follow(ByteView bytes) const;
 
-  /// The earliest capture time that any of these would give that picture, going by the stamps.
-  /// Those that would put it far from `about` are from before a jump of the stamps, and left out.
-  [[nodiscard]] std::optional<FeedTime> earliest_for(ByteView bytes, FeedTime about) const;
+  /// The earliest capture time that any of these would give `next`, going by the stamps. Those from
+  /// before a jump of the stamps are left out. `bytes` are the frame's.
+  [[nodiscard]] std::optional<FeedTime> earliest_for(const Frame& next, ByteView bytes,
+                                                     std::optional<ts::Ticks> period) const;
 
  private:
   /// The oldest that another source has sent of the encoder that the feed has now. Null if the

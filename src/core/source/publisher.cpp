@@ -267,7 +267,10 @@ void Publisher::shed_offset(LocalTime now, const Intake::Piece& piece) {
   // they were, so there is no move to tell.
   if (next_.capture_offset < 0ms) {
     const FeedTime capture = own_capture(now, piece);
-    const FeedTime earliest = shadow_.past().earliest_for(piece.bytes, capture).value_or(capture);
+    const FeedTime earliest = shadow_.past()
+                                  .earliest_for({.number = next_.first_number, .capture = capture},
+                                                piece.bytes, intake_.picture_period())
+                                  .value_or(capture);
     next_.capture_offset += std::clamp<Duration>(earliest - capture, 0ms, -next_.capture_offset);
   }
   const Duration decay =

@@ -9,6 +9,10 @@
 namespace lockstep {
 namespace {
 
+/// A loss that nothing shows, as of padding, changes the frames on either side of it. Another
+/// encoder changes them all.
+constexpr int kUnlikeToTellApart = 3;
+
 /// Where our input has `frame` if neither source has lost any since `paired`.
 Intake::Serial counted_from(const Shadow::Entry& paired, const Frame& frame) {
   return paired.twin.value() + (frame.number - paired.frame->number);
@@ -51,8 +55,12 @@ void Shadow::add(const FramePtr& frame) {
     if (is_twin(added, serial)) twin = serial;
   }
   shares_encoder_ |= twin.has_value();
-  if (twin) late_match_.reset();
-  if (!twin) compare_with_past_input(*frame);
+  if (twin) {
+    late_match_.reset();
+    unlike_in_a_row_ = 0;
+  } else {
+    compare_with_past_input(*frame);
+  }
   drop_past(frame->capture);
 }
 
@@ -90,7 +98,8 @@ void Shadow::catch_up() {
 }
 
 void Shadow::remember_input(const Intake::Piece& piece) {
-  past_input_.add({.capture = FeedTime{piece.capture.time_since_epoch()}}, piece.bytes);
+  past_input_.add({.capture = FeedTime{piece.capture.time_since_epoch()}, .traits = piece.traits},
+                  piece.bytes);
 }
 
 void Shadow::compare_with_past(const Intake::Piece& piece) {
@@ -98,16 +107,24 @@ void Shadow::compare_with_past(const Intake::Piece& piece) {
   if (picture != nullptr && !picture->is_own) {
     late_match_ = {piece.capture, picture->capture, picture->encoder};
     proof_ = Proof::kSameBytes;
-  } else if (picture == nullptr && !piece.traits.is_flawed() && past_.spans(piece.bytes)) {
-    proof_ = Proof::kOtherAtSameStamp;
+    unlike_in_a_row_ = 0;
+  } else if (picture == nullptr) {
+    note_unmatched(past_, piece.traits, piece.bytes);
   }
 }
 
 void Shadow::compare_with_past_input(const Frame& frame) {
-  if (frame.traits.is_flawed() || !past_input_.spans(frame.bytes)) return;
+  if (past_input_.find(frame.bytes) == nullptr)
+    return note_unmatched(past_input_, frame.traits, frame.bytes);
   // A match that the intake no longer holds is no place to go on from.
-  proof_ = past_input_.find(frame.bytes) == nullptr ? Proof::kOtherAtSameStamp
-                                                    : std::min(proof_, Proof::kOtherAtSameTime);
+  proof_ = std::min(proof_, Proof::kOtherAtSameTime);
+  unlike_in_a_row_ = 0;
+}
+
+void Shadow::note_unmatched(const PastPictures& others, const FrameTraits& traits, ByteView bytes) {
+  if (traits.is_flawed() || !others.has_whole_at(bytes, intake_.picture_period())) return;
+  unlike_in_a_row_ = std::min(unlike_in_a_row_ + 1, kUnlikeToTellApart);
+  if (unlike_in_a_row_ == kUnlikeToTellApart) proof_ = Proof::kOtherAtSameStamp;
 }
 
 std::optional<Duration> Shadow::lag(FeedTime input_zero) const {

@@ -107,6 +107,8 @@ class Shadow {
   void remember_input(const Intake::Piece& piece);
   void compare_with_past(const Intake::Piece& piece);
   void compare_with_past_input(const Frame& frame);
+  /// A frame of one side's has bytes that none of `others` has.
+  void note_unmatched(const PastPictures& others, const FrameTraits& traits, ByteView bytes);
   [[nodiscard]] bool holds_more_between(Entries::const_iterator first,
                                         Entries::const_iterator last) const;
 
@@ -121,6 +123,8 @@ class Shadow {
   Intake::Serial compared_until_ = 0;
   bool shares_encoder_ = false;
   Proof proof_ = Proof::kNone;
+  /// Whole pictures that had other bytes at the same stamp, since the last that had the same.
+  int unlike_in_a_row_ = 0;
 };
 
 }  // namespace lockstep

@@ -27,11 +27,11 @@ Bytes tables() {
 
 class ShadowTest : public testing::Test {
  protected:
-  void take_in(const Bytes& bytes) {
+  void take_in(const Bytes& bytes, const FrameTraits& traits = {}) {
     const LocalTime now{static_cast<int>(intake.end_serial()) * kFrameTime};
     intake.begin_frame(now, now, false);
     intake.add_bytes(now, bytes, false);
-    intake.end_frame(now, {});
+    intake.end_frame(now, traits);
   }
   Frame next_frame(const Bytes& bytes) {
     const FrameNumber number = next_number++;
@@ -99,6 +99,58 @@ TEST_F(ShadowTest, TwoEncodersThatOpenWithTheSameSlateAreToldApartAfterIt) {
   receive(one[100], one[100]);
   EXPECT_TRUE(shadow.has_shared_encoder());
   EXPECT_FALSE(shadow.has_another_encoder());
+}
+
+/// Whether the feed or our input is the one that comes 2 s later.
+class ShadowAcrossLag : public ShadowTest, public testing::WithParamInterface<bool> {
+ protected:
+  /// `early` is what the other of the two has had, and is empty for a picture that it lost.
+  void compare(const std::vector<Bytes>& early, const std::vector<Bytes>& late, bool is_damaged) {
+    const auto bring = [&](bool is_feed, const Bytes& bytes, const FrameTraits& traits) {
+      Frame frame = next_frame(bytes);
+      frame.traits = traits;
+      if (bytes.empty()) return;
+      if (is_feed) shadow.add(std::make_shared<Frame>(frame));
+      if (!is_feed) take_in(bytes, traits);
+      shadow.catch_up();
+    };
+    for (size_t at = 0; at < early.size(); ++at)
+      bring(!GetParam(), early[at], {.damaged = is_damaged && early[at] != one[at]});
+    for (size_t at = 0; at < 100; ++at) {
+      bring(GetParam(), late[at], {});
+      was_told_apart |= shadow.is_told_apart();
+    }
+  }
+
+  std::vector<Bytes> changed = one;
+  bool was_told_apart = false;
+};
+
+INSTANTIATE_TEST_SUITE_P(FeedIsLater, ShadowAcrossLag, testing::Bool());
+
+TEST_P(ShadowAcrossLag, AHoleTellsNoEncodersApart) {
+  std::fill_n(changed.begin() + 20, 50, Bytes{});
+  compare(changed, one, /*is_damaged=*/false);
+  EXPECT_FALSE(was_told_apart);
+}
+
+TEST_P(ShadowAcrossLag, NorDoFramesThatLackTheirEndsUnnoticed) {
+  for (const int at : {20, 21, 40, 60}) changed[at].resize(changed[at].size() - ts::kPacketBytes);
+  compare(changed, one, /*is_damaged=*/false);
+  EXPECT_FALSE(was_told_apart);
+}
+
+TEST_P(ShadowAcrossLag, NorDoDamagedOnes) {
+  for (int at = 20; at < 30; ++at) changed[at].resize(ts::kPacketBytes);
+  compare(changed, one, /*is_damaged=*/true);
+  EXPECT_FALSE(was_told_apart);
+}
+
+TEST_P(ShadowAcrossLag, OtherPicturesBetweenOurStampsDo) {
+  ts::TestStreamShape shape{.frame_ticks = ts::kTicksPerSecond / 50, .seed = 2};
+  shape.first_dts += shape.frame_ticks / 2;
+  compare(one, ts::TestStream(shape).frames(100), /*is_damaged=*/false);
+  EXPECT_TRUE(shadow.is_told_apart());
 }
 
 }  // namespace
