@@ -27,3 +27,5 @@ How often: every run. Control: 0 ms early.
 **Cost.** An encoder whose own delay falls looks the same. If that happens in a split, the side with the later input moves towards its own times, by the inputs' difference at most.
 
 **Left.** A feed without picture stamps sheds the offset by 1 ms a second, as before.
+
+Since then, [sound alone has stamps too](sound-standby-behind-repeats.md), and [a step in the stamps](stamp-step-moves-playout.md) no longer passes for a faster input.

@@ -69,7 +69,7 @@ struct Numbered {
 };
 
 Numbered numbered_until(const Frame& frame) {
-  return {frame.number + 1, frame.capture, ts::picture_stamp(frame.bytes), frame};
+  return {frame.number + 1, frame.capture, ts::stamped(frame).stamp, frame};
 }
 
 /// The frame before the first that the last source has failed to get here, and is still to play.
@@ -125,7 +125,7 @@ std::optional<FrameNumber> frames_by_stamps(const Intake& intake, const Shadow& 
   for (Intake::Serial serial = first_from(intake, numbered.until, input_zero); intake.holds(serial);
        ++serial) {
     if (intake[serial].traits.discontinuity) break;
-    const std::optional<ts::Ticks> stamp = ts::picture_stamp(intake[serial].bytes);
+    const std::optional<ts::Ticks> stamp = ts::stamped(intake[serial]).stamp;
     if (serial < first || !stamp) continue;
     const ts::Ticks step = ts::ticks_between(*numbered.stamp, *stamp);
     const Duration span = capture_of(intake[serial], input_zero) - numbered.until;
@@ -143,7 +143,7 @@ FrameNumber frames_passed_over(const Intake& intake, Intake::Serial first, const
   FrameNumber count = 0;
   for (auto serial = first_from(intake, numbered.newest.capture, input_zero); serial < first;
        ++serial) {
-    const std::optional<ts::Ticks> stamp = ts::picture_stamp(intake[serial].bytes);
+    const std::optional<ts::Ticks> stamp = ts::stamped(intake[serial]).stamp;
     if (stamp && numbered.stamp && ts::ticks_between(*numbered.stamp, *stamp) > 0) ++count;
   }
   return count;
@@ -193,7 +193,7 @@ bool is_behind_by_stamps(const Intake& intake, const Handover& handover, const B
   // A source that waits signs no landmark, and its wait may have ended during a restart.
   const Duration most_past = was_waiting ? kLongestHoldUp : 0ms;
   for (Intake::Serial serial = intake.end_serial() - 1; intake.holds(serial); --serial) {
-    if (const std::optional<ts::Ticks> stamp = ts::picture_stamp(intake[serial].bytes))
+    if (const std::optional<ts::Ticks> stamp = ts::stamped(intake[serial]).stamp)
       return ts::to_duration(ts::ticks_between(handover.published->stamp, *stamp)) <= most_past;
   }
   return false;
@@ -323,9 +323,9 @@ bool count_alike(const Beacon& one, const Beacon& other, std::optional<ts::Ticks
 
 bool is_published(const Handover& handover, const Shadow& shadow, const Intake::Piece& piece,
                   FeedTime input_zero) {
-  const std::optional<ts::Ticks> stamp = ts::picture_stamp(piece.bytes);
+  const std::optional<ts::Ticks> stamp = ts::stamped(piece).stamp;
   const bool is_catching_up = capture_of(piece, input_zero) < handover.catches_up_by;
-  if (is_catching_up && shadow.past().covers(piece.bytes)) return true;
+  if (is_catching_up && shadow.past().covers(ts::stamped(piece))) return true;
   if (!handover.published) return false;
   // A frame without a picture goes with those before it.
   if (!stamp) {
@@ -344,16 +344,16 @@ bool is_published(const Handover& handover, const Shadow& shadow, const Intake::
   return step < unheard && lag < handover.longest_lag;
 }
 
-std::optional<ts::Ticks> stamp_at_zero(ByteView frame, FeedTime capture) {
-  const std::optional<ts::Ticks> stamp = ts::picture_stamp(frame);
-  return stamp ? std::optional(*stamp - ticks_at(capture)) : std::nullopt;
+std::optional<ts::Ticks> stamp_at_zero(const ts::Stamped& frame, FeedTime capture) {
+  return frame.stamp ? std::optional(*frame.stamp - ticks_at(capture)) : std::nullopt;
 }
 
 std::optional<Duration> lead_of_stamps(const Intake& intake, const Beacon& last,
                                        FeedTime input_zero) {
   for (Intake::Serial serial = intake.end_serial() - 1; last.stamp_at_zero && intake.holds(serial);
        --serial) {
-    const auto ours = stamp_at_zero(intake[serial].bytes, capture_of(intake[serial], input_zero));
+    const auto ours =
+        stamp_at_zero(ts::stamped(intake[serial]), capture_of(intake[serial], input_zero));
     if (!ours) continue;
     return ts::to_duration(ts::ticks_between(*last.stamp_at_zero % ts::kTickWrap, *ours));
   }

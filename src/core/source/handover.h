@@ -89,8 +89,8 @@ bool is_published(const Handover& handover, const Shadow& shadow, const Intake::
 /// How many frames lie between two whose capture times are `span` apart.
 FrameNumber frames_by_time(Duration span, float frames_per_second);
 
-/// For Beacon::stamp_at_zero; nothing unless the frame starts with a picture.
-std::optional<ts::Ticks> stamp_at_zero(ByteView frame, FeedTime capture);
+/// For Beacon::stamp_at_zero; nothing unless the frame has a stamp.
+std::optional<ts::Ticks> stamp_at_zero(const ts::Stamped& frame, FeedTime capture);
 
 /// How far our input's time stamps are ahead of the last source's, for the same capture time.
 std::optional<Duration> lead_of_stamps(const Intake& intake, const Beacon& last,

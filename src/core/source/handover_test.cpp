@@ -90,8 +90,9 @@ TEST(Handover, StampsTellTwoEncodersApartWithoutFramesOfTheSameMoments) {
     intake.add_bytes(now, ts::TestStream({.first_dts = first_dts}).next_frame(), false);
     intake.end_frame(now, {});
     ts::TestStream leader({.first_dts = ts::kTickWrap - ts::kTicksPerSecond});
-    return has_other_stamps(intake, {.stamp_at_zero = stamp_at_zero(leader.next_frame(), kZero)},
-                            kZero);
+    return has_other_stamps(
+        intake, {.stamp_at_zero = stamp_at_zero(ts::stamped(leader.next_frame(), true), kZero)},
+        kZero);
   };
   EXPECT_FALSE(differs_if_ours_begins_at(ts::kTicksPerSecond));
   EXPECT_FALSE(differs_if_ours_begins_at(ts::kTicksPerSecond * 13 / 10));
@@ -120,8 +121,9 @@ TEST(Handover, ASourceWithNoFrameInCommonCountsTheGapByStampsThoughTheEncoderIsL
     beacon.stamp_at_zero = stamp;
     return plan_handover(intake, Shadow(intake), beacon, kZero + 1300ms, kZero).first_number;
   };
-  EXPECT_EQ(first_number(stamp_at_zero(frames[0], kZero)), kFirstNumber + 18);
-  EXPECT_EQ(first_number(stamp_at_zero(frames[0], kZero + 1min)), kFirstNumber + 61)
+  EXPECT_EQ(first_number(stamp_at_zero(ts::stamped(frames[0], true), kZero)), kFirstNumber + 18);
+  EXPECT_EQ(first_number(stamp_at_zero(ts::stamped(frames[0], true), kZero + 1min)),
+            kFirstNumber + 61)
       << "another encoder's stamps count nothing";
 }
 
@@ -169,7 +171,7 @@ TEST(Handover, NumbersAreLeftForThePicturesSeenWhileTheLastSourceHadNoInput) {
               .input = InputState::kNoInput,
               .frames_per_second = 50};
   last.newest_capture = kZero;
-  last.stamp_at_zero = stamp_at_zero(frames[0], kZero);
+  last.stamp_at_zero = stamp_at_zero(ts::stamped(frames[0], true), kZero);
   const Handover handover = plan_handover(intake, Shadow(intake), last, kZero + 1600ms, kZero);
   EXPECT_EQ(handover.first_serial, 25);
   EXPECT_EQ(handover.first_number, last.next_frame + 25);

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "core/marks/numbering.h"
-#include "core/ts/picture_stamp.h"
 
 namespace lockstep {
 namespace {
@@ -32,7 +31,7 @@ bool keeps_time(const PastPictures::Picture& before, const PastPictures::Picture
 }  // namespace
 
 void PastPictures::add(const Frame& frame, ByteView bytes, bool is_own) {
-  const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
+  const std::optional<ts::Ticks> stamp = ts::stamped(bytes, frame.traits.keyframe).stamp;
   if (!stamp) return;
   pictures_.insert(std::ranges::upper_bound(pictures_, frame.capture, {}, &Picture::capture),
                    {frame.number, frame.capture, frame.encoder, *stamp, hash_of_head(bytes),
@@ -43,10 +42,11 @@ void PastPictures::add(const Frame& frame, ByteView bytes, bool is_own) {
   }
 }
 
-const PastPictures::Picture* PastPictures::find(ByteView bytes) const {
-  if (!ts::picture_stamp(bytes)) return nullptr;
+const PastPictures::Picture* PastPictures::find(const ts::Stamped& frame) const {
+  if (!frame.stamp) return nullptr;
   const auto newest_first = std::views::reverse(pictures_);
-  const auto found = std::ranges::find(newest_first, ts::hash_of(bytes), &Picture::whole_hash);
+  const auto found =
+      std::ranges::find(newest_first, ts::hash_of(frame.bytes), &Picture::whole_hash);
   return found == newest_first.end() ? nullptr : &*found;
 }
 
@@ -57,8 +57,8 @@ const PastPictures::Picture* PastPictures::first_of_others() const {
   });
 }
 
-bool PastPictures::has_whole_at(ByteView bytes, std::optional<ts::Ticks> period) const {
-  const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
+bool PastPictures::has_whole_at(const ts::Stamped& frame, std::optional<ts::Ticks> period) const {
+  const std::optional<ts::Ticks> stamp = frame.stamp;
   const Picture* first = first_of_others();
   if (!stamp || first == nullptr || ts::ticks_between(first->stamp, *stamp) < 0 ||
       ts::ticks_between(*stamp, pictures_.back().stamp) < 0) {
@@ -83,29 +83,29 @@ bool PastPictures::was_cut_over_from_own(std::optional<ts::Ticks> period) const 
          kMostStray;
 }
 
-bool PastPictures::covers(ByteView bytes) const {
-  const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
+bool PastPictures::covers(const ts::Stamped& frame) const {
+  const std::optional<ts::Ticks> stamp = frame.stamp;
   const auto lies_between = [&](const Picture& before, const Picture& after) {
     const Duration step = ts::to_duration(ts::ticks_between(before.stamp, after.stamp));
     const Duration into = ts::to_duration(ts::ticks_between(before.stamp, *stamp));
     // Stamps that run ahead of the clock have jumped, and hold no pictures.
     return into > 0s && into < step && step < after.capture - before.capture + kLongestHoldUp;
   };
-  return stamp && (std::ranges::find(pictures_, hash_of_head(bytes), &Picture::head_hash) !=
+  return stamp && (std::ranges::find(pictures_, hash_of_head(frame.bytes), &Picture::head_hash) !=
                        pictures_.end() ||
                    std::ranges::adjacent_find(pictures_, lies_between) != pictures_.end());
 }
 
-bool PastPictures::may_precede(ByteView bytes) const {
-  const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
+bool PastPictures::may_precede(const ts::Stamped& frame) const {
+  const std::optional<ts::Ticks> stamp = frame.stamp;
   const Picture* first = first_of_others();
   if (!stamp || first == nullptr) return false;
   const Duration behind = ts::to_duration(ts::ticks_between(*stamp, pictures_.back().stamp));
   return ts::ticks_between(*stamp, first->stamp) > 0 && behind > 0s && behind < kMostInputLag;
 }
 
-bool PastPictures::may_follow(ByteView bytes) const {
-  const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
+bool PastPictures::may_follow(const ts::Stamped& frame) const {
+  const std::optional<ts::Ticks> stamp = frame.stamp;
   if (!stamp || pictures_.empty()) return false;
   const Duration ahead = ts::to_duration(ts::ticks_between(pictures_.back().stamp, *stamp));
   return ahead > 0s && ahead < kMostInputLag;
@@ -113,7 +113,7 @@ bool PastPictures::may_follow(ByteView bytes) const {
 
 std::optional<FeedTime> PastPictures::earliest_for(const Frame& next, ByteView bytes,
                                                    std::optional<ts::Ticks> period) const {
-  const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
+  const std::optional<ts::Ticks> stamp = ts::stamped(bytes, next.traits.keyframe).stamp;
   if (!stamp) return std::nullopt;
   std::optional<FeedTime> earliest;
   Picture after{.number = next.number, .capture = next.capture, .stamp = *stamp};

@@ -2,12 +2,12 @@
 
 // The pictures that the feed has carried in the last seconds, without their bytes. By these a
 // source whose input lags far behind the leader's knows that it has the same encoder, and which of
-// its pictures edges have had.
+// its pictures edges have had. In a feed without video, frames of sound stand for pictures.
 
 #include <deque>
 
 #include "core/base/frame.h"
-#include "core/ts/packet.h"
+#include "core/ts/picture_stamp.h"
 
 namespace lockstep {
 
@@ -37,19 +37,19 @@ class PastPictures {
 
   /// The one with just these bytes, or null. A first packet may hold only headers, which two
   /// encoders with the same settings have in common.
-  [[nodiscard]] const Picture* find(ByteView bytes) const;
+  [[nodiscard]] const Picture* find(const ts::Stamped& frame) const;
   /// Whether by its stamp a whole picture of the other source's present encoder stands in its
   /// place. In a hole there is nothing to compare with. `period` is the step between pictures.
-  [[nodiscard]] bool has_whole_at(ByteView bytes, std::optional<ts::Ticks> period) const;
+  [[nodiscard]] bool has_whole_at(const ts::Stamped& frame, std::optional<ts::Ticks> period) const;
   /// Whether by its stamp it may be one that the feed carried shortly before all of those.
-  [[nodiscard]] bool may_precede(ByteView bytes) const;
+  [[nodiscard]] bool may_precede(const ts::Stamped& frame) const;
   /// Whether the source that cut in after our own pictures left too few numbers for what its stamps
   /// leap over. It would have left them all, had it not told its encoder from ours.
   [[nodiscard]] bool was_cut_over_from_own(std::optional<ts::Ticks> period) const;
   /// Whether the feed has carried that picture, or has gone past its place.
-  [[nodiscard]] bool covers(ByteView bytes) const;
+  [[nodiscard]] bool covers(const ts::Stamped& frame) const;
   /// Whether by its stamp it may be one that the feed is to carry shortly after all of these.
-  [[nodiscard]] bool may_follow(ByteView bytes) const;
+  [[nodiscard]] bool may_follow(const ts::Stamped& frame) const;
 
   /// The earliest capture time that any of these would give `next`, going by the stamps. Those from
   /// before a jump of the stamps are left out. `bytes` are the frame's.

@@ -185,7 +185,7 @@ void Publisher::join_on(const Intake::Piece& piece, bool has_same_encoder) {
   next_.unseen_since.reset();
   next_.catches_up_by.reset();
   const std::optional<PictureTime> published = std::exchange(next_.published, std::nullopt);
-  const std::optional<ts::Ticks> stamp = ts::picture_stamp(piece.bytes);
+  const std::optional<ts::Ticks> stamp = ts::stamped(piece).stamp;
   const std::optional<ts::Ticks> period = intake_.picture_period();
   const ts::Ticks step = stamp && published ? ts::ticks_between(published->stamp, *stamp) : 0;
   const bool may_be_pause = has_same_encoder && piece.follows_pause && !piece.follows_loss;
@@ -267,10 +267,12 @@ void Publisher::shed_offset(LocalTime now, const Intake::Piece& piece) {
   // they were, so there is no move to tell.
   if (next_.capture_offset < 0ms) {
     const FeedTime capture = own_capture(now, piece);
-    const FeedTime earliest = shadow_.past()
-                                  .earliest_for({.number = next_.first_number, .capture = capture},
-                                                piece.bytes, intake_.picture_period())
-                                  .value_or(capture);
+    const FeedTime earliest =
+        shadow_.past()
+            .earliest_for(
+                {.number = next_.first_number, .capture = capture, .traits = piece.traits},
+                piece.bytes, intake_.picture_period())
+            .value_or(capture);
     next_.capture_offset += std::clamp<Duration>(earliest - capture, 0ms, -next_.capture_offset);
   }
   const Duration decay =
@@ -322,13 +324,14 @@ void Publisher::close_frame(Intake::Piece& piece) {
   recent_.add({frame.first_lost(), open_->start.seq, frame.capture, frame.deadline(),
                open_->bytes_sent + tail.size() + headers, open_->packer.padding()});
   beacon_.note_newest(frame);
-  if (const auto stamp = stamp_at_zero(frame.bytes, frame.capture)) beacon_.stamp_at_zero = stamp;
+  if (const auto stamp = stamp_at_zero(ts::stamped(frame), frame.capture))
+    beacon_.stamp_at_zero = stamp;
   piece.bytes = std::exchange(frame.bytes, {});
   newest_ = frame;
   shadow_.add_own(frame, next_.first_serial);
   next_.needs_keyframe = has_others_times_ = false;
   // Our input has passed the last source's, so stamps that fall back are the encoder's doing.
-  if (ts::picture_stamp(piece.bytes)) next_.published.reset();
+  if (ts::stamped(piece).stamp) next_.published.reset();
   ++next_.first_serial;
   ++next_.first_number;
   open_.reset();

@@ -103,7 +103,7 @@ void Shadow::remember_input(const Intake::Piece& piece) {
 }
 
 void Shadow::compare_with_past(const Intake::Piece& piece) {
-  const PastPictures::Picture* picture = past_.find(piece.bytes);
+  const PastPictures::Picture* picture = past_.find(ts::stamped(piece));
   if (picture != nullptr && !picture->is_own) {
     late_match_ = {piece.capture, picture->capture, picture->encoder};
     proof_ = Proof::kSameBytes;
@@ -114,7 +114,7 @@ void Shadow::compare_with_past(const Intake::Piece& piece) {
 }
 
 void Shadow::compare_with_past_input(const Frame& frame) {
-  if (past_input_.find(frame.bytes) == nullptr)
+  if (past_input_.find(ts::stamped(frame)) == nullptr)
     return note_unmatched(past_input_, frame.traits, frame.bytes);
   // A match that the intake no longer holds is no place to go on from.
   proof_ = std::min(proof_, Proof::kOtherAtSameTime);
@@ -122,7 +122,9 @@ void Shadow::compare_with_past_input(const Frame& frame) {
 }
 
 void Shadow::note_unmatched(const PastPictures& others, const FrameTraits& traits, ByteView bytes) {
-  if (traits.is_flawed() || !others.has_whole_at(bytes, intake_.picture_period())) return;
+  if (traits.is_flawed() ||
+      !others.has_whole_at(ts::stamped(bytes, traits.keyframe), intake_.picture_period()))
+    return;
   unlike_in_a_row_ = std::min(unlike_in_a_row_ + 1, kUnlikeToTellApart);
   if (unlike_in_a_row_ == kUnlikeToTellApart) proof_ = Proof::kOtherAtSameStamp;
 }
@@ -143,9 +145,9 @@ std::optional<Duration> Shadow::lag(FeedTime input_zero) const {
   return lag_of(late_match_->own, late_match_->capture);
 }
 
-ByteView Shadow::newest_picture() const {
+ts::Stamped Shadow::newest_picture() const {
   for (Intake::Serial serial = compared_until_ - 1; intake_.holds(serial); --serial) {
-    if (ts::picture_stamp(intake_[serial].bytes)) return intake_[serial].bytes;
+    if (const ts::Stamped frame = ts::stamped(intake_[serial]); frame.stamp) return frame;
   }
   return {};
 }
@@ -157,7 +159,8 @@ bool Shadow::is_catching_up(FeedTime input_zero) const {
 bool Shadow::may_be_far_ahead() const {
   if (is_told_apart()) return false;
   for (Intake::Serial serial = intake_.begin_serial(); intake_.holds(serial); ++serial) {
-    if (ts::picture_stamp(intake_[serial].bytes)) return past_.may_follow(intake_[serial].bytes);
+    if (const ts::Stamped frame = ts::stamped(intake_[serial]); frame.stamp)
+      return past_.may_follow(frame);
   }
   return false;
 }

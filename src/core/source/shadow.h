@@ -96,7 +96,7 @@ class Shadow {
   };
 
   /// Empty if our input has had none lately.
-  [[nodiscard]] ByteView newest_picture() const;
+  [[nodiscard]] ts::Stamped newest_picture() const;
   [[nodiscard]] EncoderId newest_encoder() const {
     return entries_.rbegin()->second.frame->encoder;
   }

@@ -16,6 +16,25 @@ inline std::optional<Ticks> picture_stamp(ByteView frame) {
   return start && start->is_video() ? start->dts : std::nullopt;
 }
 
+/// A frame's bytes, and its place on the encoder's clock if they show one.
+struct Stamped {
+  ByteView bytes;
+  std::optional<Ticks> stamp;
+};
+
+/// A picture goes by its DTS, and a frame of a stream without video by the PCR at which it was cut.
+/// Only there is a frame a keyframe though it starts with no picture, so the two never mix.
+inline Stamped stamped(ByteView bytes, bool is_keyframe) {
+  if (!is_keyframe || bytes.size() < kPacketBytes) return {bytes, picture_stamp(bytes)};
+  const Packet first(bytes);
+  const std::optional<PesStart> start = pes_start(first);
+  const bool may_be_picture = first.scrambled() || (start && start->is_video());
+  return {bytes, may_be_picture ? picture_stamp(bytes) : first.pcr()};
+}
+
+/// For anything with a frame's `bytes` and `traits`.
+Stamped stamped(const auto& frame) { return stamped(frame.bytes, frame.traits.keyframe); }
+
 /// From one frame's stamp to the other's, if both have one.
 inline std::optional<Ticks> stamp_step(ByteView earlier, ByteView later) {
   const std::optional<Ticks> from = picture_stamp(earlier);

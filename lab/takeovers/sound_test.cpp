@@ -1,0 +1,98 @@
+// Takeovers in a feed that has no pictures.
+
+#include <gmock/gmock.h>
+
+#include "lab/takeovers/test_site.h"
+
+namespace lockstep::test::races {
+namespace {
+
+constexpr Duration kRun = 30s;
+constexpr Duration kFails = 16s;
+constexpr Duration kFirstStamp = 60s;
+
+std::vector<Bytes> encode_sound(Duration period, std::uint64_t seed, Duration first_stamp) {
+  // It makes sound for every second frame.
+  ts::TestStream encoder({.video_pid = ts::kNullPid,
+                          .first_dts = first_stamp / 1s * ts::kTicksPerSecond,
+                          .frame_ticks = period * ts::kTicksPerSecond / 2s,
+                          .seed = seed});
+  std::vector<Bytes> pieces(kRun / period);
+  for (Bytes& piece : pieces) {
+    piece = encoder.next_frame();
+    encoder.drop_frame();
+  }
+  return pieces;
+}
+
+struct Playback {
+  int again = 0;
+  int missed = 0;
+};
+
+/// Two sources with one encoder, which sends a piece of sound every `period`.
+class SoundSite : public Site {
+ public:
+  /// `lag` is that of the standby's input.
+  SoundSite(Duration period, Duration lag) : period_(period), lag_(lag) {
+    source.input = standby.input = encode_sound(period, 1, kFirstStamp);
+    source.arrivals = [=](int piece) { return (piece * period) + std::max<Duration>(-lag, 0ms); };
+    standby.arrivals = [=](int piece) {
+      const Duration due = (piece * period) + std::max<Duration>(lag, 0ms);
+      return due < 6s ? std::nullopt : std::optional(due);
+    };
+  }
+
+  Playback play_out() {
+    run_until(0, kRun + std::chrono::abs(lag_) + 3s);
+    Playback playback;
+    std::ptrdiff_t last = (kFails / 2) / period_;
+    bool has_begun = false;
+    for (const FramePtr& frame : edge.played) {
+      const auto place = std::ranges::find(source.input, frame->bytes) - source.input.begin();
+      if (!std::exchange(has_begun, has_begun || place == last)) continue;
+      if (place <= last) ++playback.again;
+      if (place > last) playback.missed += static_cast<int>(place - std::exchange(last, place) - 1);
+    }
+    EXPECT_EQ(last + 1, std::ssize(source.input));
+    return playback;
+  }
+
+ private:
+  Duration period_;
+  Duration lag_;
+};
+
+class SoundAlone : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, SoundAlone,
+                         testing::Values(-2000, 100, 600, 1000, 4000, 9000));
+
+TEST_P(SoundAlone, TheLeadersDeathRepeatsNothingAndLosesNothing) {
+  for (const Duration period : {48ms, 240ms}) {
+    SoundSite site(period, std::chrono::milliseconds(GetParam()));
+    site.run_until(0, kFails);
+    site.isolate(site.source);
+    const Playback playback = site.play_out();
+    EXPECT_EQ(playback.again, 0);
+    EXPECT_EQ(playback.missed, 0);
+    EXPECT_EQ(logged_gaps(site.edge), 0);
+  }
+}
+
+TEST(OtherSound, AnotherEncoderTakesOverAtOnceWhateverItsStamps) {
+  for (const Duration later : {-8s, -3s, 0s, 3s, 8s}) {
+    SoundSite site(48ms, 0ms);
+    site.standby.input = encode_sound(48ms, 2, kFirstStamp - later);
+    site.run_until(0, kFails);
+    site.isolate(site.source);
+    site.run_until(0, kFails + 4s);
+    const std::vector<FramePtr>& played = site.edge.played;
+    const auto cut = std::ranges::adjacent_find(played, std::not_equal_to{}, &Frame::epoch);
+    ASSERT_NE(cut, played.end()) << to_ms(later);
+    EXPECT_LT(to_ms(cut[1]->capture - cut[0]->capture), 150) << to_ms(later);
+    EXPECT_LE(logged_gaps(site.edge), 2) << to_ms(later);
+  }
+}
+
+}  // namespace
+}  // namespace lockstep::test::races
