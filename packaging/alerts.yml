@@ -18,6 +18,25 @@ groups:
             and on (instance, feed) lockstep_delivery_on_air == 1
             and on (instance, feed) lockstep_delivery_between_matches == 0)
 
+      # What happened off air raises nothing in the next match, so the alerts that look back two
+      # minutes count from these if the break ended later.
+      - record: off_air:lockstep_delivery_unrecorded_seconds
+        expr: lockstep_delivery_unrecorded_seconds and on (feed) feed:lockstep:off_air
+      - record: off_air:lockstep_delivery_frames_missed_total
+        expr: lockstep_delivery_frames_missed_total and on (feed) feed:lockstep:off_air
+      - record: off_air:lockstep_site_frames_missed_total
+        expr: lockstep_site_frames_missed_total{host_of=""} and on (feed) feed:lockstep:off_air
+      - record: off_air:lockstep_input_damaged_frames_total
+        expr: >-
+          lockstep_input_damaged_frames_total and on (feed) feed:lockstep:off_air
+          or lockstep_input_damaged_frames_total{feed=""}
+            and on (instance) (lockstep_info and on (feed) feed:lockstep:off_air)
+      - record: on_air:lockstep_input_damaged_frames:increase2m
+        expr: >-
+          lockstep_input_damaged_frames_total
+            - last_over_time(off_air:lockstep_input_damaged_frames_total[2m]) >= 0
+          or increase(lockstep_input_damaged_frames_total[2m])
+
       # A dead source says nothing, so its feeds are those that it had when it last spoke.
       - record: instance_feed:lockstep:last_known
         expr: >-
@@ -50,10 +69,10 @@ groups:
       - alert: LockstepInputDamaged
         expr: >-
           max by (feed, node) (
-            (increase(lockstep_input_damaged_frames_total{feed!=""}[2m]) > 0)
+            (on_air:lockstep_input_damaged_frames:increase2m{feed!=""} > 0)
               * on (instance) group_left (node) lockstep_info
             or (lockstep_info
-                and on (instance) increase(lockstep_input_damaged_frames_total{feed=""}[2m]) > 0))
+                and on (instance) on_air:lockstep_input_damaged_frames:increase2m{feed=""} > 0))
           unless on (feed) feed:lockstep:off_air
         labels: {severity: warning}
         annotations:
@@ -129,10 +148,14 @@ groups:
       - alert: LockstepFramesMissed
         expr: >-
           max by (feed, site) (
-            increase(lockstep_site_frames_missed_total{host_of=""}[2m])
+            (lockstep_site_frames_missed_total
+               - last_over_time(off_air:lockstep_site_frames_missed_total[2m]) >= 0
+             or increase(lockstep_site_frames_missed_total{host_of=""}[2m]))
             / (increase(lockstep_site_frames_missed_total[2m])
                + increase(lockstep_site_frames_output_total[2m]))
-            or increase(lockstep_delivery_frames_missed_total[2m])
+            or (lockstep_delivery_frames_missed_total
+                  - last_over_time(off_air:lockstep_delivery_frames_missed_total[2m]) >= 0
+                or increase(lockstep_delivery_frames_missed_total[2m]))
             / (increase(lockstep_delivery_frames_missed_total[2m])
                + increase(lockstep_delivery_frames_played_total[2m]))) > 0.001
           unless on (feed) feed:lockstep:off_air
@@ -146,7 +169,8 @@ groups:
         expr: >-
           min by (feed, site) (
             lockstep_delivery_unrecorded_seconds
-            - min_over_time(lockstep_delivery_unrecorded_seconds[2m])) > 120 * 0.001
+            - (last_over_time(off_air:lockstep_delivery_unrecorded_seconds[2m])
+               or min_over_time(lockstep_delivery_unrecorded_seconds[2m]))) > 120 * 0.001
           unless on (feed) feed:lockstep:off_air
         for: 10s
         labels: {severity: critical}

@@ -193,3 +193,34 @@ tests:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 2m
         exp_samples: [{labels: '{alertname="LockstepNodeSilent",site="rome"}', value: 2}]
+
+  - name: what went wrong in a break raises nothing in the next match, and what goes wrong in that does
+    interval: 15s
+    input_series:
+      - series: 'lockstep_info{instance="a",feed="final",node="main"}'
+        values: 1x16
+      - series: 'lockstep_delivery_between_matches{instance="a",feed="final"}'
+        values: 0x2 1x3 0x9
+      - series: 'lockstep_input_damaged_frames_total{instance="a"}'
+        values: 0x4 9x5 10x5
+      - series: 'lockstep_delivery_unrecorded_seconds{instance="a",feed="final",site="rome"}'
+        values: 0x4 6x5 9x5
+      - series: 'lockstep_delivery_frames_played_total{instance="a",feed="final",site="oslo"}'
+        values: 0+750x16
+      - series: 'lockstep_delivery_frames_missed_total{instance="a",feed="final",site="oslo"}'
+        values: 0x4 200x5 250x5
+      - series: 'lockstep_site_frames_output_total{instance="a",feed="final",site="lima",role="edge"}'
+        values: 0+750x16
+      - series: 'lockstep_site_frames_missed_total{instance="a",feed="final",site="lima",role="edge"}'
+        values: 0x4 200x5 250x5
+    promql_expr_test:
+      - expr: max_over_time(ALERTS[3m])
+        eval_time: 2m30s
+        exp_samples: []
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 3m15s
+        exp_samples:
+          - {labels: '{alertname="LockstepInputDamaged"}', value: 1}
+          - {labels: '{alertname="LockstepSiteWasDown",site="rome"}', value: 1}
+          - {labels: '{alertname="LockstepFramesMissed",site="oslo"}', value: 1}
+          - {labels: '{alertname="LockstepFramesMissed",site="lima"}', value: 1}
