@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """An applied plan no longer has the site oslo, which revokes it while it plays. No host or line fails.
-Right outcome: the report has all that oslo played, and does not charge it for being down.
+Right outcome: the report has all but oslo's last moments as played, and just those as unrecorded.
 With the argument `control`, oslo stays in the plan and only loses its right."""
 import sys
 sys.dont_write_bytecode = True
@@ -59,5 +59,5 @@ time.sleep((9 - time.time()) % 10)
 apply(PLAN % (OSLO if CONTROL else "", ["lima"]))
 time.sleep(25)
 got, row = len(frames(bytes(sinks[0].data))), report()["oslo", "final"]
-verdict(got - row["frames_played"] < 75 and row["unrecorded_seconds"] < 2,
+verdict(got - row["frames_played"] < 75 and abs(got - row["frames_played"] - 30 * row["unrecorded_seconds"]) < 15,
         f"oslo's decoder got {got} frames with no gap; the report has {row['frames_played']} played and {row['unrecorded_seconds']} s unrecorded")

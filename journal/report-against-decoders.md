@@ -47,7 +47,7 @@ Both have since been traced: `wall-forgets-a-dead-leaders-time` and `twin-cut-of
 each match and each break to half a second of the decoders' counts. It found `freeze-on-air-bills-the-break` and `stamps-across-a-break-hide-loss`. Its first failures were its own: an encoder that restarted twice
 made the same bytes twice.
 
-Seeds 1001 to 1500 of the first test had two failures. Seed 1298 is `input-back-while-source-away`. **Seed 1256 is not mended.** The encoder starts 40 ms after its match, and for a tenth of a second the wall is red
+Seeds 1001 to 1500 of the first test had two failures. Seed 1298 is `input-back-while-source-away`. **Seed 1256** has since been mended, as `red-at-kick-off`. The encoder starts 40 ms after its match, and for a tenth of a second the wall is red
 with "no input". A source that is due back on air would need the same patience as one whose input has just stopped.
 
-**Seed 33 of the second test is not mended.** Two restarted sources take 0.8 s to settle, the edges record that as a gap of no frames, and 19 frames go uncounted. It is not traced further.
+**Seed 33 of the second test** has since been mended, as `keyframe-wait-after-a-break-in-no-column`. Two restarted sources take 0.8 s to settle, the edges record that as a gap of no frames, and 19 frames go uncounted. That was the first guess.

@@ -1,6 +1,6 @@
-# A report's span leaves out a source's absence without input (open)
+# A report's span leaves out a source's absence without input
 
-**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/span-hides-absence-without-input.py` shows it, as an expected failure.
+**Found** by an independent check, whose report follows. `cases/span-hides-absence-without-input.py` shows it.
 
 Also before (for a site that stays up), and wider with the change (for one that is down): `--from`/`--to` drops the time in which a source without input was down.
 
@@ -14,3 +14,12 @@ In a like run the wall had 0 s for rome, and the report 35.1 s.
 A span that ends before the feed is back takes the silence for "the end of the match". `between_runs` and `all_on_air.back()` see only the span too.
 
 **How often.** 3 of 3.
+
+**Fix.** What the sources said is kept whole, every conclusion is drawn from all of it, and only the time that is owed is cut to the span. That replaces the "last word before the span" and the uncut copies of some lists.
+The same mistake was in four more places: a plain dropout that outlasts the span, an edge that hears nobody after one, frame numbers on either side of a hole in the sources' record, and the reader, which never opened the next day's files.
+
+**Cost.** A report reads one more day, and an edit in that day's files now shows in it. A silence after a match with no `off-air` is owed in a span, as it was in the whole, once the feed has come back.
+
+**Left.** An outage that outlasts the day after the span is still taken for the end of the match.
+
+**Test.** `AsRunTest.WhatIsOwedInASpanGoesByWhatCameBeforeAndAfterItEvenOnAnotherDay` adds up 25 spans in each of six stories.

@@ -157,9 +157,9 @@ TEST(Record, BillsEachMatchAndNoBreakWhileTheSourcesAreAway) {
 }
 
 TEST(Record, IsTrueInTheWorldsWhereItOnceWasNot) {
-  constexpr std::array kSeeds{28, 43, 66, 160, 237, 441, 821, 1298};
+  constexpr std::array kSeeds{28, 43, 66, 160, 237, 441, 821, 1256, 1298};
   for (const int seed : std::span(kSeeds).first(seeds_to_run(kSeeds.size()))) expect_true(seed);
-  expect_true_of_each_match(31);
+  for (const int seed : {31, 33}) expect_true_of_each_match(seed);
 }
 
 }  // namespace

@@ -37,6 +37,7 @@ AsRun::Sites AsRun::Feed::as_played() const {
   std::map<std::string_view, std::vector<HostRecord*>> records;
   for (auto& [site, hosts] : played) {
     for (auto& [name, host] : hosts) {
+      if (const auto runs = around.find(name); runs != around.end()) host.around = runs->second;
       for (HostRecord* other : records[name]) {
         other->elsewhere.push_back(&host);
         host.elsewhere.push_back(other);
@@ -49,7 +50,8 @@ AsRun::Sites AsRun::Feed::as_played() const {
 
 FeedRecord AsRun::owed_by(const Feed& feed, UtcTime now) const {
   FeedRecord owed = feed.owed;
-  owed.expect_where_untold(span_);
+  owed.asked = span_;
+  owed.expect_where_untold();
   if (feed.has_match && now > span_.from)
     owed.expected.push_back({{span_.from, std::min(span_.to, now)}});
   return owed;
@@ -63,17 +65,19 @@ void AsRun::add(const NodeEntry& named, bool first_hand) {
     return feed.seen[named.node].insert((std::uint64_t{named.boot} << 32U) ^ named.number).second;
   };
   if (named.role == Role::kSource) {
-    feed.owed.add_from_source(entry, span_);
+    feed.owed.add_from_source(entry);
     // A site that was owed the feed has a row, even if it never came.
     if (entry.kind == kOwedEntry && entry.from < span_.to) feed.host(entry.message, entry.subject);
     if (entry.kind == kInputFaultEntry && is_in_span && is_new())
       feed.input_faults.push_back(named);
   }
-  if (named.role == Role::kEdge) feed.owed.note_play(entry);
-  if (named.role != Role::kEdge || entry.from >= span_.to) return;
+  if (named.role != Role::kEdge) return;
+  feed.owed.note_play(entry);
+  if (first_hand) feed.owed.add_from_edge(entry);
+  feed.around[named.node].add(entry, span_);
+  if (entry.from >= span_.to) return;
   HostRecord& host = feed.host(named.site, named.node);
   if (!entry.tells_of_play() && entry.kind != kReceivedEntry) return;
-  if (first_hand) feed.owed.add_from_edge(entry, span_);
   if (!is_in_span || is_new()) host.add(named.boot, entry, span_);
 }
 

@@ -37,6 +37,8 @@ class AsRun {
     /// By the site that each entry bears.
     Sites sites;
     std::unordered_set<std::string> hosts_of_sites;
+    /// By host.
+    std::map<std::string, RunsAround> around;
     /// For each node, the boots and numbers of its entries.
     std::map<std::string, std::unordered_set<std::uint64_t>> seen;
     std::vector<NodeEntry> input_faults;

@@ -164,10 +164,11 @@ class FolderReader {
       reaches_span = reaches_span || is_in_span(entry);
       if (cover != covered_.end() && cover->from < entry.to) {
         left_out += is_in_span(entry) ? 1 : 0;
-      } else if (entry.says_who_is_owed()) {
+      } else if (entry.says_who_is_owed() || (entry.describes_feed() && !is_in_span(entry))) {
         claims.push_back(std::move(named));
       } else {
-        visit_(std::move(named), first_hand);
+        const bool shows_air = first_hand && is_in_span(entry);
+        visit_(std::move(named), shows_air);
       }
     };
     if (file.seal) {
@@ -316,7 +317,8 @@ AsRunReading read_entries(const fs::path& folder, UtcTime from, UtcTime to, cons
     const AsRunName name(path);
     const auto day = parse_utc(name.day);
     // The day before names the sites that were expected, even those that then recorded nothing.
-    if (!day || *day + 48h <= from || *day >= to) continue;
+    // The day after shows whether the feed came back.
+    if (!day || *day + 48h <= from || *day - 24h >= to) continue;
     if (name.version == 0) {
       throw std::runtime_error(path.string() + " was written by a newer lockstep; use that one");
     }

@@ -967,6 +967,55 @@ TEST_F(AsRunTest, TheTimeInWhichASourceWithoutInputIsAwayIsOwedIfTheFeedComesBac
   }
 }
 
+TEST_F(AsRunTest, WhatIsOwedInASpanGoesByWhatCameBeforeAndAfterItEvenOnAnotherDay) {
+  const auto source = [&](std::string_view kind, Duration from, Duration to, Duration untold = {}) {
+    NodeEntry named = entry("main", kOnAirEntry, from, to);
+    named.entry.kind = kind;
+    named.entry.untold = untold;
+    return named;
+  };
+  NodeEntry unheard = entry("lima", kStalledEntry, 15s, 40s);
+  unheard.entry.frames = 0;
+  unheard.entry.timed = true;
+  unheard.entry.subject = "no word from the source";
+  const NodeEntry first = source(kOnAirEntry, 0s, 10s);
+  const NodeEntry last = source(kOnAirEntry, 40s, 50s);
+  const std::map<std::string, std::pair<std::vector<NodeEntry>, Duration>> stories{
+      {"the input stops", {{first, source(kNoInputEntry, 10s, 40s), last}, 30s}},
+      {"the source dies", {{source(kOnAirEntry, 0s, 10s, kEntryPeriod), last}, 30s}},
+      {"both", {{first, source(kNoInputEntry, 10s, 15s, kEntryPeriod), last}, 30s}},
+      {"the edge hears nobody", {{first, source(kNoInputEntry, 10s, 15s), unheard, last}, 30s}},
+      {"only numbers tell", {{first, last}, 30s}},
+      {"a break",
+       {{first, source(kOffAirEntry, 10s, 15s), source(kRestedEntry, 15s, 40s), last}, 0s}}};
+  for (auto [name, story] : stories) {
+    SCOPED_TRACE(name);
+    auto& [entries, unrecorded] = story;
+    entries.push_back(entry("lima", kPlayedEntry, 0s, 10s));
+    entries.push_back(entry("lima", kPlayedEntry, 40s, 50s));
+    if (name != "only numbers tell") {
+      entries.back().entry.first = 500;
+      entries.back().entry.last = 999;
+    }
+    for (NodeEntry& named : entries) named.entry.dating.timeline = 1;
+    fs::remove_all(root_);
+    write("one", entries);
+    EXPECT_EQ(total(0s, 1h).unrecorded, unrecorded);
+    Duration sum{};
+    for (Duration from = 0s; from < 50s; from += 2s) sum += total(from, from + 2s).unrecorded;
+    EXPECT_EQ(sum, unrecorded);
+  }
+}
+
+TEST_F(AsRunTest, ASiteIsOwedAllThatWasDueBeforeTheDateAtWhichItsRightEnded) {
+  std::vector entries{entry("main", kOnAirEntry, 0s, 30s), entry("lima", kPlayedEntry, 0s, 10s),
+                      claim(kOwedEntry, 0s, "lima", "lima"),
+                      claim(kExcludedEntry, 21200ms, "lima")};
+  entries[3].entry.to += 50ms;
+  write("one", entries);
+  EXPECT_EQ(total(0s, 1h).unrecorded, 10s);
+}
+
 TEST_F(AsRunTest, ACutOffLeadersTimeOffAirExcusesNothingWhileAnotherIsOnAir) {
   std::vector entries{entry("spare", kOnAirEntry, 0s, 30s), entry("lima", kPlayedEntry, 0s, 10s),
                       entry("main", kOnAirEntry, 0s, 40s)};
@@ -1055,7 +1104,8 @@ TEST_F(AsRunTest, ARightThatBeganWhileNoSourceRanExcusesNoneOfTheMatch) {
 
 TEST_F(AsRunTest, ASiteIsOwedJustWhatTheTableGaveItWhileTheSourceWasDown) {
   std::vector entries{claim(kExcludedEntry, 0s, "lima"), entry("main", kOnAirEntry, 0s, 10s),
-                      claim(kOwedEntry, 30s, "lima", "lima"), claim(kExcludedEntry, 62s, "lima")};
+                      claim(kOwedEntry, 30s, "lima", "lima"),
+                      claim(kExcludedEntry, 61200ms, "lima")};
   entries[1].entry.untold = kEntryPeriod;
   entries[2].entry.to = entries[3].entry.to = kStart + 90s;
   write("one", entries);

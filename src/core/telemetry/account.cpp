@@ -108,10 +108,10 @@ std::vector<Entry> outside(const std::vector<Entry>& entries, const std::vector<
 
 void append(auto& list, const auto& more) { list.insert(list.end(), more.begin(), more.end()); }
 
-Spell spell_of(const Entry& entry, const Span& within) {
+Spell spell_of(const Entry& entry) {
   const auto frames =
       static_cast<std::int64_t>(std::clamp<std::uint64_t>(entry.frames, 1, INT64_MAX));
-  return {.span = {std::max(entry.from, within.from), std::min(entry.to, within.to)},
+  return {.span = span_of(entry),
           .dating = entry.dating,
           .first = entry.first,
           .last = entry.last,
@@ -192,12 +192,18 @@ std::vector<Span> time_to_join(const std::vector<UtcTime>& starts, const Coverag
   return joined(std::move(spans), 0s);
 }
 
+/// How long before a right's end the first frame that it costs was captured. Unless the source
+/// knows the date, the feed stops a moment before it notes that.
+Duration reach_of_end(const Entry& claim) {
+  return claim.latency() + (claim.to > claim.from ? 0s : kNotedWithin);
+}
+
 /// Each match that was due, until a source was there.
-std::vector<Spell> due_unwatched(const FeedRecord::Uncut& uncut, const Span& within) {
+std::vector<Spell> due_unwatched(const FeedRecord& feed) {
   std::vector<Spell> spells;
-  for (const Spell& due : uncut.due) {
-    Span span{std::max(due.span.from, within.from), std::min(due.span.to, within.to)};
-    for (const Spell& spell : uncut.watched) {
+  for (const Spell& due : feed.due) {
+    Span span = due.span;
+    for (const Spell& spell : feed.watched) {
       const Span watched = moved(spell.span, spell.dating, due.dating);
       if (watched.to > due.span.from + kUnseenPause) span.to = std::min(span.to, watched.from);
     }
@@ -208,24 +214,18 @@ std::vector<Spell> due_unwatched(const FeedRecord::Uncut& uncut, const Span& wit
 
 }  // namespace
 
-void FeedRecord::add_from_source(const Entry& entry, const Span& within) {
+void FeedRecord::add_from_source(const Entry& entry) {
   if (entry.says_who_is_owed()) {
     claims[entry.subject].push_back(entry);
     note_leader(entry);
   }
-  const bool tells_air =
-      entry.kind == kOnAirEntry || entry.kind == kNoInputEntry || entry.kind == kOffAirEntry;
-  if (tells_air && entry.to <= within.from && (!before || entry.to > before->span.to))
-    before = spell_of(entry, kAllTime);
-  if (tells_air)
-    add_piece(entry.kind == kOffAirEntry ? uncut.off_air : uncut.watched,
-              spell_of(entry, kAllTime));
-  if (entry.kind == kDueEntry) uncut.due.push_back(spell_of(entry, kAllTime));
-  if (!reaches_into(entry, within)) return;
-  if (entry.kind == kOnAirEntry) add_piece(on_air, spell_of(entry, within));
-  if (entry.kind == kNoInputEntry) add_piece(no_input, spell_of(entry, within));
-  if (entry.kind == kOffAirEntry) add_piece(off_air, spell_of(entry, within));
-  if (entry.kind == kRestedEntry) add_piece(rested, spell_of(entry, within));
+  const Spell spell = spell_of(entry);
+  if (entry.kind == kOnAirEntry || entry.kind == kNoInputEntry) add_piece(watched, spell);
+  if (entry.kind == kDueEntry) due.push_back(spell);
+  if (entry.kind == kOnAirEntry) add_piece(on_air, spell);
+  if (entry.kind == kNoInputEntry) add_piece(no_input, spell);
+  if (entry.kind == kOffAirEntry) add_piece(off_air, spell);
+  if (entry.kind == kRestedEntry) add_piece(rested, spell);
 }
 
 void FeedRecord::note_leader(const Entry& claim) {
@@ -234,21 +234,21 @@ void FeedRecord::note_leader(const Entry& claim) {
 
 void FeedRecord::note_play(const Entry& entry) {
   if (entry.kind != kPlayedEntry) return;
-  if (!uncut.played.empty() && uncut.played.back().dating.timeline == entry.dating.timeline) {
-    Spell& last = uncut.played.back();
+  if (!played_by_any.empty() && played_by_any.back().dating.timeline == entry.dating.timeline) {
+    Spell& last = played_by_any.back();
     const Span span = moved(span_of(entry), entry.dating, last.dating);
     if (span.from <= last.span.to + kSeam && span.to + kSeam >= last.span.from) {
       last.span = {std::min(last.span.from, span.from), std::max(last.span.to, span.to)};
       return;
     }
   }
-  uncut.played.push_back(spell_of(entry, kAllTime));
+  played_by_any.push_back(spell_of(entry));
 }
 
 UtcTime FeedRecord::start_of(const Entry& claim) const {
   UtcTime start = claim.from;
   if (!claim.timed) return start;
-  for (const Spell& spell : uncut.watched) {
+  for (const Spell& spell : watched) {
     const Span span = moved(spell.span, spell.dating, claim.dating);
     // Its own source's first frames were captured before it took the lead.
     if (span.from < claim.to - claim.latency()) start = std::max(start, span.to);
@@ -256,16 +256,16 @@ UtcTime FeedRecord::start_of(const Entry& claim) const {
   return std::min(start, claim.to);
 }
 
-void FeedRecord::add_from_edge(const Entry& entry, const Span& within) {
-  if (!entry.output.empty() || !reaches_into(entry, within)) return;
-  if (entry.kind == kPlayedEntry) played.push_back(spell_of(entry, within));
+void FeedRecord::add_from_edge(const Entry& entry) {
+  if (!entry.output.empty()) return;
+  if (entry.kind == kPlayedEntry) played.push_back(spell_of(entry));
   if (entry.kind == kStalledEntry && entry.subject == to_string(Cause::kNoInput)) {
-    add_piece(no_input, spell_of(entry, within));
+    add_piece(no_input, spell_of(entry));
   }
 }
 
-void FeedRecord::expect_where_untold(const Span& within) {
-  append(expected, due_unwatched(uncut, within));
+void FeedRecord::expect_where_untold() {
+  append(expected, due_unwatched(*this));
   const auto in_feed_time = [](UtcTime date, const Dating& dating) { return date - dating.offset; };
   using Times = std::map<std::uint32_t, std::vector<Span>>;
   // By timeline: the times of which a source tells. One that takes the lead names the edges.
@@ -286,7 +286,6 @@ void FeedRecord::expect_where_untold(const Span& within) {
   }
   std::vector<Spell> ends = on_air;
   append(ends, no_input);
-  if (before) ends.push_back(*before);
   // By timeline. A silence that the feed never came back from was the end of the match.
   std::map<std::uint32_t, UtcTime> last_on_air;
   for (const Spell& spell : on_air) {
@@ -301,8 +300,7 @@ void FeedRecord::expect_where_untold(const Span& within) {
     if (!spell.goes_on || next == spans.end()) continue;
     const auto last = last_on_air.find(spell.dating.timeline);
     if (spell.lacks_input && (last == last_on_air.end() || last->second <= next->from)) continue;
-    const Span span{std::max(spell.span.to, within.from),
-                    std::min(next->from + spell.dating.offset, within.to)};
+    const Span span{spell.span.to, next->from + spell.dating.offset};
     if (span.to > span.from + kUnseenPause) expected.push_back({span, spell.dating});
   }
 }
@@ -310,6 +308,12 @@ void FeedRecord::expect_where_untold(const Span& within) {
 void SupplyFigures::add(const SupplyFigures& more) {
   if (more.bytes_received) bytes_received = bytes_received.value_or(0) + *more.bytes_received;
   if (more.least_spare) least_spare = std::min(least_spare.value_or(kForever), *more.least_spare);
+}
+
+void RunsAround::add(const Entry& entry, const Span& span) {
+  if (entry.kind != kPlayedEntry || !entry.output.empty()) return;
+  if (entry.to <= span.from && (!before || entry.to > before->span.to)) before = spell_of(entry);
+  if (entry.from >= span.to && (!after || entry.from < after->span.from)) after = spell_of(entry);
 }
 
 void HostRecord::add(std::uint32_t boot, const Entry& entry, const Span& within) {
@@ -338,28 +342,32 @@ void HostRecord::add(std::uint32_t boot, const Entry& entry, const Span& within)
 }
 
 Accountant::Accountant(const FeedRecord& feed, std::vector<Span> unsettled, const Delays& delays)
-    : feed_(feed), unsettled_(std::move(unsettled)) {
+    : feed_(feed), unsettled_(std::move(unsettled)), left_out_(unsettled_) {
+  append(left_out_, uncovered(kAllTime, {feed.asked}));
+  left_out_ = joined(std::move(left_out_), 0s);
   Spells spells = feed.on_air;
   append(spells, feed.played);
-  for (const Spell& spell : spells) datings_.emplace(spell.dating.timeline, spell.dating);
+  choose_datings(spells);
   for (const auto& [timeline, delay] : delays) datings_.at(timeline).offset += delay;
   on_air_by_sources_ = joined(steady(feed.on_air, {}), kSeam);
   no_input_ = joined(steady(feed.no_input, {}), 0s);
   no_input_ = uncovered(no_input_, disproved(no_input_, on_air_by_sources_));
   // Either of two sources that disagree may be the one that was cut off. The edges show which.
-  const std::vector<Span> played = joined(steady(feed.uncut.played, {}), kSeam);
-  std::vector<Span> unheeded = joined(steady(feed.uncut.off_air, {}), 0s);
+  const std::vector<Span> played = joined(steady(feed.played_by_any, {}), kSeam);
+  off_air_ = joined(steady(feed.off_air, {}), 0s);
+  std::vector<Span> unheeded = off_air_;
   std::erase_if(unheeded, [&](const Span& span) { return disproved({span}, played).empty(); });
-  off_air_ =
-      uncovered(joined(steady(feed.off_air, {}), 0s), disproved(unheeded, on_air_by_sources_));
+  off_air_ = uncovered(off_air_, disproved(unheeded, on_air_by_sources_));
   const std::vector<Span> known_on_air = joined(steady(spells, {}), kSeam);
   append(spells, feed.expected);
-  on_air_ = steady(spells, unsettled_);
   const std::vector<Span> all_on_air = joined(steady(spells, {}), kSeam);
   // An edge that is shut down after the last frame is not absent from anything.
-  for (const Span& span : steady(feed.no_input, unsettled_)) {
-    if (!all_on_air.empty() && span.to <= all_on_air.back().to) on_air_.push_back(span);
-  }
+  std::ranges::copy_if(feed.no_input, std::back_inserter(spells), [&](const Spell& spell) {
+    return !all_on_air.empty() && steady(spell.span, spell.dating).to <= all_on_air.back().to;
+  });
+  on_air_ = steady(spells, left_out_);
+  for (const Span& span : steady(spells, unsettled_))
+    on_air_until_ = std::max(on_air_until_, span.to);
   if (!feed.on_air.empty() || !feed.expected.empty()) {
     std::vector<Span> told = on_air_by_sources_;
     lost_by_sources_ = uncovered(known_on_air, told);
@@ -378,6 +386,19 @@ Accountant::Accountant(const FeedRecord& feed, std::vector<Span> unsettled, cons
                          });
   }
   on_air_ = joined(std::move(on_air_), kSeam);
+}
+
+// A match's times are on no timeline, so each goes by the date that it had nearest to the span.
+void Accountant::choose_datings(const Spells& spells) {
+  std::map<std::uint32_t, Duration> nearest;
+  for (const Spell& spell : spells) {
+    const auto distance = std::max<Duration>(
+        {0s, feed_.asked.from - spell.span.to + 1ns, spell.span.from - feed_.asked.to + 1ns});
+    Duration& least = nearest.try_emplace(spell.dating.timeline, Duration::max()).first->second;
+    if (distance >= least) continue;
+    least = distance;
+    datings_[spell.dating.timeline] = spell.dating;
+  }
 }
 
 Accountant::Times Accountant::times_played_by(const HostRecord& host) const {
@@ -539,7 +560,7 @@ std::vector<Span> Accountant::between_runs(Spells runs) const {
     }
     if (span.to > reached) latest = &run;
   }
-  return uncovered(steady(spells, unsettled_), joined(steady(feed_.rested, {}), 0s));
+  return uncovered(steady(spells, left_out_), joined(steady(feed_.rested, {}), 0s));
 }
 
 // A source that is back with an old disk has a hole in its record, and so in each site's. The
@@ -549,7 +570,10 @@ std::vector<Span> Accountant::forgotten_by_sources(const SiteRecord& hosts) cons
   Spells runs;
   for (const auto& [name, host] : hosts) {
     for (const auto& [id, boot] : host.boots) {
-      for (const Entry& run : boot.frames.played) runs.push_back(spell_of(run, kAllTime));
+      for (const Entry& run : boot.frames.played) runs.push_back(spell_of(run));
+    }
+    for (const std::optional<Spell>& run : {host.around.before, host.around.after}) {
+      if (run) runs.push_back(*run);
     }
   }
   return shared_with(between_runs(std::move(runs)), untold_by_sources_);
@@ -572,7 +596,6 @@ std::vector<Span> Accountant::untold_by(const HostRecord& host, const Coverage& 
 }
 
 std::vector<Span> Accountant::unheard_by(const HostRecord::Boots& boots) const {
-  if (on_air_.empty()) return {};
   std::vector<Span> spans;
   for (const auto& [id, boot] : boots) {
     for (const Entry& stall : boot.stalls) {
@@ -581,7 +604,7 @@ std::vector<Span> Accountant::unheard_by(const HostRecord::Boots& boots) const {
       append(spans, stall.frames == 0 ? whole : shared_with(whole, unwatched_));
     }
   }
-  return holes_in(shared_with(joined(std::move(spans), 0s), {{kAllTime.from, on_air_.back().to}}),
+  return holes_in(shared_with(joined(std::move(spans), 0s), {{kAllTime.from, on_air_until_}}),
                   no_input_);
 }
 
@@ -605,8 +628,7 @@ std::map<UtcTime, bool> Accountant::changes_for(const std::string& name,
     if (is_owed) {
       changes[changes.empty() && claim->is_repeated ? kAllTime.from : at] = true;
     } else {
-      // The feed stops a moment before the source notes it, and what is lost is a latency older.
-      const UtcTime from = at - claim->latency() - kNotedWithin;
+      const UtcTime from = at - reach_of_end(*claim);
       changes[changes.empty() ? from : std::max(from, changes.rbegin()->first)] = false;
     }
   }

@@ -60,7 +60,8 @@ struct SiteReport {
   std::vector<HostReport> hosts;
 };
 
-/// The entries that say what was owed.
+/// The entries that say what was owed. They are kept whole, since what was owed in a span depends
+/// on what came before it and after.
 struct FeedRecord {
   struct Spell {
     Span span;
@@ -74,35 +75,29 @@ struct FeedRecord {
     bool lacks_input = false;
   };
 
-  /// Takes what lies `within` of a source's entry.
-  void add_from_source(const Entry& entry, const Span& within);
+  void add_from_source(const Entry& entry);
   /// Takes of a claim only that a source led when it was made.
   void note_leader(const Entry& claim);
   /// Takes any edge's entry, though only to choose between sources that disagree.
   void note_play(const Entry& entry);
   /// An edge's entry shows what was on air too, but only to those who trust that edge.
-  void add_from_edge(const Entry& entry, const Span& within);
+  void add_from_edge(const Entry& entry);
 
   /// Takes the feed to have been on air where the sources' record breaks off in mid-air, until a
   /// source leads the same timeline again, and in a match that was due, until a source was there.
-  /// Call it once, with the span that entries were cut to.
-  void expect_where_untold(const Span& within);
+  /// Call it once.
+  void expect_where_untold();
   /// From when a claim holds, on its own dates. It never goes back over what a leader has watched.
   [[nodiscard]] UtcTime start_of(const Entry& claim) const;
 
-  /// What decides between the sources' words. The span that is asked for must not change that.
-  struct Uncut {
-    /// A source led, and had input or should have had.
-    std::vector<Spell> watched;
-    std::vector<Spell> off_air;
-    std::vector<Spell> due;
-    /// By any edge.
-    std::vector<Spell> played;
-  } uncut;
+  /// The span of the account. Nothing outside it is owed.
+  Span asked = kAllTime;
+  /// A source led, and had input or should have had.
+  std::vector<Spell> watched;
+  std::vector<Spell> due;
+  std::vector<Spell> played_by_any;
   /// Should have been on air, whoever has a record of it.
   std::vector<Spell> expected;
-  /// The sources' last word before the span.
-  std::optional<Spell> before;
   /// By a source's word, and by the frames that edges played.
   std::vector<Spell> on_air;
   std::vector<Spell> played;
@@ -130,6 +125,14 @@ struct BootRecord {
   std::optional<FeedRecord::Spell> untold;
 };
 
+/// An edge's nearest runs of played frames on either side of a span.
+struct RunsAround {
+  void add(const Entry& entry, const Span& span);
+
+  std::optional<FeedRecord::Spell> before;
+  std::optional<FeedRecord::Spell> after;
+};
+
 /// The entries that say what one edge delivered.
 struct HostRecord {
   using Boots = std::map<std::uint32_t, BootRecord>;
@@ -143,6 +146,7 @@ struct HostRecord {
   SupplyFigures supply;
   /// Where its earliest entry of frames or of a stall starts, even outside the span.
   std::optional<std::pair<UtcTime, Dating>> first_told;
+  RunsAround around;
   /// The same host's records at other sites. The time that it played there is not lacking here,
   /// even if no claim says that it had moved.
   std::vector<const HostRecord*> elsewhere;
@@ -191,6 +195,7 @@ class Accountant {
     std::vector<UtcTime> owed_from;
   };
 
+  void choose_datings(const Spells& spells);
   /// From one of `dating`'s dates to the date that the sums go by.
   [[nodiscard]] Duration step_of(const Dating& dating) const;
   [[nodiscard]] Entry steady(Entry entry) const;
@@ -223,9 +228,14 @@ class Accountant {
 
   const FeedRecord& feed_;
   std::vector<Span> unsettled_;
+  /// The unsettled dates, and those that were not asked for.
+  std::vector<Span> left_out_;
   /// For each timeline. Only those who can vouch for time on air have a say.
   std::map<std::uint32_t, Dating> datings_;
+  /// This alone is cut to the span.
   std::vector<Span> on_air_;
+  /// The end of the last time on air, in the span or not.
+  UtcTime on_air_until_{};
   std::vector<Span> on_air_by_sources_;
   /// On air, and in none of the sources' records that were named.
   std::vector<Span> lost_by_sources_;

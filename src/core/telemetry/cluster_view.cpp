@@ -594,12 +594,28 @@ void ClusterView::claim_unwatched(Known& known, UtcTime since) {
   }
 }
 
+// The record takes an end that is dated before its claim as exact. An edge lets go of the feed at
+// the date in the table, and a revoked one is cut off now.
+UtcTime ClusterView::standing_since(const Known& known) const {
+  if (!is_excluded(known.standing) || known.claimed.value_or("").empty()) return here_.date;
+  const UtcTime just_now = here_.date - 1us;
+  if (known.standing == Standing::kRevoked) return just_now;
+  if (!here_.roll.has_right) return here_.date;
+  const std::vector<Period> rights =
+      here_.roll.rights_in(known.summary->name, {here_.date - kOwnFreeze, here_.date});
+  return rights.empty() ? here_.date : std::min(rights.back().until, just_now);
+}
+
 void ClusterView::claim(Known& known, bool is_owed, UtcTime since, bool even_if_repeated) {
   const NodeSummary& node = *known.summary;
   if (node.role != Role::kEdge || here_.date <= UtcTime{}) return;
   const std::string site = is_owed ? node.site() : "";
   const bool is_repeated = std::exchange(known.claimed, site) == site;
   if (is_repeated && !even_if_repeated) return;
+  // Only the end of its right makes an edge drop the frames that it holds. Zero would be "not
+  // known".
+  const bool plays_out = known.standing == Standing::kRevoked &&
+                         (!here_.roll.has_right || here_.roll.has_right(node.name, here_.date));
   findings_.claims.push_back({.kind = std::string(site.empty() ? kExcludedEntry : kOwedEntry),
                               .from = since,
                               .to = here_.date,
@@ -607,7 +623,7 @@ void ClusterView::claim(Known& known, bool is_owed, UtcTime since, bool even_if_
                               .message = site,
                               .timed = since < here_.date && unwatched_ && unwatched_->is_hearsay,
                               .dating = here_.dating,
-                              .untold = here_.latency,
+                              .untold = plays_out ? 1us : here_.latency,
                               .is_planned = known.is_planned,
                               .is_repeated = is_repeated});
 }
@@ -692,7 +708,7 @@ ClusterView::Findings ClusterView::end_turn() {
     review_standing(known);
     if (!here_.leads()) continue;
     if (unwatched_) claim_unwatched(known, unwatched_->since);
-    claim(known, is_expected_to_play(known.standing), here_.date, claims_all);
+    claim(known, is_expected_to_play(known.standing), standing_since(known), claims_all);
     tell_silence(known, tells_all);
     if (findings_.requests.size() < kMaxAsksAtOnce) {
       if (const auto request = known.ask(now)) findings_.requests.push_back(*request);

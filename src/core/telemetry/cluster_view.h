@@ -203,6 +203,7 @@ class ClusterView {
   void fall_silent(Known& known, UtcTime since, bool was_heard);
   void review_standing(Known& known);
   void claim_unwatched(Known& known, UtcTime since);
+  [[nodiscard]] UtcTime standing_since(const Known& known) const;
   void claim(Known& known, bool is_owed, UtcTime since, bool even_if_repeated);
   void tell_silence(const Known& known, bool even_if_old);
   void call_roll();

@@ -44,8 +44,8 @@ inline constexpr std::string_view kDueEntry = "due";
 /// The stream that it was given had the faults in `message`, which need not have cost a frame.
 inline constexpr std::string_view kInputFaultEntry = "input_fault";
 
-// A leader makes these claims at `to`. An earlier `from` is from the table of rights, and lies in a
-// time when no leader ran.
+// A leader makes these claims at `to`. An earlier `from` is exact: it is from the table of rights,
+// or that of a revocation.
 
 /// From this moment the edge named by `subject` was revoked, had no right to the feed, or had
 /// given it up.

@@ -78,9 +78,11 @@ void GapTimer::note_stall(LocalTime now, Duration latency, std::string cause) {
     }
     gap_.input_stopped_at = from;
   }
+  // A new source that had no input would say so, and that would be the cause.
   const bool is_due_back =
-      is_unheard(cause) && !gap_.stalls.empty() &&
-      (gap_.stalls.back().is_due_back || gap_.stalls.back().cause == to_string(Cause::kOffAir));
+      (gap_.input_stopped_at && cause == to_string(Cause::kSourceChanged)) ||
+      (is_unheard(cause) && !gap_.stalls.empty() &&
+       (gap_.stalls.back().is_due_back || gap_.stalls.back().cause == to_string(Cause::kOffAir)));
   gap_.stalls.push_back({std::move(cause), from, is_due_back});
 }
 

@@ -55,7 +55,8 @@ class GapTimer {
   struct Stall {
     std::string cause;
     UtcTime from;
-    /// It follows a time off air, and the edge cannot hear whether the input is back.
+    /// The input had stopped, and is taken to be back: a break has ended unheard, or a new source
+    /// has it.
     bool is_due_back = false;
   };
   /// All times are on the date of the last frame played.

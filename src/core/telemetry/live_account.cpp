@@ -100,12 +100,12 @@ void LiveAccount::add(const NodeEntry& named, bool is_own) {
   entry.dating = steady_;
   if (named.role == Role::kSource) return add_from_source(entry);
   feed_.note_play(entry);
-  keep_newest(feed_.uncut.played);
+  keep_newest(feed_.played_by_any);
   const auto site = sites_.find(named.site);
   if (site == sites_.end() || !site->second.record.contains(named.node) || !tells_frames) return;
   since_ = since_.value_or(entry.from);
   if (is_own && entry.kind == kStalledEntry) {
-    feed_.add_from_edge(entry, kAllTime);
+    feed_.add_from_edge(entry);
     keep_newest(feed_.no_input);
   }
   // What a host played for the site that it has left is only in the report.
@@ -136,9 +136,9 @@ void LiveAccount::add_from_source(const Entry& entry) {
     }
     return;
   }
-  feed_.add_from_source(entry, kAllTime);
-  for (auto* spells : {&feed_.on_air, &feed_.no_input, &feed_.off_air, &feed_.rested,
-                       &feed_.uncut.watched, &feed_.uncut.off_air, &feed_.uncut.due})
+  feed_.add_from_source(entry);
+  for (auto* spells :
+       {&feed_.on_air, &feed_.no_input, &feed_.off_air, &feed_.rested, &feed_.watched, &feed_.due})
     keep_newest(*spells);
   if (entry.kind == kOnAirEntry) {
     since_ = std::min(since_.value_or(entry.from), entry.from);
@@ -177,7 +177,9 @@ void LiveAccount::forget(const std::string& site, const std::string& host) {
 
 // The leader's entry is taken to last until now, so that a dead site is counted as time passes.
 FeedRecord LiveAccount::owed() const {
-  FeedRecord feed{.uncut = feed_.uncut,
+  FeedRecord feed{.watched = feed_.watched,
+                  .due = feed_.due,
+                  .played_by_any = feed_.played_by_any,
                   .on_air = feed_.on_air,
                   .no_input = feed_.no_input,
                   .off_air = feed_.off_air,
@@ -188,9 +190,9 @@ FeedRecord LiveAccount::owed() const {
     air.shift(air.dating.step_to(steady_));
     air.dating = steady_;
     air.to = std::max(air.to, due_);
-    feed.add_from_source(air, kAllTime);
+    feed.add_from_source(air);
   }
-  feed.expect_where_untold(kAllTime);
+  feed.expect_where_untold();
   for (FeedRecord::Spell& spell : feed.on_air) spell.span.to = std::min(spell.span.to, due_);
   return feed;
 }

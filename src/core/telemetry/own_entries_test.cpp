@@ -268,6 +268,18 @@ TEST_F(OwnEntriesTest, ASourceThatStaysDownMissesEachMatchAndNoBreak) {
   EXPECT_NEAR(to_seconds(gaps[1].from - gaps[0].to), 10, 0.2);
 }
 
+TEST_F(OwnEntriesTest, TheWaitForANewSourcesKeyframeIsMissedThoughTheLastOneHadNoInput) {
+  play(100);
+  stall("no input at the source");
+  pass(10s);
+  stall("the source restarted or changed");
+  pass(kLatency + 2s);
+  report_gap(100, "the source restarted or changed");
+  next_ += 100;
+  play(100);
+  EXPECT_NEAR(static_cast<double>(whole_gap().frames), 100, 10);
+}
+
 TEST_F(OwnEntriesTest, NumbersThatComeAfterMissedMatchesAreDatedInThoseMatches) {
   own_entries_.set_off_air(true);
   play(100);

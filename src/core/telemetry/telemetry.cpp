@@ -13,6 +13,8 @@ constexpr Duration kRepeatAfter = 1s;
 /// Of news that the wall must have at once, through any loss.
 constexpr int kUrgentCopies = 4;
 constexpr int kMaxLastReports = 8;
+/// As long as a source waits before it says that its input has stopped.
+constexpr Duration kInputDueWithin = 1s;
 /// A child that is being fed answers several times in this.
 constexpr Duration kQuietAfter = 400ms;
 /// The source is told at each tick, for longer than a burst of loss or a change of route lasts.
@@ -130,6 +132,13 @@ void Telemetry::read_node(LocalTime now) {
   own_entries_.tick(
       now, status_,
       lookups_.take_deliveries ? lookups_.take_deliveries() : std::vector<OutputDeliveries>{});
+  // No encoder starts on the very instant of its match. The record has the time, but it is no
+  // alarm.
+  if (status_.state == NodeState::kOffAir) {
+    off_air_at_ = now;
+  } else if (status_.state == NodeState::kNoInput && now < off_air_at_ + kInputDueWithin) {
+    status_.state = NodeState::kOffAir;
+  }
   if (status_.state != before.state || name_of(status_.parent) != name_of(before.parent) ||
       own_entries_.delivers_nothing() != delivered_nothing) {
     urgent_reports_ = kUrgentCopies;

@@ -91,6 +91,7 @@ class Telemetry : public NodeService {
   Roll roll_;
   /// When the source last had nothing to send.
   LocalTime without_input_at_ = kLongAgo;
+  LocalTime off_air_at_ = kLongAgo;
   std::optional<std::uint32_t> viewers_;
   std::optional<Farewell> farewell_;
   OwnEntries own_entries_;

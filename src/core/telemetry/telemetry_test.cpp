@@ -483,6 +483,59 @@ TEST_F(TelemetryTest, WhatARevokedEdgeWasLastHeardToPlayIsOnRecord) {
   EXPECT_EQ(played(), before + 1);
 }
 
+TEST_F(TelemetryTest, ARevokedEdgeIsOwedAllThatItWasSent) {
+  main_.status.latency = 1200ms;
+  broadcast(8s, {&edge_});
+  cluster_.revoked = "edge";
+  edge_.cut_off = true;
+  broadcast(15s, {&edge_});
+  FeedRecord feed;
+  SiteRecord site;
+  for (const NodeEntry& named : main_.record) {
+    if (named.role == Role::kSource) feed.add_from_source(named.entry);
+    if (named.entry.kind == kPlayedEntry) site["edge"].add(named.boot, named.entry, kAllTime);
+  }
+  const Account account = Accountant(feed).site(site).account;
+  EXPECT_GT(account.unrecorded, 0s);
+  EXPECT_NEAR(to_seconds(account.played + account.unrecorded), 8, 0.25);
+}
+
+TEST_F(TelemetryTest, AnInputThatIsDueHasASecondToCome) {
+  main_.status.state = NodeState::kOffAir;
+  cluster_.run(3s);
+  main_.status.state = NodeState::kNoInput;
+  cluster_.run(800ms);
+  EXPECT_EQ(main_.telemetry->status().state, NodeState::kOffAir);
+  cluster_.run(300ms);
+  EXPECT_EQ(main_.telemetry->status().state, NodeState::kNoInput);
+}
+
+TEST(ClusterView, ARightEndsAtItsDateAndNotAtTheNextTurn) {
+  ClusterView view;
+  const UtcTime ends{1'800'000'000s};
+  std::vector<Entry> claims;
+  for (const UtcTime date : {ends - 30ms, ends + 70ms}) {
+    view.begin_turn(
+        {.date = date,
+         .self = node_id("main"),
+         .role = Role::kSource,
+         .leader = node_id("main"),
+         .roll = {.exclusion =
+                      [&](const NodeSummary& node, bool /*is_planned*/) {
+                        return node.name == "edge" && date >= ends
+                                   ? std::optional(Standing::kNoRight)
+                                   : std::nullopt;
+                      },
+                  .has_right = [&](std::string_view /*edge*/, UtcTime at) { return at < ends; }}});
+    view.take_report({.summary = {.name = "main", .role = Role::kSource}});
+    view.take_report({.summary = {.name = "edge"}});
+    claims = view.end_turn().claims;
+  }
+  ASSERT_EQ(claims.size(), 1U);
+  EXPECT_EQ(claims[0].kind, kExcludedEntry);
+  EXPECT_LE(std::chrono::abs(claims[0].from - ends), 1ms);
+}
+
 TEST_F(TelemetryTest, ASourceThatDropsAFeedSaysThatItsTimeOnAirIsOver) {
   broadcast(5s, {&edge_});
   main_.telemetry->stop(cluster_.now, Farewell::kLeft);

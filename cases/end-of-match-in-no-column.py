@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+"""Two sites have the right to a match. rome is shut down in it, and stays down.
+Right outcome: all of the match is played, missed or unrecorded for each site. With the argument `control`, rome stays up."""
+import sys
+sys.dont_write_bytecode = True
+from desk import *
+CONTROL, FPS, LENGTH = "control" in sys.argv[1:], 30, 12
+PLAN = """name = "cup"
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+relay = { address = "127.0.0.1:7001", status.listen = 7081 }
+[edges]
+oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }
+rome = { status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }
+[[rights]]
+matches = ["semi"]
+to = ["oslo", "rome"]
+"""
+feed, sinks = frames(clip(30)), (Sink(6000), Sink(6001))
+zero = int(time.time()) + 12
+write(PLAN + f'[matches.semi]\nfeeds = ["final"]\nfrom = {date(zero)}\nuntil = {date(zero + LENGTH)}\n')
+must("plan", "desk/cup.toml")
+install("source", "relay", "oslo", "rome")
+start("source", "relay", "oslo", "rome")
+encode(feed)
+until(zero + 6)
+if not CONTROL:
+    stop("rome")
+until(zero + LENGTH + 25)
+sums = {site: round((row["frames_played"] + row["frames_missed"]) / FPS + row["unrecorded_seconds"] + row["joining_seconds"], 2)
+        for site, row in report("source", "--match", "semi").items()}
+verdict(len(sums) == 2 and all(abs(seconds - LENGTH) < 0.15 for seconds in sums.values()), f"of a match of {LENGTH} s, the columns hold {sums}")
