@@ -51,6 +51,7 @@ AsRun::Sites AsRun::Feed::as_played() const {
 FeedRecord AsRun::owed_by(const Feed& feed, UtcTime now) const {
   FeedRecord owed = feed.owed;
   owed.asked = span_;
+  for (const Entry& entry : feed.source_runs.unfinished()) owed.add_from_source(entry);
   owed.expect_where_untold();
   if (feed.has_match && now > span_.from)
     owed.expected.push_back({{span_.from, std::min(span_.to, now)}});
@@ -66,6 +67,7 @@ void AsRun::add(const NodeEntry& named, bool first_hand) {
   };
   if (named.role == Role::kSource) {
     feed.owed.add_from_source(entry);
+    feed.source_runs.add(named);
     // A site that was owed the feed has a row, even if it never came.
     if (entry.kind == kOwedEntry && entry.from < span_.to) feed.host(entry.message, entry.subject);
     if (entry.kind == kInputFaultEntry && is_in_span && is_new())
@@ -117,8 +119,15 @@ std::vector<std::string> AsRun::remarks(const std::vector<SiteReport>& sites) co
     }
     const FeedRecord owed = owed_by(feed, kAllTime.to);
     const Accountant accountant(owed, {}, Accountant(owed).timelines_apart(feed.sites));
-    for (const Span& span :
-         shared_with(accountant.untold_by_sources(), joined(std::move(unrecorded), 0s))) {
+    // What is owed all the same is in the figures, and needs a remark only where it is unrecorded.
+    std::vector<Span> expected;
+    std::ranges::transform(owed.expected, std::back_inserter(expected), &FeedRecord::Spell::span);
+    std::vector<Span> missing =
+        uncovered(feed.source_runs.missing_in(span_), joined(std::move(expected), 0s));
+    std::ranges::copy(
+        shared_with(accountant.untold_by_sources(), joined(std::move(unrecorded), 0s)),
+        std::back_inserter(missing));
+    for (const Span& span : joined(std::move(missing), 0s)) {
       if (span.to < span.from + 1s) continue;
       remarks.push_back(fmt::format(
           "{}: no source's record here covers {} to {}; name another source's, or the edges' own",

@@ -5,6 +5,7 @@
 #include <map>
 #include <unordered_set>
 
+#include "app/ops/source_runs.h"
 #include "core/telemetry/account.h"
 
 namespace lockstep {
@@ -34,6 +35,7 @@ class AsRun {
   using Sites = std::map<std::string, SiteRecord>;
   struct Feed {
     FeedRecord owed;
+    SourceRuns source_runs;
     /// By the site that each entry bears.
     Sites sites;
     std::unordered_set<std::string> hosts_of_sites;

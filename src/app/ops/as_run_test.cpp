@@ -1138,6 +1138,33 @@ TEST_F(AsRunTest, ASourceBackWithAnOldDiskSaysWhatItDoesNotKnow) {
                                              "2027-06-14T23:59:50.000Z to 2027-06-15T00:00:20")));
 }
 
+TEST_F(AsRunTest, ATimeThatNoStartOfASourceTellsOfIsNamedThoughNothingShowsThatItWasOwed) {
+  const auto remarks = [&](std::uint32_t later_boot, Duration from, Duration to) {
+    std::vector entries{claim(kOwedEntry, 0s, "lima", "lima"), claim(kOffAirEntry, 0s),
+                        entry("main", kOnAirEntry, 60s, 70s)};
+    entries[1].entry.to += 10s;
+    entries[2].boot = later_boot;
+    AsRun as_run(kStart + from, kStart + to);
+    for (const NodeEntry& named : entries) as_run.add(named);
+    return as_run.remarks(as_run.sites(now_));
+  };
+  using testing::ElementsAre;
+  EXPECT_THAT(remarks(1, -1h, 1h), ElementsAre(HasSubstr("T23:59:50.000Z to 2027-06-15T00:00:40")));
+  EXPECT_THAT(remarks(1, 30s, 40s),
+              ElementsAre(HasSubstr("T00:00:10.000Z to 2027-06-15T00:00:20")));
+  EXPECT_THAT(remarks(1, 80s, 90s), ElementsAre(HasSubstr("no source's record here covers")));
+  EXPECT_THAT(remarks(0, -1h, 1h), ElementsAre());
+}
+
+TEST_F(AsRunTest, ASourcesOwnLastClaimDoesNotEndTheTimeForWhichItsRecordIsLost) {
+  std::vector entries{entry("main", kOnAirEntry, 0s, 10s), claim(kOwedEntry, -20s, "lima", "lima"),
+                      claim(kRollCallEntry, 13s), claim(kOwedEntry, 40s, "lima", "lima")};
+  entries[0].entry.untold = kEntryPeriod;
+  entries[3].boot = 1;
+  write("one", entries);
+  EXPECT_EQ(total(0s, 1h).unrecorded, 40s);
+}
+
 TEST_F(AsRunTest, NamesHarmToTheInputThatCostNoPicture) {
   AsRun as_run(kStart, kStart + 1min);
   NodeEntry fault = claim(kInputFaultEntry, 5s, "", "continuity errors: 6");

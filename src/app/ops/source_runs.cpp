@@ -1,0 +1,44 @@
+#include "app/ops/source_runs.h"
+
+#include <ranges>
+
+namespace lockstep {
+
+void SourceRuns::add(const NodeEntry& named) {
+  const Entry& entry = named.entry;
+  const bool is_claim = entry.says_who_is_owed();
+  if (!entry.describes_feed() || entry.kind == kInputFaultEntry) return;
+  // A claim that reaches back says nothing of what was on air then.
+  const Span span{is_claim ? entry.to : entry.from, entry.to};
+  Run& run = runs_.try_emplace({named.node, named.boot}, Run{span}).first->second;
+  run.reach = {std::min(run.reach.from, span.from), std::max(run.reach.to, span.to)};
+  std::optional<Entry>& last = is_claim ? run.last_claim : run.last_air;
+  if (!last || entry.to > last->to) last = entry;
+}
+
+std::vector<Entry> SourceRuns::unfinished() const {
+  std::vector<Entry> entries;
+  for (const auto& [reach, air, claim] : std::views::values(runs_)) {
+    if (!air || !claim || air->dating.timeline != claim->dating.timeline) continue;
+    const UtcTime from = air->to + air->dating.step_to(claim->dating);
+    if (claim->to <= from || claim->to > from + air->untold) continue;
+    entries.push_back({.kind = air->kind,
+                       .from = from,
+                       .to = claim->to,
+                       .dating = claim->dating,
+                       .untold = air->untold});
+  }
+  return entries;
+}
+
+std::vector<Span> SourceRuns::missing_in(const Span& span) const {
+  if (runs_.empty()) return {};
+  std::vector<Span> told;
+  for (const Run& run : std::views::values(runs_)) told.push_back(run.reach);
+  told = joined(std::move(told), 0s);
+  std::vector<Span> missing = uncovered(span, told);
+  if (missing == std::vector{span}) return missing;
+  return shared_with(missing, {{told.front().from, told.back().to}});
+}
+
+}  // namespace lockstep
