@@ -142,6 +142,24 @@ TEST_F(TwoSources, TheFirstFrameAfterALossThatNobodyCouldMendIsFarAboveTheOthers
   EXPECT_EQ(standbys(203).stamp, frames[203].stamp);
 }
 
+TEST_F(TwoSources, ALossInASplitIsCountedAboveASourceWhoseInputIsAhead) {
+  for (size_t lead = 30; lead <= 240; lead += 15) {
+    Marker lagging;
+    const auto signs = [&](size_t index) {
+      Frame frame = frames[index];
+      lagging.add(frame);
+      lagging.commit(index, kRate);
+      lagging.mark(frame);
+      return frame.first_datagram;
+    };
+    for (size_t index = 0; index < 350; ++index) {
+      ASSERT_EQ(signs(index), frames[index].first_datagram) << lead;
+      if (index < 100) lagging.hear(news[index + lead], true);
+    }
+    EXPECT_GT(signs(353), frames[353 + lead].first_datagram + kMergeWindow) << lead;
+  }
+}
+
 TEST_F(TwoSources, ANewLeaderCountsOnFromAboveTheLastFrameThatEdgesHave) {
   add(200, 240);
   Frame played = frames[199];

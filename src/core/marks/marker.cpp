@@ -70,6 +70,10 @@ void Marker::add(const Frame& frame, Break follows, bool is_unchecked) {
   entry.may_lack_tables = last_heard_ && (may_lack_tables_ || frame.opening.empty());
   may_lack_tables_ = frame.traits.is_flawed() || (may_lack_tables_ && !repeats_tables(frame));
 
+  // Across a loss of our own, any source would seem to be ahead.
+  if (std::exchange(has_news_, false) && !entry.follows_break && !frame.traits.damaged)
+    others_lead_ = std::clamp<Duration>(last_heard_->time_since(entry.numbers), 0s, kMostInputLag);
+
   if (recent_.size() == kMostRecent) recent_.pop_front();
   recent_.push_back(std::move(entry));
   changed_from_ = std::min(changed_from_, frame.number);
@@ -101,6 +105,7 @@ void Marker::hear(ByteView news, bool is_another_source) {
   const std::optional<Numbering> theirs = decode<Numbering>(news);
   if (!theirs || !theirs->is_sound()) return;
   if (!last_heard_ || theirs->clock.capture >= last_heard_->clock.capture) last_heard_ = theirs;
+  has_news_ |= is_another_source;
   for (size_t index = recent_.size(); index-- > 0;) {
     if (count_from(*theirs, index)) return forget_unmatched_until(*theirs, recent_[index].numbers);
   }
@@ -219,7 +224,7 @@ void Marker::move_above_others(size_t index, double bits_per_second, bool is_alo
     const auto lost = std::chrono::duration_cast<Duration>(own.shortfall->time);
     const bool needs_margin = !std::exchange(is_apart_, true) || own.shortfall->is_known;
     counts = needs_margin
-                 ? beyond(counts, lost, bits_per_second)
+                 ? beyond(counts, lost + others_lead_, bits_per_second)
                  : counts.plus(std::min(most_datagrams(bits_per_second, lost), kLongestJump));
   }
   // Edges may have played these, though our input never had their frames.

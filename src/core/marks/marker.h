@@ -75,6 +75,10 @@ class Marker {
   std::deque<Numbering> unmatched_;
   std::optional<Numbering> last_heard_;
   Bytes last_news_;
+  /// Another source has been heard since the last frame.
+  bool has_news_ = false;
+  /// How far its input was last ahead of ours. In a split its edges are that much further on.
+  Duration others_lead_{};
   /// Where the last frame that edges may play has ended. Nothing lower is committed.
   Numbering::Counts least_counts_;
   /// The input has lost something since it last brought the tables.
