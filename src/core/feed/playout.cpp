@@ -31,6 +31,10 @@ constexpr Duration kTimeToFindFeed = 3s;
 constexpr Duration kBookmarkLasts = 30s;
 /// How far two sources' times for one picture can differ. Further apart, the input itself repeats.
 constexpr Duration kRepeatsWithin = 1s;
+/// How far from its time a picture may leave.
+constexpr Duration kWindow = 8ms;
+/// A receiver that merges two edges' RTP waits for the slower for no longer.
+constexpr Duration kMergeRemembers = 500ms;
 
 using enum Cause;
 
@@ -56,10 +60,20 @@ std::optional<bool> has_later_stamps(const Frame& frame, const Frame& other) {
   return is_told ? std::optional(step > 0) : std::nullopt;
 }
 
+/// Whether `frame`, of an epoch with earlier times, is due while `other` still has its turn. It
+/// would then be early by the times that this edge has kept so far.
+bool cuts_short(const Frame& frame, const Frame& other) {
+  // A span takes in any pause or loss after its frame, so the shorter is nearer to one picture.
+  const Duration turn = std::min(other.traits.span, frame.traits.span);
+  return frame.epoch != other.epoch && frame.latency == other.latency &&
+         frame.deadline() < other.deadline() + turn - kWindow;
+}
+
 /// Two sources may give one picture different numbers, and nearly the same capture time. An
 /// encoder's burst crowds many pictures into less than that difference, so times alone cannot tell.
 bool can_follow(const Frame& frame, const Frame& other) {
   const std::optional<bool> is_later = has_later_stamps(frame, other);
+  if (is_later == true && cuts_short(frame, other)) return false;
   if (is_later || frame.epoch == other.epoch)
     return is_later != false && frame.deadline() > other.deadline() - kLeastRoom;
   // Another encoder's keyframe is no copy, and passing over it would cost its whole group.
@@ -139,10 +153,12 @@ void Playout::follow_epoch(LocalTime now) {
   if (!epoch_ || epoch_start.timeline != timeline_) {
     timeline_ = epoch_start.timeline;
     ready_.clear();
+    set_aside_.clear();
     gaps_.start_from(has_played() ? first_unplayed(now, oldest.beacon.body) : first_to_log());
   }
   // A node only moves down from an epoch whose source is revoked.
   std::erase_if(ready_, [&](const auto& entry) { return entry.second->epoch > epoch_start.epoch; });
+  std::erase_if(set_aside_, [&](const auto& low) { return low.second->epoch > epoch_start.epoch; });
   epoch_ = epoch_start.epoch;
   previous_source_ = std::exchange(source_, epoch_start.source);
   gaps_.begin_epoch(epoch_start.epoch, epoch_start.first_frame);
@@ -185,16 +201,49 @@ std::optional<FeedTime> Playout::add(LocalTime now, LocalTime arrived, const Fra
   }
   newest_held_[frame->epoch] = std::max(newest_held_[frame->epoch], frame->number);
   const std::optional<FeedTime> covered = covered_until(*frame);
+  set_aside_.erase(set_aside_.begin(), set_aside_.lower_bound(gaps_.next()));
+  if (would_count_back(*frame)) {
+    set_aside_[frame->number] = frame;
+  } else {
+    hold(frame, covered.has_value());
+    // If the edge is to change over here after all, it needs the rest of that epoch.
+    while (!set_aside_.empty() && !would_count_back(*set_aside_.rbegin()->second))
+      hold(set_aside_.extract(std::prev(set_aside_.end())).mapped(), /*is_covered=*/false);
+  }
+  if (clock_.has_mapping() && has_played() && !stalled()) note_time_to_spare(now, *frame);
+  return covered;
+}
+
+void Playout::hold(const FramePtr& frame, bool is_covered) {
   FramePtr& held = ready_[frame->number];
   // Playing a later epoch's frame gives up all of the earlier one's, so a mere copy is not worth
   // it.
   if (!held || is_more_complete(*frame, *held) ||
-      (held->epoch < frame->epoch && !covered && !is_more_complete(*held, *frame))) {
+      (held->epoch < frame->epoch && !is_covered && !is_more_complete(*held, *frame))) {
     held = frame;
     pictures_.note_waiting(*frame);
   }
-  if (clock_.has_mapping() && has_played() && !stalled()) note_time_to_spare(now, *frame);
-  return covered;
+}
+
+bool Playout::counts_far_below(const Frame& frame, const Frame& other) const {
+  // Two counts that are nearer share numbers at a merge, so neither is worth staying with.
+  const auto back = static_cast<std::int64_t>(other.first_datagram - frame.first_datagram);
+  const double bits_back = static_cast<double>(back) * kRtpPayloadBytes * 8;
+  return frame.epoch > other.epoch && frame.encoder == other.encoder && !other.traits.damaged &&
+         bits_back > feed_.beacon().bits_per_second * to_seconds(kMergeRemembers) &&
+         !follows_former_source();
+}
+
+bool Playout::would_count_back(const Frame& frame) const {
+  if (!has_played()) return false;
+  const Frame* before = last_released_.get();
+  for (const auto& [number, held] : ready_) {
+    if (held->epoch < before->epoch || held->traits.damaged) continue;
+    if (held->epoch >= frame.epoch) return false;
+    if (number >= frame.number) return counts_far_below(frame, *before);
+    before = held.get();
+  }
+  return false;
 }
 
 std::optional<FeedTime> Playout::covered_until(const Frame& frame) const {
@@ -401,11 +450,14 @@ bool Playout::is_superseded(const Frame& frame, const Frame* previous) const {
   if (frame.epoch == epoch_) return false;
   // Only the frame that would follow counts: a later one may be due sooner by a shortened latency.
   const auto successor =
-      std::find_if(ready_.upper_bound(frame.number), ready_.end(),
-                   [&](const auto& entry) { return entry.second->epoch > frame.epoch; });
+      std::find_if(ready_.upper_bound(frame.number), ready_.end(), [&](const auto& entry) {
+        return entry.second->epoch > frame.epoch && !counts_far_below(*entry.second, frame);
+      });
   if (successor == ready_.end()) return false;
   const Frame& next = *successor->second;
   if (has_later_stamps(next, frame) && can_follow(next, frame)) return false;
+  // Of two that cannot both be played, a decoder has more need of the keyframe.
+  if (next.traits.keyframe && has_later_stamps(next, frame) == true) return true;
   // That keyframe will be played however close it comes, so this frame makes way for it.
   return next.deadline() < frame.deadline() + (cuts_in(next, frame) ? one_moment(frame) : 0ms);
 }

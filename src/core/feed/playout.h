@@ -89,6 +89,14 @@ class Playout {
   [[nodiscard]] bool follows_former_source() const;
   /// Numbers and times only rise, but not from a revoked source's: no other will move above those.
   void forget_revoked_source(LocalTime now);
+  /// Whether `frame`, of a later epoch, would take the count of datagrams far back after `other`.
+  /// Its source signed it before it heard that the other's count had jumped.
+  [[nodiscard]] bool counts_far_below(const Frame& frame, const Frame& other) const;
+  /// Whether it does so after an earlier epoch that this edge can still go on playing. Each
+  /// edge would then count on by itself from wherever it changed over, and twins would differ.
+  [[nodiscard]] bool would_count_back(const Frame& frame) const;
+  /// Lets `frame` wait for its turn, unless a better one has its number.
+  void hold(const FramePtr& frame, bool is_covered);
   [[nodiscard]] std::optional<FeedTime> covered_until(const Frame& frame) const;
   void note_time_to_spare(LocalTime now, const Frame& frame);
   [[nodiscard]] LocalTime due_of(const Frame& frame) const;
@@ -143,6 +151,8 @@ class Playout {
   Duration shift_;
 
   std::map<FrameNumber, FramePtr> ready_;
+  /// Frames that would count back.
+  std::map<FrameNumber, FramePtr> set_aside_;
   /// The highest number that has arrived, of the epoch that is playing and of later ones.
   std::map<Epoch, FrameNumber> newest_held_;
   GapLog gaps_;

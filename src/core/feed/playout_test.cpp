@@ -4,6 +4,7 @@
 
 #include "core/feed/playouts.h"
 #include "core/feed/test_feed.h"
+#include "core/marks/marks.h"
 #include "core/ts/test_stream.h"
 
 namespace lockstep {
@@ -411,6 +412,101 @@ TEST_F(TwoCounts, PicturesSinceAnEncodersRestartAreAGapIfTheirNumbersWereUsed) {
   EXPECT_EQ(played.back(), Name(8, 6));
   EXPECT_THAT(told("gap"),
               ElementsAre("skipped frames 3 to 5: another source had used its number"));
+}
+
+/// A split has ended. The edge holds pictures 0 to 5 of epoch 7, whose source has given way.
+class Healed : public PlayoutTest {
+ protected:
+  /// Each picture has one datagram, and they are counted from `count`.
+  void add_pictures(Epoch epoch, std::initializer_list<FrameNumber> numbers, Duration earlier,
+                    DatagramNumber count = 1000, bool are_keyframes = false) {
+    for (const FrameNumber number : numbers) {
+      Frame frame{.epoch = epoch,
+                  .number = number,
+                  .capture = kStart + (kFrameTime * number) - earlier,
+                  .latency = 200ms,
+                  .traits = {.keyframe = are_keyframes, .span = kFrameTime},
+                  .bytes = pictures[number],
+                  .digest = digest_of(pictures[number])};
+      frame.bytes.resize(ts::kPacketBytes);
+      frame.first_datagram = count + number;
+      frame.stamp = number * std::chrono::floor<StreamTime>(kFrameTime).count();
+      add(frame);
+    }
+  }
+  void heal_after(std::initializer_list<FrameNumber> held) {
+    add_pictures(7, held, 0ms);
+    run_for(205ms);
+    feed.open(now, test::TestFeed(8).signed_epoch);
+  }
+
+  const std::vector<Bytes> pictures = ts::TestStream().frames(12);
+};
+
+TEST_F(Healed, AnEpochWithEarlierTimesCutsNoPictureShort) {
+  heal_after({0, 1, 2});
+  add_pictures(8, {5, 6, 7}, 55ms);
+  run_for(200ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{7, 2}, Name{8, 6}, Name{8, 7}));
+  EXPECT_EQ(playout.counters().missed, 3);
+}
+
+TEST_F(Healed, ThePictureBeforeMakesWayForItsKeyframe) {
+  heal_after({0, 1, 2});
+  add_pictures(8, {5}, 55ms, 1000, /*are_keyframes=*/true);
+  run_for(200ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{8, 5}));
+  EXPECT_EQ(playout.counters().missed, 3);
+}
+
+TEST_F(Healed, TimesThatDifferByLessThanTheWindowCostNoPicture) {
+  heal_after({0, 1});
+  add_pictures(8, {2, 3}, 7ms);
+  run_for(200ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{8, 2}, Name{8, 3}));
+}
+
+TEST_F(Healed, AHoleIsNotFilledByAFrameThatCountsBelowThoseAroundIt) {
+  heal_after({0, 1, 3, 4});
+  add_pictures(8, {2, 3, 4}, 0ms, 500);
+  add_pictures(8, {5}, 0ms);
+  run_for(200ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{7, 3}, Name{7, 4}, Name{8, 5}));
+  EXPECT_EQ(playout.counters().missed, 1);
+}
+
+TEST_F(Healed, AnEpochThatIsAheadIsJoinedWhereItsCountHasCaughtUp) {
+  heal_after({0, 1, 2, 3, 4, 5});
+  add_pictures(8, {6, 7, 8}, 101ms, 500);
+  add_pictures(8, {9, 10}, 101ms);
+  run_for(200ms);
+  EXPECT_THAT(played,
+              ElementsAre(Name{7, 0}, Name{7, 1}, Name{7, 2}, Name{7, 3}, Name{8, 9}, Name{8, 10}));
+  EXPECT_EQ(playout.counters().missed, 5);
+}
+
+TEST_F(Healed, AnEpochThatMendsALossIsPlayedWholeThoughItsFirstFrameComesLast) {
+  heal_after({0, 1});
+  add_pictures(7, {3, 4, 5}, 0ms, 2000);
+  add_pictures(8, {4, 3, 2, 5}, 0ms);
+  run_for(200ms);
+  EXPECT_THAT(played,
+              ElementsAre(Name{7, 0}, Name{7, 1}, Name{8, 2}, Name{8, 3}, Name{8, 4}, Name{8, 5}));
+}
+
+TEST_F(Healed, ACountThatHasYetToJumpKeepsNoEdgeFromTheLaterEpoch) {
+  heal_after({0, 1});
+  add_pictures(7, {3, 4}, 0ms, 1009);
+  add_pictures(8, {3, 4}, 0ms);
+  run_for(200ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{8, 3}, Name{8, 4}));
+}
+
+TEST_F(Healed, ALowCountKeepsNoEdgeDark) {
+  heal_after({0, 1});
+  add_pictures(8, {1, 2, 3}, 0ms, 500);
+  run_for(200ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{8, 2}, Name{8, 3}));
 }
 
 TEST_F(PlayoutTest, APauseWhileAnotherEncodersKeyframeIsAwaitedSpendsNoNumbers) {
