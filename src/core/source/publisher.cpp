@@ -289,7 +289,8 @@ void Publisher::shed_offset(LocalTime now, const Intake::Piece& piece) {
 }
 
 void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
-  shed_offset(now, piece);
+  // A frame that needs an epoch of its own is opened again in that one.
+  if (std::exchange(shed_for_, next_.first_serial) != next_.first_serial) shed_offset(now, piece);
   const FeedTime capture = std::max(own_capture(now, piece), beacon_.newest_capture + 1us);
 
   open_ = {.frame = {.epoch = beacon_.epoch,

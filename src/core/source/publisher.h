@@ -101,6 +101,8 @@ class Publisher {
   /// Of this source's latest epoch.
   std::optional<EncoderId> encoder_;
   std::optional<OpenFrame> open_;
+  /// The last frame for whose time the offset has given way.
+  std::optional<Intake::Serial> shed_for_;
   /// The beacon's times are the last source's, and ours may be seconds from them.
   bool has_others_times_ = false;
   /// The last frame signed, or else the one that the epoch goes on from, without its bytes.
