@@ -41,13 +41,18 @@ class Lagging : public testing::TestWithParam<int> {
   std::unique_ptr<Machine> start_fresh_standby() {
     auto fresh = std::make_unique<Machine>(site_.network, "late", Role::kSource,
                                            site_.network.new_address());
-    fresh->join({site_.source.address, site_.relay.address});
-    fresh->input = site_.source.input;
-    fresh->arrivals = [this, since = site_.network.now - site_.started_at](int frame) {
+    connect(*fresh);
+    return fresh;
+  }
+
+  /// Gives a standby that has just started its peers, and its input from now on.
+  void connect(Machine& fresh) {
+    fresh.join({site_.source.address, site_.relay.address});
+    fresh.input = site_.source.input;
+    fresh.arrivals = [this, since = site_.network.now - site_.started_at](int frame) {
       const Duration after = sent(frame) + std::max(lag_, 0ms) - since;
       return after < 0ms ? std::nullopt : std::optional(after);
     };
-    return fresh;
   }
 
   Playback finish() {
@@ -168,6 +173,43 @@ TEST_P(Lagging, PicturesKeepTheirPaceWhenTheLeadPassesTwiceInTwoSeconds) {
   EXPECT_EQ(hurried, site_.edge.played.end());
 }
 
+class NearlyLevel : public Lagging {
+ protected:
+  /// By how much the feed's times have moved once a standby has taken over and then restarted,
+  /// with its input `later` than before.
+  Duration moved_by_restart(std::chrono::milliseconds later) {
+    site_.isolate(site_.standby);
+    site_.standby.input.clear();
+    site_.run_until(kFails - 300);
+    auto late = start_fresh_standby();
+    site_.run_until(kFails);
+    site_.isolate(site_.source);
+    site_.run_until(kFails + 200);
+    late = restart(std::move(late), "late");
+    lag_ += later;
+    connect(*late);
+    site_.run_until(kFails + 500);
+    const auto start_by = [this](const Frame& frame) {
+      const std::vector<Bytes>& input = site_.source.input;
+      return frame.capture - ((std::ranges::find(input, frame.bytes) - input.begin()) * kFrameTime);
+    };
+    EXPECT_GT(site_.edge.played.back()->number, kFails + 300);
+    return start_by(*site_.edge.played.back()) - start_by(*site_.edge.played.front());
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, NearlyLevel, testing::Values(-120, 65, 150));
+
+TEST_P(NearlyLevel, AStandbyThatRestartsInASplitKeepsTheOtherSidesTimes) {
+  EXPECT_NEAR(to_ms(moved_by_restart(0ms)), 0, 8);
+}
+
+class ALittleBehind : public NearlyLevel {};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, ALittleBehind, testing::Values(150));
+
+TEST_P(ALittleBehind, AStandbyMakesUpForNoLagThatEndedWithItsRestart) {
+  EXPECT_NEAR(to_ms(moved_by_restart(-lag_)), 0, 8);
+}
+
 class FarBehind : public Lagging {};
 INSTANTIATE_TEST_SUITE_P(Milliseconds, FarBehind,
                          testing::Values(2000, 4000, 8000, 12'000, 16'000));
@@ -188,6 +230,38 @@ TEST_P(FarBehind, NorDoesOneThatHasBeenListening) {
   const Playback playback = finish();
   EXPECT_EQ(playback.steps_back, 0);
   EXPECT_EQ(playback.missed, 0);
+}
+
+class Shedding : public Lagging {};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, Shedding, testing::Values(-1900));
+
+TEST_P(Shedding, APauseThatOpensAnEpochGainsNoMoreThanAnyOtherTime) {
+  static constexpr int kPauses = kFails + 300;
+  static constexpr int kDropped = 40;
+  const auto sent_at = [](int frame) {
+    return (frame + (frame < kPauses ? 0 : kDropped)) * kFrameTime;
+  };
+  ts::TestStream stream(
+      {.frame_ticks = ts::kTicksPerSecond / 50, .picture_bytes = 1500, .keyframe_bytes = 4000});
+  std::vector<Bytes> input = stream.frames(kPauses);
+  for (int dropped = 0; dropped < kDropped; ++dropped) stream.drop_frame();
+  std::ranges::move(stream.frames(kLongRun - kPauses), std::back_inserter(input));
+  site_.source.input = site_.standby.input = input;
+  site_.source.arrivals = [&](int frame) { return sent_at(frame) - lag_; };
+  site_.standby.arrivals = [&](int frame) {
+    return frame < 300 ? std::nullopt : std::optional(sent_at(frame));
+  };
+  site_.run_until(kFails);
+  site_.isolate(site_.source);
+  finish();
+  ASSERT_GT(site_.standby.count("epoch"), 1);
+  const auto capture_of = [&](int frame) {
+    const std::vector<FramePtr>& played = site_.edge.played;
+    return played.at(std::ranges::find(played, input[frame], &Frame::bytes) - played.begin())
+        ->capture;
+  };
+  EXPECT_NEAR(to_ms(capture_of(kPauses + 1) - capture_of(kPauses - 2)),
+              0.96 * to_ms(sent_at(kPauses + 1) - sent_at(kPauses - 2)), 3);
 }
 
 class FarAhead : public Lagging {};

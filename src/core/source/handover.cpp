@@ -360,6 +360,21 @@ std::optional<Duration> lead_of_stamps(const Intake& intake, const Beacon& last,
   return std::nullopt;
 }
 
+Duration offset_before_restart(const Intake& intake, const Beacon& own, FeedTime input_zero) {
+  // A beacon has the newest picture's time as it was signed, and its numbers have it as it came.
+  const std::optional<Numbering> numbers = decode<Numbering>(own.numbers);
+  const std::optional<PictureTime> newest = newest_picture(own);
+  if (!numbers || !numbers->clock.dts_lead || !newest) return 0ms;
+  const auto dts = std::chrono::round<StreamTime>(ts::to_duration(newest->stamp)).count();
+  if (static_cast<std::uint32_t>(dts) != numbers->clock.stamp + *numbers->clock.dts_lead)
+    return 0ms;
+  const Duration offset = newest->capture - numbers->clock.capture;
+  const auto misfit = [&](Duration added) {
+    return std::chrono::abs(lead_of_stamps(intake, own, input_zero + added).value_or(0ms));
+  };
+  return std::chrono::abs(offset) <= kMostLag && misfit(offset) < misfit(0ms) ? offset : 0ms;
+}
+
 bool has_other_stamps(const Intake& intake, const Beacon& last, FeedTime input_zero) {
   return std::chrono::abs(lead_of_stamps(intake, last, input_zero).value_or(0ms)) > kMostStray;
 }

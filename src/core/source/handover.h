@@ -96,6 +96,10 @@ std::optional<ts::Ticks> stamp_at_zero(const ts::Stamped& frame, FeedTime captur
 std::optional<Duration> lead_of_stamps(const Intake& intake, const Beacon& last,
                                        FeedTime input_zero);
 
+/// What this source added to its own capture times when it signed `own`, before a restart. Zero if
+/// that is not known, or if the time stamps of our input fit better without it.
+Duration offset_before_restart(const Intake& intake, const Beacon& own, FeedTime input_zero);
+
 /// Whether the time stamps of our input are too far from the last source's for both to be one
 /// encoder's. It needs none of that source's frames, which a restarted source may lack.
 bool has_other_stamps(const Intake& intake, const Beacon& last, FeedTime input_zero);

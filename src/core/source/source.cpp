@@ -421,6 +421,9 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
     handover.capture_offset = *zero - own_zero;
   } else {
     offset_.start_afresh(epoch);
+    // The other source may be playing on beyond a split, by the times that we shared.
+    if (!zero && keeps_timeline && is_own_epoch() && signed_epoch->has_numbered())
+      handover.capture_offset = offset_before_restart(intake_, signed_epoch->beacon.body, own_zero);
     // No landmark has been found yet, but a frame has. Our own times would crowd all the pictures
     // by which we are ahead into one instant.
     if (const std::optional<Duration> lag = shadow_.lag(own_zero); !zero && lag && *lag < -kMostLag)
