@@ -1,6 +1,7 @@
 #include "core/input/kinship.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace lockstep::io {
 namespace {
@@ -11,20 +12,27 @@ constexpr size_t kDifferingToPart = 32;
 }  // namespace
 
 void Kinship::compare(LocalTime now, size_t leg, const LegPicture& picture) {
-  brought_[leg].push_back({now, picture});
+  Leg& own = legs_[leg];
+  if (time_between(std::exchange(own.last, picture), picture) < -kLeastHole) own.went_back_at = now;
+  own.brought.push_back({now, picture});
   const auto is_same = [&](const Brought& one) { return one.picture.hash == picture.hash; };
   const auto lies_between = [&](const Brought& one, const Brought& next) {
     return time_between(one.picture, picture) >= 0s && time_between(picture, next.picture) > 0s &&
            time_between(one.picture, next.picture) < kLeastHole && one.picture.stamp;
   };
-  for (size_t other = 0; other < brought_.size(); ++other) {
-    std::deque<Brought>& theirs = brought_[other];
+  for (size_t other = 0; other < legs_.size(); ++other) {
+    std::deque<Brought>& theirs = legs_[other].brought;
     while (!theirs.empty() && (theirs.front().arrived < now - ts::RepeatGuard::kMemory ||
                                theirs.size() > ts::RepeatGuard::kMostRemembered))
       theirs.pop_front();
     if (other == leg) continue;
     Pair& pair = pairs_[index_of(leg, other)];
-    if (std::ranges::any_of(theirs, is_same)) {
+    // Copies come to a restart one by one, and until they have forgotten the run before, one's new
+    // pictures may bear the stamps of the other's old ones.
+    const bool may_mix_runs =
+        pair.relation == Relation::kKin &&
+        now <= std::max(own.went_back_at, legs_[other].went_back_at) + ts::RepeatGuard::kMemory;
+    if (may_mix_runs || std::ranges::any_of(theirs, is_same)) {
       pair.differing = 0;
     } else if (std::ranges::adjacent_find(theirs, lies_between) != theirs.end() &&
                ++pair.differing == kDifferingToPart) {

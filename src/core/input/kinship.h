@@ -17,7 +17,7 @@ class Kinship {
   /// A shorter step between stamps is no outage: B-frames without a DTS make such steps by habit.
   static constexpr Duration kLeastHole = 250ms;
 
-  explicit Kinship(size_t legs) : brought_(legs), pairs_(legs * legs) {}
+  explicit Kinship(size_t legs) : legs_(legs), pairs_(legs * legs) {}
 
   /// Takes each picture that a leg brings.
   void compare(LocalTime now, size_t leg, const LegPicture& picture);
@@ -31,6 +31,8 @@ class Kinship {
   [[nodiscard]] bool are_strangers(size_t one, size_t other) const {
     return pairs_[index_of(one, other)].relation == Relation::kStrangers;
   }
+  /// When its stamps last began afresh, on air or not.
+  [[nodiscard]] LocalTime went_back_at(size_t leg) const { return legs_[leg].went_back_at; }
   /// The first leg that has its stream.
   [[nodiscard]] size_t stream_of(size_t leg) const;
 
@@ -46,12 +48,18 @@ class Kinship {
     LocalTime arrived;
     LegPicture picture;
   };
+  struct Leg {
+    std::deque<Brought> brought;
+    /// However long ago.
+    LegPicture last;
+    LocalTime went_back_at = kLongAgo;
+  };
 
   [[nodiscard]] size_t index_of(size_t one, size_t other) const {
-    return (std::min(one, other) * brought_.size()) + std::max(one, other);
+    return (std::min(one, other) * legs_.size()) + std::max(one, other);
   }
 
-  std::vector<std::deque<Brought>> brought_;
+  std::vector<Leg> legs_;
   std::vector<Pair> pairs_;
 };
 

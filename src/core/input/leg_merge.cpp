@@ -15,6 +15,8 @@ constexpr Duration kMemory = 1s;
 /// An earlier leg must have worked this long before a fallback gives way, which costs a picture.
 constexpr Duration kSteadyFor = 2s;
 constexpr size_t kMostRemembered = 32'768;
+/// A stream's opening may be held up so long by another's end. Capture times are smoothed as much.
+constexpr Duration kMostOverlap = 50ms;
 /// How many datagrams a new leader may have lost at its very start.
 constexpr std::int64_t kRoomBeforeFirst = 64;
 
@@ -171,7 +173,10 @@ void LegMerge::lead_with(LocalTime now, size_t index, bool resumes) {
   Leg& leg = legs_[index];
   const Chunk& first = leg.waiting.front().chunk;
   first_join_ = {.join = first.join, .under_way = first.under_way};
-  if (!leg.waits_whole || first.arrived <= leg.trailed_at) {
+  const bool is_stale =
+      !trail_.shares_stream(index) && first.arrived + kMostOverlap < last_arrival_;
+  const bool is_whole = leg.waits_whole && first.arrived > leg.trailed_at && !is_stale;
+  if (!is_whole) {
     first_join_ = {.join = Join::kNewSender, .under_way = true};
     const auto has_passed = [&](const Datagram& datagram) {
       return datagram.chunk.arrived <= leg.trailed_at ||
@@ -186,7 +191,8 @@ void LegMerge::lead_with(LocalTime now, size_t index, bool resumes) {
   for (Leg& other : legs_) {
     if (std::exchange(other.offset, std::nullopt)) other.waits_whole = false;
   }
-  line_up(now, leg, leg.waiting.front().count, next_ + kRoomBeforeFirst);
+  // Where the time for its earlier datagrams has passed, it has passed for the others' copies too.
+  line_up(now, leg, leg.waiting.front().count, next_ + (is_whole ? kRoomBeforeFirst : 0));
   // A copy, since the others may add to it.
   for (const auto& [hash, number] : std::unordered_map(numbers_))
     line_up_others_at(now, hash, number);

@@ -273,6 +273,19 @@ class LegsWithASlate : public TwoLegs, public testing::WithParamInterface<int> {
     send(2, rounds, {.delay = 505ms});
   }
 
+  /// The first leg is the slow one, and the other misses the new run's first half second.
+  void restart_after(Duration run) {
+    frames_.resize(run / kFrameTime);
+    const std::vector<Bytes> again =
+        ts::TestStream({.first_dts = 100 * ts::kTicksPerSecond, .seed = 3}).frames(720);
+    const auto loses = [run](size_t, Duration at) { return at < run + 1500ms; };
+    send(0, frames_, {.delay = lag_});
+    send(0, again, {.delay = lag_, .first_sequence = 7}, run + 1s);
+    send(1, frames_, {});
+    send(1, again, {.first_sequence = 7, .loses = loses}, run + 1s);
+    frames_.insert(frames_.end(), again.begin(), again.end());
+  }
+
   Duration longest_pause() {
     Duration longest{};
     for (size_t at = 1; at < test_.cuts.size(); ++at)
@@ -319,6 +332,60 @@ TEST_P(LegsWithASlate, ASlowLegDoesNotResumeWithAPictureThatTheFastOneLost) {
   EXPECT_EQ(played().size(), 1199);
 }
 
+TEST_P(LegsWithASlate, ASlowLegRepeatsNothingAfterARestartWithTheSameStamps) {
+  restart_after(8s);
+  EXPECT_GE(played().size(), frames_.size() - 155);
+}
+
+TEST_P(LegsWithASlate, NorIfTheNewRunHasOvertakenTheOldWhenItComesOnAir) {
+  restart_after(2200ms);
+  EXPECT_GE(played().size(), frames_.size() - 155);
+}
+
+/// A thin match on the first two legs, of which the second is so many milliseconds behind, and a
+/// slate on the last.
+class AfterASlate : public TwoLegs, public testing::WithParamInterface<int> {
+ protected:
+  AfterASlate() : TwoLegs({"a", "b", "c"}) {
+    frames_ =
+        ts::TestStream(
+            {.first_dts = 100 * ts::kTicksPerSecond, .picture_bytes = 500, .keyframe_bytes = 1000})
+            .frames(900);
+  }
+
+  void expect_none_late(size_t from) {
+    run_until(16s);
+    size_t count = 0;
+    for (const ts::FrameCollector::Cut& cut : test_.cuts) {
+      const size_t place = std::ranges::find(frames_, cut.bytes) - frames_.begin();
+      if (place < from || place == frames_.size()) continue;
+      ++count;
+      ASSERT_LT(to_ms(cut.capture - start_ - (kFrameTime * place)), GetParam() + 50) << place;
+    }
+    EXPECT_GT(count, 290);
+  }
+
+  std::vector<Bytes> slate_ = ts::TestStream({.seed = 2}).frames(900);
+};
+
+INSTANTIATE_TEST_SUITE_P(Lag, AfterASlate, testing::Values(0, 20, 120, 400));
+
+TEST_P(AfterASlate, WhatEitherLegBroughtDuringItIsNotPlayedLate) {
+  const auto loses = [](size_t, Duration at) { return at >= 6s && at < 8s; };
+  send(0, frames_, {.loses = loses});
+  send(1, frames_, {.delay = GetParam() * 1ms, .loses = loses});
+  send(2, slate_, {.delay = 505ms});
+  expect_none_late(480);
+}
+
+TEST_P(AfterASlate, NorIsTheOpeningOfAMatchThatBeganJustBeforeItEnded) {
+  const auto loses = [](size_t, Duration at) { return at < 5s; };
+  send(0, frames_, {.loses = loses});
+  send(1, frames_, {.delay = GetParam() * 1ms, .loses = loses});
+  send(2, slate_, {.loses = [](size_t, Duration at) { return at > 5600ms; }});
+  expect_none_late(0);
+}
+
 /// By how many seconds the second encoder's stamps are ahead.
 class TwoEncoders : public TwoLegs, public testing::WithParamInterface<double> {};
 
@@ -344,6 +411,21 @@ TEST(Trail, LegsThatHadOneStreamMayComeToCarryTwo) {
     trail.extend(now, 0, {number, stamp});
     trail.follow(now, 1, {number < 50 ? number : number + 1000, stamp - (number < 50 ? 0 : 1)});
     EXPECT_TRUE(number != 60 || trail.shares_stream(1));
+  }
+  EXPECT_FALSE(trail.shares_stream(1));
+}
+
+TEST(Trail, EvenIfOneGoesBackToDoSo) {
+  Trail trail(2);
+  for (size_t number = 0; number < 1000; ++number) {
+    const LocalTime now = LocalTime{1h} + (kFrameTime * number);
+    const auto stamp = static_cast<ts::Ticks>(number) * ts::kTicksPerSecond / 60;
+    trail.follow(now, 0, {number, stamp});
+    trail.extend(now, 0, {number, stamp});
+    const bool is_other = number >= 300;
+    trail.follow(now, 1,
+                 {is_other ? number + 1000 : number, stamp - (is_other ? ts::kTicksPerSecond : 0)});
+    trail.forget(now);
   }
   EXPECT_FALSE(trail.shares_stream(1));
 }

@@ -29,7 +29,8 @@ std::optional<Duration> Trail::room_before(size_t leg, const Picture& picture) c
   if (last == backwards.end()) return kMemory;
   const auto earlier = std::find_if(last + 1, backwards.end(), is_of_stream);
   const Duration step = time_between(last->picture, picture);
-  if (step < -Kinship::kLeastHole) return std::nullopt;
+  // A new run may have overtaken the old one's stamps before it comes on air.
+  if (step < -Kinship::kLeastHole || kinship_.went_back_at(leg) > last->passed) return std::nullopt;
   const Duration usual =
       earlier == backwards.end() ? 0s : time_between(earlier->picture, last->picture);
   return step > std::max(Kinship::kLeastHole, usual * 3 / 2) && step <= kMemory ? step : 0s;
