@@ -37,7 +37,7 @@ struct Chunk {
   bool may_hide_loss = false;
   /// Of a new sender.
   std::optional<LegChange> leg_change;
-  size_t skipped_pictures = 0;
+  size_t skipped_frames = 0;
 };
 
 using ChunkHandler = std::function<void(Chunk)>;

@@ -68,7 +68,7 @@ void Legs::hand_over(LocalTime now, const Chunk& chunk, InputSink& sink) {
     sink.handle_restart(now, {.under_way = chunk.under_way,
                               .may_hide_loss = chunk.may_hide_loss,
                               .leg_change = chunk.leg_change,
-                              .skipped_pictures = chunk.skipped_pictures});
+                              .skipped_frames = chunk.skipped_frames});
   }
   largest_datagram_ = std::max({largest_datagram_, chunk.bytes.size(), 7 * ts::kPacketBytes});
   if (chunk.join == Join::kAfterLoss) sink.handle_loss(now);

@@ -6,6 +6,7 @@
 
 #include "core/base/codec.h"
 #include "core/ts/picture_stamp.h"
+#include "core/ts/stamp_leap.h"
 
 namespace lockstep {
 namespace {
@@ -14,8 +15,6 @@ constexpr size_t kStepsKept = 64;
 constexpr Duration kPause = 250ms;
 /// Encoders repeat their tables every 100 ms.
 constexpr Duration kTablesWithin = 120ms;
-/// After longer the feed has stopped, perhaps on purpose, and its pictures are not counted as lost.
-constexpr Duration kLongestLoss = 10s;
 
 }  // namespace
 
@@ -29,9 +28,11 @@ void Intake::begin_frame(LocalTime now, LocalTime capture, bool follows_loss) {
 void Intake::add_bytes(LocalTime /*now*/, ByteView bytes, bool keyframe) {
   if (open_ && open_->bytes.empty()) {
     const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
-    if (stamp) count_picture(*stamp);
+    const bool starts_frame = stamp || skipped_ > 0;
+    stamp ? count_picture(*stamp) : leave_places(skipped_);
+    skipped_ = 0;
     // Otherwise it may be the rest of the picture that broke off, which only its end will show.
-    if (stamp || !last_was_damaged_ || !picture_period()) place_open_piece();
+    if (starts_frame || !last_was_damaged_ || !picture_period()) place_open_piece();
   }
   Piece& piece = open_ ? *open_ : frames_.back();
   Writer(piece.bytes).raw(bytes);
@@ -66,7 +67,7 @@ void Intake::count_picture(ts::Ticks stamp) {
       leave_places(skipped_ - placed);
     } else if (!open_->follows_loss) {
       const std::optional<ts::Ticks> period = picture_period();
-      if (period && step > 0 && ts::to_duration(step) <= kLongestLoss) {
+      if (period && step > 0 && ts::to_duration(step) <= ts::kLongestLoss) {
         open_->skipped =
             std::clamp<std::int64_t>(ts::pictures_between(step, *period), 0, UINT16_MAX);
         open_->follows_pause = open_->skipped > 0;
@@ -74,11 +75,10 @@ void Intake::count_picture(ts::Ticks stamp) {
       steps_.push_back(step);
       if (steps_.size() > kStepsKept) steps_.pop_front();
     } else if (const auto period = picture_period();
-               period && ts::to_duration(step) <= kLongestLoss) {
+               period && ts::to_duration(step) <= ts::kLongestLoss) {
       leave_places(ts::pictures_between(step, *period) - placed);
     }
   }
-  skipped_ = 0;
   last_picture_ = {end_serial(), stamp};
 }
 

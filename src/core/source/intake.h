@@ -44,7 +44,7 @@ class Intake final : public FrameSink {
   using Serial = std::uint64_t;
 
   void begin_frame(LocalTime now, LocalTime capture, bool follows_loss) override;
-  void note_skipped(size_t pictures) override { skipped_ = static_cast<std::int64_t>(pictures); }
+  void note_skipped(size_t frames) override { skipped_ = static_cast<std::int64_t>(frames); }
   void add_bytes(LocalTime now, ByteView bytes, bool keyframe) override;
   void end_frame(LocalTime now, const FrameTraits& traits) override;
 
@@ -86,7 +86,7 @@ class Intake final : public FrameSink {
   Openings openings_;
   Serial begin_ = 0;
   std::optional<Picture> last_picture_;
-  /// Since then, as the transport has counted them.
+  /// Before the open frame, as the framer has told.
   std::int64_t skipped_ = 0;
   /// Between the last few pictures that had no loss between them.
   std::deque<ts::Ticks> steps_;

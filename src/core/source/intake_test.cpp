@@ -8,12 +8,13 @@ namespace lockstep {
 namespace {
 
 constexpr Duration kFrameTime = 20ms;
+constexpr ts::Ticks kFrameTicks = ts::kTicksPerSecond / 50;
 constexpr int kTrouble = 100;
 
 /// An input over RTP or SRT, which tell of every loss.
 class Input : EventSink {
  public:
-  Input() {
+  explicit Input(const ts::TestStreamShape& shape = {.frame_ticks = kFrameTicks}) : stream(shape) {
     framer_.handle_restart(now_, {.under_way = false, .may_hide_loss = false});
     while (pictures_ < kTrouble) send(next_picture());
   }
@@ -26,8 +27,9 @@ class Input : EventSink {
   void send(ByteView bytes) { framer_.handle_bytes(now_, now_, bytes); }
   void lose() { framer_.handle_loss(now_); }
   void reconnect(size_t skipped = 0) {
-    framer_.handle_restart(now_, {.may_hide_loss = false, .skipped_pictures = skipped});
+    framer_.handle_restart(now_, {.may_hide_loss = false, .skipped_frames = skipped});
   }
+  void change_to(const InputSender& sender) { framer_.handle_restart(now_, sender); }
   void wait(Duration span) {
     for (const LocalTime end = now_ + span; now_ < end; now_ += 1ms) framer_.advance(now_);
   }
@@ -38,7 +40,7 @@ class Input : EventSink {
     return static_cast<std::int64_t>(intake.end_serial()) - pictures_;
   }
 
-  ts::TestStream stream{{.frame_ticks = ts::kTicksPerSecond / 50}};
+  ts::TestStream stream;
   Intake intake;
 
  private:
@@ -152,6 +154,97 @@ TEST(Intake, PicturesThatTheTransportHasCountedHavePlacesWhateverTheStamps) {
     input.reconnect(700);
     if (has_tail) input.send(ByteView(last).subspan(kHead));
     EXPECT_EQ(input.surplus_places(), 0) << has_tail;
+  }
+}
+
+/// Frames of sound alone, whose PCR has a PID of its own or not.
+class Radio : public testing::TestWithParam<ts::Pid> {
+ protected:
+  /// How many more places than frames there are after that than before.
+  std::int64_t surplus_after(const std::function<void(Input&)>& trouble) {
+    Input input(shape_);
+    const std::int64_t before = input.surplus_places();
+    trouble(input);
+    for (int index = 0; index < 20; ++index) input.send(input.next_picture());
+    return input.surplus_places() - before;
+  }
+
+  ts::TestStreamShape shape_{
+      .video_pid = ts::kNullPid, .pcr_pid = GetParam(), .frame_ticks = kFrameTicks};
+};
+
+INSTANTIATE_TEST_SUITE_P(PcrPid, Radio, testing::Values(ts::TestStream::kAudioPid, 0x30));
+
+TEST_P(Radio, EachLostFrameHasAPlace) {
+  // Only every second frame has sound, whose counter shows a loss.
+  for (const int lost : {2, 7, 30, 200}) {
+    for (const bool calls_again : {false, true}) {
+      const auto trouble = [&](Input& input) {
+        for (int index = 0; index < lost; ++index) input.next_picture();
+        calls_again ? input.reconnect() : input.lose();
+      };
+      EXPECT_EQ(surplus_after(trouble), 0) << lost << " " << calls_again;
+    }
+  }
+}
+
+TEST_P(Radio, SoHasEachThatALegLeapsOver) {
+  const auto leap = [](Input& input) {
+    input.stream.frames(40);
+    input.change_to({.under_way = true, .leg_change = LegChange{}});
+  };
+  EXPECT_EQ(surplus_after(leap), 40);
+}
+
+TEST_P(Radio, AndEachThatTheTransportHasCounted) {
+  const auto skip = [](Input& input) {
+    input.stream.frames(701);
+    input.reconnect(701);
+  };
+  // Until the tables come, the new sender's frames are cut by time.
+  EXPECT_NEAR(surplus_after(skip), 701, 1);
+}
+
+TEST_P(Radio, NeitherAPauseNorAnotherEncoderIsALoss) {
+  const auto pause = [](Input& input) {
+    for (int index = 0; index < 30; ++index) input.stream.drop_frame();
+    input.wait(30 * kFrameTime);
+  };
+  EXPECT_EQ(surplus_after(pause), 0);
+  for (const bool has_just_started : {false, true}) {
+    const auto change = [&](Input& input) {
+      ts::TestStreamShape other = shape_;
+      other.first_dts += 5 * ts::kTicksPerSecond;
+      input.wait(has_just_started ? 3s : 100ms);
+      input.stream = ts::TestStream(other);
+      if (!has_just_started) input.stream.frames(3);
+      input.reconnect();
+    };
+    EXPECT_NEAR(surplus_after(change), 0, 1) << has_just_started;
+  }
+}
+
+TEST(Intake, APictureThatIsLeftForAnotherSenderPlaysOnlyIfItShowsItsEnd) {
+  for (const bool states_length : {false, true}) {
+    for (const bool is_whole : {false, true}) {
+      Input input({.frame_ticks = kFrameTicks, .states_pes_length = states_length});
+      // Its muxer fills a picture's last packet with data, so no picture's end is padded.
+      const auto unpadded = [&input] {
+        Bytes picture = input.next_picture();
+        for (MutableBytes rest = picture; !rest.empty(); rest = rest.subspan(ts::kPacketBytes)) {
+          if (const ts::Packet packet(rest); packet.pid() == 0x100 && !packet.starts_unit())
+            rest[3] &= 0xdfU;
+        }
+        return picture;
+      };
+      const auto next = [&] { return states_length ? input.next_picture() : unpadded(); };
+      for (int index = 0; index < 200; ++index) input.send(next());
+      const Bytes last = next();
+      input.send(ByteView(last).first(is_whole ? last.size() : kHead));
+      input.change_to({.under_way = true});
+      EXPECT_EQ(input.intake[input.intake.end_serial() - 1].traits.damaged,
+                !is_whole || !states_length);
+    }
   }
 }
 

@@ -14,6 +14,8 @@
 #include "core/ts/picture_stamp.h"
 #include "core/ts/repeat_guard.h"
 #include "core/ts/seam_wait.h"
+#include "core/ts/sound_count.h"
+#include "core/ts/stamp_leap.h"
 
 namespace lockstep {
 namespace {
@@ -104,13 +106,14 @@ class Framer::State {
   void handle_restart(LocalTime now, InputSender sender) {
     now_ = now;
     end_wait();
+    if (sender.under_way) cutter_.pictures().note_cut_off();
     end_frame(Ending::kSilence);
     aligner_.reset();
     if (cutter_.has_tables()) former_codec_ = cutter_.codec().value_or(ts::VideoCodec::kOther);
     cutter_ = ts::Cutter(sender.may_hide_loss);
     lead_in_.emplace(sender.under_way);
     counters_broke_ = false;
-    skipped_pictures_ += sender.skipped_pictures;
+    skipped_frames_ += sender.skipped_frames;
     has_same_stream_ = sender.leg_change && sender.leg_change->from == sender.leg_change->to;
     if (sender.leg_change && !has_same_stream_) change_stream(*sender.leg_change);
     first_arrival_ = kNever;
@@ -255,7 +258,7 @@ class Framer::State {
     if (frame_ && lead_in_->is_tail()) frame_->damage = kJoinedLate;
     // Before the tables come, only the last sender's codec can show a plain picture.
     const bool is_plain = !cutter_.has_tables() && !may_start_keyframe(former_codec_, packet);
-    resumes_ = verdict.video && (lead_in_->is_mid_stream() || is_plain) && counters_broke_;
+    resumes_ = (lead_in_->is_mid_stream() || is_plain) && counters_broke_;
     lead_in_.reset();
     return false;
   }
@@ -305,8 +308,25 @@ class Framer::State {
   }
 
   [[nodiscard]] bool fills_silence(LocalTime arrived, Duration step) const {
-    const Duration silence = last_picture_ ? arrived - last_picture_->arrived : 0s;
-    return step < silence + std::min(silence, kLongestDoubt);
+    return ts::accounts_for(step, last_picture_ ? arrived - last_picture_->arrived : 0s);
+  }
+
+  /// Takes each frame's first packet. `is_cut`: a stream without pictures is cut there. Returns how
+  /// many frames of such a stream are lost before it.
+  size_t count_sound(const ts::Packet& packet, bool is_cut, LocalTime arrived) {
+    using enum ts::SoundCount::Way;
+    sound_has_seam_ |= seam_;
+    const std::optional<ts::Ticks> pcr = packet.pcr();
+    if (!is_cut || !pcr) {
+      sound_.note_uncut_frame();
+      return 0;
+    }
+    const bool has_loss =
+        std::exchange(sound_has_loss_, false) || cutter_.pictures().has_any_loss();
+    if (!std::exchange(sound_has_seam_, false))
+      return sound_.add_cut(arrived, *pcr, has_loss ? kLoss : kWhole);
+    const ts::SoundCount::Way unknown = resumes_ ? kLossOrOtherStream : kOtherStream;
+    return sound_.add_cut(arrived, *pcr, has_same_stream_ ? kLoss : unknown);
   }
 
   void begin_frame(const ts::Packet& packet, const ts::Cutter::Verdict& verdict,
@@ -335,15 +355,19 @@ class Framer::State {
       frame_->finder.emplace(*codec, packet.random_access());
       if (before) frame_->finder->carry_on_from(*before);
     }
+    const bool is_sound = verdict.starts_frame && cutter_.lacks_video();
+    const size_t lost_sound = count_sound(packet, is_sound, piece.arrived);
     seam_ &= !afresh;
     started_ = true;
-    if (is_picture && skipped_pictures_ > 0)
-      sink_.note_skipped(std::exchange(skipped_pictures_, 0));
+    if (is_picture || is_sound) {
+      const size_t skipped = std::exchange(skipped_frames_, 0);
+      sink_.note_skipped(skipped > 0 ? skipped : lost_sound);
+    }
     sink_.begin_frame(now_, capture,
                       afresh ? resumes_after_loss(piece.arrived, stamps.dts)
                              : lost_video_ || verdict.after_lost_start);
     resumes_ = false;
-    has_same_stream_ &= !is_picture;
+    has_same_stream_ &= !is_picture && !is_sound;
     if (stamps.dts) last_picture_ = {piece.arrived, *stamps.dts};
     lost_video_ &= !is_picture;
   }
@@ -375,6 +399,7 @@ class Framer::State {
                              .span = span_,
                              .intra_refresh = frame_->finder && frame_->finder->is_intra_refresh()};
     lost_video_ |= traits.damaged;
+    sound_has_loss_ |= traits.incomplete;
     monitor_.note_frame(now_, frame_->whole_after, frame_->damage);
     if (frame_->finder || !cutter_.codec() || !lead_in_) note_format();
     frame_.reset();
@@ -430,8 +455,12 @@ class Framer::State {
   /// The transport knows that the next picture is of the last one's stream, however far it leaps.
   bool has_same_stream_ = false;
   ts::VideoCodec former_codec_ = ts::VideoCodec::kOther;
-  /// As the sender has told, until its first picture.
-  size_t skipped_pictures_ = 0;
+  /// As the sender has told, until its first frame.
+  size_t skipped_frames_ = 0;
+  ts::SoundCount sound_;
+  /// Since its last cut.
+  bool sound_has_loss_ = false;
+  bool sound_has_seam_ = false;
   std::optional<ts::SeamWait> wait_;
   ts::PacketCounters counters_;
   /// From the last sender to this one. Otherwise a skip in the stamps is the encoder's own pause.

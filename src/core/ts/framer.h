@@ -25,8 +25,8 @@ class FrameSink {
   /// `capture` rises from frame to frame. `follows_loss`: video has been lost since the last
   /// picture began, and the time stamps run on across it.
   virtual void begin_frame(LocalTime now, LocalTime capture, bool follows_loss) = 0;
-  /// So many pictures were left out before the one that begins next, whatever the stamps say.
-  virtual void note_skipped(size_t /*pictures*/) {}
+  /// So many frames are missing before the one that begins next, whatever pictures' stamps say.
+  virtual void note_skipped(size_t /*frames*/) {}
   /// Whole 188-byte packets, kMaxFrameBytes at most in all. `keyframe` is what is known so far.
   virtual void add_bytes(LocalTime now, ByteView bytes, bool keyframe) = 0;
   virtual void end_frame(LocalTime now, const FrameTraits& traits) = 0;

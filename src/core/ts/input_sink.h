@@ -27,7 +27,7 @@ struct InputSender {
   bool may_hide_loss = true;
   std::optional<LegChange> leg_change;
   /// How many were left out before its first, if the transport has counted them.
-  size_t skipped_pictures = 0;
+  size_t skipped_frames = 0;
 };
 
 /// Takes one transport stream in order, and what its transport knows about breaks in it.

@@ -170,6 +170,10 @@ void PictureCheck::note_early_end(bool stopped) {
   if (unfinished() && !stopped && hole_bytes_ >= kPacketBytes) blame(Harm::kLoss);
 }
 
+void PictureCheck::note_cut_off() {
+  if (open_.is_begun && !open_.ends_padded && open_.bytes_due != 0) blame(Harm::kCutShort);
+}
+
 // If the counter runs on into the old picture, the tail of the one before that has been taken for
 // the open picture's.
 void PictureCheck::note_turn_back(const Packet& start) {

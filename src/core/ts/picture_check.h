@@ -63,6 +63,8 @@ class PictureCheck {
   void note_seam();
   /// The picture's frame ends before the next picture has begun: by time, or as the input stopped.
   void note_early_end(bool stopped);
+  /// The input is left where it stands, which may be anywhere, so the picture must show its end.
+  void note_cut_off();
   /// The input goes back to a picture that it has brought, which starts in `start`.
   void note_turn_back(const Packet& start);
   /// What follows is another video, with habits of its own. `has_ended`: the old one goes no
@@ -75,6 +77,7 @@ class PictureCheck {
   Harm take_harm();
   /// Whether a loss has shown since the last call, even one that harms no picture.
   bool take_any_loss() { return std::exchange(has_any_loss_, false); }
+  [[nodiscard]] bool has_any_loss() const { return has_any_loss_; }
   /// Whether the open picture lost something, so that the rest of it is of no use.
   [[nodiscard]] bool is_broken() const { return open_.is_broken; }
   /// Whether more of the open picture is due, as far as can be told.

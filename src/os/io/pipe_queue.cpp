@@ -16,24 +16,28 @@ constexpr Duration kSteadyFor = 3s;
 /// How far a live writer's stamps may stray from the clock meanwhile.
 constexpr Duration kMostStray = 200ms;
 
-size_t count_pictures(const std::deque<Chunk>& chunks) {
+size_t count_frames(const std::deque<Chunk>& chunks) {
   ts::Cutter cutter(false);
   LocalTime due;
-  size_t pictures = 0;
+  size_t frames = 0;
+  // They are frames only if the tables turn out to list no video.
+  size_t timed_cuts = 0;
   ts::Aligner aligner(
       [&](ByteView packets) {
         ts::for_each_packet(packets, [&](const ts::Packet& packet) {
           const ts::Cutter::Verdict verdict = cutter.add(due, packet);
-          pictures += verdict.starts_frame && verdict.video ? 1 : 0;
+          if (verdict.starts_frame) ++(verdict.video ? frames : timed_cuts);
+          if (cutter.lacks_video()) frames += timed_cuts;
+          if (cutter.has_tables()) timed_cuts = 0;
         });
       },
       [](ByteView /*junk*/) {});
   for (const Chunk& chunk : chunks) {
     due = chunk.arrived;
-    pictures += chunk.skipped_pictures;
+    frames += chunk.skipped_frames;
     aligner.add(chunk.bytes);
   }
-  return pictures;
+  return frames;
 }
 
 }  // namespace
@@ -62,7 +66,7 @@ void PipeQueue::add(Chunk chunk, Duration stream_time) {
   if (has_kept_time(now) && !waiting_.empty() && waiting_.back().arrived > now + kMostStray) {
     dropped_ += waiting_.back().arrived - now;
     // The stamps cannot tell how many, since what is dropped may be of several streams.
-    chunk.skipped_pictures = count_pictures(waiting_);
+    chunk.skipped_frames = count_frames(waiting_);
     waiting_.clear();
     waiting_bytes_ = 0;
     *start_ -= due_after(stream_time_) + kMostLead - now;

@@ -30,7 +30,7 @@ Played play(const std::function<Duration(Duration)>& written) {
       queue.add({.arrived = start + time, .lost = static_cast<size_t>(read / kStep)}, read);
     }
     queue.advance(start + time, [&](const Chunk& chunk) {
-      played.losses += chunk.join == Join::kNewSender ? 1 : 0;
+      played.losses += chunk.join == Join::kFollows ? 0 : 1;
       ++played.pieces;
       played.last_wait = written(time) - (chunk.lost * kStep);
     });
@@ -73,7 +73,7 @@ TEST(PipeQueue, CountsThePicturesThatItSkipsOfEveryStream) {
     const LocalTime now = start + live.time();
     queue.add_read({.arrived = now, .bytes = live.next_frame()});
     queue.advance(now, [&](const Chunk& chunk) {
-      skipped += chunk.skipped_pictures;
+      skipped += chunk.skipped_frames;
       ts::for_each_packet(chunk.bytes, [&](const ts::Packet& packet) {
         passed += ts::picture_stamp(packet.bytes()) ? 1 : 0;
       });
@@ -82,6 +82,28 @@ TEST(PipeQueue, CountsThePicturesThatItSkipsOfEveryStream) {
   EXPECT_GT(skipped, 300);
   // The picture that comes before the second clip's tables begins no frame.
   EXPECT_EQ(passed + skipped, 320 + 199 + 600);
+}
+
+TEST(PipeQueue, CountsTheFramesThatItSkipsOfSoundAlone) {
+  const LocalTime start{1h};
+  PipeQueue queue;
+  ts::TestStream radio(
+      {.video_pid = ts::kNullPid, .pcr_pid = 0x30, .frame_ticks = ts::kTicksPerSecond / 25});
+  queue.add_read({.arrived = start, .bytes = ts::joined(radio.frames(150))});
+  size_t passed = 0;
+  size_t skipped = 0;
+  for (int number = 0; number < 250; ++number) {
+    const LocalTime now = start + (number * 40ms);
+    queue.add_read({.arrived = now, .bytes = radio.next_frame()});
+    queue.advance(now, [&](const Chunk& chunk) {
+      skipped += chunk.skipped_frames;
+      ts::for_each_packet(chunk.bytes,
+                          [&](const ts::Packet& packet) { passed += packet.pcr() ? 1 : 0; });
+    });
+  }
+  EXPECT_GT(skipped, 90);
+  // A cut takes two PCRs, and the count begins with the skip.
+  EXPECT_EQ(passed + skipped, 150 + 250 - 1);
 }
 
 TEST(PipeQueue, AThinClipThatIsReadAtOnceGoesOnWithNoLongPause) {
