@@ -49,17 +49,20 @@ struct Sent {
 
 /// A copy begins with the link's own header, of any length. So the UDP header is known by its port
 /// and length, and by the two addresses that stand before it in both versions of IP.
-std::optional<Sent> read_copy(ByteView copy, const Address& own) {
-  const ByteView own_ip = ByteView(own.ip).last(own.is_v4() ? 4 : own.ip.size());
-  const size_t ip_bytes = own_ip.size();
+std::optional<Sent> read_copy(ByteView copy, const Address& own,
+                              const std::optional<Address>& called) {
+  // A caller's own address may be left to the route.
+  const Address known = called.value_or(own);
+  const ByteView known_ip = ByteView(known.ip).last(known.is_v4() ? 4 : known.ip.size());
+  const size_t ip_bytes = known_ip.size();
   for (size_t udp = 2 * ip_bytes; udp + kUdpHeaderBytes + kSrtHeaderBytes <= copy.size(); ++udp) {
     const ByteView ips = copy.subspan(udp - (2 * ip_bytes), 2 * ip_bytes);
     if (number_at(copy, udp) != own.port || number_at(copy, udp + 4) != copy.size() - udp ||
-        !std::ranges::equal(ips.first(ip_bytes), own_ip)) {
+        !std::ranges::equal(called ? ips.last(ip_bytes) : ips.first(ip_bytes), known_ip)) {
       continue;
     }
     const ByteView srt = copy.subspan(udp + kUdpHeaderBytes, kSrtHeaderBytes);
-    SrtConnection connection{.own = own, .peer = {own.ip, number_at(copy, udp + 2)}};
+    SrtConnection connection{.own = own, .peer = {known.ip, number_at(copy, udp + 2)}};
     std::ranges::copy_backward(ips.last(ip_bytes), connection.peer.ip.end());
     std::ranges::copy(srt.subspan(kPeerIdAt), connection.peer_id.begin());
     return Sent{connection, number_at(srt, 0)};
@@ -75,9 +78,30 @@ void send_shutdown(const UdpSocket& socket, const SrtConnection& connection) {
   sendto(socket.descriptor(), packet.data(), packet.size(), MSG_DONTWAIT, peer.get(), peer.size());
 }
 
+/// Ends the last run's calls to that listener, each from the port that it had.
+void hang_up_former_calls(const Address& listener) {
+  std::vector<SrtConnection> calls;
+  {
+    const std::lock_guard lock(book.mutex);
+    const auto is_call = [&](const SrtConnection& one) { return one.peer == listener; };
+    std::ranges::copy_if(book.former, std::back_inserter(calls), is_call);
+    std::erase_if(book.former, is_call);
+  }
+  for (const SrtConnection& call : calls) {
+    try {
+      const UdpSocket socket(call.own);
+      for (int time = 0; time < kHangUps; ++time) send_shutdown(socket, call);
+    } catch (const std::runtime_error&) {
+      // Another has the port now, so the listener waits as it would anyway.
+      continue;
+    }
+  }
+}
+
 }  // namespace
 
-SrtPeers::SrtPeers(UdpSocket socket) : socket_(std::move(socket)) {
+SrtPeers::SrtPeers(UdpSocket socket, std::optional<Address> called)
+    : socket_(std::move(socket)), called_(called) {
   socket_.set_option(SOL_SOCKET, SO_TIMESTAMPING, SOF_TIMESTAMPING_TX_SCHED);
 }
 
@@ -111,10 +135,11 @@ void SrtPeers::tend(LocalTime now) {
   }
   std::erase_if(present_, [now](const auto& one) { return now - one.second >= kLongestQuiet; });
   hang_up_on_former(now);
+  if (called_) hang_up_former_calls(*called_);
 }
 
 void SrtPeers::note_sent(LocalTime now, ByteView packet) {
-  const std::optional<Sent> sent = read_copy(packet, own_);
+  const std::optional<Sent> sent = read_copy(packet, own_, called_);
   if (!sent || sent->type == kShutdown) return;
   former_.erase(sent->connection);
   // Any stranger is answered a handshake, and must not fill the list or keep the disk busy.

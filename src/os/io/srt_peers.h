@@ -1,7 +1,8 @@
 #pragma once
 
-// An SRT peer keeps a dead connection for five seconds, and only then calls again. A node that is
-// killed cannot hang up, so its next run does, by what the last one stored.
+// An SRT peer keeps a dead connection for five seconds, and only then calls again or serves the
+// next caller. A node that is killed cannot hang up, so its next run does, by what the last one
+// stored.
 //
 // That takes the peer's socket id. Every packet to the peer bears it, but none from there, and
 // libsrt does not tell it. So it is read from the copies of sent packets with which the kernel
@@ -31,9 +32,9 @@ struct SrtConnection {
 /// Notes the connections of one socket, and ends those that it had in the last run.
 class SrtPeers {
  public:
-  /// libsrt sends by `socket`, which is bound to one address. The copies take room from what it
-  /// receives, so this is for a socket that sends little.
-  explicit SrtPeers(UdpSocket socket);
+  /// libsrt sends by `socket`, which has `called` one peer or is bound to one address. The copies
+  /// take room from what it receives, so this is for a socket that sends little.
+  explicit SrtPeers(UdpSocket socket, std::optional<Address> called = {});
   ~SrtPeers();
   SrtPeers(const SrtPeers&) = delete;
   SrtPeers& operator=(const SrtPeers&) = delete;
@@ -47,6 +48,7 @@ class SrtPeers {
 
   UdpSocket socket_;
   Address own_ = socket_.address();
+  std::optional<Address> called_;
   /// When each was last sent something.
   std::map<SrtConnection, LocalTime> present_;
   /// How often each has been hung up on. Nothing confirms that, and it may be lost.

@@ -72,6 +72,23 @@ TEST_F(SrtPeersTest, TheNextRunHangsUpOnThoseWhoWereConnectedAndThenStops) {
   EXPECT_THAT(receive(0), testing::IsEmpty());
 }
 
+TEST_F(SrtPeersTest, ACallersNextRunHangsUpFromItsOldPortOnce) {
+  // Opened now, so that it cannot come by the old port.
+  UdpSocket next(Address::v4(0, 0));
+  UdpSocket socket(Address::v4(0, 0));
+  own.port = socket.address().port;
+  descriptor = socket.descriptor();
+  peers.emplace(std::move(socket), encoder.address());
+  send(control_packet(kAck, 1));
+  const Bytes saved = take_unsaved_srt_peers().value_or(Bytes{});
+  peers.reset();
+  restore_srt_peers(saved);
+  peers.emplace(std::move(next), encoder.address());
+  for (int time = 0; time < 2; ++time) peers->tend(now += 100ms);
+  for (int time = 0; time < 10; ++time) ASSERT_EQ(receive(), control_packet(kShutdown, 1));
+  EXPECT_THAT(receive(0), testing::IsEmpty());
+}
+
 TEST_F(SrtPeersTest, SparesACallerThatIsBackWithTheSameId) {
   send(control_packet(kAck, 1));
   restart();

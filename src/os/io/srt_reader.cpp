@@ -66,6 +66,7 @@ class SrtReader {
     const LocalTime before_reading = local_now();
     backlog_.note_awake(before_reading);
     for (auto connection = connections_.begin(); connection != connections_.end();) {
+      connection->socket.tend(before_reading);
       if (read_all(*connection) || awaits_tail(*connection, before_reading)) {
         ++connection;
       } else {

@@ -10,6 +10,7 @@
 #include <csignal>
 
 #include "os/io/srt_tuning.h"
+#include "os/net/os_clock.h"
 #include "os/net/socket_address.h"
 
 namespace lockstep::io {
@@ -221,6 +222,7 @@ SrtSocket::~SrtSocket() {
 SrtSocket& SrtSocket::operator=(SrtSocket other) noexcept {
   std::swap(id_, other.id_);
   peer_ = other.peer_;
+  std::swap(record_, other.record_);
   return *this;
 }
 
@@ -230,18 +232,20 @@ SrtSocket SrtSocket::call(const StreamUrl& url, Worker& worker,
   const Place place = worker.locate(url);
   socket.peer_ = place.address;
   const std::string failure = "cannot call from " + place.own.to_string();
-  if (place.interface == 0) {
+  if (place.interface == 0 && (place.own.port != 0 || !url.is_input)) {
     // This way several callers can have one port.
     const SocketAddress own(place.own);
     srt_checked(srt_bind(socket.id_, own.get(), static_cast<int>(own.size())), failure);
   } else {
-    socket.bind(place, /*shared=*/false, failure);
+    UdpSocket port = socket.bind(place, /*shared=*/false, failure);
+    if (url.is_input) socket.record_ = std::make_unique<SrtPeers>(std::move(port), socket.peer_);
   }
   const SocketAddress name(socket.peer_);
   const CallWatch watch(socket.id_);
   srt_checked(srt_connect(socket.id_, name.get(), static_cast<int>(name.size())), "cannot call");
   while (!watch.ends_within(meanwhile ? 0ms : 10ms) && !worker.stopping() &&
          srt_getrejectreason(socket.id_) == SRT_REJ_UNKNOWN) {
+    socket.tend(local_now());
     if (meanwhile) meanwhile();
   }
   if (!socket.connected()) {

@@ -6,10 +6,12 @@
 #include <srt/srt.h>
 
 #include <functional>
+#include <memory>
 #include <string>
 #include <utility>
 
 #include "core/base/address.h"
+#include "os/io/srt_peers.h"
 #include "os/io/stream_url.h"
 #include "os/io/worker.h"
 #include "os/net/udp_socket.h"
@@ -24,7 +26,9 @@ class SrtSocket {
   SrtSocket(SRTSOCKET accepted, const Address& peer) : id_(accepted), peer_(peer) {}
   ~SrtSocket();
   SrtSocket(SrtSocket&& other) noexcept
-      : id_(std::exchange(other.id_, SRT_INVALID_SOCK)), peer_(other.peer_) {}
+      : id_(std::exchange(other.id_, SRT_INVALID_SOCK)),
+        peer_(other.peer_),
+        record_(std::move(other.record_)) {}
   SrtSocket& operator=(SrtSocket other) noexcept;
 
   /// Waits until the call is answered or has failed. `meanwhile` takes the place of a short sleep.
@@ -34,6 +38,12 @@ class SrtSocket {
   /// Binds a socket of ours, which will not keep a successor from its port while libsrt holds on to
   /// it. A `shared` port may be held by another such socket. Returns it, now blocking.
   UdpSocket bind(const Place& place, bool shared, std::string_view failure) const;
+
+  /// Keeps an input's call on record for the next run, and ends the last run's. Call it many times
+  /// a second.
+  void tend(LocalTime now) {
+    if (record_) record_->tend(now);
+  }
 
   [[nodiscard]] SRTSOCKET id() const { return id_; }
   [[nodiscard]] const Address& peer() const { return peer_; }
@@ -49,6 +59,7 @@ class SrtSocket {
  private:
   SRTSOCKET id_;
   Address peer_;
+  std::unique_ptr<SrtPeers> record_;
 };
 
 /// One of libsrt's, which waits even while it has no sockets.
