@@ -1,6 +1,6 @@
-# Lost sound of a feed without pictures is not logged (open)
+# Lost sound of a feed without pictures is not logged
 
-**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/sound-leg-return-skips.py` shows it, as an expected failure.
+**Found** by an independent check, whose report follows. `cases/sound-leg-return-skips.py` shows it.
 
 With a sound-only feed, a faster leg's return skips up to 0.8 s of sound at every site, and no gap is logged.
 
@@ -13,3 +13,12 @@ Cause (by reading): src/core/source/intake.cpp:31 counts lost frames only by ts:
 
 The same with one leg: a cut of the encoder's line that loses 2 to 7 s of a sound-only feed logs 0 frames as a gap on RTP and RIST and 1 on SRT (only `input_stopped`, as for a pause).
 The same cuts with video log every picture (75, 51 and 180). One run of each.
+
+**Fix.** `ts::SoundCount` counts a stream without pictures by the PCRs at which its frames are cut, on the same evidence as pictures: a loss that the transport or a counter shows, a change to a leg of the same stream,
+or a new sender in mid-stream whose stamps account for the silence. The intake leaves that many places.
+
+**Tests.** `Radio.EachLostFrameHasAPlace` and `SoHasEachThatALegLeapsOver` fail without the fix. `NeitherAPauseNorAnotherEncoderIsALoss` guards the other side. The script logs 16 frames for 16.
+
+**Cost.** None is known. Where a muxer's lumps are uneven, the count is by their mean, and a loss that leaves no longer a step than usual has no gap.
+
+**Left, by reading.** On raw UDP with the PCR on a PID of its own, a counter may show the loss only after the cut, and it is then not counted.

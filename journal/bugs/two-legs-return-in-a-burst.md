@@ -1,6 +1,6 @@
-# Two legs that return after a slate play stale pictures late (open)
+# Two legs that return after a slate play stale pictures late
 
-**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/two-legs-return-in-a-burst.py` shows it, as an expected failure.
+**Found** by an independent check, whose report follows. `cases/two-legs-return-in-a-burst.py` shows it.
 
 Also before: when a match on two legs returns after a slate, every site plays up to 0.8 s of stale pictures late, in one burst.
 
@@ -13,3 +13,13 @@ Cause: src/core/input/leg_merge.cpp `lead_with`. It drops the new leader's datag
 waiting ones in the `kRoomBeforeFirst` = 64 numbers before the leader's first. So the size is 64 datagrams' time: 0.83 s at 600 kbit/s. At 8 Mbit/s no picture was over 60 ms late (1 run).
 
 How often: 2 of 2 at 0918763, 1 of 1 on c2a63df; `control` (only the first leg returns) passes.
+
+**Fix.** The reading was right. Room is left before a new leader's first datagram only if it begins whole. One that joins in mid-stream has dropped what came earlier, and no other leg may bring that.
+
+**The same mistake elsewhere.** A match that began under a second before the slate died counted as whole, and its opening played late too. What came over 50 ms before another stream's end is now dropped.
+
+**Tests.** `AfterASlate.WhatEitherLegBroughtDuringItIsNotPlayedLate` fails without the fix with legs 0, 20 and 120 ms apart, and `NorIsTheOpeningOfAMatchThatBeganJustBeforeItEnded` also at 400 ms. The script has 0 late pictures, from 25.
+
+**Cost.** A stream that begins just before another ends loses that opening, so decoders wait for its next keyframe.
+
+**Left, by reading.** If the leader begins whole within 300 ms of the slate's death, while a later leg of its stream has been waiting already, up to 64 of that leg's datagrams still come first.
