@@ -329,6 +329,17 @@ class Framer::State {
     return sound_.add_cut(arrived, *pcr, has_same_stream_ ? kLoss : unknown);
   }
 
+  /// Of the frames before this one, which no picture's stamp can count.
+  void tell_of_missing(const ts::Packet& packet, const ts::Cutter::Verdict& verdict,
+                       LocalTime arrived) {
+    const bool is_sound = verdict.starts_frame && cutter_.lacks_video();
+    const size_t lost_sound = count_sound(packet, is_sound, arrived);
+    has_same_stream_ &= !is_sound;
+    if (!is_sound && !(verdict.starts_frame && verdict.video)) return;
+    const size_t skipped = std::exchange(skipped_frames_, 0);
+    sink_.note_skipped(skipped > 0 ? skipped : lost_sound);
+  }
+
   void begin_frame(const ts::Packet& packet, const ts::Cutter::Verdict& verdict,
                    const ts::Arrivals::Piece& piece, size_t packets_after) {
     // Tables that lead the first picture after a seam are no part of the new timeline yet.
@@ -355,19 +366,14 @@ class Framer::State {
       frame_->finder.emplace(*codec, packet.random_access());
       if (before) frame_->finder->carry_on_from(*before);
     }
-    const bool is_sound = verdict.starts_frame && cutter_.lacks_video();
-    const size_t lost_sound = count_sound(packet, is_sound, piece.arrived);
+    tell_of_missing(packet, verdict, piece.arrived);
     seam_ &= !afresh;
     started_ = true;
-    if (is_picture || is_sound) {
-      const size_t skipped = std::exchange(skipped_frames_, 0);
-      sink_.note_skipped(skipped > 0 ? skipped : lost_sound);
-    }
     sink_.begin_frame(now_, capture,
                       afresh ? resumes_after_loss(piece.arrived, stamps.dts)
                              : lost_video_ || verdict.after_lost_start);
     resumes_ = false;
-    has_same_stream_ &= !is_picture && !is_sound;
+    has_same_stream_ &= !is_picture;
     if (stamps.dts) last_picture_ = {piece.arrived, *stamps.dts};
     lost_video_ &= !is_picture;
   }
