@@ -1165,6 +1165,37 @@ TEST_F(AsRunTest, ASourcesOwnLastClaimDoesNotEndTheTimeForWhichItsRecordIsLost) 
   EXPECT_EQ(total(0s, 1h).unrecorded, 40s);
 }
 
+TEST_F(AsRunTest, NumbersThatAnEdgeHadNoRightToAreNotMissed) {
+  for (const bool runs_on : {true, false}) {
+    std::vector entries{claim(kOwedEntry, -20s, "lima", "lima"),
+                        entry("main", kOnAirEntry, 0s, runs_on ? 40s : 10s),
+                        entry("lima", kPlayedEntry, 0s, 8s),
+                        entry("lima", kGapEntry, 8s, 33s),
+                        claim(kExcludedEntry, 12s, "lima"),
+                        claim(kOwedEntry, 30s, "lima", "lima")};
+    fs::remove_all(root_);
+    write("one", entries);
+    // If no frames were made then, the gap's are from another time.
+    EXPECT_EQ(total(0s, 1h).frames_missed, runs_on ? 250U : 1250U);
+  }
+}
+
+TEST_F(AsRunTest, TheTimeInWhichAllHostsAreDownIsOwedIfTheyDiedOnAir) {
+  for (const std::string_view kind : {kOnAirEntry, kNoInputEntry, kOffAirEntry}) {
+    std::vector entries{claim(kOwedEntry, -20s, "lima", "lima"),
+                        entry("main", kOnAirEntry, 0s, 10s),
+                        claim(kOwedEntry, 40s, "lima", "lima")};
+    entries[1].entry.kind = kind;
+    entries[1].entry.untold = kind == kOffAirEntry ? 0s : kEntryPeriod;
+    entries[0].entry.dating.timeline = entries[1].entry.dating.timeline = 1;
+    entries[2].entry.dating = {2, 1h};
+    entries[2].boot = 1;
+    fs::remove_all(root_);
+    write("one", entries);
+    EXPECT_EQ(total(10s, 1h).unrecorded, kind == kOnAirEntry ? 30s : 0s) << kind;
+  }
+}
+
 TEST_F(AsRunTest, NamesHarmToTheInputThatCostNoPicture) {
   AsRun as_run(kStart, kStart + 1min);
   NodeEntry fault = claim(kInputFaultEntry, 5s, "", "continuity errors: 6");

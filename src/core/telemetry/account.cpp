@@ -198,6 +198,19 @@ Duration reach_of_end(const Entry& claim) {
   return claim.latency() + (claim.to > claim.from ? 0s : kNotedWithin);
 }
 
+/// When all nodes have restarted, the next leader is on a new timeline, and only dates tell how
+/// much later that was.
+UtcTime next_on_another_timeline(const FeedRecord& feed, const Spell& last) {
+  std::optional<UtcTime> next;
+  for (const auto* spells : {&feed.on_air, &feed.no_input, &feed.off_air, &feed.led}) {
+    for (const Spell& one : *spells) {
+      if (one.dating.timeline != last.dating.timeline && one.span.to > last.span.to)
+        next = std::min(next.value_or(one.span.from), one.span.from);
+    }
+  }
+  return next.value_or(last.span.to);
+}
+
 /// Each match that was due, until a source was there.
 std::vector<Spell> due_unwatched(const FeedRecord& feed) {
   std::vector<Spell> spells;
@@ -297,10 +310,13 @@ void FeedRecord::expect_where_untold() {
         (spell.lacks_input ? told_by_sources : told)[spell.dating.timeline];
     const auto next =
         std::ranges::upper_bound(spans, in_feed_time(spell.span.to, spell.dating), {}, &Span::to);
-    if (!spell.goes_on || next == spans.end()) continue;
+    if (!spell.goes_on) continue;
     const auto last = last_on_air.find(spell.dating.timeline);
-    if (spell.lacks_input && (last == last_on_air.end() || last->second <= next->from)) continue;
-    const Span span{spell.span.to, next->from + spell.dating.offset};
+    if (spell.lacks_input &&
+        (next == spans.end() || last == last_on_air.end() || last->second <= next->from))
+      continue;
+    const Span span{spell.span.to, next != spans.end() ? next->from + spell.dating.offset
+                                                       : next_on_another_timeline(*this, spell)};
     if (span.to > span.from + kUnseenPause) expected.push_back({span, spell.dating});
   }
 }
@@ -471,7 +487,7 @@ SiteReport Accountant::site(const SiteRecord& hosts, UtcTime from, const IsOther
     const Excuses excuses = excuses_of(name, host, is_other);
     std::vector<Entry> stalls;
     const Coverage& whole =
-        whole_hosts.emplace_back(overlay(parts_of(host.boots, excuses.spans, stalls)));
+        whole_hosts.emplace_back(overlay(parts_of(host.boots, excuses, stalls)));
     std::vector<Span> owed = unheard_by(host.boots);
     append(owed, on_air);
     const std::vector<Span> due =
@@ -485,7 +501,7 @@ SiteReport Accountant::site(const SiteRecord& hosts, UtcTime from, const IsOther
     report.supply = host.supply;
     for (const auto& [output, boots] : host.outputs) {
       // What the edge never had, its output lacks too.
-      std::vector<Coverage> parts = parts_of(boots, excuses.spans, stalls);
+      std::vector<Coverage> parts = parts_of(boots, excuses, stalls);
       parts.push_back({.gaps = whole.gaps});
       report.outputs[output] = account(overlay(std::move(parts)), stalls, debt, counted);
     }
@@ -659,7 +675,7 @@ bool Accountant::is_dated_by_table(const std::string& name, UtcTime change) cons
 Accountant::Excuses Accountant::excuses_of(const std::string& name, const HostRecord& host,
                                            const IsOther& is_other) const {
   std::map<UtcTime, bool> is_owed_from = changes_for(name, is_other);
-  Excuses excuses{off_air_};
+  Excuses excuses;
   // Nothing is owed to an edge that no source knows of, and that has yet to play. But a source
   // whose record is lost may have known of it.
   std::optional<UtcTime> excused_from;
@@ -692,6 +708,8 @@ Accountant::Excuses Accountant::excuses_of(const std::string& name, const HostRe
     if (absence != untold_by_sources_.end() && absence->from < from && !follows_drop(*absence))
       doubted.push_back(*absence);
   }
+  excuses.withheld = shared_with(excuses.spans, on_air_by_sources_);
+  append(excuses.spans, off_air_);
   excuses.spans = uncovered(joined(std::move(excuses.spans), 0s), joined(std::move(doubted), 0s));
   for (const HostRecord* other : host.elsewhere) {
     for (const auto& [timeline, spans] : times_played_by(*other)) append(excuses.spans, spans);
@@ -700,8 +718,7 @@ Accountant::Excuses Accountant::excuses_of(const std::string& name, const HostRe
   return excuses;
 }
 
-std::vector<Coverage> Accountant::parts_of(const HostRecord::Boots& boots,
-                                           const std::vector<Span>& excused,
+std::vector<Coverage> Accountant::parts_of(const HostRecord::Boots& boots, const Excuses& excuses,
                                            std::vector<Entry>& stalls) const {
   std::vector<Coverage> parts;
   const std::vector<Span> unheard = unheard_by(boots);
@@ -713,7 +730,7 @@ std::vector<Coverage> Accountant::parts_of(const HostRecord::Boots& boots,
     }
     for (const Entry& gap : boot.frames.gaps) {
       counted_until = std::max(counted_until, steady(gap).to);
-      add_gap(steady(gap), excused, part.gaps);
+      add_gap(steady(gap), excuses, part.gaps);
     }
     std::vector<Span> breaks;
     for (const Entry& dated : boot.stalls) {
@@ -731,9 +748,10 @@ std::vector<Coverage> Accountant::parts_of(const HostRecord::Boots& boots,
       const UtcTime end = uncovered(span_of(dated), unsettled_) == std::vector{span_of(dated)}
                               ? stall.to
                               : std::min(stall.to, counted_until);
-      add_gap(cut(stall, counted_until, end), excused, part.gaps);
+      add_gap(cut(stall, counted_until, end), excuses, part.gaps);
       stall.frames = 0;
-      std::vector<Entry> pieces = outside(outside({cut(stall, stall.from, end)}, excused), unknown);
+      std::vector<Entry> pieces =
+          outside(outside({cut(stall, stall.from, end)}, excuses.spans), unknown);
       if (dated.kind == kWaitingEntry) pieces = outside(pieces, uncovered(span_of(stall), on_air_));
       append(stalls, pieces);
     }
@@ -741,12 +759,14 @@ std::vector<Coverage> Accountant::parts_of(const HostRecord::Boots& boots,
   return parts;
 }
 
-// An edge that goes by a guess may not have heard that there were no frames.
-void Accountant::add_gap(const Entry& gap, const std::vector<Span>& excused,
-                         std::vector<Entry>& gaps) const {
-  if (!gap.is_guess()) return gaps.push_back(gap);
-  std::vector<Entry> pieces = outside({gap}, excused);
-  if (!gap.was_lost_in_transit()) pieces = outside(outside(pieces, no_input_), unwatched_);
+// An edge that is frozen or refused misses every number, even those that it had no right to. One
+// that goes by a guess may also not have heard that there were no frames.
+void Accountant::add_gap(const Entry& gap, const Excuses& excuses, std::vector<Entry>& gaps) const {
+  if (!gap.is_guess() && shared_with({span_of(gap)}, excuses.withheld).empty())
+    return gaps.push_back(gap);
+  std::vector<Entry> pieces = outside({gap}, gap.is_guess() ? excuses.spans : excuses.withheld);
+  if (gap.is_guess() && !gap.was_lost_in_transit())
+    pieces = outside(outside(pieces, no_input_), unwatched_);
   std::ranges::copy_if(pieces, std::back_inserter(gaps),
                        [](const Entry& piece) { return piece.frames > 0; });
 }

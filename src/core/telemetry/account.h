@@ -84,7 +84,7 @@ struct FeedRecord {
   void add_from_edge(const Entry& entry);
 
   /// Takes the feed to have been on air where the sources' record breaks off in mid-air, until a
-  /// source leads the same timeline again, and in a match that was due, until a source was there.
+  /// source leads again, and in a match that was due, until a source was there.
   /// Call it once.
   void expect_where_untold();
   /// From when a claim holds, on its own dates. It never goes back over what a leader has watched.
@@ -193,6 +193,8 @@ class Accountant {
   struct Excuses {
     std::vector<Span> spans;
     std::vector<UtcTime> owed_from;
+    /// The parts in which frames were made, and it had no right to them.
+    std::vector<Span> withheld;
   };
 
   void choose_datings(const Spells& spells);
@@ -220,9 +222,9 @@ class Accountant {
                                    const IsOther& is_other) const;
   /// Adds to `stalls` the boots' stalls, as gaps of no frames.
   [[nodiscard]] std::vector<Coverage> parts_of(const HostRecord::Boots& boots,
-                                               const std::vector<Span>& excused,
+                                               const Excuses& excuses,
                                                std::vector<Entry>& stalls) const;
-  void add_gap(const Entry& gap, const std::vector<Span>& excused, std::vector<Entry>& gaps) const;
+  void add_gap(const Entry& gap, const Excuses& excuses, std::vector<Entry>& gaps) const;
   [[nodiscard]] Account account(Coverage coverage, std::vector<Entry> stalls, const Debt& debt,
                                 const Span& counted) const;
 

@@ -195,10 +195,11 @@ ClusterView::Known* ClusterView::find_or_add(const NodeSummary& hearsay) {
   return &known;
 }
 
-// A host names its old site until it is restarted, and its twins must not fall apart meanwhile.
+// A host names its old site, or none, until it is restarted, and its twins must not fall apart
+// meanwhile.
 void ClusterView::place(NodeSummary& node) const {
   const auto& allows_site = here_.roll.allows_site;
-  if (node.given_site.empty() || !allows_site || allows_site(node.name, node.given_site)) return;
+  if (!allows_site || (!node.given_site.empty() && allows_site(node.name, node.given_site))) return;
   const auto known = nodes_.find(node_id(node.name));
   const bool is_planned = known != nodes_.end() && known->second.is_planned;
   node.given_site =

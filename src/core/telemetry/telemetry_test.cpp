@@ -510,6 +510,21 @@ TEST_F(TelemetryTest, AnInputThatIsDueHasASecondToCome) {
   EXPECT_EQ(main_.telemetry->status().state, NodeState::kNoInput);
 }
 
+TEST(ClusterView, AHostThatNamesNoSiteIsOfTheOneThatThePlanGivesIt) {
+  ClusterView view;
+  const Rights plan{.hosts = {{"rome", Role::kEdge, "region", "south", {"cup"}}}};
+  view.begin_turn({.date = UtcTime{1'800'000'000s},
+                   .feed = "cup",
+                   .self = node_id("main"),
+                   .role = Role::kSource,
+                   .leader = node_id("main"),
+                   .roll = {.allows_site = [](std::string_view /*edge*/,
+                                              std::string_view site) { return site == "south"; },
+                            .plan = std::make_shared<Rights>(plan)}});
+  EXPECT_EQ(view.take_report({.summary = {.name = "rome"}})->site(), "south");
+  EXPECT_EQ(view.take_report({.summary = {.name = "lima"}})->site(), "lima");
+}
+
 TEST(ClusterView, ARightEndsAtItsDateAndNotAtTheNextTurn) {
   ClusterView view;
   const UtcTime ends{1'800'000'000s};
