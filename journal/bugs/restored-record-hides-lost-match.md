@@ -31,6 +31,6 @@ unfinished no longer passes for a new leader's. And a remark names every time be
 
 **Cost.** A report over a night in which all nodes were stopped has such a remark too. The record cannot tell that from a loss.
 
-**Left.** Where nothing shows that the feed was on air, the time is only named, and is in no column. `--match` owes all of it.
+**Left.** Where nothing shows when the feed was on air, the time is only named, and is in no column. That is so in the script itself: numbers say how many frames lie in the hole, and they are laid at its start. `--match` owes all of it.
 
 **Tests.** `AsRunTest.ATimeThatNoStartOfASourceTellsOfIsNamedThoughNothingShowsThatItWasOwed` and `AsRunTest.ASourcesOwnLastClaimDoesNotEndTheTimeForWhichItsRecordIsLost`.
