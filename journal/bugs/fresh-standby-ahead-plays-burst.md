@@ -7,4 +7,4 @@
 - **Test.** `FreshAndAhead.PicturesKeepTheirPace`, which fails without the fix.
 - **Cost.** None is known.
 - **Left.** In the seven other worlds with early frames that were looked at, an edge moves to an epoch with earlier times, mostly as a split heals. It skips the difference, and plays the next frame at its
-  signed deadline but within 14 ms of the last one. The checker counts that as early by up to a picture. Skipping one more frame in `Playout::why_barred` should mend it, and has not been tried.
+  signed deadline but within 14 ms of the last one. The checker counts that as early by up to a picture. Skipping one more frame in `Playout::why_barred` should mend it. [It did](split-end-hurries-a-picture.md).

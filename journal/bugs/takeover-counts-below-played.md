@@ -8,4 +8,4 @@
 - **Tests.** `TwoSources.ANewLeaderCountsOnFromAboveTheLastFrameThatEdgesHave`, `WhatIsHeardAfterASecondLossNeverTakesACountBelowASignedOne` and `ASignedCountIsNotForgottenForALowerOneThatMatchesLater`.
   All three fail without the fix.
 - **Cost.** None is known.
-- **Left.** The two sides of a split that play seconds apart can use one number at one moment (5000011).
+- **Left.** The two sides of a split that play seconds apart can use one number at one moment (5000011). That has [since been mended](split-count-lands-on-the-other.md).
