@@ -7,3 +7,10 @@
 - **Tests.** `CutDownGrant.OfEveryFeedToAllIsWithdrawnWhole`, and `cases/cut-down-grant-outlives-withdrawal.py`.
 - **Cost.** An edge that had `*` by name as well, and lost one feed of it in the same crossing, loses the rest too.
 - **Left**, by reading. If the crossing withdrawal was for a time only, what the edge holds of that feed before and after stays, and is listed.
+
+## The second fix
+
+- **Found by** a reading of the first. It guessed which grants were the rest of the one to everyone. So it left the timed ones, also after `withdraw cup '*'`, and took one that was given by name.
+- **Fix.** Such a rest now says where it is from, as in `paris via *`, and lasts only while a grant of that feed to everyone does. The guess is gone, and its cost with it.
+- **Tests.** `CutDownGrant.ToEveryoneIsWithdrawnWholeAlsoByACommandThatCrosses` and `ToEveryoneTakesNothingAlongThatWasGrantedByName` replace the one above, which built the old wording by hand.
+- **Left.** A rest that was signed in the old wording, which no release has had, is a grant by name.

@@ -16,3 +16,4 @@ relay returns. An interrupted `site` likewise kept its host in a site whose host
 **Cost.** A command spreads two tables and waits for a source twice. A table remembers 200 predecessors instead of 100, and up to 100 trials: at most 1.6 KB more.
 
 **Left.** A command still counts as confirmed if its node is cut off between the two tables and it is then killed. So does a file, which the node cannot sign anew.
+The file was mended later: [file-at-cut-off-node-undoes-grant](file-at-cut-off-node-undoes-grant.md).

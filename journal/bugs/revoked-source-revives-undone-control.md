@@ -16,3 +16,4 @@ To let a revoked key's undoings stand: the thief could go on signing them with e
 **Cost.** What a stolen key has undone stays undone until someone gives it again. That was so already for a feed's own controls.
 
 **Left.** The control still returns if no other source of the feed ever held the undoing, or if the revoked source had since replaced the undoing by a control of its own, whose lapse is logged.
+That was mended later: [replaced-source-revives-undone-control](replaced-source-revives-undone-control.md).

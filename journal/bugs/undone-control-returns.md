@@ -10,3 +10,4 @@ the old control back at once, which is as wrong.
 **Test.** `ControlTest.AnUndoneControlStaysUndoneWhenTheKeyThatUndidItIsRevoked`.
 
 **Left.** No mark is made if no other source ever holds the fallen record.
+That was mended later: [replaced-source-revives-undone-control](replaced-source-revives-undone-control.md).

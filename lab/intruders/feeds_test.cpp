@@ -439,6 +439,28 @@ TEST_F(FeedsTest, ATimedRightBeginsBelowARelayThatHasNoPathToTheSource) {
   EXPECT_TRUE(plays(rome, "a")) << rome.log();
 }
 
+TEST_F(FeedsTest, HostsThatStartWhileNoSourceLeadsTakeNoEndedRightFromItsLastBeacon) {
+  state_rights(
+      {.grants = {{"a", {"oslo"}}, {"a", {"rome", "lima", "guest"}, {.until = date() + 15s}}}});
+  settle();
+  network.tamper = [&](const Datagram& sent) { return sent.from != lyon.address; };
+  network.run_for(15s);
+  restart_with_empty_disk(south, {.join = {north.address}});
+  const Station& lima = add("lima", Role::kEdge, {.join = {south.address}}, {"a"});
+  network.run_for(10s);
+  for (const Station* edge : {&std::as_const(rome), &lima}) {
+    EXPECT_EQ(std::ranges::count(edge->events, "right", &Event::name), 0) << edge->log();
+    EXPECT_EQ(edge->status().state, NodeState::kNoRight);
+  }
+  ASSERT_TRUE(south.node.feed("a")->signed_date(network.now)) << "it has been shown that beacon";
+  EXPECT_FALSE(south.node.has_right(network.now, node_id("rome"), "a"));
+
+  Gatecrasher guest(network, "guest", Role::kEdge);
+  guest.dialling = {south.address};
+  for (int attempt = 0; attempt < 20; ++attempt, network.run_for(100ms)) guest.try_everything("a");
+  EXPECT_EQ(guest.feed_bytes, 0);
+}
+
 TEST_F(FeedsTest, ADrainedRelayServesNoFeedThatItIsGivenLater) {
   settle();
   south.node.drain(network.now);

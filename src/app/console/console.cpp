@@ -172,6 +172,13 @@ void Console::handle(LocalTime now, UtcTime date, const NodeCommand& request, co
     case Verb::kGetVersion:
       reply(true, text_of(encode(version_for_order(host_, now, date, request))));
       return;
+    case Verb::kDoubtPeers:
+      control_.doubt_peers(now);
+      reply(true, {});
+      return;
+    case Verb::kIsHeard:
+      reply(true, text_of(encode(is_heard_by_source(host_, now))));
+      return;
     case Verb::kGetRights:
       reply(true, text_of(rights_answer(control_.rights_pages(), request)));
       return;

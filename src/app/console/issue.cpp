@@ -11,6 +11,8 @@ namespace {
 /// A neighbour that has died stays on the list for a while, and is not waited for any longer.
 constexpr Duration kWaitForPeers = 5s;
 constexpr Duration kWaitForEffect = 10s;
+/// Less than a node doubts its peers for.
+constexpr Duration kWaitForSource = 8s;
 constexpr Duration kWaitForDisk = 20s;
 constexpr size_t kRecordsInAnAnswer = 150;
 
@@ -59,6 +61,14 @@ std::string shortfall_of(const Progress& progress) {
 }
 
 }  // namespace
+
+bool await_source(const std::filesystem::path& state_dir) {
+  ask_node(state_dir, {.verb = Verb::kDoubtPeers});
+  for (const LocalTime end = local_now() + kWaitForSource; local_now() < end;) {
+    if (ask_node_for<bool>(state_dir, {.verb = Verb::kIsHeard})) return true;
+  }
+  return false;
+}
 
 Bytes rights_answer(std::span<const ControlRecord> records, const NodeCommand& request) {
   records = records.subspan(std::min<size_t>(request.skipped, records.size()));

@@ -24,6 +24,10 @@ Outcome hand_to_source(const std::filesystem::path& state_dir,
 void issue(const std::filesystem::path& state_dir, const std::vector<ControlRecord>& records,
            const std::string& feed = {});
 
+/// Whether a source answers a running node from now on, and holds the same records. It waits for
+/// that.
+bool await_source(const std::filesystem::path& state_dir);
+
 /// The records of the rights in force. Tables that have crossed may take several answers.
 std::vector<ControlRecord> ask_for_rights(const std::filesystem::path& state_dir);
 /// The node's side of that.

@@ -21,7 +21,11 @@ enum class Verb : std::uint8_t {
   kDrain,
   kGetRights,
   /// For a control that is to be signed for all feeds.
-  kGetVersion
+  kGetVersion,
+  /// What the node's neighbours have said so far no longer counts for kIsHeard.
+  kDoubtPeers,
+  /// Whether a source answers the node, and holds the same records.
+  kIsHeard,
 };
 
 struct NodeCommand {

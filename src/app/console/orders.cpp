@@ -35,7 +35,7 @@ std::string remark_on(Host& host, const ControlRecord& record) {
 UtcTime date_of_set(Host& host, LocalTime now, UtcTime own) {
   std::optional<UtcTime> signed_date;
   for (const Node* feed : host.feeds()) {
-    if (!signed_date) signed_date = feed->signed_date(now);
+    if (!signed_date) signed_date = host.signed_date(now, feed->feed());
   }
   return host.control().date_for_controls(now, signed_date, own);
 }
@@ -103,6 +103,10 @@ std::string take_order(Host& host, LocalTime now, UtcTime date, const NodeComman
 UtcTime version_for_order(Host& host, LocalTime now, UtcTime date, const NodeCommand& order) {
   if (order.records.empty()) throw std::runtime_error("no control was named");
   return host.control().version_for(order.records.front(), date_of_set(host, now, date));
+}
+
+bool is_heard_by_source(Host& host, LocalTime now) {
+  return host.control().is_heard_by_source(now, hears_source(host, now));
 }
 
 Progress progress_of(Host& host, LocalTime now, const NodeCommand& order) {

@@ -14,6 +14,9 @@ std::string take_order(Host& host, LocalTime now, UtcTime date, const NodeComman
 /// With which its control, once signed for all feeds, replaces all that this node knows of.
 UtcTime version_for_order(Host& host, LocalTime now, UtcTime date, const NodeCommand& order);
 
+/// By a word that was given since the node last doubted its peers.
+bool is_heard_by_source(Host& host, LocalTime now);
+
 /// All but what concerns the disk.
 Progress progress_of(Host& host, LocalTime now, const NodeCommand& order);
 

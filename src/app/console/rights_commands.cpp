@@ -175,7 +175,7 @@ void grant(const RightsArguments& given) {
 bool is_granted(const Rights& rights, const Rights::Match& match, const std::string& holder) {
   return std::ranges::all_of(match.feeds, [&](const std::string& feed) {
     return std::ranges::any_of(rights.grants, [&](const Rights::Grant& held) {
-      return held.feed == feed && held.period == match.right() && contains(held.holders, holder);
+      return held.feed == feed && held.period == match.right() && held.names(holder);
     });
   });
 }
@@ -208,7 +208,7 @@ void withdraw_match(const RightsArguments& given, const Rights::Match& match, Ri
           match.name, holder, rights.listing()));
     }
   }
-  std::erase_if(rights.grants, [](const Rights::Grant& held) { return held.holders.empty(); });
+  rights.tidy_grants();
 }
 
 void withdraw(const RightsArguments& given) {
@@ -281,6 +281,13 @@ void trust_clocks(const RightsArguments& given) {
 void hand_over(const RightsArguments& given) {
   const Config config = read_config(given.target);
   const std::vector<ControlRecord> pages = load_rights(given.file, config.credentials);
+  // A command's table counts as failed until a source has it. A file's cannot be signed anew, and
+  // would undo what is confirmed while this node is cut off.
+  if (!await_source(config.state_dir)) {
+    throw std::runtime_error(
+        "nothing was changed, since no source answers this node; run this beside a source that "
+        "is linked to others, or again once one answers");
+  }
   std::vector<ControlRecord> running;
   try {
     running = present_pages(given.target);

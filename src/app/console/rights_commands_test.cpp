@@ -61,6 +61,16 @@ TEST_F(RightsCommands, WithdrawingAMatchTakesNoFeedOfAnotherAtTheSameTime) {
   EXPECT_FALSE(may_have("rome"));
 }
 
+TEST_F(RightsCommands, NorOfOneWhoseGrantIsCutDown) {
+  const Period evening{kTestDate, kTestDate + 2h};
+  Rights table{.sites = {{"europe", {"oslo", "paris"}}},
+               .matches = {{"a", {"one", "final"}, evening}, {"b", {"two", "final"}, evening}}};
+  for (const char* feed : {"one", "two", "final"})
+    table.grant(feed, "europe but paris", table.matches[0].right());
+  save_rights(folder.path() / "rights", table.sign(test_authority(), kTestDate));
+  refuses("withdraw", "a europe", "europe would lose a feed of b");
+}
+
 TEST_F(RightsCommands, AHostThatIsMovedLosesItsOldSitesFeeds) {
   run("site", "oslo oslo-1 spare");
   run("grant", "final oslo");

@@ -116,6 +116,7 @@ std::string describe_changes(const Rights& from, const Rights& to) {
 bool is_same_plan(Rights one, const Rights& other) {
   one.planned_at = other.planned_at;
   one.applied_at = other.applied_at;
+  one.server_keys = other.server_keys;
   return one == other;
 }
 

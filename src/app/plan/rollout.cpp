@@ -371,6 +371,7 @@ class Roller {
       return;
     }
     wanted.planned_at = Rights::version_after(previous, now_);
+    wanted.note_server_keys(next_.hosts);
     next_.rights =
         wanted.sign_after(previous, authority_, wanted.planned_at, Rights::Others::kMayBeOverruled);
     if (!plan_.rights && last && last->grants != wanted.grants)

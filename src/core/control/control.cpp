@@ -33,16 +33,23 @@ void Control::restore(LocalTime now, ByteView saved) {
   const bool had_records = !records_.entries().empty();
   for (const ControlRecord& record :
        decode<std::vector<ControlRecord>>(saved).value_or(std::vector<ControlRecord>{})) {
-    if (records_.is_news(record)) offer(now, record);
+    if (records_.is_news(record)) {
+      offer(now, record);
+    } else if (record.is_control() && record.is_genuine(links_.credentials())) {
+      undoings_.keep(record);
+    }
   }
+  if (!had_records) undoings_.take_revocations_as_old();
   unsaved_ = had_records;
 }
 
 std::optional<Bytes> Control::take_unsaved() {
   if (!std::exchange(unsaved_, false)) return std::nullopt;
-  Bytes saved = encode(static_cast<std::uint16_t>(records_.entries().size()));
+  Bytes saved =
+      encode(static_cast<std::uint16_t>(records_.entries().size() + undoings_.kept().size()));
   Writer writer(saved);
   for (const auto& [key, entry] : records_.entries()) writer.put(entry.record);
+  for (const ControlRecord& undoing : undoings_.kept()) writer.put(undoing);
   return saved;
 }
 
@@ -188,7 +195,10 @@ void Control::accept(LocalTime now, const ControlRecord& record) {
       log_lines_.allow(now)) {
     log(record);
   }
+  const std::optional<ControlRecord> replaced =
+      held != nullptr && record.is_control() ? std::optional(*held) : std::nullopt;
   for (const ControlRecord& fallen : records_.add(record)) {
+    undoings_.keep(fallen);
     if (fallen.is_control() && links_.credentials().certificate.role == Role::kSource) {
       fallen_.push_back(fallen);
     }
@@ -196,12 +206,15 @@ void Control::accept(LocalTime now, const ControlRecord& record) {
     events_.report({Severity::kWarning, "control_lapsed",
                     "a revoked key signed this, so it no longer holds: " + describe(fallen)});
   }
+  if (replaced) undoings_.keep(*replaced);
   if (record.issuer && record.issuer->issued != links_.credentials().certificate.issued) {
     renewed_for_.reset();
   }
   if (record.kind == RecordKind::kRevocation) {
     links_.revoke(now, node_id(record.subject), record.version);
     revocations_.reset();
+    undoings_.note_revocation(record.subject);
+    take_up_undoings();
   }
   // An operator's table falls with their key, and a node that starts later must not take that for
   // a set with no rights.
@@ -247,9 +260,13 @@ bool Control::agrees_with_source(bool hears_source) const {
   return has_witness(hears_source, [](const Peer& /*peer*/) { return true; });
 }
 
+bool Control::is_heard_by_source(LocalTime now, bool hears_source) {
+  return has_witness(hears_source,
+                     [&](const Peer& peer) { return gossip_.has_current_word(now, peer); });
+}
+
 bool Control::is_up_to_date(LocalTime now, bool hears_source) {
-  const auto is_current = [&](const Peer& peer) { return gossip_.has_current_word(now, peer); };
-  if (!has_witness(hears_source, is_current)) return false;
+  if (!is_heard_by_source(now, hears_source)) return false;
   if (!table_) return true;
   // Any source can confirm a command by itself and then lose its disk, which leaves the table with
   // whichever relays had it.
@@ -257,11 +274,10 @@ bool Control::is_up_to_date(LocalTime now, bool hears_source) {
   return std::ranges::all_of(table_->hosts, [&](const Rights::Host& host) {
     if (host.role == Role::kEdge || host.name == key_name(own.name)) return true;
     const Peer* peer = links_.find(node_id(host.name));
-    if (peer != nullptr) return !is_behind(*peer) && is_current(*peer);
+    if (peer != nullptr) return !is_behind(*peer) && gossip_.has_current_word(now, *peer);
     // A host whose planned key is revoked can never answer.
     const auto revoked = revocations()->find(node_id(host.name));
-    return revoked != revocations()->end() &&
-           revoked->second >= std::max(table_->planned_at, table_->applied_at);
+    return revoked != revocations()->end() && revoked->second >= table_->key_date_of(host.name);
   });
 }
 
@@ -499,6 +515,23 @@ void Control::fill_places_of_fallen(LocalTime now) {
   }
 }
 
+void Control::take_up_undoings() {
+  // They are signed first, since what holds in place of a fallen control depends on them.
+  std::ranges::move(undoings_.take_own(), std::back_inserter(fallen_));
+}
+
+void Control::handle_undoing(LocalTime now, ByteView body) {
+  const std::optional<ControlRecord> record = decode<ControlRecord>(body);
+  if (!record || links_.credentials().certificate.role != Role::kSource ||
+      !undoings_.may_check(now, *record)) {
+    return;
+  }
+  if (records_.is_news(*record)) return offer(now, *record);
+  if (!undoings_.hear(*record)) return;
+  take_up_undoings();
+  obey_();
+}
+
 bool Control::is_undone_by_fallen(RecordKind kind, const std::string& feed) const {
   const ControlRecord* held = records_.control_for(kind, {}, feed);
   return held != nullptr && std::ranges::any_of(fallen_, [&](const ControlRecord& fallen) {
@@ -550,8 +583,10 @@ std::string Control::listing(const DateOfFeed& date_of) const {
 }
 
 void Control::handle_message(LocalTime now, const Peer& from, ByteView message) {
+  if (message[0] == Undoings::kMessage) return handle_undoing(now, message.subspan(1));
   switch ((message[0] - static_cast<int>(Channel::kControl)) / Gossip::kTypes) {
     case static_cast<int>(Lot::kControls):
+      if (from.role() == Role::kSource) undoings_.tell(now, from);
       gossip_.handle_message(now, from, message);
       return review_presumed(now);
     case static_cast<int>(Lot::kParts):
@@ -598,6 +633,8 @@ void Control::peer_up(LocalTime now, const Peer& peer) {
 void Control::tick(LocalTime now) {
   is_revoked_ = links_.is_revoked(links_.credentials().certificate);
   renew_own_controls(now);
+  undoings_.tick(now);
+  take_up_undoings();
   fill_places_of_fallen(now);
   review_presumed(now);
   if (with_source_ && is_up_to_date(now)) std::exchange(with_source_, {})(now);

@@ -8,6 +8,7 @@
 #include "core/control/part.h"
 #include "core/control/plan_desk.h"
 #include "core/control/rights.h"
+#include "core/control/undoings.h"
 
 namespace lockstep {
 
@@ -47,8 +48,12 @@ class Control {
   /// Whether a source holds just the records that this node does, or another node if this is a
   /// source. If this node `hears_source` through relays, a relay's word is enough.
   [[nodiscard]] bool agrees_with_source(bool hears_source) const;
-  /// Whether this node has missed nothing that was confirmed: that is so, and every source and
-  /// relay of the plan agrees with it by a word that is not old.
+  /// The same, by a word that was given after the last doubt_peers(). It asks for one.
+  bool is_heard_by_source(LocalTime now, bool hears_source);
+  /// A line may have been cut too recently for that to show.
+  void doubt_peers(LocalTime now) { gossip_.doubt_peers(now); }
+  /// Whether this node has missed nothing that was confirmed: a source hears it, and every
+  /// source and relay of the plan agrees with it by a word that is not old.
   bool is_up_to_date(LocalTime now, bool hears_source = false);
   /// Calls `decide` once that is so, unless it is replaced first. It may be null.
   void await_source(std::function<void(LocalTime)> decide) { with_source_ = std::move(decide); }
@@ -136,6 +141,9 @@ class Control {
   /// which some disk may still hold. So a source signs what holds now in its place, or an undoing
   /// in that of an undoing.
   void fill_places_of_fallen(LocalTime now);
+  /// Adds to those the undoings that it has kept or been told of.
+  void take_up_undoings();
+  void handle_undoing(LocalTime now, ByteView body);
   /// Until that is done, the source itself must not act on what was undone.
   [[nodiscard]] bool is_undone_by_fallen(RecordKind kind, const std::string& feed) const;
   /// The feeds that a source's control is for.
@@ -154,6 +162,7 @@ class Control {
   Gossip gossip_;
   Gossip parts_;
   PlanDesk desk_;
+  Undoings undoings_{links_, records_};
   std::shared_ptr<const RightsIndex> rights_ = std::make_shared<RightsIndex>();
   /// Null until it is asked for.
   mutable std::shared_ptr<const Revocations> revocations_;

@@ -231,6 +231,98 @@ TEST_F(ControlTest, AControlForAllFeedsHoldsAgainWhenOneThatStoodInItsPlaceFalls
   EXPECT_EQ(edge.policy.latency, 3s);
 }
 
+/// A latency for all feeds has been undone by a source that no other has heard.
+class UndoneControl : public ::testing::Test {
+ protected:
+  UndoneControl() {
+    relay->dialling = {venue.address};
+    network.run_for(1s);
+    ControlRecord for_all = latency_of(3s);
+    for_all.version = kTestDate - 1h;
+    for_all.sign_as(test_authority());
+    venue.issue(for_all);
+    venue.issue({.kind = RecordKind::kLatency, .in_force = false}, kTestDate - 1min);
+    network.run_for(1s);
+  }
+
+  void revoke_venue() {
+    relay->issue(revocation_of("venue"));
+    network.run_for(1s);
+  }
+  /// It fails if that would lead by any other latency than its file's.
+  void expect_undone_at(Member& source) {
+    source.dialling = {relay->address};
+    for (int step = 0; step < 3000; ++step) {
+      network.run_for(1ms);
+      ASSERT_FALSE(source.control.may_lead() && source.policy.latency) << step;
+    }
+    EXPECT_EQ(relay->policy.latency, std::nullopt);
+  }
+
+  TestNetwork network;
+  Member venue{network, "venue", Role::kSource};
+  std::optional<Member> relay{std::in_place, network, "relay"};
+};
+
+TEST_F(UndoneControl, StaysUndoneAtASourceThatComesAfterTheRevocation) {
+  revoke_venue();
+  Member next(network, "next", Role::kSource);
+  expect_undone_at(next);
+}
+
+TEST_F(UndoneControl, AlsoIfTheRelayHasRestartedAndTheSourceHasTheRevocationInItsFile) {
+  revoke_venue();
+  const Bytes saved = relay->control.take_unsaved().value();
+  relay.emplace(network, "relay");
+  relay->control.restore(network.now, saved);
+  Member next(network, "next", Role::kSource);
+  next.issue(revocation_of("venue"));
+  network.run_for(1min);
+  expect_undone_at(next);
+}
+
+TEST_F(UndoneControl, AlsoIfTheRevokedSourceHadGivenAnotherSince) {
+  Member standby(network, "standby", Role::kSource);
+  expect_undone_at(standby);
+  venue.issue(latency_of(2s), kTestDate - 1s);
+  network.run_for(1s);
+  standby.issue(revocation_of("venue"));
+  expect_undone_at(standby);
+}
+
+TEST_F(UndoneControl, MayBeGivenAgain) {
+  revoke_venue();
+  ControlRecord again = latency_of(2s);
+  again.version = kTestDate + 1s;
+  again.sign_as(test_authority());
+  relay->issue(again);
+  Member next(network, "next", Role::kSource);
+  next.dialling = {relay->address};
+  network.run_for(3s);
+  EXPECT_EQ(next.policy.latency, 2s);
+}
+
+TEST_F(ControlTest, ARevokedKeyUndoesNothingAfterwardsWhateverDateItSigns) {
+  source.issue(latency_of(2s), kTestDate - 1h);
+  source.issue(revocation_of("standby"));
+  const auto forge = [&](Member& to, UtcTime date) {
+    ControlRecord undoing{.kind = RecordKind::kLatency, .version = date, .in_force = false};
+    undoing.sign_as(standby.links.credentials());
+    ASSERT_TRUE(relay->links.send(network.now, to.id(), encode(Undoings::kMessage, undoing)));
+    network.run_for(1s);
+    EXPECT_EQ(to.policy.latency, 2s);
+  };
+  forge(source, kTestDate + 1s);
+  network.run_for(10s);
+  forge(source, kTestDate - 1s);
+
+  Member restarted(network, "restarted", Role::kSource);
+  restarted.control.restore(network.now, source.control.take_unsaved().value());
+  restarted.dialling = {relay->address};
+  network.run_for(1s);
+  forge(restarted, kTestDate - 1s);
+}
+
 TEST_F(ControlTest, AControlForAllFeedsReplacesEachFeedsOwnOrIsRefused) {
   source.issue(latency_of(2500ms), kTestDate + 2min);
   network.run_for(1s);
@@ -474,6 +566,30 @@ TEST_F(ControlTest, WaitsForNoRelayWhoseKeyWasRevokedAfterThePlanWasMade) {
   source.issue(ControlRecord::revocation(test_authority(), "gone", kTestDate + 2h));
   network.run_for(1s);
   EXPECT_TRUE(relay->control.is_up_to_date(network.now));
+}
+
+TEST_F(ControlTest, NorForOneThatALaterPlanLeftWithThatKey) {
+  Rights table{.hosts = {{"source", Role::kSource}, {"gone", Role::kRelay}}};
+  source.issue(revocation_of("gone"));
+  for (const UtcTime issued : {kTestDate, kTestDate + 1s}) {
+    table.applied_at = issued + 1h;
+    table.server_keys = {{"gone", issued}};
+    source.issue(table.sign(test_authority(), table.applied_at).at(0));
+    network.run_for(1s);
+    EXPECT_EQ(relay->control.is_up_to_date(network.now), issued == kTestDate);
+  }
+}
+
+TEST_F(ControlTest, IsHeardByASourceOnlyOnceOneAnswersAfterItHasDoubted) {
+  for (const bool is_cut : {false, true}) {
+    // Only one way, so the relay goes on hearing the sources.
+    network.tamper = [&](const Datagram& sent) { return !is_cut || sent.from != relay->address; };
+    relay->control.doubt_peers(network.now);
+    EXPECT_FALSE(relay->control.is_heard_by_source(network.now, true));
+    network.run_for(500ms);
+    EXPECT_TRUE(relay->control.agrees_with_source(true));
+    EXPECT_EQ(relay->control.is_heard_by_source(network.now, true), !is_cut);
+  }
 }
 
 TEST(LoneSource, GetsItsPartBackFromAnEdge) {

@@ -103,9 +103,12 @@ std::vector<Statement> Denials::parts_of(const Statement& grant, const Removal& 
   const std::string others = leaving_out(grant.member, edges);
   if (removal.member != name_hash(kEvery) && !merged_.edges_of(others).empty()) {
     parts.push_back({grant.kind, grant.group, others, grant.period});
+    const bool is_of_every = is_wide(grant.member) || is_via_every(grant.member);
     for (const std::string& edge : edges) {
-      if (const auto holder = holder_for(edge, merged_); holder && is_known(edge))
-        parts.push_back({grant.kind, grant.group, *holder, grant.period});
+      if (const auto holder = holder_for(edge, merged_); holder && is_known(edge)) {
+        parts.push_back(
+            {grant.kind, grant.group, is_of_every ? via_every(*holder) : *holder, grant.period});
+      }
     }
   } else if (is_wide(grant.group) && removal.group != 0 && removal.group != name_hash(kEvery)) {
     const std::string feed = name_of(removal.group);

@@ -13,6 +13,7 @@ namespace {
 // These are stored in tables.
 constexpr std::string_view kBut = " but ";
 constexpr std::string_view kAnd = " and ";
+constexpr std::string_view kViaEvery = " via *";
 constexpr char kHashMark = '#';
 
 }  // namespace
@@ -26,6 +27,7 @@ std::uint32_t name_hash(std::string_view name) {
 std::string name_for_hash(std::uint32_t hash) { return kHashMark + std::to_string(hash); }
 
 std::vector<std::string> left_out_of(std::string_view name) {
+  if (is_via_every(name)) name.remove_suffix(kViaEvery.size());
   std::vector<std::string> others;
   for (size_t at = plain_name(name).size() + kBut.size(); at < name.size();
        at += others.back().size() + kAnd.size()) {
@@ -37,9 +39,13 @@ std::vector<std::string> left_out_of(std::string_view name) {
 std::string leaving_out(std::string_view name, std::vector<std::string> others) {
   std::ranges::move(left_out_of(name), std::back_inserter(others));
   std::ranges::sort(others);
-  return fmt::format("{}{}{}", plain_name(name), others.empty() ? "" : kBut,
-                     fmt::join(others, kAnd));
+  return fmt::format("{}{}{}{}", plain_name(name), others.empty() ? "" : kBut,
+                     fmt::join(others, kAnd), is_via_every(name) ? kViaEvery : "");
 }
+
+std::string via_every(std::string_view name) { return fmt::format("{}{}", name, kViaEvery); }
+
+bool is_via_every(std::string_view name) { return name.ends_with(kViaEvery); }
 
 bool leaves_out(std::string_view name, std::uint32_t hash) {
   return std::ranges::count(left_out_of(name), hash, name_hash) > 0;

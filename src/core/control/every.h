@@ -2,7 +2,8 @@
 
 // A name in a grant may stand for many: a site, every holder, or every feed. They cannot always be
 // named one by one, so a grant that must be cut down says what it leaves out: "europe but paris and
-// rome". No real name has a space.
+// rome". What such an edge keeps of a grant to everyone says where it is from: "paris via *". No
+// real name has a space.
 
 #include <cstdint>
 #include <string>
@@ -29,6 +30,9 @@ std::string name_for_hash(std::uint32_t hash);
 std::vector<std::string> left_out_of(std::string_view name);
 std::string leaving_out(std::string_view name, std::vector<std::string> others);
 bool leaves_out(std::string_view name, std::uint32_t hash);
+
+std::string via_every(std::string_view name);
+bool is_via_every(std::string_view name);
 
 // These two know nothing of sites.
 

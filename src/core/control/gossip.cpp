@@ -245,6 +245,10 @@ bool Gossip::has_current_word(LocalTime now, const Peer& peer) {
   return false;
 }
 
+void Gossip::doubt_peers(LocalTime now) {
+  for (const Peer* peer : links_.peers()) neighbour(now, *peer).silent_at = now;
+}
+
 size_t Gossip::peers_behind() const {
   return std::ranges::count_if(links_.peers(),
                                [this](const Peer* peer) { return is_behind(*peer); });

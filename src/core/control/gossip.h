@@ -49,6 +49,8 @@ class Gossip {
   [[nodiscard]] bool is_behind(const Peer& peer) const;
   /// Whether what `peer` last said still holds, which it may not after a silence. If not, it asks.
   bool has_current_word(LocalTime now, const Peer& peer);
+  /// Takes every peer to have just been silent.
+  void doubt_peers(LocalTime now);
   [[nodiscard]] size_t peers_behind() const;
 
  private:

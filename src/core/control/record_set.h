@@ -48,6 +48,7 @@ class RecordSet {
 
   /// Whether `record`, if genuine, would change anything.
   [[nodiscard]] bool is_news(const ControlRecord& record) const;
+  [[nodiscard]] bool has_revoked_issuer(const ControlRecord& record) const;
   /// For a record that an operator hands to this node.
   [[nodiscard]] bool has_room_for(const ControlRecord& record) const;
   /// For one that the set has taken. Nodes that were apart may each have filled their room.
@@ -100,7 +101,6 @@ class RecordSet {
   [[nodiscard]] Policy policy_for(const std::string& node, const std::string& feed) const;
 
  private:
-  [[nodiscard]] bool has_revoked_issuer(const ControlRecord& record) const;
   void toggle_in_sums(const Entry& entry);
   std::map<Key, Entry>::iterator erase(std::map<Key, Entry>::iterator entry);
   [[nodiscard]] bool fits(const ControlRecord& record, size_t times_capacity) const;

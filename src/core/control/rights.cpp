@@ -38,22 +38,6 @@ std::vector<std::uint32_t> hashes_left_out_of(const std::string& holder, const R
   return hashes;
 }
 
-/// An edge that a withdrawal has cut out of "every feed for everyone" holds its other feeds by
-/// name.
-void take_out_rest_of_open_grant(std::vector<Rights::Grant>& grants) {
-  std::vector<std::string> left_out;
-  for (const Rights::Grant& grant : grants) {
-    for (const std::string& holder : grant.holders) {
-      if (is_wide(grant.feed) && is_wide(holder))
-        std::ranges::move(left_out_of(holder), std::back_inserter(left_out));
-    }
-  }
-  for (Rights::Grant& grant : grants) {
-    if (!is_wide(grant.feed) || grant.feed == kEvery) continue;
-    for (const std::string& edge : left_out) grant.take_out(edge);
-  }
-}
-
 }  // namespace
 
 std::string period_text(const Period& period) {
@@ -80,16 +64,31 @@ size_t Rights::Grant::take_out(std::string_view holder) {
                        [&](const std::string& held) { return plain_name(held) == holder; });
 }
 
+bool Rights::Grant::names(std::string_view holder) const {
+  return std::ranges::count(holders, holder, plain_name) > 0;
+}
+
 bool Rights::withdraw(const std::string& feed, const std::string& holder) {
-  if (feed == kEvery && holder == kEvery) take_out_rest_of_open_grant(grants);
   size_t removed = 0;
   for (Grant& held : grants) {
     // Withdrawing what is open to all must leave the feeds that were granted to all by name.
     if (plain_name(held.feed) == feed || (feed == kEvery && holder != kEvery))
       removed += held.take_out(holder);
   }
-  std::erase_if(grants, [](const Grant& held) { return held.holders.empty(); });
+  tidy_grants();
   return removed > 0;
+}
+
+void Rights::tidy_grants() {
+  std::vector<std::string> feeds_for_all;
+  for (const Grant& held : grants) {
+    if (held.names(kEvery)) feeds_for_all.push_back(held.feed);
+  }
+  for (Grant& held : grants) {
+    const auto takes_it_in = [&](const std::string& feed) { return stands_for(feed, held.feed); };
+    if (std::ranges::none_of(feeds_for_all, takes_it_in)) std::erase_if(held.holders, is_via_every);
+  }
+  std::erase_if(grants, [](const Grant& held) { return held.holders.empty(); });
 }
 
 std::vector<std::string> Rights::leave_sites(const std::string& edge) {
@@ -132,6 +131,17 @@ std::vector<std::string> Rights::edges_of(const std::string& holder) const {
   std::vector<std::string> edges = site != sites.end() ? site->nodes : std::vector{name};
   for (const std::string& edge : left_out_of(holder)) std::erase(edges, edge);
   return edges;
+}
+
+UtcTime Rights::key_date_of(std::string_view server) const {
+  const auto key = std::ranges::find(server_keys, server, &ServerKey::host);
+  return key != server_keys.end() ? key->issued : std::max(planned_at, applied_at);
+}
+
+void Rights::note_server_keys(std::span<const Certificate> admitted) {
+  for (const Certificate& key : admitted) {
+    if (key.role != Role::kEdge) server_keys.push_back({key.name, key.issued});
+  }
 }
 
 Membership Rights::membership() const {
@@ -180,8 +190,10 @@ RightsIndex::RightsIndex(const Rights& rights, const Latencies& latencies) {
     for (const std::string& holder : grant.holders) {
       if (is_wide(holder)) {
         of_all_.push_back({right.feed, right.period, hashes_left_out_of(holder, rights)});
-        std::ranges::for_each(
-            std::views::keys(lags) | std::views::filter(std::bind_front(stands_for, holder)), give);
+        const auto is_meant = [this](const std::string& edge) {
+          return of_all_.back().is_for(node_id(edge));
+        };
+        std::ranges::for_each(std::views::keys(lags) | std::views::filter(is_meant), give);
       } else if (const auto site = sites.find(holder); site != sites.end()) {
         std::ranges::for_each(site->second->nodes, give);
       } else if (plain_name(holder) != holder) {

@@ -49,6 +49,7 @@ struct Rights {
 
     /// Takes out a holder as a command spells it, and returns how many it found.
     size_t take_out(std::string_view holder);
+    [[nodiscard]] bool names(std::string_view holder) const;
 
     bool operator==(const Grant&) const = default;
     static auto fields(auto& self) { return std::tie(self.feed, self.holders, self.period); }
@@ -76,6 +77,15 @@ struct Rights {
     Duration lag{};
 
     bool operator==(const Host&) const = default;
+  };
+
+  /// The key that the plan gives a source or relay.
+  struct ServerKey {
+    std::string host;
+    UtcTime issued{};
+
+    bool operator==(const ServerKey&) const = default;
+    static auto fields(auto& self) { return std::tie(self.host, self.issued); }
   };
 
   struct Match {
@@ -109,6 +119,8 @@ struct Rights {
   UtcTime applied_at{};
   /// That of the last table that `lockstep plan` signed.
   UtcTime planned_at{};
+  /// Earlier releases noted none.
+  std::vector<ServerKey> server_keys;
 
   /// What becomes of earlier tables that a new one was not made from; see signed_rights.h.
   enum class Others : std::uint8_t {
@@ -148,6 +160,8 @@ struct Rights {
   void grant(const std::string& feed, const std::string& holder, Period period);
   /// Takes `holder` out of the grants of `feed`, or of all grants. Returns whether it was in any.
   bool withdraw(const std::string& feed, const std::string& holder);
+  /// Drops what is left of grants to everyone that have ended, and grants that have no holder.
+  void tidy_grants();
 
   /// Takes `edge` out of every site, and returns their names. A region is no site here.
   std::vector<std::string> leave_sites(const std::string& edge);
@@ -159,6 +173,9 @@ struct Rights {
   [[nodiscard]] const Match* find_match(std::string_view name) const;
   /// The edges that a grant to `holder` is for.
   [[nodiscard]] std::vector<std::string> edges_of(const std::string& holder) const;
+  /// When the key that the plan gives that server was issued, or else the latest that it can be.
+  [[nodiscard]] UtcTime key_date_of(std::string_view server) const;
+  void note_server_keys(std::span<const Certificate> admitted);
   [[nodiscard]] Membership membership() const;
   /// A line for each site, trusted clock, match and grant.
   [[nodiscard]] std::string listing() const;

@@ -152,7 +152,7 @@ Bytes encode_table(const SignedRights& whole) {
   return encode(table.sites, table.grants, table.trusted_clocks, table.is_complete,
                 whole.lineage.replaces, table.feeds, kinds, hosts, table.applied_at, table.matches,
                 table.planned_at, whole.lineage.covers_before, runs, whole.removals,
-                whole.unconfirmed, whole.owner_applied_at, whole.commanded);
+                whole.unconfirmed, whole.owner_applied_at, whole.commanded, table.server_keys);
 }
 
 std::optional<SignedRights> decode_table(ByteView bytes, UtcTime version) {
@@ -191,6 +191,7 @@ std::optional<SignedRights> decode_table(ByteView bytes, UtcTime version) {
   reader.get(whole.unconfirmed);
   reader.get(whole.owner_applied_at);
   reader.get(whole.commanded);
+  if (!reader.rest().empty()) reader.get(table.server_keys);
   // No table replaces a later one, so the latest always stands.
   const std::vector<UtcTime>& replaces = whole.lineage.replaces;
   const bool is_sound = reader.ok() && whole.stated_at.size() == statements &&
@@ -361,6 +362,7 @@ SignedRights merge(std::span<const SignedRights> tables) {
   add_all(false);
   kept = without_denied(std::move(kept), tables, held, merged);
   add_all(true);
+  merged.rights.tidy_grants();
   date_statements(merged, kept);
   return merged;
 }
@@ -443,8 +445,10 @@ std::vector<ControlRecord> sign_as_confirmed(std::span<const ControlRecord> held
 
 std::vector<ControlRecord> sign_as_unconfirmed(std::span<const ControlRecord> previous,
                                                std::span<const ControlRecord> pages,
-                                               const Signer& signer) {
+                                               const Signer& signer, std::optional<UtcTime> draft) {
   SignedRights table = as_failed(previous, pages);
+  if (draft) table.unconfirmed.push_back(*draft);
+  bound_lists(table);
   table.lineage = lineage_after({&table, 1});
   table.version += 1ns;
   return pages_of(table, signer);

@@ -43,6 +43,12 @@ std::string outcome_of(std::vector<Records> tables) {
   return listings[0];
 }
 
+Records all_of(const std::vector<Records>& tables) {
+  Records all;
+  for (const Records& table : tables) all.insert(all.end(), table.begin(), table.end());
+  return all;
+}
+
 const Rights kFirst{.grants = {{"cup", {"oslo", "rome"}}}};
 
 TEST(CrossedTables, AGrantFromAStaleOrEmptyDiskAddsOnlyWhatItNames) {
@@ -230,11 +236,6 @@ class CrossedNames : public testing::Test {
   [[nodiscard]] Records planning(const std::function<void(Rights&)>& edit) const {
     return edited(first, kTestDate + 2h, edit);
   }
-  static Records all_of(const std::vector<Records>& tables) {
-    Records all;
-    for (const Records& table : tables) all.insert(all.end(), table.begin(), table.end());
-    return all;
-  }
   static std::string holders_of(const std::string& feed, const std::vector<Records>& tables,
                                 UtcTime date = kTestDate) {
     const RightsIndex index(Rights::from_pages(all_of(tables)).value());
@@ -301,7 +302,7 @@ TEST_F(CrossedNames, AGrantToEveryoneHoldsForThoseThatNoPlanLists) {
                            commanded(unplanned, 2h, {.granted = {{"*", {"*"}}}})};
   EXPECT_EQ(holders_of("clips", tables), "lima paris rome ");
   EXPECT_EQ(outcome_of(tables),
-            "the feed * is granted to * but paris\nthe feed * but cup is granted to paris\n");
+            "the feed * is granted to * but paris\nthe feed * but cup is granted to paris via *\n");
   const RightsIndex index(Rights::from_pages(all_of(tables)).value());
   EXPECT_FALSE(index.allows(node_id("paris~2"), "cup", kTestDate));
 }
@@ -486,10 +487,43 @@ TEST(CutDownGrant, LeavesOutTheHostsThatJoinALeftOutSiteLater) {
   EXPECT_TRUE(index.allows(node_id("rome-b"), "cup", kTestDate)) << "only its twin was named";
 }
 
-TEST(CutDownGrant, OfEveryFeedToAllIsWithdrawnWhole) {
-  Rights rights{.grants = {{"*", {"* but paris"}}, {"* but clips", {"paris", "lima"}}}};
-  rights.withdraw("*", "*");
-  EXPECT_EQ(rights.listing(), "the feed * but clips is granted to lima\n");
+TEST(CutDownGrant, LeavesOutSuchAHostWhoseOutputLags) {
+  const Rights rights{.sites = {{"paris", {"paris-1", "paris-2"}}},
+                      .grants = {{"cup", {"* but paris and paris-1"}}},
+                      .hosts = {{.name = "paris-2", .lag = 2s}}};
+  EXPECT_FALSE(RightsIndex(rights).allows(node_id("paris-2"), "cup", kTestDate));
+}
+
+/// Paris has lost "cup" for `period`, and that has crossed with a grant of `feed` to everyone.
+std::vector<Records> crossing_everyone(const std::string& feed, Period period) {
+  const Rights first{.grants = {{"cup", {"paris"}, period}}};
+  const Records known = first.sign_after({}, test_authority(), kTestDate);
+  return {commanded(known, 1h, {.withdrawn = {{"cup", {"paris"}, period}}}),
+          commanded(known, 2h, {.granted = {{feed, {"*"}}}})};
+}
+
+TEST(CutDownGrant, ToEveryoneIsWithdrawnWholeAlsoByACommandThatCrosses) {
+  const Period evening{kTestDate + 5h, kTestDate + 7h};
+  for (const auto& [feed, period] :
+       {std::pair<std::string, Period>{"*", {}}, {"*", evening}, {"cup", evening}}) {
+    const std::vector<Records> tables = crossing_everyone(feed, period);
+    EXPECT_EQ(has_cup("paris", tables), period == evening);
+    EXPECT_FALSE(has_cup("paris", tables, kTestDate + 6h));
+    const Records next = commanded(all_of(tables), 3h, {.granted = {{"x", {"y"}}}});
+    for (const Records& known : {next, all_of(tables), tables[1]}) {
+      EXPECT_EQ(outcome_of({next, commanded(known, 4h, {.withdrawn = {{feed, {"*"}}}})}),
+                "the feed x is granted to y\n");
+    }
+  }
+}
+
+TEST(CutDownGrant, ToEveryoneTakesNothingAlongThatWasGrantedByName) {
+  const Records known = Rights{.grants = {{"cup", {"paris"}}}}.sign(test_authority(), kTestDate);
+  const Records wide = commanded(commanded(known, 1h, {.granted = {{"*", {"paris"}}}}), 2h,
+                                 {.granted = {{"*", {"*"}}}});
+  const Records crossed = all_of({wide, commanded(known, 3h, {.withdrawn = {{"cup", {"paris"}}}})});
+  EXPECT_EQ(outcome_of({commanded(crossed, 4h, {.withdrawn = {{"*", {"*"}}}})}),
+            "the feed * but cup is granted to paris\n");
 }
 
 }  // namespace

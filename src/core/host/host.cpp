@@ -110,6 +110,8 @@ void Host::set_join(std::vector<Address> addresses) {
   for (const auto& [name, feed] : state_->feeds_) feed->node.set_join(state_->contacts());
 }
 
+const std::vector<Address>& Host::join() const { return state_->settings_.join; }
+
 void Host::restore_memory(ByteView saved) {
   state_->memory_.restore(saved);
   for (const auto& [name, feed] : state_->feeds_) state_->remind(feed->node);
@@ -172,6 +174,10 @@ Duration Host::least_latency(const std::string& feed) const { return state_->lea
 Duration Host::encoder_delay(const std::string& feed) const {
   const auto listed = std::ranges::find(state_->listed_, feed, &FeedSettings::name);
   return listed != state_->listed_.end() ? listed->encoder_delay : 0s;
+}
+
+std::optional<UtcTime> Host::signed_date(LocalTime now, const std::string& feed) const {
+  return state_->dates_.of(now, feed_id(feed));
 }
 
 UtcTime Host::rights_date(LocalTime now, const std::string& feed) const {

@@ -71,6 +71,7 @@ class Host {
 
   /// Replaces the addresses to contact, as when a name resolves anew.
   void set_join(std::vector<Address> addresses);
+  [[nodiscard]] const std::vector<Address>& join() const;
   /// Likewise, where others reach this relay or source.
   void set_public_address(const Address& address);
   /// As Links::replace_credentials.
@@ -93,6 +94,8 @@ class Host {
   [[nodiscard]] Duration least_latency(const std::string& feed) const;
   /// As given to set_feeds() at a source.
   [[nodiscard]] Duration encoder_delay(const std::string& feed) const;
+  /// By the feed's beacons, if this host has believed any within the last hour.
+  [[nodiscard]] std::optional<UtcTime> signed_date(LocalTime now, const std::string& feed) const;
   /// The date by which rights to the feed begin and end.
   [[nodiscard]] UtcTime rights_date(LocalTime now, const std::string& feed) const;
   [[nodiscard]] bool has_right(LocalTime now, NodeId edge, const std::string& feed) const;

@@ -72,7 +72,7 @@ OpenFeed& Host::State::open(LocalTime now, const FeedSettings& settings) {
   }
   FrameOutput* output = role() == Role::kEdge ? &platform_.output_for(settings.name) : nullptr;
   auto opened = std::make_unique<OpenFeed>(
-      OpenFeed::Shared{settings_, links_, peer_feeds_, control_, platform_}, settings, tag,
+      OpenFeed::Shared{settings_, links_, peer_feeds_, control_, dates_, platform_}, settings, tag,
       secrets_.next(), output, now);
   OpenFeed& feed = *(feeds_[settings.name] = std::move(opened));
   feed.wanted_at = next_sharing_ = now;
@@ -188,11 +188,14 @@ void Host::State::tick(LocalTime now) {
   control_.tick(now);
   // A source whose date is early must not keep expired keys alive for the others' feeds.
   std::optional<UtcTime> latest;
+  bool has_beacon = false;
   for (const auto& [name, feed] : feeds_) {
     if (feed->node.has_fresh_beacon(now)) {
-      latest = std::max(latest, feed->node.signed_date(now));
-      dates_.note(now, feed_id(name), *feed->node.signed_date(now));
-      control_.note_latency(name, feed->node.signed_epoch()->beacon.body.latency);
+      has_beacon = true;
+      const Beacon& beacon = feed->node.signed_epoch()->beacon.body;
+      const std::optional<UtcTime> date = feed->node.signed_date(now);
+      if (dates_.offer(now, feed_id(name), beacon.time, *date)) latest = std::max(latest, date);
+      control_.note_latency(name, beacon.latency);
     }
     if (is_listed(name)) feed->wanted_at = now;
     if (role() == Role::kSource) {
@@ -201,7 +204,7 @@ void Host::State::tick(LocalTime now) {
     }
   }
   if (latest) links_.set_date(now, *latest);
-  if (latest || !peer_feeds_.published().empty()) drop_presumed_feed(now);
+  if (has_beacon || !peer_feeds_.published().empty()) drop_presumed_feed(now);
   close_if(now, [&](const OpenFeed& feed) { return now >= feed.wanted_at + kKeptUnwanted; });
 
   dates_.forget_old(now);

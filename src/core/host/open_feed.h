@@ -3,6 +3,7 @@
 // A feed that a host has open: its Node, and what joins that to the host.
 
 #include "core/control/control.h"
+#include "core/host/feed_dates.h"
 #include "core/host/feed_view.h"
 #include "core/node/node.h"
 
@@ -16,6 +17,7 @@ class OpenFeed final : NodeHost {
     Links& links;
     const PeerFeeds& peer_feeds;
     Control& control;
+    const FeedDates& dates;
     EventSink& events;
   };
 
@@ -25,6 +27,8 @@ class OpenFeed final : NodeHost {
              feed.name, tag),
         node(shared.settings, feed, view, seed, *this, output, now),
         control_(shared.control),
+        dates_(shared.dates),
+        id_(feed_id(feed.name)),
         events_(shared.events) {}
 
   FeedView view;
@@ -42,7 +46,12 @@ class OpenFeed final : NodeHost {
  private:
   [[nodiscard]] bool has_right(LocalTime now, NodeId edge) const {
     // Until it has a date, this node has nothing of the feed to give away.
-    return control_.rights().allows(edge, view.feed(), node.signed_date(now));
+    const std::optional<UtcTime> date = node.signed_date(now);
+    const RightsIndex& rights = control_.rights();
+    // A beacon that the host does not believe yet may be an old one, and gives no right by itself.
+    return rights.allows(edge, view.feed(), date) &&
+           (!date || dates_.bears_out(now, id_, *date) ||
+            rights.allows(edge, view.feed(), dates_.best(now, id_)));
   }
   void report(Event event) override {
     event.fields.emplace_back("feed", view.feed());
@@ -52,6 +61,8 @@ class OpenFeed final : NodeHost {
   [[nodiscard]] bool may_lead() const override { return control_.may_lead(); }
 
   Control& control_;
+  const FeedDates& dates_;
+  FeedId id_;
   EventSink& events_;
 };
 

@@ -1,0 +1,86 @@
+#include "core/control/undoings.h"
+
+#include <algorithm>
+
+#include "core/base/codec.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kMostKept = 1024;
+/// Time to link with every server, and compare records with it.
+constexpr Duration kHeededFor = 10s;
+
+}  // namespace
+
+void Undoings::keep(const ControlRecord& record) {
+  if (!record.is_control() || record.in_force || is_spent(record)) return;
+  const auto rival = std::ranges::find_if(kept_, [&](const ControlRecord& held) {
+    return held.kind == record.kind && held.subject == record.subject &&
+           held.feed() == record.feed();
+  });
+  if (rival == kept_.end()) {
+    if (kept_.size() == kMostKept) kept_.erase(kept_.begin());
+    kept_.push_back(record);
+  } else if (rival->version < record.version || is_spent(*rival)) {
+    *rival = record;
+  }
+}
+
+bool Undoings::is_spent(const ControlRecord& undoing) const {
+  // One that is dated after its revocation could undo what has been ordered since.
+  if (records_.has_revoked_issuer(undoing) &&
+      undoing.version > records_.find(RecordKind::kRevocation, undoing.issuer->name)->version) {
+    return true;
+  }
+  const ControlRecord* held = records_.control_for(undoing.kind, undoing.subject, undoing.feed());
+  return held != nullptr && held->version >= undoing.version && (!held->in_force || !held->issuer);
+}
+
+bool Undoings::is_missed(const ControlRecord& undoing) const {
+  const ControlRecord* held = records_.control_for(undoing.kind, undoing.subject, undoing.feed());
+  return (held == nullptr || held->version < undoing.version) && !is_spent(undoing);
+}
+
+std::vector<ControlRecord> Undoings::take_own() {
+  std::vector<ControlRecord> own;
+  const Credentials& key = links_.credentials();
+  if (key.certificate.role != Role::kSource) return own;
+  std::erase_if(kept_, [&](const ControlRecord& undoing) {
+    const bool is_own =
+        is_missed(undoing) && (undoing.feed().empty() || key.for_feed(undoing.feed()));
+    if (is_own) own.push_back(undoing);
+    return is_own;
+  });
+  return own;
+}
+
+void Undoings::tell(LocalTime now, const Peer& source) {
+  // In turn, so that those of feeds which have no source hide no others.
+  for (size_t left = kept_.size(); left > 0; --left, ++next_to_tell_) {
+    const ControlRecord& undoing = kept_[next_to_tell_ % kept_.size()];
+    if (!is_missed(undoing)) continue;
+    if (!told_.allow(now)) return;
+    links_.send(now, source.id, encode(kMessage, undoing));
+  }
+}
+
+bool Undoings::may_check(LocalTime now, const ControlRecord& told) {
+  return told.is_control() && !told.in_force && is_missed(told) && signatures_checked_.allow(now);
+}
+
+bool Undoings::hear(const ControlRecord& told) {
+  const bool is_believed = told.issuer && heeded_until_.contains(told.issuer->name) &&
+                           told.is_genuine(links_.credentials());
+  if (is_believed) keep(told);
+  return is_believed;
+}
+
+void Undoings::tick(LocalTime now) {
+  std::erase_if(kept_, [this](const ControlRecord& undoing) { return is_spent(undoing); });
+  std::erase_if(heeded_until_, [now](const auto& entry) { return now >= entry.second; });
+  if (heeded_until_.empty() || links_.peers().empty()) return;
+  for (auto& [name, until] : heeded_until_) until = std::min(until, now + kHeededFor);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,62 @@
+#pragma once
+
+// An undoing is all that keeps out the control before it, which some disk may still hold, or which
+// stands for all feeds. The set loses it if its key is revoked, or that of the control which took
+// its place. A source then signs it again, but none need be running, and the feed's next one may
+// not exist yet. So every node keeps the undoings that have left its set, and tells the sources.
+//
+// Nobody passes them on or goes by them. A revoked key can still sign, with any date, so a source
+// takes a peer's word for one only as it learns of the revocation: a moment earlier it would have
+// taken the record itself.
+
+#include "core/base/rate_limit.h"
+#include "core/control/record_set.h"
+#include "core/link/links.h"
+#include "core/link/message_type.h"
+
+namespace lockstep {
+
+class Undoings {
+ public:
+  /// The type of the message, which is one record.
+  static constexpr std::uint8_t kMessage = static_cast<std::uint8_t>(Channel::kControl) + 8;
+
+  Undoings(Links& links, const RecordSet& records) : links_(links), records_(records) {}
+
+  /// For a genuine record that the set does not hold. It ignores all but undoings.
+  void keep(const ControlRecord& record);
+  /// To be stored with the set.
+  [[nodiscard]] const std::vector<ControlRecord>& kept() const { return kept_; }
+  /// Those that this node is a source for, and must sign again.
+  std::vector<ControlRecord> take_own();
+
+  /// Call it before answering a source that compares its records.
+  void tell(LocalTime now, const Peer& source);
+  /// This node has not held that revocation before.
+  void note_revocation(const std::string& name) { heeded_until_[name] = kNever; }
+  /// Those noted so far came from its own disk.
+  void take_revocations_as_old() { heeded_until_.clear(); }
+  /// Whether what a peer has told is worth a check of its signature.
+  bool may_check(LocalTime now, const ControlRecord& told);
+  /// For such a one, if the set would refuse it. Returns whether it is believed.
+  bool hear(const ControlRecord& told);
+  void tick(LocalTime now);
+
+ private:
+  /// Whether the control that it undid would hold.
+  [[nodiscard]] bool is_missed(const ControlRecord& undoing) const;
+  /// Whether it can never be.
+  [[nodiscard]] bool is_spent(const ControlRecord& undoing) const;
+
+  Links& links_;
+  const RecordSet& records_;
+  /// In the order of their coming.
+  std::vector<ControlRecord> kept_;
+  /// By the revoked name. The time runs only once there is a peer to hear.
+  std::map<std::string, LocalTime> heeded_until_;
+  size_t next_to_tell_ = 0;
+  RateLimit told_{5ms, 64};
+  RateLimit signatures_checked_{4ms, 64};
+};
+
+}  // namespace lockstep
