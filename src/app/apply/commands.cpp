@@ -145,6 +145,7 @@ class Application {
       fmt::print(stderr,
                  "No source has the plan yet, so it may still be overruled. It is passed on once "
                  "one can be reached; then check with --check.\n");
+      mark_as_failed();
       return false;
     }
     return !standing.has_any(State::kRefused) && !standing.has_any(State::kDiffers);
@@ -270,7 +271,9 @@ class Application {
       keeps_folders_ = keys.lost.empty();
       if (keeps_folders_) {
         for (const std::string& note : keys.notes) notes += note + "\n";
-        notes += note_renewals(std::exchange(admitted_, load_admitted()));
+        const Admissions before = std::exchange(admitted_, load_admitted());
+        notes += note_renewals(before);
+        if (admitted_.rights != before.rights) draft_ = admitted_.rights.front().version;
       }
       hindrance = fmt::format(
           "the key files of {} are missing; put them back, or replace them with "
@@ -380,18 +383,20 @@ class Application {
   /// Returns the version that it signed.
   UtcTime publish() {
     // The table of a revoked operator falls, however late its version.
-    std::vector<ControlRecord> previous = running_;
-    const size_t fallen = std::erase_if(
-        previous, [this](const ControlRecord& page) { return admitted_.has_revoked_signer(page); });
-    std::ranges::copy(without_overruling(admitted_.rights), std::back_inserter(previous));
+    previous_ = running_;
+    const size_t fallen = std::erase_if(previous_, [this](const ControlRecord& page) {
+      return admitted_.has_revoked_signer(page);
+    });
+    std::ranges::copy(without_overruling(admitted_.rights), std::back_inserter(previous_));
     Rights table = table_to_sign(plan_);
+    table.note_server_keys(admitted_.hosts);
     // A host takes no part that is older than its file.
     UtcTime date = admitted_.after_stamps(std::max(utc_now(), admitted_.unconfirmed + 1ns));
     for (const auto& [host, receipt] : receipts_) {
       const UtcTime stamp = receipt.file_stamp.value_or(UtcTime{});
       if (stamp < date + kFurthestStamp) date = std::max(date, stamp + 1ns);
     }
-    const UtcTime version = table.applied_at = Rights::version_after(previous, date);
+    const UtcTime version = table.applied_at = Rights::version_after(previous_, date);
     std::vector<ControlRecord> parts;
     for (const PlannedHost& host : plan_.hosts) {
       const HostPart part = part_of(host);
@@ -401,7 +406,7 @@ class Application {
     // It is noted first, so that a run that is cut short does not look like someone else's.
     admitted_.unconfirmed = version;
     std::vector<ControlRecord> pages = table.sign_after(
-        previous, signer_, version,
+        previous_, signer_, version,
         given_.force || fallen > 0 ? Rights::Others::kOverruled : Rights::Others::kMerged);
     admitted_.save(list_file());
     handover().hand_in(parts, pages, admitted_.revocations);
@@ -412,6 +417,13 @@ class Application {
       write_inventory(plan_, layout_);
     }
     return version;
+  }
+
+  void mark_as_failed() {
+    admitted_.unconfirmed += 1ns;
+    admitted_.save(list_file());
+    admitted_.rights = handover().mark_as_failed(previous_, admitted_.rights, signer_, draft_);
+    admitted_.save(list_file());
   }
 
   void print(const Standing& standing, bool was_applied, std::string_view headline) const {
@@ -433,6 +445,10 @@ class Application {
   PlanReceipt servers_receipt_;
   /// The pages of that server's table.
   std::vector<ControlRecord> running_;
+  /// Those of the tables that publish() made its own from.
+  std::vector<ControlRecord> previous_;
+  /// Of the table that admit() signed on the way, if it did. No host is given that one.
+  std::optional<UtcTime> draft_;
   /// From the last survey().
   DeskVisit::Receipts receipts_;
   bool keeps_folders_ = false;

@@ -60,4 +60,12 @@ void PlanHandover::hand_in(Records parts, Records table, Records revocations) co
   hand(table);
 }
 
+std::vector<ControlRecord> PlanHandover::mark_as_failed(Records previous, Records table,
+                                                        const Signer& signer,
+                                                        std::optional<UtcTime> draft) const {
+  std::vector<ControlRecord> failed = sign_as_unconfirmed(previous, table, signer, draft);
+  hand_over(failed, false);
+  return failed;
+}
+
 }  // namespace lockstep

@@ -76,5 +76,21 @@ TEST_F(PlanHandoverTest, OnlyAnOperatorsRevocationWaitsForEveryRelay) {
   EXPECT_THAT(taken, ElementsAre("part", "old-source", "table"));
 }
 
+TEST(FailedPlan, TakesEffectButUndoesNoConfirmedGrant) {
+  const Rights both{.grants = {{"cup", {"oslo", "rome"}}}};
+  const auto first = both.sign_after({}, test_authority(), kTestDate);
+  const auto draft = Rights{}.sign_after(first, test_authority(), kTestDate + 500ms);
+  const auto plan = Rights{}.sign_after(draft, test_authority(), kTestDate + 1s);
+  auto held = both.sign_after(first, test_authority(), kTestDate + 2s, Rights::Others::kMerged,
+                              {.granted = {{"cup", {"rome"}}}});
+  held.insert(held.end(), plan.begin(), plan.end());
+  const PlanHandover handover{.hand_over = [&](PlanHandover::Records records, bool) {
+    held.insert(held.end(), records.begin(), records.end());
+    return size_t{0};
+  }};
+  std::ignore = handover.mark_as_failed(draft, plan, test_authority(), draft[0].version);
+  EXPECT_EQ(Rights::from_pages(held).value().listing(), "the feed cup is granted to rome\n");
+}
+
 }  // namespace
 }  // namespace lockstep::test

@@ -1,0 +1,10 @@
+# An `apply` that reached no source undid a later grant that said Done
+
+- **Found by** looking for the mistake of [file-at-cut-off-node-undoes-grant](file-at-cut-off-node-undoes-grant.md) elsewhere.
+- **How it showed.** `apply` reached only a cut-off relay, and failed. The site that its plan left out was granted the feed beside the source, and went dark when the relay returned.
+- **Cause.** The plan's table counted as confirmed, so what it took out won over a crossing grant.
+- **Fix.** An `apply` that no source answers signs one more table, which marks the first as failed, as a command does.
+- **The first try failed** on the case, though its test passed. With the admitting key, `apply` first signs a table as `plan` does, and the withdrawal bears that one's version. Both are marked now.
+- **Tests.** `FailedPlan.TakesEffectButUndoesNoConfirmedGrant`, and `cases/failed-apply-undoes-grant.py`.
+- **Cost.** One more table after a failure.
+- **Left.** An `apply` that is killed while it waits up to 5 s for the hosts still counts as confirmed. So does a change that an earlier `lockstep plan` has signed, since a reload may have put it into force.
