@@ -159,6 +159,8 @@ void PlanFollower::tick(LocalTime now) {
   const bool is_source = host_.links().credentials().certificate.role == Role::kSource;
   for (const Peer* peer : host_.links().peers()) {
     if (is_source || peer->role() != Role::kEdge) heard_at_ = std::max(heard_at_, peer->last_heard);
+    if (peer->last_heard > trial_began_ && std::ranges::count(host_.join(), peer->address) > 0)
+      trial_began_ = kLongAgo;
   }
   signer_revoked_at_ = has_revoked_signer() ? std::min(signer_revoked_at_, now) : kNever;
   const bool has_changed =

@@ -3,7 +3,8 @@
 // A running host's side of `lockstep apply`. A part that changes how it reaches the set is on
 // trial: if the host loses the set just after taking it, or just after the restart that it needs,
 // nobody could send it a better one. So it goes back to what it had, and tries the part again if
-// that did not help either.
+// that did not help either. The trial ends as soon as it hears a server that the part has it join,
+// since a silence after that is the line's.
 
 #include "app/config/applied_plan.h"
 #include "app/console/state_file.h"

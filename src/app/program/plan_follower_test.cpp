@@ -14,8 +14,32 @@
 namespace lockstep::test {
 namespace {
 
-/// An edge that nobody answers.
-class PlanFollowerTest : public testing::Test, Platform {
+/// An edge on a network in virtual time.
+class Edge final : public TestHost, Platform {
+ public:
+  explicit Edge(TestNetwork& test_network) : TestHost(test_network, test_network.new_address()) {}
+
+  void receive(LocalTime now, LineIndex line, const Address& from, MutableBytes datagram) override {
+    host.handle_datagram(now, now, line, from, datagram);
+  }
+  LocalTime advance(LocalTime now) override {
+    host.advance(now);
+    return host.next_wake();
+  }
+
+  Host host{{}, test_credentials("oslo", Role::kEdge), {}, *this, network.now};
+
+ private:
+  MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override {
+    return post(line, to, size);
+  }
+  void report(Event /*event*/) override {}
+  FrameOutput& output_for(const std::string& /*feed*/) override {
+    throw std::logic_error("it has no feed");
+  }
+};
+
+class PlanFollowerTest : public testing::Test, EventSink {
  protected:
   PlanFollowerTest() {
     save_credentials(folder.path() / "node.key", key_until(utc_now() - 1h));
@@ -26,15 +50,24 @@ class PlanFollowerTest : public testing::Test, Platform {
     return test_authority().admit("oslo", Role::kEdge, seed_of("oslo"), expires - 24h, expires);
   }
 
+  /// A relay that an edge hears for its first two seconds.
+  enum class Relay : std::uint8_t { kNone, kJoined, kNoLongerJoined };
+
   /// Whether a host that starts with `applied`, and then hears nothing, gives it up.
-  bool goes_back(AppliedPlan applied) {
-    const Config config = read_config(file);
-    Host host({}, config.credentials, {}, *this, local_now());
+  bool goes_back(AppliedPlan applied, Relay heard = Relay::kNone) {
+    TestNetwork network;
+    network.now = local_now();
+    Edge edge(network);
+    const LinkHost relay(network, "relay");
     HelperThreads helpers;
-    const LocalTime before = local_now();
-    PlanFollower follower(applied, config, host, helpers, *this);
-    const LocalTime after = local_now();
-    for (LocalTime now = before; now < after + 30s; now += 1s) follower.tick(now);
+    PlanFollower follower(applied, read_config(file), edge.host, helpers, *this);
+    network.now = local_now();
+    if (heard != Relay::kNone) edge.host.set_join({relay.address});
+    network.run_for(2s);
+    EXPECT_EQ(edge.host.links().peers().empty(), heard == Relay::kNone);
+    if (heard == Relay::kNoLongerJoined) edge.host.set_join({network.new_address()});
+    network.loss = 1;
+    for (int second = 0; second < 30; ++second, network.run_for(1s)) follower.tick(network.now);
     return follower.has_lost_set();
   }
 
@@ -48,20 +81,18 @@ class PlanFollowerTest : public testing::Test, Platform {
   std::filesystem::path file = folder.path() / "node.toml";
 
  private:
-  MutableBytes add_datagram(LineIndex /*line*/, const Address& /*to*/, size_t size) override {
-    return unsent_.emplace_back(size);
-  }
   void report(Event /*event*/) override {}
-  FrameOutput& output_for(const std::string& /*feed*/) override {
-    throw std::logic_error("it has no feed");
-  }
-
-  std::vector<Bytes> unsent_;
 };
 
 TEST_F(PlanFollowerTest, ACutUndoesOnlyAPartThatMayHaveCausedIt) {
   EXPECT_FALSE(goes_back({.fallback = HostPart{}}));
   EXPECT_TRUE(goes_back({.fallback = HostPart{}, .may_cut_off = true}));
+}
+
+TEST_F(PlanFollowerTest, NorOneWithWhichTheHostHasReachedTheSet) {
+  const AppliedPlan on_trial{.fallback = HostPart{}, .may_cut_off = true};
+  EXPECT_FALSE(goes_back(on_trial, Relay::kJoined));
+  EXPECT_TRUE(goes_back(on_trial, Relay::kNoLongerJoined));
 }
 
 TEST_F(PlanFollowerTest, OnlyAChangeOfMeaningInTheOwnFileSetsAnAppliedPlanAside) {
