@@ -5,11 +5,14 @@
 namespace lockstep {
 namespace {
 
-/// The holder that stands for `edge` alone. Its name stands for a site, if one has it too.
-std::optional<std::string> holder_for(const std::string& edge, const Rights& table) {
+/// The holder that stands for `edge` alone, in place of `whole`. Its name stands for a site, if one
+/// has it too.
+std::optional<std::string> holder_for(const std::string& edge, std::string_view whole,
+                                      const Rights& table) {
   std::vector<std::string> others = table.edges_of(edge);
   if (std::erase(others, edge) == 0) return std::nullopt;
-  return leaving_out(edge, std::move(others));
+  const bool is_of_every = is_wide(whole) || is_via_every(whole);
+  return leaving_out(is_of_every ? via_every(edge) : edge, std::move(others));
 }
 
 std::vector<std::uint32_t> denied_among(const std::string& name,
@@ -103,12 +106,9 @@ std::vector<Statement> Denials::parts_of(const Statement& grant, const Removal& 
   const std::string others = leaving_out(grant.member, edges);
   if (removal.member != name_hash(kEvery) && !merged_.edges_of(others).empty()) {
     parts.push_back({grant.kind, grant.group, others, grant.period});
-    const bool is_of_every = is_wide(grant.member) || is_via_every(grant.member);
     for (const std::string& edge : edges) {
-      if (const auto holder = holder_for(edge, merged_); holder && is_known(edge)) {
-        parts.push_back(
-            {grant.kind, grant.group, is_of_every ? via_every(*holder) : *holder, grant.period});
-      }
+      if (const auto holder = holder_for(edge, grant.member, merged_); holder && is_known(edge))
+        parts.push_back({grant.kind, grant.group, *holder, grant.period});
     }
   } else if (is_wide(grant.group) && removal.group != 0 && removal.group != name_hash(kEvery)) {
     const std::string feed = name_of(removal.group);
