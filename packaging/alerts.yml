@@ -31,7 +31,7 @@ groups:
           lockstep_input_damaged_frames_total and on (feed) feed:lockstep:off_air
           or lockstep_input_damaged_frames_total{feed=""}
             and on (instance) (lockstep_info and on (feed) feed:lockstep:off_air)
-      - record: on_air:lockstep_input_damaged_frames:increase2m
+      - record: on_air:lockstep:damaged_frames_2m
         expr: >-
           lockstep_input_damaged_frames_total
             - last_over_time(off_air:lockstep_input_damaged_frames_total[2m]) >= 0
@@ -69,10 +69,10 @@ groups:
       - alert: LockstepInputDamaged
         expr: >-
           max by (feed, node) (
-            (on_air:lockstep_input_damaged_frames:increase2m{feed!=""} > 0)
+            (on_air:lockstep:damaged_frames_2m{feed!=""} > 0)
               * on (instance) group_left (node) lockstep_info
             or (lockstep_info
-                and on (instance) on_air:lockstep_input_damaged_frames:increase2m{feed=""} > 0))
+                and on (instance) on_air:lockstep:damaged_frames_2m{feed=""} > 0))
           unless on (feed) feed:lockstep:off_air
         labels: {severity: warning}
         annotations:
