@@ -116,6 +116,8 @@ class ShadowAcrossLag : public ShadowTest, public testing::WithParamInterface<bo
     };
     for (size_t at = 0; at < early.size(); ++at)
       bring(!GetParam(), early[at], {.damaged = is_damaged && early[at] != one[at]});
+    // So there are no twins, whose proof would go first.
+    intake.drop_before(kNever, intake.end_serial());
     for (size_t at = 0; at < 100; ++at) {
       bring(GetParam(), late[at], {});
       was_told_apart |= shadow.is_told_apart();
