@@ -79,6 +79,16 @@ TEST_P(SoundAlone, TheLeadersDeathRepeatsNothingAndLosesNothing) {
   }
 }
 
+TEST(SoundFarBehind, EdgesSkipWhatTheyHavePlayed) {
+  SoundSite site(48ms, 12s);
+  site.run_until(0, kFails);
+  site.isolate(site.source);
+  const Playback playback = site.play_out();
+  EXPECT_EQ(playback.again, 0);
+  EXPECT_EQ(playback.missed, 0);
+  EXPECT_LE(logged_gaps(site.edge), 1);
+}
+
 TEST(OtherSound, AnotherEncoderTakesOverAtOnceWhateverItsStamps) {
   for (const Duration later : {-8s, -3s, 0s, 3s, 8s}) {
     SoundSite site(48ms, 0ms);

@@ -25,7 +25,7 @@ std::uint64_t short_digest(const Frame& frame) {
 }  // namespace
 
 std::optional<PlayedPictures::Place> PlayedPictures::place_of(const Frame& frame) {
-  const std::optional<ts::Ticks> stamp = ts::picture_stamp(frame.bytes);
+  const std::optional<ts::Ticks> stamp = ts::stamped(frame).stamp;
   if (!stamp) return std::nullopt;
   return Place{frame.epoch, frame.number, frame.encoder, frame.capture, *stamp};
 }
@@ -84,7 +84,7 @@ bool PlayedPictures::is_behind(const Frame& frame) const {
   if (again != again_.end() && frame.number <= again->second.number) return true;
 
   // Those that this edge missed have only their stamps to tell.
-  const std::optional<ts::Ticks> stamp = ts::picture_stamp(frame.bytes);
+  const std::optional<ts::Ticks> stamp = ts::stamped(frame).stamp;
   if (!stamp || ts::ticks_between(*stamp, last_->stamp) < 0) return false;
   if (again != again_.end()) return ts::ticks_between(again->second.stamp, *stamp) > 0;
   const Duration behind = ts::to_duration(ts::ticks_between(*stamp, last_->stamp));

@@ -193,7 +193,7 @@ void Playout::forget_revoked_source(LocalTime now) {
 std::optional<FeedTime> Playout::add(LocalTime now, LocalTime arrived, const FramePtr& frame) {
   follow_epoch(now);
   if (frame->traits.discontinuity) restart_ = frame;
-  if (frame->number < gaps_.next()) return std::nullopt;
+  if (frame->number < gaps_.next() || leaps_waiting_leader(*frame)) return std::nullopt;
   // One that came in time is kept however late it is read: the host is then the cause of its gap.
   if (clock_.has_mapping() && arrived > due_of(*frame) &&
       now > due_of(*frame) + safe_lateness(now, *frame)) {
@@ -244,6 +244,14 @@ bool Playout::would_count_back(const Frame& frame) const {
     before = held.get();
   }
   return false;
+}
+
+bool Playout::leaps_waiting_leader(const Frame& frame) const {
+  const Beacon& beacon = feed_.beacon();
+  const bool is_waiting = beacon.unseen_since && beacon.input == InputState::kReceiving;
+  const bool follows_hole = frame.number > gaps_.next() && !ready_.contains(frame.number - 1);
+  return is_waiting && follows_hole && frame.epoch < beacon.epoch &&
+         frame.number > beacon.next_frame;
 }
 
 std::optional<FeedTime> Playout::covered_until(const Frame& frame) const {
@@ -431,7 +439,7 @@ void Playout::pass_over_first(LocalTime now) {
   const FramePtr frame = std::move(ready_.extract(ready_.begin()).mapped());
   if (is_superseded(*frame, last_released_.get())) return;
   // Without a stamp, equal bytes may be a stream that idles.
-  if (is_repeat(*frame) && ts::picture_stamp(frame->bytes)) {
+  if (is_repeat(*frame) && ts::stamped(*frame).stamp) {
     gaps_.note_other_name(*frame);
     return;
   }

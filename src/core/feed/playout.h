@@ -107,6 +107,9 @@ class Playout {
   /// An earlier epoch's frames stand in for their successor's, but never follow or hold up one.
   /// Here and below, `previous` is the frame that is released before it, if any.
   [[nodiscard]] bool is_superseded(const Frame& frame, const Frame* previous) const;
+  /// Whether to play this frame of an earlier epoch would give up numbers that the leader is yet to
+  /// send, once its input has come so far.
+  [[nodiscard]] bool leaps_waiting_leader(const Frame& frame) const;
   /// Whether that picture, or a later one, has just been played under another name.
   [[nodiscard]] bool is_repeat(const Frame& frame) const;
   /// A decoder cannot follow one encoder's picture with another's, unless that is a keyframe.

@@ -274,6 +274,20 @@ TEST_F(PlayoutTest, AnEdgeListensWhileItLacksTheNextFrame) {
   EXPECT_FALSE(playouts.awaits_next_frame());
 }
 
+TEST_F(PlayoutTest, AnOldLeadersLastFramesLeapNothingThatAWaitingOneIsYetToSend) {
+  for (const FrameNumber number : {0, 1}) add(number);
+  SignedEpoch waiting = test::TestFeed(8).signed_epoch;
+  waiting.epoch_start.body.first_frame = waiting.beacon.body.next_frame = 2;
+  waiting.beacon.body.unseen_since = kStart + kFrameTime;
+  feed.open(now, waiting);
+  for (const FrameNumber number : {2, 3, 6, 7}) add(number);
+  run_for(400ms);
+  for (FrameNumber number = 2; number < 8; ++number) add(number, 8, 200ms, false, {}, 100);
+  run_for(2s);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{7, 2}, Name{7, 3}, Name{8, 4},
+                                  Name{8, 5}, Name{8, 6}, Name{8, 7}));
+}
+
 TEST_F(PlayoutTest, ANumberThatWasPlayedOnCueIsNotPlayedForANewerEpoch) {
   for (FrameNumber number = 0; number < 2; ++number) add(number);
   run_for(219ms);
