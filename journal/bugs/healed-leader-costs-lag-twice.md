@@ -1,6 +1,6 @@
-# A leader that comes back from a cut still makes its lagging successor skip the whole lag (open for a second cause)
+# A leader that came back from a cut still made its lagging successor skip the whole lag
 
-**Found** by an independent check, whose report follows. `cases/healed-leader-costs-lag-twice.py` shows it, as an expected failure.
+**Found** by an independent check, whose report follows. `cases/healed-leader-costs-lag-twice.py` showed it.
 
 **Promise.** docs/redundancy.md, Two leaders meet: "If its input lags, they pause for the difference". NEW-38 (at most 12 frames). A hole in a7ff052's fix of woken-leader-costs-seconds.
 
@@ -20,4 +20,11 @@ with the standby's own (4 s later) capture, while `stamp_at_zero` is still the o
 
 **Left.** 11 of 130 of the script's worlds still lose 86 to 88 pictures, which are logged. The standby opens no second epoch in those that were read. As the cut heals, the old leader's last dozen frames reach the edge
 in time. The edge plays them, which gives up all the numbers before, and then waits for the standby's input to pass them. An edge should not leap to an earlier epoch's frame over numbers that a waiting leader
-(`unseen_since`) has yet to send. No fix for that has been tried.
+(`unseen_since`) has yet to send.
+
+**Second fix.** That rule, in `Playout::leaps_waiting_leader`: while the leader waits and has input, an edge takes no frame of an earlier epoch that lies beyond both a hole and that leader's count.
+None of 50 of the script's worlds lost a picture.
+
+**Test.** `PlayoutTest.AnOldLeadersLastFramesLeapNothingThatAWaitingOneIsYetToSend` fails without it. Whole nodes in virtual time did not show the bug, in 72 ways of healing the cut.
+
+**Cost.** If the waiting leader dies too, those last frames are lost with the ones before them.

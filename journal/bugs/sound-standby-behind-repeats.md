@@ -18,3 +18,6 @@ pictures that keep to no period. Only a frame that is a keyframe and starts with
 **Tests.** `SoundAlone.TheLeadersDeathRepeatsNothingAndLosesNothing` fails without the fix. `OtherSound.AnotherEncoderTakesOverAtOnceWhateverItsStamps` guards what worked before. The script plays each of its 334 pieces once.
 
 **Cost.** One more hash of each such frame. As with pictures, a standby that has never been able to compare, and whose stamps are up to 10 s behind, waits until they reach the feed's.
+
+**At the edge.** With the standby over 10 s behind, the whole lag still played again, so `PlayedPictures` goes by the same stamps. With that alone the edge logged the 250 frames that it passed over as gaps,
+so `Playout::pass_over_first` does too. `SoundFarBehind.EdgesSkipWhatTheyHavePlayed` has both; its scenario showed each of these faults.

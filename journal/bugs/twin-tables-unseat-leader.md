@@ -33,3 +33,11 @@ which costs no frame. It did so in 4 of 4 runs before the fix. By reading, the s
 **Simulated,** before and after this fix and the six that came with it, on `worlds takeover --seeds 7000000-7000039`. Plain: 35 and 34 worlds kept every promise, with 132 and 232 frames missed.
 With `--input-dropouts --input-lag --recurring-content`: 20 and 22, with 5,867 and 7,078. In both the rise is all in 7000005, whose leader is unseated for getting too little through.
 The plain one was run at 13 latencies from 1,190 to 1,207 ms: its worst edge missed 18 frames in 4 runs before, and 95 in 8 after. Whether that is chance has not been traced.
+
+**Traced later,** at this fix's commit and its parent, where the seed's worst edge misses 32 frames and 0. The figures of 95 and 18 did not come back. The two runs draw different dice from their first seconds, before any fault.
+The takeover at 2.4 s costs nothing in either. The frames go at 32 to 34 s, with no change of leader, after the leader has been cut from a region, on paths that lose 10%.
+The same world on 60 other seeds misses none in 44 runs before and 38 after. Its worst runs miss 9, 16 and 20 before, and 9, 20 and 25 after. At 24 latencies the worst were 10 before and 79 after.
+So it is a long tail that both have, and chance may explain the rest. A guess that it comes of a relay moving below the follower's busy line was wrong: most runs that do so lose nothing.
+
+**The epoch at the start** is still there. The leader looks for a lender every 200 ms, and the standby tells its numbers every 100 ms, so at first it can count as out of touch. Tables that open a lump have no stamp to show
+that nothing was lost before them. To give the standby time to answer, or to take such a silence for no pause, would each let a leader reuse the name of a spare after a real dropout. Neither was done, for an epoch that costs no frame.

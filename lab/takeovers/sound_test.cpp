@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/source/handover.h"
 #include "lab/takeovers/test_site.h"
 
 namespace lockstep::test::races {
@@ -39,7 +40,8 @@ class SoundSite : public Site {
     source.arrivals = [=](int piece) { return (piece * period) + std::max<Duration>(-lag, 0ms); };
     standby.arrivals = [=](int piece) {
       const Duration due = (piece * period) + std::max<Duration>(lag, 0ms);
-      return due < 6s ? std::nullopt : std::optional(due);
+      // It is to follow, however much sooner its input comes.
+      return lag < -kMostLag && due < 6s ? std::nullopt : std::optional(due);
     };
   }
 
@@ -87,6 +89,29 @@ TEST(SoundFarBehind, EdgesSkipWhatTheyHavePlayed) {
   EXPECT_EQ(playback.again, 0);
   EXPECT_EQ(playback.missed, 0);
   EXPECT_LE(logged_gaps(site.edge), 1);
+}
+
+TEST(LumpsOfSound, TheStandbySignsThoseThatADeadLeaderFailsTo) {
+  for (const Duration period : {320ms, 380ms}) {
+    for (const Duration lag : {-100ms, 0ms, 100ms}) {
+      SoundSite site(period, lag);
+      site.run_until(0, kFails + 100ms);
+      site.isolate(site.source);
+      const Playback playback = site.play_out();
+      EXPECT_EQ(playback.again, 0);
+      EXPECT_EQ(playback.missed, 0) << to_ms(period) << " " << to_ms(lag);
+    }
+  }
+}
+
+TEST(LumpsOfSound, OneThatTheLeaderLosesUnnoticedIsNotPlayedTwiceOrOutOfTurn) {
+  SoundSite site(320ms, 0ms);
+  site.source.arrivals = [](int piece) {
+    return piece >= 40 && piece < 56 ? std::nullopt : std::optional(piece * 320ms);
+  };
+  const Playback playback = site.play_out();
+  EXPECT_EQ(playback.again, 0);
+  EXPECT_EQ(playback.missed, logged_gaps(site.edge));
 }
 
 TEST(OtherSound, AnotherEncoderTakesOverAtOnceWhateverItsStamps) {

@@ -28,6 +28,7 @@ void Intake::begin_frame(LocalTime now, LocalTime capture, bool follows_loss) {
 void Intake::add_bytes(LocalTime /*now*/, ByteView bytes, bool keyframe) {
   if (open_ && open_->bytes.empty()) {
     const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
+    if (const auto cut = ts::stamped(bytes, keyframe).stamp; cut && !stamp) time_sound(*cut);
     const bool starts_frame = stamp || skipped_ > 0;
     stamp ? count_picture(*stamp) : leave_places(skipped_);
     skipped_ = 0;
@@ -80,6 +81,14 @@ void Intake::count_picture(ts::Ticks stamp) {
     }
   }
   last_picture_ = {end_serial(), stamp};
+}
+
+void Intake::time_sound(ts::Ticks stamp) {
+  const ts::Ticks step =
+      ts::ticks_between(std::exchange(last_sound_, stamp).value_or(stamp), stamp);
+  // Muxers send sound in lumps. The silence between two is no pause if no other fits into it.
+  const bool is_usual = ts::is_one_picture(step, std::exchange(sound_step_, step));
+  if (is_usual && ts::to_duration(step) <= kLongestUsualPause) open_->follows_pause = false;
 }
 
 void Intake::leave_places(std::int64_t lost) {

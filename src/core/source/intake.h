@@ -78,6 +78,8 @@ class Intake final : public FrameSink {
   void place_open_piece();
   /// The open piece starts with the picture that bears `stamp`.
   void count_picture(ts::Ticks stamp);
+  /// It is of a stream without video, and was cut at `stamp`.
+  void time_sound(ts::Ticks stamp);
   void leave_places(std::int64_t lost);
 
   std::deque<Piece> frames_;
@@ -90,6 +92,9 @@ class Intake final : public FrameSink {
   std::int64_t skipped_ = 0;
   /// Between the last few pictures that had no loss between them.
   std::deque<ts::Ticks> steps_;
+  /// The last stamp of a stream without video, and the step that led to it.
+  std::optional<ts::Ticks> last_sound_;
+  ts::Ticks sound_step_ = 0;
   /// Of the last frame that has ended.
   LocalTime last_capture_{};
   /// Pauses aside.
