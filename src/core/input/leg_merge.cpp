@@ -122,8 +122,16 @@ void LegMerge::line_up(LocalTime now, Leg& leg, std::int64_t count, std::int64_t
   leg.is_confirmed = false;
   leg.fillers.clear();
   leg.waiting_counts.clear();
+  // Before the anchor, legs may differ by a loss or by their datagrams' size. The anchor says
+  // nothing of what lies beyond such a difference.
+  const auto differs = [&](const Datagram& datagram) {
+    const auto known = known_.find(datagram.count + number - count);
+    return datagram.count < count && known != known_.end() && known->second.hash != datagram.hash;
+  };
+  leg.waiting.erase(leg.waiting.begin(),
+                    std::find_if(leg.waiting.rbegin(), leg.waiting.rend(), differs).base());
   for (Datagram& datagram : std::exchange(leg.waiting, {})) {
-    // Before the anchor, a raw leg may differ by a loss. After it, the legs have parted again.
+    // What is before the anchor may be too old. After it, the legs have parted again.
     if (leg.offset && (place(now, leg, datagram) || datagram.count < count)) continue;
     leg.offset.reset();
     leg.waits_whole = false;

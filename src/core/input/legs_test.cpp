@@ -430,6 +430,35 @@ TEST(Trail, EvenIfOneGoesBackToDoSo) {
   EXPECT_FALSE(trail.shares_stream(1));
 }
 
+TEST(PictureFinder, KnowsAPictureWhetherOrNotAPcrSharesItsFirstPacket) {
+  const auto first_of = [](ts::Pid pcr_pid) {
+    return PictureFinder().add({.bytes = ts::TestStream({.pcr_pid = pcr_pid}).next_frame()});
+  };
+  EXPECT_EQ(first_of(0x100).value_or(LegPicture{.hash = 1}).hash,
+            first_of(0x30).value_or(LegPicture{}).hash);
+}
+
+TEST(LegMerge, ALegWithSmallerDatagramsAddsNothingBeforeTheLeadersFirst) {
+  const std::vector<Bytes> frames = ts::TestStream().frames(2);
+  const LocalTime now{1h};
+  LegMerge merge(2);
+  for (const size_t leg : {0, 1}) {
+    const size_t size = (8 - leg) * ts::kPacketBytes;
+    for (ByteView rest = frames[0]; !rest.empty();) {
+      const ByteView piece = rest.first(std::min(size, rest.size()));
+      rest = rest.subspan(piece.size());
+      merge.add(now, leg, {.arrived = now, .bytes{piece.begin(), piece.end()}});
+    }
+    merge.add(now, leg, {.arrived = now, .bytes = frames[1]});
+  }
+  Bytes merged;
+  for (const Duration wait : {0ms, 200ms}) {
+    while (const std::optional<Chunk> chunk = merge.take(now + wait))
+      std::ranges::copy(chunk->bytes, std::back_inserter(merged));
+  }
+  EXPECT_TRUE(merged == ts::joined(frames));
+}
+
 TEST(Trail, TwoStreamsThatOnlyOpenAlikeAreNotOne) {
   Trail trail(2);
   const LocalTime now{1h};

@@ -22,7 +22,7 @@ std::optional<LegPicture> PictureFinder::add(const Chunk& chunk) {
     if (packet.bytes()[0] != ts::kSyncByte) return;
     anchors_.note(packet);
     if (!anchors_.is_anchor(packet)) return;
-    picture = {ts::hash_of(packet.payload()), ts::pes_start(packet).value_or(ts::PesStart{}).dts,
+    picture = {ts::picture_hash(packet), ts::pes_start(packet).value_or(ts::PesStart{}).dts,
                !guards_[packet.pid()].admits(chunk.arrived, packet, packet.pid())};
   });
   return picture;

@@ -13,7 +13,7 @@
 namespace lockstep::io {
 
 struct LegPicture {
-  /// Of its anchor's payload.
+  /// As ts::picture_hash() gives it.
   size_t hash = 0;
   std::optional<ts::Ticks> stamp;
   /// Its leg has been further, and has not come back here by way of a beginning.

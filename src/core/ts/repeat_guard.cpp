@@ -13,8 +13,14 @@ namespace {
 constexpr Duration kMostAhead = 1s;
 /// A sender that starts again may lose this much while it connects.
 constexpr Duration kOpening = 500ms;
+/// A packet's payload beside a PCR.
+constexpr size_t kNamingBytes = 176;
 
 }  // namespace
+
+size_t picture_hash(const Packet& start) {
+  return hash_of(start.payload().first(std::min(kNamingBytes, start.payload().size())));
+}
 
 bool RepeatGuard::admits(LocalTime arrived, const Packet& packet, Pid pid) {
   if (pid != kNullPid && pid != pid_) {
@@ -35,7 +41,7 @@ bool RepeatGuard::admits(LocalTime arrived, const Packet& packet, Pid pid) {
   if (start.is_video()) pids_[packet.pid()] = true;
   if (packet.pid() != pid_ || !stamp || packet.has_error()) return !is_dropping_;
 
-  Picture picture{arrived, *stamp, hash_of(packet.payload()), start.pts == stamp};
+  Picture picture{arrived, *stamp, picture_hash(packet), start.pts == stamp};
   Verdict verdict = judge(picture);
   if (std::exchange(has_returned_, false) &&
       (verdict == Verdict::kBehind || verdict == Verdict::kInFormerRun))

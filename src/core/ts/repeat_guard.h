@@ -14,6 +14,10 @@
 
 namespace lockstep::ts {
 
+/// Names the picture that starts in the packet, by as much of it as any muxer has room for there. A
+/// sender may write the counter anew, and add a PCR or leave it out.
+size_t picture_hash(const Packet& start);
+
 class RepeatGuard {
  public:
   /// Longer than the buffers of SRT and RIST that live feeds use.
@@ -36,7 +40,6 @@ class RepeatGuard {
   struct Picture {
     LocalTime arrived;
     Ticks stamp;
-    /// Of its first packet's payload, since a sender may write the counter and the PCR anew.
     size_t hash;
     /// It has no DTS of its own, so its stamp need not be in the order of decoding.
     bool may_be_pts;
