@@ -18,3 +18,6 @@ charge the sites with 8 s of pictures for a time in which they played without a 
 counts by time when there are more than the pause had room for. Here there was no pause. To tell these from guesses, the count needs a cause of its own on the wire.
 
 **Cost.** A skip of under a second is now a discontinuity too.
+
+**To try.** The wire may say enough already: `lost_before` on a discontinuity comes only from a count, a leg of the same stream, or stamps that account for the silence. `GapTimer::room_before` could take it as the least room.
+By reading, that would also put a leap over sound alone, or over more than 5 s of pictures, into the report.
