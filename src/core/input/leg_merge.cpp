@@ -1,6 +1,7 @@
 #include "core/input/leg_merge.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "core/base/ensure.h"
@@ -129,7 +130,7 @@ void LegMerge::line_up(LocalTime now, Leg& leg, std::int64_t count, std::int64_t
     return datagram.count < count && known != known_.end() && known->second.hash != datagram.hash;
   };
   leg.waiting.erase(leg.waiting.begin(),
-                    std::find_if(leg.waiting.rbegin(), leg.waiting.rend(), differs).base());
+                    std::ranges::find_if(std::views::reverse(leg.waiting), differs).base());
   for (Datagram& datagram : std::exchange(leg.waiting, {})) {
     // What is before the anchor may be too old. After it, the legs have parted again.
     if (leg.offset && (place(now, leg, datagram) || datagram.count < count)) continue;
