@@ -76,5 +76,9 @@ TEST(Suppliers, TwinsTakeTheFeedFromDifferentRelays) {
   }
 }
 
+TEST(Suppliers, FeedsShareALineThatIsMeasured) {
+  EXPECT_EQ(kept("found/feeds-on-a-thin-line", {}).missed, 0);
+}
+
 }  // namespace
 }  // namespace lockstep::lab

@@ -19,9 +19,11 @@ constexpr const char* kThrottled =
 }  // namespace
 
 void HostTroubles::tick(LocalTime now, std::uint64_t dropped) {
-  if (dropped > 0) {
-    dropped_at_ = now;
-    events_.report({Severity::kWarning, "host_dropped", kDropped, {{"packets", dropped}}});
+  if (dropped > 0) dropped_at_ = now;
+  unreported_drops_ += dropped;
+  if (unreported_drops_ > 0 && drop_reports_.allow(now)) {
+    const std::uint64_t packets = std::exchange(unreported_drops_, 0);
+    events_.report({Severity::kWarning, "host_dropped", kDropped, {{"packets", packets}}});
   }
   if (is_done(look_)) {
     if (const std::optional<Duration> total = look_.get()) note_throttling(now, *total);

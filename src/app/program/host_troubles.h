@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "core/base/event.h"
+#include "core/base/rate_limit.h"
 #include "core/base/time.h"
 #include "os/net/helper_threads.h"
 
@@ -34,6 +35,9 @@ class HostTroubles {
   EventSink& events_;
   std::filesystem::path root_;
   LocalTime dropped_at_ = kLongAgo;
+  std::uint64_t unreported_drops_ = 0;
+  /// Anyone can flood the port, and must not fill the log by it.
+  RateLimit drop_reports_{10s};
   LocalTime throttled_at_ = kLongAgo;
   std::optional<Duration> throttled_so_far_;
   std::future<std::optional<Duration>> look_;

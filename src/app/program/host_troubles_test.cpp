@@ -69,5 +69,12 @@ TEST_F(HostTroublesTest, DropsAreBlamedOnTheHost) {
   EXPECT_TRUE(troubles.current(now + 1min).empty());
 }
 
+TEST_F(HostTroublesTest, AFloodIsLoggedAtOnceAndThenSummedEveryTenSeconds) {
+  for (int tick = 0; tick < 12; ++tick) troubles.tick(now += 250ms, 1000);
+  EXPECT_THAT(events, ElementsAre("host_dropped"));
+  for (int tick = 0; tick < 100; ++tick) troubles.tick(now += 250ms, 0);
+  EXPECT_THAT(events, ElementsAre("host_dropped", "host_dropped"));
+}
+
 }  // namespace
 }  // namespace lockstep

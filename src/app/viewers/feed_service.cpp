@@ -124,7 +124,9 @@ const ReadyResponse* FeedService::answer_for_playlist(const Wanted& wanted) cons
     if (has_fallen_behind(*wanted.segment, wanted.part)) return &refusals().no_feed;
     const Playlist::Reload reload = playlist.reload(*wanted.segment, wanted.part);
     if (reload == Playlist::Reload::kWait) return nullptr;
-    if (reload == Playlist::Reload::kTooFarAhead) return &refusals().bad_reload;
+    // Only a proxy can find out whether another edge has got that far.
+    if (reload == Playlist::Reload::kTooFarAhead)
+      return wanted.refuses_gaps ? &refusals().no_feed : &refusals().bad_reload;
   } else if (catalog.reach == PlaylistReach::kNotYet) {
     // Whoever asks an edge that has just started is new, or has come from another edge.
     return &refusals().no_playlist;

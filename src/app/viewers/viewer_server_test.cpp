@@ -189,6 +189,11 @@ TEST_F(ViewerServerTest, RefusesReloadsThatBreakTheRules) {
   }
 }
 
+TEST_F(ViewerServerTest, AReloadThatIsFarAheadIsLeftToAProxysOtherEdges) {
+  start_feed();
+  EXPECT_EQ(status_of(kPath + "live.m3u8?_HLS_msn=9", "Lockstep-Gaps: refuse\r\n"), 503);
+}
+
 TEST_F(ViewerServerTest, GivesUpAReloadAfterThreeTargetDurations) {
   start_feed();
   const auto asked = std::chrono::steady_clock::now();

@@ -53,7 +53,9 @@ std::optional<double> Uplink::line_bps() const {
 }
 
 std::optional<double> Uplink::bits_per_second() const {
-  const std::optional<double> bps = tighter(line_bps(), context_.rates.uplink_ceiling_bps);
+  const std::optional<double> bps =
+      tighter(line_bps(), tighter(context_.rates.uplink_ceiling_bps,
+                                  context_.rates.lines.at(line_).uplink_ceiling_bps));
   if (!bps) return bps;
   return *bps - std::clamp(routed_bps_ - (kShareForMessages * *bps), 0.0, *bps / 2);
 }
@@ -194,10 +196,20 @@ std::optional<std::uint32_t> Uplink::room_for_orphans() const {
 }
 
 double Uplink::send(const SendTurn& turn, Allowance given) {
-  const LineCounters& sent = context_.links.counters().lines.at(line_);
-  const double allowance = std::min(
-      given.line,
-      cap_.allowance(turn.now, line_bps(), sent.bytes_sent + (sent.packets_sent * kIpUdpBytes)));
+  const LineCounters& by_all_feeds = context_.links.counters().lines.at(line_);
+  const std::uint64_t before = context_.links.wire_bytes_sent();
+  given.line = std::min(
+      {given.line,
+       cap_.allowance(turn.now, line_bps(),
+                      by_all_feeds.bytes_sent + (by_all_feeds.packets_sent * kIpUdpBytes)),
+       share_cap_.allowance(turn.now, context_.rates.lines.at(line_).uplink_bps, bytes_served_)});
+  const double bytes = serve_all(turn, given);
+  bytes_served_ += context_.links.wire_bytes_sent() - before;
+  return bytes;
+}
+
+double Uplink::serve_all(const SendTurn& turn, Allowance given) {
+  const double allowance = given.line;
   double left = allowance;
   const auto serve_guest = [&](Seat& seat, double most) {
     const double processor_left = given.processor - (allowance - left);

@@ -84,6 +84,7 @@ class Uplink {
   /// Whether a further guest would be turned away.
   [[nodiscard]] bool is_crowded() const;
   void set_shares();
+  double serve_all(const SendTurn& turn, Allowance given);
   double serve(Seat& seat, const SendTurn& turn, double allowance) const;
   /// Returns how many of the `allowance` bytes the members have taken.
   double share_evenly(const SendTurn& turn, double allowance, bool is_urgent);
@@ -112,6 +113,9 @@ class Uplink {
   double routed_bps_ = 0;
   UplinkGauge gauge_;
   RateCap cap_;
+  /// Keeps this feed to its share of the line's stated rate.
+  RateCap share_cap_;
+  std::uint64_t bytes_served_ = 0;
   /// How many members the last turn had anything for.
   size_t reached_ = 0;
 };

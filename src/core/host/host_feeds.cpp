@@ -2,6 +2,7 @@
 
 #include "core/base/host_name.h"
 #include "core/host/host_state.h"
+#include "core/host/line_shares.h"
 #include "core/host/shares.h"
 
 namespace lockstep {
@@ -276,14 +277,16 @@ void Host::State::drop_presumed_feed(LocalTime now) {
 
 void Host::State::share_rates(LocalTime now) {
   next_sharing_ = next_on_grid(now, kShareEvery);
+  std::vector<RankedFeed> ranked;
+  for (const auto& [name, feed] : feeds_) {
+    const auto rank = std::ranges::find(priority_, name) - priority_.begin();
+    ranked.push_back({&feed->node, static_cast<size_t>(rank)});
+  }
   const auto parts_of = [&](std::optional<double> whole_bps, auto need_of, auto part) {
     std::vector<std::optional<double>> parts(feeds_.size());
     if (!whole_bps) return parts;
     std::vector<Claim> claims;
-    for (const auto& [name, feed] : feeds_) {
-      const auto rank = std::ranges::find(priority_, name) - priority_.begin();
-      claims.push_back({static_cast<size_t>(rank), std::invoke(need_of, feed->node)});
-    }
+    for (const auto& [node, rank] : ranked) claims.push_back({rank, std::invoke(need_of, node)});
     std::ranges::transform(divide(*whole_bps, claims), parts.begin(), part);
     return parts;
   };
@@ -295,9 +298,14 @@ void Host::State::share_rates(LocalTime now) {
   const auto work = parts_of(processor_.limit_bps(), &Node::uplink_need, &RateShare::bps);
   const auto ceilings = parts_of(capacity, &Node::uplink_need, &RateShare::ceiling_bps);
   const auto down = parts_of(settings_.downlink_bps, &Node::downlink_need, &RateShare::bps);
+  std::vector<std::vector<LineRates>> by_line;
+  for (const LineSettings& line : links_.lines())
+    by_line.push_back(share_line(static_cast<LineIndex>(by_line.size()), line, ranked));
   for (size_t index = 0; const auto& [name, feed] : feeds_) {
-    feed->node.set_rates(
-        {up[index], ceilings[index], down[index], work[index], capacity != stated});
+    FeedRates rates{up[index], ceilings[index], down[index], work[index], capacity != stated};
+    for (size_t line = 0; line < by_line.size(); ++line)
+      rates.lines.at(line) = by_line[line][index];
+    feed->node.set_rates(rates);
     ++index;
   }
 }

@@ -16,6 +16,7 @@
 #include "core/link/router.h"
 #include "core/node/settings.h"
 #include "core/node/status.h"
+#include "core/pull/line_capacity.h"
 #include "core/tree/messages.h"
 #include "core/tree/rates.h"
 
@@ -88,6 +89,10 @@ class Node final : public LinkListener {
   // flows.
   [[nodiscard]] double uplink_need() const;
   [[nodiscard]] double downlink_need() const;
+  [[nodiscard]] double uplink_need_on(LineIndex line) const;
+  [[nodiscard]] double downlink_need_on(LineIndex line) const;
+  /// What that line carries, by the gaps between this feed's packets.
+  [[nodiscard]] std::optional<LineCapacity::Limit> gauged(LineIndex line) const;
   void set_rates(const FeedRates& rates);
   /// Hands a relay's children over to others.
   void drain(LocalTime now);

@@ -41,7 +41,6 @@ void Arrivals::add(LocalTime arrived, Low24 link_number, size_t message_bytes, D
     reordering_ = std::max(reordering_, arrived - gap->noticed + 2ms);
   }
   last_at_ = arrived;
-  ++count_;
   ++step_.received;
   step_.wire_bytes += static_cast<double>(wire_bytes(message_bytes));
   rate_.add(arrived, static_cast<double>(wire_bytes(message_bytes)));

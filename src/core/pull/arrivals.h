@@ -36,7 +36,6 @@ class Arrivals {
   [[nodiscard]] LocalTime last_at() const { return last_at_; }
   /// When packets last came again after the path had been dark.
   [[nodiscard]] LocalTime last_outage_at() const { return last_outage_at_; }
-  [[nodiscard]] std::uint64_t count() const { return count_; }
 
   /// Over the last few tenths of a second.
   [[nodiscard]] double recent_loss() const { return recent_loss_; }
@@ -65,7 +64,6 @@ class Arrivals {
   LocalTime last_outage_at_ = kLongAgo;
   Duration reordering_{};
   Duration queue_{};
-  std::uint64_t count_ = 0;
   RateMeter rate_;
   Step step_;
   Duration transit_sum_{};

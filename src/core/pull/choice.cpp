@@ -135,7 +135,7 @@ bool Choice::lags(const Situation& situation) const {
 }
 
 Choice::Tally Choice::tally_until(LocalTime end) const {
-  return {end, main()->arrivals.count(), context_.feed.streams().back().stored()};
+  return {end, main()->symbols_brought, context_.feed.streams().back().stored()};
 }
 
 bool Choice::brings_too_little(LocalTime now) {
@@ -277,7 +277,8 @@ void Choice::add_carriers(const Situation& situation) {
   const auto capacity_of = [&](const Supplier& carrier) {
     return situation.capacity_of(carrier.path).value_or(wanted);
   };
-  for (double total = capacity_of(*main()); total < wanted;) {
+  const double most = std::min(wanted, situation.host_bps.value_or(wanted));
+  for (double total = capacity_of(*main()); total < most;) {
     Supplier* next = cheapest(suppliers_, [&](const Supplier& supplier) -> std::optional<Duration> {
       const bool line_is_used = std::ranges::any_of(ladder_.carriers, [&](const Supplier* carrier) {
         return carrier->path.line == supplier.path.line;

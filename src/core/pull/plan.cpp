@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "core/base/ensure.h"
+#include "core/tree/rates.h"
 
 namespace lockstep {
 namespace {
@@ -96,13 +97,24 @@ void spend_slack(const Situation& situation, const Supplier& carrier, bool is_al
   terms.gathering = to_millis16(std::min((latency - wanted - repaired) / 5, worthwhile));
 }
 
+/// What each carrier may send: what its path carries, within what those before it leave of the
+/// host's rate.
+std::vector<double> rates_of(const Situation& situation, const std::vector<Supplier*>& carriers) {
+  std::vector<double> rates;
+  std::optional<double> left = situation.host_bps;
+  for (const Supplier* carrier : carriers) {
+    rates.push_back(tighter(situation.capacity_of(carrier->path), left).value_or(kNoLimit));
+    if (left) *left -= rates.back();
+  }
+  return rates;
+}
+
 /// Fills the carriers' lines in turn. If even all together are tight, each takes its proportion.
-std::vector<Stripe> split_feed(const Situation& situation, const std::vector<Supplier*>& carriers) {
+std::vector<Stripe> split_feed(const Situation& situation, const std::vector<double>& rates) {
   std::vector<double> parts;
   double left = comfortable_bps(situation.beacon);
-  for (const Supplier* carrier : carriers) {
-    parts.push_back(
-        std::min(left, std::max(1.0, situation.capacity_of(carrier->path).value_or(left))));
+  for (const double bps : rates) {
+    parts.push_back(std::min(left, std::max(1.0, bps)));
     left -= parts.back();
   }
   const double total = std::reduce(parts.begin(), parts.end());
@@ -123,10 +135,19 @@ void ask_from(const Situation& situation, Rung& rung, Duration lead) {
   rung.asked_from = lead + kOrderMargin;
 }
 
-/// The rungs so far, and the rate that they leave on each line.
+/// The rungs so far, and the rate that they leave on each line, and on all together.
 struct Draft {
   std::vector<Rung> rungs;
   std::vector<double> left_on_line;
+  double left_on_host = kNoLimit;
+
+  [[nodiscard]] double left_on(LineIndex line) const {
+    return std::min(left_on_line[line], left_on_host);
+  }
+  void take(LineIndex line, double bps) {
+    left_on_line[line] -= bps;
+    left_on_host -= bps;
+  }
 };
 
 /// The rate that has to be kept free for a carrier. What it loses counts only as far as a full line
@@ -147,14 +168,14 @@ double claim_on_line(const Situation& situation, const Rung& rung, MainState mai
 }
 
 void add_carriers(const Situation& situation, const Ladder& ladder, Draft& draft) {
-  const std::vector<Stripe> stripes = split_feed(situation, ladder.carriers);
+  const std::vector<double> rates = rates_of(situation, ladder.carriers);
+  const std::vector<Stripe> stripes = split_feed(situation, rates);
   for (Supplier* carrier : ladder.carriers) {
-    Rung rung{carrier, terms_for(situation, *carrier,
-                                 situation.capacity_of(carrier->path).value_or(kNoLimit))};
+    Rung rung{carrier, terms_for(situation, *carrier, rates[draft.rungs.size()])};
     rung.terms.stripe = stripes[draft.rungs.size()];
     spend_slack(situation, *carrier, situation.is_edge && ladder.backups.empty(), rung.terms);
     ask_from(situation, rung, last_chance(situation, *carrier) + round_of(situation, *carrier));
-    draft.left_on_line[carrier->path.line] -= claim_on_line(situation, rung, ladder.main_state);
+    draft.take(carrier->path.line, claim_on_line(situation, rung, ladder.main_state));
     draft.rungs.push_back(rung);
   }
 }
@@ -220,7 +241,7 @@ void add_backups(const Situation& situation, const Ladder& ladder, Draft& draft)
     const bool is_first = draft.rungs.size() == ladder.carriers.size();
     const Duration latest = last_chance(situation, *backup);
     const Cover cover = cover_of(situation, *backup, main);
-    double& left = draft.left_on_line[backup->path.line];
+    const double left = draft.left_on(backup->path.line);
     const bool has_taken_over = is_first && ladder.main_state != MainState::kSending;
     const double bps = has_taken_over ? left : left * kBackupsShare;
     const bool is_worth_it = is_first ? is_worth_it_as_first(situation, *backup, cover, bps)
@@ -228,7 +249,7 @@ void add_backups(const Situation& situation, const Ladder& ladder, Draft& draft)
                                             is_needed_as_second(situation, draft, *backup, cover);
     if (!is_worth_it || bps < kLeastWorthAsking * wire_bps(situation.beacon)) continue;
 
-    left -= std::min(bps, full_pace_bps(situation.beacon));
+    draft.take(backup->path.line, std::min(bps, full_pace_bps(situation.beacon)));
     Rung rung{backup, terms_for(situation, *backup, bps)};
     const Duration round = round_of(situation, *backup);
     // Those above it may have died with the main supplier.
@@ -307,10 +328,10 @@ bool has_room_as_backup(const Supplier& backup) {
   return backup.offer.room.claims_ahead < backup.offer.room.spare;
 }
 
-double comfortable_bps(const Beacon& beacon) { return 1.35 * wire_bps(beacon.full_bps()); }
+double comfortable_bps(const Beacon& beacon) { return kComfortable * wire_bps(beacon.full_bps()); }
 
 std::vector<Rung> make_plan(const Situation& situation, const Ladder& ladder) {
-  Draft draft;
+  Draft draft{.left_on_host = situation.host_bps.value_or(kNoLimit)};
   for (const auto& bps : situation.line_bps) draft.left_on_line.push_back(bps.value_or(kNoLimit));
   add_carriers(situation, ladder, draft);
   ensure(draft.rungs.front().terms.stripe.from == 0 &&

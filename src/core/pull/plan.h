@@ -37,6 +37,8 @@ struct Situation {
   std::set<LineIndex> crowded_lines;
   /// Limits that have been seen on one path alone.
   std::map<Path, double> path_bps;
+  /// What all lines together may bring, where that is stated.
+  std::optional<double> host_bps;
 
   [[nodiscard]] std::optional<double> capacity_of(Path path) const;
 };
@@ -111,7 +113,8 @@ struct CoverTimes {
                                     const Supplier& main);
 /// Whether a backup's uplink would do if all who share this node's main supplier turned to it.
 [[nodiscard]] bool has_room_as_backup(const Supplier& backup);
-/// What carries the feed in comfort.
+/// In feeds, and in bits a second: what carries the feed in comfort.
+inline constexpr double kComfortable = 1.35;
 [[nodiscard]] double comfortable_bps(const Beacon& beacon);
 
 /// Carriers first. A backup that could add nothing but bytes is left out.

@@ -123,6 +123,17 @@ TEST_F(PlanTest, TwoThinLinesSplitTheFeedByWhatTheyCarry) {
   EXPECT_EQ(plan[1].terms.kbps, 3500);
 }
 
+TEST_F(PlanTest, TheHostsRateCoversAllItsLinesTogether) {
+  ladder.carriers.push_back(supplier(130ms, 50ms, 1));
+  ladder.backups = {supplier(65ms, 220ms, 1)};
+  beacon.latency = Millis16{1200};
+  Situation situation{LocalTime{1s}, beacon, {kHandlingTime, kHandlingTime}, true, {4e6, 6e6}};
+  situation.host_bps = 6e6;
+  double kbps = 0;
+  for (const Rung& rung : make_plan(situation, ladder)) kbps += rung.terms.kbps;
+  EXPECT_EQ(kbps, 6000);
+}
+
 TEST_F(PlanTest, ASecondLineCarriesOnlyWhatTheFirstCannot) {
   line_bps[0] = 9e6;
   ladder.carriers.push_back(supplier(130ms, 50ms, 1));

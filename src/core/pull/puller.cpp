@@ -299,6 +299,14 @@ void Puller::send_probe(LocalTime now, Supplier& supplier) {
   context_.send(now, supplier.path, TreeMessage::kProbe, probe);
 }
 
+bool Puller::needs(LineIndex line) const {
+  const bool is_silent = choice_.ladder().main_state == MainState::kSilent;
+  return std::ranges::any_of(scout_.suppliers(), [&](const auto& entry) {
+    const Use use = entry.second.use;
+    return entry.first.line == line && (is_silent ? use != Use::kCandidate : use == Use::kMain);
+  });
+}
+
 const Supplier* Puller::backup() const {
   const auto rung =
       std::ranges::find_if(plan_, [](const Rung& one) { return one.supplier->use != Use::kMain; });

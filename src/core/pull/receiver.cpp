@@ -45,11 +45,14 @@ void Receiver::handle_packet(LocalTime now, LocalTime arrived, Supplier& from, B
   from.arrivals.add(arrived, head.link_number, message.size(), transit);
   if (was_dark && from.arrivals.last_outage_at() == arrived) from.returned_at = now;
   from.gauge.add(arrived, head, wire_bytes(message.size()));
+  ++from.symbols_brought;
 
   Stream* stream = context_.feed.find(head.stream);
   if (stream == nullptr || (from.distrust.holds(now) && from.id() != context_.parent)) return;
   if (type != FeedMessage::kPacked) return store(now, from, *stream, type, head.seq, reader.rest());
+  bool is_first = true;
   from.unpacker.read(head.link_number, reader.rest(), [&](Low24 seq, ByteView symbol) {
+    if (!std::exchange(is_first, false)) ++from.symbols_brought;
     store(now, from, *stream, FeedMessage::kData, seq, symbol);
   });
 }
@@ -153,19 +156,21 @@ void Receiver::take_step(LocalTime now, LineIndex index) {
 }
 
 void Receiver::describe_lines(Situation& situation, bool is_catching_up) const {
+  const auto usable = [](std::optional<double> stated) {
+    return stated ? std::max(*stated / 2, (0.99 * *stated) - kOtherTrafficBps) : stated;
+  };
+  situation.host_bps = usable(context_.rates.downlink_bps);
   for (size_t index = 0; index < lines_.size(); ++index) {
-    std::optional<double> bps;
-    const auto limit_to = [&](double limit) { bps = std::min(bps.value_or(limit), limit); };
-    for (const auto& stated :
-         {context_.links.lines()[index].downlink_bps, context_.rates.downlink_bps}) {
-      if (stated) limit_to(std::max(*stated / 2, (0.99 * *stated) - kOtherTrafficBps));
-    }
+    const std::optional<double> stated = tighter(context_.links.lines()[index].downlink_bps,
+                                                 context_.rates.lines.at(index).downlink_bps);
+    std::optional<double> bps = tighter(tighter(usable(stated), situation.host_bps),
+                                        context_.rates.lines.at(index).measured_downlink_bps);
     const std::optional<double> found =
         lines_[index].capacity.limit(wire_bps(situation.beacon.full_bps()), is_catching_up);
     if (const std::optional<Path> path = lines_[index].capacity.only_seen_on()) {
       situation.path_bps[*path] = *found;
-    } else if (found) {
-      limit_to(*found);
+    } else {
+      bps = tighter(bps, found);
     }
     situation.line_bps.push_back(bps);
     if (lines_[index].capacity.is_crowded()) {

@@ -22,8 +22,11 @@ class Receiver {
   /// `is_catching_up`: the node has to make up for a supplier that has failed.
   void describe_lines(Situation& situation, bool is_catching_up) const;
   [[nodiscard]] std::optional<double> found_bps(LineIndex line) const {
-    return lines_.at(line).capacity.limit(wire_bps(context_.feed.beacon()));
+    return tighter(lines_.at(line).capacity.limit(wire_bps(context_.feed.beacon())),
+                   context_.rates.lines.at(line).measured_downlink_bps);
   }
+  /// The widest way in that has lately been measured.
+  [[nodiscard]] std::optional<LineCapacity::Limit> gauged(LineIndex line) const;
   [[nodiscard]] double largest_frame_bytes(LocalTime now) const {
     return static_cast<double>(largest_frame_bytes_.get(now).value_or(0));
   }
@@ -38,8 +41,6 @@ class Receiver {
   /// `body` is a symbol, or what follows the head of a parity message.
   void store(LocalTime now, Supplier& from, Stream& stream, FeedMessage type, Low24 low_seq,
              ByteView body);
-  /// The widest way in that has lately been measured.
-  [[nodiscard]] std::optional<LineCapacity::Limit> gauged(LineIndex line) const;
   void take_step(LocalTime now, LineIndex index);
 
   TreeContext& context_;

@@ -57,6 +57,8 @@ struct Supplier {
 
   PathMeter meter;
   Arrivals arrivals;
+  /// Parity and copies included. A packet can hold many.
+  std::uint64_t symbols_brought = 0;
   LineGauge gauge;
   Unpacker unpacker;
   Offer offer;

@@ -4,9 +4,20 @@
 // feeds' needs do. A rate that is absent has no known limit.
 
 #include <algorithm>
+#include <array>
 #include <optional>
 
+#include "core/link/line.h"
+
 namespace lockstep {
+
+/// Shares of one line: of its stated rates, and of what it has been seen to bring.
+struct LineRates {
+  std::optional<double> uplink_bps;
+  std::optional<double> uplink_ceiling_bps;
+  std::optional<double> downlink_bps;
+  std::optional<double> measured_downlink_bps;
+};
 
 struct FeedRates {
   std::optional<double> uplink_bps;
@@ -17,6 +28,7 @@ struct FeedRates {
   std::optional<double> processor_bps;
   /// The ceiling comes from the host's processor, and not from a stated rate.
   bool is_bound_by_processor = false;
+  std::array<LineRates, kMaxLines> lines;
 };
 
 inline std::optional<double> tighter(std::optional<double> one, std::optional<double> other) {

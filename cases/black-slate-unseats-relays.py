@@ -1,0 +1,17 @@
+#!/usr/bin/env python3
+"""The encoder sends black and silence, and nothing fails. Edges must stay on their sound relay, and must not blame it.
+With `control` the picture is a test pattern."""
+import sys
+sys.dont_write_bytecode = True
+from rig import *
+video = "" if "control" in sys.argv[1:] else "-vf drawbox=color=black:t=fill"
+feed = frames(clip(20, video + " -c:v libx264 -preset veryfast -g 60 -b:v 600k", rate=60, audio="-af volume=0 -c:a aac"))
+rig = Rig()
+edges = ["edge", *(f"edge-{n}" for n in range(5))]
+for name in edges[1:]:
+    rig.add_edge(name, [])
+time.sleep(4)
+rig.finish(play(feed, udp()))
+moves = [line for name in edges for line in rig.log(name, "parent") if "too little" in line["message"]]
+verdict(rig.alive() and not moves, f"{len(edges)} edges left a supplier {len(moves)} times for bringing too little of the feed, "
+        f"{sum(line['name'] == 'source' for line in moves)} times for the source")
