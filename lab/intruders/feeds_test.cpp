@@ -276,6 +276,32 @@ TEST_F(FeedsTest, OnAShortUplinkTheLesserFeedGivesWay) {
   EXPECT_LT(bern.played["low"].size() - low, (bern.played["high"].size() - high) * 9 / 10);
 }
 
+TEST_F(FeedsTest, TheUplinkOfALineIsSharedByPriority) {
+  Station& paris =
+      add("paris", Role::kSource, {.lines = {{.uplink_bps = 2.2e6}}}, {"a-low", "b-high"});
+  paris.node.set_priority({"b-high"});
+  Station& west = add("west", Role::kRelay, {.join = {paris.address}});
+  Station& bern = add("bern", Role::kEdge, {.join = {west.address}}, {"a-low", "b-high"});
+  settle();
+  network.run_for(5s);
+  EXPECT_TRUE(plays(bern, "b-high"));
+  EXPECT_EQ(bern.of("b-high").frames_missed, 0);
+}
+
+TEST_F(FeedsTest, TheDownlinkOfALineIsSharedByPriority) {
+  const Names feeds{"low", "high", "other"};
+  Station& paris = add("paris", Role::kSource, {}, feeds);
+  Station& bern = add("bern", Role::kEdge,
+                      {.join = {paris.address}, .lines = {{.downlink_bps = 2.5e6}}}, feeds);
+  bern.node.set_priority({"high"});
+  settle();
+  const std::uint64_t received = bern.bytes_received();
+  network.run_for(5s);
+  EXPECT_LT(8 * (bern.bytes_received() - received), 5 * 2.5e6);
+  EXPECT_TRUE(plays(bern, "high"));
+  EXPECT_EQ(bern.of("high").frames_missed, 0);
+}
+
 TEST_F(FeedsTest, FeedsWithNoInputTakeNothingOfAStatedLineFromALiveOne) {
   const Names all{"live", "later-1", "later-2", "later-3"};
   for (const bool is_uplink : {false, true}) {
