@@ -89,7 +89,7 @@ void SrtListener::listen_on(const Address& address) {
   screen_.guard(socket.id(), failure);
   srt_checked(srt_listen(socket.id(), kBacklog), failure);
   sockets_.emplace(address, std::move(socket));
-  if (url_.is_input) peers_.emplace_back(std::move(port));
+  peers_.try_emplace(address, std::move(port));
 }
 
 void SrtListener::open_called_addresses(Door& door) {
@@ -117,13 +117,17 @@ std::optional<SrtSocket> SrtListener::accept() {
   worker_.leave_if_moved();
   if (door_) open_called_addresses(*door_);
   warn_of_refusal();
-  for (SrtPeers& peers : peers_) peers.tend(local_now());
+  for (auto& [address, peers] : peers_) peers.tend(local_now());
   for (const auto& [address, socket] : sockets_) {
     sockaddr_storage storage{};
     auto* from = reinterpret_cast<sockaddr*>(&storage);
     int size = sizeof storage;
     const SRTSOCKET accepted = srt_accept(socket.id(), from, &size);
-    if (accepted != SRT_INVALID_SOCK) return SrtSocket(accepted, address_of(*from));
+    if (accepted != SRT_INVALID_SOCK) {
+      const Address peer = address_of(*from);
+      return SrtSocket(accepted, peer,
+                       url_.is_input ? nullptr : peers_.at(address).hold(local_now(), peer));
+    }
     if (srt_getsockstate(socket.id()) != SRTS_LISTENING)
       srt_checked(accepted, "cannot take callers");
   }

@@ -6,7 +6,6 @@
 // of a second or floating address ignores. So a socket of ours waits there instead, and libsrt is
 // given one for each address that is called. The caller asks again within 250 ms.
 
-#include <list>
 #include <map>
 #include <optional>
 
@@ -52,8 +51,8 @@ class SrtListener {
   std::optional<Door> door_;
   SrtScreen screen_{url_.stream_id};
   std::map<Address, SrtSocket> sockets_;
-  /// For each of an input's sockets.
-  std::list<SrtPeers> peers_;
+  /// For each of the sockets.
+  std::map<Address, SrtPeers> peers_;
 };
 
 }  // namespace lockstep::io

@@ -102,12 +102,12 @@ void hang_up_former_calls(const Address& listener) {
 
 SrtPeers::SrtPeers(UdpSocket socket, std::optional<Address> called)
     : socket_(std::move(socket)), called_(called) {
-  socket_.set_option(SOL_SOCKET, SO_TIMESTAMPING, SOF_TIMESTAMPING_TX_SCHED);
+  make_copies(true);
 }
 
 SrtPeers::~SrtPeers() {
   // libsrt keeps the socket for some seconds.
-  socket_.set_option(SOL_SOCKET, SO_TIMESTAMPING, 0);
+  make_copies(false);
   const std::lock_guard lock(book.mutex);
   for (const auto& [connection, sent] : present_) book.present.erase(connection);
 }
@@ -119,6 +119,7 @@ void SrtPeers::tend(LocalTime now) {
     if (size < 0) break;
     note_sent(now, ByteView(copy).first(size));
   }
+  follow_receivers(now);
   {
     const std::lock_guard lock(book.mutex);
     for (const auto& [connection, sent] : present_) {
@@ -136,6 +137,40 @@ void SrtPeers::tend(LocalTime now) {
   std::erase_if(present_, [now](const auto& one) { return now - one.second >= kLongestQuiet; });
   hang_up_on_former(now);
   if (called_) hang_up_former_calls(*called_);
+}
+
+SrtPeers::Hold SrtPeers::hold(LocalTime now, const Address& receiver) {
+  // Whatever was at that address has gone, and a hang-up might now hit the new connection.
+  const auto is_there = [&](const auto& one) { return one.first.peer == receiver; };
+  std::erase_if(former_, is_there);
+  {
+    const std::lock_guard lock(book.mutex);
+    std::erase_if(book.present, [&](const SrtConnection& one) {
+      return one.own == own_ && one.peer == receiver;
+    });
+  }
+  std::erase_if(present_, is_there);
+  Hold hold = std::make_shared<const Address>(receiver);
+  receivers_.insert_or_assign(receiver, Receiver{hold, now + kLongestQuiet});
+  make_copies(true);
+  return hold;
+}
+
+void SrtPeers::make_copies(bool wanted) {
+  if (std::exchange(makes_copies_, wanted) == wanted) return;
+  socket_.set_option(SOL_SOCKET, SO_TIMESTAMPING, wanted ? SOF_TIMESTAMPING_TX_SCHED : 0);
+}
+
+void SrtPeers::follow_receivers(LocalTime now) {
+  std::erase_if(receivers_, [](const auto& one) { return one.second.hold.expired(); });
+  for (auto& [connection, sent] : present_) {
+    const auto receiver = receivers_.find(connection.peer);
+    if (receiver == receivers_.end()) continue;
+    sent = now;
+    receiver->second.sought_until = kLongAgo;
+  }
+  const auto is_sought = [now](const auto& one) { return now < one.second.sought_until; };
+  make_copies(receivers_.empty() || std::ranges::any_of(receivers_, is_sought));
 }
 
 void SrtPeers::note_sent(LocalTime now, ByteView packet) {

@@ -9,6 +9,7 @@
 // returns their time stamps. Where the kernel gives none, the peer waits as it would anyway.
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -32,8 +33,10 @@ struct SrtConnection {
 /// Notes the connections of one socket, and ends those that it had in the last run.
 class SrtPeers {
  public:
-  /// libsrt sends by `socket`, which has `called` one peer or is bound to one address. The copies
-  /// take room from what it receives, so this is for a socket that sends little.
+  /// Keeps a receiver on record for as long as it lives.
+  using Hold = std::shared_ptr<const Address>;
+
+  /// libsrt sends by `socket`, which has `called` one peer or is bound to one address.
   explicit SrtPeers(UdpSocket socket, std::optional<Address> called = {});
   ~SrtPeers();
   SrtPeers(const SrtPeers&) = delete;
@@ -41,8 +44,18 @@ class SrtPeers {
 
   /// Call it many times a second. It never blocks.
   void tend(LocalTime now);
+  /// For a connection that is about to be sent a feed. Copies take room from what the socket
+  /// receives, so while it has such receivers they are made only until each one's id is known.
+  [[nodiscard]] Hold hold(LocalTime now, const Address& receiver);
 
  private:
+  struct Receiver {
+    std::weak_ptr<const Address> hold;
+    LocalTime sought_until;
+  };
+
+  void make_copies(bool wanted);
+  void follow_receivers(LocalTime now);
   void note_sent(LocalTime now, ByteView packet);
   void hang_up_on_former(LocalTime now);
 
@@ -54,6 +67,8 @@ class SrtPeers {
   /// How often each has been hung up on. Nothing confirms that, and it may be lost.
   std::map<SrtConnection, int> former_;
   LocalTime hang_up_at_ = kLongAgo;
+  std::map<Address, Receiver> receivers_;
+  bool makes_copies_ = false;
 };
 
 // For all of the program's sockets, from any thread.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 
+#include "core/base/codec.h"
 #include "os/net/socket_address.h"
 
 namespace lockstep::io {
@@ -87,6 +88,35 @@ TEST_F(SrtPeersTest, ACallersNextRunHangsUpFromItsOldPortOnce) {
   for (int time = 0; time < 2; ++time) peers->tend(now += 100ms);
   for (int time = 0; time < 10; ++time) ASSERT_EQ(receive(), control_packet(kShutdown, 1));
   EXPECT_THAT(receive(0), testing::IsEmpty());
+}
+
+TEST_F(SrtPeersTest, AReceiverStaysOnRecordThoughOnlyItsFirstPacketsAreCopied) {
+  const SrtPeers::Hold hold = peers->hold(now, encoder.address());
+  send(control_packet(kAck, 1));
+  // A copy of this one would put it on record too.
+  send(control_packet(kAck, 2));
+  peers->tend(now += 1min);
+  restart();
+  peers->tend(now);
+  ASSERT_EQ(receive(), control_packet(kShutdown, 1));
+  EXPECT_THAT(receive(0), testing::IsEmpty());
+}
+
+TEST_F(SrtPeersTest, AReceiverThatHasLeftOrCalledAgainIsForgotten) {
+  SrtPeers::Hold hold;
+  for (const std::uint8_t id : {1, 2}) {
+    hold = peers->hold(now, encoder.address());
+    send(control_packet(kAck, id));
+  }
+  const auto stored = [] {
+    return decode<std::vector<SrtConnection>>(take_unsaved_srt_peers().value()).value();
+  };
+  const std::vector<SrtConnection> connections = stored();
+  ASSERT_EQ(connections.size(), 1);
+  EXPECT_EQ(connections[0].peer_id.back(), 2);
+  hold.reset();
+  peers->tend(now += 10s);
+  EXPECT_THAT(stored(), testing::IsEmpty());
 }
 
 TEST_F(SrtPeersTest, SparesACallerThatIsBackWithTheSameId) {

@@ -223,6 +223,7 @@ SrtSocket& SrtSocket::operator=(SrtSocket other) noexcept {
   std::swap(id_, other.id_);
   peer_ = other.peer_;
   std::swap(record_, other.record_);
+  std::swap(hold_, other.hold_);
   return *this;
 }
 
@@ -232,13 +233,13 @@ SrtSocket SrtSocket::call(const StreamUrl& url, Worker& worker,
   const Place place = worker.locate(url);
   socket.peer_ = place.address;
   const std::string failure = "cannot call from " + place.own.to_string();
-  if (place.interface == 0 && (place.own.port != 0 || !url.is_input)) {
+  if (place.interface == 0 && place.own.port != 0) {
     // This way several callers can have one port.
     const SocketAddress own(place.own);
     srt_checked(srt_bind(socket.id_, own.get(), static_cast<int>(own.size())), failure);
   } else {
     UdpSocket port = socket.bind(place, /*shared=*/false, failure);
-    if (url.is_input) socket.record_ = std::make_unique<SrtPeers>(std::move(port), socket.peer_);
+    socket.record_ = std::make_unique<SrtPeers>(std::move(port), socket.peer_);
   }
   const SocketAddress name(socket.peer_);
   const CallWatch watch(socket.id_);
@@ -252,6 +253,8 @@ SrtSocket SrtSocket::call(const StreamUrl& url, Worker& worker,
     throw std::runtime_error("cannot call: " +
                              explain_srt_refusal(srt_getrejectreason(socket.id_)));
   }
+  if (socket.record_ && !url.is_input)
+    socket.hold_ = socket.record_->hold(local_now(), socket.peer_);
   worker.note_answer();
   return socket;
 }

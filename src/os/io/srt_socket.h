@@ -23,12 +23,14 @@ class SrtSocket {
  public:
   /// With the URL's options set. Throws, as do the others here.
   explicit SrtSocket(const StreamUrl& url);
-  SrtSocket(SRTSOCKET accepted, const Address& peer) : id_(accepted), peer_(peer) {}
+  SrtSocket(SRTSOCKET accepted, const Address& peer, SrtPeers::Hold hold = {})
+      : id_(accepted), peer_(peer), hold_(std::move(hold)) {}
   ~SrtSocket();
   SrtSocket(SrtSocket&& other) noexcept
       : id_(std::exchange(other.id_, SRT_INVALID_SOCK)),
         peer_(other.peer_),
-        record_(std::move(other.record_)) {}
+        record_(std::move(other.record_)),
+        hold_(std::move(other.hold_)) {}
   SrtSocket& operator=(SrtSocket other) noexcept;
 
   /// Waits until the call is answered or has failed. `meanwhile` takes the place of a short sleep.
@@ -39,8 +41,7 @@ class SrtSocket {
   /// it. A `shared` port may be held by another such socket. Returns it, now blocking.
   UdpSocket bind(const Place& place, bool shared, std::string_view failure) const;
 
-  /// Keeps an input's call on record for the next run, and ends the last run's. Call it many times
-  /// a second.
+  /// Keeps a call on record for the next run, and ends the last run's. Call it many times a second.
   void tend(LocalTime now) {
     if (record_) record_->tend(now);
   }
@@ -60,6 +61,7 @@ class SrtSocket {
   SRTSOCKET id_;
   Address peer_;
   std::unique_ptr<SrtPeers> record_;
+  SrtPeers::Hold hold_;
 };
 
 /// One of libsrt's, which waits even while it has no sockets.

@@ -51,7 +51,10 @@ class SrtWriter : public OutputWriter {
       }
     }
     stamp_holds_for_ = kForever;
-    for (const SrtSocket& receiver : receivers_) review(receiver);
+    for (SrtSocket& receiver : receivers_) {
+      receiver.tend(local_now());
+      review(receiver);
+    }
     worker_.report_working(describe());
   }
 
