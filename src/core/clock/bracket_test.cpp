@@ -37,7 +37,7 @@ class BracketTest : public testing::Test {
                      {from_ms(outward(second, peer) + random.exponential(jitter)),
                       outward_before,
                       {},
-                      height}});
+                      height + outward_queue}});
       }
       reading = bracket.read(now, NodeId{0});
       if (reading && reading->fix.doubt <= 5ms) return to_ms(reading->fix.offset);
@@ -56,6 +56,8 @@ class BracketTest : public testing::Test {
   Before outward_before = Before::kNoQueue;
   /// Of both directions, as the peers last saw them.
   Duration height{};
+  /// What they saw on top of that.
+  Duration outward_queue{};
   Bracket bracket;
   std::optional<Bracket::Reading> reading;
 };
@@ -114,6 +116,23 @@ TEST_F(BracketTest, ADirectionThatNeverMovedIsWhereItWasLastSeenOnceTheOthersQue
     EXPECT_EQ(probe(steady(40), ending, 28s), std::nullopt);
     EXPECT_NEAR(probe(steady(40), ending, 35s).value_or(99), 0, 1) << climb;
   }
+}
+
+TEST_F(BracketTest, ARouteIsWhatIsLeftOnceAQueueHasGoneUnseen) {
+  inward_before = outward_before = Before::kQueued;
+  height = 40ms;
+  outward_queue = 90ms;
+  EXPECT_EQ(probe(steady(40), steady(40), 20s), std::nullopt);
+  EXPECT_NEAR(probe(steady(40), steady(40), 25s).value_or(99), 0, 1);
+  EXPECT_NEAR(probe(steady(40), steady(48), 25s).value_or(99), 0, 1);
+}
+
+TEST_F(BracketTest, TheQueueThatIsLeftOfTwoIsNoRoute) {
+  inward_before = outward_before = Before::kQueued;
+  height = outward_queue = 40ms;
+  EXPECT_EQ(probe(steady(0), steady(80), 40s), std::nullopt) << "as long as it was";
+  outward_queue = 90ms;
+  EXPECT_EQ(probe(steady(0), steady(100), 40s), std::nullopt) << "too long for an even route";
 }
 
 TEST_F(BracketTest, QueuesThatComeToRestUnevenlyAreNoRoute) {
