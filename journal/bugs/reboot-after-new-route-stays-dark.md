@@ -27,3 +27,23 @@ and passed its one run with. Both errors look like a path that takes two queues 
 
 - The queue ended while the host was down, or no direction is ever calm, as in heavy jitter. That was so before either change. Of 80 further worlds three were dark, and all three were so before.
 - The two directions have gained over 24 ms more or less than each other, or the route changes again before the edge has locked. By reading, some of these used to lock, mostly wrong by the rise.
+
+## When the queue ends while the host is down
+
+**Cause.** No move is ever seen, so the rule above never applies.
+
+**Fix.** If both directions were last seen high and now rest for 21 s, the lower one is taken to be where it was. The round trip must have gained twice that height, to within 12 ms, as on an even route.
+It must not have gained as much as the higher one, to within 6 ms, since that queue may still be there alone.
+
+**Tests.** `BracketTest.ARouteIsWhatIsLeftOnceAQueueHasGoneUnseen`, and `TheQueueThatIsLeftOfTwoIsNoRoute` for the other side.
+
+| simulated worlds with one reboot behind TCP | dark 40 s later, before | after | with wrong times, before or after |
+| --- | --- | --- | --- |
+| 80 whose route grew by 8 to 60 ms each way, and whose queue ended while the host was down | 13 | 4 | 0 |
+| 80 likewise, with one way gaining 0.3 to 1.7 times the other | 15 | 10 | 0 |
+| 40 with an even route, whose queue ended later | 0 | 0 | 0 |
+| 80 with queues both ways and no new route, of which at least one goes on | 2 | 2 | 0 |
+
+**Cost.** By reading, a wrong lock: if of two queues one goes, and the other then rests for 21 s at twice the shorter one's old length, the packets are those of such a route. No world above did that.
+
+**Still left.** Routes that the two conditions shut out. `scenarios/found/route-as-long-as-queue.toml` shows one. The other worlds that stay dark were not traced; their rises are uneven, or at most about 30 ms.

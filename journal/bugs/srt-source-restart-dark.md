@@ -26,3 +26,4 @@ and a decoder whose edge is killed: the copies of an output's packets would fill
 
 An independent check of the fix killed the source again 50 ms after its start, and the encoder waited as before: the new run had already stored its empty list. The old list now stays until someone connects.
 The encoder that listens is [srt-calling-source-restart-dark](srt-calling-source-restart-dark.md).
+The decoder is [srt-decoder-dark-after-edge-kill](srt-decoder-dark-after-edge-kill.md).
