@@ -42,7 +42,7 @@ It must not have gained as much as the higher one, to within 6 ms, since that qu
 | 80 whose route grew by 8 to 60 ms each way, and whose queue ended while the host was down | 13 | 4 | 0 |
 | 80 likewise, with one way gaining 0.3 to 1.7 times the other | 15 | 10 | 0 |
 | 40 with an even route, whose queue ended later | 0 | 0 | 0 |
-| 80 with queues both ways and no new route, of which at least one goes on | 2 | 2 | 0 |
+| 200 with queues both ways and no new route, of which at least one goes on | 9 | 9 | 0 |
 
 **Cost.** By reading, a wrong lock: if of two queues one goes, and the other then rests for 21 s at twice the shorter one's old length, the packets are those of such a route. No world above did that.
 
