@@ -35,7 +35,7 @@ void PastPictures::add(const Frame& frame, ByteView bytes, bool is_own) {
   if (!stamp) return;
   pictures_.insert(std::ranges::upper_bound(pictures_, frame.capture, {}, &Picture::capture),
                    {frame.number, frame.capture, frame.encoder, *stamp, hash_of_head(bytes),
-                    ts::hash_of(bytes), frame.traits.is_flawed(), is_own});
+                    ts::hash_of(bytes), ts::content_hash(bytes), frame.traits.is_flawed(), is_own});
   while (pictures_.size() > kMostPictures ||
          pictures_.front().capture < pictures_.back().capture - kept_for_) {
     pictures_.pop_front();
@@ -46,7 +46,7 @@ const PastPictures::Picture* PastPictures::find(const ts::Stamped& frame) const 
   if (!frame.stamp) return nullptr;
   const auto newest_first = std::views::reverse(pictures_);
   const auto found =
-      std::ranges::find(newest_first, ts::hash_of(frame.bytes), &Picture::whole_hash);
+      std::ranges::find(newest_first, ts::content_hash(frame.bytes), &Picture::content_hash);
   return found == newest_first.end() ? nullptr : &*found;
 }
 
@@ -93,6 +93,7 @@ bool PastPictures::covers(const ts::Stamped& frame) const {
   };
   return stamp && (std::ranges::find(pictures_, hash_of_head(frame.bytes), &Picture::head_hash) !=
                        pictures_.end() ||
+                   find(frame) != nullptr ||
                    std::ranges::adjacent_find(pictures_, lies_between) != pictures_.end());
 }
 

@@ -24,6 +24,7 @@ class PastPictures {
     /// Of its first packet, by which it is known while it is still arriving, or damaged.
     size_t head_hash;
     size_t whole_hash;
+    size_t content_hash;
     bool is_flawed;
     /// This source published it, so it says nothing of another's encoder.
     bool is_own;
@@ -35,8 +36,8 @@ class PastPictures {
   void add(const Frame& frame, ByteView bytes, bool is_own = false);
   void clear() { pictures_.clear(); }
 
-  /// The one with just these bytes, or null. A first packet may hold only headers, which two
-  /// encoders with the same settings have in common.
+  /// The newest with just this picture, however it was muxed, or null. A first packet may hold only
+  /// headers, which two encoders with the same settings have in common.
   [[nodiscard]] const Picture* find(const ts::Stamped& frame) const;
   /// Whether by its stamp a whole picture of the other source's present encoder stands in its
   /// place. In a hole there is nothing to compare with. `period` is the step between pictures.

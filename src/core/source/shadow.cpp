@@ -29,10 +29,9 @@ const Shadow::Entry* Shadow::paired_before(Entries::const_iterator entry) const 
 
 bool Shadow::is_twin(Entries::const_iterator entry, Intake::Serial serial) const {
   const Frame& frame = *entry->second.frame;
-  if (!intake_.holds(serial) || !intake_[serial].ended || frame.traits.damaged ||
-      intake_[serial].bytes != frame.bytes) {
-    return false;
-  }
+  if (!intake_.holds(serial) || !intake_[serial].ended || frame.traits.damaged) return false;
+  const Bytes& ours = intake_[serial].bytes;
+  if (ours != frame.bytes && !(is_remuxed_ && ts::is_same_picture(ours, frame.bytes))) return false;
   const Entry* before = paired_before(entry);
   if (before != nullptr && serial == counted_from(*before, frame)) return true;
   // An epoch never goes back in the stream, so that would be a looped clip's round before.
@@ -41,25 +40,50 @@ bool Shadow::is_twin(Entries::const_iterator entry, Intake::Serial serial) const
   return !goes_back && can_be_landmark(intake_[serial]);
 }
 
+void Shadow::pair(Entry& entry, Intake::Serial serial) {
+  entry.twin = serial;
+  entry.is_remuxed = intake_[serial].bytes != entry.frame->bytes;
+  shares_encoder_ = true;
+}
+
+const PastPictures::Picture* Shadow::match(const PastPictures& others, const FrameTraits& traits,
+                                           ByteView bytes) {
+  const ts::Stamped frame = ts::stamped(bytes, traits.keyframe);
+  const PastPictures::Picture* picture = others.find(frame);
+  if (picture == nullptr) {
+    is_remuxed_ = is_remuxed_ &&
+                  (traits.is_flawed() || !others.has_whole_at(frame, intake_.picture_period()));
+    return nullptr;
+  }
+  const bool has_same_bytes = picture->whole_hash == ts::hash_of(bytes);
+  if (traits.keyframe && !traits.is_flawed() && !picture->is_flawed && !picture->is_own)
+    is_remuxed_ = !has_same_bytes;
+  return has_same_bytes || is_remuxed_ ? picture : nullptr;
+}
+
 void Shadow::add(const FramePtr& frame) {
   const auto [added, is_new] = entries_.try_emplace(frame->number, Entry{frame});
   if (!is_new) return;
   past_.add(*frame, frame->bytes);
-  std::optional<Intake::Serial>& twin = added->second.twin;
+  const bool has_had_it = match(past_input_, frame->traits, frame->bytes) != nullptr;
+  const std::optional<Intake::Serial>& twin = added->second.twin;
   // An idle stream can repeat its bytes, so the frame that counting leads to is tried first.
   if (const Entry* before = paired_before(added);
       before != nullptr && is_twin(added, counted_from(*before, *frame))) {
-    twin = counted_from(*before, *frame);
+    pair(added->second, counted_from(*before, *frame));
   }
   for (Intake::Serial serial = intake_.end_serial(); !twin && serial-- > intake_.begin_serial();) {
-    if (is_twin(added, serial)) twin = serial;
+    if (is_twin(added, serial)) pair(added->second, serial);
   }
-  shares_encoder_ |= twin.has_value();
   if (twin) {
     late_match_.reset();
     unlike_in_a_row_ = 0;
+  } else if (has_had_it) {
+    // A match that the intake no longer holds is no place to go on from.
+    proof_ = std::min(proof_, Proof::kOtherAtSameTime);
+    unlike_in_a_row_ = 0;
   } else {
-    compare_with_past_input(*frame);
+    note_unmatched(past_input_, frame->traits, frame->bytes);
   }
   drop_past(frame->capture);
 }
@@ -84,14 +108,13 @@ void Shadow::drop_past(FeedTime now) {
 void Shadow::catch_up() {
   compared_until_ = std::max(compared_until_, intake_.begin_serial());
   for (; intake_.holds(compared_until_) && intake_[compared_until_].ended; ++compared_until_) {
-    for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
-      if (entry->second.twin || !is_twin(entry, compared_until_)) continue;
-      entry->second.twin = compared_until_;
-      shares_encoder_ = true;
-      break;
-    }
     const Intake::Piece& piece = intake_[compared_until_];
     compare_with_past(piece);
+    for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
+      if (entry->second.twin || !is_twin(entry, compared_until_)) continue;
+      pair(entry->second, compared_until_);
+      break;
+    }
     remember_input(piece);
   }
   if (shares_encoder_) proof_ = Proof::kSameBytes;
@@ -103,7 +126,7 @@ void Shadow::remember_input(const Intake::Piece& piece) {
 }
 
 void Shadow::compare_with_past(const Intake::Piece& piece) {
-  const PastPictures::Picture* picture = past_.find(ts::stamped(piece));
+  const PastPictures::Picture* picture = match(past_, piece.traits, piece.bytes);
   if (picture != nullptr && !picture->is_own) {
     late_match_ = {piece.capture, picture->capture, picture->encoder};
     proof_ = Proof::kSameBytes;
@@ -111,14 +134,6 @@ void Shadow::compare_with_past(const Intake::Piece& piece) {
   } else if (picture == nullptr) {
     note_unmatched(past_, piece.traits, piece.bytes);
   }
-}
-
-void Shadow::compare_with_past_input(const Frame& frame) {
-  if (past_input_.find(ts::stamped(frame)) == nullptr)
-    return note_unmatched(past_input_, frame.traits, frame.bytes);
-  // A match that the intake no longer holds is no place to go on from.
-  proof_ = std::min(proof_, Proof::kOtherAtSameTime);
-  unlike_in_a_row_ = 0;
 }
 
 void Shadow::note_unmatched(const PastPictures& others, const FrameTraits& traits, ByteView bytes) {
@@ -200,7 +215,8 @@ bool Shadow::holds_more_between(Entries::const_iterator first, Entries::const_it
 Shadow::Entries::const_iterator Shadow::before_loss(Epoch epoch, FeedTime due_after) const {
   auto previous = entries_.end();
   for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
-    if (!entry->second.twin) continue;
+    // Another muxer's frames have other sizes with nothing lost.
+    if (!entry->second.twin || entry->second.is_remuxed) continue;
     if (previous != entries_.end() && entry->second.frame->epoch == epoch &&
         entry->second.frame->deadline() > due_after && holds_more_between(previous, entry)) {
       return previous;

@@ -6,6 +6,10 @@
 //
 // Equal bytes prove that only if they are another source's, and hold more than the tables that any
 // encoder may repeat. The latest proof is the one that counts.
+//
+// Two muxers pack one encoder's pictures in different bytes. A frame's twin is then the one with
+// the same picture. But the pictures in which nothing moves are the same from any encoder, so that
+// holds only from a keyframe that both have had until the first picture that differs.
 
 #include <map>
 #include <optional>
@@ -24,6 +28,8 @@ class Shadow {
   struct Entry {
     FramePtr frame;
     std::optional<Intake::Serial> twin;
+    /// The twin has the same picture in other bytes.
+    bool is_remuxed = false;
   };
   using Entries = std::map<FrameNumber, Entry>;
 
@@ -44,6 +50,7 @@ class Shadow {
   void forget() {
     entries_.clear();
     past_.clear();
+    is_remuxed_ = false;
     forget_local_times();
   }
   void forget_local_times() {
@@ -71,6 +78,8 @@ class Shadow {
   [[nodiscard]] bool shares_encoder() const { return shares_encoder_; }
   /// Whether they were at any lag, with no sign of another encoder since.
   [[nodiscard]] bool has_shared_encoder() const { return proof_ == Proof::kSameBytes; }
+  /// Whether our input has the feed's pictures from another muxer.
+  [[nodiscard]] bool is_remuxed() const { return is_remuxed_; }
   /// Holds until a twin is found, so it outlasts the frames that showed it.
   void note_another_encoder() { proof_ = std::max(proof_, Proof::kOtherAtSameTime); }
   [[nodiscard]] bool has_another_encoder() const { return proof_ >= Proof::kOtherAtSameTime; }
@@ -104,9 +113,12 @@ class Shadow {
   /// The nearest entry before `entry` that has a twin, or null.
   [[nodiscard]] const Entry* paired_before(Entries::const_iterator entry) const;
   [[nodiscard]] bool is_twin(Entries::const_iterator entry, Intake::Serial serial) const;
+  void pair(Entry& entry, Intake::Serial serial);
+  /// The one of `others` that a frame of the other side's is a copy of, or null.
+  const PastPictures::Picture* match(const PastPictures& others, const FrameTraits& traits,
+                                     ByteView bytes);
   void remember_input(const Intake::Piece& piece);
   void compare_with_past(const Intake::Piece& piece);
-  void compare_with_past_input(const Frame& frame);
   /// A frame of one side's has bytes that none of `others` has.
   void note_unmatched(const PastPictures& others, const FrameTraits& traits, ByteView bytes);
   [[nodiscard]] bool holds_more_between(Entries::const_iterator first,
@@ -122,6 +134,7 @@ class Shadow {
   std::optional<Match> late_match_;
   Intake::Serial compared_until_ = 0;
   bool shares_encoder_ = false;
+  bool is_remuxed_ = false;
   Proof proof_ = Proof::kNone;
   /// Whole pictures that had other bytes at the same stamp, since the last that had the same.
   int unlike_in_a_row_ = 0;

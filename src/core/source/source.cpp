@@ -72,8 +72,10 @@ void Source::share_numbers(LocalTime now) {
       context_.links.send(now, peer->id, encode(SourceMessage::kNumbers, numbers));
     };
     if (now < parted_at_ + kTellPartingFor) tell(parting_numbers_);
-    // A follower's numbers for another encoder's frames mean nothing.
-    if (shadow_.has_shared_encoder() || loans_.shares_stream_with(peer->id)) tell(numberer_.news());
+    // A follower's numbers for another encoder's frames, or another muxer's, mean nothing.
+    if ((shadow_.has_shared_encoder() && !shadow_.is_remuxed()) ||
+        loans_.shares_stream_with(peer->id))
+      tell(numberer_.news());
   }
 }
 
@@ -426,7 +428,10 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
       handover.capture_offset = offset_before_restart(intake_, signed_epoch->beacon.body, own_zero);
     // No landmark has been found yet, but a frame has. Our own times would crowd all the pictures
     // by which we are ahead into one instant.
-    if (const std::optional<Duration> lag = shadow_.lag(own_zero); !zero && lag && *lag < -kMostLag)
+    // With another muxer none ever will be.
+    const Duration least_lead = shadow_.is_remuxed() ? 0ms : kMostLag;
+    if (const std::optional<Duration> lag = shadow_.lag(own_zero);
+        !zero && lag && *lag < -least_lead)
       handover.capture_offset = -*lag;
   }
   handover.sheds_offset = handover.capture_offset > kMostLag;

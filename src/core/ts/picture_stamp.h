@@ -35,6 +35,24 @@ inline Stamped stamped(ByteView bytes, bool is_keyframe) {
 /// For anything with a frame's `bytes` and `traits`.
 Stamped stamped(const auto& frame) { return stamped(frame.bytes, frame.traits.keyframe); }
 
+/// Names a frame whichever muxer has packed it: by its picture's PES packet, stamps and all, with
+/// no regard to counters, PCRs or the other tracks. A frame without a picture goes by its bytes.
+inline size_t content_hash(ByteView frame) {
+  if (!picture_stamp(frame)) return hash_of(frame);
+  Bytes coded;
+  coded.reserve(frame.size());
+  for_each_packet(frame, [&, pid = Packet(frame).pid()](const Packet& packet) {
+    const ByteView payload = packet.payload();
+    if (packet.pid() == pid) coded.insert(coded.end(), payload.begin(), payload.end());
+  });
+  return hash_of(coded);
+}
+
+inline bool is_same_picture(ByteView one, ByteView other) {
+  return picture_stamp(one) && picture_stamp(one) == picture_stamp(other) &&
+         content_hash(one) == content_hash(other);
+}
+
 /// From one frame's stamp to the other's, if both have one.
 inline std::optional<Ticks> stamp_step(ByteView earlier, ByteView later) {
   const std::optional<Ticks> from = picture_stamp(earlier);

@@ -1,0 +1,33 @@
+# After ffmpeg had reconnected to one source, a takeover repeated or lost pictures
+
+**Found** by an independent check, whose report follows. `cases/reconnected-standby-repeats.py` shows it.
+
+Once ffmpeg has reconnected to a restarted source, the next takeover repeats 11 to 30 pictures or loses 21 to 89, though both sources have one encoder (97e32fb). Probably the cause of `tee-legs-repeat-pictures`, on the sources' path.
+
+Promise: B2; docs/redundancy.md ("A standby with the same encoder takes over: Nothing", "up to 10 s behind: they pause for the difference"); the rolling upgrade of docs/operations.md, which restarts the standby first.
+
+How it shows: one ffmpeg sends SRT to both sources with its usual recipe for reconnecting (`-f tee -use_fifo 1 ... attempt_recovery=1`). After the standby's restart its muxer is a new one. Measured on the wire, 4 of 4 reconnections:
+the same pictures, all stamps equal, but a third of the pictures' first packets have another payload, as the PCRs fall elsewhere, and the counters differ.
+At the takeover edges go on at a keyframe, as with another encoder: 731->720 (pictures twice, new numbers) with the standby 0.7 s behind; 730->780 with equal inputs (`equal`). Two SRT legs of one source repeat 14 pictures after one leg's reconnection.
+
+Cause (inferred): a picture's identity is a hash of transport bytes (core/ts/repeat_guard.cpp:38, core/input/picture_finder.cpp:25; see also core/source/landmark.cpp, past_pictures.cpp, core/feed/played_pictures.cpp, which I did not read).
+So the standby passes for another encoder, and the edge's guard against played pictures does not know them either.
+
+How often: this script 3 of 3; 4 of 6 single takeovers. Control (no reconnection before the takeover) 5 of 5 pass. Load 40 to 115 on 32 cores.
+
+**Cause.** The report's guess was the right kind, in another place: the guard against repeats plays no part. The shadow paired frames, and found an input's lag, by whole
+frames' bytes, counters and all. Three that differed at the same stamps proved another encoder.
+
+**Fix.** `ts::content_hash` names a frame by its picture's whole PES packet. The shadow pairs by that from a keyframe that both sides have had in different bytes, until a
+picture differs. Without the keyframe, two encoders with equal stamps would pass for one whenever nothing moves. Landmarks, spares, loans and the search for the leader's losses
+still need equal bytes, so one epoch never holds two muxings, and a change falls between two frames.
+
+**Tests.** `TwoMuxers.TheLeadersDeathRepeatsNoPictureAndLosesNone`, at lags from -3 to 8 s. Without the fix it stepped back by up to 364 pictures, or lost 35 to 70 (simulated).
+`TwoEncoders.ThatDifferOnlyInTheirKeyframesAreChangedAtOne` guards the other side, and passes without the fix too.
+
+**What failed.** With the pairing alone, a standby 100 ms ahead lost 5 pictures. It finds no landmark, so it went on with its own, earlier times. It now takes the leader's from a twin.
+
+**Cost.** Sources hash each picture two to four times more. No format changes.
+
+**Left.** Two muxings give no spares and no loans. Counters jump at the change, and sound that the muxers placed differently is lost or repeated there.
+A feed without pictures, or a scrambled one, is still known by its bytes alone.

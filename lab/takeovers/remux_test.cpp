@@ -1,0 +1,91 @@
+// Takeovers between sources whose inputs come from two muxers.
+
+#include <gmock/gmock.h>
+
+#include "core/ts/picture_stamp.h"
+#include "lab/takeovers/test_site.h"
+
+namespace lockstep::test::races {
+namespace {
+
+constexpr int kRun = 1200;
+constexpr int kFails = 765;
+
+ts::TestStreamShape first_muxer() {
+  return {.frame_ticks = ts::kTicksPerSecond / 50,
+          .picture_bytes = 1500,
+          .keyframe_bytes = 4000,
+          .keyframe_every = 50};
+}
+
+/// Its PCRs are elsewhere, so its pictures fill their packets otherwise and its counters drift.
+ts::TestStreamShape second_muxer() {
+  ts::TestStreamShape shape = first_muxer();
+  shape.pcr_pid = 0x30;
+  return shape;
+}
+
+class RemuxSite : public Site {
+ public:
+  /// `lag` is that of the standby's input.
+  explicit RemuxSite(Duration lag) {
+    source.input = ts::TestStream(first_muxer()).frames(kRun);
+    standby.input = ts::TestStream(second_muxer()).frames(kRun);
+    source.arrivals = [=](int at) { return (at * kFrameTime) + std::max<Duration>(-lag, 0ms); };
+    // It begins late, so that the other source leads.
+    standby.arrivals = [=](int at) {
+      const Duration due = (at * kFrameTime) + std::max<Duration>(lag, 0ms);
+      return due < 6s ? std::nullopt : std::optional(due);
+    };
+  }
+
+  void fail_over() {
+    run_until(kFails);
+    isolate(source);
+    run_until(kRun, 12s);
+  }
+};
+
+class TwoMuxers : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, TwoMuxers,
+                         testing::Values(-3000, -700, -100, 0, 100, 300, 700, 3000, 8000));
+
+TEST_P(TwoMuxers, TheLeadersDeathRepeatsNoPictureAndLosesNone) {
+  RemuxSite site{std::chrono::milliseconds(GetParam())};
+  site.fail_over();
+  const std::vector<FramePtr>& played = site.edge.played;
+  ASSERT_GT(played.size(), kRun / 2);
+  for (size_t at = 1; at < played.size(); ++at) {
+    EXPECT_EQ(ts::stamp_step(played[at - 1]->bytes, played[at]->bytes), first_muxer().frame_ticks);
+    EXPECT_GE(played[at]->first_datagram,
+              played[at - 1]->first_datagram + datagrams_for(played[at - 1]->bytes.size()));
+  }
+  EXPECT_NE(played.front()->epoch, played.back()->epoch);
+  EXPECT_TRUE(played.back()->bytes == site.standby.input.back());
+  EXPECT_EQ(logged_gaps(site.edge), 0);
+  EXPECT_EQ(spares_played(site.edge), 0);
+}
+
+TEST(TwoEncoders, ThatDifferOnlyInTheirKeyframesAreChangedAtOne) {
+  for (const Duration lag : {-100ms, 0ms, 700ms}) {
+    RemuxSite site(lag);
+    ts::TestStreamShape own = first_muxer();
+    ts::TestStreamShape other = second_muxer();
+    own.is_still = other.is_still = true;
+    site.source.input = ts::TestStream(own).frames(kRun);
+    ts::TestStream encoder(other);
+    for (int at = 0; at < kRun; ++at) {
+      // They open with the same slate.
+      encoder.shape.seed = at > kFails / 2 && at % other.keyframe_every == 0 ? 2 : 1;
+      site.standby.input[at] = encoder.next_frame();
+    }
+    site.fail_over();
+    const std::vector<FramePtr>& played = site.edge.played;
+    const auto cut = std::ranges::adjacent_find(played, std::not_equal_to{}, &Frame::epoch);
+    ASSERT_NE(cut, played.end()) << to_ms(lag);
+    EXPECT_TRUE(cut[1]->traits.keyframe) << to_ms(lag);
+  }
+}
+
+}  // namespace
+}  // namespace lockstep::test::races
