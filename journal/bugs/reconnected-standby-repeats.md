@@ -20,14 +20,16 @@ frames' bytes, counters and all. Three that differed at the same stamps proved a
 
 **Fix.** `ts::content_hash` names a frame by its picture's whole PES packet. The shadow pairs by that from a keyframe that both sides have had in different bytes, until a
 picture differs. Without the keyframe, two encoders with equal stamps would pass for one whenever nothing moves. Landmarks, spares, loans and the search for the leader's losses
-still need equal bytes, so one epoch never holds two muxings, and a change falls between two frames.
+still need equal bytes, so one epoch never holds two muxings, and a change falls between two frames. Edges know the keyframes that they have played
+by the same hash, for a standby that lags too far, or has started too lately, to compare.
 
-**Tests.** `TwoMuxers.TheLeadersDeathRepeatsNoPictureAndLosesNone`, at lags from -3 to 8 s. Without the fix it stepped back by up to 364 pictures, or lost 35 to 70 (simulated).
+**Tests.** `TwoMuxers.TheLeadersDeathRepeatsNoPictureAndLosesNone`, at lags from -3 to 12 s. Without the fix it stepped back by up to 364 pictures, or lost 35 to 70 (simulated).
+Without the edges' part, at 12 s it stepped back by 584.
 `TwoEncoders.ThatDifferOnlyInTheirKeyframesAreChangedAtOne` guards the other side, and passes without the fix too.
 
 **What failed.** With the pairing alone, a standby 100 ms ahead lost 5 pictures. It finds no landmark, so it went on with its own, earlier times. It now takes the leader's from a twin.
 
-**Cost.** Sources hash each picture two to four times more. No format changes.
+**Cost.** Sources hash each picture two to four times more, and edges each keyframe once. No format changes.
 
 **Left.** Two muxings give no spares and no loans. Counters jump at the change, and sound that the muxers placed differently is lost or repeated there.
 A feed without pictures, or a scrambled one, is still known by its bytes alone.

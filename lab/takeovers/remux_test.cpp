@@ -42,13 +42,13 @@ class RemuxSite : public Site {
   void fail_over() {
     run_until(kFails);
     isolate(source);
-    run_until(kRun, 12s);
+    run_until(kRun, 15s);
   }
 };
 
 class TwoMuxers : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Milliseconds, TwoMuxers,
-                         testing::Values(-3000, -700, -100, 0, 100, 300, 700, 3000, 8000));
+                         testing::Values(-3000, -700, -100, 0, 100, 300, 700, 3000, 8000, 12'000));
 
 TEST_P(TwoMuxers, TheLeadersDeathRepeatsNoPictureAndLosesNone) {
   RemuxSite site{std::chrono::milliseconds(GetParam())};

@@ -18,8 +18,16 @@ constexpr Duration kMostStray = 1s;
 /// With no equal bytes to show it, stamps that are further back are not taken for the same run's.
 constexpr Duration kLongestLagByStamps = 10s;
 
+/// A keyframe is known whichever muxer has packed it, and the stamps then tell of those after it.
+/// Any other picture may be the same from two encoders, if nothing moves in it.
 std::uint64_t short_digest(const Frame& frame) {
-  return Reader(frame.digest).take<std::uint64_t>();
+  return frame.traits.keyframe ? ts::content_hash(frame.bytes)
+                               : Reader(frame.digest).take<std::uint64_t>();
+}
+
+bool is_copy(const Frame& one, const Frame& other) {
+  return one.digest == other.digest ||
+         (one.traits.keyframe && ts::is_same_picture(one.bytes, other.bytes));
 }
 
 }  // namespace
@@ -47,7 +55,7 @@ void PlayedPictures::note_released(const Frame& frame,
   again_.erase(again_.begin(), again_.upper_bound(frame.epoch));
   first_again_.erase(first_again_.begin(), first_again_.upper_bound(frame.epoch));
   for (const FramePtr& other : waiting | std::views::values) {
-    if (other->epoch > frame.epoch && other->digest == frame.digest) note_match(*other, picture);
+    if (other->epoch > frame.epoch && is_copy(*other, frame)) note_match(*other, picture);
   }
 }
 

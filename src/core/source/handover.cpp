@@ -360,6 +360,11 @@ std::optional<Duration> lead_of_stamps(const Intake& intake, const Beacon& last,
   return std::nullopt;
 }
 
+std::optional<Duration> lead_without_landmark(const Shadow& shadow, FeedTime input_zero) {
+  const Duration lead = -shadow.lag(input_zero).value_or(0ms);
+  return lead > (shadow.is_remuxed() ? 0ms : kMostLag) ? std::optional(lead) : std::nullopt;
+}
+
 Duration offset_before_restart(const Intake& intake, const Beacon& own, FeedTime input_zero) {
   // A beacon has the newest picture's time as it was signed, and its numbers have it as it came.
   const std::optional<Numbering> numbers = decode<Numbering>(own.numbers);

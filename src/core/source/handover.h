@@ -96,6 +96,10 @@ std::optional<ts::Ticks> stamp_at_zero(const ts::Stamped& frame, FeedTime captur
 std::optional<Duration> lead_of_stamps(const Intake& intake, const Beacon& last,
                                        FeedTime input_zero);
 
+/// How far our input is ahead by its twins, if our own times would crowd those pictures into one
+/// instant. A small lead is left to the landmarks, but another muxer's frames match none.
+std::optional<Duration> lead_without_landmark(const Shadow& shadow, FeedTime input_zero);
+
 /// What this source added to its own capture times when it signed `own`, before a restart. Zero if
 /// that is not known, or if the time stamps of our input fit better without it.
 Duration offset_before_restart(const Intake& intake, const Beacon& own, FeedTime input_zero);

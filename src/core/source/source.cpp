@@ -426,13 +426,9 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
     // The other source may be playing on beyond a split, by the times that we shared.
     if (!zero && keeps_timeline && is_own_epoch() && signed_epoch->has_numbered())
       handover.capture_offset = offset_before_restart(intake_, signed_epoch->beacon.body, own_zero);
-    // No landmark has been found yet, but a frame has. Our own times would crowd all the pictures
-    // by which we are ahead into one instant.
-    // With another muxer none ever will be.
-    const Duration least_lead = shadow_.is_remuxed() ? 0ms : kMostLag;
-    if (const std::optional<Duration> lag = shadow_.lag(own_zero);
-        !zero && lag && *lag < -least_lead)
-      handover.capture_offset = -*lag;
+    if (const std::optional<Duration> lead = lead_without_landmark(shadow_, own_zero);
+        !zero && lead)
+      handover.capture_offset = *lead;
   }
   handover.sheds_offset = handover.capture_offset > kMostLag;
   numberer_.publish_from(handover.first_serial, handover.needs_keyframe);
