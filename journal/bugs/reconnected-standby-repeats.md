@@ -18,9 +18,9 @@ How often: this script 3 of 3; 4 of 6 single takeovers. Control (no reconnection
 **Cause.** The report's guess was the right kind, in another place: the guard against repeats plays no part. The shadow paired frames, and found an input's lag, by whole
 frames' bytes, counters and all. Three that differed at the same stamps proved another encoder.
 
-**Fix.** `ts::content_hash` names a frame by its picture's whole PES packet. The shadow pairs by that from a keyframe that both sides have had in different bytes, until a
-picture differs. Without the keyframe, two encoders with equal stamps would pass for one whenever nothing moves. Landmarks, spares, loans and the search for the leader's losses
-still need equal bytes, so one epoch never holds two muxings, and a change falls between two frames. Edges know the keyframes that they have played
+**Fix.** `ts::content_hash` names a frame by its picture's whole PES packet. The shadow pairs by that from a keyframe that both sides have had, until a
+picture differs. Without the keyframe, two encoders with equal stamps would pass for one whenever nothing moves. Landmarks, spares and loans
+still need equal bytes, sizes are no sign of loss between two muxers, and a change of muxing falls between two frames. Edges know the keyframes that they have played
 by the same hash, for a standby that lags too far, or has started too lately, to compare.
 
 **Tests.** `TwoMuxers.TheLeadersDeathRepeatsNoPictureAndLosesNone`, at lags from -3 to 12 s. Without the fix it stepped back by up to 364 pictures, or lost 35 to 70 (simulated).
@@ -28,8 +28,16 @@ Without the edges' part, at 12 s it stepped back by 584.
 `TwoEncoders.ThatDifferOnlyInTheirKeyframesAreChangedAtOne` guards the other side, and passes without the fix too.
 
 **What failed.** With the pairing alone, a standby 100 ms ahead lost 5 pictures. It finds no landmark, so it went on with its own, earlier times. It now takes the leader's from a twin.
+At first only a keyframe in other bytes showed a second muxer. In one real run the new muxer's counters fell in step with the old one's, keyframes were equal, and the sources took the lead from each
+other twice a second, each taking the other's smaller frames for a loss. Now any picture shows it (`TwoMuxersInStep.FramesOfOtherSizesAreNoLossToMend`).
+Letting `PastPictures::covers` know remuxed pictures was tried and undone. A standby 0.7 s behind then waited for its input before it led, with no spares to bridge that, and the restarted
+leader came back first: 9 to 12 pictures were lost at each restart, in 5 of 5 runs. So such a standby leads at once and then waits, even if it is the encoder that has stopped.
 
 **Cost.** Sources hash each picture two to four times more, and edges each keyframe once. No format changes.
 
-**Left.** Two muxings give no spares and no loans. Counters jump at the change, and sound that the muxers placed differently is lost or repeated there.
+**Left.** With the fix the case repeated nothing in 6 runs. With equal inputs it passed 3 of 3. With the standby 0.7 s behind, 1 of 3 failed: the restarted leader resumed before the standby
+took over, and 10 pictures were lost and logged. The likely cause is the wait above, when the two muxers' first packets happen to be equal. A standby whose frames are mostly the leader's
+bytes can still find a landmark and sign spares, of which some may be packed otherwise (from reading).
+If the leader dies before a restarted standby has had a keyframe, the standby still passes for another encoder: 15 to 23 pictures were lost and none repeated (simulated).
+Two muxings seldom give spares or loans. Counters jump at the change, and sound that the muxers placed differently is lost or repeated there.
 A feed without pictures, or a scrambled one, is still known by its bytes alone.

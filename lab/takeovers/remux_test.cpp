@@ -66,6 +66,21 @@ TEST_P(TwoMuxers, TheLeadersDeathRepeatsNoPictureAndLosesNone) {
   EXPECT_EQ(spares_played(site.edge), 0);
 }
 
+TEST(TwoMuxersInStep, FramesOfOtherSizesAreNoLossToMend) {
+  RemuxSite site(0ms);
+  site.standby.input = site.source.input;
+  // Most frames are the same bytes. The others have their PCR elsewhere, and a packet more.
+  for (int at = 3; at < kRun; at += 7) {
+    Bytes& frame = (at % 2 == 0 ? site.source : site.standby).input[at];
+    frame[11] ^= 1U;
+    frame.insert(frame.end(), {ts::kSyncByte, 0x1f, 0xff, 0x10});
+    frame.resize(frame.size() + ts::kPacketBytes - 4, 0xff);
+  }
+  site.run_until(kFails);
+  EXPECT_EQ(site.source.count("epoch"), 1);
+  EXPECT_EQ(site.standby.count("epoch"), 0);
+}
+
 TEST(TwoEncoders, ThatDifferOnlyInTheirKeyframesAreChangedAtOne) {
   for (const Duration lag : {-100ms, 0ms, 700ms}) {
     RemuxSite site(lag);

@@ -167,7 +167,7 @@ std::optional<Handover> continue_same_input(const Intake& intake, const Shadow& 
                                             const Beacon& last, FeedTime now, FeedTime input_zero) {
   const auto anchor = find_anchor(shadow, last.epoch, worth_going_back_after(now, last));
   if (anchor == shadow.entries().end()) return std::nullopt;
-  const auto& [frame, twin, is_remuxed] = anchor->second;
+  const auto& [frame, twin] = anchor->second;
   // Another encoder's epoch has passed over the next numbers, and edges have logged them as a gap.
   if (frame->epoch != last.epoch && !shadow.shares_encoder() &&
       last.oldest_frame > frame->number + 1)

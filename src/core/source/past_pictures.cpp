@@ -30,12 +30,19 @@ bool keeps_time(const PastPictures::Picture& before, const PastPictures::Picture
 
 }  // namespace
 
+bool PastPictures::Picture::is_remuxed_as(ByteView bytes) const {
+  // A loss of other tracks' packets leaves the first one as it was, and changes the size.
+  return hash_of_head(bytes) != head_hash ||
+         (bytes.size() == size && ts::hash_of(bytes) != whole_hash);
+}
+
 void PastPictures::add(const Frame& frame, ByteView bytes, bool is_own) {
   const std::optional<ts::Ticks> stamp = ts::stamped(bytes, frame.traits.keyframe).stamp;
   if (!stamp) return;
-  pictures_.insert(std::ranges::upper_bound(pictures_, frame.capture, {}, &Picture::capture),
-                   {frame.number, frame.capture, frame.encoder, *stamp, hash_of_head(bytes),
-                    ts::hash_of(bytes), ts::content_hash(bytes), frame.traits.is_flawed(), is_own});
+  pictures_.insert(
+      std::ranges::upper_bound(pictures_, frame.capture, {}, &Picture::capture),
+      {frame.number, frame.capture, frame.encoder, *stamp, hash_of_head(bytes), ts::hash_of(bytes),
+       ts::content_hash(bytes), bytes.size(), frame.traits.is_flawed(), is_own});
   while (pictures_.size() > kMostPictures ||
          pictures_.front().capture < pictures_.back().capture - kept_for_) {
     pictures_.pop_front();
@@ -93,7 +100,6 @@ bool PastPictures::covers(const ts::Stamped& frame) const {
   };
   return stamp && (std::ranges::find(pictures_, hash_of_head(frame.bytes), &Picture::head_hash) !=
                        pictures_.end() ||
-                   find(frame) != nullptr ||
                    std::ranges::adjacent_find(pictures_, lies_between) != pictures_.end());
 }
 

@@ -25,9 +25,13 @@ class PastPictures {
     size_t head_hash;
     size_t whole_hash;
     size_t content_hash;
+    size_t size;
     bool is_flawed;
     /// This source published it, so it says nothing of another's encoder.
     bool is_own;
+
+    /// Whether a frame with this picture in it has been packed by another muxer.
+    [[nodiscard]] bool is_remuxed_as(ByteView bytes) const;
   };
 
   explicit PastPictures(Duration kept_for) : kept_for_(kept_for) {}

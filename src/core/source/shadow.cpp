@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "core/source/landmark.h"
 #include "core/ts/picture_stamp.h"
@@ -42,7 +43,6 @@ bool Shadow::is_twin(Entries::const_iterator entry, Intake::Serial serial) const
 
 void Shadow::pair(Entry& entry, Intake::Serial serial) {
   entry.twin = serial;
-  entry.is_remuxed = intake_[serial].bytes != entry.frame->bytes;
   shares_encoder_ = true;
 }
 
@@ -51,13 +51,16 @@ const PastPictures::Picture* Shadow::match(const PastPictures& others, const Fra
   const ts::Stamped frame = ts::stamped(bytes, traits.keyframe);
   const PastPictures::Picture* picture = others.find(frame);
   if (picture == nullptr) {
-    is_remuxed_ = is_remuxed_ &&
-                  (traits.is_flawed() || !others.has_whole_at(frame, intake_.picture_period()));
+    if (is_in_step_ && !traits.is_flawed() && others.has_whole_at(frame, intake_.picture_period()))
+      is_in_step_ = is_remuxed_ = is_group_remuxed_ = false;
     return nullptr;
   }
   const bool has_same_bytes = picture->whole_hash == ts::hash_of(bytes);
-  if (traits.keyframe && !traits.is_flawed() && !picture->is_flawed && !picture->is_own)
-    is_remuxed_ = !has_same_bytes;
+  if (!picture->is_own) {
+    is_in_step_ |= has_same_bytes || traits.keyframe;
+    if (traits.keyframe) is_remuxed_ = std::exchange(is_group_remuxed_, false);
+    if (is_in_step_ && picture->is_remuxed_as(bytes)) is_remuxed_ = is_group_remuxed_ = true;
+  }
   return has_same_bytes || is_remuxed_ ? picture : nullptr;
 }
 
@@ -213,10 +216,11 @@ bool Shadow::holds_more_between(Entries::const_iterator first, Entries::const_it
 }
 
 Shadow::Entries::const_iterator Shadow::before_loss(Epoch epoch, FeedTime due_after) const {
+  // Another muxer's frames have other sizes with nothing lost.
+  if (is_remuxed_) return entries_.end();
   auto previous = entries_.end();
   for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
-    // Another muxer's frames have other sizes with nothing lost.
-    if (!entry->second.twin || entry->second.is_remuxed) continue;
+    if (!entry->second.twin) continue;
     if (previous != entries_.end() && entry->second.frame->epoch == epoch &&
         entry->second.frame->deadline() > due_after && holds_more_between(previous, entry)) {
       return previous;

@@ -28,8 +28,6 @@ class Shadow {
   struct Entry {
     FramePtr frame;
     std::optional<Intake::Serial> twin;
-    /// The twin has the same picture in other bytes.
-    bool is_remuxed = false;
   };
   using Entries = std::map<FrameNumber, Entry>;
 
@@ -50,7 +48,7 @@ class Shadow {
   void forget() {
     entries_.clear();
     past_.clear();
-    is_remuxed_ = false;
+    is_in_step_ = is_remuxed_ = is_group_remuxed_ = false;
     forget_local_times();
   }
   void forget_local_times() {
@@ -134,7 +132,11 @@ class Shadow {
   std::optional<Match> late_match_;
   Intake::Serial compared_until_ = 0;
   bool shares_encoder_ = false;
+  /// No picture has differed since a keyframe, or a frame's very bytes, were the same.
+  bool is_in_step_ = false;
+  /// Two muxers may pack some frames alike, so it ends only with a whole group that shows no other.
   bool is_remuxed_ = false;
+  bool is_group_remuxed_ = false;
   Proof proof_ = Proof::kNone;
   /// Whole pictures that had other bytes at the same stamp, since the last that had the same.
   int unlike_in_a_row_ = 0;
