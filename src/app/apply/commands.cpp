@@ -273,7 +273,6 @@ class Application {
         for (const std::string& note : keys.notes) notes += note + "\n";
         const Admissions before = std::exchange(admitted_, load_admitted());
         notes += note_renewals(before);
-        if (admitted_.rights != before.rights) draft_ = admitted_.rights.front().version;
       }
       hindrance = fmt::format(
           "the key files of {} are missing; put them back, or replace them with "
@@ -422,7 +421,7 @@ class Application {
   void mark_as_failed() {
     admitted_.unconfirmed += 1ns;
     admitted_.save(list_file());
-    admitted_.rights = handover().mark_as_failed(previous_, admitted_.rights, signer_, draft_);
+    admitted_.rights = handover().mark_as_failed(previous_, admitted_.rights, running_, signer_);
     admitted_.save(list_file());
   }
 
@@ -447,8 +446,6 @@ class Application {
   std::vector<ControlRecord> running_;
   /// Those of the tables that publish() made its own from.
   std::vector<ControlRecord> previous_;
-  /// Of the table that admit() signed on the way, if it did. No host is given that one.
-  std::optional<UtcTime> draft_;
   /// From the last survey().
   DeskVisit::Receipts receipts_;
   bool keeps_folders_ = false;

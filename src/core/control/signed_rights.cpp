@@ -445,9 +445,10 @@ std::vector<ControlRecord> sign_as_confirmed(std::span<const ControlRecord> held
 
 std::vector<ControlRecord> sign_as_unconfirmed(std::span<const ControlRecord> previous,
                                                std::span<const ControlRecord> pages,
-                                               const Signer& signer, std::optional<UtcTime> draft) {
+                                               const Signer& signer,
+                                               std::span<const UtcTime> drafts) {
   SignedRights table = as_failed(previous, pages);
-  if (draft) table.unconfirmed.push_back(*draft);
+  std::ranges::copy(drafts, std::back_inserter(table.unconfirmed));
   bound_lists(table);
   table.lineage = lineage_after({&table, 1});
   table.version += 1ns;

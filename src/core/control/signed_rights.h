@@ -74,11 +74,11 @@ std::vector<ControlRecord> sign_as_confirmed(std::span<const ControlRecord> held
                                              std::span<const ControlRecord> meant, UtcTime trial,
                                              const Signer& signer);
 /// Like a trial, but as the successor of `pages` that have been issued. They may have been made
-/// from a `draft` of the same command's, which has failed with them.
+/// from `drafts`, which fail with them.
 std::vector<ControlRecord> sign_as_unconfirmed(std::span<const ControlRecord> previous,
                                                std::span<const ControlRecord> pages,
                                                const Signer& signer,
-                                               std::optional<UtcTime> draft = {});
+                                               std::span<const UtcTime> drafts = {});
 
 /// Whether `in_force` has all that the table in `pages` adds, and none of what its command
 /// withdrew.
