@@ -14,3 +14,11 @@
 - **Fix.** Such a rest now says where it is from, as in `paris via *`, and lasts only while a grant of that feed to everyone does. The guess is gone, and its cost with it.
 - **Tests.** `CutDownGrant.ToEveryoneIsWithdrawnWholeAlsoByACommandThatCrosses` and `ToEveryoneTakesNothingAlongThatWasGrantedByName` replace the one above, which built the old wording by hand.
 - **Left.** A rest that was signed in the old wording, which no release has had, is a grant by name.
+
+## The old wording
+
+An independent check had the unreleased 97e32fb store such a rest, and upgraded. Paris then kept it after `withdraw '*' '*'`. No code is kept for that, since no other program can store it, by reading:
+c2a63df, the last release, cuts no grant down and takes no name with a space, and today's marks every rest of a grant to everyone. An unmarked one is the rest of a grant by name, and must stay.
+
+The check also noted that no successor of the first test had both kinds of rest in one table. `CutDownGrant.ToEveryoneIsWithdrawnWholeButFromOneWhoHoldsTheRestByName` has, and expects what that test did.
+It reaches its table by crossing commands.

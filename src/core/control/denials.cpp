@@ -84,7 +84,10 @@ std::vector<std::string> Denials::regaining(const Denial& denial, const Statemen
               std::min(shared.until, removal.period->until)};
   }
   std::vector<std::string> edges;
-  for (const std::string& granted : merged_.edges_of(grant.member)) {
+  // What an edge keeps of a grant to everyone loses what everyone does.
+  const bool is_as_everyone = removal.member == name_hash(kEvery) && is_via_every(grant.member);
+  for (const std::string& granted :
+       merged_.edges_of(is_as_everyone ? std::string(kEvery) : grant.member)) {
     for (const std::uint32_t denied : denied_among(granted, denial.edges)) {
       const NodeId id = names_.contains(denied) ? node_id(names_.at(denied)) : NodeId{denied};
       const auto allows = [&](size_t index) {

@@ -517,6 +517,42 @@ TEST(CutDownGrant, ToEveryoneIsWithdrawnWholeAlsoByACommandThatCrosses) {
   }
 }
 
+TEST(CutDownGrant, ToEveryoneIsWithdrawnWholeButFromOneWhoHoldsTheRestByName) {
+  const Rights first{.grants = {{"clips", {"paris", "lima"}}}};
+  Records tables = first.sign_after({}, test_authority(), kTestDate);
+  for (const auto& [edge, holder] : {std::pair{"lima", "lima"}, {"paris", "*"}}) {
+    tables = all_of({commanded(tables, 1h, {.withdrawn = {{"clips", {edge}}}}),
+                     commanded(tables, 2h, {.granted = {{"*", {holder}}}})});
+  }
+  EXPECT_TRUE(has_cup("paris", {tables}));
+  EXPECT_EQ(outcome_of({commanded(tables, 5h, {.withdrawn = {{"*", {"*"}}}})}),
+            "the feed * but clips is granted to lima\n");
+}
+
+TEST(CutDownGrant, ToEveryoneLosesJustWhatTwoWithdrawalsDenyInEitherOrder) {
+  const Period evening{kTestDate + 5h, kTestDate + 7h};
+  for (const auto& [clips, studio] :
+       {std::pair<Period, Period>{}, {evening, {}}, {{}, evening}, {evening, evening}}) {
+    std::vector<Rights::Grant> gone{{"clips", {"paris"}, clips}, {"studio", {"*"}, studio}};
+    for (int order = 0; order < 2; ++order, std::swap(gone[0], gone[1])) {
+      const Records known = Rights{.grants = gone}.sign(test_authority(), kTestDate);
+      const Records one = commanded(known, 1h, {.withdrawn = {gone[0]}});
+      const RightsIndex index(
+          Rights::from_pages(all_of({commanded(one, 2h, {.withdrawn = {gone[1]}}),
+                                     commanded(known, 3h, {.granted = {{"*", {"*"}}}})}))
+              .value());
+      for (const UtcTime date : {kTestDate, kTestDate + 6h, kTestDate + 8h}) {
+        for (const std::string edge : {"paris", "rome"}) {
+          EXPECT_TRUE(index.allows(node_id(edge), "cup", date)) << edge;
+          EXPECT_EQ(index.allows(node_id(edge), "studio", date), !studio.contains(date)) << edge;
+          EXPECT_EQ(index.allows(node_id(edge), "clips", date),
+                    edge == "rome" || !clips.contains(date));
+        }
+      }
+    }
+  }
+}
+
 TEST(CutDownGrant, ToEveryoneTakesNothingAlongThatWasGrantedByName) {
   const Records known = Rights{.grants = {{"cup", {"paris"}}}}.sign(test_authority(), kTestDate);
   const Records wide = commanded(commanded(known, 1h, {.granted = {{"*", {"paris"}}}}), 2h,
