@@ -31,8 +31,10 @@ Control::Control(Links& links, EventSink& events, std::function<void()> obey)
 void Control::restore(LocalTime now, ByteView saved) {
   // A disk may be mended after the node has learned what is not on it.
   const bool had_records = !records_.entries().empty();
+  std::multiset<std::string> revoked;
   for (const ControlRecord& record :
        decode<std::vector<ControlRecord>>(saved).value_or(std::vector<ControlRecord>{})) {
+    if (record.kind == RecordKind::kRevocation) revoked.insert(record.subject);
     if (records_.is_news(record)) {
       offer(now, record);
     } else if (record.is_control() && record.is_genuine(links_.credentials())) {
@@ -40,16 +42,24 @@ void Control::restore(LocalTime now, ByteView saved) {
     }
   }
   if (!had_records) undoings_.take_revocations_as_old();
+  for (const std::string& name : revoked) {
+    if (revoked.count(name) > 1) undoings_.note_revocation(name);
+  }
   unsaved_ = had_records;
 }
 
 std::optional<Bytes> Control::take_unsaved() {
   if (!std::exchange(unsaved_, false)) return std::nullopt;
-  Bytes saved =
-      encode(static_cast<std::uint16_t>(records_.entries().size() + undoings_.kept().size()));
+  // Earlier releases ignore what follows the set. A revocation is there again while it is fresh.
+  std::vector<ControlRecord> rest = undoings_.kept();
+  for (const std::string& name : undoings_.fresh()) {
+    if (const ControlRecord* held = records_.find(RecordKind::kRevocation, name))
+      rest.push_back(*held);
+  }
+  Bytes saved = encode(static_cast<std::uint16_t>(records_.entries().size() + rest.size()));
   Writer writer(saved);
   for (const auto& [key, entry] : records_.entries()) writer.put(entry.record);
-  for (const ControlRecord& undoing : undoings_.kept()) writer.put(undoing);
+  for (const ControlRecord& record : rest) writer.put(record);
   return saved;
 }
 
@@ -99,6 +109,11 @@ UtcTime Control::version_for(const ControlRecord& control, UtcTime date) const {
   UtcTime version = std::clamp(date, UtcTime{}, UtcTime{kForever});
   for (const ControlRecord* held : records_.alike(control)) {
     version = std::max(version, held->version + 1ns);
+  }
+  // A later source will sign these again.
+  for (const ControlRecord& undoing : undoings_.kept()) {
+    if (undoing.kind == control.kind && undoing.subject == control.subject)
+      version = std::max(version, undoing.version + 1ns);
   }
   return version;
 }
@@ -266,15 +281,20 @@ bool Control::is_heard_by_source(LocalTime now, bool hears_source) {
 }
 
 bool Control::is_up_to_date(LocalTime now, bool hears_source) {
-  if (!is_heard_by_source(now, hears_source)) return false;
-  if (!table_) return true;
   // Any source can confirm a command by itself and then lose its disk, which leaves the table with
   // whichever relays had it.
+  return is_heard_by_source(now, hears_source) && has_every_server([&](const Peer& peer) {
+           return !is_behind(peer) && gossip_.has_current_word(now, peer);
+         });
+}
+
+bool Control::has_every_server(const std::function<bool(const Peer&)>& counts) const {
+  if (!table_) return true;
   const Certificate& own = links_.credentials().certificate;
   return std::ranges::all_of(table_->hosts, [&](const Rights::Host& host) {
     if (host.role == Role::kEdge || host.name == key_name(own.name)) return true;
     const Peer* peer = links_.find(node_id(host.name));
-    if (peer != nullptr) return !is_behind(*peer) && gossip_.has_current_word(now, *peer);
+    if (peer != nullptr) return counts(*peer);
     // A host whose planned key is revoked can never answer.
     const auto revoked = revocations()->find(node_id(host.name));
     return revoked != revocations()->end() && revoked->second >= table_->key_date_of(host.name);
@@ -496,8 +516,8 @@ void Control::fill_places_of_fallen(LocalTime now) {
   for (size_t signed_now = 0; !fallen_.empty() && signed_now < kRenewalsPerTick;) {
     const ControlRecord& fallen = fallen_.back();
     // A stolen key may have signed any date.
-    const UtcTime version =
-        std::min(fallen.version, links_.agreed_date(now).value_or(fallen.issuer->expires));
+    const UtcTime latest = fallen.issuer ? fallen.issuer->expires : fallen.version;
+    const UtcTime version = std::min(fallen.version, links_.agreed_date(now).value_or(latest));
     for (const std::string& feed : feeds_meant(fallen.feed())) {
       const ControlRecord* held = records_.control_for(fallen.kind, fallen.subject, feed);
       const std::optional<Credentials> signer = own.for_feed(feed);
@@ -520,14 +540,14 @@ void Control::take_up_undoings() {
   std::ranges::move(undoings_.take_own(), std::back_inserter(fallen_));
 }
 
-void Control::handle_undoing(LocalTime now, ByteView body) {
+void Control::handle_undoing(LocalTime now, const Peer& from, ByteView body) {
   const std::optional<ControlRecord> record = decode<ControlRecord>(body);
   if (!record || links_.credentials().certificate.role != Role::kSource ||
       !undoings_.may_check(now, *record)) {
     return;
   }
   if (records_.is_news(*record)) return offer(now, *record);
-  if (!undoings_.hear(*record)) return;
+  if (!undoings_.hear(now, from, *record)) return;
   take_up_undoings();
   obey_();
 }
@@ -583,7 +603,7 @@ std::string Control::listing(const DateOfFeed& date_of) const {
 }
 
 void Control::handle_message(LocalTime now, const Peer& from, ByteView message) {
-  if (message[0] == Undoings::kMessage) return handle_undoing(now, message.subspan(1));
+  if (message[0] == Undoings::kMessage) return handle_undoing(now, from, message.subspan(1));
   switch ((message[0] - static_cast<int>(Channel::kControl)) / Gossip::kTypes) {
     case static_cast<int>(Lot::kControls):
       if (from.role() == Role::kSource) undoings_.tell(now, from);
@@ -633,7 +653,8 @@ void Control::peer_up(LocalTime now, const Peer& peer) {
 void Control::tick(LocalTime now) {
   is_revoked_ = links_.is_revoked(links_.credentials().certificate);
   renew_own_controls(now);
-  undoings_.tick(now);
+  unsaved_ |= undoings_.tick(
+      now, [this] { return has_every_server([](const Peer& /*peer*/) { return true; }); });
   take_up_undoings();
   fill_places_of_fallen(now);
   review_presumed(now);

@@ -129,6 +129,8 @@ class Control {
   void put_into_force(LocalTime now, const std::vector<ControlRecord>& pages);
   [[nodiscard]] bool has_witness(bool hears_source,
                                  const std::function<bool(const Peer&)>& counts) const;
+  /// Whether it is linked to each planned source and relay that can answer, and that one `counts`.
+  [[nodiscard]] bool has_every_server(const std::function<bool(const Peer&)>& counts) const;
   void review_presumed(LocalTime now);
   void note_crossing(LocalTime now, const SignedRights& winner, const ControlRecord& page);
   void log(const ControlRecord& record);
@@ -143,7 +145,7 @@ class Control {
   void fill_places_of_fallen(LocalTime now);
   /// Adds to those the undoings that it has kept or been told of.
   void take_up_undoings();
-  void handle_undoing(LocalTime now, ByteView body);
+  void handle_undoing(LocalTime now, const Peer& from, ByteView body);
   /// Until that is done, the source itself must not act on what was undone.
   [[nodiscard]] bool is_undone_by_fallen(RecordKind kind, const std::string& feed) const;
   /// The feeds that a source's control is for.

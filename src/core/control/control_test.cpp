@@ -281,6 +281,40 @@ TEST_F(UndoneControl, AlsoIfTheRelayHasRestartedAndTheSourceHasTheRevocationInIt
   expect_undone_at(next);
 }
 
+TEST_F(UndoneControl, AlsoIfTheSourceIsRestartedBeforeItHearsAPeer) {
+  revoke_venue();
+  std::optional<Member> next{std::in_place, network, "next", Role::kSource};
+  next->issue(revocation_of("venue"));
+  Bytes saved;
+  for (const char* other : {"one", "two"}) {
+    next->issue(revocation_of(other));
+    network.run_for(1min);
+    saved = next->control.take_unsaved().value();
+    next.emplace(network, "next", Role::kSource);
+    next->control.restore(network.now, saved);
+  }
+  expect_undone_at(*next);
+}
+
+TEST_F(UndoneControl, AlsoIfTheSourceFirstReachesOnlyANewRelayWhichIsNotHeededForLonger) {
+  revoke_venue();
+  Member next(network, "next", Role::kSource);
+  Member spare(network, "spare");
+  const Rights plan{.hosts = {{"relay", Role::kRelay}, {"spare", Role::kRelay}}};
+  next.issue(plan.sign(test_authority(), kTestDate).at(0));
+  next.issue(revocation_of("venue"));
+  next.issue({.kind = RecordKind::kOffAir}, kTestDate - 1h);
+  next.dialling = {spare.address};
+  network.run_for(1min);
+
+  ControlRecord forged{.kind = RecordKind::kOffAir, .version = kTestDate - 1s, .in_force = false};
+  forged.sign_as(venue.links.credentials());
+  ASSERT_TRUE(spare.links.send(network.now, next.id(), encode(Undoings::kMessage, forged)));
+  network.run_for(1s);
+  EXPECT_TRUE(next.policy.off_air);
+  expect_undone_at(next);
+}
+
 TEST_F(UndoneControl, AlsoIfTheRevokedSourceHadGivenAnotherSince) {
   Member standby(network, "standby", Role::kSource);
   expect_undone_at(standby);
@@ -288,6 +322,31 @@ TEST_F(UndoneControl, AlsoIfTheRevokedSourceHadGivenAnotherSince) {
   network.run_for(1s);
   standby.issue(revocation_of("venue"));
   expect_undone_at(standby);
+}
+
+TEST_F(UndoneControl, AlsoIfTheAdmittingKeyUndidItAndARevokedOperatorHadGivenAnotherSince) {
+  venue.issue(latency_of(2s), kTestDate - 3s);
+  ControlRecord undoing{.kind = RecordKind::kLatency, .version = kTestDate - 2s, .in_force = false};
+  undoing.sign_as(test_authority());
+  venue.issue(undoing);
+  ControlRecord hers = latency_of(4s);
+  hers.version = kTestDate - 1s;
+  hers.sign_as(test_credentials("@alice", Role::kEdge));
+  venue.issue(hers);
+  venue.issue(revocation_of("@alice"));
+  expect_undone_at(venue);
+}
+
+TEST_F(UndoneControl, MayBeGivenAgainAtARelayWhoseDateIsSlow) {
+  revoke_venue();
+  ControlRecord again = latency_of(2s);
+  again.version = relay->control.version_for(again, kTestDate - 2min);
+  again.sign_as(test_authority());
+  relay->issue(again);
+  Member next(network, "next", Role::kSource);
+  next.dialling = {relay->address};
+  network.run_for(3s);
+  EXPECT_EQ(next.policy.latency, 2s);
 }
 
 TEST_F(UndoneControl, MayBeGivenAgain) {
@@ -313,6 +372,7 @@ TEST_F(ControlTest, ARevokedKeyUndoesNothingAfterwardsWhateverDateItSigns) {
     EXPECT_EQ(to.policy.latency, 2s);
   };
   forge(source, kTestDate + 1s);
+  std::ignore = source.control.take_unsaved();
   network.run_for(10s);
   forge(source, kTestDate - 1s);
 

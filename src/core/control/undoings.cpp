@@ -8,7 +8,7 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kMostKept = 1024;
-/// Time to link with every server, and compare records with it.
+/// Time to compare records with a peer.
 constexpr Duration kHeededFor = 10s;
 
 }  // namespace
@@ -65,22 +65,39 @@ void Undoings::tell(LocalTime now, const Peer& source) {
   }
 }
 
+void Undoings::note_revocation(const std::string& name) {
+  if (links_.credentials().certificate.role != Role::kSource) return;
+  fresh_.insert(name);
+  heeded_until_.clear();
+}
+
 bool Undoings::may_check(LocalTime now, const ControlRecord& told) {
   return told.is_control() && !told.in_force && is_missed(told) && signatures_checked_.allow(now);
 }
 
-bool Undoings::hear(const ControlRecord& told) {
-  const bool is_believed = told.issuer && heeded_until_.contains(told.issuer->name) &&
+bool Undoings::hear(LocalTime now, const Peer& from, const ControlRecord& told) {
+  const auto until = heeded_until_.find(from.id);
+  const bool is_believed = told.issuer && fresh_.contains(told.issuer->name) &&
+                           (until == heeded_until_.end() || now < until->second) &&
                            told.is_genuine(links_.credentials());
   if (is_believed) keep(told);
   return is_believed;
 }
 
-void Undoings::tick(LocalTime now) {
+bool Undoings::tick(LocalTime now, const std::function<bool()>& is_linked_to_every_server) {
   std::erase_if(kept_, [this](const ControlRecord& undoing) { return is_spent(undoing); });
-  std::erase_if(heeded_until_, [now](const auto& entry) { return now >= entry.second; });
-  if (heeded_until_.empty() || links_.peers().empty()) return;
-  for (auto& [name, until] : heeded_until_) until = std::min(until, now + kHeededFor);
+  if (fresh_.empty()) return false;
+  const auto is_running = [now](const auto& entry) { return now < entry.second; };
+  std::erase_if(heeded_until_, [&](const auto& entry) {
+    return is_running(entry) && links_.find(entry.first) == nullptr;
+  });
+  for (const Peer* peer : links_.peers()) heeded_until_.try_emplace(peer->id, now + kHeededFor);
+  if (heeded_until_.empty() || std::ranges::any_of(heeded_until_, is_running) ||
+      !is_linked_to_every_server()) {
+    return false;
+  }
+  fresh_.clear();
+  return true;
 }
 
 }  // namespace lockstep

@@ -6,8 +6,11 @@
 // not exist yet. So every node keeps the undoings that have left its set, and tells the sources.
 //
 // Nobody passes them on or goes by them. A revoked key can still sign, with any date, so a source
-// takes a peer's word for one only as it learns of the revocation: a moment earlier it would have
-// taken the record itself.
+// takes a peer's word for one only when they first meet after it has learned of the revocation:
+// without that it would have taken the record itself.
+
+#include <functional>
+#include <set>
 
 #include "core/base/rate_limit.h"
 #include "core/control/record_set.h"
@@ -33,14 +36,17 @@ class Undoings {
   /// Call it before answering a source that compares its records.
   void tell(LocalTime now, const Peer& source);
   /// This node has not held that revocation before.
-  void note_revocation(const std::string& name) { heeded_until_[name] = kNever; }
+  void note_revocation(const std::string& name);
   /// Those noted so far came from its own disk.
-  void take_revocations_as_old() { heeded_until_.clear(); }
+  void take_revocations_as_old() { fresh_.clear(); }
+  /// The revoked names on which some peer has yet to have its say. To be stored with the set.
+  [[nodiscard]] const std::set<std::string>& fresh() const { return fresh_; }
   /// Whether what a peer has told is worth a check of its signature.
   bool may_check(LocalTime now, const ControlRecord& told);
   /// For such a one, if the set would refuse it. Returns whether it is believed.
-  bool hear(const ControlRecord& told);
-  void tick(LocalTime now);
+  bool hear(LocalTime now, const Peer& from, const ControlRecord& told);
+  /// Returns whether fresh() has changed. Any server may be the only one that holds an undoing.
+  bool tick(LocalTime now, const std::function<bool()>& is_linked_to_every_server);
 
  private:
   /// Whether the control that it undid would hold.
@@ -52,8 +58,9 @@ class Undoings {
   const RecordSet& records_;
   /// In the order of their coming.
   std::vector<ControlRecord> kept_;
-  /// By the revoked name. The time runs only once there is a peer to hear.
-  std::map<std::string, LocalTime> heeded_until_;
+  std::set<std::string> fresh_;
+  /// For those, by peer. Its time runs only once it is linked.
+  std::map<NodeId, LocalTime> heeded_until_;
   size_t next_to_tell_ = 0;
   RateLimit told_{5ms, 64};
   RateLimit signatures_checked_{4ms, 64};
