@@ -80,8 +80,10 @@ Credentials renewed(const Credentials& own, const HostPart& part) {
 AppliedPlan AppliedPlan::load(const Config& own) {
   AppliedPlan applied;
   try {
-    applied = decode<AppliedPlan>(read_wrapped(file_in(own.state_dir), FileKind::kApplied))
-                  .value_or(AppliedPlan{});
+    Bytes stored = read_wrapped(file_in(own.state_dir), FileKind::kApplied);
+    // An older release's file ends before the last field.
+    Writer(stored).raw(encode(applied.given_up_join));
+    applied = decode<AppliedPlan>(stored).value_or(AppliedPlan{});
   } catch (const std::runtime_error&) {
     applied = {};
   }
@@ -97,6 +99,7 @@ void AppliedPlan::review(const Config& own) {
   owners_settings.reset();
   fallback.reset();
   failure.clear();
+  given_up_join.clear();
 }
 
 void AppliedPlan::take(HostPart fresh) {
@@ -104,6 +107,7 @@ void AppliedPlan::take(HostPart fresh) {
     fallback = part;
     may_cut_off = false;
   }
+  given_up_join.clear();
   if (!signer_issued) owners_settings = fresh.settings;
   // A plan that crossed with another may not know of a renewal, and a running host cannot undo one.
   if (fresh.certificate.issued < part.certificate.issued) {

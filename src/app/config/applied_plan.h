@@ -36,6 +36,8 @@ struct AppliedPlan {
   /// Those of the last part that the admitting key signed. They outlast any operator.
   std::optional<std::string> owners_settings;
   Digest own_file{};
+  /// The `join` of the part that it went back from for that, as text.
+  std::vector<std::string> given_up_join;
   /// By review(), for a file that is no later run of the plan. It is not stored.
   bool is_just_set_aside = false;
 
@@ -58,7 +60,7 @@ struct AppliedPlan {
   static auto fields(auto& self) {
     return std::tie(self.version, self.signed_by, self.signer_issued, self.failure, self.part,
                     self.fallback, self.may_cut_off, self.has_lost_set, self.owners_settings,
-                    self.own_file);
+                    self.own_file, self.given_up_join);
   }
 };
 

@@ -29,7 +29,7 @@ NameList::NameList(Mailbox& mailbox, EventSink& events, Listener on_change)
     : mailbox_(mailbox), events_(events), on_change_(std::move(on_change)) {}
 
 void NameList::set(const std::vector<HostPort>& places) {
-  places_ = places;
+  if (std::exchange(places_, places) == places) return;
   std::erase_if(entries_,
                 [&](const auto& entry) { return std::ranges::count(places, entry.first) == 0; });
   for (const HostPort& place : places) {

@@ -13,6 +13,8 @@ namespace {
 
 /// Far longer than it takes to look up names and shake hands.
 constexpr Duration kLostAfter = 10s;
+/// If the old settings bring no answer in this time either, the part was not to blame.
+constexpr Duration kFoundAgainWithin = kLostAfter / 2;
 constexpr Duration kTrial = 15s;
 /// A plan that revokes an operator is handed in after the revocation.
 constexpr Duration kWaitForSuccessor = 5s;
@@ -167,18 +169,32 @@ void PlanFollower::tick(LocalTime now) {
       heard_at_ != kLongAgo && first_heard_at_ == kNever && note_first_contact(now);
   const bool is_on_trial = applied_.fallback && now < trial_began_ + kTrial;
   has_lost_set_ |= is_on_trial && now > std::max(heard_at_, trial_began_) + kLostAfter;
-  applied_.has_lost_set |= has_lost_set_;
+  if (has_lost_set_) {
+    applied_.has_lost_set = true;
+    applied_.given_up_join.clear();
+    for (const HostPort& place : join_) applied_.given_up_join.push_back(place.to_string());
+  }
   const bool has_passed =
       applied_.fallback && !is_on_trial && !has_lost_set_ && for_restart_.empty();
   if (has_passed) applied_.fallback.reset();
   save(now, has_passed || has_changed);
 }
 
+std::vector<HostPort> PlanFollower::join(LocalTime now) const {
+  std::vector<HostPort> places = join_;
+  if (std::min(now, first_heard_at_) <= started_at_ + kFoundAgainWithin) return places;
+  for (const std::string& text : applied_.given_up_join) {
+    const std::optional<HostPort> place = HostPort::parse(text);
+    if (place && std::ranges::count(places, *place) == 0) places.push_back(*place);
+  }
+  return places;
+}
+
 bool PlanFollower::note_first_contact(LocalTime now) {
   first_heard_at_ = now;
   if (!std::exchange(applied_.has_lost_set, false)) return false;
   // The set was as far away with the old settings, so the part is not to blame.
-  if (now > started_at_ + (kLostAfter / 2)) applied_.version = {};
+  if (now > started_at_ + kFoundAgainWithin) applied_.version = {};
   return true;
 }
 

@@ -3,8 +3,9 @@
 // A running host's side of `lockstep apply`. A part that changes how it reaches the set is on
 // trial: if the host loses the set just after taking it, or just after the restart that it needs,
 // nobody could send it a better one. So it goes back to what it had, and tries the part again if
-// that did not help either. The trial ends as soon as it hears a server that the part has it join,
-// since a silence after that is the line's.
+// that did not help either, calling the part's servers too, since the old ones may be gone. The
+// trial ends as soon as it hears a server that the part has it join, since a silence after that is
+// the line's.
 
 #include "app/config/applied_plan.h"
 #include "app/console/state_file.h"
@@ -39,6 +40,8 @@ class PlanFollower {
 
   /// Call it a few times a second.
   void tick(LocalTime now);
+  /// The servers to call.
+  [[nodiscard]] std::vector<HostPort> join(LocalTime now) const;
   [[nodiscard]] bool has_lost_set() const { return has_lost_set_; }
   /// It has just started from older settings, and only a start takes up those that it has missed.
   [[nodiscard]] bool must_start_again() const { return must_start_again_; }

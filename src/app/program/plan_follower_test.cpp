@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <fstream>
 
+#include "app/keys/files.h"
 #include "app/keys/key_file.h"
 #include "app/program/node_commands.h"
 #include "core/link/test_network.h"
@@ -39,7 +40,7 @@ class Edge final : public TestHost, Platform {
   }
 };
 
-class PlanFollowerTest : public testing::Test, EventSink {
+class PlanFollowerTest : public testing::Test, protected EventSink {
  protected:
   PlanFollowerTest() {
     save_credentials(folder.path() / "node.key", key_until(utc_now() - 1h));
@@ -93,6 +94,39 @@ TEST_F(PlanFollowerTest, NorOneWithWhichTheHostHasReachedTheSet) {
   const AppliedPlan on_trial{.fallback = HostPart{}, .may_cut_off = true};
   EXPECT_FALSE(goes_back(on_trial, Relay::kJoined));
   EXPECT_TRUE(goes_back(on_trial, Relay::kNoLongerJoined));
+}
+
+TEST_F(PlanFollowerTest, AHostThatWentBackInVainCallsThePartsServersToo) {
+  const Config own = read_config(file);
+  AppliedPlan applied = AppliedPlan::load(own);
+  applied.take({.settings = "join = 'moved.example.net:7000'\n"});
+  applied.may_cut_off = true;
+  TestNetwork network;
+  Edge edge(network);
+  HelperThreads helpers;
+  {
+    PlanFollower follower(applied, applied.config_over(own), edge.host, helpers, *this);
+    follower.tick(local_now() + 11s);
+    ASSERT_TRUE(follower.has_lost_set());
+  }
+  applied.go_back("it lost the set");
+  applied = decode<AppliedPlan>(encode(applied)).value();
+  const PlanFollower follower(applied, applied.config_over(own), edge.host, helpers, *this);
+  EXPECT_EQ(follower.join(kLongAgo), own.join);
+  EXPECT_THAT(follower.join(local_now() + 6s),
+              testing::ElementsAre(own.join[0], HostPort{"moved.example.net", 7000}));
+}
+
+TEST_F(PlanFollowerTest, APlanThatWasStoredWithoutAGivenUpJoinOpens) {
+  const Config own = read_config(file);
+  AppliedPlan applied = AppliedPlan::load(own);
+  applied.take({.settings = "join = '192.0.2.2:7000'\n"});
+  Bytes stored = encode(applied);
+  stored.resize(stored.size() - encode(applied.given_up_join).size());
+  std::filesystem::create_directories(own.state_dir);
+  write_wrapped(AppliedPlan::file_in(own.state_dir), FileKind::kApplied, "", stored,
+                IfExists::kReplace);
+  EXPECT_EQ(AppliedPlan::load(own).part.settings, applied.part.settings);
 }
 
 TEST_F(PlanFollowerTest, OnlyAChangeOfMeaningInTheOwnFileSetsAnAppliedPlanAside) {

@@ -22,6 +22,7 @@ void Runtime::follow_plan(LocalTime now) {
   give_up_slow_reload(now);
   if (!reloading_ && plan_.new_part()) reload([](bool /*done*/, std::string_view /*text*/) {});
   plan_.tick(now);
+  address_book_.set_join(plan_.join(now));
   if (plan_.has_lost_set() || plan_.must_start_again()) stop_at_ = std::min(stop_at_, now);
 }
 
@@ -86,11 +87,11 @@ void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<Se
   const std::string refusals = issue_filed_records(local_now(), fresh, host_.control(), log_);
   instruct_host(fresh);
   ends_.remove_all_but(fresh);
-  address_book_.set_join(fresh.join);
   if (!part) report({.name = "reloaded", .message = "read " + config_.file.string() + " again"});
   std::string remark;
   const std::vector<std::string> waiting = keys_needing_restart(config_, fresh);
   const std::string plans_remark = plan_.note_reload(reading, part, waiting);
+  address_book_.set_join(plan_.join(local_now()));
   if (!waiting.empty()) {
     remark = fmt::format("only a restart changes {}", fmt::join(waiting, ", "));
     report({.severity = Severity::kWarning, .name = "restart_needed", .message = remark});
