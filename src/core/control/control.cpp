@@ -31,19 +31,21 @@ Control::Control(Links& links, EventSink& events, std::function<void()> obey)
 void Control::restore(LocalTime now, ByteView saved) {
   // A disk may be mended after the node has learned what is not on it.
   const bool had_records = !records_.entries().empty();
-  std::multiset<std::string> revoked;
+  std::set<std::string> revoked;
   for (const ControlRecord& record :
        decode<std::vector<ControlRecord>>(saved).value_or(std::vector<ControlRecord>{})) {
-    if (record.kind == RecordKind::kRevocation) revoked.insert(record.subject);
     if (records_.is_news(record)) {
       offer(now, record);
     } else if (record.is_control() && record.is_genuine(links_.credentials())) {
       undoings_.keep(record);
     }
-  }
-  if (!had_records) undoings_.take_revocations_as_old();
-  for (const std::string& name : revoked) {
-    if (revoked.count(name) > 1) undoings_.note_revocation(name);
+    const ControlRecord* held = records_.find(record);
+    if (record.kind != RecordKind::kRevocation || held == nullptr || *held != record) continue;
+    if (revoked.insert(record.subject).second) {
+      undoings_.take_as_old(record.subject);
+    } else {
+      undoings_.note_revocation(record.subject);
+    }
   }
   unsaved_ = had_records;
 }

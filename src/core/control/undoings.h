@@ -37,8 +37,8 @@ class Undoings {
   void tell(LocalTime now, const Peer& source);
   /// This node has not held that revocation before.
   void note_revocation(const std::string& name);
-  /// Those noted so far came from its own disk.
-  void take_revocations_as_old() { fresh_.clear(); }
+  /// Its own disk says that it has.
+  void take_as_old(const std::string& name) { fresh_.erase(name); }
   /// The revoked names on which some peer has yet to have its say. To be stored with the set.
   [[nodiscard]] const std::set<std::string>& fresh() const { return fresh_; }
   /// Whether what a peer has told is worth a check of its signature.
