@@ -59,5 +59,6 @@ time.sleep((9 - time.time()) % 10)
 apply(PLAN % (OSLO if CONTROL else "", ["lima"]))
 time.sleep(25)
 got, row = len(frames(bytes(sinks[0].data))), report()["oslo", "final"]
-verdict(got - row["frames_played"] < 75 and abs(got - row["frames_played"] - 30 * row["unrecorded_seconds"]) < 15,
+verdict(got - row["frames_played"] < 75 and row["unrecorded_seconds"] < 2
+        and abs(got - row["frames_played"] - 30 * row["unrecorded_seconds"]) < 15,
         f"oslo's decoder got {got} frames with no gap; the report has {row['frames_played']} played and {row['unrecorded_seconds']} s unrecorded")
