@@ -30,7 +30,8 @@ Played play(const std::function<Duration(Duration)>& written) {
       queue.add({.arrived = start + time, .lost = static_cast<size_t>(read / kStep)}, read);
     }
     queue.advance(start + time, [&](const Chunk& chunk) {
-      played.losses += chunk.join == Join::kFollows ? 0 : 1;
+      EXPECT_TRUE(chunk.join == Join::kFollows || chunk.join == Join::kNewSender);
+      played.losses += chunk.join == Join::kNewSender ? 1 : 0;
       ++played.pieces;
       played.last_wait = written(time) - (chunk.lost * kStep);
     });
