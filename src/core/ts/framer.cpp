@@ -100,6 +100,7 @@ class Framer::State {
       aligner_.reset();
     }
     cutter_.pictures().note_hole(most_bytes);
+    sound_.note_hole(most_bytes);
     repeats_.note_break();
   }
 
@@ -406,6 +407,7 @@ class Framer::State {
                              .intra_refresh = frame_->finder && frame_->finder->is_intra_refresh()};
     lost_video_ |= traits.damaged;
     sound_has_loss_ |= traits.incomplete;
+    if (!traits.incomplete) sound_.note_whole_frame(frame_->bytes);
     monitor_.note_frame(now_, frame_->whole_after, frame_->damage);
     if (frame_->finder || !cutter_.codec() || !lead_in_) note_format();
     frame_.reset();

@@ -15,9 +15,15 @@ constexpr Duration kLongestStep = 500ms;
 
 }  // namespace
 
+void SoundCount::note_whole_frame(size_t bytes) {
+  sizes_.push_back(std::max(bytes, kPacketBytes));
+  if (sizes_.size() > kStepsKept) sizes_.pop_front();
+}
+
 size_t SoundCount::add_cut(LocalTime arrived, Ticks pcr, Way way) {
   const std::optional<Cut> last = std::exchange(last_, Cut{arrived, pcr});
   const std::int64_t uncut = std::exchange(uncut_frames_, 0);
+  const size_t hole_bytes = std::exchange(hole_bytes_, 0);
   const Duration step = last ? to_duration(ticks_between(last->pcr, pcr)) : 0s;
   if (step <= 0s || step > kLongestLoss || way == Way::kOtherStream) return 0;
   if (way == Way::kWhole) {
@@ -26,7 +32,17 @@ size_t SoundCount::add_cut(LocalTime arrived, Ticks pcr, Way way) {
     return 0;
   }
   if (way == Way::kLossOrOtherStream && !accounts_for(step, arrived - last->arrived)) return 0;
-  return std::max<std::int64_t>(frames_within(step) - 1 - uncut, 0);
+  const std::int64_t frames = std::max<std::int64_t>(frames_within(step) - 1 - uncut, 0);
+  return way == Way::kLoss ? fit_to_hole(frames, hole_bytes) : frames;
+}
+
+// A step that would take more frames than the hole can hold is the stream's own, as when the sound
+// falls quiet and the muxer's lumps grow longer.
+std::int64_t SoundCount::fit_to_hole(std::int64_t frames, size_t hole_bytes) const {
+  if (hole_bytes == 0 || sizes_.empty()) return frames;
+  const auto whole = static_cast<std::int64_t>(hole_bytes / std::ranges::min(sizes_));
+  // The rest of the hole may hold one more cut.
+  return frames <= whole + 1 ? frames : whole;
 }
 
 std::int64_t SoundCount::frames_within(Duration step) const {

@@ -25,6 +25,10 @@ class SoundCount {
 
   /// A frame begins that no PCR has cut. It takes the place of one that is lost.
   void note_uncut_frame() { ++uncut_frames_; }
+  /// A frame has ended with nothing missing.
+  void note_whole_frame(size_t bytes);
+  /// The transport has lost at most so many bytes.
+  void note_hole(size_t most_bytes) { hole_bytes_ += most_bytes; }
   /// A frame begins at `pcr`. Returns how many are missing before it.
   size_t add_cut(LocalTime arrived, Ticks pcr, Way way);
 
@@ -35,11 +39,15 @@ class SoundCount {
   };
 
   [[nodiscard]] std::int64_t frames_within(Duration step) const;
+  [[nodiscard]] std::int64_t fit_to_hole(std::int64_t frames, size_t hole_bytes) const;
 
   std::optional<Cut> last_;
+  /// Since then.
+  size_t hole_bytes_ = 0;
   std::int64_t uncut_frames_ = 0;
   /// Between the last few cuts that had no break between them.
   std::deque<Duration> steps_;
+  std::deque<size_t> sizes_;
 };
 
 }  // namespace lockstep::ts
