@@ -184,6 +184,43 @@ void ClusterView::follow_plan() {
   }
 }
 
+bool ClusterView::needs_record() const {
+  return here_.leads() && here_.date > UtcTime{} &&
+         (!here_.roll.plan || here_.roll.plan->hosts.empty());
+}
+
+// A claim stands until the next, and a source makes claims only for the edges in its view.
+void ClusterView::recall(const std::vector<NodeEntry>& stored) {
+  if (!needs_record()) return;
+  std::map<std::string, const Entry*> claims;
+  std::map<std::string, std::string> sites;
+  for (const NodeEntry& named : stored) {
+    const Entry& entry = named.entry;
+    if (named.role == Role::kEdge) sites[named.node] = named.site;
+    if (named.role != Role::kSource || (entry.kind != kOwedEntry && entry.kind != kExcludedEntry))
+      continue;
+    const Entry*& last = claims[entry.subject];
+    if (last != nullptr && last->to > entry.to) continue;
+    last = &entry;
+    if (entry.kind == kOwedEntry) sites[entry.subject] = entry.message;
+  }
+  const Roll& roll = here_.roll;
+  for (const auto& [name, claim] : claims) {
+    NodeSummary edge{.name = name, .given_site = sites[name]};
+    if (nodes_.contains(node_id(name)) || claim->is_planned ||
+        claim->to < here_.date - kForgetAfter) {
+      continue;
+    }
+    // The record does not say which key it had, so a revocation may be of an earlier one.
+    if (roll.exclusion && roll.exclusion(edge, false) == Standing::kRevoked) continue;
+    // One that was owed nothing while it had the right has left.
+    if (claim->kind == kExcludedEntry && (!roll.has_right || roll.has_right(name, claim->to)))
+      continue;
+    place(edge);
+    find_or_add(edge);
+  }
+}
+
 ClusterView::Known* ClusterView::find_or_add(const NodeSummary& hearsay) {
   const NodeId id = node_id(hearsay.name);
   if (const auto found = nodes_.find(id); found != nodes_.end()) return &found->second;

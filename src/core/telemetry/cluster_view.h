@@ -99,6 +99,10 @@ class ClusterView {
   bool has_room_for_entry(NodeId node);
   /// Takes each entry once, and dates one that has no date. Returns whether it is fit to be kept.
   bool take_entry(NodeEntry& named);
+  /// Whether it leads a set whose edges no plan lists, so that only its record can name them.
+  [[nodiscard]] bool needs_record() const;
+  /// Takes in the edges for which the last claim in `stored` may have to be changed.
+  void recall(const std::vector<NodeEntry>& stored);
   void suspect(const QuietChildren& quiet);
   /// A server has a link to the holder of this key, which is genuine and expires soon.
   void note_key(const Certificate& key);

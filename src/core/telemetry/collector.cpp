@@ -85,6 +85,8 @@ Harvest Collector::collect(Inbox inbox) {
   const std::vector<Silence> silences = std::move(findings.silences);
   act_on(std::move(findings), inbox.own.summary.name);
   tell_sources(silences, inbox.certificates);
+  if (view_.needs_record() && !std::exchange(has_asked_for_edges_, true))
+    harvest_.wants_past = true;
   return std::exchange(harvest_, {});
 }
 
@@ -227,7 +229,8 @@ void Collector::keep(NodeEntry named, LogId origin) {
 }
 
 void Collector::recall(const std::vector<NodeEntry>& stored) {
-  has_past_ = true;
+  view_.recall(stored);
+  if (!wants_past_ || std::exchange(has_past_, true)) return;
   for (const NodeEntry& named : stored) {
     if (in_past_.emplace(node_id(named.node), named.boot, named.number).second)
       past_.append(named, past_.id());

@@ -51,7 +51,8 @@ struct Harvest {
   std::vector<Errand> errands;
   /// For the record, each once: the node's own entries, and at a source every other node's too.
   std::vector<NodeEntry> entries;
-  /// Set once, when a source first meets another. Answer it with Collector::recall().
+  /// Set when a source first meets another, and when it first leads without a plan. Answer it with
+  /// Collector::recall().
   bool wants_past = false;
 };
 
@@ -100,6 +101,7 @@ class Collector {
   std::set<std::tuple<NodeId, std::uint32_t, std::uint64_t>> in_past_;
   bool wants_past_ = false;
   bool has_past_ = false;
+  bool has_asked_for_edges_ = false;
   /// The entries that the collector makes count as those of a boot that has the log's id.
   std::uint64_t claims_made_ = 0;
 

@@ -590,6 +590,39 @@ TEST_F(TelemetryTest, ARestartedLeaderSaysThatAnEdgeIsOwedTheFeedAgain) {
   EXPECT_EQ(main_.record.back().entry.kind, kOwedEntry);
 }
 
+TEST_F(TelemetryTest, ARestartedLeaderWithoutAPlanStillSaysWhatADeadEdgeIsOwed) {
+  const auto last_claim = [this] {
+    std::string kind;
+    for (const NodeEntry& named : main_.record) {
+      if (named.entry.says_who_is_owed()) kind = named.entry.kind;
+    }
+    return kind;
+  };
+  cluster_.run(kTick);
+  const UtcTime start = *main_.status.date;
+  cluster_.grants = {{"final", {"*"}, {start + 20s, start + 50s}}};
+  cluster_.run(5s);
+  edge_.cut_off = true;
+  cluster_.run(5s);
+  for (const std::string_view next : {kOwedEntry, kExcludedEntry}) {
+    ASSERT_NE(last_claim(), next);
+    main_.restart();
+    cluster_.run(30s);
+    EXPECT_EQ(last_claim(), next);
+  }
+}
+
+TEST_F(TelemetryTest, ARestartedLeaderDoesNotExpectAnEdgeThatHasLeft) {
+  cluster_.grants = {{"final", {"*"}, {}}};
+  cluster_.run(3s);
+  edge_.telemetry->stop(cluster_.now, Farewell::kLeft);
+  edge_.cut_off = true;
+  cluster_.run(3s);
+  main_.restart();
+  cluster_.run(20s);
+  EXPECT_TRUE(main_.snapshot().sites.empty());
+}
+
 TEST_F(TelemetryTest, ASpareRelayIsSilentWhenItsLinkIsAndNoFaultOnceItIsBack) {
   auto& idle = cluster_.add("idle", Role::kRelay);
   idle.status.state = NodeState::kIdle;
