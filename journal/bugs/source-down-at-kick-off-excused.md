@@ -11,3 +11,6 @@
 **Test.** `AsRunTest.ARightThatBeganWhileNoSourceRanExcusesNoneOfTheMatch`.
 
 **Left.** If no source runs at any time during the right, the site is still owed nothing.
+
+**Later.** The script failed again, with 5.0 s in `joining_seconds`: the right begins before the match, and the 10 s that an edge has to join ran on while there was no source to join.
+Time in a match that began with no source is now never time to join. `AsRunTest.NoEdgeIsJoiningInAMatchThatHasNoSource` shows it.

@@ -1053,6 +1053,15 @@ TEST_F(AsRunTest, WhatASourceWorksOutFromAnOldBeaconGivesWayToWhatALeaderWatched
   }
 }
 
+TEST_F(AsRunTest, NoEdgeIsJoiningInAMatchThatHasNoSource) {
+  std::vector entries{claim(kDueEntry, 0s), claim(kOwedEntry, -5s, "lima", "lima"),
+                      entry("main", kOnAirEntry, 18s, 30s), entry("lima", kPlayedEntry, 18s, 30s)};
+  entries[0].entry.to = entries[1].entry.to = kStart + 18s;
+  write("one", entries);
+  EXPECT_EQ(total(0s, 1h).unrecorded, 18s);
+  EXPECT_EQ(total(0s, 1h).joining, 0s);
+}
+
 TEST_F(AsRunTest, NothingIsOwedFromTheDropOfAFeedUntilItIsOpenedAgain) {
   std::vector entries{claim(kOwedEntry, 0s, "lima", "lima"),   entry("main", kOnAirEntry, 0s, 10s),
                       entry("lima", kPlayedEntry, 0s, 8800ms), claim(kDroppedEntry, 10s),

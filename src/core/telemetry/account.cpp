@@ -477,6 +477,7 @@ SiteReport Accountant::site(const SiteRecord& hosts, UtcTime from, const IsOther
   std::vector<Span> on_air = forgotten_by_sources(hosts);
   append(on_air, on_air_);
   on_air = joined(std::move(on_air), kSeam);
+  const std::vector<Span> nothing_to_join = joined(steady(due_unwatched(feed_), {}), 0s);
   std::vector<Coverage> whole_hosts;
   std::vector<Entry> site_stalls;
   Debt site_debt;
@@ -493,7 +494,8 @@ SiteReport Accountant::site(const SiteRecord& hosts, UtcTime from, const IsOther
     const std::vector<Span> due =
         shared_with(uncovered(joined(std::move(owed), kSeam), excuses.spans),
                     {{from, std::max(from, host.told_until)}});
-    const std::vector<Span> joining = time_to_join(excuses.owed_from, whole);
+    const std::vector<Span> joining =
+        uncovered(time_to_join(excuses.owed_from, whole), nothing_to_join);
     const Debt debt{uncovered(due, joining), shared_with(due, joining)};
     const Span counted{from, kAllTime.to};
     HostReport& report =

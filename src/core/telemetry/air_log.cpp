@@ -69,7 +69,9 @@ UtcTime AirLog::tell_unled(UtcTime from, const NodeStatus& status, bool is_off_a
   }
   // The operator may have overruled the plan in the break that had begun, or that still lasts.
   for (const auto& [begins, ends] : uncovered(Span{from, *status.date}, joined(matches, 0s))) {
-    if (begins > from && (ends < *status.date || is_off_air)) tell(kOffAirEntry, begins, ends);
+    const bool held = begins > from ? ends < *status.date || is_off_air
+                                    : !matches.empty() && stayed_off_air_ && stayed_off_air_(from);
+    if (held) tell(kOffAirEntry, begins, ends);
   }
   if (!is_off_air && first_due == *status.date) return from;
   tell(kRestedEntry, from, *status.date);

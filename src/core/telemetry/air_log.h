@@ -2,6 +2,7 @@
 // source's account of when there was something to play.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -21,6 +22,9 @@ class AirLog {
   /// The record goes by capture times, which lie this much before the input comes.
   void set_encoder_delay(Duration delay) { encoder_delay_ = delay; }
   void set_plan(std::shared_ptr<const Rights> plan) { plan_ = std::move(plan); }
+  /// Whether the feed was off air at a date, and the operator has said nothing since.
+  using StayedOffAir = std::function<bool(UtcTime since)>;
+  void set_stayed_off_air(StayedOffAir ask) { stayed_off_air_ = std::move(ask); }
   void tick(LocalTime now, const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
   void close(std::vector<Entry>& finished);
   std::optional<UtcTime> take_unled_since() { return std::exchange(unled_since_, {}); }
@@ -40,6 +44,7 @@ class AirLog {
   };
   Duration encoder_delay_{};
   std::shared_ptr<const Rights> plan_;
+  StayedOffAir stayed_off_air_;
   std::optional<Tick> last_tick_;
   /// As this source last knew it before it came to lead.
   decltype(NodeStatus::led_until) led_until_;

@@ -107,7 +107,9 @@ void GapTimer::note_played(LocalTime not_before, LocalTime now, const PlayedFram
         sampled_ = {waited, at_old_rate / frame_time()};
       }
     }
-    count(until, room_before(frame, until - gap_start()));
+    // Neither the pause nor the stamps of two streams show what a pipe has skipped.
+    count(until,
+          std::max(room_before(frame, until - gap_start()), frame_time() * frame.counted_before));
   } else if (length_of(last.label) >= kShortestFrame) {
     // The tables that open a stream may be a frame of no length, which would spoil the mean.
     sample(length_of(last.label));

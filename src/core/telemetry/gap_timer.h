@@ -25,6 +25,8 @@ struct PlayedFrame {
   FrameLabel label;
   /// Its picture's decoding time stamp.
   std::optional<ts::Ticks> stamp;
+  /// If it begins a stream: how many frames the source counted as lost just before it.
+  std::uint16_t counted_before = 0;
 };
 
 /// Gives an edge's gaps their times and counts, and tells of its stalls.

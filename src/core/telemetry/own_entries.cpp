@@ -69,7 +69,8 @@ Entry note_of(const Event& event, UtcTime at, Dating dating) {
 }  // namespace
 
 void OwnEntries::observe_frame(const Frame& frame) {
-  unsorted_.emplace_back(PlayedFrame{label_of(frame), ts::picture_stamp(frame.bytes)});
+  const std::uint16_t counted = frame.traits.discontinuity ? frame.traits.lost_before : 0;
+  unsorted_.emplace_back(PlayedFrame{label_of(frame), ts::picture_stamp(frame.bytes), counted});
 }
 
 void OwnEntries::observe(const Event& event) {

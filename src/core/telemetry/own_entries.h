@@ -33,6 +33,7 @@ class OwnEntries {
   /// Otherwise an edge without outputs is judged by its playout alone, as a simulated one must be.
   void set_needs_output(bool needs_output) { needs_output_ = needs_output; }
   void set_plan(std::shared_ptr<const Rights> plan) { air_.set_plan(std::move(plan)); }
+  void set_stayed_off_air(AirLog::StayedOffAir ask) { air_.set_stayed_off_air(std::move(ask)); }
   void set_encoder_delay(Duration delay) { air_.set_encoder_delay(delay); }
   /// Ends the edge's run of played frames early.
   void finish_played() { edge_.finish_played(); }

@@ -363,6 +363,18 @@ TEST_F(OwnEntriesTest, PicturesThatWereLostInATimeWithNoInputAreMissed) {
   EXPECT_EQ(whole_gap(kStalledEntry).to, kKickOff + 6200ms);
 }
 
+TEST_F(OwnEntriesTest, PicturesThatAPipeSkippedAreMissedThoughThereWasNoPause) {
+  play(100);
+  report_gap(200, "damaged before the source");
+  own_entries_.observe_frame(
+      {.epoch = 7,
+       .number = 300,
+       .capture = FeedTime{elapsed_},
+       .capture_utc = kKickOff + elapsed_,
+       .traits = {.discontinuity = true, .span = kSpan, .lost_before = 200}});
+  EXPECT_EQ(whole_gap().frames, 200U);
+}
+
 TEST_F(OwnEntriesTest, FramesThatAShorterLatencySkipsFillTheirTime) {
   play(100);
   report_gap(150, "the latency was shortened");

@@ -80,6 +80,11 @@ Lookups lookups_in(Host& host, Node& node) {
   const auto roll = [&host, &node](LocalTime now, std::optional<UtcTime> date) {
     return roll_of(host, node.feed(), date.value_or(host.rights_date(now, node.feed())));
   };
+  const auto stayed_off_air = [&host, &node](UtcTime since) {
+    const Control& control = host.control();
+    return control.policy_for(node.feed(), since).off_air &&
+           control.version_for({.kind = RecordKind::kOffAir}, since) <= since;
+  };
   return {last_heard,
           roll,
           &node.routes(),
@@ -88,7 +93,8 @@ Lookups lookups_in(Host& host, Node& node) {
           [&host, &node] { return host.take_parcels(node.feed()); },
           [&host](LocalTime now, const Parcel& parcel) {
             host.links().send(now, parcel.via, encode(HostMessage::kParcel, parcel));
-          }};
+          },
+          stayed_off_air};
 }
 
 Telemetry::Telemetry(Router& router, StatusReader read_status, std::uint64_t seed,
@@ -100,6 +106,7 @@ Telemetry::Telemetry(Router& router, StatusReader read_status, std::uint64_t see
       random_(seed),
       boot_(static_cast<std::uint32_t>(random_.next())) {
   own_entries_.set_needs_output(lookups_.take_deliveries != nullptr);
+  own_entries_.set_stayed_off_air(lookups_.stayed_off_air);
 }
 
 void Telemetry::tick(LocalTime now) {

@@ -31,6 +31,7 @@ struct Lookups {
   /// At a source.
   std::function<std::vector<Parcel>()> take_parcels;
   std::function<void(LocalTime, const Parcel&)> send_parcel;
+  AirLog::StayedOffAir stayed_off_air;
 };
 
 /// The lookups that the host can answer, for one of its feeds.
