@@ -1,4 +1,4 @@
-# An output is charged for the time before and after it (open)
+# An output is charged for the time before and after it
 
 **Found** by an independent check, whose report follows. `cases/replaced-output-is-charged.py` shows it.
 
@@ -14,4 +14,12 @@ Both rows are also given the host's later gaps as missed frames (seen: 4 frames 
 
 **How often.** 2 of 2, and in one other run; control passes.
 
-**No fix has been tried.** To infer an output's life from its entries was weighed: a killed host's last entries outlast its outputs' by up to 12 s, so that would guess. The edge has to record when an output opens and closes.
+**Weighed.** To infer an output's life from its entries was weighed: a killed host's last entries outlast its outputs' by up to 12 s, so that would guess. The edge has to record when an output opens and closes.
+
+**Fix.** An edge records which outputs it has, in an `outputs` entry: as it opens a feed, at each change, and every hour. The report charges an output nothing from a list that lacks it until one that has it.
+
+**Test.** `AsRunTest.AnOutputIsOwedOnlyWhileItsHostHasIt`.
+
+**Cost.** One more kind of entry. A source of an earlier release keeps it, and shows it as an event.
+
+**Left.** Older records have no lists, and an edge with more than 44 outputs of one feed lists none. Their outputs are charged as before.

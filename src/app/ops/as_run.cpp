@@ -79,7 +79,7 @@ void AsRun::add(const NodeEntry& named, bool first_hand) {
   feed.around[named.node].add(entry, span_);
   if (entry.from >= span_.to) return;
   HostRecord& host = feed.host(named.site, named.node);
-  if (!entry.tells_of_play() && entry.kind != kReceivedEntry) return;
+  if (!entry.tells_of_play() && !entry.is_bookkeeping()) return;
   if (!is_in_span || is_new()) host.add(named.boot, entry, span_);
 }
 

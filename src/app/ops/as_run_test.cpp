@@ -14,6 +14,7 @@
 #include "app/ops/commands.h"
 #include "app/ops/json.h"
 #include "core/base/utc_text.h"
+#include "core/telemetry/output_log.h"
 
 namespace lockstep {
 namespace {
@@ -1051,6 +1052,31 @@ TEST_F(AsRunTest, WhatASourceWorksOutFromAnOldBeaconGivesWayToWhatALeaderWatched
       EXPECT_EQ(site.account.unrecorded + site.account.joining, 0s) << site.site;
     }
   }
+}
+
+TEST_F(AsRunTest, AnOutputIsOwedOnlyWhileItsHostHasIt) {
+  std::vector entries{entry("main", kOnAirEntry, 0s, 50s), entry("lima", kPlayedEntry, 0s, 30s),
+                      entry("lima", kGapEntry, 30s, 40s), entry("lima", kPlayedEntry, 0s, 20s),
+                      entry("lima", kPlayedEntry, 20s, 30s)};
+  entries[3].entry.output = "old";
+  entries[4].entry.output = "new";
+  OutputLog log;
+  std::vector<Entry> lists;
+  for (Duration at = 0s; at < 40s; at += 1s) {
+    const std::vector<OutputDeliveries> outputs{{.output = "old", .is_closing = at >= 20s},
+                                                {.output = at >= 20s ? "new" : "other"}};
+    log.tick(kStart + at, {}, outputs, lists);
+  }
+  ASSERT_EQ(lists.size(), 2U);
+  for (const Entry& list : lists)
+    entries.emplace_back(entry("lima", kPlayedEntry, 0s, 1s)).entry = list;
+  write("one", entries);
+  const auto outputs = report(0s, 1h).at(0).hosts.at(0).outputs;
+  EXPECT_EQ(outputs.at("old").unrecorded, 0s);
+  EXPECT_EQ(outputs.at("old").frames_missed, 0U);
+  EXPECT_EQ(outputs.at("new").unrecorded, 10s) << "its host was down at the end";
+  EXPECT_EQ(outputs.at("new").frames_missed, entries[2].entry.frames);
+  EXPECT_EQ(report(25s, 1h).at(0).hosts.at(0).outputs.at("new").unrecorded, 10s);
 }
 
 TEST_F(AsRunTest, NoEdgeIsJoiningInAMatchThatHasNoSource) {

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "core/feed/cause.h"
+#include "core/telemetry/output_log.h"
 
 namespace lockstep {
 namespace {
@@ -333,6 +334,7 @@ void RunsAround::add(const Entry& entry, const Span& span) {
 }
 
 void HostRecord::add(std::uint32_t boot, const Entry& entry, const Span& within) {
+  if (entry.kind == kOutputsEntry) return output_lists.push_back(entry);
   if (entry.kind == kReceivedEntry) {
     const Entry bytes{
         .from = entry.from, .to = entry.to, .frames = entry.bytes.value_or(0), .timed = true};
@@ -504,8 +506,11 @@ SiteReport Accountant::site(const SiteRecord& hosts, UtcTime from, const IsOther
     for (const auto& [output, boots] : host.outputs) {
       // What the edge never had, its output lacks too.
       std::vector<Coverage> parts = parts_of(boots, excuses, stalls);
-      parts.push_back({.gaps = whole.gaps});
-      report.outputs[output] = account(overlay(std::move(parts)), stalls, debt, counted);
+      const std::vector<Span> absent = times_without(host, output);
+      parts.push_back({.gaps = absent.empty() ? whole.gaps : outside(whole.gaps, absent)});
+      report.outputs[output] =
+          account(overlay(std::move(parts)), outside(stalls, absent),
+                  {uncovered(debt.owed, absent), uncovered(debt.joining, absent)}, counted);
     }
     append(site_debt.owed, debt.owed);
     append(site_debt.joining, debt.joining);
@@ -530,6 +535,19 @@ SiteReport Accountant::site(const SiteRecord& hosts, UtcTime from, const IsOther
   site.account = account(std::move(whole), std::move(site_stalls), site_debt,
                          {from, hosts.size() > 1 ? until : kAllTime.to});
   return site;
+}
+
+std::vector<Span> Accountant::times_without(const HostRecord& host,
+                                            const std::string& output) const {
+  std::map<UtcTime, bool> has_it_from;
+  for (const Entry& list : host.output_lists)
+    has_it_from[steady(list).from] = lists_output(list, output);
+  std::vector<Span> spans;
+  for (const auto& [from, has_it] : has_it_from) {
+    if (!spans.empty()) spans.back().to = std::min(spans.back().to, from);
+    if (!has_it) spans.push_back({from, kAllTime.to});
+  }
+  return joined(std::move(spans), 0s);
 }
 
 Duration Accountant::step_of(const Dating& dating) const {

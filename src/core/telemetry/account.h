@@ -143,6 +143,7 @@ struct HostRecord {
 
   Boots boots;
   std::map<std::string, Boots> outputs;
+  std::vector<Entry> output_lists;
   SupplyFigures supply;
   /// Where its earliest entry of frames or of a stall starts, even outside the span.
   std::optional<std::pair<UtcTime, Dating>> first_told;
@@ -205,6 +206,9 @@ class Accountant {
   [[nodiscard]] std::vector<Span> steady(const Spells& spells,
                                          const std::vector<Span>& left_out) const;
   [[nodiscard]] Times times_played_by(const HostRecord& host) const;
+  /// When the host did not have this output.
+  [[nodiscard]] std::vector<Span> times_without(const HostRecord& host,
+                                                const std::string& output) const;
   [[nodiscard]] std::vector<Span> between_runs(Spells runs) const;
   [[nodiscard]] std::vector<Span> forgotten_by_sources(const SiteRecord& hosts) const;
   [[nodiscard]] std::vector<Span> untold_by(const HostRecord& host, const Coverage& told,

@@ -395,7 +395,7 @@ bool ClusterView::take_entry(NodeEntry& named) {
   if (entry.tells_of_play()) {
     if (entry.output.empty()) note_frames(*known, named);
   } else if ((!entry.describes_feed() || entry.kind == kInputFaultEntry) &&
-             entry.kind != kReceivedEntry && !is_excluded(known->standing)) {
+             !entry.is_bookkeeping() && !is_excluded(known->standing)) {
     Entry shown = entry;
     shown.shift(entry.dating.step_to(here_.dating));
     shown.from = std::min(shown.from, here_.date);

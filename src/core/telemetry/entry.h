@@ -29,6 +29,9 @@ inline constexpr std::string_view kStalledEntry = "stalled";
 inline constexpr std::string_view kWaitingEntry = "waiting";
 /// From `from` until `to` an edge had `bytes` and `least_spare`.
 inline constexpr std::string_view kReceivedEntry = "received";
+/// From `from` until its next such entry, an edge had the outputs whose tags are in `message`. That
+/// is empty if they were too many.
+inline constexpr std::string_view kOutputsEntry = "outputs";
 /// The leading source had input from `from` until `to`.
 inline constexpr std::string_view kOnAirEntry = "on_air";
 /// It had none, and should have.
@@ -138,6 +141,10 @@ struct Entry {
   [[nodiscard]] bool counts_frames() const { return kind == kPlayedEntry || kind == kGapEntry; }
   [[nodiscard]] bool tells_of_play() const {
     return counts_frames() || kind == kStalledEntry || kind == kWaitingEntry;
+  }
+  /// It is only for the report's figures, and no news.
+  [[nodiscard]] bool is_bookkeeping() const {
+    return kind == kReceivedEntry || kind == kOutputsEntry;
   }
   [[nodiscard]] bool says_who_is_owed() const {
     return kind == kExcludedEntry || kind == kOwedEntry || kind == kReadmittedEntry ||

@@ -11,7 +11,6 @@ namespace {
 
 constexpr size_t kSubjectBytes = 64;
 constexpr size_t kMessageBytes = 200;
-constexpr size_t kOutputBytes = 160;
 /// A recording, the most patient output, may start on a frame five seconds late.
 constexpr Duration kLongestWait = 6s;
 constexpr size_t kMaxEpochs = 64;
@@ -108,6 +107,8 @@ void OwnEntries::tick(LocalTime now, const NodeStatus& status,
   note_waiting(status);
   now_ = now;
   take_deliveries(outputs);
+  if (needs_output_ && status.role == Role::kEdge && date_)
+    output_log_.tick(*date_ - status.latency, dating_, outputs, finished_);
   settle();
   edge_.take(now, finished_);
   air_.tick(now, status, is_off_air_, finished_);

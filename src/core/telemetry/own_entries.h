@@ -12,6 +12,7 @@
 #include "core/telemetry/gap_timer.h"
 #include "core/telemetry/input_log.h"
 #include "core/telemetry/ledger.h"
+#include "core/telemetry/output_log.h"
 #include "core/telemetry/reception_log.h"
 
 namespace lockstep {
@@ -105,6 +106,7 @@ class OwnEntries {
   AirLog air_;
   InputLog input_;
   ReceptionLog reception_;
+  OutputLog output_log_;
   std::vector<Entry> finished_;
 };
 
