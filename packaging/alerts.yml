@@ -22,6 +22,14 @@ groups:
       # minutes count from these if the break ended later.
       - record: off_air:lockstep_delivery_unrecorded_seconds
         expr: lockstep_delivery_unrecorded_seconds and on (feed) feed:lockstep:off_air
+      # That figure falls at a source's restart, so this is its lowest since the break.
+      - record: since_break:lockstep_delivery_unrecorded_seconds:min
+        expr: >-
+          (lockstep_delivery_unrecorded_seconds and on (feed) feed:lockstep:off_air
+           or lockstep_delivery_unrecorded_seconds
+             < last_over_time(since_break:lockstep_delivery_unrecorded_seconds:min[2m])
+           or last_over_time(since_break:lockstep_delivery_unrecorded_seconds:min[2m]))
+          and last_over_time(off_air:lockstep_delivery_unrecorded_seconds[2m])
       - record: off_air:lockstep_delivery_frames_missed_total
         expr: lockstep_delivery_frames_missed_total and on (feed) feed:lockstep:off_air
       - record: off_air:lockstep_site_frames_missed_total
@@ -169,7 +177,7 @@ groups:
         expr: >-
           min by (feed, site) (
             lockstep_delivery_unrecorded_seconds
-            - (last_over_time(off_air:lockstep_delivery_unrecorded_seconds[2m])
+            - (since_break:lockstep_delivery_unrecorded_seconds:min
                or min_over_time(lockstep_delivery_unrecorded_seconds[2m]))) > 120 * 0.001
           unless on (feed) feed:lockstep:off_air
         for: 10s

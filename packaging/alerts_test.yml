@@ -224,3 +224,18 @@ tests:
           - {labels: '{alertname="LockstepSiteWasDown",site="rome"}', value: 1}
           - {labels: '{alertname="LockstepFramesMissed",site="oslo"}', value: 1}
           - {labels: '{alertname="LockstepFramesMissed",site="lima"}', value: 1}
+
+  - name: a source's restart just after a break does not hide that a site was down
+    interval: 15s
+    input_series:
+      - series: 'lockstep_delivery_between_matches{instance="a",feed="final"}'
+        values: 1x3 0x20
+      - series: 'lockstep_delivery_unrecorded_seconds{instance="a",feed="final",site="rome"}'
+        values: 14x4 0x1 5x17
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 2m15s
+        exp_samples: [{labels: '{alertname="LockstepSiteWasDown",site="rome"}', value: 1}]
+      - expr: ALERTS
+        eval_time: 5m
+        exp_samples: []

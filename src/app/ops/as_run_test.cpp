@@ -1079,6 +1079,28 @@ TEST_F(AsRunTest, AnOutputIsOwedOnlyWhileItsHostHasIt) {
   EXPECT_EQ(report(25s, 1h).at(0).hosts.at(0).outputs.at("new").unrecorded, 10s);
 }
 
+TEST_F(AsRunTest, ASourcesClaimsAndItsTimeOnAirAreOneRunThoughTheirBootsDiffer) {
+  std::vector entries{claim(kOwedEntry, -20s, "lima", "lima"), entry("main", kOnAirEntry, 0s, 10s),
+                      claim(kExcludedEntry, 12s, "rome"), claim(kOwedEntry, 40s, "lima", "lima")};
+  entries[1].entry.untold = kEntryPeriod;
+  entries[1].boot = 1;
+  entries[3].boot = 2;
+  AsRun dead(kStart + 10s, kStart + 1h);
+  for (const NodeEntry& named : entries) dead.add(named, false);
+  EXPECT_EQ(dead.sites(now_).at(0).account.unrecorded, 30s);
+  AsRun sound(kStart - 1h, kStart + 1h);
+  for (const NodeEntry& named : {entries[0], entries[1], entry("lima", kPlayedEntry, 0s, 10s)})
+    sound.add(named, false);
+  EXPECT_TRUE(sound.remarks(sound.sites(now_)).empty());
+}
+
+TEST_F(AsRunTest, AnEdgeThatPlayedBeforeTheSpanIsNotJoiningInIt) {
+  write("one",
+        std::vector{claim(kOwedEntry, 0s, "lima", "lima"), entry("main", kOnAirEntry, 0s, 30s),
+                    entry("lima", kPlayedEntry, 1s, 4s), entry("lima", kPlayedEntry, 14s, 30s)});
+  EXPECT_EQ(total(5s, 1h).unrecorded, 9s);
+}
+
 TEST_F(AsRunTest, NoEdgeIsJoiningInAMatchThatHasNoSource) {
   std::vector entries{claim(kDueEntry, 0s), claim(kOwedEntry, -5s, "lima", "lima"),
                       entry("main", kOnAirEntry, 18s, 30s), entry("lima", kPlayedEntry, 18s, 30s)};

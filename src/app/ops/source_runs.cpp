@@ -16,9 +16,37 @@ void SourceRuns::add(const NodeEntry& named) {
   if (!last || entry.to > last->to) last = entry;
 }
 
+// A process numbers its claims apart from its other entries, as if they were another boot's. Those
+// entries belong to the claims that their node began last before they ended.
+std::vector<SourceRuns::Run> SourceRuns::processes() const {
+  std::map<std::pair<std::string, UtcTime>, Run> by_first_claim;
+  for (const auto& [id, run] : runs_) {
+    if (run.last_claim) by_first_claim.emplace(std::pair(id.first, run.reach.from), run);
+  }
+  std::vector<Run> all;
+  for (const auto& [id, run] : runs_) {
+    if (run.last_claim || !run.last_air) continue;
+    const auto later = by_first_claim.upper_bound({id.first, run.reach.to});
+    if (later == by_first_claim.begin() || std::prev(later)->first.first != id.first) {
+      all.push_back(run);
+      continue;
+    }
+    Run& owner = std::prev(later)->second;
+    if (!owner.last_claim || owner.last_claim->dating.timeline != run.last_air->dating.timeline) {
+      all.push_back(run);
+      continue;
+    }
+    owner.reach = {std::min(owner.reach.from, run.reach.from),
+                   std::max(owner.reach.to, run.reach.to)};
+    if (!owner.last_air || run.last_air->to > owner.last_air->to) owner.last_air = run.last_air;
+  }
+  std::ranges::copy(std::views::values(by_first_claim), std::back_inserter(all));
+  return all;
+}
+
 std::vector<Entry> SourceRuns::unfinished() const {
   std::vector<Entry> entries;
-  for (const auto& [reach, air, claim] : std::views::values(runs_)) {
+  for (const auto& [reach, air, claim] : processes()) {
     if (!air || !claim || air->dating.timeline != claim->dating.timeline) continue;
     const UtcTime from = air->to + air->dating.step_to(claim->dating);
     if (claim->to <= from || claim->to > from + air->untold) continue;
@@ -34,7 +62,7 @@ std::vector<Entry> SourceRuns::unfinished() const {
 std::vector<Span> SourceRuns::missing_in(const Span& span) const {
   if (runs_.empty()) return {};
   std::vector<Span> told;
-  for (const Run& run : std::views::values(runs_)) told.push_back(run.reach);
+  for (const Run& run : processes()) told.push_back(run.reach);
   told = joined(std::move(told), 0s);
   std::vector<Span> missing = uncovered(span, told);
   if (missing == std::vector{span}) return missing;

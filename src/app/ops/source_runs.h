@@ -26,6 +26,7 @@ class SourceRuns {
     std::optional<Entry> last_air;
     std::optional<Entry> last_claim;
   };
+  [[nodiscard]] std::vector<Run> processes() const;
 
   std::map<std::pair<std::string, std::uint32_t>, Run> runs_;
 };

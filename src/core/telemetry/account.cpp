@@ -496,8 +496,12 @@ SiteReport Accountant::site(const SiteRecord& hosts, UtcTime from, const IsOther
     const std::vector<Span> due =
         shared_with(uncovered(joined(std::move(owed), kSeam), excuses.spans),
                     {{from, std::max(from, host.told_until)}});
-    const std::vector<Span> joining =
-        uncovered(time_to_join(excuses.owed_from, whole), nothing_to_join);
+    std::vector<UtcTime> starts = excuses.owed_from;
+    if (const auto& run = host.around.before) {
+      const UtcTime played_until = steady(run->span, run->dating).to;
+      std::erase_if(starts, [&](UtcTime start) { return start < played_until; });
+    }
+    const std::vector<Span> joining = uncovered(time_to_join(starts, whole), nothing_to_join);
     const Debt debt{uncovered(due, joining), shared_with(due, joining)};
     const Span counted{from, kAllTime.to};
     HostReport& report =

@@ -107,7 +107,14 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
     extend(silence, date, finished);
   }
   if (has_frames) frames_at_ = date;
-  if (open_) open_->untold = open_->kind != kOffAirEntry && !is_off_air ? kEntryPeriod : 0s;
+  if (!open_) return;
+  open_->untold = open_->kind != kOffAirEntry && !is_off_air ? kEntryPeriod : 0s;
+  // The power may go before the entry would end, and the whole break would then be owed.
+  if (told_that_it_goes_on_ && open_->untold == 0s) {
+    Entry next{.kind = open_->kind, .from = open_->to, .to = open_->to, .dating = open_->dating};
+    close(finished);
+    open_ = std::move(next);
+  }
 }
 
 // A source that was frozen cannot say that a silence went on, but for the time that was off air.
@@ -143,7 +150,10 @@ void AirLog::extend(std::string_view kind, UtcTime to, std::vector<Entry>& finis
 }
 
 void AirLog::close(std::vector<Entry>& finished) {
-  if (open_ && open_->to > open_->from) finished.push_back(std::move(*open_));
+  if (open_ && open_->to > open_->from) {
+    told_that_it_goes_on_ = open_->untold > 0s;
+    finished.push_back(std::move(*open_));
+  }
   open_.reset();
 }
 

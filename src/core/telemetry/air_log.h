@@ -49,6 +49,8 @@ class AirLog {
   /// As this source last knew it before it came to lead.
   decltype(NodeStatus::led_until) led_until_;
   bool has_led_ = false;
+  /// The last entry that was finished lets the feed be owed after it.
+  bool told_that_it_goes_on_ = false;
   std::optional<UtcTime> unled_since_;
   /// The last tick that found new frames.
   UtcTime frames_at_{};

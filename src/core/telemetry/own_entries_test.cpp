@@ -614,6 +614,20 @@ TEST_F(OwnEntriesTest, ASourceThatFindsNobodyRunningGoesByItsDiskForTheMatchesTh
   EXPECT_TRUE(entries(kRestedEntry).empty());
 }
 
+TEST_F(OwnEntriesTest, ASourceStoresAtOnceThatItsTimeOnAirIsNotToGoOn) {
+  status_.input.emplace();
+  for (int tick = 0; tick < 120; ++tick) {
+    own_entries_.set_off_air(tick >= 115);
+    status_.input->frames += 5;
+    pass(100ms);
+  }
+  const std::vector<Entry> stored = own_entries_.take();
+  ASSERT_EQ(stored.size(), 2U);
+  EXPECT_GT(stored[0].untold, 0s);
+  EXPECT_EQ(stored[1].untold, 0s);
+  EXPECT_EQ(own_entries_.growing().value().from, stored[1].to);
+}
+
 TEST_F(OwnEntriesTest, ASourceIsOnAirOnlyWhileFramesCome) {
   status_.input = InputStatus{};
   own_entries_.set_encoder_delay(1s);

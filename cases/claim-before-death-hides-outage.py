@@ -1,0 +1,49 @@
+#!/usr/bin/env python3
+"""On air, oslo's right ends at its date. Three seconds later all hosts are killed, and they are started again 20 s after. The encoder never stops.
+Right outcome: the feed is owed while a source has died on air, so the report has rome's dark seconds as missed or unrecorded.
+With the argument `control`, oslo's right does not end."""
+import sys
+sys.dont_write_bytecode = True
+from desk import *
+CONTROL, FPS = sys.argv[1:2] == ["control"], 30
+HOSTS = "source", "relay", "oslo", "rome"
+
+feed = frames(clip(62))
+# A source stores its time on air at every tenth second.
+stored = (int(time.time()) + 22) // 10 * 10
+write(f"""name = "cup"
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = {{ address = "127.0.0.1:7000", status.listen = 7080 }}
+[relays]
+relay = {{ address = "127.0.0.1:7001", status.listen = 7081 }}
+[edges]
+oslo = {{ feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7082 }}
+rome = {{ feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7083 }}
+[[rights]]
+feeds = ["final"]
+to = ["rome"]
+[[rights]]
+feeds = ["final"]
+to = ["oslo"]
+until = {date(stored + (1000 if CONTROL else 1))}
+""")
+must("plan", "desk/cup.toml")
+install(*HOSTS)
+start(*HOSTS)
+oslo, rome, sent = Sink(6000), Sink(6001), encode(feed, 5000)
+until(stored + 4)
+for name in HOSTS:
+    nodes[name].kill()
+until(stored + 24)
+start(*HOSTS)
+until(stored + 35 + 24)
+
+said = json.loads(sh(f"'{BIN}' report {file('source')} --json --from {date(stored)} --to {date(stored + 35)}"))
+row = next(row for row in said["sites"] if row["site"] == "rome")
+had, owed = got(sent, rome.data, stored, stored + 35)
+told = (row["frames_played"] + row["frames_missed"]) / FPS + row["unrecorded_seconds"] + row["joining_seconds"]
+verdict(told > 33, f"rome's decoder got {had} of {owed} frames; the {said['record']} report says played {row['frames_played']}, missed "
+        f"{row['frames_missed']}, unrecorded {row['unrecorded_seconds']} s, which is {told:.1f} of 35 s, with the remarks {said['remarks']}")

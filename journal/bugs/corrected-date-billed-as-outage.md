@@ -1,0 +1,12 @@
+# A date that is corrected while all hosts are down is billed as an outage (open)
+
+**Found** by an independent check, whose report follows. `cases/corrected-date-billed-as-outage.py` shows it.
+
+New with the change (127d571): if all hosts restart on air and come back with a later date, the step of the date is billed to every site as unrecorded.
+Promise: "A wrong date moves what --from and --to choose, but not the sums" (docs/operations.md).
+Shows: dates an hour slow; all killed for 3 s; back with the right date. A 36 s feed has 3614 s unrecorded. Control: 11.6 s. Before the change: 0 s.
+Cause: next_on_another_timeline (src/core/telemetry/account.cpp:203) takes the difference of two timelines' dates for elapsed time, with no bound. It needs a date that no other hosts overrule.
+How often: 2 of 2 runs of the script; the control passed 1 of 1. Load average was over 100.
+
+**No fix has been tried.** After all hosts have restarted, the record has nothing but dates to tell how long they were down, and a bound would hide long outages.
+To undo the change was weighed. It would take every outage of all hosts out of the figures again, which needs one fault where this needs two. A remark names the time that is billed.
