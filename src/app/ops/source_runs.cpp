@@ -20,10 +20,11 @@ void SourceRuns::add(const NodeEntry& named) {
 // entries belong to the claims that their node began last before they ended.
 std::vector<SourceRuns::Run> SourceRuns::processes() const {
   std::map<std::pair<std::string, UtcTime>, Run> by_first_claim;
-  for (const auto& [id, run] : runs_) {
-    if (run.last_claim) by_first_claim.emplace(std::pair(id.first, run.reach.from), run);
-  }
   std::vector<Run> all;
+  for (const auto& [id, run] : runs_) {
+    if (!run.last_air) by_first_claim.emplace(std::pair(id.first, run.reach.from), run);
+    if (run.last_air && run.last_claim) all.push_back(run);
+  }
   for (const auto& [id, run] : runs_) {
     if (run.last_claim || !run.last_air) continue;
     const auto later = by_first_claim.upper_bound({id.first, run.reach.to});
