@@ -107,7 +107,10 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
     extend(silence, date, finished);
   }
   if (has_frames) frames_at_ = date;
-  if (!open_) return;
+  if (open_) note_untold(is_off_air, finished);
+}
+
+void AirLog::note_untold(bool is_off_air, std::vector<Entry>& finished) {
   open_->untold = open_->kind != kOffAirEntry && !is_off_air ? kEntryPeriod : 0s;
   // The power may go before the entry would end, and the whole break would then be owed.
   if (told_that_it_goes_on_ && open_->untold == 0s) {

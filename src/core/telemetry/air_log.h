@@ -35,6 +35,7 @@ class AirLog {
   UtcTime tell_unled(UtcTime from, const NodeStatus& status, bool is_off_air,
                      std::vector<Entry>& finished) const;
   void note_rest(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
+  void note_untold(bool is_off_air, std::vector<Entry>& finished);
   void skip_freeze(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
   void extend(std::string_view kind, UtcTime to, std::vector<Entry>& finished);
 
