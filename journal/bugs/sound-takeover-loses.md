@@ -19,3 +19,5 @@ or spare is made. For sound alone the stamps now tell: a silence of up to 0.5 s 
 
 **Left.** Without spares the takeover still comes too late for one or two lumps. In virtual time that was so with the standby's input 1 s behind, before this fix, which cannot help there. It was also so in the test's first form,
 whose standby had its input only from 6 s on, and signed no spare in the next 10 s. Why it signed none was not traced. The test's sources now start together, as the script's do.
+
+Both have since been traced and mended: [sound-lumps-behind-lose](sound-lumps-behind-lose.md) and [sound-late-standby-loses](sound-late-standby-loses.md).

@@ -47,10 +47,14 @@ class SoundSite : public Site {
 
   Playback play_out() {
     run_until(0, kRun + std::chrono::abs(lag_) + 3s);
+    return playback_at(edge);
+  }
+
+  [[nodiscard]] Playback playback_at(const Machine& machine) const {
     Playback playback;
     std::ptrdiff_t last = (kFails / 2) / period_;
     bool has_begun = false;
-    for (const FramePtr& frame : edge.played) {
+    for (const FramePtr& frame : machine.played) {
       const auto place = std::ranges::find(source.input, frame->bytes) - source.input.begin();
       if (!std::exchange(has_begun, has_begun || place == last)) continue;
       if (place <= last) ++playback.again;
@@ -81,6 +85,42 @@ TEST_P(SoundAlone, TheLeadersDeathRepeatsNothingAndLosesNothing) {
   }
 }
 
+TEST(SoundBehind, AStepBackInTheStampsAroundTheLeadersDeathLosesNothing) {
+  for (const Duration before : {-300ms, 400ms, 1500ms}) {
+    SoundSite site(48ms, 1s);
+    const std::vector<Bytes> spliced = encode_sound(48ms, 2, kFirstStamp - 2s);
+    const auto splice = (kFails - before) / 48ms;
+    std::copy(spliced.begin() + splice, spliced.end(), site.source.input.begin() + splice);
+    site.standby.input = site.source.input;
+    site.run_until(0, kFails);
+    site.isolate(site.source);
+    const Playback playback = site.play_out();
+    EXPECT_EQ(playback.again, 0) << to_ms(before);
+    EXPECT_EQ(playback.missed, 0) << to_ms(before);
+  }
+}
+
+TEST(SoundBehind, TheHealingOfASplitCostsNeitherSideAnything) {
+  for (const Duration period : {48ms, 320ms}) {
+    for (const Duration lag : {2s, 4s}) {
+      SoundSite site(period, lag);
+      Machine far(site.network, "far", Role::kEdge);
+      far.join({site.source.address, site.standby.address, site.relay.address});
+      site.run_until(0, 12s);
+      for (const Machine* other : {&site.standby, &site.relay, &site.edge}) {
+        site.cuts.emplace_back(&site.source, other);
+        site.cuts.emplace_back(&far, other);
+      }
+      site.run_until(0, 20s);
+      site.cuts.clear();
+      for (const Playback playback : {site.play_out(), site.playback_at(far)}) {
+        EXPECT_EQ(playback.again, 0) << to_ms(period) << " " << to_ms(lag);
+        EXPECT_EQ(playback.missed, 0) << to_ms(period) << " " << to_ms(lag);
+      }
+    }
+  }
+}
+
 TEST(SoundFarBehind, EdgesSkipWhatTheyHavePlayed) {
   SoundSite site(48ms, 12s);
   site.run_until(0, kFails);
@@ -94,6 +134,33 @@ TEST(SoundFarBehind, EdgesSkipWhatTheyHavePlayed) {
 TEST(LumpsOfSound, TheStandbySignsThoseThatADeadLeaderFailsTo) {
   for (const Duration period : {320ms, 380ms}) {
     for (const Duration lag : {-100ms, 0ms, 100ms}) {
+      SoundSite site(period, lag);
+      site.run_until(0, kFails + 100ms);
+      site.isolate(site.source);
+      const Playback playback = site.play_out();
+      EXPECT_EQ(playback.again, 0);
+      EXPECT_EQ(playback.missed, 0) << to_ms(period) << " " << to_ms(lag);
+      EXPECT_GT(spares_played(site.edge), 0) << to_ms(period) << " " << to_ms(lag);
+    }
+  }
+}
+
+TEST(LumpsOfSound, SoDoesOneThatJoinedTheStreamUnderWay) {
+  SoundSite site(320ms, 0ms);
+  site.standby.arrivals = [](int piece) {
+    return piece < 19 ? std::nullopt : std::optional(piece * 320ms);
+  };
+  site.run_until(0, kFails + 100ms);
+  site.isolate(site.source);
+  const Playback playback = site.play_out();
+  EXPECT_EQ(playback.again, 0);
+  EXPECT_EQ(playback.missed, 0);
+  EXPECT_GT(spares_played(site.edge), 0);
+}
+
+TEST(LumpsOfSound, AStandbyThatIsBehindTakesOverInTimeForThemAll) {
+  for (const Duration period : {320ms, 380ms}) {
+    for (const Duration lag : {600ms, 1000ms, 1400ms}) {
       SoundSite site(period, lag);
       site.run_until(0, kFails + 100ms);
       site.isolate(site.source);

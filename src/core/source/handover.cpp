@@ -304,13 +304,20 @@ bool lacks_keyframe(const Intake& intake, const Shadow& shadow, FeedTime input_z
   return true;
 }
 
+Duration lag_of_sound(const Intake& intake, const Shadow& shadow, FeedTime input_zero) {
+  if (!intake.sound_period() || !shadow.is_far_behind(input_zero)) return 0ms;
+  return shadow.lag(input_zero).value_or(0ms);
+}
+
 std::optional<PictureTime> newest_picture(const Beacon& beacon) {
   if (!beacon.stamp_at_zero) return std::nullopt;
   return PictureTime{(*beacon.stamp_at_zero + ticks_at(beacon.newest_capture)) % ts::kTickWrap,
                      beacon.newest_capture};
 }
 
-bool count_alike(const Beacon& one, const Beacon& other, std::optional<ts::Ticks> period) {
+bool count_alike(const Beacon& one, const Beacon& other, const Intake& intake) {
+  const std::optional<ts::Ticks> sound = intake.sound_period();
+  const std::optional<ts::Ticks> period = sound ? sound : intake.picture_period();
   if (!one.stamp_at_zero || !other.stamp_at_zero || !period) return false;
   const auto stamp_of_last_number = [](const Beacon& beacon) {
     const FeedTime capture = beacon.landmark ? beacon.landmark->capture : beacon.newest_capture;
@@ -318,6 +325,8 @@ bool count_alike(const Beacon& one, const Beacon& other, std::optional<ts::Ticks
   };
   const ts::Ticks step = ts::ticks_between(stamp_of_last_number(one), stamp_of_last_number(other));
   const auto numbers = static_cast<std::int64_t>(other.next_frame - one.next_frame);
+  // Lumps of sound differ a little in length, and one is too much to miscount.
+  if (sound) return 2 * std::abs(step - (numbers * *sound)) < *sound;
   return std::abs((step / *period) - numbers) <= kMostMiscount / ts::to_duration(*period);
 }
 

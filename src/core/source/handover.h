@@ -21,10 +21,12 @@ struct PictureTime {
 
 std::optional<PictureTime> newest_picture(const Beacon& beacon);
 
+/// How far our input is behind the feed; 0 unless it is sound alone, and far behind.
+Duration lag_of_sound(const Intake& intake, const Shadow& shadow, FeedTime input_zero);
+
 /// Whether as many numbers lie between two epochs as the encoder's stamps have room for. One is
-/// then ahead only because the other's input lags. `period` is the step from one picture to the
-/// next.
-bool count_alike(const Beacon& one, const Beacon& other, std::optional<ts::Ticks> period);
+/// then ahead only because the other's input lags.
+bool count_alike(const Beacon& one, const Beacon& other, const Intake& intake);
 
 /// Where a source's new epoch starts in its input, and how it joins on to what came before.
 struct Handover {

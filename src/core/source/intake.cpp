@@ -16,6 +16,17 @@ constexpr Duration kPause = 250ms;
 /// Encoders repeat their tables every 100 ms.
 constexpr Duration kTablesWithin = 120ms;
 
+std::optional<ts::Ticks> period_of(const std::deque<ts::Ticks>& all) {
+  std::vector<ts::Ticks> steps(all.begin(), all.end());
+  if (steps.empty()) return std::nullopt;
+  std::ranges::sort(steps);
+  // An encoder may drop a picture now and then, and round its stamps to a millisecond.
+  const ts::Ticks median = steps[steps.size() / 2];
+  std::erase_if(steps, [median](ts::Ticks step) { return 4 * std::abs(step - median) >= median; });
+  if (4 * steps.size() < 3 * all.size()) return std::nullopt;
+  return std::reduce(steps.begin(), steps.end()) / std::ssize(steps);
+}
+
 }  // namespace
 
 void Intake::begin_frame(LocalTime now, LocalTime capture, bool follows_loss) {
@@ -61,6 +72,7 @@ void Intake::end_frame(LocalTime now, const FrameTraits& traits) {
 void Intake::place_open_piece() { frames_.push_back(*std::exchange(open_, std::nullopt)); }
 
 void Intake::count_picture(ts::Ticks stamp) {
+  sound_steps_.clear();
   if (last_picture_) {
     const ts::Ticks step = ts::ticks_between(last_picture_->stamp, stamp);
     const auto placed = static_cast<std::int64_t>(end_serial() - last_picture_->serial - 1);
@@ -86,6 +98,8 @@ void Intake::count_picture(ts::Ticks stamp) {
 void Intake::time_sound(ts::Ticks stamp) {
   const ts::Ticks step =
       ts::ticks_between(std::exchange(last_sound_, stamp).value_or(stamp), stamp);
+  sound_steps_.push_back(step);
+  if (sound_steps_.size() > kStepsKept) sound_steps_.pop_front();
   // Muxers send sound in lumps. The silence between two is no pause if no other fits into it.
   const bool is_usual = ts::is_one_picture(step, std::exchange(sound_step_, step));
   if (is_usual && ts::to_duration(step) <= kLongestUsualPause) open_->follows_pause = false;
@@ -101,16 +115,9 @@ void Intake::leave_places(std::int64_t lost) {
   open_->traits.lost_before = static_cast<std::uint16_t>(lost);
 }
 
-std::optional<ts::Ticks> Intake::picture_period() const {
-  std::vector<ts::Ticks> steps(steps_.begin(), steps_.end());
-  if (steps.empty()) return std::nullopt;
-  std::ranges::sort(steps);
-  // An encoder may drop a picture now and then, and round its stamps to a millisecond.
-  const ts::Ticks median = steps[steps.size() / 2];
-  std::erase_if(steps, [median](ts::Ticks step) { return 4 * std::abs(step - median) >= median; });
-  if (4 * steps.size() < 3 * steps_.size()) return std::nullopt;
-  return std::reduce(steps.begin(), steps.end()) / std::ssize(steps);
-}
+std::optional<ts::Ticks> Intake::picture_period() const { return period_of(steps_); }
+
+std::optional<ts::Ticks> Intake::sound_period() const { return period_of(sound_steps_); }
 
 std::optional<bool> Intake::shows_loss_from(Serial serial, LocalTime now) const {
   const LocalTime tables_due = (*this)[serial].capture + kTablesWithin;

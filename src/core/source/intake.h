@@ -61,6 +61,8 @@ class Intake final : public FrameSink {
 
   /// The usual step between the pictures' time stamps, if they have one.
   [[nodiscard]] std::optional<ts::Ticks> picture_period() const;
+  /// The same for the frames of a stream without pictures.
+  [[nodiscard]] std::optional<ts::Ticks> sound_period() const;
   /// Whether the pictures that the stamps skip before `serial` were lost, or never made. The
   /// video's counter misses one loss in 16, which those of the tables and the sound then show.
   /// Nothing if it is too soon to say.
@@ -92,6 +94,7 @@ class Intake final : public FrameSink {
   std::int64_t skipped_ = 0;
   /// Between the last few pictures that had no loss between them.
   std::deque<ts::Ticks> steps_;
+  std::deque<ts::Ticks> sound_steps_;
   /// The last stamp of a stream without video, and the step that led to it.
   std::optional<ts::Ticks> last_sound_;
   ts::Ticks sound_step_ = 0;

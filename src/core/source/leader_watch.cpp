@@ -131,7 +131,10 @@ std::optional<LeaderWatch::Lack> LeaderWatch::lack_of_frames(LocalTime now,
   // Without a keyframe to send, waiting costs nothing, and the leader may yet come back.
   const Duration wait =
       is_urgent && !situation.lacks_keyframe && !situation.signs_spares ? kSilence : kLongSilence;
-  if (input_at_ < since + wait + usual_pause()) return std::nullopt;
+  // The leader has been silent for the lag already, and lumps leave no time to wait that again.
+  const bool has_lumps = usual_pause() > 0ms && std::holds_alternative<Sending>(leader_);
+  const Duration waited = has_lumps ? situation.lag_of_sound : 0ms;
+  if (input_at_ < since + std::max(wait + usual_pause() - waited, kSilence)) return std::nullopt;
   // Until a little later, the leader's copy of a frame is merely on its way.
   return Lack{
       situation.is_own_epoch ? "resuming after a restart" : "the last source's frames have stopped",

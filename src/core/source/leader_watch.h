@@ -47,6 +47,8 @@ class LeaderWatch {
     bool alone_has_pictures = false;
     /// The leader's input has lost frames that this source could still supply.
     bool could_mend_loss = false;
+    /// How much later than the leader's its input comes, if that is sound alone and far behind.
+    Duration lag_of_sound{};
     LocalTime thawed_at = kLongAgo;
   };
 

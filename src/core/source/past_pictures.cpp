@@ -93,6 +93,13 @@ bool PastPictures::was_cut_over_from_own(std::optional<ts::Ticks> period) const 
 bool PastPictures::covers(const ts::Stamped& frame) const {
   const std::optional<ts::Ticks> stamp = frame.stamp;
   const auto lies_between = [&](const Picture& before, const Picture& after) {
+    // After a step back, sound that is still to come has its stamps among older ones. Only a hole
+    // there could be its place.
+    const bool has_hole = after.number != before.number + 1 || before.is_flawed || after.is_flawed;
+    if (!has_hole && !ts::picture_stamp(frame.bytes) &&
+        ts::ticks_between(pictures_.back().stamp, *stamp) > 0) {
+      return false;
+    }
     const Duration step = ts::to_duration(ts::ticks_between(before.stamp, after.stamp));
     const Duration into = ts::to_duration(ts::ticks_between(before.stamp, *stamp));
     // Stamps that run ahead of the clock have jumped, and hold no pictures.

@@ -171,7 +171,11 @@ ts::Stamped Shadow::newest_picture() const {
 }
 
 bool Shadow::is_catching_up(FeedTime input_zero) const {
-  return is_far_behind(input_zero) && past_.covers(newest_picture());
+  if (!is_far_behind(input_zero)) return false;
+  // Sound that follows the feed's last frame is new, wherever its stamps have stepped to.
+  const bool has_reached_end = intake_.sound_period() && late_match_ && !entries_.empty() &&
+                               late_match_->capture == entries_.rbegin()->second.frame->capture;
+  return has_reached_end ? past_.find(newest_picture()) != nullptr : past_.covers(newest_picture());
 }
 
 bool Shadow::may_be_far_ahead() const {

@@ -163,7 +163,7 @@ void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
   const SignedEpoch own = context_.feed.signed_epoch();
   // Edges that have played further wait for our input, as at any takeover, and lose nothing.
   if (own.timeline() == other.timeline() && own.epoch() > other.epoch() &&
-      count_alike(own.beacon.body, other.beacon.body, intake_.picture_period())) {
+      count_alike(own.beacon.body, other.beacon.body, intake_)) {
     return;
   }
   epoch_floor_ = std::max({epoch_floor_, other.epoch(), own.epoch()});
@@ -307,6 +307,8 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
                                                    : feed.frontier().holes >= kSilence && is_slow,
        .alone_has_pictures = alone_has_pictures(now),
        .could_mend_loss = could_mend_leaders_loss(now),
+       .lag_of_sound =
+           clock_.has_mapping() ? lag_of_sound(intake_, shadow_, publisher_.input_zero(now)) : 0ms,
        .thawed_at = freezes_.last(now).ended});
 }
 

@@ -376,7 +376,7 @@ class Framer::State {
     resumes_ = false;
     has_same_stream_ &= !is_picture;
     if (stamps.dts) last_picture_ = {piece.arrived, *stamps.dts};
-    lost_video_ &= !is_picture;
+    lost_video_ &= !is_picture && !(verdict.starts_frame && cutter_.lacks_video());
   }
 
   [[nodiscard]] bool keyframe() const {
@@ -457,7 +457,7 @@ class Framer::State {
   ByteView unsent_;
   Duration span_ = 16ms;
   bool started_ = false;
-  /// Since the last picture began.
+  /// Since the last picture began, or the last cut of a stream without pictures.
   bool lost_video_ = false;
   std::optional<Picture> last_picture_;
   /// The transport knows that the next picture is of the last one's stream, however far it leaps.
