@@ -47,3 +47,5 @@ It must not have gained as much as the higher one, to within 6 ms, since that qu
 **Cost.** By reading, a wrong lock: if of two queues one goes, and the other then rests for 21 s at twice the shorter one's old length, the packets are those of such a route. No world above did that.
 
 **Still left.** Routes that the two conditions shut out. `scenarios/found/route-as-long-as-queue.toml` shows one. The other worlds that stay dark were not traced; their rises are uneven, or at most about 30 ms.
+
+**Undone.** An independent check made that wrong lock happen on real processes: [resting-queue-passes-for-gone-route](resting-queue-passes-for-gone-route.md). A wrong time is worse than a wait, so the fix of this last section and its two tests are gone, and the figures under *before* hold.

@@ -36,8 +36,6 @@ constexpr Duration kStampNoise = 500us;
 /// By how many standard deviations a direction's packets must wait more than the other's.
 constexpr double kRestless = 4;
 
-bool is_at(Duration level, Duration was) { return abs(level - was) <= kLockWithin; }
-
 }  // namespace
 
 /// What all peers say of one direction.
@@ -196,7 +194,6 @@ std::optional<Bracket::Reading> Bracket::read(LocalTime now, std::optional<NodeI
   }
   const Duration span = samples_.back().at - samples_.front().at;
   const std::optional<Fix> after_move = follow_move(most, least);
-  const std::optional<Fix> after_rest = follow_rest(most, least);
   if (span < kQueueShowsWithin || most.wanders_beside(least) || least.wanders_beside(most))
     return Reading{gap, gap, likely};
   // A new route may divide the gap anywhere, and would otherwise be taken to be even. Behind queues
@@ -206,7 +203,7 @@ std::optional<Bracket::Reading> Bracket::read(LocalTime now, std::optional<NodeI
     likely.push_back(gap);
   Reading reading{gap, gap, likely, /*is_at_rest=*/true};
   if (std::max(most.height, least.height) > Duration{}) {
-    reading.fix = after_move.value_or(after_rest.value_or(gap));
+    reading.fix = after_move.value_or(gap);
     read_as_last_seen(reading, were_both_high);
   }
   return reading;
@@ -218,6 +215,7 @@ std::optional<Bracket::Reading> Bracket::read(LocalTime now, std::optional<NodeI
 std::optional<Bracket::Fix> Bracket::follow_move(const End& most, const End& least) {
   const Duration near = kProofs[1].near;
   const LocalTime now = samples_.back().at;
+  const auto is_at = [](Duration level, Duration was) { return abs(level - was) <= kLockWithin; };
   for (const bool is_most_calm : {true, false}) {
     const End& calm = is_most_calm ? most : least;
     const End& moved = is_most_calm ? least : most;
@@ -242,27 +240,6 @@ std::optional<Bracket::Fix> Bracket::follow_move(const End& most, const End& lea
   // as a route's does.
   if (abs(offset - most.gap_to(least).offset) > 2 * kLockWithin) return std::nullopt;
   return Fix{offset, near};
-}
-
-// The queue may have ended while the host was down, so that no move is ever seen. What is left of
-// the two heights is then a route, of which the lower one was a half. Queues at rest could add up
-// to that too, but only by chance, unless the higher one was that long already.
-std::optional<Bracket::Fix> Bracket::follow_rest(const End& most, const End& least) {
-  const Duration near = kProofs[1].near;
-  const LocalTime now = samples_.back().at;
-  if (!most.is_calm(near) || !least.is_calm(near)) {
-    rest_.reset();
-    return std::nullopt;
-  }
-  if (!rest_ || !is_at(most.offset, rest_->most) || !is_at(least.offset, rest_->least))
-    rest_ = {now, most.offset, least.offset};
-  const auto [lower, higher] = std::minmax(most.height, least.height);
-  const Fix gap = most.gap_to(least);
-  if (now < rest_->at + kRestAfterMove || lower <= kLockWithin || !is_at(gap.doubt, lower) ||
-      is_at(2 * gap.doubt, higher)) {
-    return std::nullopt;
-  }
-  return Fix{most.height == lower ? most.offset - lower : lower - least.offset, near};
 }
 
 // A direction that rests where a running clock last saw it gives the time, whether its height is a

@@ -97,22 +97,12 @@ class Bracket {
     Duration moved{};
   };
 
-  /// Both directions have been calm at these levels since then.
-  struct Rest {
-    LocalTime at;
-    Duration most{};
-    Duration least{};
-  };
-
   /// Gives the time once a move has ended in a long rest.
   std::optional<Fix> follow_move(const End& most, const End& least);
-  /// Gives the time after a long rest, if a queue has left a new route unseen.
-  std::optional<Fix> follow_rest(const End& most, const End& least);
   void read_as_last_seen(Reading& reading, bool may_fix) const;
 
   std::deque<Sample> samples_;
   std::optional<Move> move_;
-  std::optional<Rest> rest_;
 };
 
 }  // namespace lockstep

@@ -118,21 +118,11 @@ TEST_F(BracketTest, ADirectionThatNeverMovedIsWhereItWasLastSeenOnceTheOthersQue
   }
 }
 
-TEST_F(BracketTest, ARouteIsWhatIsLeftOnceAQueueHasGoneUnseen) {
+TEST_F(BracketTest, AQueueAsLongAsARouteThatHasGoneGivesNoLock) {
   inward_before = outward_before = Before::kQueued;
   height = 40ms;
   outward_queue = 90ms;
-  EXPECT_EQ(probe(steady(40), steady(40), 20s), std::nullopt);
-  EXPECT_NEAR(probe(steady(40), steady(40), 25s).value_or(99), 0, 1);
-  EXPECT_NEAR(probe(steady(40), steady(48), 25s).value_or(99), 0, 1);
-}
-
-TEST_F(BracketTest, TheQueueThatIsLeftOfTwoIsNoRoute) {
-  inward_before = outward_before = Before::kQueued;
-  height = outward_queue = 40ms;
-  EXPECT_EQ(probe(steady(0), steady(80), 40s), std::nullopt) << "as long as it was";
-  outward_queue = 90ms;
-  EXPECT_EQ(probe(steady(0), steady(100), 40s), std::nullopt) << "too long for an even route";
+  EXPECT_EQ(probe(steady(0), steady(80), 40s), std::nullopt);
 }
 
 TEST_F(BracketTest, QueuesThatComeToRestUnevenlyAreNoRoute) {
