@@ -38,4 +38,6 @@ In one more run (3 feeds of 2 Mbps on 9) the edge was sound until a cut of 2 s, 
 
 By reading, feeds now push no harder than the line's rate against a download, where one feed pushes 1.6 times as hard to catch up.
 
+**Narrowed** after [thin-sources-starve-wide-line](thin-sources-starve-wide-line.md): only edges do this, and never with a rate that would starve the feeds.
+
 **Left.** The 353 frames after a cut. A policer leaves no gaps to gauge, so there each feed still finds its limit alone. So does each feed of a thin uplink that is not stated.

@@ -300,7 +300,7 @@ void Host::State::share_rates(LocalTime now) {
   const auto down = parts_of(settings_.downlink_bps, &Node::downlink_need, &RateShare::bps);
   std::vector<std::vector<LineRates>> by_line;
   for (const LineSettings& line : links_.lines())
-    by_line.push_back(share_line(static_cast<LineIndex>(by_line.size()), line, ranked));
+    by_line.push_back(share_line(role(), static_cast<LineIndex>(by_line.size()), line, ranked));
   for (size_t index = 0; const auto& [name, feed] : feeds_) {
     FeedRates rates{up[index], ceilings[index], down[index], work[index], capacity != stated};
     for (size_t line = 0; line < by_line.size(); ++line)

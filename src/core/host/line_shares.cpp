@@ -1,33 +1,16 @@
 #include "core/host/line_shares.h"
 
-#include "core/host/shares.h"
 #include "core/pull/plan.h"
 
 namespace lockstep {
 namespace {
 
-/// What the line has been seen to carry, if several feeds use it and could fill it.
-std::optional<double> measured_bps(LineIndex index, std::span<const RankedFeed> feeds,
-                                   std::span<const Claim> claims) {
-  double feeds_bps = 0;
-  int users = 0;
-  for (const Claim& claim : claims) {
-    feeds_bps += claim.need_bps / kComfortable;
-    users += claim.need_bps > 0 ? 1 : 0;
-  }
-  if (users < 2) return std::nullopt;
-  std::optional<LineCapacity::Limit> widest;
+double widest_gauged(LineIndex index, std::span<const RankedFeed> feeds) {
+  double widest = 0;
   for (const RankedFeed& feed : feeds) {
-    const std::optional<LineCapacity::Limit> one = feed.node->gauged(index);
-    if (!one) continue;
-    if (!widest) widest = one;
-    if (widest->only_path != one->only_path) widest->only_path.reset();
-    widest->bps = std::max(widest->bps, one->bps);
+    if (const auto one = feed.node->gauged(index)) widest = std::max(widest, one->bps);
   }
-  if (!widest || widest->bps > kFullPace * feeds_bps) return std::nullopt;
-  // The narrow place may be at that one server's end, and another server may do better.
-  if (widest->only_path && widest->bps < kLeastToCarry * feeds_bps) return std::nullopt;
-  return widest->bps;
+  return widest;
 }
 
 std::vector<RateShare> shares_of(std::optional<double> bps, std::span<const Claim> claims) {
@@ -36,7 +19,24 @@ std::vector<RateShare> shares_of(std::optional<double> bps, std::span<const Clai
 
 }  // namespace
 
-std::vector<LineRates> share_line(LineIndex index, const LineSettings& line,
+std::optional<double> rate_to_share(Role role, std::span<const Claim> claims,
+                                    const std::function<double()>& gauge) {
+  double feeds_bps = 0;
+  int users = 0;
+  for (const Claim& claim : claims) {
+    feeds_bps += claim.need_bps / kComfortable;
+    users += claim.need_bps > 0 ? 1 : 0;
+  }
+  // What a server gauges is more often the uplink of each feed's source.
+  if (role != Role::kEdge || users < 2) return std::nullopt;
+  // At an edge too, each feed's narrow place may be at its own server, and a share would hide that
+  // for good. So a rate that would starve them together is not believed.
+  const double bps = gauge();
+  if (bps < kLeastToCarry * feeds_bps || bps > kFullPace * feeds_bps) return std::nullopt;
+  return bps;
+}
+
+std::vector<LineRates> share_line(Role role, LineIndex index, const LineSettings& line,
                                   std::span<const RankedFeed> feeds) {
   std::vector<Claim> sends;
   std::vector<Claim> takes;
@@ -46,7 +46,8 @@ std::vector<LineRates> share_line(LineIndex index, const LineSettings& line,
   }
   const std::vector<RateShare> up = shares_of(line.uplink_bps, sends);
   const std::vector<RateShare> down = shares_of(line.downlink_bps, takes);
-  const std::vector<RateShare> measured = shares_of(measured_bps(index, feeds, takes), takes);
+  const std::vector<RateShare> measured =
+      shares_of(rate_to_share(role, takes, [&] { return widest_gauged(index, feeds); }), takes);
   std::vector<LineRates> rates(feeds.size());
   for (size_t feed = 0; feed < up.size(); ++feed) {
     rates[feed].uplink_bps = up[feed].bps;
