@@ -38,6 +38,8 @@ AsRun::Sites AsRun::Feed::as_played() const {
   for (auto& [site, hosts] : played) {
     for (auto& [name, host] : hosts) {
       if (const auto runs = around.find(name); runs != around.end()) host.around = runs->second;
+      if (const auto lists = output_lists.find(name); lists != output_lists.end())
+        host.output_lists = lists->second;
       for (HostRecord* other : records[name]) {
         other->elsewhere.push_back(&host);
         host.elsewhere.push_back(other);
@@ -79,7 +81,8 @@ void AsRun::add(const NodeEntry& named, bool first_hand) {
   feed.around[named.node].add(entry, span_);
   if (entry.from >= span_.to) return;
   HostRecord& host = feed.host(named.site, named.node);
-  if (!entry.tells_of_play() && !entry.is_bookkeeping()) return;
+  if (entry.kind == kOutputsEntry) feed.output_lists[named.node].push_back(entry);
+  if (!entry.tells_of_play() && entry.kind != kReceivedEntry) return;
   if (!is_in_span || is_new()) host.add(named.boot, entry, span_);
 }
 

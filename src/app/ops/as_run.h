@@ -41,6 +41,8 @@ class AsRun {
     std::unordered_set<std::string> hosts_of_sites;
     /// By host.
     std::map<std::string, RunsAround> around;
+    /// By host, as a list holds at whichever site the host is.
+    std::map<std::string, std::vector<Entry>> output_lists;
     /// For each node, the boots and numbers of its entries.
     std::map<std::string, std::unordered_set<std::uint64_t>> seen;
     std::vector<NodeEntry> input_faults;

@@ -1101,6 +1101,18 @@ TEST_F(AsRunTest, AnEdgeThatPlayedBeforeTheSpanIsNotJoiningInIt) {
   EXPECT_EQ(total(5s, 1h).unrecorded, 9s);
 }
 
+TEST_F(AsRunTest, AListOfOutputsHoldsAtAnySiteAndGivesWayToAnOutputsOwnEntries) {
+  std::vector entries{entry("main", kOnAirEntry, 0s, 50s), entry("lima", kPlayedEntry, 0s, 30s),
+                      entry("lima", kPlayedEntry, 20s, 30s), entry("lima", kPlayedEntry, 0s, 1s)};
+  entries[2].entry.output = "new";
+  std::vector<Entry> lists;
+  OutputLog().tick(kStart, {}, std::vector<OutputDeliveries>{{.output = "old"}}, lists);
+  entries[3].entry = lists.at(0);
+  entries[3].site = "peru";
+  write("one", entries);
+  EXPECT_EQ(report(0s, 1h).at(0).hosts.at(0).outputs.at("new").unrecorded, 20s);
+}
+
 TEST_F(AsRunTest, NoEdgeIsJoiningInAMatchThatHasNoSource) {
   std::vector entries{claim(kDueEntry, 0s), claim(kOwedEntry, -5s, "lima", "lima"),
                       entry("main", kOnAirEntry, 18s, 30s), entry("lima", kPlayedEntry, 18s, 30s)};

@@ -334,7 +334,6 @@ void RunsAround::add(const Entry& entry, const Span& span) {
 }
 
 void HostRecord::add(std::uint32_t boot, const Entry& entry, const Span& within) {
-  if (entry.kind == kOutputsEntry) return output_lists.push_back(entry);
   if (entry.kind == kReceivedEntry) {
     const Entry bytes{
         .from = entry.from, .to = entry.to, .frames = entry.bytes.value_or(0), .timed = true};
@@ -546,6 +545,17 @@ std::vector<Span> Accountant::times_without(const HostRecord& host,
   std::map<UtcTime, bool> has_it_from;
   for (const Entry& list : host.output_lists)
     has_it_from[steady(list).from] = lists_output(list, output);
+  // A later list may be lost, or an older release may have written none.
+  for (const auto& [id, boot] : host.outputs.at(output)) {
+    for (const Span& run : spans_of(boot.frames)) {
+      const Dating& dating =
+          (boot.frames.played.empty() ? boot.frames.gaps : boot.frames.played).front().dating;
+      const Span told = steady(run, dating);
+      const auto next = has_it_from.upper_bound(told.to - kUnseenPause);
+      if (next != has_it_from.begin())
+        has_it_from[std::max(told.from, std::prev(next)->first)] = true;
+    }
+  }
   std::vector<Span> spans;
   for (const auto& [from, has_it] : has_it_from) {
     if (!spans.empty()) spans.back().to = std::min(spans.back().to, from);

@@ -96,7 +96,6 @@ std::vector<Posting> postings_away(const FeedRecord& feed, const std::string& ho
 
 void repost(const Posting& posting, HostRecord& from, HostRecord& to) {
   repost(posting, from.boots, to.boots);
-  if (to.output_lists.empty()) to.output_lists = from.output_lists;
   for (auto& [name, boots] : from.outputs) repost(posting, boots, to.outputs[name]);
   for (HostRecord* host : {&from, &to}) {
     std::erase_if(host->outputs, [](const auto& output) { return output.second.empty(); });
