@@ -1,4 +1,4 @@
-# An `apply` that reached no source undid a later grant that said Done
+# An `apply` that reached no source undid a later grant that said Done (open)
 
 - **Found by** looking for the mistake of [file-at-cut-off-node-undoes-grant](file-at-cut-off-node-undoes-grant.md) elsewhere.
 - **How it showed.** `apply` reached only a cut-off relay, and failed. The site that its plan left out was granted the feed beside the source, and went dark when the relay returned.
@@ -9,3 +9,4 @@
 - **Cost.** One more table after a failure.
 - **Left.** An `apply` that is killed while it waits up to 5 s for the hosts still counts as confirmed. So does a change that an earlier `lockstep plan` has signed, since a reload may have put it into force.
   The latter is mended in [planned-failed-apply-undoes-grant](planned-failed-apply-undoes-grant.md).
+- **Undone,** with its tests. The two fixes let withdrawals that were in force lose to a grant: [repeated-apply-stays-failed](repeated-apply-stays-failed.md) and [failed-apply-weakens-reloaded-plan](failed-apply-weakens-reloaded-plan.md). A leak is worse than a dark site.

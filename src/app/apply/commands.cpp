@@ -145,7 +145,6 @@ class Application {
       fmt::print(stderr,
                  "No source has the plan yet, so it may still be overruled. It is passed on once "
                  "one can be reached; then check with --check.\n");
-      mark_as_failed();
       return false;
     }
     return !standing.has_any(State::kRefused) && !standing.has_any(State::kDiffers);
@@ -271,8 +270,7 @@ class Application {
       keeps_folders_ = keys.lost.empty();
       if (keeps_folders_) {
         for (const std::string& note : keys.notes) notes += note + "\n";
-        const Admissions before = std::exchange(admitted_, load_admitted());
-        notes += note_renewals(before);
+        notes += note_renewals(std::exchange(admitted_, load_admitted()));
       }
       hindrance = fmt::format(
           "the key files of {} are missing; put them back, or replace them with "
@@ -382,11 +380,10 @@ class Application {
   /// Returns the version that it signed.
   UtcTime publish() {
     // The table of a revoked operator falls, however late its version.
-    previous_ = running_;
-    const size_t fallen = std::erase_if(previous_, [this](const ControlRecord& page) {
-      return admitted_.has_revoked_signer(page);
-    });
-    std::ranges::copy(without_overruling(admitted_.rights), std::back_inserter(previous_));
+    std::vector<ControlRecord> previous = running_;
+    const size_t fallen = std::erase_if(
+        previous, [this](const ControlRecord& page) { return admitted_.has_revoked_signer(page); });
+    std::ranges::copy(without_overruling(admitted_.rights), std::back_inserter(previous));
     Rights table = table_to_sign(plan_);
     table.note_server_keys(admitted_.hosts);
     // A host takes no part that is older than its file.
@@ -395,7 +392,7 @@ class Application {
       const UtcTime stamp = receipt.file_stamp.value_or(UtcTime{});
       if (stamp < date + kFurthestStamp) date = std::max(date, stamp + 1ns);
     }
-    const UtcTime version = table.applied_at = Rights::version_after(previous_, date);
+    const UtcTime version = table.applied_at = Rights::version_after(previous, date);
     std::vector<ControlRecord> parts;
     for (const PlannedHost& host : plan_.hosts) {
       const HostPart part = part_of(host);
@@ -405,7 +402,7 @@ class Application {
     // It is noted first, so that a run that is cut short does not look like someone else's.
     admitted_.unconfirmed = version;
     std::vector<ControlRecord> pages = table.sign_after(
-        previous_, signer_, version,
+        previous, signer_, version,
         given_.force || fallen > 0 ? Rights::Others::kOverruled : Rights::Others::kMerged);
     admitted_.save(list_file());
     handover().hand_in(parts, pages, admitted_.revocations);
@@ -416,13 +413,6 @@ class Application {
       write_inventory(plan_, layout_);
     }
     return version;
-  }
-
-  void mark_as_failed() {
-    admitted_.unconfirmed += 1ns;
-    admitted_.save(list_file());
-    admitted_.rights = handover().mark_as_failed(previous_, admitted_.rights, running_, signer_);
-    admitted_.save(list_file());
   }
 
   void print(const Standing& standing, bool was_applied, std::string_view headline) const {
@@ -444,8 +434,6 @@ class Application {
   PlanReceipt servers_receipt_;
   /// The pages of that server's table.
   std::vector<ControlRecord> running_;
-  /// Those of the tables that publish() made its own from.
-  std::vector<ControlRecord> previous_;
   /// From the last survey().
   DeskVisit::Receipts receipts_;
   bool keeps_folders_ = false;

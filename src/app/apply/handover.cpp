@@ -34,20 +34,6 @@ void require_same_rights(const PlanHandover& handover) {
   }
 }
 
-/// The tables that `plan` has signed since the last `apply`, and that the set has not heard of.
-/// What they take out bears their versions, though it is the next `apply` that brings it.
-std::vector<UtcTime> drafts_in(PlanHandover::Records previous, PlanHandover::Records running) {
-  const SignedRights known = SignedRights::together(running).value_or(SignedRights{});
-  std::vector<UtcTime> drafts;
-  for (SignedRights& table : SignedRights::standing(previous)) {
-    table.lineage.replaces.push_back(table.version);
-    std::ranges::copy_if(table.lineage.replaces, std::back_inserter(drafts), [&](UtcTime version) {
-      return version > table.rights.applied_at && !known.is_or_covers(version);
-    });
-  }
-  return drafts;
-}
-
 }  // namespace
 
 void PlanHandover::hand_in(Records parts, Records table, Records revocations) const {
@@ -72,15 +58,6 @@ void PlanHandover::hand_in(Records parts, Records table, Records revocations) co
     hand(of_operators);
   }
   hand(table);
-}
-
-std::vector<ControlRecord> PlanHandover::mark_as_failed(Records previous, Records table,
-                                                        Records running,
-                                                        const Signer& signer) const {
-  std::vector<ControlRecord> failed =
-      sign_as_unconfirmed(previous, table, signer, drafts_in(previous, running));
-  hand_over(failed, false);
-  return failed;
 }
 
 }  // namespace lockstep

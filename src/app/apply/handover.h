@@ -15,12 +15,6 @@ struct PlanHandover {
 
   /// Throws std::runtime_error if the plan is not applied.
   void hand_in(Records parts, Records table, Records revocations) const;
-  /// For a `table` that has reached no source. It stays in force, but yields to any confirmed
-  /// command that crosses it. Returns the table that says so; see sign_as_unconfirmed().
-  /// `running` is that server's table as it was read.
-  [[nodiscard]] std::vector<ControlRecord> mark_as_failed(Records previous, Records table,
-                                                          Records running,
-                                                          const Signer& signer) const;
 
   /// As DeskVisit::hand_over, to that server.
   std::function<size_t(Records, bool is_question)> hand_over;

@@ -76,44 +76,5 @@ TEST_F(PlanHandoverTest, OnlyAnOperatorsRevocationWaitsForEveryRelay) {
   EXPECT_THAT(taken, ElementsAre("part", "old-source", "table"));
 }
 
-/// Rome is left out of a plan, and granted the feed by a command that has not heard of that.
-class FailedPlan : public ::testing::Test {
- protected:
-  using Table = std::vector<ControlRecord>;
-
-  static Table after(const Table& last, const Rights& rights = {}) {
-    return rights.sign_after(last, test_authority(), last[0].version + 1s);
-  }
-  /// The rights once an `apply` from a folder with `own` has failed at a relay with `running`.
-  [[nodiscard]] std::string outcome(const Table& own, const Table& running) const {
-    const Table plan = after(own, {.applied_at = own[0].version + 1s});
-    Table held = both.sign_after(first, test_authority(), kTestDate + 1h, Rights::Others::kMerged,
-                                 {.granted = {{"cup", {"rome"}}}});
-    held.insert(held.end(), plan.begin(), plan.end());
-    const PlanHandover handover{.hand_over = [&](PlanHandover::Records records, bool) {
-      held.insert(held.end(), records.begin(), records.end());
-      return size_t{0};
-    }};
-    std::ignore = handover.mark_as_failed(own, plan, running, test_authority());
-    return Rights::from_pages(held).value().listing();
-  }
-
-  const Rights both{.grants = {{"cup", {"oslo", "rome"}}}};
-  const Table first = both.sign_after({}, test_authority(), kTestDate);
-};
-
-TEST_F(FailedPlan, TakesEffectButUndoesNoConfirmedGrantHoweverOftenItWasPlanned) {
-  for (const Table& own : {first, after(first), after(after(first))}) {
-    EXPECT_EQ(outcome(own, first), "the feed cup is granted to rome\n");
-  }
-}
-
-TEST_F(FailedPlan, WeakensNoWithdrawalThatWasReloadedOrApplied) {
-  const Table reloaded = after(first);
-  EXPECT_EQ(outcome(after(reloaded), reloaded), "no feed is granted to anyone\n");
-  const Table applied = after(after(first), {.applied_at = kTestDate + 2s});
-  EXPECT_EQ(outcome(after(applied), first), "no feed is granted to anyone\n");
-}
-
 }  // namespace
 }  // namespace lockstep::test

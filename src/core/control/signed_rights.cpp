@@ -445,11 +445,8 @@ std::vector<ControlRecord> sign_as_confirmed(std::span<const ControlRecord> held
 
 std::vector<ControlRecord> sign_as_unconfirmed(std::span<const ControlRecord> previous,
                                                std::span<const ControlRecord> pages,
-                                               const Signer& signer,
-                                               std::span<const UtcTime> drafts) {
+                                               const Signer& signer) {
   SignedRights table = as_failed(previous, pages);
-  std::ranges::copy(drafts, std::back_inserter(table.unconfirmed));
-  bound_lists(table);
   table.lineage = lineage_after({&table, 1});
   table.version += 1ns;
   return pages_of(table, signer);

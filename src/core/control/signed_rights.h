@@ -73,12 +73,10 @@ std::vector<ControlRecord> sign_as_trial(std::span<const ControlRecord> previous
 std::vector<ControlRecord> sign_as_confirmed(std::span<const ControlRecord> held,
                                              std::span<const ControlRecord> meant, UtcTime trial,
                                              const Signer& signer);
-/// Like a trial, but as the successor of `pages` that have been issued. They may have been made
-/// from `drafts`, which fail with them.
+/// Like a trial, but as the successor of `pages` that have been issued.
 std::vector<ControlRecord> sign_as_unconfirmed(std::span<const ControlRecord> previous,
                                                std::span<const ControlRecord> pages,
-                                               const Signer& signer,
-                                               std::span<const UtcTime> drafts = {});
+                                               const Signer& signer);
 
 /// Whether `in_force` has all that the table in `pages` adds, and none of what its command
 /// withdrew.
