@@ -14,6 +14,6 @@ How often: 2 of 2. Control passes. The program from before passes 2 of 2 (a thir
 
 **Fix.** An `apply` is no longer marked as failed. A sound mark would have to be lifted by a source that takes the plan, and nothing can say that yet.
 
-**Test.** Only the script, which CI does not run: the code at fault is gone.
+**Test.** Only the script, which CI does not run: the code at fault is gone. It passed in 2 of 4 runs, and could not judge in the other two, where the `apply` did not fail as it needs.
 
 **Cost.** [failed-apply-undoes-grant](failed-apply-undoes-grant.md) is open again.

@@ -15,4 +15,4 @@ The size of the loss, which RTP, SRT and the counters give, is not used as a bou
 
 **Cost.** None known.
 
-**Left.** Raw UDP gives no bound, so there the false gap can still be logged.
+**Left.** Raw UDP gives no bound, so there the false gap can still be logged. With datagrams of the usual size the bound is too loose: [sound-false-gap-full-datagram](sound-false-gap-full-datagram.md).

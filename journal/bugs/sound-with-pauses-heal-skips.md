@@ -1,0 +1,11 @@
+# A healed cut skips sound that has pauses (open)
+
+**Found** by an independent check, whose report follows. `cases/sound-with-pauses-heal-skips.py` shows it.
+
+F, also before ef0472b (the 18:40 program lost 0 and repeated 22): sound-heal-skips-lag is not mended for AAC that has pauses. The healing of a cut skips 22 of 156 pieces, about 2.5 s, and logs 21.
+Promise: docs/redundancy.md, "Two leaders meet ... If its input lags, they pause for the difference"; SOURCE-3. The journal has this as "Left, by reading"; it has no case.
+Shows: ffmpeg AAC 256k, silent for 1 s in 4, standby 2 s behind, leader cut off, heal 3 s after the takeover. The standby logs "a node holds a newer record".
+Cause (by reading): count_alike (handover.cpp:318) needs one period, and ffmpeg's lumps go from 85 ms to over 300 ms in silence.
+How often: script 2 of 2, and 2 of 2 other runs. Control passes. Load average 60 to 80.
+
+No fix has been tried.
