@@ -96,7 +96,10 @@ void SrtListener::open_called_addresses(Door& door) {
   for (int knocks = 0; knocks < kMostKnocksAtOnce; ++knocks) {
     const ReceivedDatagram* knock = door.receiver.next();
     if (knock == nullptr) return;
-    open_address({knock->to.ip, place_.own.port});
+    // A call that came while the door was being opened names no address. A socket on every address
+    // would take all later calls, and answer from the wrong one. The caller knocks again.
+    const Address called{knock->to.ip, place_.own.port};
+    if (!is_every_address(called)) open_address(called);
   }
 }
 
