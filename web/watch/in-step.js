@@ -38,7 +38,7 @@ const KEYFRAMES_TRIED = 3;
 const [LOOSE, TIGHT] = [0.005, 0.0015];
 /** From an edge to the loudspeaker: a part's length, two round trips, and what a browser reads ahead. */
 const SOUND_NEEDS = 0.43;
-/** hls.js is started afresh if it brings nothing for so long. */
+/** hls.js is started afresh if it brings nothing for so long, unless there is nothing to bring. */
 const REOPEN_AFTER_MS = 4000;
 const REOPEN_AFTER_FAILURE_MS = 300;
 
@@ -110,6 +110,8 @@ export class InStep {
   #soundLag = new SoundLag();
   #hasSound = false;
   #reopenAt = 0;
+  /** The name of the part that was loaded last, until it is no longer the last that the edge lists. @type {string | undefined} */
+  #lastPart;
   #hasFailed = false;
   /** How often the pictures' decoder has failed. */
   #failures = 0;
@@ -159,6 +161,7 @@ export class InStep {
     this.hls?.destroy();
     this.#hasFailed = false;
     this.#anchors = [];
+    this.#lastPart = undefined;
     this.#reopenAt = performance.now() + REOPEN_AFTER_MS;
     const hls = (this.hls = new this.#Hls({
       liveSyncDuration: this.#clock.delay / 1000 + goesBack,
@@ -175,9 +178,15 @@ export class InStep {
     let opensSegment = false;
     hls.on(Events.FRAG_LOADING, (_, { part }) => (opensSegment = !part?.index));
     hls.on(Events.FRAG_PARSED, (_, { frag, part }) => this.#study(frag, part, opensSegment));
-    hls.on(Events.FRAG_BUFFERED, () => this.#putOffReopening());
-    hls.on(Events.ERROR, (_, { fatal }) => {
-      if (fatal) this.#reopenSoon();
+    hls.on(Events.FRAG_BUFFERED, (_, { part }) => {
+      this.#lastPart = part?.relurl;
+      this.#putOffReopening();
+    });
+    hls.on(Events.ERROR, (_, { fatal, type }) => {
+      if (!fatal) return;
+      // A pause of the feed explains no other error.
+      if (type !== this.#Hls.ErrorTypes.NETWORK_ERROR) this.#lastPart = undefined;
+      this.#reopenSoon();
     });
     hls.loadSource(this.#url.href);
     hls.attachMedia(this.#video);
@@ -208,6 +217,20 @@ export class InStep {
 
   #putOffReopening() {
     if (!this.#hasFailed) this.#reopenAt = performance.now() + REOPEN_AFTER_MS;
+  }
+
+  /** In a pause of the feed, a fresh player could only start before the picture that is on the screen. */
+  async #lookForNews() {
+    const { hls } = this;
+    const had = this.#lastPart;
+    this.#reopenAt = performance.now() + REOPEN_AFTER_MS;
+    const playlist = await fetch(this.#url, { cache: "no-store", signal: AbortSignal.timeout(1500) })
+      .then((answer) => answer.text())
+      .catch(() => "");
+    if (hls !== this.hls || had !== this.#lastPart) return;
+    const newest = [...playlist.matchAll(/^#EXT-X-PART:.*URI="(.*?)"/gm)].at(-1)?.[1];
+    if (newest !== had) this.#lastPart = undefined;
+    this.#reopenSoon();
   }
 
   #reopenSoon() {
@@ -266,7 +289,10 @@ export class InStep {
     const now = performance.now();
     const date = this.#clock.dateAt(now);
     if (date === undefined) return;
-    if (now >= this.#reopenAt || video.muted === this.#hasSound) {
+    const isOverdue = now >= this.#reopenAt;
+    if (isOverdue && this.#lastPart && !this.#hasFailed) {
+      this.#lookForNews();
+    } else if (isOverdue || video.muted === this.#hasSound) {
       this.#hasSound = !video.muted;
       this.soundFailed &&= video.muted;
       this.#open();
