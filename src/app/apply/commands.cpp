@@ -12,6 +12,7 @@
 #include "app/apply/handover.h"
 #include "app/apply/standing.h"
 #include "app/config/applied_plan.h"
+#include "app/keys/key_dates.h"
 #include "app/keys/key_file.h"
 #include "app/plan/plan_rights.h"
 #include "app/plan/rights_change.h"
@@ -282,6 +283,7 @@ class Application {
           fmt::format("nothing was changed, since {}, and {}", need, hindrance));
     }
     notes += revoke_the_unlisted();
+    date_revocations_of_sources();
     for (const std::string& warning : plan_.warnings) notes += "Warning: " + warning + "\n";
     return notes;
   }
@@ -318,6 +320,16 @@ class Application {
       notes += fmt::format("{} is not in this plan, so its key is revoked.\n", host.name);
     }
     return notes;
+  }
+
+  void date_revocations_of_sources() {
+    const Authority* authority = std::get_if<Authority>(&signer_);
+    if (authority == nullptr) return;
+    for (const Rights running = running_table(); const Rights::Host& host : running.hosts) {
+      if (host.role != Role::kSource || admitted_.find(host.name) != nullptr) continue;
+      handover().date_revocation(admitted_, *authority, host.name,
+                                 KeyDates(layout_.admitting_key).latest_key(host.name), utc_now());
+    }
   }
 
   [[nodiscard]] HostPart part_of(const PlannedHost& host) const {
@@ -369,6 +381,7 @@ class Application {
                                     server_);
                               },
                           .read_at = servers_receipt_,
+                          .dates = visit_.dates(),
                           .is_forced = given_.force};
     for (const Rights running = running_table(); const Rights::Host& host : running.hosts) {
       if (host.role != Role::kEdge && admitted_.find(host.name) != nullptr)

@@ -9,6 +9,9 @@
 namespace lockstep {
 namespace {
 
+/// A lone server's wrong date must not revoke a name for years to come.
+constexpr Duration kSlowestDesk = 24h;
+
 bool have_same_table(const PlanReceipt& one, const PlanReceipt& other) {
   return one.table_version == other.table_version && one.table_records == other.table_records;
 }
@@ -35,6 +38,20 @@ void require_same_rights(const PlanHandover& handover) {
 }
 
 }  // namespace
+
+void PlanHandover::date_revocation(Admissions& admitted, const Authority& key,
+                                   const std::string& source, UtcTime latest_key_by_hand,
+                                   UtcTime own_date) const {
+  const auto revocation = std::ranges::find(admitted.revocations, source, &ControlRecord::subject);
+  if (dates.empty() || revocation == admitted.revocations.end() ||
+      admitted.find(source) != nullptr || latest_key_by_hand > revocation->version ||
+      hand_over({&*revocation, 1}, true) == 0) {
+    return;
+  }
+  std::vector<UtcTime> sorted = dates;
+  std::ranges::sort(sorted);
+  admitted.revoke(key, source, std::min(sorted[(sorted.size() - 1) / 2], own_date + kSlowestDesk));
+}
 
 void PlanHandover::hand_in(Records parts, Records table, Records revocations) const {
   const auto hand = [&](Records records) {

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 
+#include "app/keys/admissions.h"
 #include "core/control/plan_desk.h"
 
 namespace lockstep {
@@ -13,6 +14,11 @@ namespace lockstep {
 struct PlanHandover {
   using Records = std::span<const ControlRecord>;
 
+  /// An undoing that is dated after its key's revocation is void, and the set has dated those. So
+  /// this signs the revocation of a source that leaves anew, by the date that most servers have
+  /// reached. It does not if the set has it already, or if that name has a later key.
+  void date_revocation(Admissions& admitted, const Authority& key, const std::string& source,
+                       UtcTime latest_key_by_hand, UtcTime own_date) const;
   /// Throws std::runtime_error if the plan is not applied.
   void hand_in(Records parts, Records table, Records revocations) const;
 
@@ -24,6 +30,8 @@ struct PlanHandover {
   PlanReceipt read_at;
   /// The sources and relays that run and will stay, by name, with their receipts if they gave any.
   std::map<std::string, std::optional<PlanReceipt>> servers;
+  /// Of the servers that have answered.
+  std::vector<UtcTime> dates;
   bool is_forced = false;
 };
 

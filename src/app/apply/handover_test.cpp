@@ -49,6 +49,25 @@ class PlanHandoverTest : public testing::Test {
                         .servers = {{"source", as_read}, {"relay", as_read}}};
 };
 
+TEST_F(PlanHandoverTest, ASourceThatLeavesIsRevokedByTheSetsDateIfTheDesksIsSlow) {
+  const auto later_by = [&](std::vector<UtcTime> dates, UtcTime key_by_hand = {}) {
+    Admissions admitted{.revocations = revocations};
+    handover.dates = std::move(dates);
+    handover.date_revocation(admitted, test_authority(), "old-source", key_by_hand, kTestDate);
+    EXPECT_TRUE(admitted.revocations.at(0).is_genuine(test_credentials("edge", Role::kEdge)));
+    return admitted.revoked_until("old-source") - kTestDate;
+  };
+  EXPECT_EQ(later_by({kTestDate + 1min}), 1min);
+  EXPECT_EQ(later_by({kTestDate + 9h, kTestDate + 1min, kTestDate - 9h}), 1min);
+  EXPECT_EQ(later_by({kTestDate + 9h, kTestDate}), 0s) << "one server's fast date";
+  EXPECT_EQ(later_by({kTestDate + 9000h}), 24h);
+  EXPECT_EQ(later_by({kTestDate - 1min}), 0s);
+  EXPECT_EQ(later_by({}), 0s);
+  EXPECT_EQ(later_by({kTestDate + 1min}, kTestDate + 1s), 0s) << "it would cover the new key";
+  handover.hand_over = [](PlanHandover::Records /*records*/, bool /*is_question*/) { return 0; };
+  EXPECT_EQ(later_by({kTestDate + 1min}), 0s) << "what the key has signed since must stay void";
+}
+
 TEST_F(PlanHandoverTest, APlanThatIsRefusedHasRevokedNobody) {
   revocations.push_back(revocation_of("@alice"));
   for (const std::optional<PlanReceipt>& changed :

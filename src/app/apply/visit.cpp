@@ -54,6 +54,8 @@ bool DeskVisit::run(Duration limit, const std::function<bool(LocalTime)>& step) 
   return false;
 }
 
+std::vector<UtcTime> DeskVisit::dates() const { return links_.peer_dates(local_now()); }
+
 void DeskVisit::allow_for_renaming(const std::string& name) {
   for (const NodeId other : ids_with_key_of(name)) {
     if (other != node_id(name)) renamed_[other] = node_id(name);

@@ -35,6 +35,8 @@ class DeskVisit final : DatagramSink, LinkListener, EventSink {
 
   /// In the order in which they answered.
   [[nodiscard]] const std::vector<NodeId>& servers() const { return servers_; }
+  /// What each of them takes the date to be.
+  [[nodiscard]] std::vector<UtcTime> dates() const;
   /// Why the last handshake was turned down, which a server may do after it seemed to succeed.
   [[nodiscard]] const std::string& refusal() const { return refusal_; }
   [[nodiscard]] const Credentials& key() const { return links_.credentials(); }
