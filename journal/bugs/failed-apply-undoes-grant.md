@@ -10,3 +10,5 @@
 - **Left.** An `apply` that is killed while it waits up to 5 s for the hosts still counts as confirmed. So does a change that an earlier `lockstep plan` has signed, since a reload may have put it into force.
   The latter is mended in [planned-failed-apply-undoes-grant](planned-failed-apply-undoes-grant.md).
 - **Undone,** with its tests. The two fixes let withdrawals that were in force lose to a grant: [repeated-apply-stays-failed](repeated-apply-stays-failed.md) and [failed-apply-weakens-reloaded-plan](failed-apply-weakens-reloaded-plan.md). A leak is worse than a dark site.
+- **Weighed again,** by reading, and not built: to mark only what this run has signed, and to let the next `apply` state those withdrawals anew. A failed `apply` still writes the hosts' files, and a source that is reloaded with them confirms the withdrawal and signs nothing.
+  The set then holds the same records whether the withdrawal was confirmed or not, so a merge that lets the grant win in one case leaks in the other. A sound fix needs a signed word from the source that takes a plan, and sources cannot sign rights.
