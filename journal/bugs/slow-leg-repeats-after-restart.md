@@ -34,3 +34,5 @@ Numbering each leg's runs was rejected by reading: a leg that alone changes to a
 
 **Left.** In those 3, the faster leg missed more of the new run than the old one had lasted (under 3 s), so it never saw stamps go back. Holding back any copy that restarts was rejected by reading:
 a faster leg that had missed the old run's end would wait for the slower one.
+
+Those are mended in [slow-leg-repeats-missed-restart](slow-leg-repeats-missed-restart.md).

@@ -8,12 +8,19 @@ namespace {
 
 /// More than a copy can lack in a row without leaving a hole, at 120 pictures a second.
 constexpr size_t kDifferingToPart = 32;
+/// Senders hold pictures back for up to this long, and send them together.
+constexpr Duration kMostLump = 500ms;
 
 }  // namespace
 
 void Kinship::compare(LocalTime now, size_t leg, const LegPicture& picture) {
   Leg& own = legs_[leg];
-  if (time_between(std::exchange(own.last, picture), picture) < -kLeastHole) own.went_back_at = now;
+  const Brought last = std::exchange(own.last, {now, picture});
+  const Duration step = time_between(last.picture, picture);
+  if (step < -kLeastHole) own.went_back_at = now;
+  if (step < -kLeastHole ||
+      (step != 0s && std::chrono::abs(step - (now - last.arrived)) > kMostLump))
+    own.broke_at = now;
   own.brought.push_back({now, picture});
   const auto is_same = [&](const Brought& one) { return one.picture.hash == picture.hash; };
   const auto lies_between = [&](const Brought& one, const Brought& next) {
@@ -31,7 +38,7 @@ void Kinship::compare(LocalTime now, size_t leg, const LegPicture& picture) {
     // pictures may bear the stamps of the other's old ones.
     const bool may_mix_runs =
         pair.relation == Relation::kKin &&
-        now <= std::max(own.went_back_at, legs_[other].went_back_at) + ts::RepeatGuard::kMemory;
+        now <= std::max(own.broke_at, legs_[other].broke_at) + ts::RepeatGuard::kMemory;
     if (may_mix_runs || std::ranges::any_of(theirs, is_same)) {
       pair.differing = 0;
     } else if (std::ranges::adjacent_find(theirs, lies_between) != theirs.end() &&

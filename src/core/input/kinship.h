@@ -33,6 +33,8 @@ class Kinship {
   }
   /// When its stamps last began afresh, on air or not.
   [[nodiscard]] LocalTime went_back_at(size_t leg) const { return legs_[leg].went_back_at; }
+  /// When they last failed to keep time. A restart that the leg has missed leaves no other sign.
+  [[nodiscard]] LocalTime broke_at(size_t leg) const { return legs_[leg].broke_at; }
   /// The first leg that has its stream.
   [[nodiscard]] size_t stream_of(size_t leg) const;
 
@@ -51,8 +53,9 @@ class Kinship {
   struct Leg {
     std::deque<Brought> brought;
     /// However long ago.
-    LegPicture last;
+    Brought last{kLongAgo, {}};
     LocalTime went_back_at = kLongAgo;
+    LocalTime broke_at = kLongAgo;
   };
 
   [[nodiscard]] size_t index_of(size_t one, size_t other) const {

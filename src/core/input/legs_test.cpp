@@ -342,6 +342,58 @@ TEST_P(LegsWithASlate, NorIfTheNewRunHasOvertakenTheOldWhenItComesOnAir) {
   EXPECT_GE(played().size(), frames_.size() - 155);
 }
 
+/// The first leg is 6 s behind. The other is out for a while, and the encoder restarts meanwhile.
+class MissedRestart : public TwoLegs {
+ protected:
+  struct Outage {
+    Duration from;
+    Duration until;
+    Duration dies = kForever;
+  };
+
+  /// The old run's stamps begin at 100 s. Returns how many pictures play.
+  size_t play(Duration run, Duration pause, Duration first_stamp, Outage outage) {
+    frames_ = ts::TestStream({.first_dts = 100 * ts::kTicksPerSecond}).frames(run / kFrameTime);
+    const std::vector<Bytes> again =
+        ts::TestStream({.first_dts = first_stamp / 1s * ts::kTicksPerSecond, .seed = 3})
+            .frames(720);
+    const auto loses = [outage](size_t, Duration at) {
+      return (at >= outage.from && at < outage.until) || at > outage.dies;
+    };
+    send(0, frames_, {.delay = 6s});
+    send(0, again, {.delay = 6s, .first_sequence = 20'000}, run + pause);
+    send(1, frames_, {.loses = loses});
+    send(1, again, {.first_sequence = 20'000, .loses = loses}, run + pause);
+    frames_.insert(frames_.end(), again.begin(), again.end());
+    return played().size();
+  }
+};
+
+TEST_F(MissedRestart, RepeatsNothingThoughTheStampsHaveOvertakenTheOldOnes) {
+  EXPECT_GE(play(3s, 500ms, 100s, {3s, 7500ms}), 180 + 478);
+}
+
+TEST_F(MissedRestart, OrJustFitThem) { EXPECT_GE(play(3s, 500ms, 100s, {3s, 6500ms}), 180 + 538); }
+
+TEST_F(MissedRestart, OrLeapFarAhead) { EXPECT_GE(play(3s, 500ms, 500s, {3s, 6500ms}), 180 + 538); }
+
+TEST_F(MissedRestart, NorIsTheOldRunsEndPlayedAfterTheNewRun) {
+  EXPECT_GE(play(5s, 500ms, 10s, {4s, 5600ms, 9s}), 240 + 712);
+}
+
+TEST_F(MissedRestart, NorIsAnythingRepeatedIfTheSlowLegHasPlayedThatEnd) {
+  EXPECT_GE(play(3s, 1500ms, 500s, {1s, 8500ms}), 180 + 400);
+}
+
+TEST_F(TwoLegs, TheSlowerRepeatsNothingOfTheSecondOfTwoOutagesInARow) {
+  frames_ = ts::TestStream().frames(1200);
+  const Duration brief = kFrameTime * 600;
+  send(0, frames_, {.delay = 8s});
+  send(1, frames_,
+       {.loses = [=](size_t, Duration at) { return at > 7s && at < 13s && at != brief; }});
+  EXPECT_GE(played().size(), 838);
+}
+
 /// A thin match on the first two legs, of which the second is so many milliseconds behind, and a
 /// slate on the last.
 class AfterASlate : public TwoLegs, public testing::WithParamInterface<int> {

@@ -13,8 +13,9 @@ constexpr Duration kMemory = ts::RepeatGuard::kMemory;
 }  // namespace
 
 void Trail::extend(LocalTime now, size_t leg, const Picture& picture) {
-  steps_.push_back({now, picture, leg, room_before(leg, picture)});
+  steps_.push_back(step_to(now, leg, picture));
   legs_[leg].reached = places_[picture.hash] = ++count_;
+  legs_[leg].reached_at = now;
   for (size_t other = 0; other < legs_.size(); ++other) {
     if (!shares_stream(other) && std::ranges::count(legs_[other].unknown, picture.hash) > 0)
       kinship_.note_shared(leg, other, picture);
@@ -22,18 +23,25 @@ void Trail::extend(LocalTime now, size_t leg, const Picture& picture) {
 }
 
 // A hole lies between two pictures of one stream, whatever else has been on air between them.
-std::optional<Duration> Trail::room_before(size_t leg, const Picture& picture) const {
+Trail::Step Trail::step_to(LocalTime now, size_t leg, const Picture& picture) const {
   const auto is_of_stream = [&](const Step& step) { return kinship_.are_kin(leg, step.leg); };
   const auto backwards = std::views::reverse(steps_);
   const auto last = std::ranges::find_if(backwards, is_of_stream);
-  if (last == backwards.end()) return kMemory;
+  Step next{.passed = now, .picture = picture, .leg = leg};
+  if (last == backwards.end()) return next;
   const auto earlier = std::find_if(last + 1, backwards.end(), is_of_stream);
   const Duration step = time_between(last->picture, picture);
   // A new run may have overtaken the old one's stamps before it comes on air.
-  if (step < -Kinship::kLeastHole || kinship_.went_back_at(leg) > last->passed) return std::nullopt;
+  const bool went_back = step < -Kinship::kLeastHole || kinship_.went_back_at(leg) > last->passed;
+  // A slower leg may have been on air since this one left the trail.
+  const LocalTime since = std::min(last->passed, legs_[leg].reached_at);
+  if (went_back || kinship_.broke_at(leg) > since)
+    next.seam = {last->picture, now - std::max(since, now - kMemory)};
   const Duration usual =
       earlier == backwards.end() ? 0s : time_between(earlier->picture, last->picture);
-  return step > std::max(Kinship::kLeastHole, usual * 3 / 2) && step <= kMemory ? step : 0s;
+  next.room = step > Kinship::kLeastHole && step <= kMemory && !went_back ? step : 0s;
+  next.is_usual = step <= usual * 3 / 2;
+  return next;
 }
 
 bool Trail::follow(LocalTime now, size_t leg, const Picture& picture) {
@@ -50,6 +58,7 @@ bool Trail::follow(LocalTime now, size_t leg, const Picture& picture) {
     if (own.unknown.size() > ts::RepeatGuard::kMostRemembered) own.unknown.pop_front();
   } else if (ahead != nullptr) {
     own.reached = place->second;
+    own.reached_at = now;
     kinship_.note_shared(leg, ahead->leg, picture);
   }
   return ahead != nullptr;
@@ -62,14 +71,25 @@ const Trail::Step* Trail::step_ahead(LocalTime now, size_t leg, const Picture& p
                : nullptr;
   }
   const auto found = std::find_if(first_ahead_of(leg), steps_.end(), [&](const Step& step) {
-    const Duration before = time_between(picture, step.picture);
-    const Duration lag = before + (now - step.passed);
-    // Any leg may have lower stamps than a clip that starts again, so only a known copy is behind.
-    const bool is_copy = leg != step.leg && kinship_.are_kin(leg, step.leg);
-    return before > 0s && before < step.room.value_or(is_copy ? kMemory : 0s) && lag < kMemory &&
-           !kinship_.are_strangers(leg, step.leg);
+    return lies_before(now, leg, picture, step);
   });
   return found == steps_.end() ? nullptr : &*found;
+}
+
+bool Trail::lies_before(LocalTime now, size_t leg, const Picture& picture, const Step& step) const {
+  if (kinship_.are_strangers(leg, step.leg)) return false;
+  // Any leg may have lower stamps than a clip that starts again, so only a known copy is behind.
+  const bool is_copy = leg != step.leg && kinship_.are_kin(leg, step.leg);
+  Duration room = step.is_usual && !is_copy ? 0s : step.room;
+  if (is_copy && step.seam) {
+    room = kMemory;
+    // One whose own stamps have run on since it was last on the trail is still in the old run.
+    const Duration after = time_between(step.seam->last, picture);
+    if (kinship_.broke_at(leg) <= legs_[leg].reached_at && after > 0s && after < step.seam->silence)
+      return true;
+  }
+  const Duration before = time_between(picture, step.picture);
+  return before > 0s && before < room && before + (now - step.passed) < kMemory;
 }
 
 std::deque<Trail::Step>::const_iterator Trail::first_ahead_of(size_t leg) const {

@@ -5,8 +5,8 @@
 // behind is known for what it is, and is not taken for a new stream.
 //
 // Such a leg may bring pictures that never passed: those from before the trail began, or from an
-// outage of the faster leg. Only their stamps can tell, so those count as behind too,
-// unless the leg is known to carry another stream.
+// outage of the faster leg, in which the encoder may have restarted. Only their stamps can tell, so
+// those count as behind too, unless the leg is known to carry another stream.
 
 #include <deque>
 #include <unordered_map>
@@ -43,16 +43,26 @@ class Trail {
   void forget(LocalTime now);
 
  private:
+  /// Any of the new run's opening may be missing there, and the old run's end.
+  struct Seam {
+    Picture last;
+    /// How long the old run can have gone on after that.
+    Duration silence;
+  };
   struct Step {
     LocalTime passed;
     Picture picture;
     size_t leg;
-    /// How far before it the stream may have had pictures that did not pass. Nothing if its stamps
-    /// began afresh, so that any may be missing.
-    std::optional<Duration> room;
+    /// How far before it the stream may have had pictures that did not pass.
+    Duration room = ts::RepeatGuard::kMemory;
+    /// The step before was about as long, as between slides, so only a copy can show a hole here.
+    bool is_usual = false;
+    /// If the encoder may have restarted since the stream's step before.
+    std::optional<Seam> seam;
   };
   struct Leg {
     std::uint64_t reached = 0;
+    LocalTime reached_at = kLongAgo;
     /// The last that it brought which had not passed.
     std::deque<size_t> unknown;
     /// The leg that brought what it was last found to be behind.
@@ -60,7 +70,10 @@ class Trail {
     Picture last;
   };
 
-  [[nodiscard]] std::optional<Duration> room_before(size_t leg, const Picture& picture) const;
+  [[nodiscard]] Step step_to(LocalTime now, size_t leg, const Picture& picture) const;
+  /// Whether the leg's picture, which has not passed, would have come just before the step.
+  [[nodiscard]] bool lies_before(LocalTime now, size_t leg, const Picture& picture,
+                                 const Step& step) const;
   [[nodiscard]] std::deque<Step>::const_iterator first_ahead_of(size_t leg) const;
   /// The step that the picture is, or belongs before, if the leg has yet to come to that.
   [[nodiscard]] const Step* step_ahead(LocalTime now, size_t leg, const Picture& picture) const;
