@@ -1,4 +1,4 @@
-# Lost sound at a constant rate on raw UDP is not logged (open)
+# Lost sound at a constant rate on raw UDP is not logged
 
 **Found** by an independent check, whose report follows. `cases/muxrate-sound-loss-unlogged.py` shows it.
 
@@ -10,3 +10,12 @@ with no payload, so no counter has shown the loss yet, and the step is `kWhole`.
 Pictures have SeamWait and Intake::shows_loss_from for this; sound has nothing. At a variable rate 1 of 3 dropouts went unlogged too (probably the sound's counter fitted).
 
 No fix has been tried.
+
+**Fix.** The cause was as reported. At a constant rate the PCR itself says that packets are missing, which the cutter knew and used only for pictures. It now counts for sound too.
+The figures are in [sound-false-gap-full-datagram](sound-false-gap-full-datagram.md).
+
+**Test.** `SoundCount.AtAConstantRateThePcrShowsALossBeforeAnyCounterDoes` fails without it. The script logs 99, 100 and 100 frames, as over RTP.
+
+**Cost.** By reading, a constant-rate muxer on raw UDP that pauses and skips its PCR, unannounced, is logged as having lost frames.
+
+**Left.** One lost datagram still goes unlogged about one time in four, over RTP too, since the stream's own steps are uneven by as much (simulated).

@@ -1,4 +1,4 @@
-# A short loss of sound after a quiet moment is not logged (open)
+# A short loss of sound after a quiet moment is not logged
 
 **Found** by an independent check, whose report follows. `cases/sound-loss-after-quiet-unlogged.py` shows it.
 
@@ -8,3 +8,7 @@ Cause: SoundCount::frames_within (src/core/ts/sound_count.cpp) returns 1 for any
 The transport's count of lost datagrams, and that a PES start is among them, are not used.
 
 No fix has been tried.
+
+**Fix.** As in [sound-false-gap-full-datagram](sound-false-gap-full-datagram.md), which has the figures and the cost.
+
+**Test.** `Lumps.ThatAreLostSoonAfterAQuietMomentAreCounted` fails without it. The script logs 9 frames for 9.

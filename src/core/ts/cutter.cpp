@@ -151,6 +151,7 @@ void Cutter::read_pcr(LocalTime arrived, const Packet& packet, Verdict& verdict)
       pcr_clock_.shortfall() > kLeastHiddenLoss) {
     pictures_.note_loss();
   }
+  verdict.follows_shortfall = counts_packets && !jump_announced_ && pcr_clock_.shortfall() > 0.5;
   if (video_pid_ == kNullPid) jump_announced_ = false;
 
   if (!video_pcr_) video_pcr_ = pcr;

@@ -22,6 +22,8 @@ class Cutter {
     bool video = false;
     /// A frame is missing before it, or the head of the one that it belongs to.
     bool after_lost_start = false;
+    /// At a constant rate, its PCR shows that packets are missing since the last.
+    bool follows_shortfall = false;
     /// The time stamps or tables start afresh here.
     bool seam = false;
   };

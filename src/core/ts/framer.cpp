@@ -120,6 +120,7 @@ class Framer::State {
     first_arrival_ = kNever;
     broke_off_at_ = sender.under_way ? last_arrival_ : kNever;
     seam_ = started_;
+    sound_.note_hole(kUnknownLoss);
     repeats_.note_break();
   }
 
@@ -220,6 +221,10 @@ class Framer::State {
     seam_ |= verdict.seam;
     const bool in_tail = follow_lead_in(packet, verdict, piece.arrived);
     if (!packet.has_error()) counters_.note(packet);
+    if (cutter_.lacks_video()) {
+      sound_.add(packet, verdict.starts_frame);
+      sound_has_loss_ |= verdict.follows_shortfall;
+    }
     // Borrowed packets may come after silence has ended the frame before their hole.
     const bool was_flowing = frame_ || piece.arrived < last_arrival_ + kIdle;
     if (verdict.after_lost_start && was_flowing) begin_lost_frame(piece.arrived);

@@ -13,6 +13,19 @@ constexpr size_t kStepsKept = 64;
 /// Muxers send sound in lumps up to this long. A longer step is a pause.
 constexpr Duration kLongestStep = 500ms;
 
+/// How many of `all` come nearest to `total`, from the latest back, and round again if need be.
+template <class Amount>
+std::int64_t latest_within(const std::deque<Amount>& all, Amount total) {
+  const Amount round = std::reduce(all.begin(), all.end());
+  auto count = static_cast<std::int64_t>(total / round) * std::ssize(all);
+  total %= round;
+  for (auto one = all.rbegin(); one != all.rend() && total > *one / 2; ++one) {
+    total -= std::min(total, *one);
+    ++count;
+  }
+  return count;
+}
+
 }  // namespace
 
 void SoundCount::note_whole_frame(size_t bytes) {
@@ -26,30 +39,34 @@ size_t SoundCount::add_cut(LocalTime arrived, Ticks pcr, Way way) {
   const size_t hole_bytes = std::exchange(hole_bytes_, 0);
   const Duration step = last ? to_duration(ticks_between(last->pcr, pcr)) : 0s;
   if (step <= 0s || step > kLongestLoss || way == Way::kOtherStream) return 0;
-  if (way == Way::kWhole) {
+  using enum LumpCheck::Starts;
+  const bool is_same_stream = way != Way::kLossOrOtherStream;
+  const LumpCheck::Starts starts = is_same_stream ? lumps_.judge(hole_bytes) : kUnknown;
+  if (starts == kNoneLost || (way == Way::kWhole && !lumps_.shows_loss())) {
     if (step < kLongestStep) steps_.push_back(step);
     if (steps_.size() > kStepsKept) steps_.pop_front();
     return 0;
   }
-  if (way == Way::kLossOrOtherStream && !accounts_for(step, arrived - last->arrived)) return 0;
-  const std::int64_t frames = std::max<std::int64_t>(frames_within(step) - 1 - uncut, 0);
-  return way == Way::kLoss ? fit_to_hole(frames, hole_bytes) : frames;
+  if (!is_same_stream && !accounts_for(step, arrived - last->arrived)) return 0;
+  if (steps_.empty() || (starts == kUnknown && is_familiar(step))) return 0;
+  const std::int64_t by_time = latest_within(steps_, step) - 1;
+  const std::int64_t cuts = is_same_stream ? fit_to_hole(by_time, hole_bytes) : by_time;
+  const std::int64_t least = starts == kSomeLost ? 1 : 0;
+  return std::max({cuts, least, uncut}) - uncut;
 }
 
 // A step that would take more frames than the hole can hold is the stream's own, as when the sound
 // falls quiet and the muxer's lumps grow longer.
 std::int64_t SoundCount::fit_to_hole(std::int64_t frames, size_t hole_bytes) const {
   if (hole_bytes == 0 || sizes_.empty()) return frames;
-  const auto whole = static_cast<std::int64_t>(hole_bytes / std::ranges::min(sizes_));
+  const std::int64_t whole = latest_within(sizes_, hole_bytes);
   // The rest of the hole may hold one more cut.
   return frames <= whole + 1 ? frames : whole;
 }
 
-std::int64_t SoundCount::frames_within(Duration step) const {
-  if (steps_.empty()) return 1;
+bool SoundCount::is_familiar(Duration step) const {
   const Duration mean = std::reduce(steps_.begin(), steps_.end()) / std::ssize(steps_);
-  // Steps are uneven, and one that the stream has made before need not lack a cut.
-  return step < std::ranges::max(steps_) + (mean / 2) ? 1 : (step + (mean / 2)) / mean;
+  return step < std::ranges::max(steps_) + (mean / 2);
 }
 
 }  // namespace lockstep::ts

@@ -1,12 +1,13 @@
 #pragma once
 
 // Counts the frames that a stream without pictures loses. It has no DTS to count by, but its frames
-// are cut at a PCR, and those rise about evenly.
+// are cut at a PCR. Its lumps say whether any is lost (lump_check.h). How many is an estimate: as
+// many as the stream has just made in the same time and bytes.
 
 #include <deque>
 #include <optional>
 
-#include "core/ts/packet.h"
+#include "core/ts/lump_check.h"
 
 namespace lockstep::ts {
 
@@ -23,6 +24,8 @@ class SoundCount {
     kOtherStream,
   };
 
+  /// Takes each packet while there are no pictures, before any add_cut() that it causes.
+  void add(const Packet& packet, bool is_cut) { lumps_.add(packet, is_cut); }
   /// A frame begins that no PCR has cut. It takes the place of one that is lost.
   void note_uncut_frame() { ++uncut_frames_; }
   /// A frame has ended with nothing missing.
@@ -38,9 +41,11 @@ class SoundCount {
     Ticks pcr;
   };
 
-  [[nodiscard]] std::int64_t frames_within(Duration step) const;
+  /// Whether the stream has lately made such a step with nothing missing.
+  [[nodiscard]] bool is_familiar(Duration step) const;
   [[nodiscard]] std::int64_t fit_to_hole(std::int64_t frames, size_t hole_bytes) const;
 
+  LumpCheck lumps_;
   std::optional<Cut> last_;
   /// Since then.
   size_t hole_bytes_ = 0;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "core/ts/test_stream.h"
+
 namespace lockstep::ts {
 namespace {
 
@@ -26,6 +28,109 @@ TEST(SoundCount, CountsNoMoreFramesThanTheHoleCanHold) {
   EXPECT_EQ(lost_in(4, 3 * kFrameBytes), 3);
   EXPECT_EQ(lost_in(9, 3 * kFrameBytes), 3);
   EXPECT_EQ(lost_in(4, 0), 3) << "only the stream's counters showed it";
+}
+
+/// Sound as ffmpeg sends it: lumps of 16 packets every 100 ms, and small ones far apart in silence.
+class Lumps : public testing::Test {
+ protected:
+  static constexpr size_t kLoud = 2850;
+  static constexpr size_t kQuiet = 1300;
+
+  Lumps() { send_loud(20); }
+
+  Bytes lump(size_t bytes, int steps) {
+    const Bytes packets = stream_.next_video_pes(Bytes(bytes, ++filler_));
+    for (int step = 0; step < steps; ++step) stream_.drop_frame();
+    return packets;
+  }
+  void send(ByteView packets) {
+    for_each_packet(packets, [this](const Packet& packet) {
+      const std::optional<Ticks> pcr = packet.pcr();
+      count_.add(packet, pcr.has_value());
+      if (!pcr) return;
+      lost_ += count_.add_cut(LocalTime{to_duration(*pcr)}, *pcr,
+                              std::exchange(way_, SoundCount::Way::kWhole));
+    });
+  }
+  void send_whole(const Bytes& packets) {
+    send(packets);
+    count_.note_whole_frame(packets.size());
+  }
+  void send_loud(int lumps) {
+    for (int index = 0; index < lumps; ++index) send_whole(lump(kLoud, 1));
+  }
+  /// With no bytes, only a counter has shown it.
+  void lose(size_t most_bytes) {
+    count_.note_hole(most_bytes);
+    way_ = SoundCount::Way::kLoss;
+  }
+
+  TestStream stream_{{.frame_ticks = kStep, .states_pes_length = true}};
+  SoundCount count_;
+  SoundCount::Way way_ = SoundCount::Way::kWhole;
+  std::uint8_t filler_ = 0;
+  size_t lost_ = 0;
+};
+
+TEST_F(Lumps, ALossInsideOneIsNoFrameThoughTheSoundFallsQuiet) {
+  send_whole(lump(kQuiet, 1));
+  send(ByteView(lump(kQuiet, 3)).first(7 * kPacketBytes));
+  lose(7 * kPacketBytes);
+  send_whole(lump(kQuiet, 3));
+  // A table's counter shows the same loss again.
+  lose(0);
+  send_loud(2);
+  EXPECT_EQ(lost_, 0);
+}
+
+TEST_F(Lumps, ThatAreLostSoonAfterAQuietMomentAreCounted) {
+  send_whole(lump(kQuiet, 4));
+  send_loud(10);
+  for (int index = 0; index < 3; ++index) lump(kLoud, 1);
+  lose(9 * 7 * kPacketBytes);
+  send_loud(2);
+  EXPECT_EQ(lost_, 3);
+}
+
+TEST_F(Lumps, ALostStartCountsThoughItsStepIsShorterThanTheLast) {
+  for (int index = 0; index < 3; ++index) send_whole(lump(kQuiet, 4));
+  send_loud(1);
+  send(ByteView(lump(kLoud, 1)).subspan(7 * kPacketBytes));
+  lose(0);
+  send_loud(2);
+  EXPECT_EQ(lost_, 1);
+}
+
+TEST_F(Lumps, TheirLengthsShowALossThatTheCounterHides) {
+  send(ByteView(lump(kLoud, 1)).first(5 * kPacketBytes));
+  send(ByteView(lump(kLoud - 50, 1)).subspan(5 * kPacketBytes));
+  send_loud(2);
+  EXPECT_EQ(lost_, 1);
+}
+
+TEST_F(Lumps, AMuxerThatCountsAfreshBetweenTwoHasLostNone) {
+  stream_ = TestStream(stream_.shape);
+  lump(kQuiet, 20);
+  lose(0);
+  send_loud(2);
+  EXPECT_EQ(lost_, 0);
+}
+
+TEST(SoundCount, AtAConstantRateThePcrShowsALossBeforeAnyCounterDoes) {
+  struct : TestFramer {
+    void note_skipped(size_t frames) override { lost += frames; }
+    size_t lost = 0;
+  } test;
+  TestStream radio({.video_pid = kNullPid,
+                    .pcr_pid = 0x30,
+                    .frame_ticks = kTicksPerSecond / 50,
+                    .mux_bps = 1'504'000});
+  for (int frame = 0; frame < 200; ++frame) {
+    const Bytes bytes = radio.next_frame();
+    if (frame < 100 || frame >= 110) test.send(bytes);
+    test.wait_until(test.now + 20ms);
+  }
+  EXPECT_EQ(test.lost, 10);
 }
 
 }  // namespace
