@@ -1,4 +1,4 @@
-# A relay that links late cannot tell a new source what was undone (open)
+# A relay that links late cannot tell a new source what was undone
 
 **Found** by an independent check, whose report follows. `cases/late-relay-revives-undone-control.py` shows it.
 
@@ -10,3 +10,9 @@ Cause: src/core/control/control.cpp:294. has_every_server() is true where no tab
 How often: 2 of 2. Control passes.
 
 No fix has been tried.
+
+**Mended since,** as [emptied-relay-revives-undone-control](emptied-relay-revives-undone-control.md) was: the new relay learns the undoing with the control, and so does the source.
+
+- **Tests.** `UndoneControl.AlsoIfTheSourceHasLongHeardOnlyANewRelayAndNoPlanNamesTheOld`, and the case.
+- **Left.** The control is still sent alone as well. That matters if the new relay too meets the old one late, and the first message is lost. Simulated, the control then returned in 0, 9, 36 and 74 of 200 seeds at 0, 5, 10 and 30% loss.
+  To mend it, `Gossip::send_record` would have to send the pair in place of the control.

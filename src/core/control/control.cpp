@@ -240,6 +240,9 @@ void Control::accept(LocalTime now, const ControlRecord& record) {
     parts_.note_change(now);
   }
   obey_();
+  if (record.is_control() && links_.credentials().certificate.role != Role::kEdge) {
+    for (const Peer* peer : links_.peers()) undoings_.escort(now, *peer, record);
+  }
   gossip_.spread(now, record);
 }
 
@@ -519,10 +522,14 @@ void Control::fill_places_of_fallen(LocalTime now) {
     const ControlRecord& fallen = fallen_.back();
     // A stolen key may have signed any date.
     const UtcTime latest = fallen.issuer ? fallen.issuer->expires : fallen.version;
-    const UtcTime version = std::min(fallen.version, links_.agreed_date(now).value_or(latest));
+    const UtcTime date = links_.agreed_date(now).value_or(latest);
     for (const std::string& feed : feeds_meant(fallen.feed())) {
       const ControlRecord* held = records_.control_for(fallen.kind, fallen.subject, feed);
       const std::optional<Credentials> signer = own.for_feed(feed);
+      // This host's date may be slow, and an undoing must still follow what it undid.
+      const bool undoes_held = !fallen.in_force && held != nullptr && held->in_force;
+      const UtcTime version =
+          std::min(fallen.version, undoes_held ? std::max(date, held->version + 1ns) : date);
       if (!signer || (held != nullptr && held->version >= version)) continue;
       ControlRecord record =
           held != nullptr && fallen.in_force
@@ -542,16 +549,26 @@ void Control::take_up_undoings() {
   std::ranges::move(undoings_.take_own(), std::back_inserter(fallen_));
 }
 
-void Control::handle_undoing(LocalTime now, const Peer& from, ByteView body) {
-  const std::optional<ControlRecord> record = decode<ControlRecord>(body);
-  if (!record || links_.credentials().certificate.role != Role::kSource ||
-      !undoings_.may_check(now, *record)) {
-    return;
-  }
-  if (records_.is_news(*record)) return offer(now, *record);
-  if (!undoings_.hear(now, from, *record)) return;
+void Control::handle_undoing(LocalTime now, const Peer& from, const ControlRecord& undoing) {
+  if (!undoings_.may_check(now, undoing)) return;
+  if (records_.is_news(undoing)) return offer(now, undoing);
+  if (!undoings_.hear(now, from, undoing)) return;
+  unsaved_ = true;
   take_up_undoings();
   obey_();
+}
+
+void Control::handle_escort(LocalTime now, const Peer& from, const Undoings::Escort& escort) {
+  if (!records_.is_news(escort.control)) return handle_undoing(now, from, escort.undoing);
+  if (!undoings_.admit(now, escort)) return;
+  if (!records_.is_news(escort.undoing) && undoings_.is_harmless(now, escort)) {
+    undoings_.keep(escort.undoing);
+    take_up_undoings();
+  } else {
+    handle_undoing(now, from, escort.undoing);
+  }
+  // Believed or not, since the feed waits until the two agree on the control.
+  if (undoings_.completes(escort) && records_.is_news(escort.control)) offer(now, escort.control);
 }
 
 bool Control::is_undone_by_fallen(RecordKind kind, const std::string& feed) const {
@@ -605,10 +622,19 @@ std::string Control::listing(const DateOfFeed& date_of) const {
 }
 
 void Control::handle_message(LocalTime now, const Peer& from, ByteView message) {
-  if (message[0] == Undoings::kMessage) return handle_undoing(now, from, message.subspan(1));
+  if (message[0] == Undoings::kMessage) {
+    if (const auto undoing = decode<ControlRecord>(message.subspan(1)))
+      handle_undoing(now, from, *undoing);
+    return;
+  }
+  if (message[0] == Undoings::kEscortMessage) {
+    if (const auto escort = decode<Undoings::Escort>(message.subspan(1)))
+      handle_escort(now, from, *escort);
+    return;
+  }
   switch ((message[0] - static_cast<int>(Channel::kControl)) / Gossip::kTypes) {
     case static_cast<int>(Lot::kControls):
-      if (from.role() == Role::kSource) undoings_.tell(now, from);
+      undoings_.tell(now, from);
       gossip_.handle_message(now, from, message);
       return review_presumed(now);
     case static_cast<int>(Lot::kParts):
@@ -648,6 +674,7 @@ void Control::handle_notice(LocalTime now, ByteView notice) {
 }
 
 void Control::peer_up(LocalTime now, const Peer& peer) {
+  undoings_.tell(now, peer);
   gossip_.peer_up(now, peer);
   parts_.peer_up(now, peer);
 }
@@ -655,8 +682,11 @@ void Control::peer_up(LocalTime now, const Peer& peer) {
 void Control::tick(LocalTime now) {
   is_revoked_ = links_.is_revoked(links_.credentials().certificate);
   renew_own_controls(now);
-  unsaved_ |= undoings_.tick(
-      now, [this] { return has_every_server([](const Peer& /*peer*/) { return true; }); });
+  unsaved_ |= undoings_.tick(now, [this] {
+    // Only a source is meant to be linked to them all.
+    return links_.credentials().certificate.role != Role::kSource ||
+           has_every_server([](const Peer& /*peer*/) { return true; });
+  });
   take_up_undoings();
   fill_places_of_fallen(now);
   review_presumed(now);

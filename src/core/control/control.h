@@ -145,7 +145,8 @@ class Control {
   void fill_places_of_fallen(LocalTime now);
   /// Adds to those the undoings that it has kept or been told of.
   void take_up_undoings();
-  void handle_undoing(LocalTime now, const Peer& from, ByteView body);
+  void handle_undoing(LocalTime now, const Peer& from, const ControlRecord& undoing);
+  void handle_escort(LocalTime now, const Peer& from, const Undoings::Escort& escort);
   /// Until that is done, the source itself must not act on what was undone.
   [[nodiscard]] bool is_undone_by_fallen(RecordKind kind, const std::string& feed) const;
   /// The feeds that a source's control is for.

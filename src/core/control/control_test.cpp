@@ -315,6 +315,138 @@ TEST_F(UndoneControl, AlsoIfTheSourceFirstReachesOnlyANewRelayWhichIsNotHeededFo
   expect_undone_at(next);
 }
 
+TEST_F(UndoneControl, AlsoIfTheSourceHearsOnlyARelayThatHasCaughtUpFromAnEdge) {
+  std::optional<Member> edge{std::in_place, network, "edge", Role::kEdge};
+  edge->dialling = {relay->address};
+  network.run_for(1s);
+  revoke_venue();
+  relay.emplace(network, test_credentials("relay", Role::kRelay), edge->dialling[0]);
+  relay->issue(revocation_of("venue"));
+  ASSERT_TRUE(network.run_until([&] { return relay->policy.latency.has_value(); }, 1min));
+  edge.reset();
+  const Bytes saved = relay->control.take_unsaved().value();
+  relay.emplace(network, "relay");
+  relay->control.restore(network.now, saved);
+  Member next(network, "next", Role::kSource);
+  expect_undone_at(next);
+}
+
+TEST_F(UndoneControl, AlsoIfTheSourceHasLongHeardOnlyANewRelayAndNoPlanNamesTheOld) {
+  revoke_venue();
+  Member next(network, "next", Role::kSource);
+  Member spare(network, "spare");
+  next.issue(revocation_of("venue"));
+  next.dialling = {spare.address};
+  network.run_for(1min);
+  spare.dialling = {relay->address};
+  EXPECT_FALSE(network.run_until([&] { return next.policy.latency.has_value(); }, 10s));
+  EXPECT_EQ(next.control.peers_behind(), 0);
+  EXPECT_EQ(relay->policy.latency, std::nullopt);
+}
+
+TEST_F(UndoneControl, AlsoIfTheSourceHearsOnlyARelayThatWasDownForTheUndoing) {
+  revoke_venue();
+  const Address informed = relay->address;
+  Member returned(network, "returned");
+  ControlRecord for_all = latency_of(3s);
+  for_all.version = kTestDate - 1h;
+  for_all.sign_as(test_authority());
+  returned.issue(for_all);
+  returned.issue(revocation_of("venue"));
+  returned.dialling = {informed};
+  network.run_for(1min);
+  Member next(network, "next", Role::kSource);
+  next.dialling = {returned.address};
+  EXPECT_FALSE(network.run_until([&] { return next.policy.latency.has_value(); }, 10s));
+  EXPECT_EQ(relay->policy.latency, std::nullopt);
+}
+
+TEST_F(UndoneControl, AlsoIfTheSourcesDateIsSlow) {
+  revoke_venue();
+  Member next(network, "next", Role::kSource);
+  next.links.set_date(network.now, kTestDate - 2h);
+  next.issue(revocation_of("venue"));
+  expect_undone_at(next);
+}
+
+TEST(UndoneInManyFeeds, TheControlComesWithEveryUndoing) {
+  std::vector<std::string> feeds;
+  feeds.reserve(64);
+  for (int feed = 0; feed < 64; ++feed)
+    feeds.push_back(fmt::format("{:a>{}}", feed, kMaxNameBytes));
+  const std::string name(kMaxNameBytes, 'v');
+  const Credentials venue =
+      test_authority().admit_source(name, feeds, seed_of(name), kTestDate, kTestDate + 24h);
+  ControlRecord pin{
+      .kind = RecordKind::kPin, .subject = name, .version = kTestDate - 1h, .argument = name};
+  pin.sign_as(test_credentials('@' + name.substr(1), Role::kEdge));
+  std::vector<ControlRecord> disk{pin, revocation_of(name)};
+  for (const std::string& feed : feeds) {
+    disk.push_back({.kind = pin.kind, .subject = name, .version = kTestDate, .in_force = false});
+    disk.back().sign_as(venue.for_feed(feed).value());
+  }
+  TestNetwork network;
+  Member relay(network, "relay");
+  Member emptied(network, "emptied");
+  relay.control.restore(network.now, encode(disk));
+  emptied.issue(revocation_of(name));
+  emptied.dialling = {relay.address};
+  ASSERT_TRUE(network.run_until([&] { return emptied.control.holds(pin); }, 10s));
+  const auto stored = decode<std::vector<ControlRecord>>(emptied.control.take_unsaved().value());
+  EXPECT_EQ(std::ranges::count(stored.value(), false, &ControlRecord::in_force), 64);
+}
+
+TEST_F(ControlTest, ARevocationThatIsDatedAheadLetsItsKeyUndoNoNewControl) {
+  source.links.set_date(network.now, kTestDate);
+  source.issue(ControlRecord::revocation(test_authority(), "standby", kTestDate + 24h));
+  network.run_for(11s);
+  Undoings::Escort escort{
+      latency_of(2s),
+      {.kind = RecordKind::kLatency, .version = kTestDate + 11s, .in_force = false},
+      1};
+  escort.control.version = kTestDate + 10s;
+  escort.control.sign_as(test_authority());
+  escort.undoing.sign_as(standby.links.credentials());
+  ASSERT_TRUE(
+      relay->links.send(network.now, source.id(), encode(Undoings::kEscortMessage, escort)));
+  network.run_for(1s);
+  EXPECT_EQ(source.policy.latency, 2s);
+}
+
+TEST_F(ControlTest, ARevokedKeyUndoesNothingHeldOrOrderedSinceByComingWithAControl) {
+  const auto signed_by = [](const auto& key, ControlRecord record, UtcTime date) {
+    record.version = date;
+    record.sign_as(key);
+    return record;
+  };
+  const auto forge = [&](const ControlRecord& control, UtcTime date) {
+    const ControlRecord undoing =
+        signed_by(standby.links.credentials(), {.kind = control.kind, .in_force = false}, date);
+    const Bytes message = encode(Undoings::kEscortMessage, Undoings::Escort{control, undoing, 1});
+    ASSERT_TRUE(relay->links.send(network.now, source.id(), message));
+    ASSERT_TRUE(edge.links.send(network.now, relay->id(), message));
+    network.run_for(1s);
+  };
+  const ControlRecord held = signed_by(test_authority(), latency_of(2s), kTestDate - 1h);
+  source.issue(held);
+  source.issue(revocation_of("standby"));
+  network.run_for(11s);
+  forge(held, kTestDate - 1s);
+  forge(signed_by(standby.links.credentials(), latency_of(1s), kTestDate - 2s), kTestDate - 1s);
+  forge(signed_by(source.links.credentials(), latency_of(1s), kTestDate - 2h), kTestDate - 1s);
+  ControlRecord unsigned_control = held;
+  unsigned_control.version += 1s;
+  forge(unsigned_control, kTestDate - 1s);
+  forge(signed_by(test_authority(), {.kind = RecordKind::kOffAir}, kTestDate + 1s), kTestDate + 2s);
+  Member next(network, "next", Role::kSource);
+  next.dialling = {relay->address};
+  network.run_for(2s);
+  for (const Member* member : {&source, &next}) {
+    EXPECT_EQ(member->policy.latency, 2s);
+    EXPECT_TRUE(member->policy.off_air);
+  }
+}
+
 TEST_F(UndoneControl, AlsoIfTheRevokedSourceHadGivenAnotherSince) {
   Member standby(network, "standby", Role::kSource);
   expect_undone_at(standby);

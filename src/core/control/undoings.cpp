@@ -11,6 +11,14 @@ constexpr size_t kMostKept = 1024;
 /// Time to compare records with a peer.
 constexpr Duration kHeededFor = 10s;
 
+/// Whether it would, in some feed.
+bool undoes(const ControlRecord& undoing, const ControlRecord& control) {
+  return control.is_control() && control.in_force && !undoing.in_force &&
+         undoing.kind == control.kind && undoing.subject == control.subject &&
+         undoing.version > control.version &&
+         (undoing.feed().empty() || control.feed().empty() || undoing.feed() == control.feed());
+}
+
 }  // namespace
 
 void Undoings::keep(const ControlRecord& record) {
@@ -55,24 +63,75 @@ std::vector<ControlRecord> Undoings::take_own() {
   return own;
 }
 
-void Undoings::tell(LocalTime now, const Peer& source) {
+void Undoings::escort(LocalTime now, const Peer& to, const ControlRecord& record) {
+  std::vector<const ControlRecord*> undoings;
+  for (const ControlRecord& undoing : kept_) {
+    if (undoes(undoing, record) && is_missed(undoing)) undoings.push_back(&undoing);
+  }
+  RateLimit& limit = telling_[to.role()].limit;
+  if (undoings.empty() || !limit.allow(now)) return;
+  const auto count = static_cast<std::uint16_t>(undoings.size());
+  limit.charge(count - 1);
+  for (const ControlRecord* undoing : undoings) {
+    links_.send(now, to.id, encode(kEscortMessage, Escort{record, *undoing, count}));
+  }
+}
+
+bool Undoings::admit(LocalTime now, const Escort& escort) {
+  const auto come = arriving_.find(escort.control.signature);
+  // A peer that holds fewer than another must be able to complete it too.
+  const bool is_repeated = come != arriving_.end() && come->second.size() < escort.count &&
+                           come->second.contains(escort.undoing.feed());
+  if (is_repeated || !undoes(escort.undoing, escort.control) || !signatures_checked_.allow(now) ||
+      !escort.control.is_genuine(links_.credentials()) ||
+      !escort.undoing.is_genuine(links_.credentials())) {
+    return false;
+  }
+  if (come == arriving_.end() && arriving_.size() == RecordSet::kCapacity) arriving_.clear();
+  arriving_[escort.control.signature].insert(escort.undoing.feed());
+  return true;
+}
+
+bool Undoings::is_harmless(LocalTime now, const Escort& escort) const {
+  // Until the date of a fast desk's revocation has come, the control may have been ordered since.
+  if (const std::optional<UtcTime> date = links_.agreed_date(now);
+      date && records_.has_revoked_issuer(escort.undoing) &&
+      *date < records_.find(RecordKind::kRevocation, escort.undoing.issuer->name)->version) {
+    return false;
+  }
+  return std::ranges::none_of(records_.alike(escort.control), [&](const ControlRecord* held) {
+    return held->feed() != escort.control.feed() && undoes(escort.undoing, *held);
+  });
+}
+
+bool Undoings::completes(const Escort& escort) {
+  return arriving_.at(escort.control.signature).size() >= escort.count &&
+         arriving_.erase(escort.control.signature) > 0;
+}
+
+void Undoings::tell(LocalTime now, const Peer& peer) {
+  auto& [next, limit] = telling_[peer.role()];
+  std::set<const ControlRecord*> escorted;
   // In turn, so that those of feeds which have no source hide no others.
-  for (size_t left = kept_.size(); left > 0; --left, ++next_to_tell_) {
-    const ControlRecord& undoing = kept_[next_to_tell_ % kept_.size()];
+  for (size_t left = kept_.size(); left > 0; --left, ++next) {
+    const ControlRecord& undoing = kept_[next % kept_.size()];
     if (!is_missed(undoing)) continue;
-    if (!told_.allow(now)) return;
-    links_.send(now, source.id, encode(kMessage, undoing));
+    if (!limit.allow(now)) return;
+    for (const ControlRecord* control : records_.alike(undoing)) {
+      if (undoes(undoing, *control) && escorted.insert(control).second) escort(now, peer, *control);
+    }
+    links_.send(now, peer.id, encode(kMessage, undoing));
   }
 }
 
 void Undoings::note_revocation(const std::string& name) {
-  if (links_.credentials().certificate.role != Role::kSource) return;
   fresh_.insert(name);
   heeded_until_.clear();
 }
 
 bool Undoings::may_check(LocalTime now, const ControlRecord& told) {
-  return told.is_control() && !told.in_force && is_missed(told) && signatures_checked_.allow(now);
+  return told.is_control() && !told.in_force && is_missed(told) &&
+         std::ranges::count(kept_, told) == 0 && signatures_checked_.allow(now);
 }
 
 bool Undoings::hear(LocalTime now, const Peer& from, const ControlRecord& told) {
