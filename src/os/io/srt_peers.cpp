@@ -27,12 +27,17 @@ constexpr size_t kPeerIdAt = 12;
 constexpr std::uint16_t kHandshake = 0x8000;
 constexpr std::uint16_t kShutdown = 0x8005;
 
+struct HangUps {
+  int times = 0;
+  LocalTime next_at = kLongAgo;
+};
+
 /// Ports are the program's, and a reload hands them from one input to another.
 struct Book {
   InheritingMutex mutex;
   std::set<SrtConnection> present;
   /// Of the last run, until a socket has their address.
-  std::vector<SrtConnection> former;
+  std::map<SrtConnection, HangUps> former;
   std::vector<SrtConnection> stored;
 };
 
@@ -78,19 +83,21 @@ void send_shutdown(const UdpSocket& socket, const SrtConnection& connection) {
   sendto(socket.descriptor(), packet.data(), packet.size(), MSG_DONTWAIT, peer.get(), peer.size());
 }
 
-/// Ends the last run's calls to that listener, each from the port that it had.
-void hang_up_former_calls(const Address& listener) {
+/// Ends the last run's calls to that listener, each from the port that it had. The count is kept in
+/// the book, since a call that is refused does not last for all the hang-ups.
+void hang_up_former_calls(LocalTime now, const Address& listener) {
   std::vector<SrtConnection> calls;
   {
     const std::lock_guard lock(book.mutex);
-    const auto is_call = [&](const SrtConnection& one) { return one.peer == listener; };
-    std::ranges::copy_if(book.former, std::back_inserter(calls), is_call);
-    std::erase_if(book.former, is_call);
+    for (auto& [call, hang_ups] : book.former) {
+      if (call.peer != listener || hang_ups.times == kHangUps || now < hang_ups.next_at) continue;
+      hang_ups = {hang_ups.times + 1, now + kHangUpEvery};
+      calls.push_back(call);
+    }
   }
   for (const SrtConnection& call : calls) {
     try {
-      const UdpSocket socket(call.own);
-      for (int time = 0; time < kHangUps; ++time) send_shutdown(socket, call);
+      send_shutdown(UdpSocket(call.own), call);
     } catch (const std::runtime_error&) {
       // Another has the port now, so the listener waits as it would anyway.
       continue;
@@ -129,14 +136,14 @@ void SrtPeers::tend(LocalTime now) {
         book.present.erase(connection);
       }
     }
-    for (const SrtConnection& connection : book.former) {
-      if (connection.own == own_) former_.emplace(connection, 0);
+    for (const auto& [connection, hang_ups] : book.former) {
+      if (connection.own == own_) former_.emplace(connection, hang_ups.times);
     }
-    std::erase_if(book.former, [this](const SrtConnection& one) { return one.own == own_; });
+    std::erase_if(book.former, [this](const auto& one) { return one.first.own == own_; });
   }
   std::erase_if(present_, [now](const auto& one) { return now - one.second >= kLongestQuiet; });
   hang_up_on_former(now);
-  if (called_) hang_up_former_calls(*called_);
+  if (called_) hang_up_former_calls(now, *called_);
 }
 
 SrtPeers::Hold SrtPeers::hold(LocalTime now, const Address& receiver) {
@@ -199,7 +206,11 @@ void SrtPeers::hang_up_on_former(LocalTime now) {
 
 void restore_srt_peers(ByteView saved) {
   const std::lock_guard lock(book.mutex);
-  book.former = decode<std::vector<SrtConnection>>(saved).value_or(std::vector<SrtConnection>{});
+  book.former.clear();
+  for (const SrtConnection& connection :
+       decode<std::vector<SrtConnection>>(saved).value_or(std::vector<SrtConnection>{})) {
+    book.former.try_emplace(connection);
+  }
   // They stay on the disk until someone connects, in case this run is killed before it hangs up.
   book.stored.clear();
 }

@@ -73,7 +73,7 @@ TEST_F(SrtPeersTest, TheNextRunHangsUpOnThoseWhoWereConnectedAndThenStops) {
   EXPECT_THAT(receive(0), testing::IsEmpty());
 }
 
-TEST_F(SrtPeersTest, ACallersNextRunHangsUpFromItsOldPortOnce) {
+TEST_F(SrtPeersTest, ACallersNextRunHangsUpFromItsOldPortForASecond) {
   // Opened now, so that it cannot come by the old port.
   UdpSocket next(Address::v4(0, 0));
   UdpSocket socket(Address::v4(0, 0));
@@ -85,8 +85,26 @@ TEST_F(SrtPeersTest, ACallersNextRunHangsUpFromItsOldPortOnce) {
   peers.reset();
   restore_srt_peers(saved);
   peers.emplace(std::move(next), encoder.address());
-  for (int time = 0; time < 2; ++time) peers->tend(now += 100ms);
-  for (int time = 0; time < 10; ++time) ASSERT_EQ(receive(), control_packet(kShutdown, 1));
+  for (int time = 0; time < 10; ++time) {
+    for (int half = 0; half < 2; ++half) peers->tend(now += 50ms);
+    ASSERT_EQ(receive(), control_packet(kShutdown, 1));
+    ASSERT_THAT(receive(0), testing::IsEmpty()) << "one short outage must not take them all";
+  }
+  peers->tend(now += 100ms);
+  EXPECT_THAT(receive(0), testing::IsEmpty());
+}
+
+TEST_F(SrtPeersTest, ACallFromAPortThatLibsrtHasBoundIsOnRecordToo) {
+  peers.reset();
+  EXPECT_FALSE(UdpSocket::bound_to(own));
+  const UdpSocket libsrts(own);
+  descriptor = libsrts.descriptor();
+  peers.emplace(UdpSocket::bound_to(own).value(), encoder.address());
+  send(control_packet(kAck, 1));
+  restore_srt_peers(take_unsaved_srt_peers().value());
+  peers.emplace(UdpSocket::bound_to(own).value(), encoder.address());
+  peers->tend(now);
+  ASSERT_EQ(receive(), control_packet(kShutdown, 1));
   EXPECT_THAT(receive(0), testing::IsEmpty());
 }
 

@@ -237,6 +237,8 @@ SrtSocket SrtSocket::call(const StreamUrl& url, Worker& worker,
     // This way several callers can have one port.
     const SocketAddress own(place.own);
     srt_checked(srt_bind(socket.id_, own.get(), static_cast<int>(own.size())), failure);
+    if (std::optional<UdpSocket> port = UdpSocket::bound_to(place.own))
+      socket.record_ = std::make_unique<SrtPeers>(*std::move(port), socket.peer_);
   } else {
     UdpSocket port = socket.bind(place, /*shared=*/false, failure);
     socket.record_ = std::make_unique<SrtPeers>(std::move(port), socket.peer_);

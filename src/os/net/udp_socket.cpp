@@ -1,11 +1,13 @@
 #include "os/net/udp_socket.h"
 
+#include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/sockios.h>
 #include <netinet/udp.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "os/net/socket_address.h"
 
@@ -34,6 +36,28 @@ UdpSocket::UdpSocket(const Address& listen, bool shared, unsigned interface)
     checked(-1, "cannot bind a UDP socket to its interface");
   }
   bind_to(listen);
+}
+
+std::optional<UdpSocket> UdpSocket::bound_to(const Address& address) {
+  SocketAddress name;
+  const auto is_it = [&](int descriptor) {
+    int protocol = 0;
+    socklen_t size = sizeof protocol;
+    socklen_t name_size = sizeof name;
+    return getsockopt(descriptor, SOL_SOCKET, SO_PROTOCOL, &protocol, &size) == 0 &&
+           protocol == IPPROTO_UDP && getsockname(descriptor, name.get(), &name_size) == 0 &&
+           name.address() == address;
+  };
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc/self/fd", error), end;
+       !error && entry != end; entry.increment(error)) {
+    const int theirs = std::stoi(entry->path().filename());
+    if (!is_it(theirs)) continue;
+    FileDescriptor ours(fcntl(theirs, F_DUPFD_CLOEXEC, 0));
+    // Another thread may have closed it meanwhile, and its number may be in use again.
+    if (is_it(ours.get())) return UdpSocket(name.family(), std::move(ours));
+  }
+  return std::nullopt;
 }
 
 void UdpSocket::bind_to(const Address& address) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "core/base/address.h"
 #include "os/net/file_descriptor.h"
 
@@ -15,6 +17,9 @@ class UdpSocket {
   /// Other programs may bind a `shared` address too, as the members of a multicast group do.
   /// With an `interface`'s index, it sends and hears by that one alone.
   explicit UdpSocket(const Address& listen, bool shared = false, unsigned interface = 0);
+  /// One more descriptor of the socket that a library has bound to `address`, if that can be found.
+  /// It blocks if the library's does.
+  static std::optional<UdpSocket> bound_to(const Address& address);
 
   [[nodiscard]] int descriptor() const { return descriptor_.get(); }
   [[nodiscard]] int family() const { return family_; }
@@ -35,6 +40,8 @@ class UdpSocket {
  private:
   /// Not yet bound.
   explicit UdpSocket(int family);
+  UdpSocket(int family, FileDescriptor descriptor)
+      : family_(family), descriptor_(std::move(descriptor)) {}
   void bind_to(const Address& address) const;
 
   int family_;
