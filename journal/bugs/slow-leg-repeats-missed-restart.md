@@ -16,7 +16,7 @@ old run as the silence has room for. For 10 s after it, two copies are not parte
 Of 3,000 runs with random outages and stalls on both legs, 5 repeated before and 1 after.
 
 **Cost.** In those 3,000, nothing with an unbroken stream or two encoders. With a pause or a restart, 3 of 1,197 runs show the slate for up to 2.2 s longer, and 4 play more.
-If one leg alone changes to another encoder whose stamps are within about 20 s, it passes for a copy for 10 s more, which used to need lower stamps. Of 615 such runs 96 play fewer pictures, by up to 374, and 23 more: 1% fewer in all.
+If one leg alone changes to another encoder whose stamps are near its own, it passes for a copy for 10 s more, which used to need lower stamps. Of 615 such runs 96 play fewer pictures, by up to 374, and 23 more: 1% fewer in all.
 
 **What failed.** Holding back any copy whose stamps fell in the old run's end kept a faster leg waiting when it returned in the new run, in 10 of the 2,000. It now takes a leg whose own stamps have run on.
 

@@ -9,3 +9,8 @@ Cause (by reading): count_alike (handover.cpp:318) needs one period, and ffmpeg'
 How often: script 2 of 2, and 2 of 2 other runs. Control passes. Load average 60 to 80.
 
 No fix has been tried.
+
+**Rejected by reading.** To take two counts for alike if the stamps lie between the shortest and the longest lumps' worth. That would pass a miscount of many frames, and a source whose input lags has not yet seen the frames that it would have to count.
+
+**A lead beside it,** in simulation only. With even lumps of 170 ms and a standby 2 s behind, a cut that healed 400 ms after the takeover lost 11 pieces and logged 15.
+The old leader gave way, and led again 190 ms later, while the standby still waited for its input. It is not traced further.
