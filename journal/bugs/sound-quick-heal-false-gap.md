@@ -8,3 +8,7 @@ Cause: not traced. The entry comes from GapLog::log_as_used (gap_log.cpp:72), wh
 How often: script 3 of 3; 4 of 4 variants; 4 plain timed cuts showed the same figures. MP2 (7 runs) and video (2) log nothing. Control passes. Load average 60 to 100.
 
 No fix has been tried.
+
+**Traced.** Without pictures, `Playout::pictures_before` counts by capture times, so it takes the pause for the lagging standby for frames that were not shown.
+
+**Tried, and not landed in time.** Bounding that time by the step between the two frames' PCRs, where the encoder is the same. The script then logged 0 frames (one run), and so did a simulation with lumps of 320 ms that had logged 6.
