@@ -12,3 +12,7 @@ No fix has been tried. Two were weighed, by reading:
 | One wait of about 1.5 s | A disk that is merely slow would start the node from its own file, which may name outputs that a plan has removed |
 
 **Proposed.** Wait once, briefly, and keep the plan's read going. When it ends, start again with that plan, as for one that was missed. That still needs a rule for which outputs may play meanwhile.
+
+**Weighed again.** An edge that waits for its part ([empty-disk-feeds-removed-output](empty-disk-feeds-removed-output.md)) has that rule. But to play within
+2 s it must give up on the disk after about 1 s, and no test tells a hung disk from a slow one by then. A slow disk, as at a boot, would then lose the
+bookmark, so that gaps go unlogged, and what the decoders have had. A plan that the host's own file had set aside would come back. That is worse than the wait.

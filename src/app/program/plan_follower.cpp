@@ -106,6 +106,13 @@ std::optional<SealedPart> PlanFollower::new_part() const {
   return part.value_or(SealedPart{});
 }
 
+bool PlanFollower::has_caught_up(LocalTime now) {
+  const UtcTime held = std::max(applied_.version, file_stamp_);
+  const std::optional<SealedPart> part = new_part();
+  return !host_.control().desk().part_query().may_lack_part(now, held) &&
+         !(part && part->version > file_stamp_) && !must_start_again_;
+}
+
 std::string PlanFollower::note_reload(const Reading& reading, const std::optional<SealedPart>& part,
                                       const std::vector<std::string>& for_restart) {
   const LocalTime now = local_now();

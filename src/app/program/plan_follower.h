@@ -32,6 +32,8 @@ class PlanFollower {
   /// One that the host has not yet taken or refused. An empty one takes back what a revoked
   /// operator has applied.
   [[nodiscard]] std::optional<SealedPart> new_part() const;
+  /// Whether an edge runs with the last part that the set has for it. It asks the servers.
+  bool has_caught_up(LocalTime now);
   /// The host now runs with `reading`, but for the settings in `for_restart`.
   /// Returns what to tell the operator, if anything.
   std::string note_reload(const Reading& reading, const std::optional<SealedPart>& part,

@@ -20,10 +20,20 @@ constexpr size_t kMostReadings = 32;
 
 void Runtime::follow_plan(LocalTime now) {
   give_up_slow_reload(now);
-  if (!reloading_ && plan_.new_part()) reload([](bool /*done*/, std::string_view /*text*/) {});
+  take_new_part();
   plan_.tick(now);
   address_book_.set_join(plan_.join(now));
   if (plan_.has_lost_set() || plan_.must_start_again()) stop_at_ = std::min(stop_at_, now);
+}
+
+void Runtime::take_new_part() {
+  if (!reloading_ && plan_.new_part()) reload([](bool /*done*/, std::string_view /*text*/) {});
+}
+
+bool Runtime::are_outputs_current(LocalTime now) {
+  // Frames wait for it, so it does not wait for the next chores.
+  take_new_part();
+  return plan_.has_caught_up(now);
 }
 
 void Runtime::reload(const Reply& reply) {

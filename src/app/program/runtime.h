@@ -40,6 +40,7 @@ class Runtime final : private Platform {
   bool is_full(LineIndex line, const Address& to) override { return port_.is_full(line, to); }
   void report(Event event) override;
   FrameOutput& output_for(const std::string& feed) override { return ends_.destinations(feed); }
+  bool are_outputs_current(LocalTime now) override;
   void feed_opened(LocalTime now, Node& node) override;
   void feed_closing(LocalTime now, Node& node) override;
 
@@ -55,6 +56,7 @@ class Runtime final : private Platform {
   void drain(const Reply& reply);
 
   void follow_plan(LocalTime now);
+  void take_new_part();
   /// Reads the node's files again, and any new part of the plan, off this thread.
   void reload(const Reply& reply);
   void apply(const PlanFollower::Reading& reading, const std::optional<SealedPart>& part,

@@ -88,6 +88,8 @@ void PlanDesk::call_roll(LocalTime now, const Peer& from, const std::vector<Node
 }
 
 void PlanDesk::handle_message(LocalTime now, const Peer& from, ByteView message) {
+  if (message[0] == PartQuery::kMessage)
+    return part_query_.handle_message(now, from, message.subspan(1));
   Reader reader(message);
   const auto type = reader.take<DeskMessage>();
   if (type == DeskMessage::kReceipt) {
@@ -123,6 +125,7 @@ void PlanDesk::flush(LocalTime now, NodeId visitor, RollCall& call) {
 }
 
 void PlanDesk::tick(LocalTime now) {
+  part_query_.tick(now);
   for (auto& [visitor, call] : calls_) flush(now, visitor, call);
   std::erase_if(calls_,
                 [now](const auto& call) { return now > call.second.asked_at + kRollCallLasts; });

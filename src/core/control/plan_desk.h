@@ -8,6 +8,7 @@
 #include <functional>
 
 #include "core/base/rate_limit.h"
+#include "core/control/part_query.h"
 #include "core/control/record_set.h"
 #include "core/link/links.h"
 #include "core/link/message_type.h"
@@ -84,6 +85,8 @@ class PlanDesk {
   /// `receipt` needs only what the program knows: the part's version and the texts.
   void set_receipt(PlanReceipt receipt, const Digest& settings);
 
+  PartQuery& part_query() { return part_query_; }
+
   void handle_visitor(LocalTime now, const Peer& from, ByteView message);
   void handle_message(LocalTime now, const Peer& from, ByteView message);
   void tick(LocalTime now);
@@ -104,6 +107,7 @@ class PlanDesk {
   Links& links_;
   const RecordSet& records_;
   std::function<void(LocalTime, const ControlRecord&)> offer_;
+  PartQuery part_query_{links_, records_};
   PlanReceipt receipt_;
   Digest settings_{};
   /// By visitor.

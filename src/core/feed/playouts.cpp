@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace lockstep {
+namespace {
+
+/// The longest latency holds fewer, unless a stolen key signs the times.
+constexpr size_t kMostHeld = 2048;
+
+}  // namespace
 
 Playouts::Playouts(const Feed& feed, const FeedClock& clock, const FreezeWatch& freezes,
                    EventSink& events, FrameOutput& output)
@@ -13,12 +19,31 @@ Playouts::Playouts(const Feed& feed, const FeedClock& clock, const FreezeWatch& 
       at_deadline_(feed, clock, freezes, events, output) {}
 
 std::optional<FeedTime> Playouts::add(LocalTime now, LocalTime arrived, const FramePtr& frame) {
+  if (is_held_) {
+    held_.push_back(frame);
+    // Whatever was due before this frame's capture is past.
+    std::erase_if(held_, [&](const FramePtr& held) { return held->deadline() < frame->capture; });
+    if (held_.size() > kMostHeld) held_.pop_front();
+    return std::nullopt;
+  }
+  has_begun_ = true;
   for (auto& [shift, playout] : shifted_) playout.add(now, arrived, frame);
   return at_deadline_.add(now, arrived, frame);
 }
 
+void Playouts::set_held(LocalTime now, bool is_held) {
+  is_held_ = is_held;
+  if (is_held) return;
+  for (const FramePtr& frame : std::exchange(held_, {})) {
+    // Another epoch's source may have been revoked meanwhile.
+    if (feed_.has_epoch() && frame->epoch == feed_.beacon().epoch) add(now, now, frame);
+  }
+}
+
 void Playouts::advance(LocalTime now, bool in_contact) {
   follow_shifts(now);
+  // Playout would blame the network for the frames that it is not given.
+  if (is_held_ && in_contact && feed_.has_epoch()) return;
   // After a late waking too, an early output must have had a frame before its deadline is told.
   const auto later = shifted_.lower_bound(0s);
   const auto advance_one = [&](auto& entry) { entry.second.advance(now, in_contact); };

@@ -22,7 +22,21 @@ class Playouts {
   [[nodiscard]] LocalTime next_wake() const;
   [[nodiscard]] bool awaits_next_frame() const;
 
-  void recall(const Bookmark& bookmark) { at_deadline_.recall(bookmark); }
+  /// Until it has begun. Frames that are held back can still be played if they are not yet due, and
+  /// the rest are logged as having passed while the edge was joining.
+  void set_held(LocalTime now, bool is_held);
+  /// Whether it has taken a frame to play.
+  [[nodiscard]] bool has_begun() const { return has_begun_; }
+
+  void recall(const Bookmark& bookmark) {
+    recalled_ = bookmark;
+    at_deadline_.recall(bookmark);
+  }
+  /// A run that ends while it is held leaves its frames for the next to log.
+  [[nodiscard]] std::optional<Bookmark> bookmark() const {
+    const std::optional<Bookmark> own = at_deadline_.bookmark();
+    return is_held_ && !own ? recalled_ : own;
+  }
 
   [[nodiscard]] const Playout& at_deadline() const { return at_deadline_; }
 
@@ -40,6 +54,10 @@ class Playouts {
   Unheard unheard_;
   Playout at_deadline_;
   std::map<Duration, Playout> shifted_;
+  std::optional<Bookmark> recalled_;
+  bool is_held_ = false;
+  bool has_begun_ = false;
+  std::deque<FramePtr> held_;
 };
 
 }  // namespace lockstep

@@ -5,6 +5,7 @@
 #include "core/control/control.h"
 #include "core/host/feed_dates.h"
 #include "core/host/feed_view.h"
+#include "core/host/host.h"
 #include "core/node/node.h"
 
 namespace lockstep {
@@ -18,7 +19,7 @@ class OpenFeed final : NodeHost {
     const PeerFeeds& peer_feeds;
     Control& control;
     const FeedDates& dates;
-    EventSink& events;
+    Platform& platform;
   };
 
   OpenFeed(const Shared& shared, const FeedSettings& feed, FeedTag tag, const SecretSeed& seed,
@@ -29,7 +30,7 @@ class OpenFeed final : NodeHost {
         control_(shared.control),
         dates_(shared.dates),
         id_(feed_id(feed.name)),
-        events_(shared.events) {}
+        platform_(shared.platform) {}
 
   FeedView view;
   Node node;
@@ -55,15 +56,16 @@ class OpenFeed final : NodeHost {
   }
   void report(Event event) override {
     event.fields.emplace_back("feed", view.feed());
-    events_.report(std::move(event));
+    platform_.report(std::move(event));
   }
   bool may_feed(LocalTime now, const Peer& peer) override { return control_.may_feed(now, peer); }
   [[nodiscard]] bool may_lead() const override { return control_.may_lead(); }
+  bool may_begin(LocalTime now) override { return platform_.are_outputs_current(now); }
 
   Control& control_;
   const FeedDates& dates_;
   FeedId id_;
-  EventSink& events_;
+  Platform& platform_;
 };
 
 using OpenFeeds = std::map<std::string, std::unique_ptr<OpenFeed>, std::less<>>;

@@ -31,6 +31,8 @@ class NodeHost : public EventSink {
   virtual bool may_feed(LocalTime now, const Peer& peer) = 0;
   /// While it says no, a source does not take the lead.
   [[nodiscard]] virtual bool may_lead() const = 0;
+  /// While it says no, an edge does not begin to play.
+  virtual bool may_begin(LocalTime now) = 0;
 };
 
 /// A part that rides on a node's links without carrying the feed, such as telemetry.
