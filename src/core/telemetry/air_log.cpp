@@ -112,8 +112,9 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
 
 void AirLog::note_untold(bool is_off_air, std::vector<Entry>& finished) {
   open_->untold = open_->kind != kOffAirEntry && !is_off_air ? kEntryPeriod : 0s;
-  // The power may go before the entry would end, and the whole break would then be owed.
-  if (told_that_it_goes_on_ && open_->untold == 0s) {
+  // The power may go before the entry would end, and the last that is stored then says whether the
+  // whole outage is owed.
+  if (told_that_it_goes_on_ != (open_->untold > 0s)) {
     Entry next{.kind = open_->kind, .from = open_->to, .to = open_->to, .dating = open_->dating};
     close(finished);
     open_ = std::move(next);

@@ -622,10 +622,33 @@ TEST_F(OwnEntriesTest, ASourceStoresAtOnceThatItsTimeOnAirIsNotToGoOn) {
     pass(100ms);
   }
   const std::vector<Entry> stored = own_entries_.take();
-  ASSERT_EQ(stored.size(), 2U);
+  ASSERT_EQ(stored.size(), 3U);
   EXPECT_GT(stored[0].untold, 0s);
-  EXPECT_EQ(stored[1].untold, 0s);
-  EXPECT_EQ(own_entries_.growing().value().from, stored[1].to);
+  EXPECT_GT(stored[1].untold, 0s);
+  EXPECT_EQ(stored[2].untold, 0s);
+  EXPECT_EQ(own_entries_.growing().value().from, stored[2].to);
+}
+
+TEST_F(OwnEntriesTest, ASourceStoresAtOnceThatItsTimeOnAirIsToGoOn) {
+  status_.input.emplace();
+  const auto goes_on_after = [this](bool is_off_air, bool has_frames, int ticks) {
+    own_entries_.set_off_air(is_off_air);
+    status_.state = has_frames ? NodeState::kLive : NodeState::kOffAir;
+    for (; ticks > 0; --ticks) {
+      status_.input->frames += has_frames ? 5 : 0;
+      pass(100ms);
+    }
+    std::ranges::move(own_entries_.take(), std::back_inserter(taken_));
+    return !taken_.empty() && taken_.back().untold > 0s;
+  };
+  EXPECT_TRUE(goes_on_after(false, true, 4)) << "from its first frames";
+  EXPECT_FALSE(goes_on_after(true, true, 4));
+  EXPECT_TRUE(goes_on_after(false, true, 4)) << "after a break with a slate";
+  EXPECT_FALSE(goes_on_after(true, false, 20));
+  EXPECT_TRUE(goes_on_after(false, true, 4)) << "after a break with no input";
+  const size_t stored = taken_.size();
+  EXPECT_TRUE(goes_on_after(false, true, 30));
+  EXPECT_EQ(taken_.size(), stored);
 }
 
 TEST_F(OwnEntriesTest, ASourceIsOnAirOnlyWhileFramesCome) {
@@ -635,10 +658,10 @@ TEST_F(OwnEntriesTest, ASourceIsOnAirOnlyWhileFramesCome) {
     status_.input->frames += tick < 30 ? 5 : 0;
     pass(100ms);
   }
-  const auto on_air = entries(kOnAirEntry);
-  ASSERT_EQ(on_air.size(), 1U);
-  EXPECT_EQ(on_air[0].to - on_air[0].from, 2800ms);
-  EXPECT_EQ(on_air[0].from, kKickOff + kLatency - 1s);
+  ASSERT_EQ(entries(kOnAirEntry).size(), 2U);
+  const Entry on_air = whole_gap(kOnAirEntry);
+  EXPECT_EQ(on_air.to - on_air.from, 2800ms);
+  EXPECT_EQ(on_air.from, kKickOff + kLatency - 1s);
 }
 
 }  // namespace
