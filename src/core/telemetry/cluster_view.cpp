@@ -194,11 +194,13 @@ void ClusterView::recall(const std::vector<NodeEntry>& stored) {
   if (!needs_record()) return;
   std::map<std::string, const Entry*> claims;
   std::map<std::string, std::string> sites;
+  std::map<std::string, UtcTime> keys;
   for (const NodeEntry& named : stored) {
     const Entry& entry = named.entry;
     if (named.role == Role::kEdge) sites[named.node] = named.site;
     if (named.role != Role::kSource || (entry.kind != kOwedEntry && entry.kind != kExcludedEntry))
       continue;
+    keys[entry.subject] = std::max(keys[entry.subject], entry.key_issued());
     const Entry*& last = claims[entry.subject];
     if (last != nullptr && last->to > entry.to) continue;
     last = &entry;
@@ -206,19 +208,35 @@ void ClusterView::recall(const std::vector<NodeEntry>& stored) {
   }
   const Roll& roll = here_.roll;
   for (const auto& [name, claim] : claims) {
-    NodeSummary edge{.name = name, .given_site = sites[name]};
+    NodeSummary edge{.name = name, .given_site = sites[name], .key_issued = keys[name]};
+    learn_key(name, edge.key_issued);
     if (nodes_.contains(node_id(name)) || claim->is_planned ||
         claim->to < here_.date - kForgetAfter) {
       continue;
     }
-    // The record does not say which key it had, so a revocation may be of an earlier one.
-    if (roll.exclusion && roll.exclusion(edge, false) == Standing::kRevoked) continue;
+    // An older record does not say which key it had, so a revocation may be of an earlier one.
+    if (roll.exclusion && roll.exclusion(edge, false) == Standing::kRevoked &&
+        (edge.key_issued == UtcTime{} || claim->kind == kExcludedEntry)) {
+      continue;
+    }
     // One that was owed nothing while it had the right has left.
     if (claim->kind == kExcludedEntry && (!roll.has_right || roll.has_right(name, claim->to)))
       continue;
     place(edge);
     find_or_add(edge);
   }
+}
+
+// Otherwise the revocation of an earlier key would pass for that of an edge that is down.
+void ClusterView::learn_key(const std::string& edge, UtcTime issued) {
+  const auto found = nodes_.find(node_id(edge));
+  if (found == nodes_.end() || found->second.is_planned ||
+      found->second.summary->key_issued >= issued) {
+    return;
+  }
+  NodeSummary summary = *found->second.summary;
+  summary.key_issued = issued;
+  set_summary(found->second, std::move(summary));
 }
 
 ClusterView::Known* ClusterView::find_or_add(const NodeSummary& hearsay) {
@@ -386,6 +404,7 @@ bool ClusterView::take_entry(NodeEntry& named) {
   if (entry.kind == kOwedEntry && is_valid_name(entry.subject) && is_valid_name(entry.message)) {
     find_or_add({.name = entry.subject, .given_site = entry.message});
   }
+  if (entry.says_who_is_owed()) learn_key(entry.subject, entry.key_issued());
   // The latest claim stands, and a source that led in a cut may have made one by an old table.
   if (entry.says_who_is_owed() && node_id(named.node) != here_.self) {
     const auto edge = nodes_.find(node_id(entry.subject));
@@ -649,7 +668,9 @@ void ClusterView::claim(Known& known, bool is_owed, UtcTime since, bool even_if_
   if (node.role != Role::kEdge || here_.date <= UtcTime{}) return;
   const std::string site = is_owed ? node.site() : "";
   const bool is_repeated = std::exchange(known.claimed, site) == site;
-  if (is_repeated && !even_if_repeated) return;
+  const UtcTime key = known.is_planned ? UtcTime{} : node.key_issued;
+  if (is_repeated && !even_if_repeated && key <= known.claimed_key) return;
+  known.claimed_key = std::max(known.claimed_key, key);
   // Only the end of its right makes an edge drop the frames that it holds. Zero would be "not
   // known".
   const bool plays_out = known.standing == Standing::kRevoked &&
@@ -664,6 +685,7 @@ void ClusterView::claim(Known& known, bool is_owed, UtcTime since, bool even_if_
                               .untold = plays_out ? 1us : here_.latency,
                               .is_planned = known.is_planned,
                               .is_repeated = is_repeated});
+  findings_.claims.back().set_key_issued(key);
 }
 
 // A goodbye is said once, and another source may have been out of touch just then.

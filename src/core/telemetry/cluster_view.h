@@ -169,6 +169,8 @@ class ClusterView {
     bool owes_entries = false;
     /// What this source last put on record: the site for which it is owed the feed, or "".
     std::optional<std::string> claimed;
+    /// The newest key that those claims have named.
+    UtcTime claimed_key{};
     History history;
     /// Several times what the worst flood of gaps needs. The node repeats what is refused.
     RateLimit entries{20ms, 8192};
@@ -192,6 +194,8 @@ class ClusterView {
 
   /// Adds a node that has not been heard from. Null if there is no room.
   Known* find_or_add(const NodeSummary& hearsay);
+  /// From a claim, which may know of a newer key than this source has heard the edge use.
+  void learn_key(const std::string& edge, UtcTime issued);
   /// Puts an edge in the site that it may be of.
   void place(NodeSummary& node) const;
   void take_lead(std::optional<NodeId> former);

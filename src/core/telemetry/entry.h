@@ -152,6 +152,14 @@ struct Entry {
   }
   /// Of the feed, when a claim was made. Older records do not say what it was.
   [[nodiscard]] Duration latency() const { return untold > 0s ? untold : 1200ms; }
+  /// Of a claim about an edge that no plan lists: when its key was issued, or zero if that is not
+  /// known. A claim has no frames, so this takes the place of `first`.
+  [[nodiscard]] UtcTime key_issued() const {
+    return UtcTime{Duration{static_cast<Duration::rep>(first)}};
+  }
+  void set_key_issued(UtcTime date) {
+    first = static_cast<FrameNumber>(date.time_since_epoch().count());
+  }
   /// Only a source can say these.
   [[nodiscard]] bool describes_feed() const {
     return kind == kOnAirEntry || kind == kNoInputEntry || kind == kOffAirEntry ||

@@ -96,8 +96,10 @@ class Cluster {
   }
 
   [[nodiscard]] Roll roll() const {
-    const auto exclusion = [name = revoked](const NodeSummary& node, bool /*is_planned*/) {
-      return node.name == name ? std::optional(Standing::kRevoked) : std::nullopt;
+    const auto exclusion = [name = revoked, up_to = revoked_up_to](const NodeSummary& node,
+                                                                   bool /*is_planned*/) {
+      return node.name == name && node.key_issued <= up_to ? std::optional(Standing::kRevoked)
+                                                           : std::nullopt;
     };
     if (!grants.empty()) {
       const auto table = std::make_shared<Rights>(Rights{.grants = grants});
@@ -120,6 +122,7 @@ class Cluster {
   decltype(Roll::allows_site) allows_site;
   std::vector<Rights::Grant> grants;
   std::string revoked;
+  UtcTime revoked_up_to = UtcTime::max();
   PublicKey authority{};
   /// The leader's date.
   Duration wrong_by{};
@@ -610,6 +613,35 @@ TEST_F(TelemetryTest, ARestartedLeaderWithoutAPlanStillSaysWhatADeadEdgeIsOwed) 
     cluster_.run(30s);
     EXPECT_EQ(last_claim(), next);
   }
+}
+
+TEST_F(TelemetryTest, ARestartedLeaderKnowsWhichKeyADeadEdgeHad) {
+  const auto last_claim = [this] {
+    std::string kind;
+    for (const NodeEntry& named : main_.record) {
+      if (named.entry.says_who_is_owed()) kind = named.entry.kind;
+    }
+    return kind;
+  };
+  const UtcTime first_key{1'700'000'000s};
+  for (const UtcTime key : {first_key, first_key + 1h}) {
+    edge_.status.key_issued = key;
+    cluster_.run(10s);
+  }
+  edge_.cut_off = true;
+  main_.restart();
+  cluster_.run(5s);
+  cluster_.revoked = edge_.status.name;
+  cluster_.revoked_up_to = first_key;
+  cluster_.run(5s);
+  EXPECT_EQ(last_claim(), kOwedEntry);
+  main_.restart();
+  cluster_.run(15s);
+  EXPECT_EQ(view(main_, edge_.status.name).standing, Standing::kAbsent);
+  main_.restart();
+  cluster_.revoked_up_to = first_key + 1h;
+  cluster_.run(5s);
+  EXPECT_EQ(last_claim(), kExcludedEntry);
 }
 
 TEST_F(TelemetryTest, ARestartedLeaderDoesNotExpectAnEdgeThatHasLeft) {
