@@ -18,6 +18,10 @@ groups:
             and on (instance, feed) lockstep_delivery_on_air == 1
             and on (instance, feed) lockstep_delivery_between_matches == 0)
 
+      # While `off-air` is in force, a source needs no input even if another still plays a slate.
+      - record: feed:lockstep:needs_no_input
+        expr: feed:lockstep:off_air or on (feed) min by (feed) (lockstep_delivery_off_air) == 1
+
       # What happened off air raises nothing in the next match, so the alerts that look back two
       # minutes count from these if the break ended later.
       - record: off_air:lockstep_delivery_unrecorded_seconds
@@ -68,7 +72,7 @@ groups:
           max by (feed, node) (
             (lockstep_input_receiving{feed!=""} == 0) * on (instance) group_left (node) lockstep_info
             or (lockstep_info and on (instance) lockstep_input_receiving{feed=""} == 0))
-          unless on (feed) feed:lockstep:off_air
+          unless on (feed) feed:lockstep:needs_no_input
         for: 10s
         labels: {severity: critical}
         annotations:
@@ -92,7 +96,7 @@ groups:
             (lockstep_leg_trouble{feed!=""} == 1) * on (instance) group_left (node) lockstep_info
             or (lockstep_leg_trouble{feed=""} == 1)
               * on (instance) group_left (feed, node) lockstep_info)
-          unless on (feed) feed:lockstep:off_air
+          unless on (feed) feed:lockstep:needs_no_input
         for: 30s
         labels: {severity: warning}
         annotations:

@@ -114,6 +114,29 @@ tests:
         eval_time: 7m
         exp_samples: [{labels: '{alertname="LockstepSiteDark",site="oslo"}', value: 1}]
 
+  - name: after off-air a standby needs no input though the leader has a slate, until any source hears of on-air
+    interval: 1m
+    input_series:
+      - series: 'lockstep_info{instance="b",feed="final",node="standby"}'
+        values: 1x6
+      - series: 'lockstep_input_receiving{instance="b"}'
+        values: 0x6
+      - series: 'lockstep_leg_trouble{instance="b",leg="one"}'
+        values: 1x6
+      - series: 'lockstep_delivery_off_air{instance="b",feed="final"}'
+        values: 1x6
+      - series: 'lockstep_delivery_off_air{instance="a",feed="final"}'
+        values: 1x3 0x2
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 3m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="LockstepNoInput"}', value: 1}
+          - {labels: '{alertname="LockstepInputLeg"}', value: 1}
+
   - name: a site loses one host, and then the other
     interval: 1m
     input_series:

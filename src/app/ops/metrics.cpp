@@ -215,6 +215,8 @@ void add_sites(Exposition& out, const Snapshot& snapshot) {
   out.select("lockstep_delivery_", label("feed", snapshot.own.feed));
   out.add("between_matches", "1 while the plan has the feed off air, even if its input runs.",
           snapshot.is_between_matches);
+  out.add("off_air", "1 while a command or the plan has the feed off air, even if its input runs.",
+          snapshot.is_off_air);
   out.add("on_air", "1 while the leading source has frames for the sites.", has_input(snapshot));
   for (const SiteView& site : cluster.sites) {
     const HostCount hosts = count_hosts(site, cluster);

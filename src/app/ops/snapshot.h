@@ -41,6 +41,8 @@ struct Snapshot {
   std::set<std::string> feeds_due;
   /// The plan has this feed off air now, whether or not its encoder sends something.
   bool is_between_matches = false;
+  /// By the plan or by a command, and likewise.
+  bool is_off_air = false;
   ClusterSnapshot cluster;
   std::shared_ptr<const Charts> charts;
 
