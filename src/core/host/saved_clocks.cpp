@@ -32,14 +32,20 @@ void SavedClocks::restore(LocalTime now, UtcTime date, ByteView saved) {
   if (reader.take<std::uint8_t>() != kFormat) return;
   // A machine that was copied or moved keeps its boot's name, and its oscillator loses time.
   const auto then = reader.take<UtcTime>();
-  if (then < date_at_zero(now, date) - kLockWithin || then > date_at_zero(now, date) + kLockWithin)
-    return;
+  is_stepped_ =
+      then < date_at_zero(now, date) - kLockWithin || then > date_at_zero(now, date) + kLockWithin;
   const auto entries = decode<std::vector<Entry>>(reader.rest());
   for (const auto& [feed, clock] : entries.value_or(std::vector<Entry>{})) clocks_[feed] = clock;
 }
 
 void SavedClocks::remind(Node& node) {
-  if (auto entry = clocks_.extract(node.feed())) node.clock().recall(entry.mapped());
+  const auto entry = clocks_.extract(node.feed());
+  if (!entry) return;
+  if (is_stepped_) {
+    node.clock().recall_across_step(entry.mapped());
+  } else {
+    node.clock().recall(entry.mapped());
+  }
 }
 
 }  // namespace lockstep

@@ -44,6 +44,10 @@ inline constexpr std::string_view kRestedEntry = "rested";
 /// The plan had a match from `from` until `to`, which began while no source led.
 inline constexpr std::string_view kDueEntry = "due";
 
+/// A source is back on a new timeline, and its host's date was stepped meanwhile. `dating` puts
+/// this moment on the timeline that it left.
+inline constexpr std::string_view kDateStepEntry = "date_stepped";
+
 /// The stream that it was given had the faults in `message`, which need not have cost a frame.
 inline constexpr std::string_view kInputFaultEntry = "input_fault";
 
@@ -144,7 +148,7 @@ struct Entry {
   }
   /// It is only for the report's figures, and no news.
   [[nodiscard]] bool is_bookkeeping() const {
-    return kind == kReceivedEntry || kind == kOutputsEntry;
+    return kind == kReceivedEntry || kind == kOutputsEntry || kind == kDateStepEntry;
   }
   [[nodiscard]] bool says_who_is_owed() const {
     return kind == kExcludedEntry || kind == kOwedEntry || kind == kReadmittedEntry ||
