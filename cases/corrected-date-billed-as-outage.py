@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The hosts' dates are an hour slow. On air, all are killed, and they are back 3 s later with the right date.
 Right outcome: a wrong date does not move the report's sums, so rome has no more unrecorded seconds than the run lasted.
-With the argument `control`, the dates are right from the start."""
+With the argument `control`, the dates are right from the start. With `reboot`, what the hosts kept of their oscillators is gone, as after a reboot."""
 import sys
 sys.dont_write_bytecode = True
 from desk import *
@@ -32,6 +32,8 @@ until(zero + 20)
 for name in HOSTS:
     nodes[name].kill()
 until(zero + 23)
+for name in HOSTS if "reboot" in sys.argv else ():
+    os.remove(f"hosts/{name}/node.state/clocks")
 start(*HOSTS)
 until(zero + 36 + 24)
 row = report("source")["rome"]

@@ -7,3 +7,12 @@ Promise: OPS-6 "After off-air, a missing input raises no alarm"; STATUS-10 "A fe
 Shows: two sources, no matches, off-air Done, one encoder stops, a site is shut down: LockstepNoInput, LockstepNodeSilent and (new) LockstepSiteWasDown fire.
 Cause: feed:lockstep:off_air in alerts.yml knows only lockstep_state{off_air}, which is 0 on both sources while any input runs, and between_matches, which is false for a feed without matches (control.cpp:350).
 How often: 2 of 2 now, 2 of 2 before. Control (both encoders stop) passes.
+
+## Mended since, for the inputs' alerts
+
+**Fix.** A source says `lockstep_delivery_off_air` while a command or the plan has the feed off air. If all sources say so, `LockstepNoInput` and `LockstepInputLeg` do not fire.
+
+**Test.** "after off-air a standby needs no input" in `packaging/alerts_test.yml`. In the case `LockstepNoInput` no longer fires. Prometheus needs the new `alerts.yml`.
+
+**Still open** for the sites' alerts, so the case still fails. The same metric would silence them, and that was weighed and left. A feed that plays under `off-air` is time on air in the record, so a site that is down then is billed.
+And if the encoder never stops, nothing ends a forgotten `off-air`, so a whole match would have no alert. A missed outage is worse than an alert for a slate.

@@ -1,4 +1,4 @@
-# A loss of power just after on-air hides the outage (open)
+# A loss of power just after on-air hides the outage
 
 **Found** by an independent check, whose report follows.
 
@@ -10,3 +10,12 @@ Cause: AirLog::tick stores at once only when `untold` falls to zero, not when it
 How often: 5 of 5; control 3 of 3 pass.
 
 **No fix has been tried.** `AirLog::note_untold` could end the entry when `untold` rises too.
+
+## Mended since
+
+**Fix.** The lead was right. `AirLog::note_untold` ends its entry whenever the last stored one says otherwise about whether the feed goes on, in either direction.
+That also covers a source's first 10 s in the lead, which had the same hole.
+
+**Test.** `OwnEntriesTest.ASourceStoresAtOnceThatItsTimeOnAirIsToGoOn`. The case now has 18.0 of 18 s unrecorded. Two older tests counted a source's entries, and now count the one more.
+
+**Cost.** One more entry at a source's first frames, and at each `on-air`.

@@ -1,4 +1,4 @@
-# A recalled edge is taken as revoked with its earlier key (open)
+# A recalled edge is taken as revoked with its earlier key
 
 **Found** by an independent check, whose report follows.
 
@@ -12,3 +12,12 @@ The claim would need to hold the key's date.
 How often: 3 of 3, `withdrawn` 2 of 2; controls 4 of 4 pass.
 
 **No fix has been tried.** The recall is kept: without it, any restart froze what was owed to every edge that was off.
+
+## Mended since
+
+**Fix.** A claim about an edge that no plan lists holds the date of its key, and is made again when the edge shows a newer key. A source takes that date from its own record as it recalls,
+and from another source's claims, since a standby that had only heard of the edge made the same mistake. An edge whose last key was revoked while the source was down is now recalled too, so that its debt ends.
+
+**Test.** `TelemetryTest.ARestartedLeaderKnowsWhichKeyADeadEdgeHad`. The case has 15.0 s unrecorded, and 0.0 s with `withdrawn`.
+
+**Cost.** The date is in the claim's `first`, which claims did not use, so neither the wire nor the record changes its format. An edge that was last heard by an older release has no date, and is treated as before.
