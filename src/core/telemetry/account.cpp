@@ -835,8 +835,10 @@ Account Accountant::account(Coverage coverage, std::vector<Entry> stalls, const 
   account.unrecorded_spans = joined(std::move(holes), 0s);
   account.unrecorded = total_of(account.unrecorded_spans);
   account.joining = total_of(holes_in(debt.joining, recorded));
-  std::ranges::stable_sort(coverage.gaps, {}, span_of);
-  for (Entry& gap : coverage.gaps) gap = clipped(gap, counted);
+  // Gaps of the same span keep their order.
+  std::multimap<Span, Entry> in_order;
+  for (const Entry& gap : coverage.gaps) in_order.emplace(span_of(gap), clipped(gap, counted));
+  std::ranges::move(std::views::values(in_order), coverage.gaps.begin());
   account.gaps = whole_gaps(std::move(coverage.gaps));
   for (Entry& gap : account.gaps) {
     account.frames_missed += gap.frames;
