@@ -170,6 +170,72 @@ TEST_F(TwoSources, ANewLeaderCountsOnFromAboveTheLastFrameThatEdgesHave) {
   EXPECT_EQ(standbys(239).first_datagram, frames[239].first_datagram + 7);
 }
 
+TEST_F(TwoSources, FramesThatAreSignedAgainKeepTheNumbersOfTheLastSourcesCopies) {
+  add(200, 240);
+  standby.go_on_from(&frames[199]);
+  // That source lost three frames, and moved its count by ten more than those.
+  for (size_t index = 203; index < 206; ++index) {
+    Frame theirs = frames[index];
+    theirs.first_datagram += 10;
+    standby.sign_again(index, theirs);
+  }
+  standby.commit(200, kRate);
+  EXPECT_EQ(standbys(202).first_datagram, frames[202].first_datagram);
+  for (const size_t index : {203, 205, 239})
+    EXPECT_EQ(standbys(index).first_datagram, frames[index].first_datagram + 10) << index;
+}
+
+TEST_F(TwoSources, AMendedFrameGoesBeyondAnIncompleteCopyOnlyIfThereIsRoom) {
+  add(200, 240);
+  standby.go_on_from(&frames[199]);
+  const auto has_signed = [&](size_t index, DatagramNumber moved, bool is_incomplete) {
+    Frame theirs = frames[index];
+    theirs.first_datagram += moved;
+    theirs.traits.incomplete = is_incomplete;
+    standby.sign_again(index, theirs);
+  };
+  has_signed(200, 1, true);
+  has_signed(203, 10, false);
+  has_signed(210, 15, true);
+  has_signed(211, 15, false);
+  standby.commit(200, kRate);
+  EXPECT_EQ(standbys(200).first_datagram, frames[201].first_datagram + 1);
+  EXPECT_EQ(standbys(203).first_datagram, frames[203].first_datagram + 10);
+  EXPECT_EQ(standbys(210).first_datagram, frames[210].first_datagram + 10);
+  EXPECT_EQ(standbys(211).first_datagram, frames[211].first_datagram + 15);
+}
+
+TEST_F(TwoSources, ALeaderGoesWellBeyondTheLastBeaconOfASourceThatWasAhead) {
+  // Our input has had that beacon's frame already, or has it only later.
+  for (const size_t heard_at : {240, 220}) {
+    Marker leader = standby;
+    Numbering last_word = decode<Numbering>(news[230]).value();
+    last_word.counts = last_word.counts.plus(500);
+    std::vector<DatagramNumber> moved;
+    for (size_t index = 200; index < 300; ++index) {
+      if (index >= heard_at) leader.hear_last_word(encode(last_word), true);
+      if (index >= heard_at) leader.hear(news[199], true);
+      Frame frame = frames[index];
+      leader.add(frame);
+      leader.commit(index, kRate);
+      leader.mark(frame);
+      if (index >= 240) moved.push_back(frame.first_datagram - frames[index].first_datagram);
+    }
+    // After that beacon, its source lost a few frames and moved by 40 more.
+    EXPECT_GT(moved.front(), 540 + kMergeWindow) << heard_at;
+    EXPECT_EQ(moved.back(), moved.front()) << heard_at;
+  }
+}
+
+TEST_F(TwoSources, TheLastBeaconOfASourceThatCountedAlikeMovesNothing) {
+  add(200, 240);
+  standby.commit(200, kRate);
+  standby.hear_last_word(news[230], true);
+  add(240, 250);
+  standby.commit(240, kRate);
+  EXPECT_EQ(standbys(249).first_datagram, frames[249].first_datagram);
+}
+
 TEST_F(TwoSources, WhatIsHeardAfterASecondLossNeverTakesACountBelowASignedOne) {
   add(203, 210);
   standby.commit(203, kRate);

@@ -114,6 +114,11 @@ void Marker::hear(ByteView news, bool is_another_source) {
   if (unmatched_.size() > kMostUnmatched) unmatched_.pop_front();
 }
 
+void Marker::hear_last_word(ByteView news, bool is_another_source) {
+  if (const auto theirs = decode<Numbering>(news)) last_word_ = theirs->fingerprint;
+  hear(news, is_another_source);
+}
+
 void Marker::forget_unmatched_until(const Numbering& matched, const Numbering& own) {
   std::erase_if(unmatched_, [&](const Numbering& old) {
     // Edges may have played those, whatever their source has counted since.
@@ -127,8 +132,11 @@ bool Marker::count_from(const Numbering& theirs, size_t index) {
   if (is_same_frame(theirs, entry.facts, entry.numbers)) {
     const Numbering::Counts before = entry.numbers.counts;
     is_apart_ &= theirs.counts.datagrams < before.datagrams;
+    const DatagramNumber reached = recent_.back().numbers.counts.datagrams;
     carry_on(theirs, index);
     carry_back(before, index);
+    may_be_outrun_ |=
+        theirs.fingerprint == last_word_ && recent_.back().numbers.counts.datagrams > reached;
     return true;
   }
   const bool is_in_hole = entry.follows_break && entry.facts.has_time() && !theirs.is_guess &&
@@ -185,9 +193,35 @@ void Marker::commit(FrameNumber first, double bits_per_second, bool is_alone) {
 }
 
 void Marker::go_on_from(const Frame* frame) {
+  copies_.clear();
+  last_word_.reset();
+  may_be_outrun_ = false;
   least_counts_ = frame == nullptr
                       ? Numbering::Counts{}
                       : after({frame->first_datagram, frame->first_packet}, frame->bytes.size());
+}
+
+void Marker::sign_again(FrameNumber number, const Frame& theirs) {
+  if (theirs.traits.damaged) return;
+  const Numbering::Counts first{theirs.first_datagram, theirs.first_packet};
+  copies_[number] = {first, after(first, theirs.bytes.size()), !theirs.traits.incomplete};
+}
+
+/// Some edges play the last source's copies while others play ours. So a frame keeps the numbers of
+/// a complete copy. It goes beyond an incomplete one, if that leaves the next complete one its own.
+Numbering::Counts Marker::least_beside_copies(size_t index) const {
+  const auto copy = copies_.find(recent_[index].number);
+  if (copy == copies_.end()) return {};
+  if (copy->second.is_complete) return copy->second.first;
+  Numbering::Counts reached = copy->second.end;
+  for (; index < recent_.size(); ++index) {
+    const auto next = copies_.find(recent_[index].number);
+    if (next != copies_.end() && next->second.is_complete)
+      return reached.datagrams <= next->second.first.datagrams ? copy->second.end
+                                                               : Numbering::Counts{};
+    reached = after(reached, recent_[index].facts.bytes);
+  }
+  return {};
 }
 
 void Marker::commit_entry(size_t index, double bits_per_second, bool is_alone) {
@@ -201,6 +235,7 @@ void Marker::commit_entry(size_t index, double bits_per_second, bool is_alone) {
   }
   own.is_guess = false;
   own.counts.raise_to(least_counts_);
+  own.counts.raise_to(least_beside_copies(index));
   // No edge plays a damaged frame, and only the next will show how much was lost.
   if (const FrameFacts& facts = recent_[index].facts; !facts.traits.damaged) {
     move_above_others(index, bits_per_second, is_alone);
@@ -226,6 +261,12 @@ void Marker::move_above_others(size_t index, double bits_per_second, bool is_alo
     counts = needs_margin
                  ? beyond(counts, lost + others_lead_, bits_per_second)
                  : counts.plus(std::min(most_datagrams(bits_per_second, lost), kLongestJump));
+  }
+  // A source that is apart moves at each loss, and no beacon may have told of its last moves.
+  if (std::exchange(may_be_outrun_, false)) {
+    const std::uint64_t jump = counts.datagrams - least_counts_.datagrams;
+    counts = counts.plus(std::min({most_datagrams(bits_per_second, 2s), kWidestMargin,
+                                   kLongestJump - std::min(jump, kLongestJump)}));
   }
   // Edges may have played these, though our input never had their frames.
   std::erase_if(unmatched_, [&](const Numbering& theirs) {

@@ -10,6 +10,7 @@
 // have reached. Nothing else moves a count, so a follower in trouble never moves a sound leader's.
 
 #include <deque>
+#include <map>
 #include <utility>
 
 #include "core/marks/numbering.h"
@@ -31,6 +32,9 @@ class Marker {
   void cut_in(bool is_another_encoder = true) { is_cutting_in_ = is_another_encoder; }
   /// At a takeover: edges may play `frame`, unless it is null, before the next to be committed.
   void go_on_from(const Frame* frame);
+  /// After that: the frame `number` is about to be signed again, and edges may play `theirs` for
+  /// it.
+  void sign_again(FrameNumber number, const Frame& theirs);
 
   /// Sets the numbers of a frame that was added, and clears its opening unless a viewer may start
   /// there.
@@ -42,6 +46,8 @@ class Marker {
   [[nodiscard]] Bytes news() const;
   /// From a beacon of any other epoch, which may be this source's own from before a restart.
   void hear(ByteView news, bool is_another_source);
+  /// The same, while we lead. That epoch's source may have signed more after its beacon, and died.
+  void hear_last_word(ByteView news, bool is_another_source);
 
  private:
   struct Entry {
@@ -55,6 +61,12 @@ class Marker {
     Marks::Skip skip = Marks::Skip::kNone;
   };
 
+  struct Copy {
+    Numbering::Counts first;
+    Numbering::Counts end;
+    bool is_complete = false;
+  };
+
   void follow_last(Entry& entry, bool is_unchecked);
   /// Counts again from `theirs` if it is for the entry's frame, or one that our input lost just
   /// before. Returns whether it is the former.
@@ -63,6 +75,7 @@ class Marker {
   void carry_back(const Numbering::Counts& before, size_t index);
   void forget_unmatched_until(const Numbering& matched, const Numbering& own);
   void commit_entry(size_t index, double bits_per_second, bool is_alone);
+  [[nodiscard]] Numbering::Counts least_beside_copies(size_t index) const;
   void move_above_others(size_t index, double bits_per_second, bool is_alone);
   void take_over_from(const Numbering& theirs, size_t index, bool were_ours_played);
   [[nodiscard]] Numbering::Counts beyond(const Numbering::Counts& counts, Duration time,
@@ -75,12 +88,18 @@ class Marker {
   std::deque<Numbering> unmatched_;
   std::optional<Numbering> last_heard_;
   Bytes last_news_;
+  /// The fingerprint of the frame that hear_last_word() has told of.
+  std::optional<std::uint32_t> last_word_;
+  /// That has raised our count, which may still be below what edges have played.
+  bool may_be_outrun_ = false;
   /// Another source has been heard since the last frame.
   bool has_news_ = false;
   /// How far its input was last ahead of ours. In a split its edges are that much further on.
   Duration others_lead_{};
   /// Where the last frame that edges may play has ended. Nothing lower is committed.
   Numbering::Counts least_counts_;
+  /// The last source's copies of the frames that we have gone back for.
+  std::map<FrameNumber, Copy> copies_;
   /// The input has lost something since it last brought the tables.
   bool may_lack_tables_ = false;
   bool has_peer_ = false;

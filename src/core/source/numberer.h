@@ -32,6 +32,9 @@ class Numberer {
     uncommitted_ = first;
   }
   void go_on_from(const Frame* frame) { marker_.go_on_from(frame); }
+  void sign_again(Intake::Serial serial, const Frame& theirs) {
+    marker_.sign_again(serial, theirs);
+  }
 
   /// Whether the other source may have had input that it could not lend, before the newest frames.
   [[nodiscard]] bool is_alone() const { return is_alone_; }
@@ -39,6 +42,9 @@ class Numberer {
 
   [[nodiscard]] Bytes news() const { return marker_.news(); }
   void hear(ByteView news, bool is_another_source) { marker_.hear(news, is_another_source); }
+  void hear_last_word(ByteView news, bool is_another_source) {
+    marker_.hear_last_word(news, is_another_source);
+  }
 
  private:
   void add_next(const Conditions& conditions);

@@ -147,7 +147,12 @@ void Source::follow(LocalTime now, std::string_view reason) {
 }
 
 void Source::hear_numbers(const SignedEpoch& other) {
-  numberer_.hear(other.beacon.body.numbers, other.epoch_start.body.source.id() != context_.self);
+  const bool is_another_source = other.epoch_start.body.source.id() != context_.self;
+  if (context_.leading) {
+    numberer_.hear_last_word(other.beacon.body.numbers, is_another_source);
+  } else {
+    numberer_.hear(other.beacon.body.numbers, is_another_source);
+  }
 }
 
 void Source::hear_predecessor(const SignedEpoch& other) {
@@ -436,6 +441,9 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
   numberer_.publish_from(handover.first_serial, handover.needs_keyframe);
   // Our counts may have been worked back from the last source's later ones, which can be short.
   numberer_.go_on_from(shadow_.whole_before(handover.first_number));
+  for (const auto& [number, entry] : shadow_.entries()) {
+    if (entry.twin >= handover.first_serial) numberer_.sign_again(*entry.twin, *entry.frame);
+  }
   if (keeps_timeline && handover.needs_keyframe) claim_ = {*signed_epoch, now};
   open_epoch(now, epoch, timeline, std::move(handover), reason);
 }
