@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
+#include "core/hls/packager.h"
 #include "core/ts/picture_stamp.h"
 #include "lab/takeovers/test_site.h"
 
@@ -64,6 +67,35 @@ TEST_P(TwoMuxers, TheLeadersDeathRepeatsNoPictureAndLosesNone) {
   EXPECT_TRUE(played.back()->bytes == site.standby.input.back());
   EXPECT_EQ(logged_gaps(site.edge), 0);
   EXPECT_EQ(spares_played(site.edge), 0);
+}
+
+/// An input that is over 10 s behind passes for another encoder's.
+class TwoMuxersOfOneEncoder : public TwoMuxers {};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, TwoMuxersOfOneEncoder,
+                         testing::Values(-3000, -700, -100, 0, 100, 300, 700, 3000, 8000));
+
+TEST_P(TwoMuxersOfOneEncoder, TheLeadersDeathCostsHlsNoPicture) {
+  RemuxSite site{std::chrono::milliseconds(GetParam())};
+  site.fail_over();
+  Packager packager;
+  std::set<ts::Ticks> served;
+  for (const FramePtr& frame : site.edge.played) {
+    for (const auto& part : packager.add(*frame).parts) {
+      for (size_t at = 0; at < part.bytes.size(); at += ts::kPacketBytes) {
+        if (const auto stamp = ts::picture_stamp(ByteView(part.bytes).subspan(at)))
+          served.insert(*stamp);
+      }
+    }
+  }
+  for (int at = kFails - 200; at < kRun - 50; ++at)
+    ASSERT_TRUE(served.contains(ts::picture_stamp(site.source.input[at]).value())) << at;
+  const std::vector<FramePtr>& played = site.edge.played;
+  const auto cut = std::ranges::adjacent_find(played, std::not_equal_to{}, &Frame::epoch);
+  ASSERT_NE(cut, played.end());
+  EXPECT_EQ(marks_of(*cut[1]).value().segment, marks_of(*cut[0]).value().segment + 1);
+  EXPECT_EQ(marks_of(*played.back()).value().discontinuities,
+            marks_of(*cut[0]).value().discontinuities + 1);
+  EXPECT_EQ(stamps_apart(cut[0]->stamp, cut[1]->stamp), kFrameTime);
 }
 
 TEST(TwoMuxersInStep, FramesOfOtherSizesAreNoLossToMend) {

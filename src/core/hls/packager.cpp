@@ -217,6 +217,8 @@ std::vector<Packager::WholePart> Packager::end_segment(const Frame& frame, const
   Segment& segment = playlist_.segments.back();
   segment.tag = final_tag(marks.previous);
   segment.ended = true;
+  // An edge that comes in after the first part has played more than the new source left in it.
+  part_.whole &= marks.part() == 0;
   return end_parts(frame, marks, marks.previous.length);
 }
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "core/base/codec.h"
+#include "core/hls/packager.h"
 #include "core/hls/test_source.h"
 #include "core/ts/test_stream.h"
 
@@ -234,6 +235,55 @@ TEST_F(TwoSources, TheLastBeaconOfASourceThatCountedAlikeMovesNothing) {
   add(240, 250);
   standby.commit(240, kRate);
   EXPECT_EQ(standbys(249).first_datagram, frames[249].first_datagram);
+}
+
+TEST_F(TwoSources, AnotherMuxersBytesShareNoNameWhereverAnEdgeChangesOver) {
+  for (size_t first = 200; first < 275; ++first) {
+    Marker other = standby;
+    std::vector<Frame> remuxed = frames;
+    other.go_on_from(&frames[first - 1], /*is_of_other_muxer=*/true);
+    for (size_t index = 200; index < frames.size(); ++index) {
+      Frame& frame = remuxed[index];
+      ++frame.epoch;
+      frame.bytes[3] ^= 1U;
+      other.add(frame);
+      if (index >= first) other.commit(index, kRate);
+      other.mark(frame);
+    }
+    ASSERT_GT(remuxed[first].first_datagram, frames[first].first_datagram + kMergeWindow);
+    std::map<std::string, Bytes> contents;
+    for (const size_t later : {0, 1, 11, 12, 13, 24, 60, 200, 600}) {
+      Packager packager;
+      for (size_t index = 0; index < frames.size(); ++index) {
+        for (const auto& part :
+             packager.add((index < first + later ? frames : remuxed)[index]).parts) {
+          ASSERT_TRUE(contents.try_emplace(part.name.to_string(), part.bytes).first->second ==
+                      part.bytes)
+              << first << " " << later << " " << part.name.to_string();
+        }
+      }
+    }
+  }
+}
+
+TEST_F(TwoSources, AnotherMuxersNumbersMoveALeadersOnlyIfTheyWereSigned) {
+  for (const bool is_signed : {false, true}) {
+    Marker leader = standby;
+    Numbering theirs = decode<Numbering>(news[250]).value();
+    ++theirs.fingerprint;
+    theirs.marks.tag = varied(theirs.marks.tag, 1);
+    theirs.is_signed = is_signed;
+    leader.hear(encode(theirs), true);
+    Frame frame;
+    for (size_t index = 200; index < 300; ++index) {
+      frame = frames[index];
+      leader.add(frame);
+      leader.commit(index, kRate);
+      leader.mark(frame);
+    }
+    EXPECT_EQ(frame.first_datagram > frames[299].first_datagram, is_signed);
+    EXPECT_EQ(marks_of(frame).value().segment > marks_of(frames[299]).value().segment, is_signed);
+  }
 }
 
 TEST_F(TwoSources, WhatIsHeardAfterASecondLossNeverTakesACountBelowASignedOne) {

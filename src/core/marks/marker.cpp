@@ -192,7 +192,9 @@ void Marker::commit(FrameNumber first, double bits_per_second, bool is_alone) {
   }
 }
 
-void Marker::go_on_from(const Frame* frame) {
+void Marker::go_on_from(const Frame* frame, bool is_of_other_muxer) {
+  last_of_other_muxer_.reset();
+  if (frame != nullptr && is_of_other_muxer) last_of_other_muxer_ = *frame;
   copies_.clear();
   last_word_.reset();
   may_be_outrun_ = false;
@@ -226,12 +228,16 @@ Numbering::Counts Marker::least_beside_copies(size_t index) const {
 
 void Marker::commit_entry(size_t index, double bits_per_second, bool is_alone) {
   Numbering& own = recent_[index].numbers;
+  const std::optional<Frame> last = std::exchange(last_of_other_muxer_, std::nullopt);
   if (std::exchange(is_cutting_in_, false) && last_heard_) {
     take_over_from(*last_heard_, index, /*were_ours_played=*/false);
     const Duration elapsed =
         std::max(own.time_since(*last_heard_), own.clock.capture - last_heard_->clock.capture);
     own.counts = beyond(last_heard_->counts, elapsed, bits_per_second);
     unmatched_.clear();
+  } else if (last) {
+    if (const auto next = own.after_other_muxer(*last, recent_[index].facts))
+      start_anew(index, *next);
   }
   own.is_guess = false;
   own.counts.raise_to(least_counts_);
@@ -272,6 +278,8 @@ void Marker::move_above_others(size_t index, double bits_per_second, bool is_alo
   std::erase_if(unmatched_, [&](const Numbering& theirs) {
     const Duration since = own.time_since(theirs);
     if (since <= kUsualLag && since >= -kMostInputLag) return false;
+    // A follower may have our pictures from another muxer, and no edge plays what it counts.
+    if (!theirs.is_signed && has_had_picture_of(theirs)) return true;
     if (theirs.marks.tag != own.marks.tag && theirs.marks.segment >= own.marks.segment) {
       take_over_from(theirs, index, /*were_ours_played=*/true);
     }
@@ -282,6 +290,13 @@ void Marker::move_above_others(size_t index, double bits_per_second, bool is_alo
   // A frame without a time stamp does not show how long the loss was.
   if (own.shortfall) own.shortfall.emplace();
   if (own.pending == Break::kNothing) own.shortfall.reset();
+}
+
+bool Marker::has_had_picture_of(const Numbering& theirs) const {
+  return theirs.clock.dts_lead && std::ranges::any_of(recent_, [&](const Entry& entry) {
+           return entry.facts.dts == theirs.clock.stamp + *theirs.clock.dts_lead &&
+                  !entry.facts.traits.damaged;
+         });
 }
 
 /// Starts a new count of segments above theirs, and goes on from their time stamp.
@@ -298,8 +313,12 @@ void Marker::take_over_from(const Numbering& theirs, size_t index, bool were_our
   if (lead > -kMostStampHeld && (were_ours_played || lead < Numbering::kMostLag))
     next.clock = own.clock;
   next.shortfall.reset();
-  next.is_guess = false;
-  own = next;
+  start_anew(index, next);
+}
+
+void Marker::start_anew(size_t index, const Numbering& numbers) {
+  recent_[index].numbers = numbers;
+  recent_[index].numbers.is_guess = false;
   for (size_t later = index + 1; later < recent_.size(); ++later) {
     recent_[later].numbers.is_guess = true;
   }

@@ -31,7 +31,7 @@ class Marker {
   /// another encoder's.
   void cut_in(bool is_another_encoder = true) { is_cutting_in_ = is_another_encoder; }
   /// At a takeover: edges may play `frame`, unless it is null, before the next to be committed.
-  void go_on_from(const Frame* frame);
+  void go_on_from(const Frame* frame, bool is_of_other_muxer = false);
   /// After that: the frame `number` is about to be signed again, and edges may play `theirs` for
   /// it.
   void sign_again(FrameNumber number, const Frame& theirs);
@@ -77,6 +77,8 @@ class Marker {
   void commit_entry(size_t index, double bits_per_second, bool is_alone);
   [[nodiscard]] Numbering::Counts least_beside_copies(size_t index) const;
   void move_above_others(size_t index, double bits_per_second, bool is_alone);
+  [[nodiscard]] bool has_had_picture_of(const Numbering& theirs) const;
+  void start_anew(size_t index, const Numbering& numbers);
   void take_over_from(const Numbering& theirs, size_t index, bool were_ours_played);
   [[nodiscard]] Numbering::Counts beyond(const Numbering::Counts& counts, Duration time,
                                          double bits_per_second) const;
@@ -98,6 +100,8 @@ class Marker {
   Duration others_lead_{};
   /// Where the last frame that edges may play has ended. Nothing lower is committed.
   Numbering::Counts least_counts_;
+  /// That frame, until our first is committed, if its pictures are ours but its bytes are not.
+  std::optional<Frame> last_of_other_muxer_;
   /// The last source's copies of the frames that we have gone back for.
   std::map<FrameNumber, Copy> copies_;
   /// The input has lost something since it last brought the tables.

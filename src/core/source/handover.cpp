@@ -334,7 +334,11 @@ bool is_published(const Handover& handover, const Shadow& shadow, const Intake::
                   FeedTime input_zero) {
   const std::optional<ts::Ticks> stamp = ts::stamped(piece).stamp;
   const bool is_catching_up = capture_of(piece, input_zero) < handover.catches_up_by;
-  if (is_catching_up && shadow.past().covers(ts::stamped(piece))) return true;
+  // Another muxer's copy is known only by its picture.
+  if (is_catching_up && (shadow.past().covers(ts::stamped(piece)) ||
+                         shadow.past().find(ts::stamped(piece)) != nullptr)) {
+    return true;
+  }
   if (!handover.published) return false;
   // A frame without a picture goes with those before it.
   if (!stamp) {

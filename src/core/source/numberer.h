@@ -31,7 +31,9 @@ class Numberer {
     marker_.cut_in(replaces_encoder);
     uncommitted_ = first;
   }
-  void go_on_from(const Frame* frame) { marker_.go_on_from(frame); }
+  void go_on_from(const Frame* frame, bool is_of_other_muxer) {
+    marker_.go_on_from(frame, is_of_other_muxer);
+  }
   void sign_again(Intake::Serial serial, const Frame& theirs) {
     marker_.sign_again(serial, theirs);
   }

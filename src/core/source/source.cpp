@@ -440,7 +440,7 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
   handover.sheds_offset = handover.capture_offset > kMostLag;
   numberer_.publish_from(handover.first_serial, handover.needs_keyframe);
   // Our counts may have been worked back from the last source's later ones, which can be short.
-  numberer_.go_on_from(shadow_.whole_before(handover.first_number));
+  numberer_.go_on_from(shadow_.whole_before(handover.first_number), shadow_.is_remuxed());
   for (const auto& [number, entry] : shadow_.entries()) {
     if (entry.twin >= handover.first_serial) numberer_.sign_again(*entry.twin, *entry.frame);
   }
