@@ -2,6 +2,8 @@
 
 #include "lab/sim/test_seeds.h"
 #include "lab/world/random_split.h"
+#include "lab/world/random_world.h"
+#include "lab/world/world_options.h"
 
 namespace lockstep::lab {
 namespace {
@@ -27,6 +29,25 @@ TEST(Numbers, AreLeftForAHiddenLossAtTheStartOfAnEpoch) {
           << to_text(report);
     }
   }
+}
+
+void expect_no_shared_number(const char* kind, int seed) {
+  std::vector<WorldOption> options;
+  std::ranges::copy_if(world_options(), std::back_inserter(options), [](const WorldOption& option) {
+    return option.draw_overrides != nullptr || std::string_view(option.flag) == "--new-routes";
+  });
+  const Report report =
+      simulate(World(parse_scenario(with_options(random_world(kind, seed), options), kind)));
+  for (const Breach& breach : report.breaches)
+    EXPECT_THAT(breach.kind, testing::Not(testing::StartsWith("rtp_"))) << to_text(report);
+}
+
+TEST(Numbers, AreNotSharedWhenASourceDiesInASplitJustAfterItsCountMoved) {
+  expect_no_shared_number("splits", 5100108);
+}
+
+TEST(Numbers, AreNotSharedWhenASourceGoesBackToMendTheOthersLoss) {
+  expect_no_shared_number("takeover", 5300024);
 }
 
 }  // namespace

@@ -252,6 +252,7 @@ TEST_F(TwoSources, AnotherMuxersBytesShareNoNameWhereverAnEdgeChangesOver) {
     }
     ASSERT_GT(remuxed[first].first_datagram, frames[first].first_datagram + kMergeWindow);
     std::map<std::string, Bytes> contents;
+    std::map<MediaName, size_t> lengths;
     for (const size_t later : {0, 1, 11, 12, 13, 24, 60, 200, 600}) {
       Packager packager;
       for (size_t index = 0; index < frames.size(); ++index) {
@@ -260,6 +261,12 @@ TEST_F(TwoSources, AnotherMuxersBytesShareNoNameWhereverAnEdgeChangesOver) {
           ASSERT_TRUE(contents.try_emplace(part.name.to_string(), part.bytes).first->second ==
                       part.bytes)
               << first << " " << later << " " << part.name.to_string();
+        }
+        for (const Segment& segment : packager.playlist().segments) {
+          if (!segment.ended || segment.has_gap()) continue;
+          ASSERT_EQ(lengths.try_emplace(segment.name(), segment.parts.size()).first->second,
+                    segment.parts.size())
+              << first << " " << later;
         }
       }
     }
