@@ -238,7 +238,7 @@ TEST_F(TwoSources, TheLastBeaconOfASourceThatCountedAlikeMovesNothing) {
 }
 
 TEST_F(TwoSources, AnotherMuxersBytesShareNoNameWhereverAnEdgeChangesOver) {
-  for (size_t first = 200; first < 275; ++first) {
+  for (size_t first = 201; first < 275; ++first) {
     Marker other = standby;
     std::vector<Frame> remuxed = frames;
     other.go_on_from(&frames[first - 1], /*is_of_other_muxer=*/true);
@@ -271,6 +271,14 @@ TEST_F(TwoSources, AnotherMuxersBytesShareNoNameWhereverAnEdgeChangesOver) {
       }
     }
   }
+}
+
+TEST_F(TwoSources, TheSameBytesThatPassForAnotherMuxersKeepTheirNumbers) {
+  add(200, 240);
+  standby.go_on_from(&frames[209], /*is_of_other_muxer=*/true);
+  standby.commit(210, kRate);
+  EXPECT_EQ(standbys(239).first_datagram, frames[239].first_datagram);
+  EXPECT_EQ(marks_of(standbys(239)).value().segment, marks_of(frames[239]).value().segment);
 }
 
 TEST_F(TwoSources, AnotherMuxersNumbersMoveALeadersOnlyIfTheyWereSigned) {

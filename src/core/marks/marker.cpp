@@ -49,6 +49,13 @@ bool is_same_frame(const Numbering& theirs, const FrameFacts& frame, const Numbe
          (is_near || own.clock.stamp == theirs.clock.stamp);
 }
 
+/// Whether our copy of the frame starts with the same bytes, and has the same name in HLS. Losses
+/// can make one muxer's frames seem to be another's, but leave those alone.
+bool is_counted_alike(const Frame& theirs, const Numbering& own) {
+  return FrameFacts::of(theirs, Break::kNothing).fingerprint == own.fingerprint &&
+         marks_of(theirs).value_or(Marks{}).tag == own.marks.tag;
+}
+
 }  // namespace
 
 void Marker::add(const Frame& frame, Break follows, bool is_unchecked) {
@@ -235,7 +242,7 @@ void Marker::commit_entry(size_t index, double bits_per_second, bool is_alone) {
         std::max(own.time_since(*last_heard_), own.clock.capture - last_heard_->clock.capture);
     own.counts = beyond(last_heard_->counts, elapsed, bits_per_second);
     unmatched_.clear();
-  } else if (last) {
+  } else if (last && index > 0 && !is_counted_alike(*last, recent_[index - 1].numbers)) {
     if (const auto next = own.after_other_muxer(*last, recent_[index].facts))
       start_anew(index, *next);
   }
