@@ -10,3 +10,5 @@
   - Comparing with the earlier epoch's frame of the same number kept an edge on a count 9 higher than its twin's (`takeover` 5300029). So a frame is compared with the one before it.
   - Staying for a step of any size prolonged a clash of two near counts (`takeover` 5300024). Hence the half second.
 - **Left.** Twins that hold different last frames of the loser's can clash for a frame (5000053). An edge still counts on by itself if the loser has died (5100108), or the step is small (`takeover` 5300024 and 5300027).
+
+`splits` 5100108 and `takeover` 5300024 are [mended at the source](new-leader-counts-just-below.md).
