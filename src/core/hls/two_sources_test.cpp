@@ -237,6 +237,25 @@ TEST_F(TwoSources, TheLastBeaconOfASourceThatCountedAlikeMovesNothing) {
   EXPECT_EQ(standbys(249).first_datagram, frames[249].first_datagram);
 }
 
+/// What each name has stood for at any edge.
+struct Names {
+  /// Whether they still do so once the packager has had `frame`.
+  bool agree(Packager& packager, const Frame& frame) {
+    bool agrees = true;
+    for (const auto& part : packager.add(frame).parts)
+      agrees &= contents.try_emplace(part.name, part.bytes).first->second == part.bytes;
+    for (const Segment& segment : packager.playlist().segments) {
+      const size_t parts = segment.parts.size();
+      if (segment.ended && !segment.has_gap())
+        agrees &= lengths.try_emplace(segment.name(), parts).first->second == parts;
+    }
+    return agrees;
+  }
+
+  std::map<MediaName, Bytes> contents;
+  std::map<MediaName, size_t> lengths;
+};
+
 TEST_F(TwoSources, AnotherMuxersBytesShareNoNameWhereverAnEdgeChangesOver) {
   for (size_t first = 201; first < 275; ++first) {
     Marker other = standby;
@@ -251,23 +270,12 @@ TEST_F(TwoSources, AnotherMuxersBytesShareNoNameWhereverAnEdgeChangesOver) {
       other.mark(frame);
     }
     ASSERT_GT(remuxed[first].first_datagram, frames[first].first_datagram + kMergeWindow);
-    std::map<std::string, Bytes> contents;
-    std::map<MediaName, size_t> lengths;
+    Names names;
     for (const size_t later : {0, 1, 11, 12, 13, 24, 60, 200, 600}) {
       Packager packager;
       for (size_t index = 0; index < frames.size(); ++index) {
-        for (const auto& part :
-             packager.add((index < first + later ? frames : remuxed)[index]).parts) {
-          ASSERT_TRUE(contents.try_emplace(part.name.to_string(), part.bytes).first->second ==
-                      part.bytes)
-              << first << " " << later << " " << part.name.to_string();
-        }
-        for (const Segment& segment : packager.playlist().segments) {
-          if (!segment.ended || segment.has_gap()) continue;
-          ASSERT_EQ(lengths.try_emplace(segment.name(), segment.parts.size()).first->second,
-                    segment.parts.size())
-              << first << " " << later;
-        }
+        ASSERT_TRUE(names.agree(packager, (index < first + later ? frames : remuxed)[index]))
+            << first << " " << later << " " << index;
       }
     }
   }

@@ -24,6 +24,14 @@ constexpr Duration kTellPartingFor = 700ms;
 /// Just short of where microseconds wrap on the wire, so that every run crosses it.
 constexpr FeedTime kFirstReading{std::chrono::microseconds(std::int64_t{1} << 32U) - 5s};
 
+void tell_what_was_signed(Numberer& numberer, const Shadow& shadow, const Handover& handover) {
+  // Our counts may have been worked back from the last source's later ones, which can be short.
+  numberer.go_on_from(shadow.whole_before(handover.first_number), shadow.is_remuxed());
+  for (const auto& [number, entry] : shadow.entries()) {
+    if (entry.twin >= handover.first_serial) numberer.sign_again(*entry.twin, *entry.frame);
+  }
+}
+
 }  // namespace
 
 Source::Source(SourceSettings settings, TreeContext& context, FeedClock& clock,
@@ -439,11 +447,7 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
   }
   handover.sheds_offset = handover.capture_offset > kMostLag;
   numberer_.publish_from(handover.first_serial, handover.needs_keyframe);
-  // Our counts may have been worked back from the last source's later ones, which can be short.
-  numberer_.go_on_from(shadow_.whole_before(handover.first_number), shadow_.is_remuxed());
-  for (const auto& [number, entry] : shadow_.entries()) {
-    if (entry.twin >= handover.first_serial) numberer_.sign_again(*entry.twin, *entry.frame);
-  }
+  tell_what_was_signed(numberer_, shadow_, handover);
   if (keeps_timeline && handover.needs_keyframe) claim_ = {*signed_epoch, now};
   open_epoch(now, epoch, timeline, std::move(handover), reason);
 }
