@@ -1,5 +1,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include "os/io/recording.h"
@@ -37,6 +39,17 @@ bool has_left(int file, const std::filesystem::path& path) {
   return fstat(file, &open) == 0 && (open.st_dev != named.st_dev || open.st_ino != named.st_ino);
 }
 
+/// Whether a write of so many bytes would go into the pipe whole, fail, or fare no better later.
+bool has_room(int pipe, size_t bytes) {
+  int unread = 0;
+  checked(ioctl(pipe, FIONREAD, &unread), "cannot write");
+  pollfd reader_gone{.fd = pipe};
+  if (unread == 0 || poll(&reader_gone, 1, 0) > 0) return true;
+  // A pipe counts in pages, which are half full on average at worst. Those at the ends are apart.
+  const size_t needed = (2 * static_cast<size_t>(unread)) + bytes + (4 * sysconf(_SC_PAGESIZE));
+  return std::cmp_less_equal(needed, fcntl(pipe, F_GETPIPE_SZ));
+}
+
 class FileWriter : public OutputWriter {
  public:
   FileWriter(const StreamUrl& url, Worker& worker)
@@ -47,12 +60,13 @@ class FileWriter : public OutputWriter {
     struct stat about{};
     checked(fstat(file_.get(), &about), "cannot open it");
     recording_ = S_ISREG(about.st_mode);
+    is_pipe_ = S_ISFIFO(about.st_mode);
     const bool is_named = url.transport == Transport::kFile;
-    if (is_named && (recording_ || S_ISFIFO(about.st_mode))) claim(file_.get());
+    if (is_named && (recording_ || is_pipe_)) claim(file_.get());
     keeps_notes_ = recording_ && (flags_ & O_APPEND) != 0;
     if (keeps_notes_) mend(worker);
     fcntl(file_.get(), F_SETFL, flags_ | O_NONBLOCK);
-    if (S_ISFIFO(about.st_mode)) fcntl(file_.get(), F_SETPIPE_SZ, kPipeBytes);
+    if (is_pipe_) fcntl(file_.get(), F_SETPIPE_SZ, kPipeBytes);
   }
   ~FileWriter() override { fcntl(file_.get(), F_SETFL, flags_); }
   FileWriter(const FileWriter&) = delete;
@@ -64,6 +78,10 @@ class FileWriter : public OutputWriter {
 
   size_t send(const Piece& piece) override {
     const ByteView bytes = piece.bytes;
+    // Nothing can take half a frame out of a pipe again, if the node is stopped or killed.
+    const bool begins_frame = piece.frame && bytes.size() == piece.frame->bytes.size();
+    holds_back_ = is_pipe_ && begins_frame && !has_room(file_.get(), bytes.size());
+    if (holds_back_) return 0;
     if (keeps_notes_) {
       const off_t end = lseek(file_.get(), 0, SEEK_END);
       keeps_notes_ = note_write(file_.get(), end, end + std::ssize(bytes));
@@ -79,7 +97,7 @@ class FileWriter : public OutputWriter {
     return written;
   }
 
-  [[nodiscard]] int descriptor() const override { return file_.get(); }
+  [[nodiscard]] int descriptor() const override { return holds_back_ ? -1 : file_.get(); }
   [[nodiscard]] std::string describe() const override {
     return recording_ ? "recording" : "writing";
   }
@@ -98,6 +116,9 @@ class FileWriter : public OutputWriter {
   FileDescriptor file_;
   int flags_;
   bool recording_ = false;
+  bool is_pipe_ = false;
+  /// A pipe counts as writable with room for one page, so it cannot say when a frame would fit.
+  bool holds_back_ = false;
   bool keeps_notes_ = false;
 };
 

@@ -3,6 +3,8 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 
+#include <csignal>
+
 #include "core/base/codec.h"
 #include "core/input/rtp.h"
 #include "core/marks/marks.h"
@@ -326,6 +328,29 @@ TEST(Outputs, ABlockedPipeIsNamedMissesWholeFramesAndDelaysNoOther) {
   reader = {};
   test.play({frame});
   EXPECT_TRUE(test.logs("Broken pipe"));
+}
+
+TEST(Outputs, APipeTakesAFrameWholeOrNotAtAllAndStillFindsItsReaderGone) {
+  const TestFolder folder;
+  ASSERT_EQ(mkfifo((folder / "pipe").c_str(), S_IRUSR | S_IWUSR), 0);
+  ts::EventCollector events;
+  Worker worker(Worker::Kind::kOutput, "pipe", events);
+  // As the program does.
+  std::signal(SIGPIPE, SIG_IGN);
+  for (const size_t packets : {1, 11, 12, 22, 100, 1024, 3000}) {
+    FileDescriptor reader(open((folder / "pipe").c_str(), O_RDONLY | O_NONBLOCK));
+    const auto writer = open_file_writer(*parse_output_url(folder / "pipe"), worker);
+    const FramePtr frame = std::make_shared<Frame>(Frame{.bytes = Bytes(packets * 188)});
+    const Piece piece{.bytes = frame->bytes, .frame = frame};
+    size_t frames = 0;
+    while (const size_t taken = writer->send(piece)) {
+      ASSERT_EQ(taken, frame->bytes.size()) << "after " << frames << " frames";
+      ++frames;
+    }
+    EXPECT_GT(frames * frame->bytes.size(), 400'000);
+    reader = {};
+    EXPECT_THROW(writer->send(piece), std::system_error);
+  }
 }
 
 TEST(Pacing, AFrameThatCannotStartInItsWindowIsSkippedAndNamed) {
