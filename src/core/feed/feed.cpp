@@ -12,8 +12,9 @@ constexpr Duration kSparesStopped = 1200ms;
 }  // namespace
 
 Feed::Verdict Feed::offer(LocalTime now, const SignedEpoch& offered) {
-  if (goes_in_front(now, offered) && offered.is_genuine(links_)) {
-    streams_.emplace_front(offered, listener_);
+  if (is_lacking(now, offered) && offered.is_genuine(links_)) {
+    streams_.emplace(first_stream_from(offered.epoch_start.body.epoch_of_frames()), offered,
+                     listener_);
     return Verdict::kFresher;
   }
   if (offered.is_of_spares()) return offer_spares(now, offered);
@@ -34,15 +35,20 @@ bool Feed::is_joining(LocalTime now) const {
   return links_.credentials().certificate.role != Role::kSource && now - kJoining <= joined_at_;
 }
 
-bool Feed::goes_in_front(LocalTime now, const SignedEpoch& offered) const {
+std::list<Stream>::const_iterator Feed::first_stream_from(Epoch epoch) const {
+  return std::ranges::lower_bound(streams_, epoch, {}, &Stream::epoch_of_frames);
+}
+
+bool Feed::is_lacking(LocalTime now, const SignedEpoch& offered) const {
   if (!has_epoch() || !is_joining(now) || offered.timeline() != signed_epoch().timeline() ||
       offered.beacon.body.time < beacon().time - beacon().latency ||
       std::ranges::count(streams_, tag_of(offered.epoch()), &Stream::tag) > 0) {
     return false;
   }
   const Epoch epoch = offered.epoch_start.body.epoch_of_frames();
-  if (offered.is_of_spares()) return epoch == streams_.front().epoch() && epoch != beacon().epoch;
-  return epoch < streams_.front().epoch_of_frames() && count_epochs() < kMaxEpochs;
+  if (epoch >= beacon().epoch) return false;
+  return offered.is_of_spares() ? first_stream_from(epoch)->epoch() == epoch
+                                : count_epochs() < kMaxEpochs;
 }
 
 Feed::Verdict Feed::offer(LocalTime now, const Signed<Beacon>& offered) {

@@ -93,8 +93,9 @@ class Feed {
 
  private:
   Verdict offer_spares(LocalTime now, const SignedEpoch& offered);
-  /// Whether it is from just before the epochs that this node found when it joined.
-  [[nodiscard]] bool goes_in_front(LocalTime now, const SignedEpoch& offered) const;
+  /// Whether this node is joining, and lacks this earlier stream, whose frames are still to play.
+  [[nodiscard]] bool is_lacking(LocalTime now, const SignedEpoch& offered) const;
+  [[nodiscard]] std::list<Stream>::const_iterator first_stream_from(Epoch epoch) const;
   [[nodiscard]] size_t count_epochs() const;
   void drop_oldest_epoch();
 
