@@ -125,6 +125,21 @@ TEST_F(BracketTest, AQueueAsLongAsARouteThatHasGoneGivesNoLock) {
   EXPECT_EQ(probe(steady(0), steady(80), 40s), std::nullopt);
 }
 
+TEST_F(BracketTest, AQueueThatHasGoneUnseenGivesNoQuickLock) {
+  inward_before = outward_before = Before::kQueued;
+  height = 40ms;
+  outward_queue = 90ms;
+  EXPECT_EQ(probe(steady(40), steady(40), 20s), std::nullopt);
+}
+
+TEST_F(BracketTest, TheQueueThatIsLeftOfTwoIsNoRoute) {
+  inward_before = outward_before = Before::kQueued;
+  height = outward_queue = 40ms;
+  EXPECT_EQ(probe(steady(0), steady(80), 40s), std::nullopt) << "as long as it was";
+  outward_queue = 90ms;
+  EXPECT_EQ(probe(steady(0), steady(100), 40s), std::nullopt) << "too long for an even route";
+}
+
 TEST_F(BracketTest, QueuesThatComeToRestUnevenlyAreNoRoute) {
   inward_before = outward_before = Before::kQueued;
   height = 100ms;
