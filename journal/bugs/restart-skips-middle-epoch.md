@@ -18,3 +18,4 @@ below the front one. If the middle epoch's message is lost and the oldest arrive
 - **Fix.** A joining node puts an earlier epoch, or its spares, in its place among those that it holds, whatever the order in which they come.
 - **Test.** `JoiningFeed.TakesTheEpochsThatAreStillPlayingInWhateverOrderTheyCome`.
 - **Cost.** None is known.
+- **Left.** A gap inside such a middle epoch is logged under the epoch before it.

@@ -1,4 +1,4 @@
-# A cut that heals just after a takeover of sound logs a false gap (open)
+# A cut that heals just after a takeover of sound logs a false gap
 
 **Found** by an independent check, whose report follows. `cases/sound-quick-heal-false-gap.py` shows it.
 
@@ -12,3 +12,5 @@ No fix has been tried.
 **Traced.** Without pictures, `Playout::pictures_before` counts by capture times, so it takes the pause for the lagging standby for frames that were not shown.
 
 **Tried, and not landed in time.** Bounding that time by the step between the two frames' PCRs, where the encoder is the same. The script then logged 0 frames (one run), and so did a simulation with lumps of 320 ms that had logged 6.
+
+**Mended** by that change. The test is `SoundBehind.ACutThatHealsJustAfterTheTakeoverLogsNoGap`. It heals within 150 ms; at 400 ms a simulated cut still loses 11 pieces of sound, as it did before.

@@ -121,6 +121,24 @@ TEST(SoundBehind, TheHealingOfASplitCostsNeitherSideAnything) {
   }
 }
 
+TEST(SoundBehind, ACutThatHealsJustAfterTheTakeoverLogsNoGap) {
+  for (const Duration period : {48ms, 170ms, 320ms}) {
+    for (const Duration after : {0ms, 50ms, 150ms}) {
+      SoundSite site(period, 2s);
+      site.run_until(0, kFails);
+      site.isolate(site.source);
+      while (site.standby.count("epoch") == 0 && site.network.now < site.started_at + kRun)
+        site.network.run_for(5ms);
+      site.network.run_for(after);
+      site.cuts.clear();
+      const Playback playback = site.play_out();
+      EXPECT_EQ(playback.again, 0) << to_ms(period) << " " << to_ms(after);
+      EXPECT_EQ(playback.missed, 0) << to_ms(period) << " " << to_ms(after);
+      EXPECT_EQ(logged_gaps(site.edge), 0) << to_ms(period) << " " << to_ms(after);
+    }
+  }
+}
+
 TEST(SoundFarBehind, EdgesSkipWhatTheyHavePlayed) {
   SoundSite site(48ms, 12s);
   site.run_until(0, kFails);

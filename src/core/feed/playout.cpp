@@ -132,7 +132,20 @@ std::optional<Bookmark> Playout::bookmark() const {
 FrameNumber Playout::first_to_log() const {
   const bool goes_on = recalled_ && feed_.beacon().time < recalled_->time + kBookmarkLasts &&
                        std::ranges::count(feed_.streams(), recalled_->epoch, &Stream::epoch) > 0;
-  return goes_on ? recalled_->next : feed_.oldest_epoch().beacon.body.oldest_frame;
+  if (goes_on) return recalled_->next;
+  const Beacon& oldest = feed_.oldest_epoch().beacon.body;
+  if (oldest.epoch == feed_.beacon().epoch) return oldest.oldest_frame;
+  // An ended epoch's beacon stands still while its frames fall due. Counting back from its newest
+  // errs towards logging, if the encoder paused.
+  const Duration until_newest = oldest.newest_capture + oldest.latency - feed_.beacon().time;
+  const FrameNumber to_come =
+      1 + frames_in(std::max<Duration>(until_newest, 0s), oldest.frames_per_second);
+  FrameNumber first = oldest.next_frame - std::min(oldest.next_frame, to_come);
+  for (const Stream& stream : feed_.streams()) {
+    if (stream.epoch_of_frames() > oldest.epoch)
+      first = std::min(first, stream.signed_epoch().epoch_start.body.first_frame);
+  }
+  return std::max(first, oldest.oldest_frame);
 }
 
 void Playout::follow_epoch(LocalTime now) {
@@ -373,7 +386,13 @@ FrameNumber Playout::pictures_before(const Frame& frame) const {
     if (is_restart || is_pause) return 0;
     return std::max<std::int64_t>(ts::pictures_between(*step, *picture_period_), 0);
   }
-  const Duration hole = frame.capture - last.capture - last.traits.span;
+  Duration between = frame.capture - last.capture;
+  // A pause for a source whose input lags holds no sound, as the PCRs show.
+  const std::optional<ts::Ticks> from = ts::stamped(last).stamp;
+  const std::optional<ts::Ticks> to = ts::stamped(frame).stamp;
+  if (frame.encoder == last.encoder && !step && from && to && ts::ticks_between(*from, *to) > 0)
+    between = std::min(between, ts::to_duration(ts::ticks_between(*from, *to)));
+  const Duration hole = between - last.traits.span;
   const Duration span = frame.traits.span;
   return hole >= kSameMoment && span > 0ns ? (hole + span / 2) / span : 0;
 }

@@ -147,6 +147,41 @@ TEST_F(PlayoutTest, WhatPassedWhileTheEdgeWasStoppedIsNotBlamedOnTheNetwork) {
   EXPECT_THAT(told("gap"), ElementsAre("skipped frames 4 to 7: the edge was still joining"));
 }
 
+class JoiningAfterATakeover : public PlayoutTest {
+ protected:
+  /// Epoch 7 ended 100 ms ago, and half of the ten frames that it had on their way are past.
+  void join(FrameNumber first_of_next) {
+    Signed<Beacon> last = feed.signed_epoch().beacon;
+    last.body.time += 10 * kFrameTime;
+    last.body.next_frame = 10;
+    last.body.newest_capture = kStart + (9 * kFrameTime);
+    last.body.latency = Millis16{200};
+    last.body.frames_per_second = 50;
+    feed.streams().back().follow({}, last);
+    SignedEpoch next = test::TestFeed(8).signed_epoch;
+    next.epoch_start.body.first_frame = next.beacon.body.oldest_frame = first_of_next;
+    next.beacon.body.time = last.body.time + 100ms;
+    feed.open(now, next);
+    now += 299ms;
+    freezes.note_awake(now);
+  }
+};
+
+TEST_F(JoiningAfterATakeover, LogsNothingThatWasPastAndLosesNothingThatWasNot) {
+  join(10);
+  for (FrameNumber number = 5; number < 10; ++number) add(number);
+  run_for(200ms);
+  EXPECT_EQ(played.size(), 5);
+  EXPECT_THAT(told("gap"), ElementsAre());
+}
+
+TEST_F(JoiningAfterATakeover, KeepsTheNumbersOfALaterEpochThatCountsLower) {
+  join(2);
+  add(2, 8, 200ms, false, {}, 10);
+  run_for(200ms);
+  EXPECT_THAT(played, ElementsAre(Name{8, 2}));
+}
+
 TEST_F(PlayoutTest, AnotherEpochsBookmarkCostsNoFrame) {
   playouts.recall({.epoch = 6, .next = 400, .time = feed.beacon().time});
   add(10);
