@@ -247,11 +247,7 @@ class Application {
   /// Whether applying the plan could undo something that this folder does not know of.
   [[nodiscard]] bool has_changed_since() const {
     if (running_.empty()) return false;
-    const SignedRights own =
-        SignedRights::together(without_overruling(admitted_.rights)).value_or(SignedRights{});
-    const auto is_known = [&](UtcTime version) {
-      return own.is_or_lists(version) || version == admitted_.unconfirmed;
-    };
+    const auto is_known = std::bind_front(knows_table, std::cref(admitted_));
     if (std::ranges::all_of(SignedRights::standing(running_), is_known, &SignedRights::version)) {
       return false;
     }
@@ -306,7 +302,7 @@ class Application {
     std::string notes;
     for (const Rights running = running_table(); const Rights::Host& host : running.hosts) {
       if (std::ranges::count(plan_.hosts, host.name, &PlannedHost::name) > 0 ||
-          admitted_.revoked_until(host.name) != UtcTime{}) {
+          has_revoked_listed(admitted_, running, host.name)) {
         continue;
       }
       const Authority* authority = std::get_if<Authority>(&signer_);

@@ -7,6 +7,7 @@
 
 #include "app/plan/names.h"
 #include "app/plan/rights_change.h"
+#include "core/control/signed_rights.h"
 
 namespace lockstep {
 namespace {
@@ -109,6 +110,21 @@ std::string Standing::json(bool was_applied) const {
                             {"version", host.program.empty() ? Json() : Json(host.program)}});
   }
   return all.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+bool knows_table(const Admissions& admitted, UtcTime version) {
+  const SignedRights own =
+      SignedRights::together(without_overruling(admitted.rights)).value_or(SignedRights{});
+  return own.is_or_lists(version) || version == admitted.unconfirmed;
+}
+
+bool has_revoked_listed(const Admissions& admitted, const Rights& running,
+                        const std::string& host) {
+  const UtcTime revoked = admitted.revoked_until(host);
+  const auto is_covered = [&](UtcTime plan) {
+    return plan <= revoked || knows_table(admitted, plan);
+  };
+  return revoked != UtcTime{} && is_covered(running.planned_at) && is_covered(running.applied_at);
 }
 
 std::string describe_plan_changes(const Rights& running, const Rights& wanted) {

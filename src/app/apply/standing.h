@@ -56,6 +56,13 @@ struct Standing {
   [[nodiscard]] std::string json(bool was_applied) const;
 };
 
+/// Whether the folder with that list has signed the table of `version`, or one made from it.
+bool knows_table(const Admissions& admitted, UtcTime version);
+
+/// Whether the list revokes the key with which `running` lists `host`. A plan that this folder has
+/// never heard of may have admitted the name again.
+bool has_revoked_listed(const Admissions& admitted, const Rights& running, const std::string& host);
+
 /// As describe_changes(), and with the hosts and feeds that come and go.
 std::string describe_plan_changes(const Rights& running, const Rights& wanted);
 
