@@ -293,7 +293,7 @@ class Application {
     if (hosts.empty()) return {};
     return fmt::format(
         "The keys of {} are renewed. A host that may not write its key file keeps the renewal in "
-        "its state folder, so copy the new file there too.\n",
+        "its state folder, so give it its whole new folder too.\n",
         fmt::join(hosts, ", "));
   }
 

@@ -64,6 +64,10 @@ Digest meaning_over(const Config& own, const std::optional<std::string>& setting
   return settings ? meaning_of(*settings) : own.settings;
 }
 
+std::string no_key_for(const std::string& feed) {
+  return fmt::format("this source's key may not publish the feed {}; give it its new folder", feed);
+}
+
 Credentials renewed(const Credentials& own, const HostPart& part) {
   const Certificate& fresh = part.certificate;
   const auto is_genuine = [&](const Certificate& one) { return one.is_signed_by(own.authority); };
@@ -136,6 +140,20 @@ void AppliedPlan::drop_part(const Config& own) {
   signer_issued.reset();
 }
 
+std::vector<std::string> AppliedPlan::leave_out_lost_feeds(Config& own) const {
+  if (part.settings) return {};
+  const Credentials key = renewed(own.credentials, part);
+  std::vector<std::string> reasons;
+  std::erase_if(own.feeds, [&](const FeedConfig& feed) {
+    const std::string& name = feed.settings.name;
+    if (key.for_feed(name) || own.credentials.for_feed(name)) return false;
+    reasons.push_back(no_key_for(name));
+    return true;
+  });
+  if (own.feeds.empty() && !reasons.empty()) throw std::runtime_error(reasons.front());
+  return reasons;
+}
+
 Config AppliedPlan::config_over(const Config& own) const {
   const Credentials key = renewed(own.credentials, part);
   Config config = own;
@@ -153,8 +171,7 @@ Config AppliedPlan::config_over(const Config& own) const {
   config.credentials = key;
   for (const FeedConfig& feed : config.feeds) {
     if (!key.for_feed(feed.settings.name)) {
-      throw std::runtime_error("the plan has taken away this source's key for " +
-                               feed.settings.name);
+      throw std::runtime_error(no_key_for(feed.settings.name));
     }
   }
   return config;

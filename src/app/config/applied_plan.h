@@ -54,6 +54,9 @@ struct AppliedPlan {
   void go_back(std::string why);
   /// The key of the operator who signed the part is revoked.
   void drop_part(const Config& own);
+  /// So that a source whose key is newer than its file starts, and can be sent its part. Returns a
+  /// complaint for each feed. Throws std::runtime_error if none is left.
+  std::vector<std::string> leave_out_lost_feeds(Config& own) const;
   /// Throws std::runtime_error if this host cannot, or may not, run with the part.
   [[nodiscard]] Config config_over(const Config& own) const;
 

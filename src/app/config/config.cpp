@@ -201,13 +201,20 @@ class ConfigReader {
       tables->reject(fmt::format("at most {} feeds", kMaxFeeds));
   }
 
+  /// A key that is newer than a plan's file may be meant for the feeds of an applied part.
+  /// AppliedPlan then checks it against those that are to run.
+  [[nodiscard]] bool may_be_overridden() const {
+    return remote_key_ == nullptr && config_.planned_at != UtcTime{} &&
+           config_.planned_at < config_.credentials.certificate.issued;
+  }
+
   void add_feed(FeedConfig feed, const std::optional<Setting>& place) {
     const std::string& name = feed.settings.name;
     if (!place) return;
     if (config_.find_feed(name) != nullptr) {
       place->complain(fmt::format(
           "the keys at the top of the file are for {} already; keep one of the two", name));
-    } else if (role_ && !config_.credentials.for_feed(name)) {
+    } else if (role_ && !config_.credentials.for_feed(name) && !may_be_overridden()) {
       place->complain(fmt::format(
           "{} may not publish the feed {}; run `lockstep keys admit` with --replace and --feed {}",
           config_.key_file.filename().string(), name, name));

@@ -30,8 +30,11 @@ AppliedPlan load_applied_plan(const Config& own, Log& log) {
 /// Returns whether to start again, with a plan that it had missed or the settings from before the
 /// last.
 bool run_once(const std::string& file, AppliedPlan& applied, const Signals& signals, Log& log) {
-  const Config own = read_config(file);
+  Config own = read_config(file);
   applied.review(own);
+  for (const std::string& complaint : applied.leave_out_lost_feeds(own)) {
+    log.report({Severity::kError, "feed_left_out", complaint});
+  }
   std::optional<Config> config;
   std::string why = "this host lost the set with it";
   std::atomic<bool> was_told_to_stop = false;
@@ -79,7 +82,12 @@ void check_node(const std::string& file) {
   config.look_up_listen_names();
   if (config.public_name) look_up("public_address", *config.public_name);
   const Certificate& own = config.credentials.certificate;
-  const Certificate renewed = AppliedPlan::load(config).part.certificate;
+  const AppliedPlan applied = AppliedPlan::load(config);
+  for (const FeedConfig& feed : config.feeds) {
+    // It throws unless the part makes up for that.
+    if (!config.credentials.for_feed(feed.settings.name)) std::ignore = applied.config_over(config);
+  }
+  const Certificate& renewed = applied.part.certificate;
   const UtcTime expires =
       renewed.link_key == own.link_key ? std::max(own.expires, renewed.expires) : own.expires;
   if (expires < utc_now()) {

@@ -147,6 +147,25 @@ TEST_F(PlanFollowerTest, OnlyAChangeOfMeaningInTheOwnFileSetsAnAppliedPlanAside)
   EXPECT_TRUE(edited.is_just_set_aside);
 }
 
+TEST_F(PlanFollowerTest, ASourceRunsWithAKeyThatHasLostAFeedOfItsOldFile) {
+  const std::string kept = "feeds.final.input = 'udp://127.0.0.1:5000'\n";
+  std::ofstream(file) << "key = 'node.key'\nplanned_at = 1\n"
+                      << kept << "feeds.news.input = 'udp://127.0.0.1:5001'\n";
+  const std::vector<std::string> feeds{"final"};
+  const Credentials key =
+      test_authority().admit_source("venue", feeds, seed_of("venue"), utc_now(), utc_now() + 24h);
+  save_credentials(folder.path() / "node.key", key);
+  Config own = read_config(file);
+  AppliedPlan applied = AppliedPlan::load(own);
+  EXPECT_THROW(check(), std::runtime_error);
+  EXPECT_THROW(PlanFollower::read(file, applied, std::nullopt), std::runtime_error);
+
+  EXPECT_THAT(applied.leave_out_lost_feeds(own), testing::ElementsAre(testing::HasSubstr("news")));
+  EXPECT_EQ(applied.config_over(own).feeds.size(), 1) << "with an empty disk";
+  applied.take({kept, key.certificate, key.feeds});
+  EXPECT_EQ(PlanFollower::read(file, applied, std::nullopt).config.feeds.size(), 1);
+}
+
 TEST_F(PlanFollowerTest, CheckRefusesAnExpiredKeyAndARenewalOutlastsTheStateFolder) {
   EXPECT_THAT([&] { check(); },
               testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("expired at")));
