@@ -95,7 +95,12 @@ class LocalDesk final : public RightsDesk {
   explicit LocalDesk(std::filesystem::path state_dir) : state_dir_(std::move(state_dir)) {}
 
   std::vector<ControlRecord> rights() override { return ask_for_rights(state_dir_); }
-  UtcTime date() override { return utc_now(); }
+  /// The set's, since a date that is ahead would stay in every later table. No control is like the
+  /// one that it asks about, so the answer is the date alone.
+  UtcTime date() override {
+    const ControlRecord of_nobody{.kind = RecordKind::kPin};
+    return ask_node_for<UtcTime>(state_dir_, {.verb = Verb::kGetVersion, .records = {of_nobody}});
+  }
   Progress hand_in(const std::vector<ControlRecord>& pages, Wait wait) override {
     if (wait == Wait::kNotAtAll) {
       ask_node(state_dir_, {.verb = Verb::kIssue, .records = pages});
