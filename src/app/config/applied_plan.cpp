@@ -98,8 +98,10 @@ AppliedPlan AppliedPlan::load(const Config& own) {
 void AppliedPlan::review(const Config& own) {
   const Digest digest = digest_of(encode(own.planned_at, own.settings));
   if (std::exchange(own_file, digest) == digest) return;
-  is_just_set_aside = own.planned_at < version && meaning_over(own, part.settings) != own.settings;
-  part.settings.reset();
+  const bool is_older = own.planned_at < version;
+  is_just_set_aside = is_older && meaning_over(own, part.settings) != own.settings;
+  // A file that says the same as a later part is no edit, and must not look like one to `apply`.
+  if (!is_older || is_just_set_aside) part.settings.reset();
   owners_settings.reset();
   fallback.reset();
   failure.clear();

@@ -166,6 +166,18 @@ TEST_F(PlanFollowerTest, ASourceRunsWithAKeyThatHasLostAFeedOfItsOldFile) {
   EXPECT_EQ(PlanFollower::read(file, applied, std::nullopt).config.feeds.size(), 1);
 }
 
+TEST_F(PlanFollowerTest, AFileThatSaysWhatALaterPartSaysDoesNotSetItAside) {
+  AppliedPlan applied = AppliedPlan::load(read_config(file));
+  applied.version = kTestDate;
+  applied.take({.settings = "join = '192.0.2.2:7000'\n"});
+  std::ofstream(file) << "key = 'node.key'\nplanned_at = 1\n" << *applied.part.settings;
+  applied.review(read_config(file));
+  EXPECT_NE(applied.part.settings, std::nullopt);
+  std::ofstream(file) << "key = 'node.key'\nplanned_at = 1\njoin = '192.0.2.3:7000'\n";
+  applied.review(read_config(file));
+  EXPECT_EQ(applied.part.settings, std::nullopt);
+}
+
 TEST_F(PlanFollowerTest, CheckRefusesAnExpiredKeyAndARenewalOutlastsTheStateFolder) {
   EXPECT_THAT([&] { check(); },
               testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("expired at")));
