@@ -41,21 +41,41 @@ bool is_within(const fs::path& path, const fs::path& folder) {
   return !way.empty() && *way.begin() != "..";
 }
 
+/// What a node keeps in its state folder. A draft of one has an ending too.
+constexpr std::array<std::string_view, 8> kStateNames{
+    "applied", "as-run", "clocks", "control.sock", "controls", "memory", "receivers", "senders"};
+
+/// Even in an allowed folder, the host's key, file and state are not the plan's to serve or spoil.
+/// Under the package only the state folder can be written, so the own file may open the rest of it,
+/// by naming it or a folder in it.
+bool is_nodes_own(const fs::path& path, const Config& own) {
+  const auto is_at_stake = [&](const fs::path& kept) {
+    return is_within(path, kept) || is_within(kept, path);
+  };
+  if (is_at_stake(own.key_file) || is_at_stake(own.file)) return true;
+  const auto opens_it = [&](const fs::path& folder) {
+    return is_within(folder, own.state_dir) && is_within(path, folder);
+  };
+  if (std::ranges::none_of(own.allow_paths, opens_it)) return is_at_stake(own.state_dir);
+  const fs::path without_ending = fs::weakly_canonical(path).replace_extension();
+  return std::ranges::any_of(kStateNames, [&](std::string_view name) {
+    return is_at_stake(own.state_dir / name) || is_within(without_ending, own.state_dir / name);
+  });
+}
+
 void check_paths(const Config& planned, const Config& own) {
   const std::vector<PathUse> own_uses = paths_used(own);
   for (const PathUse& use : paths_used(planned)) {
     if (std::ranges::count(own_uses, use) > 0) continue;
     const auto holds_it = [&](const fs::path& folder) { return is_within(use.path, folder); };
-    // Even in an allowed folder, the host's key, file and state are not the plan's to serve or
-    // spoil.
-    const auto is_at_stake = [&](const fs::path& kept) {
-      return is_within(use.path, kept) || is_within(kept, use.path);
-    };
-    if (use.path.empty() || std::ranges::none_of(own.allow_paths, holds_it) ||
-        std::ranges::any_of(std::array{own.key_file, own.file, own.state_dir}, is_at_stake)) {
+    if (use.path.empty() || std::ranges::none_of(own.allow_paths, holds_it)) {
       throw std::runtime_error(
           fmt::format("its own file does not allow {}; see allow_paths",
                       use.path.empty() ? "standard input or output" : use.path.string()));
+    }
+    if (is_nodes_own(use.path, own)) {
+      throw std::runtime_error(fmt::format(
+          "its own file does not allow {}, among the node's own files", use.path.string()));
     }
   }
 }

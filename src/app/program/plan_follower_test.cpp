@@ -178,6 +178,28 @@ TEST_F(PlanFollowerTest, AFileThatSaysWhatALaterPartSaysDoesNotSetItAside) {
   EXPECT_EQ(applied.part.settings, std::nullopt);
 }
 
+TEST_F(PlanFollowerTest, APlanMayNameOtherFilesInAStateFolderThatIsAllowedByName) {
+  std::filesystem::create_directories(folder.path() / "var");
+  std::filesystem::create_directory_symlink("var", folder.path() / "node.state");
+  const auto may_write = [&](const std::string& allowed, const std::string& path) {
+    const std::string join = "join = '192.0.2.1:7000'\n";
+    std::ofstream(file) << "key = 'node.key'\nallow_paths = '" << allowed << "'\n" << join;
+    const AppliedPlan applied{.part = {.settings = join + "outputs = 'file:" + path + "'\n"}};
+    try {
+      return !applied.config_over(read_config(file)).feeds.empty();
+    } catch (const std::runtime_error&) {
+      return false;
+    }
+  };
+  EXPECT_TRUE(may_write("var", "var/final.ts"));
+  EXPECT_TRUE(may_write("var/media", "var/media/final.ts"));
+  EXPECT_FALSE(may_write(".", "var/final.ts"));
+  for (const char* own : {"var", "var/applied", "var/controls.Ab12Cd", "var/control.sock",
+                          "var/as-run/a.ts", "node.state/memory", "var/media/../clocks"}) {
+    EXPECT_FALSE(may_write("var", own)) << own;
+  }
+}
+
 TEST_F(PlanFollowerTest, CheckRefusesAnExpiredKeyAndARenewalOutlastsTheStateFolder) {
   EXPECT_THAT([&] { check(); },
               testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("expired at")));
