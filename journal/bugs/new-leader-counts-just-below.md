@@ -31,3 +31,9 @@ So most shared numbers have other causes. The new one is 7500103, and 7500037 ha
 - A complete copy that is given an incomplete one's numbers, where no later frame of the last source's is known (`splits` 7400055).
 - A source whose first, large move comes after its last beacon, and which then dies. No seed shows it.
 - Before and after, and not traced: an altered frame in `splits` 7500199, a repeated one in 7500000, and `rtp_differs` in `takeover` 7520010, 7520019 and 7520038.
+
+## The two tests ran other worlds
+
+As first written they left out the lines' queues and downloads, which `lockstep-lab worlds` draws, so they were not the worlds that had shown the bug.
+`takeover` 5300024 with plain lines passed, and then failed once unrelated changes had moved its packets: 26 frames share numbers at 27.2 s, after a split in which both inputs drop out and the lead passes back and forth.
+That was read and not traced. It is in `cases/open.txt`. The tests now run the worlds that were reported; both pass, and both fail with the fix taken out.

@@ -31,23 +31,24 @@ TEST(Numbers, AreLeftForAHiddenLossAtTheStartOfAnEpoch) {
   }
 }
 
-void expect_no_shared_number(const char* kind, int seed) {
+void expect_no_shared_number(const char* kind, int seed, Lines lines) {
   std::vector<WorldOption> options;
   std::ranges::copy_if(world_options(), std::back_inserter(options), [](const WorldOption& option) {
     return option.draw_overrides != nullptr || std::string_view(option.flag) == "--new-routes";
   });
-  const Report report =
-      simulate(World(parse_scenario(with_options(random_world(kind, seed), options), kind)));
+  const std::string world = with_options(random_world(kind, seed, lines), options);
+  const Report report = simulate(World(parse_scenario(world, kind)));
   for (const Breach& breach : report.breaches)
     EXPECT_THAT(breach.kind, testing::Not(testing::StartsWith("rtp_"))) << to_text(report);
 }
 
 TEST(Numbers, AreNotSharedWhenASourceDiesInASplitJustAfterItsCountMoved) {
-  expect_no_shared_number("splits", 5100108);
+  expect_no_shared_number("splits", 5100108, Lines::kReal);
+  expect_no_shared_number("splits", 5100108, Lines::kPlain);
 }
 
 TEST(Numbers, AreNotSharedWhenASourceGoesBackToMendTheOthersLoss) {
-  expect_no_shared_number("takeover", 5300024);
+  expect_no_shared_number("takeover", 5300024, Lines::kReal);
 }
 
 }  // namespace
