@@ -21,3 +21,4 @@ No fix has been tried.
 - **Cost.** One new message, which earlier builds ignore, and only while an undoing waits for a source. Every node writes its controls once more after a revocation.
   Simulated, with a new relay between the old one and the new source, the control returned in none of 200 seeds at each of 0, 5, 10 and 30% loss.
 - **Left.** The control returns if the new source learns it from nodes that were down for the undoing, and meets the others only after it has taken the revocation as old. See also [late-relay-revives-undone-control](late-relay-revives-undone-control.md).
+  The first is [stale-relay-revives-undone-control](stale-relay-revives-undone-control.md), which is open.

@@ -16,3 +16,10 @@ No fix has been tried.
 - **Tests.** `UndoneControl.AlsoIfTheSourceHasLongHeardOnlyANewRelayAndNoPlanNamesTheOld`, and the case.
 - **Left.** The control is still sent alone as well. That matters if the new relay too meets the old one late, and the first message is lost. Simulated, the control then returned in 0, 9, 36 and 74 of 200 seeds at 0, 5, 10 and 30% loss.
   To mend it, `Gossip::send_record` would have to send the pair in place of the control.
+
+**The rest is mended too.**
+
+- **Fix.** `Gossip::send_record` sends the pair in place of the control. The feed waits until two servers agree, so a peer that has asked ten times in vain gets the control alone as well: it is of a release that ignores the pair, or too busy to check it.
+  Requests are counted, and not time, so an outage uses none up.
+- **Tests.** `UndoneControl.AlsoIfPacketsAreLostOnTheWayToSuchARelay`: simulated, the control returns in none of 50 seeds at each of 5, 10 and 30% loss, and without the fix in 15 at 30%. `APeerThatTakesNoEscortStillComesToAgree`.
+- **Cost.** A server that ignores the pair agrees later, within 1.5 s in that test, and only while an undoing waits for a source. If ten in a row are lost, the control can still come alone.

@@ -24,8 +24,8 @@ Control::Control(Links& links, EventSink& events, std::function<void()> obey)
     : links_(links),
       events_(events),
       obey_(std::move(obey)),
-      gossip_(links, records_, Lot::kControls, std::bind_front(&Control::offer, this)),
-      parts_(links, records_, Lot::kParts, std::bind_front(&Control::offer, this)),
+      gossip_(links, records_, undoings_, Lot::kControls, std::bind_front(&Control::offer, this)),
+      parts_(links, records_, undoings_, Lot::kParts, std::bind_front(&Control::offer, this)),
       desk_(links, records_, std::bind_front(&Control::offer, this)) {}
 
 void Control::restore(LocalTime now, ByteView saved) {
@@ -240,9 +240,6 @@ void Control::accept(LocalTime now, const ControlRecord& record) {
     parts_.note_change(now);
   }
   obey_();
-  if (record.is_control() && links_.credentials().certificate.role != Role::kEdge) {
-    for (const Peer* peer : links_.peers()) undoings_.escort(now, *peer, record);
-  }
   gossip_.spread(now, record);
 }
 

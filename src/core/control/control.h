@@ -162,10 +162,10 @@ class Control {
   EventSink& events_;
   std::function<void()> obey_;
   RecordSet records_;
+  Undoings undoings_{links_, records_};
   Gossip gossip_;
   Gossip parts_;
   PlanDesk desk_;
-  Undoings undoings_{links_, records_};
   std::shared_ptr<const RightsIndex> rights_ = std::make_shared<RightsIndex>();
   /// Null until it is asked for.
   mutable std::shared_ptr<const Revocations> revocations_;

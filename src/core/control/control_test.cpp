@@ -344,6 +344,38 @@ TEST_F(UndoneControl, AlsoIfTheSourceHasLongHeardOnlyANewRelayAndNoPlanNamesTheO
   EXPECT_EQ(relay->policy.latency, std::nullopt);
 }
 
+TEST_F(UndoneControl, AlsoIfPacketsAreLostOnTheWayToSuchARelay) {
+  revoke_venue();
+  const Bytes saved = relay->control.take_unsaved().value();
+  for (const double loss : {0.05, 0.1, 0.3}) {
+    int returned = 0;
+    for (std::uint64_t seed = 1; seed <= 50; ++seed) {
+      TestNetwork lossy(seed);
+      Member old(lossy, "relay");
+      Member next(lossy, "next", Role::kSource);
+      Member spare(lossy, "spare");
+      old.control.restore(lossy.now, saved);
+      next.issue(revocation_of("venue"));
+      next.dialling = {spare.address};
+      lossy.run_for(15s);
+      lossy.loss = loss;
+      spare.dialling = {old.address};
+      returned += lossy.run_until([&] { return next.policy.latency.has_value(); }, 20s) ? 1 : 0;
+      EXPECT_EQ(old.policy.latency, std::nullopt) << loss << ' ' << seed;
+      EXPECT_EQ(spare.control.peers_behind(), 0) << loss << ' ' << seed;
+    }
+    EXPECT_EQ(returned, 0) << loss;
+  }
+}
+
+TEST_F(UndoneControl, APeerThatTakesNoEscortStillComesToAgree) {
+  revoke_venue();
+  Member older(network, "older");
+  older.ignored_type = Undoings::kEscortMessage;
+  older.dialling = {relay->address};
+  EXPECT_TRUE(network.run_until([&] { return older.policy.latency.has_value(); }, 1500ms));
+}
+
 TEST_F(UndoneControl, AlsoIfTheSourceHearsOnlyARelayThatWasDownForTheUndoing) {
   revoke_venue();
   const Address informed = relay->address;

@@ -52,6 +52,9 @@ constexpr Duration kLongestWaitForProgress = 1500ms;
 /// Less than a command waits for a linked peer, so one that has never been silent for so long has
 /// missed nothing that was confirmed.
 constexpr Duration kSilence = 2s;
+/// So many are not lost in a row by chance. The peer is of a release that ignores them, or is too
+/// busy to check them, and the feed waits until it has the control.
+constexpr int kMostEscorts = 10;
 
 std::string_view host_of(const ControlRecord& page) {
   return std::string_view(page.subject).substr(0, page.subject.find('/'));
@@ -284,6 +287,7 @@ void Gossip::handle_sums(LocalTime now, const Peer& from, ByteView body, bool is
   known.is_established = told->is_established;
   if (std::exchange(known.sums, sums) != sums) known.stirred = look_at_ = now;
   known.binding_sum = told->binding_sum;
+  if (!known.escorts_asked.empty() && agrees(now, from)) known.escorts_asked.clear();
   if (is_answer) {
     if (!may_lead_) review_awaited(now);
     return;
@@ -341,17 +345,30 @@ void Gossip::handle_inventory(LocalTime now, const Peer& from, ByteView body) {
   const size_t first = mix(now.time_since_epoch().count() ^
                            static_cast<size_t>(links_.credentials().certificate.id()));
   for (size_t step = 0; step < lacking.size(); ++step) {
-    send_record(now, from, *lacking[(first + step) % lacking.size()]);
+    send_record(now, from, *lacking[(first + step) % lacking.size()], true);
   }
 }
 
-void Gossip::send_record(LocalTime now, const Peer& to, const ControlRecord& record) {
+void Gossip::send_record(LocalTime now, const Peer& to, const ControlRecord& record,
+                         bool was_asked) {
   Neighbour& known = neighbour(now, to);
   const bool has_share = role() == Role::kRelay && to.role() == Role::kEdge;
-  if (known.records_out.allow(now) &&
-      ((has_share && known.own_share.allow(now)) || records_out_.allow(now))) {
-    send(now, to, Type::kRecord, record);
+  if (!known.records_out.allow(now) ||
+      !((has_share && known.own_share.allow(now)) || records_out_.allow(now))) {
+    return;
   }
+  if (const std::vector<Bytes> escorts = undoings_.escorts_of(record); !escorts.empty()) {
+    known.records_out.charge(static_cast<int>(escorts.size()) - 1);
+    for (const Bytes& escort : escorts) links_.send(now, to.id, escort);
+    if (known.escorts_asked.size() > RecordSet::kCapacity) known.escorts_asked.clear();
+    if (!was_asked) return;
+    int& asked = known.escorts_asked[record.signature];
+    if (asked < kMostEscorts) {
+      ++asked;
+      return;
+    }
+  }
+  send(now, to, Type::kRecord, record);
 }
 
 }  // namespace lockstep

@@ -15,6 +15,7 @@
 
 #include "core/base/rate_limit.h"
 #include "core/control/record_set.h"
+#include "core/control/undoings.h"
 #include "core/link/links.h"
 
 namespace lockstep {
@@ -22,9 +23,13 @@ namespace lockstep {
 class Gossip {
  public:
   /// `offer` is given each record that arrives and is news.
-  Gossip(Links& links, const RecordSet& records, Lot lot,
+  Gossip(Links& links, const RecordSet& records, const Undoings& undoings, Lot lot,
          std::function<void(LocalTime, const ControlRecord&)> offer)
-      : links_(links), records_(records), lot_(lot), offer_(std::move(offer)) {}
+      : links_(links),
+        records_(records),
+        undoings_(undoings),
+        lot_(lot),
+        offer_(std::move(offer)) {}
 
   /// Each lot has this many types of message, from the start of Channel::kControl.
   static constexpr std::uint8_t kTypes = 4;
@@ -69,6 +74,8 @@ class Gossip {
     LocalTime fed_at = kLongAgo;
     /// When it was last found silent, unless it has told its sums since.
     LocalTime silent_at = kLongAgo;
+    /// Since the two last agreed: how often it has asked for each control and been sent an escort.
+    std::map<Signature, int> escorts_asked;
     RateLimit requests{15ms, 64};
     RateLimit records_in{4ms, 32};
     RateLimit records_out{5ms, 32};
@@ -92,12 +99,15 @@ class Gossip {
   void review_awaited(LocalTime now);
   void send_sums(LocalTime now, const Peer& to, bool is_answer);
   void send_inventory(LocalTime now, const Peer& to, const RecordSet::Sums& theirs);
-  void send_record(LocalTime now, const Peer& to, const ControlRecord& record);
+  /// A control whose undoing has left the set goes with that undoing, so that no loss parts them.
+  void send_record(LocalTime now, const Peer& to, const ControlRecord& record,
+                   bool was_asked = false);
   void handle_sums(LocalTime now, const Peer& from, ByteView body, bool is_answer);
   void handle_inventory(LocalTime now, const Peer& from, ByteView body);
 
   Links& links_;
   const RecordSet& records_;
+  const Undoings& undoings_;
   Lot lot_;
   std::function<void(LocalTime, const ControlRecord&)> offer_;
   std::map<NodeId, Neighbour> neighbours_;

@@ -17,7 +17,7 @@ class Member final : public LinkHost {
   void handle_message(LocalTime now, LocalTime /*arrived*/, const Peer& from, Path /*path*/,
                       ByteView message) override {
     ++control_messages;
-    control.handle_message(now, from, message);
+    if (message[0] != ignored_type) control.handle_message(now, from, message);
   }
   [[nodiscard]] std::vector<Bytes> notices_for(const Certificate& refused) const override {
     return control.notices_for(refused);
@@ -39,6 +39,8 @@ class Member final : public LinkHost {
   Policy policy;
   Control control{links, *this, [this] { policy = control.policy_for("cup"); }};
   int control_messages = 0;
+  /// As at a release that does not know it.
+  std::optional<std::uint8_t> ignored_type;
 
  private:
   LocalTime tick_at_ = kLongAgo;

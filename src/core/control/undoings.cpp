@@ -63,18 +63,26 @@ std::vector<ControlRecord> Undoings::take_own() {
   return own;
 }
 
-void Undoings::escort(LocalTime now, const Peer& to, const ControlRecord& record) {
+std::vector<Bytes> Undoings::escorts_of(const ControlRecord& record) const {
   std::vector<const ControlRecord*> undoings;
   for (const ControlRecord& undoing : kept_) {
     if (undoes(undoing, record) && is_missed(undoing)) undoings.push_back(&undoing);
   }
-  RateLimit& limit = telling_[to.role()].limit;
-  if (undoings.empty() || !limit.allow(now)) return;
   const auto count = static_cast<std::uint16_t>(undoings.size());
-  limit.charge(count - 1);
+  std::vector<Bytes> messages;
+  messages.reserve(count);
   for (const ControlRecord* undoing : undoings) {
-    links_.send(now, to.id, encode(kEscortMessage, Escort{record, *undoing, count}));
+    messages.push_back(encode(kEscortMessage, Escort{record, *undoing, count}));
   }
+  return messages;
+}
+
+void Undoings::escort(LocalTime now, const Peer& to, const ControlRecord& record) {
+  const std::vector<Bytes> messages = escorts_of(record);
+  RateLimit& limit = telling_[to.role()].limit;
+  if (messages.empty() || !limit.allow(now)) return;
+  limit.charge(static_cast<int>(messages.size()) - 1);
+  for (const Bytes& message : messages) links_.send(now, to.id, message);
 }
 
 bool Undoings::admit(LocalTime now, const Escort& escort) {

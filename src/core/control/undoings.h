@@ -48,9 +48,8 @@ class Undoings {
   /// Those that this node is a source for, and must sign again.
   std::vector<ControlRecord> take_own();
 
-  /// Sends a record with each undoing of it that the set misses, if there is any. Call it before
-  /// the record is sent alone.
-  void escort(LocalTime now, const Peer& to, const ControlRecord& record);
+  /// The messages that bring a record with each undoing of it that the set misses.
+  [[nodiscard]] std::vector<Bytes> escorts_of(const ControlRecord& record) const;
   /// For one whose control is news. Returns whether it is sound, and has not come before.
   bool admit(LocalTime now, const Escort& escort);
   /// Whether an admitted one's undoing takes away no control but an old one that it brings, and
@@ -75,6 +74,7 @@ class Undoings {
   bool tick(LocalTime now, const std::function<bool()>& is_linked_to_every_server);
 
  private:
+  void escort(LocalTime now, const Peer& to, const ControlRecord& record);
   /// Whether the control that it undid would hold.
   [[nodiscard]] bool is_missed(const ControlRecord& undoing) const;
   /// Whether it can never be.
