@@ -108,7 +108,9 @@ void CollectorThread::collect_now(Desk desk, Inbox inbox, Errands& errands) {
     feeds_.emplace(desk, Feed{Collector(std::random_device{}()), std::make_shared<Charts>()});
   }
   Feed& feed = feeds_.at(desk);
-  inbox.viewpoint.feeds = feeds_.size();
+  feed.is_closed = inbox.is_closed;
+  inbox.viewpoint.feeds =
+      std::ranges::count_if(feeds_, [](const auto& one) { return !one.second.is_closed; });
   feed.unstored.erase(feed.unstored.begin(),
                       std::ranges::upper_bound(feed.unstored, writer_.stored()));
   inbox.disk = {.unstored = feed.unstored.size(), .is_behind = writer_.is_behind()};

@@ -64,6 +64,7 @@ class CollectorThread {
     std::deque<std::uint64_t> unstored;
     /// Valid from when the collector asks for it until it is handed over.
     std::future<std::vector<NodeEntry>> past;
+    bool is_closed = false;
   };
 
   void run(const std::stop_token& stop);

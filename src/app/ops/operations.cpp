@@ -4,6 +4,7 @@
 
 #include "app/ops/collector_thread.h"
 #include "app/ops/status_site.h"
+#include "core/telemetry/dropped_feeds.h"
 #include "core/telemetry/telemetry.h"
 #include "os/http/server.h"
 #include "os/net/os_clock.h"
@@ -34,6 +35,7 @@ class FeedWatch {
 
   void stop(LocalTime now, Farewell farewell) { telemetry_.stop(now, farewell); }
   [[nodiscard]] Leftover leftover() const { return telemetry_.leftover(); }
+  [[nodiscard]] const NodeStatus& status() const { return telemetry_.status(); }
   [[nodiscard]] bool has_ticked() const { return !telemetry_.status().name.empty(); }
   [[nodiscard]] Desk desk() const { return desk_; }
   void run(LocalTime now, Errand errand) { telemetry_.run(now, std::move(errand)); }
@@ -127,7 +129,21 @@ class Operations::State {
   void exchange(LocalTime now) {
     collector_.exchange([&](Desk desk, Errand errand) {
       const auto feed = by_desk_.find(desk);
-      if (feed != by_desk_.end()) feed->second->run(now, std::move(errand));
+      if (feed == by_desk_.end()) return dropped_.run(now, errand);
+      feed->second->run(now, std::move(errand));
+    });
+  }
+
+  void take_late_entries(LocalTime now) {
+    for (Inbox& inbox : dropped_.take(now)) {
+      Desk& desk = late_desks_[inbox.viewpoint.feed];
+      if (desk == Desk::kNone) desk = collector_.open();
+      collector_.collect(desk, std::move(inbox));
+    }
+    std::erase_if(late_desks_, [this](const auto& late) {
+      if (dropped_.has(late.first)) return false;
+      collector_.close(late.second);
+      return true;
     });
   }
 
@@ -151,6 +167,8 @@ class Operations::State {
   std::map<const Node*, std::unique_ptr<FeedWatch>> feeds_;
   std::map<Desk, FeedWatch*> by_desk_;
   Leftovers leftovers_{host_, std::random_device{}()};
+  DroppedFeeds dropped_{host_};
+  std::map<std::string, Desk> late_desks_;
   LocalTime publish_at_ = kLongAgo;
 
   /// Only the server's thread uses it.
@@ -187,6 +205,7 @@ void Operations::feed_closing(LocalTime now, Node& node) {
   const std::unique_ptr<FeedWatch> feed = std::move(state_->feeds_.extract(&node).mapped());
   feed->stop(now, Farewell::kLeft);
   state_->leftovers_.add(now, feed->leftover());
+  state_->dropped_.add(now, feed->status());
   state_->by_desk_.erase(feed->desk());
   state_->collector_.close(feed->desk());
 }
@@ -197,6 +216,7 @@ void Operations::advance(LocalTime now) {
     state_->publish(now);
   }
   state_->leftovers_.advance(now);
+  state_->take_late_entries(now);
   state_->watch_record();
   state_->exchange(now);
 }

@@ -97,6 +97,13 @@ std::vector<Period> Roll::rights_in(std::string_view edge, Period period) const 
   return parts;
 }
 
+bool is_out_of_plan(const Rights* plan, const std::string& feed) {
+  return plan != nullptr && !plan->hosts.empty() &&
+         std::ranges::none_of(plan->hosts, [&](const Rights::Host& host) {
+           return host.role == Role::kSource && takes_part(host, feed);
+         });
+}
+
 bool is_fit_to_keep(const NodeEntry& named) {
   return is_plausible(named.entry) &&
          (!named.entry.describes_feed() || named.role == Role::kSource);
@@ -139,7 +146,8 @@ void ClusterView::begin_turn(Viewpoint viewpoint) {
   }
   if (here_.unled_since) unwatched_ = {*here_.unled_since, true};
   if (here_.leads() && !before.leads()) take_lead(before.leader);
-  if (here_.role == Role::kSource && here_.leader && here_.roll.plan != followed_plan_) {
+  if (here_.role == Role::kSource && (here_.leader || here_.is_leaving) &&
+      here_.roll.plan != followed_plan_) {
     follow_plan();
   }
 }
@@ -716,8 +724,10 @@ void ClusterView::tell_if_dropped() {
     return known.summary->role == Role::kSource &&
            (known.is_planned || (known.standing == Standing::kAnswering && !known.is_retired));
   };
-  if (!here_.is_leaving || !here_.leads() || here_.date <= UtcTime{} ||
-      std::ranges::any_of(nodes_, carries_on)) {
+  if (!here_.is_leaving || here_.role != Role::kSource) return;
+  // The leader's word comes too late for a standby's record, and the leader may have been revoked.
+  const bool knows = here_.leads() || is_out_of_plan(here_.roll.plan.get(), here_.feed);
+  if (!knows || here_.date <= UtcTime{} || std::ranges::any_of(nodes_, carries_on)) {
     return;
   }
   findings_.claims.push_back({.kind = std::string(kDroppedEntry),

@@ -69,6 +69,9 @@ struct Viewpoint {
   [[nodiscard]] bool leads() const { return leader == self; }
 };
 
+/// Whether there is a plan, and it gives the feed no source.
+bool is_out_of_plan(const Rights* plan, const std::string& feed);
+
 /// Whether no sum can overflow by it, it fits in a page of the log, and its node may say it.
 bool is_fit_to_keep(const NodeEntry& named);
 

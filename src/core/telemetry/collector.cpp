@@ -72,6 +72,10 @@ Harvest Collector::collect(Inbox inbox) {
   }
   disk_is_behind_ = inbox.disk.is_behind;
   view_.begin_turn(std::move(inbox.viewpoint));
+  if (inbox.is_closed) {
+    for (Parcel& parcel : inbox.parcels) take_parcel(std::move(parcel), true);
+    return std::exchange(harvest_, {});
+  }
   take_report(inbox.own);
   for (const auto& [sender, bytes] : inbox.messages) {
     if (sender) {
@@ -80,7 +84,7 @@ Harvest Collector::collect(Inbox inbox) {
       take_from_leader(bytes);
     }
   }
-  for (Parcel& parcel : inbox.parcels) take_parcel(std::move(parcel));
+  for (Parcel& parcel : inbox.parcels) take_parcel(std::move(parcel), false);
   ClusterView::Findings findings = view_.end_turn();
   const std::vector<Silence> silences = std::move(findings.silences);
   act_on(std::move(findings), inbox.own.summary.name);
@@ -118,7 +122,7 @@ void Collector::take_from_node(const Sender& sender, ByteView message) {
   }
 }
 
-void Collector::take_parcel(Parcel parcel) {
+void Collector::take_parcel(Parcel parcel, bool is_closed) {
   const Viewpoint& here = view_.viewpoint();
   if (!credentials_ || here.date <= UtcTime{}) return;
   auto opened = open_parcel<LateEntries>(parcel.bytes, Role::kEdge, credentials_->authority);
@@ -128,13 +132,20 @@ void Collector::take_parcel(Parcel parcel) {
   if (late.feed != here.feed || key_name(late.node) != signer.name || !is_valid(node)) return;
   const std::optional<std::string> site = view_.admit_late(node);
   if (!site) return;
+  const bool only_asks = late.entries.empty();
   take_entries({.node = late.node, .site = *site, .boot = late.boot, .number = late.first},
                std::move(late.entries));
   const NodeId id = node_id(late.node);
-  const Receipt receipt{.node = id,
-                        .boot = late.boot,
-                        .next_entry = arrived_.first_lacking(id, late.boot, late.oldest),
-                        .first_unstored = stored_.first_lacking(id, late.boot, late.oldest)};
+  Receipt receipt{.node = id,
+                  .boot = late.boot,
+                  .next_entry = arrived_.first_lacking(id, late.boot, late.oldest),
+                  .first_unstored = stored_.first_lacking(id, late.boot, late.oldest)};
+  if (is_closed) {
+    // Sources that have closed a feed no longer copy from each other. So the edge is to keep its
+    // entries, and to hear only from those that lack some.
+    if (only_asks && receipt.next_entry >= late.first) return;
+    receipt.first_unstored = 0;
+  }
   parcel.bytes = sign_parcel(*credentials_, LateReceipt{receipt});
   harvest_.errands.emplace_back(std::move(parcel));
 }

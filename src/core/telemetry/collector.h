@@ -41,6 +41,8 @@ struct Inbox {
   /// A source's own, when they are new.
   std::optional<Credentials> credentials;
   Disk disk;
+  /// The feed has left the plan, and there are only parcels.
+  bool is_closed = false;
 };
 
 /// Something to send, or the keys for a node that will report to this source if it comes to lead.
@@ -70,7 +72,7 @@ class Collector {
 
  private:
   void take_from_node(const Sender& sender, ByteView message);
-  void take_parcel(Parcel parcel);
+  void take_parcel(Parcel parcel, bool is_closed);
   void take_from_leader(ByteView message);
   void take_from_source(NodeId source, ByteView message);
   /// Returns the first entry that is lacking, if the report was taken.

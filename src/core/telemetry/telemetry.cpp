@@ -36,6 +36,8 @@ bool is_without_input(NodeState state) {
   return state == NodeState::kNoInput || state == NodeState::kOffAir;
 }
 
+}  // namespace
+
 Roll roll_of(Host& host, const std::string& feed, UtcTime today) {
   const Control& control = host.control();
   auto exclusion = [feed, today, rights = control.rights_index(), revoked = control.revocations(),
@@ -67,8 +69,6 @@ Roll roll_of(Host& host, const std::string& feed, UtcTime today) {
           control.policy_for(feed, today).off_air,
           host.encoder_delay(feed)};
 }
-
-}  // namespace
 
 Lookups lookups_in(Host& host, Node& node) {
   const auto last_heard = [&host](NodeId id) -> std::optional<LocalTime> {

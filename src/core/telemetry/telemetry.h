@@ -34,6 +34,7 @@ struct Lookups {
   AirLog::StayedOffAir stayed_off_air;
 };
 
+Roll roll_of(Host& host, const std::string& feed, UtcTime today);
 /// The lookups that the host can answer, for one of its feeds.
 Lookups lookups_in(Host& host, Node& node);
 

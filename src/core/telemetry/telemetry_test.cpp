@@ -6,6 +6,7 @@
 #include <set>
 
 #include "core/base/codec.h"
+#include "core/link/test_network.h"
 
 namespace lockstep {
 namespace {
@@ -1018,6 +1019,61 @@ TEST_F(TelemetryTest, AFeedIsDroppedOnlyByItsLastSource) {
   EXPECT_EQ(drops(), 0);
   backup.cut_off = true;
   EXPECT_EQ(drops(), 1);
+}
+
+TEST_F(TelemetryTest, AStandbySaysThatAFeedIsDroppedOnlyIfThePlanGivesItNoSource) {
+  auto& backup = cluster_.add("backup", Role::kSource);
+  const auto drops_by = [&](const std::vector<Rights::Host>& hosts) {
+    cluster_.plan = std::make_shared<Rights>(Rights{
+        .hosts = {{"main", Role::kSource, "", "", {""}}, {"backup", Role::kSource, "", "", {""}}}});
+    cluster_.run(10s);
+    cluster_.plan = std::make_shared<Rights>(Rights{.hosts = hosts});
+    backup.telemetry->stop(cluster_.now, Farewell::kLeft);
+    backup.restart();
+    return std::ranges::count(backup.record, kDroppedEntry,
+                              [](const NodeEntry& named) { return named.entry.kind; });
+  };
+  const Rights::Host moved{"backup", Role::kSource, "", "", {"another feed"}};
+  EXPECT_EQ(drops_by({}), 0);
+  EXPECT_EQ(drops_by({moved, {"main", Role::kSource, "", "", {""}}}), 0);
+  EXPECT_EQ(drops_by({moved, {"new", Role::kSource, "", "", {""}}}), 0);
+  EXPECT_EQ(drops_by({moved}), 1);
+}
+
+TEST(Collector, TakesLateEntriesOfAClosedFeedOnceAndLeavesThemWithTheEdge) {
+  const Credentials source = test::test_credentials("main", Role::kSource);
+  const Credentials edge = test::test_credentials("oslo", Role::kEdge);
+  const Entry played{.kind = std::string(kPlayedEntry),
+                     .from = test::kTestDate - 1s,
+                     .to = test::kTestDate,
+                     .frames = 30};
+  Collector collector(1);
+  const auto hand_in = [&](std::uint64_t first, std::vector<Entry> entries) {
+    const LateEntries late{"cup", "oslo", "", 7, 0, first, std::move(entries)};
+    return collector.collect({.viewpoint = {.date = test::kTestDate,
+                                            .feed = "cup",
+                                            .self = node_id("main"),
+                                            .role = Role::kSource},
+                              .parcels = {{.feed = "cup", .bytes = sign_parcel(edge, late)}},
+                              .credentials = source,
+                              .is_closed = true});
+  };
+  const auto receipt_in = [&](const Harvest& harvest) {
+    return open_parcel<LateReceipt>(std::get<Parcel>(harvest.errands.at(0)).bytes, Role::kSource,
+                                    source.authority)
+        .value()
+        .second.receipt;
+  };
+  const Harvest first = hand_in(0, {played});
+  ASSERT_EQ(first.entries.size(), 1U);
+  EXPECT_EQ(first.entries[0].node, "oslo");
+  EXPECT_EQ(first.entries[0].feed, "cup");
+  const Harvest again = hand_in(0, {played});
+  EXPECT_TRUE(again.entries.empty());
+  EXPECT_EQ(receipt_in(again).next_entry, 1U);
+  EXPECT_EQ(receipt_in(again).first_unstored, 0U);
+  EXPECT_TRUE(hand_in(1, {}).errands.empty());
+  EXPECT_EQ(receipt_in(hand_in(2, {})).next_entry, 1U) << "another source had the second";
 }
 
 TEST_F(TelemetryTest, AStandbyThatMissedAGoodbyeIsToldAgainButNotOnceTheEdgeIsBack) {
