@@ -108,7 +108,7 @@ void OwnEntries::tick(LocalTime now, const NodeStatus& status,
   now_ = now;
   take_deliveries(outputs);
   if (needs_output_ && status.role == Role::kEdge && date_)
-    output_log_.tick(*date_ - status.latency, dating_, outputs, finished_);
+    output_log_.tick(*date_ - status.latency, dating_, outputs, finished_, status.latency);
   settle();
   edge_.take(now, finished_);
   air_.tick(now, status, is_off_air_, finished_);
