@@ -64,14 +64,21 @@ void Destinations::set_outputs(const std::vector<StreamUrl>& outputs) {
   outputs_.set(outputs);
 }
 
-void Destinations::recall(const std::vector<ReceiverNote>& notes) {
+void Destinations::recall(const std::vector<ReceiverNote>& notes,
+                          const std::vector<OutputName>& names) {
   const std::scoped_lock lock(writing_);
   outputs_.recall(notes);
+  outputs_.recall_names(names);
 }
 
 std::vector<ReceiverNote> Destinations::notes() {
   const std::scoped_lock lock(writing_);
   return outputs_.notes();
+}
+
+std::vector<OutputName> Destinations::names() {
+  const std::scoped_lock lock(writing_);
+  return outputs_.names();
 }
 
 void Destinations::set_viewers(ViewerServer& server, const std::string& feed) {

@@ -25,8 +25,9 @@ class Destinations final : public FrameOutput {
   /// Leaves the outputs that have not changed undisturbed.
   void set_outputs(const std::vector<StreamUrl>& outputs);
   // As in Outputs.
-  void recall(const std::vector<ReceiverNote>& notes);
+  void recall(const std::vector<ReceiverNote>& notes, const std::vector<OutputName>& names);
   std::vector<ReceiverNote> notes();
+  std::vector<OutputName> names();
   /// Where to serve the feed from the next open() on.
   void set_viewers(ViewerServer& server, const std::string& feed);
 

@@ -60,25 +60,35 @@ void FeedEnds::remove_all_but(const Config& config) {
 
 void FeedEnds::restore_receivers(ByteView saved) {
   saved_notes_ = receiver_notes_in(saved);
+  saved_names_ = output_names_in(saved);
   for (const auto& [name, ends] : feeds_) {
-    std::vector<ReceiverNote> own = saved_notes_;
-    std::erase_if(own, [&feed = name](const ReceiverNote& note) { return note.feed != feed; });
-    if (ends->destinations) ends->destinations->recall(own);
+    const auto own = [&feed = name](auto all) {
+      std::erase_if(all, [&](const auto& one) { return one.feed != feed; });
+      return all;
+    };
+    if (ends->destinations) ends->destinations->recall(own(saved_notes_), own(saved_names_));
   }
 }
 
 std::optional<Bytes> FeedEnds::take_unsaved_receivers() {
   std::vector<ReceiverNote> notes;
+  std::vector<OutputName> names;
   for (const auto& [name, ends] : feeds_) {
     if (!ends->destinations) continue;
     for (ReceiverNote& note : ends->destinations->notes()) {
       note.feed = name;
       notes.push_back(std::move(note));
     }
+    for (OutputName& output : ends->destinations->names()) {
+      output.feed = name;
+      names.push_back(std::move(output));
+    }
   }
-  if (std::ranges::equal(saved_notes_, notes, &ReceiverNote::stands_for)) return std::nullopt;
+  if (names == saved_names_ && std::ranges::equal(saved_notes_, notes, &ReceiverNote::stands_for))
+    return std::nullopt;
   saved_notes_ = std::move(notes);
-  return to_stored(saved_notes_);
+  saved_names_ = std::move(names);
+  return to_stored(saved_notes_, saved_names_);
 }
 
 void FeedEnds::tick(LocalTime now) {

@@ -63,6 +63,7 @@ class FeedEnds {
   std::optional<BackupPlayout> backup_;
   std::map<std::string, std::unique_ptr<Ends>> feeds_;
   std::vector<ReceiverNote> saved_notes_;
+  std::vector<OutputName> saved_names_;
   /// Between prepare() and add().
   std::map<std::string, std::unique_ptr<Ends>> prepared_;
   /// An input or output may take a while to close.

@@ -54,6 +54,9 @@ class Outputs {
   void recall(const std::vector<ReceiverNote>& notes);
   /// Of the receivers that have had a frame. Their feed is left empty.
   [[nodiscard]] std::vector<ReceiverNote> notes() const;
+  /// The same two for the outputs' names.
+  void recall_names(const std::vector<OutputName>& names);
+  [[nodiscard]] std::vector<OutputName> names() const;
   /// Sends the frame to unpaced UDP and RTP outputs, in one system call each, and queues it for the
   /// rest, and for any that would keep the caller long.
   void write(const Release& release);

@@ -7,6 +7,8 @@ namespace {
 
 /// Never change a form; add one.
 constexpr std::uint8_t kFirstForm = 1;
+/// The outputs' names, and then notes of the first form.
+constexpr std::uint8_t kFormWithNames = 2;
 
 auto first_form(auto& note, auto& path, auto& shift) {
   auto& url = note.url;
@@ -31,9 +33,10 @@ bool ReceiverNote::stands_for(const ReceiverNote& newer) const {
              kMostUnnoted;
 }
 
-Bytes to_stored(const std::vector<ReceiverNote>& notes) {
-  Bytes stored{kFirstForm};
+Bytes to_stored(const std::vector<ReceiverNote>& notes, const std::vector<OutputName>& names) {
+  Bytes stored{names.empty() ? kFirstForm : kFormWithNames};
   Writer writer(stored);
+  if (!names.empty()) writer.put(names);
   for (const ReceiverNote& note : notes) put(writer, note);
   return stored;
 }
@@ -41,7 +44,10 @@ Bytes to_stored(const std::vector<ReceiverNote>& notes) {
 std::vector<ReceiverNote> receiver_notes_in(ByteView stored) {
   Reader reader(stored);
   std::vector<ReceiverNote> notes;
-  if (reader.take<std::uint8_t>() != kFirstForm) return notes;
+  const auto form = reader.take<std::uint8_t>();
+  if (form != kFirstForm && form != kFormWithNames) return notes;
+  std::vector<OutputName> names;
+  if (form == kFormWithNames) reader.get(names);
   while (reader.ok() && !reader.rest().empty()) {
     ReceiverNote note;
     std::string path;
@@ -51,6 +57,14 @@ std::vector<ReceiverNote> receiver_notes_in(ByteView stored) {
     if (reader.ok()) notes.push_back(std::move(note));
   }
   return notes;
+}
+
+std::vector<OutputName> output_names_in(ByteView stored) {
+  Reader reader(stored);
+  std::vector<OutputName> names;
+  if (reader.take<std::uint8_t>() == kFormWithNames) reader.get(names);
+  if (!reader.ok()) names.clear();
+  return names;
 }
 
 }  // namespace lockstep

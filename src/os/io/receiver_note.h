@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/base/bytes.h"
+#include "os/io/output_name.h"
 #include "os/io/stream_url.h"
 
 namespace lockstep {
@@ -30,8 +31,10 @@ struct ReceiverNote {
   [[nodiscard]] bool stands_for(const ReceiverNote& newer) const;
 };
 
-Bytes to_stored(const std::vector<ReceiverNote>& notes);
-/// Leaves out what it cannot read.
+Bytes to_stored(const std::vector<ReceiverNote>& notes, const std::vector<OutputName>& names = {});
+// These leave out what they cannot read.
+
 std::vector<ReceiverNote> receiver_notes_in(ByteView stored);
+std::vector<OutputName> output_names_in(ByteView stored);
 
 }  // namespace lockstep

@@ -121,6 +121,38 @@ TEST(Restart, ANoteIsRenewedBeforeTheCountCanPassItsLeapAndHoldsNoSecret) {
   EXPECT_EQ(receiver_notes_in(ByteView(stored).first(stored.size() - 1)).size(), 1);
 }
 
+std::vector<std::string> names_of(const TestOutputs& test) {
+  std::vector<std::string> names;
+  for (const OutputStatus& output : test.outputs.status()) names.push_back(output.name);
+  return names;
+}
+
+TEST(Restart, OutputsThatAreSpelledAlikeKeepTheirNames) {
+  using testing::ElementsAre;
+  const std::string first = "rist://127.0.0.1:" + std::to_string(free_pair());
+  const std::string second = first + " #2";
+  const std::string main = first + "?cname=main-secret";
+  const std::string backup = first + "?cname=backup-secret";
+  TestOutputs test({main});
+  const auto after_restart = [&](const std::vector<std::string>& urls) {
+    const Bytes stored = to_stored({ReceiverNote{.sequence = 7}}, test.outputs.names());
+    EXPECT_THAT(std::string(text_of(stored)), testing::Not(testing::HasSubstr("secret")));
+    EXPECT_EQ(receiver_notes_in(stored).at(0).sequence, 7);
+    TestOutputs again(urls);
+    again.outputs.recall_names(output_names_in(stored));
+    return names_of(again);
+  };
+  EXPECT_THAT(after_restart({backup, main}), ElementsAre(second, first));
+  test.set({backup, main});
+  EXPECT_THAT(after_restart({backup, main}), ElementsAre(second, first));
+  EXPECT_THAT(after_restart({main, backup}), ElementsAre(first, second));
+  EXPECT_THAT(after_restart({backup}), ElementsAre(second));
+  test.set({backup + "&ttl=9"});
+  EXPECT_THAT(names_of(test), ElementsAre(second));
+  test.set({backup + "&ttl=8", backup + "&ttl=9"});
+  EXPECT_THAT(after_restart({backup + "&ttl=8", backup + "&ttl=9"}), ElementsAre(first, second));
+}
+
 TEST(Reload, ARistReceiverKeepsItsFlow) {
   TestSocket decoder(Address::v4(INADDR_LOOPBACK, free_pair()));
   const std::string url = "rist://" + decoder.address() + "?profile=simple&bandwidth=";
@@ -189,6 +221,18 @@ TEST(Reload, AnSrtOutputHangsUpOnlyOnceItsReceiverHasPlayedWhatItWasSent) {
   test.play(some_frames(1));
   test.set({url + "&ttl=9"});
   ASSERT_TRUE(test.logs("sending to", 2));
+  EXPECT_GT(local_now() - sent, 1s);
+}
+
+TEST(Reload, AnSrtOutputThatIsTakenAwayLetsItsReceiverPlayWhatItWasSent) {
+  const std::string url = "srt://127.0.0.1:" + free_port() + "?latency=1000";
+  const TestInput receiver(url + "&mode=listener");
+  TestOutputs test({url});
+  ASSERT_TRUE(test.logs("sending to"));
+  const LocalTime sent = local_now();
+  test.play(some_frames(1));
+  test.set({});
+  ASSERT_TRUE(eventually([&] { return test.outputs.take_deliveries().empty(); }));
   EXPECT_GT(local_now() - sent, 1s);
 }
 

@@ -63,13 +63,13 @@ class SrtWriter : public OutputWriter {
   }
 
   /// Most receivers throw away what is not yet due when their sender hangs up.
-  void let_play_out() override {
+  [[nodiscard]] LocalTime played_out_at() const override {
     Duration latency{};
     for (const SrtSocket& receiver : receivers_) {
       latency = std::max(latency, receiver.latency(SRTO_PEERLATENCY) + kTimeToRead);
     }
     const Duration since_last = (srt_time_now() - source_time_) * 1us;
-    if (since_last < latency) sleep_until(local_now() + latency - since_last);
+    return since_last < latency ? local_now() + latency - since_last : kLongAgo;
   }
 
   [[nodiscard]] Duration stamp_holds_for() const override { return stamp_holds_for_; }

@@ -52,8 +52,8 @@ class OutputWriter {
   virtual int take_refusal() { return 0; }
   /// If it stamps its packets: how late one may leave, and still reach its receivers in time.
   [[nodiscard]] virtual Duration stamp_holds_for() const { return {}; }
-  /// Returns once closing would take nothing from its receivers.
-  virtual void let_play_out() {}
+  /// From when closing would take nothing from its receivers.
+  [[nodiscard]] virtual LocalTime played_out_at() const { return kLongAgo; }
   /// Such as "sending to 192.0.2.1:6000".
   [[nodiscard]] virtual std::string describe() const = 0;
 };
