@@ -23,6 +23,10 @@ Legs::Legs(const std::vector<std::string>& names, EventSink& events)
   for (const std::string& name : names) legs_.emplace_back().status.name = name;
 }
 
+void Legs::note_added(size_t index, const Legs& before) {
+  legs_[index].yields_until = before.handed_over_at_ + kPicturesOverdue;
+}
+
 void Legs::add(LocalTime now, size_t index, Chunk chunk) {
   Leg& leg = legs_[index];
   if (chunk.join == Join::kNewSender) leg.health.restart();
@@ -34,7 +38,7 @@ void Legs::add(LocalTime now, size_t index, Chunk chunk) {
   leg.status.lost_datagrams += lost;
   ++leg.status.datagrams;
   leg.heard = now;
-  if (is_outdone(now, leg)) {
+  if (is_outdone(now, leg) || (handed_over_at_ == kLongAgo && now < leg.yields_until)) {
     leg.was_skipped = true;
     return;
   }
@@ -63,12 +67,14 @@ void Legs::advance(LocalTime now, InputSink& sink) {
 }
 
 void Legs::hand_over(LocalTime now, const Chunk& chunk, InputSink& sink) {
+  handed_over_at_ = now;
   if (chunk.join == Join::kNewSender) {
     largest_datagram_ = 0;
     sink.handle_restart(now, {.under_way = chunk.under_way,
                               .may_hide_loss = chunk.may_hide_loss,
                               .leg_change = chunk.leg_change,
-                              .skipped_frames = chunk.skipped_frames});
+                              .skipped_frames = chunk.skipped_frames,
+                              .comes_sooner = std::exchange(comes_sooner_, {})});
   }
   largest_datagram_ = std::max({largest_datagram_, chunk.bytes.size(), 7 * ts::kPacketBytes});
   if (chunk.join == Join::kAfterLoss) sink.handle_loss(now);

@@ -385,6 +385,28 @@ TEST_F(MissedRestart, NorIsAnythingRepeatedIfTheSlowLegHasPlayedThatEnd) {
   EXPECT_GE(play(3s, 1500ms, 500s, {1s, 8500ms}), 180 + 400);
 }
 
+TEST_F(TwoLegs, WhatAnAddedLegLeapsOverIsALoss) {
+  Legs before({"b"}, test_.events);
+  for (size_t at = 0; at < 100; ++at) {
+    before.add(test_.now, 0, {.arrived = test_.now, .bytes = frames_[at]});
+    before.advance(test_.now, test_.framer);
+    test_.wait_until(test_.now + kFrameTime);
+  }
+  start_ = test_.now;
+  legs_.note_added(0, before);
+  send(0, {frames_.begin() + 190, frames_.end()}, {});
+  send(1, {frames_.begin() + 100, frames_.end()}, {.delay = 5ms});
+  EXPECT_GE(played().size(), 600 - 93);
+  auto next = frames_.begin();
+  for (const ts::FrameCollector::Cut& cut : test_.cuts) {
+    if (cut.traits.damaged) continue;
+    const auto found = std::find(next, frames_.end(), cut.bytes);
+    ASSERT_NE(found, frames_.end());
+    EXPECT_TRUE(found < next + 2 || cut.follows_loss) << found - frames_.begin();
+    next = found + 1;
+  }
+}
+
 TEST_F(TwoLegs, TheSlowerRepeatsNothingOfTheSecondOfTwoOutagesInARow) {
   frames_ = ts::TestStream().frames(1200);
   const Duration brief = kFrameTime * 600;

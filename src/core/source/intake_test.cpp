@@ -99,6 +99,16 @@ TEST(Intake, SoHasEachThatWasLostWhileTheSenderCalledAgain) {
   }
 }
 
+TEST(Intake, AndEachThatWentWithALongerBuffer) {
+  for (const int held : {20, 94, 400}) {
+    Input input;
+    input.stream.frames(held);
+    input.change_to({.may_hide_loss = false, .comes_sooner = held * kFrameTime});
+    for (int index = 0; index < 10; ++index) input.send(input.next_picture());
+    EXPECT_EQ(input.surplus_places(), held);
+  }
+}
+
 TEST(Intake, EvenIfItGoesOnWithTheCountThatAMuxerBeginsWith) {
   int tried = 0;
   for (int lost = 1; lost < 100; ++lost) {

@@ -56,6 +56,7 @@ constexpr std::array<std::uint8_t, ts::kPacketBytes> kNullPacket{ts::kSyncByte, 
 enum class Ending : std::uint8_t { kNextPicture, kTime, kSilence };
 
 struct Picture {
+  /// Or would have, by the present sender's way.
   LocalTime arrived;
   ts::Ticks dts;
 };
@@ -115,6 +116,7 @@ class Framer::State {
     lead_in_.emplace(sender.under_way);
     counters_broke_ = false;
     skipped_frames_ += sender.skipped_frames;
+    if (last_picture_) last_picture_->arrived -= sender.comes_sooner;
     has_same_stream_ = sender.leg_change && sender.leg_change->from == sender.leg_change->to;
     if (sender.leg_change && !has_same_stream_) change_stream(*sender.leg_change);
     first_arrival_ = kNever;

@@ -28,6 +28,8 @@ struct InputSender {
   std::optional<LegChange> leg_change;
   /// How many were left out before its first, if the transport has counted them.
   size_t skipped_frames = 0;
+  /// It is held back for this much less than the last sender was, whose buffer was thrown away.
+  Duration comes_sooner{};
 };
 
 /// Takes one transport stream in order, and what its transport knows about breaks in it.

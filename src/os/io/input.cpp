@@ -43,7 +43,7 @@ class Input::State {
 
   void set(const std::vector<StreamUrl>& urls) {
     if (urls == urls_) return;
-    urls_ = urls;
+    const std::vector<StreamUrl> former = std::exchange(urls_, urls);
     std::vector<std::string> names(urls.size());
     keep_or_close(names);
     for (size_t index = 0; index < urls.size(); ++index) {
@@ -51,7 +51,9 @@ class Input::State {
       names[index] = io::own_name(urls[index].name, names);
       open(index, names[index]);
     }
-    legs_.emplace(names, events_);
+    const std::unique_ptr<io::Legs> before =
+        std::exchange(legs_, std::make_unique<io::Legs>(names, events_));
+    if (before) tell_of_change(former, *before);
   }
 
   [[nodiscard]] int fd() const { return doorbell_.fd(); }
@@ -90,6 +92,20 @@ class Input::State {
     io::Join dropped = io::Join::kFollows;
     io::Worker worker;
   };
+
+  /// The new list may bring the stream sooner, and what it leaps over must count as lost.
+  void tell_of_change(const std::vector<StreamUrl>& former, const io::Legs& before) {
+    const auto stays = [this](const StreamUrl& url) { return std::ranges::count(urls_, url) > 0; };
+    for (size_t index = 0; index < urls_.size(); ++index) {
+      const StreamUrl& url = urls_[index];
+      if (std::ranges::count(former, url) > 0) continue;
+      if (std::ranges::all_of(former, stays)) legs_->note_added(index, before);
+      for (const StreamUrl& old : former) {
+        if (!stays(old) && old.may_collide(url))
+          legs_->note_shorter_buffer(old.latency - url.latency);
+      }
+    }
+  }
 
   /// Fills in the names of the legs that stay.
   void keep_or_close(std::vector<std::string>& names) {
@@ -145,7 +161,7 @@ class Input::State {
 
   EventSink& events_;
   std::vector<StreamUrl> urls_;
-  std::optional<io::Legs> legs_;
+  std::unique_ptr<io::Legs> legs_;
   Doorbell doorbell_;
   InheritingMutex mutex_;
   std::vector<std::pair<size_t, io::Chunk>> queue_;

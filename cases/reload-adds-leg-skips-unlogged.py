@@ -1,0 +1,34 @@
+#!/usr/bin/env python3
+"""A source takes an encoder over a slow path. A reload adds a second leg, listed first, which brings the same stream 1.5 s sooner.
+Right outcome: the pictures that the source leaps over are logged as a gap, and the report has them as missed.
+With the argument `replace`, the fast leg takes the slow one's place. With `control`, both legs are listed from the start, and the fast one is cut until then."""
+import sys
+sys.dont_write_bytecode = True
+from desk import *
+CONTROL, FAST, SLOW = "control" in sys.argv, "rtp://127.0.0.1:5000", "rtp://127.0.0.1:5002"
+SOURCE = 'listen = "127.0.0.1:7000"\nstatus.listen = 7080\ninput = '
+
+feed = frames(clip(22, mux="-omit_video_pes_length 0"))
+host("source", "source", SOURCE + json.dumps([FAST, SLOW] if CONTROL else [SLOW]))
+host("relay", "relay", 'listen = "127.0.0.1:7001"\njoin = "127.0.0.1:7000"\nstatus.listen = 7081')
+host("edge", "rome", 'join = "127.0.0.1:7001"\noutputs = "udp://127.0.0.1:6000"\nstatus.listen = 7082')
+start("source", "relay", "rome")
+if CONTROL:
+    firewall("udp dport 5000 drop")
+time.sleep(5)
+sink, zero = Sink(6000), time.time()
+later(0, lambda: play(feed, rtp(udp(5000))))
+later(1.5, lambda: play(feed, rtp(udp(5002))))
+until(zero + 10)
+if CONTROL:
+    firewall()
+else:
+    open("source.toml", "w").write('key = "source.key"\n' + SOURCE + json.dumps([FAST] if "replace" in sys.argv else [FAST, SLOW]))
+    must("reload", "source.toml")
+until(zero + 24 + 20)
+data, row = bytes(sink.data), report("source")["rome"]
+lacked = sum(frame not in data for _, frame in feed)
+logged = sum(line["last"] - line["first"] + 1 for line in log("rome") if line["event"] == "gap")
+verdict(lacked < 100 and min(logged, row["frames_missed"]) >= lacked - 2,
+        f"the decoder lacks {lacked} of {len(feed)} pictures; {logged} are logged as gaps; the report has {row['frames_missed']} missed "
+        f"and {row['unrecorded_seconds']} s unrecorded")
