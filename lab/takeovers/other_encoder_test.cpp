@@ -112,6 +112,27 @@ TEST(Takeover, AnEncoderThatWasStartedLaterWaitsOnlyForAKeyframeThoughItHasLedBe
   }
 }
 
+TEST(Takeover, AStandbyThatHasComparedNothingWaitsForAKeyframeThoughTheStampsAgree) {
+  for (const int dies_at : {kTrouble, kTrouble + 7, kTrouble + 19}) {
+    Site site;
+    site.standby.input = encode_frames(2, 10s, 800);
+    site.isolate(site.standby);
+    site.run_until(dies_at);
+    site.cuts.clear();
+    site.isolate(site.source);
+    // It is shown the leader's epoch, but none of its frames.
+    site.drops = [&](const Datagram& datagram) {
+      return datagram.to == site.standby.address && is_large(datagram);
+    };
+    site.run_until(800);
+    const auto first = std::ranges::find_if(site.edge.played, [&](const FramePtr& frame) {
+      return std::ranges::count(site.standby.input, frame->bytes) > 0;
+    });
+    ASSERT_NE(first, site.edge.played.end());
+    EXPECT_TRUE((*first)->traits.keyframe) << dies_at;
+  }
+}
+
 TEST(Takeover, AnEncoderThatWasStartedEarlierHasNoMoreLoggedThanFitsInThePause) {
   for (const std::chrono::seconds earlier : {3s, 7s, 9s, 10s, 12s}) {
     Site site;

@@ -293,6 +293,10 @@ bool is_another_encoders(const Intake& intake, const Shadow& shadow, FeedTime in
   return false;
 }
 
+bool has_shown_same_bytes(const Intake& intake, const Shadow& shadow, const Beacon& last) {
+  return shadow.has_shared_encoder() || (last.landmark && holds_landmark(intake, *last.landmark));
+}
+
 bool lacks_keyframe(const Intake& intake, const Shadow& shadow, FeedTime input_zero) {
   if (!is_another_encoders(intake, shadow, input_zero)) return false;
   const FeedTime newest = shadow.entries().rbegin()->second.frame->capture;

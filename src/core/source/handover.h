@@ -79,6 +79,10 @@ Intake::Serial oldest_needed(const Intake& intake, const Shadow& shadow);
 /// Whether our input has had whole frames from the moments of the last source's, and matched none.
 bool is_another_encoders(const Intake& intake, const Shadow& shadow, FeedTime input_zero);
 
+/// Whether our input has had a frame of the last source's. Equal time stamps show nothing, since
+/// two encoders may be locked to one time code.
+bool has_shown_same_bytes(const Intake& intake, const Shadow& shadow, const Beacon& last);
+
 /// Whether our input is another encoder's, and has had no keyframe since the last source's newest
 /// frame.
 bool lacks_keyframe(const Intake& intake, const Shadow& shadow, FeedTime input_zero);

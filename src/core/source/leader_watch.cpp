@@ -64,6 +64,11 @@ void LeaderWatch::note_input(LocalTime at, bool is_behind) {
   input_at_ = at;
 }
 
+void LeaderWatch::note_freeze(const Freeze& freeze) {
+  if (freeze.began != freezes_.back().began) std::ranges::rotate(freezes_, freezes_.begin() + 1);
+  freezes_.back() = freeze;
+}
+
 Duration LeaderWatch::usual_pause() const {
   const Duration shortest = std::ranges::min(pauses_ | std::views::values);
   // They must have filled most of the time since the first of them.
@@ -89,12 +94,12 @@ std::optional<std::string_view> LeaderWatch::reason_to_lead(LocalTime now,
   // A new leader starts with a backlog, which every node lacks for a while.
   if (can_judge && situation.is_locked && situation.is_falling_behind &&
       now < input_at_ + kNewsInterval &&
-      peers_.do_most_lack_much(now, awake_since(situation) + kLongSilence)) {
+      peers_.do_most_lack_much(now, awake_since() + kLongSilence)) {
     return "too little of the last source's feed gets through";
   }
   for (const auto& lack : {can_judge ? lack_of_frames(now, situation) : std::nullopt,
                            lack_of_beacons(now, situation)}) {
-    if (lack && peers_.have_heard_us(now, std::max(lack->since, awake_since(situation)))) {
+    if (lack && peers_.have_heard_us(now, std::max(lack->since, awake_since()))) {
       return lack->reason;
     }
   }
@@ -105,8 +110,7 @@ bool LeaderWatch::is_first(LocalTime now, const Situation& situation) const {
   // If the feed has run before, hearing nobody more likely means being cut off from it.
   const std::optional<LocalTime> asked_at =
       situation.remembers_feed ? peers_.first_heard_at() : started_at_;
-  return asked_at &&
-         now >= std::max(*asked_at, awake_since(situation)) + (deference_ * kLongestAnswer);
+  return asked_at && now >= end_of_wait(*asked_at, deference_ * kLongestAnswer);
 }
 
 std::optional<LeaderWatch::Lack> LeaderWatch::lack_of_frames(LocalTime now,
@@ -145,7 +149,7 @@ std::optional<LeaderWatch::Lack> LeaderWatch::lack_of_beacons(LocalTime now,
                                                               const Situation& situation) const {
   // After twice as long without a lock, nobody is left who knows the feed's time.
   const Duration wait = deference_ * kBeaconsStopped * (situation.is_locked ? 1 : 2);
-  if (now <= std::max(beacons_rose_at_, awake_since(situation)) + wait) return std::nullopt;
+  if (now <= end_of_wait(beacons_rose_at_, wait)) return std::nullopt;
   return Lack{"the last source has stopped", now - StarvedPeers::kIdleNewsInterval};
 }
 
@@ -155,12 +159,22 @@ bool LeaderWatch::knows_time(LocalTime now, const Situation& situation) const {
   // other would have called, and the path to that one has been measured.
   return situation.is_own_epoch && situation.has_time && peers_.is_one_edge() &&
          now >= std::max(started_at_ + kLongestAnswer + (2 * kNewsInterval),
-                         awake_since(situation) + (kLongestAnswer / 2));
+                         awake_since() + (kLongestAnswer / 2));
 }
 
-LocalTime LeaderWatch::awake_since(const Situation& situation) const {
+LocalTime LeaderWatch::awake_since() const {
   // What piled up during a freeze says nothing of how things stand now.
-  return std::max(following_since_, situation.thawed_at);
+  return std::max(following_since_, freezes_.back().ended);
+}
+
+LocalTime LeaderWatch::end_of_wait(LocalTime since, Duration wait) const {
+  since = std::max({since, following_since_, freezes_.front().ended});
+  LocalTime end = since + wait;
+  for (const auto& [began, ended] : freezes_) {
+    if (ended > since)
+      end = ended + std::max(end - std::max(began, since), std::min(ended - began, wait));
+  }
+  return end;
 }
 
 }  // namespace lockstep

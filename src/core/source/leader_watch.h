@@ -10,6 +10,7 @@
 #include <array>
 #include <variant>
 
+#include "core/base/freeze_watch.h"
 #include "core/source/starved_peers.h"
 
 namespace lockstep {
@@ -49,7 +50,6 @@ class LeaderWatch {
     bool could_mend_loss = false;
     /// How much later than the leader's its input comes, if that is sound alone and far behind.
     Duration lag_of_sound{};
-    LocalTime thawed_at = kLongAgo;
   };
 
   /// `defers`: let the other source go first when both could lead.
@@ -64,6 +64,8 @@ class LeaderWatch {
   void forget(NodeId node) { peers_.forget(node); }
   /// The newest frame of this source's own input began at `at`. `is_behind`: the feed has had it.
   void note_input(LocalTime at, bool is_behind = false);
+  /// The latest of this process.
+  void note_freeze(const Freeze& freeze);
 
   /// Nothing if the source should go on following.
   [[nodiscard]] std::optional<std::string_view> reason_to_lead(LocalTime now,
@@ -91,7 +93,10 @@ class LeaderWatch {
                                                     const Situation& situation) const;
   /// Whether its clock is as good as waiting can make it.
   [[nodiscard]] bool knows_time(LocalTime now, const Situation& situation) const;
-  [[nodiscard]] LocalTime awake_since(const Situation& situation) const;
+  [[nodiscard]] LocalTime awake_since() const;
+  /// When a wait for word from others ends. Only time awake counts. Much may have changed in a
+  /// freeze, so each is also followed by as long awake, up to the whole wait.
+  [[nodiscard]] LocalTime end_of_wait(LocalTime since, Duration wait) const;
   /// How long the input rests by habit, if it comes in lumps. The leader's is taken to do the same.
   [[nodiscard]] Duration usual_pause() const;
   /// Returns whether the frames have come further.
@@ -113,6 +118,8 @@ class LeaderWatch {
   /// The input's last few pauses that were longer than kSilence, with their ends, oldest first.
   std::array<std::pair<LocalTime, Duration>, 3> pauses_{
       {{kLongAgo, {}}, {kLongAgo, {}}, {kLongAgo, {}}}};
+  /// The last few, oldest first.
+  std::array<Freeze, 64> freezes_{};
   /// The first frame of the input's unbroken run since the leader's frames last rose.
   std::optional<LocalTime> unmatched_since_;
   /// It gave way to the leader, and has had no frame from it since.

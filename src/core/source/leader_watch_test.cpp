@@ -83,6 +83,32 @@ TEST_F(LeaderWatchTest, AnInputThatComesInLumpsLeadsOnlyWhenTheLeadersLumpsStop)
   }
 }
 
+TEST_F(LeaderWatchTest, TheWaitsForWordFromOthersAddUpAcrossHiccups) {
+  for (const bool has_epoch : {false, true}) {
+    watch = LeaderWatch(now, true);
+    if (has_epoch) watch.follow(now, {kEpoch}, false);
+    Duration awake{};
+    for (; awake < 10s && !watch.reason_to_lead(now, situation); awake += kStep, now += kStep) {
+      if (awake % 850ms == 100ms) {
+        watch.note_freeze({now, now + 150ms});
+        now += 150ms;
+      }
+      says(kRelay, {kEpoch});
+    }
+    EXPECT_NEAR(to_ms(awake), has_epoch ? 3000 : 2000, 20);
+  }
+}
+
+TEST_F(LeaderWatchTest, ALongFreezeBeginsTheWaitAgainThoughAHiccupFollows) {
+  watch = LeaderWatch(now, false);
+  for (const Duration freeze : {5000ms, 100ms}) {
+    EXPECT_FALSE(run(400ms, [] {}));
+    watch.note_freeze({now, now + freeze});
+    now += freeze;
+  }
+  EXPECT_EQ(run(2s, [] {}), 600ms);
+}
+
 TEST_F(LeaderWatchTest, ASourceThatRemembersTheFeedDoesNotStartAfreshWhileCutOff) {
   watch = LeaderWatch(now, false);
   situation = {.remembers_feed = true};

@@ -294,6 +294,7 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
   watch_.note_input(intake_.newest_at(),
                     clock_.has_mapping() && shadow_.is_catching_up(publisher_.input_zero(now)));
   const bool is_slow = inflow_.is_under(kLeastShare, kSilence);
+  watch_.note_freeze(freezes_.last(now));
   watch_.observe(now, context_.feed.frontier(), /*is_flowing=*/!is_slow);
 
   if (!is_own_epoch() && shadow_.is_undecided()) return std::nullopt;
@@ -320,9 +321,9 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
                                                    : feed.frontier().holes >= kSilence && is_slow,
        .alone_has_pictures = alone_has_pictures(now),
        .could_mend_loss = could_mend_leaders_loss(now),
-       .lag_of_sound =
-           clock_.has_mapping() ? lag_of_sound(intake_, shadow_, publisher_.input_zero(now)) : 0ms,
-       .thawed_at = freezes_.last(now).ended});
+       .lag_of_sound = clock_.has_mapping()
+                           ? lag_of_sound(intake_, shadow_, publisher_.input_zero(now))
+                           : 0ms});
 }
 
 bool Source::is_own_epoch() const {
@@ -394,6 +395,17 @@ void Source::choose_past() {
     numberer_.hear(recalled_->beacon.body.numbers, false);
 }
 
+bool Source::may_change_encoder(LocalTime now, const Handover& handover,
+                                const SignedEpoch& last) const {
+  if (!handover.discontinuity || shadow_.shares_encoder() || is_own_epoch()) return false;
+  // Just after a restart there may be no bytes to compare. A mark or the stamps show two encoders,
+  // but only bytes show that another source had ours.
+  return handover.previous->encoder != EncoderId::kFirst ||
+         has_other_stamps(intake_, last.beacon.body, publisher_.input_zero(now)) ||
+         (last.epoch_start.body.source.id() != context_.self &&
+          !has_shown_same_bytes(intake_, shadow_, last.beacon.body));
+}
+
 void Source::take_lead(LocalTime now, std::string_view reason) {
   choose_past();
   const SignedEpoch* signed_epoch =
@@ -421,12 +433,7 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
         signed_epoch->epoch_start.body.source.id() == context_.self && signed_epoch->has_numbered();
     handover = plan_handover(intake_, shadow_, signed_epoch->beacon.body, clock_.to_feed(now),
                              publisher_.input_zero(now), settings_.encoder_delay, has_made_it);
-    // Just after a restart there may be no bytes to compare. A mark or the stamps show two
-    // encoders.
-    handover.needs_keyframe |=
-        handover.discontinuity && !shadow_.shares_encoder() && !is_own_epoch() &&
-        (handover.previous->encoder != EncoderId::kFirst ||
-         has_other_stamps(intake_, signed_epoch->beacon.body, publisher_.input_zero(now)));
+    handover.needs_keyframe |= may_change_encoder(now, handover, *signed_epoch);
   }
   understudy_.stop();
   const Epoch epoch = next_epoch();

@@ -84,6 +84,8 @@ class Source : EventSink {
   [[nodiscard]] FeedTime first_reading(LocalTime now) const;
   /// Settles which earlier record a new epoch goes on from, if the node holds none.
   void choose_past();
+  [[nodiscard]] bool may_change_encoder(LocalTime now, const Handover& handover,
+                                        const SignedEpoch& last) const;
   void take_lead(LocalTime now, std::string_view reason);
   /// A source that was cut off just as it took the lead would come back with the highest epoch, and
   /// make every edge wait for a keyframe. If some node did see the epoch, it is as if this source
