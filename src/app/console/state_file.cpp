@@ -35,8 +35,13 @@ void StateFile::save(LocalTime now, std::optional<Bytes> content) {
   if (!unsaved_) return;
   saving_content_ = *std::exchange(unsaved_, std::nullopt);
   last_begun_ = last_taken_;
-  saving_ = helpers_.run(
-      [this] { write_wrapped(path_, kind_, remark_, saving_content_, IfExists::kReplace); });
+  saving_ = helpers_.run([this] {
+    if (room_ == Room::kHeld) {
+      write_wrapped_with_spare(path_, kind_, remark_, saving_content_);
+    } else {
+      write_wrapped(path_, kind_, remark_, saving_content_, IfExists::kReplace);
+    }
+  });
 }
 
 void StateFile::wait() {

@@ -12,9 +12,17 @@ namespace lockstep {
 /// A file in the state folder that a running node keeps up to date, off its own thread.
 class StateFile {
  public:
+  /// A file whose old content would mislead the next run must be kept up on a full disk too.
+  enum class Room : std::uint8_t { kAsFound, kHeld };
+
   /// `remark` is for people who open the file.
-  StateFile(HelperThreads& helpers, std::filesystem::path path, FileKind kind, std::string remark)
-      : helpers_(helpers), path_(std::move(path)), kind_(kind), remark_(std::move(remark)) {}
+  StateFile(HelperThreads& helpers, std::filesystem::path path, FileKind kind, std::string remark,
+            Room room = Room::kAsFound)
+      : helpers_(helpers),
+        path_(std::move(path)),
+        kind_(kind),
+        remark_(std::move(remark)),
+        room_(room) {}
   ~StateFile() { wait(); }
   StateFile(const StateFile&) = delete;
   StateFile& operator=(const StateFile&) = delete;
@@ -37,6 +45,7 @@ class StateFile {
   std::filesystem::path path_;
   FileKind kind_;
   std::string remark_;
+  Room room_;
   /// The newest content, until a write of it has begun.
   std::optional<Bytes> unsaved_;
   /// Of the write that is under way.

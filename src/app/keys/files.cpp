@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <tuple>
 
 #include "core/base/codec.h"
 #include "core/crypto/primitives.h"
@@ -25,6 +26,7 @@ constexpr std::string_view kFormat = "1";
 constexpr size_t kLargestFile = size_t{16} << 20U;
 constexpr size_t kLineBytes = 54;
 constexpr const char* kBlanks = " \t\n";
+constexpr int kOpenSpare = O_WRONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK;
 constexpr int kBase64 = sodium_base64_VARIANT_ORIGINAL;
 
 std::string_view title_of(FileKind kind) { return kTitles.at(static_cast<size_t>(kind)); }
@@ -91,6 +93,33 @@ Bytes from_base64_lines(std::string_view text) {
   return bytes;
 }
 
+std::string wrapped(FileKind kind, std::string_view remark, ByteView content) {
+  Bytes summed = encode(digest_of(content));
+  Writer(summed).raw(content);
+  return fmt::format("{}{}\n# {}\n{}", heading_of(kind), kFormat, remark, to_base64_lines(summed));
+}
+
+void sync_folder_of(const fs::path& file) {
+  const fs::path folder = fs::absolute(file).parent_path();
+  fsync(FileDescriptor(open(folder.c_str(), O_RDONLY | O_CLOEXEC)).get());
+}
+
+/// Takes no new room on the disk, as the two files only change names.
+bool swap_in(const fs::path& spare, const fs::path& file, std::string text) {
+  const FileDescriptor descriptor(open(spare.c_str(), kOpenSpare));
+  struct stat status{};
+  if (fstat(descriptor.get(), &status) != 0) return false;
+  // To shorten it would give its room away, and readers pass over blank lines.
+  text.resize(std::max<size_t>(text.size(), status.st_size), '\n');
+  if (write(descriptor.get(), text.data(), text.size()) != std::ssize(text) ||
+      fsync(descriptor.get()) != 0 ||
+      renameat2(AT_FDCWD, spare.c_str(), AT_FDCWD, file.c_str(), RENAME_EXCHANGE) != 0) {
+    return false;
+  }
+  sync_folder_of(file);
+  return true;
+}
+
 }  // namespace
 
 void write_whole(const fs::path& file, std::string_view text, IfExists if_exists) {
@@ -110,18 +139,27 @@ void write_whole(const fs::path& file, std::string_view text, IfExists if_exists
     unlink(draft.c_str());
     throw;
   }
-  const fs::path folder = fs::absolute(file).parent_path();
-  fsync(FileDescriptor(open(folder.c_str(), O_RDONLY | O_CLOEXEC)).get());
+  sync_folder_of(file);
 }
 
 void write_wrapped(const fs::path& file, FileKind kind, std::string_view remark, ByteView content,
                    IfExists if_exists) {
-  Bytes summed = encode(digest_of(content));
-  Writer(summed).raw(content);
-  write_whole(
-      file,
-      fmt::format("{}{}\n# {}\n{}", heading_of(kind), kFormat, remark, to_base64_lines(summed)),
-      if_exists);
+  write_whole(file, wrapped(kind, remark, content), if_exists);
+}
+
+void write_wrapped_with_spare(const fs::path& file, FileKind kind, std::string_view remark,
+                              ByteView content) {
+  const std::string text = wrapped(kind, remark, content);
+  const fs::path spare = file.string() + ".spare";
+  try {
+    write_whole(file, text, IfExists::kReplace);
+  } catch (const std::runtime_error&) {
+    if (swap_in(spare, file, text)) return;
+    throw;
+  }
+  // If this fails, the content is stored all the same.
+  const FileDescriptor room(open(spare.c_str(), kOpenSpare | O_CREAT, S_IRUSR | S_IWUSR));
+  std::ignore = posix_fallocate(room.get(), 0, 2 * std::ssize(text));
 }
 
 Bytes read_wrapped(const fs::path& file, FileKind kind) {

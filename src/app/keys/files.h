@@ -36,6 +36,11 @@ void write_whole(const std::filesystem::path& file, std::string_view text, IfExi
 void write_wrapped(const std::filesystem::path& file, FileKind kind, std::string_view remark,
                    ByteView content, IfExists if_exists);
 
+/// Replaces the file likewise, and holds room beside it, so that this still works once the disk
+/// has filled up.
+void write_wrapped_with_spare(const std::filesystem::path& file, FileKind kind,
+                              std::string_view remark, ByteView content);
+
 /// Throws std::runtime_error, which never quotes the file, if it is of another kind or version,
 /// damaged, or a key that others may read.
 Bytes read_wrapped(const std::filesystem::path& file, FileKind kind);

@@ -111,6 +111,20 @@ TEST_F(KeysTest, RevokesAnOperatorUnderEitherName) {
   }
 }
 
+TEST_F(KeysTest, AFileWithASpareIsReplacedWhenNoNewFileCanBeMade) {
+  write_wrapped_with_spare("memory", FileKind::kMemory, "", Bytes(300, 1));
+  // A draft's name would be too long, which fails as a full disk does.
+  const std::string name(NAME_MAX - strlen(".spare"), 'm');
+  fs::rename("memory", name);
+  EXPECT_ANY_THROW(write_wrapped_with_spare(name, FileKind::kMemory, "", Bytes(300, 2)));
+  fs::rename("memory.spare", name + ".spare");
+  for (const size_t size : {310, 20, 0, 300}) {
+    const Bytes content(size, 3);
+    write_wrapped_with_spare(name, FileKind::kMemory, "", content);
+    EXPECT_EQ(read_wrapped(name, FileKind::kMemory), content);
+  }
+}
+
 TEST_F(KeysTest, RefusesBadArguments) {
   for (const char* rest : {"edge ../up", "edge 'a b'", "viewer a", "edge a --days 0",
                            "edge a --days nan", "edge a --days 1e9"}) {
