@@ -1,4 +1,4 @@
-# A server's two thin lines do not add up (partly open)
+# A server's two thin lines do not add up (open)
 
 **Found** by an independent check, whose report follows. `cases/hosts/server-lines-do-not-add-up.py` shows it.
 
@@ -16,10 +16,13 @@ So a child with one line never stripes the feed over its server's two. It hops b
 
 **How often.** Every run. Last release: it fails too (446 of 1,662).
 
-**Partial fix.** The reading was right. A narrow place looks the same at either end of a path, so a child whose line measures too thin now tries the server's other line
+**Tried and taken back.** The commit "Try a server's second line when one is too thin" holds what follows. With it, `Numbers.AreNotSharedWhenASourceGoesBackToMendTheOthersLoss`
+failed with `rtp_reused` in the takeover world 5300024. That is worse than lost frames, and was not traced. The change may only have uncovered another bug. Random worlds were not compared otherwise.
+
+**The attempt.** The reading was right. A narrow place looks the same at either end of a path, so a child whose line measures too thin tries the server's other line
 for 1.5 s and four round trips, and keeps it if the measured rate rises (`Choice::add_servers_other_line`). Otherwise it tries again after a minute. Carriers on one line share its rate evenly.
 
-**Test.** `Suppliers.AServersTwoThinLinesAddUpForAChildWithOne`. Simulated frames missed:
+**Measured.** `two-lines` missed nothing before or after. Simulated frames missed:
 
 | world | before | after |
 | --- | --- | --- |
@@ -33,6 +36,6 @@ for 1.5 s and four round trips, and keeps it if the measured rate rises (`Choice
 
 The script missed no frame in 6 runs of 6. An earlier form, which kept a failed trial in mind after the limit was forgotten, failed 2 of 4.
 
-**Still open.**
+**What it left.**
 The child forgets its measured limit when all goes well for a while, falls back to one line, and has to find the limit again.
 Lines with a stated `uplink` gained nothing in the simulation `found/stated-server-lines` (98 to 260 of 3,600 frames). A child with two lines of its own takes no care to use both of the server's.

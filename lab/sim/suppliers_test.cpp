@@ -42,10 +42,6 @@ TEST(Suppliers, TwoLinesCoverForEachOtherAndAddUp) {
             0);
 }
 
-TEST(Suppliers, AServersTwoThinLinesAddUpForAChildWithOne) {
-  expect_kept_in_most_seeds("found/thin-server-lines.toml", {});
-}
-
 TEST(Suppliers, TheSourceFeedsEveryoneWhenAllRelaysDie) {
   expect_kept_in_most_seeds("found/all-relays.toml", {"seconds=20"});
 }

@@ -24,12 +24,6 @@ constexpr Duration kWorthChangingBackup = 80ms;
 /// A gain that calls for a move within a second, and not some time in the next ten.
 constexpr Duration kPressingGain = 350ms;
 constexpr size_t kBackups = 2;
-/// For the measured rate to climb to what two of a server's lines carry.
-constexpr Duration kTrialTime = 1500ms;
-/// On a line that is itself too thin, each trial costs pictures.
-constexpr Duration kBetweenTrials = 60s;
-/// A change of the measured rate that is more than its wavering.
-constexpr double kRealGain = 1.15;
 
 /// Null if `cost_of` gives no cost for any.
 Supplier* cheapest(Suppliers& suppliers, auto cost_of) {
@@ -259,7 +253,6 @@ void Choice::choose_rest_of_ladder(const Situation& situation) {
   ladder_.carriers.resize(1);
   ladder_.backups.clear();
   add_carriers(situation);
-  add_servers_other_line(situation);
   // On a narrow line a second backup would mostly send what the first does.
   const bool is_narrow =
       situation.line_bps.size() == 1 &&
@@ -301,39 +294,6 @@ void Choice::add_carriers(const Situation& situation) {
     ladder_.carriers.push_back(next);
     total += capacity_of(*next);
   }
-}
-
-// A narrow place looks the same at either end of a path, so only a trial tells whose line it is.
-void Choice::add_servers_other_line(const Situation& situation) {
-  const LocalTime now = situation.now;
-  const Path path = main()->path;
-  const std::optional<double> capacity = situation.capacity_of(path);
-  // What a trial has shown holds only while the line stays too thin.
-  const double needed = kLeastToCarry * wire_bps(situation.beacon);
-  if (capacity.value_or(needed) >= needed) trial_ = {};
-  const std::optional<double> stated =
-      tighter(situation.host_bps, context_.links.lines().at(path.line).downlink_bps);
-  if (ladder_.carriers.size() > 1 || !capacity ||
-      stated.value_or(HUGE_VAL) < comfortable_bps(situation.beacon)) {
-    return;
-  }
-  Supplier* other = cheapest(suppliers_, [&](const Supplier& supplier) -> std::optional<Duration> {
-    if (&supplier == main() || supplier.id() != main()->id() || supplier.path.line != path.line ||
-        supplier.costly || supplier.fitness(now, context_) < Fitness::kResting) {
-      return std::nullopt;
-    }
-    return cost_as_main(context_, situation, supplier) - (supplier.use == Use::kMain ? 1s : 0s);
-  });
-  if (other == nullptr) return;
-
-  if (*capacity >= needed) {
-    if (other->use != Use::kMain) return;
-  } else if (now > trial_.ends + kBetweenTrials) {
-    trial_ = {now + kTrialTime + (4 * main()->meter.round_trip()), *capacity};
-  } else if (now > trial_.ends && *capacity < kRealGain * trial_.from_bps) {
-    return;
-  }
-  ladder_.carriers.push_back(other);
 }
 
 bool Choice::add_backup(const Situation& situation, bool must_lead) {

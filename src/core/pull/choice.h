@@ -59,7 +59,6 @@ class Choice {
   void change_main(LocalTime now, Supplier& next, std::string_view reason, Severity severity);
   void choose_rest_of_ladder(const Situation& situation);
   void add_carriers(const Situation& situation);
-  void add_servers_other_line(const Situation& situation);
   bool add_backup(const Situation& situation, bool must_lead);
 
   TreeContext& context_;
@@ -70,12 +69,6 @@ class Choice {
   std::optional<Handover> handover_;
   /// When a supplier was first on offer.
   std::optional<LocalTime> first_offer_at_;
-  /// The last try at adding a server's second line.
-  struct Trial {
-    LocalTime ends = kLongAgo;
-    /// The measured rate when it began.
-    double from_bps = 0;
-  } trial_;
   /// When no supplier at all was last answering.
   LocalTime cut_off_at_ = kLongAgo;
   LocalTime main_since_ = kLongAgo;

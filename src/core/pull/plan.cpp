@@ -97,19 +97,13 @@ void spend_slack(const Situation& situation, const Supplier& carrier, bool is_al
   terms.gathering = to_millis16(std::min((latency - wanted - repaired) / 5, worthwhile));
 }
 
-/// What each carrier may send: what its path carries, within an even part of its line and what
-/// those before it leave of the host's rate.
+/// What each carrier may send: what its path carries, within what those before it leave of the
+/// host's rate.
 std::vector<double> rates_of(const Situation& situation, const std::vector<Supplier*>& carriers) {
   std::vector<double> rates;
   std::optional<double> left = situation.host_bps;
   for (const Supplier* carrier : carriers) {
-    std::optional<double> part = situation.line_bps.at(carrier->path.line);
-    if (part) {
-      *part /= static_cast<double>(std::ranges::count(
-          carriers, carrier->path.line, [](const Supplier* other) { return other->path.line; }));
-    }
-    rates.push_back(
-        tighter(tighter(situation.capacity_of(carrier->path), part), left).value_or(kNoLimit));
+    rates.push_back(tighter(situation.capacity_of(carrier->path), left).value_or(kNoLimit));
     if (left) *left -= rates.back();
   }
   return rates;
