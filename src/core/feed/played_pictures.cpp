@@ -46,6 +46,9 @@ void PlayedPictures::note_released(const Frame& frame,
   if (last_ && last_->encoder == frame.encoder) {
     const Duration step = ts::to_duration(ts::ticks_between(last_->stamp, place->stamp));
     if (step > -kLeastFall) picture.into_run = pictures_.back().into_run + step;
+    run_follows_restart_ |= step <= -kLeastFall;
+  } else {
+    run_follows_restart_ = false;
   }
   if (last_ && last_->encoder != frame.encoder && !has_same_encoder(frame)) pictures_.clear();
   last_ = place;
@@ -63,16 +66,14 @@ void PlayedPictures::note_waiting(const Frame& frame) {
   if (!last_ || frame.epoch <= last_->epoch) return;
   const auto found = std::ranges::find(pictures_, short_digest(frame), &Picture::digest);
   // A feed that was repeating itself already has every picture again in its next round.
-  if (found != pictures_.end() &&
-      std::ranges::count(pictures_, pictures_.back().digest, &Picture::digest) == 1) {
-    note_match(frame, *found);
-  }
+  if (found != pictures_.end() && !repeats_itself()) note_match(frame, *found);
 }
 
 void PlayedPictures::note_match(const Frame& frame, const Picture& picture) {
   const std::optional<Place> place = place_of(frame);
   // An input that has been shown to lag goes through the encoder's restarts late too.
-  if (!place || (again_.empty() && may_have_restarted(frame, picture.into_run))) return;
+  const bool lags = !again_.empty() || has_just_restarted();
+  if (!place || (!lags && may_have_restarted(frame, picture.into_run))) return;
   const auto [first, is_first] =
       first_again_.try_emplace(frame.epoch, frame.number, picture.digest);
   if (!is_first && first->second.second == picture.digest && first->second.first != frame.number)
@@ -84,6 +85,15 @@ void PlayedPictures::note_match(const Frame& frame, const Picture& picture) {
 
 bool PlayedPictures::may_have_restarted(const Frame& frame, Duration into_run) const {
   return into_run < frame.capture - last_.value().capture + kMostStray;
+}
+
+bool PlayedPictures::has_just_restarted() const {
+  return run_follows_restart_ && pictures_.back().into_run < kLongestLagByStamps &&
+         !repeats_itself();
+}
+
+bool PlayedPictures::repeats_itself() const {
+  return std::ranges::count(pictures_, pictures_.back().digest, &Picture::digest) > 1;
 }
 
 bool PlayedPictures::is_behind(const Frame& frame) const {

@@ -44,10 +44,17 @@ class PlayedPictures {
   static std::optional<Place> place_of(const Frame& frame);
   /// Whether an encoder that began again after the last picture could be so far by `frame`.
   [[nodiscard]] bool may_have_restarted(const Frame& frame, Duration into_run) const;
+  /// Whether the encoder began again a moment ago, with pictures that are new. If they come a
+  /// second time, it is by an input that goes through that same restart late.
+  [[nodiscard]] bool has_just_restarted() const;
+  /// Whether the last picture had been played before.
+  [[nodiscard]] bool repeats_itself() const;
   void note_match(const Frame& frame, const Picture& picture);
 
   std::deque<Picture> pictures_;
   std::optional<Place> last_;
+  /// The last picture's run began where its encoder's stamps fell back.
+  bool run_follows_restart_ = false;
   /// Of each later epoch, the furthest frame whose picture was played.
   std::map<Epoch, Place> again_;
   /// The first of those frames. An input that comes to its picture again loops, and does not lag.

@@ -91,6 +91,37 @@ TEST_F(PlayedPicturesTest, SoDoesAClipThatASourceBeginsAgainWhenItRestarts) {
   for (size_t picture = 20; picture < 40; ++picture) EXPECT_FALSE(is_behind(next(picture, 8)));
 }
 
+TEST_F(PlayedPicturesTest, ButNotAnInputThatGoesLateThroughARestartThatWasPlayed) {
+  play(0, 200);
+  pictures = encode_pictures(2);
+  play(0, 8);
+  number += 20;
+  for (size_t picture = 0; picture < 8; ++picture)
+    EXPECT_TRUE(is_behind(next(picture, 8))) << picture;
+  EXPECT_FALSE(is_behind(next(8, 8)));
+}
+
+TEST_F(PlayedPicturesTest, AnEncoderThatRestartsTwiceWithNewPicturesPlaysAtOnce) {
+  play(0, 200);
+  pictures = encode_pictures(2);
+  play(0, 8);
+  pictures = encode_pictures(3);
+  EXPECT_FALSE(is_behind(next(0, 8)));
+}
+
+TEST_F(PlayedPicturesTest, SoDoesAClipThatBeginsAThirdTime) {
+  play(0, 200);
+  play(0, 8);
+  EXPECT_FALSE(is_behind(next(0, 8)));
+}
+
+TEST_F(PlayedPicturesTest, AndOneThatBeginsAgainLongAfterARestart) {
+  play(0, 200);
+  pictures = encode_pictures(2);
+  play(0, 200);
+  EXPECT_FALSE(is_behind(next(0, 8)));
+}
+
 TEST_F(PlayedPicturesTest, AndASlateThatWasOnAirBeforeTheMatch) {
   const std::vector<Bytes> slate = std::exchange(pictures, encode_pictures(2));
   const std::vector<Bytes> match = std::exchange(pictures, slate);
