@@ -162,6 +162,30 @@ TEST_F(Damage, AHoleInTheTransportCostsAFrameOnlyIfItHeldVideo) {
   }
 }
 
+// Frames 49 and 51 end in video, and frame 50 in three packets of audio.
+TEST_F(Damage, TheSoundOfALostPictureDoesNotPassWithThePictureBefore) {
+  for (const bool is_told : {true, false}) {
+    TestFramer test;
+    test.play({frames_.begin(), frames_.begin() + 50});
+    if (is_told) test.framer.handle_loss(test.now, frames_[50].size());
+    test.play({Bytes(frames_[50].end() - (2 * kPacketBytes), frames_[50].end())});
+    test.play({frames_.begin() + 51, frames_.end()});
+    test.finish();
+    EXPECT_THAT(test.having(kDamaged), ElementsAre(49, 50)) << is_told;
+  }
+}
+
+TEST_F(Damage, APictureKeepsItsOwnSoundAfterAHoleInThat) {
+  test_.play({frames_.begin(), frames_.begin() + 50});
+  erase(frames_[50], frames_[50].size() - (3 * kPacketBytes), kPacketBytes);
+  test_.send(ByteView(frames_[50]).first(frames_[50].size() - (2 * kPacketBytes)));
+  test_.framer.handle_loss(test_.now, kPacketBytes);
+  test_.play({Bytes(frames_[50].end() - (2 * kPacketBytes), frames_[50].end())});
+  test_.play({frames_.begin() + 51, frames_.end()});
+  EXPECT_THAT(test_.having(kDamaged), IsEmpty());
+  EXPECT_TRUE(test_.cuts.at(50).bytes == frames_[50]);
+}
+
 TEST_F(Damage, InsideAPictureTheCounterVouchesOnlyForAHoleThatItCannotWrapIn) {
   for (size_t i = 0; i < frames_.size(); ++i) {
     test_.send(ByteView(frames_[i]).first(1316));

@@ -45,6 +45,7 @@ void PictureCheck::note_arrival(LocalTime arrived) {
     open_.spans_longest_space = false;
   arrived_ = arrived;
   last_packet_was_video_ = false;
+  packets_since_loss_ += has_loss_since_video_ ? 1 : 0;
 }
 
 // Junk may be the rest of a packet whose start filled up the one before it. A packet that two
@@ -63,7 +64,8 @@ PictureCheck::Place PictureCheck::add(const Packet& packet, bool keyframe) {
   if (!packet.has_payload() || step == Counter::Step::kDuplicate) return Place::kNowhere;
 
   const Place place = cross(judge_step(step), packet, keyframe);
-  has_first_tables_ = false;
+  has_first_tables_ = has_loss_since_video_ = false;
+  packets_since_loss_ = 0;
   const Duration silence = std::exchange(silence_, {});
   if (packet.starts_unit()) {
     const bool counts_on = step == Counter::Step::kNext;
@@ -101,6 +103,7 @@ void PictureCheck::add_other(const Packet& packet, bool is_of_program) {
   const bool is_second = open_.jumped_pid.value_or(packet.pid()) != packet.pid();
   open_.jumped_pid = packet.pid();
   has_any_loss_ = true;
+  if (!std::exchange(has_loss_since_video_, true)) ++packets_since_loss_;
   // A picture that states its length will show by itself whether it lacks anything.
   const bool has_length = open_.bytes_due && is_settled() && !habits_.falls_short;
   if (may_hide_loss_ && unfinished() && (is_of_program || is_second) && !is_same_datagram &&
@@ -139,6 +142,9 @@ PictureCheck::Place PictureCheck::cross(Break gap, const Packet& packet, bool ke
   const bool follows = counts_afresh || (step && !skips(step) && !goes_back(step));
   if (starts && follows) return Place::kInSequence;
 
+  // What came between the loss and this packet is in the whole picture's frame already, and may
+  // belong to a lost one's.
+  if (packets_since_loss_ > 1) harm_ = Harm::kLoss;
   learn();
   open_ = {.is_begun = true, .is_broken = true, .dts = open_.dts};
   distrust_the_past();

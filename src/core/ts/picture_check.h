@@ -1,6 +1,6 @@
 #pragma once
 
-// Decides whether a picture is whole, which is the only thing that costs a frame.
+// Decides whether a picture is whole, which is what a frame needs to be played.
 //
 // A picture is whole if no video is missing between its start and the next picture's. The counter
 // shows most losses, and vouches for a hole in the transport that is too small for it to wrap in.
@@ -8,7 +8,8 @@
 // the others do, and must not have been joined to the tail of another. A multiple of 16 packets
 // can be lost unseen, on raw UDP or before a gateway that sends SRT, so a break in the DTS together
 // with a second sign counts too, as does a hole among datagrams that are evenly paced. No sign
-// counts if the stream's recent pictures show it by habit.
+// counts if the stream's recent pictures show it by habit. A whole picture's frame is harmed too if
+// it has taken in packets that may be a lost picture's.
 
 #include <deque>
 #include <limits>
@@ -53,7 +54,7 @@ class PictureCheck {
   /// Up to that many bytes are missing here, of any PID.
   void note_hole(size_t bytes) {
     hole_bytes_ += bytes;
-    has_any_loss_ = true;
+    has_any_loss_ = has_loss_since_video_ = true;
   }
   /// Packets are missing somewhere in the open picture's time, more than its counter can show.
   void note_loss() { blame(Harm::kLoss); }
@@ -186,6 +187,9 @@ class PictureCheck {
 
   bool may_hide_loss_;
   bool has_any_loss_ = false;
+  bool has_loss_since_video_ = false;
+  /// Of any PID since that loss, with the one at hand.
+  size_t packets_since_loss_ = 0;
   Counter counter_;
   std::map<Pid, Counter> other_counters_;
   std::uint64_t datagrams_ = 0;
