@@ -31,6 +31,7 @@ So most shared numbers have other causes. The new one is 7500103, and 7500037 ha
 - A complete copy that is given an incomplete one's numbers, where no later frame of the last source's is known (`splits` 7400055).
 - A source whose first, large move comes after its last beacon, and which then dies. No seed shows it.
 - Before and after, and not traced: an altered frame in `splits` 7500199, a repeated one in 7500000, and `rtp_differs` in `takeover` 7520010, 7520019 and 7520038.
+  The first two have since been mended: [the altered frame](lost-pictures-packets-join-frame.md) and [the repeat](lagging-standby-repeats-restart.md).
 
 ## The two tests ran other worlds
 
