@@ -13,6 +13,15 @@ All figures are simulated. *Options* are `--input-dropouts --input-lag --recurri
 - **Cost.** One more frame at such a loss, unless the other source has it.
 - **Not tried.** The framer could hold those packets back until the next video, and give them to the lost frame. That would cost no frame.
 
+Before and after, with [the fix for a repeated restart](lagging-standby-repeats-restart.md):
+
+| worlds | kept every promise | with an altered frame | frames missed |
+| --- | --- | --- | --- |
+| `splits` with the options, 80 from 7900000 | 24, 25 | 1, 0 | 5,575, 5,568 |
+| `hiccups --input-dropouts --recurring-content`, 12 from 7910000 | 9, 9 | 0, 0 | 75, 75 |
+
+In 7500199 each edge misses one frame more.
+
 ## Left
 
 By reading, and with no seed that shows them:
