@@ -184,7 +184,20 @@ class Application {
     return *list;
   }
 
-  /// Chooses the server to deal with: the nearest that has the latest table.
+  /// By the plan, or by hand beside the admitting key.
+  [[nodiscard]] std::map<NodeId, UtcTime> revoked_until() const {
+    std::map<NodeId, UtcTime> until;
+    for (const ControlRecord& revocation : admitted_.revocations)
+      until[node_id(revocation.subject)] = revocation.version;
+    if (!std::holds_alternative<Authority>(signer_)) return until;
+    for (const KeyDates by_hand(layout_.admitting_key); const PlannedHost& host : plan_.hosts) {
+      UtcTime& date = until[node_id(host.name)];
+      date = std::max(date, by_hand.revoked_until(host.name));
+    }
+    return until;
+  }
+
+  /// Chooses the server to deal with, and reads its table.
   void read_running_table() {
     std::vector<NodeId> servers = visit_.servers();
     for (const PlannedHost& host : plan_.hosts) {
@@ -194,18 +207,9 @@ class Application {
       }
     }
     std::optional<PlanReceipt> latest;
-    const auto knowledge = [](const PlanReceipt& receipt) {
-      return std::pair(receipt.table_version, receipt.table_records);
-    };
     for (const Duration wait : {kWaitForServers, kWaitForReceipts}) {
       const DeskVisit::Receipts receipts = visit_.call_roll(servers, wait, any_receipt);
-      for (const NodeId server : visit_.servers()) {
-        if (receipts.contains(server) &&
-            (!latest || knowledge(receipts.at(server)) > knowledge(*latest))) {
-          latest = servers_receipt_ = receipts.at(server);
-          server_ = server;
-        }
-      }
+      latest = choose_server(revoked_until(), visit_.servers(), receipts);
       if (latest) break;
     }
     if (!latest) {
@@ -213,6 +217,8 @@ class Application {
                                                               ? "the servers stopped answering"
                                                               : visit_.refusal()));
     }
+    servers_receipt_ = *latest;
+    server_ = latest->host;
     running_ = without_overruling(admitted_.rights);
     if (running_.size() != latest->table_records ||
         (!running_.empty() && running_.front().version != latest->table_version)) {

@@ -127,6 +127,22 @@ bool has_revoked_listed(const Admissions& admitted, const Rights& running,
   return revoked != UtcTime{} && is_covered(running.planned_at) && is_covered(running.applied_at);
 }
 
+std::optional<PlanReceipt> choose_server(const std::map<NodeId, UtcTime>& revoked_until,
+                                         const std::vector<NodeId>& servers,
+                                         const DeskVisit::Receipts& receipts) {
+  const auto rank = [&](const PlanReceipt& receipt) {
+    const auto revoked = revoked_until.find(receipt.host);
+    const bool is_sound = revoked == revoked_until.end() || receipt.key_issued > revoked->second;
+    return std::tuple(is_sound, receipt.table_version, receipt.table_records);
+  };
+  std::optional<PlanReceipt> best;
+  for (const NodeId server : servers) {
+    if (receipts.contains(server) && (!best || rank(receipts.at(server)) > rank(*best)))
+      best = receipts.at(server);
+  }
+  return best;
+}
+
 std::string describe_plan_changes(const Rights& running, const Rights& wanted) {
   std::string lines = describe_changes(running, wanted);
   const auto list_lacking = [&](const Rights& from, const Rights& other, std::string_view verb) {

@@ -63,6 +63,12 @@ bool knows_table(const Admissions& admitted, UtcTime version);
 /// never heard of may have admitted the name again.
 bool has_revoked_listed(const Admissions& admitted, const Rights& running, const std::string& host);
 
+/// The receipt of the server that a plan goes to: the first of `servers` that has the latest table.
+/// One whose key is revoked comes last, since the others may no longer listen to it.
+std::optional<PlanReceipt> choose_server(const std::map<NodeId, UtcTime>& revoked_until,
+                                         const std::vector<NodeId>& servers,
+                                         const DeskVisit::Receipts& receipts);
+
 /// As describe_changes(), and with the hosts and feeds that come and go.
 std::string describe_plan_changes(const Rights& running, const Rights& wanted);
 

@@ -22,5 +22,24 @@ TEST(Standing, ARevocationDoesNotCoverAHostThatAnUnknownPlanHasListedSince) {
   EXPECT_TRUE(has_revoked_listed(admitted, running, "rome")) << "its own plan, with a fast date";
 }
 
+TEST(Standing, APlanGoesToARevokedServerOnlyIfNoOtherAnswers) {
+  const std::vector<NodeId> servers{node_id("near"), node_id("far"), node_id("farthest")};
+  DeskVisit::Receipts receipts;
+  for (const NodeId server : servers)
+    receipts[server] = {.host = server, .key_issued = kTestDate, .table_version = kTestDate};
+  std::map<NodeId, UtcTime> revoked;
+  const auto chosen = [&] { return choose_server(revoked, servers, receipts).value().host; };
+  EXPECT_EQ(chosen(), servers[0]);
+  revoked[servers[0]] = kTestDate + 1min;
+  EXPECT_EQ(chosen(), servers[1]);
+  receipts[servers[0]].table_version += 2min;
+  receipts[servers[2]].table_version += 1min;
+  EXPECT_EQ(chosen(), servers[2]) << "although the revoked one has taken a later plan";
+  receipts[servers[0]].key_issued += 2min;
+  EXPECT_EQ(chosen(), servers[0]) << "with a new key";
+  receipts = {{servers[0], {.host = servers[0], .key_issued = kTestDate}}};
+  EXPECT_EQ(chosen(), servers[0]);
+}
+
 }  // namespace
 }  // namespace lockstep::test
