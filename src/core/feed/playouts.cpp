@@ -35,9 +35,19 @@ void Playouts::set_held(LocalTime now, bool is_held) {
   is_held_ = is_held;
   if (is_held) return;
   for (const FramePtr& frame : std::exchange(held_, {})) {
-    // Another epoch's source may have been revoked meanwhile.
-    if (feed_.has_epoch() && frame->epoch == feed_.beacon().epoch) add(now, now, frame);
+    if (is_still_trusted(frame->epoch)) add(now, now, frame);
   }
+}
+
+bool Playouts::is_still_trusted(Epoch epoch) const {
+  if (std::ranges::count(feed_.streams(), epoch, &Stream::epoch) == 0) return false;
+  // Playout itself winds up the present epoch if its source is revoked.
+  if (epoch == feed_.beacon().epoch) return true;
+  // A frame may be a spare, so both sources count.
+  return std::ranges::none_of(feed_.streams(), [&](const Stream& stream) {
+    return stream.epoch_of_frames() == epoch &&
+           feed_.is_former(stream.signed_epoch().epoch_start.body.source);
+  });
 }
 
 void Playouts::advance(LocalTime now, bool in_contact) {

@@ -46,6 +46,8 @@ class Playouts {
   };
 
   void follow_shifts(LocalTime now);
+  /// Of the epoch of a held frame, whose source may have been revoked meanwhile.
+  [[nodiscard]] bool is_still_trusted(Epoch epoch) const;
 
   const Feed& feed_;
   const FeedClock& clock_;

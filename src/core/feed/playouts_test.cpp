@@ -68,6 +68,50 @@ TEST_F(PlayoutsTest, HeldFramesArePlayedIfTheyAreNotYetDueAndLoggedOtherwise) {
   EXPECT_THAT(gaps, ElementsAre("skipped frames 0 to 1: the edge was still joining"));
 }
 
+class HeldThroughATakeover : public PlayoutsTest {
+ protected:
+  HeldThroughATakeover() {
+    playouts.set_held(now, true);
+    for (const FrameNumber number : {0, 1}) add(number);
+  }
+
+  static SignedEpoch epoch_of(const std::string& source, Epoch epoch) {
+    SignedEpoch signed_epoch = test::TestFeed(epoch).signed_epoch;
+    signed_epoch.epoch_start.body.source =
+        test::test_credentials(source, Role::kSource).certificate;
+    return signed_epoch;
+  }
+  void take_over_and_release() {
+    SignedEpoch next = epoch_of("standby", 8);
+    next.epoch_start.body.first_frame = 2;
+    feed.open(now, next);
+    for (const FrameNumber number : {2, 3}) add(number, 8);
+    run_for(100ms);
+    playouts.set_held(now, false);
+    run_for(200ms);
+  }
+};
+
+TEST_F(HeldThroughATakeover, TheEarlierSourcesFramesArePlayed) {
+  take_over_and_release();
+  EXPECT_THAT(played, ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(HeldThroughATakeover, NotIfThatSourceIsRevoked) {
+  host.links.revoke(now, host.id(), test::kTestDate);
+  take_over_and_release();
+  EXPECT_THAT(played, ElementsAre(2, 3));
+}
+
+TEST_F(HeldThroughATakeover, NotIfTheyMayBeARevokedSourcesSpares) {
+  SignedEpoch spares = epoch_of("third", 6);
+  spares.epoch_start.body.stands_in_for = 7;
+  feed.open_spares(spares);
+  host.links.revoke(now, spares.epoch_start.body.source.id(), test::kTestDate);
+  take_over_and_release();
+  EXPECT_THAT(played, ElementsAre(2, 3));
+}
+
 TEST_F(PlayoutsTest, ARunThatEndsWhileItIsHeldPassesItsBookmarkOn) {
   playouts.recall({.epoch = 7, .next = 4, .time = feed.beacon().time});
   playouts.set_held(now, true);
