@@ -128,7 +128,7 @@ class Application {
         return false;
       }
     }
-    if (!given_.force) require_sound_date();
+    if (!given_.force) require_sound_date(utc_now(), visit_.dates());
     const std::string notes = admit();
     const UtcTime version = publish();
     const Expectation expectation(plan_, admitted_, visit_.key(), version);
@@ -153,16 +153,6 @@ class Application {
   }
 
  private:
-  /// A date that is ahead would stay in every later table, past the end of the operators' keys.
-  void require_sound_date() const {
-    const std::vector<UtcTime> dates = visit_.dates();
-    if (dates.empty() || utc_now() - kFurthestStamp < std::ranges::max(dates)) return;
-    throw std::runtime_error(fmt::format(
-        "nothing was changed, since this machine's date is far ahead of the servers', which is {}. "
-        "Put it right; add --force only if theirs is wrong",
-        date_text(std::ranges::max(dates))));
-  }
-
   [[nodiscard]] bool has_reached_source(const Standing& standing) const {
     return std::ranges::any_of(standing.hosts, [this](const HostStanding& host) {
       const Certificate* key = admitted_.find(host.name);

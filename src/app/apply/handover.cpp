@@ -11,6 +11,7 @@ namespace {
 
 /// A lone server's wrong date must not revoke a name for years to come.
 constexpr Duration kSlowestDesk = 24h;
+constexpr Duration kFastestDesk = 24h;
 
 bool have_same_table(const PlanReceipt& one, const PlanReceipt& other) {
   return one.table_version == other.table_version && one.table_records == other.table_records;
@@ -75,6 +76,14 @@ void PlanHandover::hand_in(Records parts, Records table, Records revocations) co
     hand(of_operators);
   }
   hand(table);
+}
+
+void require_sound_date(UtcTime own, std::span<const UtcTime> of_servers) {
+  if (of_servers.empty() || own - kFastestDesk < std::ranges::max(of_servers)) return;
+  throw std::runtime_error(fmt::format(
+      "nothing was changed, since this machine's date is far ahead of the servers', which is {}. "
+      "Put it right; add --force only if theirs is wrong",
+      date_text(std::ranges::max(of_servers))));
 }
 
 }  // namespace lockstep

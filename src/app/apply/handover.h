@@ -35,4 +35,8 @@ struct PlanHandover {
   bool is_forced = false;
 };
 
+/// Throws std::runtime_error if `own` is far ahead of every server's date. It would stay in every
+/// later table, past the end of the operators' keys.
+void require_sound_date(UtcTime own, std::span<const UtcTime> of_servers);
+
 }  // namespace lockstep

@@ -95,5 +95,14 @@ TEST_F(PlanHandoverTest, OnlyAnOperatorsRevocationWaitsForEveryRelay) {
   EXPECT_THAT(taken, ElementsAre("part", "old-source", "table"));
 }
 
+TEST(SoundDate, OnlyOneThatIsADayAheadOfEveryServersIsRefused) {
+  const std::vector<UtcTime> dates{kTestDate - 365 * 24h, kTestDate, kTestDate - 365 * 24h};
+  EXPECT_THROW(require_sound_date(kTestDate + 180 * 24h, dates), std::runtime_error);
+  EXPECT_THROW(require_sound_date(kTestDate + 25h, dates), std::runtime_error);
+  EXPECT_NO_THROW(require_sound_date(kTestDate + 23h, dates));
+  EXPECT_NO_THROW(require_sound_date(kTestDate - 180 * 24h, dates));
+  EXPECT_NO_THROW(require_sound_date(kTestDate, {})) << "no server has answered";
+}
+
 }  // namespace
 }  // namespace lockstep::test

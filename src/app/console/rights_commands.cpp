@@ -95,19 +95,12 @@ class LocalDesk final : public RightsDesk {
   explicit LocalDesk(std::filesystem::path state_dir) : state_dir_(std::move(state_dir)) {}
 
   std::vector<ControlRecord> rights() override { return ask_for_rights(state_dir_); }
-  /// This machine's, unless that is well ahead of the set's: it would stay in every later table.
   UtcTime date() override {
-    const UtcTime own = utc_now();
-    try {
+    return date_for_rights(utc_now(), [this] {
       // No control is like this one, so its version is the date alone.
       const ControlRecord of_nobody{.kind = RecordKind::kPin};
-      const auto of_set =
-          ask_node_for<UtcTime>(state_dir_, {.verb = Verb::kGetVersion, .records = {of_nobody}});
-      return own - 1h > of_set ? of_set : own;
-    } catch (const std::runtime_error&) {
-      // A node that is linked to no other knows no better.
-      return own;
-    }
+      return ask_node_for<UtcTime>(state_dir_, {.verb = Verb::kGetVersion, .records = {of_nobody}});
+    });
   }
   Progress hand_in(const std::vector<ControlRecord>& pages, Wait wait) override {
     if (wait == Wait::kNotAtAll) {

@@ -2,6 +2,16 @@
 
 namespace lockstep {
 
+UtcTime date_for_rights(UtcTime own, const std::function<UtcTime()>& ask_set) {
+  try {
+    const UtcTime of_set = ask_set();
+    return own - 1h > of_set ? of_set : own;
+  } catch (const std::runtime_error&) {
+    // A node that is linked to no other knows no better.
+    return own;
+  }
+}
+
 Progress order_rights(RightsDesk& desk, const Signer& signer,
                       std::span<const ControlRecord> present, const Rights& edited,
                       const Rights::Named& named) {

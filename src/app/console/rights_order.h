@@ -4,6 +4,8 @@
 // them, so its first table counts as failed. Only once a source has that does it sign one that
 // counts, from all that the node has learned by then.
 
+#include <functional>
+
 #include "app/console/local_socket.h"
 #include "core/control/signed_rights.h"
 
@@ -19,6 +21,10 @@ class RightsDesk {
   virtual Progress hand_in(const std::vector<ControlRecord>& pages, Wait wait) = 0;
   virtual UtcTime date() = 0;
 };
+
+/// The date to sign with: this machine's, unless that is well ahead of the set's, since it would
+/// stay in every later table. `ask_set` throws std::runtime_error if the node knows no date.
+UtcTime date_for_rights(UtcTime own, const std::function<UtcTime()>& ask_set);
 
 /// Puts `edited`, which was made from `present`, into force. Returns how far that has come.
 Progress order_rights(RightsDesk& desk, const Signer& signer,

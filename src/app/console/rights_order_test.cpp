@@ -116,5 +116,16 @@ TEST_F(RightsOrder, AWithdrawalBesideAnOldDiskBeatsTheGrantThatItHadMissed) {
   EXPECT_FALSE(stale.allows("rome"));
 }
 
+TEST(DateForRights, IsTheSetsOnlyIfTheDesksIsWellAheadOfIt) {
+  const auto of_set = [] { return kTestDate; };
+  EXPECT_EQ(date_for_rights(kTestDate + 180 * 24h, of_set), kTestDate);
+  EXPECT_EQ(date_for_rights(kTestDate + 61min, of_set), kTestDate);
+  EXPECT_EQ(date_for_rights(kTestDate + 59min, of_set), kTestDate + 59min);
+  EXPECT_EQ(date_for_rights(kTestDate - 180 * 24h, of_set), kTestDate - 180 * 24h)
+      << "a source's fast date stays out too";
+  const auto cut_off = []() -> UtcTime { throw std::runtime_error("no links"); };
+  EXPECT_EQ(date_for_rights(kTestDate, cut_off), kTestDate);
+}
+
 }  // namespace
 }  // namespace lockstep::test
