@@ -8,8 +8,6 @@ namespace {
 
 /// More than a copy can lack in a row without leaving a hole, at 120 pictures a second.
 constexpr size_t kDifferingToPart = 32;
-/// Senders hold pictures back for up to this long, and send them together.
-constexpr Duration kMostLump = 500ms;
 
 }  // namespace
 
@@ -19,8 +17,10 @@ void Kinship::compare(LocalTime now, size_t leg, const LegPicture& picture) {
   const Duration step = time_between(last.picture, picture);
   if (step < -kLeastHole) own.went_back_at = now;
   if (step < -kLeastHole ||
-      (step != 0s && std::chrono::abs(step - (now - last.arrived)) > kMostLump))
+      (step != 0s && std::chrono::abs(step - (now - last.arrived)) > kMostLump)) {
     own.broke_at = now;
+    if (std::chrono::abs(step) > kLeastHole) own.leapt_at = now;
+  }
   own.brought.push_back({now, picture});
   const auto is_same = [&](const Brought& one) { return one.picture.hash == picture.hash; };
   const auto lies_between = [&](const Brought& one, const Brought& next) {

@@ -16,6 +16,8 @@ class Kinship {
  public:
   /// A shorter step between stamps is no outage: B-frames without a DTS make such steps by habit.
   static constexpr Duration kLeastHole = 250ms;
+  /// Senders hold pictures back for up to this long, and send them together.
+  static constexpr Duration kMostLump = 500ms;
 
   explicit Kinship(size_t legs) : legs_(legs), pairs_(legs * legs) {}
 
@@ -35,6 +37,8 @@ class Kinship {
   [[nodiscard]] LocalTime went_back_at(size_t leg) const { return legs_[leg].went_back_at; }
   /// When they last failed to keep time. A restart that the leg has missed leaves no other sign.
   [[nodiscard]] LocalTime broke_at(size_t leg) const { return legs_[leg].broke_at; }
+  /// When they last did so by a leap. At a mere stall they run on.
+  [[nodiscard]] LocalTime leapt_at(size_t leg) const { return legs_[leg].leapt_at; }
   /// The first leg that has its stream.
   [[nodiscard]] size_t stream_of(size_t leg) const;
 
@@ -56,6 +60,7 @@ class Kinship {
     Brought last{kLongAgo, {}};
     LocalTime went_back_at = kLongAgo;
     LocalTime broke_at = kLongAgo;
+    LocalTime leapt_at = kLongAgo;
   };
 
   [[nodiscard]] size_t index_of(size_t one, size_t other) const {

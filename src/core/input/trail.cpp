@@ -16,10 +16,22 @@ void Trail::extend(LocalTime now, size_t leg, const Picture& picture) {
   steps_.push_back(step_to(now, leg, picture));
   legs_[leg].reached = places_[picture.hash] = ++count_;
   legs_[leg].reached_at = now;
+  if (steps_.back().seam) legs_[leg].seam_place = count_;
+  close_stall(now, leg, picture);
   for (size_t other = 0; other < legs_.size(); ++other) {
     if (!shares_stream(other) && std::ranges::count(legs_[other].unknown, picture.hash) > 0)
       kinship_.note_shared(leg, other, picture);
   }
+}
+
+// A restart would have cost that time for good.
+void Trail::close_stall(LocalTime now, size_t leg, const Picture& picture) {
+  const std::uint64_t age = count_ - legs_[leg].seam_place;
+  if (age >= steps_.size()) return;
+  Step& step = steps_[steps_.size() - 1 - age];
+  if (!step.seam || !step.seam->stall || kinship_.leapt_at(leg) > step.passed) return;
+  const Duration elapsed = *step.seam->stall + (now - step.passed);
+  if (elapsed - time_between(step.seam->last, picture) < Kinship::kLeastHole) step.seam.reset();
 }
 
 // A hole lies between two pictures of one stream, whatever else has been on air between them.
@@ -35,8 +47,11 @@ Trail::Step Trail::step_to(LocalTime now, size_t leg, const Picture& picture) co
   const bool went_back = step < -Kinship::kLeastHole || kinship_.went_back_at(leg) > last->passed;
   // A slower leg may have been on air since this one left the trail.
   const LocalTime since = std::min(last->passed, legs_[leg].reached_at);
-  if (went_back || kinship_.broke_at(leg) > since)
-    next.seam = {last->picture, now - std::max(since, now - kMemory)};
+  if (went_back || kinship_.broke_at(leg) > since) {
+    next.seam = {.last = last->picture, .silence = now - std::max(since, now - kMemory)};
+    if (!went_back && kinship_.leapt_at(leg) <= since)
+      next.seam->stall = now - std::max(legs_[leg].reached_at, now - kMemory);
+  }
   const Duration usual =
       earlier == backwards.end() ? 0s : time_between(earlier->picture, last->picture);
   next.room = step > Kinship::kLeastHole && step <= kMemory && !went_back ? step : 0s;
@@ -82,10 +97,11 @@ bool Trail::lies_before(LocalTime now, size_t leg, const Picture& picture, const
   const bool is_copy = leg != step.leg && kinship_.are_kin(leg, step.leg);
   Duration room = step.is_usual && !is_copy ? 0s : step.room;
   if (is_copy && step.seam) {
-    room = kMemory;
+    // A new run that hides in a stall is no older than the stall.
+    room = step.seam->stall ? std::max(room, *step.seam->stall + Kinship::kMostLump) : kMemory;
     // One whose own stamps have run on since it was last on the trail is still in the old run.
     const Duration after = time_between(step.seam->last, picture);
-    if (kinship_.broke_at(leg) <= legs_[leg].reached_at && after > 0s && after < step.seam->silence)
+    if (kinship_.leapt_at(leg) <= legs_[leg].reached_at && after > 0s && after < step.seam->silence)
       return true;
   }
   const Duration before = time_between(picture, step.picture);

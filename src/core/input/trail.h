@@ -48,6 +48,9 @@ class Trail {
     Picture last;
     /// How long the old run can have gone on after that.
     Duration silence;
+    /// How long the leg was away, if its stamps ran on. It has only stalled, or a new run has come
+    /// just as far as the old.
+    std::optional<Duration> stall;
   };
   struct Step {
     LocalTime passed;
@@ -63,6 +66,8 @@ class Trail {
   struct Leg {
     std::uint64_t reached = 0;
     LocalTime reached_at = kLongAgo;
+    /// The place of the last step that it brought with a seam.
+    std::uint64_t seam_place = 0;
     /// The last that it brought which had not passed.
     std::deque<size_t> unknown;
     /// The leg that brought what it was last found to be behind.
@@ -70,6 +75,8 @@ class Trail {
     Picture last;
   };
 
+  /// Takes away the seam at the leg's last stall, if that picture has made up the time.
+  void close_stall(LocalTime now, size_t leg, const Picture& picture);
   [[nodiscard]] Step step_to(LocalTime now, size_t leg, const Picture& picture) const;
   /// Whether the leg's picture, which has not passed, would have come just before the step.
   [[nodiscard]] bool lies_before(LocalTime now, size_t leg, const Picture& picture,
