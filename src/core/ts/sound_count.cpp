@@ -49,6 +49,8 @@ size_t SoundCount::add_cut(LocalTime arrived, Ticks pcr, Way way) {
   }
   if (!is_same_stream && !accounts_for(step, arrived - last->arrived)) return 0;
   if (steps_.empty() || (starts == kUnknown && is_familiar(step))) return 0;
+  // A datagram that comes twice or out of turn spoils a lump as a loss does, but takes no time.
+  if (hole_bytes == 0 && starts == kSomeLost && !has_room_for_two(step)) return 0;
   const std::int64_t by_time = latest_within(steps_, step) - 1;
   const std::int64_t cuts = is_same_stream ? fit_to_hole(by_time, hole_bytes) : by_time;
   const std::int64_t least = starts == kSomeLost ? 1 : 0;
@@ -62,6 +64,11 @@ std::int64_t SoundCount::fit_to_hole(std::int64_t frames, size_t hole_bytes) con
   const std::int64_t whole = latest_within(sizes_, hole_bytes);
   // The rest of the hole may hold one more cut.
   return frames <= whole + 1 ? frames : whole;
+}
+
+bool SoundCount::has_room_for_two(Duration step) const {
+  // The two may be a little shorter than any so far.
+  return step >= std::ranges::min(steps_) * 7 / 4;
 }
 
 bool SoundCount::is_familiar(Duration step) const {

@@ -41,6 +41,8 @@ class SoundCount {
     Ticks pcr;
   };
 
+  /// Whether two of the stream's shortest frames fit in the step.
+  [[nodiscard]] bool has_room_for_two(Duration step) const;
   /// Whether the stream has lately made such a step with nothing missing.
   [[nodiscard]] bool is_familiar(Duration step) const;
   [[nodiscard]] std::int64_t fit_to_hole(std::int64_t frames, size_t hole_bytes) const;

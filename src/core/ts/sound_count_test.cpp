@@ -108,6 +108,25 @@ TEST_F(Lumps, TheirLengthsShowALossThatTheCounterHides) {
   EXPECT_EQ(lost_, 1);
 }
 
+TEST_F(Lumps, ADatagramThatComesTwiceOrOutOfTurnIsNoFrame) {
+  constexpr size_t kDatagram = 7 * kPacketBytes;
+  const Bytes first = lump(kLoud, 1);
+  const Bytes second = lump(kLoud, 1);
+  send(ByteView(first).first(2 * kDatagram));
+  send(ByteView(second).first(kDatagram));
+  lose(0);
+  send(ByteView(first).subspan(2 * kDatagram));
+  send(ByteView(second).subspan(kDatagram));
+  send_loud(2);
+  EXPECT_EQ(lost_, 0);
+  const Bytes third = lump(kLoud, 1);
+  send(ByteView(third).first(2 * kDatagram));
+  lose(0);
+  send(ByteView(third).subspan(kDatagram));
+  send_loud(2);
+  EXPECT_EQ(lost_, 0);
+}
+
 TEST_F(Lumps, AMuxerThatCountsAfreshBetweenTwoHasLostNone) {
   stream_ = TestStream(stream_.shape);
   lump(kQuiet, 20);
