@@ -22,3 +22,8 @@ it writes a `date_stepped` entry that puts that moment on the old one, and the d
 
 **Still open** after a reboot, which the case's argument `reboot` shows. An hour's outage with right dates, and a short one in which the date gains an hour, leave the same disks and the same clocks.
 The encoder's stamps were weighed as a witness. An encoder that restarts in the outage gives any stamps, so they would hide real outages.
+
+## Undone, and open again
+
+That cost was a worse bug: [paused-source-hides-outage](paused-source-hides-outage.md). A source cannot tell a date that has gained from an oscillator that has lost, so the
+fix hid real outages of a set whose dates were all right. It is undone, with its two tests. The case fails again, with `reboot` and without.

@@ -1265,24 +1265,16 @@ TEST_F(AsRunTest, TheTimeInWhichAllHostsAreDownIsOwedIfTheyDiedOnAir) {
   }
 }
 
-TEST_F(AsRunTest, AStepOfTheDateWhileAllHostsAreDownIsNotOwed) {
-  const auto unrecorded = [&](Dating of_step) {
-    std::vector entries{claim(kOwedEntry, -20s, "lima", "lima"),
-                        entry("main", kOnAirEntry, 0s, 10s),
-                        claim(kOwedEntry, 640s, "lima", "lima"), claim(kDateStepEntry, 640s)};
-    entries[1].entry.untold = kEntryPeriod;
-    entries[0].entry.dating.timeline = entries[1].entry.dating.timeline = 1;
-    entries[2].entry.dating = {2, 1h};
-    entries[3].entry.dating = of_step;
-    entries[2].boot = entries[3].boot = 1;
-    fs::remove_all(root_);
-    write("one", entries);
-    return total(10s, 1h).unrecorded;
-  };
-  EXPECT_EQ(unrecorded({1, 600s}), 30s);
-  EXPECT_EQ(unrecorded({3, 600s}), 630s) << "it is of another timeline";
-  EXPECT_EQ(unrecorded({1, 635s}), 630s) << "the record disproves that oscillator";
-  EXPECT_EQ(unrecorded({1, -600s}), 630s) << "another source was back before it";
+TEST_F(AsRunTest, AnOscillatorThatLostTimeShortensNoOutageOfAllHosts) {
+  std::vector entries{claim(kOwedEntry, -20s, "lima", "lima"), entry("main", kOnAirEntry, 0s, 10s),
+                      claim(kOwedEntry, 640s, "lima", "lima"), claim(kDateStepEntry, 640s)};
+  entries[1].entry.untold = kEntryPeriod;
+  entries[0].entry.dating.timeline = entries[1].entry.dating.timeline = 1;
+  entries[2].entry.dating = {2, 1h};
+  entries[3].entry.dating = {1, 600s};
+  entries[2].boot = entries[3].boot = 1;
+  write("one", entries);
+  EXPECT_EQ(total(10s, 1h).unrecorded, 630s);
 }
 
 TEST_F(AsRunTest, NamesHarmToTheInputThatCostNoPicture) {

@@ -112,12 +112,6 @@ std::optional<SavedClock> FeedClock::save(LocalTime now) const {
   return saved;
 }
 
-std::optional<std::pair<FeedTime, TimelineId>> FeedClock::time_across_step(LocalTime now) const {
-  if (!before_step_ || !is_plausible(before_step_->known) || before_step_->known.mapping.at > now)
-    return std::nullopt;
-  return std::pair(before_step_->known.mapping.feed_time(now), before_step_->timeline);
-}
-
 void FeedClock::handle_suspension(LocalTime now) {
   recalled_.reset();
   estimate_.doubt("this machine has been suspended");

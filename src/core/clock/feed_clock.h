@@ -56,12 +56,6 @@ class FeedClock {
   [[nodiscard]] std::optional<SavedClock> save(LocalTime now) const;
   /// The clock takes `saved` once a peer bears it out, if the feed is still on the same timeline.
   void recall(const SavedClock& saved) { recalled_ = saved; }
-  /// The host's date has been stepped since `saved`. It is too doubtful to play by, but it tells
-  /// the record how long the node was down.
-  void recall_across_step(const SavedClock& saved) { before_step_ = saved; }
-  /// What `now` is by that clock, and on which timeline.
-  [[nodiscard]] std::optional<std::pair<FeedTime, TimelineId>> time_across_step(
-      LocalTime now) const;
   /// The host has been suspended. The oscillator counts that time, but only roughly.
   void handle_suspension(LocalTime now);
 
@@ -130,7 +124,6 @@ class FeedClock {
   Estimate estimate_;
   std::optional<Bracket::Reading> bracket_;
   std::optional<SavedClock> recalled_;
-  std::optional<SavedClock> before_step_;
   /// The mapping that allows() has been asked about, since it last changed.
   std::optional<Line> offered_;
   std::optional<TimelineId> founded_;

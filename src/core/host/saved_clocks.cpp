@@ -32,20 +32,14 @@ void SavedClocks::restore(LocalTime now, UtcTime date, ByteView saved) {
   if (reader.take<std::uint8_t>() != kFormat) return;
   // A machine that was copied or moved keeps its boot's name, and its oscillator loses time.
   const auto then = reader.take<UtcTime>();
-  is_stepped_ =
-      then < date_at_zero(now, date) - kLockWithin || then > date_at_zero(now, date) + kLockWithin;
+  if (then < date_at_zero(now, date) - kLockWithin || then > date_at_zero(now, date) + kLockWithin)
+    return;
   const auto entries = decode<std::vector<Entry>>(reader.rest());
   for (const auto& [feed, clock] : entries.value_or(std::vector<Entry>{})) clocks_[feed] = clock;
 }
 
 void SavedClocks::remind(Node& node) {
-  const auto entry = clocks_.extract(node.feed());
-  if (!entry) return;
-  if (is_stepped_) {
-    node.clock().recall_across_step(entry.mapped());
-  } else {
-    node.clock().recall(entry.mapped());
-  }
+  if (auto entry = clocks_.extract(node.feed())) node.clock().recall(entry.mapped());
 }
 
 }  // namespace lockstep

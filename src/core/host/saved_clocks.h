@@ -13,14 +13,13 @@ class SavedClocks {
  public:
   /// Of the feeds whose clocks are locked.
   static Bytes save(LocalTime now, UtcTime date, const std::vector<Node*>& feeds);
-  /// What it cannot read, it leaves. No clock locks by it unless the date bears the oscillator out.
+  /// What it cannot read, it leaves. So it does all, unless the date bears the oscillator out.
   void restore(LocalTime now, UtcTime date, ByteView saved);
   /// Gives a node that has just been opened its estimate.
   void remind(Node& node);
 
  private:
   std::map<std::string, SavedClock, std::less<>> clocks_;
-  bool is_stepped_ = false;
 };
 
 }  // namespace lockstep

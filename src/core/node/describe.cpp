@@ -73,7 +73,6 @@ NodeStatus describe(LocalTime now, const NodeParts& parts) {
                     .region = context.region,
                     .role = context.role,
                     .state = state_of(now, parts),
-                    .time_across_step = context.clock.time_across_step(now),
                     .key_issued = certificate.issued,
                     .key_expires = certificate.expires,
                     .parent = path_to(parts.puller.main()),

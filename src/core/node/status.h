@@ -72,8 +72,6 @@ struct NodeStatus {
   std::optional<std::pair<FeedTime, TimelineId>> led_until;
   /// The date of the last leader's word that a restarted source has on its disk.
   std::optional<UtcTime> recalled_until;
-  /// If the host's date was stepped while the node was down: the time on the timeline that it left.
-  std::optional<std::pair<FeedTime, TimelineId>> time_across_step;
   UtcTime key_issued{};
   UtcTime key_expires{};
   Epoch epoch = 0;

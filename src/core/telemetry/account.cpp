@@ -200,7 +200,7 @@ Duration reach_of_end(const Entry& claim) {
 }
 
 /// When all nodes have restarted, the next leader is on a new timeline, and only dates tell how
-/// much later that was, unless a source's oscillator has run through a step of its date.
+/// much later that was.
 UtcTime next_on_another_timeline(const FeedRecord& feed, const Spell& last) {
   std::optional<UtcTime> next;
   for (const auto* spells : {&feed.on_air, &feed.no_input, &feed.off_air, &feed.led}) {
@@ -209,13 +209,7 @@ UtcTime next_on_another_timeline(const FeedRecord& feed, const Spell& last) {
         next = std::min(next.value_or(one.span.from), one.span.from);
     }
   }
-  if (!next) return last.span.to;
-  for (const Spell& step : feed.date_steps) {
-    const UtcTime back = moved(step.span, step.dating, last.dating).from;
-    if (step.dating.timeline == last.dating.timeline && back > last.span.to)
-      next = std::min(*next, back);
-  }
-  return *next;
+  return next.value_or(last.span.to);
 }
 
 /// Each match that was due, until a source was there.
@@ -241,7 +235,6 @@ void FeedRecord::add_from_source(const Entry& entry) {
   }
   const Spell spell = spell_of(entry);
   if (entry.kind == kOnAirEntry || entry.kind == kNoInputEntry) add_piece(watched, spell);
-  if (entry.kind == kDateStepEntry) date_steps.push_back(spell);
   if (entry.kind == kDueEntry) due.push_back(spell);
   if (entry.kind == kOnAirEntry) add_piece(on_air, spell);
   if (entry.kind == kNoInputEntry) add_piece(no_input, spell);

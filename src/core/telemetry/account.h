@@ -106,8 +106,6 @@ struct FeedRecord {
   std::vector<Spell> rested;
   /// The moments at which a leader made new claims, as it does on taking the lead.
   std::vector<Spell> led;
-  /// The moments at which a new timeline had begun, each on the one before it.
-  std::vector<Spell> date_steps;
   /// For each edge, the entries that say from when it was owed the feed, or was not. Those for
   /// all edges have no name.
   std::map<std::string, std::vector<Entry>> claims;

@@ -83,7 +83,6 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
   if (!status.input) return;
   note_rest(status, is_off_air, finished);
   if (!status.date) return;
-  note_date_step(status, finished);
   const UtcTime date = *status.date - encoder_delay_;
   const Tick last = std::exchange(last_tick_, Tick{now, status.input->frames}).value_or(Tick{now});
   const bool has_frames = status.state == NodeState::kLive && status.input->frames != last.frames;
@@ -109,17 +108,6 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
   }
   if (has_frames) frames_at_ = date;
   if (open_) note_untold(is_off_air, finished);
-}
-
-void AirLog::note_date_step(const NodeStatus& status, std::vector<Entry>& finished) {
-  if (!status.time_across_step) return;
-  const auto [time, timeline] = *status.time_across_step;
-  if (timeline == status.timeline || std::exchange(has_told_step_, true)) return;
-  finished.push_back({.kind = std::string(kDateStepEntry),
-                      .from = *status.date,
-                      .to = *status.date,
-                      .dating = {static_cast<std::uint32_t>(timeline),
-                                 status.date->time_since_epoch() - time.time_since_epoch()}});
 }
 
 void AirLog::note_untold(bool is_off_air, std::vector<Entry>& finished) {

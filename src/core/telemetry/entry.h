@@ -44,8 +44,7 @@ inline constexpr std::string_view kRestedEntry = "rested";
 /// The plan had a match from `from` until `to`, which began while no source led.
 inline constexpr std::string_view kDueEntry = "due";
 
-/// A source is back on a new timeline, and its host's date was stepped meanwhile. `dating` puts
-/// this moment on the timeline that it left.
+/// Stored records may hold these. They count for nothing.
 inline constexpr std::string_view kDateStepEntry = "date_stepped";
 
 /// The stream that it was given had the faults in `message`, which need not have cost a frame.

@@ -651,20 +651,6 @@ TEST_F(OwnEntriesTest, ASourceStoresAtOnceThatItsTimeOnAirIsToGoOn) {
   EXPECT_EQ(taken_.size(), stored);
 }
 
-TEST_F(OwnEntriesTest, ASourceWhoseDateWasSteppedDatesItsReturnOnTheTimelineThatItLeft) {
-  status_.input.emplace();
-  status_.time_across_step = {FeedTime{1min}, TimelineId{1}};
-  for (const int timeline : {1, 2}) {
-    status_.timeline = static_cast<TimelineId>(timeline);
-    pass(1s);
-  }
-  const std::vector<Entry> steps = entries(kDateStepEntry);
-  ASSERT_EQ(steps.size(), 1U);
-  EXPECT_EQ(steps[0].from, kKickOff + kLatency + 1s);
-  EXPECT_EQ(steps[0].dating.timeline, 1U);
-  EXPECT_EQ(steps[0].from - steps[0].dating.offset, UtcTime{1min});
-}
-
 TEST_F(OwnEntriesTest, ASourceIsOnAirOnlyWhileFramesCome) {
   status_.input = InputStatus{};
   own_entries_.set_encoder_delay(1s);

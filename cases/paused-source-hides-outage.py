@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""On air, all hosts are down for 30 s. The source is a virtual machine that was moved meanwhile: it has the same boot, its date is right,
+and its oscillator has lost 25 s (a time namespace stands in for that). No date was ever wrong.
+Right outcome: the feed is owed while a source has died on air, so the report has the whole outage as unrecorded.
+With the argument `control`, the oscillator loses nothing."""
+import sys
+sys.dont_write_bytecode = True
+from desk import *
+LOST = 0 if "control" in sys.argv else 25
+HOSTS = "source", "relay", "rome"
+
+feed = frames(clip(75))
+write("""name = "cup"
+[feeds.final]
+sources = ["source"]
+input = "udp://127.0.0.1:5000"
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+relay = { address = "127.0.0.1:7001", status.listen = 7081 }
+[edges]
+rome = { feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7083 }
+""")
+must("plan", "desk/cup.toml")
+install(*HOSTS)
+start(*HOSTS)
+rome, sent, zero = Sink(6001), encode(feed, 5000), time.time()
+playing(rome)
+dies = zero + 18
+until(dies)
+for name in HOSTS:
+    nodes[name].kill()
+until(dies + 30)
+start("relay", "rome")
+spawn(["unshare", "-T", f"--monotonic=-{LOST}", f"--boottime=-{LOST}", BIN, "run", file("source")], stderr=open("source.log", "a"))
+playing(rome)
+until(dies + 55)
+row = report("source", "--from", date(dies + 1), "--to", date(dies + 29))["rome"]
+whole = report("source")["rome"]
+verdict(row["unrecorded_seconds"] > 27, f"of 28 s on air, rome's decoder lacks {lacks(sent, rome, dies + 1, dies + 29)} frames; the report has "
+        f"{row['frames_missed']} missed and {row['unrecorded_seconds']} s unrecorded ({whole['unrecorded_seconds']} s in the whole run)")
