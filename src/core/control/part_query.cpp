@@ -1,5 +1,7 @@
 #include "core/control/part_query.h"
 
+#include <algorithm>
+
 #include "core/base/codec.h"
 #include "core/base/host_name.h"
 #include "core/control/part.h"
@@ -15,12 +17,22 @@ constexpr int kMostUnanswered = 30;
 
 }  // namespace
 
+bool PartQuery::is_planned() const {
+  const NodeId self = node_id(links_.credentials().certificate.name);
+  return std::ranges::any_of(std::views::values(records_.tables()), [self](const auto& table) {
+    return std::ranges::count(table.hosts, self) > 0;
+  });
+}
+
 bool PartQuery::confirms(const Answer& answer, UtcTime held) const {
+  // A plan has no part for a host that it does not name, but a later one may have.
+  const UtcTime applied_at = records_.applied().by_anyone;
+  const UtcTime settled = applied_at > held && !is_planned() ? applied_at : held;
   // A server that has just started may lack the parts, or have the table before them. If one that
   // has run for a while has none, the part is lost, and nothing is gained by waiting for it.
-  bool is_due = records_.applied().by_anyone > held;
+  bool is_due = applied_at > settled;
   for (const auto& [id, server] : neighbours_)
-    is_due |= server.answer && server.answer->applied_at > held;
+    is_due |= server.answer && server.answer->applied_at > settled;
   return answer.part <= held && (!is_due || answer.is_established);
 }
 

@@ -46,6 +46,8 @@ class PartQuery {
     RateLimit answers{20ms, 8};
   };
 
+  /// Whether a table that is here names this host.
+  [[nodiscard]] bool is_planned() const;
   [[nodiscard]] bool confirms(const Answer& answer, UtcTime held) const;
 
   Links& links_;

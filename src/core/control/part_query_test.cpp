@@ -17,8 +17,8 @@ class PartQueryTest : public ::testing::Test {
       source.issue(page);
     }
   }
-  void hand_in_table() {
-    const Rights table{.hosts = {{.name = "edge"}}, .applied_at = kTestDate};
+  void hand_in_table(const std::string& planned = "edge") {
+    const Rights table{.hosts = {{.name = planned}}, .applied_at = kTestDate};
     source.issue(table.sign(test_authority(), kTestDate).at(0));
   }
 
@@ -70,6 +70,23 @@ TEST_F(PartQueryTest, OnlyAServerThatHasRunForAWhileCanSayThatAPartIsLost) {
   run_servers_for(1s);
   EXPECT_THAT(start_edge(), testing::AllOf(testing::Gt(8s), testing::Lt(10s)));
   EXPECT_LT(start_edge(), 500ms);
+}
+
+TEST_F(PartQueryTest, AnEdgeThatThePlanDoesNotNameWaitsForNoPart) {
+  hand_in_table("other");
+  run_servers_for(1s);
+  EXPECT_LT(start_edge(), 500ms);
+}
+
+TEST_F(PartQueryTest, AnEdgeWhoseOldTableDoesNotNameItWaitsForALaterPlan) {
+  const Rights old{.hosts = {{.name = "other"}}, .applied_at = kTestDate - 1h};
+  hand_in_table();
+  run_servers_for(1s);
+  edge.emplace(network, "edge", Role::kEdge);
+  edge->issue(old.sign(test_authority(), old.applied_at).at(0));
+  edge->dialling = {relay.address};
+  for (int step = 0; step < 500; ++step, network.run_for(10ms))
+    ASSERT_TRUE(edge->control.desk().part_query().may_lack_part(network.now, {}));
 }
 
 TEST_F(PartQueryTest, AServerThatDoesNotKnowTheQuestionIsNotWaitedForForGood) {

@@ -184,7 +184,9 @@ void RecordSet::review_tables(const ControlRecord& record) {
     if (std::cmp_not_equal(count, Rights::page_count(record))) return;
     const std::optional<SignedRights> table = SignedRights::together(pages(record.version));
     if (!table) return;
-    tables_[record.version] = {table->lineage, {table->owner_applied_at, table->rights.applied_at}};
+    Table whole{table->lineage, {table->owner_applied_at, table->rights.applied_at}};
+    for (const Rights::Host& host : table->rights.hosts) whole.hosts.push_back(node_id(host.name));
+    tables_[record.version] = std::move(whole);
   }
   for (auto page = entries_.lower_bound(first_key(RecordKind::kRights, UtcTime::min()));
        page != entries_.end() && page->second.record.kind == RecordKind::kRights;) {

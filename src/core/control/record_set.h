@@ -84,6 +84,8 @@ class RecordSet {
   struct Table {
     Lineage lineage;
     Applied applied;
+    /// Those of its plan.
+    std::vector<NodeId> hosts;
   };
   /// Those tables, by version.
   [[nodiscard]] const std::map<UtcTime, Table>& tables() const { return tables_; }
