@@ -17,3 +17,6 @@ How often: 2 of 2. Control passes. The program from before passes 2 of 2 (a thir
 **Test.** Only the script, which CI does not run: the code at fault is gone. It passed in 2 of 4 runs, and could not judge in the other two, where the `apply` did not fail as it needs.
 
 **Cost.** [failed-apply-undoes-grant](failed-apply-undoes-grant.md) is open again.
+
+**The case can end in "could not judge".** Its firewall goes by ports, and an edge that a relay has not answered for 20 s calls it from a new one. That now happens just before the `apply`, about 20 s after the cut.
+The relay then learns the rights from the edge, and `apply` rightly refuses, since they changed while it ran. The first guess, that the relay's own part brought the table, was wrong. The case is left as it is.
