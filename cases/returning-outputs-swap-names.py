@@ -1,0 +1,39 @@
+#!/usr/bin/env python3
+"""An edge sends to an SRT server. A reload lists a second output to that server before it, with another stream id and a passphrase that
+the server refuses. A later reload takes both away, and the next puts the very same list back. The second decoder never plays.
+Right outcome: `report --outputs` has one row with the frames that the first decoder got, and one with none played.
+With the argument `control`, the new output is listed last."""
+import sys
+sys.dont_write_bytecode = True
+from desk import *
+GOOD, BAD = "srt://127.0.0.1:9000?streamid=main", "srt://127.0.0.1:9000?streamid=backup&passphrase=not-the-right-one"
+EDGE, STAYS = 'join = "127.0.0.1:7001"\nstatus.listen = 7082\noutputs = ', "udp://127.0.0.1:6001"
+BOTH = [GOOD, BAD] if "control" in sys.argv else [BAD, GOOD]
+
+
+def reload(*outputs):
+    open("rome.toml", "w").write('key = "rome.key"\n' + EDGE + json.dumps([STAYS, *outputs]))
+    must("reload", "rome.toml")
+
+
+feed = frames(clip(20, mux="-omit_video_pes_length 0"))
+spawn(["srt-live-transmit", "-q", "srt://:9000", "udp://127.0.0.1:6000"])
+host("source", "source", 'listen = "127.0.0.1:7000"\ninput = "udp://127.0.0.1:5000"\nstatus.listen = 7080')
+host("relay", "relay", 'listen = "127.0.0.1:7001"\njoin = "127.0.0.1:7000"\nstatus.listen = 7081')
+host("edge", "rome", EDGE + json.dumps([STAYS, GOOD]))
+start("source", "relay", "rome")
+time.sleep(4)
+sink, sent, zero = Sink(6000), encode(feed, 5000), time.time()
+until(zero + 4)
+reload(*BOTH)
+until(zero + 10)
+reload()
+until(zero + 12)
+reload(*BOTH)
+until(zero + 20 + 18)
+had, owed = got(sent, sink.data, zero, zero + 21)
+(rome,) = report("source")["rome"]["hosts"]
+rows = {row["output"]: (row["frames_played"], row["frames_missed"]) for row in rome["outputs"] if row["output"] != STAYS}
+played = sorted(played for played, _ in rows.values())
+verdict(had > 400 and played[0] == 0 and abs(played[-1] - had) < 20,
+        f"one decoder got {had} of {owed} frames and the other none; the report has as played and missed {rows}")
