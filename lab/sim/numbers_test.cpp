@@ -51,5 +51,10 @@ TEST(Numbers, AreNotSharedWhenASourceGoesBackToMendTheOthersLoss) {
   expect_no_shared_number("takeover", 5300024, Lines::kReal);
 }
 
+// An open bug: cases/open.txt runs this as an expected failure.
+TEST(Numbers, DISABLED_AreNotSharedWhenTheLeadPassesBackAndForthAfterASplit) {
+  expect_no_shared_number("takeover", 5300024, Lines::kPlain);
+}
+
 }  // namespace
 }  // namespace lockstep::lab
