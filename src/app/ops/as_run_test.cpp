@@ -1133,6 +1133,20 @@ TEST_F(AsRunTest, NothingIsOwedFromTheDropOfAFeedUntilItIsOpenedAgain) {
   EXPECT_EQ(total(0s, 1h).joining, 1s);
 }
 
+TEST_F(AsRunTest, NorIfTheLeaderRepeatsThatASiteIsOwedInTheTurnInWhichItDropsTheFeed) {
+  std::vector entries{claim(kOwedEntry, 0s, "lima", "lima"),
+                      entry("main", kOnAirEntry, 0s, 10s),
+                      entry("lima", kPlayedEntry, 0s, 8800ms),
+                      claim(kOwedEntry, 10s, "lima", "lima"),
+                      claim(kDroppedEntry, 10s),
+                      claim(kOwedEntry, 40s, "lima", "lima"),
+                      entry("main", kOnAirEntry, 40s, 50s),
+                      entry("lima", kPlayedEntry, 41s, 50s)};
+  for (NodeEntry& named : entries) named.entry.dating.timeline = 1;
+  write("one", entries);
+  EXPECT_EQ(total(0s, 1h).unrecorded, 0s);
+}
+
 TEST_F(AsRunTest, ShortPausesInARowAreATimeWithNoInputAndNotUnrecorded) {
   std::vector entries{entry("main", kOnAirEntry, 0s, 5s)};
   for (Duration at = 0s; at < 5s; at += 1s) {

@@ -665,7 +665,11 @@ std::map<UtcTime, bool> Accountant::changes_for(const std::string& name,
   for (const std::string& subject : {std::string(), name}) {
     const auto found = feed_.claims.find(subject);
     if (found == feed_.claims.end()) continue;
-    for (const Entry& claim : found->second) claims[start_of(claim)] = &claim;
+    for (const Entry& claim : found->second) {
+      const Entry*& held = claims[start_of(claim)];
+      // A drop is the last thing that a source says in its turn.
+      if (held == nullptr || held->kind != kDroppedEntry || claim.kind != kOwedEntry) held = &claim;
+    }
   }
   std::map<UtcTime, bool> changes;
   bool is_planned = false;
