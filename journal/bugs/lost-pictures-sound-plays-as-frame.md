@@ -1,4 +1,4 @@
-# A lost picture's sound played as a frame of its own
+# A lost picture's sound played as a frame of its own (open)
 
 All figures are simulated. *Options* are `--input-dropouts --input-lag --recurring-content --new-routes`.
 
@@ -16,3 +16,8 @@ All figures are simulated. *Options* are `--input-dropouts --input-lag --recurri
 ## Left
 
 By reading: the rule needs a counted loss of 4,096 bytes or more, so it does nothing on raw UDP. There a jump in the counters after a silence may also be an encoder that starts afresh with its tables.
+
+## Undone
+
+With its test. An independent check showed that the rule [skips sound and pictures that had arrived](loss-between-pictures-skips-sound.md), and that [a tail with a PCR](lost-pictures-tail-with-pcr-plays.md) still played.
+A scrap of the encoder's own sound is no worse than that. A sound rule must first know that a picture was lost, which only the next video shows.

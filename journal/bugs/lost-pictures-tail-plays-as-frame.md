@@ -14,4 +14,4 @@ In a run with random losses the log had gaps 480 and 482 to 491, and frame 481 w
 
 **How often.** 3 of 3. The control, which resumes at a picture's start, passes. Not brought in by cdea23c, but a hole in it: the last release plays the same bytes, and logs 35.
 
-[The fix for a tail that opens a frame](borrowed-tail-plays-as-frame.md) came after this report. The case still fails with it: 3,384 stray bytes, and 35 of 36 frames logged. No other fix has been tried.
+[A fix for a tail that opens a frame](lost-pictures-sound-plays-as-frame.md) came after this report, and was undone. The case failed with it too: 3,384 stray bytes, and 35 of 36 frames logged. No other fix has been tried.

@@ -175,23 +175,6 @@ TEST_F(Damage, TheSoundOfALostPictureDoesNotPassWithThePictureBefore) {
   }
 }
 
-// In a backlog, the silence passes while no timer can end the broken frame.
-TEST_F(Damage, TheSoundOfALostPictureIsNoFrameOfItsOwnAfterABrokenOne) {
-  for (const bool is_backlog : {false, true}) {
-    TestFramer test;
-    test.play({frames_.begin(), frames_.begin() + 30});
-    test.send(ByteView(frames_[30]).first(1316));
-    if (is_backlog) test.now += 1333ms;
-    if (!is_backlog) test.wait_until(test.now + 1333ms);
-    test.framer.handle_loss(test.now, 80 * frames_[50].size());
-    test.play({Bytes(frames_[110].end() - (2 * kPacketBytes), frames_[110].end())});
-    test.play({frames_.begin() + 111, frames_.end()});
-    test.finish();
-    EXPECT_THAT(test.having(kDamaged), ElementsAre(30, 31)) << is_backlog;
-    EXPECT_TRUE(test.cuts.at(32).bytes == frames_[111]) << is_backlog;
-  }
-}
-
 TEST_F(Damage, APictureKeepsItsOwnSoundAfterAHoleInThat) {
   test_.play({frames_.begin(), frames_.begin() + 50});
   erase(frames_[50], frames_[50].size() - (3 * kPacketBytes), kPacketBytes);

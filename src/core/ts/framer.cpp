@@ -94,8 +94,7 @@ class Framer::State {
   void handle_loss(LocalTime now, size_t most_bytes) {
     now_ = now;
     end_wait();
-    follows_counted_loss_ |= most_bytes >= kLeastCountedLoss && most_bytes < kUnknownLoss;
-    has_same_stream_ |= follows_counted_loss_;
+    has_same_stream_ |= most_bytes >= kLeastCountedLoss && most_bytes < kUnknownLoss;
     // The packets on both sides of the hole may be cut too.
     if (aligner_.held_bytes() > 0) {
       most_bytes += 2 * ts::kPacketBytes;
@@ -115,7 +114,7 @@ class Framer::State {
     if (cutter_.has_tables()) former_codec_ = cutter_.codec().value_or(ts::VideoCodec::kOther);
     cutter_ = ts::Cutter(sender.may_hide_loss);
     lead_in_.emplace(sender.under_way);
-    counters_broke_ = follows_counted_loss_ = false;
+    counters_broke_ = false;
     skipped_frames_ += sender.skipped_frames;
     if (last_picture_) last_picture_->arrived -= sender.comes_sooner;
     has_same_stream_ = sender.leg_change && sender.leg_change->from == sender.leg_change->to;
@@ -231,12 +230,9 @@ class Framer::State {
     // Borrowed packets may come after silence has ended the frame before their hole.
     const bool was_flowing = frame_ || piece.arrived < last_arrival_ + kIdle;
     if (verdict.after_lost_start && was_flowing) begin_lost_frame(piece.arrived);
-    const bool follows_loss = std::exchange(follows_counted_loss_, false);
     if (!frame_ || verdict.starts_frame ||
         piece.earliest() - frame_->arrived > cutter_.longest_frame(piece.earliest())) {
       begin_frame(packet, verdict, piece, packets_after);
-      // It is the tail of a lost picture's frame, and may hold no video to show that.
-      if (follows_loss && !verdict.starts_frame && !cutter_.lacks_video()) frame_->damage = kLost;
     }
     OpenFrame& frame = *frame_;
     if (in_tail) frame.damage = kJoinedLate;
@@ -473,8 +469,6 @@ class Framer::State {
   std::optional<Picture> last_picture_;
   /// The transport knows that the next picture is of the last one's stream, however far it leaps.
   bool has_same_stream_ = false;
-  /// Until the next packet.
-  bool follows_counted_loss_ = false;
   ts::VideoCodec former_codec_ = ts::VideoCodec::kOther;
   /// As the sender has told, until its first frame.
   size_t skipped_frames_ = 0;
