@@ -1,10 +1,12 @@
 # A withdrawal that waits for a dead neighbour can say that it was not done (open)
 
-**Found** by `audit run --seed 901`, once. Two edges were killed at the moment of a `withdraw`. The relay had the withdrawal in force within two seconds, and the command
+**Found** by `audit run`, with seeds 901 and 903. The first was read. Two edges were killed at the moment of a `withdraw`. The relay had the withdrawal in force within two seconds, and the command
 went on waiting for its neighbours. A grant to the same site followed 3 s after it, as the audit plans. The command then failed with "It has crossed with another change of the same rights".
 
 **Cause,** by reading. `check_effect` looks at the rights again after the wait, and cannot tell a later grant from one that crossed. The audit takes a failed command to have done nothing,
 which probably explains its breaches of `recovery`, `rights` and 99.9% at that site too.
 
-In the same run the wall showed a revoked edge as silent, and a fault, for one look at each source, after that edge and two relays had restarted empty. That was not traced.
+In both runs the wall showed a revoked edge as silent, and a fault, for one look at each source, after that edge and two relays had restarted empty. That was not traced.
 There is no script for either, and no fix has been tried.
+
+All three runs also saw `/health` answer 200 for under a second at an edge that had no playlist. That was not traced either.
