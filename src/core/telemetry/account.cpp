@@ -658,8 +658,7 @@ std::vector<Span> Accountant::unheard_by(const HostRecord::Boots& boots) const {
                   no_input_);
 }
 
-std::map<UtcTime, bool> Accountant::changes_for(const std::string& name,
-                                                const IsOther& is_other) const {
+std::map<UtcTime, const Entry*> Accountant::claims_about(const std::string& name) const {
   std::map<UtcTime, const Entry*> claims;
   // A roll call has the date of the claims that it follows, and gives way to them.
   for (const std::string& subject : {std::string(), name}) {
@@ -671,9 +670,14 @@ std::map<UtcTime, bool> Accountant::changes_for(const std::string& name,
       if (held == nullptr || held->kind != kDroppedEntry || claim.kind != kOwedEntry) held = &claim;
     }
   }
+  return claims;
+}
+
+std::map<UtcTime, bool> Accountant::changes_for(const std::string& name,
+                                                const IsOther& is_other) const {
   std::map<UtcTime, bool> changes;
   bool is_planned = false;
-  for (const auto& [at, claim] : claims) {
+  for (const auto& [at, claim] : claims_about(name)) {
     if (claim->kind == kRollCallEntry && !is_planned) continue;
     is_planned = claim->is_planned;
     const bool is_owed = (claim->kind == kOwedEntry || claim->kind == kReadmittedEntry) &&

@@ -216,6 +216,8 @@ class Accountant {
   /// When a host or a source had last heard that there was no input, then heard nothing, and the
   /// feed came back later. Nobody knows whether frames were made meanwhile.
   [[nodiscard]] std::vector<Span> unheard_by(const HostRecord::Boots& boots) const;
+  /// The claims that bear on a host, one for each date.
+  [[nodiscard]] std::map<UtcTime, const Entry*> claims_about(const std::string& name) const;
   /// From which moments a host was owed the feed here, and from which it was not.
   [[nodiscard]] std::map<UtcTime, bool> changes_for(const std::string& name,
                                                     const IsOther& is_other) const;
