@@ -110,13 +110,16 @@ TEST(RealWall, ARegionThatIsCutOffIsToldOnceWithTheDecodersCount) {
   }
   std::uint64_t excused = 0;
   std::uint64_t while_joining = 0;
+  std::string unexcused;
   for (NodeIndex edge = run.world.first_edge(); edge < run.world.size(); ++edge) {
     if (!run.world.nodes()[edge].name.starts_with("Europe")) continue;
     const MissedFrames seen = run.witness.missed_at(edge);
     excused += seen.excused;
     while_joining += seen.while_joining;
+    for (const std::string& line : seen.unexcused) unexcused += line + "\n";
   }
-  EXPECT_LE(woke_late, excused) << "or the wall may be blaming the host for the cut";
+  EXPECT_LE(woke_late, excused) << "or the wall may be blaming the host for the cut:\n"
+                                << unexcused;
   // A decoder cannot see what a stall cost it after its last frame.
   std::uint64_t missed = 0;
   for (const SiteReport& site : run.report()) {
