@@ -25,7 +25,7 @@ include(cmake/Module.cmake)
 add_custom_target(programs)
 
 file(GLOB modules CONFIGURE_DEPENDS src/*/*/CMakeLists.txt lab/*/CMakeLists.txt
-                                     bench/*/CMakeLists.txt fuzz/CMakeLists.txt)
+                                     bench/*/CMakeLists.txt tests/fuzz/CMakeLists.txt)
 foreach(module IN LISTS modules)
   cmake_path(GET module PARENT_PATH folder)
   add_subdirectory(${folder})

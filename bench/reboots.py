@@ -92,7 +92,7 @@ class Rig(contextlib.ExitStack):
 
     def lay_wire(self) -> None:
         program = self.folder / "wire"
-        subprocess.run(["cc", "-O2", ROOT / "audit/helpers/wire.c", "-lm", "-o", program], check=True)
+        subprocess.run(["cc", "-O2", ROOT / "tests/audit/helpers/wire.c", "-lm", "-o", program], check=True)
         wire = self.spawn(program, str(len(MACHINES)), str(self.options.seed), "no secret")
         assert wire.stdin and wire.stdout
         self.spaces = {name: wire.stdout.readline().decode().strip() for name in MACHINES}

@@ -14,12 +14,12 @@ packaging_packages=(dpkg-dev file)
 # Tests that need one of these are skipped without it. ./run test leaves them out, since they are
 # large, and Debian starts nginx and Prometheus as services when it installs them.
 integration_packages=(chromium iproute2 man-db nftables nginx-light openssl prometheus)
-# For the scripts in cases/.
+# For the scripts in tests/cases.
 case_packages=(ethtool faketime gstreamer1.0-plugins-bad gstreamer1.0-plugins-ugly python3-numpy)
 # For packaging/test/boot.
 boot_packages=(e2fsprogs ffmpeg mmdebstrap qemu-system-x86)
 # clang-tidy passes over system headers from version 22 on, which makes it four times as fast.
-# fuzz/run uses clang 19.
+# tests/fuzz/run uses clang 19.
 lint_packages=(clang-19 clang-format-19 clang-tidy-22 flake8 git libclang-rt-19-dev mypy shellcheck)
 
 install_packages() {

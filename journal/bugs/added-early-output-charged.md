@@ -1,6 +1,6 @@
 # An early output is charged for the time just before it was added (open)
 
-**Found** by an independent check, whose report follows. `cases/added-early-output-charged.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/added-early-output-charged.py` shows it.
 
 An output that leaves early is charged, as unrecorded, for frames that were due at it before a reload added it.
 

@@ -1,6 +1,6 @@
 # A feed that is off air raises critical alerts while its encoder sends a slate
 
-**Found** by an independent check, whose report follows. `cases/alerts-between-matches.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/alerts/alerts-between-matches.py` shows it.
 
 **Promise.** STATUS-10, docs/status.md and the head of alerts.yml: "A feed that is off air raises none, except of expiring keys". NEW-8: between its matches a feed is off air.
 

@@ -1,6 +1,6 @@
 # An outage of all hosts was not in the report
 
-**Found** by an independent check, whose report follows. `cases/all-hosts-down-not-in-report.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/all-hosts-down-not-in-report.py` shows it.
 
 If all of a set's hosts go down together on air, the outage vanishes from the sealed report: 0 missed, 0 s unrecorded, and no remark. Also at c2a63df.
 

@@ -1,6 +1,6 @@
 # `apply` handed the plan to a revoked relay
 
-**Found** by an independent check, whose report follows. `cases/apply-goes-to-revoked-relay.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/decisions/apply-goes-to-revoked-relay.py` shows it.
 
 `apply` hands the plan to a revoked relay if that one answers first, so the set never gets it, a withdrawal does not take effect, and each new try goes to the same relay.
 

@@ -1,6 +1,6 @@
 # An apply that lists a revoked relay keeps operators from being revoked
 
-**Found** by an independent check, whose report follows. `cases/apply-makes-revoked-relay-awaited.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/decisions/apply-makes-revoked-relay-awaited.py` shows it.
 
 A gap in 898a806; the program in before/ passes: after a relay is revoked, an `apply` that still lists it makes `revoke` of an operator be refused again, and her key goes on working.
 Promise: docs/security.md, revoking an operator; journal of 898a806, it waits for no relay that can never answer.

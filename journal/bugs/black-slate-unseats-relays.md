@@ -1,6 +1,6 @@
 # Black and silence make edges leave sound suppliers
 
-**Found** by an independent check, whose report follows. `cases/black-slate-unseats-relays.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/lines/black-slate-unseats-relays.py` shows it.
 
 While the encoder sends black and silence, every edge leaves its sound supplier about once a second, warns that "it brings too little of the feed", and with one relay half of them sit on the source (97e32fb).
 

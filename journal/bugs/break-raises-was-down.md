@@ -1,6 +1,6 @@
 # A restart between matches raises an alert in the next
 
-**Found** by an independent check, whose report follows. `cases/break-raises-was-down.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/alerts/break-raises-was-down.py` shows it.
 
 New with the change (9095230): an edge that is restarted between matches, while a slate runs, raises the critical LockstepSiteWasDown in the next match, all of which it plays.
 Promise: STATUS-10, and docs/status.md: a feed that is off air raises no alert, "between its matches even while the encoder sends a slate"; operations.md says to upgrade off air.

@@ -1,6 +1,6 @@
 # A claim just before the death of all hosts hid their outage
 
-**Found** by an independent check, whose report follows. `cases/claim-before-death-hides-outage.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/claim-before-death-hides-outage.py` shows it.
 
 Also before (3980bff and 127d571 were meant to mend it, and do not on the real system): an outage of all hosts is in no column if any right changed in the source's last 10 s.
 Promise: the report accounts for every second on air; the feed is owed while a source has died on air (docs/operations.md).

@@ -1,6 +1,6 @@
 # A copied renewal stopped a source from starting
 
-**Found** by an independent check, whose report follows. `cases/copied-renewal-stops-source.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/plans/copied-renewal-stops-source.py` shows it.
 
 An operator who does what `apply` prints after a feed has moved to another source ("copy the new file there too") leaves the first source unable to start, so its other feeds go dark at its next restart.
 

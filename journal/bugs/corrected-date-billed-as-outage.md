@@ -1,6 +1,6 @@
 # A date that is corrected while all hosts are down is billed as an outage (open)
 
-**Found** by an independent check, whose report follows. `cases/corrected-date-billed-as-outage.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/corrected-date-billed-as-outage.py` shows it.
 
 New with the change (127d571): if all hosts restart on air and come back with a later date, the step of the date is billed to every site as unrecorded.
 Promise: "A wrong date moves what --from and --to choose, but not the sums" (docs/operations.md).

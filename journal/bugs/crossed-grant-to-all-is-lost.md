@@ -1,7 +1,7 @@
 # A grant that crossed a withdrawal was lost for sites that nobody had named
 
 **Found** by an independent check of the fix for [regions-grant-undoes-withdrawal](regions-grant-undoes-withdrawal.md), which caused it.
-`cases/crossed-grant-to-all-is-lost.py` and `cases/crossed-twin-darkens-its-site.py` show it.
+`tests/cases/decisions/crossed-grant-to-all-is-lost.py` and `tests/cases/decisions/crossed-twin-darkens-its-site.py` show it.
 
 **Showed.** With no plan, `withdraw cup paris` crossed `grant cup '*'`, and rome went dark for good. With a plan, a withdrawal from oslo's twin took the feed from the edge `oslo` too.
 

@@ -4,7 +4,7 @@
 - **How it showed.** `grant '*' '*'` crossed `withdraw clips paris`. A later `withdraw '*' '*'` said Done, and paris went on playing every other feed.
 - **Cause.** The crossing left paris `* but clips` by name, and that withdrawal leaves what was granted by name.
 - **Fix.** It also takes a cut-down `*` from the edges that the grant to all leaves out.
-- **Tests.** `CutDownGrant.OfEveryFeedToAllIsWithdrawnWhole`, and `cases/cut-down-grant-outlives-withdrawal.py`.
+- **Tests.** `CutDownGrant.OfEveryFeedToAllIsWithdrawnWhole`, and `tests/cases/decisions/cut-down-grant-outlives-withdrawal.py`.
 - **Cost.** An edge that had `*` by name as well, and lost one feed of it in the same crossing, loses the rest too.
 - **Left**, by reading. If the crossing withdrawal was for a time only, what the edge holds of that feed before and after stays, and is listed.
 

@@ -1,6 +1,6 @@
 # A cut-off source's slate made the break unrecorded at every site
 
-**Found** by an independent check of the last changes to the record, which caused it. Its report follows. `cases/cut-off-slate-bills-the-break.py` shows it.
+**Found** by an independent check of the last changes to the record, which caused it. Its report follows. `tests/cases/account/cut-off-slate-bills-the-break.py` shows it.
 
 **Promise.** docs/operations.md: off air "is not time on air"; `unrecorded_seconds` is for a site that was down, cut off, or whose record is lost. REPORT-5.
 

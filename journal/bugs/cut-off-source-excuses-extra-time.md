@@ -1,6 +1,6 @@
 # A cut-off leader's old table excused a match's extra time
 
-**Found** by an independent check, whose report follows. `cases/cut-off-source-excuses-extra-time.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/cut-off-source-excuses-extra-time.py` shows it.
 
 A cut-off leader ends the sites' rights in the record by its stale table, so every outage in a match's extra time vanishes from the report and the wall, also after the cut has healed.
 

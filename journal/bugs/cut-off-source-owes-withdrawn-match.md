@@ -1,6 +1,6 @@
 # A cut-off leader's old table charged a site for a match that was withdrawn
 
-**Found** by an independent check, whose report follows. `cases/cut-off-source-owes-withdrawn-match.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/cut-off-source-owes-withdrawn-match.py` shows it.
 
 A site whose right to a match was withdrawn with Done is charged for that whole match, if the old leader was cut off or frozen when the match's right began.
 

@@ -1,6 +1,6 @@
 # A cut-off leader's time off air erased the outages of a match
 
-**Found** by an independent check, whose report follows. `cases/cut-off-source-stays-off-air.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/decisions/cut-off-source-stays-off-air.py` shows it.
 
 A leader that is cut off while off air goes on recording "off air"; when it returns, that erases sites' outages in the match that the standby carried meanwhile.
 

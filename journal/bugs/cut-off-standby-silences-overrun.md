@@ -1,6 +1,6 @@
 # A match that overran had no alerts in spite of `on-air`
 
-**Found** by an independent check of the last changes to the record, which caused it. Its report follows. `cases/cut-off-standby-silences-overrun.py` shows it.
+**Found** by an independent check of the last changes to the record, which caused it. Its report follows. `tests/cases/alerts/cut-off-standby-silences-overrun.py` shows it.
 
 **Promise.** STATUS-8; docs/status.md: "run `lockstep on-air` if a match overruns".
 

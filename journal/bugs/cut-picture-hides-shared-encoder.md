@@ -1,6 +1,6 @@
 # One shortened frame passed for another encoder, and pictures played twice
 
-**Found** by an independent check, whose report follows. `cases/cut-picture-hides-shared-encoder.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/cut-picture-hides-shared-encoder.py` showed it.
 
 90 pictures play twice, and 88 lost ones are not logged.
 Promise: B2, FRAME-2, FRAME-5; docs/redundancy.md ("further ahead ... log what the time stamps leap over, up to 10 s").

@@ -1,6 +1,6 @@
 # After a source dies in a match, the break is charged to sites that had no right in it
 
-**Found** by an independent check, whose report follows. `cases/dead-source-owes-time-without-right.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/dead-source-owes-time-without-right.py` shows it.
 
 **Promise.** NEW-24 (`unrecorded_seconds` is time that the site was owed; nothing before its right began); NEW-27 (the wall gives the report's counts); between matches a feed is off air.
 

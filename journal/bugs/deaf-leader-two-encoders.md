@@ -12,7 +12,7 @@ source's site, after 2.6 s, since those may probe only once a second.
 trip before any far relay answers, and it would unseat a sound leader. So deafness is counted only over time in which other nodes did hear.
 
 **Tests.** `LeaderWatchTest.ANodeThatCannotHearHoldsOffNoTakeoverByWhatItSays`, and `AFarLeaderIsNotDeafForHearingLastThatThisSourceIsBack` for the opposite case.
-In `cases/hosts/deaf-leader-two-encoders.py` the sites are now dark for 0.6 s.
+In `tests/cases/sources/deaf-leader-two-encoders.py` the sites are now dark for 0.6 s.
 
 **Cost.** None seen. In 24 small simulated worlds with a deaf leader, 16 of them with two encoders, 21 keep every promise where 12 did, and 260 frames
 are missed where 7,809 were.

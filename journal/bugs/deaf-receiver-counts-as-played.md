@@ -1,6 +1,6 @@
 # Frames count as played at a receiver that answers but gets none (open)
 
-**Found** by an independent check, whose report follows. `cases/deaf-receiver-counts-as-played.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/deaf-receiver-counts-as-played.py` shows it.
 
 Frames count as played while an SRT or RIST receiver gets none of them, as long as its own packets still reach the edge; nothing is logged and `/health` stays 200.
 

@@ -15,7 +15,7 @@ that delay can put off, so it now judges every playlist until the feed ends.
 
 **Left.** What changes in the last second before every node dies is not stored. At the default latency no edge has played it.
 
-`cases/discontinuity-count-falls.py` shows it.
+`tests/cases/viewers/discontinuity-count-falls.py` shows it.
 
 An independent check found the changed script stricter on the count and weaker on time: the old one wanted a playlist after 9 s, and the first now comes after 7.4 to 12.3 s.
 The argument `quick` keeps that limit, as an expected failure.

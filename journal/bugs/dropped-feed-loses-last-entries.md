@@ -1,6 +1,6 @@
 # A dropped feed lost its last entries
 
-**Found** by an independent check, whose report follows. `cases/dropped-feed-loses-last-entries.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/dropped-feed-loses-last-entries.py` shows it.
 
 When `apply` takes a playing feed out of the plan, up to its last 10 s are missing from the sources' reports, and a standby's sealed report puts them in no column.
 

@@ -1,6 +1,6 @@
 # A feed's removal bills an SRT decoder's lost tail as played (open)
 
-**Found** by an independent check, whose report follows. `cases/dropped-feed-srt-tail-counts-as-played.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/dropped-feed-srt-tail-counts-as-played.py` shows it.
 
 When a reload takes a whole feed away from an edge, its SRT decoders still lose a latency's worth of frames that the report counts as played and no log names.
 

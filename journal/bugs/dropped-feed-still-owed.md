@@ -1,6 +1,6 @@
 # A feed that left the plan was sometimes still owed
 
-**Found** by an independent check, whose report follows. `cases/dropped-feed-still-owed.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/dropped-feed-still-owed.py` shows it.
 
 Now and then, when `apply` takes a playing feed out of the plan, the report bills a site for all the time until the feed is put back.
 

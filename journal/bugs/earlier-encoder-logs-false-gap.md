@@ -1,6 +1,6 @@
 # A standby whose encoder was started earlier had the difference logged as a gap
 
-**Found** by an independent check, whose report follows. `cases/earlier-encoder-logs-false-gap.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/earlier-encoder-logs-false-gap.py` showed it.
 
 New with the change (531996e): with two encoders, one takeover makes every site log up to 10 s of frames as lost that never existed.
 

@@ -1,6 +1,6 @@
 # A span that began just after an edge first played excused its outage as joining
 
-**Found** by an independent check, whose report follows. `cases/early-outage-counts-as-joining.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/early-outage-counts-as-joining.py` shows it.
 
 Also before, but the promise is new with 302a78c: spans do not add up; up to 10 s of a site's outage is excused as joining.
 Promise: "Adjoining spans add up to the whole" (docs/operations.md).

@@ -1,6 +1,6 @@
 # An early output was charged after it was taken away
 
-**Found** by an independent check, whose report follows. `cases/early-output-charged-after-removal.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/early-output-charged-after-removal.py` shows it.
 
 New with 0b9327b: an output that leaves over 2 s early (`ahead=1` or `offset`) is charged for all the time after it was taken away.
 

@@ -1,6 +1,6 @@
 # An emptied relay learns controls, but not their undoings
 
-**Found** by an independent check, whose report follows. `cases/emptied-relay-revives-undone-control.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/decisions/emptied-relay-revives-undone-control.py` shows it.
 
 W, also before (5f6964f is incomplete): if the only relay loses its disk between two sources, and the edge is away for the new source's first 15 s, undone controls come back. Sites play at 3 s, and the feed is off air.
 

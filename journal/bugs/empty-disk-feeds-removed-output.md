@@ -1,6 +1,6 @@
 # An edge with an empty disk plays by its own file for an instant
 
-**Found** by an independent check, whose report follows. `cases/empty-disk-feeds-removed-output.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/plans/empty-disk-feeds-removed-output.py` shows it.
 
 An edge that starts with an empty disk sends its first 1 or 2 frames to an output that an applied plan has taken away.
 

@@ -1,6 +1,6 @@
 # At a low latency, a small step in the encoder's delay cost a quarter of a second of frames
 
-**Found** by an independent check, whose report follows. `cases/hosts/encoder-delay-step-costs-frames.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/inputs/encoder-delay-step-costs-frames.py` showed it.
 
 New with the change (7f58b85): at low latency, a 10 ms step in a steady encoder's delay costs every site about a quarter of a second of frames. No clock jumps and no packet is lost.
 

@@ -1,6 +1,6 @@
 # Half a second at a match's end was in no column
 
-**Found** by an independent check. `cases/end-of-match-in-no-column.py` shows it: of a match of 12 s, a site that was down at its end had 11.51 s in all columns.
+**Found** by an independent check. `tests/cases/account/end-of-match-in-no-column.py` shows it: of a match of 12 s, a site that was down at its end had 11.51 s in all columns.
 
 **Cause.** The report excuses a latency and 0.8 s before a source notes that a right has ended, since a withdrawal may reach the edge first. It did so too where the right ran out at a date that all knew.
 

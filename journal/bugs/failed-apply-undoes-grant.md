@@ -5,7 +5,7 @@
 - **Cause.** The plan's table counted as confirmed, so what it took out won over a crossing grant.
 - **Fix.** An `apply` that no source answers signs one more table, which marks the first as failed, as a command does.
 - **The first try failed** on the case, though its test passed. With the admitting key, `apply` first signs a table as `plan` does, and the withdrawal bears that one's version. Both are marked now.
-- **Tests.** `FailedPlan.TakesEffectButUndoesNoConfirmedGrantHoweverOftenItWasPlanned`, and `cases/failed-apply-undoes-grant.py`.
+- **Tests.** `FailedPlan.TakesEffectButUndoesNoConfirmedGrantHoweverOftenItWasPlanned`, and `tests/cases/decisions/failed-apply-undoes-grant.py`.
 - **Cost.** One more table after a failure.
 - **Left.** An `apply` that is killed while it waits up to 5 s for the hosts still counts as confirmed. So does a change that an earlier `lockstep plan` has signed, since a reload may have put it into force.
   The latter is mended in [planned-failed-apply-undoes-grant](planned-failed-apply-undoes-grant.md).

@@ -1,6 +1,6 @@
 # A failed apply took back a withdrawal that a reload had put into force
 
-**Found** by an independent check, whose report follows. `cases/failed-apply-weakens-reloaded-plan.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/plans/failed-apply-weakens-reloaded-plan.py` shows it.
 
 H, NEW WITH THE CHANGE (23bd254): a failed apply takes back a withdrawal that the sources had taken by `plan` and `reload`. The site plays again, for good.
 

@@ -1,6 +1,6 @@
 # One fast date locked the operators out
 
-**Found** by an independent check, whose report follows. `cases/fast-desk-locks-operators-out.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/decisions/fast-desk-locks-operators-out.py` shows it.
 
 One `grant` from a machine whose date is months ahead stops every operator's `grant`, `withdraw` and `apply` until that date is near, and nothing that the owner can run mends it.
 

@@ -1,6 +1,6 @@
 # A fast desk's revocation revives undone controls (open)
 
-**Found** by an independent check, whose report follows. `cases/fast-desk-revives-undone-control.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/decisions/fast-desk-revives-undone-control.py` shows it.
 
 If the only source is revoked at a desk whose date is fast, undone controls still come back when its successor and a new relay meet the old relay late.
 

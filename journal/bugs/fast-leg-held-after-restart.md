@@ -1,6 +1,6 @@
 # A slower leg's stall held the faster one back after a restart
 
-**Found** by an independent check, whose report follows. `cases/fast-leg-held-after-restart.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/inputs/fast-leg-held-after-restart.py` shows it.
 
 New with 4982da5: after an encoder's restart, a working faster leg passes for behind and every site is dark for 7 s, if the slower leg had stalled once while it was on air and then does not come back.
 

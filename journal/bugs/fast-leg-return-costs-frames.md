@@ -1,6 +1,6 @@
 # A faster leg's return costs frames that the slower one has (open)
 
-**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/hosts/fast-leg-return-costs-frames.py` shows it, as an expected failure.
+**Found** by an independent check, whose report follows. **No fix has been tried.** `tests/cases/inputs/fast-leg-return-costs-frames.py` shows it, as an expected failure.
 
 When the faster of two legs comes back, every site loses frames that the slower leg delivers in time, if the legs are about 0.25 to 1 s apart.
 

@@ -1,6 +1,6 @@
 # A feed that was dropped with its leader was owed
 
-**Found** by an independent check, whose report follows. `cases/feed-dropped-with-leader-is-owed.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/feed-dropped-with-leader-is-owed.py` shows it.
 
 If one `apply` takes a feed and its leading source out of the plan, and the standby stays, the standby's report bills every site for all the time until the feed is put back.
 

@@ -1,6 +1,6 @@
 # A feed was owed while it was out of the plan
 
-**Found** by an independent check, whose report follows. `cases/feed-out-of-plan-is-owed.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/feed-out-of-plan-is-owed.py` shows it.
 
 A feed that `apply` takes out of the plan and later puts back is billed to every site as unrecorded for the whole time between.
 

@@ -1,6 +1,6 @@
 # Several feeds flood a thin line that is not stated
 
-**Found** by an independent check, whose report follows. `cases/hosts/feeds-flood-thin-line.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/lines/feeds-flood-thin-line.py` shows it.
 
 An edge with several feeds floods its own thin line for good. It is sent 3 to 5 times what the line carries, and misses 5 to 35% of frames. One feed of the same total rate misses none.
 

@@ -1,6 +1,6 @@
 # A healthy backup encoder is refused for up to 10 s after the change back to the main one
 
-**Found** by an independent check, whose report follows. `cases/flapping-encoder-blocks-backup.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/inputs/flapping-encoder-blocks-backup.py` shows it.
 
 **Promise.** docs/inputs-outputs.md, Two legs: "Of different streams ... the source changes after 300 ms of silence". FRAME-5. **New with 3a1d052** (by reading); the last release passes.
 

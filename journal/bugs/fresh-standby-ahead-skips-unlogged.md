@@ -1,6 +1,6 @@
 # A standby that is ahead and has just started skips seconds of pictures, and no gap is logged
 
-**Found** by an independent check, whose report follows. `cases/fresh-standby-ahead-skips-unlogged.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/fresh-standby-ahead-skips-unlogged.py` showed it.
 
 **Promise.** FRAME-5 (each frame is output or logged as a gap), FRAME-9, and so the report. docs/redundancy.md: "with an input up to 6 s ahead: frames leave 4% faster"; numbers jump with no gap only "if it played every picture".
 

@@ -1,6 +1,6 @@
 # A paused edge was billed for a break
 
-**Found** by an independent check, whose report follows. `cases/frozen-edge-billed-between-matches.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/frozen-edge-billed-between-matches.py` shows it.
 
 An edge that is paused from one match into the next is billed, as missed frames, for the break in which it had no right. Also at c2a63df. Same cause as `readmitted-site-is-charged`.
 

@@ -1,6 +1,6 @@
 # A match lost to a frozen source is counted twice in `frames_missed`
 
-**Found** by an independent check, whose report follows. `cases/frozen-source-counts-loss-twice.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/frozen-source-counts-loss-twice.py` shows it.
 
 **Promise.** docs/operations.md: `frames_missed` is the frames that no host played, and nothing is counted twice.
 

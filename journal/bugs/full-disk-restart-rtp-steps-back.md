@@ -1,6 +1,6 @@
 # After a full disk at the source, a restart of all nodes turns RTP back (open for an old disk)
 
-**Found** by an independent check, whose report follows. `cases/hosts/full-disk-restart-rtp-steps-back.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/full-disk-restart-rtp-steps-back.py` shows it.
 
 If the source's state disk is full and all nodes then restart, the RTP sequence at every decoder steps back by thousands, although the edges' own disks are sound.
 
@@ -21,7 +21,7 @@ write fails it writes over the spare, and the two change names at once (`write_w
 
 **Cost.** Two more small files in the state folder.
 
-**Still open.** An old disk at the source: `cases/hosts/old-disk-restart-rtp-steps-back.py` steps from 42,509 to 31,865. By reading, so does a disk that was full before the first
+**Still open.** An old disk at the source: `tests/cases/sources/old-disk-restart-rtp-steps-back.py` steps from 42,509 to 31,865. By reading, so does a disk that was full before the first
 write, that takes no writes at all, or that copies on write.
 
 **Options that lost**, by reasoning. The edge could guard the sequence by its own note at every restart. But the note holds 16 bits, so it cannot tell an old count

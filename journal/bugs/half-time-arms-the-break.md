@@ -1,6 +1,6 @@
 # An on-air in a match leaves the alerts armed in the next break (open)
 
-**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/half-time-arms-the-break.py` shows it, as an expected failure.
+**Found** by an independent check, whose report follows. **No fix has been tried.** `tests/cases/alerts/half-time-arms-the-break.py` shows it, as an expected failure.
 
 The price of 69dfd1f (the program in before/ fails too, as it has no between_matches at all): off-air and on-air at half time leave critical alerts armed for the whole break after the match.
 Promise: STATUS-10 and docs/status.md: between its matches a feed raises no alert, even while the encoder sends a slate.

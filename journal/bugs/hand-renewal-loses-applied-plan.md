@@ -1,6 +1,6 @@
 # A key that is replaced by hand cannot open the applied plan (open)
 
-**Found** by an independent check, whose report follows. `cases/hand-renewal-loses-applied-plan.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/plans/hand-renewal-loses-applied-plan.py` shows it.
 
 After a key is replaced by the manual's steps for a stolen key, a host that loses its state folder never gets the applied plan back: it feeds the output that the plan took away, and the plan's decoder stays dark.
 

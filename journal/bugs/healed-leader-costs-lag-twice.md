@@ -1,6 +1,6 @@
 # A leader that came back from a cut still made its lagging successor skip the whole lag
 
-**Found** by an independent check, whose report follows. `cases/healed-leader-costs-lag-twice.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/healed-leader-costs-lag-twice.py` showed it.
 
 **Promise.** docs/redundancy.md, Two leaders meet: "If its input lags, they pause for the difference". NEW-38 (at most 12 frames). A hole in a7ff052's fix of woken-leader-costs-seconds.
 

@@ -1,6 +1,6 @@
 # An edge that waited for its part dropped the former source's frames
 
-**Found** by an independent check, whose report follows. `cases/held-edge-drops-earlier-epoch.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/held-edge-drops-earlier-epoch.py` shows it.
 
 New with 9e1fe2e: an edge that starts within one latency of a takeover throws away the former source's frames that arrive while it waits for its part, and never gets them again; with servers of the last release it was dark for 6.9 s.
 

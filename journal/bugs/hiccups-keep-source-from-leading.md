@@ -1,6 +1,6 @@
 # Hiccups kept a source from ever leading
 
-**Found** by an independent check, whose report follows. `cases/hiccups-keep-source-from-leading.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/hiccups-keep-source-from-leading.py` shows it.
 
 A source whose host stalls for over 60 ms at least once a second never takes the lead after a start of the whole set, so every site stays dark, though the same source carries every frame once it leads.
 

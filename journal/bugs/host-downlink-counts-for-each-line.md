@@ -1,6 +1,6 @@
 # Each line took a host's whole stated downlink
 
-**Found** by an independent check, whose report follows. `cases/hosts/host-downlink-counts-for-each-line.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/lines/host-downlink-counts-for-each-line.py` shows it.
 
 A host's `downlink` is given in full to each of its lines, so with two it is sent up to twice as much, part of it by the costly line.
 

@@ -1,6 +1,6 @@
 # A node that restarts while its state disk hangs is dark for 5.4 s (open)
 
-**Found** by an independent check, in 5 of 5 runs. `cases/hosts/hung-disk-restart-dark.py` shows it.
+**Found** by an independent check, in 5 of 5 runs. `tests/cases/hosts/hung-disk-restart-dark.py` shows it.
 
 **Cause.** It waits 3 s for the applied plan, and then 2 s for the rest of the same folder. See [state-disk-hangs](state-disk-hangs.md).
 

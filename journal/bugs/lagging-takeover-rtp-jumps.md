@@ -1,6 +1,6 @@
 # A takeover by a standby over 5 s behind makes the RTP sequence jump by thousands, though nothing is lost
 
-**Found** by an independent check, whose report follows. `cases/lagging-takeover-rtp-jumps.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/lagging-takeover-rtp-jumps.py` showed it.
 
 **Promise.** NEW-56 and docs/redundancy.md, Two hosts at a site: the sequence jumps only "if a source that cannot hear the other loses input or restarts". 134f208 says that numbers are kept for 10 s of lag. Low harm: receivers count false losses.
 

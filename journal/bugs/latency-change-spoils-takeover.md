@@ -1,6 +1,6 @@
 # A leader's death just after a longer latency costs 25 frames (open)
 
-**Found** by an independent check, whose report follows. `cases/hosts/latency-change-spoils-takeover.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/latency-change-spoils-takeover.py` shows it.
 
 If the leader dies just after it has taken a longer latency, every site loses 25 frames, and the log says that the latency was shortened.
 

@@ -1,6 +1,6 @@
 # A restarted standby takes its later encoder for a lagging input (open)
 
-**Found** by an independent check, whose report follows. `cases/hosts/later-encoder-passes-for-lagging-input.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/later-encoder-passes-for-lagging-input.py` shows it.
 
 With two encoders started under 10 s apart, a standby that has just restarted keeps every site dark for the difference after the leader's death: 9.8 s where 0.8 s is due.
 

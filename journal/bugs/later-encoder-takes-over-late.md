@@ -1,6 +1,6 @@
 # A standby whose encoder was started later darkened every site for the difference
 
-**Found** by an independent check, whose report follows. `cases/hosts/later-encoder-takes-over-late.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/later-encoder-takes-over-late.py` showed it.
 
 With two encoders, a standby that has led before darkens every site for as long as its encoder was started later, and the lost frames are not logged.
 

@@ -1,6 +1,6 @@
 # When the lead returns from a lagging standby that never sent a picture, seconds are lost with no gap
 
-**Found** by an independent check, whose report follows. `cases/lead-back-after-cut-skips-unlogged.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/lead-back-after-cut-skips-unlogged.py` showed it.
 
 **Promise.** FRAME-5 (each frame is output or logged as a gap), and so the report. NEW-38 (at most 12 frames).
 

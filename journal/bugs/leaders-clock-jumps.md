@@ -1,6 +1,6 @@
 # A jump of the leader's oscillator darkened every site, and then played frames seconds late
 
-**Found** by an independent check of the core (`cases/hosts/leaders-clock-jumps.py`). After a jump forward by 3 s every edge was dark for 3 s, and
+**Found** by an independent check of the core (`tests/cases/clocks/leaders-clock-jumps.py`). After a jump forward by 3 s every edge was dark for 3 s, and
 then played up to 170 frames in a burst. A lone source did the same.
 
 **Cause.** The network needs a round trip to refute a clock, and the leader signed meanwhile. Capture times and beacons only rise, so a few from the

@@ -1,6 +1,6 @@
 # With a standby, the failure of the leader's faster leg costs frames (open)
 
-**Found** by an independent check, whose report follows. `cases/hosts/leaders-fast-leg-costs-frames.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/leaders-fast-leg-costs-frames.py` shows it.
 
 With a standby, the failure of the leader's faster input leg costs frames and a needless takeover. Without a standby it costs none.
 

@@ -1,6 +1,6 @@
 # A leg's leap across an encoder's restart is in no gap (open)
 
-**Found** by an independent check, whose report follows. `cases/leap-across-restart-unlogged.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/leap-across-restart-unlogged.py` shows it.
 
 When a faster leg returns after a restart of the encoder that it missed, the source leaps to it, and the frames between are in no gap.
 

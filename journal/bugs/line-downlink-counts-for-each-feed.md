@@ -1,6 +1,6 @@
 # Each feed took a line's whole stated downlink
 
-**Found** by an independent check, whose report follows. `cases/hosts/line-downlink-counts-for-each-feed.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/lines/line-downlink-counts-for-each-feed.py` shows it.
 
 A line's `downlink` is given in full to every feed, and `priority` does nothing within it.
 

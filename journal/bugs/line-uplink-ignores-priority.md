@@ -1,6 +1,6 @@
 # Priority did nothing within a line's stated uplink
 
-**Found** by an independent check, whose report follows. `cases/hosts/line-uplink-ignores-priority.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/lines/line-uplink-ignores-priority.py` shows it.
 
 `priority` does nothing within an `uplink` that is stated on a line. The first feed loses frames at every site while the second plays whole.
 

@@ -1,6 +1,6 @@
 # A second encoder with the same time stamps cut in without a keyframe
 
-**Found** by an independent check, whose report follows. `cases/hosts/locked-encoder-cuts-in-without-keyframe.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/locked-encoder-cuts-in-without-keyframe.py` shows it.
 
 With two encoders whose time stamps agree, a standby that has just restarted takes over in the middle of a group, so every decoder applies the second encoder's pictures to the first one's references.
 

@@ -1,6 +1,6 @@
 # A loss that took no video cost sound that had arrived
 
-**Found** by an independent check, whose report follows. `cases/loss-between-pictures-skips-sound.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sound/loss-between-pictures-skips-sound.py` shows it.
 
 After a counted RTP loss that takes no video, in a feed of slow or stopped pictures, sound that did arrive is skipped and HLS loses pictures.
 

@@ -1,6 +1,6 @@
 # A lost picture's sound played as a frame of its own (open)
 
-**Found** by an independent check, whose report follows. `cases/lost-pictures-tail-plays-as-frame.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/inputs/lost-pictures-tail-plays-as-frame.py` shows it.
 
 After an RTP dropout of over 250 ms that ends in a lost picture's sound or null packets, that tail plays as a frame of its own, and the gap is logged too short.
 

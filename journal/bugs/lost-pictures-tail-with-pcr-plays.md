@@ -1,6 +1,6 @@
 # A lost picture's tail with a PCR plays as a frame (open)
 
-**Found** by an independent check, whose report follows. `cases/lost-pictures-tail-with-pcr-plays.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/inputs/lost-pictures-tail-with-pcr-plays.py` shows it.
 
 After a long RTP loss that began in mid-picture, a lost picture's tail still plays as a frame of its own if it holds a PCR, and that frame is not logged.
 

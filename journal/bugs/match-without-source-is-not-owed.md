@@ -1,6 +1,6 @@
 # A match that passes with no source is in no column for a site that has the right to it (d575c91 is incomplete)
 
-**Found** by an independent check, whose report follows. `cases/match-without-source-is-not-owed.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/match-without-source-is-not-owed.py` shows it.
 
 **Promise.** docs/operations.md: "The feed is owed ... all through a `--match`"; NEW-24; NEW-27 (the wall gives the report's counts).
 

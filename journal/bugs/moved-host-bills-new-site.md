@@ -1,6 +1,6 @@
 # A moved host's frames were billed to its new site
 
-**Found** by an independent check. `cases/moved-host-bills-new-site.py` shows it.
+**Found** by an independent check. `tests/cases/account/moved-host-bills-new-site.py` shows it.
 
 **Shows.** `apply` moved a host from oslo to rome, which had no right to the feed. Oslo's decoder got 549 frames. The sealed report billed oslo for 336, with 0 s unrecorded, and rome for 213.
 

@@ -1,6 +1,6 @@
 # An edge that went back from a plan never called the moved servers
 
-**Found** by an independent check, whose report follows. `cases/moved-servers-leave-edges-dark.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/plans/moved-servers-leave-edges-dark.py` shows it.
 
 If the servers that an edge can reach are moved by `apply`, and the new ones start over 10 s after the old ones stop, the edge stays dark for good.
 

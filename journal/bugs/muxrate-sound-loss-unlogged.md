@@ -1,6 +1,6 @@
 # Lost sound at a constant rate on raw UDP is not logged
 
-**Found** by an independent check, whose report follows. `cases/muxrate-sound-loss-unlogged.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sound/muxrate-sound-loss-unlogged.py` shows it.
 
 R, also before (the fix "Count lost sound" misses it): lost sound at a constant mux rate on raw UDP is never logged as a gap.
 Promise: FRAME-5. Shows: ffmpeg, AAC alone, `-muxrate 400k`, raw UDP, three dropouts of 2 s. The decoder has three holes of 2.02 s; the edge logs no gap.

@@ -1,6 +1,6 @@
 # An edge's first site was not billed until its restart
 
-**Found** by an independent check, whose report follows. `cases/new-sites-outage-goes-to-old-name.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/new-sites-outage-goes-to-old-name.py` shows it.
 
 When `apply` gives an edge its first `site`, its frames and its outage go on being billed to its own name until it restarts; the site's row shows no loss.
 

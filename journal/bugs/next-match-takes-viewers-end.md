@@ -1,6 +1,6 @@
 # The next match's right takes the end of the last one from viewers (41ca932 is incomplete)
 
-**Found** by an independent check, whose report follows. `cases/next-match-takes-viewers-end.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/viewers/next-match-takes-viewers-end.py` shows it.
 
 **Promise.** docs/feeds.md: "After a match they have 30 s to play to its end."
 

@@ -1,6 +1,6 @@
 # Alerts fire off air while a slate runs (open)
 
-**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/off-air-slate-raises-alerts.py` shows it, as an expected failure.
+**Found** by an independent check, whose report follows. **No fix has been tried.** `tests/cases/alerts/off-air-slate-raises-alerts.py` shows it, as an expected failure.
 
 Also before: after `lockstep off-air`, critical alerts fire while either source's encoder still sends a slate, even LockstepNoInput for the source whose encoder was stopped.
 Promise: OPS-6 "After off-air, a missing input raises no alarm"; STATUS-10 "A feed that is off air raises no alert but key expiry". (docs/status.md speaks of slates only between matches, and operations.md says the wall is amber while the feed plays, so the site alerts may be meant; the NoInput one contradicts OPS-6.)

@@ -14,7 +14,7 @@ until a second or two after the source is back. Its decoder got no byte in five 
 **Fix.** A beacon that would move the host's date for the feed by a second or more counts only once two more have borne it out. Until then a server gives an edge the feed only if its right holds by both dates.
 Keys' expiry and the dates of controls go by believed beacons too.
 
-**Tests.** `FeedsTest.HostsThatStartWhileNoSourceLeadsTakeNoEndedRightFromItsLastBeacon`, and `cases/old-beacon-revives-a-right.py`.
+**Tests.** `FeedsTest.HostsThatStartWhileNoSourceLeadsTakeNoEndedRightFromItsLastBeacon`, and `tests/cases/decisions/old-beacon-revives-a-right.py`.
 
 **Cost**, by reading. A relay that starts with a wrong date serves timed rights two or three beacons later, 0.2 to 0.3 s. None with a right date.
 

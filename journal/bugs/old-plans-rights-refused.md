@@ -5,7 +5,7 @@
 **Cause.** A table in the old format names no predecessor, so the file's cannot be shown to have been made from the one in force.
 
 **At first not mended.** Taking the later of two old tables would let the file undo a `grant` or `withdraw` in silence, which `ReleasedPlan.ANewTableFromThePlanDoesNotUndoTheGrantUnasked` forbids.
-Taking only its withdrawals is left to try. The changelog has the upgrade step. `cases/old-plans-rights-refused.py` shows it, with `LOCKSTEP_OLD` naming the old program.
+Taking only its withdrawals is left to try. The changelog has the upgrade step. `tests/cases/decisions/old-plans-rights-refused.py` shows it, with `LOCKSTEP_OLD` naming the old program.
 
 **Fix.** That reasoning was wrong: the file in that test is the new `plan`'s, and follows from a table that is older than the grant. Among
 0.1.0's tables the last one signed holds, as its manual says and as nodes already rule among themselves. So a file that is, or follows from, a later

@@ -2,7 +2,7 @@
 
 **Found** by an independent check of the clock's fixes, and older than they are. An edge that was uploading restarts onto an evenly longer route, and plays 20 or 40 ms late: 8 of 8 edges.
 
-**Cause**, by reading: `is_floor` trusts the direction that had no queue. `cases/hosts/old-queue-hides-new-route.py` shows it.
+**Cause**, by reading: `is_floor` trusts the direction that had no queue. `tests/cases/clocks/old-queue-hides-new-route.py` shows it.
 
 ## The fix
 

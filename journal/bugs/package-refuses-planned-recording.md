@@ -1,6 +1,6 @@
 # Under the package a plan could name no recording
 
-**Found** by an independent check, whose report follows. `cases/package-refuses-planned-recording.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/plans/package-refuses-planned-recording.py` shows it.
 
 Under the package, an applied plan cannot name any recording, clip or pipe in `/var/lib/lockstep`, the one folder where the manual says to keep them, even if `allow_paths` lists it; the host refuses its whole part, and the message blames `allow_paths`.
 

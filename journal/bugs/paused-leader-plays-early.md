@@ -1,6 +1,6 @@
 # A source whose machine had been paused took the lead, and every site played early for minutes
 
-**Found** by an independent check of the core (`cases/hosts/paused-leader-plays-early.py`). The leader's oscillator stood still for 3 s. It woke,
+**Found** by an independent check of the core (`tests/cases/sources/paused-leader-plays-early.py`). The leader's oscillator stood still for 3 s. It woke,
 unseated its healthy successor, and every edge played up to 170 ms early.
 
 **Cause.** Its backlog was stamped with the time of waking, and its measure of the feed's capture times was in local time. Both outlived the

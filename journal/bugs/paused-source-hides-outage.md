@@ -1,6 +1,6 @@
 # A source whose oscillator lost time hides an outage of all hosts
 
-**Found** by an independent check, whose report follows. `cases/paused-source-hides-outage.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/paused-source-hides-outage.py` shows it.
 
 New with b723deb: if the source's oscillator loses time while all hosts are down, as a moved or paused virtual machine's does, the report leaves that much of a real outage out, although every date was right.
 

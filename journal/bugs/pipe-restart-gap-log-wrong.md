@@ -1,6 +1,6 @@
 # A restart of a source that reads a pipe logs a gap of another size (open)
 
-**Found** by an independent check, whose report follows. `cases/pipe-restart-gap-log-wrong.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/pipe-restart-gap-log-wrong.py` shows it.
 
 When a source that reads a named pipe is restarted, the edge logs a gap of another size than the loss: 32 frames for 17. The report's count is right.
 

@@ -1,6 +1,6 @@
 # A pipe's skip of sound alone is not counted
 
-**Found** by an independent check, whose report follows. `cases/pipe-skip-of-sound-unlogged.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sound/pipe-skip-of-sound-unlogged.py` shows it.
 
 Also before: pipe-skip-unlogged is mended for pictures only. With a feed of sound alone, a pipe's skip of 3.9 s is logged as 5 frames (0 before the change).
 

@@ -1,6 +1,6 @@
 # A pipe's skip can let half a picture play
 
-**Found** by an independent check, whose report follows. `cases/pipe-skip-plays-half-picture.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/inputs/pipe-skip-plays-half-picture.py` shows it.
 
 Also before: when a source skips a pipe's backlog, the picture that its own skip cuts in two plays, if the muxer neither states lengths nor pads with an adaptation field.
 

@@ -8,7 +8,7 @@ still waited, as the manual says. The edge logged one, and nothing named the ski
 **Mended in part.** The source now logs `input_trouble` with the seconds that it skipped. `PipeQueue.ALiveWriterThatOpensWithABacklogIsSoonOnTime` checks the figure.
 
 **Left at first.** The edges' gap and the report still said one frame. A count from the queue would have to pass through the legs' merge, the splicer and the framer, and it would
-charge the sites with 8 s of pictures for a time in which they played without a break. `cases/pipe-skip-unlogged.py` shows it, as an expected failure.
+charge the sites with 8 s of pictures for a time in which they played without a break. `tests/cases/inputs/pipe-skip-unlogged.py` shows it, as an expected failure.
 
 **Fix.** The queue counts the pictures that it drops, as the framer would have cut them. What follows is a new sender that bears the count, and the intake leaves that many places.
 

@@ -1,6 +1,6 @@
 # A loss of power just after off-air billed the whole break
 
-**Found** by an independent check, whose report follows. `cases/power-off-after-off-air-bills-the-break.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/power-off-after-off-air-bills-the-break.py` shows it.
 
 New with the change (127d571) when all hosts go; also before when only the source is killed: a confirmed `off-air` is lost from the record, and the whole break is billed.
 Promise: after `off-air`, a missing input "is not time on air", and a control outlasts restarts (docs/operations.md, Controls).

@@ -1,6 +1,6 @@
 # Behind the example proxy, half of the new streams went to a twin that was cut off
 
-**Found** by an independent check. With one twin cut off for 7 s, two of four new `live.ts` viewers got a 200 and no pictures. `cases/proxy-stream-from-cut-off-twin.py` shows it.
+**Found** by an independent check. With one twin cut off for 7 s, two of four new `live.ts` viewers got a 200 and no pictures. `tests/cases/viewers/proxy-stream-from-cut-off-twin.py` shows it.
 
 **Cause.** Only the playlist heeded `Lockstep-Gaps: refuse`, and the example did not send it for streams.
 

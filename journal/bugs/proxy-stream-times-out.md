@@ -6,4 +6,4 @@
 
 **Fix.** It follows that too.
 
-**Test.** `Players.NginxLeavesAStreamWithAnEdgeThatIsCutOffIfTheOtherIsDead`, and `cases/proxy-stream-times-out.py`.
+**Test.** `Players.NginxLeavesAStreamWithAnEdgeThatIsCutOffIfTheOtherIsDead`, and `tests/cases/viewers/proxy-stream-times-out.py`.

@@ -1,6 +1,6 @@
 # A pushed folder looked like an edit to `apply`
 
-**Found** by an independent check, whose report follows. `cases/pushed-folder-blocks-apply.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/plans/pushed-folder-blocks-apply.py` shows it.
 
 After a host has been given its present folder, an unforced `apply` from that same plan folder refuses, and blames "a change to the file of rome" that nobody made.
 

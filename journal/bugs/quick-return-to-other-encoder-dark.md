@@ -1,6 +1,6 @@
 # With two encoders, a quick return of the lead darkened every site for their stamps' difference
 
-**Found** by an independent check, whose report follows. `cases/quick-return-to-other-encoder-dark.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/quick-return-to-other-encoder-dark.py` showed it.
 
 New with the change (531996e): with two encoders, if the lead goes back soon after a takeover, every site is dark for as long as the encoders' stamps differ (up to 10 s), plus a keyframe's wait.
 

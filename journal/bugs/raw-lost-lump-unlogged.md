@@ -1,6 +1,6 @@
 # A whole lump of sound that raw UDP loses is not logged (open)
 
-**Found** in the simulations for [sound-false-gap-full-datagram](sound-false-gap-full-datagram.md). `cases/raw-lost-lump-unlogged.py` shows it: 3 lumps are lost and none is logged.
+**Found** in the simulations for [sound-false-gap-full-datagram](sound-false-gap-full-datagram.md). `tests/cases/sound/raw-lost-lump-unlogged.py` shows it: 3 lumps are lost and none is logged.
 
 **Cause.** ffmpeg's lumps are often 16 packets, so the sound's counter runs on, and the lumps on both sides are whole. The longer step looks like the start of a silence. A table's counter shows the loss only after the next cut.
 

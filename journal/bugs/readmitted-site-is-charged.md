@@ -1,6 +1,6 @@
 # A site that was put back was billed for its time out of the plan
 
-**Found** by an independent check, whose report follows. `cases/readmitted-site-is-charged.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/readmitted-site-is-charged.py` shows it.
 
 A site that is taken out of the plan and later put back is billed, as missed frames, for all the time in which it was revoked. No fault at all.
 

@@ -1,6 +1,6 @@
 # An edge that reboots as a download ends is dark until its upload ends too (open)
 
-**Found** by an independent check of [route-and-queue-lock-wrong](route-and-queue-lock-wrong.md), whose rule about two high directions causes it. `cases/hosts/reboot-after-download-stays-dark.py` shows it,
+**Found** by an independent check of [route-and-queue-lock-wrong](route-and-queue-lock-wrong.md), whose rule about two high directions causes it. `tests/cases/clocks/reboot-after-download-stays-dark.py` shows it,
 in 4 of that check's 5 runs: the edge is back after 24 s, when the upload ends. Before the rule it locked rightly in 1 to 3 s.
 
 **Cause.** The peers last saw both directions high, and the upload's queue alone leaves room for the way in's old height. A way in that has cleared then gives the same packets as one that rests where it was.

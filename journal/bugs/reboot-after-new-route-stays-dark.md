@@ -1,7 +1,7 @@
 # An edge that rebooted behind an upload, just after its route had grown, never played again
 
 **Found** by an independent check of [route-and-queue-lock-wrong](route-and-queue-lock-wrong.md), whose rules caused it. Before them the edge played 20 ms wrong.
-`cases/hosts/reboot-after-new-route-stays-dark.py` shows it: the upload ended at 24 s, and the edge was still dark at 200 s, in 8 of 8 runs.
+`tests/cases/clocks/reboot-after-new-route-stays-dark.py` shows it: the upload ended at 24 s, and the edge was still dark at 200 s, in 8 of 8 runs.
 
 **Cause.** While peers remember a queue, no path takes up a new route. The only way out was to take the calm direction for clear when the other moved, and both new rules refuse that.
 The heights that the peers remember never fit again, since one of them included the queue.

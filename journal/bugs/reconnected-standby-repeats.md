@@ -1,6 +1,6 @@
 # After ffmpeg had reconnected to one source, a takeover repeated or lost pictures
 
-**Found** by an independent check, whose report follows. `cases/reconnected-standby-repeats.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/reconnected-standby-repeats.py` shows it.
 
 Once ffmpeg has reconnected to a restarted source, the next takeover repeats 11 to 30 pictures or loses 21 to 89, though both sources have one encoder (97e32fb). Probably the cause of `tee-legs-repeat-pictures`, on the sources' path.
 

@@ -1,6 +1,6 @@
 # A reload to a faster leg skipped pictures unlogged (open for `replace`)
 
-**Found** by an independent check, whose report follows. `cases/reload-adds-leg-skips-unlogged.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/inputs/reload-adds-leg-skips-unlogged.py` shows it.
 
 A reload that gives a source a faster leg of the same stream skips the difference at every site, with no gap logged and nothing missed in the report.
 

@@ -1,6 +1,6 @@
 # A new leg that is ahead can skip pictures unlogged (open)
 
-**Found** by an independent check, whose report follows. `cases/reload-swaps-leg-skips-unlogged.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/inputs/reload-swaps-leg-skips-unlogged.py` shows it.
 
 A reload that brings a faster leg still skips the difference with no gap logged and nothing billed, if it also takes another leg away or if the new leg is more than about 2 s ahead, though the slow leg stays.
 

@@ -1,6 +1,6 @@
 # A revoked site lost its last ten seconds from the bill
 
-**Found** by an independent check, whose report follows. `cases/removed-site-loses-last-entry.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/removed-site-loses-last-entry.py` shows it.
 
 A site that is revoked or taken out of the plan while it plays loses up to 10 s of played frames from the bill, and is charged that time as unrecorded.
 

@@ -1,6 +1,6 @@
 # An apply that failed and then succeeded still counted as failed
 
-**Found** by an independent check, whose report follows. `cases/repeated-apply-stays-failed.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/plans/repeated-apply-stays-failed.py` shows it.
 
 H, NEW WITH THE CHANGE (by the code, since df2fa63; 23bd254 keeps it): an apply that failed, was run again and succeeded still counts as failed. Its withdrawal loses to a crossing grant, and the site plays on.
 

@@ -1,6 +1,6 @@
 # An output is charged for the time before and after it
 
-**Found** by an independent check, whose report follows. `cases/replaced-output-is-charged.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/replaced-output-is-charged.py` shows it.
 
 `report --outputs` charges an output with unrecorded time for all the time before it was added and after it was removed. No fault at all.
 

@@ -6,7 +6,7 @@
 - **Fix.** Every node keeps and stores the last undoing that has left its set, and tells it to a source before they compare records. The source signs it again. If the key is revoked, the undoing must be no later than the revocation,
   and a source believes a peer only for 10 s of being linked after it first learns of that revocation.
 - **Weighed and left.** To let such undoings stand in the set. A thief could go on signing them with early dates, and nodes of two releases would never agree.
-- **Tests.** `UndoneControl.*`, `ControlTest.ARevokedKeyUndoesNothingAfterwardsWhateverDateItSigns` for what must not change, and `cases/replaced-source-revives-undone-control.py`.
+- **Tests.** `UndoneControl.*`, `ControlTest.ARevokedKeyUndoesNothingAfterwardsWhateverDateItSigns` for what must not change, and `tests/cases/decisions/replaced-source-revives-undone-control.py`.
 - **Cost.** One new message, which earlier releases ignore, as they do the up to 1,024 records at the end of the stored list. A source that starts with an empty disk can be told an undoing that a thief has backdated; it could be before, too, if that came ahead of the revocation.
 - **Left.** The control returns if the revocation's file was made before the undoing, or if none of the new source's peers has held the undoing or kept its disk. If every copy of the message is lost at first, the source may lead with the old control for a moment.
 - **Since then** the 10 s [outlast a restart](restarted-new-source-revives-undone-control.md), and [run for each peer](cut-off-new-source-revives-undone-control.md). [A slow desk](slow-desk-revives-undone-control.md) still loses an undoing.

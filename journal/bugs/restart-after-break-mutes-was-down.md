@@ -1,6 +1,6 @@
 # A source's restart just after a break muted LockstepSiteWasDown
 
-**Found** by an independent check, whose report follows. `cases/restart-after-break-mutes-was-down.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/alerts/restart-after-break-mutes-was-down.py` shows it.
 
 New with the change (9bd8fcf): in the first two minutes after a break, a source's restart mutes LockstepSiteWasDown for a site that was down in an earlier match.
 Promise: an alert for "sites that missed or were down for 0.1% of two minutes" (docs/status.md).

@@ -5,7 +5,7 @@ Before any of the clock's fixes they took 0.8 s.
 
 **Cause**, by reading: peers remember the new route as queues both ways, so the right saved clock is refused, and so is the route.
 
-**The fix stays**, since without it edges played 70 to 110 ms off. `cases/hosts/restart-after-new-route-dark.py` shows it.
+**The fix stays**, since without it edges played 70 to 110 ms off. `tests/cases/clocks/restart-after-new-route-dark.py` shows it.
 
 ## The mend
 

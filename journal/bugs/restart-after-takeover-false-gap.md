@@ -1,6 +1,6 @@
 # An edge that started just after a takeover logged played frames as a gap
 
-**Found** by an independent check, whose report follows. `cases/hosts/restart-after-takeover-false-gap.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/restart-after-takeover-false-gap.py` shows it.
 
 An edge that is killed and restarted within one latency of a takeover logs as a gap up to a latency's worth of frames that it had played.
 

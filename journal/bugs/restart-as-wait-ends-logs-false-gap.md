@@ -1,7 +1,7 @@
 # A waiting leader that restarted as its input caught up had its whole lag logged as a gap
 
 **Found** by an independent check of the fix of [restart-while-behind-logs-false-gap](restart-while-behind-logs-false-gap.md), which moved the moment of the restart.
-`cases/restart-as-wait-ends-logs-false-gap.py` shows it.
+`tests/cases/sources/restart-as-wait-ends-logs-false-gap.py` shows it.
 
 **How it showed.** One encoder, and the standby's input is 4 s behind. The leader is killed, and the standby restarts 3.6 to 4 s later. 29 pictures were not played, and 116 were logged as gaps.
 With 8 s it was 29 and 240.

@@ -1,6 +1,6 @@
 # After a restart of all nodes, a right that began late was billed from kick-off
 
-**Found** by an independent check of the last changes to the record, which caused it. Its report follows. `cases/restart-backdates-late-right.py` shows it.
+**Found** by an independent check of the last changes to the record, which caused it. Its report follows. `tests/cases/decisions/restart-backdates-late-right.py` shows it.
 
 **Promise.** docs/operations.md: unrecorded is time for which "the site was owed the feed"; a site without a right is no fault.
 

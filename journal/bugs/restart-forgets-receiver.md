@@ -8,7 +8,7 @@
 - **Options that lost.** A new SSRC needs no disk, but does not help a receiver that goes by the sequence alone. A count worked out from the source's would leave a hole
   after every frame. Storing the last frame at a stop does nothing for a kill.
 - **A wrong guess.** A return to the default size first jumped to the feed's count from the stored bound. The two leaps added up to a step of 16,418 back.
-- **Tests.** `Restart.ALaterOffsetRepeatsNoFrameHoweverOftenTheEdgeStarts`, `Restart.RtpGoesForwardWhateverItsSizeWasAndIs`, and `cases/restart-forgets-receiver.py`.
+- **Tests.** `Restart.ALaterOffsetRepeatsNoFrameHoweverOftenTheEdgeStarts`, `Restart.RtpGoesForwardWhateverItsSizeWasAndIs`, and `tests/cases/outputs/restart-forgets-receiver.py`.
 - **Cost.** A small write each 8,192 datagrams of an RTP output. A receiver of an own size counts up to 20,480 as lost at a restart. A later offset also passes over
   the frames that the old one would have sent while the edge was down.
 - **Left.** An edge that loses its state folder, or is killed within 250 ms of an output's first frame, starts as before. So does one that sends over about 40,000

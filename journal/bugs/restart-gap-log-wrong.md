@@ -1,6 +1,6 @@
 # After a quick restart, the gap log names frames that played, and omits some that did not
 
-**Found** by an independent check, whose report follows. `cases/restart-gap-log-wrong.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/restart-gap-log-wrong.py` shows it.
 
 **Promise.** FRAME-5: each frame is either output or logged as a gap, exactly once. B3. IO-16.
 

@@ -1,6 +1,6 @@
 # A standby that restarts in a split costs frames at its end (open)
 
-**Found** by an independent check, whose report follows. `cases/hosts/restart-in-split-heal-loses.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/restart-in-split-heal-loses.py` shows it.
 
 If the standby restarts inside a split and leads there, the split's end costs the other side's edges about 45 frames, though both sources have one encoder and inputs in step.
 

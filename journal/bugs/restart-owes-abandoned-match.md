@@ -1,6 +1,6 @@
 # After a restart of all nodes, a match that had been taken off air was owed to its planned end
 
-**Found** by an independent check of the last changes to the record, which caused it. Its report follows. `cases/restart-owes-abandoned-match.py` shows it.
+**Found** by an independent check of the last changes to the record, which caused it. Its report follows. `tests/cases/account/restart-owes-abandoned-match.py` shows it.
 
 **Promise.** docs/operations.md: the feed is owed "while a source is on air or has died on air ...; in a match that began with no source". This one began with a source, and was taken off air.
 

@@ -1,6 +1,6 @@
 # A joining edge refused an epoch between two that it held
 
-**Found** by an independent check, whose report follows. `cases/hosts/restart-skips-middle-epoch.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/restart-skips-middle-epoch.py` shows it.
 
 An edge that starts within one latency of two takeovers can miss the middle epoch altogether, and is dark for all of it although every relay holds its frames.
 

@@ -1,6 +1,6 @@
 # Outputs that were spelled alike swapped names at a restart
 
-**Found** by an independent check, whose report follows. `cases/restart-swaps-output-names.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/restart-swaps-output-names.py` shows it.
 
 Two outputs that differ only in their options swap names at a restart, so `report --outputs` bills a decoder that missed nothing and credits one that never played.
 

@@ -1,6 +1,6 @@
 # A lagging standby that restarted around the leader's death had its whole lag logged as a gap
 
-**Found** by an independent check, whose report follows. `cases/restart-while-behind-logs-false-gap.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/restart-while-behind-logs-false-gap.py` showed it.
 
 Also before, but worse with the change (120 false, was 37): a lagging standby that starts afresh around the leader's death makes every site log the whole lag as lost frames, though they played them.
 

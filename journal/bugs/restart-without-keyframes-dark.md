@@ -1,6 +1,6 @@
 # A stream with no keyframes is dark for 30 s after a restart at the other source (open)
 
-**Found** by an independent check, whose report follows. `cases/restart-without-keyframes-dark.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/restart-without-keyframes-dark.py` shows it.
 
 With a stream that shows no keyframes, such as a scrambled one, a source that restarts and goes on from the other source's epoch keeps every site dark for 30 s, where the last release lost 5 frames.
 

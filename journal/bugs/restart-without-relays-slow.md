@@ -1,6 +1,6 @@
 # With no relay, a far edge's restart takes 2.5 s (open)
 
-**Found** by an independent check, whose report follows. `cases/hosts/restart-without-relays-slow.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/clocks/restart-without-relays-slow.py` shows it.
 
 A far edge that restarts while all relays are down is dark for about 2.5 s, although both sources answer and have the feed all the time.
 

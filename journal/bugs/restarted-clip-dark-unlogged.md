@@ -1,6 +1,6 @@
 # A clip that begins again just after a restart is skipped, unlogged (open)
 
-**Found** by an independent check, whose report follows. `cases/restarted-clip-dark-unlogged.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/restarted-clip-dark-unlogged.py` shows it.
 
 New with e99ca53: if a lone source and its encoder restart within 10 s of the encoder's last restart, and the clip begins again, every site is dark for as long as the clip had run, and those frames are in no gap.
 

@@ -1,6 +1,6 @@
 # A restarted source forgot a dead site that no plan lists
 
-**Found** by an independent check. `cases/restarted-source-forgets-dead-site.py` shows it.
+**Found** by an independent check. `tests/cases/account/restarted-source-forgets-dead-site.py` shows it.
 
 **Showed.** With hosts admitted by hand, rome lost its right and was switched off, and the only source was restarted. After a new grant, rome had 0 missed and 0 s unrecorded in 20 s.
 A site that was revoked after the restart was billed on.

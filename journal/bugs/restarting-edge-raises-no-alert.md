@@ -1,6 +1,6 @@
 # An edge that kept restarting raised no alert
 
-**Found** by an independent check, with a real Prometheus. `cases/restarting-edge-raises-no-alert.py` shows it.
+**Found** by an independent check, with a real Prometheus. `tests/cases/alerts/restarting-edge-raises-no-alert.py` shows it.
 
 **Shows.** Eight kills of 3 s in 56 s left a decoder dark for 26 s. No alert fired, and 4 s after each restart the wall said that all sites were playing, with no alarm.
 

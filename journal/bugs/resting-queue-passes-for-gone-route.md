@@ -1,6 +1,6 @@
 # A resting queue passed for a route that had gone
 
-**Found** by an independent check, whose report follows. `cases/hosts/resting-queue-passes-for-gone-route.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/clocks/resting-queue-passes-for-gone-route.py` shows it.
 
 W (timing), NEW WITH THE CHANGE (44c75fb): a rebooted edge locks 20 to 25 ms wrong where it used to wait. It takes a coincidence.
 

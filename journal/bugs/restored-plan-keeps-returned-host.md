@@ -1,6 +1,6 @@
 # A restored plan left a returned host its key
 
-**Found** by an independent check, whose report follows. `cases/restored-plan-keeps-returned-host.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/plans/restored-plan-keeps-returned-host.py` shows it.
 
 After the plan's folder is restored from a copy, `apply --force` says "hosts removed: rome" and does not revoke rome, if that name had ever been revoked before; rome plays on for good, and `apply --check` says that the set matches.
 

@@ -1,6 +1,6 @@
 # A restored record hid a lost match
 
-**Found** by an independent check, whose report follows. `cases/restored-record-hides-lost-match.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/restored-record-hides-lost-match.py` shows it.
 
 After the manual's restore, `report --from --to` drops a lost part of a match: 0 missed, 0 s unrecorded, `sealed`, and no remark. Plain use and one lost disk.
 

@@ -1,6 +1,6 @@
 # After a takeover, every site played over 100 ms early for minutes
 
-**Found** by an independent check, whose report follows. `cases/hosts/returning-leg-plays-early.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/inputs/returning-leg-plays-early.py` showed it.
 
 After a takeover, every site plays over 100 ms early for about two minutes, with all inputs whole again.
 

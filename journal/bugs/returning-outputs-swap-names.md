@@ -1,6 +1,6 @@
 # Outputs that are taken away and put back can swap names (open)
 
-**Found** by an independent check, whose report follows. `cases/returning-outputs-swap-names.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/returning-outputs-swap-names.py` shows it.
 
 Two outputs that differ only in their options still swap names if one reload takes them away and a later one puts the same list back, so `report --outputs` credits a decoder that never played.
 

@@ -1,6 +1,6 @@
 # A revoked site's last two seconds were in no column
 
-**Found** by an independent check. `cases/revoked-site-loses-last-second.py` shows it: four decoders got 53 to 57 frames more than were played or unrecorded.
+**Found** by an independent check. `tests/cases/account/revoked-site-loses-last-second.py` shows it: four decoders got 53 to 57 frames more than were played or unrecorded.
 
 **Cause.** An edge reports every 2 s, and is not heard once it is revoked. It also plays out what it holds, unless its right ends too. The report excused the two seconds before the revocation.
 
@@ -10,5 +10,5 @@
 
 **Weighed and left.** To take the edge's last entries after its revocation. The key may be a thief's.
 
-**Tests.** `TelemetryTest.ARevokedEdgeIsOwedAllThatItWasSent`. `cases/removed-site-loses-last-entry.py` allowed 2 s unrecorded, whatever was lacking, and so passed with this bug.
+**Tests.** `TelemetryTest.ARevokedEdgeIsOwedAllThatItWasSent`. `tests/cases/account/removed-site-loses-last-entry.py` allowed 2 s unrecorded, whatever was lacking, and so passed with this bug.
 It now wants the unrecorded time to equal what is lacking, within half a second.

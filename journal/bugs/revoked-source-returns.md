@@ -6,6 +6,6 @@ Found by reading. The edge could reach no other server, and played 1.4 MB in 20 
 
 **Fix.** Whoever refuses a revoked key sends it the signed revocation, whichever side has called. The source then feeds nobody, and passes the record on.
 
-**Tests.** `ControlTest.ASourceThatWasAwayLearnsOfItsRevocationFromWhoeverRefusesIt`, `ControlTest.ANoticeBringsNothingButWhatTheAdmittingKeySaysOfThisNode`, `cases/revoked-source-returns.py`.
+**Tests.** `ControlTest.ASourceThatWasAwayLearnsOfItsRevocationFromWhoeverRefusesIt`, `ControlTest.ANoticeBringsNothingButWhatTheAdmittingKeySaysOfThisNode`, `tests/cases/decisions/revoked-source-returns.py`.
 
 **Cost.** One more type of packet. **Left.** If neither the source nor the edge can reach any node that knows, or the source is a thief's own program, the edge cannot know.

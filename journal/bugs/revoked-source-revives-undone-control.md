@@ -1,6 +1,6 @@
 # Dropping a source from the plan brought back controls that had been undone
 
-**Found** by an independent check of the operator's tools. `cases/revoked-source-revives-undone-control.py` shows it.
+**Found** by an independent check of the operator's tools. `tests/cases/decisions/revoked-source-revives-undone-control.py` shows it.
 
 **Showed.** `latency 3s` and `off-air` were given for all feeds, and undone beside one source. A later `apply` without that source moved every site from 1.2 s to 3 s, on air.
 

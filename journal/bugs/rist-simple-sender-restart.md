@@ -1,3 +1,3 @@
 # rist-simple-sender-restart
 
-Found by an independent check; `cases/rist-simple-sender-restart.py` shows how. [rist-simple-second-sender.md](rist-simple-second-sender.md) tells of it with its kind.
+Found by an independent check; `tests/cases/peers/rist-simple-sender-restart.py` shows how. [rist-simple-second-sender.md](rist-simple-second-sender.md) tells of it with its kind.

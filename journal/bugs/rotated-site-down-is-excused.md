@@ -13,4 +13,4 @@
 **Cost.** A host that is revoked by hand and left in the plan shows as down after the next plan, or the source's next start. The source cannot tell
 that from a renewal.
 
-The same rule mends `cases/replaced-host-outage-is-excused.py`, where a dead host had last been heard with the key that its replacement revokes.
+The same rule mends `tests/cases/account/replaced-host-outage-is-excused.py`, where a dead host had last been heard with the key that its replacement revokes.

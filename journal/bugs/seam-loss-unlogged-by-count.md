@@ -7,7 +7,7 @@
 - **Test.** `Intake.EvenIfItGoesOnWithTheCountThatAMuxerBeginsWith`.
 - **Cost.** None is known.
 - **Left at first.** The count that fits. The other PIDs' counters would show that loss a moment later, but nothing waited for them at a seam.
-  `cases/seam-loss-unlogged-by-count.py` shows it.
+  `tests/cases/inputs/seam-loss-unlogged-by-count.py` shows it.
 - **Second fix.** A new sender's first picture waits up to 150 ms for the other counters, if its stamp skips as far as the silence and its own counter fits (`SeamWait`).
   The framer waits, not the publisher, so that a standby numbers the pictures alike.
 - **Tests.** `Intake.OrWithTheCountThatWasDue`, and `APauseAtAChangeOfSenderIsNoLossAndCostsNoPicture` for the opposite.

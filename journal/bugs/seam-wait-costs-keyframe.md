@@ -1,6 +1,6 @@
 # At a very low latency, the wait at a seam costs a keyframe (open)
 
-**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/seam-wait-costs-keyframe.py` shows it, as an expected failure.
+**Found** by an independent check, whose report follows. **No fix has been tried.** `tests/cases/inputs/seam-wait-costs-keyframe.py` shows it, as an expected failure.
 
 New with the change (6d83c19), only at low latency: the wait at a seam holds a new sender's first pictures for 150 ms whatever the latency, so they are skipped everywhere.
 

@@ -1,6 +1,6 @@
 # A server's two thin lines do not add up (open)
 
-**Found** by an independent check, whose report follows. `cases/hosts/server-lines-do-not-add-up.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/lines/server-lines-do-not-add-up.py` shows it.
 
 Two thin lines at a source or relay do not add up, so every site below it loses a fifth of its frames for good, with no fault and no loss.
 

@@ -1,6 +1,6 @@
 # A source's pause of under 0.1 s puts every site early for longer than the stated 0.4 s
 
-**Found** by an independent check, whose report follows. `cases/hosts/short-pause-of-source-plays-early.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/short-pause-of-source-plays-early.py` shows it.
 
 **Promise.** docs/limits.md (a8cb01d): "frames are off for up to 0.4 s. The same goes for a source's jump of under 0.1 s". CLOCK-12, B3. Low harm. Script: hosts/short-pause-of-source-plays-early.py.
 

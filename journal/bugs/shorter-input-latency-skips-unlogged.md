@@ -1,6 +1,6 @@
 # A shorter input latency skipped pictures unlogged
 
-**Found** by an independent check, whose report follows. `cases/shorter-input-latency-skips-unlogged.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/inputs/shorter-input-latency-skips-unlogged.py` shows it.
 
 A reload that lowers an SRT input's `latency` or a RIST input's `buffer` loses 2 s of pictures at every site, with no gap logged and nothing missed in the report.
 

@@ -7,4 +7,4 @@
 **Fix.** When time off air ends and the edge hears no source, it no longer knows that the input is stopped. Each such time is counted like any other silence, and the breaks between them are not.
 Simply clearing the mark was considered, but one gap would then span the night between two matches.
 
-**Test.** `OwnEntriesTest.ASourceThatStaysDownMissesEachMatchAndNoBreak`, and `cases/silence-from-off-air-misses-nothing.py`.
+**Test.** `OwnEntriesTest.ASourceThatStaysDownMissesEachMatchAndNoBreak`, and `tests/cases/account/silence-from-off-air-misses-nothing.py`.

@@ -1,6 +1,6 @@
 # With a slate as third leg, a whole slow leg loses 2 s of the match, unlogged
 
-**Found** by an independent check, whose report follows. `cases/slate-cuts-into-slow-leg.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/inputs/slate-cuts-into-slow-leg.py` shows it.
 
 **Promise.** docs/inputs-outputs.md, Two legs: "A leg that is 1 to 10 s behind ... When the faster one dies, it goes on from where that ended, after a pause." FRAME-9. The last release misses no picture here.
 

@@ -1,6 +1,6 @@
 # After a slate, a slower sender's old pictures play again
 
-**Found** by an independent check, whose report follows. `cases/slate-lets-slow-sender-repeat.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/inputs/slate-lets-slow-sender-repeat.py` shows it.
 
 **Promise.** docs/inputs-outputs.md, The encoder: "Pictures that have passed in the last 10 s are dropped". The last release fails too (it has no guard).
 

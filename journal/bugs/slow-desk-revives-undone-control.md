@@ -5,7 +5,7 @@
 - **Cause.** A revocation bears the desk's date, and an undoing that is dated after its key's revocation is dropped. So the undoings of as long as the desk is slow are lost.
 - **Weighed, and not built.** A relay knows that it held the undoing before the revocation, but the new source cannot check that. If it took a peer's word, a revoked key could undo what has been ordered since,
   which `ControlTest.ARevokedKeyUndoesNothingAfterwardsWhateverDateItSigns` forbids. `apply` could date its revocations by the set, but that date also says which keys are revoked, and `plan` has no set to ask.
-- **Test.** `cases/slow-desk-revives-undone-control.py`, which is expected to fail. No fix has been tried.
+- **Test.** `tests/cases/decisions/slow-desk-revives-undone-control.py`, which is expected to fail. No fix has been tried.
 
 **Mended since,** for `apply`.
 

@@ -11,4 +11,4 @@ backlog that a caller had held. It dated the next 250 ms by their stamps, 2 s ba
 
 **Cost.** None is known.
 
-`cases/slow-leg-change-loses.py` shows it.
+`tests/cases/inputs/slow-leg-change-loses.py` shows it.

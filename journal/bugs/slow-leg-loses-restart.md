@@ -12,4 +12,4 @@ behind keeps no other waiting.
 
 **Cost.** None is known. A slow leg that is first in the list is no longer preferred to a faster one of the same stream.
 
-`cases/slow-leg-loses-restart.py` shows it.
+`tests/cases/inputs/slow-leg-loses-restart.py` shows it.

@@ -1,6 +1,6 @@
 # After an encoder's restart, a slower leg plays seconds again
 
-**Found** by an independent check, whose report follows. `cases/slow-leg-repeats-after-restart.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/inputs/slow-leg-repeats-after-restart.py` shows it.
 
 Also before (but one random timeline repeats only with the change): after an encoder's restart, a slower leg that is listed first takes over and every site plays 4.5 s of the match twice.
 

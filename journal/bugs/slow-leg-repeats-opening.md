@@ -24,4 +24,4 @@ second, then lost every other clip.
 
 **Left.** A second sender on the same leg that begins with the stream's very first picture, within 10 s of it, looks like a loop and plays.
 
-`cases/slow-leg-repeats-opening.py` shows it.
+`tests/cases/inputs/slow-leg-repeats-opening.py` shows it.

@@ -1,6 +1,6 @@
 # A small loss as the sound falls quiet was logged as lost frames
 
-**Found** by an independent check, whose report follows. `cases/sound-false-gap.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sound/sound-false-gap.py` shows it.
 
 R, NEW WITH THE CHANGE (e3096eb): frames of sound that never existed are logged as gaps at the edge.
 Promise: FRAME-5, FRAME-8 (a frame that lacks only audio costs no frame). Shows: ffmpeg AAC 256k alone, over RTP. When the programme falls quiet the muxer's lumps

@@ -1,6 +1,6 @@
 # With sound alone, the healing of a cut skipped the standby's lag
 
-**Found** by an independent check, whose report follows. `cases/sound-heal-skips-lag.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sound/sound-heal-skips-lag.py` showed it.
 
 New with [stamps for sound](sound-standby-behind-repeats.md): in a feed of sound alone, the healing of a cut skips the standby's whole lag and a second more (before: 0 lost, 6 pieces repeated).
 Promise: docs/redundancy.md, "Two leaders meet ... If its input lags, they pause for the difference"; SOURCE-3 (MP2 loses 39 frames).

@@ -1,6 +1,6 @@
 # A standby that joined sound under way signed no spares
 
-**Found** by an independent check, whose report follows. `cases/sound-late-standby-loses.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sound/sound-late-standby-loses.py` showed it.
 
 Older than the day's changes: the mend of sound-takeover-loses (f8e5647) does not hold for a standby that started after the encoder. The leader's death still costs 0.63 s of sound.
 Promise: docs/redundancy.md, "A standby with the same encoder takes over: Nothing, if the two inputs are within 200 ms".

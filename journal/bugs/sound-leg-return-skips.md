@@ -1,6 +1,6 @@
 # Lost sound of a feed without pictures is not logged
 
-**Found** by an independent check, whose report follows. `cases/sound-leg-return-skips.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sound/sound-leg-return-skips.py` shows it.
 
 With a sound-only feed, a faster leg's return skips up to 0.8 s of sound at every site, and no gap is logged.
 

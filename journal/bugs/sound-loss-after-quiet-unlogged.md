@@ -1,6 +1,6 @@
 # A short loss of sound after a quiet moment is not logged
 
-**Found** by an independent check, whose report follows. `cases/sound-loss-after-quiet-unlogged.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sound/sound-loss-after-quiet-unlogged.py` shows it.
 
 R, also before (the fix "Count lost sound" misses it): whole frames of sound that RTP shows as lost are not logged, for 64 frames after any quiet moment.
 Promise: FRAME-5. Shows: ffmpeg AAC 256k alone, over RTP, with a quiet second every four. Three times three whole frames are lost: 9 not played, 0 logged. Control (never quiet): 9 and 9.

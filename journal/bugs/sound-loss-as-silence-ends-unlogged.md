@@ -1,6 +1,6 @@
 # Sound that is lost as silence ends is in no gap (open)
 
-**Found** by an independent check, whose report follows. `cases/sound-loss-as-silence-ends-unlogged.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sound/sound-loss-as-silence-ends-unlogged.py` shows it.
 
 New with b401015: in a feed of sound alone on raw UDP, a frame that is lost just as silence ends is in no gap, though the counter and the stated length both show the loss.
 

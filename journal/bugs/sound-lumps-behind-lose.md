@@ -1,6 +1,6 @@
 # A standby a second behind took over too late for two lumps of sound
 
-**Found** by an independent check, whose report follows. `cases/sound-lumps-behind-lose.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sound/sound-lumps-behind-lose.py` showed it.
 
 New with [stamps for sound](sound-standby-behind-repeats.md): AAC in ffmpeg's lumps, standby 1 s behind (RIST's default), leader killed: 0.63 s of sound is lost (before: 0 lost, 3 pieces repeated).
 Promise: docs/redundancy.md, "an input up to 10 s behind: they pause for the difference".

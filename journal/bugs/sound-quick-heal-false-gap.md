@@ -1,6 +1,6 @@
 # A cut that heals just after a takeover of sound logs a false gap
 
-**Found** by an independent check, whose report follows. `cases/sound-quick-heal-false-gap.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sound/sound-quick-heal-false-gap.py` shows it.
 
 R, NEW WITH THE CHANGE (ef0472b; without it the script loses 9 pieces, so it is the lesser harm): a cut that heals within 0.25 s of a lagging standby's takeover logs 6 frames as a gap, though every piece played once.
 Promise: FRAME-5. Shows: AAC alone, standby 2 s behind. The edge logs "skipped frames 32 to 37: another source had used its number", and its output is whole. The standby led from 32.

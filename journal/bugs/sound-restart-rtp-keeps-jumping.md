@@ -1,6 +1,6 @@
 # After a restart, the RTP sequence of sound alone jumped at every frame
 
-**Found** by an independent check, whose report follows. `cases/sound-restart-rtp-keeps-jumping.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sound/sound-restart-rtp-keeps-jumping.py` showed it.
 
 Older than the day's changes: once a source of sound alone has joined its stream under way, as after any restart, the edges' RTP sequence jumps after every frame, to the end of the run.
 Promise: docs/redundancy.md, "Two hosts": the sequence jumps if a source loses input or restarts, not for ever after. A receiver sees 68% loss (543 datagrams, 232 jumps over 1,160 numbers).

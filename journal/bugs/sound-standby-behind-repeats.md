@@ -1,6 +1,6 @@
 # With sound alone, a lagging standby played a second again
 
-**Found** by an independent check, whose report follows. `cases/sound-standby-behind-repeats.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sound/sound-standby-behind-repeats.py` showed it.
 
 With a sound-only feed, a standby whose input is 1 s behind replays a second of sound at every site when it takes over.
 

@@ -1,6 +1,6 @@
 # After a step back in the stamps, a lagging standby skipped sound unlogged
 
-**Found** by an independent check, whose report follows. `cases/sound-step-back-skips-unlogged.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sound/sound-step-back-skips-unlogged.py` showed it.
 
 New with [stamps for sound](sound-standby-behind-repeats.md): after the stamps step back 2 s, a takeover by a standby 1 s behind loses 1.67 s of sound and logs no gap (before: 0 lost, 20 pieces repeated).
 Promise: FRAME-5; docs/redundancy.md, "an input up to 10 s behind: they pause for the difference".

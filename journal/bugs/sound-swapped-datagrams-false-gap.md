@@ -1,6 +1,6 @@
 # A datagram of sound that came twice or out of turn was logged as a lost frame
 
-**Found** by an independent check, whose report follows. `cases/sound-swapped-datagrams-false-gap.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sound/sound-swapped-datagrams-false-gap.py` shows it.
 
 New with 1ec97e1: in a feed of sound alone on raw UDP, a datagram that comes twice or out of order is logged as a lost frame, though every frame plays.
 

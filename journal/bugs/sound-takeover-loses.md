@@ -1,6 +1,6 @@
 # A takeover cost a feed of long sound packets half a second
 
-**Found** by an independent check, whose report follows. `cases/sound-takeover-loses.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sound/sound-takeover-loses.py` showed it.
 
 With ffmpeg's sound-only AAC feed, the leader's death costs 0.3 to 0.6 s of sound at every site, though the standby has it all.
 

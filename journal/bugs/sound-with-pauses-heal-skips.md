@@ -1,6 +1,6 @@
 # A healed cut skips sound that has pauses (open)
 
-**Found** by an independent check, whose report follows. `cases/sound-with-pauses-heal-skips.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sound/sound-with-pauses-heal-skips.py` shows it.
 
 F, also before ef0472b (the 18:40 program lost 0 and repeated 22): sound-heal-skips-lag is not mended for AAC that has pauses. The healing of a cut skips 22 of 156 pieces, about 2.5 s, and logs 21.
 Promise: docs/redundancy.md, "Two leaders meet ... If its input lags, they pause for the difference"; SOURCE-3. The journal has this as "Left, by reading"; it has no case.

@@ -1,6 +1,6 @@
 # A slow desk that makes the only source a relay revives undone controls (open)
 
-**Found** by an independent check, whose report follows. `cases/source-made-relay-revives-undone-control.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/decisions/source-made-relay-revives-undone-control.py` shows it.
 
 `apply` at a desk whose date is slow still revives undone controls if the replaced source stays in the plan as a relay.
 

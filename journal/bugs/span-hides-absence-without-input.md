@@ -1,6 +1,6 @@
 # A report's span leaves out a source's absence without input
 
-**Found** by an independent check, whose report follows. `cases/span-hides-absence-without-input.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/span-hides-absence-without-input.py` shows it.
 
 Also before (for a site that stays up), and wider with the change (for one that is down): `--from`/`--to` drops the time in which a source without input was down.
 

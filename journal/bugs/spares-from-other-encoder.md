@@ -6,7 +6,7 @@
 
 **Fix.** A frame of tables and padding alone is no landmark. Asking for a picture would have ended spares for feeds of sound alone.
 
-**Test.** `Landmarks.TheTablesThatOpenAStreamAreNone` holds the rule, and `cases/spares-from-other-encoder.py` the whole.
+**Test.** `Landmarks.TheTablesThatOpenAStreamAreNone` holds the rule, and `tests/cases/sources/spares-from-other-encoder.py` the whole.
 
 **Cost.** A standby finds its place one beacon later when the encoder starts.
 

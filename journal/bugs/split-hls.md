@@ -1,3 +1,3 @@
 # split-hls
 
-Found by an independent check; `cases/hosts/split-hls.py` shows how. [split-rtp.md](split-rtp.md) tells of it with its kind.
+Found by an independent check; `tests/cases/viewers/split-hls.py` shows how. [split-rtp.md](split-rtp.md) tells of it with its kind.

@@ -1,6 +1,6 @@
 # After a source that calls its SRT encoder is killed, every site is dark for 5 s
 
-**Found** by an independent check of the fix for [srt-source-restart-dark](srt-source-restart-dark.md): 5.3 s in three kills of three, as before that fix. `cases/srt-calling-source-restart-dark.py` shows it.
+**Found** by an independent check of the fix for [srt-source-restart-dark](srt-source-restart-dark.md): 5.3 s in three kills of three, as before that fix. `tests/cases/peers/srt-calling-source-restart-dark.py` shows it.
 
 **Cause.** The encoder serves one caller, and keeps the dead one until its timeout. Only a listener's connections are stored.
 

@@ -1,6 +1,6 @@
 # After an edge was killed, its SRT decoders stayed dark for 5 s
 
-**Found** by an independent check of the clients: 5.1 s, while the same edge's UDP output was back in 0.3 s. `cases/srt-decoder-dark-after-edge-kill.py` shows it, also with `calling`.
+**Found** by an independent check of the clients: 5.1 s, while the same edge's UDP output was back in 0.3 s. `tests/cases/peers/srt-decoder-dark-after-edge-kill.py` shows it, also with `calling`.
 
 **Cause.** The decoder keeps the dead connection until its timeout. [The next run's hang-up](srt-source-restart-dark.md) served only inputs, since it learns the peer's id from copies of
 sent packets, and copies of a feed would fill the socket.

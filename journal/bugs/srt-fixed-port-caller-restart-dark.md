@@ -1,6 +1,6 @@
 # A killed SRT caller with a fixed port waits 5 s
 
-**Found** by an independent check, whose report follows. `cases/srt-fixed-port-caller-restart-dark.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/peers/srt-fixed-port-caller-restart-dark.py` shows it.
 
 D, also before (the fix "Hang up a killed source's SRT call" misses it): a killed source that calls its encoder from a `localport` leaves sites dark for 5.4 s.
 Promise: SOURCE-9 (back within 2 s), IO-4. 2 of 2; without `localport` 0.5 s.

@@ -2,7 +2,7 @@
 
 **Found** by an independent check of `f0c82e3`. Its case: An SRT URL that `lockstep check` calls valid must open, and a refused caller must not be blamed on a passphrase that neither end has. With `control` the options are ones that libsrt takes, and the caller's passphrase really is wrong.
 
-**Mended** in `4342ec2`, which holds many changes at once; `cases/srt-options.py` passes from there on. Its cause and its test were not written down for this bug alone.
+**Mended** in `4342ec2`, which holds many changes at once; `tests/cases/peers/srt-options.py` passes from there on. Its cause and its test were not written down for this bug alone.
 
 Traced afterwards, from the code and the journal:
 

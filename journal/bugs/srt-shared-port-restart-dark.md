@@ -1,6 +1,6 @@
 # Killed SRT callers that share a port wait 5 s (open)
 
-**Found** by an independent check, whose report follows. `cases/srt-shared-port-restart-dark.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/peers/srt-shared-port-restart-dark.py` shows it.
 
 SRT callers that share one fixed `localport` still leave their decoders dark for 5 s after a kill, about half of them each time, though the manual and the known issues no longer say so.
 

@@ -1,6 +1,6 @@
 # After the only source was killed, its SRT encoder stayed away for 5 s
 
-**Found** by an independent check of the clients. Every site was dark for 5.3 s, however soon the source was back. `cases/srt-source-restart-dark.py` shows it.
+**Found** by an independent check of the clients. Every site was dark for 5.3 s, however soon the source was back. `tests/cases/peers/srt-source-restart-dark.py` shows it.
 
 **Cause.** The encoder's libsrt keeps a connection until it has heard nothing for `peeridletimeo`, and the new listener drops the old connection's packets in silence.
 

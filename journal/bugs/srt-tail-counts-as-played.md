@@ -1,6 +1,6 @@
 # The tail that an SRT decoder throws away counts as played (open at a stop)
 
-**Found** by an independent check, whose report follows. `cases/srt-tail-counts-as-played.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/srt-tail-counts-as-played.py` shows it.
 
 When a reload takes an SRT output away, or the edge is stopped, the decoder loses a latency's worth of frames that the report counts as played and no log names.
 

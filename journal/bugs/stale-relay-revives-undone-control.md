@@ -1,6 +1,6 @@
 # A relay that was down for an undoing revives the control (open)
 
-**Found** by reading, while [emptied-relay-revives-undone-control](emptied-relay-revives-undone-control.md) was mended. `cases/stale-relay-revives-undone-control.py` shows it.
+**Found** by reading, while [emptied-relay-revives-undone-control](emptied-relay-revives-undone-control.md) was mended. `tests/cases/decisions/stale-relay-revives-undone-control.py` shows it.
 
 **Shows.** A relay is down while controls for all feeds are undone, and the only source is then revoked. If its successor hears only that relay for over 10 s, in a set with no plan, the controls hold again for good.
 

@@ -1,6 +1,6 @@
 # A slower leg that stalled repeated pictures after a restart
 
-**Found** by an independent check, whose report follows. `cases/stalled-slow-leg-repeats-after-restart.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/inputs/stalled-slow-leg-repeats-after-restart.py` shows it.
 
 A slower leg still plays the old run's end after the new run, and then repeats 3 s of pictures, if its path stalls for over 0.5 s in the part that the faster leg missed.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The log that sources share is only in memory.
 
-**At first no fix was aimed at it.** `cases/standby-cannot-catch-up.py` passed once after the record's other fixes. The cause was still there, so it stayed among the expected failures.
+**At first no fix was aimed at it.** `tests/cases/sources/standby-cannot-catch-up.py` passed once after the record's other fixes. The cause was still there, so it stayed among the expected failures.
 
 **Fix.** When a source first meets another, it reads the newest 32 MB of its own record, and shares those entries in a second log. Only files that agree with its own seal count, or an edit
 on one disk would be sealed on the other. The copies go to the disk and not to the wall, since they may name hosts that are long gone. Putting them at the head of the first log was

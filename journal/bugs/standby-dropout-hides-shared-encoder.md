@@ -1,6 +1,6 @@
 # A standby's own dropout hid what a takeover skipped
 
-**Found** by an independent check, whose report follows. `cases/standby-dropout-hides-shared-encoder.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/standby-dropout-hides-shared-encoder.py` showed it.
 
 91 pictures are skipped, and 2 are logged as gaps. The standby held 75 of them.
 Promise: FRAME-5; docs/redundancy.md (an input up to 6 s ahead: frames leave 4% faster). Of the README's known class "a takeover between inputs that are seconds apart",

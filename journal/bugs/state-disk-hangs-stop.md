@@ -1,3 +1,3 @@
 # state-disk-hangs-stop
 
-Found by an independent check; `cases/state-disk-hangs-stop.py` shows how. [state-disk-hangs.md](state-disk-hangs.md) tells of it with its kind.
+Found by an independent check; `tests/cases/hosts/state-disk-hangs-stop.py` shows how. [state-disk-hangs.md](state-disk-hangs.md) tells of it with its kind.

@@ -1,6 +1,6 @@
 # A stop left half a frame in a pipe
 
-**Found** by an independent check, whose report follows. `cases/stop-cuts-frame-in-pipe.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/outputs/stop-cuts-frame-in-pipe.py` shows it.
 
 A stop, or a reload that closes the output, leaves part of a frame in a named pipe whose reader has paused, and all that the reader gets afterwards is off the 188-byte grid.
 

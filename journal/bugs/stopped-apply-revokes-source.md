@@ -7,5 +7,5 @@ waited. It said that the plan was not applied, and the feed was dark.
 
 **Fix.** They follow that check. After the table would be later still, but a server may then be starting afresh for its part.
 
-**Test.** At first only `cases/stopped-apply-revokes-source.py`, which CI does not run: it needs a race between two commands in real time.
+**Test.** At first only `tests/cases/decisions/stopped-apply-revokes-source.py`, which CI does not run: it needs a race between two commands in real time.
 The order of handing in is now a class of its own, and `PlanHandoverTest.APlanThatIsRefusedHasRevokedNobody` holds it.

@@ -1,6 +1,6 @@
 # A stuttering encoder's pauses were billed as unrecorded
 
-**Found** by an independent check, whose report follows. `cases/stuttering-encoder-billed-as-site-down.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/account/stuttering-encoder-billed-as-site-down.py` shows it.
 
 Pauses of a stuttering encoder are billed to every site as "unrecorded" (site down), and leave gaps, spoiled_seconds and no_input_seconds at 0.
 

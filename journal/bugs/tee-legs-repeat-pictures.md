@@ -1,6 +1,6 @@
 # Legs from two muxers of one encoder repeated pictures at each change
 
-**Found** by an independent check, whose report follows. `cases/tee-legs-repeat-pictures.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/inputs/tee-legs-repeat-pictures.py` shows it.
 
 One ffmpeg that feeds an RTP leg and a RIST or SRT leg (default settings) makes edges play 42 to 46 pictures twice at each change of leg (97e32fb).
 

@@ -1,3 +1,3 @@
 # thin-source-line
 
-Found by an independent check; `cases/hosts/thin-source-line.py` shows how. [deaf-leader.md](deaf-leader.md) tells of it with its kind.
+Found by an independent check; `tests/cases/lines/thin-source-line.py` shows how. [deaf-leader.md](deaf-leader.md) tells of it with its kind.

@@ -1,6 +1,6 @@
 # One source's thin uplink was taken for a relay's own line
 
-**Found** by an independent check, whose report follows. `cases/thin-sources-starve-wide-line.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/lines/thin-sources-starve-wide-line.py` shows it.
 
 F, NEW WITH THE CHANGE (4209abf): a host that takes feeds from several servers with thin uplinks takes one of those uplinks for its own line, and divides it among all feeds.
 

@@ -1,6 +1,6 @@
 # After a restarted source has taken the lead back from a lagging one, a stall of 0.8 s darkens every edge for 13 s
 
-**Found** by an independent check, whose report follows. `cases/third-takeover-across-lag-dark.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/third-takeover-across-lag-dark.py` showed it.
 
 **Promise.** docs/redundancy.md: "with an input up to 10 s behind: they pause for the difference". NEW-38 (at most 12 frames). FRAME-5.
 

@@ -4,5 +4,5 @@
 - **How it showed.** `withdraw clips paris` and `withdraw studio '*'` crossed `grant '*' '*'`. Paris went dark on a third feed.
 - **Cause.** The withdrawal from `'*'` was not applied to what paris kept. That was then wider than what everyone had, and was dropped as the rest of a grant that had ended.
 - **Fix.** What an edge keeps of a grant to everyone is cut by a withdrawal from everyone.
-- **Tests.** `CutDownGrant.ToEveryoneLosesJustWhatTwoWithdrawalsDenyInEitherOrder`, and `cases/twice-cut-grant-darkens-edge.py`.
+- **Tests.** `CutDownGrant.ToEveryoneLosesJustWhatTwoWithdrawalsDenyInEitherOrder`, and `tests/cases/decisions/twice-cut-grant-darkens-edge.py`.
 - **Cost.** None.

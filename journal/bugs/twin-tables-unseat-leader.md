@@ -1,6 +1,6 @@
 # Tables that recur made a standby unseat a sound leader
 
-**Found** by an independent check, whose report follows. `cases/twin-tables-unseat-leader.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/twin-tables-unseat-leader.py` showed it.
 
 With two sources and no fault, a lumpy encoder makes the lead change; each time HLS gets a gap segment, live.ts drops to the next keyframe, and a false gap is logged.
 

@@ -1,6 +1,6 @@
 # With two frame rates, a split's end logs too many gaps (open)
 
-**Found** by an independent check, whose report follows. `cases/hosts/two-frame-rates-false-gap.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/two-frame-rates-false-gap.py` shows it.
 
 With two encoders of different frame rates, the end of a split makes edges log far more frames as gaps than they lost.
 

@@ -1,6 +1,6 @@
 # Two legs that return after a slate play stale pictures late
 
-**Found** by an independent check, whose report follows. `cases/two-legs-return-in-a-burst.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/inputs/two-legs-return-in-a-burst.py` shows it.
 
 Also before: when a match on two legs returns after a slate, every site plays up to 0.8 s of stale pictures late, in one burst.
 

@@ -1,6 +1,6 @@
 # With two muxers, a takeover breaks HLS though no frame is lost
 
-**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/two-muxers-break-hls.py` shows it, as an expected failure.
+**Found** by an independent check, whose report follows. **No fix has been tried.** `tests/cases/viewers/two-muxers-break-hls.py` shows it, as an expected failure.
 
 Older than the day's changes: with two muxers, a takeover in which the edge misses no frame still breaks HLS: a GAP, a DISCONTINUITY, sequence numbers up by 100,000, and the earlier segments unlisted.
 Promise: VIEW-8, "A takeover with the same encoder is unseen in HLS". The new paragraph in docs/redundancy.md lists what two muxers cost, and names neither HLS nor the jump of RTP numbers.

@@ -1,6 +1,6 @@
 # With two muxers nearly in step, a takeover still costs HLS pictures (open)
 
-**Found** by an independent check, whose report follows. `cases/two-muxers-in-step-hls-loses-pictures.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/viewers/two-muxers-in-step-hls-loses-pictures.py` shows it.
 
 With two muxers whose inputs are nearly in step, the leader's death still costs HLS the rest of the group and starts the playlist afresh, though the outputs get every picture.
 

@@ -1,6 +1,6 @@
 # With two muxers, the lead's return to the faster source skips the difference (open)
 
-**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/two-muxers-lead-back-skips.py` shows it, as an expected failure.
+**Found** by an independent check, whose report follows. **No fix has been tried.** `tests/cases/sources/two-muxers-lead-back-skips.py` shows it, as an expected failure.
 
 F, also before (22 frames): with two muxers, the lead's return to the faster source skips the whole difference between the inputs: 21 pictures at 0.7 s, 3 at 0.1 s.
 Promise: SOURCE-3 (at most 12 frames); docs/redundancy.md, "a takeover goes on with the next picture" and "an input up to 6 s ahead: frames leave 4% faster".

@@ -1,6 +1,6 @@
 # Two muxers with a sooner standby double the sound (open)
 
-**Found** by an independent check, whose report follows. `cases/two-muxers-sooner-standby-doubles-sound.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/sound/two-muxers-sooner-standby-doubles-sound.py` shows it.
 
 If one encoder reaches two sources through muxers that pack the sound differently, and the standby's input is 20 ms sooner, the edge plays much of the sound twice and the lead passes six times a second, with no fault and no loss.
 

@@ -1,6 +1,6 @@
 # Legs with datagrams of two sizes played half a keyframe at a start
 
-**Found** by an independent check, whose report follows. `cases/uneven-legs-play-half-keyframe.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/inputs/uneven-legs-play-half-keyframe.py` shows it.
 
 With two legs of one stream in datagrams of different sizes (ffmpeg's defaults: UDP 1,472, SRT 1,316), an encoder's start or restart plays a cut keyframe, and then the same one whole (97e32fb).
 

@@ -1,6 +1,6 @@
 # A variable frame rate cost whole pictures, though nothing was lost
 
-**Found** by an independent check. `cases/uneven-rate-costs-picture.py` shows it.
+**Found** by an independent check. `tests/cases/inputs/uneven-rate-costs-picture.py` shows it.
 
 **How it showed.** A picture that fills its last packet exactly, as one in 184 does, was skipped as damaged if the stamps then made a step of a new size. The step was
 logged as lost frames too. A clip of 601 pictures, thinned at random, lost one to six on every transport.

@@ -1,6 +1,6 @@
 # An edge that was admitted by hand waits 10 s for a part that it never had
 
-**Found** by an independent check, whose report follows. `cases/unplanned-edge-waits-ten-seconds.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/plans/unplanned-edge-waits-ten-seconds.py` shows it.
 
 New with 9e1fe2e: once any plan has been applied, an edge that was admitted by hand stays dark for 10 s after a restart of all hosts, waiting for a part that it never had.
 

@@ -1,6 +1,6 @@
 # A long dropout of a waiting leader's input was not logged
 
-**Found** by an independent check, whose report follows. `cases/waiting-leaders-dropout-unlogged.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/waiting-leaders-dropout-unlogged.py` showed it.
 
 Also before, but worse with the change (0 logged, was 76): if a lagging standby's input drops out for over 5 s while it waits to catch up, no lost picture is logged at any site.
 

@@ -1,6 +1,6 @@
 # The watch page stays dark with groups of over 12 s (open)
 
-**Found** by an independent check, whose report follows. **No fix has been tried.** `cases/watch-long-groups.py` shows it, as an expected failure.
+**Found** by an independent check, whose report follows. **No fix has been tried.** `tests/cases/viewers/watch-long-groups.py` shows it, as an expected failure.
 
 Also before, in another form.
 Promise: docs/viewers.md asks only for closed groups for `watch`, and allows for groups over 12 s in HLS.

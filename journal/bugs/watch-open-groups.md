@@ -11,10 +11,10 @@ leads. Each seek starts the decoder anew, and the page sought to get in step, so
 **Fix.** After a failure of the decoder the page reopens in 300 ms, at each of the last three keyframes in turn. From then on it seeks only across gaps, and otherwise
 catches up at up to eight times the speed.
 
-**Test.** `viewers.Codecs` plays such a feed, but the old page also gets through its first half by luck. `cases/watch-open-groups.py` passed 3 runs of 3.
+**Test.** `viewers.Codecs` plays such a feed, but the old page also gets through its first half by luck. `tests/cases/viewers/watch-open-groups.py` passed 3 runs of 3.
 
 **Left.** The start is still a matter of chance: 5 to 9 s in five runs with groups of 1 s, and as long after a gap. Removing those commands would mean rewriting slice headers
-in the page, and was not tried. Intra refresh showed nothing at first, as `cases/watch-open-groups.py refresh` found.
+in the page, and was not tried. Intra refresh showed nothing at first, as `tests/cases/viewers/watch-open-groups.py refresh` found.
 
 **Intra refresh.** hls.js finds no keyframe in it, and drops everything. To turn that check off was not enough: nothing was buffered, as Chromium starts only at a recovery point whose count of pictures is zero.
 The page now also sets that count to zero, when the playlist's newest segment opens with no independent part. It tells hls.js that each segment's first part is independent, and catches up by speed.

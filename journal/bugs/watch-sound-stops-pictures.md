@@ -10,6 +10,6 @@ That reading was half wrong. Chromium 156 has a Layer II decoder, which refuses 
 
 **A bug on the way.** The button went by the `volumechange` event, which a reopening can cancel: 4 runs in 15 showed the wrong label.
 
-**Test.** `viewers.Codecs`, which fails without the fix, and `cases/watch-sound-stops-pictures.py`.
+**Test.** `viewers.Codecs`, which fails without the fix, and `tests/cases/viewers/watch-sound-stops-pictures.py`.
 
 **Cost.** About a second of pictures at each try. Only Chromium was tried.

@@ -1,6 +1,6 @@
 # The watch page steps back in a long pause of the feed
 
-**Found** as a lead by an independent check of the clients: 15 to 17 pictures, in a pause of 6 s. `cases/watch-steps-back-in-pause.py` showed a step of 352 to 452 ms in two of three runs, on a busy machine.
+**Found** as a lead by an independent check of the clients: 15 to 17 pictures, in a pause of 6 s. `tests/cases/viewers/watch-steps-back-in-pause.py` showed a step of 352 to 452 ms in two of three runs, on a busy machine.
 
 **Cause**, from reading. The page starts hls.js afresh when it has brought nothing for 4 s. The new player starts `viewers.delay` before the playlist's end, and shows that picture.
 

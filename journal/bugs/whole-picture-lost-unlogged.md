@@ -13,4 +13,4 @@
 
 **Left.** A picture of exactly a multiple of 16 packets, with no other packet lost beside it, looks like one that the encoder dropped.
 
-`cases/whole-picture-lost-unlogged.py` shows it.
+`tests/cases/inputs/whole-picture-lost-unlogged.py` shows it.

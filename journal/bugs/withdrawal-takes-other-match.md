@@ -12,7 +12,7 @@ behind used to say Done even then.
 Two more leaks of this kind were found by reading. A failed grant undid a withdrawal if it named `'*'` or the edge's site, and so did any crossing grant once 250 later removals
 had pushed the withdrawal off the list. A full list now begins with a removal of anything.
 
-**Tests.** `cases/withdrawal-takes-other-match.py`, and in `CrossedTables`: `AWithdrawalOfAMatchLeavesTheNextButOneOfTheFeedDoesNot`,
+**Tests.** `tests/cases/decisions/withdrawal-takes-other-match.py`, and in `CrossedTables`: `AWithdrawalOfAMatchLeavesTheNextButOneOfTheFeedDoesNot`,
 `AFailedGrantUndoesAWithdrawalByNoOtherName`, `AWithdrawalThatTheListHasForgottenStillBeatsAGrantThatCrossedIt`, `ACommandThatAnotherHasOverruledHasNotTakenEffect`.
 
 **Cost.** A removal takes 18 bytes, or 34 with a period, where it took 16. A grant for longer than the withdrawn match still falls whole, and so does any grant that

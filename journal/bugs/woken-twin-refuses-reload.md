@@ -1,6 +1,6 @@
 # A woken twin calls a sound reload a bad request
 
-**Found** by an independent check, whose report follows. `cases/woken-twin-refuses-reload.py` shows it.
+**Found** by an independent check, whose report follows. `tests/cases/hosts/woken-twin-refuses-reload.py` shows it.
 
 For 1.2 s after a freeze, a twin answers a sound LL-HLS blocking reload with 400, which the example proxy passes to the player (97e32fb).
 

@@ -1,5 +1,5 @@
 // One admitted node gets fields of its messages wrong, and honest nodes must lose no frame and no
-// millisecond. Here each lie is brief; fuzz/tell_lies gives each one its full time.
+// millisecond. Here each lie is brief; tests/fuzz/tell_lies gives each one its full time.
 
 #include <gmock/gmock.h>
 

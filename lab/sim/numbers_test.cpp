@@ -51,7 +51,7 @@ TEST(Numbers, AreNotSharedWhenASourceGoesBackToMendTheOthersLoss) {
   expect_no_shared_number("takeover", 5300024, Lines::kReal);
 }
 
-// An open bug: cases/open.txt runs this as an expected failure.
+// An open bug: tests/cases/open.txt runs this as an expected failure.
 TEST(Numbers, DISABLED_AreNotSharedWhenTheLeadPassesBackAndForthAfterASplit) {
   expect_no_shared_number("takeover", 5300024, Lines::kPlain);
 }

@@ -1,0 +1,71 @@
+#!/usr/bin/python3 -B
+"""Each of two sources has an encoder of its own, at 60 fps with a keyframe every second. Both count their time stamps from the same
+value, as ffmpeg does, and the standby's is started 4 s later. No path loses packets. A tenth of a second before the standby's keyframe,
+the leader is killed. It comes back, and gets the lead again when the other is cut off for 2 s. Then it is killed once more.
+
+Right outcome: each time, a gap until the standby's next keyframe, about 6 frames, and as many logged (docs/redundancy.md).
+Control: the stamps are far apart."""
+import json
+import os
+import socket
+import time
+from datetime import datetime
+
+from more import Feed, More, steady
+from hosts import FPS, CannotJudge, main
+
+FIRST_AT, SWAP_AT, SECOND_AT, SPAN_S, SECONDS, MOST = 15.9, 25, 39.9, 8, 50, 25
+FIRST_PCR, LATER_S = 900_000, 4
+
+
+def shape(frame):
+    return steady(1, frame)
+
+
+def check(control):
+    with More(sources={"s1": "na", "s2": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"},
+              feeds={"a": 1}, lossy=False) as rig:
+        other = Feed(shape, SECONDS - LATER_S, FPS, first_pcr=90_000_000 if control else FIRST_PCR)
+        start_own = rig._start_own
+
+        def start_first_encoder():
+            both, rig.sources = rig.sources, ["s1"]
+            begin = start_own()
+            rig.sources = both
+            return begin
+
+        def wait_for_s1_to_lead(moment):
+            if rig.busiest_source(rig.begin - rig.zero + moment) != "s1":
+                raise CannotJudge("s1 does not lead")
+            return rig.now()
+
+        rig._start_own = start_first_encoder
+        rig.start(SECONDS, shape=shape, first_pcr=FIRST_PCR)
+        sender = rig.open_socket("s2", socket.SOCK_DGRAM)
+        if (second := os.fork()) == 0:
+            try:
+                other.send(rig.begin + LATER_S, [sender])
+            finally:
+                os._exit(0)
+        faults = {"first kill": wait_for_s1_to_lead(FIRST_AT)}
+        rig.reboot(["s1"], 2)
+        rig.wait_until(SWAP_AT)
+        rig.split(["s2"])
+        time.sleep(2)
+        rig.heal(["s2"])
+        faults["second kill"] = wait_for_s1_to_lead(SECOND_AT)
+        rig.world.kill("s1")
+        os.waitpid(second, 0)
+        date_error_s = rig.clocks["ena"].wall_offset_ns / 1e9
+
+    pictures = [at - rig.zero for at, data in rig.seen["ena"] for n in range(0, len(data), 188) if data[n + 1:n + 3] == b"\x41\0"]
+    lines = [json.loads(line) for line in rig.logs["ena"].splitlines() if line.endswith("}")]
+    logged = [(datetime.fromisoformat(line["time"]).timestamp() - date_error_s - rig.zero, line["last"] - line["first"] + 1)
+              for line in lines if line["event"] == "gap"]
+    counts = {fault: (SPAN_S * FPS - sum(start <= at < start + SPAN_S for at in pictures),
+                      sum(count for at, count in logged if start <= at < start + SPAN_S)) for fault, start in faults.items()}
+    return rig.verdict(max(map(max, counts.values())) <= MOST, f"frames (lacked, logged): {counts}")
+
+
+if __name__ == "__main__":
+    main(check)

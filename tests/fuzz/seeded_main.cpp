@@ -1,0 +1,17 @@
+// Stands in for libFuzzer with the same random inputs on every run: NAME_fuzz [INPUTS [SEED]]
+
+#include <span>
+#include <string>
+
+#include "tests/fuzz/target.h"
+
+int main(int argc, char** argv) {
+  const std::span arguments(argv, argc);
+  const std::uint64_t inputs = argc > 1 ? std::stoull(arguments[1]) : 1000;
+  lockstep::Random random(argc > 2 ? std::stoull(arguments[2]) : 1);
+  for (std::uint64_t done = 0; done < inputs; ++done) {
+    lockstep::Bytes input(random.below(random.chance(0.9) ? 300 : 4000));
+    for (std::uint8_t& byte : input) byte = random.next();
+    LLVMFuzzerTestOneInput(input.data(), input.size());
+  }
+}
