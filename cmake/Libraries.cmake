@@ -5,6 +5,7 @@ find_package(OpenSSL REQUIRED)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(srt REQUIRED IMPORTED_TARGET srt)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)

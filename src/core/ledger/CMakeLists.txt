@@ -1,0 +1,1 @@
+lockstep_module(ledger lockstep_ts PkgConfig::xxhash)

@@ -1,0 +1,319 @@
+#include "core/ledger/join.h"
+
+#include <algorithm>
+#include <ranges>
+#include <vector>
+
+namespace lockstep {
+namespace {
+
+using Entry = Ledger::Entry;
+using Link = Ledger::Link;
+using Run = std::ranges::subrange<Ledger::Iterator>;
+
+/// More pictures than a loss that nothing shows can put in doubt.
+constexpr int kUnlikeToTellApart = 8;
+/// How much of a copy without stamps is taken to pass with each picture, however long it took.
+constexpr Duration kLongestUnstampedStep = 40ms;
+
+Run after(const Ledger& ledger, Ledger::Number number) {
+  return {ledger.from(number + 1), ledger.entries().end()};
+}
+
+/// How far one entry's stamp is past the other's, if both have one.
+std::optional<Duration> past(const Entry& entry, const Entry& other) {
+  if (!entry.clock || !other.clock) return std::nullopt;
+  return ts::to_duration(ts::ticks_between(*other.clock, *entry.clock));
+}
+
+/// Whether the copy may be anywhere from here on, even behind where it was.
+bool breaks(const Entry& entry) { return entry.is_seam || entry.has_new_sender(); }
+
+bool are_whole(const Entry& one, const Entry& other) { return one.id.whole && other.id.whole; }
+
+class Comparison {
+ public:
+  Comparison(const Ledger& feed, const Ledger& copy, const Joint& last)
+      : feed_(feed), copy_(copy), tip_(feed.entries().back()), joint_(last) {
+    // A copy that has gone its own way for so long is not merely ahead.
+    const Run own = unpaired();
+    if (joint_.pair && !own.empty() && is_stale(own.front()) && is_stale(own.front(), own.back()))
+      unplace();
+  }
+
+  Joint result() {
+    find_pairs();
+    prefer_nearer_round();
+    if (!joint_.is_told_apart && is_contradicted()) {
+      unplace();
+      joint_.is_told_apart = true;
+    }
+    if (const Entry* first = first_sure()) judge(*first);
+    return joint_;
+  }
+
+ private:
+  void unplace() {
+    joint_.pair.reset();
+    joint_.is_proven = joint_.is_remuxed = joint_.is_group_remuxed = false;
+  }
+
+  [[nodiscard]] bool is_stale(const Entry& picture) const { return is_stale(picture, tip_); }
+  static bool is_stale(const Entry& picture, const Entry& newer) {
+    return picture.time < newer.time - Ledger::kMemory;
+  }
+
+  [[nodiscard]] Run unpaired() const {
+    return joint_.pair ? after(copy_, joint_.pair->copy) : Run(copy_.entries());
+  }
+  [[nodiscard]] Run unreached() const {
+    return joint_.pair ? after(feed_, joint_.pair->feed) : Run(feed_.entries());
+  }
+  [[nodiscard]] bool follows_pair(const Entry& picture) const {
+    return joint_.pair && picture.number == joint_.pair->copy + 1 && picture.link == Link::kFollows;
+  }
+
+  /// A picture that is still arriving can be found by its head, but does not place the copy yet.
+  void find_pairs() {
+    bool is_unbroken = joint_.pair.has_value();
+    for (const Entry& picture : unpaired()) {
+      is_unbroken &= !breaks(picture);
+      const Entry* equal = find_equal(picture, is_unbroken);
+      if (equal == nullptr) {
+        const Entry* next = follows_pair(picture) ? feed_.find(joint_.pair->feed + 1) : nullptr;
+        if (next != nullptr && next->hole == 0s && are_whole(*next, picture) &&
+            next->id.has_content && picture.id.has_content)
+          joint_.is_proven = false;
+      } else if (picture.is_open) {
+        open_equal_ = &picture;
+      } else {
+        pair(*equal, picture);
+        is_unbroken = true;
+      }
+    }
+  }
+
+  void pair(const Entry& entry, const Entry& picture) {
+    joint_.pair = {entry.number, picture.number, picture.time - entry.time};
+    if (!are_whole(entry, picture) || !picture.id.has_content) return;
+    const bool has_same_bytes = entry.id.bytes == picture.id.bytes;
+    if (entry.id.picture != picture.id.picture) {
+      joint_.is_proven = false;
+      return;
+    }
+    joint_.is_proven |= has_same_bytes || picture.id.keyframe;
+    joint_.is_told_apart = false;
+    if (picture.id.keyframe) joint_.is_remuxed = std::exchange(joint_.is_group_remuxed, false);
+    if (joint_.is_proven && !has_same_bytes) joint_.is_remuxed = joint_.is_group_remuxed = true;
+  }
+
+  /// `is_unbroken`: the copy has run on since its last equal picture.
+  [[nodiscard]] bool are_equal(const Entry& entry, const Entry& picture, bool is_unbroken) const {
+    // A loss that nothing shows changes a picture, but not its head and the stamp in it.
+    if (!are_whole(entry, picture) || entry.id.picture != picture.id.picture)
+      return are_whole(entry, picture) ? is_unbroken && picture.id.stamp : !joint_.is_told_apart;
+    return !joint_.is_told_apart || picture.id.keyframe || entry.id.bytes == picture.id.bytes;
+  }
+
+  [[nodiscard]] const Entry* find_equal(const Entry& picture, bool is_unbroken) const {
+    const bool follows = follows_pair(picture);
+    if (const Entry* next = follows ? feed_.find(joint_.pair->feed + 1) : nullptr;
+        next != nullptr && next->id.head == picture.id.head &&
+        are_equal(*next, picture, is_unbroken))
+      return next;
+    if (!picture.id.has_content) return nullptr;
+
+    const Entry* ahead = nullptr;
+    const Entry* behind = nullptr;
+    const auto distance = [&](const Entry& entry) {
+      return std::chrono::abs(entry.time - picture.time);
+    };
+    feed_.for_each_with(picture.id.head, [&](const Entry& entry) {
+      if (distance(entry) >= Ledger::kMemory || !are_equal(entry, picture, is_unbroken)) return;
+      if (joint_.pair && entry.number <= joint_.pair->feed) {
+        behind = &entry;
+      } else if (ahead == nullptr || (!follows && distance(entry) < distance(*ahead))) {
+        ahead = &entry;
+      }
+    });
+    if (ahead != nullptr) return ahead;
+    return behind != nullptr && goes_back_to(*behind, picture) ? behind : nullptr;
+  }
+
+  /// The copy brings a picture from before where it was. A slower sender does that, and so does a
+  /// clip that loops, which must play. A loop goes back to a beginning, and then runs on.
+  [[nodiscard]] bool goes_back_to(const Entry& entry, const Entry& picture) const {
+    const Duration step = picture.step.value_or(1ms);
+    if (!breaks(picture) && (step > 0s || (step == 0s && picture.link == Link::kFollows)))
+      return false;
+    const Run since{feed_.from(entry.number + 1), unreached().begin()};
+    const bool is_other_round = std::ranges::any_of(since, &Entry::is_seam);
+    if (is_other_round && (!breaks(picture) || since.back().recurs)) return false;
+
+    auto opening = feed_.from(entry.number);
+    while (!opening->is_seam && opening != feed_.entries().begin()) --opening;
+    if (!opening->is_seam) return true;
+    if (opening->number == entry.number) return step == 0s;
+    // A clip that has looped before may lose the start of a round.
+    const auto at = copy_.from(picture.number);
+    const Duration silence = at == copy_.entries().begin() ? 0s : at->time - std::prev(at)->time;
+    return !(entry.recurs && picture.is_seam &&
+             past(entry, *opening) < silence + kLongestUsualPause);
+  }
+
+  /// In a loop, a copy that is a little ahead is first found in the round before.
+  void prefer_nearer_round() {
+    if (!tip_.recurs || !joint_.pair || joint_.pair->feed == tip_.number) return;
+    copy_.for_each_with(tip_.id.head, [&](const Entry& picture) {
+      if (!picture.is_open && are_equal(tip_, picture, false) &&
+          std::chrono::abs(picture.time - tip_.time) < std::chrono::abs(joint_.pair->lag) / 2)
+        pair(tip_, picture);
+    });
+  }
+
+  /// Whether the copy has had other pictures where the feed, by its stamps, lacks none. Across a
+  /// restart one stream has two pictures for a stamp, so only the newest run of each counts.
+  [[nodiscard]] bool is_contradicted() const {
+    const auto last_run = [](Run run) {
+      const auto seam = std::ranges::find_if(std::views::reverse(run), breaks).base();
+      return Run{seam == run.begin() ? seam : std::prev(seam), run.end()};
+    };
+    const Run pictures = last_run(unpaired());
+    if (pictures.empty()) return false;
+    const Run entries = last_run(unreached());
+    if (entries.empty() || (joint_.pair && (breaks(pictures.front()) || breaks(entries.front()))))
+      return false;
+    const auto may_be_in_earlier_run = [&](const Entry& entry) {
+      return entry.hole > 0s && may_lie_before(entry, pictures.back(), 0s);
+    };
+    if (std::any_of(unreached().begin(), entries.begin(), may_be_in_earlier_run)) return false;
+    int unlike = 0;
+    for (const Entry& picture : pictures) {
+      if (!picture.id.stamp || !picture.id.whole || !picture.id.has_content) continue;
+      const auto entry = std::ranges::partition_point(
+          entries, [&](const Entry& any) { return past(picture, any).value_or(1s) > 0s; });
+      if (entry == entries.end() || !entry->id.whole || entry->id.picture == picture.id.picture)
+        continue;
+      const bool has_same_stamp = entry->id.stamp == picture.id.stamp;
+      if (has_same_stamp && picture.id.keyframe && entry->id.keyframe) return true;
+      if (has_same_stamp || (entry != entries.begin() && entry->step && entry->hole == 0s))
+        ++unlike;
+    }
+    return unlike >= kUnlikeToTellApart;
+  }
+
+  /// Whether by its stamp the picture may be one that the feed lacks just before the entry.
+  [[nodiscard]] bool may_lie_before(const Entry& entry, const Entry& picture, Duration run) const {
+    const std::optional<Duration> before = past(entry, picture);
+    if (!before) return run <= entry.hole;
+    const Duration doubt = entry.id.stamp && picture.id.stamp ? 0s : kLongestUsualPause;
+    if (*before > -doubt && *before < entry.hole + doubt &&
+        *before + (picture.time - entry.time) < Ledger::kMemory)
+      return true;
+    // The end of the run before a restart may be missing too.
+    const auto at = feed_.from(entry.number);
+    if (!entry.is_seam || at == feed_.entries().begin()) return false;
+    const Duration beyond = past(picture, *std::prev(at)).value_or(0s);
+    return beyond > 0s && beyond < entry.time - std::prev(at)->time;
+  }
+
+  /// Whether a picture that the feed has not had may belong in one of its holes. `opening` is the
+  /// copy's first since it broke, if it has, and `run` how much it has brought since then.
+  [[nodiscard]] bool may_have_passed(const Entry& picture, const Entry* opening, Duration run,
+                                     const std::vector<const Entry*>& holes) const {
+    Duration room{};
+    for (const Entry* entry : holes) {
+      if (picture.time - entry->time >= Ledger::kMemory) continue;
+      if (joint_.pair && entry->number > joint_.pair->feed) {
+        // A restart may hide in a hole, so stamps say nothing here. Only a longer run is sure.
+        room += entry->hole;
+      } else if (opening != nullptr) {
+        // Where the copy has itself begun afresh before, it may do so again.
+        const bool may_be_there = !joint_.pair || opening->link == Link::kNewSender ||
+                                  (opening->link != Link::kNewStream && !entry->is_seam);
+        if (may_be_there && may_lie_before(*entry, picture, run)) return true;
+      }
+    }
+    if (room > 0s && run <= room) return true;
+    const Run rest = unreached();
+    return opening == nullptr && !rest.empty() && std::ranges::none_of(rest, breaks) &&
+           past(picture, tip_).value_or(1s) <= 0s;
+  }
+
+  /// The copy's first picture from which on none can have passed. Null if there is none.
+  [[nodiscard]] const Entry* first_sure() const {
+    const Run pictures = unpaired();
+    if (pictures.empty() || open_equal_ == &pictures.front()) return nullptr;
+    if (joint_.is_told_apart) return &pictures.front();
+    const bool goes_straight_on = joint_.pair && joint_.pair->feed >= tip_.number;
+    if (goes_straight_on && std::ranges::none_of(pictures, breaks) && open_equal_ == nullptr)
+      return &pictures.front();
+
+    std::vector<const Entry*> holes;
+    for (const Entry& entry : feed_.entries()) {
+      if (entry.hole > 0s) holes.push_back(&entry);
+    }
+    const Entry* first = nullptr;
+    const Entry* opening = nullptr;
+    Duration run{};
+    for (auto at = pictures.begin(); at != pictures.end(); ++at) {
+      if (&*at == open_equal_) return nullptr;
+      if (at != pictures.begin() && at->hole == 0s && !at->is_seam) {
+        run += at->step.value_or(std::min(at->time - std::prev(at)->time, kLongestUnstampedStep));
+      }
+      const bool opens = breaks(*at) || (!joint_.pair && at == pictures.begin());
+      if (opens) opening = &*at;
+      if (first != nullptr && !opens) continue;
+      if (is_stale(*at) || may_have_passed(*at, opening, run, holes)) {
+        first = nullptr;
+      } else if (first == nullptr) {
+        first = &*at;
+      }
+    }
+    return first;
+  }
+
+  void judge(const Entry& first) {
+    using enum Joint::Verdict;
+    const bool is_at_tip = joint_.pair && joint_.pair->feed >= tip_.number;
+    const std::optional<Duration> ahead = past(first, tip_);
+    const bool has_broken =
+        std::any_of(unpaired().begin(), copy_.from(first.number + 1), [](const Entry& picture) {
+          return picture.has_new_sender() || (picture.is_seam && picture.step <= 0s);
+        });
+    joint_.first = first.number;
+    if (!joint_.is_proven) {
+      joint_.verdict = kCut;
+    } else if (is_at_tip && follows_pair(first)) {
+      joint_.verdict = kNext;
+    } else {
+      joint_.verdict = !has_broken && ahead.value_or(0s) > -kLongestUsualPause ? kGap : kCut;
+    }
+    const bool fits = !ahead || (*ahead > -kLongestUsualPause && *ahead < Ledger::kMemory);
+    joint_.may_be_ahead = !joint_.is_told_apart && (joint_.pair || fits) &&
+                          copy_.entries().back().time - first.time < Ledger::kMostLag;
+  }
+
+  const Ledger& feed_;
+  const Ledger& copy_;
+  const Entry& tip_;
+  Joint joint_;
+  /// The copy's newest, if it is still arriving and the feed has had its head.
+  const Entry* open_equal_ = nullptr;
+};
+
+}  // namespace
+
+Joint join(const Ledger& feed, const Ledger& copy, const Joint& last) {
+  Joint joint = last;
+  joint.verdict = Joint::Verdict::kWait;
+  joint.may_be_ahead = false;
+  if (copy.entries().empty()) return joint;
+  if (feed.entries().empty())
+    return {.verdict = Joint::Verdict::kCut, .first = copy.entries().front().number};
+  // The feed has been cut back to before the pair, whose number will stand for another picture.
+  if (joint.pair && joint.pair->feed > feed.entries().back().number) joint.pair.reset();
+  return Comparison(feed, copy, joint).result();
+}
+
+}  // namespace lockstep

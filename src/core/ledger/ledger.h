@@ -1,0 +1,93 @@
+#pragma once
+
+// The last seconds of one stream of pictures, without their bytes. There is a ledger for what has
+// gone on air, and one for each copy that might go on from it: a leg of an input, or a source's own
+// input beside the other source's frames. join.h compares the two.
+
+#include <deque>
+#include <set>
+#include <utility>
+
+#include "core/ledger/picture_id.h"
+
+namespace lockstep {
+
+class Ledger {
+ public:
+  /// A copy that is further behind or ahead passes for another stream.
+  static constexpr Duration kMostLag = 10s;
+  /// Pictures stray from their time stamps by up to a second.
+  static constexpr Duration kMemory = kMostLag + 1s;
+  static constexpr size_t kMostEntries = 4096;
+
+  using Number = std::uint64_t;
+
+  /// How a picture follows the one before it.
+  enum class Link : std::uint8_t {
+    kFollows,
+    /// Something is missing, and the sender is the same.
+    kAfterLoss,
+    /// It is from another sender, which may be anywhere in any stream. So is a feed's picture that
+    /// does not follow the last and comes from another copy.
+    kNewSender,
+    /// It is from another sender, whose muxer has only just begun.
+    kNewStream,
+  };
+
+  struct Picture {
+    /// Its place in the order. Numbers that are left out are a loss.
+    Number number = 0;
+    /// When it came, or went on air. Ledgers that are compared use one clock.
+    LocalTime time{};
+    PictureId id;
+    Link link = Link::kFollows;
+    /// More of it is yet to come.
+    bool is_open = false;
+  };
+
+  struct Entry : Picture {
+    /// Its stamp, or failing that the last stamp and the time since.
+    std::optional<ts::Ticks> clock;
+    /// By that clock, from the entry before.
+    std::optional<Duration> step;
+    /// The stamps begin afresh here.
+    bool is_seam = false;
+    /// How long a stretch of the stream may be missing just before it.
+    Duration hole{};
+    /// An earlier entry had the same picture, as in a clip that loops.
+    bool recurs = false;
+
+    [[nodiscard]] bool has_new_sender() const { return link >= Link::kNewSender; }
+  };
+  using Entries = std::deque<Entry>;
+  using Iterator = Entries::const_iterator;
+
+  /// In any order. It replaces one of the same number. Entries are kept for twice kMemory, since a
+  /// picture that has waited for that long must still be compared with those before it.
+  void add(const Picture& picture);
+  /// Those numbers are given afresh.
+  void forget_from(Number first);
+
+  /// By number.
+  [[nodiscard]] const Entries& entries() const { return entries_; }
+  /// The first entry with that number or a higher one.
+  [[nodiscard]] Iterator from(Number number) const;
+  /// Null if it is not held.
+  [[nodiscard]] const Entry* find(Number number) const;
+
+  /// Calls `visit` with each entry that has content and that head, oldest first.
+  template <class Visit>
+  void for_each_with(std::uint64_t head, Visit visit) const {
+    for (auto at = heads_.lower_bound({head, 0}); at != heads_.end() && at->first == head; ++at)
+      visit(*from(at->second));
+  }
+
+ private:
+  /// Works out what follows from the entry before it.
+  void relate(size_t index);
+
+  Entries entries_;
+  std::set<std::pair<std::uint64_t, Number>> heads_;
+};
+
+}  // namespace lockstep

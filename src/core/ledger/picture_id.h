@@ -1,0 +1,54 @@
+#pragma once
+
+// What names a picture, so that it is known again in another copy of the stream. The hashes are
+// XXH3, and the same on every machine and in every release.
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "core/base/frame.h"
+#include "core/ts/packet.h"
+
+struct XXH3_state_s;
+
+namespace lockstep {
+
+struct PictureId {
+  /// Of the first bytes of its PES packet, as many as any muxer has room for in one packet. By this
+  /// it is known while it is still arriving, or damaged. Two encoders may have it in common.
+  std::uint64_t head = 0;
+  /// Of its whole PES packet, whichever muxer has packed it.
+  std::uint64_t picture = 0;
+  /// Equal only where the muxer is the same too.
+  std::uint64_t bytes = 0;
+  /// Its DTS, or a PCR where that is scrambled or there is no video. It need not have one.
+  std::optional<ts::Ticks> stamp;
+  /// A decoder can start here.
+  bool keyframe = false;
+  /// All of it has come, so `picture` and `bytes` are known.
+  bool whole = false;
+  /// It is more than padding and tables, which any two streams may have in common.
+  bool has_content = true;
+};
+
+/// Names a frame that has ended. One that does not start with a picture goes by all its bytes.
+PictureId identify(ByteView frame, const FrameTraits& traits);
+
+/// The `head` of the picture that starts in the packet.
+std::uint64_t head_hash(const ts::Packet& start);
+
+/// Makes the `picture` of a PictureId from packets as they come.
+class PictureHasher {
+ public:
+  PictureHasher();
+
+  void add(const ts::Packet& packet);
+  /// Returns the hash of the payloads since the last call.
+  std::uint64_t take();
+
+ private:
+  std::unique_ptr<XXH3_state_s, void (*)(XXH3_state_s*)> state_;
+};
+
+}  // namespace lockstep
