@@ -70,7 +70,7 @@ Entry gap_of(const FrameLabel& frame, std::string_view cause) {
           .dating = {.offset = date_offset_of(frame)}};
 }
 
-void Ledger::add_played(LocalTime now, const FrameLabel& frame, Duration clock_error) {
+void RunLog::add_played(LocalTime now, const FrameLabel& frame, Duration clock_error) {
   if (played_) last_until(played_->entry, frame);
   if (played_ && (period_of(frame.capture_utc) != period_of(played_->entry.from) ||
                   !can_reach(played_->entry, frame.epoch, frame.number, frame.capture_utc))) {
@@ -103,7 +103,7 @@ void Ledger::add_played(LocalTime now, const FrameLabel& frame, Duration clock_e
   for (Growing& gap : gaps_) gap.closes_at = std::min(gap.closes_at, now + kLinger);
 }
 
-void Ledger::add_gap(LocalTime now, Entry gap) {
+void RunLog::add_gap(LocalTime now, Entry gap) {
   if (gap.timed) finish_played();
   const bool goes_on =
       in_gap_ && std::chrono::abs(feed_time(gap.from, gap) - reached_) < kLinger / 2;
@@ -128,7 +128,7 @@ void Ledger::add_gap(LocalTime now, Entry gap) {
   entry.spoiled += gap.spoiled;
 }
 
-void Ledger::finish_played() {
+void RunLog::finish_played() {
   if (played_ && output_.empty()) {
     const UtcTime end = played_->entry.to;
     played_->entry.untold =
@@ -137,12 +137,12 @@ void Ledger::finish_played() {
   end_played();
 }
 
-void Ledger::end_played() {
+void RunLog::end_played() {
   if (played_) finished_.push_back(std::move(played_->entry));
   played_.reset();
 }
 
-void Ledger::take(LocalTime now, std::vector<Entry>& finished) {
+void RunLog::take(LocalTime now, std::vector<Entry>& finished) {
   if (now == kNever) end_played();
   if (played_ && now >= played_->closes_at) finish_played();
   const auto is_due = [&](const Growing& gap) {
@@ -157,7 +157,7 @@ void Ledger::take(LocalTime now, std::vector<Entry>& finished) {
   std::ranges::move(std::exchange(finished_, {}), std::back_inserter(finished));
 }
 
-FeedTime Ledger::complete_until() const {
+FeedTime RunLog::complete_until() const {
   FeedTime until = played_ ? feed_time(played_->entry.from, played_->entry) : reached_;
   for (const Growing& gap : gaps_) until = std::min(until, feed_time(gap.entry.from, gap.entry));
   return until;

@@ -23,10 +23,10 @@ Entry gap_of(const FrameLabel& frame, std::string_view cause);
 
 /// Turns what an edge, or one of its outputs, played and missed into entries. Give it both in
 /// order.
-class Ledger {
+class RunLog {
  public:
   /// `output` is empty for the edge as a whole.
-  explicit Ledger(std::string output = {}) : output_(std::move(output)) {}
+  explicit RunLog(std::string output = {}) : output_(std::move(output)) {}
 
   void add_played(LocalTime now, const FrameLabel& frame, Duration clock_error);
   void add_gap(LocalTime now, Entry gap);

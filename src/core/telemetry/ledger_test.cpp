@@ -7,7 +7,7 @@ namespace {
 
 /// What an edge records of 25 s of frames that come in lumps of ten, one lump in each `period`.
 std::vector<Entry> record_lumps(Duration period) {
-  Ledger ledger;
+  RunLog ledger;
   std::vector<Entry> entries;
   for (FrameNumber number = 0; period * (number / 10) < 25s; ++number) {
     const Duration at = (period * (number / 10)) + (100us * (number % 10));
@@ -24,14 +24,14 @@ std::vector<Entry> record_lumps(Duration period) {
   return entries;
 }
 
-TEST(Ledger, TheUsualPausesOfAFeedLeaveNoHoleInItsRecord) {
+TEST(RunLog, TheUsualPausesOfAFeedLeaveNoHoleInItsRecord) {
   const std::vector<Entry> entries = record_lumps(360ms);
   ASSERT_EQ(entries.size(), 3);
   EXPECT_EQ(entries[0].to, entries[1].from);
   EXPECT_EQ(entries[1].to, entries[2].from);
 }
 
-TEST(Ledger, ALongerPauseIsNotRecordedAsPlayed) {
+TEST(RunLog, ALongerPauseIsNotRecordedAsPlayed) {
   for (const Entry& entry : record_lumps(600ms)) EXPECT_EQ(entry.to - entry.from, 1ms);
 }
 

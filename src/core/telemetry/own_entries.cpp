@@ -190,7 +190,7 @@ void OwnEntries::take_gaps() {
 }
 
 void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
-  std::map<std::string, Ledger> present;
+  std::map<std::string, RunLog> present;
   open_outputs_ = std::ranges::count(outputs, false, &OutputDeliveries::is_closing);
   if (std::ranges::none_of(outputs, &OutputDeliveries::is_unwatched)) watched_at_ = now_;
   for (const auto& [name, deliveries, is_unwatched, is_closing] : outputs) {
@@ -198,7 +198,7 @@ void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
     const bool speaks_for_edge =
         !is_unwatched || open_outputs_ == 1 || now_ < watched_at_ + kWatchedFor;
     auto kept = outputs_.extract(name);
-    Ledger& ledger = kept ? present.insert(std::move(kept)).position->second
+    RunLog& ledger = kept ? present.insert(std::move(kept)).position->second
                           : present.try_emplace(name, shorten(name, kOutputBytes)).first->second;
     for (const auto& [frame, taken] : deliveries) {
       if (taken) {

@@ -98,8 +98,8 @@ class OwnEntries {
   /// When playout released the first of the frames that no output has taken since.
   std::optional<LocalTime> untaken_since_;
 
-  Ledger edge_;
-  std::map<std::string, Ledger> outputs_;
+  RunLog edge_;
+  std::map<std::string, RunLog> outputs_;
   /// Those of them that are given frames.
   size_t open_outputs_ = 0;
   LocalTime watched_at_ = kLongAgo;
