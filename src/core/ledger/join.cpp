@@ -85,7 +85,7 @@ class Comparison {
             next->id.has_content && picture.id.has_content)
           joint_.is_proven = false;
       } else if (picture.is_open) {
-        open_equal_ = &picture;
+        has_open_equal_ = true;
       } else {
         pair(*equal, picture);
         is_unbroken = true;
@@ -174,7 +174,7 @@ class Comparison {
   /// Whether the copy has had other pictures where the feed, by its stamps, lacks none. Across a
   /// restart one stream has two pictures for a stamp, so only the newest run of each counts.
   [[nodiscard]] bool is_contradicted() const {
-    const auto last_run = [](Run run) {
+    const auto last_run = [](const Run& run) {
       const auto seam = std::ranges::find_if(std::views::reverse(run), breaks).base();
       return Run{seam == run.begin() ? seam : std::prev(seam), run.end()};
     };
@@ -243,11 +243,10 @@ class Comparison {
   /// The copy's first picture from which on none can have passed. Null if there is none.
   [[nodiscard]] const Entry* first_sure() const {
     const Run pictures = unpaired();
-    if (pictures.empty() || open_equal_ == &pictures.front()) return nullptr;
+    if (pictures.empty() || has_open_equal_) return nullptr;
     if (joint_.is_told_apart) return &pictures.front();
     const bool goes_straight_on = joint_.pair && joint_.pair->feed >= tip_.number;
-    if (goes_straight_on && std::ranges::none_of(pictures, breaks) && open_equal_ == nullptr)
-      return &pictures.front();
+    if (goes_straight_on && std::ranges::none_of(pictures, breaks)) return &pictures.front();
 
     std::vector<const Entry*> holes;
     for (const Entry& entry : feed_.entries()) {
@@ -257,7 +256,6 @@ class Comparison {
     const Entry* opening = nullptr;
     Duration run{};
     for (auto at = pictures.begin(); at != pictures.end(); ++at) {
-      if (&*at == open_equal_) return nullptr;
       if (at != pictures.begin() && at->hole == 0s && !at->is_seam) {
         run += at->step.value_or(std::min(at->time - std::prev(at)->time, kLongestUnstampedStep));
       }
@@ -298,8 +296,8 @@ class Comparison {
   const Ledger& copy_;
   const Entry& tip_;
   Joint joint_;
-  /// The copy's newest, if it is still arriving and the feed has had its head.
-  const Entry* open_equal_ = nullptr;
+  /// The copy's newest picture is still arriving, and the feed has had its head.
+  bool has_open_equal_ = false;
 };
 
 }  // namespace

@@ -207,15 +207,19 @@ class World {
     }
   }
 
+  /// When each begins, and how many pictures it lasts.
+  std::map<int, int> spells(int count, double most_doublings) {
+    std::map<int, int> all;
+    for (; count > 0; --count)
+      all[draw(kLength)] = static_cast<int>(std::exp2(random_.between(0, most_doublings)));
+    return all;
+  }
+
   void send(size_t copy, int start, bool is_near) {
     const int lag = copy == 0 ? 0 : draw(is_near ? 4 : 7 * kRate);
     const std::uint64_t muxer = draw(4) == 0 ? copy : 0;
-    std::map<int, int> outages;
-    std::map<int, int> stalls;
-    for (int count = draw(6); count > 0; --count)
-      outages[draw(kLength)] = static_cast<int>(std::exp2(random_.between(0, 8)));
-    for (int count = is_near ? 0 : draw(3); count > 0; --count)
-      stalls[draw(kLength)] = draw(2 * kRate);
+    const std::map<int, int> outages = spells(draw(6), 8);
+    const std::map<int, int> stalls = spells(is_near ? 0 : draw(3), 5.7);
 
     Link link = Link::kNewSender;
     int arrives = 0;
