@@ -240,6 +240,9 @@ class DeliveryAudit {
     const NodeRecord& node = record_.nodes[edge];
     const std::optional<TrueTime> dry = ran_dry(node, outage);
     if (!dry || was_stopped(edge, outage.begin, *dry + kStallAfter)) return;
+    if (first_between(node.slate_outputs, *dry - kStallAfter,
+                      *dry + kStallAfter + record_.latency()))
+      return;
     if (const auto since = stalled_since(node, *dry + kStallAfter)) {
       result.stall_ms = to_ms(std::max(*since - *dry, Duration{}));
     } else {

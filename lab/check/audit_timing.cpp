@@ -149,8 +149,7 @@ void audit_timing(const Record& record, Measured measured, Report& report, Breac
   NodeIndex index = record.world->first_edge();
   for (EdgeReport& edge : report.edges) {
     const NodeRecord& node = record.nodes[index];
-    if (record.world->scenario().source.input.lag != 0ms)
-      leads = capture_leads_with_lag(record, node);
+    if (inputs_lag(record)) leads = capture_leads_with_lag(record, node);
     edge.within_1ms = WindowAudit(record, leads, index++).run(breaches);
     edge.median_delay_ms = median_delay_ms(node, measured.begin, measured.end);
     const auto early = median_delay_ms(node, measured.begin, measured.begin + quarter);

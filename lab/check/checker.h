@@ -36,6 +36,11 @@ class Checker {
   /// encoder sent it, or 50 ms for a real encoder. Two encoders' frames come merged by time.
   void frame_sent(const Sighting& frame, Duration slack = {}, std::uint32_t encoder = 0,
                   size_t feed = 0);
+  /// A second muxer made `copy` of `frame`, and either may be played.
+  void frame_remuxed(const Sighting& frame, const Sighting& copy, size_t feed = 0);
+  /// That frame may be played at any time, in the place of any feed's.
+  void slate_has(const Sighting& frame);
+  [[nodiscard]] bool is_slate(std::uint64_t hash) const;
   void frame_output(NodeIndex edge, const Sighting& frame, size_t feed = 0);
   /// The site of `edge`, its first host, is then judged by these frames alone.
   void frame_merged(NodeIndex edge, const Sighting& frame, size_t feed = 0);

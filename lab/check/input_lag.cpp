@@ -8,13 +8,28 @@ namespace {
 
 constexpr NodeIndex kSource = 0;
 constexpr NodeIndex kStandby = 1;
-// The manual promises that edges see nothing of a smaller difference, and make up for a larger one
-// by playing 4% faster.
-constexpr Duration kLevelWithin = 200ms;
+/// What a frame needs of the latency to reach the farthest edges. The rest is slack.
+constexpr Duration kWayToEdges = 400ms;
+/// The manual promises that edges make up for a lag by playing 4% faster.
 constexpr double kFastestCatchingUp = 0.045;
 
-Duration most_lag(const Record& record) {
-  return std::chrono::abs(record.world->scenario().source.input.lag);
+/// How long after its sending a leg that was held up brought that frame; 0 if none did.
+Duration held_for(const Record& record, size_t slot) {
+  const InputSpec& input = record.world->scenario().source.input;
+  Duration longest{};
+  for (const Slot::Sent& copy : record.slots[slot].by_encoder) {
+    const TrueTime sent = copy.time - input.longest_delay();
+    for (const Fault& fault : record.faults) {
+      if (copy.size > 0 && fault.kind == FaultKind::kHoldLeg &&
+          fault.covers(sent + input.lag_of(input.legs[fault.leg])))
+        longest = std::max(longest, fault.end - sent);
+    }
+  }
+  return longest;
+}
+
+Duration most_lag(const Record& record, size_t slot) {
+  return std::max(record.world->scenario().source.input.most_lag(), held_for(record, slot));
 }
 
 /// By the edge's own log.
@@ -35,11 +50,16 @@ bool have_both_led(const Record& record, TrueTime from, TrueTime until) {
 
 }  // namespace
 
+bool inputs_lag(const Record& record) {
+  return record.world->scenario().source.input.most_lag() > 0ms ||
+         std::ranges::count(record.faults, FaultKind::kHoldLeg, &Fault::kind) > 0;
+}
+
 Record with_level_inputs(Record record) {
   std::vector<Duration> lags(record.slots.size());
   for (size_t slot = 0; slot < lags.size(); ++slot) {
     const std::optional<Duration> delay = record.middle_delay(slot);
-    lags[slot] = delay      ? std::clamp(*delay - record.latency(), {}, most_lag(record))
+    lags[slot] = delay      ? std::clamp(*delay - record.latency(), {}, most_lag(record, slot))
                  : slot > 0 ? lags[slot - 1]
                             : 0ms;
   }
@@ -69,23 +89,25 @@ std::vector<Duration> capture_leads_with_lag(const Record& record, const NodeRec
     least = std::max<Duration>(least, 0ms);
     if (!edge.has(slot)) continue;
     const Duration lag = std::clamp(edge.outputs[slot].delay() - record.latency(),
-                                    least - sent.slack, most_lag(record));
+                                    least - sent.slack, most_lag(record, slot));
     leads[slot] = -lag;
-    least = std::max(least, lag);
+    // What a leg has held comes at once, and may be played so.
+    if (held_for(record, slot) == 0ms) least = std::max(least, lag);
   }
   return leads;
 }
 
 bool is_from_parted_sources(const Record& record, size_t slot) {
-  if (most_lag(record) + record.world->scenario().source.input.longest_delay() <= kLevelWithin)
+  if (most_lag(record, slot) + record.world->scenario().source.input.longest_delay() <=
+      record.latency() - kWayToEdges)
     return false;
   std::set<std::uint64_t> epochs;
   for (const NodeRecord& node : record.nodes) {
     if (node.has(slot)) epochs.insert(epoch_at(node, record.output_time(node, slot)));
   }
   const TrueTime sent = record.slots[slot].any().time;
-  return epochs.size() > 1 &&
-         have_both_led(record, sent - record.latency(), sent + most_lag(record) + record.latency());
+  return epochs.size() > 1 && have_both_led(record, sent - record.latency(),
+                                            sent + most_lag(record, slot) + record.latency());
 }
 
 }  // namespace lockstep::lab

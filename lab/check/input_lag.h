@@ -7,6 +7,9 @@
 
 namespace lockstep::lab {
 
+/// Whether any source or leg has the encoder's frames later than another, or is held up.
+bool inputs_lag(const Record& record);
+
 /// `record` as if each frame had been sent when it reached the source that the middle edge went by.
 Record with_level_inputs(Record record);
 
@@ -14,8 +17,8 @@ Record with_level_inputs(Record record);
 /// be: between the two inputs, and gaining on the earlier one no faster than is promised.
 std::vector<Duration> capture_leads_with_lag(const Record& record, const NodeRecord& edge);
 
-/// Whether the inputs are too far apart for one deadline, and edges had the frame in different
-/// epochs from a time when both sources led.
+/// Whether the inputs are further apart than the latency has slack for, and edges had the frame in
+/// different epochs from a time when both sources led.
 bool is_from_parted_sources(const Record& record, size_t slot);
 
 }  // namespace lockstep::lab

@@ -43,6 +43,12 @@ NumberedFrame NumberedOutputs::add(TrueTime now, const Frame& frame) {
   return numbered;
 }
 
+NumberAudit::NumberAudit(const World& world, Checker& checker, size_t feed)
+    : world_(world), checker_(checker) {
+  if (const FeedSpec& spec = world.feed_spec(feed); spec.loop)
+    half_a_round_ = from_seconds(0.5 * spec.loop->groups * spec.keyframe_every / spec.fps);
+}
+
 void NumberAudit::add(NodeIndex edge, const NumberedFrame& frame) {
   const auto [found, is_first] = edges_.try_emplace(edge);
   Edge& past = found->second;
@@ -107,9 +113,12 @@ void NumberAudit::check_names(NodeIndex edge, const NumberedFrame& frame) {
     if (contents_.try_emplace(name, content).first->second == content) continue;
     breach(edge, frame, "part_differs", name.to_string() + " has other bytes at another edge");
   }
-  if (!frame.opens_segment) return;
-  const std::uint64_t number =
-      segment_numbers_.try_emplace(frame.picture, *frame.opens_segment).first->second;
+  // Each source plays the slate in its own time.
+  if (!frame.opens_segment || checker_.is_slate(frame.picture)) return;
+  const std::pair opened{*frame.opens_segment, frame.when};
+  auto& known = segment_numbers_.try_emplace(frame.picture, opened).first->second;
+  if (frame.when - known.second > half_a_round_) known = opened;
+  const std::uint64_t number = known.first;
   if (number == *frame.opens_segment) return;
   breach(edge, frame, "segment_renumbered",
          fmt::format("segment {} is {} at another edge", *frame.opens_segment, number));

@@ -41,7 +41,7 @@ class NumberedOutputs {
 /// Compares each edge with its own past, and with every other edge as if the two were twins.
 class NumberAudit {
  public:
-  NumberAudit(const World& world, Checker& checker) : world_(world), checker_(checker) {}
+  NumberAudit(const World& world, Checker& checker, size_t feed = 0);
 
   /// The frames of one feed, in order of time to within a few milliseconds.
   void add(NodeIndex edge, const NumberedFrame& frame);
@@ -79,8 +79,10 @@ class NumberAudit {
   /// By sequence number.
   std::vector<Datagram> datagrams_{size_t{1} << 16U};
   std::map<MediaName, std::uint64_t> contents_;
-  /// By the picture that opens it.
-  std::unordered_map<std::uint64_t, std::uint64_t> segment_numbers_;
+  /// By the picture that opens it, with the time when it first did.
+  std::unordered_map<std::uint64_t, std::pair<std::uint64_t, TrueTime>> segment_numbers_;
+  /// A picture that comes again so much later is of a loop's next round.
+  Duration half_a_round_ = kForever;
 };
 
 }  // namespace lockstep::lab

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "lab/check/input_cuts.h"
+
 namespace lockstep::lab {
 namespace {
 
@@ -165,6 +167,7 @@ std::vector<std::vector<Outage>> find_outages(const Record& record) {
   const World& world = *record.world;
   std::vector<Fault> faults;
   std::ranges::copy_if(record.faults, std::back_inserter(faults), may_excuse);
+  std::ranges::move(outages_of_legs(record), std::back_inserter(faults));
   std::set<TrueTime> changes;
   for (const Fault& fault : faults) changes.insert({fault.begin, fault.end});
   changes.erase(kEndOfTime);

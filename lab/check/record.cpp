@@ -35,6 +35,23 @@ size_t Record::slot_due_from(TrueTime time) const {
   return std::ranges::lower_bound(slots, time - latency(), {}, sent) - slots.begin();
 }
 
+std::optional<Record::Place> Record::find(const Places& places, std::uint64_t hash,
+                                          TrueTime time) const {
+  // Rounds are longer than twice this, and than twice any input's lag.
+  constexpr Duration kMostEarly = 1s;
+  if (const auto copy = remuxed.find(hash); copy != remuxed.end()) hash = copy->second;
+  // The last round that was due by then, or else the first.
+  const auto rank = [&](const Place& place) {
+    const bool is_due = deadline(place.slot) < time + kMostEarly;
+    return std::pair(is_due, is_due ? place.slot : ~place.slot);
+  };
+  std::optional<Place> best;
+  for (auto [entry, end] = places.equal_range(hash); entry != end; ++entry) {
+    if (!best || rank(entry->second) > rank(*best)) best = entry->second;
+  }
+  return best;
+}
+
 bool Record::leads(NodeIndex source, TrueTime now) const {
   const TrueTime since = last_up_to(nodes[source].leads, now);
   return since > last_up_to(nodes[source].yields, now) &&

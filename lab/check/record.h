@@ -58,6 +58,8 @@ struct NodeRecord {
   std::vector<Output> outputs;
   std::uint64_t frames_output = 0;
   std::optional<size_t> first_slot;
+  /// When it played a frame of the slate.
+  std::vector<TrueTime> slate_outputs;
   /// Where it played both encoders' frames; `outputs` has the second.
   std::set<size_t> doubled_slots;
   /// From first byte to last, for the frames that took more than a moment.
@@ -104,9 +106,14 @@ struct Record {
 
   const World* world = nullptr;
   std::vector<Slot> slots;
-  std::unordered_map<std::uint64_t, Place> by_hash;
-  std::unordered_map<std::uint64_t, Place> by_head;
-  std::unordered_map<std::uint64_t, Place> by_picture;
+  /// A frame of a loop has a place in each round.
+  using Places = std::unordered_multimap<std::uint64_t, Place>;
+  Places by_hash;
+  Places by_head;
+  Places by_picture;
+  /// For each of those hashes of a second muxer's frame, that of the first muxer's.
+  std::unordered_map<std::uint64_t, std::uint64_t> remuxed;
+  std::set<std::uint64_t> slate;
   std::vector<NodeRecord> nodes;
   std::vector<Fault> faults;
   /// What came out of a real merge of two hosts' RTP, by the site's first host.
@@ -124,6 +131,9 @@ struct Record {
   [[nodiscard]] std::optional<Duration> middle_delay(size_t slot) const;
   /// The first slot whose deadline is `time` or later.
   [[nodiscard]] size_t slot_due_from(TrueTime time) const;
+  /// Where the frame with that hash lies, if it was output at `time`.
+  [[nodiscard]] std::optional<Place> find(const Places& places, std::uint64_t hash,
+                                          TrueTime time) const;
   /// By its own log.
   [[nodiscard]] bool leads(NodeIndex source, TrueTime now) const;
   /// Whether `node` was under a fault of one of `kinds` at some time from `begin` to `end`.

@@ -31,11 +31,16 @@ FrameCutter::FrameCutter(std::function<void(const Sighting&)> on_frame)
     : on_frame_(std::move(on_frame)),
       hash_(XXH3_createState(), [](XXH3_state_t* state) { XXH3_freeState(state); }) {}
 
+bool FrameCutter::starts_frame(ByteView packet) const {
+  if (!main_pid_) return starts_video(packet);
+  return packet[0] == 0x47 && (packet[1] & 0x40U) != 0 && pid_of(packet) == main_pid_;
+}
+
 void FrameCutter::add(TrueTime now, ByteView bytes) {
   if (now - open_.last_byte > kSilence) flush();
   size_t run = 0;
   for (size_t at = 0; at + kPacketBytes <= bytes.size(); at += kPacketBytes) {
-    if (!starts_video(bytes.subspan(at, kPacketBytes))) continue;
+    if (!starts_frame(bytes.subspan(at, kPacketBytes))) continue;
     extend(now, bytes.subspan(run, at - run));
     flush();
     run = at;
@@ -49,7 +54,7 @@ void FrameCutter::extend(TrueTime now, ByteView bytes) {
     const ByteView head = bytes.first(std::min(bytes.size(), kPacketBytes));
     open_.first_byte = now;
     open_.head_hash = XXH3_64bits(head.data(), head.size());
-    open_.headless = head.size() < kPacketBytes || !starts_video(head);
+    open_.headless = head.size() < kPacketBytes || !starts_frame(head);
     open_.keyframe = !open_.headless && is_random_access(head);
     open_.picture_hash = 0;
     if (!open_.headless) video_pid_ = pid_of(head);
@@ -69,6 +74,15 @@ void FrameCutter::flush() {
   open_.hash = XXH3_64bits_digest(hash_.get());
   on_frame_(open_);
   open_.size = 0;
+}
+
+Sighting sighting_of(ByteView frame, unsigned main_pid) {
+  Sighting seen;
+  FrameCutter cutter([&seen](const Sighting& whole) { seen = whole; });
+  cutter.cut_at(main_pid);
+  cutter.add({}, frame);
+  cutter.flush();
+  return seen;
 }
 
 }  // namespace lockstep::lab

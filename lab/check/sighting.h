@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <tuple>
 
 #include "core/base/bytes.h"
@@ -37,6 +38,10 @@ class FrameCutter {
  public:
   explicit FrameCutter(std::function<void(const Sighting&)> on_frame);
 
+  /// Cuts at that PID's unit starts instead, whatever they hold. A stream that is scrambled, or has
+  /// no video or several, needs this.
+  void cut_at(unsigned pid) { main_pid_ = pid; }
+
   /// `bytes` begins on a transport packet. A silence of 250 ms ends the open frame; pass no bytes
   /// to have that noticed while it lasts.
   void add(TrueTime now, ByteView bytes);
@@ -44,12 +49,17 @@ class FrameCutter {
   void flush();
 
  private:
+  [[nodiscard]] bool starts_frame(ByteView packet) const;
   void extend(TrueTime now, ByteView bytes);
 
   std::function<void(const Sighting&)> on_frame_;
   std::unique_ptr<XXH3_state_s, void (*)(XXH3_state_s*)> hash_;
   Sighting open_;
   unsigned video_pid_ = 0;
+  std::optional<unsigned> main_pid_;
 };
+
+/// `frame` is one whole frame, of a stream that is cut at `main_pid`.
+Sighting sighting_of(ByteView frame, unsigned main_pid);
 
 }  // namespace lockstep::lab

@@ -125,14 +125,16 @@ void add_worlds_command(CLI::App& app) {
       worlds->add_flag("--slates")
           ->description(
               "Lets the feed show a slate at a low rate, and return to its full rate in one frame");
-  std::vector<std::pair<const CLI::Option*, WorldOption>> flags;
-  for (const WorldOption& option : world_options()) {
-    flags.emplace_back(worlds->add_flag(option.flag)->description(option.description), option);
-  }
-  const auto text = [&given, plain, slates, flags](std::optional<std::uint64_t> seed) {
-    std::vector<WorldOption> chosen;
-    for (const auto& [flag, option] : flags) {
-      if (*flag) chosen.push_back(option);
+  const CLI::Option* any =
+      worlds->add_flag("--any-options")
+          ->description("Adds to each world some of the options below, drawn from its seed");
+  for (const WorldOption& option : world_options())
+    worlds->add_flag(option.flag)->description(option.description);
+  const auto text = [&given, worlds, plain, slates, any](std::optional<std::uint64_t> seed) {
+    std::vector<std::string> chosen;
+    if (*any) chosen = any_options(seed.value_or(1));
+    for (const WorldOption& option : world_options()) {
+      if (worlds->count(option.flag) > 0) chosen.emplace_back(option.flag);
     }
     return with_options(
         random_world(given.file, seed.value_or(1), *plain ? Lines::kPlain : Lines::kReal,

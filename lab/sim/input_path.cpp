@@ -7,8 +7,6 @@
 namespace lockstep::lab {
 namespace {
 
-/// About what a socket buffer of 8 MB holds.
-constexpr size_t kSocketPackets = 3500;
 /// As srt-live-transmit does: it gives up a silent peer, and holds its input while it calls again.
 constexpr Duration kSrtGivesUp = 5s;
 constexpr Duration kSrtBacklog = 1s;

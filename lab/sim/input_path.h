@@ -10,6 +10,9 @@ namespace lockstep::lab {
 /// The way from the encoders to one source's program: raw UDP, RTP or SRT.
 class InputPath {
  public:
+  /// About what a socket buffer of 8 MB holds.
+  static constexpr size_t kSocketPackets = 3500;
+
   struct Datagram {
     PacketPtr packet;
     /// As the program is told it.

@@ -58,10 +58,39 @@ TEST(Input, ALoanFromAnInputThatIsAheadKeepsItsPace) {
   EXPECT_TRUE(report.promises_kept()) << to_text(report);
 }
 
+class KindOfStream : public testing::TestWithParam<const char*> {};
+INSTANTIATE_TEST_SUITE_P(Options, KindOfStream,
+                         testing::Values("--sound-alone", "--programs", "--scrambled",
+                                         "--few-stamps", "--legs", "--loops", "--two-muxers",
+                                         "--slate-legs"));
+
+TEST_P(KindOfStream, KeepsEveryPromiseWhileNothingFails) {
+  const Report report =
+      simulate(World(parse_scenario(with_options(random_world("splits", 1), {GetParam()}), "quiet",
+                                    {"seconds=8", "fault=[]", "feed.hiccup=[]"})));
+  EXPECT_TRUE(report.promises_kept()) << to_text(report);
+  EXPECT_GT(report.due, 100);
+}
+
+TEST(Input, ASecondLegCoversForTheFirstAndASlateForBoth) {
+  const auto run = [](const char* cuts) {
+    return simulate(World(
+        load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/one-path.toml",
+                      {"seconds=10", "feed.mbps=1",
+                       "source.leg=[{at='source', rtp=true}, {at='source', rtp=true, lag_ms=5}, "
+                       "{at='source', slate=true}]",
+                       fmt::format("fault=[{{at_s=1, for_s=3, node='source', {}}}]", cuts)})));
+  };
+  const Report one = run("do='cut_leg', leg=0");
+  EXPECT_TRUE(one.promises_kept()) << to_text(one);
+  EXPECT_EQ(one.not_played, 0);
+  const Report both = run("do='cut_input'");
+  EXPECT_TRUE(both.promises_kept()) << to_text(both);
+  EXPECT_GT(both.not_played, 3 * 60);
+}
+
 Report simulate_split_with_input_troubles(int seed) {
-  std::vector<WorldOption> options;
-  std::ranges::copy_if(world_options(), std::back_inserter(options),
-                       [](const WorldOption& option) { return option.draw_overrides != nullptr; });
+  const std::vector<std::string> options{"--input-dropouts", "--input-lag", "--recurring-content"};
   return simulate(
       World(parse_scenario(with_options(random_world("splits", seed), options), "all")));
 }

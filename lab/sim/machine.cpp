@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lab/world/encoder.h"
+
 namespace lockstep::lab {
 namespace {
 
@@ -48,6 +50,10 @@ SimulatedMachine::SimulatedMachine(const World& world, NodeIndex index, Network&
       oscillator_(kNodesStart, world.clock(index, 0)),
       packet_cost_(packet_cost_of(world, index)),
       input_(world, index) {
+  if (std::ranges::count(world.scenario().source.input.legs, index, &LegSpec::source) > 0) {
+    for (size_t feed = 0; feed < world.feeds(); ++feed)
+      legs_.emplace_back(world, index, feed, static_cast<EventSink&>(*this));
+  }
   start_program(kNodesStart);
 }
 
@@ -60,6 +66,7 @@ NodeSettings SimulatedMachine::settings() const {
 void SimulatedMachine::start_program(TrueTime now) {
   stop_program();
   now_ = timer_ = listen_at_ = now;
+  for (InputLegs& legs : legs_) legs.open(now);
   program_.emplace(VirtualHost::Setup{.settings = settings(),
                                       .credentials = world_.credentials(index_, kSimulatedDate),
                                       .seed = world_.secret("start", index_, starts_++),
@@ -85,9 +92,15 @@ void SimulatedMachine::stop_program() {
   input_.open();
 }
 
+TrueTime SimulatedMachine::next_readable() const {
+  TrueTime next = std::min(next_in(socket_), input_.next_time());
+  for (const InputLegs& legs : legs_) next = std::min(next, legs.next_time(oscillator_));
+  return next;
+}
+
 TrueTime SimulatedMachine::next_turn() const {
   if (!program_ || pauses_ > 0) return kEndOfTime;
-  const TrueTime readable = std::max(std::min(next_in(socket_), input_.next_time()), listen_at_);
+  const TrueTime readable = std::max(next_readable(), listen_at_);
   return std::max({now_, busy_until_, std::min(timer_, readable)});
 }
 
@@ -167,7 +180,7 @@ void SimulatedMachine::read_sockets(Host& host) {
   const auto arrived = [&](const Packet& packet) {
     return std::min(local, oscillator_.read(packet.passage.arrival));
   };
-  if (std::min(next_in(socket_), input_.next_time()) <= now_) listen_at_ = now_ + host.patience();
+  if (next_readable() <= now_) listen_at_ = now_ + host.patience();
   for (; next_in(socket_) <= now_; socket_.pop_front()) {
     Packet& packet = *socket_.front();
     work_ += kWorkOfHearing;
@@ -185,6 +198,8 @@ void SimulatedMachine::read_sockets(Host& host) {
     input.handle_bytes(local, std::min(local, oscillator_.read(datagram.arrived)),
                        datagram.packet->bytes());
   }
+  for (size_t feed = 0; feed < legs_.size(); ++feed)
+    legs_[feed].read(now_, oscillator_, host.feed(world_.feed_name(feed))->input());
 }
 
 MutableBytes SimulatedMachine::add_datagram(LineIndex line, const Address& to, size_t size) {
@@ -224,6 +239,7 @@ void SimulatedMachine::report(Event event) {
 
 void SimulatedMachine::play(const std::string& feed, const FramePtr& frame) {
   feed_being_cut_ = world_.feed_named(feed);
+  cutter_.cut_at(main_pid_of(world_.feed_spec(feed_being_cut_)));
   // A microsecond apart, so that the checker can tell which frame of a burst a log line means.
   cutter_.add(now_ + std::ssize(written_in_turn_) * 1us, frame->bytes);
   written_in_turn_.push_back(frame->number);

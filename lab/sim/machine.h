@@ -4,6 +4,7 @@
 
 #include "lab/check/checker.h"
 #include "lab/check/numbers.h"
+#include "lab/sim/input_legs.h"
 #include "lab/sim/input_path.h"
 #include "lab/sim/network.h"
 #include "lab/sim/oscillator.h"
@@ -32,6 +33,9 @@ class SimulatedMachine final : public VirtualMachine {
 
   /// A datagram from the encoder, which leaves it at `when`.
   void add_input(TrueTime when, size_t feed, ByteView bytes);
+  /// A source with legs takes its input by these instead.
+  [[nodiscard]] bool has_legs() const { return !legs_.empty(); }
+  void add_input(size_t feed, const MuxedFrame& frame) { legs_[feed].add(frame); }
   void begin_fault(TrueTime now, const Fault& fault);
   void end_fault(TrueTime now, const Fault& fault);
   /// As an operator's command does; like that, it fails unless the program is running.
@@ -67,6 +71,7 @@ class SimulatedMachine final : public VirtualMachine {
 
   void start_program(TrueTime now);
   [[nodiscard]] NodeSettings settings() const;
+  [[nodiscard]] TrueTime next_readable() const;
   [[nodiscard]] TrueTime next_turn() const;
   /// Returns whether one had work to do before `end`.
   bool step_download(TrueTime end);
@@ -112,6 +117,8 @@ class SimulatedMachine final : public VirtualMachine {
 
   Socket socket_;
   InputPath input_;
+  /// By feed.
+  std::deque<InputLegs> legs_;
   /// Where a packet that is going to be lost is written.
   Bytes scrap_;
   std::uint32_t packets_sent_ = 0;

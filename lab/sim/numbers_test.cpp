@@ -32,10 +32,8 @@ TEST(Numbers, AreLeftForAHiddenLossAtTheStartOfAnEpoch) {
 }
 
 void expect_no_shared_number(const char* kind, int seed, Lines lines) {
-  std::vector<WorldOption> options;
-  std::ranges::copy_if(world_options(), std::back_inserter(options), [](const WorldOption& option) {
-    return option.draw_overrides != nullptr || std::string_view(option.flag) == "--new-routes";
-  });
+  const std::vector<std::string> options{"--new-routes", "--input-dropouts", "--input-lag",
+                                         "--recurring-content"};
   const std::string world = with_options(random_world(kind, seed, lines), options);
   const Report report = simulate(World(parse_scenario(world, kind)));
   for (const Breach& breach : report.breaches)

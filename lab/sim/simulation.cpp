@@ -7,6 +7,7 @@
 #include "lab/sim/crew.h"
 #include "lab/sim/machine.h"
 #include "lab/world/encoder.h"
+#include "lab/world/remuxer.h"
 
 namespace lockstep::lab {
 namespace {
@@ -26,12 +27,17 @@ class Simulation {
     }
     for (size_t feed = 0; feed < world.feeds(); ++feed) {
       const World part = world.of_feed(feed);
-      numbers_.emplace_back(world, checker_);
+      numbers_.emplace_back(world, checker_, feed);
       for (std::uint32_t i = 0; i < world.encoders(); ++i) {
         feeds_[feed].encoders.emplace_back(part, i);
         feeds_[feed].cutters.emplace_back(
             [this, i, feed](const Sighting& frame) { note_sent(frame, i, feed); });
+        feeds_[feed].cutters.back().cut_at(main_pid_of(world.feed_spec(feed)));
       }
+    }
+    if (world.scenario().source.input.has_slate()) {
+      for (const Bytes& frame : Encoder::slate(world))
+        checker_.slate_has(sighting_of(frame, video_pid_of(0)));
     }
     for (const Fault& fault : world.faults()) plan_fault(fault);
     plan_clock_readings();
@@ -64,6 +70,8 @@ class Simulation {
     std::vector<FrameCutter> cutters;
     /// Of each encoder's last frame.
     std::array<Duration, 2> lateness{};
+    /// By encoder and run.
+    std::map<std::pair<std::uint32_t, std::uint32_t>, Remuxer> remuxers;
   };
 
   struct LaggingInput {
@@ -79,8 +87,11 @@ class Simulation {
   /// lateness.
   void note_sent(Sighting frame, std::uint32_t encoder, size_t feed) {
     const Duration delay = world_.scenario().source.input.longest_delay();
-    const Duration smoothed =
-        std::min(feeds_[feed].lateness.at(encoder), ts::CaptureClock::kMostSmoothing);
+    // Without a DTS a source smooths along the PCR, which this encoder's bursts do not keep to.
+    const FeedSpec& spec = world_.feed_spec(feed);
+    const bool lacks_stamps = spec.sound_alone || spec.scrambled || spec.stamps_every > 1;
+    const Duration smoothed = std::min(lacks_stamps ? kForever : feeds_[feed].lateness.at(encoder),
+                                       ts::CaptureClock::kMostSmoothing);
     frame.first_byte += delay;
     checker_.frame_sent(frame, delay + smoothed, encoder, feed);
   }
@@ -101,6 +112,7 @@ class Simulation {
       if (when == now_) break;
       Encoder& encoder = feeds_[feed].encoders[index];
       FrameCutter& cutter = feeds_[feed].cutters[index];
+      if (encoder.between_frames()) send_to_legs(feed, index);
       const Duration lateness = encoder.lateness();
       const ByteView datagram = encoder.take();
       cutter.add(when, datagram);
@@ -108,13 +120,40 @@ class Simulation {
       // Otherwise a frame is noted when the next begins, which keeps two encoders' in step.
       if (encoder.between_frames() && world_.encoders() == 1) cutter.flush();
       for (NodeIndex node = 0; world_.nodes()[node].role == Role::kSource; ++node) {
-        if (world_.nodes()[node].encoder == index) send_input(node, when, feed, datagram);
+        if (world_.nodes()[node].encoder == index && !machines_[node].has_legs())
+          send_input(node, when, feed, datagram);
       }
     }
     for (; !lagging_.empty() && lagging_.front().arrives < now_; lagging_.pop_front()) {
       const auto& [source, arrives, feed, bytes] = lagging_.front();
       machines_[source].add_input(arrives, feed, bytes);
     }
+  }
+
+  /// Takes the frame that the encoder is about to send.
+  void send_to_legs(size_t feed, std::uint32_t index) {
+    const Encoder& encoder = feeds_[feed].encoders[index];
+    MuxedFrame frame{.bytes = encoder.frame(),
+                     .begins = encoder.next_time(),
+                     .takes = encoder.datagram_gap() * (datagrams_in(encoder.frame().size()) - 1),
+                     .run = encoder.run()};
+    const auto send = [&] {
+      for (NodeIndex node = 0; world_.nodes()[node].role == Role::kSource; ++node) {
+        if (world_.nodes()[node].encoder == index && machines_[node].has_legs())
+          machines_[node].add_input(feed, frame);
+      }
+    };
+    send();
+    if (!has_second_muxer_) return;
+    const FeedSpec& spec = world_.feed_spec(feed);
+    const Bytes remuxed = feeds_[feed]
+                              .remuxers.try_emplace({index, frame.run}, spec)
+                              .first->second.remux(frame.bytes);
+    checker_.frame_remuxed(sighting_of(frame.bytes, main_pid_of(spec)),
+                           sighting_of(remuxed, main_pid_of(spec)), feed);
+    frame.bytes = remuxed;
+    frame.second_muxer = true;
+    send();
   }
 
   /// What is on its way along a slow path is not lost to a fault at the source that ends meanwhile.
@@ -264,6 +303,9 @@ class Simulation {
   std::deque<Download> downloads_;
   std::vector<Feed> feeds_{world_.feeds()};
   std::deque<LaggingInput> lagging_;
+  bool has_second_muxer_ =
+      std::ranges::any_of(world_.scenario().source.input.legs, &LegSpec::second_muxer) ||
+      std::ranges::any_of(world_.faults(), &Fault::changes_muxer);
   /// By feed.
   std::deque<NumberAudit> numbers_;
   std::multimap<TrueTime, std::function<void()>> agenda_;

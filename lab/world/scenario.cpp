@@ -13,15 +13,15 @@
 namespace lockstep::lab {
 namespace {
 
-constexpr std::array<std::string_view, 26> kFaultNames{
-    "kill",         "pause",      "isolate",      "mute",        "deafen", "cut",
-    "degrade",      "reroute",    "clock_step",   "clock_drift", "drain",  "new_port",
-    "new_address",  "drop_large", "throttle",     "download",    "stall",  "line_down",
-    "stop_encoder", "cut_input",  "lose_address", "pin",         "ban",    "revoke",
-    "latency",      "off_air"};
+constexpr std::array<std::string_view, 29> kFaultNames{
+    "kill",         "pause",      "isolate",    "mute",        "deafen",        "cut",
+    "degrade",      "reroute",    "clock_step", "clock_drift", "drain",         "new_port",
+    "new_address",  "drop_large", "throttle",   "download",    "stall",         "line_down",
+    "stop_encoder", "cut_input",  "cut_leg",    "hold_leg",    "reconnect_leg", "lose_address",
+    "pin",          "ban",        "revoke",     "latency",     "off_air"};
 constexpr std::array<std::string_view, 3> kAttachmentNames{"one", "two", "forwarded"};
 constexpr std::array<std::string_view, 2> kFaceNames{"usual", "named"};
-constexpr std::array<std::string_view, 3> kHiccupNames{"falter", "stutter", "pause"};
+constexpr std::array<std::string_view, 4> kHiccupNames{"falter", "stutter", "pause", "rewind"};
 constexpr std::array<std::string_view, 2> kSourceNames{"source", "standby"};
 
 constexpr Range kShare{0, 1};
@@ -32,6 +32,7 @@ constexpr Range kPpm{-1e4, 1e4};
 constexpr Range kOffsetMs{-1e11, 1e11};
 constexpr std::uint32_t kMostNodes = 20'000;
 constexpr size_t kMostFeeds = 64;
+constexpr std::ptrdiff_t kMostLegs = 4;
 constexpr int kLongestChain = 8;
 
 template <class Enum>
@@ -65,6 +66,52 @@ HiccupSpec read_hiccup(Section& section) {
   return hiccup;
 }
 
+LoopSpec read_loop(Section section) {
+  const LoopSpec loop{.groups = static_cast<std::uint32_t>(section.whole("groups", {1, 1e6})),
+                      .stamps_run_on = section.flag("stamps_run_on")};
+  section.finish();
+  return loop;
+}
+
+MuxerSpec read_muxer(Section section) {
+  const MuxerSpec muxer{.repacks = section.flag("repacks"),
+                        .stamps_later = from_ms(section.number("stamps_ms", {-1e7, 1e7}, 0))};
+  section.finish();
+  return muxer;
+}
+
+LegSpec read_leg(Section& section) {
+  const LegSpec leg{.source = read_choice<size_t>(section, "at", kSourceNames),
+                    .rtp = section.flag("rtp"),
+                    .lag = from_ms(section.number("lag_ms", {0, 60'000}, 0)),
+                    .second_muxer = section.flag("second_muxer"),
+                    .slate = section.flag("slate")};
+  section.finish();
+  return leg;
+}
+
+/// Reads what the stream holds, as against its rate and timing.
+void read_content(Section& section, FeedSpec& feed, const FeedSpec& usual) {
+  feed.still = section.flag("still", usual.still);
+  feed.tone = section.flag("tone", usual.tone);
+  feed.nulls = section.flag("nulls", usual.nulls);
+  feed.sound_alone = section.flag("sound_alone", usual.sound_alone);
+  feed.scrambled = section.flag("scrambled", usual.scrambled);
+  feed.stamps_every = section.whole("stamps_every", {1, 1e4}, usual.stamps_every);
+  feed.fields = section.flag("fields", usual.fields);
+  feed.programs = section.whole("programs", {1, 8}, usual.programs);
+  feed.first_stamp = section.has("first_stamp_s")
+                         ? from_seconds(section.number("first_stamp_s", {0, 9e4}))
+                         : usual.first_stamp;
+  feed.loop = section.has("loop") ? read_loop(section.table("loop")) : usual.loop;
+  feed.second_muxer =
+      section.has("second_muxer") ? read_muxer(section.table("second_muxer")) : usual.second_muxer;
+  if (feed.sound_alone && (feed.tone || feed.programs > 1))
+    section.fail("sound_alone", "allows no tone and no other program");
+  if (feed.scrambled && (feed.second_muxer.repacks || feed.second_muxer.stamps_later != 0ms))
+    section.fail("second_muxer", "cannot change scrambled pictures");
+}
+
 InputSpec read_input(Section section) {
   InputSpec input{.rtp = section.flag("rtp"),
                   .lag = from_ms(section.number("lag_ms", {-60'000, 60'000}, 0)),
@@ -91,11 +138,12 @@ FeedSpec read_feed_keys(Section& section, const FeedSpec* defaults) {
   feed.size_spread = section.number("size_spread", {0, 2}, fallback(usual.size_spread));
   feed.paced = section.flag("paced", usual.paced);
   feed.clock_ppm = section.number("clock_ppm", kPpm, usual.clock_ppm);
-  feed.still = section.flag("still", usual.still);
-  feed.tone = section.flag("tone", usual.tone);
-  feed.nulls = section.flag("nulls", usual.nulls);
+  read_content(section, feed, usual);
   feed.slate = section.has("slate") ? read_slate(section.table("slate")) : usual.slate;
   for (Section& hiccup : section.tables("hiccup")) feed.hiccups.push_back(read_hiccup(hiccup));
+  if (feed.programs == 1 &&
+      std::ranges::count(feed.hiccups, HiccupSpec::Kind::kRewind, &HiccupSpec::kind) > 0)
+    section.fail("hiccup", "can rewind only one of several programs");
   return feed;
 }
 
@@ -185,6 +233,13 @@ SourceSpec read_source(Section section, const Scenario& scenario) {
                     .attachment = read_attachment(section, "addresses")};
   source.lines = read_lines(section, "lines", source.attachment);
   if (section.has("input")) source.input = read_input(section.table("input"));
+  for (Section& leg : section.tables("leg")) source.input.legs.push_back(read_leg(leg));
+  const auto legs_at = [&](size_t place) {
+    return std::ranges::count(source.input.legs, place, &LegSpec::source);
+  };
+  if (std::max(legs_at(0), legs_at(1)) > kMostLegs)
+    section.fail("leg", fmt::format("may give a source {} legs", kMostLegs));
+  if (legs_at(1) > 0 && !source.standby) section.fail("leg", "is at a standby, and there is none");
   if (!has_region(scenario, source.region)) section.fail("region", "names no [[region]]");
   if (source.input.lag != 0ms && !source.standby) section.fail("input", "has a lag and no standby");
   if (source.second_encoder && !source.standby) {
@@ -268,6 +323,13 @@ void read_fault_details(Section& section, FaultSpec& fault) {
       break;
     case FaultKind::kLineDown:
       fault.line = read_line(section);
+      break;
+    case FaultKind::kReconnectLeg:
+      fault.changes_muxer = section.flag("changes_muxer");
+      [[fallthrough]];
+    case FaultKind::kCutLeg:
+    case FaultKind::kHoldLeg:
+      fault.leg = section.whole("leg", {0, (2 * kMostLegs) - 1});
       break;
     case FaultKind::kLoseAddress:
       fault.face = read_choice<Face>(section, "which", kFaceNames);
@@ -431,6 +493,19 @@ Scenario make_scenario(toml::table root, const std::string& name,
 }
 
 }  // namespace
+
+std::vector<Duration> InputSpec::lags_at(size_t source) const {
+  std::vector<Duration> lags;
+  for (const LegSpec& leg : legs) {
+    if (leg.source == source && !leg.slate) lags.push_back(lag_of(leg));
+  }
+  if (lags.empty()) lags.push_back(lag_at(source));
+  return lags;
+}
+
+Duration InputSpec::most_lag() const {
+  return std::max(std::ranges::max(lags_at(0)), std::ranges::max(lags_at(1)));
+}
 
 std::string_view to_string(FaultKind kind) { return kFaultNames.at(static_cast<size_t>(kind)); }
 

@@ -41,11 +41,28 @@ struct HiccupSpec {
     kStutter,
     /// It makes no pictures.
     kPause,
+    /// The first of several programs goes back by the spell's length, while the others run on.
+    kRewind,
   };
 
   Kind kind = Kind::kFalter;
   TrueTime begin{};
   TrueTime end{};
+};
+
+/// A clip that the encoder sends again and again.
+struct LoopSpec {
+  /// In groups of pictures.
+  std::uint32_t groups = 1;
+  /// The clip is muxed afresh, so its stamps and counters run on. Otherwise every byte recurs.
+  bool stamps_run_on = false;
+};
+
+/// How a second muxer packs the same pictures. Its sound, tables and counters always differ.
+struct MuxerSpec {
+  /// Its pictures fill their packets otherwise.
+  bool repacks = false;
+  Duration stamps_later{};
 };
 
 struct FeedSpec {
@@ -65,6 +82,20 @@ struct FeedSpec {
   bool tone = false;
   /// Null packets lie among the others.
   bool nulls = false;
+  /// There are no pictures, and each frame is one PES packet of sound.
+  bool sound_alone = false;
+  /// Only the tables and the packets' heads can be read, as with BISS.
+  bool scrambled = false;
+  /// Only one picture in so many has a time stamp.
+  std::uint32_t stamps_every = 1;
+  /// Frames come in pairs with one time stamp, as two fields may.
+  bool fields = false;
+  /// Each has its own pictures and clock. Frames are the first one's.
+  std::uint32_t programs = 1;
+  /// Every run of the encoder begins with this stamp, as ffmpeg's do.
+  std::optional<Duration> first_stamp;
+  std::optional<LoopSpec> loop;
+  MuxerSpec second_muxer;
   std::optional<SlateSpec> slate;
   std::vector<HiccupSpec> hiccups;
 };
@@ -114,6 +145,19 @@ enum class Face : std::uint8_t {
   kNamed,
 };
 
+/// One of the ways by which a source takes its input.
+struct LegSpec {
+  /// The first source is number 0.
+  size_t source = 0;
+  /// Otherwise it is raw UDP.
+  bool rtp = false;
+  /// On top of its source's lag.
+  Duration lag{};
+  bool second_muxer = false;
+  /// It is a file with another stream, which the source plays in a loop.
+  bool slate = false;
+};
+
 /// The way from the encoder to the sources.
 struct InputSpec {
   static constexpr Duration kSrtLatency = 120ms;
@@ -128,11 +172,19 @@ struct InputSpec {
   Duration jitter{};
   /// A host that thaws may run for so long before it reads its input again.
   Duration thaw{};
+  /// A source with none has its input handed straight to it.
+  std::vector<LegSpec> legs;
 
   /// The first source is number 0.
   [[nodiscard]] Duration lag_at(size_t source) const {
     return std::max<Duration>(source == 0 ? -lag : lag, 0ms);
   }
+  [[nodiscard]] Duration lag_of(const LegSpec& leg) const { return lag_at(leg.source) + leg.lag; }
+  /// Of each way by which the encoder's stream reaches that source.
+  [[nodiscard]] std::vector<Duration> lags_at(size_t source) const;
+  /// Of any source or leg.
+  [[nodiscard]] Duration most_lag() const;
+  [[nodiscard]] bool has_slate() const { return std::ranges::any_of(legs, &LegSpec::slate); }
   /// Besides `lag`.
   [[nodiscard]] Duration longest_delay() const {
     return (srt.empty() ? 0ms : kSrtLatency) + jitter;
@@ -229,6 +281,12 @@ enum class FaultKind : std::uint8_t {
   kStopEncoder,
   /// A source hears nothing from its encoder, which runs on.
   kCutInput,
+  /// One leg loses what it should have brought.
+  kCutLeg,
+  /// One leg brings nothing, and then all that it has held at once.
+  kHoldLeg,
+  /// One leg is cut, and goes on at a frame's start from a new sender.
+  kReconnectLeg,
   /// A host with two addresses loses one.
   kLoseAddress,
   // The operator's controls, which are given at the source `via`.
@@ -241,6 +299,9 @@ enum class FaultKind : std::uint8_t {
 };
 
 inline bool is_control(FaultKind kind) { return kind >= FaultKind::kPin; }
+inline bool is_of_leg(FaultKind kind) {
+  return kind >= FaultKind::kCutLeg && kind <= FaultKind::kReconnectLeg;
+}
 
 /// As in the file, such as "clock_step".
 std::string_view to_string(FaultKind kind);
@@ -270,6 +331,10 @@ struct FaultSpec {
   Face face = Face::kUsual;
   Duration latency{};
   std::string via;
+  /// A place in InputSpec::legs.
+  size_t leg = 0;
+  /// A leg that reconnects goes on with the muxer that it did not have.
+  bool changes_muxer = false;
 };
 
 struct Scenario {

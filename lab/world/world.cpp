@@ -186,6 +186,12 @@ void World::check_target(const Fault& fault) const {
   if (fault.kind == FaultKind::kStopEncoder || fault.kind == FaultKind::kCutInput) {
     require(node.role == Role::kSource, "a source");
   }
+  if (is_of_leg(fault.kind)) {
+    const std::vector<LegSpec>& legs = scenario_.source.input.legs;
+    require(aimed && fault.leg < legs.size() && legs[fault.leg].source == fault.target &&
+                !legs[fault.leg].slate,
+            "a source, and one of its legs that is no slate");
+  }
   if (is_control(fault.kind)) {
     const auto via = find(fault.via);
     require(via && nodes_[*via].role == Role::kSource, "a source as `via`");
@@ -257,7 +263,7 @@ bool World::may_have(NodeIndex node, size_t feed) const {
 World World::of_feed(size_t feed) const {
   World part = *this;
   part.feed_ = feed;
-  if (feed > 0) part.scenario_.feed = static_cast<const FeedSpec&>(scenario_.extra_feeds[feed - 1]);
+  part.scenario_.feed = feed_spec(feed);
   std::erase_if(part.nodes_, [&](const NodeSpec& node) { return !may_have(node.origin, feed); });
   for (NodeSpec& node : part.nodes_) {
     if (node.twin) node.twin = part.own_index(*node.twin);

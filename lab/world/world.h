@@ -104,6 +104,9 @@ class World {
   /// Feeds are counted from the main one, which is 0.
   [[nodiscard]] size_t feeds() const { return 1 + scenario_.extra_feeds.size(); }
   [[nodiscard]] std::string_view feed_name(size_t feed) const;
+  [[nodiscard]] const FeedSpec& feed_spec(size_t feed) const {
+    return feed == 0 ? scenario_.feed : scenario_.extra_feeds[feed - 1];
+  }
   /// The main feed, for a name that no other has.
   [[nodiscard]] size_t feed_named(std::string_view name) const;
   /// Whether `node` has a right to it, as every source and relay has.

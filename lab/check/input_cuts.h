@@ -1,0 +1,16 @@
+#pragma once
+
+// What the faults between the encoder and the sources have cost.
+
+#include "lab/check/record.h"
+
+namespace lockstep::lab {
+
+/// Whether some source or leg lost any of what the encoder sent from `from` to `to`.
+bool was_cut_on_the_way(const Record& record, TrueTime from, TrueTime to);
+
+/// A cut_input for each spell that all of a source's legs lost, and for each in which it may
+/// rightly show its slate.
+std::vector<Fault> outages_of_legs(const Record& record);
+
+}  // namespace lockstep::lab
