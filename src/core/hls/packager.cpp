@@ -86,6 +86,7 @@ Packager::Step Packager::add(const Frame& frame) {
                                                   : segments.back().follows_restart &&
                                                         playlist_.duration() < playlist_.target;
     has_missed_ = false;
+    tables_.miss_opening();
     segments.push_back(segment_of(frame, *marks));
     segments.back().follows_restart = follows_restart;
     add_gaps(segments.back(), start_of_part(*marks));
@@ -242,12 +243,16 @@ void Packager::start_again(const Frame& frame, const Marks& marks) {
 
 void Packager::open_part(const Frame& frame, const Marks& marks) {
   part_ = {
-      .bytes = marks.opens_segment() ? frame.opening : Bytes{},
       .last_frame = frame.number - 1,
       .whole = marks.frame_in_part == 0,
       .independent = marks.opens_segment() && frame.traits.keyframe && !frame.traits.intra_refresh};
-  if (marks.opens_segment() && marks.opening_may_differ) {
-    part_.variant = variant_for(stable_hash(text_of(frame.opening)));
+  if (marks.opens_segment()) {
+    // A source that has just started has no tables yet, but another may have.
+    if (!frame.opening.empty() || !marks.opening_may_differ) {
+      part_.bytes = tables_.open_segment(frame.opening);
+    }
+    part_.variant = opening_variant_ =
+        marks.opening_may_differ ? variant_for(stable_hash(text_of(frame.opening))) : 0;
   }
   extend_part(frame, marks);
 }
@@ -260,7 +265,12 @@ void Packager::extend_part(const Frame& frame, const Marks& marks) {
   if (marks.skip == Marks::Skip::kUnchecked) part_.variant += variant_for(frame.stamp);
   // The plain name is for the complete copy, which another source may have had.
   if (frame.traits.incomplete) part_.variant += variant_for(stable_hash(text_of(frame.bytes)));
-  if (part_.whole) part_.bytes.insert(part_.bytes.end(), frame.bytes.begin(), frame.bytes.end());
+  if (!part_.whole) return;
+  part_.bytes.insert(part_.bytes.end(), frame.bytes.begin(), frame.bytes.end());
+  const PlayerTables::Outcome outcome =
+      tables_.replace_in(std::span(part_.bytes).last(frame.bytes.size()));
+  if (outcome == PlayerTables::Outcome::kUnsure) part_.whole = false;
+  if (outcome == PlayerTables::Outcome::kReplaced) part_.variant += opening_variant_;
 }
 
 }  // namespace lockstep

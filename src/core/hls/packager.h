@@ -7,8 +7,8 @@
 // elsewhere. A frame names only its own segment and the one before, so after a longer hole the
 // playlist starts again. No clock is read: a frame that is handed over late is as good as any.
 
+#include "core/hls/player_tables.h"
 #include "core/hls/playlist.h"
-#include "core/ts/packet.h"
 
 namespace lockstep {
 
@@ -64,6 +64,9 @@ class Packager {
   Playlist playlist_;
   /// The next part of the last segment, unless that has ended.
   OpenPart part_;
+  PlayerTables tables_;
+  /// Names the last segment apart if another source may have opened it otherwise; 0 if none may.
+  std::uint32_t opening_variant_ = 0;
   std::optional<LastFrame> last_;
   /// The last frame's source did not know where its segment began.
   bool is_mending_ = false;

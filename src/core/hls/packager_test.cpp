@@ -83,6 +83,22 @@ void expect_agree(const Edge& one, const Edge& other) {
   }
 }
 
+TEST(Packager, EveryKeyframeOpensASegmentIfGroupsAreVeryLong) {
+  for (const int group : {721, 750, 774, 900, 1200, 1441, 3600}) {
+    TestSource source;
+    source.keyframe_every = group;
+    Edge edge;
+    edge.play(source, 1 + (4 * group) + 120);
+    std::set<std::string> starts;
+    for (const auto& [name, bytes] : edge.parts) {
+      if (name.ends_with(".0.ts") && ts::Packet(ByteView(bytes).subspan(376)).random_access()) {
+        starts.insert(name);
+      }
+    }
+    EXPECT_EQ(starts.size(), 5) << group;
+  }
+}
+
 TEST(Packager, WritesALowLatencyPlaylist) {
   TestSource source;
   Edge edge;

@@ -114,6 +114,12 @@ class TestSource {
     }
   }
 
+  static Bytes with_crc(Bytes section) {
+    const std::uint32_t crc = ts::section_crc(section);
+    for (const unsigned shift : {24U, 16U, 8U, 0U}) section.push_back(crc >> shift);
+    return section;
+  }
+
  private:
   /// Returns whether it is a keyframe.
   bool make_picture(Bytes& out) {
@@ -163,12 +169,6 @@ class TestSource {
     const Bytes pmt{2, 0xb0, 18, 0, 1, 0xc1, 0, 0, 0xe1, 0, 0xf0, 0, stream_type, 0xe1, 0, 0xf0, 0};
     ts::append_section(out, ts::kPatPid, counters_[1], with_crc(pat));
     ts::append_section(out, kPmtPid, counters_[2], with_crc(pmt));
-  }
-
-  static Bytes with_crc(Bytes section) {
-    const std::uint32_t crc = ts::section_crc(section);
-    for (const unsigned shift : {24U, 16U, 8U, 0U}) section.push_back(crc >> shift);
-    return section;
   }
 
   static constexpr double kRate = 200e3;

@@ -300,7 +300,7 @@ void Numbering::open_segment(const FrameFacts& frame) {
 
 void Numbering::open_next_slot(const FrameFacts& frame) {
   const StreamTime length = marks.position;
-  const StreamTime beyond = length + kStampRounding - grid.slot_end;
+  const StreamTime beyond = std::max(length + kStampRounding - grid.slot_end, StreamTime{});
   const std::int32_t empty_slots = grid.slot > 0s ? beyond / grid.slot : 0;
   end_segment(/*at_discontinuity=*/false);
 
@@ -335,10 +335,13 @@ void Numbering::finish(const FrameFacts& frame) {
   if (frame.traits.keyframe) grid.longest_group = std::max(grid.longest_group, grid.group);
   const bool may_open =
       frame.traits.keyframe || grid.group >= kLongestGroup || marks.position >= 2 * kLongestGroup;
+  // Segments have been cut by time while this keyframe was awaited, and players can start at none.
+  const bool is_overdue =
+      frame.traits.keyframe && grid.group >= kLongestGroup && marks.position > kStampRounding;
   if (!marks.in_segment()) {
     marks.position = {};
     if (may_open) open_segment(frame);
-  } else if (may_open && marks.position + kStampRounding >= grid.slot_end) {
+  } else if (is_overdue || (may_open && marks.position + kStampRounding >= grid.slot_end)) {
     open_next_slot(frame);
   }
   if (frame.traits.keyframe) {

@@ -1,29 +1,84 @@
 #include "core/marks/openings.h"
 
+#include <algorithm>
+#include <array>
+
 #include "core/base/codec.h"
 
 namespace lockstep {
+namespace {
+
+/// DVB and ATSC repeat their tables sooner than this, and HLS segments last longer.
+constexpr ts::Ticks kOldAfter = ts::kTicksPerSecond * 7 / 10;
+constexpr std::array<std::uint8_t, 1> kDiscontinuity{0x80};
+
+std::optional<ts::Ticks> stamp_of(ByteView frame) {
+  if (frame.size() < ts::kPacketBytes) return std::nullopt;
+  const std::optional<ts::PesStart> start = ts::pes_start(ts::Packet(frame));
+  return start ? start->dts : std::nullopt;
+}
+
+}  // namespace
 
 Bytes Openings::add(ByteView frame, bool keyframe) {
-  // With the counters of the last ones sent, the repeats are duplicates, which the standard allows.
-  Counters counters = newest_;
-  ts::for_each_packet(frame, [this](const ts::Packet& packet) {
-    tables_.add(packet);
-    if (!packet.starts_unit()) return;
-    const ts::Program* program = tables_.main_program();
-    if (packet.pid() == ts::kPatPid) newest_.pat = packet.counter();
-    if (program != nullptr && packet.pid() == program->pmt_pid) newest_.pmt = packet.counter();
+  const std::optional<ts::Ticks> stamp = stamp_of(frame);
+  pat_.begin_frame(stamp);
+  pmt_.begin_frame(stamp);
+  ts::for_each_packet(frame, [this](const ts::Packet& packet) { tables_.add(packet); });
+  const ts::Program* program = tables_.main_program();
+  ts::for_each_packet(frame, [&](const ts::Packet& packet) {
+    if (packet.pid() == ts::kPatPid) pat_.add(packet);
+    if (program != nullptr && packet.pid() == program->pmt_pid) pmt_.add(packet);
   });
+  if (program == nullptr) return {};
 
   Bytes opening;
-  if (const ts::Program* program = tables_.main_program()) {
-    ts::append_section(opening, ts::kPatPid, counters.pat, tables_.pat());
-    ts::append_section(opening, program->pmt_pid, counters.pmt, program->pmt);
-    if (const std::optional<ts::Stream> video = program->video()) {
-      Writer(opening).raw(codec_headers_.add(frame, keyframe, *video));
-    }
+  pat_.append_repeat(opening, ts::kPatPid, tables_.pat_of(*program));
+  pmt_.append_repeat(opening, program->pmt_pid, program->pmt);
+  if (const std::optional<ts::Stream> video = program->video()) {
+    Writer(opening).raw(codec_headers_.add(frame, keyframe, *video));
   }
   return opening;
+}
+
+void Openings::Carriage::begin_frame(std::optional<ts::Ticks> stamp) {
+  if (!in_frame_.empty()) {
+    counter_ = ts::Packet(in_frame_).counter();
+    before_.swap(in_frame_);
+    in_frame_.clear();
+    last_sent_ = frame_stamp_;
+    is_old_ = false;
+  }
+  frame_stamp_ = stamp;
+  if (!last_sent_) last_sent_ = stamp;
+  is_old_ |= stamp && ts::ticks_between(*last_sent_, *stamp) > kOldAfter;
+}
+
+void Openings::Carriage::add(const ts::Packet& packet) {
+  if (!packet.has_payload()) return;
+  if (in_frame_.empty()) counter_ = packet.counter() + 15;
+  in_frame_.assign(packet.bytes().begin(), packet.bytes().end());
+}
+
+void Openings::Carriage::append_repeat(Bytes& out, ts::Pid pid, ByteView section) const {
+  // A source that has just started has only this frame to go by, and must agree with the other.
+  const Bytes& model = before_.empty() ? in_frame_ : before_;
+  const std::optional<ts::Packet> last =
+      model.empty() ? std::nullopt : std::optional(ts::Packet(model));
+  const size_t start = out.size();
+  // A duplicate must be stuffed in the same way as the original.
+  if (last && last->pid() == pid && !is_old_ && !last->pcr() &&
+      std::ranges::equal(ts::sole_section(*last).value_or(ByteView{}), section)) {
+    Writer(out).raw(model);
+  } else {
+    unsigned unused = 0;
+    ts::append_section(out, pid, unused, section, is_old_ ? kDiscontinuity : ByteView{});
+  }
+  unsigned counter = counter_;
+  for (size_t end = out.size(); end > start; end -= ts::kPacketBytes) {
+    std::uint8_t& byte = out[end - ts::kPacketBytes + 3];
+    byte = (byte & 0xf0U) | (counter-- & 0x0fU);
+  }
 }
 
 }  // namespace lockstep

@@ -27,7 +27,11 @@ void KeyframeFinder::add(const Packet& packet) {
   for (const std::uint8_t byte : start ? start->data : packet.payload()) {
     if (verdict_) return;
     recent_bytes_ = (recent_bytes_ << 8U) | byte;
-    is_readable_ |= (recent_bytes_ & 0xffffffU) == 1;
+    if ((recent_bytes_ & 0xffffffU) == 1) {
+      is_readable_ = true;
+      sei_.reset();
+    }
+    if (sei_) has_recovery_point_ |= sei_->add(byte);
     if (((recent_bytes_ >> 24U) & 0xffffffU) != 1) continue;
     const Head head{static_cast<std::uint8_t>(recent_bytes_ >> 16U),
                     static_cast<std::uint8_t>(recent_bytes_ >> 8U), byte};
@@ -35,6 +39,31 @@ void KeyframeFinder::add(const Packet& packet) {
     if (codec_ == VideoCodec::kH264) read_h264(head);
     if (codec_ == VideoCodec::kHevc) read_hevc(head);
   }
+}
+
+bool KeyframeFinder::SeiReader::add(std::uint8_t byte) {
+  const bool is_escape = zeros_ >= 2 && byte == 3;
+  zeros_ = byte == 0 ? zeros_ + 1 : 0;
+  if (is_escape) return false;
+  // A type or size of 255 or more is a sum, which goes on after each byte of 255.
+  if (field_ == Field::kType) {
+    type_ += byte;
+    if (byte != 255) field_ = Field::kSize;
+    return false;
+  }
+  const bool is_recovery_point = field_ == Field::kPayload && type_ == kRecoveryPoint;
+  size_ = field_ == Field::kSize ? size_ + byte : size_ - 1;
+  if (byte != 255) field_ = Field::kPayload;
+  if (size_ == 0) {
+    field_ = Field::kType;
+    type_ = 0;
+  }
+  return is_recovery_point;
+}
+
+void KeyframeFinder::start_sei(ByteView first_bytes) {
+  SeiReader& sei = sei_.emplace();
+  for (const std::uint8_t byte : first_bytes) sei.add(byte);
 }
 
 void KeyframeFinder::read_mpeg2(Head head) {
@@ -53,7 +82,7 @@ void KeyframeFinder::read_h264(Head head) {
 
   const unsigned type = head[0] & 0x1fU;
   if (type == kSequenceParameters) has_sequence_header_ = true;
-  if (type == kSei && head[1] == kRecoveryPoint) has_recovery_point_ = true;
+  if (type == kSei) start_sei(ByteView(head).subspan(1));
   if (type == kIdrSlice) reach_picture(is_first_slice(head[1]), is_first_slice(head[1]));
   if (type == kSlice) {
     // Broadcast feeds often have no IDR at all. These are the Exp-Golomb codes for a first
@@ -70,15 +99,16 @@ void KeyframeFinder::read_hevc(Head head) {
 
   const unsigned type = (head[0] >> 1U) & 0x3fU;
   if (type == kSequenceParameters) has_sequence_header_ = true;
-  if (type == kSei && head[2] == kRecoveryPoint) has_recovery_point_ = true;
+  if (type == kSei) start_sei(ByteView(head).subspan(2));
   const bool is_random_access = type >= kFirstRandomAccess && is_first_slice(head[2]);
   if (type <= kLastRandomAccess) reach_picture(is_random_access, is_random_access);
 }
 
 void KeyframeFinder::reach_picture(bool resets_decoder, bool is_intra) {
-  is_intra_refresh_ = has_sequence_header_ && has_recovery_point_ && !is_intra;
-  lacks_headers_ = resets_decoder && !has_sequence_header_;
-  verdict_ = resets_decoder || (has_sequence_header_ && is_intra) || is_intra_refresh_;
+  const bool is_start = resets_decoder || has_recovery_point_;
+  is_intra_refresh_ = has_recovery_point_ && !is_intra;
+  lacks_headers_ = is_start && !has_sequence_header_;
+  verdict_ = is_start || (has_sequence_header_ && is_intra);
 }
 
 bool may_start_keyframe(VideoCodec codec, const Packet& packet) {

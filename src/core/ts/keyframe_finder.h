@@ -35,6 +35,22 @@ class KeyframeFinder {
   /// The three bytes that follow a start code.
   using Head = std::array<std::uint8_t, 3>;
 
+  /// Walks through the messages of an SEI unit, any of which may be the recovery point.
+  class SeiReader {
+   public:
+    /// Takes the unit's bytes after its header. Returns whether one of a recovery point has come.
+    bool add(std::uint8_t byte);
+
+   private:
+    enum class Field : std::uint8_t { kType, kSize, kPayload };
+
+    Field field_ = Field::kType;
+    size_t type_ = 0;
+    size_t size_ = 0;
+    unsigned zeros_ = 0;
+  };
+
+  void start_sei(ByteView first_bytes);
   void read_mpeg2(Head head);
   void read_h264(Head head);
   void read_hevc(Head head);
@@ -44,6 +60,7 @@ class KeyframeFinder {
   bool flagged_;
   std::optional<bool> verdict_;
   std::uint64_t recent_bytes_ = ~std::uint64_t{0};
+  std::optional<SeiReader> sei_;
   bool is_readable_ = false;
   bool has_sequence_header_ = false;
   bool has_recovery_point_ = false;

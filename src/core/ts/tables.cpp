@@ -11,6 +11,8 @@ constexpr std::uint8_t kPatTable = 0;
 constexpr std::uint8_t kPmtTable = 2;
 constexpr std::uint8_t kStuffing = 0xff;
 constexpr std::uint32_t kAv1Format = 0x41563031;  // "AV01"
+/// Every packet is compared with each program, so a PAT of many sections must not list thousands.
+constexpr size_t kMostPrograms = 512;
 /// A video is off air when each of the others has had this many pictures since its last.
 constexpr std::uint64_t kPicturesToGoOffAir = 120;
 
@@ -18,61 +20,91 @@ std::uint16_t low_bits(ByteView bytes, size_t at, unsigned bits) {
   return big_endian(bytes.subspan(at, 2)) & ((1U << bits) - 1);
 }
 
-/// Whether this is the first section of that table, and in force now.
+/// Whether this is a section of that table, and in force now.
 bool is_current(ByteView section, std::uint8_t table) {
   return section.size() >= kSectionHeaderBytes + kCrcBytes && section[0] == table &&
-         (section[5] & 1U) != 0 && section[6] == 0;
+         (section[5] & 1U) != 0;
 }
 
 ByteView body_of(ByteView section) {
   return section.subspan(kSectionHeaderBytes, section.size() - kSectionHeaderBytes - kCrcBytes);
 }
 
+/// Takes a loop of descriptors, with the two bytes of its length, from the front of `rest`.
+std::vector<ByteView> take_descriptors(ByteView& rest) {
+  ByteView loop = rest.subspan(2, std::min<size_t>(low_bits(rest, 0, 12), rest.size() - 2));
+  rest = rest.subspan(2 + loop.size());
+  std::vector<ByteView> descriptors;
+  while (loop.size() >= 2 && loop.size() >= size_t{2} + loop[1]) {
+    descriptors.push_back(loop.first(2 + loop[1]));
+    loop = loop.subspan(descriptors.back().size());
+  }
+  return descriptors;
+}
+
+template <class Key>
+void note_audio(Stream& stream, Key key, std::initializer_list<std::pair<Key, AudioCodec>> known) {
+  const auto found = std::ranges::find(known, key, &std::pair<Key, AudioCodec>::first);
+  if (found == known.end()) return;
+  stream.is_audio = true;
+  stream.audio_codec = found->second;
+}
+
 void read_descriptor(Stream& stream, std::uint8_t tag, ByteView body) {
+  using enum AudioCodec;
   constexpr std::uint8_t kRegistration = 0x05;
   constexpr std::uint8_t kLanguage = 0x0a;
   constexpr std::uint8_t kExtension = 0x7f;
-  // DVB's for AC-3, E-AC-3, DTS and AAC, and in an extension for DTS-HD, AC-4 and DTS-UHD.
-  constexpr std::array<std::uint8_t, 4> kAudioTags{0x6a, 0x7a, 0x7b, 0x7c};
-  constexpr std::array<std::uint8_t, 3> kAudioExtensions{0x0e, 0x15, 0x21};
-  constexpr std::array<std::string_view, 9> kAudioFormats{"AC-3", "EAC3", "AC-4", "BSSD", "Opus",
-                                                          "DTS1", "DTS2", "DTS3", "DTSH"};
   if (tag == kRegistration && body.size() >= 4 && stream.format == 0) {
     stream.format = big_endian(body.first(4));
-    stream.is_audio |= std::ranges::count(kAudioFormats, text_of(body.first(4))) > 0;
+    if (!stream.is_audio) {
+      note_audio<std::string_view>(stream, text_of(body.first(4)),
+                                   {{"AC-3", kAc3},
+                                    {"EAC3", kEac3},
+                                    {"AC-4", kAc4},
+                                    {"BSSD", kSmpte302},
+                                    {"Opus", kOpus},
+                                    {"DTS1", kDts},
+                                    {"DTS2", kDts},
+                                    {"DTS3", kDts},
+                                    {"DTSH", kDts}});
+    }
   }
   if (tag == kLanguage && body.size() >= 4) stream.may_rest = body[3] != 0;
-  stream.is_audio |=
-      std::ranges::count(kAudioTags, tag) > 0 ||
-      (tag == kExtension && !body.empty() && std::ranges::count(kAudioExtensions, body[0]) > 0);
+  // These are DVB's. Its descriptor for AAC does not say how that is wrapped, as the type does.
+  note_audio<int>(stream, tag, {{0x6a, kAc3}, {0x7a, kEac3}, {0x7b, kDts}});
+  if (!stream.is_audio) note_audio<int>(stream, tag, {{0x7c, kAacRaw}});
+  if (tag == kExtension && !body.empty()) {
+    note_audio<int>(stream, body[0], {{0x0e, kDts}, {0x15, kAc4}, {0x21, kDts}});
+  }
 }
 
-Stream read_stream(Pid pid, std::uint8_t type, ByteView descriptors) {
-  // MPEG-1, MPEG-2, AAC in three wrappings, MPEG-H, and ATSC's AC-3 and E-AC-3.
-  constexpr std::array<std::uint8_t, 8> kAudioTypes{0x03, 0x04, 0x0f, 0x11, 0x1c, 0x2d, 0x81, 0x87};
-  Stream stream{.pid = pid, .type = type, .is_audio = std::ranges::count(kAudioTypes, type) > 0};
-  while (descriptors.size() >= 2) {
-    const size_t size = std::min<size_t>(descriptors[1], descriptors.size() - 2);
-    read_descriptor(stream, descriptors[0], descriptors.subspan(2, size));
-    descriptors = descriptors.subspan(2 + size);
+Stream read_stream(const ProgramMap::Entry& entry) {
+  using enum AudioCodec;
+  Stream stream{.pid = entry.pid, .type = entry.type};
+  note_audio<int>(stream, entry.type,
+                  {{0x03, kMpeg},
+                   {0x04, kMpeg},
+                   {0x0f, kAac},
+                   {0x11, kAacLatm},
+                   {0x1c, kAacRaw},
+                   {0x2d, kMpegH},
+                   {0x81, kAc3},
+                   {0x87, kEac3}});
+  for (const ByteView descriptor : entry.descriptors) {
+    read_descriptor(stream, descriptor[0], descriptor.subspan(2));
   }
   return stream;
 }
 
 bool take_pmt(Program& program, Bytes section) {
-  if (!is_current(section, kPmtTable) || section == program.pmt) return false;
-  const ByteView body = body_of(section);
-  if (low_bits(section, 3, 16) != program.number || body.size() < 4) return false;
+  if (section == program.pmt) return false;
+  const std::optional<ProgramMap> map = ProgramMap::of(section);
+  if (!map || map->number != program.number) return false;
 
-  program.pcr_pid = low_bits(body, 0, 13);
+  program.pcr_pid = map->pcr_pid;
   program.streams.clear();
-  for (size_t at = 4 + low_bits(body, 2, 12); at + 5 <= body.size();
-       at += 5 + low_bits(body, at + 3, 12)) {
-    const ByteView rest = body.subspan(at + 5);
-    const size_t described = std::min<size_t>(rest.size(), low_bits(body, at + 3, 12));
-    program.streams.push_back(
-        read_stream(low_bits(body, at + 1, 13), body[at], rest.first(described)));
-  }
+  std::ranges::transform(map->entries, std::back_inserter(program.streams), read_stream);
   program.pmt = std::move(section);
   return true;
 }
@@ -91,6 +123,9 @@ std::uint32_t section_crc(ByteView bytes) {
 std::vector<Bytes> SectionReader::add(const Packet& packet) {
   std::vector<Bytes> sections;
   failed_tables_.clear();
+  if (!packet.has_payload() || (!partial_.empty() && hash_of(packet.bytes()) == last_hash_)) {
+    return sections;
+  }
   ByteView ending = packet.payload();
   ByteView starting;
   if (packet.starts_unit() && !ending.empty()) {
@@ -106,6 +141,7 @@ std::vector<Bytes> SectionReader::add(const Packet& packet) {
     partial_.assign(starting.begin(), starting.end());
     take_sections(sections);
   }
+  if (!partial_.empty()) last_hash_ = hash_of(packet.bytes());
   return sections;
 }
 
@@ -122,6 +158,41 @@ void SectionReader::take_sections(std::vector<Bytes>& sections) {
     }
   }
   if (!partial_.empty() && partial_[0] == kStuffing) partial_.clear();
+}
+
+std::optional<ByteView> sole_section(const Packet& packet) {
+  const ByteView payload = packet.payload();
+  if (!packet.starts_unit() || payload.size() < 4 || payload[0] != 0) return std::nullopt;
+  const size_t end = 4 + low_bits(payload, 2, 12);
+  if (end > payload.size() || (end < payload.size() && payload[end] != kStuffing)) {
+    return std::nullopt;
+  }
+  return payload.subspan(1, end - 1);
+}
+
+std::vector<ListedProgram> programs_in(ByteView section) {
+  std::vector<ListedProgram> programs;
+  if (!is_current(section, kPatTable)) return programs;
+  for (ByteView body = body_of(section); body.size() >= 4; body = body.subspan(4)) {
+    programs.push_back({low_bits(body, 0, 16), low_bits(body, 2, 13)});
+  }
+  return programs;
+}
+
+std::optional<ProgramMap> ProgramMap::of(ByteView section) {
+  if (!is_current(section, kPmtTable) || section[6] != 0 || body_of(section).size() < 4) {
+    return std::nullopt;
+  }
+  ByteView rest = body_of(section).subspan(2);
+  ProgramMap map{.number = low_bits(section, 3, 16),
+                 .pcr_pid = low_bits(body_of(section), 0, 13),
+                 .descriptors = take_descriptors(rest)};
+  while (rest.size() >= 5) {
+    Entry& entry = map.entries.emplace_back(Entry{.pid = low_bits(rest, 1, 13), .type = rest[0]});
+    rest = rest.subspan(3);
+    entry.descriptors = take_descriptors(rest);
+  }
+  return map;
 }
 
 std::string_view name_of(VideoCodec codec) {
@@ -198,15 +269,22 @@ bool Tables::note_unit_start(Pid pid) {
 }
 
 bool Tables::take_pat(Bytes section) {
-  if (!is_current(section, kPatTable) || section == pat_) return false;
-  pat_ = std::move(section);
+  if (!is_current(section, kPatTable) || section[6] > section[7]) return false;
+  const std::uint8_t last_section = section[7];
+  Bytes& kept = pat_sections_[section[6]];
+  if (section == kept) return false;
+  kept = std::move(section);
+  pat_sections_.erase(pat_sections_.upper_bound(last_section), pat_sections_.end());
 
   std::vector<Program> listed;
-  for (ByteView body = body_of(pat_); body.size() >= 4; body = body.subspan(4)) {
-    const Program entry{.number = low_bits(body, 0, 16), .pmt_pid = low_bits(body, 2, 13)};
-    if (entry.number == 0) continue;  // Points to the network's table, not to a program.
-    const auto known = std::ranges::find(programs_, entry.number, &Program::number);
-    listed.push_back(known != programs_.end() && known->pmt_pid == entry.pmt_pid ? *known : entry);
+  for (const auto& [index, bytes] : pat_sections_) {
+    for (const auto [number, pid] : programs_in(bytes)) {
+      if (number == 0 || listed.size() == kMostPrograms) continue;
+      const auto known = std::ranges::find(programs_, number, &Program::number);
+      const bool is_known = known != programs_.end() && known->pmt_pid == pid;
+      listed.push_back(is_known ? *known : Program{.number = number, .pmt_pid = pid});
+      listed.back().pat_section = index;
+    }
   }
   programs_ = std::move(listed);
   pmt_readers_.assign(programs_.size(), {});
@@ -224,13 +302,18 @@ const Program* Tables::main_program() const {
   return best != programs_.end() && rank(*best) > 0 ? &*best : nullptr;
 }
 
-void append_section(Bytes& out, Pid pid, unsigned& counter, ByteView section) {
+void append_section(Bytes& out, Pid pid, unsigned& counter, ByteView section, ByteView adaptation) {
   for (bool first = true; !section.empty(); first = false) {
     const size_t end = out.size() + kPacketBytes;
     out.push_back(kSyncByte);
     out.push_back((first ? 0x40U : 0U) | (pid >> 8U));
     out.push_back(pid & 0xffU);
-    out.push_back(0x10U | (counter++ & 0x0fU));
+    const bool adapts = first && !adaptation.empty();
+    out.push_back((adapts ? 0x30U : 0x10U) | (counter++ & 0x0fU));
+    if (adapts) {
+      out.push_back(adaptation.size());
+      out.insert(out.end(), adaptation.begin(), adaptation.end());
+    }
     if (first) out.push_back(0);
     const ByteView piece = section.first(std::min(section.size(), end - out.size()));
     out.insert(out.end(), piece.begin(), piece.end());

@@ -28,10 +28,55 @@ class SectionReader {
   void take_sections(std::vector<Bytes>& sections);
 
   Bytes partial_;
+  /// Of the last packet that left a section unfinished. A muxer may send any packet twice.
+  size_t last_hash_ = 0;
   Bytes failed_tables_;
 };
 
+/// The section in `packet`, if it holds one whole section and nothing else. Its CRC is not checked.
+std::optional<ByteView> sole_section(const Packet& packet);
+
+/// A PAT's entry. The number 0 points to the network's table, not to a program.
+struct ListedProgram {
+  std::uint16_t number = 0;
+  Pid pid = 0;
+};
+/// Empty unless `section` is part of a PAT that is in force.
+std::vector<ListedProgram> programs_in(ByteView section);
+
+/// A PMT section, taken apart. It views the section.
+struct ProgramMap {
+  struct Entry {
+    Pid pid = 0;
+    std::uint8_t type = 0;
+    /// Each is whole, with its tag and length.
+    std::vector<ByteView> descriptors;
+  };
+
+  /// Nothing unless `section` is a PMT that is in force.
+  static std::optional<ProgramMap> of(ByteView section);
+
+  std::uint16_t number = 0;
+  Pid pcr_pid = kNullPid;
+  std::vector<ByteView> descriptors;
+  std::vector<Entry> entries;
+};
+
 enum class VideoCodec : std::uint8_t { kMpeg2, kH264, kHevc, kAv1, kOther };
+
+enum class AudioCodec : std::uint8_t {
+  kMpeg,
+  kAac,
+  kAacLatm,
+  kAacRaw,
+  kMpegH,
+  kAc3,
+  kEac3,
+  kAc4,
+  kDts,
+  kOpus,
+  kSmpte302,
+};
 
 std::string_view name_of(VideoCodec codec);
 
@@ -44,6 +89,8 @@ struct Stream {
   bool is_audio = false;
   /// Sound for a purpose, such as to describe the picture, which is sent only at times.
   bool may_rest = false;
+  /// Only if it is audio.
+  AudioCodec audio_codec{};
 
   /// Nothing for a stream that is not video.
   [[nodiscard]] std::optional<VideoCodec> video_codec() const;
@@ -56,6 +103,7 @@ struct Stream {
 struct Program {
   std::uint16_t number = 0;
   Pid pmt_pid = 0;
+  std::uint8_t pat_section = 0;
   /// The whole PMT section. It is empty, and the rest unknown, until one has arrived.
   Bytes pmt;
   Pid pcr_pid = kNullPid;
@@ -71,8 +119,10 @@ class Tables {
   /// Takes any packet. Returns whether a table or the main program changed.
   bool add(const Packet& packet);
 
-  /// The whole PAT section; empty until one has arrived.
-  [[nodiscard]] const Bytes& pat() const { return pat_; }
+  /// The section of the PAT that lists `program`, which is one of programs().
+  [[nodiscard]] const Bytes& pat_of(const Program& program) const {
+    return pat_sections_.at(program.pat_section);
+  }
   /// In the PAT's order.
   [[nodiscard]] const std::vector<Program>& programs() const { return programs_; }
   /// The first program whose video is on air, or else the first with video, or else the first whose
@@ -85,7 +135,7 @@ class Tables {
   bool note_unit_start(Pid pid);
 
   SectionReader pat_reader_;
-  Bytes pat_;
+  std::map<std::uint8_t, Bytes> pat_sections_;
   std::vector<Program> programs_;
   /// One for each of programs_.
   std::vector<SectionReader> pmt_readers_;
@@ -95,7 +145,9 @@ class Tables {
   std::map<Pid, std::uint64_t> last_picture_;
 };
 
-/// Appends `section` to `out` as packets of `pid`, and steps `counter` past them.
-void append_section(Bytes& out, Pid pid, unsigned& counter, ByteView section);
+/// Appends `section` to `out` as packets of `pid`, and steps `counter` past them. `adaptation` is
+/// the first packet's adaptation field, from its flags on.
+void append_section(Bytes& out, Pid pid, unsigned& counter, ByteView section,
+                    ByteView adaptation = {});
 
 }  // namespace lockstep::ts
