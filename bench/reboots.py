@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Reboots real nodes behind the kernel's own TCP and queues, and times every frame at every edge.
 
-A source, three relays and nine edges in three regions each get a network namespace on the audit's
+A source, three relays and nine edges in three regions each get a network namespace on the rig's
 lossy internet. A reboot is a SIGKILL and an empty disk. It needs root, ffmpeg and a C compiler,
 and prints one line of JSON.
 
@@ -10,21 +10,25 @@ and prints one line of JSON.
 
 import argparse
 import contextlib
-import ctypes
 import itertools
 import json
 import random
 import shutil
 import socket
-import struct
 import subprocess
+import sys
 import tempfile
-import threading
 import time
-from collections.abc import Callable, Iterator
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
+sys.path.insert(0, str(ROOT))
+
+from tests.rig.namespaces import inside
+from tests.rig.sockets import TCP_CONGESTION, receive_stamped, stamp_arrivals
+from tests.rig.threads import in_background
+from tests.rig.wire import Wire
+
 ROUND_TRIP_MS = {"ab": 90, "ac": 220, "bc": 170}
 RELAYS_IN = {"a": 2, "b": 1, "c": 0}
 RELAYS = [f"{region}-relay-{index}" for region, count in RELAYS_IN.items() for index in range(count)]
@@ -40,20 +44,6 @@ CASES: dict[str, tuple[list[str], list[str]]] = {
 }
 FPS, LATENCY_S, SETTLE_S, ROUND_S = 30, 1.2, 15, 12
 PACKET = 188
-NEW_NETWORK, TIMESTAMP, CONGESTION = 0x40000000, 35, 13
-LIBC = ctypes.CDLL(None, use_errno=True)
-
-
-@contextlib.contextmanager
-def inside(namespace: str) -> Iterator[None]:
-    with open("/proc/thread-self/ns/net") as home, open(namespace) as there:
-        LIBC.setns(there.fileno(), NEW_NETWORK)
-        yield
-        LIBC.setns(home.fileno(), NEW_NETWORK)
-
-
-def in_background(work: Callable[..., object], *arguments: object) -> None:
-    threading.Thread(target=work, args=arguments, daemon=True).start()
 
 
 def make_frames(seconds: float) -> list[bytes]:
@@ -91,26 +81,23 @@ class Rig(contextlib.ExitStack):
         subprocess.run(["nsenter", f"--net={namespace}", "sh", "-ec", script], check=True)
 
     def lay_wire(self) -> None:
-        program = self.folder / "wire"
-        subprocess.run(["cc", "-O2", ROOT / "tests/audit/helpers/wire.c", "-lm", "-o", program], check=True)
-        wire = self.spawn(program, str(len(MACHINES)), str(self.options.seed), "no secret")
-        assert wire.stdin and wire.stdout
-        self.spaces = {name: wire.stdout.readline().decode().strip() for name in MACHINES}
-        in_background(wire.stdout.read)
+        wire = Wire({name: [name] for name in MACHINES}, self.options.seed, has_ipv6=True)
+        self.callback(wire.close)
+        wire.set_outside("far-end")
+        self.spaces = dict(wire.namespaces)
         for one, other in itertools.combinations(range(len(MACHINES)), 2):
             pair = "".join(sorted(MACHINES[end].replace("source", "a")[0] for end in (one, other)))
             trip_us = 1000 * (ROUND_TRIP_MS.get(pair, 0) + self.draw.uniform(10, 40))
             loss = self.draw.uniform(*((0.03, 0.07) if pair in ROUND_TRIP_MS else (0.005, 0.03)))
             uneven = self.draw.uniform(-0.05, 0.05)
             for ends, share in (((one, other), 1 + uneven), ((other, one), 1 - uneven)):
-                line = f"path {ends[0]} {ends[1]} {trip_us * share / 2:.0f} {loss * (one > 0)} 0\n"
-                wire.stdin.write(line.encode())
-        wire.stdin.flush()
+                sender, receiver = (MACHINES[end] for end in ends)
+                wire.set_path(sender, receiver, round(trip_us * share / 2), loss * (one > 0))
 
     def narrow_uplink(self, name: str) -> None:
         router, index = self.spaces[name], MACHINES.index(name) + 1
         tbf = f"root tbf rate {20 if name == 'source' else 6}mbit burst 8k latency 300ms"
-        self.run(router, f"tc qdisc add dev wire {tbf}")
+        self.run(router, f"tc qdisc add dev wan0 {tbf}")
         if self.options.queue_on_host:
             return
         holder = self.spawn("unshare", "-n", "sh", "-c", "echo; exec cat")
@@ -139,7 +126,7 @@ class Rig(contextlib.ExitStack):
         receiver = listener.accept()[0]
         if self.options.download:
             sender, receiver = receiver, sender
-        sender.setsockopt(socket.IPPROTO_TCP, CONGESTION, b"cubic")
+        sender.setsockopt(socket.IPPROTO_TCP, TCP_CONGESTION, b"cubic")
         in_background(lambda: all(iter(lambda: receiver.recv(1 << 20), b"")))
         while True:
             sender.sendall(bytes(1 << 16))
@@ -180,13 +167,11 @@ class Rig(contextlib.ExitStack):
     def decode(self, edge: str) -> None:
         with inside(self.spaces[edge]):
             decoder = socket.socket(type=socket.SOCK_DGRAM)
-        decoder.setsockopt(socket.SOL_SOCKET, TIMESTAMP, 1)
+        stamp_arrivals(decoder)
         decoder.bind(("127.0.0.1", 6000))
         while True:
-            data, stamps, _, _ = decoder.recvmsg(2048, 64)
-            seconds, nanoseconds = struct.unpack("qq", stamps[0][2])
+            came, data = receive_stamped(decoder)
             if (first := data[:PACKET]) in self.sent and first[1:3] == b"\x41\x00":
-                came = seconds + nanoseconds / 1e9
                 self.played[edge][first] = came, came - self.sent[first] - LATENCY_S
 
     def judge(self, restarts: list[tuple[str, float]]) -> dict[str, object]:
@@ -255,7 +240,7 @@ def main() -> None:
             time.sleep(ends_at - time.time())
         print(json.dumps(rig.judge(restarts)), flush=True)
         if options.logs:
-            shutil.copytree(rig.folder, options.logs, ignore=shutil.ignore_patterns("nodes", "wire"))
+            shutil.copytree(rig.folder, options.logs, ignore=shutil.ignore_patterns("nodes"))
 
 
 if __name__ == "__main__":

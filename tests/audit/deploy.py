@@ -1,10 +1,12 @@
 """Writes a folder that every machine can run from, by `lockstep plan` as a user does."""
 
-import json
 import re
 import shutil
 import subprocess
 from pathlib import Path
+
+from tests.rig import native
+from tests.rig.toml import to_toml
 
 from .plan import (
     FEEDS,
@@ -30,14 +32,6 @@ ADMITTING_KEY = "audit.admitting-key"
 PLAN_FILE = "tournament.toml"
 _C_LIBRARY = re.compile(r"/(libc|libm|libdl|libpthread|librt|ld-linux.*)\.so")
 Table = dict[str, object]
-
-
-def _toml(value: object) -> str:
-    if isinstance(value, dict):
-        return "{" + ", ".join(f"{key} = {_toml(item)}" for key, item in value.items()) + "}"
-    if isinstance(value, list):
-        return "[" + ", ".join(map(_toml, value)) + "]"
-    return json.dumps(value)
 
 
 def _input(plan: Plan, source: str) -> Table:
@@ -89,9 +83,9 @@ def _tournament(plan: Plan) -> str:
         "feeds": {MAIN: {"sources": SOURCES}, SECOND: {"sources": SOURCES[::-1]}},
         "rights": [{"feeds": FEEDS, "to": entitled}, {"feeds": SECOND, "to": [plan.guest]}],
     }
-    lines = [f"{key} = {_toml(value)}" for key, value in top.items()]
+    lines = [f"{key} = {to_toml(value)}" for key, value in top.items()]
     for role, nodes in (("sources", SOURCES), ("relays", plan.relays), ("edges", plan.edges)):
-        lines += [f"[{role}]", *(f"{node} = {_toml(_host(plan, node))}" for node in nodes)]
+        lines += [f"[{role}]", *(f"{node} = {to_toml(_host(plan, node))}" for node in nodes)]
     return "\n".join(lines) + "\n"
 
 
@@ -104,13 +98,6 @@ def with_rtp_outputs(tournament: str, edges: list[str]) -> str:
     lines = tournament.splitlines(keepends=True)
     lacking = [x for x in lines if x.split(" = ")[0] in edges and f":{RTP_PORT}" not in x]
     return "".join(with_rtp_output(x) if x in lacking else x for x in lines)
-
-
-def _build_helpers(folder: Path) -> None:
-    sources = Path(__file__).parent / "helpers"
-    for name, flags in (("wire", "-pthread -lm"), ("idle", "-pthread"), ("clock", "-shared -fPIC")):
-        command = ["cc", "-O2", "-Wall", "-Wextra", f"{sources / name}.c", "-o", str(folder / name)]
-        subprocess.run([*command, *flags.split()], check=True)
 
 
 def _copy_tools(plan: Plan, lockstep: Path, tools: Path) -> None:
@@ -137,7 +124,8 @@ def deploy(plan: Plan, lockstep: Path, folder: Path) -> None:
 
     folder.mkdir(parents=True)
     plan.save(folder)
-    _build_helpers(folder)
+    for helper in ("clock", "idle"):
+        shutil.copy(native.build(helper), folder / helper)
     _copy_tools(plan, lockstep, folder / "tools")
     (folder / PLAN_FILE).write_text(_tournament(plan))
     run("plan", PLAN_FILE)

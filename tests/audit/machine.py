@@ -10,6 +10,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from tests.rig.threads import in_background
+
 from . import receivers, status_port, true_time
 from .input_link import record_arrivals
 from .node import Node
@@ -25,7 +27,7 @@ from .plan import (
     Plan,
     load_plan,
 )
-from .record import Recorder, compress_records, in_background, sleep_until
+from .record import Recorder, compress_records, sleep_until
 from .site_lines import SiteLines
 from .studio import run_studio
 

@@ -1,12 +1,12 @@
-"""Drives helpers/wire.c: the internet's delays, losses and bursts, and the plan's network faults."""
+"""Sets up the rig's wire: the internet's delays, losses and bursts, and the plan's network faults."""
 
 import itertools
-import json
 import random
 import subprocess
 import time
 from dataclasses import dataclass
-from pathlib import Path
+
+from tests.rig.wire import Wire
 
 from .generated import SECRET
 from .plan import NETWORK_FAULTS, NODE_PORT, REGIONS, SOURCES, Fault, Plan, region_of, with_port
@@ -78,7 +78,7 @@ def _loss_under(fault: Fault, sender: str, receiver: str) -> float:
 
 
 class Network:
-    def __init__(self, plan: Plan, files: Path, recorder: Recorder) -> None:
+    def __init__(self, plan: Plan, recorder: Recorder) -> None:
         self._plan = plan
         self._recorder = recorder
         self._draw = random.Random(plan.seed)
@@ -88,22 +88,17 @@ class Network:
         self._settings: dict[tuple[str, str], tuple[float, int]] = {}
         self._nat_subnets = dict.fromkeys(plan.behind_nat, 1)
         self._in_force: list[Fault] = []
-        command = [str(files / "wire"), str(len(plan.machines)), str(plan.seed), SECRET]
-        self._wire = subprocess.Popen(
-            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
-        )
-        assert self._wire.stdout
-        self.namespaces = {name: self._wire.stdout.readline().strip() for name in plan.machines}
-        if not all(self.namespaces.values()):
-            raise SystemExit("The audit makes network namespaces, so run it as root.")
+        self._wire = Wire({name: [name] for name in plan.machines}, plan.seed, SECRET, has_ipv6=True)
+        self._wire.set_outside(plan.machines[0])
+        self.namespaces = self._wire.namespaces
         for edge in plan.behind_nat:
             self._map_anew(edge)
         for relay in plan.forwarded_from:
-            self._set("nat", relay, _FORWARDED_SUBNET, _FORWARDED_SHIFT, 0)
+            self._wire.set_nat(relay, _FORWARDED_SUBNET, _FORWARDED_SHIFT, filters=False)
         for edge, mbps in plan.downlinks_mbps.items():
-            self._set("downlink", edge, mbps)
+            self._wire.set_downlink(edge, mbps)
         for relay, address in plan.second_addresses.items():
-            add = f"nsenter --net={self.namespaces[relay]} ip address add {address} dev wire"
+            add = f"nsenter --net={self.namespaces[relay]} ip address add {address} dev wan0"
             subprocess.run(add.split(), check=True)
 
     def run(self, start_s: float) -> None:
@@ -123,18 +118,15 @@ class Network:
             time.sleep(0.02)
 
     def close(self) -> None:
-        *oversized, totals = map(json.loads, self._wire.communicate()[0].splitlines())
-        for *ends, date_s in oversized:
-            names = [self._plan.machines[end] for end in ends]
-            self._recorder.add("oversized", names, at_us=date_s * 1_000_000)
+        totals = self._wire.totals()
+        self._wire.close()
+        for sender, receiver, date_s in self._wire.oversized:
+            self._recorder.add("oversized", [sender, receiver], at_us=date_s * 1_000_000)
         self._recorder.add("wire", totals)
 
-    def _set(self, what: str, machine: str, *values: float) -> None:
-        assert self._wire.stdin
-        print(what, self._plan.machines.index(machine), *values, file=self._wire.stdin, flush=True)
-
     def _map_anew(self, edge: str) -> None:
-        self._set("nat", edge, self._nat_subnets[edge], self._draw.randrange(1, 50000), 1)
+        port_shift = self._draw.randrange(1, 50000)
+        self._wire.set_nat(edge, self._nat_subnets[edge], port_shift, filters=True)
 
     def _update_uplink(self, source: str, faults: list[Fault]) -> None:
         old, new = (
@@ -142,7 +134,7 @@ class Network:
             for these in (self._in_force, faults)
         )
         if new != old:
-            self._set("uplink", source, new)
+            self._wire.set_uplink(source, new)
 
     def _update(self, path: _Path, at_s: float, faults: list[Fault]) -> None:
         # A relay's own supply is spared, or its edges would leave it as merely starved.
@@ -157,7 +149,7 @@ class Network:
             setting = loss, _SMALL_PACKET if is_narrow else 0
             if self._settings.get((sender, receiver)) != setting:
                 self._settings[sender, receiver] = setting
-                self._set("path", sender, self._plan.machines.index(receiver), delay_us, *setting)
+                self._wire.set_path(sender, receiver, delay_us, *setting)
 
     def _record_changes(self, faults: list[Fault]) -> None:
         for kind, these, those in (

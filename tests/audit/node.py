@@ -9,16 +9,20 @@ import shutil
 import signal
 import subprocess
 import time
+import uuid
 from datetime import UTC, datetime
 from pathlib import Path
 
+from tests.rig.threads import in_background
+from tests.rig.wrong_clock import WrongClock
+
 from .deploy import ADMITTING_KEY, PLAN_FILE, with_rtp_output, with_rtp_outputs
 from .plan import SECOND, Fault, load_plan
-from .record import Recorder, in_background, now_us
+from .record import Recorder, now_us
 from .status_port import status_of
-from .wrong_clock import WrongClock
 
 _WITH_BOOT_ID = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
+_DAY_NS = 86400 * 10**9
 _SAMPLE_S = 0.1
 _LONG_RUN_US, _LONG_WAIT_US = 50_000, 15_000
 
@@ -33,7 +37,9 @@ class Node:
             Path(shutil.copy(file, home)).chmod(0o600)
         (files / ADMITTING_KEY).chmod(0o600)
         self._draw = random.Random(f"{seed} {name}")
-        self._clock = WrongClock(home / "clock", self._draw)
+        self._clock = WrongClock(home / "clock", files / "clock")
+        self._boot_id = home / "boot-id"
+        self._draw_new_clock()
         self._start()
 
     def suffer(self, fault: Fault) -> None:
@@ -54,9 +60,9 @@ class Node:
         elif fault.do == "keep_disk":
             self.keep_disk_for_later()
         elif fault.do == "date_step":
-            self._clock.step_date(float(fault.words[0]))
+            self._clock.change(step_ms=1000 * float(fault.words[0]))
         elif fault.do == "drift":
-            self._clock.set_drift(float(fault.words[0]))
+            self._clock.change(drift_ppm=float(fault.words[0]))
         elif fault.do == "add_output":
             file = self._home / "node.toml"
             file.write_text(with_rtp_output(file.read_text()))
@@ -149,15 +155,23 @@ class Node:
             shutil.copytree(self._home / "old", self._home / "state")
         # Otherwise only the process had ended, and its host has run on.
         if disk != "kept" or self._draw.random() < 0.5:
-            self._clock.reboot()
+            self._draw_new_clock()
         self._start()
 
+    def _draw_new_clock(self) -> None:
+        """A new boot id and oscillator, and a date that is wrong by seconds or by up to a month."""
+        self._boot_id.write_text(f"{uuid.uuid4()}\n")
+        wrong_ns = self._draw.randrange(10**10, 30 * _DAY_NS)
+        drift_ppm = self._draw.randint(-50_000, 50_000) / 1000
+        reach_ns = self._draw.choice([2 * 10**9, 30 * _DAY_NS])
+        self._clock.boot(wrong_ns, drift_ppm, self._draw.randint(-reach_ns, reach_ns))
+
     def _start(self) -> None:
-        preload = {"LD_PRELOAD": str(self._files / "clock"), "AUDIT_CLOCK": str(self._clock.path)}
         command = "chrt --other 0 setpriv --pdeathsig KILL unshare --mount sh -c".split()
-        command += [_WITH_BOOT_ID, str(self._clock.boot_id_path)]
+        command += [_WITH_BOOT_ID, str(self._boot_id)]
         command += ["lockstep", "run", str(self._home / "node.toml")]
-        self._process = subprocess.Popen(command, env=os.environ | preload, stderr=subprocess.PIPE)
+        environment = os.environ | self._clock.environment
+        self._process = subprocess.Popen(command, env=environment, stderr=subprocess.PIPE)
         self._recorder.add("up", "process")
         self._log_reader = in_background(self._record_log)
         in_background(self._record_main_thread, self._process)

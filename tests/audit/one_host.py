@@ -5,10 +5,12 @@ import sys
 import time
 from pathlib import Path
 
+from tests.rig.threads import in_background
+
 from .machine import record_host_stalls
 from .network import Network
 from .plan import HOST, Plan
-from .record import Recorder, in_background
+from .record import Recorder
 
 # Other work on the host must not starve the encoder and the receivers. Nodes do not inherit this.
 _PROMPTLY = ["chrt", "--rr", "1"]
@@ -17,7 +19,7 @@ _PROMPTLY = ["chrt", "--rr", "1"]
 def run_on_one_host(plan: Plan, folder: Path) -> None:
     recorder = Recorder(folder / "records", HOST)
     in_background(record_host_stalls, recorder, folder)
-    network = Network(plan, folder, recorder)
+    network = Network(plan, recorder)
     start_s = time.time() + 5
     machines = [
         subprocess.Popen(

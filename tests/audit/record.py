@@ -2,9 +2,8 @@
 
 import json
 import lzma
-import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -24,12 +23,6 @@ def of_feed(kind: str, feed: str) -> str:
 
 def sleep_until(date_s: float) -> None:
     time.sleep(max(0.0, date_s - time.time()))
-
-
-def in_background(work: Callable[..., object], *arguments: object) -> threading.Thread:
-    thread = threading.Thread(target=work, args=arguments, daemon=True)
-    thread.start()
-    return thread
 
 
 class Recorder:

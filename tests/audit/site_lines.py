@@ -17,8 +17,10 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from tests.rig.threads import in_background
+
 from .plan import NODE_PORT, Fault, Plan, with_port
-from .record import Recorder, in_background, sleep_until
+from .record import Recorder, sleep_until
 
 _CLONE_NEWNET = 0x40000000
 _TCP_CONGESTION = 13

@@ -6,7 +6,9 @@ import socket
 import struct
 import time
 
-from .record import Entry, Recorder, in_background, now_us
+from tests.rig.threads import in_background
+
+from .record import Entry, Recorder, now_us
 from .stamped import receive, stamped_socket
 
 PORT = 7701

@@ -2,10 +2,16 @@
 """A feed has a latency of 4 s. A reload adds an output with `offset=-2500ms`, and its decoder gets every frame that is due at it from then on.
 Right outcome: an output is charged only while its edge has it, so its row of `report --outputs` has nothing missed or unrecorded.
 With the argument `control`, the output has no offset."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-OUTPUT = "udp://127.0.0.1:6000" + "?offset=-2500ms" * ("control" not in sys.argv)
+import json, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.desk import host, must, report, start, until
+from tests.rig.loopback.encoders import encode
+from tests.rig.ts import frames
+
+OUTPUT = "udp://127.0.0.1:6000" + "?offset=-2500ms" * (not CONTROL)
 EDGE, STAYS = 'join = "127.0.0.1:7001"\nstatus.listen = 7082\noutputs = ', "udp://127.0.0.1:6001"
 
 feed = frames(clip(16, mux="-omit_video_pes_length 0"))

@@ -2,25 +2,22 @@
 """On air, the source, the relay and both edges are killed, and are started again 20 s later with their disks. The encoder never stops.
 Right outcome: the feed is owed while a source has died on air, so the report has those seconds as missed or unrecorded.
 With the argument `control`, oslo is left running, and rome's row is judged as before."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = sys.argv[1:2] == ["control"], 30
+import json, time
+
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, got
+from tests.rig.loopback.desk import date, file, install, must, nodes, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import TWO_SITES
+from tests.rig.loopback.sandbox import sh
+from tests.rig.ts import frames
+
+FPS = 30
 HOSTS = "source", "relay", "oslo", "rome"
 
 feed = frames(clip(56))
-write("""name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7082 }
-rome = { feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7083 }
-""")
+write(TWO_SITES)
 must("plan", "desk/cup.toml")
 install(*HOSTS)
 start(*HOSTS)

@@ -2,26 +2,24 @@
 """On air, oslo's right ends at its date. Three seconds later all hosts are killed, and they are started again 20 s after. The encoder never stops.
 Right outcome: the feed is owed while a source has died on air, so the report has rome's dark seconds as missed or unrecorded.
 With the argument `control`, oslo's right does not end."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = sys.argv[1:2] == ["control"], 30
+import json, time
+
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, got
+from tests.rig.loopback.desk import date, file, install, must, nodes, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import TWO_SITES
+from tests.rig.loopback.sandbox import sh
+from tests.rig.ts import frames
+
+FPS = 30
 HOSTS = "source", "relay", "oslo", "rome"
 
 feed = frames(clip(62))
 # A source stores its time on air at every tenth second.
 stored = (int(time.time()) + 22) // 10 * 10
-write(f"""name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = {{ address = "127.0.0.1:7000", status.listen = 7080 }}
-[relays]
-relay = {{ address = "127.0.0.1:7001", status.listen = 7081 }}
-[edges]
-oslo = {{ feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7082 }}
-rome = {{ feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7083 }}
+write(TWO_SITES + f"""\
 [[rights]]
 feeds = ["final"]
 to = ["rome"]

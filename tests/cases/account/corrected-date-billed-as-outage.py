@@ -2,22 +2,21 @@
 """The hosts' dates are an hour slow. On air, all are killed, and they are back 3 s later with the right date.
 Right outcome: a wrong date does not move the report's sums, so rome has no more unrecorded seconds than the run lasted.
 With the argument `control`, the dates are right from the start. With `reboot`, what the hosts kept of their oscillators is gone, as after a reboot."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = sys.argv[1:2] == ["control"]
+import os, sys, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, lacks, playing
+from tests.rig.loopback.desk import install, must, nodes, report, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.loopback.sandbox import sh
+from tests.rig.ts import frames
+
 HOSTS = "source", "relay", "rome"
 
 feed = frames(clip(36))
-write("""name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
+write(ONE_RELAY + """\
 rome = { feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7083 }
 """)
 must("plan", "desk/cup.toml")

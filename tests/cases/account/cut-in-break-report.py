@@ -7,13 +7,15 @@ Right outcome: the frames that were on air while the site was cut off are missed
 Control: there is no break in the input."""
 import time
 
-from hosts import FPS, Rig, main
+from tests.rig.case import main
+from tests.rig.internet.probe import FPS
+from tests.rig.internet.tournament import Tournament
 
 PERIOD = (23, 37)
 
 
 def check(control):
-    with Rig(sources={"s1": "na"}, relays={"r1": "na"}, edges={"oslo": "na", "rome": "na"}, feeds={"a": 2}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na"}, edges={"oslo": "na", "rome": "na"}, feeds={"a": 2}, lossy=False) as rig:
         rig.start(seconds=48, rtp_in=True)
         rig.wait_until(9)
         if not control:
@@ -36,5 +38,4 @@ def check(control):
                                                       f"its report says {row}, and leaves out {left_out:.0f}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -3,22 +3,18 @@
 off air for 25 s. Then the first source is back, for the next match. No site fails.
 Right outcome: the break, in which the feed was off air for every site, is charged to none.
 With the argument `control`, the cut-off source's encoder stops with the match too."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = "control" in sys.argv[1:]
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["venue", "source"]
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080, feeds.final.input = "udp://127.0.0.1:5000" }
-venue = { address = "127.0.0.1:7003", status.listen = 7084, feeds.final.input = "udp://127.0.0.1:5001" }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }
-rome = { status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }
-"""
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.desk import date, install, must, report, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import TWO_SOURCES
+from tests.rig.loopback.sandbox import firewall
+from tests.rig.ts import frames
+
+PLAN = TWO_SOURCES
 feed, sinks = frames(clip(62)), (Sink(6000), Sink(6001))
 zero = int(time.time()) + 2
 write(PLAN + f'[matches.early]\nfeeds = ["final"]\nfrom = {date(zero + 5)}\nuntil = {date(zero + 20)}\n'

@@ -3,24 +3,29 @@
 running source's record and cuts its tail off, at the line before the edge's entries. The seal is the newest one, and says that the file is longer.
 Right outcome: the report of the outage's first 10 s has the same figures, or is not `sealed`.
 With the argument `control`, the copy is not cut."""
-import sys
-sys.dont_write_bytecode = True
-import csv, glob, io
-from rig import *
-CONTROL = sys.argv[1:] == ["control"]
+import csv, glob, io, os, shutil, signal, subprocess, time
+
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.sandbox import firewall
+from tests.rig.threads import in_background
+from tests.rig.ts import frames
+
 date = lambda moment: time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(moment))
 
 
 def report(what):
-    done = sp.run([BIN, "report", what, "--key", "source.key", "--from", date(cut - 5), "--to", date(cut + 8)], capture_output=True, text=True)
+    done = subprocess.run([BIN, "report", what, "--key", "source.key", "--from", date(cut - 5), "--to", date(cut + 8)], capture_output=True, text=True)
     row = next(csv.DictReader(io.StringIO(done.stdout)))
     return {**{k: row[k] for k in ("frames_played", "frames_missed", "unrecorded_seconds", "record")}, "exit": done.returncode,
             "remarks": done.stderr.strip()}
 
 
 feed = frames(clip(70))
-rig = Rig()
-threading.Thread(target=play, args=(feed, udp()), daemon=True).start()
+rig = Chain()
+in_background(play, feed, udp())
 time.sleep(10)
 cut = time.time()
 firewall("udp dport != { 5000, 6000 } drop")

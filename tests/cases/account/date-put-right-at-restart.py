@@ -4,11 +4,13 @@ Right outcome: a wrong date does not move the sums, so the whole record's frames
 Control: the date is right from the start."""
 import time
 
-from hosts import FPS, Rig, main
+from tests.rig.case import main
+from tests.rig.internet.probe import FPS
+from tests.rig.internet.tournament import Tournament
 
 
 def check(control):
-    with Rig(sources={"s1": "na"}, relays={"r1": "na"}, edges={"oslo": "na"}, feeds={"a": 1}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na"}, edges={"oslo": "na"}, feeds={"a": 1}, lossy=False) as rig:
         rig.start(seconds=70)
         rig.clocks["s1"].change(step_ms=0 if control else 30000)
         rig.wait_until(35)
@@ -19,5 +21,4 @@ def check(control):
     return rig.verdict(row["frames_played"] >= played - 12 * FPS, f"the decoder got {played} frames; the report says {row}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -3,12 +3,18 @@
 Right outcome: the report has the frames that the decoder lacks as missed.
 With the argument `srt` or `rist`, the edge calls such a receiver, and the path drops only IP packets of over 1,300 bytes, as a tunnel does.
 With the argument `control`, the path to the listener is cut both ways."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import sys, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, lacks, playing
+from tests.rig.loopback.desk import host, log, report, start, until
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.sandbox import firewall, spawn
+from tests.rig.ts import frames
 
 receiver, output, rules = ["ristreceiver", "-i", "rist://127.0.0.1:9000", "-o"], "rist://@127.0.0.1:9000", ["udp sport 9000 drop"]
-if "control" in sys.argv:
+if CONTROL:
     rules.append("udp dport 9000 drop")
 elif "srt" in sys.argv:
     receiver, output, rules = ["srt-live-transmit", "-q", "srt://:9000"], "srt://127.0.0.1:9000", ["udp dport 9000 meta length > 1300 drop"]

@@ -1,9 +1,15 @@
 #!/usr/bin/env python3
 """A feed with two sources is taken out of the plan by `lockstep apply` while it plays. All hosts stay in the plan, and run on. Right outcome: 22 s later each source's report
 counts the frames that the site played, but for a second's worth. With the argument `control`, the feed stays in the plan and only the site's right to it ends."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import re, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, got, playing
+from tests.rig.loopback.desk import install, must, report, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.ts import frames
+
 PLAN = """name = "cup"
 [sources]
 venue = { address = "127.0.0.1:7000", status.listen = 7080, feeds.final.input = "udp://127.0.0.1:5010", feeds.news.input = "udp://127.0.0.1:5000" }
@@ -28,7 +34,7 @@ sent = encode(feed, 5000, 5001)
 playing(sink)
 # Edges close an entry every 10 s.
 until((time.time() // 10 + 1) * 10 + 8)
-if "control" in sys.argv:
+if CONTROL:
     write(PLAN + '[[rights]]\nfeeds = "final"\nto = "*"\n')
 else:
     write(re.sub(r', feeds.news.input = "[^"]*"', "", PLAN[:PLAN.index("[feeds.news]")]))

@@ -2,9 +2,16 @@
 """A feed with one source is taken out of the plan by `lockstep apply` for 6 s and put back, five times. Nothing fails.
 Right outcome: the report owes the site nothing for the times when the feed was out of the plan. It is a race, and fails now and then.
 With the argument `control`, the feed stays in the plan and only the site's right to it ends."""
-import random, sys
-sys.dont_write_bytecode = True
-from desk import *
+import random, re, time
+
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, playing
+from tests.rig.loopback.desk import date, install, must, report, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.sandbox import spawn
+from tests.rig.ts import frames
+
 PLAN = """name = "cup"
 [sources]
 venue = { address = "127.0.0.1:7000", status.listen = 7080, feeds.final.input = "udp://127.0.0.1:5010", feeds.news.input = "udp://127.0.0.1:5000" }
@@ -19,7 +26,7 @@ sources = ["venue"]
 outputs = "udp://127.0.0.1:6000"
 """
 HOSTS = "venue", "relay", "oslo"
-WITHOUT = (PLAN + '[[rights]]\nfeeds = "final"\nto = "*"\n' if "control" in sys.argv else
+WITHOUT = (PLAN + '[[rights]]\nfeeds = "final"\nto = "*"\n' if CONTROL else
            re.sub(r', feeds.news.input = "[^"]*"', "", PLAN[:PLAN.index("[feeds.news]")]))
 feed, sink = frames(clip(95)), Sink(6000)
 write(PLAN)

@@ -1,24 +1,22 @@
 #!/usr/bin/env python3
 """rome's right begins, and it plays. Four seconds later its edge is stopped for 10 s. The operator asks for two adjoining spans, cut at the stop.
 Right outcome: their unrecorded seconds add up to those of the whole. With the argument `control`, the edge is stopped 8 s later."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = sys.argv[1:2] == ["control"]
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.desk import date, install, must, report, start, stop, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.ts import frames
+
 HOSTS = "source", "relay", "rome"
 
 feed = frames(clip(42))
 begins = int(time.time()) + 9
 stops = begins + (12 if CONTROL else 4)
-write(f"""name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = {{ address = "127.0.0.1:7000", status.listen = 7080 }}
-[relays]
-relay = {{ address = "127.0.0.1:7001", status.listen = 7081 }}
-[edges]
+write(ONE_RELAY + f"""\
 rome = {{ feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7083 }}
 [[rights]]
 feeds = ["final"]

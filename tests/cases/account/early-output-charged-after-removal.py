@@ -3,10 +3,17 @@
 Later the edge is frozen for 3 s.
 Right outcome: an output is charged only while its edge has it, so its row of `report --outputs` has nothing missed or unrecorded.
 With the argument `udp`, the output is UDP with `offset=-2500ms`. With `control`, it is SRT without `ahead=1`."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-OUTPUT = "udp://127.0.0.1:6000?offset=-2500ms" if "udp" in sys.argv else "srt://127.0.0.1:9000?latency=2500" + "&ahead=1" * ("control" not in sys.argv)
+import json, signal, sys, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.desk import host, must, nodes, report, start, until
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.sandbox import spawn
+from tests.rig.ts import frames
+
+OUTPUT = "udp://127.0.0.1:6000?offset=-2500ms" if "udp" in sys.argv else "srt://127.0.0.1:9000?latency=2500" + "&ahead=1" * (not CONTROL)
 EDGE, STAYS = 'join = "127.0.0.1:7001"\nstatus.listen = 7082\noutputs = ', "udp://127.0.0.1:6001"
 
 feed = frames(clip(36, mux="-omit_video_pes_length 0"))

@@ -1,19 +1,18 @@
 #!/usr/bin/env python3
 """Two sites have the right to a match. rome is shut down in it, and stays down.
 Right outcome: all of the match is played, missed or unrecorded for each site. With the argument `control`, rome stays up."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS, LENGTH = "control" in sys.argv[1:], 30, 12
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.desk import date, install, must, report, start, stop, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.ts import frames
+
+FPS, LENGTH = 30, 12
+PLAN = ONE_RELAY + """\
 oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }
 rome = { status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }
 [[rights]]

@@ -2,9 +2,14 @@
 """A feed is led by a van, with the venue's source as its standby. One `lockstep apply` takes the feed and the van out of the plan, and 25 s later another puts the feed back, from the venue.
 Right outcome: the report at the venue, the only source that is left, owes the site nothing for the time when the feed was out of the plan.
 With the argument `control`, the venue leads and the van is the standby."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import json, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, playing
+from tests.rig.loopback.desk import date, install, must, report, start, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.ts import frames
 
 
 def plan(*sources):
@@ -28,7 +33,7 @@ venue = { address = "127.0.0.1:7000", status.listen = 7080%s }
 
 HOSTS = "venue", "van", "relay", "oslo"
 feed, sink = frames(clip(80)), Sink(6000)
-plan(*(("venue", "van") if "control" in sys.argv else ("van", "venue")))
+plan(*(("venue", "van") if CONTROL else ("van", "venue")))
 must("plan", "desk/cup.toml")
 install(*HOSTS)
 start(*HOSTS)

@@ -3,25 +3,22 @@
 first until 3 s into the second.
 Right outcome: the report charges rome for the time that it was owed, about 12 s with the right's early start, and not for the break.
 With the argument `control`, the host is killed and restarted instead."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = sys.argv[1:2] == ["control"], 30
+import signal, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, lacks
+from tests.rig.loopback.desk import date, install, must, nodes, report, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import TWO_SITES
+from tests.rig.ts import frames
+
+FPS = 30
 HOSTS = "source", "relay", "oslo", "rome"
 
 feed = frames(clip(58))
 zero = int(time.time())
-write(f"""name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = {{ address = "127.0.0.1:7000", status.listen = 7080 }}
-[relays]
-relay = {{ address = "127.0.0.1:7001", status.listen = 7081 }}
-[edges]
-oslo = {{ feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7082 }}
-rome = {{ feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7083 }}
+write(TWO_SITES + f"""\
 [matches]
 first = {{ feeds = ["final"], from = {date(zero + 6)}, until = {date(zero + 16)} }}
 second = {{ feeds = ["final"], from = {date(zero + 46)}, until = {date(zero + 56)} }}

@@ -5,16 +5,17 @@ in that break, until 39 s. The report is made from the source's record and the e
 Right outcome: the frames that were on air after the break are missed or unrecorded at the site that was cut off,
 whatever another site's record says.
 Control: the other host is not paused."""
-import signal
-import time
+import signal, time
 
-from hosts import FPS, Rig, main
+from tests.rig.case import main
+from tests.rig.internet.probe import FPS
+from tests.rig.internet.tournament import Tournament
 
 PERIOD = (25, 36)
 
 
 def check(control):
-    with Rig(sources={"s1": "na"}, relays={"r1": "na"}, edges={"oslo": "na", "rome": "na", "bern": "na"}, feeds={"a": 2}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na"}, edges={"oslo": "na", "rome": "na", "bern": "na"}, feeds={"a": 2}, lossy=False) as rig:
         rig.start(seconds=48, rtp_in=True)
         rig.wait_until(8)
         rig.split(["rome"])
@@ -39,5 +40,4 @@ def check(control):
                                                       f"{row}, and leaves out {left_out:.0f}; from the source's record alone it says {alone}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

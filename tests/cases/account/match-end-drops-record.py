@@ -5,26 +5,24 @@ Right outcome: the source's `report --match` gives both sites what their decoder
 With the argument `disk`, there is no dropout, but the source's disk is full from before the match until 8 s after it, and the source
 restarts before it is mended. The manual says that edges keep their entries for it. That uses a tmpfs in a mount namespace of its own.
 With the argument `control`, there is no fault."""
-import os, sys
+import atexit, os, subprocess, sys, time
+
 if not os.environ.get("OWN_MOUNTS"):
     os.environ["OWN_MOUNTS"] = "1"
     os.execvp("unshare", ["unshare", "-m" if os.geteuid() == 0 else "-rm", sys.executable, "-B", *sys.argv])
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = "control" in sys.argv[1:], 30
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, got
+from tests.rig.loopback.desk import date, install, nodes, report, run, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.loopback.sandbox import firewall, sh
+from tests.rig.ts import frames
 
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-"""
+FPS = 30
+
+PLAN = ONE_RELAY
 DISK = "disk" in sys.argv[1:]
 feed = frames(clip(85))
 # Entries end at each tenth second, so this match ends 7 s into one.
@@ -40,12 +38,12 @@ STATE = "hosts/source/node.state"
 if DISK:
     os.mkdir(STATE)
     sh("mount -t tmpfs -o size=1m,mode=700 none " + STATE)
-    atexit.register(sp.run, "umount -l " + STATE, shell=True)
+    atexit.register(subprocess.run, "umount -l " + STATE, shell=True)
 start("source", "relay", "oslo", "rome")
 sinks, sent = {"oslo": Sink(6000), "rome": Sink(6001)}, encode(feed)
 if DISK and not CONTROL:
     until(begins - 2)
-    sp.run(f"cat /dev/zero > {STATE}/junk", shell=True, stderr=sp.DEVNULL)
+    subprocess.run(f"cat /dev/zero > {STATE}/junk", shell=True, stderr=subprocess.DEVNULL)
     until(ends + 8)
     nodes["source"].terminate()
     nodes["source"].wait()

@@ -3,19 +3,18 @@
 Before the restart that this asks for, rome's host is dead for 12 s.
 Right outcome: the report charges south with that outage, as it does when a host moves from one named site to another.
 With the argument `control`, rome has had the site north before."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = sys.argv[1:2] == ["control"], 30
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.desk import install, must, nodes, report, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.ts import frames
+
+FPS = 30
+PLAN = ONE_RELAY + """\
 rome = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7083 %s }
 %s
 """

@@ -6,15 +6,16 @@ The lead has changed hands before, so the rest's epoch does not start at frame 0
 Right outcome: oslo logs, and the report charges it with, about as many frames as its decoder lacked.
 Control: the three do not reboot."""
 import json, os, shutil, time
-from more import More
-from hosts import main
+
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 EUROPE, CUT_AT, HEAL_AT = ["s2", "r2", "oslo"], 25, 37
 
 
 def check(control):
-    with More(sources={"s1": "na", "s2": "eu"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "oslo": "eu"}, feeds={"a": 2},
-              lossy=False) as rig:
+    with Tournament(sources={"s1": "na", "s2": "eu"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "oslo": "eu"}, feeds={"a": 2},
+                    lossy=False) as rig:
         rig.start(seconds=46, rtp_in=True)
         rig.wait_until(12)
         rig.reboot(["s1"], 2)
@@ -41,5 +42,4 @@ def check(control):
                        f"{len(playout.captured)}, and the report has {row['frames_played']:.0f} played and {row['frames_missed']:.0f} missed")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -3,22 +3,19 @@
 oslo-1, the only host that feeds the decoder, is stopped for the last 10 s of a span of 15 s.
 Right outcome: the site's `frames_played` is what the decoder got, since it counts only frames that "an output took".
 With the argument `control`, oslo-2 has its output."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = "control" in sys.argv[1:], 30
+import json, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, got
+from tests.rig.loopback.desk import date, file, install, nodes, report, run, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.ts import frames
 
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-"""
+FPS = 30
+
+PLAN = ONE_RELAY
 feed = frames(clip(55))
 second = ', feeds.final.outputs = "udp://127.0.0.1:6000"' if CONTROL else ""
 write(PLAN + 'oslo-1 = { site = "oslo", status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6001" }\n'

@@ -3,15 +3,20 @@
 The relay stays up. In the morning both are started, and `on-air` is given for the next match.
 Right outcome: time off air is not owed, so the night is not in the site's unrecorded seconds.
 With the argument `control`, the encoder stops before the source does."""
-import sys
-sys.dont_write_bytecode = True
-import csv, io
-from rig import *
-CONTROL = sys.argv[1:] == ["control"]
+import csv, io, subprocess, time
+
+from tests.rig.case import BIN, CONTROL, VERBOSE, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.sandbox import sh
+from tests.rig.threads import in_background
+from tests.rig.ts import frames
+
 feed = frames(clip(36))
-rig = Rig()
+rig = Chain()
 play(feed[:300], udp())
-threading.Thread(target=play, args=(feed[300:330 if CONTROL else 600], udp()), daemon=True).start()
+in_background(play, feed[300:330 if CONTROL else 600], udp())
 sh(f"'{BIN}' off-air source.toml")
 time.sleep(7)
 for role in ("edge", "source"):
@@ -25,7 +30,7 @@ sh(f"'{BIN}' on-air source.toml")
 play(feed[600:], udp())
 sh(f"'{BIN}' off-air source.toml")
 time.sleep(24)
-done = sp.run([BIN, "report", "source.toml"], capture_output=True, text=True)
+done = subprocess.run([BIN, "report", "source.toml"], capture_output=True, text=True)
 row = next(csv.DictReader(io.StringIO(done.stdout)))
 if VERBOSE:
     rig.show(30)

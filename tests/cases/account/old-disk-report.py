@@ -3,12 +3,11 @@
 
 Right outcome: the source's report accounts for the time on air. What it has lost is unrecorded, or is fetched again.
 Control: the source restarts with its own disk."""
-import os
-import shutil
-import time
+import os, shutil, time
 
-from more import More
-from hosts import FPS, REPORT_TOLERANCE, main
+from tests.rig.case import main
+from tests.rig.internet.probe import FPS
+from tests.rig.internet.tournament import REPORT_TOLERANCE, Tournament
 
 PERIOD = (10, 80)
 
@@ -19,7 +18,7 @@ def copy(origin, to):
 
 
 def check(control):
-    with More(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"}, feeds={"a": 2}, lossy=True) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"}, feeds={"a": 2}, lossy=True) as rig:
         rig.start(seconds=85)
         disk, snapshot = rig.dir / "hosts" / "s1", rig.dir / "snapshot"
         rig.wait_until(25)
@@ -45,5 +44,4 @@ def check(control):
                        f"and leaves out {unaccounted:.0f}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -3,22 +3,22 @@
 and its oscillator has lost 25 s (a time namespace stands in for that). No date was ever wrong.
 Right outcome: the feed is owed while a source has died on air, so the report has the whole outage as unrecorded.
 With the argument `control`, the oscillator loses nothing."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-LOST = 0 if "control" in sys.argv else 25
+import time
+
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, lacks, playing
+from tests.rig.loopback.desk import date, file, install, must, nodes, report, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.loopback.sandbox import spawn
+from tests.rig.ts import frames
+
+LOST = 0 if CONTROL else 25
 HOSTS = "source", "relay", "rome"
 
 feed = frames(clip(75))
-write("""name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
+write(ONE_RELAY + """\
 rome = { feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7083 }
 """)
 must("plan", "desk/cup.toml")

@@ -1,22 +1,20 @@
 #!/usr/bin/env python3
 """The operator runs `off-air`, which says Done, while the encoder still sends. 5 s later all hosts lose power. They are started 25 s later for the next match.
 Right outcome: the break is not owed; rome has at most its last 10 s unrecorded. With the argument `control`, the power goes 12 s after `off-air`."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = sys.argv[1:2] == ["control"]
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, playing
+from tests.rig.loopback.desk import date, file, install, must, nodes, report, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.ts import frames
+
 HOSTS = "source", "relay", "rome"
 
 feed = frames(clip(70))
-write("""name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
+write(ONE_RELAY + """\
 rome = { feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7083 }
 """)
 must("plan", "desk/cup.toml")

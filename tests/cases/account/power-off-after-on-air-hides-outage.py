@@ -2,25 +2,23 @@
 """A break ends with `on-air`, and rome plays. 6 s later all hosts lose power for 20 s. The encoder never stops.
 Right outcome: the feed is owed while a source has died on air, so the report has that time as unrecorded.
 With the argument `control`, the power goes 10 s later."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = "control" in sys.argv
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, lacks, playing
+from tests.rig.loopback.desk import date, file, install, must, nodes, report, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.ts import frames
+
 HOSTS = "source", "relay", "rome"
 
 feed = frames(clip(75))
 # A source stores its time on air at every tenth second.
 begins = (int(time.time()) + 18) // 10 * 10 + 2
 dies = begins + (16 if CONTROL else 6)
-write("""name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
+write(ONE_RELAY + """\
 rome = { feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7083 }
 """)
 must("plan", "desk/cup.toml")

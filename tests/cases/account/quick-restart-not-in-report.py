@@ -1,17 +1,24 @@
 #!/usr/bin/python3 -B
 """An edge is stopped with SIGTERM and started again at once, as `systemctl restart` does, four times on air. Right outcome: the report
 counts the frames that its decoder never got, as missed or as unrecorded time. With `control` the edge stays down for 1 s each time."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import json, time
+
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.loopback.sandbox import sh
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
 feed = frames(clip(36, "-c:v libx264 -preset ultrafast -g 60 -b:v 600k", "-omit_video_pes_length 0", rate=60))
-rig = Rig("rtp://127.0.0.1:5000")
+rig = Chain("rtp://127.0.0.1:5000")
 
 
 def restart():
     rig.nodes["edge"].terminate()
     rig.nodes["edge"].wait()
-    time.sleep("control" in sys.argv)
+    time.sleep(CONTROL)
     rig.start("edge")
 
 

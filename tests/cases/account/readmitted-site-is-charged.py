@@ -2,21 +2,18 @@
 """rome is taken out of the plan on air, and its edge runs on, refused by all. 20 s later it is put back, given its new folder, and reloaded.
 Right outcome: the report charges rome nothing for the time in which it was out of the plan.
 With the argument `control`, the edge is restarted with its new folder, and not reloaded."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = sys.argv[1:2] == ["control"], 30
-WITHOUT = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7082 }
-"""
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, playing
+from tests.rig.loopback.desk import file, install, must, report, start, stop, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_SITE
+from tests.rig.ts import frames
+
+FPS = 30
+WITHOUT = ONE_SITE
 WITH = WITHOUT + 'rome = { feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7083 }\n'
 HOSTS = "source", "relay", "oslo", "rome"
 

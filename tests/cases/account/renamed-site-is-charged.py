@@ -2,22 +2,21 @@
 """An applied plan renames the site of two twins from north to nord. They are restarted one after the other, so the decoders miss nothing.
 Right outcome: no row of the report has missed frames or unrecorded time for the site, and the rows' frames add up to what the decoders got.
 With the argument `control`, the site keeps its name."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = "control" in sys.argv[1:], 30
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, got
+from tests.rig.loopback.desk import date, install, nodes, report, run, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.ts import frames
+
+FPS = 30
+
+PLAN = ONE_RELAY
 
 
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-"""
 def plan(site):
     write(PLAN + "".join(f'host-{n} = {{ site = "{site}", status.listen = {7082 + n}, feeds.final.outputs = "udp://127.0.0.1:600{n}" }}\n' for n in (0, 1)))
 

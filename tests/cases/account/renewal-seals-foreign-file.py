@@ -2,20 +2,23 @@
 """The edge's own record files are put into the source's as-run folder, and the report rightly fails with `edited`. Then the source's key is
 renewed, as the manual says, which a plan also does unasked. Right outcome: the report still says `edited`.
 With the argument `control`, the source is restarted with the same key."""
-import sys
-sys.dont_write_bytecode = True
-import csv, io
-from rig import *
-CONTROL = sys.argv[1:] == ["control"]
+import csv, io, subprocess, time
+
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.sandbox import sh
+from tests.rig.ts import frames
 
 
 def report():
-    done = sp.run([BIN, "report", "source.toml"], capture_output=True, text=True)
+    done = subprocess.run([BIN, "report", "source.toml"], capture_output=True, text=True)
     row = next(csv.DictReader(io.StringIO(done.stdout)))
     return row["record"], done.returncode
 
 
-rig = Rig()
+rig = Chain()
 play(frames(clip(8)), udp())
 time.sleep(5)
 rig.nodes["edge"].terminate()

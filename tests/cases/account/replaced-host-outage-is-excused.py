@@ -2,22 +2,19 @@
 """oslo's only host dies on air. The operator deletes its key, and runs `plan` and `apply`, to shut the old machine out. The new one is up 15 s later.
 oslo is in the plan and has the right all along. Right outcome: the wall is red meanwhile, and the report has the whole outage.
 With the argument `control`, the new machine gets the old key."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = "control" in sys.argv[1:], 30
+import json, os, shutil, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, got
+from tests.rig.loopback.desk import date, file, install, nodes, report, run, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.ts import frames
 
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-"""
+FPS = 30
+
+PLAN = ONE_RELAY
 feed = frames(clip(75))
 write(PLAN + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n'
       'rome = { status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }\n')

@@ -2,19 +2,17 @@
 """`lockstep apply` moves rome's output to another decoder, half-way through 40 s. Nothing fails, and one decoder or the other gets every frame.
 Right outcome: `report --outputs` charges neither output for the time in which rome did not have it.
 With the argument `control`, the plan is applied unchanged."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = sys.argv[1:2] == ["control"]
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.desk import install, must, report, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.ts import frames
+
+PLAN = ONE_RELAY + """\
 rome = { feeds.final.outputs = "udp://127.0.0.1:%s", status.listen = 7083 }
 """
 HOSTS = "source", "relay", "rome"

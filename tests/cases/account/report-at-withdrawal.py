@@ -5,7 +5,8 @@ asks for the as-run report 25 s after the last withdrawal.
 Right outcome: the report counts the frames that each site's decoder got, up to its last, within 3 frames. That holds
 from the source's record alone, as well as with the edges' records added.
 Control: nothing is withdrawn."""
-from hosts import REPORT_TOLERANCE, CannotJudge, Rig, main
+from tests.rig.case import CannotJudge, main
+from tests.rig.internet.tournament import REPORT_TOLERANCE, Tournament
 
 WITHDRAWALS = {"e0": 20, "e1": 22.5, "e2": 25, "e3": 27.5}
 PERIOD = (10, 30)
@@ -13,8 +14,8 @@ SECONDS = 53
 
 
 def check(control):
-    with Rig(sources={"s1": "na"}, relays={"r1": "na"}, edges=dict.fromkeys([*WITHDRAWALS, "estays"], "na"),
-             feeds={"a": 1}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na"}, edges=dict.fromkeys([*WITHDRAWALS, "estays"], "na"),
+                    feeds={"a": 1}, lossy=False) as rig:
         rig.start(SECONDS, rights=[{"feeds": ["a"], "to": rig.edges}])
         withdrawals = {} if control else WITHDRAWALS
         for edge, moment in withdrawals.items():
@@ -39,5 +40,4 @@ def check(control):
     return rig.verdict(good, "; ".join(figures))
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -6,7 +6,8 @@ Right outcome: time without a right is not reported as unrecorded, since the sit
 4 s to start, so no site has more than that. The report counts each decoder's frames, within 3. Both hold from the
 source's record alone, as well as with the edges' records added.
 Control: the first site has its right from the start."""
-from hosts import REPORT_TOLERANCE, CannotJudge, Rig, main
+from tests.rig.case import CannotJudge, main
+from tests.rig.internet.tournament import REPORT_TOLERANCE, Tournament
 
 BEGINS = 20
 ENDS = {"eends": 38, "eends2": 33}
@@ -16,8 +17,8 @@ MOST_UNRECORDED_S = 4
 
 
 def check(control):
-    with Rig(sources={"s1": "na"}, relays={"r1": "na"}, edges=dict.fromkeys(["ebegins", *ENDS, "ealways"], "na"),
-             feeds={"a": 1}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na"}, edges=dict.fromkeys(["ebegins", *ENDS, "ealways"], "na"),
+                    feeds={"a": 1}, lossy=False) as rig:
         late_right = {"feeds": ["a"], "to": ["ebegins"]}
         if not control:
             late_right["from"] = rig.date(BEGINS)
@@ -44,5 +45,4 @@ def check(control):
     return rig.verdict(good, "; ".join(figures))
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -3,19 +3,17 @@
 plan has the match end, they are started again.
 Right outcome: the time after off-air is owed to no site.
 With the argument `control`, the encoder stops before off-air."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = "control" in sys.argv[1:]
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.desk import date, file, install, must, report, start, stop, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.ts import frames
+
+PLAN = ONE_RELAY + """\
 oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }
 rome = { status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }
 """

@@ -3,9 +3,16 @@
 the server refuses. Later the edge is restarted, with no change to its file. The first decoder plays throughout, and the second never.
 Right outcome: `report --outputs` has one row with the frames that the first decoder got, and one with none played.
 With the argument `control`, the new output is listed last."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import json, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, got
+from tests.rig.loopback.desk import host, must, report, start, stop, until
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.sandbox import spawn
+from tests.rig.ts import frames
+
 GOOD, BAD = "srt://127.0.0.1:9000?streamid=main", "srt://127.0.0.1:9000?streamid=backup&passphrase=not-the-right-one"
 EDGE = 'join = "127.0.0.1:7001"\nstatus.listen = 7082\noutputs = '
 
@@ -18,7 +25,7 @@ start("source", "relay", "rome")
 time.sleep(5)
 sink, sent, zero = Sink(6000), encode(feed, 5000), time.time()
 until(zero + 4)
-open("rome.toml", "w").write('key = "rome.key"\n' + EDGE + json.dumps([GOOD, BAD] if "control" in sys.argv else [BAD, GOOD]))
+open("rome.toml", "w").write('key = "rome.key"\n' + EDGE + json.dumps([GOOD, BAD] if CONTROL else [BAD, GOOD]))
 must("reload", "rome.toml")
 until(zero + 17)
 stop("rome")

@@ -4,10 +4,16 @@ again, but is never switched on, and the feed runs for 35 s more.
 Right outcome: the report has that time as unrecorded for rome.
 With the argument `revoked`, rome keeps its right until after the restart, and is then revoked: from then on it is to be charged nothing.
 With the argument `control`, the source is not restarted."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, REVOKED = "control" in sys.argv, "revoked" in sys.argv
+import sys, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, playing
+from tests.rig.loopback.desk import date, host, must, report, start, stop, until
+from tests.rig.loopback.encoders import encode
+from tests.rig.ts import frames
+
+REVOKED = "revoked" in sys.argv
 KEY = "cup.admitting-key"
 
 feed = frames(clip(62))

@@ -3,17 +3,21 @@
 after the second. The host then comes back with the old snapshot. The operator restores by the manual's command, and the routine backup runs again.
 Right outcome: the second match is in the restored record, and still in the backup.
 With the argument `control`, the host comes back with an empty disk."""
-import sys
-sys.dont_write_bytecode = True
-import csv, glob, io
-from rig import *
-CONTROL = sys.argv[1:] == ["control"]
+import csv, glob, io, shutil, subprocess, time
+
+from tests.rig.case import BIN, CONTROL, VERBOSE, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.sandbox import sh
+from tests.rig.ts import frames
+
 # From docs/operations.md, "Backup and restore".
 BACK_UP, RESTORE = "cp -a source.state/as-run BACKUP/$(date +%s)", "cp -a BACKUP/* source.state/as-run/"
 
 
 def report(*what):
-    done = sp.run([BIN, "report", *what], capture_output=True, text=True)
+    done = subprocess.run([BIN, "report", *what], capture_output=True, text=True)
     rows = list(csv.DictReader(io.StringIO(done.stdout)))
     if VERBOSE:
         print(done.stdout, done.stderr)
@@ -21,7 +25,7 @@ def report(*what):
 
 
 feed = frames(clip(30))
-rig = Rig()
+rig = Chain()
 play(feed[:300], udp())
 time.sleep(5)
 sh("mkdir BACKUP snapshot; cp -a source.state/as-run snapshot/")
@@ -36,12 +40,12 @@ for node in rig.nodes.values():
 shutil.rmtree("source.state/as-run")
 if not CONTROL:
     sh("cp -a snapshot/as-run source.state/")
-sp.run(RESTORE, shell=True)
+subprocess.run(RESTORE, shell=True)
 for role in rig.nodes:
     rig.start(role)
 time.sleep(5)
 restored = report("source.toml")
-sp.run(BACK_UP, shell=True)
+subprocess.run(BACK_UP, shell=True)
 again = report(*glob.glob("BACKUP/*"), "--key", "source.key")
 verdict(saved[0] > 800 and saved == restored == again,
         f"frames played, record, exit: the backup {saved}; the node after the restore {restored}; the backup after the next backup {again}")

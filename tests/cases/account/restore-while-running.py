@@ -3,13 +3,17 @@
 the saved files back into as-run/, on the same day, while the source runs. Another match follows.
 Right outcome: the restored record stays whole, so the first match's report is as it was.
 With the argument `control`, the files are copied back before the source is started."""
-import sys
-sys.dont_write_bytecode = True
-import csv, io
-from rig import *
-CONTROL = sys.argv[1:] == ["control"]
+import csv, io, shutil, subprocess, time
+
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.sandbox import sh
+from tests.rig.ts import frames
+
 feed = frames(clip(32))
-rig = Rig()
+rig = Chain()
 play(feed, udp())
 sh(f"'{BIN}' off-air source.toml")
 time.sleep(6)
@@ -19,7 +23,7 @@ ended = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
 
 
 def report():
-    done = sp.run([BIN, "report", "source.toml", "--to", ended], capture_output=True, text=True)
+    done = subprocess.run([BIN, "report", "source.toml", "--to", ended], capture_output=True, text=True)
     rows = list(csv.DictReader(io.StringIO(done.stdout)))
     return (int(rows[0]["frames_played"]), rows[0]["record"], done.returncode) if rows else (0, "no report", done.returncode)
 

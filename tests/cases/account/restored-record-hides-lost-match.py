@@ -3,10 +3,19 @@
 the source's disk is lost, and the backup is restored. The operator asks for the match by `--from` and `--to`.
 Right outcome: each second of the match is played, missed or unrecorded, or else a remark says that the record lacks that time.
 With the argument `control`, the backup is taken after the match."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = sys.argv[1:2] == ["control"], 30
+import json, time
+
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, got
+from tests.rig.loopback.desk import date, file, install, must, nodes, start, until, write
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.plans import TWO_SITES
+from tests.rig.loopback.sandbox import sh
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
+FPS = 30
 HOSTS = "source", "relay", "oslo", "rome"
 STATE = "hosts/source/node.state"
 
@@ -25,18 +34,7 @@ def back_up():
 
 
 feed = frames(clip(100))
-write("""name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7082 }
-rome = { feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7083 }
-""")
+write(TWO_SITES)
 must("plan", "desk/cup.toml")
 install(*HOSTS)
 start(*HOSTS)

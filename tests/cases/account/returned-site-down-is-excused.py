@@ -2,22 +2,21 @@
 """An applied plan takes the feed `final` out of oslo's `takes`. oslo then dies. A later plan gives it the feed again, for a match.
 Right outcome: the wall, the metrics and `report --match` have oslo as a site that is owed the match and is down.
 With the argument `control`, oslo takes the feed all along."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = "control" in sys.argv[1:], 30
+import json, re, time, urllib.request
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.desk import date, install, nodes, report, run, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.ts import frames
+
+FPS = 30
+
+PLAN = ONE_RELAY
 
 
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-"""
 def plan(takes):
     outputs = ', feeds.final.outputs = "udp://127.0.0.1:6000"' if "final" in takes else ""
     write(PLAN + f'oslo = {{ status.listen = 7082, takes = {json.dumps(takes)} {outputs} }}\n'

@@ -3,12 +3,19 @@
 the server refuses. A later reload takes both away, and the next puts the very same list back. The second decoder never plays.
 Right outcome: `report --outputs` has one row with the frames that the first decoder got, and one with none played.
 With the argument `control`, the new output is listed last."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import json, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, got
+from tests.rig.loopback.desk import host, must, report, start, until
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.sandbox import spawn
+from tests.rig.ts import frames
+
 GOOD, BAD = "srt://127.0.0.1:9000?streamid=main", "srt://127.0.0.1:9000?streamid=backup&passphrase=not-the-right-one"
 EDGE, STAYS = 'join = "127.0.0.1:7001"\nstatus.listen = 7082\noutputs = ', "udp://127.0.0.1:6001"
-BOTH = [GOOD, BAD] if "control" in sys.argv else [BAD, GOOD]
+BOTH = [GOOD, BAD] if CONTROL else [BAD, GOOD]
 
 
 def reload(*outputs):

@@ -2,10 +2,16 @@
 """Four sites are revoked while they play, at different moments. No host or line fails.
 Right outcome: each frame that a decoder got is played or unrecorded in the source's report, and no site has missed any.
 With the argument `control`, the sites are shut down first."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS, SITES = "control" in sys.argv[1:], 30, ("lima", "oslo", "rome", "sofia")
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, playing
+from tests.rig.loopback.desk import file, host, must, report, start, stop
+from tests.rig.loopback.encoders import encode
+from tests.rig.ts import frames
+
+FPS, SITES = 30, ("lima", "oslo", "rome", "sofia")
 host("source", "source", 'listen = 7000\ninput = "udp://127.0.0.1:5000"\nstatus.listen = 7080')
 host("relay", "relay", 'listen = 7001\njoin = "127.0.0.1:7000"\nstatus.listen = 7081')
 for index, site in enumerate(SITES):

@@ -4,10 +4,16 @@ Only then is the revocation of the first key handed in. rome keeps its right and
 Right outcome: the report has rome's time off as unrecorded.
 With the argument `withdrawn`, the revocation is handed in at the start, and rome's right is withdrawn after the restart: it is to be charged nothing.
 With the argument `control`, the source is not restarted."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, WITHDRAWN = "control" in sys.argv, "withdrawn" in sys.argv
+import os, sys, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, playing
+from tests.rig.loopback.desk import date, host, must, report, start, stop, until
+from tests.rig.loopback.encoders import encode
+from tests.rig.ts import frames
+
+WITHDRAWN = "withdrawn" in sys.argv
 KEY = "cup.admitting-key"
 
 feed = frames(clip(45))

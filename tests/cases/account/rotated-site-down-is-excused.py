@@ -3,22 +3,20 @@
 and oslo and rome are both down, as after a power cut. Both are in the plan, hold valid keys and have the right to the feed.
 Right outcome: the wall, the metrics and `report --match` treat both alike, as sites that are owed the match and never came.
 With the argument `control`, no key is rotated."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = "control" in sys.argv[1:], 30
+import json, os, re, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, got
+from tests.rig.loopback.desk import date, file, install, nodes, report, run, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.loopback.viewers import open_url
+from tests.rig.ts import frames
 
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-"""
+FPS = 30
+
+PLAN = ONE_RELAY
 feed = frames(clip(70))
 begins = int(time.time()) + 30
 ends = begins + 15
@@ -47,7 +45,7 @@ start("source")
 until(begins + 10)
 wall = json.loads(run("status", file("source"), "--json")[1])
 states = {site["name"]: site["state"] for site in wall["sites"]}
-metrics = urllib.request.build_opener(urllib.request.ProxyHandler({})).open("http://127.0.0.1:7080/metrics").read().decode()
+metrics = open_url("http://127.0.0.1:7080/metrics").read().decode()
 down = [site for site in ("oslo", "rome") if re.search(f'lockstep_site_up{{[^}}]*site="{site}"[^}}]*}} 0', metrics)]
 until(ends + 23)
 rows = report("source", "--match", "semi")

@@ -2,9 +2,16 @@
 """An edge sends to an SRT decoder with a latency of 2 s. A reload takes the output away, and 3 s later another brings it back.
 Right outcome: the frames that the report has as played by that output are those that the decoder got.
 With the argument `restart`, the edge is stopped with SIGTERM and started again instead. With `control`, one reload changes the output's `ttl`."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import json, sys, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, got
+from tests.rig.loopback.desk import host, log, must, report, start, stop, until
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.sandbox import spawn
+from tests.rig.ts import frames
+
 OUTPUT, EDGE = "srt://127.0.0.1:9000?latency=2000", 'join = "127.0.0.1:7001"\nstatus.listen = 7082\noutputs = '
 
 
@@ -22,7 +29,7 @@ start("source", "relay", "rome")
 time.sleep(5)
 sink, sent, zero = Sink(6000), encode(feed, 5000), time.time()
 until(zero + 12)
-if "control" in sys.argv:
+if CONTROL:
     reload(OUTPUT + "&ttl=9")
 elif "restart" in sys.argv:
     stop("rome")

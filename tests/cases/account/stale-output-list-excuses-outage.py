@@ -3,19 +3,17 @@
 frozen for 5 s, and its decoder lacks those frames.
 Right outcome: `report --outputs` has them as missed by the output that rome has, and not by the one that it gave up.
 With the argument `control`, rome stays at its site."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = "control" in sys.argv
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
+import signal, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, lacks
+from tests.rig.loopback.desk import install, must, nodes, report, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.ts import frames
+
+PLAN = ONE_RELAY + """\
 rome = { site = "%s", feeds.final.outputs = "udp://127.0.0.1:%s", status.listen = 7083 }
 """
 HOSTS = "source", "relay", "rome"

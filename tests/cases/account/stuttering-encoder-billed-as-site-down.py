@@ -2,10 +2,15 @@
 """An encoder stutters: five times it makes no pictures for 0.9 s, with 0.1 s of pictures between. No host or line fails.
 Right outcome: the report shows that time as no input. It is not unrecorded, which means that the site was down.
 With the argument `control`, there are 0.5 s of pictures between the pauses."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-CONTROL = sys.argv[1:2] == ["control"]
+import json, time
+
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.sandbox import sh
+from tests.rig.ts import frames, packets, recount
+
 PAUSE, BETWEEN = 27, 15 if CONTROL else 3
 stream, feed = [], frames(clip(22, audio="-an"))
 for index, (t, data) in enumerate(feed):
@@ -17,7 +22,7 @@ whole, feed = recount([p for _, ps in stream for p in ps]), []
 for t, ps in stream:
     feed.append((t, whole[:188 * len(ps)]))
     whole = whole[188 * len(ps):]
-rig = Rig()
+rig = Chain()
 begins = time.time()
 play(feed, udp())
 time.sleep(24)

@@ -2,22 +2,19 @@
 """The wall at one source also shows another's feed, by `status.others`. That other source dies between matches. Its feed's match then begins.
 Right outcome: the wall is red, since the source does not answer and viewers can see it.
 With the argument `control`, the source dies after the match has begun."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = "control" in sys.argv[1:], 30
+import json, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.desk import date, file, install, nodes, run, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.ts import frames
 
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-"""
+FPS = 30
+
+PLAN = ONE_RELAY
 feed = frames(clip(35))
 begins = int(time.time()) + 14
 write(PLAN.replace("7080 }", '7080, status.others = ["127.0.0.1:7090"] }\nsecond = { address = "127.0.0.1:7010", status.listen = 7090 }')

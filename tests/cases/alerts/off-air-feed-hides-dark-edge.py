@@ -2,22 +2,20 @@
 """An edge takes two feeds. `final` has a match now; `other` is between its matches, and so off air. The encoder of `final` then fails.
 Right outcome: `/health` fails, since the edge's only feed on air is dark.
 With the argument `control`, the edge has no right to `other`."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = "control" in sys.argv[1:], 30
+import json, time, urllib
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.desk import date, install, run, start, write
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.loopback.viewers import open_url
+from tests.rig.ts import frames
 
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-"""
+FPS = 30
+
+PLAN = ONE_RELAY
 feed = frames(clip(12))
 now = int(time.time())
 write(PLAN + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000", feeds.other.outputs = "udp://127.0.0.1:6001" }\n'
@@ -32,7 +30,7 @@ sink = Sink(6000)
 play(feed, udp())
 time.sleep(5)
 try:
-    answer = urllib.request.build_opener(urllib.request.ProxyHandler({})).open("http://127.0.0.1:7082/health")
+    answer = open_url("http://127.0.0.1:7082/health")
 except urllib.error.HTTPError as error:
     answer = error
 verdict(len(sink.data) > 0 and answer.status == 503, f"4 s after the edge went dark, /health is {answer.status} {answer.read().decode().strip()}")

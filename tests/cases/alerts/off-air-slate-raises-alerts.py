@@ -1,33 +1,26 @@
 #!/usr/bin/env python3
 """A feed has two sources. The operator runs off-air; the standby's encoder stops, and the leader's sends a slate. A site is shut down.
 Right outcome: "A feed that is off air raises none". With the argument `control`, both encoders stop. It needs Debian's prometheus."""
-import os
-os.environ["ALERTS"] = os.path.abspath(os.environ.get("ALERTS", "packaging/alerts.yml"))
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = "control" in sys.argv[1:]
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["venue", "source"]
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080, feeds.final.input = "udp://127.0.0.1:5000" }
-venue = { address = "127.0.0.1:7003", status.listen = 7084, feeds.final.input = "udp://127.0.0.1:5001" }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }
-rome = { status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }
-"""
-open("prometheus.yml", "w").write(json.dumps({
-    "global": {"scrape_interval": "1s", "evaluation_interval": "1s"}, "rule_files": [os.environ["ALERTS"]],
-    "scrape_configs": [{"job_name": "lockstep", "static_configs": [{"targets": ["127.0.0.1:7080", "127.0.0.1:7084"]}]}]}))
+import json, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, playing
+from tests.rig.loopback.desk import file, install, must, nodes, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import TWO_SOURCES
+from tests.rig.loopback.sandbox import firewall
+from tests.rig.loopback.services import start_prometheus
+from tests.rig.loopback.viewers import open_url
+from tests.rig.ts import frames
+
+PLAN = TWO_SOURCES
 feed, sinks = frames(clip(50)), (Sink(6000), Sink(6001))
 write(PLAN)
 must("plan", "desk/cup.toml")
 install("source", "venue", "relay", "oslo", "rome")
 start("source", "venue", "relay", "oslo", "rome")
-spawn(["prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", "--web.listen-address=127.0.0.1:9090"])
+start_prometheus(7080, 7084)
 zero = time.time()
 encode(feed, 5000, 5001)
 playing(*sinks)
@@ -37,6 +30,6 @@ firewall("udp dport { 5000, 5001 } drop" if CONTROL else "udp dport 5000 drop")
 until(zero + 14)
 nodes["rome"].kill()
 until(zero + 38)
-alerts = json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open("http://127.0.0.1:9090/api/v1/alerts"))["data"]["alerts"]
+alerts = json.load(open_url("http://127.0.0.1:9090/api/v1/alerts"))["data"]["alerts"]
 firing = sorted((one["labels"]["alertname"], one["labels"].get("site", one["labels"].get("node"))) for one in alerts if one["state"] == "firing")
 verdict(not firing, f"28 s after off-air said Done, these alerts fire: {firing}")

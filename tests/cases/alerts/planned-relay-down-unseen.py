@@ -2,22 +2,20 @@
 """A plan has three relays. One dies, and the wall turns amber. The source is then restarted, and the relay is still dead.
 Right outcome: the wall and the metrics still have the planned relay as down (`absent`: "planned, and never heard").
 With the argument `control`, the source is not restarted."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = "control" in sys.argv[1:], 30
+import json, re, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.desk import file, install, nodes, run, start, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.loopback.viewers import open_url
+from tests.rig.ts import frames
 
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-"""
+FPS = 30
+
+PLAN = ONE_RELAY
 feed = frames(clip(50))
 more = "".join(f'relay-{n} = {{ address = "127.0.0.1:700{n}", status.listen = 709{n} }}\n' for n in (2, 3))
 write(PLAN.replace("[edges]", more + "[edges]") + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n'
@@ -31,7 +29,7 @@ sinks, sent = (Sink(6000), Sink(6001)), encode(feed)
 
 def look():
     wall = json.loads(run("status", file("source"), "--json")[1])
-    metrics = urllib.request.build_opener(urllib.request.ProxyHandler({})).open("http://127.0.0.1:7080/metrics").read().decode()
+    metrics = open_url("http://127.0.0.1:7080/metrics").read().decode()
     return ({node["name"]: node["state"] for node in wall["nodes"]}.get("relay-3"), any("relay-3" in alarm["text"] for alarm in wall["alarms"]),
             bool(re.search('lockstep_site_up{[^}]*site="relay-3"[^}]*} 0', metrics)))
 

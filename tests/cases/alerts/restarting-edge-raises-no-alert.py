@@ -2,23 +2,26 @@
 """An edge is killed three times, and is back after 4 s each time, so its decoder is dark for 12 s of 30.
 Right outcome: an alert fires for it, since the alerts cover "sites under 99.9% over two minutes", and the wall is not green just after.
 With the argument `control`, the edge is cut off for the same times. It needs Debian's prometheus."""
-import os
-os.environ["ALERTS"] = os.path.abspath(os.environ.get("ALERTS", "packaging/alerts.yml"))
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-CONTROL = sys.argv[1:2] == ["control"]
-open("prometheus.yml", "w").write(json.dumps({
-    "global": {"scrape_interval": "1s", "evaluation_interval": "1s"}, "rule_files": [os.environ["ALERTS"]],
-    "scrape_configs": [{"job_name": "lockstep", "static_configs": [{"targets": ["127.0.0.1:7080"]}]}]}))
+import json, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.sandbox import firewall
+from tests.rig.loopback.services import start_prometheus
+from tests.rig.loopback.viewers import open_url
+from tests.rig.threads import in_background
+from tests.rig.ts import frames
+
 feed = frames(clip(75))
-rig = Rig()
-spawn(["prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", "--web.listen-address=127.0.0.1:9090"])
-threading.Thread(target=play, args=(feed, udp()), daemon=True).start()
+rig = Chain()
+start_prometheus(7080)
+in_background(play, feed, udp())
 
 
 def fetch(port, path):
-    return json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://127.0.0.1:{port}{path}", timeout=5))
+    return json.load(open_url(f"http://127.0.0.1:{port}{path}", timeout=5))
 
 
 time.sleep(20)

@@ -2,12 +2,18 @@
 """An edge is stopped for 10 s on air, and started again. Its relay is up and answers throughout.
 Right outcome: its log does not blame the network: `cut off from the feed` means that "no relay or source answered".
 With the argument `control`, it is reloaded instead."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import signal
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
 feed = frames(clip(22))
-rig = Rig()
-if "control" in sys.argv:
+rig = Chain()
+if CONTROL:
     later(6, lambda: rig.nodes["edge"].send_signal(signal.SIGHUP))
 else:
     later(6, lambda: rig.nodes["edge"].terminate())

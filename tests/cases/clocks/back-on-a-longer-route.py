@@ -4,14 +4,15 @@ One edge has restarted meanwhile, and is back at 14 s. The other kept running, a
 
 Right outcome: each plays again within 2 s of being back; this check allows 5 s. It is then in step with a third edge.
 Control: they come back on lines as long as before."""
-from hosts import Rig, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 LONGER_MS, END = 15, 68
 
 
 def check(control):
-    with Rig(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"restarted": "eu", "cut": "eu", "calm": "eu"},
-             feeds={"a": 1}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"restarted": "eu", "cut": "eu", "calm": "eu"},
+                    feeds={"a": 1}, lossy=False) as rig:
         rig.start(seconds=END)
         rig.wait_until(12)
         rig.world.kill("restarted")
@@ -33,5 +34,4 @@ def check(control):
     return rig.verdict(max(waits.values()) <= 5 and skew_ms <= 16.7, f"seconds from being back to playing: {waits}; skew {skew_ms:.1f} ms")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

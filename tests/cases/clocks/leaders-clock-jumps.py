@@ -5,21 +5,20 @@ jumps forward by 3 s, as in a migration. The other source is healthy.
 Right outcome: frames are off for at most 0.4 s (docs/limits.md), and a source's fault costs at most 12 frames. So in each
 round at most 36 frames are missed or over 12 ms off.
 Control: the standby's oscillator jumps."""
-from more import More
-from hosts import LATENCY_S, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import LATENCY_S, Tournament
 
 ROUNDS, ROUND_S, JUMP_S, MOST = [10, 22, 34], 12, 3, 36
 
 
 def check(control):
-    with More(sources={"s1": "na", "s2": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"},
-              feeds={"a": 2}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na", "s2": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"},
+                    feeds={"a": 2}, lossy=False) as rig:
         rig.start(seconds=ROUNDS[-1] + ROUND_S)
         for start in ROUNDS:
             leader = rig.busiest_source(until=start)
             clock = rig.clocks[next(source for source in rig.sources if (source == leader) != control)]
-            clock.shown_ns += JUMP_S * 10**9
-            clock.change()
+            clock.change(jump_ms=JUMP_S * 1000)
         playout = rig.finish()["a"]
 
     worst, figures = 0, []
@@ -33,5 +32,4 @@ def check(control):
     return rig.verdict(worst <= MOST, "; ".join(figures))
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

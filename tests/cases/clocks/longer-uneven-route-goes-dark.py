@@ -4,37 +4,25 @@ its rate, no queue and no loss. Two of the edges run on, and the third restarts 
 
 Right outcome: all three play on. From 40 s to 84 s each plays 95% of the frames that a fourth edge plays.
 Control: the three sites are on that line from the start."""
-import random
-import time
-
-from hosts import SEED, Rig, main
+from tests.rig.case import main
+from tests.rig.internet.disturbances import SpareLine
+from tests.rig.internet.tournament import Tournament
 
 MOVED = ("running-1", "running-2", "restarted")
 LONGER_MS, JITTER_MS, MOVE_AT, JUDGED_FROM, END = 30, 20, 10, 40, 84
 
 
 def check(control):
-    chance, added = random.Random(SEED), {}
-    with Rig(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges=dict.fromkeys((*MOVED, "calm"), "eu"), feeds={"a": 1},
-             lossy=False) as rig:
-        def stay_on_spare_line(until):
-            while rig.now() < until:
-                changes = []
-                for edge in MOVED:
-                    for is_out in (False, True):
-                        delay = LONGER_MS + chance.uniform(0, JITTER_MS)
-                        step, added[edge, is_out] = delay - added.get((edge, is_out), 0), delay
-                        changes += [("delay", *((edge, other) if is_out else (other, edge)), step) for other in rig.nodes if other != edge]
-                rig.world.change(changes)
-                time.sleep(0.05)
-
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges=dict.fromkeys((*MOVED, "calm"), "eu"), feeds={"a": 1},
+                    lossy=False) as rig:
+        spare_line = SpareLine(rig, MOVED, LONGER_MS, JITTER_MS)
         if control:
-            stay_on_spare_line(rig.now() + 0.01)
+            spare_line.stay_on(rig.now() + 0.01)
         rig.start(seconds=END)
-        stay_on_spare_line(MOVE_AT) if control else rig.wait_until(MOVE_AT)
-        stay_on_spare_line(rig.now() + 0.01)
+        spare_line.stay_on(MOVE_AT) if control else rig.wait_until(MOVE_AT)
+        spare_line.stay_on(rig.now() + 0.01)
         rig.reboot(["restarted"], 0)
-        stay_on_spare_line(END)
+        spare_line.stay_on(END)
         playout = rig.finish()["a"]
 
     owed = [n for n in playout.due(JUDGED_FROM, END) if n in playout.played["calm"]]
@@ -44,5 +32,4 @@ def check(control):
                        f"of {len(owed)} frames the edges missed {missed}; their last frames came at {last} s")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

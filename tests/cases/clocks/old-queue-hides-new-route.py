@@ -6,15 +6,16 @@ Right outcome: each plays again within 30 s, and within 16.7 ms of a third site.
 Control: the same, with no upload before the power fails."""
 import statistics
 
-from hosts import Rig, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 SITES = ("one", "two")
 DOWN_AT, BACK_AT, END = 16, 19, 65
 
 
 def check(control):
-    with Rig(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges=dict.fromkeys((*SITES, "calm"), "eu"),
-             bystanders={"office": "eu"}, feeds={"a": 0.2}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges=dict.fromkeys((*SITES, "calm"), "eu"),
+                    bystanders={"office": "eu"}, feeds={"a": 0.2}, lossy=False) as rig:
         for edge in SITES:
             rig.throttle(edge, 4, 100)
         rig.start(seconds=END)
@@ -42,5 +43,4 @@ def check(control):
     return rig.verdict(max(waits.values()) <= 30 and max(off.values()) <= 30, f"seconds to playing: {waits}; frames over 16.7 ms off: {off}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

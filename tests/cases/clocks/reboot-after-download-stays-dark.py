@@ -3,15 +3,15 @@
 host reboots, so its way in is clear again. No route changes, and no path loses packets.
 
 Right outcome: the edge locks by its clear direction, and plays within 5 s. Control: there is no download."""
-from more import More, timing
-from hosts import main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 END = 44
 
 
 def check(control):
-    with More(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"e1": "eu", "e2": "eu"}, feeds={"a": 1}, lossy=False,
-              bystanders={"far": "eu"}) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"e1": "eu", "e2": "eu"}, feeds={"a": 1}, lossy=False,
+                    bystanders={"far": "eu"}) as rig:
         rig.start(seconds=END)
         rig.throttle("e1", 10, 200)
         rig.wait_until(11)
@@ -21,9 +21,8 @@ def check(control):
         rig.wait_until(16)
         booted = rig.reboot(["e1"], 1)
         playout = rig.finish()["a"]
-    wait, skew = playout.first_after("e1", booted) - booted, timing(playout, booted, END)[2]
+    wait, skew = playout.first_after("e1", booted) - booted, playout.timing(booted, END)[2]
     return rig.verdict(wait < 5 and skew < 16.7, f"the edge was back {wait:.1f} s after its boot, with a skew of {skew} ms")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

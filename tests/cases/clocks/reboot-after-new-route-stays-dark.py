@@ -3,15 +3,15 @@
 The upload ends at 24 s, and from then on the line is idle. No path loses packets.
 
 Right outcome: the edge waits until the queue ends, and then at most about 20 s (docs/clocks.md). Control: there is no upload."""
-from more import More, timing
-from hosts import main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 LONGER_MS, QUEUE_ENDS, END = 20, 24, 52
 
 
 def check(control):
-    with More(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"e1": "eu", "e2": "eu"}, feeds={"a": 1}, lossy=False,
-              bystanders={"far": "eu"}) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"e1": "eu", "e2": "eu"}, feeds={"a": 1}, lossy=False,
+                    bystanders={"far": "eu"}) as rig:
         rig.start(seconds=END)
         rig.throttle("e1", 10, 80)
         rig.wait_until(13)
@@ -22,9 +22,8 @@ def check(control):
         rig.wait_until(16)
         booted = rig.reboot(["e1"], 1)
         playout = rig.finish()["a"]
-    back, skew = playout.first_after("e1", booted), timing(playout, booted, END)[2]
+    back, skew = playout.first_after("e1", booted), playout.timing(booted, END)[2]
     return rig.verdict(back < QUEUE_ENDS + 23 and skew < 16.7, f"the edge was back {back - booted:.1f} s after its boot, with a skew of {skew} ms")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -4,18 +4,18 @@ edge's process is restarted, within half a second. No host reboots, so the saved
 
 Right outcome: docs/clocks.md says that it locks by its state folder, and "on a new route that takes a second longer" (this check allows 4 s).
 Control: the same restarts, with no change of line."""
-import statistics
-import time
+import statistics, time
 
-from hosts import PROGRAM, Rig, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 AFTER_S = {"a": 2, "b": 2.5, "c": 3, "d": 4}
 MOVE_AT, END = 15, 65
 
 
 def check(control):
-    with Rig(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges=dict.fromkeys((*AFTER_S, "calm"), "eu"),
-             feeds={"a": 0.2}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges=dict.fromkeys((*AFTER_S, "calm"), "eu"),
+                    feeds={"a": 0.2}, lossy=False) as rig:
         rig.start(seconds=END)
         rig.wait_until(MOVE_AT)
         for edge in () if control else AFTER_S:
@@ -26,7 +26,7 @@ def check(control):
             rig.wait_until(MOVE_AT + after)
             rig.world.kill(edge)
             time.sleep(0.3)
-            rig.world.start(edge, [*rig.clocks[edge].prefix, PROGRAM, "run", rig.node_file(edge)])
+            rig.start_process(edge)
             back[edge] = rig.now()
         playout = rig.finish()["a"]
     waits = {AFTER_S[edge]: round(playout.first_after(edge, at) - at, 1) for edge, at in back.items()}
@@ -40,5 +40,4 @@ def check(control):
     return rig.verdict(max(waits.values()) <= 4, f"seconds to playing, by seconds from the move to the restart: {waits}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

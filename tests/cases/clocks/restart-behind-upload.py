@@ -4,7 +4,8 @@ ten times, so each must find the time again through a standing queue. A fourth e
 
 Right outcome: each edge plays again within 2 s of its start, and no frame leaves two edges more than 16.7 ms apart.
 Control: the same lines and reboots, with no uploads."""
-from hosts import WARM_UP_S, Rig, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import WARM_UP_S, Tournament
 
 QUEUE_MS = {"e300": 300, "e100": 100, "e50": 50}
 LINE_MBPS = 20
@@ -14,8 +15,8 @@ BACK_WITHIN_S, MOST_SKEW_MS = 2, 16.7
 
 
 def check(control):
-    with Rig(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"eeu": "eu", "e300": "eu", "e100": "as", "e50": "as"},
-             bystanders={"office-eu": "eu", "office-as": "as"}, feeds={"a": 8}, lossy=True) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"eeu": "eu", "e300": "eu", "e100": "as", "e50": "as"},
+                    bystanders={"office-eu": "eu", "office-as": "as"}, feeds={"a": 8}, lossy=True) as rig:
         rig.start(SECONDS)
         rig.wait_until(10)
         for edge, queue_ms in QUEUE_MS.items():
@@ -45,5 +46,4 @@ def check(control):
                              f"skew {skew_ms:.1f} ms (at most {MOST_SKEW_MS}); all edges played {compared} of {len(due)} frames")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

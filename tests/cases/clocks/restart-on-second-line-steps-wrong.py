@@ -5,26 +5,23 @@ by its state folder, and plays in step again.
 
 Right outcome: it stays within 16.7 ms of the other sites, as it does if it is not restarted.
 Control: it is not restarted."""
-import shutil
 from dataclasses import replace
 
-from more import More, timing
-from hosts import PROGRAM, World, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 CUT_AT, SECONDS, UNEVEN_MS = 20, 42, 50
 
 
 def check(control):
-    rig = More(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "oslo": "eu", "rome": "eu"},
-               feeds={"a": 1}, lossy=False, keys={"rome": {"lines": ["wan0", {"interface": "wan1", "costly": True}]}})
+    rig = Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "oslo": "eu", "rome": "eu"},
+                     feeds={"a": 1}, lossy=False, keys={"rome": {"lines": ["wan0", {"interface": "wan1", "costly": True}]}})
     links, others = rig.world.links, [node for node in rig.nodes if node != "rome"]
     for node in others:
         first = links["rome", node]
         links[node, "mobile"] = replace(first, delay_ms=first.delay_ms + 15)
         links["mobile", node] = replace(first, delay_ms=first.delay_ms + 15 + UNEVEN_MS)
-    shutil.rmtree(rig.dir)
-    rig.world = World(rig.world.caps, {node: [node] + ["mobile"] * (node == "rome") for node in rig.nodes}, links)
-    rig.dir = rig.world.dir
+    rig.world.lines["rome"].append("mobile")
     with rig:
         rig.start(seconds=SECONDS)
         rig.wait_until(CUT_AT)
@@ -32,13 +29,12 @@ def check(control):
         rig.wait_until(CUT_AT + 4)
         if not control:
             rig.world.kill("rome")
-            rig.world.start("rome", [*rig.clocks["rome"].prefix, PROGRAM, "run", rig.node_file("rome")])
+            rig.start_process("rome")
         playout = rig.finish()["a"]
 
-    least, most, skew = timing(playout, CUT_AT + 10, SECONDS)
+    least, most, skew = playout.timing(CUT_AT + 10, SECONDS)
     return rig.verdict(skew <= 16.7, f"from 6 s after the restart, delays were {least} to {most} ms, and sites up to {skew} ms apart; "
                                      f"rome logged clock_step {rig.logs['rome'].count('clock_step')} times")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -4,38 +4,27 @@
 
 Right outcome: whatever these edges play leaves within 16.7 ms of the same frame at a fourth edge. They may wait for their clocks.
 Control: the three sites are on that line from the start, and restart likewise."""
-import random
 import statistics
-import time
 
-from hosts import SEED, CannotJudge, Rig, main
+from tests.rig.case import CannotJudge, main
+from tests.rig.internet.disturbances import SpareLine
+from tests.rig.internet.tournament import Tournament
 
 MOVED = ("moved-1", "moved-2", "moved-3")
 LONGER_MS, JITTER_MS, MOVE_AT, END = 30, 20, 10, 45
 
 
 def check(control):
-    chance, added = random.Random(SEED), {}
-    with Rig(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges=dict.fromkeys((*MOVED, "calm"), "eu"), feeds={"a": 0.5},
-             lossy=False) as rig:
-        def stay_on_spare_line(until):
-            while rig.now() < until:
-                changes = []
-                for edge in MOVED:
-                    for is_out in (False, True):
-                        delay = LONGER_MS + chance.uniform(0, JITTER_MS)
-                        step, added[edge, is_out] = delay - added.get((edge, is_out), 0), delay
-                        changes += [("delay", *((edge, other) if is_out else (other, edge)), step) for other in rig.nodes if other != edge]
-                rig.world.change(changes)
-                time.sleep(0.05)
-
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges=dict.fromkeys((*MOVED, "calm"), "eu"), feeds={"a": 0.5},
+                    lossy=False) as rig:
+        spare_line = SpareLine(rig, MOVED, LONGER_MS, JITTER_MS)
         if control:
-            stay_on_spare_line(rig.now() + 0.01)
+            spare_line.stay_on(rig.now() + 0.01)
         rig.start(seconds=END)
-        stay_on_spare_line(MOVE_AT) if control else rig.wait_until(MOVE_AT)
-        stay_on_spare_line(rig.now() + 0.01)
+        spare_line.stay_on(MOVE_AT) if control else rig.wait_until(MOVE_AT)
+        spare_line.stay_on(rig.now() + 0.01)
         rig.reboot(MOVED, 0)
-        stay_on_spare_line(END)
+        spare_line.stay_on(END)
         playout = rig.finish()["a"]
 
     calm = playout.played["calm"]
@@ -48,5 +37,4 @@ def check(control):
         f"{edge} played {off[edge]} of {len(skews[edge])} frames over 16.7 ms off (median {statistics.median(skews[edge] or [0]):+.0f} ms)" for edge in MOVED))
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -6,14 +6,15 @@ Right outcome: tokyo plays within 2 s of each start, since both sources answer a
 Control: the relays are left alone."""
 import time
 
-from hosts import Rig, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 ROUNDS, ROUND_S, BACK_WITHIN_S = 3, 10, 2
 
 
 def check(control):
-    with Rig(sources={"s1": "na", "s2": "eu"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "tokyo": "as"},
-             feeds={"a": 1}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na", "s2": "eu"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "tokyo": "as"},
+                    feeds={"a": 1}, lossy=False) as rig:
         rig.start(seconds=8 + ROUNDS * ROUND_S)
         starts = []
         for count in range(ROUNDS):
@@ -31,5 +32,4 @@ def check(control):
     return rig.verdict(max(waits) <= BACK_WITHIN_S, "tokyo played " + ", ".join(f"{wait:.2f}" for wait in waits) + " s after its starts")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

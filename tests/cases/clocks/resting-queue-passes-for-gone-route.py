@@ -6,7 +6,8 @@ Right outcome: whatever they play leaves within 16.7 ms of the same frame at a c
 Control: the longer routes stay, and there is no queue after the boot."""
 import statistics
 
-from hosts import Rig, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 # The route's gain, and what is added to that outward and inward while the host is down, in ms.
 SITES = {"one": (20, 20, -20), "two": (25, -25, 25)}
@@ -14,8 +15,8 @@ BACK_AT, END = 19, 50
 
 
 def check(control):
-    with Rig(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges=dict.fromkeys((*SITES, "calm"), "eu"), feeds={"a": 0.2},
-             lossy=False, bystanders={"far": "eu"}) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges=dict.fromkeys((*SITES, "calm"), "eu"), feeds={"a": 0.2},
+                    lossy=False, bystanders={"far": "eu"}) as rig:
         def delay(edge, outward, inward):
             rig.world.change([change for other in rig.nodes if other not in SITES
                               for change in (("delay", edge, other, outward), ("delay", other, edge, inward))])
@@ -44,5 +45,4 @@ def check(control):
         for edge in SITES))
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -5,18 +5,18 @@ Each is 20 ms uneven, which is under the 25 ms that the manual allows.
 
 Right outcome: each plays again within 2 s (this check allows 3), and the two stay within 16.7 ms of each other.
 Control: the same change of line, and no restart."""
-import statistics
-import time
+import statistics, time
 
-from hosts import PROGRAM, Rig, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 LONGER_MS = {"out": (50, 30), "in": (30, 50)}
 MOVE_AT, END = 15, 60
 
 
 def check(control):
-    with Rig(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges=dict.fromkeys((*LONGER_MS, "calm", "calm-2"), "eu"),
-             feeds={"a": 0.5}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges=dict.fromkeys((*LONGER_MS, "calm", "calm-2"), "eu"),
+                    feeds={"a": 0.5}, lossy=False) as rig:
         rig.start(seconds=END)
         rig.wait_until(MOVE_AT)
         for edge, (outward, inward) in LONGER_MS.items():
@@ -26,7 +26,7 @@ def check(control):
                               for change in (("delay", edge, other, outward), ("delay", other, edge, inward))])
         time.sleep(0.5)
         for edge in () if control else LONGER_MS:
-            rig.world.start(edge, [*rig.clocks[edge].prefix, PROGRAM, "run", rig.node_file(edge)])
+            rig.start_process(edge)
         back = rig.now()
         playout = rig.finish()["a"]
 
@@ -38,5 +38,4 @@ def check(control):
                        f"left the two over 16.7 ms apart (median {statistics.median(skews or [0]):.1f} ms)")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

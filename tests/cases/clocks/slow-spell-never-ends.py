@@ -4,15 +4,16 @@ no limit again. The feed is 4 Mbps, and nothing else loses a packet.
 
 Right outcome: every edge plays the whole feed again. It is given 15 s for that, and then owes 99% of 25 s of frames.
 Control: the lines are cut altogether for those 8 s."""
-from hosts import Rig, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 SLOW_MBPS = {"e1": 0.2, "e2": 0.22, "e3": 0.23, "e4": 0.24, "e5": 0.25}
 FROM, UNTIL, JUDGED_FROM, END = 10, 18, 33, 58
 
 
 def check(control):
-    with Rig(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges=dict.fromkeys(SLOW_MBPS, "eu"), feeds={"a": 4},
-             lossy=False) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges=dict.fromkeys(SLOW_MBPS, "eu"), feeds={"a": 4},
+                    lossy=False) as rig:
         rig.start(seconds=END)
         rig.wait_until(FROM)
         for edge, mbps in SLOW_MBPS.items():
@@ -28,5 +29,4 @@ def check(control):
                        f"of {owed} frames due {JUDGED_FROM - UNTIL} to {END - UNTIL} s after the lines were whole, the edges missed {missed}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -5,7 +5,8 @@ reboot together, while the encoder runs on steadily. Only the edges remember the
 Right outcome: every frame that an edge plays leaves within 16.7 ms of its capture + the latency. Frames may be missed
 around a reboot, but silence is no way to pass: each edge must play at least half the frames of each round.
 Control: the same line and reboots, with no upload."""
-from hosts import LATENCY_S, WARM_UP_S, Rig, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import LATENCY_S, WARM_UP_S, Tournament
 
 REBOOTS = range(12, 84, 12)
 SECONDS, ROUND_S = 86, 12
@@ -14,8 +15,8 @@ MOST_ERROR_MS = 16.7
 
 
 def check(control):
-    with Rig(sources={"s1": "na"}, relays={"r1": "eu", "r2": "as"}, edges={"eeu": "eu", "eas": "as"},
-             bystanders={"office": "na"}, feeds={"a": 2}, lossy=True) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "eu", "r2": "as"}, edges={"eeu": "eu", "eas": "as"},
+                    bystanders={"office": "na"}, feeds={"a": 2}, lossy=True) as rig:
         rig.start(SECONDS)
         rig.wait_until(WARM_UP_S)
         rig.throttle("s1", LINE_MBPS, QUEUE_MS)
@@ -37,5 +38,4 @@ def check(control):
                        f"{least_played:.0%} played in the worst round (at least 50%)")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

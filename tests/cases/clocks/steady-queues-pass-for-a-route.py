@@ -5,43 +5,26 @@ At 16 s the edges are killed, and they are started again at 19 s: two hosts rebo
 
 Right outcome: whatever they play leaves within 16.7 ms of the same frame at a fourth edge. They may wait for their clocks.
 Control: the same lines and flows, and no restart."""
-import socket
 import statistics
-import threading
 
-from hosts import PROGRAM, SO_RCVBUFFORCE, CannotJudge, Rig, main
+from tests.rig.case import CannotJudge, main
+from tests.rig.internet.disturbances import transfer
+from tests.rig.internet.tournament import Tournament
 
 BUSY = ("rebooted-1", "rebooted-2", "restarted")
 UP_WINDOW, DOWN_WINDOW, END = 150_000, 250_000, 90
 
 
-def transfer(rig, sender, receiver, window):
-    listener = rig.open_socket(receiver, socket.SOCK_STREAM)
-    listener.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, window)
-    listener.bind((rig.world.ip(receiver), 0))
-    listener.listen()
-    out = rig.open_socket(sender, socket.SOCK_STREAM)
-    out.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
-    out.connect(listener.getsockname())
-    into = listener.accept()[0]
-
-    def repeat(action):
-        while rig.now() < END:
-            action()
-    for action in (lambda: out.sendall(bytes(16384)), lambda: into.recv(1 << 20)):
-        threading.Thread(target=repeat, args=(action,), daemon=True).start()
-
-
 def check(control):
-    with Rig(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges=dict.fromkeys((*BUSY, "calm", "calm-2"), "eu"),
-             bystanders={"office": "eu"}, feeds={"a": 0.5}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges=dict.fromkeys((*BUSY, "calm", "calm-2"), "eu"),
+                    bystanders={"office": "eu"}, feeds={"a": 0.5}, lossy=False) as rig:
         rig.start(seconds=END)
         for edge in BUSY:
             rig.throttle(edge, 8, queue_ms=600)
         rig.wait_until(10)
         for edge in BUSY:
-            transfer(rig, edge, "office", UP_WINDOW)
-            transfer(rig, "office", edge, DOWN_WINDOW)
+            transfer(rig, edge, "office", UP_WINDOW, END)
+            transfer(rig, "office", edge, DOWN_WINDOW, END)
         rig.wait_until(16)
         if not control:
             for edge in BUSY:
@@ -49,7 +32,7 @@ def check(control):
             rig.wait_until(19)
             rig.boot("rebooted-1")
             rig.boot("rebooted-2")
-            rig.world.start("restarted", [*rig.clocks["restarted"].prefix, PROGRAM, "run", rig.node_file("restarted")])
+            rig.start_process("restarted")
         playout = rig.finish()["a"]
 
     calm = playout.played["calm"]
@@ -63,5 +46,4 @@ def check(control):
         f"first at {playout.first_after(edge, 19):.0f} s)" for edge in BUSY))
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

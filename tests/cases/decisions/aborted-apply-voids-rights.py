@@ -2,10 +2,13 @@
 """The owner has withdrawn the feed from rome, and the operator anna from paris. Anna leaves; the plan, which now grants only oslo, is applied with --force, as the
 manual says. That is cut short while the hosts' parts are handed in. Later a relay restarts. Neither plan nor command gives rome or paris the feed, so they must stay dark.
 With the argument `control`, the `apply` runs to its end."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = "control" in sys.argv
+import time
+
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets
+from tests.rig.loopback.desk import file, must, nodes, run, start
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.sandbox import spawn
 
 
 def plan(operators, to):

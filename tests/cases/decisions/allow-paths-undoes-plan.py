@@ -3,22 +3,21 @@
 The operator adds that line to oslo's own file, followed by an empty line, and reloads. No setting of the plan's is touched.
 Right outcome: the decoder goes on playing, and the leaked token stays shut out; or the reload says that it would drop the applied plan.
 With the argument `control`, no empty line follows."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = "control" in sys.argv[1:], 30
+import json, os, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, got
+from tests.rig.loopback.desk import file, install, run, start, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.loopback.sandbox import DIR
+from tests.rig.loopback.viewers import get
+from tests.rig.ts import frames
 
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-"""
+FPS = 30
+
+PLAN = ONE_RELAY
 OLD, NEW = "leaked-token-0123456789", "fresh-token-0123456789"
 
 

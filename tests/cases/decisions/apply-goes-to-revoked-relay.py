@@ -1,9 +1,14 @@
 #!/usr/bin/env python3
 """A relay's key is revoked by hand. The relay runs on, is still in the plan, and answers the desk first, as the nearest server would: the others are paused for 0.15 s.
 The feed is then taken from rome in the plan, and `lockstep apply` is run twice. Right outcome: rome gets nothing. With the argument `control`, the revoked relay is switched off."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import signal, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets, playing
+from tests.rig.loopback.desk import file, install, must, nodes, run_in_one_line, start, stop, write
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.threads import later
+
 PLAN = """name = "cup"
 [feeds.final]
 sources = ["venue"]
@@ -36,7 +41,7 @@ start(*HOSTS)
 playing(oslo, rome)
 must("keys", "revoke", "desk/cup.admitting-key", "near")
 must("revoke", file("venue"), "near.revocation")
-if "control" in sys.argv:
+if CONTROL:
     stop("near")
 time.sleep(3)
 write(PLAN + '[[rights]]\nfeeds = "final"\nto = "oslo"\n')

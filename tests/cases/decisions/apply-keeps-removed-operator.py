@@ -2,32 +2,19 @@
 """The owner takes the operator anna out of the plan, and runs `lockstep apply` with the admitting key. One host's key file is no longer in hosts/,
 since it was moved to that host. Right outcome: `apply` fails, or anna's key no longer works.
 With the argument `bob`, the other operator applies that plan. With `control`, the owner does, with all key files in place."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = sys.argv[1:2] == ["control"], 30
+import os, shutil, sys, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, gets
+from tests.rig.loopback.desk import install, run, start, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import plan
+from tests.rig.ts import frames
 
-PLAN = """name = "cup"
-%(top)s
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7082 %(oslo)s }
-rome = { feeds.final.outputs = "udp://127.0.0.1:%(port)s", status.listen = 7083 %(rome)s }
-%(tail)s
-"""
+FPS = 30
+
 HOSTS = "source", "relay", "oslo", "rome"
-
-
-def plan(**parts):
-    return PLAN % {"top": "", "oslo": "", "rome": "", "port": 6001, "tail": "", **parts}
-
 
 BOB = "bob" in sys.argv
 feed = frames(clip(30))

@@ -1,9 +1,13 @@
 #!/usr/bin/env python3
 """A relay's key and the operator anna's are stolen. The owner revokes the relay, applies some other edit of the plan, and then revokes anna, beside the source. She has signed nothing, and every host
 that is still admitted runs. Right outcome: anna's key no longer changes the rights. With the argument `control`, nothing is applied."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets, playing
+from tests.rig.loopback.desk import file, install, must, run, run_in_one_line, start, write
+from tests.rig.loopback.encoders import encode_clip
+
 write("""name = "cup"
 operators = ["anna"]
 [feeds.final]
@@ -36,7 +40,7 @@ def revoke(name):
 
 
 revoke("south")
-if "control" not in sys.argv:
+if not CONTROL:
     write(open("desk/cup.toml").read().replace(":6000\"", ":6000\", region = \"eu\""))
     run("apply", "desk/cup.toml")
 said = revoke("anna")

@@ -2,29 +2,15 @@
 """A spare edge is admitted by hand, with `keys admit`, and its folder is put beside the plan's. Its node file began as a copy of rome's, first comment and all.
 It was never in the plan. An unchanged plan is run and the source reloaded; the spare must play on, as it did in earlier releases.
 With the argument `control`, the comment is left out of the copy."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = sys.argv[1:] == ["control"]
+import os, sys, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets
+from tests.rig.loopback.desk import file, run, start
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.plans import THREE_SITES_WITH_RIGHTS
 
-open("cup.toml", "w").write("""name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-north = { address = "127.0.0.1:7001", status.listen = 7081 }
-south = { address = "127.0.0.1:7002", status.listen = 7082 }
-[edges]
-oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7083 }
-rome = { feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7084 }
-paris = { status.listen = 7085 }
-[[rights]]
-feeds = ["final"]
-to = ["oslo", "rome"]
-""")
+open("cup.toml", "w").write(THREE_SITES_WITH_RIGHTS)
 text = open("cup.toml").read().replace('["oslo", "rome"]', '["*"]')
 open("cup.toml", "w").write(text)
 run("plan", "cup.toml")

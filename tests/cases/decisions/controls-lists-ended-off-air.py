@@ -2,22 +2,15 @@
 """The operator runs `off-air` after a match, as the manual says. The plan's next match then begins, which puts the feed on air.
 Right outcome: `lockstep controls`, which lists what is in force, no longer says that the feed is off air.
 With the argument `control`, the match is an hour away, and the feed is still off air."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = "control" in sys.argv[1:], 30
+import json, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.desk import date, file, install, run, start, write
+from tests.rig.loopback.plans import ONE_RELAY
 
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-"""
+FPS = 30
+
+PLAN = ONE_RELAY
 begins = int(time.time()) + (3600 if CONTROL else 12)
 write(PLAN + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n'
       f'[matches.semi]\nfeeds = ["final"]\nfrom = {date(begins)}\nuntil = {date(begins + 600)}\n')

@@ -2,29 +2,15 @@
 """The brief's tournament: 60 sites, each with a right to each of 64 matches. A script withdraws a feed from six sites, with one command each, all at once.
 No node or line fails. Afterwards the operator withdraws the feed from rome, which must work.
 With the argument `control`, the six commands run one after the other."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = sys.argv[1:] == ["control"]
+import json, threading, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets
+from tests.rig.loopback.desk import file, run, start
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.plans import THREE_SITES_WITH_RIGHTS
 
-open("cup.toml", "w").write("""name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-north = { address = "127.0.0.1:7001", status.listen = 7081 }
-south = { address = "127.0.0.1:7002", status.listen = 7082 }
-[edges]
-oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7083 }
-rome = { feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7084 }
-paris = { status.listen = 7085 }
-[[rights]]
-feeds = ["final"]
-to = ["oslo", "rome"]
-""")
+open("cup.toml", "w").write(THREE_SITES_WITH_RIGHTS)
 sites = [f"site-{n:02}" for n in range(57)]
 text = open("cup.toml").read().replace("[[rights]]", "".join(f"{site} = {{}}\n" for site in sites) + "[[rights]]")
 text = text.replace('to = ["oslo", "rome"]', f'to = {json.dumps(["oslo", "rome", *sites[:6]])}')

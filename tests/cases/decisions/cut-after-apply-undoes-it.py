@@ -3,37 +3,21 @@
 which has nothing to do with the plan. Right outcome: once the line is back, rome has the applied plan, and the leaked token stays shut out.
 With the argument `control`, the line fails 17 s after the apply. With `pending`, so it does, but an earlier apply still waits for a
 restart (of `downlink`), and rome's host reboots while its line is down."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = sys.argv[1:2] == ["control"], 30
+import sys, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.desk import file, install, log, run, start, stop, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import plan
+from tests.rig.loopback.sandbox import firewall
+from tests.rig.loopback.viewers import get
+from tests.rig.ts import frames
 
-def events(host, *names):
-    lines = [json.loads(line) for line in open(host + ".log") if line.startswith("{") and line.endswith("\n")]
-    return [line for line in lines if line["event"] in names or not names]
+FPS = 30
 
-
-PLAN = """name = "cup"
-%(top)s
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7082 %(oslo)s }
-rome = { feeds.final.outputs = "udp://127.0.0.1:%(port)s", status.listen = 7083 %(rome)s }
-%(tail)s
-"""
 HOSTS = "source", "relay", "oslo", "rome"
-
-
-def plan(**parts):
-    return PLAN % {"top": "", "oslo": "", "rome": "", "port": 6001, "tail": "", **parts}
-
 
 OLD, NEW, PENDING = "leaked-token-0123456789", "fresh-token-0123456789", "pending" in sys.argv
 
@@ -71,4 +55,4 @@ time.sleep(20)
 old, new = opens(OLD), opens(NEW)
 run("status", file("source"))
 verdict(new and not old, f"apply said {said.splitlines()[1]!r}; 20 s after the line came back, the leaked token opens rome: {old}; the new "
-                         f"one: {new}; its log: {[event['message'] for event in events('rome', 'plan_refused')]}")
+                         f"one: {new}; its log: {[event['message'] for event in log('rome', 'plan_refused')]}")

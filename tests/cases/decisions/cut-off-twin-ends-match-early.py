@@ -4,23 +4,23 @@
 Right outcome: the playlist never steps back, and the player gets the match to its end.
 With the argument `control`, the second twin is the one that is cut off.
 $NGINX_EXAMPLE names the example file; by default it is looked for beside the program's folder."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = "control" in sys.argv[1:], 30
+import re, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import got
+from tests.rig.loopback.desk import date, install, run, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.loopback.sandbox import firewall
+from tests.rig.loopback.services import start_proxy
+from tests.rig.loopback.viewers import get
+from tests.rig.threads import later
+from tests.rig.ts import frames, packets, pid
 
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-"""
-example = open(os.environ.get("NGINX_EXAMPLE") or os.path.join(os.path.dirname(BIN), "..", "examples", "nginx.conf")).read()
+FPS = 30
+
+PLAN = ONE_RELAY
 feed = frames(clip(60, "-c:v libx264 -preset ultrafast -g 60 -sc_threshold 0 -b:v 300k"))
 begins = int(time.time()) + 12
 ends = begins + 32
@@ -30,14 +30,7 @@ write(PLAN + "".join(f'oslo-{n} = {{ site = "oslo", listen = "127.0.0.1:700{5 + 
 run("plan", "desk/cup.toml")
 install("source", "relay", "oslo-0", "oslo-1")
 start("source", "relay", "oslo-0", "oslo-1")
-for old, new in (("192.0.2.11:8080", "127.0.0.1:8081"), ("192.0.2.12:8080", "127.0.0.1:8082"), ("/var/cache/nginx-lockstep", "cache"),
-                 ("443 ssl http2", "127.0.0.1:8080")):
-    example = example.replace(old, new)
-open("nginx.conf", "w").write(
-    f"daemon off; user {'root' if os.geteuid() == 0 else 'nobody'}; master_process off; pid nginx.pid; error_log /dev/null; events {{}}\n"
-    "http { client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;\n"
-    + re.sub(r".*ssl_certificate.*", "", example) + "}")
-spawn(["nginx", "-p", DIR, "-c", "nginx.conf", "-e", "/dev/null"])
+start_proxy(8080, edges=(8081, 8082))
 sent, port = encode(feed), 7006 if CONTROL else 7005
 later(ends - 10 - time.time(), lambda: firewall(f"udp dport {port} drop", f"udp sport {port} drop"))
 until(begins + 14)

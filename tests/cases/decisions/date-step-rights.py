@@ -6,7 +6,8 @@ Right outcome: a step of one source's date neither darkens the site on the feed 
 allowed, for a busy test machine) nor gives it any frame of the other. The as-run report of the whole run counts what
 the decoders got, within 3 frames, and calls no more frames missed than they lacked.
 Control: no date is stepped."""
-from hosts import REPORT_TOLERANCE, WARM_UP_S, Rig, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import REPORT_TOLERANCE, WARM_UP_S, Tournament
 
 STEPS = {"s1": 15, "s2": 33}
 HOUR_S, STEP_LASTS_S = 3600, 8
@@ -15,8 +16,8 @@ MOST_MISSED = 2
 
 
 def check(control):
-    with Rig(sources={"s1": "na", "s2": "na"}, relays={"r1": "na"}, edges={"site": "na"},
-             feeds={"granted": 1, "later": 1}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na", "s2": "na"}, relays={"r1": "na"}, edges={"site": "na"},
+                    feeds={"granted": 1, "later": 1}, lossy=False) as rig:
         rig.start(SECONDS, rtp_in=True, rights=[{"feeds": ["granted"], "to": "*", "until": rig.date(HOUR_S)},
                                                 {"feeds": ["later"], "to": "*", "from": rig.date(2 * HOUR_S)}])
         if not control:
@@ -44,5 +45,4 @@ def check(control):
     return rig.verdict(good, "; ".join(figures))
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

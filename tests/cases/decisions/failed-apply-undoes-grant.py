@@ -2,9 +2,14 @@
 """A plan that takes the feed from rome is applied from a desk that reaches only a cut-off relay, and the command fails. Rome is then granted the feed beside the
 source: Done. The relay returns. Right outcome: rome plays on, and the same plan, applied again by force, takes the feed from it.
 With the argument `control`, the first apply is left out."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets, playing
+from tests.rig.loopback.desk import file, install, must, run, start, write
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.sandbox import firewall
+
 PLAN = """name = "cup"
 [feeds.final]
 sources = ["source"]
@@ -32,7 +37,7 @@ playing(sink)
 REST = "{ 7000, 7001, 7003, 7004 }"
 firewall(f"udp sport {REST} udp dport {REST} accept", f"udp sport {REST} udp dport != 6000 drop", f"udp dport {REST} drop")
 write(PLAN.replace(', "rome"]', "]"))
-if "control" not in sys.argv and "No source has the plan" not in run("apply", "desk/cup.toml")[1]:
+if not CONTROL and "No source has the plan" not in run("apply", "desk/cup.toml")[1]:
     verdict(False, "could not judge: the apply did not fail for want of a source")
 must("grant", "desk/cup.admitting-key", file("source"), "final", "rome")
 firewall()

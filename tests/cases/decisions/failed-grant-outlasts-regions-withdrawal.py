@@ -2,11 +2,13 @@
 """A grant to paris fails beside a relay that is cut off. Beside the source the feed is then granted to paris's whole region, and later withdrawn from it:
 both Done, and paris goes dark. The relay's line returns. The withdrawal was the last word, so paris must stay dark.
 With the argument `control`, the failed command is left out. With `site`, the plan has granted the region another feed, and it passes."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = "control" in sys.argv
+import sys, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets
+from tests.rig.loopback.desk import file, run, start
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.sandbox import firewall
 
 open("cup.toml", "w").write("""name = "cup"
 [feeds.final]

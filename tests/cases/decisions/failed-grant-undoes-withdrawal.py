@@ -4,29 +4,16 @@ again beside a source, so they do: Done. Later they withdraw it beside the sourc
 The withdrawal was the last word and was confirmed, so paris must stay dark.
 With the argument `control`, the first, failed command is left out.
 With `regrant`, the other way round: a withdrawal from rome fails beside the relay, and a later grant to rome is Done; rome must go on playing."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = sys.argv[1:] == ["control"]
+import sys, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets
+from tests.rig.loopback.desk import file, run, start
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.plans import THREE_SITES_WITH_RIGHTS
+from tests.rig.loopback.sandbox import firewall
 
-open("cup.toml", "w").write("""name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-north = { address = "127.0.0.1:7001", status.listen = 7081 }
-south = { address = "127.0.0.1:7002", status.listen = 7082 }
-[edges]
-oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7083 }
-rome = { feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7084 }
-paris = { status.listen = 7085 }
-[[rights]]
-feeds = ["final"]
-to = ["oslo", "rome"]
-""")
+open("cup.toml", "w").write(THREE_SITES_WITH_RIGHTS)
 text = open("cup.toml").read().replace("paris = {", 'paris = { feeds.final.outputs = "udp://127.0.0.1:6002",')
 open("cup.toml", "w").write(text)
 run("plan", "cup.toml")

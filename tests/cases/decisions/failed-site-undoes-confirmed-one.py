@@ -2,22 +2,16 @@
 """The site oslo has two hosts. A `site` that takes the second out fails beside a relay that is cut off. The operator thinks again, and names both
 hosts beside the source: Done. The relay's line returns. The last word was confirmed, so both must go on playing.
 With the argument `control`, the failed command is left out."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = "control" in sys.argv
+import time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets
+from tests.rig.loopback.desk import file, run, start
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.plans import TWO_RELAYS
+from tests.rig.loopback.sandbox import firewall
 
-open("cup.toml", "w").write("""name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-north = { address = "127.0.0.1:7001", status.listen = 7081 }
-south = { address = "127.0.0.1:7002", status.listen = 7082 }
-[edges]
+open("cup.toml", "w").write(TWO_RELAYS + """\
 oslo-1 = { site = "oslo", feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7083 }
 oslo-2 = { site = "oslo", feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7084 }
 [[rights]]

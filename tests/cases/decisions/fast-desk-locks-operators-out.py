@@ -1,22 +1,15 @@
 #!/usr/bin/env python3
 """One `grant` is typed on a machine whose date is half a year ahead. Its date is put right, and the owner applies the plan again with --force. An operator with a valid key then withdraws the feed from rome.
 Right outcome: that says Done, and rome gets nothing. With the argument `control`, the machine's date was right."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-PLAN = """name = "cup"
-operators = ["ann"]
-[feeds.final]
-sources = ["venue"]
-input = "udp://127.0.0.1:5000"
-[sources]
-venue = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }
-rome = { status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }
-"""
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets, playing
+from tests.rig.loopback.desk import file, install, must, run, run_in_one_line, start, write
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.plans import VENUE_WITH_OPERATOR
+
+PLAN = VENUE_WITH_OPERATOR
 HOSTS = "venue", "relay", "oslo", "rome"
 oslo, rome = Sink(6000), Sink(6001)
 write(PLAN + '[[rights]]\nfeeds = "final"\nto = ["oslo", "rome"]\n')
@@ -25,7 +18,7 @@ install(*HOSTS)
 encode_clip(50, 5000)
 start(*HOSTS)
 playing(oslo, rome)
-code, said = run("grant", "desk/cup.admitting-key", file("venue"), "*", "oslo", date=None if "control" in sys.argv else "+180d")
+code, said = run("grant", "desk/cup.admitting-key", file("venue"), "*", "oslo", date=None if CONTROL else "+180d")
 if code and "nothing was changed" not in said:
     verdict(False, f"could not judge: the grant said {said!r}")
 must("apply", "desk/cup.toml", "--force")

@@ -2,9 +2,14 @@
 """A rights file that withdraws the feed from rome is handed to a relay that has just been cut off, and the command fails. The operator thinks again, and grants
 rome the feed beside the source: Done. Then the relay returns. Right outcome: rome plays on, and a later file can still withdraw the feed beside that relay.
 With the argument `force`, the file is forced. With `control`, it is not handed to the cut-off relay."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import sys, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets, playing
+from tests.rig.loopback.desk import file, host, must, run, start
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.sandbox import firewall
+
 KEY = "cup.admitting-key"
 host("source", "source", 'listen = "127.0.0.1:7000"\ninput = "udp://127.0.0.1:5000"\nstatus.listen = 7080')
 for name, port in ("north", 7001), ("south", 7002):
@@ -19,7 +24,7 @@ must("withdraw", KEY, "cup.rights", "*", "*")
 must("rights", file("south"), "cup.rights")
 must("withdraw", KEY, "cup.rights", "cup", "rome")
 firewall("udp sport 7002 drop", "udp dport 7002 drop")
-if "control" not in sys.argv and run("rights", file("south"), "cup.rights", *["--force"] * ("force" in sys.argv))[0] == 0:
+if not CONTROL and run("rights", file("south"), "cup.rights", *["--force"] * ("force" in sys.argv))[0] == 0:
     verdict(False, "the cut-off relay said Done")
 must("grant", KEY, file("source"), "cup", "rome")
 firewall()

@@ -2,10 +2,13 @@
 """An `apply` without --force puts five later matches, each granted to 60 sites, back by an hour. Some sites are switched off, so that takes some seconds.
 Meanwhile a colleague grants the feed to paris, which has none of those matches: Done. No line fails. Paris must play.
 With the argument `control`, there are four matches."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = "control" in sys.argv
+import json, time
+
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets
+from tests.rig.loopback.desk import file, run, start
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.sandbox import spawn
 
 
 def plan(shift):

@@ -3,22 +3,20 @@
 Right outcome: the decoder gets every frame of the match.
 With the argument `hls`, the site serves viewers, and a client fetches every listed segment at once. It must get every frame too.
 With the argument `control`, the site has the right to the feed, with no end."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = "control" in sys.argv[1:], 30
+import json, sys, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, got
+from tests.rig.loopback.desk import date, install, report, run, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.loopback.viewers import get
+from tests.rig.ts import frames, packets, pid
 
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-"""
+FPS = 30
+
+PLAN = ONE_RELAY
 HLS = "hls" in sys.argv[1:]
 feed = frames(clip(45))
 begins = int(time.time()) + 16

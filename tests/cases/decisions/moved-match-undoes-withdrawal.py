@@ -4,10 +4,13 @@ withdraws the match from paris, beside the source: Done. No line fails. Either `
 With the argument `control`, the withdrawal is given after `apply` has ended.
 With `region`, the match stays where it is, and the plan grants it to the region in place of its sites.
 With `cut`, the withdrawal is given first, beside a relay that is cut off, and `apply` only adds half an hour of extra time."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = "control" in sys.argv
+import sys, threading, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets
+from tests.rig.loopback.desk import file, run, start
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.sandbox import firewall
 
 
 def plan(begin, length=7200, to='"oslo", "paris"'):

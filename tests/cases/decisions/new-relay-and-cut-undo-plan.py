@@ -3,10 +3,16 @@
 12 s, which has nothing to do with the plan: every server that rome knew is still where it was.
 Right outcome: once the line is back, rome feeds the new decoder and not the old one.
 With the argument `control`, the same apply adds no relay."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = sys.argv[1:2] == ["control"]
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, gets, playing
+from tests.rig.loopback.desk import install, log, must, start, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.sandbox import firewall
+from tests.rig.ts import frames
+
 PLAN = """name = "cup"
 [feeds.final]
 sources = ["source"]

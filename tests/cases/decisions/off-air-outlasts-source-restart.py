@@ -3,22 +3,20 @@
 The plan has no matches, so off-air is to end after "30 s of a restarted input". 40 s later the encoder fails for 8 s.
 Right outcome: the wall is red meanwhile, and the report has those 8 s.
 With the argument `control`, the source runs all along."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = "control" in sys.argv[1:], 30
+import json, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.desk import date, file, install, nodes, report, run, start, until, write
+from tests.rig.loopback.encoders import encode, play, udp
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.threads import later
+from tests.rig.ts import frames
 
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-"""
+FPS = 30
+
+PLAN = ONE_RELAY
 feed = frames(clip(70))
 write(PLAN + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n')
 run("plan", "desk/cup.toml")

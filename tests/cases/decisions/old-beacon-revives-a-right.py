@@ -1,9 +1,13 @@
 #!/usr/bin/env python3
 """The only source is killed, and oslo's right ends while it is down. Then oslo and one of two relays are restarted.
 Right outcome: oslo never logs that it has the right again. With the argument `control`, the source is not killed."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, playing
+from tests.rig.loopback.desk import date, file, host, log, must, nodes, start, until
+from tests.rig.loopback.encoders import encode_clip
+
 KEY = "cup.admitting-key"
 host("source", "source", 'listen = "127.0.0.1:7000"\ninput = "udp://127.0.0.1:5000"\nstatus.listen = 7080')
 for name, port in ("north", 7001), ("south", 7002):
@@ -17,7 +21,7 @@ ends = int(time.time()) + 10
 must("grant", KEY, file("source"), "cup", "oslo", "--until", date(ends))
 must("withdraw", KEY, file("source"), "*", "*")
 until(ends - 7)
-if "control" not in sys.argv:
+if not CONTROL:
     nodes["source"].kill()
 until(ends + 4)
 for name in "oslo", "south":

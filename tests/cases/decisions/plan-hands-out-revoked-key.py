@@ -3,22 +3,19 @@
 Later the plan is edited and rolled out by `lockstep plan`, a copy, and the restart that it names.
 Right outcome: the edge plays after that; or `plan` stops, or says that the key which it hands out is revoked.
 With the argument `control`, the old key is not revoked."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = "control" in sys.argv[1:], 30
+import shutil, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, got
+from tests.rig.loopback.desk import file, install, nodes, run, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.ts import frames
 
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-"""
+FPS = 30
+
+PLAN = ONE_RELAY
 EDGE = 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" %s }\n'
 feed = frames(clip(40))
 write(PLAN + EDGE % "")

@@ -2,9 +2,14 @@
 """The feed is taken from rome in the plan. `lockstep plan` is run, and no host is given its files. `lockstep apply` then reaches only a cut-off relay, and fails.
 Rome is granted the feed beside the source: Done. The relay returns. Right outcome: rome plays on.
 With the argument `control`, `lockstep plan` is not run before the apply."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets, playing
+from tests.rig.loopback.desk import file, install, must, run, start, write
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.sandbox import firewall
+
 PLAN = """name = "cup"
 [feeds.final]
 sources = ["source"]
@@ -32,7 +37,7 @@ playing(sink)
 REST = "{ 7000, 7001, 7003, 7004 }"
 firewall(f"udp sport {REST} udp dport {REST} accept", f"udp sport {REST} udp dport != 6000 drop", f"udp dport {REST} drop")
 write(PLAN.replace(', "rome"]', "]"))
-if "control" not in sys.argv:
+if not CONTROL:
     must("plan", "desk/cup.toml")
 if "No source has the plan" not in run("apply", "desk/cup.toml")[1]:
     verdict(False, "could not judge: the apply did not fail for want of a source")

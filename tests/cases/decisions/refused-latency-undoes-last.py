@@ -2,29 +2,14 @@
 """The encoder takes 600 ms. The latency is set to 2500 ms: Done. Then 500 ms is asked for with --all-feeds beside a relay, which is too little, and the
 command fails. A refused latency must leave the confirmed one, and `controls` must list the one that is in force.
 With the argument `control`, the second command is given beside the source."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = sys.argv[1:] == ["control"]
+import json, re, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.desk import file, run, start
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.plans import THREE_SITES_WITH_RIGHTS
 
-open("cup.toml", "w").write("""name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-north = { address = "127.0.0.1:7001", status.listen = 7081 }
-south = { address = "127.0.0.1:7002", status.listen = 7082 }
-[edges]
-oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7083 }
-rome = { feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7084 }
-paris = { status.listen = 7085 }
-[[rights]]
-feeds = ["final"]
-to = ["oslo", "rome"]
-""")
+open("cup.toml", "w").write(THREE_SITES_WITH_RIGHTS)
 text = open("cup.toml").read().replace('sources = ["source"]', 'sources = ["source"]\nencoder_delay = "600ms"')
 open("cup.toml", "w").write(text)
 run("plan", "cup.toml")

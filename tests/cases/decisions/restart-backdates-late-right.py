@@ -2,19 +2,17 @@
 """rome is given the right to a match 25 s after it began. Soon after, all nodes are restarted, as for an upgrade.
 Right outcome: the time before rome had the right is not charged to it, as it is not until the restart.
 With the argument `control`, the relay stays up."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = "control" in sys.argv[1:]
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.desk import date, install, must, report, start, stop, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.ts import frames
+
+PLAN = ONE_RELAY + """\
 oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }
 rome = { status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }
 """

@@ -1,10 +1,13 @@
 #!/usr/bin/env python3
 """One of two relays is cut off, with the operator anna's machine. Her `apply` takes the feed from rome and paris, and succeeds. Her key is then revoked beside
 the source, without --force. When the line returns, rome and paris must be dark. With `control` nothing is cut off, and `revoke` refuses."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = "control" in sys.argv
+import json, os, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets
+from tests.rig.loopback.desk import file, must, run, start
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.sandbox import firewall, sh
 
 
 def plan(path="cup.toml", operators='"anna"', to='"oslo", "rome", "paris"'):

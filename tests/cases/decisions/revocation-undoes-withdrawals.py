@@ -4,10 +4,13 @@ from paris: both Done. Anna's key is then revoked beside the standby. When the l
 With the argument `control`, nothing is cut off, and `revoke` refuses.
 With `apply`, only a relay is cut off, with the owner's machine; anna leaves the plan by `apply`, without --force.
 With `lone`, the only source has started without its line; anna's change is an `apply` through the relays, and `revoke` is given beside the source."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = "control" in sys.argv
+import json, os, sys, time
+
+from tests.rig.case import CONTROL, VERBOSE, verdict
+from tests.rig.loopback.decoders import Sink, gets
+from tests.rig.loopback.desk import file, must, nodes, run, start
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.sandbox import firewall, sh
 
 
 def plan(path="cup.toml", operators='"anna"', to='"oslo", "rome", "paris"'):

@@ -3,22 +3,21 @@
 oslo returns, and plays to the new address. Later anna's laptop is lost, so her key is revoked by hand, as docs/security.md says.
 Right outcome: only what anna applied ends. oslo keeps the owner's settings, which she never changed.
 With the argument `control`, oslo runs during the owner's apply."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = "control" in sys.argv[1:], 30
+import json, os, shutil, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, got
+from tests.rig.loopback.desk import file, install, run, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.ts import frames
+
+FPS = 30
+
+PLAN = ONE_RELAY
 
 
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-"""
 def plan(port, holders):
     write('operators = ["anna"]\n' + PLAN + f'oslo = {{ status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:{port}" }}\n'
           f'rome = {{ status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }}\n[[rights]]\nfeeds = ["final"]\nto = {json.dumps(holders)}\n')

@@ -1,9 +1,13 @@
 #!/usr/bin/env python3
 """A relay's key and the operator anna's are stolen. The owner revokes the relay, and then anna, beside the source. She has signed nothing, and every host
 that is still admitted runs. Right outcome: anna's key no longer changes the rights. With the argument `control`, the relay is not revoked."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets, playing
+from tests.rig.loopback.desk import file, install, must, run, run_in_one_line, start, write
+from tests.rig.loopback.encoders import encode_clip
+
 write("""name = "cup"
 operators = ["anna"]
 [feeds.final]
@@ -27,7 +31,7 @@ sink = Sink(6000)
 encode_clip(50, 5000)
 start(*HOSTS)
 playing(sink)
-for name in ("anna",) if "control" in sys.argv else ("south", "anna"):
+for name in ("anna",) if CONTROL else ("south", "anna"):
     time.sleep(3)
     must("keys", "revoke", "desk/cup.admitting-key", name, "-o", name + ".revocation")
     code, said = run_in_one_line("revoke", file("source"), name + ".revocation")

@@ -2,10 +2,15 @@
 """A standby is off while its key is revoked, and is then switched on. An edge with an empty disk can reach that standby and no other server.
 The other servers refuse the standby. Right outcome: the edge plays none of its frames.
 With the argument `control`, the standby runs while it is revoked."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-CONTROL = sys.argv[1:] == ["control"]
+import time
+
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.sandbox import firewall, sh, spawn
+from tests.rig.threads import in_background
+from tests.rig.ts import frames
 
 
 def start(host):
@@ -27,7 +32,7 @@ oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7083, lis
 sh(f"'{BIN}' plan cup.toml && '{BIN}' keys revoke cup.admitting-key standby")
 firewall("udp sport 7010 udp dport != { 6000, 7002 } drop")
 sink, sends = Sink(6000), [udp(5000), udp(5001)]
-threading.Thread(target=play, args=(frames(clip(40)), lambda data: [send(data) for send in sends]), daemon=True).start()
+in_background(play, frames(clip(40)), lambda data: [send(data) for send in sends])
 for host in ("source", "relay") + (("standby",) if CONTROL else ()):
     start(host)
 time.sleep(5)

@@ -3,10 +3,16 @@
 Later, on air, an applied plan drops that source.
 Right outcome: what was undone stays undone, so the sites play on at 1.2 s with the alarms armed.
 With the argument `control`, they are undone beside the source that stays."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = sys.argv[1:2] == ["control"]
+import os, re, time
+
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Result, Sink
+from tests.rig.loopback.desk import install, must, start, write
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.sandbox import sh
+from tests.rig.threads import later
+from tests.rig.ts import frames
 
 
 def apply(text):

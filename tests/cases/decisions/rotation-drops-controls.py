@@ -2,32 +2,20 @@
 """The latency is set to 1500 ms with `lockstep latency`. The source's key is then rotated as operations.md says: delete its node.key, `plan`, install
 its folder, reload, and apply. Right outcome: no frame is lost and the latency holds, or a command says that the control is gone.
 With the argument `control`, the relay's key is rotated instead."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = sys.argv[1:2] == ["control"], 30
+import json, os, time
 
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, lacks
+from tests.rig.loopback.desk import file, install, run, start, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import plan
+from tests.rig.loopback.sandbox import sh
+from tests.rig.ts import frames
 
-PLAN = """name = "cup"
-%(top)s
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7082 %(oslo)s }
-rome = { feeds.final.outputs = "udp://127.0.0.1:%(port)s", status.listen = 7083 %(rome)s }
-%(tail)s
-"""
+FPS = 30
+
 HOSTS = "source", "relay", "oslo", "rome"
-
-
-def plan(**parts):
-    return PLAN % {"top": "", "oslo": "", "rome": "", "port": 6001, "tail": "", **parts}
-
 
 feed, host = frames(clip(30)), "relay" if CONTROL else "source"
 write(plan())

@@ -1,10 +1,13 @@
 #!/usr/bin/env python3
 """A plan moves a feed to another source and removes the old one. While `apply` waits for an edge that is off, someone grants a right, so it stops
 and says that the plan is not applied. The feed must then play on. With `control` nobody grants anything."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = "control" in sys.argv
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets
+from tests.rig.loopback.desk import file, run, start
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.threads import later
 
 
 def plan(moved):

@@ -2,18 +2,17 @@
 """While two sources are cut off from each other, clips is withdrawn from paris and studio from '*' beside one, and every feed is granted to everyone beside the other:
 all Done. Right outcome: the grant is cut down to the other feeds, so after the line's return paris plays cup as rome does.
 With the argument `control`, studio is not withdrawn."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = "control" in sys.argv[1:]
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import gets, playing
+from tests.rig.loopback.desk import file, must, run, start
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.sandbox import firewall
+from tests.rig.loopback.situations import admit_two_sides
+
 KEY = "cup.admitting-key"
-for name, port, other, input in ("source", 7000, 7003, 5000), ("standby", 7003, 7000, 5001):
-    host("source", name, f'listen = "127.0.0.1:{port}"\ninput = "udp://127.0.0.1:{input}"\njoin = ["127.0.0.1:{other}", "127.0.0.1:{port + 1}"]\nstatus.listen = {port + 80}')
-for name, port, others in ("north", 7001, (7000, 7003)), ("south", 7004, (7003, 7000)):
-    host("relay", name, f'listen = "127.0.0.1:{port}"\njoin = {json.dumps([f"127.0.0.1:{p}" for p in others])}\nstatus.listen = {port + 80}')
-for n, name in enumerate(("lima", "paris", "rome")):
-    host("edge", name, f'join = ["127.0.0.1:7001"]\noutputs = ["udp://127.0.0.1:{6000 + n}"]\nstatus.listen = {7090 + n}')
-sinks = Sink(6000), Sink(6001), Sink(6002)
+sinks = admit_two_sides("lima", "paris", "rome")
 encode_clip(60, 5000, 5001)
 start("source", "standby", "north", "south", "lima", "paris", "rome")
 playing(*sinks)

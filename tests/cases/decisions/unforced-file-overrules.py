@@ -3,29 +3,16 @@
 date with the grant to paris, and the cut-off relay is reloaded. Nobody says --force. The line returns. The manual says that changes
 that cross all hold, and that only --force overrules, so rome must stay dark.
 With the argument `control`, the relay is not reloaded. With `rights`, it is handed the file by `lockstep rights`, also without --force."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = sys.argv[1:] == ["control"]
+import sys, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets
+from tests.rig.loopback.desk import file, run, start
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.plans import THREE_SITES_WITH_RIGHTS
+from tests.rig.loopback.sandbox import firewall
 
-open("cup.toml", "w").write("""name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-north = { address = "127.0.0.1:7001", status.listen = 7081 }
-south = { address = "127.0.0.1:7002", status.listen = 7082 }
-[edges]
-oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7083 }
-rome = { feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7084 }
-paris = { status.listen = 7085 }
-[[rights]]
-feeds = ["final"]
-to = ["oslo", "rome"]
-""")
+open("cup.toml", "w").write(THREE_SITES_WITH_RIGHTS)
 text = open("cup.toml").read().replace("paris = {", 'paris = { listen = "127.0.0.1:7005",')
 open("cup.toml", "w").write(text)
 run("plan", "cup.toml")

@@ -2,29 +2,16 @@
 """Two matches share a feed. Paris is to have today's in place of next month's, so two commands run at once: one withdraws next month's, and one grants today's.
 Both say Done, and they name different matches, so paris must play. No node or line fails.
 With the argument `control`, they run one after the other. With `cut`, the withdrawal is given earlier, beside a relay that is cut off."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = sys.argv[1:] == ["control"]
+import sys, threading, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets
+from tests.rig.loopback.desk import file, run, start
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.plans import THREE_SITES_WITH_RIGHTS
+from tests.rig.loopback.sandbox import firewall
 
-open("cup.toml", "w").write("""name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-north = { address = "127.0.0.1:7001", status.listen = 7081 }
-south = { address = "127.0.0.1:7002", status.listen = 7082 }
-[edges]
-oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7083 }
-rome = { feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7084 }
-paris = { status.listen = 7085 }
-[[rights]]
-feeds = ["final"]
-to = ["oslo", "rome"]
-""")
+open("cup.toml", "w").write(THREE_SITES_WITH_RIGHTS)
 text = open("cup.toml").read().replace("paris = {", 'paris = { feeds.final.outputs = "udp://127.0.0.1:6002",')
 for name, begin in (("today", -3600), ("later", 30 * 86400)):
     first, last = (time.strftime("%FT%TZ", time.gmtime(time.time() + begin + more)) for more in (0, 7200))

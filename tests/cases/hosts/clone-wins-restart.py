@@ -6,15 +6,15 @@ Right outcome: every edge plays again within 2 s of the restart (plus the latenc
 Control: the copy is stopped before the restarts."""
 import os
 
-from more import More
-from hosts import LATENCY_S, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import LATENCY_S, Tournament
 
 WHO, SECONDS = os.environ.get("WHO", "s1"), 60
 
 
 def check(control):
-    with More(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"}, bystanders={"copy": "eu"},
-              feeds={"a": 2}, lossy=True) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"}, bystanders={"copy": "eu"},
+                    feeds={"a": 2}, lossy=True) as rig:
         rig.start(seconds=SECONDS)
         rig.wait_until(10)
         rig.clone(WHO, "copy")
@@ -30,5 +30,4 @@ def check(control):
     return rig.verdict(max(missed.values()) <= 3, f"missed of the {len(playout.due(back, SECONDS))} frames owed after the restart: {missed}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -4,12 +4,10 @@ disk. rome plays on. Then it is killed and started again at once. No path loses 
 
 Right outcome: it is back within 2 s, as it is with a folder that is empty, full or read-only.
 Control: the folder is replaced by an empty one that answers."""
-import ctypes
-import os
-import subprocess
+import ctypes, os, subprocess
 
-from more import More
-from hosts import CannotJudge, main
+from tests.rig.case import CannotJudge, main
+from tests.rig.internet.tournament import Tournament
 
 CLONE_NEWNS, MNT_DETACH = 0x20000, 2
 FAULT_AT, RESTART_AT, SECONDS = 10, 13, 24
@@ -20,8 +18,8 @@ def check(control):
     if libc.unshare(CLONE_NEWNS):
         raise CannotJudge("no mount namespace")
     subprocess.run(["mount", "--make-rprivate", "/"], check=True)
-    with More(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"oslo": "eu", "rome": "eu"},
-              feeds={"a": 1}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"oslo": "eu", "rome": "eu"},
+                    feeds={"a": 1}, lossy=False) as rig:
         rig.start(seconds=SECONDS)
         rig.wait_until(FAULT_AT)
         folder, device = bytes(rig.dir / "hosts/rome/node.state"), os.open("/dev/fuse", os.O_RDWR)
@@ -39,5 +37,4 @@ def check(control):
     return rig.verdict(took <= 2, f"rome played again {took:.1f} s after it was started")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -3,11 +3,19 @@
 output (`ttl`) and reloads. "Reloads need no name server", and "a name keeps its last address while name servers are silent": so
 the decoder must play on. With `input` it is a source's SRT caller whose `latency` changes, which may cost an encoder's restart.
 With `control` the name servers go on answering."""
-import ctypes, sys
-sys.dont_write_bytecode = True
-from rig import *
-assert ctypes.CDLL(None).unshare(0x20000) == 0  # Mounts of its own.
-sh("mount --make-rprivate /")
+import socket, struct, subprocess, sys, time
+
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Result, Sink
+from tests.rig.loopback.encoders import SrtSender, play, udp
+from tests.rig.loopback.sandbox import sh
+from tests.rig.namespaces import own_mounts
+from tests.rig.threads import in_background, later
+from tests.rig.ts import frames
+
+own_mounts()
 for name, text in (("resolv.conf", "nameserver 127.0.0.53\n"), ("nsswitch.conf", "hosts: dns\n")):
     open(name, "w").write(text)
     sh(f"mount --bind {name} /etc/{name}")
@@ -25,27 +33,27 @@ def serve():
             server.sendto(query[:2] + struct.pack(">5H", 0x8180, 1, is_v4, 0, 0) + query[12:end] + answer, asker)
 
 
-threading.Thread(target=serve, daemon=True).start()
+in_background(serve)
 feed = frames(clip(24, mux="-omit_video_pes_length 0"))
 if "input" in sys.argv:
     role, old, new = "source", "latency=120", "latency=200"
-    send = srt_sender("srt://127.0.0.1:9000?mode=listener")
-    rig = Rig(input="srt://encoder.example.test:9000?latency=120")
+    send = SrtSender("srt://127.0.0.1:9000?mode=listener")
+    rig = Chain(input="srt://encoder.example.test:9000?latency=120")
     sink = rig.sink
 else:
     role, old, new = "edge", "ttl=8", "ttl=9"
     sink, send = Sink(6100), udp()
-    rig = Rig(outputs=["udp://decoder.example.test:6100?ttl=8"])
+    rig = Chain(outputs=["udp://decoder.example.test:6100?ttl=8"])
 said = []
 
 
 def reload():
     text = open(role + ".toml").read()
     open(role + ".toml", "w").write(text.replace(old, new))
-    said.append(sp.run([BIN, "reload", role + ".toml"], capture_output=True, text=True).stdout.strip())
+    said.append(subprocess.run([BIN, "reload", role + ".toml"], capture_output=True, text=True).stdout.strip())
 
 
-if "control" not in sys.argv:
+if not CONTROL:
     later(5, lambda: silent.append(True))
 later(9, reload)
 sent = play(feed, send)

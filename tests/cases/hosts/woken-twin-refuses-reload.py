@@ -1,16 +1,22 @@
 #!/usr/bin/env python3
 """One twin is frozen for 6 s. When it wakes, a proxy asks it for the part that the other twin's playlist has hinted at. It may wait, or
 answer 503, which sends the proxy on. A 400 goes to the player. With `control` it is not frozen."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-import http.client
+import http.client, re, signal, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.viewers import get
+from tests.rig.threads import in_background
+from tests.rig.ts import frames
+
 feed = frames(clip(22))
-rig = Rig()
-rig.add_edge("twin", [], '[viewers]\nlisten = "127.0.0.1:8081"\nopen = true\nthreads = 1\n')
-threading.Thread(target=play, args=(feed, udp()), daemon=True).start()
+rig = Chain()
+rig.add_twin()
+in_background(play, feed, udp())
 time.sleep(10)
-if "control" not in sys.argv[1:]:
+if not CONTROL:
     rig.nodes["twin"].send_signal(signal.SIGSTOP)
 time.sleep(6)
 rig.nodes["twin"].send_signal(signal.SIGCONT)

@@ -6,14 +6,13 @@ keyframe, the leader is killed. Once it leads again, it is cut off for 0.8 s at 
 
 Right outcome: a gap until the standby's next keyframe, about 6 frames, and as many logged (docs/redundancy.md).
 Control: the stamps are far apart."""
-import json
-import os
-import socket
-import time
+import json, time
 from datetime import datetime
 
-from more import Feed, More, steady
-from hosts import FPS, CannotJudge, main
+from tests.rig.case import CannotJudge, main
+from tests.rig.internet.encoder import Feed, steady
+from tests.rig.internet.probe import FPS
+from tests.rig.internet.tournament import Tournament
 
 KILL_AT, SWAP_AT, CUT_AT, SPAN_S, SECONDS, MOST = 9.9, 17, 25.9, 5, 33, 25
 FIRST_PCR, BEHIND_S = 900_000, 0.4
@@ -24,30 +23,17 @@ def shape(frame):
 
 
 def check(control):
-    with More(sources={"s1": "na", "s2": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"},
-              feeds={"a": 1}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na", "s2": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"},
+                    feeds={"a": 1}, lossy=False) as rig:
         other = Feed(shape, SECONDS, FPS, first_pcr=90_000_000 if control else FIRST_PCR + round((1 - BEHIND_S) * 90_000))
-        start_own = rig._start_own
-
-        def start_first_encoder():
-            both, rig.sources = rig.sources, ["s1"]
-            begin = start_own()
-            rig.sources = both
-            return begin
 
         def wait_for_s1_to_lead(moment):
             if rig.busiest_source(rig.begin - rig.zero + moment) != "s1":
                 raise CannotJudge("s1 does not lead")
             return rig.now()
 
-        rig._start_own = start_first_encoder
-        rig.start(SECONDS, shape=shape, first_pcr=FIRST_PCR)
-        sender = rig.open_socket("s2", socket.SOCK_DGRAM)
-        if (second := os.fork()) == 0:
-            try:
-                other.send(rig.begin + 1, [sender])
-            finally:
-                os._exit(0)
+        rig.start_shaped(SECONDS, shape, first_pcr=FIRST_PCR, to=["s1"])
+        second = other.start(rig.world, ["s2"], rig.begin + 1)
         faults = {"kill": wait_for_s1_to_lead(KILL_AT)}
         rig.reboot(["s1"], 2)
         rig.wait_until(SWAP_AT)
@@ -58,8 +44,8 @@ def check(control):
         rig.split(["s1"])
         time.sleep(0.8)
         rig.heal(["s1"])
-        os.waitpid(second, 0)
-        date_error_s = rig.clocks["ena"].wall_offset_ns / 1e9
+        second.join()
+        date_error_s = rig.clocks["ena"].date_offset_ns / 1e9
 
     pictures = [at - rig.zero for at, data in rig.seen["ena"] for n in range(0, len(data), 188) if data[n + 1:n + 3] == b"\x41\0"]
     lines = [json.loads(line) for line in rig.logs["ena"].splitlines() if line.endswith("}")]
@@ -70,5 +56,4 @@ def check(control):
     return rig.verdict(max(map(max, counts.values())) <= MOST, f"frames (lacked, logged): {counts}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -1,39 +1,15 @@
 #!/usr/bin/python3 -B
 """A source has two SRT legs of one stream. The second is perfect throughout. A queue on the first one's line grows to 3 s and drains again.
 Right outcome: no frame is lost or late. With `rtp` the legs are RTP. With `control` the congested leg is listed second."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-import queue
+import sys, time
 
-
-class Path:
-    """Keeps its order. Only the way to the source is slow."""
-
-    def __init__(self, port):
-        self.delay, self.queue = 0.01, queue.Queue()
-        self.near, self.far = (socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in range(2))
-        self.near.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
-        self.near.bind(("127.0.0.1", port))
-        self.far.bind(("127.0.0.1", 0))
-        for job in (self.take, self.give, self.answer):
-            threading.Thread(target=job, daemon=True).start()
-
-    def take(self):
-        while True:
-            data, self.sender = self.near.recvfrom(2000)
-            self.queue.put((time.time() + self.delay, data))
-
-    def give(self):
-        while True:
-            due, data = self.queue.get()
-            time.sleep(max(0, due - time.time()))
-            self.far.sendto(data, ("127.0.0.1", 5100))
-
-    def answer(self):
-        while True:
-            data = self.far.recv(2000)
-            self.near.sendto(data, self.sender)
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import SrtSender, play, rtp, udp
+from tests.rig.loopback.slow_path import SlowPath
+from tests.rig.threads import later
+from tests.rig.ts import frames
 
 
 def congest():
@@ -46,9 +22,9 @@ def congest():
 feed = frames(clip(24, "-c:v libx264 -preset ultrafast -g 60 -b:v 2M", "-omit_video_pes_length 0", rate=60))
 scheme = "rtp" if "rtp" in sys.argv else "srt"
 legs = [f"{scheme}://:5100", f"{scheme}://:5110"]
-rig = Rig(legs[::-1] if "control" in sys.argv else legs)
-path = Path(5200)
-senders = [rtp(udp(port)) if scheme == "rtp" else srt_sender(f"srt://127.0.0.1:{port}", port - 1000) for port in (5200, 5110)]
+rig = Chain(legs[::-1] if CONTROL else legs)
+path = SlowPath(5200)
+senders = [rtp(udp(port)) if scheme == "rtp" else SrtSender(f"srt://127.0.0.1:{port}", port - 1000) for port in (5200, 5110)]
 time.sleep(2)
 later(4, congest)
 result = rig.finish(play(feed, lambda datagram: [send(datagram) for send in senders]), 3)

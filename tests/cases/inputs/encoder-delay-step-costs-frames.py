@@ -3,13 +3,12 @@
 packets, and no clock jumps. At 14 s the encoder's stream begins to arrive 10 ms later, as after a change of its route.
 
 Right outcome: the edge misses no frame. Control: the encoder's delay stays."""
-import hosts as base
-from more import Feed, More, gaps, steady
-from hosts import main
+from tests.rig.case import main
+from tests.rig.internet.encoder import Feed, steady
+from tests.rig.internet.tournament import Tournament
 
 STEP_AT, STEP_S, END = 14, 0.010, 19
-base.LATENCY_S = 0.4
-base.ROUND_TRIP_MS["as", "na"] = (370, 380)
+LATENCY_S = 0.4
 
 
 def check(control):
@@ -22,12 +21,12 @@ def check(control):
         send(feed, Start(), senders)
 
     Feed.send = send_with_step
-    with More(sources={"s1": "na"}, relays={"r1": "as", "r2": "as"}, edges={"eas": "as"}, feeds={"a": 1}, lossy=False) as rig:
-        rig.start(seconds=END, shape=lambda frame: steady(1, frame))
+    with Tournament(sources={"s1": "na"}, relays={"r1": "as", "r2": "as"}, edges={"eas": "as"}, feeds={"a": 1}, lossy=False,
+                    latency_s=LATENCY_S, round_trips_ms={("as", "na"): (370, 380)}) as rig:
+        rig.start_shaped(END, lambda frame: steady(1, frame))
         playout = rig.finish()["a"]
-    missed = gaps(playout, "eas", STEP_AT, END)
+    missed = playout.gaps("eas", STEP_AT, END)
     return rig.verdict(not missed, f"missed (when due, frames): {missed}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

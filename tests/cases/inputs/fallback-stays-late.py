@@ -6,12 +6,11 @@ source leads again.
 Right outcome: within 15 s frames again leave 1.2 s after they reached the source that leads, give or take the 50 ms of
 smoothing that the manual allows.
 Control: the inputs are level."""
-import collections
-import threading
-import time
+import collections, threading, time
 from statistics import median
 
-from hosts import LATENCY_S, CannotJudge, Rig, main
+from tests.rig.case import CannotJudge, main
+from tests.rig.internet.tournament import LATENCY_S, Tournament
 
 
 class Delayed:
@@ -32,7 +31,7 @@ class Delayed:
 
 
 def check(control):
-    with Rig(sources={"s1": "na", "s2": "na"}, relays={"r1": "na"}, edges={"ena": "na"}, feeds={"a": 2}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na", "s2": "na"}, relays={"r1": "na"}, edges={"ena": "na"}, feeds={"a": 2}, lossy=False) as rig:
         rig.start(seconds=48, rtp_in=True)
         senders = rig.wrappers["a"].senders
         senders["s2"] = Delayed(senders["s2"], 0 if control else 0.5)
@@ -47,5 +46,4 @@ def check(control):
     return rig.verdict(abs(late) < 58, f"16 to 22 s after the first source took the lead again, frames leave {late:.0f} ms after their time")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -6,14 +6,14 @@ Right outcome: the loss of one of two legs costs no frame. The manual lets the s
 Control: the second leg is 120 ms behind."""
 import time
 
-from more import Legs, gaps
-from hosts import main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 ROUNDS, OUT_S, MOST = [10, 18, 26], 3, 2
 
 
 def check(control):
-    with Legs(lag_s=0.12 if control else 0.5, sources={"s1": "na"}, relays={"r1": "na"}, edges={"ny": "na"}, feeds={"a": 1}, lossy=False) as rig:
+    with Tournament(second_leg_lag_s=0.12 if control else 0.5, sources={"s1": "na"}, relays={"r1": "na"}, edges={"ny": "na"}, feeds={"a": 1}, lossy=False) as rig:
         rig.start(seconds=ROUNDS[-1] + 8, rtp_in=True)
         for start in ROUNDS:
             rig.wait_until(start)
@@ -22,9 +22,8 @@ def check(control):
             rig.wrappers["a"].cut = set()
         playout = rig.finish()["a"]
 
-    runs = [run for run in gaps(playout, "ny", ROUNDS[0], ROUNDS[-1] + 7) if run[1] > MOST]
+    runs = [run for run in playout.gaps("ny", ROUNDS[0], ROUNDS[-1] + 7) if run[1] > MOST]
     return rig.verdict(not runs, f"the leg was back at {[start + OUT_S for start in ROUNDS]} s; gaps (when, frames): {runs}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -2,13 +2,18 @@
 """A player loops a slate of 4 s over RTP, with its own stamps each round. One datagram is lost: the one that begins the third round.
 
 Right outcome: it costs a picture, or what more it costs is logged. With `control` the datagram that begins that round's second picture is lost."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.ts import frames, packets, pid
+
 slate = frames(clip(4, mux="-omit_video_pes_length 0"))
-rig = Rig(input="rtp://127.0.0.1:5000")
+rig = Chain(input="rtp://127.0.0.1:5000")
 time.sleep(2)
-out, first, seen = udp(), slate["control" in sys.argv][1][:1316], []
+out, first, seen = udp(), slate[CONTROL][1][:1316], []
 
 
 def lossy(datagram):

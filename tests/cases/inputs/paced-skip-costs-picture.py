@@ -2,12 +2,18 @@
 """An encoder that leaves out a picture now and then sends raw UDP through a sender that spreads each picture evenly until the next, as one
 that paces by the PCR does. Nothing is lost on the way. Right outcome: every picture plays, and no gap is logged.
 With `control` the encoder leaves out none."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-drops = "0" if "control" in sys.argv else "floor(max(N-100,0)/40)"
+import time
+
+from tests.rig.case import CONTROL, VERBOSE, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import udp
+from tests.rig.loopback.sandbox import DIR
+from tests.rig.ts import frames
+
+drops = "0" if CONTROL else "floor(max(N-100,0)/40)"
 feed = frames(clip(16, audio="-an", video=f"-vf \"setpts='PTS+{drops}'\" -vsync vfr -c:v libx264 -preset ultrafast -g 30 -b:v 1400k"))
-rig = Rig(outputs=[DIR + "/all.ts"])
+rig = Chain(outputs=[DIR + "/all.ts"])
 time.sleep(1)
 send, zero = udp(), time.time()
 for (start, data), (end, _) in zip(feed, feed[1:]):

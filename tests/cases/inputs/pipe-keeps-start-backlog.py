@@ -2,15 +2,20 @@
 """ffmpeg copies a live feed into the source's named pipe. As always, it first studies its input for 5 s, and then writes that all at
 once. From then on it is live, so 15 s later pictures must leave the edge about 1.2 s after they reached ffmpeg: 2 s at most.
 With `control` the same ffmpeg sends to the source by UDP."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-control = sys.argv[1:] == ["control"]
+import bisect, os, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.sandbox import spawn
+from tests.rig.ts import frames, packets, payload, pid, stamp
+
 feed = frames(clip(26, audio="-an", mux="-omit_video_pes_length 0"))
 os.mkfifo("encoder")
-rig = Rig(input="udp://127.0.0.1:5000" if control else "encoder")
+rig = Chain(input="udp://127.0.0.1:5000" if CONTROL else "encoder")
 spawn(["ffmpeg", "-y", "-v", "error", "-i", "udp://127.0.0.1:4000", "-c", "copy", "-copyts", "-mpegts_copyts", "1", "-flush_packets", "1",
-       "-omit_video_pes_length", "0", "-f", "mpegts", "udp://127.0.0.1:5000?pkt_size=1316" if control else "encoder"])
+       "-omit_video_pes_length", "0", "-f", "mpegts", "udp://127.0.0.1:5000?pkt_size=1316" if CONTROL else "encoder"])
 time.sleep(1.5)
 sent = play(feed, udp(4000))
 starts = lambda data: [(188 * n, stamp(payload(p)[9:14])) for n, p in enumerate(packets(bytes(data))) if pid(p) == 0x100 and p[1] & 0x40]

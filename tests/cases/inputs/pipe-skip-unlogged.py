@@ -1,17 +1,23 @@
 #!/usr/bin/python3 -B
 """An opening clip of 10 s is copied into a source's named pipe, and then a live encoder writes to it. The source skips what waits, as the
 manual says. Right outcome: the pictures that it skips are logged as gaps, and counted by the report. With `control` the clip is sent at its own pace."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import json, os, time
+
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play
+from tests.rig.loopback.sandbox import sh
+from tests.rig.ts import frames
+
 video = "-c:v libx264 -preset ultrafast -g 30 -b:v 2M"
 opening = frames(clip(10, "-vf hue=h=90 " + video, "-omit_video_pes_length 0"))
 live = frames(clip(14, video, "-omit_video_pes_length 0"))
 os.mkfifo("in.ts")
-rig = Rig("./in.ts")
+rig = Chain("./in.ts")
 time.sleep(3)
 with open("in.ts", "wb", buffering=0) as pipe:
-    sent = play([(t * ("control" in sys.argv), data) for t, data in opening], pipe.write)
+    sent = play([(t * CONTROL, data) for t, data in opening], pipe.write)
 with open("in.ts", "wb", buffering=0) as pipe:
     sent += play(live, pipe.write)
 result = rig.finish(sent, 15)

@@ -5,17 +5,25 @@ skip, and the counters of the sound and of the tables jump, so the loss is plain
 
 Right outcome: the lost pictures are logged as a gap (FRAME-9, FRAME-5), and live.ts waits for a keyframe (VIEW-1).
 Control: a dropout of nearly the same length, across which the video's counter does not fit."""
-from rig import *
+import time
+
+from tests.rig.case import CONTROL, VERBOSE, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.viewers import WEB, open_url
+from tests.rig.threads import later
+from tests.rig.ts import frames, packets, pid
 
 feed = frames(clip(12, video="-c:v libx264 -preset ultrafast -g 60 -b:v 1M", rate=60, mux="-omit_video_pes_length 0"))
 video = [sum(pid(p) == 0x100 for p in packets(data)) for _, data in feed]
-first, count = next((a, n) for n in range(18, 26) for a in range(365, 390) if (sum(video[a:a + n]) % 16 == 0) != (sys.argv[1:] == ["control"]))
-rig = Rig()
+first, count = next((a, n) for n in range(18, 26) for a in range(365, 390) if (sum(video[a:a + n]) % 16 == 0) != CONTROL)
+rig = Chain()
 viewed = bytearray()
 
 
 def view():
-    answer = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(WEB + "live.ts", timeout=20)
+    answer = open_url(WEB + "live.ts", timeout=20)
     while data := answer.read1(65536):
         viewed.extend(data)
 

@@ -2,10 +2,18 @@
 """A source takes an encoder over a slow path. A reload adds a second leg, listed first, which brings the same stream 1.5 s sooner.
 Right outcome: the pictures that the source leaps over are logged as a gap, and the report has them as missed.
 With the argument `replace`, the fast leg takes the slow one's place. With `control`, both legs are listed from the start, and the fast one is cut until then."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FAST, SLOW = "control" in sys.argv, "rtp://127.0.0.1:5000", "rtp://127.0.0.1:5002"
+import json, sys, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.desk import host, log, must, report, start, until
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.loopback.sandbox import firewall
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
+FAST, SLOW = "rtp://127.0.0.1:5000", "rtp://127.0.0.1:5002"
 SOURCE = 'listen = "127.0.0.1:7000"\nstatus.listen = 7080\ninput = '
 
 feed = frames(clip(22, mux="-omit_video_pes_length 0"))

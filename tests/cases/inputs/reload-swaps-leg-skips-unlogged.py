@@ -2,9 +2,16 @@
 """A source has two legs: one that is dead, and one that is 1.5 s behind the encoder. A reload puts a working, direct leg in the dead one's place, and the slow leg stays.
 Right outcome: the pictures that the source leaps over are logged as a gap, and the report has them as missed.
 With the argument `far`, the slow leg is the only one and is 3 s behind, and the reload only adds the direct one. With `control`, it only adds it, at 1.5 s."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import json, sys, time
+
+from tests.rig.case import verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.desk import host, log, must, report, start, until
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
 FAST, SLOW, DEAD = "rtp://127.0.0.1:5000", "rtp://127.0.0.1:5002", "rtp://127.0.0.1:5004"
 SOURCE = 'listen = "127.0.0.1:7000"\nstatus.listen = 7080\ninput = '
 

@@ -1,13 +1,19 @@
 #!/usr/bin/env python3
 """Two ffmpeg encoders with the same settings and different pictures are a source's legs. The backup starts 8 s before the main one, which later dies.
 Right outcome: the change costs under a second, and no more is billed. With `control` the main one's stamps begin 0.1 s later."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-CONTROL = "control" in sys.argv
+import json, time
+
+from tests.rig.case import BIN, CONTROL, VERBOSE, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.loopback.sandbox import sh
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
 backup = frames(clip(24, "-vf vflip,negate -c:v libx264 -preset ultrafast -g 30 -b:v 600k"))
 main = frames(clip(12, mux="-output_ts_offset 0.1" if CONTROL else ""))
-rig = Rig(input=["rtp://127.0.0.1:5000", "rtp://127.0.0.1:5002"])
+rig = Chain(input=["rtp://127.0.0.1:5000", "rtp://127.0.0.1:5002"])
 time.sleep(1)
 later(8, lambda: play(main, rtp(udp())))
 play(backup, rtp(udp(5002), 8))

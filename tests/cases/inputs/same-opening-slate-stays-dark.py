@@ -3,13 +3,18 @@
 packets are equal. The encoder fails, is back for 4 s, and fails again.
 
 Right outcome: the slate takes over within a second, both times, and no frames are billed that never were. With `control` the encoder's stamps begin 0.1 s later."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-CONTROL = "control" in sys.argv
+import time
+
+from tests.rig.case import CONTROL, VERBOSE, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
 slate = frames(clip(8, "-vf vflip,negate -c:v libx264 -preset ultrafast -g 30 -b:v 600k"))
 live = frames(clip(33, mux="-output_ts_offset 0.1" if CONTROL else ""))
-rig = Rig(input=["rtp://127.0.0.1:5000", "rtp://127.0.0.1:5002"])
+rig = Chain(input=["rtp://127.0.0.1:5000", "rtp://127.0.0.1:5002"])
 time.sleep(1)
 later(.5, lambda: play([(8 * turn + t, data) for turn in range(6) for t, data in slate], rtp(udp(5002), 8)))
 play([one for one in live if one[0] < 20 or one[0] >= 29], rtp(udp()))

@@ -4,13 +4,18 @@ LAG_S longer. The main gateway dies. The manual: "A second sender takes over whe
 
 Right outcome: no picture leaves the edge twice or out of order (B2).
 Control: there is no backup gateway, and the main one lives."""
-import queue
-from rig import *
+import os, queue, time
 
-CONTROL = sys.argv[1:] == ["control"]
+from tests.rig.case import CONTROL, VERBOSE, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.threads import in_background
+from tests.rig.ts import frames, packets, pid
+
 LAG_S = float(os.environ.get("LAG", 0.15))
 feed = frames(clip(12, rate=60, mux="-omit_video_pes_length 0"))
-rig = Rig(input="rtp://127.0.0.1:5000")
+rig = Chain(input="rtp://127.0.0.1:5000")
 main, backup, late = udp(), udp(), queue.Queue()
 dies_at = time.time() + (99 if CONTROL else 7)
 
@@ -29,7 +34,7 @@ def both(datagram):
         late.put((time.time() + LAG_S + 0.001, datagram))
 
 
-threading.Thread(target=forward, daemon=True).start()
+in_background(forward)
 sent = play(feed, rtp(both))
 time.sleep(2.5)
 key = lambda data: next(p for p in packets(data) if pid(p) == 0x100)

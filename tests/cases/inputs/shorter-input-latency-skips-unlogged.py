@@ -3,9 +3,16 @@
 Right outcome: the pictures that are lost are logged as a gap, and the report has them as missed.
 With the argument `rist`, a RIST input's buffer is lowered instead. With `restart`, the source is restarted instead of reloaded.
 With `control`, the reload changes another option."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import sys, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, lacks
+from tests.rig.loopback.desk import host, log, must, report, start, stop, until
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.sandbox import spawn
+from tests.rig.ts import frames
+
 RIST = "rist" in sys.argv
 URL = "rist://@127.0.0.1:5000?buffer=" if RIST else "srt://127.0.0.1:5000?mode=listener&latency="
 SOURCE = 'listen = "127.0.0.1:7000"\nstatus.listen = 7080\ninput = "' + URL + '%s"'
@@ -20,7 +27,7 @@ spawn(["ristsender", "-i", "udp://@127.0.0.1:4000", "-o", "rist://127.0.0.1:5000
 time.sleep(5)
 sink, sent, zero = Sink(6000), encode(feed, 4000), time.time()
 until(zero + 10)
-open("source.toml", "w").write('key = "source.key"\n' + SOURCE % ("2000&ttl=9" if "control" in sys.argv else 120))
+open("source.toml", "w").write('key = "source.key"\n' + SOURCE % ("2000&ttl=9" if CONTROL else 120))
 if "restart" in sys.argv:
     stop("source")
     start("source")

@@ -2,15 +2,22 @@
 """A source has three legs: the match 5 s late, the match at once, and a slate. The encoder restarts, with its stamps from the beginning, and
 the slate fills in. The faster leg misses the first half second of the new run. Right outcome: no picture of the match plays twice or out of
 order. With `control` the encoder's stamps run on."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.loopback.sandbox import DIR
+from tests.rig.threads import later
+from tests.rig.ts import frames, packets, pid
+
 VIDEO, STATED = "-c:v libx264 -preset ultrafast -g 30 -b:v 600k", "-omit_video_pes_length 0"
 slate = frames(clip(24, "-vf vflip,negate " + VIDEO, STATED))
 first = frames(clip(8, VIDEO, STATED + " -output_ts_offset 100"))
-second = frames(clip(12, "-vf hflip " + VIDEO, STATED + f" -output_ts_offset {109 if 'control' in sys.argv else 100}"))
+second = frames(clip(12, "-vf hflip " + VIDEO, STATED + f" -output_ts_offset {109 if CONTROL else 100}"))
 match = first + [(9 + t, data) for t, data in second]
-rig = Rig(input=["rtp://127.0.0.1:5000", "rtp://127.0.0.1:5002", "rtp://127.0.0.1:5004"], outputs=[DIR + "/all.ts"])
+rig = Chain(input=["rtp://127.0.0.1:5000", "rtp://127.0.0.1:5002", "rtp://127.0.0.1:5004"], outputs=[DIR + "/all.ts"])
 time.sleep(1)
 later(0, lambda: play([one for one in match if not 9 <= one[0] < 9.5], rtp(udp(5002))))
 later(.5, lambda: play(slate, rtp(udp(5004), 8)))

@@ -3,14 +3,20 @@
 during a match. The slow leg is first in the list, and nothing fails. With `dies` it is second, and the fast leg dies 2 s after the start.
 
 Right outcome: no picture twice, and none out of order. With `control` the source hears the encoder from its beginning."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import sys, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.threads import later
+from tests.rig.ts import frames, packets, pid
+
 LAG, dies = 4, "dies" in sys.argv
-joins = 0 if "control" in sys.argv else 6
+joins = 0 if CONTROL else 6
 feed = frames(clip(20, mux="-omit_video_pes_length 0"))
 legs = ["rtp://127.0.0.1:5000", "rtp://127.0.0.1:5002"]
-rig = Rig(input=legs if dies else legs[::-1])
+rig = Chain(input=legs if dies else legs[::-1])
 time.sleep(3)
 slow = [one for one in feed if one[0] + LAG >= joins]
 later(slow[0][0] + LAG - joins + .01, lambda: play(slow, rtp(udp(5002))))

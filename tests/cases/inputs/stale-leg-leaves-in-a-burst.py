@@ -3,13 +3,19 @@
 1.5 s, which is too short to get the lead, and dies again. The second is whole throughout.
 
 Right outcome: the pictures keep their pace. With `control` the first leg stays dead."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
 feed = frames(clip(16, mux="-omit_video_pes_length 0"))
-rig = Rig(input=["udp://127.0.0.1:5000", "udp://127.0.0.1:5002"])
+rig = Chain(input=["udp://127.0.0.1:5000", "udp://127.0.0.1:5002"])
 time.sleep(2)
-fast = [one for one in feed if one[0] < 6 or (10 < one[0] < 11.5 and "control" not in sys.argv)]
+fast = [one for one in feed if one[0] < 6 or (10 < one[0] < 11.5 and not CONTROL)]
 later(0, lambda: play(fast, udp()))
 time.sleep(2)
 sent = play(feed, udp(5002))

@@ -2,15 +2,22 @@
 """A source has two legs of one encoder, the first 6 s behind. The faster leg is out from a second before the encoder's restart until just
 after it, and dies 3 s later. In that last second of the old run, the slower leg's path stalls once for 0.7 s, and loses nothing. Right outcome: no picture
 plays twice or out of order (FRAME-2). With `control` the slower leg does not stall."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.loopback.sandbox import DIR
+from tests.rig.threads import later
+from tests.rig.ts import frames, packets, pid
+
 VIDEO, STATED = "-c:v libx264 -preset ultrafast -g 30 -b:v 600k", "-omit_video_pes_length 0"
 first = frames(clip(5, VIDEO, STATED + " -output_ts_offset 100"))
 second = frames(clip(16, "-vf hflip " + VIDEO, STATED + " -output_ts_offset 10"))
 match = first + [(5.5 + t, data) for t, data in second]
-stall = 0 if "control" in sys.argv else .7
-rig = Rig(input=["rtp://127.0.0.1:5000", "rtp://127.0.0.1:5002"], outputs=[DIR + "/all.ts"])
+stall = 0 if CONTROL else .7
+rig = Chain(input=["rtp://127.0.0.1:5000", "rtp://127.0.0.1:5002"], outputs=[DIR + "/all.ts"])
 time.sleep(1)
 later(0, lambda: play([one for one in match if one[0] < 3.6 or 6 <= one[0] < 9], rtp(udp(5002))))
 time.sleep(6)

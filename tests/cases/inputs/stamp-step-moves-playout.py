@@ -3,19 +3,22 @@
 step on by half a second, as at a splice, while its pictures keep their pace.
 
 Right outcome: edges see nothing of the takeover, so the delay of frames moves by no more than 16 ms at once. Control: the stamps do not step."""
-import statistics, sys
-sys.dont_write_bytecode = True
-from rig import *
+import statistics, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
 LAG, KILL_AT, STEP_AT, END = 0.15, 8, 11, 14
 mux = "-omit_video_pes_length 0"
 feed = frames(clip(END, mux=mux))
-if "control" not in sys.argv:
+if not CONTROL:
     feed[STEP_AT * 30:] = frames(clip(END, mux=mux + " -output_ts_offset 0.5"))[STEP_AT * 30:]
-rig = Rig(input="rtp://127.0.0.1:5000")
-sh(f"'{BIN}' keys admit feed.admitting-key source standby 2>&1")
-open("standby.toml", "w").write('key = "standby.key"\nlisten = "127.0.0.1:7003"\ninput = "rtp://127.0.0.1:5002"\nstandby = true\n'
-                                'join = ["127.0.0.1:7000", "127.0.0.1:7001"]\n[status]\nlisten = 7090\n')
-rig.start("standby")
+rig = Chain(input="rtp://127.0.0.1:5000")
+rig.add_standby()
 time.sleep(3)
 later(LAG, lambda: play(feed, rtp(udp(5002))))
 later(KILL_AT, rig.nodes["source"].kill)

@@ -2,9 +2,14 @@
 """An encoder with a variable frame rate (or one that drops a few pictures) sends over SRT, and nothing is lost on the way. The picture
 before one such step of 0.2 s happens to fill its last packet exactly, as one in 184 does. Right outcome: it plays, and no gap is logged.
 With `control` the step comes one picture later, after a picture whose last packet is padded."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import SrtSender, play
+from tests.rig.loopback.sandbox import DIR
+from tests.rig.ts import frames, packets, pid
 
 
 def encode(after):
@@ -16,10 +21,10 @@ def is_padded(frame):
 
 
 full = next(n for n, (_, frame) in enumerate(encode(9999)) if n > 100 and not is_padded(frame))
-feed = encode(full + ("control" in sys.argv))[:full + 90]
+feed = encode(full + CONTROL)[:full + 90]
 assert not is_padded(feed[full][1]) and is_padded(feed[full + 1][1])
-rig = Rig(input="srt://:9000", outputs=[DIR + "/all.ts"])
-send = srt_sender("srt://127.0.0.1:9000")
+rig = Chain(input="srt://:9000", outputs=[DIR + "/all.ts"])
+send = SrtSender("srt://127.0.0.1:9000")
 time.sleep(3)
 play(feed, send)
 time.sleep(2.5)

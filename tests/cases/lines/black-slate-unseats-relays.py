@@ -1,12 +1,17 @@
 #!/usr/bin/env python3
 """The encoder sends black and silence, and nothing fails. Edges must stay on their sound relay, and must not blame it.
 With `control` the picture is a test pattern."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-video = "" if "control" in sys.argv[1:] else "-vf drawbox=color=black:t=fill"
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.ts import frames
+
+video = "" if CONTROL else "-vf drawbox=color=black:t=fill"
 feed = frames(clip(20, video + " -c:v libx264 -preset veryfast -g 60 -b:v 600k", rate=60, audio="-af volume=0 -c:a aac"))
-rig = Rig()
+rig = Chain()
 edges = ["edge", *(f"edge-{n}" for n in range(5))]
 for name in edges[1:]:
     rig.add_edge(name, [])

@@ -5,16 +5,16 @@ thin line is measured.
 
 Right outcome: tokyo plays 99.9% of each feed.
 Control: the same 4.5 Mbps come as one feed."""
-from more import More
-from hosts import main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 TOTAL_MBPS, LINE_MBPS, FROM_S, SECONDS = 4.5, 6.75, 12, 52
 
 
 def check(control):
     names = "a" if control else "abc"
-    with More(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "tokyo": "as"},
-              feeds=dict.fromkeys(names, TOTAL_MBPS / len(names)), lossy=True) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "tokyo": "as"},
+                    feeds=dict.fromkeys(names, TOTAL_MBPS / len(names)), lossy=True) as rig:
         rig.throttle("tokyo", LINE_MBPS)
         rig.start(seconds=SECONDS)
         rig.wait_until(FROM_S)
@@ -30,5 +30,4 @@ def check(control):
                        f"{LINE_MBPS}; the emulator carried {late:.2%} of packets late")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

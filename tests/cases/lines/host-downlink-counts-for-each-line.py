@@ -4,24 +4,20 @@ host is sent. The feed has 4 Mbps. There is no fault and no loss.
 
 Right outcome: rome is sent at most 3 Mbps, and plays what fits.
 Control: rome uses only its first line."""
-import shutil
-
-from more import More
-from hosts import World, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 STATED_MBPS, FROM_S, SECONDS = 3, 12, 27
 
 
 def check(control):
     keys = {"downlink": f"{STATED_MBPS} Mbps", "lines": ["wan0"] + [{"interface": "wan1", "costly": True}] * (not control)}
-    rig = More(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"oslo": "eu", "rome": "eu"},
-               feeds={"a": 4}, lossy=False, keys={"rome": keys})
+    rig = Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"oslo": "eu", "rome": "eu"},
+                     feeds={"a": 4}, lossy=False, keys={"rome": keys})
     links = rig.world.links
     for node in set(rig.nodes) - {"rome"}:
         links[node, "mobile"] = links["mobile", node] = links["rome", node]
-    shutil.rmtree(rig.dir)
-    rig.world = World(rig.world.caps, {node: [node] + ["mobile"] * (node == "rome") for node in rig.nodes}, links)
-    rig.dir = rig.world.dir
+    rig.world.lines["rome"].append("mobile")
     with rig:
         rig.start(seconds=SECONDS)
         rig.wait_until(FROM_S)
@@ -33,5 +29,4 @@ def check(control):
                        f"rome states {STATED_MBPS} Mbps, and was sent {mbps:.1f} over {SECONDS - FROM_S} s; it played {played} frames")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -4,24 +4,17 @@ flows. Another takes its feeds from the same relays and states nothing. Nothing 
 
 Right outcome: feeds that carry nothing take nothing from the live one, so both edges play 99% of it.
 Control: the three feeds without an encoder are left out of the plan."""
-from hosts import Rig, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 END = 25
 
 
-class Stated(Rig):
-    def _write_plan(self, *args):
-        super()._write_plan(*args)
-        plan = self.dir / "cup.toml"
-        plan.write_text(plan.read_text().replace('"stated" = {', '"stated" = {"downlink" = "25 Mbps", ', 1))
-        self.feeds = {"live": self.feeds["live"]}  # only this one gets an encoder
-
-
 def check(control):
     feeds = {"live": 8} | ({} if control else {"later-1": 8, "later-2": 8, "later-3": 8})
-    with Stated(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"stated": "eu", "plain": "eu"}, feeds=feeds,
-                lossy=False) as rig:
-        rig.start(seconds=END)
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"stated": "eu", "plain": "eu"}, feeds=feeds,
+                    lossy=False, keys={"stated": {"downlink": "25 Mbps"}}) as rig:
+        rig.start(seconds=END, live=["live"])
         playout = rig.finish()["live"]
 
     owed = len(playout.due(10, END))
@@ -29,5 +22,4 @@ def check(control):
     return rig.verdict(max(missed.values()) <= owed / 100, f"of {owed} frames of the live feed, the edges missed {missed}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

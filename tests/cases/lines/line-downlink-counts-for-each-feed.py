@@ -4,8 +4,8 @@ docs/networks.md says that a line's `downlink` is as for a node: the most that i
 
 Right outcome: rome is sent at most 4 Mbps, and plays feed a whole.
 Control: the same rate is stated for the host."""
-from more import More
-from hosts import main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 STATED_MBPS, FROM_S, SECONDS = 4, 12, 27
 
@@ -13,8 +13,8 @@ STATED_MBPS, FROM_S, SECONDS = 4, 12, 27
 def check(control):
     rate = {"downlink": f"{STATED_MBPS} Mbps"}
     keys = {"priority": ["a", "b", "c"]} | (rate if control else {"lines": [{"interface": "wan0"} | rate]})
-    with More(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"oslo": "eu", "rome": "eu"},
-              feeds=dict.fromkeys("abc", 2.5), lossy=False, keys={"rome": keys}) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"oslo": "eu", "rome": "eu"},
+                    feeds=dict.fromkeys("abc", 2.5), lossy=False, keys={"rome": keys}) as rig:
         rig.start(seconds=SECONDS)
         rig.wait_until(FROM_S)
         before = rig.world.traffic()[1]["rome"]
@@ -25,5 +25,4 @@ def check(control):
                        f"rome states {STATED_MBPS} Mbps, and was sent {mbps:.1f} over {SECONDS - FROM_S} s; frames missed: {missed}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

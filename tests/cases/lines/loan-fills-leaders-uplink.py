@@ -5,17 +5,18 @@ far standby's RTP input loses 1% of its datagrams. The standby borrows from the 
 Right outcome: a fault in the standby's input costs no site a frame (99.9%; at most 12 for a source's fault).
 Control: the standby's input stays whole."""
 import itertools, os, random, struct, time
-import hosts as base
-from more import More
-from hosts import main
+
+from tests.rig.case import main
+from tests.rig.internet.rtp_inputs import RtpWrapper
+from tests.rig.internet.tournament import Tournament
 
 LOSS, UPLINK = float(os.environ.get("LOSS", 0.01)), os.environ.get("UPLINK", "45")
 
 
-class Lossy(base.RtpWrapper):
+class Lossy(RtpWrapper):
     loss = 0
 
-    def _run(self):
+    def run(self):
         os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(30))
         draw = random.Random(1)
         for sequence in itertools.count(100):
@@ -26,10 +27,9 @@ class Lossy(base.RtpWrapper):
 
 
 def check(control):
-    base.RtpWrapper = Lossy
-    with More(sources={"s1": "na", "s2": "as"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "oslo": "eu"}, feeds={"a": 8},
-              lossy=True, keys={"s1": {"uplink": f"{UPLINK} Mbps"}}) as rig:
-        rig.start(seconds=45, rtp_in=True)
+    with Tournament(sources={"s1": "na", "s2": "as"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "oslo": "eu"}, feeds={"a": 8},
+                    lossy=True, keys={"s1": {"uplink": f"{UPLINK} Mbps"}}) as rig:
+        rig.start(seconds=45, rtp_in=True, wrapper=Lossy)
         sent = []
         for second in range(10, 44):
             rig.wait_until(second)
@@ -44,5 +44,4 @@ def check(control):
                        f"before and up to {max(mbps[10:])} after, of {UPLINK}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

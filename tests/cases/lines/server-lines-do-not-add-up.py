@@ -4,24 +4,21 @@ they carry two feeds where 1.6 are needed. No path loses packets, and nothing fa
 
 Right outcome: a node "adds them up when one is too thin" (docs/networks.md), and the edge plays 99.9% of the frames.
 Control: the source has a single line of 7 Mbps, which is less than the two together."""
-import shutil
 from dataclasses import replace
 
-from more import More
-from hosts import World, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 FEED_MBPS, LINE_MBPS, SINGLE_MBPS, FROM, SECONDS = 4, 4, 7, 12, 40
 
 
 def check(control):
-    rig = More(sources={"s1": "na"}, relays={"r1": "na"}, edges={"ny": "na"}, feeds={"a": FEED_MBPS}, lossy=False,
-               keys={} if control else {"s1": {"lines": ["wan0", "wan1"]}})
+    rig = Tournament(sources={"s1": "na"}, relays={"r1": "na"}, edges={"ny": "na"}, feeds={"a": FEED_MBPS}, lossy=False,
+                     keys={} if control else {"s1": {"lines": ["wan0", "wan1"]}})
     links = rig.world.links
     for node in ("r1", "ny"):
         links[node, "second"] = links["second", node] = replace(links["s1", node])
-    shutil.rmtree(rig.dir)
-    rig.world = World(rig.world.caps, {node: [node] + ["second"] * (node == "s1") for node in rig.nodes}, links)
-    rig.dir = rig.world.dir
+    rig.world.lines["s1"].append("second")
     with rig:
         rig.world.change([("up", line, line, SINGLE_MBPS if control else LINE_MBPS) for line in ("s1", "second")])
         rig.start(seconds=SECONDS)
@@ -30,5 +27,4 @@ def check(control):
     return rig.verdict(missed <= due / 200, f"ny missed {missed} of {due} frames")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

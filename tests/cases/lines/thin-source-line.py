@@ -4,7 +4,8 @@ shrinks to 6 Mbps for 10 s. The other source's line stays clear.
 
 Right outcome: no edge misses more than 2 frames a round, since the other source is healthy.
 Control: no line shrinks."""
-from hosts import Rig, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 ROUNDS = [10, 26, 42, 58]
 ROUND_S, THIN_S, THIN_MBPS = 16, 10, 6
@@ -12,8 +13,8 @@ MOST_MISSED = 2
 
 
 def check(control):
-    with Rig(sources={"s1": "na", "s2": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"},
-             feeds={"a": 8}, lossy=True) as rig:
+    with Tournament(sources={"s1": "na", "s2": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"},
+                    feeds={"a": 8}, lossy=True) as rig:
         rig.start(seconds=75)
         victims = []
         for start in ROUNDS:
@@ -30,5 +31,4 @@ def check(control):
     return rig.verdict(worst <= MOST_MISSED, f"frames missed in each round {missed} (at most {MOST_MISSED}); victims {victims}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -2,10 +2,16 @@
 """Four stadiums each send one feed from a source of their own, whose uplink carries twice that feed. One relay takes all four, and
 the edge rome takes them from it. The relay's and the edge's lines have no limit. No rate is stated, and there is no loss and no fault.
 Right outcome: rome plays every feed whole. With the argument `control`, the sources' uplinks have no limit either."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = sys.argv[1:2] == ["control"]
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, lacks
+from tests.rig.loopback.desk import install, log, must, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.sandbox import sh
+from tests.rig.ts import frames
+
 FEEDS, LINE = "abcd", "4400kbit"
 PLAN = 'name = "cup"\n[relays]\nrelay = { address = "127.0.0.1:7010", status.listen = 7090 }\n[edges]\nrome = { status.listen = 7091 }\n'
 for n, name in enumerate(FEEDS):

@@ -2,39 +2,22 @@
 """An edge sends a constant-rate feed as rtp://...?pace=1&fill=1. The encoder is off for 3 hours, as between two matches. A mock moves
 every node's monotonic clocks on together, to save the wait. In the second match the RTP stamps must advance as in the first.
 With `control` the pause is 1 hour."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-import mmap
-hours = 1 if sys.argv[1:] == ["control"] else 3
-open("passed", "wb").write(bytes(8))
-passed = mmap.mmap(os.open("passed", os.O_RDWR), 8)
-open("mock.c", "w").write("""#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <fcntl.h>
-#include <sys/mman.h>
-#include <time.h>
-static volatile long long* passed;
-__attribute__((constructor)) static void begin(void) { passed = mmap(0, 8, PROT_READ, MAP_SHARED, open("passed", O_RDONLY), 0); }
-int clock_gettime(clockid_t clock, struct timespec* time) {
-  static __typeof__(clock_gettime)* real;
-  if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
-  const int result = real(clock, time);
-  if (passed && (clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_RAW || clock == CLOCK_BOOTTIME)) time->tv_sec += *passed;
-  return result;
-}""")
-sh("cc -shared -fPIC -o mock.so mock.c -ldl")
+import struct, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.loopback.host_faults import mock_passing_time
 
-class Mocked(Rig):
-    def start(self, role):
-        self.nodes[role] = spawn(["env", f"LD_PRELOAD={DIR}/mock.so", BIN, "run", f"{role}.toml"], stderr=open(f"{role}.log", "a"))
-
+hours = 1 if CONTROL else 3
+prefix, passed = mock_passing_time()
 
 data = clip(10, mux="-muxrate 2M -omit_video_pes_length 0")
 feed = [(i * 8 / 2e6, data[i:i + 1316]) for i in range(0, len(data) - 1315, 1316)]
 sink = Sink(6100)
-rig = Mocked(input="rtp://127.0.0.1:5000", outputs=["rtp://127.0.0.1:6100?pace=1&fill=1"])
+rig = Chain(input="rtp://127.0.0.1:5000", outputs=["rtp://127.0.0.1:6100?pace=1&fill=1"], prefixes=dict.fromkeys(("source", "relay", "edge"), prefix))
 
 
 def match():

@@ -5,11 +5,19 @@ so each freeze falls inside one, and the rest of that frame reaches the decoder 
 Right outcome: no part of a frame leaves late (B3), or at the very least the edge logs it (docs/limits.md: "A stall
 inside a write makes that frame late, which is logged"; docs/status.md: `late`).
 Control: no freeze."""
-from rig import *
+import bisect, signal, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Result, Sink
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.threads import later
+from tests.rig.ts import frames
 
 feed = frames(clip(14, video="-c:v libx264 -preset ultrafast -g 30 -b:v 4M -minrate 4M -maxrate 4M -bufsize 1M -x264-params nal-hrd=cbr",
                    mux="-omit_video_pes_length 0"))
-rig = Rig(outputs=["udp://127.0.0.1:6002?pace=1"])
+rig = Chain(outputs=["udp://127.0.0.1:6002?pace=1"])
 paced = Sink(6002)
 
 
@@ -19,7 +27,7 @@ def freeze():
     rig.nodes["edge"].send_signal(signal.SIGCONT)
 
 
-for at in [] if sys.argv[1:] == ["control"] else (5, 7.51, 10.02):
+for at in [] if CONTROL else (5, 7.51, 10.02):
     later(at, freeze)
 sent = play(feed, udp())
 time.sleep(2)

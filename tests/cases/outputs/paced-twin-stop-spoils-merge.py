@@ -2,15 +2,22 @@
 """Twins send a constant-rate feed as rtp://...?pace=1 to an ST 2022-7 receiver, which takes the first datagram of each number. One twin
 is stopped cleanly and started again six times, as in an upgrade. The other misses nothing, so the merged stream must hold every
 picture whole. With `control` the outputs are not paced."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-options = "" if sys.argv[1:] == ["control"] else "?pace=1"
+import struct, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
+options = "" if CONTROL else "?pace=1"
 data = clip(30, "-vf noise=alls=30:allf=t -c:v libx264 -preset ultrafast -g 30 -b:v 3M -maxrate 3M -bufsize 1M",
             mux="-muxrate 4M -omit_video_pes_length 0")
 feed = [(i * 8 / 4e6, data[i:i + 1316]) for i in range(0, len(data) - 1315, 1316)]
 sinks = Sink(6100), Sink(6200)
-rig = Rig(input="rtp://127.0.0.1:5000", outputs=["rtp://127.0.0.1:6100" + options])
+rig = Chain(input="rtp://127.0.0.1:5000", outputs=["rtp://127.0.0.1:6100" + options])
 rig.add_edge("twin", ["rtp://127.0.0.1:6200" + options])
 time.sleep(3)
 for turn in range(6):

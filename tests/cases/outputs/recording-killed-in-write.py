@@ -1,13 +1,17 @@
 #!/usr/bin/env python3
 """An edge that records is killed while it writes a frame, and is started again. What it adds must leave a recording of whole frames
 only, with every packet on the 188-byte grid. With `control` it is killed between two frames."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-control = sys.argv[1:] == ["control"]
+import os, sys, threading, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.sandbox import sh, spawn
+from tests.rig.ts import frames
+
 feed = frames(sh("ffmpeg -v error -f lavfi -i testsrc2=s=640x360:r=25 -t 24 -threads 1 -vf noise=alls=60:allf=t "
                  "-c:v mpeg2video -g 1 -q:v 12 -f mpegts -"))
-rig = Rig(outputs=["match.ts"])
+rig = Chain(outputs=["match.ts"])
 done = threading.Event()
 threading.Thread(target=lambda: (play(feed, udp()), done.set()), daemon=True).start()
 # Processes of their own, on two processors, since a write takes well under a millisecond and may hold one of them.
@@ -21,14 +25,14 @@ while time.time() < end:
     now = os.fstat(file).st_size
     if now != size and (control or (now - size) % 188):
         break
-if control:
+if CONTROL:
     time.sleep(0.015)
 os.kill(edge, 9)
 """
 time.sleep(6)
 kills = 0
 while kills < 5 and not done.is_set():
-    watchers = [spawn([sys.executable, "-c", WATCH, str(rig.nodes["edge"].pid), str(control), str(processor)])
+    watchers = [spawn([sys.executable, "-c", WATCH, str(rig.nodes["edge"].pid), str(CONTROL), str(processor)])
                 for processor in sorted(os.sched_getaffinity(0))[:2]]
     while all(watcher.poll() is None for watcher in watchers):
         time.sleep(0.01)

@@ -1,12 +1,19 @@
 #!/usr/bin/env python3
 """An edge records to match.ts. At half time the operator moves the file to another disk, which copies and removes it, and reloads.
 The second half must be in match.ts, or else the output must be reported as failed. With `control` the file is only copied."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import os, time
+
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.sandbox import sh
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
 feed = frames(clip(14, mux="-omit_video_pes_length 0"))
-rig = Rig(outputs=["match.ts"])
-later(5, lambda: sh("cp match.ts first-half.ts" + ("" if sys.argv[1:] == ["control"] else " && rm match.ts") + f" && '{BIN}' reload edge.toml"))
+rig = Chain(outputs=["match.ts"])
+later(5, lambda: sh("cp match.ts first-half.ts" + ("" if CONTROL else " && rm match.ts") + f" && '{BIN}' reload edge.toml"))
 play(feed, udp())
 time.sleep(2)
 recorded = open("match.ts", "rb").read() if os.path.exists("match.ts") else b""

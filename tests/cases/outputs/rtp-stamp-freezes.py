@@ -2,38 +2,23 @@
 """One twin's line is down for 7 hours, as overnight, while the feed goes on and off. A mock moves every node's monotonic clocks on
 together, in four steps, to save the wait. When the line is back, both twins must send the same RTP stamps, and those must advance.
 With `control` the line is down for 6 hours."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-import mmap
-hours = 6 if sys.argv[1:] == ["control"] else 7
-open("passed", "wb").write(bytes(8))
-passed = mmap.mmap(os.open("passed", os.O_RDWR), 8)
-open("mock.c", "w").write("""#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <fcntl.h>
-#include <sys/mman.h>
-#include <time.h>
-static volatile long long* passed;
-__attribute__((constructor)) static void begin(void) { passed = mmap(0, 8, PROT_READ, MAP_SHARED, open("passed", O_RDONLY), 0); }
-int clock_gettime(clockid_t clock, struct timespec* time) {
-  static __typeof__(clock_gettime)* real;
-  if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
-  const int result = real(clock, time);
-  if (passed && (clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_RAW || clock == CLOCK_BOOTTIME)) time->tv_sec += *passed;
-  return result;
-}""")
-sh("cc -shared -fPIC -o mock.so mock.c -ldl")
+import struct, time
 
+from tests.rig.case import CONTROL, VERBOSE, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.host_faults import mock_passing_time
+from tests.rig.loopback.sandbox import firewall
+from tests.rig.ts import frames
 
-class Mocked(Rig):
-    def start(self, role):
-        self.nodes[role] = spawn(["env", f"LD_PRELOAD={DIR}/mock.so", BIN, "run", f"{role}.toml"], stderr=open(f"{role}.log", "a"))
-
+hours = 6 if CONTROL else 7
+prefix, passed = mock_passing_time()
 
 feed = frames(clip(12, mux="-omit_video_pes_length 0"))
 sinks = Sink(6100), Sink(6200)
-rig = Mocked(outputs=["rtp://127.0.0.1:6100"])
+rig = Chain(outputs=["rtp://127.0.0.1:6100"], prefixes=dict.fromkeys(("source", "relay", "edge"), prefix))
 rig.add_edge("twin", ["rtp://127.0.0.1:6200"])
 time.sleep(3)
 play(feed[:150], udp())

@@ -2,14 +2,20 @@
 """An edge writes 8 Mbps to a named pipe, whose reader pauses for 4 s. Halfway through the pause the edge is stopped with SIGTERM and started again.
 Right outcome: the reader gets whole frames only, and its stream stays on the grid of 188 bytes.
 With the argument `reload`, a reload takes the output away and a second brings it back instead. With `control`, the edge is left alone."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import os, signal, sys, time
+
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.loopback.sandbox import sh, spawn
+from tests.rig.threads import later
+from tests.rig.ts import frames, packets
 
 feed = frames(clip(12, video="-c:v libx264 -preset ultrafast -g 30 -b:v 8M -qmin 1 -s 960x540", mux="-omit_video_pes_length 0"))
 os.mkfifo("pipe")
 reader = spawn(["cat", "pipe"], stdout=open("read.ts", "wb"))
-rig = Rig("rtp://127.0.0.1:5000", ["./pipe"])
+rig = Chain("rtp://127.0.0.1:5000", ["./pipe"])
 time.sleep(2)
 
 
@@ -19,7 +25,7 @@ def interrupt():
         for version in text.replace(', "./pipe"', ""), text:
             open("edge.toml", "w").write(version)
             sh(f"'{BIN}' reload edge.toml")
-    elif "control" not in sys.argv:
+    elif not CONTROL:
         rig.nodes["edge"].terminate()
         rig.nodes["edge"].wait()
         rig.start("edge")

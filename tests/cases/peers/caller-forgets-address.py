@@ -2,12 +2,20 @@
 """A source calls its encoder by name over SRT. The name servers fail, which costs nothing. Then the encoder's gateway restarts, at the
 same address. The source must call the address that it knows: from 8 s after the restart no frame may be missing.
 With `rist` the edge's RIST output calls a named decoder, whose line is cut for 7 s. With `control` the name servers go on answering."""
-import ctypes, sys
-sys.dont_write_bytecode = True
-from rig import *
+import socket, struct, sys, time
+
+from tests.rig.case import verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Result, Sink
+from tests.rig.loopback.encoders import SrtSender, play, udp
+from tests.rig.loopback.sandbox import firewall, sh, spawn
+from tests.rig.namespaces import own_mounts
+from tests.rig.threads import in_background, later
+from tests.rig.ts import frames
+
 mode = sys.argv[1] if sys.argv[1:] else ""
-assert ctypes.CDLL(None).unshare(0x20000) == 0  # Mounts of its own.
-sh("mount --make-rprivate /")
+own_mounts()
 for name, text in (("resolv.conf", "nameserver 127.0.0.53\n"), ("nsswitch.conf", "hosts: dns\n")):
     open(name, "w").write(text)
     sh(f"mount --bind {name} /etc/{name}")
@@ -24,19 +32,19 @@ def serve():
         server.sendto(query[:2] + struct.pack(">5H", 0x8182 if failing else 0x8180, 1, has_answer, 0, 0) + query[12:end] + answer, asker)
 
 
-threading.Thread(target=serve, daemon=True).start()
+in_background(serve)
 feed = frames(clip(28, mux="-omit_video_pes_length 0"))
 if mode == "rist":
     sink, send = Sink(6100), udp()
     spawn(["ristreceiver", "-i", "rist://@127.0.0.1:9000", "-o", "udp://127.0.0.1:6100"])
-    rig = Rig(outputs=["rist://decoder.example.test:9000"])
+    rig = Chain(outputs=["rist://decoder.example.test:9000"])
     later(5, lambda: firewall("udp dport 9000 drop"))
     later(12, firewall)
 else:
-    send = srt_sender("srt://127.0.0.1:9000?mode=listener")
-    rig = Rig(input="srt://encoder.example.test:9000")
+    send = SrtSender("srt://127.0.0.1:9000?mode=listener")
+    rig = Chain(input="srt://encoder.example.test:9000")
     sink = rig.sink
-    later(6, lambda: (send.process.kill(), send.process.wait(), srt_sender("srt://127.0.0.1:9000?mode=listener")))
+    later(6, lambda: (send.process.kill(), send.process.wait(), SrtSender("srt://127.0.0.1:9000?mode=listener")))
 if mode != "control":
     later(3, lambda: failing.append(True))
 sent = play(feed, send)

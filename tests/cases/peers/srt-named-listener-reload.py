@@ -2,18 +2,26 @@
 """A source listens for SRT on one address, srt://127.0.0.1:9000?mode=listener. On air, the operator changes its `latency` and reloads.
 That may cost what an encoder's restart does: no more than 2 s of frames. With `output` it is an edge's listener.
 With `control` the listener is on every address."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import sys, time
+
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Result, Sink
+from tests.rig.loopback.encoders import SrtSender, play, udp
+from tests.rig.loopback.sandbox import spawn
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
 feed = frames(clip(20, mux="-omit_video_pes_length 0"))
 call = "srt://127.0.0.1:9000?passphrase=correct-horse-battery"
-listen = (call.replace("127.0.0.1", "") if "control" in sys.argv else call + "&mode=listener") + "&latency=120"
+listen = (call.replace("127.0.0.1", "") if CONTROL else call + "&mode=listener") + "&latency=120"
 if "output" in sys.argv:
-    role, rig, sink, send = "edge", Rig(outputs=[listen]), Sink(6100), udp()
+    role, rig, sink, send = "edge", Chain(outputs=[listen]), Sink(6100), udp()
     spawn(["srt-live-transmit", "-q", call, "udp://127.0.0.1:6100"])
 else:
-    role, rig = "source", Rig(input=listen)
-    sink, send = rig.sink, srt_sender(call)
+    role, rig = "source", Chain(input=listen)
+    sink, send = rig.sink, SrtSender(call)
 time.sleep(1.5)
 
 

@@ -1,17 +1,23 @@
 #!/usr/bin/python3 -B
 """The only source listens for SRT, and an encoder calls it with libsrt's default settings. The source is killed and started again at once.
 Right outcome: the edge is back within 2 s (docs/redundancy.md). With `control` the source is stopped with SIGTERM instead."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import SrtSender, play
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
 feed = frames(clip(16, mux="-omit_video_pes_length 0"))
-rig = Rig("srt://127.0.0.1:5000?mode=listener")
-send = srt_sender("srt://127.0.0.1:5000")
+rig = Chain("srt://127.0.0.1:5000?mode=listener")
+send = SrtSender("srt://127.0.0.1:5000")
 time.sleep(2)
 
 
 def restart():
-    if "control" in sys.argv:
+    if CONTROL:
         rig.nodes["source"].terminate()
         rig.nodes["source"].wait()
     rig.restart("source")

@@ -2,32 +2,21 @@
 """The owner starts `lockstep apply` over a far path, with a plan that aims rome's output at the wrong port, and presses Ctrl-C. rome plays on, and the
 plan's file is put back. Later somebody grants oslo a feed, with `lockstep grant`. Right outcome: that changes nothing at rome.
 With the argument `control`, the grant is left out."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = sys.argv[1:2] == ["control"], 30
+import socket, time
 
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, gets
+from tests.rig.loopback.desk import file, install, run, start, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import plan
+from tests.rig.loopback.sandbox import firewall, spawn
+from tests.rig.threads import in_background, later
+from tests.rig.ts import frames
 
-PLAN = """name = "cup"
-%(top)s
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7082 %(oslo)s }
-rome = { feeds.final.outputs = "udp://127.0.0.1:%(port)s", status.listen = 7083 %(rome)s }
-%(tail)s
-"""
+FPS = 30
+
 HOSTS = "source", "relay", "oslo", "rome"
-
-
-def plan(**parts):
-    return PLAN % {"top": "", "oslo": "", "rome": "", "port": 6001, "tail": "", **parts}
-
 
 feed = frames(clip(45))
 parts = {"oslo": ', listen = ":7010"', "rome": ', listen = ":7011"', "tail": '[[rights]]\nfeeds = ["final"]\nto = ["rome"]'}
@@ -50,7 +39,7 @@ def carry(inward):
 
 
 for inward in (True, False):
-    threading.Thread(target=carry, args=(inward,), daemon=True).start()
+    in_background(carry, inward)
 start(*HOSTS)
 sinks, sent = (Sink(6001), Sink(6002)), encode(feed, 5000)
 time.sleep(12)

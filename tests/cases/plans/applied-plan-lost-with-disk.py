@@ -2,31 +2,21 @@
 """`lockstep apply` gives rome a port for viewers; rome is restarted as it asks, and serves them. Then rome loses its state folder and starts again.
 Right outcome: the applied plan "outlasts a lost disk", so rome serves viewers again, or at least the wall says that it does not.
 With the argument `control`, the state folder is kept. With `down`, rome is down during the apply, and is to catch up when it returns."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = sys.argv[1:2] == ["control"], 30
+import json, shutil, sys, time
 
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.desk import file, install, run, start, stop, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import plan
+from tests.rig.loopback.sandbox import sh
+from tests.rig.loopback.viewers import get
+from tests.rig.ts import frames
 
-PLAN = """name = "cup"
-%(top)s
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7082 %(oslo)s }
-rome = { feeds.final.outputs = "udp://127.0.0.1:%(port)s", status.listen = 7083 %(rome)s }
-%(tail)s
-"""
+FPS = 30
+
 HOSTS = "source", "relay", "oslo", "rome"
-
-
-def plan(**parts):
-    return PLAN % {"top": "", "oslo": "", "rome": "", "port": 6001, "tail": "", **parts}
 
 
 def serves():

@@ -2,9 +2,13 @@
 """A source has two feeds, and `lockstep apply` moves one of them to another source. It says that the keys are renewed, "so copy the new file there too", and the operator
 copies that key file to both sources. Later the first source is restarted. Right outcome: it starts, and the site gets the feed that it kept.
 With the argument `control`, the key files are not copied."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import shutil, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets, playing
+from tests.rig.loopback.desk import file, install, log, must, run, run_in_one_line, start, stop, write
+from tests.rig.loopback.encoders import encode_clip
+
 PLAN = """name = "cup"
 [feeds.final]
 sources = ["venue"]
@@ -36,7 +40,7 @@ write(PLAN % ("studio", 5002))
 code, said = run("apply", "desk/cup.toml")
 if code:
     verdict(False, f"could not judge: apply said {said!r}")
-if "control" not in sys.argv:
+if not CONTROL:
     for name in "venue", "studio":
         shutil.copy(f"desk/hosts/{name}/node.key", f"hosts/{name}/node.key")
 time.sleep(2)

@@ -2,19 +2,17 @@
 """`lockstep apply` gives rome another decoder. Then rome loses its state folder and starts again, six times.
 Right outcome: a node with an empty disk catches up before it answers, so the decoder that the plan took away gets nothing more.
 With the argument `control`, the state folder is kept."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = sys.argv[1:2] == ["control"]
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
+import shutil, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, playing
+from tests.rig.loopback.desk import install, must, start, stop, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.ts import frames
+
+PLAN = ONE_RELAY + """\
 oslo = { feeds.final.outputs = "udp://127.0.0.1:6002", status.listen = 7082 }
 rome = { feeds.final.outputs = "udp://127.0.0.1:%s", status.listen = 7083 }
 """

@@ -2,9 +2,14 @@
 """The feed is taken from rome in the plan, and the source is reloaded with its files. A grant to rome beside the cut-off standby crosses that, and loses when the standby returns.
 Later `lockstep apply` of the same plan reaches only a relay that was cut off all along, and fails. The relay returns. Right outcome: rome stays without the feed.
 With the argument `control`, there is no apply."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets, playing
+from tests.rig.loopback.desk import file, install, must, run, start, write
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.sandbox import firewall
+
 PLAN = """name = "cup"
 [feeds.final]
 sources = ["source", "standby"]
@@ -50,7 +55,7 @@ time.sleep(8)
 rome, oslo = gets(2, *sinks)
 if rome or not oslo:
     verdict(False, f"could not judge: after the standby's return rome got {rome} bytes and oslo {oslo}")
-if "control" not in sys.argv and "No source has the plan" not in run("apply", "desk/cup.toml")[1]:
+if not CONTROL and "No source has the plan" not in run("apply", "desk/cup.toml")[1]:
     verdict(False, "could not judge: the apply did not fail for want of a source")
 firewall()
 time.sleep(12)

@@ -1,22 +1,15 @@
 #!/usr/bin/env python3
 """An applied plan moves rome's output to another decoder. Rome's key is then replaced by hand, by the steps of docs/security.md for a stolen key. Later rome restarts with an empty state folder.
 Right outcome: it learns the applied plan again, and feeds the new decoder and not the old. With the argument `control`, its key is not replaced."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-PLAN = """name = "cup"
-operators = ["ann"]
-[feeds.final]
-sources = ["venue"]
-input = "udp://127.0.0.1:5000"
-[sources]
-venue = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }
-rome = { status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }
-"""
+import shutil, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets, playing
+from tests.rig.loopback.desk import file, install, must, start, stop, write
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.plans import VENUE_WITH_OPERATOR
+
+PLAN = VENUE_WITH_OPERATOR
 HOSTS = "venue", "relay", "oslo", "rome"
 oslo, rome = Sink(6000), Sink(6001)
 KEY, new = "desk/cup.admitting-key", Sink(6002)
@@ -28,7 +21,7 @@ start(*HOSTS)
 playing(oslo, rome)
 write(PLAN.replace("6001", "6002"))
 must("apply", "desk/cup.toml")
-if "control" not in sys.argv:
+if not CONTROL:
     must("keys", "admit", KEY, "edge", "rome", "--replace")
     shutil.copy("rome.key", "hosts/rome/node.key")
     must("reload", file("rome"))

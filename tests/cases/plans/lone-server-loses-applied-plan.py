@@ -2,22 +2,19 @@
 """A small set has one source, two edges and no relay. An applied plan moves the source's input. The source then loses its state folder, and restarts.
 Right outcome: an applied plan outlasts a lost disk, so the sites play again.
 With the argument `control`, the set has a relay."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = "control" in sys.argv[1:], 30
+import os, re, shutil, time
 
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, got
+from tests.rig.loopback.desk import install, nodes, run, start, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.ts import frames
 
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-"""
+FPS = 30
+
+PLAN = ONE_RELAY
 feed = frames(clip(35))
 text = (PLAN if CONTROL else re.sub(r"\[relays\]\n.*\n", "", PLAN)) + (
     'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n'

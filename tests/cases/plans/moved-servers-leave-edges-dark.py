@@ -3,10 +3,15 @@
 every edge. The old machines are stopped, and the new ones are up 15 s later.
 Right outcome: the edge plays again once the servers run where the plan says.
 With the argument `control`, the new ones are up 3 s later."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL = sys.argv[1:2] == ["control"]
+import shutil, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, gets, playing
+from tests.rig.loopback.desk import install, log, must, nodes, start, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.ts import frames
+
 PLAN = """name = "cup"
 [feeds.final]
 sources = ["source"]

@@ -1,27 +1,21 @@
 #!/usr/bin/env python3
 """As under the package, oslo's state folder is a link to the only folder that the node may write in, and its file lists that folder in `allow_paths`. An applied plan adds a recording there,
 where docs/security.md says to keep recordings. Right outcome: the plan is taken, and the recording grows. With the argument `control`, the state folder is elsewhere."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-PLAN = """name = "cup"
-operators = ["ann"]
-[feeds.final]
-sources = ["venue"]
-input = "udp://127.0.0.1:5000"
-[sources]
-venue = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }
-rome = { status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }
-"""
+import os, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, playing
+from tests.rig.loopback.desk import install, must, run_in_one_line, start, write
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.plans import VENUE_WITH_OPERATOR
+from tests.rig.loopback.sandbox import DIR
+
+PLAN = VENUE_WITH_OPERATOR
 HOSTS = "venue", "relay", "oslo", "rome"
 oslo, rome = Sink(6000), Sink(6001)
 os.makedirs("var")
 os.makedirs("hosts/oslo")
-if "control" not in sys.argv:
+if not CONTROL:
     os.symlink(DIR + "/var", "hosts/oslo/node.state")
 PLAN = PLAN.replace("7082,", f'7082, allow_paths = "{DIR}/var",')
 write(PLAN)

@@ -1,22 +1,15 @@
 #!/usr/bin/env python3
 """From one folder: an applied plan moves rome's output, and a second one changes oslo. Rome is then given its present folder, as the guide's `push` does, and reloaded.
 Nobody edits any host's file. Right outcome: an unforced `apply` that moves rome's output back succeeds. With the argument `control`, the folder is not copied."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-PLAN = """name = "cup"
-operators = ["ann"]
-[feeds.final]
-sources = ["venue"]
-input = "udp://127.0.0.1:5000"
-[sources]
-venue = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }
-rome = { status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }
-"""
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets, playing
+from tests.rig.loopback.desk import file, install, must, run_in_one_line, start, write
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.plans import VENUE_WITH_OPERATOR
+
+PLAN = VENUE_WITH_OPERATOR
 HOSTS = "venue", "relay", "oslo", "rome"
 oslo, rome = Sink(6000), Sink(6001)
 write(PLAN)
@@ -29,7 +22,7 @@ write(PLAN.replace("6001", "6003"))
 must("apply", "desk/cup.toml")
 write(PLAN.replace("6001", "6003").replace("6000", "6002"))
 must("apply", "desk/cup.toml")
-if "control" not in sys.argv:
+if not CONTROL:
     install("rome")
     must("reload", file("rome"))
 must("apply", "desk/cup.toml", "--check")

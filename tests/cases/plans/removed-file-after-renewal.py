@@ -2,21 +2,25 @@
 """The source's key is renewed before a match. Afterwards the day's newest file, which holds the match, is removed with its seal, and the day's
 earlier file is left. Right outcome: the report says `edited`, as only whole days may be removed.
 With the argument `control`, the source is restarted instead of renewed."""
-import sys
-sys.dont_write_bytecode = True
-import csv, glob, io
-from rig import *
-CONTROL = sys.argv[1:] == ["control"]
+import csv, glob, io, os, subprocess, time
+
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.sandbox import firewall, sh
+from tests.rig.threads import later
+from tests.rig.ts import frames
 
 
 def report():
-    done = sp.run([BIN, "report", "source.toml"], capture_output=True, text=True)
+    done = subprocess.run([BIN, "report", "source.toml"], capture_output=True, text=True)
     row = next(csv.DictReader(io.StringIO(done.stdout)))
     return row["frames_played"], row["frames_missed"], row["unrecorded_seconds"], row["record"], done.returncode
 
 
 feed = frames(clip(20))
-rig = Rig()
+rig = Chain()
 play(feed[:150], udp())
 time.sleep(6)
 if CONTROL:

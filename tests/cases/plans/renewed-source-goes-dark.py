@@ -3,38 +3,25 @@
 is in force. Right outcome: the sites play on when the old keys end.
 With the argument `revoke`, the keys are young, and the source's is renewed by a second feed. Six seconds later its old key is revoked with
 `--keep`, as security.md and `plan` advise. With `control`, the source is also restarted after the renewal."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = sys.argv[1:2] == ["control"], 30
+import os, subprocess, sys, time
 
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, gets, lacks
+from tests.rig.loopback.desk import file, install, run, start, stop, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import plan
+from tests.rig.ts import frames
 
-PLAN = """name = "cup"
-%(top)s
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7082 %(oslo)s }
-rome = { feeds.final.outputs = "udp://127.0.0.1:%(port)s", status.listen = 7083 %(rome)s }
-%(tail)s
-"""
+FPS = 30
+
 HOSTS = "source", "relay", "oslo", "rome"
-
-
-def plan(**parts):
-    return PLAN % {"top": "", "oslo": "", "rome": "", "port": 6001, "tail": "", **parts}
-
 
 REVOKE = "revoke" in sys.argv
 feed = frames(clip(70))
 write(plan())
 ends = time.time() + (20 if REVOKE else 30)
-sp.run(["faketime", "-f", "-0" if REVOKE else f"-{365 * 86400 - 30}", BIN, "plan", "desk/cup.toml"], check=True, stdout=sp.DEVNULL,
+subprocess.run(["faketime", "-f", "-0" if REVOKE else f"-{365 * 86400 - 30}", BIN, "plan", "desk/cup.toml"], check=True, stdout=subprocess.DEVNULL,
        env={**os.environ, "DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"})
 install(*HOSTS)
 start(*HOSTS)

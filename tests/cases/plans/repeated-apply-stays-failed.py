@@ -2,9 +2,14 @@
 """Rome is granted the feed beside a cut-off standby. The feed is taken from rome in the plan; `lockstep apply` reaches only a cut-off relay, and fails. It is run again once
 the source answers, and succeeds. The standby returns. Right outcome: the withdrawal wins over the grant that crossed it, so rome stays without the feed.
 With the argument `control`, the failed apply is left out."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets, playing
+from tests.rig.loopback.desk import file, install, must, run, start, write
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.sandbox import firewall
+
 PLAN = """name = "cup"
 [feeds.final]
 sources = ["source", "standby"]
@@ -42,7 +47,7 @@ playing(*sinks)
 apart("7000, 7001, 7003, 7004", "7005, 7006")
 must("grant", "desk/cup.admitting-key", file("standby"), "final", "rome")
 write(PLAN.replace(', "rome"]', "]"))
-if "control" not in sys.argv and "No source has the plan" not in run("apply", "desk/cup.toml")[1]:
+if not CONTROL and "No source has the plan" not in run("apply", "desk/cup.toml")[1]:
     verdict(False, "could not judge: the apply did not fail for want of a source")
 apart("7005, 7006")
 time.sleep(5)

@@ -1,26 +1,19 @@
 #!/usr/bin/env python3
 """Rome leaves the plan, the plan's folder is copied, and rome is added again for another match. The folder is then restored from the copy, and `apply --force` says "hosts removed: rome".
 Right outcome: rome's key is revoked, and it gets nothing. With the argument `control`, rome had never been in the plan when the copy was made."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-PLAN = """name = "cup"
-operators = ["ann"]
-[feeds.final]
-sources = ["venue"]
-input = "udp://127.0.0.1:5000"
-[sources]
-venue = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }
-rome = { status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }
-"""
+import re, shutil, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.decoders import Sink, gets, playing
+from tests.rig.loopback.desk import install, must, run, start, write
+from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.plans import VENUE_WITH_OPERATOR
+
+PLAN = VENUE_WITH_OPERATOR
 HOSTS = "venue", "relay", "oslo", "rome"
 oslo, rome = Sink(6000), Sink(6001)
 WITHOUT = re.sub("rome = .*\n", "", PLAN)
-write(WITHOUT if "control" in sys.argv else PLAN)
+write(WITHOUT if CONTROL else PLAN)
 must("plan", "desk/cup.toml")
 install(*HOSTS[:3])
 encode_clip(60, 5000)

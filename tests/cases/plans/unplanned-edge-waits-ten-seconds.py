@@ -3,19 +3,18 @@
 All hosts are killed and started again at once, and no disk is lost.
 Right outcome: spare is back within 2 s, as the planned edge is. With the argument `control`, no plan has been applied.
 """
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import os, time
+
+from tests.rig.case import CONTROL, VERBOSE, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, playing
+from tests.rig.loopback.desk import file, install, log, must, nodes, start, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import ONE_RELAY
+from tests.rig.ts import frames
+
 feed = frames(clip(45))
-write("""name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
+write(ONE_RELAY + """\
 rome = { feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7083 }
 [[rights]]
 feeds = ["final"]
@@ -30,7 +29,7 @@ open(file("spare"), "w").write(own.split("\n", 1)[1])
 start("source", "relay", "rome", "spare")
 rome, spare, sent = Sink(6001), Sink(6002), encode(feed, 5000)
 playing(rome, spare)
-if "control" not in sys.argv:
+if not CONTROL:
     must("apply", "desk/cup.toml")
 time.sleep(12)
 down = "source", "relay", "rome", "spare"

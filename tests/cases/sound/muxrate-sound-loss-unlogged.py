@@ -2,10 +2,14 @@
 """A feed of sound alone at a constant mux rate, as broadcast radio has. It reaches the only source as raw UDP, and the encoder's
 network drops out three times for 2 s. Right outcome: the frames of each dropout are logged as a gap (FRAME-5).
 With `control` the same datagrams come as RTP."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-control = "control" in sys.argv[1:]
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.loopback.sandbox import sh
+from tests.rig.ts import packets
+
 data = sh("ffmpeg -v error -f lavfi -i anoisesrc=r=48000:seed=1 -t 18 -c:a aac -b:a 128k -muxrate 400k -f mpegts -")
 pcr = lambda p: (int.from_bytes(p[6:11], "big") >> 7) / 90000 if p[3] & 0x20 and p[4] and p[5] & 0x10 else None
 feed, now = [], next(pcr(p) for p in packets(data) if pcr(p) is not None)
@@ -13,7 +17,7 @@ for at in range(0, len(data), 1316):
     now = max([now, *(pcr(p) or 0 for p in packets(data[at:at + 1316]))])
     feed.append((now, data[at:at + 1316]))
 holes = (4.1, 9.2, 13.7)
-rig, raw, times = Rig(f"{'rtp' if control else 'udp'}://127.0.0.1:5000"), udp(), iter(t for t, _ in feed)
+rig, raw, times = Chain(f"{'rtp' if CONTROL else 'udp'}://127.0.0.1:5000"), udp(), iter(t for t, _ in feed)
 
 
 def link(datagram):
@@ -23,7 +27,7 @@ def link(datagram):
 
 
 time.sleep(2)
-play(feed, rtp(link) if control else link)
+play(feed, rtp(link) if CONTROL else link)
 rig.finish([])
 pcrs = [pcr(p) for p in packets(bytes(rig.sink.data)) if pcr(p) is not None]
 seen = [round(b - a, 2) for a, b in zip(pcrs, pcrs[1:]) if b - a > 1]

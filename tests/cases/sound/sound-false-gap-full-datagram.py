@@ -2,15 +2,20 @@
 """A feed of sound alone, AAC from ffmpeg, comes as RTP. Three times the programme falls quiet, and the muxer's lumps grow. Just then one
 datagram is lost that is of the usual 1,316 bytes, and holds no start of a lump. Every frame begins and plays. Right outcome: no gap is logged (FRAME-5, FRAME-8).
 With `control` nothing is lost."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.loopback.sandbox import DIR, sh
+from tests.rig.ts import frames
+
 feed = frames(sh("ffmpeg -v error -f lavfi -i anoisesrc=r=48000:a=0.1:seed=1 -t 24 -af \"volume='lt(mod(t,8),7)':eval=frame\" "
                  "-c:a aac -b:a 256k -f mpegts -"))
 steps = [b[0] - a[0] for a, b in zip(feed, feed[1:])]
-hit = [] if "control" in sys.argv else [n for n in range(1, len(steps)) if steps[n] > .3 > steps[n - 1]]
+hit = [] if CONTROL else [n for n in range(1, len(steps)) if steps[n] > .3 > steps[n - 1]]
 places = ((n, at) for n, (_, data) in enumerate(feed) for at in range(0, len(data), 1316))
-rig, raw = Rig("rtp://127.0.0.1:5000", outputs=[DIR + "/all.ts"]), udp()
+rig, raw = Chain("rtp://127.0.0.1:5000", outputs=[DIR + "/all.ts"]), udp()
 
 
 def link(datagram):

@@ -1,15 +1,20 @@
 #!/usr/bin/python3 -B
 """A sound-only feed from ffmpeg (AAC, one PES every third of a second) reaches the source on two legs, UDP and SRT, and nothing
 fails. Right outcome: the edge gives each PES once, in order. With `control` only the first leg is fed."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.encoders import SrtSender, play, udp
+from tests.rig.loopback.sandbox import DIR, sh
+from tests.rig.ts import frames
+
 data = sh("ffmpeg -v error -f lavfi -i anoisesrc=r=48000:a=0.1:seed=1 -t 10 -c:a aac -f mpegts -")
 feed = frames(data)
-rig = Rig(input=["udp://127.0.0.1:5000", "srt://:9000"], outputs=[DIR + "/all.ts"])
-legs = [udp(), srt_sender("srt://127.0.0.1:9000")]
+rig = Chain(input=["udp://127.0.0.1:5000", "srt://:9000"], outputs=[DIR + "/all.ts"])
+legs = [udp(), SrtSender("srt://127.0.0.1:9000")]
 time.sleep(3)
-play(feed, lambda datagram: [leg(datagram) for leg in legs[:1 if "control" in sys.argv else 2]])
+play(feed, lambda datagram: [leg(datagram) for leg in legs[:1 if CONTROL else 2]])
 time.sleep(3)
 places = {frame[:188]: n for n, (_, frame) in enumerate(feed)}
 order = [places[frame[:188]] for _, frame in frames(open("all.ts", "rb").read())[1:]]

@@ -2,14 +2,19 @@
 """A feed of sound alone, AAC from ffmpeg, comes as RTP. The programme has a quiet second now and then, in which the muxer's lumps grow.
 A second after each, three whole frames are lost before the source, as RTP's numbers show. Right outcome: they are logged as gaps
 (FRAME-5). With `control` the programme is never quiet."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-quiet = "" if "control" in sys.argv else "-af \"volume='lt(mod(t,4),3)':eval=frame\""
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.loopback.sandbox import DIR, sh
+from tests.rig.ts import frames
+
+quiet = "" if CONTROL else "-af \"volume='lt(mod(t,4),3)':eval=frame\""
 feed = frames(sh(f"ffmpeg -v error -f lavfi -i anoisesrc=r=48000:a=0.1:seed=1 -t 15 {quiet} -c:a aac -b:a 256k -f mpegts -"))
 firsts = [next(n for n, (t, _) in enumerate(feed) if t > at) for at in (5, 9, 13)]
 numbers = (n for n, (_, data) in enumerate(feed) for _ in range(0, len(data), 1316))
-rig, raw = Rig("rtp://127.0.0.1:5000", outputs=[DIR + "/all.ts"]), udp()
+rig, raw = Chain("rtp://127.0.0.1:5000", outputs=[DIR + "/all.ts"]), udp()
 
 
 def link(datagram):

@@ -1,23 +1,22 @@
 #!/usr/bin/python3 -B
 """Two sources get ffmpeg's sound-only AAC feed (one PES every third of a second), the standby 1 s later, as over RIST with its defaults.
 The leader is killed. Right outcome: edges pause for the difference, and give all the sound. With `control` the standby is 2 s behind."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import time
+
+from tests.rig.case import CONTROL
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.loopback.sandbox import DIR, sh
+from tests.rig.loopback.situations import judge_that_sound_is_whole
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
 feed = frames(sh("ffmpeg -v error -f lavfi -i anoisesrc=r=48000:a=0.1:seed=1 -t 15 -c:a aac -f mpegts -"))
-rig = Rig(input="rtp://127.0.0.1:5000", outputs=[DIR + "/all.ts"])
-sh(f"'{BIN}' keys admit feed.admitting-key source standby 2>&1")
-open("standby.toml", "w").write('key = "standby.key"\nlisten = "127.0.0.1:7003"\nstandby = true\ninput = "rtp://127.0.0.1:5002"\n'
-                                'join = ["127.0.0.1:7000", "127.0.0.1:7001"]\n[status]\nlisten = 7099\n')
-rig.start("standby")
+rig = Chain(input="rtp://127.0.0.1:5000", outputs=[DIR + "/all.ts"])
+rig.add_standby()
 time.sleep(4)
 later(next(t for t, _ in feed if t > 9) + .1, rig.nodes["source"].kill)
-later(2 if "control" in sys.argv else 1, lambda: play(feed, rtp(udp(5002))))
+later(2 if CONTROL else 1, lambda: play(feed, rtp(udp(5002))))
 play(feed, rtp(udp()))
 time.sleep(5)
-places = {frame[:188]: n for n, (_, frame) in enumerate(feed)}
-order = [places.get(frame[:188], 0) for _, frame in frames(open("all.ts", "rb").read())]
-lost = len(feed) - len(set(order))
-verdict(order == list(range(len(feed))),
-        f"{lost} of {len(feed)} pieces of sound were not played, or {lost * feed[-1][0] / len(feed):.2f} s, and {len(order) - len(set(order))} twice; "
-        f"steps: {[(a, b) for a, b in zip(order, order[1:]) if b != a + 1]}; {rig.gaps()} frames were logged as gaps")
+judge_that_sound_is_whole(rig, feed)

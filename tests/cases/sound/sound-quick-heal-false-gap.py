@@ -1,15 +1,18 @@
 #!/usr/bin/python3 -B
 """Two sources get one encoder's sound-only feed, the standby 2 s later. The leader is cut off, and the cut heals just as the standby takes
 over. Right outcome, as with pictures: edges pause for the difference, give all the sound, and log no gap. With `control` it heals 3 s later."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.loopback.sandbox import DIR, firewall, sh
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
 feed = frames(sh("ffmpeg -v error -f lavfi -i anoisesrc=r=48000:a=0.1:seed=1 -t 18 -c:a aac -f mpegts -"))
-rig = Rig(input="rtp://127.0.0.1:5000", outputs=[DIR + "/all.ts"])
-sh(f"'{BIN}' keys admit feed.admitting-key source standby 2>&1")
-open("standby.toml", "w").write('key = "standby.key"\nlisten = "127.0.0.1:7003"\nstandby = true\ninput = "rtp://127.0.0.1:5002"\n'
-                                'join = ["127.0.0.1:7000", "127.0.0.1:7001"]\n[status]\nlisten = 7099\n')
-rig.start("standby")
+rig = Chain(input="rtp://127.0.0.1:5000", outputs=[DIR + "/all.ts"])
+rig.add_standby()
 time.sleep(4)
 
 
@@ -17,7 +20,7 @@ def cut():
     firewall("udp dport 7000 drop", "udp sport 7000 drop")
     while "leading from" not in open("standby.log").read():
         time.sleep(.005)
-    time.sleep(3 if "control" in sys.argv else 0)
+    time.sleep(3 if CONTROL else 0)
     firewall()
 
 

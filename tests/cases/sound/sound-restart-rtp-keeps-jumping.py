@@ -1,14 +1,21 @@
 #!/usr/bin/python3 -B
 """The only source of a sound-only feed is killed and started again. The edge's RTP sequence may jump forward there. Right outcome: from
 3 s later on it rises by one, so that a receiver sees no loss. With `control` the source is not restarted."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import struct, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.loopback.sandbox import sh
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
 feed = frames(sh("ffmpeg -v error -f lavfi -i anoisesrc=r=48000:a=0.1:seed=1 -t 20 -c:a mp2 -f mpegts -"))
-rig = Rig(input="rtp://127.0.0.1:5000", outputs=["rtp://127.0.0.1:6010"])
+rig = Chain(input="rtp://127.0.0.1:5000", outputs=["rtp://127.0.0.1:6010"])
 sink = Sink(6010)
 time.sleep(4)
-if "control" not in sys.argv:
+if not CONTROL:
     later(6, lambda: rig.restart("source"))
 start = time.time()
 play(feed, rtp(udp()))

@@ -1,18 +1,21 @@
 #!/usr/bin/python3 -B
 """Two sources get one encoder's sound-only feed (MPEG-1 Layer II), the standby 1 s later, as over RIST with its defaults. The leader is
 killed. Right outcome: edges pause for the difference, and give each PES once, in order. With `control` the standby is 0.1 s behind."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.loopback.sandbox import DIR, sh
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
 feed = frames(sh("ffmpeg -v error -f lavfi -i anoisesrc=r=48000:a=0.1:seed=1 -t 16 -c:a mp2 -f mpegts -"))
-rig = Rig(input="rtp://127.0.0.1:5000", outputs=[DIR + "/all.ts"])
-sh(f"'{BIN}' keys admit feed.admitting-key source standby 2>&1")
-open("standby.toml", "w").write('key = "standby.key"\nlisten = "127.0.0.1:7003"\nstandby = true\ninput = "rtp://127.0.0.1:5002"\n'
-                                'join = ["127.0.0.1:7000", "127.0.0.1:7001"]\n[status]\nlisten = 7099\n')
-rig.start("standby")
+rig = Chain(input="rtp://127.0.0.1:5000", outputs=[DIR + "/all.ts"])
+rig.add_standby()
 time.sleep(4)
 later(10, rig.nodes["source"].kill)
-later(.1 if "control" in sys.argv else 1, lambda: play(feed, rtp(udp(5002))))
+later(.1 if CONTROL else 1, lambda: play(feed, rtp(udp(5002))))
 play(feed, rtp(udp()))
 time.sleep(4)
 places = {frame[:188]: n for n, (_, frame) in enumerate(feed)}

@@ -3,19 +3,19 @@
 Right outcome: the edge plays each picture and each frame of sound once, and no source says that its input loses packets.
 With the argument `small`, the standby's pieces of sound are smaller still. With `tables`, the muxers differ only in their tables and PCRs.
 With `control`, both sources get one muxer's bytes."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-sh("ffmpeg -v error -f lavfi -i testsrc2=s=320x180:r=30 -f lavfi -i sine=r=48000 -t 14 -threads 1 -c:v libx264 -preset ultrafast -g 60 "
-   "-b:v 500k -c:a aac clip.mp4")
-mux = lambda more: frames(sh(f"ffmpeg -v error -i clip.mp4 -c copy -omit_video_pes_length 0 {more} -f mpegts -"))
+import sys, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import muxed_twice
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.loopback.sandbox import sh
+from tests.rig.threads import later
+
 OTHER = "-pcr_period 40 -pat_period 0.25" if "tables" in sys.argv else "-pes_payload_size " + ("0" if "small" in sys.argv else "1000")
-first, second = mux(""), mux("" if "control" in sys.argv else OTHER)
-rig = Rig(input="rtp://127.0.0.1:5000")
-sh(f"'{BIN}' keys admit feed.admitting-key source standby 2>&1")
-open("standby.toml", "w").write('key = "standby.key"\nlisten = "127.0.0.1:7003"\nstandby = true\ninput = "rtp://127.0.0.1:5002"\n'
-                                'join = ["127.0.0.1:7000", "127.0.0.1:7001"]\n[status]\nlisten = 7099\n')
-rig.start("standby")
+first, second = muxed_twice(14, "" if CONTROL else OTHER)
+rig = Chain(input="rtp://127.0.0.1:5000")
+rig.add_standby()
 time.sleep(4)
 later(0, lambda: play(second, rtp(udp(5002))))
 time.sleep(0.02)

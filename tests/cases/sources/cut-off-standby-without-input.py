@@ -6,15 +6,16 @@ Right outcome: the split's end costs ny at most 12 frames (SOURCE-3); ny logs an
 and the frames that ny played and oslo lacked are oslo's `frames_missed` or unrecorded, in the report from every record.
 Control: the standby is not in the part that is cut off, and keeps its input."""
 import json, os, time
-from more import More
-from hosts import main
+
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 CUT_AT, HEAL_AT, INPUT_AFTER_S = 12, 24, float(os.environ.get("INPUT_AFTER_S", 2))
 
 
 def check(control):
-    with More(sources={"s1": "na", "s2": "eu"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "oslo": "eu"}, feeds={"a": 2},
-              lossy=False) as rig:
+    with Tournament(sources={"s1": "na", "s2": "eu"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "oslo": "eu"}, feeds={"a": 2},
+                    lossy=False) as rig:
         rig.start(seconds=33, rtp_in=True)
         side = ["r2", "oslo"] + ["s2"] * (not control)
         rig.wait_until(CUT_AT)
@@ -35,5 +36,4 @@ def check(control):
     return rig.verdict(good, f"the decoders lacked {missed}; the report has missed or unrecorded {charged}; ny logged {logged}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -3,19 +3,22 @@
 from within the padding after a picture, so the standby takes over. 4 s later the standby is killed.
 
 Right outcome: no picture plays twice, and those that are not played are logged as gaps. Control: the dropout begins between two frames."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import time
+
+from tests.rig.case import CONTROL, VERBOSE, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.threads import later
+from tests.rig.ts import frames, packets, payload, pid
+
 AHEAD, OUT_AT, BACK_AT, KILL_AT, END = 8, 14, 15.5, 18, 29
 feed = frames(clip(END, mux="-omit_video_pes_length 0 -muxrate 1500k"))
 cut = next(n for n in range(OUT_AT * 30, len(feed)) if all(pid(p) != 0x100 or not payload(p) for p in packets(feed[n][1])[-7:]))
-sent_before = sum(-(-len(data) // 1316) for _, data in feed[:cut + 1]) - (0 if "control" in sys.argv else 1)
+sent_before = sum(-(-len(data) // 1316) for _, data in feed[:cut + 1]) - (0 if CONTROL else 1)
 back_after = sum(-(-len(data) // 1316) for _, data in feed[:int(BACK_AT * 30)])
-rig = Rig(input="rtp://127.0.0.1:5000")
-sh(f"'{BIN}' keys admit feed.admitting-key source standby 2>&1")
-open("standby.toml", "w").write('key = "standby.key"\nlisten = "127.0.0.1:7003"\ninput = "rtp://127.0.0.1:5002"\nstandby = true\n'
-                                'join = ["127.0.0.1:7000", "127.0.0.1:7001"]\n[status]\nlisten = 7090\n')
-rig.start("standby")
+rig = Chain(input="rtp://127.0.0.1:5000")
+rig.add_standby()
 time.sleep(3)
 to_leader = udp()
 
@@ -29,8 +32,7 @@ later(0, lambda: play(feed[AHEAD * 30:], rtp(udp(5002))))
 later(KILL_AT, rig.nodes["standby"].kill)
 play(feed, rtp(with_dropout, first=0))
 time.sleep(2)
-index = {frame[:188]: n for n, (_, frame) in enumerate(feed)}
-order = [index[p] for p in packets(bytes(rig.sink.data)) if p in index and pid(p) == 0x100]
+order = rig.sink.order_of(feed)
 lost, twice = max(order) - order[0] + 1 - len(set(order)), len(order) - len(set(order))
 leaps = [(a, b) for a, b in zip(order, order[1:]) if b != a + 1]
 if VERBOSE: rig.show(30)

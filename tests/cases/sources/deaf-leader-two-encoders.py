@@ -5,13 +5,11 @@ still arrives. The standby, both relays and both edges hear each other well.
 
 Right outcome: the standby takes over at its next keyframe, so no edge is dark for over 2 s in all.
 Control: the leader is cut off in both directions."""
-import itertools
-import os
-import socket
-import time
+import itertools, time
 
-from more import Feed, More, steady
-from hosts import main
+from tests.rig.case import main
+from tests.rig.internet.encoder import Feed, steady
+from tests.rig.internet.tournament import Tournament
 
 CUT_AT, CUT_S, SECONDS, MOST_S = 12, 15, 33, 2
 
@@ -21,31 +19,19 @@ def shape(frame):
 
 
 def check(control):
-    with More(sources={"s1": "na", "s2": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"},
-              feeds={"a": 3}, lossy=False) as rig:
-        other, start_own = Feed(shape, SECONDS, 60, first_pcr=90_000_000), rig._start_own
+    with Tournament(sources={"s1": "na", "s2": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"},
+                    feeds={"a": 3}, lossy=False) as rig:
+        other = Feed(shape, SECONDS, 60, first_pcr=90_000_000)
 
-        def start_first_encoder():
-            both, rig.sources = rig.sources, ["s1"]
-            begin = start_own()
-            rig.sources = both
-            return begin
-
-        rig._start_own = start_first_encoder
-        rig.start(SECONDS, shape=shape)
-        sender = rig.open_socket("s2", socket.SOCK_DGRAM)
-        if (second := os.fork()) == 0:
-            try:
-                other.send(time.time() + 0.7, [sender])
-            finally:
-                os._exit(0)
+        rig.start_shaped(SECONDS, shape, to=["s1"])
+        second = other.start(rig.world, ["s2"], time.time() + 0.7)
         leader = rig.busiest_source(CUT_AT)
         ends = [(node, leader) for node in rig.nodes if node != leader]
         ends += [(b, a) for a, b in ends] * control
         rig.world.change([("block", a, b, 1) for a, b in ends])
         rig.wait_until(CUT_AT + CUT_S)
         rig.world.change([("block", a, b, -1) for a, b in ends])
-        os.waitpid(second, 0)
+        second.join()
         dark = {}
         for edge, seen in rig.seen.items():
             times = [CUT_AT, *(at - rig.zero for at, _ in seen[:] if CUT_AT < at - rig.zero < SECONDS), SECONDS]
@@ -53,5 +39,4 @@ def check(control):
     return rig.verdict(max(dark.values()) <= MOST_S, f"seconds dark while {leader} heard nothing for {CUT_S} s: {dark} (at most {MOST_S})")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

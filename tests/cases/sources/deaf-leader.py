@@ -5,14 +5,15 @@ both relays and both edges hear each other well.
 
 Right outcome: the standby takes over, and the source's fault costs each edge at most 12 frames.
 Control: the leader is cut off in both directions."""
-from hosts import Rig, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 CUT_AT, CUT_S, MOST = 12, 20, 12
 
 
 def check(control):
-    with Rig(sources={"s1": "na", "s2": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"},
-             feeds={"a": 4}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na", "s2": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"},
+                    feeds={"a": 4}, lossy=False) as rig:
         rig.start(seconds=CUT_AT + CUT_S + 8)
         leader = rig.busiest_source(CUT_AT)
         ends = [(node, leader) for node in rig.nodes if node != leader]
@@ -26,5 +27,4 @@ def check(control):
     return rig.verdict(max(missed.values()) <= MOST, f"frames missed while {leader} heard nothing for {CUT_S} s: {missed} (at most {MOST})")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

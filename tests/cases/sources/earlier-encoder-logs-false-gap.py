@@ -3,17 +3,20 @@
 the leader's. The leader is killed just before the standby's next keyframe.
 
 Right outcome: the edge logs no more frames as lost than fit in the time that it was dark. Control: it was started 12 s before."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-EARLIER, KILL_AT, END = 12 if "control" in sys.argv else 9, 14.8, 21
+import time
+
+from tests.rig.case import CONTROL, VERBOSE, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
+EARLIER, KILL_AT, END = 12 if CONTROL else 9, 14.8, 21
 main = frames(clip(END))
 other = frames(clip(EARLIER + END, video="-c:v libx264 -preset ultrafast -g 30 -b:v 500k"))[EARLIER * 30:]
-rig = Rig(input="rtp://127.0.0.1:5000")
-sh(f"'{BIN}' keys admit feed.admitting-key source standby 2>&1")
-open("standby.toml", "w").write('key = "standby.key"\nlisten = "127.0.0.1:7003"\ninput = "rtp://127.0.0.1:5002"\nstandby = true\n'
-                                'join = ["127.0.0.1:7000", "127.0.0.1:7001"]\n[status]\nlisten = 7090\n')
-rig.start("standby")
+rig = Chain(input="rtp://127.0.0.1:5000")
+rig.add_standby()
 time.sleep(3)
 later(0, lambda: play(other, rtp(udp(5002))))
 later(KILL_AT, rig.nodes["source"].kill)

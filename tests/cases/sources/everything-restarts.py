@@ -3,15 +3,15 @@
 
 Right outcome: every edge plays within 2 s of being started.
 Control: only the edges restart."""
-from more import More
-from hosts import main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 ROUNDS = [12, 26, 40]
 
 
 def check(control):
     edges = {f"{region}{i}": region for region in ("na", "eu", "as") for i in range(4)}
-    with More(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu", "r3": "as"}, edges=edges, feeds={"a": 1}, lossy=True) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu", "r3": "as"}, edges=edges, feeds={"a": 1}, lossy=True) as rig:
         rig.start(seconds=54)
         started = []
         for at in ROUNDS:
@@ -24,5 +24,4 @@ def check(control):
     return rig.verdict(slow == 0, f"{slow} of {len(edges) * len(ROUNDS)} restarts took over 2 s; the slowest in each round {[times[-1] for times in took]}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

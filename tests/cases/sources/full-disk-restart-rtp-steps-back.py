@@ -4,23 +4,19 @@ and started again. The relay's and the edge's disks are sound. No path loses pac
 
 Right outcome: the RTP sequence at the edge's decoder never steps back.
 Control: the disk does not fill."""
-import ctypes
-import struct
-import subprocess
-import threading
+import struct, subprocess, threading
 
-from more import More
-from hosts import RTP_PORT, CannotJudge, main
+from tests.rig.case import CannotJudge, main
+from tests.rig.internet.ports import RTP_PORT
+from tests.rig.internet.tournament import Tournament
+from tests.rig.namespaces import own_mounts
 
-CLONE_NEWNS = 0x20000
 FULL_AT, RESTART_AT, SECONDS = 4, 55, 65
 
 
 def check(control):
-    if ctypes.CDLL(None).unshare(CLONE_NEWNS):
-        raise CannotJudge("no mount namespace")
-    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
-    with More(sources={"s1": "na"}, relays={"r1": "na"}, edges={"ny": "na"}, feeds={"a": 8}, lossy=False) as rig:
+    own_mounts()
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na"}, edges={"ny": "na"}, feeds={"a": 8}, lossy=False) as rig:
         folder, boot, seen = rig.dir / "hosts/s1/node.state", rig.boot, []
         listener = rig.listen("ny", RTP_PORT)
 
@@ -52,5 +48,4 @@ def check(control):
     return rig.verdict(not back, f"steps back of the RTP sequence (from, to): {back}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

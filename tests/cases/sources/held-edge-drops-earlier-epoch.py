@@ -3,9 +3,15 @@
 start again with empty disks, so nearly 8 s of the first source's frames are still to play.
 Right outcome: each is back within 2 s, and plays every frame from then on. This is done three times.
 With the argument `control`, the edges keep their disks, and so need not wait for their parts."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import shutil, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, lacks, playing
+from tests.rig.loopback.desk import install, log, must, start, stop, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.ts import frames
+
 EDGES = [f"edge{n}" for n in range(8)]
 feed = frames(clip(70))
 write("""name = "cup"
@@ -33,7 +39,7 @@ for _ in range(3):
     stop(leader)
     time.sleep(1)
     stop(*EDGES)
-    for name in () if "control" in sys.argv else EDGES:
+    for name in () if CONTROL else EDGES:
         shutil.rmtree(f"hosts/{name}/node.state")
     began = time.time()
     start(*EDGES, leader)

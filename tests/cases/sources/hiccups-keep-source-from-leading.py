@@ -1,9 +1,16 @@
 #!/usr/bin/env python3
 """The only source's host stops for 150 ms in every second, which a latency of 1.2 s absorbs. The whole set is stopped and started again, as for an upgrade, and the stops go on.
 Right outcome: the site plays again within 8 s. With the argument `control`, the set is not restarted."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import signal, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, got, playing
+from tests.rig.loopback.desk import install, log, must, nodes, start, stop, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.threads import in_background
+from tests.rig.ts import frames
+
 PAUSE = 0.15
 write("""name = "cup"
 [feeds.final]
@@ -35,9 +42,9 @@ install(*HOSTS)
 start(*HOSTS)
 sent = encode(feed)
 playing(sink)
-threading.Thread(target=hiccup, daemon=True).start()
+in_background(hiccup)
 time.sleep(3)
-if "control" not in sys.argv:
+if not CONTROL:
     stop("oslo", "relay", "venue")
     start(*HOSTS)
 began = time.time() + 8

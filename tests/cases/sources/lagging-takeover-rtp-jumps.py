@@ -3,16 +3,21 @@
 no picture is lost.
 
 Right outcome: the RTP output's sequence runs on by one. Control: the lag is 2 s."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-LAG = 2 if "control" in sys.argv else 7
+import struct, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.loopback.sandbox import firewall
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
+LAG = 2 if CONTROL else 7
 feed, output = frames(clip(22, mux="-omit_video_pes_length 0")), Sink(6004)
-rig = Rig(input="rtp://127.0.0.1:5000", outputs=["rtp://127.0.0.1:6004"])
-sh(f"'{BIN}' keys admit feed.admitting-key source standby 2>&1")
-open("standby.toml", "w").write('key = "standby.key"\nlisten = "127.0.0.1:7003"\ninput = "rtp://127.0.0.1:5002"\nstandby = true\n'
-                                'join = ["127.0.0.1:7000", "127.0.0.1:7001"]\n[status]\nlisten = 7090\n')
-rig.start("standby")
+rig = Chain(input="rtp://127.0.0.1:5000", outputs=["rtp://127.0.0.1:6004"])
+rig.add_standby()
 time.sleep(2)
 later(LAG, lambda: play(feed, rtp(udp(5002))))
 later(12, lambda: firewall("udp dport 7000 drop", "udp sport 7000 drop"))

@@ -5,11 +5,11 @@ late, doubled or changed.
 
 Right outcome: frames may be skipped, but the decoder gets the encoder's pictures in rising order, and none twice.
 Control: there is only one source, with the same dropouts."""
-import random
-import threading
-import time
+import random, threading, time
 
-from hosts import RTP_PORT, SEED, Rig, main
+from tests.rig.case import SEED, main
+from tests.rig.internet.ports import RTP_PORT
+from tests.rig.internet.tournament import Tournament
 
 START_S, END_S, EVERY_S, LENGTH_S = 7, 72, 0.3, 0.06
 RTP_HEADER, TS_PACKET = 12, 188
@@ -33,7 +33,7 @@ def receive(listener, pictures):
 
 def check(control):
     sources = {"s1": "na"} if control else {"s1": "na", "s2": "as"}
-    with Rig(sources=sources, relays={"r1": "na"}, edges={"ena": "na"}, feeds={"a": 4}, lossy=True) as rig:
+    with Tournament(sources=sources, relays={"r1": "na"}, edges={"ena": "na"}, feeds={"a": 4}, lossy=True) as rig:
         pictures = []
         threading.Thread(target=receive, args=(rig.listen("ena", RTP_PORT), pictures), daemon=True).start()
         rig.start(seconds=END_S + 3, rtp_in=True, rtp_out=True)
@@ -48,5 +48,4 @@ def check(control):
                                                           f"the order went back {len(back)} times {back[:4]}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

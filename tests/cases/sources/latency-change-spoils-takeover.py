@@ -4,19 +4,18 @@
 
 Right outcome: a longer latency skips nothing, and a source's fault costs at most 12 frames. No gap says that the latency was shortened.
 Control: the leader is killed 1 s after each change."""
-import json
-import threading
-import time
+import json, threading, time
 
-from hosts import CannotJudge, Rig, main
+from tests.rig.case import CannotJudge, main
+from tests.rig.internet.tournament import Tournament
 
 LATENCIES = (1800, 2400, 3000, 3600)
 CHANGE_AT, ROUND_S, SECONDS, MOST_MISSED = 8, 9, 45, 12
 
 
 def check(control):
-    with Rig(sources={"s1": "na", "s2": "eu"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "rome": "eu"},
-             feeds={"a": 1}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na", "s2": "eu"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "rome": "eu"},
+                    feeds={"a": 1}, lossy=False) as rig:
         def log(node, event):
             lines = [json.loads(line) for line in (rig.dir / f"{node}.log").read_text().splitlines() if line.endswith("}")]
             return [line for line in lines if line["event"] == event]
@@ -39,5 +38,4 @@ def check(control):
     return rig.verdict(good, f"missed {missed}; ny logged {gaps}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

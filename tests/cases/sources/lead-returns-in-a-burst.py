@@ -5,20 +5,23 @@ With `pause` the first source is stopped for those 4 s instead.
 
 Right outcome (docs/redundancy.md): no picture is lost, and frames leave 4% faster until the difference is gone.
 Control: the first source is killed and restarted in those 4 s, so that it has no memory of having led."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-control = sys.argv[1:2] == ["control"]
+import bisect, signal, sys, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.loopback.sandbox import firewall
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
 LAG, SECONDS = 2, 22
 feed = frames(clip(SECONDS, mux="-omit_video_pes_length 0"))
-rig = Rig(input="rtp://127.0.0.1:5000")
-sh(f"'{BIN}' keys admit feed.admitting-key source standby 2>&1")
-open("standby.toml", "w").write('key = "standby.key"\nlisten = "127.0.0.1:7003"\ninput = "rtp://127.0.0.1:5002"\nstandby = true\n'
-                                'join = ["127.0.0.1:7000", "127.0.0.1:7001"]\n[status]\nlisten = 7090\n')
-rig.start("standby")
+rig = Chain(input="rtp://127.0.0.1:5000")
+rig.add_standby()
 time.sleep(2)
 later(LAG, lambda: play(feed, rtp(udp(5002))))
-if control:
+if CONTROL:
     later(8, rig.nodes["source"].kill)
     later(12, lambda: rig.start("source"))
 elif "pause" in sys.argv:
@@ -30,9 +33,7 @@ else:
 later(18, rig.nodes["standby"].kill)
 play(feed, rtp(udp()))
 time.sleep(4)
-index, data = {frame[:188]: n for n, (_, frame) in enumerate(feed)}, bytes(rig.sink.data)
-given = [(index[p], rig.sink.times[bisect.bisect_right(rig.sink.offsets, at * 188) - 1])
-         for at, p in enumerate(packets(data)) if p in index and pid(p) == 0x100]
+given = rig.sink.pictures_of(feed)
 order, times = [n for n, _ in given], [t for _, t in given]
 most = max(bisect.bisect_left(times, t + 0.02) - at for at, t in enumerate(times))
 lost = len(set(range(400, len(feed))) - set(order))

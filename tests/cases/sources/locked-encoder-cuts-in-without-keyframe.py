@@ -4,13 +4,11 @@ keyframes agree, and their bytes differ. The leader dies while the standby is re
 
 Right outcome: the second encoder starts at its next keyframe.
 Control: the standby does not restart."""
-import os
-import socket
-
 import numpy as np
 
-from more import Feed, More, steady
-from hosts import PROGRAM, CannotJudge, main
+from tests.rig.case import CannotJudge, main
+from tests.rig.internet.encoder import Feed, steady
+from tests.rig.internet.tournament import Tournament
 
 FAULT_AT, DOWN_S, SECONDS, FIRST_PCR = 12, 0.3, 19, 900_000
 
@@ -20,24 +18,12 @@ def shape(frame):
 
 
 def check(control):
-    with More(sources={"s1": "na", "s2": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "rome": "eu"},
-              feeds={"a": 1}, lossy=False) as rig:
-        other, start_own = Feed(shape, SECONDS, 60, FIRST_PCR), rig._start_own
+    with Tournament(sources={"s1": "na", "s2": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "rome": "eu"},
+                    feeds={"a": 1}, lossy=False) as rig:
+        other = Feed(shape, SECONDS, 60, FIRST_PCR)
 
-        def start_first_encoder():
-            both, rig.sources = rig.sources, ["s1"]
-            begin = start_own()
-            rig.sources = both
-            return begin
-
-        rig._start_own = start_first_encoder
-        rig.start(SECONDS, shape=shape, first_pcr=FIRST_PCR)
-        sender = rig.open_socket("s2", socket.SOCK_DGRAM)
-        if (second := os.fork()) == 0:
-            try:
-                other.send(rig.begin, [sender])
-            finally:
-                os._exit(0)
+        rig.start_shaped(SECONDS, shape, first_pcr=FIRST_PCR, to=["s1"])
+        second = other.start(rig.world, ["s2"], rig.begin)
         fault_at = rig.begin - rig.zero + FAULT_AT  # at a keyframe
         rig.wait_until(fault_at)
         if not control:
@@ -46,8 +32,8 @@ def check(control):
         rig.world.kill("s1")
         rig.wait_until(fault_at + DOWN_S)
         if not control:
-            rig.world.start("s2", [*rig.clocks["s2"].prefix, PROGRAM, "run", rig.node_file("s2")])
-        os.waitpid(second, 0)
+            rig.start_process("s2")
+        second.join()
         number_of = {other.video[at].tobytes(): n for n, at in enumerate(other.starts[:-1])}
         first = {}
         for edge, seen in rig.seen.items():
@@ -59,5 +45,4 @@ def check(control):
     return rig.verdict(not any(places.values()), f"the second encoder's first picture came this many after its keyframe: {places}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -4,17 +4,17 @@ the `memory` file that it had near the start. The relay's and the edge's disks a
 
 Right outcome: the RTP sequence at the edge's decoder never steps back.
 Control: the source keeps its newest file."""
-import struct
-import threading
+import struct, threading
 
-from more import More
-from hosts import RTP_PORT, CannotJudge, main
+from tests.rig.case import CannotJudge, main
+from tests.rig.internet.ports import RTP_PORT
+from tests.rig.internet.tournament import Tournament
 
 COPY_AT, RESTART_AT, SECONDS = 4, 55, 65
 
 
 def check(control):
-    with More(sources={"s1": "na"}, relays={"r1": "na"}, edges={"ny": "na"}, feeds={"a": 8}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "na"}, edges={"ny": "na"}, feeds={"a": 8}, lossy=False) as rig:
         memory, boot, seen = rig.dir / "hosts/s1/node.state/memory", rig.boot, []
         listener = rig.listen("ny", RTP_PORT)
 
@@ -40,5 +40,4 @@ def check(control):
     return rig.verdict(not back, f"steps back of the RTP sequence (from, to): {back}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -4,10 +4,15 @@ leader's. Their first pictures differ, but begin with the same packet (stamp, SP
 
 Right outcome: a logged gap, and then the other encoder from its next keyframe (one a second).
 Control: the standby's encoder has another level in its SPS, so no packet is the same."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-control = sys.argv[1:] == ["control"]
+import time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.loopback.sandbox import sh
+from tests.rig.threads import later
+from tests.rig.ts import frames, packets, pid
+
 LATER, KILL = 3, 6.4
 
 
@@ -20,12 +25,9 @@ def video_of(data):
     return b"".join(p for p in packets(data) if pid(p) == 0x100)
 
 
-main, spare = encode(0), encode(LATER, "-level 4" if control else "")
-rig = Rig(input="rtp://127.0.0.1:5000")
-sh(f"'{BIN}' keys admit feed.admitting-key source standby 2>&1")
-open("standby.toml", "w").write('key = "standby.key"\nlisten = "127.0.0.1:7003"\ninput = "rtp://127.0.0.1:5002"\nstandby = true\n'
-                                'join = ["127.0.0.1:7000", "127.0.0.1:7001"]\n[status]\nlisten = 7090\n')
-rig.start("standby")
+main, spare = encode(0), encode(LATER, "-level 4" if CONTROL else "")
+rig = Chain(input="rtp://127.0.0.1:5000")
+rig.add_standby()
 time.sleep(2)
 later(LATER, lambda: play(spare, rtp(udp(5002), ssrc=8)))
 later(KILL, rig.nodes["source"].kill)

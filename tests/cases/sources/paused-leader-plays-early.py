@@ -5,18 +5,17 @@ on. The standby takes over with no frame lost.
 
 Right outcome: frames are off for at most 0.4 s (docs/limits.md), so in each round at most 24 are over 12 ms off.
 Control: the machine's clocks run on during the pause."""
-import signal
-import time
+import signal, time
 
-from more import More
-from hosts import LATENCY_S, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import LATENCY_S, Tournament
 
 ROUNDS, ROUND_S, PAUSE_S, MOST = [10, 25, 40], 15, 3, 24
 
 
 def check(control):
-    with More(sources={"s1": "na", "s2": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"},
-              feeds={"a": 2}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na", "s2": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"},
+                    feeds={"a": 2}, lossy=False) as rig:
         rig.start(seconds=ROUNDS[-1] + ROUND_S, rtp_in=True)
         for start in ROUNDS:
             leader = rig.busiest_source(until=start)
@@ -25,8 +24,7 @@ def check(control):
             time.sleep(PAUSE_S)
             if not control:
                 lost_s = time.time() - began
-                rig.clocks[leader].shown_ns -= int(lost_s * 1e9)
-                rig.clocks[leader].change(step_ms=-lost_s * 1e3)
+                rig.clocks[leader].change(step_ms=-lost_s * 1e3, jump_ms=-lost_s * 1e3)
             rig.world.signal(leader, signal.SIGCONT)
         playout = rig.finish()["a"]
 
@@ -40,5 +38,4 @@ def check(control):
     return rig.verdict(worst <= MOST, "; ".join(figures))
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -2,15 +2,19 @@
 """The only source reads a named pipe, whose writer keeps it open and waits while it is full. The source is killed, and started again a second later.
 Right outcome: the edge logs as many frames in gaps as its decoder lacks.
 With the argument `control`, the input is RTP."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-CONTROL = "control" in sys.argv
+import os, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.threads import later
+from tests.rig.ts import frames
 
 feed = frames(clip(16, mux="-omit_video_pes_length 0"))
 os.mkfifo("pipe")
 pipe = os.open("pipe", os.O_RDWR)
-rig = Rig("rtp://127.0.0.1:5000" if CONTROL else "./pipe")
+rig = Chain("rtp://127.0.0.1:5000" if CONTROL else "./pipe")
 time.sleep(2)
 later(8, rig.nodes["source"].kill)
 later(9, lambda: rig.start("source"))

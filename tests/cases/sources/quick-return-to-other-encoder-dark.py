@@ -3,18 +3,21 @@
 the leader's. The leader stalls for 1 s, so the standby takes over, and 2 s later the standby is killed.
 
 Right outcome: edges wait for a keyframe at most, which is a second. Control: it is killed 7 s later."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import signal, time
+
+from tests.rig.case import CONTROL, VERBOSE, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
 EARLIER, STALL_AT, END = 4, 11, 27
-kill_at = STALL_AT + 1 + (7 if "control" in sys.argv else 2)
+kill_at = STALL_AT + 1 + (7 if CONTROL else 2)
 main = frames(clip(END))
 other = frames(clip(EARLIER + END, video="-c:v libx264 -preset ultrafast -g 30 -b:v 500k"))[EARLIER * 30:]
-rig = Rig(input="rtp://127.0.0.1:5000")
-sh(f"'{BIN}' keys admit feed.admitting-key source standby 2>&1")
-open("standby.toml", "w").write('key = "standby.key"\nlisten = "127.0.0.1:7003"\ninput = "rtp://127.0.0.1:5002"\nstandby = true\n'
-                                'join = ["127.0.0.1:7000", "127.0.0.1:7001"]\n[status]\nlisten = 7090\n')
-rig.start("standby")
+rig = Chain(input="rtp://127.0.0.1:5000")
+rig.add_standby()
 time.sleep(3)
 later(0, lambda: play(other, rtp(udp(5002))))
 later(STALL_AT, lambda: rig.nodes["source"].send_signal(signal.SIGSTOP))

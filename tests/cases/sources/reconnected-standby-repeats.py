@@ -3,9 +3,13 @@
 behind. They are restarted in turn, the standby first, as in an upgrade. ffmpeg's muxer for each starts afresh: the same pictures
 with the same stamps, but PCRs at others of them. The decoder may see a pause, but must get every picture once. With `equal` neither input
 is behind. With `control` only the leader is restarted, once."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import sys, time
+
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.sandbox import sh, spawn
+from tests.rig.threads import later
+from tests.rig.ts import frames, packets, payload, pid
 
 
 def pictures(data):
@@ -22,14 +26,14 @@ def restart(role):
 
 sh("ffmpeg -v error -f lavfi -i testsrc2=s=320x180:r=60 -t 29 -threads 1 -c:v libx264 -preset ultrafast -g 60 -b:v 1M clip.mp4")
 index = {picture: i for i, picture in enumerate(pictures(sh("ffmpeg -v error -i clip.mp4 -c copy -f mpegts -")))}
-rig = Rig(input="srt://127.0.0.1:5000?mode=listener")
+rig = Chain(input="srt://127.0.0.1:5000?mode=listener")
 sh(f"'{BIN}' keys admit feed.admitting-key source standby 2>&1")
 latency = 120 if "equal" in sys.argv[1:] else 820
 open("standby.toml", "w").write(f'key = "standby.key"\nlisten = "127.0.0.1:7003"\ninput = "srt://127.0.0.1:5002?mode=listener&latency={latency}"\n'
                                 'standby = true\njoin = ["127.0.0.1:7000", "127.0.0.1:7001"]\n[status]\nlisten = 7090\n')
 rig.start("standby")
 time.sleep(4)
-if "control" not in sys.argv[1:]:
+if not CONTROL:
     # One new muxer in a few has its PCRs in the same places, so there are three changes of leader.
     for seconds, role in (3, "standby"), (17.5, "standby"), (24.5, "source"):
         later(seconds, lambda role=role: restart(role))

@@ -5,20 +5,19 @@
 Right outcome: each frame is output or logged as a gap, once. So the new process logs about as many frames as the decoder lacks,
 and none that the old process played.
 Control: the leader is left alone."""
-import json
-import time
+import json, time
 
-import hosts as base
-from more import More
-from hosts import PROGRAM, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
-base.LATENCY_S = 3
+LATENCY_S = 3
 KILL_AT, RESTART_AFTER, SECONDS, TOLERANCE = 12, 2.5, 24, 12
 
 
 def check(control):
-    with More(sources={"s1": "na", "s2": "eu"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "rome": "eu"},
-              feeds={"a": 1}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na", "s2": "eu"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "rome": "eu"},
+                    feeds={"a": 1}, lossy=False,
+                    latency_s=LATENCY_S) as rig:
         rig.start(seconds=SECONDS)
         rig.wait_until(KILL_AT)
         if not control:
@@ -26,7 +25,7 @@ def check(control):
         time.sleep(RESTART_AFTER)
         rig.world.kill("rome")
         old_log = (rig.dir / "rome.log").read_text()
-        rig.world.start("rome", [*rig.clocks["rome"].prefix, PROGRAM, "run", rig.node_file("rome")])
+        rig.start_process("rome")
         playout = rig.finish()["a"]
         lines = [json.loads(line) for line in (rig.dir / "rome.log").read_text()[len(old_log):].splitlines() if line.endswith("}")]
     logged = sum(line["last"] - line["first"] + 1 for line in lines if line.get("event") == "gap")
@@ -34,5 +33,4 @@ def check(control):
     return rig.verdict(logged <= missed + TOLERANCE, f"rome's decoder lacks {missed} frames, and the new process logged {logged} as gaps")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

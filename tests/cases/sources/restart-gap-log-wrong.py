@@ -1,16 +1,23 @@
 #!/usr/bin/python3 -B
 """An edge with a plain output and one with `offset=800ms` is stopped with SIGTERM and started again at once, three times on air.
 Right outcome: at each output, each frame is either output or logged as a gap, and never both. With `control` it is reloaded instead."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import signal
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Result, Sink
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
 feed = frames(clip(20, "-c:v libx264 -preset ultrafast -g 60 -b:v 600k", "-omit_video_pes_length 0", rate=60))
 late = Sink(6100)
-rig = Rig("rtp://127.0.0.1:5000", ["udp://127.0.0.1:6100?offset=800ms"])
+rig = Chain("rtp://127.0.0.1:5000", ["udp://127.0.0.1:6100?offset=800ms"])
 
 
 def restart():
-    if "control" in sys.argv:
+    if CONTROL:
         return rig.nodes["edge"].send_signal(signal.SIGHUP)
     rig.nodes["edge"].terminate()
     rig.nodes["edge"].wait()

@@ -4,17 +4,17 @@ starts again inside the split and leads its side. The split ends after 4 s. No p
 
 Right outcome: the split's end costs the edge on the first leader's side at most 12 frames, since it plays what it holds.
 Control: the standby is not restarted."""
-import json
-import time
+import json, time
 
-from hosts import Rig, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 KILL_AT, SECONDS, MOST_MISSED = 9, 20, 12
 
 
 def check(control):
-    with Rig(sources={"s1": "na", "s2": "eu"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "rome": "eu"},
-             feeds={"a": 1}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na", "s2": "eu"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "rome": "eu"},
+                    feeds={"a": 1}, lossy=False) as rig:
         def log(node, event):
             lines = [json.loads(line) for line in (rig.dir / f"{node}.log").read_text().splitlines() if line.endswith("}")]
             return [line for line in lines if line["event"] == event]
@@ -40,5 +40,4 @@ def check(control):
     return rig.verdict(missed <= MOST_MISSED, f"{side[-1]} missed {missed} frames, from {wait:.2f} s after the healing, and logged {gaps}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -7,22 +7,22 @@ Right outcome: from 2 s after its restart an edge plays every frame, as the edge
 Control: the lead passes once in each round."""
 import time
 
-import hosts as base
-from more import More, gaps
-from hosts import PROGRAM, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
-base.LATENCY_S = 8
+LATENCY_S = 8
 FAR = [f"far{n}" for n in range(10)]
 ROUNDS, ROUND_S, OWED_AFTER_S, MOST = [14, 31, 48, 65, 82], 17, 2.3, 12
 
 
 def check(control):
-    with More(sources={"s1": "na", "s2": "eu"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na"} | dict.fromkeys(FAR, "as"),
-              feeds={"a": 0.3}, lossy=True) as rig:
+    with Tournament(sources={"s1": "na", "s2": "eu"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na"} | dict.fromkeys(FAR, "as"),
+                    feeds={"a": 0.3}, lossy=True,
+                    latency_s=LATENCY_S) as rig:
         def restart(node, down_s):
             rig.world.kill(node)
             time.sleep(down_s)
-            rig.world.start(node, [*rig.clocks[node].prefix, PROGRAM, "run", rig.node_file(node)])
+            rig.start_process(node)
             return rig.now()
 
         rig.start(seconds=ROUNDS[-1] + ROUND_S)
@@ -35,10 +35,9 @@ def check(control):
                 time.sleep(2.5)
             restarts += [(edge, restart(edge, 0.05), start + ROUND_S) for edge in FAR]
         playout = rig.finish()["a"]
-    runs = [(edge, round(run[0] - at, 1), run[1]) for edge, at, end in restarts for run in gaps(playout, edge, at + OWED_AFTER_S, end) if run[1] > MOST]
+    runs = [(edge, round(run[0] - at, 1), run[1]) for edge, at, end in restarts for run in playout.gaps(edge, at + OWED_AFTER_S, end) if run[1] > MOST]
     return rig.verdict(not runs, f"{len(runs)} of {len(restarts)} restarts lost frames that were owed (edge, s after its start, frames): {runs}; "
                                  f"ny missed {playout.missed('ny', ROUNDS[0], ROUNDS[-1] + ROUND_S)}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

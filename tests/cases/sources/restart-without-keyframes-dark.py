@@ -2,9 +2,15 @@
 """Two sources get one encoder's stream, in which no keyframe shows after the first picture. Both are killed, as by a power cut, and the standby is started again.
 Right outcome: the site plays again from 3 s later. With the argument `all`, the standby leads and every node is killed and started again.
 With `control`, the leader is the one that is started again."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
+import sys, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink, lacks, playing
+from tests.rig.loopback.desk import install, must, nodes, start, stop, until, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.ts import frames
+
 write("""name = "cup"
 [sources]
 venue = { address = "127.0.0.1:7000", status.listen = 7080, feeds.final.input = "udp://127.0.0.1:5000" }
@@ -44,7 +50,7 @@ if "all" in sys.argv:
     start(*HOSTS)
 else:
     kill("spare", "venue")
-    start("venue" if "control" in sys.argv else "spare")
+    start("venue" if CONTROL else "spare")
 back = time.time()
 until(zero + 77)
 lacked = lacks(sent, sink, back + 3, zero + 74)

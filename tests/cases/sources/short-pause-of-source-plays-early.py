@@ -4,17 +4,16 @@ for 80 ms, as in a live migration: its oscillator and its date stand still.
 
 Right outcome: frames are off for at most 0.4 s (docs/limits.md), so in each round at most 24 are over 12 ms off.
 Control: the machine's clocks run on during the pause."""
-import signal
-import time
+import signal, time
 
-from more import More
-from hosts import LATENCY_S, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import LATENCY_S, Tournament
 
 ROUNDS, ROUND_S, PAUSE_S, MOST = [9, 22, 35], 13, 0.08, 24
 
 
 def check(control):
-    with More(sources={"s1": "na"}, relays={"r1": "as"}, edges={"eas": "as", "eeu": "eu"}, feeds={"a": 1}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na"}, relays={"r1": "as"}, edges={"eas": "as", "eeu": "eu"}, feeds={"a": 1}, lossy=False) as rig:
         rig.start(seconds=ROUNDS[-1] + ROUND_S, rtp_in=True)
         for start in ROUNDS:
             rig.wait_until(start)
@@ -23,8 +22,7 @@ def check(control):
             time.sleep(PAUSE_S)
             if not control:
                 lost_s = time.time() - began
-                rig.clocks["s1"].shown_ns -= int(lost_s * 1e9)
-                rig.clocks["s1"].change(step_ms=-lost_s * 1e3)
+                rig.clocks["s1"].change(step_ms=-lost_s * 1e3, jump_ms=-lost_s * 1e3)
             rig.world.signal("s1", signal.SIGCONT)
         playout = rig.finish()["a"]
 
@@ -38,5 +36,4 @@ def check(control):
     return rig.verdict(worst <= MOST, "; ".join(figures))
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -3,20 +3,22 @@
 kick-off. Six seconds later the leader's host stalls for 0.3 s, and a little later it dies.
 
 Right outcome: the edge changes encoder only at a keyframe. Control: the second encoder starts 2 s later."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-control = sys.argv[1:2] == ["control"]
+import signal, time
+
+from tests.rig.case import CONTROL, VERBOSE, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.threads import later
+from tests.rig.ts import frames, packets, pid
+
 STATED = "-omit_video_pes_length 0"
 feeds = [frames(clip(14, mux=STATED + " -output_ts_offset 1000")),
          frames(clip(14, "-vf hflip,negate -c:v libx264 -preset ultrafast -g 30 -b:v 400k", STATED + " -output_ts_offset 5000"))]
-rig = Rig(input="rtp://127.0.0.1:5000")
-sh(f"'{BIN}' keys admit feed.admitting-key source standby 2>&1")
-open("standby.toml", "w").write('key = "standby.key"\nlisten = "127.0.0.1:7003"\ninput = "rtp://127.0.0.1:5002"\nstandby = true\n'
-                                'join = ["127.0.0.1:7000", "127.0.0.1:7001"]\n[status]\nlisten = 7090\n')
-rig.start("standby")
+rig = Chain(input="rtp://127.0.0.1:5000")
+rig.add_standby()
 time.sleep(3)
-later(2 if control else 0.1, lambda: play(feeds[1], rtp(udp(5002), ssrc=8, first=30000)))
+later(2 if CONTROL else 0.1, lambda: play(feeds[1], rtp(udp(5002), ssrc=8, first=30000)))
 later(6.3, lambda: rig.nodes["source"].send_signal(signal.SIGSTOP))
 later(6.6, lambda: rig.nodes["source"].send_signal(signal.SIGCONT))
 later(10.4, rig.nodes["source"].kill)

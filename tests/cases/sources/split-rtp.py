@@ -5,11 +5,12 @@ are split for 10 s, and in each split the far source's input drops out for 2 s. 
 Right outcome: an edge's RTP sequence never steps back, since a receiver drops as many datagrams as it does. Within 2 s
 of each healing the two edges send the same datagrams again, headers included, so that a receiver can merge them.
 Control: the same splits, with no dropout."""
-import itertools
-import threading
+import itertools, threading
 from collections import defaultdict
 
-from hosts import LATENCY_S, RTP_PORT, Rig, main
+from tests.rig.case import main
+from tests.rig.internet.ports import RTP_PORT
+from tests.rig.internet.tournament import LATENCY_S, Tournament
 
 ROUNDS = [10, 26, 42]
 ROUND_S, SPLIT_S = 16, 10
@@ -54,8 +55,8 @@ def seconds_to_agree(playout, near, far, healed, end):
 
 
 def check(control):
-    with Rig(sources={"s1": "na", "s2": "eu"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"},
-             feeds={"a": 8}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na", "s2": "eu"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"},
+                    feeds={"a": 8}, lossy=False) as rig:
         received = {edge: [] for edge in rig.edges}
         for edge in rig.edges:
             threading.Thread(target=receive, args=(rig.listen(edge, RTP_PORT), received[edge]), daemon=True).start()
@@ -80,5 +81,4 @@ def check(control):
                              f"{[round(wait, 2) for wait in waits]} s after each healing (at most {AGREE_WITHIN_S})")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

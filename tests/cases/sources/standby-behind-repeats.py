@@ -4,12 +4,11 @@ default buffer. The latency is 1.2 s. The leader is killed.
 
 Right outcome: the edges may pause for the difference, but give no picture twice and none out of order, and they play on.
 Control: the standby's copy comes 0.5 s later."""
-import collections
-import socket
-import threading
-import time
+import collections, socket, threading, time
 
-from hosts import INPUT_PORT, CannotJudge, Rig, main
+from tests.rig.case import CannotJudge, main
+from tests.rig.internet.ports import INPUT_PORT
+from tests.rig.internet.tournament import Tournament
 
 DELAY_PORT = 4500
 
@@ -34,13 +33,10 @@ def delay_line(rig, source, lag_s):
 
 
 def check(control):
-    with Rig(sources={"s1": "na", "s2": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"},
-             feeds={"a": 2}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na", "s2": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"},
+                    feeds={"a": 2}, lossy=False) as rig:
         delay_line(rig, "s2", 0.5 if control else 1.1)
-        start_feed = rig.world.start_feed
-        rig.world.start_feed = lambda shape, seconds, seed, inputs, outputs: start_feed(
-            shape, seconds, seed, [("s1", INPUT_PORT), ("s2", DELAY_PORT)], outputs)
-        rig.start(seconds=28)
+        rig.start(seconds=28, inputs=[("s1", INPUT_PORT), ("s2", DELAY_PORT)])
         rig.wait_until(16)
         rig.world.kill("s1")
         playout = rig.finish()["a"]
@@ -53,5 +49,4 @@ def check(control):
     return rig.verdict(missed <= 12, f"the worst edge missed {missed} of {len(owed)} frames after the takeover")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

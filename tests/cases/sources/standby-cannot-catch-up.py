@@ -2,32 +2,20 @@
 """The standby is down for 35 s. Meanwhile oslo is frozen for 3 s, and later the leader is restarted. Right outcome: once the standby is back,
 it catches up from the leader, which has it all on disk, and its report has oslo's missed frames.
 With the argument `control`, the leader is not restarted."""
-import sys
-sys.dont_write_bytecode = True
-from desk import *
-CONTROL, FPS = sys.argv[1:2] == ["control"], 30
+import json, signal, time
 
+from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.decoders import Sink
+from tests.rig.loopback.desk import file, install, nodes, run, start, stop, write
+from tests.rig.loopback.encoders import encode
+from tests.rig.loopback.plans import plan
+from tests.rig.loopback.sandbox import sh
+from tests.rig.ts import frames
 
-PLAN = """name = "cup"
-%(top)s
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-relay = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-oslo = { feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7082 %(oslo)s }
-rome = { feeds.final.outputs = "udp://127.0.0.1:%(port)s", status.listen = 7083 %(rome)s }
-%(tail)s
-"""
+FPS = 30
+
 HOSTS = "source", "relay", "oslo", "rome"
-
-
-def plan(**parts):
-    return PLAN % {"top": "", "oslo": "", "rome": "", "port": 6001, "tail": "", **parts}
-
 
 feed = frames(clip(80))
 write(plan().replace('["source"]', '["source", "spare"]').replace(

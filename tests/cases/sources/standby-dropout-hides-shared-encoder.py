@@ -3,24 +3,27 @@
 the leader stalls for 1 s, so the standby takes over. 3 s later the standby is killed.
 
 Right outcome: no picture plays twice, and those that are not played are logged as gaps. Control: there is no dropout."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import signal, time
+
+from tests.rig.case import CONTROL, VERBOSE, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
 AHEAD, OUT_AT, BACK_AT, STALL_AT, KILL_AT, END = 3, 12, 14.5, 14, 17, 25
 feed = frames(clip(END, mux="-omit_video_pes_length 0"))
 early = feed[AHEAD * 30:]
 out, back = (sum(-(-len(data) // 1316) for t, data in early if t < moment) for moment in (OUT_AT, BACK_AT))
-rig = Rig(input="rtp://127.0.0.1:5000")
-sh(f"'{BIN}' keys admit feed.admitting-key source standby 2>&1")
-open("standby.toml", "w").write('key = "standby.key"\nlisten = "127.0.0.1:7003"\ninput = "rtp://127.0.0.1:5002"\nstandby = true\n'
-                                'join = ["127.0.0.1:7000", "127.0.0.1:7001"]\n[status]\nlisten = 7090\n')
-rig.start("standby")
+rig = Chain(input="rtp://127.0.0.1:5000")
+rig.add_standby()
 time.sleep(3)
 to_standby = udp(5002)
 
 
 def with_dropout(datagram):
-    if "control" in sys.argv or not out <= int.from_bytes(datagram[2:4], "big") < back:
+    if CONTROL or not out <= int.from_bytes(datagram[2:4], "big") < back:
         to_standby(datagram)
 
 
@@ -30,8 +33,7 @@ later(STALL_AT + 1, lambda: rig.nodes["source"].send_signal(signal.SIGCONT))
 later(KILL_AT, rig.nodes["standby"].kill)
 play(feed, rtp(udp()))
 time.sleep(2)
-index = {frame[:188]: n for n, (_, frame) in enumerate(feed)}
-order = [index[p] for p in packets(bytes(rig.sink.data)) if p in index and pid(p) == 0x100]
+order = rig.sink.order_of(feed)
 lost, twice = max(order) - order[0] + 1 - len(set(order)), len(order) - len(set(order))
 leaps = [(a, b) for a, b in zip(order, order[1:]) if b != a + 1]
 if VERBOSE: rig.show(30)

@@ -3,19 +3,25 @@
 brings the match back by restarting the standby. Later the leader's host fails again.
 
 Right outcome: the slate is on air within 3 s, both times. Control: the leader fails only the second time."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-control = sys.argv[1:2] == ["control"]
+import time
+
+from tests.rig.case import BIN, CONTROL, VERBOSE, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.loopback.sandbox import DIR, sh
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
 STATED = "-omit_video_pes_length 0"
 open("slate.ts", "wb").write(clip(8, "-vf hue=h=90 -c:v libx264 -preset ultrafast -g 30 -b:v 600k", STATED))
 live = frames(clip(48, mux=STATED + " -output_ts_offset 1000"))
-rig = Rig(input="rtp://127.0.0.1:5000")
+rig = Chain(input="rtp://127.0.0.1:5000")
 sh(f"'{BIN}' keys admit feed.admitting-key source standby 2>&1")
 open("standby.toml", "w").write(f'key = "standby.key"\nlisten = "127.0.0.1:7003"\ninput = "file://{DIR}/slate.ts?loop=1"\nstandby = true\n'
                                 'join = ["127.0.0.1:7000", "127.0.0.1:7001"]\n[status]\nlisten = 7090\n')
 later(1, lambda: rig.start("standby"))
-if not control:
+if not CONTROL:
     later(10, lambda: rig.nodes["source"].kill())
     later(15, lambda: rig.start("source"))
 later(20, lambda: rig.nodes["standby"].kill())

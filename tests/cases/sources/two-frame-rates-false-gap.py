@@ -4,13 +4,11 @@ the edge rome goes with the standby. Then the standby's side is joined again. No
 
 Right outcome: an edge logs as gaps no more frames than fit in the time for which it was dark.
 Control: both encoders make 60."""
-import itertools
-import json
-import os
-import socket
+import itertools, json
 
-from more import Feed, More, steady
-from hosts import main
+from tests.rig.case import main
+from tests.rig.internet.encoder import Feed, steady
+from tests.rig.internet.tournament import Tournament
 
 SPLIT_AT, SPLIT_S, SECONDS, TOLERANCE = 12, 10, 30, 15
 
@@ -20,31 +18,19 @@ def shape(frame):
 
 
 def check(control):
-    with More(sources={"s1": "na", "s2": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "rome": "eu"},
-              feeds={"a": 1}, lossy=False) as rig:
+    with Tournament(sources={"s1": "na", "s2": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "rome": "eu"},
+                    feeds={"a": 1}, lossy=False) as rig:
         fps = 60 if control else 25
-        other, start_own = Feed(lambda frame: steady(1, frame, fps), SECONDS, fps, 90_000_000), rig._start_own
+        other = Feed(lambda frame: steady(1, frame, fps), SECONDS, fps, 90_000_000)
 
-        def start_first_encoder():
-            both, rig.sources = rig.sources, ["s1"]
-            begin = start_own()
-            rig.sources = both
-            return begin
-
-        rig._start_own = start_first_encoder
-        rig.start(SECONDS, shape=shape)
-        sender = rig.open_socket("s2", socket.SOCK_DGRAM)
-        if (second := os.fork()) == 0:
-            try:
-                other.send(rig.begin, [sender])
-            finally:
-                os._exit(0)
+        rig.start_shaped(SECONDS, shape, to=["s1"])
+        second = other.start(rig.world, ["s2"], rig.begin)
         rig.wait_until(SPLIT_AT)
         old_logs = {edge: (rig.dir / f"{edge}.log").read_text() for edge in rig.edges}
         rig.split(["s2", "r2", "rome"])
         rig.wait_until(SPLIT_AT + SPLIT_S)
         rig.heal(["s2", "r2", "rome"])
-        os.waitpid(second, 0)
+        second.join()
         counts = {}
         for edge, seen in rig.seen.items():
             times = [at for at, _ in seen[:] if at - rig.zero > SPLIT_AT]
@@ -56,5 +42,4 @@ def check(control):
                        f"frames logged as gaps, and frames that fit in the time dark at 60 a second: {counts}")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

@@ -1,12 +1,20 @@
 #!/usr/bin/env python3
 """ffmpeg plays live.m3u8 from an edge that has no twin. The edge is cut off for 6 s (`source`: the source is down for 6 s; `input`: the
 encoder's datagrams are lost for 6 s; `relay`: the relay is down for 6 s). The player must go on afterwards. `control` has no fault."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import sys, time
+
+from tests.rig.case import verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.sandbox import firewall
+from tests.rig.loopback.viewers import Viewer, get
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
 mode = sys.argv[1] if sys.argv[1:] else ""
 feed = frames(clip(42))
-rig = Rig()
+rig = Chain()
 time.sleep(4)
 viewer, seen, answers = Viewer("live.m3u8", 10, 100), [], []
 later(30, lambda: seen.append(viewer.pictures()))

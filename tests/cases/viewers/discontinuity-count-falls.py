@@ -1,12 +1,18 @@
 #!/usr/bin/env python3
 """An encoder loops a clip of 2 s, whose time stamps begin again each time. After 25 s every node is killed and started again with its
 state folder, while the encoder runs on. HLS forbids EXT-X-DISCONTINUITY-SEQUENCE to fall. With `control` only the source restarts."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import re, sys, threading, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.viewers import get
+from tests.rig.ts import frames
+
 loop = frames(clip(2))
 feed = [(2 * turn + t, data) for turn in range(20) for t, data in loop]
-rig = Rig()
+rig = Chain()
 
 
 def count():
@@ -18,7 +24,7 @@ encoder = threading.Thread(target=play, args=(feed, udp()))
 encoder.start()
 time.sleep(25)
 before = count()
-roles = ["source"] if sys.argv[1:] == ["control"] else list(rig.nodes)
+roles = ["source"] if CONTROL else list(rig.nodes)
 for role in roles:
     rig.nodes[role].kill()
     rig.nodes[role].wait()

@@ -3,13 +3,19 @@
 ffmpeg command then sends the match, which opens with the same 3 s of test card. Parts and segments may be cached for an hour, so no
 name may come back with other bytes, and the media sequence must not fall. With `upstream` only the source and the relay restart.
 With `control` only the source does."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import re, sys, time
+
+from tests.rig.case import verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.viewers import get
+from tests.rig.ts import frames
+
 mode = sys.argv[1] if sys.argv[1:] else ""
 show = lambda effect: frames(clip(11, f"-vf \"{effect}=enable='gte(t,3)'\" -c:v libx264 -preset ultrafast -g 30 -b:v 600k"))
 rehearsal, match = show("negate"), show("hflip")
-rig = Rig()
+rig = Chain()
 
 
 def listed():

@@ -2,24 +2,22 @@
 """nginx, with the rules of examples/nginx.conf, stands in front of twins. One's host is dead, so it does not even refuse. The other loses the feed for 7 s,
 and four viewers open live.ts meanwhile. "A stream goes to an edge that is not cut off, or else to any", so all must play once the feed is back.
 With `control` the feed is not lost. $NGINX_EXAMPLE names the example file; by default it is looked for beside the program's folder."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-example = open(os.environ.get("NGINX_EXAMPLE") or os.path.join(os.path.dirname(BIN), "..", "examples", "nginx.conf")).read()
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, udp
+from tests.rig.loopback.sandbox import firewall, spawn
+from tests.rig.loopback.services import start_proxy
+from tests.rig.threads import later
+from tests.rig.ts import frames
+
 feed = frames(clip(24))
-rig = Rig()
-rig.add_edge("twin", [], '[viewers]\nlisten = "127.0.0.1:8081"\nopen = true\nthreads = 1\n')
-for old, new in (("192.0.2.11:8080", "127.0.0.1:8080"), ("192.0.2.12:8080", "127.0.0.1:8081"), ("/var/cache/nginx-lockstep", "cache"),
-                 ("443 ssl http2", "127.0.0.1:8000")):
-    example = example.replace(old, new)
-open("nginx.conf", "w").write(
-    f"daemon off; user {'root' if os.geteuid() == 0 else 'nobody'}; master_process off; pid nginx.pid; error_log /dev/null; events {{}}\n"
-    "http { client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;\n"
-    + re.sub(r".*ssl_certificate.*", "", example) + "}")
-spawn(["nginx", "-p", DIR, "-c", "nginx.conf", "-e", "/dev/null"])
+rig = Chain()
+rig.add_twin()
+start_proxy()
 DEAD = "tcp dport 8081 drop"
 firewall(DEAD)
-if "control" not in sys.argv:
+if not CONTROL:
     later(7, lambda: firewall(DEAD, "udp dport 7002 drop", "udp sport 7002 drop"))
     later(14, lambda: firewall(DEAD))
 for n in range(4):

@@ -5,15 +5,14 @@ are split for 10 s, and in each split the far source reboots. A viewer in each r
 Right outcome: no segment's content is listed under two media sequence numbers, and no name has two contents. Otherwise
 a player that changes edge, or a cache in front of both, repeats or skips video.
 Control: the same splits, with no reboot."""
-import hashlib
-import re
-import time
+import hashlib, re, time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 from urllib.parse import urljoin
 
-from hosts import Rig, main
+from tests.rig.case import main
+from tests.rig.internet.tournament import Tournament
 
 ROUNDS = [12, 32, 52, 72, 92]
 SECONDS, SPLIT_S, REBOOT_AFTER_S = 122, 10, 3
@@ -38,8 +37,8 @@ def watch(rig, edge, over):
 
 
 def check(control):
-    with Rig(sources={"s1": "na", "s2": "eu"}, relays={"r1": "na", "r2": "eu"},
-             edges={"ena": "na", "ena2": "na", "eeu": "eu", "eeu2": "eu"}, feeds={"a": 4}, lossy=True) as rig:
+    with Tournament(sources={"s1": "na", "s2": "eu"}, relays={"r1": "na", "r2": "eu"},
+                    edges={"ena": "na", "ena2": "na", "eeu": "eu", "eeu2": "eu"}, feeds={"a": 4}, lossy=True) as rig:
         rig.start(SECONDS, viewers=VIEWED, rtp_in=True)
         over = Event()
         with ThreadPoolExecutor(len(VIEWED)) as threads:
@@ -70,5 +69,4 @@ def check(control):
                              f"contents (none allowed); both edges served {shared} (at least {FEWEST_SHARED})")
 
 
-if __name__ == "__main__":
-    main(check)
+main(check)

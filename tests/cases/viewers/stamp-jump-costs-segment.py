@@ -1,14 +1,21 @@
 #!/usr/bin/python3 -B
 """The encoder's time base jumps by 30 s in the middle of a group of pictures, and no packet is lost. Right outcome: HLS marks a
 discontinuity, and serves every picture from before the jump. With `control` the jump is at a keyframe."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
-jump = 300 if "control" in sys.argv else 285
+import re, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import clip
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.loopback.sandbox import DIR
+from tests.rig.loopback.viewers import get
+from tests.rig.ts import frames
+
+jump = 300 if CONTROL else 285
 before, after = (frames(clip(16, video="-c:v libx264 -preset ultrafast -g 60 -b:v 600k", mux=f"-omit_video_pes_length 0 -output_ts_offset {offset}"))
                  for offset in (100, 130))
 feed = before[:jump] + after[jump:]
-rig = Rig(input="rtp://127.0.0.1:5000", outputs=[DIR + "/all.ts"])
+rig = Chain(input="rtp://127.0.0.1:5000", outputs=[DIR + "/all.ts"])
 time.sleep(2)
 play(feed, rtp(udp()))
 playlist = get("live.m3u8").decode()

@@ -2,19 +2,21 @@
 """One encoder's pictures reach two sources through two muxers, the standby 25 ms sooner. The leader is killed in the middle of a group.
 The edge's outputs get every picture. Right outcome: so does HLS, in its parts or segments, and its sequence numbers go on.
 With the argument `later`, the standby's input is 0.7 s later. With `control`, both sources get one muxer's bytes."""
-import sys
-sys.dont_write_bytecode = True
-from rig import *
+import re, sys, time
+
+from tests.rig.case import CONTROL, verdict
+from tests.rig.loopback.chain import Chain
+from tests.rig.loopback.clips import muxed_twice
+from tests.rig.loopback.encoders import play, rtp, udp
+from tests.rig.loopback.sandbox import DIR
+from tests.rig.loopback.viewers import get
+from tests.rig.threads import later
+from tests.rig.ts import packets, payload, pid
+
 DIES_AT = 260
-sh("ffmpeg -v error -f lavfi -i testsrc2=s=320x180:r=30 -f lavfi -i sine=r=48000 -t 16 -threads 1 -c:v libx264 -preset ultrafast -g 60 "
-   "-b:v 500k -c:a aac clip.mp4")
-mux = lambda more: frames(sh(f"ffmpeg -v error -i clip.mp4 -c copy -omit_video_pes_length 0 {more} -f mpegts -"))
-first, second = mux(""), mux("" if "control" in sys.argv else "-pcr_period 40 -pat_period 0.25")
-rig = Rig(input="rtp://127.0.0.1:5000", outputs=[DIR + "/all.ts"])
-sh(f"'{BIN}' keys admit feed.admitting-key source standby 2>&1")
-open("standby.toml", "w").write('key = "standby.key"\nlisten = "127.0.0.1:7003"\nstandby = true\ninput = "rtp://127.0.0.1:5002"\n'
-                                'join = ["127.0.0.1:7000", "127.0.0.1:7001"]\n[status]\nlisten = 7099\n')
-rig.start("standby")
+first, second = muxed_twice(16, "" if CONTROL else "-pcr_period 40 -pat_period 0.25")
+rig = Chain(input="rtp://127.0.0.1:5000", outputs=[DIR + "/all.ts"])
+rig.add_standby()
 time.sleep(4)
 
 

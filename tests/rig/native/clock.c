@@ -1,6 +1,6 @@
-// Preloaded into a node, gives it the wrong oscillator and date described in the file $AUDIT_CLOCK,
-// which tests/audit/wrong_clock.py may change at any time. Unlike libfaketime it also moves the kernel's
-// stamps on packets, as a real wrong date does.
+// Preloaded into a node, gives it the wrong oscillator and date described in the file $WRONG_CLOCK,
+// which wrong_clock.py may change at any time. Unlike libfaketime it also moves the kernel's stamps
+// on packets, as a real wrong date does.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -13,7 +13,8 @@
 #include <time.h>
 
 typedef struct {
-  int64_t true_ns, wrong_ns, drift_ppb, date_offset_ns;
+  int64_t true_ns, wrong_ns, true_date_ns, date_offset_ns;
+  double drift_ppm;
 } Setting;
 
 // The writer fills the slot that is not current, and then switches.
@@ -28,17 +29,23 @@ static const int64_t kSecond = 1000000000;
   static __typeof__(name)* real; \
   if (!real) real = dlsym(RTLD_NEXT, #name)
 
-static Setting Current(void) {
+static const volatile Shared* Settings(void) {
   static const volatile Shared* shared;
   if (!shared) {
-    int file = open(getenv("AUDIT_CLOCK"), O_RDONLY | O_CLOEXEC);
+    int file = open(getenv("WRONG_CLOCK"), O_RDONLY | O_CLOEXEC);
     shared = mmap(NULL, sizeof(Shared), PROT_READ, MAP_SHARED, file, 0);
   }
-  return shared->slots[shared->current];
+  return shared;
+}
+
+static Setting Current(void) { return Settings()->slots[Settings()->current]; }
+
+static int64_t Nanoseconds(const struct timespec* time) {
+  return time->tv_sec * kSecond + time->tv_nsec;
 }
 
 static void Shift(struct timespec* time, int64_t by_ns) {
-  int64_t ns = time->tv_sec * kSecond + time->tv_nsec + by_ns;
+  int64_t ns = Nanoseconds(time) + by_ns;
   *time = (struct timespec){ns / kSecond, ns % kSecond};
 }
 
@@ -46,12 +53,22 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
   REAL(clock_gettime);
   int result = real(clock, time);
   Setting setting = Current();
-  if (clock == CLOCK_REALTIME) Shift(time, setting.date_offset_ns);
+  if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE || clock == CLOCK_TAI) {
+    Shift(time, setting.date_offset_ns);
+  }
   if (clock == CLOCK_MONOTONIC_RAW) {
-    int64_t since = time->tv_sec * kSecond + time->tv_nsec - setting.true_ns;
-    Shift(time, setting.wrong_ns - setting.true_ns + (int64_t)(1e-9 * since * setting.drift_ppb));
+    int64_t since = Nanoseconds(time) - setting.true_ns;
+    Shift(time, setting.wrong_ns - setting.true_ns + (int64_t)(1e-6 * since * setting.drift_ppm));
   }
   return result;
+}
+
+int gettimeofday(struct timeval* out, void* zone) {
+  (void)zone;
+  struct timespec now;
+  clock_gettime(CLOCK_REALTIME, &now);
+  *out = (struct timeval){now.tv_sec, now.tv_nsec / 1000};
+  return 0;
 }
 
 time_t time(time_t* out) {
@@ -69,12 +86,17 @@ int pthread_cond_timedwait(pthread_cond_t* condition, pthread_mutex_t* mutex,
   return real(condition, mutex, &true_deadline);
 }
 
+// A packet that came before a step keeps the date from before it.
+static void ShiftStamp(struct timespec* stamp) {
+  int64_t slot = Settings()->current;
+  slot ^= Nanoseconds(stamp) < Settings()->slots[slot].true_date_ns;
+  Shift(stamp, Settings()->slots[slot].date_offset_ns);
+}
+
 static void ShiftStamps(struct msghdr* message) {
   for (struct cmsghdr* c = CMSG_FIRSTHDR(message); c; c = CMSG_NXTHDR(message, c)) {
     int is_stamp = c->cmsg_type == SCM_TIMESTAMPNS || c->cmsg_type == SCM_TIMESTAMPING;
-    if (c->cmsg_level == SOL_SOCKET && is_stamp) {
-      Shift((struct timespec*)CMSG_DATA(c), Current().date_offset_ns);
-    }
+    if (c->cmsg_level == SOL_SOCKET && is_stamp) ShiftStamp((struct timespec*)CMSG_DATA(c));
   }
 }
 

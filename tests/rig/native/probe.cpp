@@ -1,24 +1,56 @@
 // Plays the encoder, and listens where each edge's decoder would. It sends a well-formed MPEG-TS
 // (H.264 framing, random contents) and records, by kernel time stamp, what comes out.
-// usage: probe OUT SECONDS MBPS FPS KEY_EVERY KEY_WEIGHT SPREAD SEED  in:NETNS:PORT...
-// out:NETNS:PORT... OUT holds int64s: frames, edges, the latest that its own timer woke; per frame
-// its send time; per edge and frame first time, last time, state of the video (0 absent, 1 whole, 2
-// partial), tables absent; per edge corrupt packets, packets out of order or repeated, tables
-// altered or out of place.
+//
+//   probe OUT SECONDS MBPS FPS KEY_EVERY KEY_WEIGHT SPREAD SEED in:NETNS:PORT... out:NETNS:PORT...
+//
+// NETNS is the path of a network namespace. OUT is an array of int64:
+// - the numbers of frames and of edges, and the latest that the probe's own timer woke;
+// - for each frame, when it was sent;
+// - for each edge and frame, the times of its first and last packets, the state of its video
+//   (0 absent, 1 whole, 2 partial), and how many of its tables were absent;
+// - for each edge, the corrupt packets, those out of order or repeated, and the stray tables.
 #include <arpa/inet.h>
+#include <fcntl.h>
+#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cstdio>
 #include <cstring>
 #include <random>
 #include <thread>
 #include <vector>
 
-#include "netns.h"
+int must(int result, const char* what) {
+  if (result < 0) {
+    perror(what);
+    exit(2);
+  }
+  return result;
+}
+
+// A socket stays in the namespace that it was opened in.
+int socket_in(const char* netns) {
+  int home = must(open("/proc/thread-self/ns/net", O_RDONLY), "own namespace");
+  int there = must(open(netns, O_RDONLY), netns);
+  must(setns(there, CLONE_NEWNET), "setns");
+  int fd = must(socket(AF_INET, SOCK_DGRAM, 0), "socket");
+  must(setns(home, CLONE_NEWNET), "setns back");
+  close(home);
+  close(there);
+  return fd;
+}
+
+int64_t now_ns(clockid_t clock) {
+  timespec t;
+  clock_gettime(clock, &t);
+  return t.tv_sec * 1'000'000'000LL + t.tv_nsec;
+}
 
 using Ts = std::array<uint8_t, 188>;
 constexpr int kVideoPid = 0x100, kPmtPid = 0x1000;
@@ -201,7 +233,7 @@ int main(int argc, char** argv) {
     char kind[8], netns[128];
     int port, on = 1, room = 32 << 20;
     sscanf(argv[i], "%7[^:]:%127[^:]:%d", kind, netns, &port);
-    int fd = in_netns(netns, [] { return must(socket(AF_INET, SOCK_DGRAM, 0), "socket"); });
+    int fd = socket_in(netns);
     sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}, {}};
     if (kind[0] == 'i') {
       inputs.push_back({fd, address});
