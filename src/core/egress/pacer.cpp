@@ -111,7 +111,10 @@ void Pacer::add(ByteView packet, LocalTime time) {
 
 void Pacer::add_nulls(Place until, LocalTime time) {
   static const Bytes kNull = null_packet();
-  while (place_ < until) add(kNull, time);
+  while (place_ < until) {
+    ++filler_in_open_;
+    add(kNull, time);
+  }
 }
 
 void Pacer::close_datagram(LocalTime time) {
@@ -123,9 +126,13 @@ void Pacer::close_datagram(LocalTime time) {
                                                                 : last_stamp_.value_or(pace_.stamp);
   if (last_stamp_ && stamps_apart(*last_stamp_, stamp) < 0s) stamp = *last_stamp_;
   last_stamp_ = stamp;
+  const DatagramNumber number = begins / packets_in_datagram_;
+  const bool is_short = pace_.packet_time != 0 && open_.size() < settings_.datagram_bytes;
+  const bool is_padded = std::exchange(filler_in_open_, 0) % packets_in_datagram_ != 0;
   ready_.push_back({.due = time,
-                    .header = io::rtp_header(begins / packets_in_datagram_, stamp, kRtpSource),
-                    .bytes = std::exchange(open_, {})});
+                    .header = io::rtp_header(number, stamp, kRtpSource),
+                    .bytes = std::exchange(open_, {}),
+                    .number = is_short || is_padded ? std::nullopt : std::optional(number)});
 }
 
 Duration Pacer::time_of(std::int64_t packets) const {

@@ -31,6 +31,9 @@ class Pacer {
     LocalTime due{};
     io::RtpHeader header{};
     Bytes bytes;
+    /// Its count, of which the header has the low 16 bits. Nothing if it lacks the packets of a
+    /// neighbouring frame, since a twin that has that frame sends other bytes under this number.
+    std::optional<DatagramNumber> number;
   };
 
   explicit Pacer(const Settings& settings);
@@ -76,6 +79,7 @@ class Pacer {
   /// Since the last frame.
   bool has_filled_ = false;
   Bytes open_;
+  size_t filler_in_open_ = 0;
   /// Where the last frame began and ended, and when.
   Place frame_begins_ = 0;
   Place frame_ends_ = 0;

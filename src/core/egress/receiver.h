@@ -50,6 +50,7 @@ class Cutter {
 
   /// For an RTP output that is not paced. Frames must come in order.
   std::vector<io::RtpHeader> headers(const Frame& frame);
+  [[nodiscard]] DatagramNumber first_number() const { return numbering_.first_number(); }
 
   // For a paced output, as in Pacer.
   std::vector<Pacer::Datagram> cut(const Frame& frame, LocalTime due);

@@ -32,6 +32,8 @@ class RtpNumbering {
 
   /// For the datagram that starts `offset` bytes into the frame. Frames must come in order.
   io::RtpHeader header(const Frame& frame, size_t offset);
+  /// The count of the last frame's first datagram, of which its header has the low 16 bits.
+  [[nodiscard]] DatagramNumber first_number() const { return last_ ? last_->sent_first : 0; }
 
  private:
   struct Numbered {

@@ -146,9 +146,9 @@ std::vector<Place> places_of(const StreamUrl& url, const Names& names) {
   return places;
 }
 
-UdpSocket open_socket(const StreamUrl& url, const Place& place) {
+UdpSocket open_socket(const StreamUrl& url, const Place& place, bool shared) {
   const bool joins = is_multicast(place.own);
-  UdpSocket socket(place.own, joins, place.interface);
+  UdpSocket socket(place.own, joins || shared, place.interface);
   if (joins) join_group(socket, place);
   const bool v4 = place.address.is_v4();
   const int level = v4 ? IPPROTO_IP : IPPROTO_IPV6;

@@ -47,6 +47,7 @@ struct Place {
 std::vector<Place> places_of(const StreamUrl& url, const Names& names);
 
 /// Bound, in its group if it listens to one, and with the URL's `ttl` and `tos`. Throws.
-UdpSocket open_socket(const StreamUrl& url, const Place& place);
+/// A `shared` address may be bound already, by a socket that allows it.
+UdpSocket open_socket(const StreamUrl& url, const Place& place, bool shared = false);
 
 }  // namespace lockstep::io

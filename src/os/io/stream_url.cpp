@@ -187,6 +187,7 @@ class Parser {
       }
     }
     if (url_.port != 0) settle_host();
+    if (url_.is_udp()) check_fec();
     if (url_.fills && !url_.paced) fail("fill needs pace=1");
     if (url_.transport == Transport::kRist) check_rist();
     if (url_.transport == Transport::kSrt) check_srt();
@@ -348,6 +349,12 @@ class Parser {
       url_.sender = unbracketed(option.value);
     } else if (!input_ && key == "offload") {
       url_.offload = option.flag();
+    } else if (key == "fec") {
+      read_fec(option);
+    } else if (is_one_of(key, {"row_fec", "enable-row-fec"})) {
+      row_fec_ = option.flag();
+    } else if (input_ && key == "latency") {
+      url_.fec_delay = option.latency();
     } else if (key == "bitrate") {
       url_.paced = option.value != "0";
     } else if (!is_one_of(key, {"buffer_size",
@@ -375,8 +382,50 @@ class Parser {
                                 "local_rtcpport"})) {
       // Those are other programs' tuning, which is not needed here.
       fail_unknown(
-          key, input_ ? "interface, source or open"
-                      : "pace, fill, offset, offload, pkt_size, ttl, tos, interface or localport");
+          key,
+          input_ ? "interface, source, fec or open"
+                 : "pace, fill, offset, fec, offload, pkt_size, ttl, tos, interface or localport");
+    }
+  }
+
+  /// As ffmpeg's -fec has it, as decoders' menus show a matrix, or as a plain switch.
+  void read_fec(const Option& option) {
+    static const std::regex kFfmpeg(R"(prompeg(=[ld]=\d{1,3}(:[ld]=\d{1,3})?)?)");
+    static const std::regex kSide(R"(([ld])=(\d+))");
+    static const std::regex kColumnsByRows(R"((\d{1,3})x(\d{1,3}))");
+    const std::string text = lower_case(option.value);
+    fec::Matrix& matrix = url_.fec.emplace();
+    if (std::smatch sides; std::regex_match(text, sides, kColumnsByRows)) {
+      matrix = {.columns = static_cast<unsigned>(std::stoi(sides[1])),
+                .rows = static_cast<unsigned>(std::stoi(sides[2]))};
+    } else if (std::regex_match(text, kFfmpeg)) {
+      for (std::sregex_iterator side(text.begin(), text.end(), kSide), end; side != end; ++side) {
+        ((*side)[1] == "l" ? matrix.columns : matrix.rows) = std::stoi((*side)[2]);
+      }
+    } else if (is_one_of(text, {"0", "false", "no", "off"})) {
+      url_.fec.reset();
+    } else if (!is_one_of(text, {"", "1", "true", "yes", "on"})) {
+      fail("write fec=1, or give its columns and rows, as in fec=10x5 or fec=prompeg=l=10:d=5");
+    }
+  }
+
+  void check_fec() {
+    if (!url_.fec) {
+      if (row_fec_ || url_.fec_delay) fail("{} needs fec=1", row_fec_ ? "row_fec" : "latency");
+      return;
+    }
+    fec::Matrix& matrix = *url_.fec;
+    matrix.has_row_fec = row_fec_.value_or(true);
+    if (url_.port > 65535 - matrix.last_port_offset()) {
+      fail("fec needs the ports 2 and 4 above the address's too");
+    }
+    if (input_) return;
+    if (url_.transport != Transport::kRtp) fail("fec needs RTP's numbers; write rtp://");
+    if (matrix.columns < (matrix.has_row_fec ? 4 : 1) || matrix.columns > 20 || matrix.rows < 4 ||
+        matrix.rows > 20 || matrix.size() > 100) {
+      fail(
+          "fec must have 4 to 20 columns (from 1 with row_fec=0), 4 to 20 rows, and at most 100 "
+          "datagrams in all");
     }
   }
 
@@ -553,6 +602,7 @@ class Parser {
   std::filesystem::path folder_;
   StreamUrl url_;
   bool open_ = false;
+  std::optional<bool> row_fec_;
 };
 
 tl::expected<StreamUrl, std::string> parse(std::string_view text, Direction direction,
@@ -592,10 +642,11 @@ bool StreamUrl::may_share_peer(const StreamUrl& other) const {
 }
 
 bool StreamUrl::may_collide(const StreamUrl& other) const {
-  // The simple profile of RIST takes the next port too.
+  // The simple profile of RIST takes the next port too, and an input's FEC some above it.
   const auto bound = [](const StreamUrl& url) {
     const int first = url.listener ? url.port : url.local_port;
-    return std::pair(first, first + (url.rist_simple ? 1 : 0));
+    const int for_fec = url.listener && url.fec ? url.fec->last_port_offset() : 0;
+    return std::pair(first, first + (url.rist_simple ? 1 : for_fec));
   };
   const auto [first, last] = bound(*this);
   const auto [others_first, others_last] = bound(other);
@@ -604,6 +655,14 @@ bool StreamUrl::may_collide(const StreamUrl& other) const {
 }
 
 bool StreamUrl::mixes_with(const StreamUrl& other) const {
+  const auto takes_fec_of = [](const StreamUrl& one, const StreamUrl& protector) {
+    return protector.fec && one.is_udp() &&
+           (one.port == protector.port + fec::kColumnPortOffset ||
+            one.port == protector.port + protector.fec->last_port_offset());
+  };
+  if (takes_fec_of(*this, other) || takes_fec_of(other, *this)) {
+    return is_same_host(host, other.host) && interface == other.interface;
+  }
   if (!may_share_peer(other) || has_connection()) return false;
   if (port == 0) return is_same_path(path, other.path);
   return is_same_host(host, other.host) && interface == other.interface &&

@@ -13,6 +13,7 @@
 #include <tl/expected.hpp>
 
 #include "core/base/time.h"
+#include "core/fec/matrix.h"
 
 namespace lockstep {
 
@@ -59,6 +60,12 @@ struct StreamUrl {
   /// sends and lose them, and a decoder never answers to show that. Turn it on for many outputs or
   /// a very fast feed, once the decoder has been seen to play (journal/outputs-and-the-kernel.md).
   bool offload = false;
+  /// SMPTE 2022-1, which repairs losses where nothing can be asked for again. It is off because it
+  /// takes two more ports and up to half as many bytes again. Turn it on when the encoder sends it,
+  /// or the decoder expects it (journal/smpte-fec.md). An input reads the matrix from the FEC.
+  std::optional<fec::Matrix> fec;
+  /// By how much an input is delayed for its FEC. Without it, that is learned.
+  std::optional<Duration> fec_delay;
 
   // SRT and RIST.
   std::string passphrase;

@@ -148,6 +148,23 @@ TEST(StreamUrl, AnOutputSendsWholePackets) {
   EXPECT_EQ(output("udp://127.0.0.1:6000?pkt_size=1472&pace=1").datagram_bytes, 1316);
 }
 
+TEST(StreamUrl, ReadsFecAsFfmpegAndDecodersSpellIt) {
+  for (const std::string fec : {"prompeg=l=10:d=5", "prompeg=d=5:l=10", "prompeg=l=10", "10x5"}) {
+    EXPECT_EQ(output("rtp://:6000?fec=" + fec).fec, (fec::Matrix{10, 5})) << fec;
+  }
+  EXPECT_EQ(output("rtp://:6000?row_fec=0&fec=1x20").fec, (fec::Matrix{1, 20, false}));
+  EXPECT_EQ(input("rtp://:5000?fec=1&latency=300").fec_delay, 300ms);
+  EXPECT_FALSE(output("rtp://:6000?fec=0").fec);
+  for (const char* text :
+       {"rtp://:6000?fec=3x5", "rtp://:6000?fec=11x10", "rtp://:6000?fec=5x3", "udp://:6000?fec=1",
+        "rtp://:6000?fec=raptor", "rtp://:65532?fec=1", "rtp://:6000?row_fec=0"}) {
+    EXPECT_THAT(parse_output_url(text).error(), HasSubstr("fec")) << text;
+  }
+  EXPECT_TRUE(input("rtp://:5000?fec=1").may_collide(input("udp://:5004")));
+  EXPECT_TRUE(output("udp://:6002").mixes_with(output("rtp://:6000?fec=1")));
+  EXPECT_FALSE(output("udp://:6004").mixes_with(output("rtp://:6000?fec=1&row_fec=0")));
+}
+
 TEST(StreamUrl, AMistakeNamesItsCure) {
   const std::map<std::string, std::string> mistakes{
       {"", "give a file's path"},

@@ -4,6 +4,7 @@
 
 #include "core/input/rtp_unwrapper.h"
 #include "core/input/sender_lock.h"
+#include "os/io/fec_receiver.h"
 #include "os/io/readers.h"
 #include "os/net/os_clock.h"
 #include "os/net/scheduling.h"
@@ -16,42 +17,73 @@ namespace {
 /// looks an encoder's silence would pass for a freeze.
 constexpr Duration kLookEvery = 20ms;
 
+class UdpReader {
+ public:
+  UdpReader(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver)
+      : worker_(worker),
+        place_(worker.locate(url)),
+        socket_(open_socket(url, place_)),
+        unwrapper_(deliver) {
+    if (!url.fec) return;
+    fec_.emplace(url, place_, socket_, worker,
+                 [this](Chunk chunk) { unwrapper_.add(std::move(chunk)); });
+  }
+
+  void run() {
+    worker_.report_working("listening on " + place_.address.to_string());
+    raise_priority(Priority::kForwarding);
+    while (!worker_.stopping()) {
+      worker_.wait(next_wake(), fec_ ? fec_->descriptor() : socket_.descriptor(), POLLIN);
+      const LocalTime before_reading = local_now();
+      while (const ReceivedDatagram* datagram = receiver_.next()) {
+        if (worker_.stopping()) return;
+        take(*datagram);
+      }
+      lock_.advance(before_reading);
+      if (fec_) fec_->advance(local_now());
+      unwrapper_.advance(before_reading);
+      if (const auto warning = lock_.take_warning()) worker_.warn(*warning);
+      worker_.leave_if_moved();
+    }
+  }
+
+ private:
+  [[nodiscard]] LocalTime next_wake() {
+    return std::min({lock_.next_wake(), unwrapper_.next_wake(), local_now() + kLookEvery,
+                     fec_ ? fec_->decoder().next_wake() : kNever});
+  }
+
+  void take(const ReceivedDatagram& datagram) {
+    if (place_.sender && datagram.from.ip != place_.sender->ip) return;
+    if (std::exchange(drops_, datagram.drops) != datagram.drops) {
+      lock_.note_loss();
+      worker_.warn(kHostDrops);
+    }
+    if (fec_) fec_->decoder().note_sender(datagram.arrived, datagram.from);
+    lock_.add(datagram.from, {.arrived = datagram.arrived,
+                              .doubt = datagram.doubt,
+                              .bytes{datagram.bytes.begin(), datagram.bytes.end()},
+                              .under_way = datagram.arrived < settled_,
+                              .may_hide_loss = true});
+  }
+
+  Worker& worker_;
+  Place place_;
+  UdpSocket socket_;
+  UdpReceiver receiver_{socket_};
+  LocalTime settled_ = local_now() + SenderLock::kSilence;
+  std::uint32_t drops_ = 0;
+  RtpUnwrapper unwrapper_;
+  std::optional<FecReceiver> fec_;
+  SenderLock lock_{[this](Chunk chunk) {
+    fec_ ? fec_->decoder().add(std::move(chunk)) : unwrapper_.add(std::move(chunk));
+  }};
+};
+
 }  // namespace
 
 void read_udp(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver) {
-  const Place place = worker.locate(url);
-  const UdpSocket socket = open_socket(url, place);
-  UdpReceiver receiver(socket);
-  worker.report_working("listening on " + place.address.to_string());
-
-  const LocalTime settled = local_now() + SenderLock::kSilence;
-  raise_priority(Priority::kForwarding);
-  RtpUnwrapper unwrapper(deliver);
-  SenderLock lock([&unwrapper](Chunk chunk) { unwrapper.add(std::move(chunk)); });
-  std::uint32_t drops = 0;
-  while (!worker.stopping()) {
-    const LocalTime look_again = local_now() + kLookEvery;
-    worker.wait(std::min({lock.next_wake(), unwrapper.next_wake(), look_again}),
-                socket.descriptor(), POLLIN);
-    const LocalTime before_reading = local_now();
-    while (const ReceivedDatagram* datagram = receiver.next()) {
-      if (worker.stopping()) return;
-      if (place.sender && datagram->from.ip != place.sender->ip) continue;
-      if (std::exchange(drops, datagram->drops) != datagram->drops) {
-        lock.note_loss();
-        worker.warn(kHostDrops);
-      }
-      lock.add(datagram->from, {.arrived = datagram->arrived,
-                                .doubt = datagram->doubt,
-                                .bytes{datagram->bytes.begin(), datagram->bytes.end()},
-                                .under_way = datagram->arrived < settled,
-                                .may_hide_loss = true});
-    }
-    lock.advance(before_reading);
-    unwrapper.advance(before_reading);
-    if (const auto warning = lock.take_warning()) worker.warn(*warning);
-    worker.leave_if_moved();
-  }
+  UdpReader(url, worker, deliver).run();
 }
 
 }  // namespace lockstep::io

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "os/io/fec_sender.h"
 #include "os/io/frame_finisher.h"
 #include "os/io/writer.h"
 #include "os/net/segmentation.h"
@@ -36,6 +37,7 @@ class UdpWriter : public OutputWriter {
     *control = {
         .cmsg_len = CMSG_LEN(sizeof segment), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
     std::memcpy(CMSG_DATA(control), &segment, sizeof segment);
+    if (url.fec) fec_.emplace(url, place, socket_);
   }
 
   /// Throws if the host refuses, and the writer then works without.
@@ -43,6 +45,7 @@ class UdpWriter : public OutputWriter {
 
   size_t send(const Piece& piece) override {
     const size_t taken = send_all(piece);
+    if (fec_) fec_->add(piece, taken);
     if (taken < piece.bytes.size()) return taken;
     if (finisher_) finisher_->watch(nullptr);
     // While the caller still holds it. Freeing it just before a later frame could make that late.
@@ -165,6 +168,7 @@ class UdpWriter : public OutputWriter {
   /// The finisher may need the last until the next is complete.
   std::unique_ptr<Layout> layout_ = std::make_unique<Layout>();
   std::unique_ptr<Layout> last_layout_ = std::make_unique<Layout>();
+  std::optional<FecSender> fec_;
   /// Last, so that it ends before the rest goes.
   std::optional<FrameFinisher> finisher_;
 };

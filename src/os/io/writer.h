@@ -21,11 +21,16 @@ struct Piece {
   std::span<const RtpHeader> headers;
   /// The frame that `bytes` are the rest of, unless the output is paced.
   FramePtr frame;
+  /// The count of the first datagram, by which FEC is laid out. Without it they get no FEC.
+  std::optional<DatagramNumber> first_number;
 
   /// Once so many bytes have gone, which fill whole datagrams.
   [[nodiscard]] Piece after(size_t sent, size_t datagram_bytes) const {
-    return {bytes.subspan(sent), due,
-            headers.subspan(std::min(sent / datagram_bytes, headers.size())), frame};
+    Piece rest = *this;
+    rest.bytes = bytes.subspan(sent);
+    rest.headers = headers.subspan(std::min(sent / datagram_bytes, headers.size()));
+    if (first_number) *rest.first_number += sent / datagram_bytes;
+    return rest;
   }
 };
 

@@ -1,0 +1,1 @@
+lockstep_module(fec lockstep_input)

@@ -1,0 +1,70 @@
+#include "os/io/fec_receiver.h"
+
+#include <fmt/format.h>
+
+namespace lockstep::io {
+namespace {
+
+/// So that a flood cannot keep the media waiting.
+constexpr int kMostReadAtOnce = 4096;
+constexpr Duration kReportEvery = 500ms;
+constexpr Duration kCountEvery = 1min;
+
+}  // namespace
+
+FecReceiver::FecReceiver(const StreamUrl& url, const Place& place, const UdpSocket& media,
+                         Worker& worker, ChunkHandler deliver)
+    : place_(place),
+      worker_(worker),
+      decoder_(url.fec_delay, [this, deliver = std::move(deliver)](Chunk chunk) {
+        if (decoder_.hears_fec(chunk.arrived)) {
+          unprotected_since_ = kNever;
+        } else if (unprotected_since_ == kNever) {
+          unprotected_since_ = chunk.arrived;
+        }
+        delivered_at_ = chunk.arrived;
+        deliver(std::move(chunk));
+      }) {
+  sockets_.add(media.descriptor());
+  for (const std::uint16_t offset : {fec::kRowPortOffset, fec::kColumnPortOffset}) {
+    if (offset > url.fec->last_port_offset()) continue;
+    Place for_fec = place;
+    for_fec.own.port += offset;
+    sockets_.add(ports_.emplace_back(url, for_fec).socket.descriptor());
+  }
+}
+
+void FecReceiver::advance(LocalTime now) {
+  for (Port& port : ports_) {
+    for (int count = 0; count < kMostReadAtOnce; ++count) {
+      const ReceivedDatagram* datagram = port.receiver.next();
+      if (datagram == nullptr) break;
+      if (place_.sender && datagram->from.ip != place_.sender->ip) continue;
+      decoder_.add_fec(datagram->arrived, datagram->from, datagram->bytes);
+    }
+  }
+  decoder_.advance(now);
+  if (now >= next_report_) report(now);
+}
+
+void FecReceiver::report(LocalTime now) {
+  next_report_ = now + kReportEvery;
+  const bool lacks_fec = unprotected_since_ < delivered_at_ - fec::Decoder::kFecGoneAfter;
+  if (!std::exchange(lacks_fec_, lacks_fec) && lacks_fec) {
+    worker_.warn(fmt::format("the feed comes, but no FEC comes to port {}",
+                             place_.own.port + fec::kColumnPortOffset));
+  }
+  if (decoder_.repaired() > counted_ && now >= next_count_) {
+    next_count_ = now + kCountEvery;
+    counted_ = decoder_.repaired();
+    worker_.warn(fmt::format("its FEC has repaired {} lost datagrams so far", counted_));
+  }
+  if (const auto warning = decoder_.take_warning()) worker_.warn(*warning);
+  std::string state = "listening on " + place_.address.to_string();
+  if (decoder_.wanted_delay() > 0s) {
+    state += fmt::format(", with a delay of {} ms for its FEC", decoder_.wanted_delay() / 1ms);
+  }
+  worker_.report_working(std::move(state));
+}
+
+}  // namespace lockstep::io

@@ -1,0 +1,51 @@
+#pragma once
+
+// The FEC ports of an RTP input, and the decoder that its datagrams pass through.
+
+#include <deque>
+
+#include "core/fec/decoder.h"
+#include "os/io/worker.h"
+#include "os/net/poll_set.h"
+#include "os/net/udp_receiver.h"
+
+namespace lockstep::io {
+
+class FecReceiver {
+ public:
+  /// Throws if a port cannot be opened.
+  FecReceiver(const StreamUrl& url, const Place& place, const UdpSocket& media, Worker& worker,
+              ChunkHandler deliver);
+
+  /// Readable when `media` or an FEC port is.
+  [[nodiscard]] int descriptor() const { return sockets_.descriptor(); }
+  fec::Decoder& decoder() { return decoder_; }
+  /// Reads the FEC, passes on what is due by `now`, and reports on both.
+  void advance(LocalTime now);
+
+ private:
+  struct Port {
+    Port(const StreamUrl& url, const Place& place) : socket(open_socket(url, place)) {}
+
+    UdpSocket socket;
+    UdpReceiver receiver{socket};
+  };
+
+  void report(LocalTime now);
+
+  Place place_;
+  Worker& worker_;
+  std::deque<Port> ports_;
+  PollSet sockets_;
+  fec::Decoder decoder_;
+  /// Since when the feed has come without FEC.
+  LocalTime unprotected_since_ = kNever;
+  LocalTime delivered_at_{};
+  bool lacks_fec_ = false;
+  /// How many repairs the log has named.
+  std::uint64_t counted_ = 0;
+  LocalTime next_count_ = kLongAgo;
+  LocalTime next_report_ = kLongAgo;
+};
+
+}  // namespace lockstep::io
