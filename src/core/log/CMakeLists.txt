@@ -1,0 +1,1 @@
+lockstep_module(log lockstep_crypto)

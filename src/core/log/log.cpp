@@ -1,0 +1,181 @@
+#include "core/log/log.h"
+
+#include <algorithm>
+
+#include "core/base/ensure.h"
+
+namespace lockstep {
+namespace {
+
+void require(bool holds, const char* otherwise) {
+  if (!holds) throw RefusedChange(otherwise);
+}
+
+bool is_a_person(const Certificate* author) {
+  return author == nullptr || is_operator(author->name);
+}
+
+size_t size_of(const SignedEntry& entry) { return entry.header.size() + entry.change.size(); }
+
+}  // namespace
+
+bool DecisionLog::contains(const Position& position) const {
+  return position.index == 0 || (position.index <= entries_.size() &&
+                                 entries_[position.index - 1].hash() == position.hash);
+}
+
+std::span<const SignedEntry> DecisionLog::entries_after(const Position& position) const {
+  return std::span(entries_).subspan(contains(position) ? position.index : 0);
+}
+
+std::vector<SignedEntry> DecisionLog::proof_of_head() const {
+  std::vector<SignedEntry> proof;
+  for (const size_t place : charters_) {
+    if (place + 1 < entries_.size()) proof.push_back(entries_[place].as_proof());
+  }
+  if (!entries_.empty()) proof.push_back(entries_.back().as_proof());
+  return proof;
+}
+
+void DecisionLog::check_seats(const Change& change, const Certificate* author,
+                              const EntryHeader& header) const {
+  const std::vector<Keeper>& next = header.keepers;
+  if (next == keepers_) return;
+  require(next.size() == 1 || next.size() == 3, "a log has one keeper or three");
+  size_t staying = 0;
+  for (const Keeper& keeper : next) {
+    require(std::ranges::count(next, keeper.name, &Keeper::name) == 1, "a server has one seat");
+    const bool stays = std::ranges::count(keepers_, keeper) > 0;
+    staying += stays ? 1 : 0;
+    const auto is_its_own = [&](const Candidacy& candidacy) {
+      return candidacy.keeper(keeper.address) == keeper && candidacy.is_genuine(ours_.authority);
+    };
+    require(stays || std::ranges::any_of(change.candidacies, is_its_own),
+            "a keeper's voting key is not its own");
+  }
+  if (is_a_person(author) || header.is_unvoted) return;
+  const bool is_sources_alone =
+      next.size() == 1 && author->role == Role::kSource && next.front().name == author->name;
+  require(is_sources_alone || staying >= majority_of(keepers_.size()),
+          "a server may replace only one keeper at a time");
+}
+
+DecisionLog::Step DecisionLog::step_for(const Change& change, const Certificate* author,
+                                        const EntryHeader& header) const {
+  check_seats(change, author, header);
+  LogRules::Effect effect = rules_->effect_of(change, {ours_, facts_, author, !keepers_.empty()});
+  const bool begins_generation = entries_.empty() && author == nullptr;
+  // What has no votes confirms nothing, so it holds only what was signed beforehand.
+  require(!header.is_unvoted || begins_generation ||
+              (change.edits.empty() && (change.document.empty() || header.keepers.empty())),
+          "a change needs the keepers' votes");
+  Position place = position_;
+  if (begins_generation) place.generation = header.place.generation;
+  place.has_keepers = !header.keepers.empty();
+  if (is_a_person(author) || effect.edition)
+    place.edition = std::max(place.edition + 1, effect.edition.value_or(0));
+  if (header.keepers == keepers_) ++place.decisions;
+  ++place.index;
+  return {place, std::move(effect.edits)};
+}
+
+DecisionLog::Step DecisionLog::checked_step(const SignedEntry& entry) const {
+  const EntryHeader header = entry.read_header();
+  require(header.place.hash == position_.hash, "it was made for another place in the log");
+  require(entries_.size() < kMostEntries && bytes_ + size_of(entry) <= kMostBytes,
+          "the log is full; `lockstep keepers --renew` begins a new one with all that is in force");
+  const std::optional<Change> change = unpack<Change>(entry.change);
+  require(change && digest_of(entry.change) == header.change &&
+              entry.has_genuine_author(ours_.authority),
+          "it was not signed with a key of this set");
+  Step step = step_for(*change, entry.author ? &*entry.author : nullptr, header);
+  require(step.place == header.place, "it was made for another place in the log");
+  return step;
+}
+
+Digest DecisionLog::views_after(std::span<const Edit> edits) const {
+  FactMap after = facts_;
+  after.apply(edits);
+  return rules_->root_of_views(after);
+}
+
+void DecisionLog::check_proposal(const SignedEntry& entry) const {
+  require(views_after(checked_step(entry).edits) == entry.read_header().views,
+          "it misstates what the edges are to be told");
+}
+
+SignedEntry DecisionLog::complete(EntryHeader header, const Change& change,
+                                  const Signer& signer) const {
+  const Credentials* key = std::get_if<Credentials>(&signer);
+  const Certificate author = key != nullptr ? signing_credentials(*key).certificate : Certificate{};
+  const Step step = step_for(change, key != nullptr ? &author : nullptr, header);
+  SignedEntry entry{.change = pack(change)};
+  header.place = step.place;
+  header.change = digest_of(entry.change);
+  header.views = views_after(step.edits);
+  entry.header = pack(header);
+  entry.sign(signer);
+  return entry;
+}
+
+SignedEntry DecisionLog::draft(const Change& change, const Signer& signer,
+                               std::optional<Seating> seating) const {
+  if (!seating) seating = {keepers_, keepers_.empty()};
+  return complete({.keepers = std::move(seating->keepers),
+                   .is_unvoted = seating->is_unvoted,
+                   .revocations = std::move(seating->revocations)},
+                  change, signer);
+}
+
+SignedEntry DecisionLog::draft_generation(std::uint32_t generation, Change change,
+                                          const Authority& key, std::vector<Keeper> keepers) const {
+  FactMap all = facts_;
+  all.apply(change.edits);
+  change.edits = FactMap{}.edits_towards(all);
+  return DecisionLog(ours_, *rules_)
+      .complete({.place = {generation}, .keepers = std::move(keepers), .is_unvoted = true}, change,
+                key);
+}
+
+size_t DecisionLog::append(std::span<const SignedEntry> entries) {
+  size_t taken = 0;
+  for (const SignedEntry& entry : entries) {
+    if (!entry.is_certified(keepers_, ours_)) break;
+    try {
+      facts_.apply(checked_step(entry).edits);
+    } catch (const RefusedChange&) {
+      break;
+    }
+    EntryHeader header = entry.read_header();
+    // Entries from before there were keepers prove nothing about later ones.
+    if (keepers_.empty()) charters_.clear();
+    if (header.is_unvoted || header.keepers != keepers_) charters_.push_back(entries_.size());
+    keepers_ = std::move(header.keepers);
+    ensure(entry.position() > position_, "each entry raises the log's position");
+    position_ = entry.position();
+    bytes_ += size_of(entry);
+    entries_.push_back(entry);
+    ++taken;
+  }
+  return taken;
+}
+
+DecisionLog::Merged DecisionLog::merge(std::span<const SignedEntry> entries) {
+  if (entries.empty() || entries.back().position() <= position_) return {};
+  while (!entries.empty() && contains(entries.front().position())) entries = entries.subspan(1);
+  if (entries.empty()) return {};
+  Position parent = entries.front().read_header().place;
+  --parent.index;
+  if (!contains(parent)) return {};
+  if (parent.index == entries_.size()) return {append(entries)};
+
+  DecisionLog rival(ours_, *rules_);
+  rival.append(std::span(entries_).first(parent.index));
+  Merged merged{rival.append(entries)};
+  if (rival.position_ <= position_) return {};
+  merged.lost.assign(entries_.begin() + static_cast<std::ptrdiff_t>(parent.index), entries_.end());
+  *this = std::move(rival);
+  return merged;
+}
+
+}  // namespace lockstep

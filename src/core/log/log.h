@@ -1,0 +1,117 @@
+#pragma once
+
+// The log of decisions: a chain of entries, each of which bears its parent's hash, its author's
+// signature and the votes of a majority of the keepers. No date takes part in its order or in an
+// entry's validity, and the facts are a pure function of it. Whether an author's key is revoked or
+// expired is judged once, by the keepers as they vote.
+//
+// A parent has one child, unless a keeper comes back with an old disk or the keepers are replaced
+// without a vote. The higher Position then wins everywhere, and merge() says what was lost.
+
+#include <stdexcept>
+
+#include "core/log/entry.h"
+
+namespace lockstep {
+
+/// An entry or a change that may not follow the log. The message is for the operator.
+struct RefusedChange : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+/// What the facts mean. Both functions are pure.
+struct LogRules {
+  struct Context {
+    const Credentials& ours;
+    const FactMap& facts;
+    /// Null for the admitting key.
+    const Certificate* author;
+    bool has_keepers;
+  };
+  struct Effect {
+    std::vector<Edit> edits;
+    /// For a document that an operator has signed: the edition that the log has at least reached.
+    std::optional<std::uint64_t> edition;
+  };
+
+  /// Throws RefusedChange if the author may not make that change.
+  Effect (*effect_of)(const Change& change, const Context& context);
+  Digest (*root_of_views)(const FactMap& facts);
+};
+
+class DecisionLog {
+ public:
+  /// A change that would pass either is refused. A new generation starts from one entry again.
+  static constexpr size_t kMostEntries = 50'000;
+  static constexpr size_t kMostBytes = 96'000'000;
+
+  /// `ours` is any key of the set. Only its public parts are kept.
+  DecisionLog(const Credentials& ours, const LogRules& rules)
+      : ours_{ours.authority, ours.certificate}, rules_(&rules) {}
+
+  [[nodiscard]] const Position& position() const { return position_; }
+  [[nodiscard]] const std::vector<Keeper>& keepers() const { return keepers_; }
+  [[nodiscard]] const FactMap& facts() const { return facts_; }
+  [[nodiscard]] const std::vector<SignedEntry>& entries() const { return entries_; }
+  [[nodiscard]] bool contains(const Position& position) const;
+  /// What a log that is at `position` lacks: the rest, or all if it is not on this chain.
+  [[nodiscard]] std::span<const SignedEntry> entries_after(const Position& position) const;
+  /// The first entry, each that changes the keepers or has no votes, and the last, as proofs. Each
+  /// is certified by the keepers of the one before.
+  [[nodiscard]] std::vector<SignedEntry> proof_of_head() const;
+
+  struct Seating {
+    std::vector<Keeper> keepers;
+    bool is_unvoted = false;
+    std::vector<ControlRecord> revocations;
+  };
+  /// The next entry, signed but without votes. Throws RefusedChange.
+  [[nodiscard]] SignedEntry draft(const Change& change, const Signer& signer,
+                                  std::optional<Seating> seating = {}) const;
+  /// The first entry of a new log, with these facts and `change`'s edits. It needs no vote.
+  [[nodiscard]] SignedEntry draft_generation(std::uint32_t generation, Change change,
+                                             const Authority& key,
+                                             std::vector<Keeper> keepers) const;
+  /// What a keeper asks before it votes. Throws RefusedChange unless only votes are lacking.
+  void check_proposal(const SignedEntry& entry) const;
+
+  struct Merged {
+    /// How many entries at the end are new.
+    size_t added = 0;
+    /// This log's own, if a fork has won.
+    std::vector<SignedEntry> lost;
+  };
+  /// Takes consecutive entries from anyone, as far as they are valid and lead to a higher position.
+  Merged merge(std::span<const SignedEntry> entries);
+
+ private:
+  struct Step {
+    Position place;
+    std::vector<Edit> edits;
+  };
+
+  /// Each throws RefusedChange.
+  [[nodiscard]] Step step_for(const Change& change, const Certificate* author,
+                              const EntryHeader& header) const;
+  [[nodiscard]] Step checked_step(const SignedEntry& entry) const;
+  void check_seats(const Change& change, const Certificate* author,
+                   const EntryHeader& header) const;
+  [[nodiscard]] SignedEntry complete(EntryHeader header, const Change& change,
+                                     const Signer& signer) const;
+
+  [[nodiscard]] Digest views_after(std::span<const Edit> edits) const;
+  /// Returns how many it took.
+  size_t append(std::span<const SignedEntry> entries);
+
+  Credentials ours_;
+  const LogRules* rules_;
+  std::vector<SignedEntry> entries_;
+  /// The places in `entries_` of those that proof_of_head() begins with.
+  std::vector<size_t> charters_;
+  size_t bytes_ = 0;
+  Position position_;
+  std::vector<Keeper> keepers_;
+  FactMap facts_;
+};
+
+}  // namespace lockstep
