@@ -4,7 +4,7 @@
 build_packages=(
   cmake g++ ninja-build pkgconf
   libbitstream-dev libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libgmock-dev
-  libgtest-dev libisal-dev libsodium-dev libsrt-openssl-dev libssl-dev
+  libgtest-dev libisal-dev libprotozero-dev libsodium-dev libsrt-openssl-dev libssl-dev
   libtomlplusplus-dev libxxhash-dev nlohmann-json3-dev zlib1g-dev
 )
 [[ $(uname -m) != x86_64 ]] || build_packages+=(libipsec-mb-dev)

@@ -123,14 +123,14 @@ bool Cluster::output_is_genuine() const {
 
 void nak_everything(Bytes& message) {
   if (static_cast<FeedMessage>(message[0]) != FeedMessage::kOrder) return;
-  std::optional<Order> order = decode<Order>(ByteView(message).subspan(1));
+  std::optional<Order> order = decode_body<Order>(ByteView(message).subspan(1));
   if (!order || order->reports.empty()) return;
   const LossReport honest = order->reports.back();
   std::vector<Seq> all(4000);
   const Seq end = unwrap(honest.to, kFirstCount);
   std::iota(all.begin(), all.end(), end - all.size());
   order->reports = report_losses(honest.stream, all, end);
-  message = encode(FeedMessage::kOrder, *order);
+  message = encode_message(FeedMessage::kOrder, *order);
 }
 
 void alter_frames(Bytes& message) {

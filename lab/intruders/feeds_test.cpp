@@ -94,14 +94,14 @@ class Gatecrasher final : public LinkHost {
     if (take_tag(message) != FeedTag::kSetsOwn &&
         static_cast<TreeMessage>(message[0]) == TreeMessage::kOffer) {
       newest_capture =
-          std::max(newest_capture, decode<Offer>(message.subspan(1)).value().frontier.capture);
+          std::max(newest_capture, decode_body<Offer>(message.subspan(1)).value().frontier.capture);
     }
   }
 
   void send_to_all(const std::string& feed, ByteView message) {
     for (const Peer* peer : links.peers()) {
       links.send(network.now, peer->id,
-                 encode(HostMessage::kIntroduction, Introduction{FeedTag{1}, feed}));
+                 encode_message(HostMessage::kIntroduction, Introduction{FeedTag{1}, feed}));
       links.send(network.now, peer->id, prefix_of(FeedTag{1}), message);
     }
   }
@@ -254,7 +254,7 @@ TEST_F(FeedsTest, AnIdleRelayClaimsNoFrameThatTheSourceHasNotMade) {
   network.run_for(500ms);
   nice.frozen_until = kNever;
   for (int probe = 0; probe < 100; ++probe) {
-    guest.send_to_all("b", encode(TreeMessage::kProbe, Probe{}));
+    guest.send_to_all("b", encode_message(TreeMessage::kProbe, Probe{}));
     network.run_for(20ms);
   }
   EXPECT_LE(guest.newest_capture, oslo.played["b"].back()->capture + 20ms);

@@ -85,7 +85,7 @@ TEST_F(HearsayTest, ARelayCannotSpeakForAnotherNodeOrTakeItsAnswers) {
   for (const Certificate& claimed : {apart.certificate(), north.certificate, home_made}) {
     for (const NodeId named : {apart.certificate().id(), node_id("phantom")}) {
       const Bytes text = note("invented");
-      Bytes message = encode(
+      Bytes message = encode_message(
           TreeMessage::kUp,
           UpHead{{named}, Address{}, claimed, sealer.seal(Direction::kToSource, far_ahead, text)});
       Writer(message).raw(text);
@@ -139,13 +139,12 @@ TEST_F(HearsayTest, ARelayWhoseSumsKeepChangingDoesNotKeepARestartedSourceFromLe
   above_north.as_lower.rewrite = [&](Bytes& message) {
     const bool is_sums = channel_of(message[0]) == Channel::kControl && (message[0] & 0x0fU) < 2;
     if (!is_sums) return;
-    Reader reader(ByteView(message).subspan(1));
-    const auto buckets = reader.take<std::uint64_t>();
-    auto sums = reader.take<std::vector<std::uint32_t>>();
+    using Sums = std::tuple<std::uint64_t, std::vector<std::uint32_t>, std::uint64_t, bool>;
+    auto [buckets, sums, binding_sum, is_established] =
+        decode_body<Sums>(ByteView(message).subspan(1)).value();
     if ((buckets & 1U) == 0) sums.insert(sums.begin(), 0);
     sums.front() = ++count;
-    const auto binding_sum = reader.take<std::uint64_t>();
-    message = encode(message[0], buckets | 1U, sums, binding_sum, reader.take<bool>());
+    message = encode_message(message[0], buckets | 1U, sums, binding_sum, is_established);
   };
   cluster.network.run_for(6s);
   const size_t played = apart.played.size();

@@ -165,8 +165,8 @@ TEST(Offers, OneFromBeforeTimeBeganDoesNotUpsetANodeWithoutAnEpoch) {
   VirtualNode& edge = *cluster.edges[0];
   cluster.tap(cluster.north, edge).as_upper.rewrite = [](Bytes& message) {
     if (static_cast<TreeMessage>(message[0]) != TreeMessage::kOffer) return;
-    message = encode(TreeMessage::kOffer,
-                     Offer{.sent = FeedTime{}, .frontier = {.capture = FeedTime{-1h}}});
+    message = encode_message(TreeMessage::kOffer,
+                             Offer{.sent = FeedTime{}, .frontier = {.capture = FeedTime{-1h}}});
   };
   cluster.network.run_for(10s);
   EXPECT_FALSE(edge.played.empty());
@@ -181,7 +181,7 @@ TEST_P(IntrudersTest, AnEpochSignedByAnExpiredSourceKeyMovesNothing) {
                              {2 * epoch + 1, TimelineId{9}, 100'000, 1000, old.certificate}),
       Signed<Beacon>::by(old.signing_key(),
                          {.epoch = 2 * epoch + 1, .time = FeedTime{100h}, .next_frame = 100'000})};
-  tap.as_lower.say(encode(TreeMessage::kShow, signed_epoch));
+  tap.as_lower.say(encode_message(TreeMessage::kShow, signed_epoch));
   cluster.network.run_for(3s);
   EXPECT_EQ(cluster.source.status().epoch, epoch);
   expect_unharmed(edge);

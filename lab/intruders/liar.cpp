@@ -14,10 +14,10 @@ constexpr Duration kMostMoved = 1ms;
 /// The head and the message of a kUp that its sender wrote itself.
 std::optional<std::pair<UpHead, Bytes>> own_routed(ByteView message) {
   if (static_cast<TreeMessage>(message[0]) != TreeMessage::kUp) return std::nullopt;
-  Reader reader(message.subspan(1));
-  const auto head = reader.take<UpHead>();
-  if (!head.way.empty() || reader.rest().empty()) return std::nullopt;
-  return std::pair(head, Bytes(reader.rest().begin(), reader.rest().end()));
+  ByteView rest = message.subspan(1);
+  const std::optional<UpHead> head = take_body<UpHead>(rest);
+  if (!head || !head->way.empty() || rest.empty()) return std::nullopt;
+  return std::pair(*head, Bytes(rest.begin(), rest.end()));
 }
 
 }  // namespace
@@ -57,7 +57,7 @@ void Liar::rewrite(Listener& listener, Bytes& message) {
     stamp_ = head.seal.stamp;
     if (!lies_.empty() && lies_[0].is_routed) alter(listener, inner);
     head.seal = sealer_.seal(Direction::kToSource, stamp_, inner);
-    message = encode(TreeMessage::kUp, head);
+    message = encode_message(TreeMessage::kUp, head);
     Writer(message).raw(inner);
   }
   if (!lies_.empty() && !lies_[0].is_routed) alter(listener, message);
@@ -81,7 +81,7 @@ void Liar::make_up(Listener& listener) {
   if (lies_[0].is_routed) {
     const UpHead head{.certificate = self_.certificate(),
                       .seal = sealer_.seal(Direction::kToSource, stamp_, message)};
-    const Bytes before = encode(TreeMessage::kUp, head);
+    const Bytes before = encode_message(TreeMessage::kUp, head);
     message.insert(message.begin(), before.begin(), before.end());
   }
   listener.face->say(message);

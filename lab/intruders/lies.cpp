@@ -103,7 +103,7 @@ template <class T>
 bool bend(std::vector<T>& values, Twist twist) {
   const T last = values.empty() ? T{} : values.back();
   const size_t size = values.size();
-  const size_t most = 700 / encode(last).size();
+  const size_t most = 700 / listed_bytes(last);
   if (twist > kOneLess) return false;
   values.resize(pick<size_t>(twist, {0, most, 1, size + 1, std::max<size_t>(size, 1) - 1}), last);
   return true;
@@ -113,7 +113,12 @@ bool bend(std::vector<T>& values, Twist twist) {
 template <class T>
 void walk(T& value, const std::string& place, const std::string& goal, const auto& visit) {
   if (!goal.empty() && !(goal + '.').starts_with(place + '.')) return;
-  if constexpr (HasFields<T> && !std::is_same_v<T, Low24>) {
+  if constexpr (requires { value.text = encode_body(value.body); }) {
+    walk(value.body, place + ".0", goal, visit);
+    walk(value.signature, place + ".1", goal, visit);
+    // A lie about the signature alone leaves the text as it was signed, since it encodes the same.
+    value.text = encode_body(value.body);
+  } else if constexpr (HasFields<T> && !std::is_same_v<T, Low24>) {
     int index = 0;
     std::apply(
         [&](auto&... field) {
@@ -138,15 +143,46 @@ template <class... T>
 struct Body {
   std::tuple<T...> values;
   static auto& fields(auto& self) { return self.values; }
+
+  /// What cannot be read stays blank.
+  static Body take(ByteView& bytes)
+    requires(sizeof...(T) > 1)
+  {
+    return {take_body<std::tuple<T...>>(bytes).value_or(std::tuple<T...>{})};
+  }
+  static Body take(ByteView& bytes)
+    requires(sizeof...(T) == 1)
+  {
+    return {{take_body<T>(bytes).value_or(T{})...}};
+  }
+  [[nodiscard]] Bytes as_message(std::uint8_t type) const {
+    return std::apply([&](const T&... each) { return encode_message(type, each...); }, values);
+  }
+};
+
+/// The same for a message with a fixed layout.
+template <class... T>
+struct FixedBody {
+  std::tuple<T...> values;
+  static auto& fields(auto& self) { return self.values; }
+
+  static FixedBody take(ByteView& bytes) {
+    Reader reader(bytes);
+    auto body = reader.take<FixedBody>();
+    bytes = reader.rest();
+    return body;
+  }
+  [[nodiscard]] Bytes as_message(std::uint8_t type) const { return encode(type, *this); }
 };
 
 template <class Message>
 void tell_in(const Lie& lie, Bytes& message, ByteView first, NodeId victim) {
-  Reader reader(ByteView(message).subspan(1));
-  auto body = reader.take<Message>();
+  ByteView rest = ByteView(message).subspan(1);
+  auto body = Message::take(rest);
   Bytes stale;
   if (lie.twist == kStale) {
-    auto old = Reader(first.subspan(1)).take<Message>();
+    ByteView first_body = first.subspan(1);
+    auto old = Message::take(first_body);
     walk(old, "", lie.field, [&](auto& field, const auto&) { stale = encode(field); });
   }
   walk(body, "", lie.field, [&]<class Field>(Field& field, const auto&) {
@@ -154,16 +190,16 @@ void tell_in(const Lie& lie, Bytes& message, ByteView first, NodeId victim) {
     bend(field, lie.twist);
     if constexpr (std::is_same_v<Field, NodeId>) field = lie.twist == kLeast ? victim : field;
   });
-  Bytes told = encode(lie.type, body);
-  Writer(told).raw(reader.rest());
+  Bytes told = body.as_message(lie.type);
+  Writer(told).raw(rest);
   message = std::move(told);
 }
 
 class Catalogue {
  public:
   Catalogue() {
-    add<std::uint64_t>("ping", wire::MessageType::kPing);
-    add<std::uint64_t>("pong", wire::MessageType::kPong);
+    add_body<FixedBody<std::uint64_t>>("ping", wire::MessageType::kPing);
+    add_body<FixedBody<std::uint64_t>>("pong", wire::MessageType::kPong);
     add<LocalTime>("check", wire::MessageType::kCheck);
     add<LocalTime>("checked", wire::MessageType::kChecked);
     add<bool>("ask-addresses", wire::MessageType::kAskAddresses);
@@ -173,10 +209,11 @@ class Catalogue {
     add<bool>("trial", wire::MessageType::kTrial);
     add<bool>("tried", wire::MessageType::kTried);
     // A symbol's header and first byte; a parity's row, first members and first bytes.
-    add<DataHead, std::uint16_t, std::uint16_t, std::uint32_t, Millis16, std::uint8_t>(
+    add_body<
+        FixedBody<DataHead, std::uint16_t, std::uint16_t, std::uint32_t, Millis16, std::uint8_t>>(
         "data", FeedMessage::kData);
-    add<DataHead, std::uint8_t, std::uint8_t, std::uint8_t, std::uint64_t>("parity",
-                                                                           FeedMessage::kParity);
+    add_body<FixedBody<DataHead, std::uint8_t, std::uint8_t, std::uint8_t, std::uint64_t>>(
+        "parity", FeedMessage::kParity);
     add<Order>("order", FeedMessage::kOrder);
     add<Probe>("probe", TreeMessage::kProbe);
     add<Offer>("offer", TreeMessage::kOffer);
@@ -197,6 +234,7 @@ class Catalogue {
     add<Introduction>("introduction", HostMessage::kIntroduction);
     add<FeedTag>("ask-tag", HostMessage::kAskTag);
     add<Hello>("hello", HostMessage::kHello);
+    add<std::vector<Hello::Reach>>("reach", HostMessage::kReach);
     add<bool>("ask-dates", HostMessage::kAskDates);
     add<std::vector<FeedDate>>("dates", HostMessage::kDates);
     add<Parcel>("parcel", HostMessage::kParcel);
@@ -215,9 +253,14 @@ class Catalogue {
 
   template <class... T>
   void add(std::string_view name, auto type, bool is_routed = false) {
+    add_body<Body<T...>>(name, type, is_routed);
+  }
+
+  template <class Message>
+  void add_body(std::string_view name, auto type, bool is_routed = false) {
     const auto byte = static_cast<std::uint8_t>(type);
-    tellers[byte] = tell_in<Body<T...>>;
-    Body<T...> blank;
+    tellers[byte] = tell_in<Message>;
+    Message blank;
     walk(blank, "", "", [&](const auto& field, const std::string& place) {
       for (size_t number = 0; number < kTwistNames.size(); ++number) {
         const auto twist = static_cast<Twist>(number);

@@ -71,16 +71,16 @@ TEST(Lies, EverySymbolUnderOneNumber) {
 void overstate_need(Bytes& message, Millis16 need) {
   const ByteView body = ByteView(message).subspan(1);
   if (static_cast<TreeMessage>(message[0]) == TreeMessage::kProbe) {
-    auto probe = decode<Probe>(body).value();
+    auto probe = decode_body<Probe>(body).value();
     probe.use = Use::kFirstBackup;
     probe.last_lead = need;
-    message = encode(TreeMessage::kProbe, probe);
+    message = encode_message(TreeMessage::kProbe, probe);
   } else if (static_cast<FeedMessage>(message[0]) == FeedMessage::kOrder) {
-    auto order = decode<Order>(body).value();
+    auto order = decode_body<Order>(body).value();
     order.terms.last_lead = need;
     order.terms.reserve_lead = Millis16{1150};
     order.terms.reserve_is_firm = true;
-    message = encode(FeedMessage::kOrder, order);
+    message = encode_message(FeedMessage::kOrder, order);
   }
 }
 

@@ -64,7 +64,7 @@ class Lagging : public testing::TestWithParam<int> {
       const std::vector<Bytes>& input = site_.source.input;
       const auto place = std::ranges::find(input, frame->bytes) - input.begin();
       const auto segment = [](const Frame& one) {
-        return decode<Marks>(one.marks).value().segment;
+        return decode_body<Marks>(one.marks).value().segment;
       };
       if (last != nullptr) {
         if (place <= last_place || frame->number <= last->number ||
@@ -145,7 +145,7 @@ TEST_P(Lagging, SegmentsAreCountedOnThroughATakeover) {
   site_.run_until(kFails);
   site_.isolate(site_.source);
   finish();
-  EXPECT_LT(decode<Marks>(site_.edge.played.back()->marks).value().segment, 100);
+  EXPECT_LT(decode_body<Marks>(site_.edge.played.back()->marks).value().segment, 100);
 }
 
 TEST_P(Lagging, ALeaderThatComesBackFromACutCostsNoPicture) {

@@ -20,7 +20,7 @@ constexpr size_t kRecordsPerStep = 10;
 /// Longer than a round trip to the far side of the world.
 constexpr Duration kAskAgain = 500ms;
 constexpr Duration kPatience = 4s;
-constexpr size_t kHostsPerCall = (kSafeMessageBytes - 3) / sizeof(NodeId);
+constexpr size_t kHostsPerCall = (kSafeMessageBytes - 16) / sizeof(NodeId);
 
 }  // namespace
 
@@ -73,7 +73,8 @@ std::vector<NodeId> DeskVisit::other_names_of(const std::set<NodeId>& hosts) con
 void DeskVisit::ask_for_receipts(LocalTime now, NodeId server, std::span<const NodeId> hosts) {
   while (!hosts.empty()) {
     const auto some = hosts.first(std::min(hosts.size(), kHostsPerCall));
-    links_.send(now, server, encode(DeskMessage::kRollCall, std::vector(some.begin(), some.end())));
+    links_.send(now, server,
+                encode_message(DeskMessage::kRollCall, std::vector(some.begin(), some.end())));
     hosts = hosts.subspan(some.size());
   }
 }
@@ -116,7 +117,7 @@ std::vector<ControlRecord> DeskVisit::table_of(const PlanReceipt& receipt) {
   LocalTime ask_at = kLongAgo;
   const bool is_whole = run(kPatience, [&](LocalTime now) {
     if (now >= ask_at) {
-      links_.send(now, receipt.host, encode(DeskMessage::kTable));
+      links_.send(now, receipt.host, encode_message(DeskMessage::kTable));
       ask_at = now + kAskAgain;
     }
     return pages_.size() >= receipt.table_records && Rights::from_pages(pages_);
@@ -142,8 +143,8 @@ size_t DeskVisit::hand_over(NodeId server, std::span<const ControlRecord> record
       due.pop_front();
       if (verdicts_.contains(number)) continue;
       links_.send(now, server,
-                  encode(DeskMessage::kHandover,
-                         HandedRecord{number, is_question, records[number - first]}));
+                  encode_message(DeskMessage::kHandover,
+                                 HandedRecord{number, is_question, records[number - first]}));
       due.emplace_back(now + kAskAgain, number);
       ++sent;
     }
@@ -161,12 +162,13 @@ void DeskVisit::handle_message(LocalTime /*now*/, LocalTime /*arrived*/, const P
   const auto type = static_cast<DeskMessage>(message[0]);
   const ByteView body = message.subspan(1);
   if (type == DeskMessage::kRollCall) {
-    std::ranges::move(decode<std::vector<PlanReceipt>>(body).value_or(std::vector<PlanReceipt>{}),
-                      std::back_inserter(receipts_));
+    std::ranges::move(
+        decode_body<std::vector<PlanReceipt>>(body).value_or(std::vector<PlanReceipt>{}),
+        std::back_inserter(receipts_));
   } else if (type == DeskMessage::kHandover) {
-    if (const auto verdict = decode<RecordVerdict>(body))
+    if (const auto verdict = decode_body<RecordVerdict>(body))
       verdicts_[verdict->number] = verdict->is_held;
-  } else if (const auto page = decode<ControlRecord>(body);
+  } else if (const auto page = decode_body<ControlRecord>(body);
              page && page->is_of_rights() && page->is_genuine(key())) {
     if (std::ranges::count(pages_, *page) == 0) pages_.push_back(*page);
   }

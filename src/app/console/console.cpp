@@ -168,18 +168,18 @@ void Console::handle(LocalTime now, UtcTime date, const NodeCommand& request, co
       Progress progress = progress_of(host_, now, request);
       progress.is_stored = controls_file_.last_stored() >= issued_content_;
       progress.disk_trouble = controls_file_.trouble();
-      reply(true, text_of(encode(progress)));
+      reply(true, text_of(encode_body(progress)));
       return;
     }
     case Verb::kGetVersion:
-      reply(true, text_of(encode(version_for_order(host_, now, date, request))));
+      reply(true, text_of(encode_body(version_for_order(host_, now, date, request))));
       return;
     case Verb::kDoubtPeers:
       control_.doubt_peers(now);
       reply(true, {});
       return;
     case Verb::kIsHeard:
-      reply(true, text_of(encode(is_heard_by_source(host_, now))));
+      reply(true, text_of(encode_body(is_heard_by_source(host_, now))));
       return;
     case Verb::kGetRights:
       reply(true, text_of(rights_answer(control_.rights_pages(), request)));
@@ -188,7 +188,7 @@ void Console::handle(LocalTime now, UtcTime date, const NodeCommand& request, co
       reply(true, control_.listing(std::bind_front(&Host::rights_date, &host_, now)));
       return;
     case Verb::kDescribe:
-      reply(true, text_of(encode(Description::of(host_.status(now)))));
+      reply(true, text_of(encode_body(Description::of(host_.status(now)))));
       return;
     case Verb::kReload:
       hooks_.reload(reply);

@@ -73,7 +73,7 @@ bool await_source(const std::filesystem::path& state_dir) {
 Bytes rights_answer(std::span<const ControlRecord> records, const NodeCommand& request) {
   records = records.subspan(std::min<size_t>(request.skipped, records.size()));
   records = records.first(std::min(records.size(), kRecordsInAnAnswer));
-  return encode(std::vector(records.begin(), records.end()));
+  return encode_body(std::vector(records.begin(), records.end()));
 }
 
 std::vector<ControlRecord> ask_for_rights(const std::filesystem::path& state_dir) {

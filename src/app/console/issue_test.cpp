@@ -24,7 +24,7 @@ size_t issue_to_node(const std::vector<Progress>& answers) {
   while (command.wait_for(1ms) != std::future_status::ready) {
     listener.serve([&](const NodeCommand& request, const Reply& reply) {
       if (request.verb == Verb::kIssue) return reply(true, "");
-      reply(true, text_of(encode(answers[std::min(asked++, answers.size() - 1)])));
+      reply(true, text_of(encode_body(answers[std::min(asked++, answers.size() - 1)])));
     });
   }
   command.get();

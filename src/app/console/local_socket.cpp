@@ -88,8 +88,9 @@ void LocalListener::serve(const std::function<void(const NodeCommand&, Reply)>& 
       callers_.push_back(std::move(caller));
     } else if (size > 0) {
       Reply reply = reply_to(std::move(caller));
-      const std::optional<NodeCommand> request = decode<NodeCommand>(ByteView(packet).first(size));
-      if (request && request->version == NodeCommand{}.version) {
+      const std::optional<NodeCommand> request =
+          decode_body<NodeCommand>(ByteView(packet).first(size));
+      if (request) {
         handle(*request, std::move(reply));
       } else {
         reply(false, "the node runs another release; use that release's command");
@@ -114,7 +115,7 @@ std::string ask_node(const std::filesystem::path& state_dir, const NodeCommand& 
     }
     checked(-1, errno == EACCES ? what + " (run this as the node's user)" : what);
   }
-  const Bytes question = encode(request);
+  const Bytes question = encode_body(request);
   checked(send(node.get(), question.data(), question.size(), MSG_NOSIGNAL), what);
   std::string answer(kLongestAnswer + 64, '\0');
   // With a timeout set, Linux fails the call when the process is stopped and continued.

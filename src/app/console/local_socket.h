@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <functional>
 
-#include "core/base/codec.h"
+#include "core/base/message.h"
 #include "core/crypto/record.h"
 #include "os/net/file_descriptor.h"
 
@@ -29,7 +29,6 @@ enum class Verb : std::uint8_t {
 };
 
 struct NodeCommand {
-  std::uint8_t version = 3;
   Verb verb = Verb::kList;
   /// One control, or the pages of the rights.
   std::vector<ControlRecord> records;
@@ -39,7 +38,7 @@ struct NodeCommand {
   std::uint32_t skipped = 0;
 
   static auto fields(auto& self) {
-    return std::tie(self.version, self.verb, self.records, self.feed, self.skipped);
+    return std::tie(self.verb, self.records, self.feed, self.skipped);
   }
 };
 
@@ -98,7 +97,7 @@ std::string ask_node(const std::filesystem::path& state_dir, const NodeCommand& 
 
 template <class Answer>
 Answer ask_node_for(const std::filesystem::path& state_dir, const NodeCommand& request) {
-  std::optional<Answer> answer = decode<Answer>(bytes_of(ask_node(state_dir, request)));
+  std::optional<Answer> answer = decode_body<Answer>(bytes_of(ask_node(state_dir, request)));
   if (!answer) throw std::runtime_error("the node's answer is too long to be read");
   return *std::move(answer);
 }

@@ -88,7 +88,7 @@ void attempt(Facts& facts, const std::function<void()>& step) {
 void look_at_node(const Config& config, Facts& facts) {
   try {
     facts.running =
-        decode<Description>(bytes_of(ask_node(config.state_dir, {.verb = Verb::kDescribe})));
+        decode_body<Description>(bytes_of(ask_node(config.state_dir, {.verb = Verb::kDescribe})));
   } catch (const NotRunning&) {
     const UdpSocket trial(config.listen);
   }

@@ -95,11 +95,11 @@ void Survey::step(LocalTime now, Errand& errand) {
   if (errand.steps++ % kAskEvery == 0) {
     for (const std::string& feed : feeds_) {
       if (!errand.visit.feeds.contains(feed))
-        links_.send(now, *errand.peer, encode(VisitType::kDescribe, feed));
+        links_.send(now, *errand.peer, encode_message(VisitType::kDescribe, feed));
     }
     if (!errand.has_directory) {
       links_.send(now, *errand.peer,
-                  encode(VisitType::kDirectory, ServerPage{errand.servers_read}));
+                  encode_message(VisitType::kDirectory, ServerPage{errand.servers_read}));
     }
   }
   // The description says what size to try.
@@ -117,7 +117,7 @@ void Survey::send_probe(LocalTime now, Errand& errand) {
   TrialPacket probe{.number = static_cast<std::uint16_t>(errand.sent_at.size())};
   if (kind == Visit::kFullBack) probe.answer_bytes = full;
   if (kind == Visit::kLargest) probe.answer_bytes = kLargestMessageBytes;
-  Bytes message = encode(VisitType::kProbe, probe);
+  Bytes message = encode_message(VisitType::kProbe, probe);
   if (kind == Visit::kFullOut) message.resize(full);
   if (kind == Visit::kLargest) message.resize(kLargestMessageBytes);
   links_.send(now, *errand.peer, message);
@@ -130,20 +130,21 @@ void Survey::handle_message(LocalTime now, LocalTime arrived, const Peer& from, 
   const auto errand = std::ranges::find_if(
       errands_, [&](const Errand& one) { return one.peer == from.id && one.steps > 0; });
   if (errand == errands_.end()) return;
-  Reader reader(message);
-  const auto type = reader.take<VisitType>();
+  const VisitType type{message.front()};
+  const ByteView body = message.subspan(1);
   if (type == VisitType::kDescribe) {
-    const auto feed = reader.take<std::string>();
-    const auto description = reader.take<Description>();
-    const auto age = reader.take<std::optional<Duration>>();
-    if (!reader.ok() || std::ranges::count(feeds_, feed) == 0) return;
+    const auto answer =
+        decode_body<std::tuple<std::string, Description, std::optional<Duration>>>(body);
+    if (!answer) return;
+    const auto& [feed, description, age] = *answer;
+    if (std::ranges::count(feeds_, feed) == 0) return;
     Visit& visit = errand->visit;
     visit.feeds[feed] = {description, age};
     if (feed == feeds_.front()) std::tie(visit.description, visit.feed_age) = visit.feeds[feed];
   } else if (type == VisitType::kDirectory) {
-    if (const auto page = decode<ServerPage>(reader.rest())) take_directory(now, *errand, *page);
+    if (const auto page = decode_body<ServerPage>(body)) take_directory(now, *errand, *page);
   } else if (type == VisitType::kProbe) {
-    if (const auto probe = decode<TrialPacket>(reader.rest())) take_probe(arrived, *errand, *probe);
+    if (const auto probe = decode_body<TrialPacket>(body)) take_probe(arrived, *errand, *probe);
   }
 }
 

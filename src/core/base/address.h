@@ -26,6 +26,7 @@ struct Address {
   [[nodiscard]] std::string to_string() const;
 
   auto operator<=>(const Address&) const = default;
+  static constexpr bool kIsFrozen = true;
   static auto fields(auto& self) { return std::tie(self.ip, self.port); }
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
-// The one way that structures become bytes. A type lists its fields once,
+// The fixed layout, for what is stored or hashed and for the heads of packets. It cannot grow:
+// whatever else travels between nodes uses message.h. A type lists its fields once,
 //
 //   struct Ping {
 //     LocalTime sent;
@@ -171,7 +172,7 @@ Bytes encode(const T&... values) {
   return out;
 }
 
-/// Bytes after the last field are ignored, which lets a later release append fields.
+/// Bytes after the last field are ignored.
 template <class T>
 std::optional<T> decode(ByteView bytes) {
   Reader reader(bytes);

@@ -76,9 +76,9 @@ class Forger {
 template <class Message>
 void rewrite(ClockMessage type, Bytes& bytes, const std::function<void(Message&)>& change) {
   if (bytes[0] != static_cast<std::uint8_t>(type)) return;
-  Message message = decode<Message>(ByteView(bytes).subspan(1)).value_or(Message{});
+  Message message = decode_body<Message>(ByteView(bytes).subspan(1)).value_or(Message{});
   change(message);
-  bytes = encode(type, message);
+  bytes = encode_message(type, message);
 }
 
 class DishonestClock : public testing::Test {
@@ -189,12 +189,20 @@ TEST_F(DishonestClock, AnEdgeThatLiesInItsReportsMovesNobodyFar) {
   EXPECT_LT(cluster->run(30s), 3);
 }
 
-TEST(ClockReport, TheLargestCanBeRouted) {
-  const ClockReport report{.region = std::string(kMaxNameBytes, 'r'),
-                           .region_correction = 0ns,
-                           .date = DateReport{},
-                           .links = std::vector<LinkReport>(ClockReport::kMostLinks)};
-  EXPECT_LE(encode(ClockMessage::kReport, report).size(), kRoutedMessageBytes);
+TEST(ClockReport, TheLargestIsRoutedWithItsFirstLinks) {
+  ClockReport report{.timeline = TimelineId{1},
+                     .era = Era{1},
+                     .region = std::string(kMaxNameBytes, 'r'),
+                     .region_correction = -1s,
+                     .date = DateReport{}};
+  for (std::uint64_t peer = 1; peer <= ClockReport::kMostLinks; ++peer) {
+    report.links.push_back({NodeId{peer}, Era{1}, -9000h, 1, 1, 1, 1, 200, 1, true});
+  }
+  const Bytes message = routed_message_of(report);
+  EXPECT_LE(message.size(), kRoutedMessageBytes);
+  const auto links = decode_body<ClockReport>(ByteView(message).subspan(1)).value().links;
+  ASSERT_GE(links.size(), 13);
+  EXPECT_EQ(links.back().peer, NodeId{links.size()});
 }
 
 TEST_F(DishonestClock, DamagedReportsAreHarmless) {

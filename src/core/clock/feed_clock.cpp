@@ -31,7 +31,7 @@ template <class Message>
 std::optional<Message> parse(ClockMessage type, ByteView bytes) {
   Reader reader(bytes);
   if (reader.take<ClockMessage>() != type) return std::nullopt;
-  auto message = decode<Message>(reader.rest());
+  auto message = decode_body<Message>(reader.rest());
   return message && message->plausible() ? message : std::nullopt;
 }
 
@@ -409,7 +409,7 @@ void FeedClock::send_report(LocalTime now) {
   if (solver_) {
     handle_report(now, {id_, Role::kSource}, report);
   } else {
-    router_.send_to_source(now, counted(encode(ClockMessage::kReport, report)));
+    router_.send_to_source(now, counted(routed_message_of(report)));
   }
 }
 
@@ -417,7 +417,7 @@ void FeedClock::deliver(LocalTime now, NodeId to, const Solution& solution) {
   if (to == id_) {
     handle_solution(now, solution);
   } else {
-    router_.send_from_source(now, to, counted(encode(ClockMessage::kSolution, solution)));
+    router_.send_from_source(now, to, counted(encode_message(ClockMessage::kSolution, solution)));
   }
 }
 

@@ -68,8 +68,20 @@ bool Solution::plausible() const {
          (!roster || roster->size() <= ClockReport::kMostLinks);
 }
 
+Bytes routed_message_of(ClockReport report) {
+  Bytes message = encode_message(ClockMessage::kReport, report);
+  while (message.size() > kRoutedMessageBytes && !report.links.empty()) {
+    report.links.pop_back();
+    message = encode_message(ClockMessage::kReport, report);
+  }
+  return message;
+}
+
 std::uint32_t name_of(const Roster& roster) {
-  const Digest digest = digest_of(encode(roster));
+  // Only the fields that every release has take part, so that all give a roster one name.
+  Bytes listed;
+  for (const Contact& contact : roster) Writer(listed).raw(encode(contact.id, contact.address));
+  const Digest digest = digest_of(listed);
   return Reader(digest).take<std::uint32_t>();
 }
 

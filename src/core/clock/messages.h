@@ -255,6 +255,9 @@ struct Solution {
 /// What a message costs on one hop.
 inline size_t wire_bytes(ByteView message) { return message.size() + kSealBytes + kIpUdpBytes; }
 
+/// If the report is too long to be routed, its last links are left out, since they matter least.
+Bytes routed_message_of(ClockReport report);
+
 bool is_plausible(const Measurement& measured);
 std::uint32_t name_of(const Roster& roster);
 

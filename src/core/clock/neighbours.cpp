@@ -307,7 +307,7 @@ void Neighbours::send(LocalTime now, Path path, Neighbour& neighbour, bool answe
                      static_cast<float>(to_seconds(known->error)),
                      static_cast<std::uint16_t>(bound_ms)};
   }
-  const Bytes message = encode(ClockMessage::kProbe, probe);
+  const Bytes message = encode_message(ClockMessage::kProbe, probe);
   if (links_.send(now, path, message)) bytes_sent_ += wire_bytes(message);
 }
 

@@ -620,12 +620,12 @@ std::string Control::listing(const DateOfFeed& date_of) const {
 
 void Control::handle_message(LocalTime now, const Peer& from, ByteView message) {
   if (message[0] == Undoings::kMessage) {
-    if (const auto undoing = decode<ControlRecord>(message.subspan(1)))
+    if (const auto undoing = decode_body<ControlRecord>(message.subspan(1)))
       handle_undoing(now, from, *undoing);
     return;
   }
   if (message[0] == Undoings::kEscortMessage) {
-    if (const auto escort = decode<Undoings::Escort>(message.subspan(1)))
+    if (const auto escort = decode_body<Undoings::Escort>(message.subspan(1)))
       handle_escort(now, from, *escort);
     return;
   }

@@ -116,7 +116,7 @@ TEST_F(ControlTest, OnlyASourceControls) {
   EXPECT_THROW(relay->issue(latency_of(1s)), std::runtime_error);
   ControlRecord forged = latency_of(1s);
   forged.sign_as(edge.links.credentials());
-  edge.links.send(network.now, relay->id(), encode(std::uint8_t{0x53}, forged));
+  edge.links.send(network.now, relay->id(), encode_message(std::uint8_t{0x53}, forged));
   network.run_for(1s);
   EXPECT_EQ(relay->count_events("control_refused"), 1);
   EXPECT_EQ(relay->policy.latency, std::nullopt);
@@ -130,7 +130,7 @@ TEST_F(ControlTest, AnOldControlCannotBeReplayed) {
   source.issue(latency_of(2s));
   network.run_for(1s);
   const ControlRecord replayed = decode<std::vector<ControlRecord>>(old).value().at(0);
-  edge.links.send(network.now, relay->id(), encode(std::uint8_t{0x53}, replayed));
+  edge.links.send(network.now, relay->id(), encode_message(std::uint8_t{0x53}, replayed));
   network.run_for(1s);
   EXPECT_EQ(relay->policy.latency, 2s);
 }
@@ -309,7 +309,7 @@ TEST_F(UndoneControl, AlsoIfTheSourceFirstReachesOnlyANewRelayWhichIsNotHeededFo
 
   ControlRecord forged{.kind = RecordKind::kOffAir, .version = kTestDate - 1s, .in_force = false};
   forged.sign_as(venue.links.credentials());
-  ASSERT_TRUE(spare.links.send(network.now, next.id(), encode(Undoings::kMessage, forged)));
+  ASSERT_TRUE(spare.links.send(network.now, next.id(), encode_message(Undoings::kMessage, forged)));
   network.run_for(1s);
   EXPECT_TRUE(next.policy.off_air);
   expect_undone_at(next);
@@ -439,8 +439,8 @@ TEST_F(ControlTest, ARevocationThatIsDatedAheadLetsItsKeyUndoNoNewControl) {
   escort.control.version = kTestDate + 10s;
   escort.control.sign_as(test_authority());
   escort.undoing.sign_as(standby.links.credentials());
-  ASSERT_TRUE(
-      relay->links.send(network.now, source.id(), encode(Undoings::kEscortMessage, escort)));
+  ASSERT_TRUE(relay->links.send(network.now, source.id(),
+                                encode_message(Undoings::kEscortMessage, escort)));
   network.run_for(1s);
   EXPECT_EQ(source.policy.latency, 2s);
 }
@@ -454,7 +454,8 @@ TEST_F(ControlTest, ARevokedKeyUndoesNothingHeldOrOrderedSinceByComingWithAContr
   const auto forge = [&](const ControlRecord& control, UtcTime date) {
     const ControlRecord undoing =
         signed_by(standby.links.credentials(), {.kind = control.kind, .in_force = false}, date);
-    const Bytes message = encode(Undoings::kEscortMessage, Undoings::Escort{control, undoing, 1});
+    const Bytes message =
+        encode_message(Undoings::kEscortMessage, Undoings::Escort{control, undoing, 1});
     ASSERT_TRUE(relay->links.send(network.now, source.id(), message));
     ASSERT_TRUE(edge.links.send(network.now, relay->id(), message));
     network.run_for(1s);
@@ -531,7 +532,8 @@ TEST_F(ControlTest, ARevokedKeyUndoesNothingAfterwardsWhateverDateItSigns) {
   const auto forge = [&](Member& to, UtcTime date) {
     ControlRecord undoing{.kind = RecordKind::kLatency, .version = date, .in_force = false};
     undoing.sign_as(standby.links.credentials());
-    ASSERT_TRUE(relay->links.send(network.now, to.id(), encode(Undoings::kMessage, undoing)));
+    ASSERT_TRUE(
+        relay->links.send(network.now, to.id(), encode_message(Undoings::kMessage, undoing)));
     network.run_for(1s);
     EXPECT_EQ(to.policy.latency, 2s);
   };

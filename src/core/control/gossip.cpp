@@ -37,7 +37,7 @@ struct Inventory {
 
   static auto fields(auto& self) { return std::tie(self.buckets, self.fingerprints); }
 };
-constexpr size_t kInventoryRoom = (kSafeMessageBytes - 16) / sizeof(RecordSet::Fingerprint);
+constexpr size_t kInventoryRoom = (kSafeMessageBytes - 32) / sizeof(RecordSet::Fingerprint);
 
 /// While the feed waits for the answer.
 constexpr Duration kUrgentAsk = 50ms;
@@ -111,7 +111,7 @@ bool Gossip::is_to_be_kept(const ControlRecord& page) const {
 
 void Gossip::send(LocalTime now, const Peer& to, auto type, const auto& body) {
   const int number = static_cast<int>(type) + (kTypes * static_cast<int>(lot_));
-  links_.send(now, to.id, encode(static_cast<Type>(number), body));
+  links_.send(now, to.id, encode_message(static_cast<Type>(number), body));
 }
 
 void Gossip::spread(LocalTime now, const ControlRecord& record) {
@@ -262,7 +262,7 @@ void Gossip::handle_message(LocalTime now, const Peer& from, ByteView message) {
   const auto type =
       static_cast<Type>(reader.take<std::uint8_t>() - (kTypes * static_cast<int>(lot_)));
   if (type == Type::kRecord) {
-    const std::optional<ControlRecord> record = decode<ControlRecord>(reader.rest());
+    const std::optional<ControlRecord> record = decode_body<ControlRecord>(reader.rest());
     if (record && records_.is_news(*record) && neighbour(now, from).records_in.allow(now)) {
       offer_(now, *record);
     }
@@ -275,7 +275,7 @@ void Gossip::handle_message(LocalTime now, const Peer& from, ByteView message) {
 }
 
 void Gossip::handle_sums(LocalTime now, const Peer& from, ByteView body, bool is_answer) {
-  const std::optional<SumsMessage> told = decode<SumsMessage>(body);
+  const std::optional<SumsMessage> told = decode_body<SumsMessage>(body);
   if (!told || std::popcount(told->buckets) != std::ssize(told->sums)) return;
   RecordSet::Sums sums{};
   for (size_t bucket = 0, next = 0; bucket < RecordSet::kBuckets; ++bucket) {
@@ -331,7 +331,7 @@ void Gossip::send_inventory(LocalTime now, const Peer& to, const RecordSet::Sums
 }
 
 void Gossip::handle_inventory(LocalTime now, const Peer& from, ByteView body) {
-  std::optional<Inventory> inventory = decode<Inventory>(body);
+  std::optional<Inventory> inventory = decode_body<Inventory>(body);
   if (!inventory) return;
   std::ranges::sort(inventory->fingerprints);
   std::vector<const ControlRecord*> lacking;

@@ -50,7 +50,7 @@ bool PartQuery::may_lack_part(LocalTime now, UtcTime held) {
     if (now < server.asked_at + (server.answer ? kAskAgainEvery : kFirstAskEvery)) continue;
     if (peer->last_heard > server.asked_at) ++server.questions;
     server.asked_at = now;
-    links_.send(now, peer->id, encode(kMessage));
+    links_.send(now, peer->id, encode_message(kMessage));
   }
   return has_answer || !is_ignored;
 }
@@ -60,13 +60,13 @@ void PartQuery::handle_message(LocalTime now, const Peer& from, ByteView body) {
   if (is_edge == (from.role() == Role::kEdge)) return;
   Neighbour& known = neighbours_[from.id];
   if (is_edge) {
-    if (const auto answer = decode<Answer>(body)) known.answer = answer;
+    if (const auto answer = decode_body<Answer>(body)) known.answer = answer;
   } else if (known.answers.allow(now)) {
     const std::optional<SealedPart> part = SealedPart::from_pages(
         records_.entries(Lot::kParts, key_name(from.name())), records_.applied());
     const Answer answer{part ? part->version : UtcTime{}, records_.applied().by_anyone,
                         now - kEstablishedAfter > first_link_at_};
-    links_.send(now, from.id, encode(kMessage, answer));
+    links_.send(now, from.id, encode_message(kMessage, answer));
   }
 }
 

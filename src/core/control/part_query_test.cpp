@@ -96,7 +96,8 @@ TEST_F(PartQueryTest, AServerThatDoesNotKnowTheQuestionIsNotWaitedForForGood) {
   const auto may_lack_after = [&](Duration span, bool is_heard) {
     bool may_lack = true;
     for (const LocalTime end = network.now + span; network.now < end; network.run_for(10ms)) {
-      if (is_heard) old.links.send(network.now, node_id("edge"), encode(DeskMessage::kReceipt));
+      if (is_heard)
+        old.links.send(network.now, node_id("edge"), encode_message(DeskMessage::kReceipt));
       may_lack = asker.control.desk().part_query().may_lack_part(network.now, {});
     }
     return may_lack;

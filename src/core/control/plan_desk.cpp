@@ -50,12 +50,12 @@ void PlanDesk::handle_visitor(LocalTime now, const Peer& from, ByteView message)
   const auto type = static_cast<DeskMessage>(message[0]);
   const ByteView body = message.subspan(1);
   if (type == DeskMessage::kHandover) {
-    if (const auto handover = decode<HandedRecord>(body)) take(now, from, *handover);
+    if (const auto handover = decode_body<HandedRecord>(body)) take(now, from, *handover);
   } else if (type == DeskMessage::kRollCall) {
-    if (const auto hosts = decode<std::vector<NodeId>>(body)) call_roll(now, from, *hosts);
+    if (const auto hosts = decode_body<std::vector<NodeId>>(body)) call_roll(now, from, *hosts);
   } else if (type == DeskMessage::kTable) {
     for (const ControlRecord& page : records_.table_pages()) {
-      links_.send(now, from.id, encode(type, page));
+      links_.send(now, from.id, encode_message(type, page));
       work_.charge(1);
     }
   }
@@ -70,13 +70,13 @@ void PlanDesk::take(LocalTime now, const Peer& from, const HandedRecord& handove
       held != nullptr &&
       (record.kind == RecordKind::kRevocation ? held->version >= record.version : *held == record);
   links_.send(now, from.id,
-              encode(DeskMessage::kHandover, RecordVerdict{handover.number, is_held}));
+              encode_message(DeskMessage::kHandover, RecordVerdict{handover.number, is_held}));
 }
 
 void PlanDesk::call_roll(LocalTime now, const Peer& from, const std::vector<NodeId>& hosts) {
   calls_[from.id].asked_at = now;
   const Bytes question =
-      encode(DeskMessage::kAskReceipt, ReceiptQuestion{from.id, from.certificate});
+      encode_message(DeskMessage::kAskReceipt, ReceiptQuestion{from.id, from.certificate});
   for (const NodeId host : hosts) {
     if (host == links_.credentials().certificate.id()) {
       pass_on(now, from.id, receipt_for(from.certificate));
@@ -90,29 +90,31 @@ void PlanDesk::call_roll(LocalTime now, const Peer& from, const std::vector<Node
 void PlanDesk::handle_message(LocalTime now, const Peer& from, ByteView message) {
   if (message[0] == PartQuery::kMessage)
     return part_query_.handle_message(now, from, message.subspan(1));
-  Reader reader(message);
-  const auto type = reader.take<DeskMessage>();
+  const DeskMessage type{message.front()};
+  const ByteView body = message.subspan(1);
   if (type == DeskMessage::kReceipt) {
-    const auto visitor = reader.take<NodeId>();
-    const auto receipt = reader.take<PlanReceipt>();
-    if (reader.ok() && receipt.host == from.id && calls_.contains(visitor) &&
-        receipts_in_.allow(now)) {
+    const auto read = decode_body<std::tuple<NodeId, PlanReceipt>>(body);
+    if (!read) return;
+    const auto& [visitor, receipt] = *read;
+    if (receipt.host == from.id && calls_.contains(visitor) && receipts_in_.allow(now)) {
       pass_on(now, visitor, receipt);
     }
   } else if (type == DeskMessage::kAskReceipt && from.role() != Role::kEdge &&
              receipts_asked_.allow(now)) {
-    const auto [visitor, certificate] = reader.take<ReceiptQuestion>();
+    const auto [visitor, certificate] =
+        decode_body<ReceiptQuestion>(body).value_or(ReceiptQuestion{});
     if (is_operator(certificate.name) && certificate.is_signed_by(links_.credentials().authority) &&
         !links_.is_revoked(certificate)) {
-      links_.send(now, from.id, encode(DeskMessage::kReceipt, visitor, receipt_for(certificate)));
+      links_.send(now, from.id,
+                  encode_message(DeskMessage::kReceipt, visitor, receipt_for(certificate)));
     }
   }
 }
 
 void PlanDesk::pass_on(LocalTime now, NodeId visitor, PlanReceipt receipt) {
-  constexpr size_t kRoom = kSafeMessageBytes - 3;
+  constexpr size_t kRoom = kSafeMessageBytes - 16;
   RollCall& call = calls_.at(visitor);
-  const size_t bytes = encode(receipt).size();
+  const size_t bytes = listed_bytes(receipt);
   if (bytes > kRoom) return;
   if (call.unsent_bytes + bytes > kRoom) flush(now, visitor, call);
   call.unsent_bytes += bytes;
@@ -121,7 +123,7 @@ void PlanDesk::pass_on(LocalTime now, NodeId visitor, PlanReceipt receipt) {
 
 void PlanDesk::flush(LocalTime now, NodeId visitor, RollCall& call) {
   if (std::exchange(call.unsent_bytes, 0) == 0) return;
-  links_.send(now, visitor, encode(DeskMessage::kRollCall, std::exchange(call.unsent, {})));
+  links_.send(now, visitor, encode_message(DeskMessage::kRollCall, std::exchange(call.unsent, {})));
 }
 
 void PlanDesk::tick(LocalTime now) {

@@ -72,7 +72,7 @@ std::vector<Bytes> Undoings::escorts_of(const ControlRecord& record) const {
   std::vector<Bytes> messages;
   messages.reserve(count);
   for (const ControlRecord* undoing : undoings) {
-    messages.push_back(encode(kEscortMessage, Escort{record, *undoing, count}));
+    messages.push_back(encode_message(kEscortMessage, Escort{record, *undoing, count}));
   }
   return messages;
 }
@@ -128,7 +128,7 @@ void Undoings::tell(LocalTime now, const Peer& peer) {
     for (const ControlRecord* control : records_.alike(undoing)) {
       if (undoes(undoing, *control) && escorted.insert(control).second) escort(now, peer, *control);
     }
-    links_.send(now, peer.id, encode(kMessage, undoing));
+    links_.send(now, peer.id, encode_message(kMessage, undoing));
   }
 }
 

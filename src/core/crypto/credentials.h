@@ -47,6 +47,7 @@ struct Certificate {
   [[nodiscard]] bool is_signed_by(const PublicKey& authority) const;
 
   bool operator==(const Certificate&) const = default;
+  static constexpr bool kIsFrozen = true;
   static auto fields(auto& self) {
     return std::tie(self.feed, self.name, self.role, self.key, self.link_key, self.issued,
                     self.expires, self.signature);

@@ -78,6 +78,7 @@ struct ControlRecord {
   [[nodiscard]] bool is_genuine(const Credentials& ours) const;
 
   bool operator==(const ControlRecord&) const = default;
+  static constexpr bool kIsFrozen = true;
   static auto fields(auto& self) {
     return std::tie(self.kind, self.subject, self.version, self.in_force, self.argument,
                     self.latency, self.issuer, self.signature);

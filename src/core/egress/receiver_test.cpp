@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "core/base/codec.h"
+#include "core/base/message.h"
 #include "core/marks/marker.h"
 #include "core/ts/test_stream.h"
 
@@ -117,7 +117,7 @@ TEST(Cutter, FillerLeavesStampsRoomToGoOnAfterALongBreak) {
     if (frame.number > 100) {
       Marks marks = marks_of(frame).value();
       marks.pace.value().stamp += std::chrono::floor<StreamTime>(Duration{2h}).count();
-      frame.marks = encode(marks);
+      frame.marks = encode_body(marks);
       frame.capture += 150min;
     }
     const LocalTime due{frame.deadline().time_since_epoch()};

@@ -73,7 +73,7 @@ void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watch
     offer.beacon = signed_epoch->beacon;
   }
 
-  Bytes message = encode(TreeMessage::kOffer, offer);
+  Bytes message = encode_message(TreeMessage::kOffer, offer);
   if (echo && probe.full_size && signed_epoch != nullptr) {
     message.resize(
         std::max(message.size(), kParityHeadBytes + signed_epoch->epoch_start.body.symbol_bytes));

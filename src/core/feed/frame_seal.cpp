@@ -31,32 +31,6 @@ struct Seal {
   }
 };
 
-/// Half of a seal's bytes are zeros. Each eight go as a mask, and those of them that are not.
-Bytes without_zeros(ByteView bytes) {
-  Bytes out;
-  for (size_t at = 0, mask_at = 0; at < bytes.size(); ++at) {
-    if (at % 8 == 0) {
-      mask_at = out.size();
-      out.push_back(0);
-    }
-    if (bytes[at] == 0) continue;
-    out[mask_at] |= 1U << (at % 8);
-    out.push_back(bytes[at]);
-  }
-  return out;
-}
-
-Bytes with_zeros(ByteView bytes) {
-  Bytes out;
-  for (Reader reader(bytes); !reader.rest().empty();) {
-    const unsigned mask = reader.take<std::uint8_t>();
-    for (unsigned place = 0; place < 8; ++place) {
-      out.push_back(((mask >> place) & 1U) != 0 ? reader.take<std::uint8_t>() : 0);
-    }
-  }
-  return out;
-}
-
 /// `seal` is as it travels, so that nobody can write the same seal in another way.
 Bytes signed_text(const std::string& feed, Epoch epoch, FrameStart start, ByteView seal,
                   const Digest& digest) {
@@ -73,7 +47,7 @@ Bytes seal_frame(const Frame& frame, ByteView packed, FrameStart start, const st
                   frame.stamp,       frame.capture,        to_millis16(frame.latency),
                   frame.capture_utc, frame.traits,         frame.encoder,
                   frame.marks,       frame.opening,        packed.size() != frame.bytes.size()};
-  Bytes trailer = without_zeros(encode(seal));
+  Bytes trailer = encode_body(seal);
   const Bytes text = signed_text(feed, frame.epoch, start, trailer, digest_of(frame.bytes));
   Writer(trailer).put(key.sign(kPurpose, text));
   Writer(trailer).put(static_cast<TrailerSize>(trailer.size()));
@@ -89,13 +63,13 @@ FramePtr open_frame(ByteView sealed, FrameStart start, const EpochStart& epoch_s
   const size_t size = sealed.size() - trailer;
   const ByteView written = sealed.subspan(size, trailer - kEnding);
   const auto signature = Reader(sealed.last(kEnding)).take<Signature>();
-  const Bytes fields = with_zeros(written);
-  Reader reader(fields);
-  auto seal = reader.take<Seal>();
+  std::optional<Seal> read = decode_body<Seal>(written);
+  if (!read) return nullptr;
+  Seal& seal = *read;
   const ByteView packed = sealed.first(size);
   std::optional<Bytes> bytes =
       seal.is_in_shorthand ? Shorthand::restore(packed) : Bytes(packed.begin(), packed.end());
-  if (!reader.ok() || !bytes) return nullptr;
+  if (!bytes) return nullptr;
 
   const Digest digest = digest_of(*bytes);
   const Epoch epoch = epoch_start.epoch_of_frames();

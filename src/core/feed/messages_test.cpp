@@ -16,7 +16,8 @@ TEST(LossReports, CarryAnyPatternAcrossTheWrapInPiecesThatFitAPacket) {
     std::vector<Seq> read;
     const std::vector<LossReport> reports = report_losses(StreamTag{1}, missing, end);
     for (const LossReport& report : reports) {
-      EXPECT_LE(encode(FeedMessage::kOrder, Order{.reports = {report}}).size(), kSafeMessageBytes);
+      EXPECT_LE(encode_message(FeedMessage::kOrder, Order{.reports = {report}}).size(),
+                kSafeMessageBytes);
       read_losses(report, kFirstCount, end, read);
     }
     EXPECT_EQ(read, missing);

@@ -376,7 +376,7 @@ FrameNumber Playout::pictures_before(const Frame& frame) const {
     const bool is_pause =
         frame.number == last.number + 1 &&
         (frame.first_datagram == last.first_datagram + datagrams_for(last.bytes.size()) ||
-         decode<Marks>(frame.marks).value_or(Marks{}).skip == Marks::Skip::kUnchecked);
+         decode_body<Marks>(frame.marks).value_or(Marks{}).skip == Marks::Skip::kUnchecked);
     // Those that the encoder has made since are counted by their own epoch's numbers.
     if (is_restart && restart_ && restart_->epoch == frame.epoch &&
         restart_->number < frame.number && restart_->capture > last.capture &&

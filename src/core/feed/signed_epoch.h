@@ -4,26 +4,10 @@
 // the feed stands. Any node may pass them on, so a node can follow a source that it never hears.
 
 #include "core/clock/feed_clock.h"
+#include "core/crypto/signed.h"
 #include "core/feed/symbol.h"
 
 namespace lockstep {
-
-/// T names its purpose as kPurpose.
-template <class T>
-struct Signed {
-  T body;
-  Signature signature{};
-
-  static Signed by(const SigningKey& key, T body) {
-    const Signature signature = key.sign(T::kPurpose, encode(body));
-    return {std::move(body), signature};
-  }
-  [[nodiscard]] bool is_by(const PublicKey& key) const {
-    return verify(key, T::kPurpose, encode(body), signature);
-  }
-
-  static auto fields(auto& self) { return std::tie(self.body, self.signature); }
-};
 
 /// How the feed's capture times stand to the encoder's. A source that takes over keeps that if it
 /// can, so a follower's measure of it outlasts the epoch.

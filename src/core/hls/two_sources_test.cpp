@@ -1,7 +1,7 @@
 
 #include <gtest/gtest.h>
 
-#include "core/base/codec.h"
+#include "core/base/message.h"
 #include "core/hls/packager.h"
 #include "core/hls/test_source.h"
 #include "core/ts/test_stream.h"
@@ -210,11 +210,11 @@ TEST_F(TwoSources, ALeaderGoesWellBeyondTheLastBeaconOfASourceThatWasAhead) {
   // Our input has had that beacon's frame already, or has it only later.
   for (const size_t heard_at : {240, 220}) {
     Marker leader = standby;
-    Numbering last_word = decode<Numbering>(news[230]).value();
+    Numbering last_word = decode_body<Numbering>(news[230]).value();
     last_word.counts = last_word.counts.plus(500);
     std::vector<DatagramNumber> moved;
     for (size_t index = 200; index < 300; ++index) {
-      if (index >= heard_at) leader.hear_last_word(encode(last_word), true);
+      if (index >= heard_at) leader.hear_last_word(encode_body(last_word), true);
       if (index >= heard_at) leader.hear(news[199], true);
       Frame frame = frames[index];
       leader.add(frame);
@@ -292,11 +292,11 @@ TEST_F(TwoSources, TheSameBytesThatPassForAnotherMuxersKeepTheirNumbers) {
 TEST_F(TwoSources, AnotherMuxersNumbersMoveALeadersOnlyIfTheyWereSigned) {
   for (const bool is_signed : {false, true}) {
     Marker leader = standby;
-    Numbering theirs = decode<Numbering>(news[250]).value();
+    Numbering theirs = decode_body<Numbering>(news[250]).value();
     ++theirs.fingerprint;
     theirs.marks.tag = varied(theirs.marks.tag, 1);
     theirs.is_signed = is_signed;
-    leader.hear(encode(theirs), true);
+    leader.hear(encode_body(theirs), true);
     Frame frame;
     for (size_t index = 200; index < 300; ++index) {
       frame = frames[index];
@@ -319,10 +319,10 @@ TEST_F(TwoSources, WhatIsHeardAfterASecondLossNeverTakesACountBelowASignedOne) {
 }
 
 TEST_F(TwoSources, ASignedCountIsNotForgottenForALowerOneThatMatchesLater) {
-  Numbering parting = decode<Numbering>(news[205]).value();
+  Numbering parting = decode_body<Numbering>(news[205]).value();
   parting.counts = parting.counts.plus(500);
   ++parting.fingerprint;
-  standby.hear(encode(parting), true);
+  standby.hear(encode_body(parting), true);
   standby.hear(news[210], true);
   add(200, 300);
   standby.commit(200, kRate);

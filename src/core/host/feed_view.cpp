@@ -42,7 +42,7 @@ void FeedView::introduce(LocalTime now, NodeId to) {
   if (credentials_.certificate.role == Role::kSource) {
     introduction.publisher = credentials_.certificate;
   }
-  links_.send(now, to, encode(HostMessage::kIntroduction, introduction));
+  links_.send(now, to, encode_message(HostMessage::kIntroduction, introduction));
 }
 
 bool FeedView::prepare_to_send(LocalTime now, NodeId to) {

@@ -1,6 +1,6 @@
 #include "core/host/hellos.h"
 
-#include "core/base/codec.h"
+#include "core/base/message.h"
 #include "core/host/source_date.h"
 #include "core/tree/directory.h"
 
@@ -37,9 +37,9 @@ void Hellos::send(LocalTime now, const NodeSettings& settings) {
                             .source_address = peer->address,
                             .line_addresses = addresses_of(links_.lines())};
     } else if (role() == Role::kRelay) {
-      hello.reach = reach_for(peer->id);
+      links_.send(now, peer->id, encode_message(HostMessage::kReach, reach_for(peer->id)));
     }
-    links_.send(now, peer->id, encode(HostMessage::kHello, hello));
+    links_.send(now, peer->id, encode_message(HostMessage::kHello, hello));
   }
 }
 
@@ -104,15 +104,18 @@ std::vector<UtcTime> Hellos::dates_nearby(LocalTime now) const {
   return dates;
 }
 
+void Hellos::receive_reach(const Peer& from, std::vector<Hello::Reach> reach) {
+  if (role() == Role::kRelay && from.role() == Role::kRelay && reach.size() <= kMaxFeeds) {
+    servers_[from.id].reach = std::move(reach);
+  }
+}
+
 bool Hellos::receive(LocalTime now, const Peer& from, const Hello& hello) {
   if (role() == Role::kEdge || from.role() == Role::kEdge || hello.feeds.size() > kMaxFeeds ||
-      hello.reach.size() > kMaxFeeds || !servers_[from.id].received.allow(now)) {
+      !servers_[from.id].received.allow(now)) {
     return false;
   }
-  if (role() != Role::kSource) {
-    servers_[from.id].reach = hello.reach;
-    return true;
-  }
+  if (role() != Role::kSource) return true;
   servers_[from.id].date_at_zero = hello.date_nearby - now.time_since_epoch();
   size_t dialled = 0;
   for (const Hello::Contact& contact : hello.contacts) {

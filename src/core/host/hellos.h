@@ -23,6 +23,7 @@ class Hellos {
   /// Whether to act on a hello from `from`, who could send any number. At a source, dials the
   /// servers that it names.
   bool receive(LocalTime now, const Peer& from, const Hello& hello);
+  void receive_reach(const Peer& from, std::vector<Hello::Reach> reach);
   void forget(NodeId peer) { servers_.erase(peer); }
   /// Whether some other relay says that it can reach a source of `feed`.
   [[nodiscard]] bool is_in_reach(const std::string& feed) const;

@@ -76,25 +76,30 @@ void Host::State::handle_host_message(LocalTime now, const Peer& from, ByteView 
   const ByteView body = message.subspan(1);
   switch (static_cast<HostMessage>(message[0])) {
     case HostMessage::kIntroduction:
-      if (const auto read = decode<Introduction>(body)) handle_introduction(now, from, *read);
+      if (const auto read = decode_body<Introduction>(body)) handle_introduction(now, from, *read);
       return;
     case HostMessage::kAskTag:
-      for (const auto tag = decode<FeedTag>(body); const auto& [name, feed] : feeds_) {
+      for (const auto tag = decode_body<FeedTag>(body); const auto& [name, feed] : feeds_) {
         if (feed->view.tag() == tag && may_answer(now, from)) feed->view.introduce(now, from.id);
       }
       return;
     case HostMessage::kHello:
-      if (const auto read = decode<Hello>(body)) handle_hello(now, from, *read);
+      if (const auto read = decode_body<Hello>(body)) handle_hello(now, from, *read);
+      return;
+    case HostMessage::kReach:
+      if (auto read = decode_body<std::vector<Hello::Reach>>(body)) {
+        hellos_.receive_reach(from, *std::move(read));
+      }
       return;
     case HostMessage::kAskDates:
       if (role() != Role::kEdge && may_answer(now, from)) tell_dates(now, from);
       return;
     case HostMessage::kDates:
       if (role() != Role::kEdge || from.role() == Role::kEdge) return;
-      if (const auto read = decode<std::vector<FeedDate>>(body)) hear_dates(now, *read);
+      if (const auto read = decode_body<std::vector<FeedDate>>(body)) hear_dates(now, *read);
       return;
     case HostMessage::kParcel:
-      if (auto read = decode<Parcel>(body)) handle_parcel(now, from, *std::move(read));
+      if (auto read = decode_body<Parcel>(body)) handle_parcel(now, from, *std::move(read));
       return;
   }
 }
@@ -139,7 +144,7 @@ void Host::State::handle_parcel(LocalTime now, const Peer& from, Parcel parcel) 
   for (const Peer* peer : links_.peers()) {
     const bool is_next = is_from_edge ? peer_feeds_.publishes(*peer, parcel.feed)
                                       : peer->id == parcel.edge && from.role() == Role::kSource;
-    if (is_next) links_.send(now, peer->id, encode(HostMessage::kParcel, parcel));
+    if (is_next) links_.send(now, peer->id, encode_message(HostMessage::kParcel, parcel));
   }
 }
 
@@ -160,7 +165,9 @@ void Host::State::tell_dates(LocalTime now, const Peer& edge) {
       find_or_open(now, name);
     }
   }
-  links_.send(now, edge.id, encode(HostMessage::kDates, dates));
+  for (const Bytes& message : encode_lists(HostMessage::kDates, dates, kSafeMessageBytes)) {
+    links_.send(now, edge.id, message);
+  }
 }
 
 void Host::State::hear_dates(LocalTime now, const std::vector<FeedDate>& dates) {

@@ -18,8 +18,8 @@ constexpr DatagramNumber kMostDatagramsUnsaved = 8192;
 
 /// Only numbers that rise with the time can be worked out from older ones.
 bool numbers_foretell(ByteView old_news, ByteView fresh_news) {
-  const std::optional<Numbering> old = decode<Numbering>(old_news);
-  const std::optional<Numbering> fresh = decode<Numbering>(fresh_news);
+  const std::optional<Numbering> old = decode_body<Numbering>(old_news);
+  const std::optional<Numbering> fresh = decode_body<Numbering>(fresh_news);
   if (!old || !fresh) return !fresh;
   const auto leaps = [](const Marks& marks) {
     return std::tuple(marks.tag, marks.discontinuities, marks.target_seconds);

@@ -1,5 +1,7 @@
 #include "core/host/memory_format.h"
 
+#include "core/marks/numbering.h"
+
 namespace lockstep {
 namespace {
 
@@ -37,7 +39,11 @@ auto second_form(auto& feed) {
 Remembered::Feed read_second_form(Reader& reader) {
   Remembered::Feed feed;
   std::apply([&](auto&... fields) { (reader.get(fields), ...); }, second_form(feed));
-  feed.signed_epoch.beacon.body.epoch = feed.signed_epoch.epoch();
+  Beacon& beacon = feed.signed_epoch.beacon.body;
+  beacon.epoch = feed.signed_epoch.epoch();
+  // The numbers are stored in their fixed layout, and held as they travel.
+  if (const auto numbers = decode<Numbering>(beacon.numbers))
+    beacon.numbers = encode_body(*numbers);
   return feed;
 }
 
@@ -47,7 +53,9 @@ Bytes to_stored(const Remembered& remembered) {
   Bytes stored = encode(remembered.servers, std::uint16_t{0},
                         static_cast<std::uint16_t>(remembered.feeds.size()));
   Writer writer(stored);
-  for (const Remembered::Feed& feed : remembered.feeds) {
+  for (Remembered::Feed feed : remembered.feeds) {
+    Bytes& held = feed.signed_epoch.beacon.body.numbers;
+    if (const auto numbers = decode_body<Numbering>(held)) held = encode(*numbers);
     std::apply([&](const auto&... fields) { (writer.put(fields), ...); }, second_form(feed));
   }
   if (!remembered.bookmarks.empty())

@@ -42,6 +42,9 @@ enum class HostMessage : std::uint8_t {
   /// A FeedDate for each feed that the asker has a right to at some times only.
   kDates,
   kParcel,
+  /// A list of Hello::Reach, which goes between relays with each Hello. It is only hearsay, for a
+  /// relay that has no link to a feed's source.
+  kReach,
 };
 
 /// A feed's name in eight bytes.
@@ -102,8 +105,6 @@ struct Hello {
 
   /// Those that a source publishes, or that a relay is looking to the receiver for.
   std::vector<Feed> feeds;
-  /// Between relays, for one that has no link to a feed's source. It is only hearsay.
-  std::vector<Reach> reach;
   /// For a source: servers that it should know. Only a handshake shows whether this is true.
   std::vector<Contact> contacts;
   /// For a source: how to list the sender among each feed's servers.
@@ -112,7 +113,7 @@ struct Hello {
   UtcTime date_nearby{};
 
   static auto fields(auto& self) {
-    return std::tie(self.feeds, self.reach, self.contacts, self.announcement, self.date_nearby);
+    return std::tie(self.feeds, self.contacts, self.announcement, self.date_nearby);
   }
 };
 

@@ -39,7 +39,7 @@ void OwnRights::ask_dates(LocalTime now, std::span<const FeedSettings> feeds, bo
   for (const Peer* peer : links_.peers()) {
     if (peer->role() == Role::kEdge) continue;
     if (!has_open_feed) links_.dial(now, peer->address, Urgency::kBackground);
-    links_.send(now, peer->id, encode(HostMessage::kAskDates));
+    links_.send(now, peer->id, encode_message(HostMessage::kAskDates));
   }
 }
 

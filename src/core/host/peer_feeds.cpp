@@ -26,7 +26,7 @@ const std::string* PeerFeeds::name_of(LocalTime now, NodeId peer, FeedTag tag) {
   if (tag == FeedTag::kSetsOwn) return &links_.feed();
   Known& known = peers_[peer];
   if (const auto found = known.names.find(tag); found != known.names.end()) return &found->second;
-  if (known.questions.allow(now)) links_.send(now, peer, encode(HostMessage::kAskTag, tag));
+  if (known.questions.allow(now)) links_.send(now, peer, encode_message(HostMessage::kAskTag, tag));
   return nullptr;
 }
 

@@ -63,32 +63,35 @@ const Bytes& Reception::describe(LocalTime now, const std::string& feed) {
     Description description = Description::of(status);
     description.troubles.clear();
     description.knows_source = peer_feeds_.has_publisher(feed);
-    answer->second = encode(VisitType::kDescribe, feed, description, status.feed_age);
+    answer->second = encode_message(VisitType::kDescribe, feed, description, status.feed_age);
   }
   return answer->second;
 }
 
 Bytes Reception::answer(LocalTime now, LocalTime arrived, ByteView question) {
-  Reader reader(question);
-  const auto type = reader.take<VisitType>();
+  const VisitType type{question.front()};
+  const ByteView body = question.subspan(1);
   if (type == VisitType::kDescribe) {
-    const auto feed = reader.take<std::string>();
-    return feed.size() <= kMaxNameBytes ? describe(now, feed) : Bytes{};
+    const auto feed = decode_body<std::string>(body);
+    return feed && feed->size() <= kMaxNameBytes ? describe(now, *feed) : Bytes{};
   }
   if (type == VisitType::kDirectory) {
+    const auto asked = decode_body<ServerPage>(body);
+    if (!asked) return {};
     const std::span<const Router::Server> servers = servers_();
-    ServerPage page{reader.take<ServerPage>().first, static_cast<std::uint16_t>(servers.size())};
+    ServerPage page{asked->first, static_cast<std::uint16_t>(servers.size())};
     for (size_t at = page.first; at < std::min(servers.size(), page.first + kServersPerPage);
          ++at) {
       page.servers.push_back(servers[at]);
     }
-    return encode(type, page);
+    return encode_message(type, page);
   }
-  if (type != VisitType::kProbe) return {};
-  auto probe = reader.take<TrialPacket>();
+  const auto asked = decode_body<TrialPacket>(body);
+  if (type != VisitType::kProbe || !asked) return {};
+  TrialPacket probe = *asked;
   probe.date = date_when_refreshed_;
   if (probe.date) *probe.date += arrived - refreshed_;
-  Bytes reply = encode(type, probe);
+  Bytes reply = encode_message(type, probe);
   reply.resize(std::clamp<size_t>(probe.answer_bytes, reply.size(), kLargestMessageBytes));
   return reply;
 }

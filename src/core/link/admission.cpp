@@ -84,6 +84,8 @@ std::string_view explain(wire::Reason reason) {
       return "both use the same node name; admit each machine under its own";
     case wire::Reason::kDuplicate:
       return "another host already runs with that key; admit each host under its own name";
+    case wire::Reason::kLevel:
+      return "their releases are too far apart; upgrade the older one";
     case wire::Reason::kFull:
       return "there is no room for another link";
   }

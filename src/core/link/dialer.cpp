@@ -194,7 +194,7 @@ void Dialer::handle_response(LocalTime now, LineIndex line, wire::Index index, B
     ++endpoint_.counters.dropped_forged;
     return;
   }
-  std::optional<wire::Hello> hello = decode<wire::Hello>(*payload);
+  std::optional<wire::Hello> hello = decode_body<wire::Hello>(*payload);
   std::optional<wire::Reason> objection = wire::Reason::kOtherVersion;
   if (hello) objection = endpoint_.objection(now, *hello, dial.attempt->noise.their_identity());
   if (!objection) objection = table_.objection(now, *hello, address);

@@ -74,7 +74,7 @@ Bytes Endpoint::hello(LocalTime now, wire::Index index, LineIndex line) {
     if (lines[each].costly) ours.lines.costly |= 1U << each;
   }
   if (const auto& date = admission.host_date()) ours.host_date = date->at(now);
-  return encode(ours);
+  return encode_body(ours);
 }
 
 wire::LineAddresses Endpoint::line_addresses() const {
@@ -93,6 +93,7 @@ std::optional<wire::Reason> Endpoint::objection(LocalTime now, const wire::Hello
   if (theirs.lines.count > kMaxLines || theirs.line >= theirs.lines.count) {
     return wire::Reason::kOtherVersion;
   }
+  if (!theirs.levels.overlap({})) return wire::Reason::kLevel;
   if (certificate.feed != credentials.certificate.feed) return wire::Reason::kFeed;
   if (certificate.id() == credentials.certificate.id() && !theirs.visitor &&
       presence == Presence::kMember) {

@@ -163,12 +163,14 @@ void Link::try_runs(LocalTime now, PathState& path) {
   if (!to || !endpoint_.network.joins_runs() || !path.runs.begin_trial(now)) return;
   const Bytes padding(RunTrust::kPaddingBytes);
   for (const bool in_run : {true, false}) {
-    const Bytes trial = encode(wire::Trial{.in_run = in_run});
+    const Bytes trial = encode_message(wire::MessageType::kTrial, wire::Trial{in_run});
+    // The datagrams of a run are of one size.
+    const Bytes filler = encode_message(wire::MessageType::kFiller, wire::Trial{in_run});
     for (int tries = 0; tries < RunTrust::kTries; ++tries) {
       endpoint_.network.end_run();
       // Some drivers pass only the first of a run, so that one proves nothing.
       if (in_run) {
-        seal(*sending_, path.id, *to, encode(wire::Trial{wire::MessageType::kFiller}), padding);
+        seal(*sending_, path.id, *to, filler, padding);
       }
       seal(*sending_, path.id, *to, trial, padding);
     }

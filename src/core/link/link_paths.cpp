@@ -32,7 +32,8 @@ void Link::open_paths(LocalTime now) {
   }
   opened_at_ = now;
   // Asked again each time, because a line that is dead may come back at another address.
-  if (peer.lines.count > 1) reply(*sending_, main_->id, encode(wire::MessageType::kAskAddresses));
+  if (peer.lines.count > 1)
+    reply(*sending_, main_->id, encode_message(wire::MessageType::kAskAddresses));
   for (PathState& path : paths_) {
     if (works(path)) continue;
     const std::optional<Address>& claimed = claimed_addresses.of_line[path.id.peer_line];
@@ -53,7 +54,7 @@ void Link::check_paths(LocalTime now) {
     const bool busy = &path == main_ ? main_used_at_ >= path.checks.sent_at() : main_failed;
     if (path.is_open() && path.checks.is_due(now, busy ? kBusyCheckInterval : kIdleCheckInterval)) {
       path.checks.note_sent(now);
-      reply(*sending_, path.id, encode(wire::Check{wire::MessageType::kCheck, now}));
+      reply(*sending_, path.id, encode_message(wire::MessageType::kCheck, wire::Check{now}));
     }
   }
 }

@@ -113,7 +113,7 @@ void LinkTable::handle_data(LocalTime now, LocalTime arrived, const Remote& from
   link.last_arrived = std::max(link.last_arrived, arrived);
   if (counts.loss.note_arrival(number) && endpoint_.network.joins_runs() &&
       path->loss_reports.allow(now)) {
-    link.reply(session, path->id, encode(wire::MessageType::kLosing));
+    link.reply(session, path->id, encode_message(wire::MessageType::kLosing));
   }
 
   const ByteView message = datagram.subspan(sizeof header, datagram.size() - kSealBytes);
@@ -140,7 +140,7 @@ bool LinkTable::handle_link_message(LocalTime now, Session& session, PathState& 
       }
       break;
     case kDuplicate:
-      if (const auto hosts = decode<std::vector<Address>>(message.subspan(1));
+      if (const auto hosts = decode_body<std::vector<Address>>(message.subspan(1));
           hosts && hosts->size() == 2 && link.peer.role() != Role::kEdge && !link.visitor) {
         endpoint_.note_duplicate(now, {*hosts});
       }
@@ -151,14 +151,15 @@ bool LinkTable::handle_link_message(LocalTime now, Session& session, PathState& 
     case kTrial:
       // Alone, or the answers would be lost where this host has the same fault.
       endpoint_.network.end_run();
-      link.reply(session, path.id,
-                 encode(wire::Trial{kTried, Reader(message).take<wire::Trial>().in_run}));
+      if (const auto trial = decode_body<wire::Trial>(message.subspan(1))) {
+        link.reply(session, path.id, encode_message(kTried, *trial));
+      }
       endpoint_.network.end_run();
       break;
     case kFiller:
       break;
     case kTried:
-      if (const auto trial = decode<wire::Trial>(message);
+      if (const auto trial = decode_body<wire::Trial>(message.subspan(1));
           trial && path.runs.note_answer(trial->in_run)) {
         endpoint_.warn(
             now, "offload_broken",
@@ -170,12 +171,12 @@ bool LinkTable::handle_link_message(LocalTime now, Session& session, PathState& 
       }
       break;
     case kCheck:
-      if (const auto check = decode<wire::Check>(message)) {
-        link.reply(session, path.id, encode(wire::Check{kChecked, check->sent}));
+      if (const auto check = decode_body<wire::Check>(message.subspan(1))) {
+        link.reply(session, path.id, encode_message(kChecked, *check));
       }
       break;
     case kChecked:
-      if (const auto check = decode<wire::Check>(message)) {
+      if (const auto check = decode_body<wire::Check>(message.subspan(1))) {
         path.checks.note_answer(now, check->sent);
         LineCounters& line = endpoint_.counters.lines[path.id.line];
         if (!line.is_answered(now)) line.answered_since = now;
@@ -183,10 +184,10 @@ bool LinkTable::handle_link_message(LocalTime now, Session& session, PathState& 
       }
       break;
     case kAskAddresses:
-      link.reply(session, path.id, encode(kAddresses, endpoint_.line_addresses()));
+      link.reply(session, path.id, encode_message(kAddresses, endpoint_.line_addresses()));
       break;
     case kAddresses:
-      if (const auto addresses = decode<wire::LineAddresses>(message.subspan(1))) {
+      if (const auto addresses = decode_body<wire::LineAddresses>(message.subspan(1))) {
         link.claimed_addresses = *addresses;
       }
       break;
@@ -279,7 +280,7 @@ void LinkTable::tell_of_duplicates(LocalTime now, Link& link) {
     }
     const std::vector hosts{other->peer.address, link.peer.address};
     for (Link* told : {&link, other})
-      told->send(now, encode(wire::MessageType::kDuplicate, hosts), {});
+      told->send(now, encode_message(wire::MessageType::kDuplicate, hosts), {});
     if (std::exchange(link.is_known_duplicate, true)) continue;
     endpoint_.events.report(
         {Severity::kWarning,

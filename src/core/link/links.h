@@ -11,6 +11,7 @@
 
 #include "core/base/address.h"
 #include "core/base/event.h"
+#include "core/base/message.h"
 #include "core/link/line.h"
 
 namespace lockstep {

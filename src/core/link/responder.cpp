@@ -134,7 +134,7 @@ std::optional<LinkAgreement> Responder::handle_finish(LocalTime now, wire::Index
     if (pending.readings_left > 0) {
       --pending.readings_left;
       if (const auto payload = pending.noise.read_finish(body)) {
-        hello = decode<wire::Hello>(*payload);
+        hello = decode_body<wire::Hello>(*payload);
       }
     }
     if (!hello) {

@@ -15,7 +15,7 @@ namespace lockstep {
 
 /// The largest message that can be routed through the tree, beside its way, a certificate and a
 /// seal.
-inline constexpr size_t kRoutedMessageBytes = kSafeMessageBytes - 368;
+inline constexpr size_t kRoutedMessageBytes = kSafeMessageBytes - 380;
 
 /// Who sent a message up the tree. Its own key proves the id and the role.
 struct Sender {

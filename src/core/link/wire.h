@@ -1,14 +1,27 @@
 #pragma once
 
-// The datagrams of the link layer. Each starts with a Header.
+// The datagrams of the link layer. Each starts with a Header. They have a fixed layout, which no
+// release may change, and so has an Echo. A Hello and the other sealed messages can grow.
 
-#include "core/base/codec.h"
+#include "core/base/message.h"
 #include "core/crypto/noise.h"
 #include "core/link/links.h"
 
 namespace lockstep::wire {
 
-inline constexpr std::uint16_t kVersion = 3;
+inline constexpr std::uint16_t kVersion = 4;
+
+/// Fields are added with no change of version or level. A level stands for a change of meaning,
+/// which a node takes up only when the set's own level says that every host is able.
+struct Levels {
+  std::uint16_t oldest = 1;
+  std::uint16_t newest = 1;
+
+  [[nodiscard]] bool overlap(const Levels& other) const {
+    return std::max(oldest, other.oldest) <= std::min(newest, other.newest);
+  }
+  static auto fields(auto& self) { return std::tie(self.oldest, self.newest); }
+};
 
 /// No value is one flipped bit from another. In every version kInitiation keeps its value, magic
 /// and version, and kRefusal keeps its value and layout.
@@ -105,15 +118,17 @@ struct Hello {
   PeerLines lines;
   /// The one that carries this handshake.
   LineIndex line = 0;
+  Levels levels;
 
   static auto fields(auto& self) {
     return std::tie(self.certificate, self.region, self.boot, self.age, self.host_date,
-                    self.visitor, self.index, self.lines, self.line);
+                    self.visitor, self.index, self.lines, self.line, self.levels);
   }
 };
 
 /// No less than the largest response, so that a forged sender's address gains an attacker nothing.
-inline constexpr size_t kInitiationBytes = 430;
+/// That leaves a Hello about a hundred bytes to grow by.
+inline constexpr size_t kInitiationBytes = 560;
 
 enum class Reason : std::uint8_t {
   kOtherVersion,
@@ -124,6 +139,8 @@ enum class Reason : std::uint8_t {
   kSameName,
   kFull,
   kDuplicate,
+  /// The two have no level in common.
+  kLevel,
 };
 
 /// Not authenticated, so it only ever explains a failure.
@@ -166,18 +183,16 @@ struct Echo {
 inline constexpr size_t kEchoBytes = 9;
 
 struct Check {
-  MessageType type = MessageType::kCheck;
   LocalTime sent;
 
-  static auto fields(auto& self) { return std::tie(self.type, self.sent); }
+  static auto fields(auto& self) { return std::tie(self.sent); }
 };
 
 struct Trial {
-  MessageType type = MessageType::kTrial;
   /// Whether it left as the last of a run, or by itself.
   bool in_run = false;
 
-  static auto fields(auto& self) { return std::tie(self.type, self.in_run); }
+  static auto fields(auto& self) { return std::tie(self.in_run); }
 };
 
 struct LineAddresses {

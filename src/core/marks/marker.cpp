@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "core/base/codec.h"
 #include "core/base/ensure.h"
+#include "core/base/message.h"
 
 namespace lockstep {
 namespace {
@@ -109,7 +109,7 @@ void Marker::hear(ByteView news, bool is_another_source) {
   has_peer_ |= is_another_source;
   if (std::ranges::equal(news, last_news_)) return;
   last_news_.assign(news.begin(), news.end());
-  const std::optional<Numbering> theirs = decode<Numbering>(news);
+  const std::optional<Numbering> theirs = decode_body<Numbering>(news);
   if (!theirs || !theirs->is_sound()) return;
   if (!last_heard_ || theirs->clock.capture >= last_heard_->clock.capture) last_heard_ = theirs;
   has_news_ |= is_another_source;
@@ -122,7 +122,7 @@ void Marker::hear(ByteView news, bool is_another_source) {
 }
 
 void Marker::hear_last_word(ByteView news, bool is_another_source) {
-  if (const auto theirs = decode<Numbering>(news)) last_word_ = theirs->fingerprint;
+  if (const auto theirs = decode_body<Numbering>(news)) last_word_ = theirs->fingerprint;
   hear(news, is_another_source);
 }
 
@@ -295,7 +295,7 @@ void Marker::move_above_others(size_t index, double bits_per_second, bool is_alo
   });
   own.counts = counts;
   // A frame without a time stamp does not show how long the loss was.
-  if (own.shortfall) own.shortfall.emplace();
+  if (own.shortfall) own.shortfall = Numbering::Shortfall{};
   if (own.pending == Break::kNothing) own.shortfall.reset();
 }
 
@@ -352,13 +352,13 @@ void Marker::mark(Frame& frame) const {
   Marks marks = entry->numbers.marks;
   marks.opening_may_differ = entry->may_lack_tables;
   marks.skip = entry->skip;
-  frame.marks = encode(marks);
+  frame.marks = encode_body(marks);
   if (!marks.opens_segment() && !entry->begins_group) frame.opening.clear();
 }
 
 Bytes Marker::news() const {
-  if (!recent_.empty()) return encode(recent_.back().numbers);
-  return last_heard_ ? encode(*last_heard_) : Bytes{};
+  if (!recent_.empty()) return encode_body(recent_.back().numbers);
+  return last_heard_ ? encode_body(*last_heard_) : Bytes{};
 }
 
 }  // namespace lockstep

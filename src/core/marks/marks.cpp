@@ -1,6 +1,6 @@
 #include "core/marks/marks.h"
 
-#include "core/base/codec.h"
+#include "core/base/message.h"
 
 namespace lockstep {
 
@@ -21,7 +21,7 @@ bool Marks::is_sound() const {
 }
 
 std::optional<Marks> marks_of(const Frame& frame) {
-  const std::optional<Marks> marks = decode<Marks>(frame.marks);
+  const std::optional<Marks> marks = decode_body<Marks>(frame.marks);
   return marks && marks->is_sound() ? marks : std::nullopt;
 }
 

@@ -8,8 +8,8 @@ namespace {
 /// In frame numbers, or in the count that RTP outputs go by.
 bool is_ahead(const SignedEpoch& earlier, const SignedEpoch& current) {
   if (earlier.epoch() == current.epoch()) return false;
-  const auto played = decode<Numbering>(earlier.beacon.body.numbers);
-  const auto reached = decode<Numbering>(current.beacon.body.numbers);
+  const auto played = decode_body<Numbering>(earlier.beacon.body.numbers);
+  const auto reached = decode_body<Numbering>(current.beacon.body.numbers);
   return earlier.numbers_ahead_of(current) ||
          (played && reached && played->counts.datagrams > reached->counts.datagrams);
 }
@@ -86,7 +86,7 @@ void Succession::handle_epoch(LocalTime now, const SignedEpoch& signed_epoch) {
 void Succession::object(LocalTime now, const SignedEpoch& signed_epoch) {
   if (now < next_objection_) return;
   next_objection_ = now + 50ms;
-  routes_.send_to_source(now, encode(TreeMessage::kShow, signed_epoch));
+  routes_.send_to_source(now, encode_message(TreeMessage::kShow, signed_epoch));
 }
 
 void Succession::enter_epoch(LocalTime now) {

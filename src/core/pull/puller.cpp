@@ -241,11 +241,11 @@ void Puller::send_order(LocalTime now, FeedTime feed_now, Supplier& supplier, Te
     const Seq end =
         stream.end_seq() - (stream.end_seq() == stream.begin_seq() ? Stream::kMaxWindow : 0);
     for (LossReport& report : report_losses(stream.tag(), stream.missing(), end)) {
-      if (bytes > 0 && bytes + report.runs.size() > kMaxReportBytes) {
+      if (bytes > 0 && bytes + listed_bytes(report) > kMaxReportBytes) {
         flush();
         bytes = 0;
       }
-      bytes += report.runs.size();
+      bytes += listed_bytes(report);
       order.reports.push_back(std::move(report));
     }
   }

@@ -384,7 +384,7 @@ std::optional<Duration> lead_without_landmark(const Shadow& shadow, FeedTime inp
 
 Duration offset_before_restart(const Intake& intake, const Beacon& own, FeedTime input_zero) {
   // A beacon has the newest picture's time as it was signed, and its numbers have it as it came.
-  const std::optional<Numbering> numbers = decode<Numbering>(own.numbers);
+  const std::optional<Numbering> numbers = decode_body<Numbering>(own.numbers);
   const std::optional<PictureTime> newest = newest_picture(own);
   if (!numbers || !numbers->clock.dts_lead || !newest) return 0ms;
   const auto dts = std::chrono::round<StreamTime>(ts::to_duration(newest->stamp)).count();

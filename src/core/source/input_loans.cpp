@@ -24,7 +24,7 @@ constexpr double kFeedsOfRoom = 2;
 constexpr size_t kPacketsInMessage = 6;
 constexpr size_t kMaxMissingRanges = 32;
 constexpr size_t kMaxEarlyMessages = 10'000;
-static_assert((kPacketsInMessage * ts::kPacketBytes) + 49 <= kSafeMessageBytes);
+static_assert((kPacketsInMessage * ts::kPacketBytes) + 76 <= kSafeMessageBytes);
 
 }  // namespace
 
@@ -32,10 +32,11 @@ void InputLoans::handle_message(LocalTime now, NodeId from, ByteView message) {
   if (shares_stream_with(from)) lender_->heard_at = now;
   switch (static_cast<SourceMessage>(message[0])) {
     case SourceMessage::kAskForInput:
-      if (const auto body = decode<Request>(message.subspan(1))) handle_request(now, from, *body);
+      if (const auto body = decode_body<Request>(message.subspan(1)))
+        handle_request(now, from, *body);
       return;
     case SourceMessage::kInput:
-      if (auto body = decode<Packets>(message.subspan(1)))
+      if (auto body = decode_body<Packets>(message.subspan(1)))
         handle_packets(now, from, *std::move(body));
       return;
     default:
@@ -52,7 +53,8 @@ void InputLoans::handle_request(LocalTime now, NodeId from, const Request& reque
     }
     if (!place) return;
     if (!request.loan) {
-      links_.send(now, from, encode(SourceMessage::kInput, Packets{.arrived = request.sent}));
+      links_.send(now, from,
+                  encode_message(SourceMessage::kInput, Packets{.arrived = request.sent}));
       return;
     }
     lending_[from] = {.id = *request.loan, .start = *place, .next = *place};
@@ -63,7 +65,7 @@ void InputLoans::handle_request(LocalTime now, NodeId from, const Request& reque
   for (const Range& range : request.missing | std::views::take(kMaxMissingRanges)) {
     lend(now, from, loan, {range.first, std::min(range.end, loan.next)});
   }
-  links_.send(now, from, encode(SourceMessage::kInput, Packets{.arrived = request.sent}));
+  links_.send(now, from, encode_message(SourceMessage::kInput, Packets{.arrived = request.sent}));
 }
 
 void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range) {
@@ -82,7 +84,7 @@ void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range
     } while (!own[next - 1].ends_datagram && next < range.end &&
              packets.bytes.size() < kPacketsInMessage * ts::kPacketBytes);
     packets.ends_datagram = own[next - 1].ends_datagram;
-    links_.send(now, to, encode(SourceMessage::kInput, packets));
+    links_.send(now, to, encode_message(SourceMessage::kInput, packets));
   }
   bytes_not_to_count_ += links_.wire_bytes_sent() - sent_before;
 }
@@ -158,8 +160,8 @@ void InputLoans::look_for_lenders(LocalTime now) {
     if (peer->role() != Role::kSource) continue;
     has_other_source_ = true;
     links_.send(now, peer->id,
-                encode(SourceMessage::kAskForInput,
-                       Request{.landmarks = splicer_.proofs_of_stream(), .sent = now}));
+                encode_message(SourceMessage::kAskForInput,
+                               Request{.landmarks = splicer_.proofs_of_stream(), .sent = now}));
   }
 }
 
@@ -189,7 +191,7 @@ void InputLoans::borrow(LocalTime now, bool leads) {
     }
     held_until = first + (packets.bytes.size() / ts::kPacketBytes);
   }
-  links_.send(now, lender_->id, encode(SourceMessage::kAskForInput, request));
+  links_.send(now, lender_->id, encode_message(SourceMessage::kAskForInput, request));
 }
 
 bool InputLoans::has_lost_input() const { return splicer_.borrowed_for() > kInputLostAfter; }

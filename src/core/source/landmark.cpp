@@ -27,7 +27,7 @@ bool can_be_landmark(const Intake::Piece& piece) {
 Landmark landmark_of(const Intake::Piece& piece, FrameNumber number, FeedTime capture) {
   const Frame& frame = piece.numbered;
   // The other marks may differ between sound sources, as a date does by its rounding.
-  const Marks marks = decode<Marks>(frame.marks).value_or(Marks{});
+  const Marks marks = decode_body<Marks>(frame.marks).value_or(Marks{});
   return {.number = number,
           .capture = capture,
           .size = static_cast<std::uint32_t>(piece.bytes.size()),

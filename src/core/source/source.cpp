@@ -60,7 +60,7 @@ void Source::handle_message(LocalTime now, const Peer& from, ByteView message) {
   other_source_heard_at_ = now;
   loans_.handle_message(now, from.id, message);
   if (static_cast<SourceMessage>(message[0]) != SourceMessage::kNumbers) return;
-  if (const auto numbers = decode<Bytes>(message.subspan(1))) {
+  if (const auto numbers = decode_body<Bytes>(message.subspan(1))) {
     numberer_.hear(*numbers, /*is_another_source=*/true);
     // It goes on numbering our encoder's frames, but its input is too far from ours to lend.
     if (std::exchange(others_numbers_, *numbers) != *numbers && !loans_.shares_stream_with(from.id))
@@ -77,7 +77,7 @@ void Source::share_numbers(LocalTime now) {
   for (const Peer* peer : context_.links.peers()) {
     if (peer->role() != Role::kSource) continue;
     const auto tell = [&](const Bytes& numbers) {
-      context_.links.send(now, peer->id, encode(SourceMessage::kNumbers, numbers));
+      context_.links.send(now, peer->id, encode_message(SourceMessage::kNumbers, numbers));
     };
     if (now < parted_at_ + kTellPartingFor) tell(parting_numbers_);
     // A follower's numbers for another encoder's frames, or another muxer's, mean nothing.

@@ -61,7 +61,7 @@ bool is_plausible(const Entry& entry) {
          entry.holes.size() <= kMaxHoles && entry.spoiled >= 0s && entry.spoiled <= kWeek &&
          entry.untold >= 0s && entry.untold <= 2 * kEntryPeriod &&
          entry.severity <= Severity::kError && entry.dating.offset >= -kForever &&
-         entry.dating.offset <= 2 * kForever && encode(entry).size() <= kMaxEntryBytes;
+         entry.dating.offset <= 2 * kForever && listed_bytes(entry) <= kMaxEntryBytes;
 }
 
 Standing standing_by_own_word(const NodeSummary& summary) {

@@ -24,7 +24,7 @@ constexpr size_t kMostPastEntries = 400'000;
 template <class Message>
 std::optional<Message> read(TelemetryMessage type, ByteView message) {
   if (message.front() != static_cast<std::uint8_t>(type)) return std::nullopt;
-  return decode<Message>(message.subspan(1));
+  return decode_body<Message>(message.subspan(1));
 }
 
 template <class Item>
@@ -35,21 +35,7 @@ std::vector<Item> read_list(TelemetryMessage type, ByteView message) {
 /// Adds as few messages as hold all the items.
 template <class Item>
 void write_lists(TelemetryMessage type, const std::vector<Item>& items, std::vector<Bytes>& out) {
-  constexpr size_t kHeadBytes = 3;
-  Bytes body;
-  std::uint16_t count = 0;
-  const auto finish = [&] {
-    if (count > 0) Writer(out.emplace_back(encode(type, std::exchange(count, 0)))).raw(body);
-    body.clear();
-  };
-  for (const Item& item : items) {
-    const Bytes encoded = encode(item);
-    if (kHeadBytes + encoded.size() > kRoutedMessageBytes) continue;
-    if (kHeadBytes + body.size() + encoded.size() > kRoutedMessageBytes) finish();
-    Writer(body).raw(encoded);
-    ++count;
-  }
-  finish();
+  std::ranges::move(encode_lists(type, items, kRoutedMessageBytes), std::back_inserter(out));
 }
 
 bool are_valid(std::string_view node, std::string_view site, Role role) {
@@ -108,7 +94,7 @@ void Collector::take_from_node(const Sender& sender, ByteView message) {
           sender.id, report->boot,
           *lacking,  Request::kNone,
           period_s,  stored_.first_lacking(sender.id, report->boot, report->oldest_entry)};
-      send(sender.id, encode(TelemetryMessage::kReceipt, receipt));
+      send(sender.id, encode_message(TelemetryMessage::kReceipt, receipt));
     }
     if (node.role != Role::kSource) report->growing.reset();
     if (lacking && !report->entries_only) news_.put(sender.id, *std::move(report));
@@ -261,7 +247,7 @@ void Collector::keep_past(NodeEntry named, LogId origin) {
 
 void Collector::act_on(ClusterView::Findings findings, const std::string& name) {
   for (const Receipt& request : findings.requests) {
-    send(request.node, encode(TelemetryMessage::kReceipt, request));
+    send(request.node, encode_message(TelemetryMessage::kReceipt, request));
   }
   for (NodeEntry& named : findings.last_words) keep(std::move(named), log_.id());
   for (Entry& claim : findings.claims) {
@@ -281,12 +267,12 @@ void Collector::tell_state(NodeId source, size_t most_pages) {
   if (here.date <= UtcTime{} || disk_is_behind_) most_pages = 0;
   if (const auto state = log_.state_for(here.now, source, most_pages)) {
     most_pages -= state->wanted.size();
-    send(to, encode(TelemetryMessage::kLogState, *state));
+    send(to, encode_message(TelemetryMessage::kLogState, *state));
   }
   if (!std::exchange(wants_past_, true)) harvest_.wants_past = true;
   if (!has_past_ || (in_past_.empty() && past_.others(here.now).empty())) return;
   if (const auto state = past_.state_for(here.now, source, std::min(most_pages, kPagesOfThePast))) {
-    send(to, encode(TelemetryMessage::kLogState, *state));
+    send(to, encode_message(TelemetryMessage::kLogState, *state));
   }
 }
 

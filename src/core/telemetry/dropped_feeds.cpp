@@ -49,7 +49,7 @@ std::vector<Inbox> DroppedFeeds::take(LocalTime now) {
 
 void DroppedFeeds::run(LocalTime now, const Errand& errand) {
   if (const auto* parcel = std::get_if<Parcel>(&errand))
-    host_.links().send(now, parcel->via, encode(HostMessage::kParcel, *parcel));
+    host_.links().send(now, parcel->via, encode_message(HostMessage::kParcel, *parcel));
 }
 
 }  // namespace lockstep

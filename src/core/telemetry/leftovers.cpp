@@ -61,15 +61,19 @@ void Leftovers::send(LocalTime now, Pending& pending) {
   LateEntries late{held.feed, held.node, held.site, held.boot, held.first, pending.next};
   const Credentials& own = host_.links().credentials();
   Parcel parcel{held.feed, own.certificate.id()};
-  size_t bytes = encode(HostMessage::kParcel, parcel, own.certificate, late, Signature{}).size();
+  // The lengths of the structures around the entries grow with them.
+  constexpr size_t kLengthsBytes = 32;
+  size_t bytes =
+      kLengthsBytes +
+      encode_message(HostMessage::kParcel, parcel, own.certificate, late, Signature{}).size();
   for (std::uint64_t number = pending.next; number < pending.end(); ++number) {
     const Entry& entry = held.entries[number - held.first];
-    bytes += encode(entry).size();
+    bytes += listed_bytes(entry);
     if (bytes > kSafeMessageBytes && !late.entries.empty()) break;
     late.entries.push_back(entry);
   }
   parcel.bytes = sign_parcel(own, std::move(late));
-  host_.links().send(now, via, encode(HostMessage::kParcel, parcel));
+  host_.links().send(now, via, encode_message(HostMessage::kParcel, parcel));
 }
 
 }  // namespace lockstep

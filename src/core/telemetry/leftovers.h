@@ -41,20 +41,20 @@ struct LateReceipt {
 
 template <class Body>
 Bytes sign_parcel(const Credentials& own, Body body) {
-  return encode(own.certificate, Signed<Body>::by(own.signing_key(), std::move(body)));
+  return encode_body(own.certificate, Signed<Body>::by(own.signing_key(), std::move(body)));
 }
 
 /// Nothing unless a node of this role has signed it, with a key that `authority` issued.
 template <class Body>
 std::optional<std::pair<Certificate, Body>> open_parcel(ByteView bytes, Role role,
                                                         const PublicKey& authority) {
-  Reader reader(bytes);
-  const auto signer = reader.take<Certificate>();
-  auto read = decode<Signed<Body>>(reader.rest());
-  if (!read || signer.role != role || !signer.is_signed_by(authority) || !read->is_by(signer.key)) {
+  auto read = decode_body<std::tuple<Certificate, Signed<Body>>>(bytes);
+  if (!read) return std::nullopt;
+  auto& [signer, parcel] = *read;
+  if (signer.role != role || !signer.is_signed_by(authority) || !parcel.is_by(signer.key)) {
     return std::nullopt;
   }
-  return std::pair(signer, std::move(read->body));
+  return std::pair(signer, std::move(parcel.body));
 }
 
 /// What a closed feed's telemetry still kept.

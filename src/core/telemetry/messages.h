@@ -145,7 +145,8 @@ struct LogPage {
   LogId log = 0;
   std::uint64_t first = 0;
   std::uint64_t end = 0;
-  std::vector<NodeEntry> entries;
+  /// The bodies of NodeEntries, one after another.
+  Bytes entries;
 
   static auto fields(auto& self) { return std::tie(self.log, self.first, self.end, self.entries); }
 };

@@ -1,13 +1,13 @@
 #include "core/telemetry/shared_log.h"
 
-#include "core/base/codec.h"
+#include "core/base/message.h"
 #include "core/link/router.h"
 
 namespace lockstep {
 namespace {
 
 /// The rest of a routed message is for the page's numbers.
-constexpr size_t kPageBytes = kRoutedMessageBytes - 32;
+constexpr size_t kPageBytes = kRoutedMessageBytes - 48;
 /// How far past a page that is lost the copying goes on.
 constexpr std::uint64_t kWindow = 1024;
 /// Longer than a round trip between two sources.
@@ -18,14 +18,13 @@ constexpr Duration kGoneAfter = 6s;
 }  // namespace
 
 void SharedLog::append(const NodeEntry& named, LogId origin) {
-  const Bytes encoded = encode(named);
+  const Bytes encoded = encode_body(named);
   if (!is_last_open_ || pages_.back().origin != origin ||
       pages_.back().bytes.size() + encoded.size() > kPageBytes) {
     if (!pages_.empty()) pages_.back().bytes.shrink_to_fit();
     pages_.push_back({origin});
     is_last_open_ = true;
   }
-  ++pages_.back().entries;
   Writer(pages_.back().bytes).raw(encoded);
   for (bytes_ += encoded.size(); bytes_ > kMaxLogBytes; ++begin_) {
     bytes_ -= pages_.front().bytes.size();
@@ -51,9 +50,8 @@ void SharedLog::take_state(LocalTime now, NodeId source, const LogState& state,
     reached = first + 1;
     while (is_its_own(first) && reached < end() && is_its_own(reached)) ++reached;
     const Page& page = is_its_own(first) ? Page{} : pages_[first - begin_];
-    Writer(
-        pages.emplace_back(encode(TelemetryMessage::kLogPage, id_, first, reached, page.entries)))
-        .raw(page.bytes);
+    pages.push_back(
+        encode_message(TelemetryMessage::kLogPage, LogPage{id_, first, reached, page.bytes}));
   }
 }
 
@@ -64,9 +62,10 @@ std::vector<NodeEntry> SharedLog::take_page(NodeId source, LogPage page) {
   if (copy.asked_at.erase(page.first) > 0) copy.early.emplace(page.first, std::move(page));
   std::vector<NodeEntry> entries;
   while (!copy.early.empty() && copy.early.begin()->first <= copy.next) {
-    LogPage next = std::move(copy.early.extract(copy.early.begin()).mapped());
+    const LogPage next = std::move(copy.early.extract(copy.early.begin()).mapped());
     copy.next = std::max(copy.next, next.end);
-    std::ranges::move(next.entries, std::back_inserter(entries));
+    ByteView rest = next.entries;
+    while (auto entry = take_body<NodeEntry>(rest)) entries.push_back(*std::move(entry));
   }
   return entries;
 }

@@ -36,7 +36,6 @@ class SharedLog {
  private:
   struct Page {
     LogId origin = 0;
-    std::uint16_t entries = 0;
     /// Encoded, which takes a third of the room.
     Bytes bytes;
   };

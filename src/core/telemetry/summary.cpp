@@ -7,7 +7,7 @@ namespace lockstep {
 namespace {
 
 /// The rest of a routed message is for the report's own fields.
-constexpr size_t kSummaryBytes = kRoutedMessageBytes - 72;
+constexpr size_t kSummaryBytes = kRoutedMessageBytes - 80;
 constexpr size_t kTroubleBytes = 240;
 constexpr size_t kLegNameBytes = 80;
 
@@ -42,9 +42,9 @@ NodeSummary summarize(const NodeStatus& status, std::string_view input_faults) {
                       .clock = status.clock,
                       .input_faults = shorten(input_faults, kLegNameBytes)};
   // What does not fit is left out, the least urgent first.
-  size_t bytes = encode(summary).size();
+  size_t bytes = encode_body(summary).size();
   const auto add = [&bytes](auto& list, auto item) {
-    const size_t more = encode(item).size();
+    const size_t more = listed_bytes(item);
     if (bytes + more > kSummaryBytes) return;
     bytes += more;
     list.push_back(std::move(item));

@@ -92,7 +92,7 @@ Lookups lookups_in(Host& host, Node& node) {
           [&host] { return host.links().peers(); },
           [&host, &node] { return host.take_parcels(node.feed()); },
           [&host](LocalTime now, const Parcel& parcel) {
-            host.links().send(now, parcel.via, encode(HostMessage::kParcel, parcel));
+            host.links().send(now, parcel.via, encode_message(HostMessage::kParcel, parcel));
           },
           stayed_off_air};
 }
@@ -237,7 +237,7 @@ void Telemetry::tell_of_quiet_children(LocalTime now) {
     if (quiet.children.size() == kMaxQuietChildren) break;
   }
   if (quiet.children.empty()) return;
-  router_.send_to_source(now, encode(TelemetryMessage::kQuietChildren, quiet));
+  router_.send_to_source(now, encode_message(TelemetryMessage::kQuietChildren, quiet));
 }
 
 // A node that has no feed open cannot report, so those who have links to it speak for it.
@@ -265,15 +265,16 @@ void Telemetry::review_peers(LocalTime now) {
   for (size_t told = 0; told < std::min(expiring.size(), kKeysInAReview); ++told, ++next) {
     if (next == expiring.end()) next = expiring.begin();
     last_key_told_ = next->first;
-    router_.send_to_source(now, encode(TelemetryMessage::kExpiringKey, *next->second));
+    router_.send_to_source(now, encode_message(TelemetryMessage::kExpiringKey, *next->second));
   }
 }
 
 void Telemetry::fill(NodeReport& report, std::uint64_t first_entry) const {
   report.first_entry = first_entry;
-  size_t bytes = encode(TelemetryMessage::kReport, report).size();
+  // The report's length may take one more byte when it is full.
+  size_t bytes = encode_message(TelemetryMessage::kReport, report).size() + 1;
   const auto fits = [&bytes](const Entry& entry) {
-    bytes += encode(entry).size();
+    bytes += listed_bytes(entry);
     return bytes <= kRoutedMessageBytes;
   };
   for (size_t index = first_entry - first_kept_; index < kept_.size(); ++index) {
@@ -296,14 +297,14 @@ std::uint64_t Telemetry::send_report(LocalTime now) {
 
   NodeReport report = blank_report();
   fill(report, first_unsent_);
-  router_.send_to_source(now, encode(TelemetryMessage::kReport, report));
+  router_.send_to_source(now, encode_message(TelemetryMessage::kReport, report));
   // A node in trouble has the longest summary, and the most to tell.
   if (const std::uint64_t next = report.first_entry + report.entries.size();
       next < entries_made()) {
     report = {boot_, sequence_,   {.name = status_.name, .role = status_.role},
               true,  first_kept_, entries_made()};
     fill(report, next);
-    router_.send_to_source(now, encode(TelemetryMessage::kReport, report));
+    router_.send_to_source(now, encode_message(TelemetryMessage::kReport, report));
   }
   return report.first_entry + report.entries.size();
 }
@@ -322,7 +323,7 @@ void Telemetry::handle_from_node(LocalTime now, const Sender& sender, ByteView m
 
 void Telemetry::handle_from_source(LocalTime now, ByteView message) {
   if (message.front() == static_cast<std::uint8_t>(TelemetryMessage::kReceipt)) {
-    const auto receipt = decode<Receipt>(message.subspan(1));
+    const auto receipt = decode_body<Receipt>(message.subspan(1));
     if (receipt && receipt->node == self()) take_receipt(now, *receipt);
   } else if (status_.role == Role::kSource && inbox_.messages.size() < kMaxMessagesInATick) {
     inbox_.messages.push_back({std::nullopt, Bytes(message.begin(), message.end())});

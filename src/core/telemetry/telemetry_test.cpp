@@ -404,7 +404,8 @@ TEST_F(TelemetryTest, TheLongestWordsStillLeaveRoomForAnEntry) {
 
 TEST_F(TelemetryTest, IgnoresAReportInAnothersNameAndCutMessages) {
   cluster_.run(1s);
-  const Bytes message = encode(TelemetryMessage::kReport, NodeReport{.summary = {.name = "other"}});
+  const Bytes message =
+      encode_message(TelemetryMessage::kReport, NodeReport{.summary = {.name = "other"}});
   main_.telemetry->handle_from_node(cluster_.now, {node_id("edge"), Role::kEdge}, message);
   main_.telemetry->handle_from_node(cluster_.now, {node_id("other"), Role::kRelay}, message);
   for (size_t size = 1; size < message.size(); ++size) {
@@ -455,8 +456,9 @@ TEST_F(TelemetryTest, AReportThatWasHeldUpBringsNoDeadEdgeBackToLife) {
 TEST_F(TelemetryTest, ARelaysWordAloneSilencesNobody) {
   cluster_.add("relay", Role::kRelay);
   edge_.status.parent = PathStatus{"relay", 200ms};
-  const Bytes lie = encode(TelemetryMessage::kQuietChildren,
-                           QuietChildren{node_id("relay"), {node_id("edge"), node_id("main")}});
+  const Bytes lie =
+      encode_message(TelemetryMessage::kQuietChildren,
+                     QuietChildren{node_id("relay"), {node_id("edge"), node_id("main")}});
   for (int tick = 0; tick < 200; ++tick) {
     main_.telemetry->handle_from_node(cluster_.now, {node_id("relay"), Role::kRelay}, lie);
     cluster_.run(kTick);
@@ -803,7 +805,7 @@ TEST_F(TelemetryTest, OneNodesFloodIsBoundedAndCannotSpeakForTheFeed) {
                     {"noise", date + count % 1000 * 24h * 8, date + count % 1000 * 24h * 8},
                     {std::string(kOffAirEntry), date, date + 1h}}};
     main_.telemetry->handle_from_node(cluster_.now, {node_id("liar"), Role::kEdge},
-                                      encode(TelemetryMessage::kReport, report));
+                                      encode_message(TelemetryMessage::kReport, report));
   }
   cluster_.run(kTick);
   EXPECT_EQ(main_.snapshot().sites.size(), 2U);

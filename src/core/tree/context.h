@@ -58,7 +58,7 @@ struct TreeContext {
   /// `to` is a NodeId or a Path.
   template <class Type, class... Body>
   bool send(LocalTime now, auto to, Type type, const Body&... body) {
-    return links.send(now, to, encode(type, body...));
+    return links.send(now, to, encode_message(type, body...));
   }
 };
 

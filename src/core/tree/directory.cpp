@@ -205,7 +205,7 @@ void Directory::tick(LocalTime now, Router& router) {
     if (const Peer* source = leader != nullptr ? context_.links.find(leader->id()) : nullptr) {
       announcement.source_address = source->address;
     }
-    router.send_to_source(now, encode(TreeMessage::kAnnounce, announcement));
+    router.send_to_source(now, encode_message(TreeMessage::kAnnounce, announcement));
     next_announcement_ = now + 1s;
   }
 }
@@ -250,7 +250,7 @@ std::vector<std::vector<Router::Server>> Directory::lay_out() const {
   std::vector<size_t> bytes(pages.size());
   const auto add = [&](size_t number, const Router::Server& server) {
     if (bytes[number] > kPageBytes) return false;
-    bytes[number] += encode(server).size();
+    bytes[number] += listed_bytes(server);
     pages[number].push_back(server);
     return true;
   };

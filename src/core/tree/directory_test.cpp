@@ -15,10 +15,11 @@ class Keeper final : public TreeHost {
   void handle_message(LocalTime now, LocalTime /*arrived*/, const Peer& from, Path /*path*/,
                       ByteView message) override {
     if (static_cast<TreeMessage>(message[0]) == TreeMessage::kAskDirectory) {
-      directory.handle_request(now, from.id, decode<DirectoryRequest>(message.subspan(1)).value());
+      directory.handle_request(now, from.id,
+                               decode_body<DirectoryRequest>(message.subspan(1)).value());
     } else {
       ++pages_received;
-      directory.handle_page(decode<Signed<DirectoryPage>>(message.subspan(1)).value());
+      directory.handle_page(decode_body<Signed<DirectoryPage>>(message.subspan(1)).value());
     }
   }
   void announce(size_t relay, std::uint16_t port, const std::string& region = "europe") {

@@ -61,7 +61,7 @@ void Routes::send_to_source(LocalTime now, ByteView message) {
       now > answered_.second + kSurelyKnown) {
     head.certificate = context_.links.credentials().certificate;
   }
-  context_.links.send(now, *next, encode(TreeMessage::kUp, head), message);
+  context_.links.send(now, *next, encode_message(TreeMessage::kUp, head), message);
 }
 
 void Routes::send_from_source(LocalTime now, NodeId to, ByteView message) {
@@ -99,9 +99,10 @@ bool Routes::is_admitted(const Certificate& certificate) const {
 }
 
 void Routes::handle_up(LocalTime now, const Peer& from, ByteView body) {
-  Reader reader(body);
-  auto head = reader.take<UpHead>();
-  const ByteView message = reader.rest();
+  ByteView message = body;
+  std::optional<UpHead> read = take_body<UpHead>(message);
+  if (!read) return;
+  UpHead& head = *read;
   const bool is_edge = from.role() == Role::kEdge;
   if (message.empty() || message.size() > kRoutedMessageBytes || !context_.is_server() ||
       head.way.size() >= (is_edge ? 1 : kLongestWay)) {
@@ -127,7 +128,7 @@ void Routes::handle_up(LocalTime now, const Peer& from, ByteView body) {
   if (context_.leading) {
     deliver_up(now, std::move(head), message, allowance);
   } else if (const std::optional<NodeId> next = parent()) {
-    context_.links.send(now, *next, encode(TreeMessage::kUp, head), message);
+    context_.links.send(now, *next, encode_message(TreeMessage::kUp, head), message);
   }
 }
 
@@ -167,9 +168,10 @@ void Routes::deliver_up(LocalTime now, UpHead head, ByteView message, Allowance&
 }
 
 void Routes::handle_down(LocalTime now, const Peer& from, ByteView body) {
-  Reader reader(body);
-  auto head = reader.take<DownHead>();
-  const ByteView message = reader.rest();
+  ByteView message = body;
+  std::optional<DownHead> read = take_body<DownHead>(message);
+  if (!read) return;
+  DownHead& head = *read;
   if (message.empty() || from.role() == Role::kEdge || head.way.size() >= kLongestWay) return;
   if (!head.way.empty()) {
     if (context_.is_server()) pass_down(now, std::move(head), message);
@@ -186,7 +188,7 @@ void Routes::handle_down(LocalTime now, const Peer& from, ByteView body) {
 void Routes::pass_down(LocalTime now, DownHead head, ByteView message) {
   const NodeId next = head.way.back();
   head.way.pop_back();
-  const Bytes encoded = encode(TreeMessage::kDown, head);
+  const Bytes encoded = encode_message(TreeMessage::kDown, head);
   context_.routed_bytes += wire_bytes(encoded.size() + message.size());
   context_.links.send(now, next, encoded, message);
 }

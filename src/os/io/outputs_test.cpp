@@ -5,7 +5,7 @@
 
 #include <csignal>
 
-#include "core/base/codec.h"
+#include "core/base/message.h"
 #include "core/input/rtp.h"
 #include "core/marks/marks.h"
 #include "os/io/test_tools.h"
@@ -370,7 +370,7 @@ TEST(Pacing, AFramesLastPacketsLeaveWithoutTheNextFrameAndFillerFollowsIfAskedFo
       {"udp://" + plain.address() + "?pace=1", "udp://" + filled.address() + "?pace=1&fill=1"});
   const Bytes ten_packets(kFrames[0].begin(), kFrames[0].begin() + (10 * ts::kPacketBytes));
   const Marks marks{.pace = Marks::Pace{.packet_time = 27'000 * Marks::Pace::kUnitsInTick}};
-  const Frame frame{.traits{.span = 10ms}, .marks = encode(marks), .bytes = ten_packets};
+  const Frame frame{.traits{.span = 10ms}, .marks = encode_body(marks), .bytes = ten_packets};
   test.outputs.write({std::make_shared<Frame>(frame), local_now() + 200ms});
   EXPECT_TRUE(gets(plain, ten_packets));
   ASSERT_TRUE(eventually([&] { return filled.received().size() > 20; }));
